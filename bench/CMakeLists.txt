@@ -1,0 +1,5 @@
+file(GLOB benchmark_lists CONFIGURE_DEPENDS */CMakeLists.txt)
+foreach(benchmark_list IN LISTS benchmark_lists)
+  get_filename_component(benchmark_directory ${benchmark_list} DIRECTORY)
+  add_subdirectory(${benchmark_directory})
+endforeach()

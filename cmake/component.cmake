@@ -1,0 +1,42 @@
+# Compiler settings and the functions that declare a component or a test program.
+
+if(PROJECT_IS_TOP_LEVEL)
+  if(NOT CMAKE_BUILD_TYPE)
+    set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
+  endif()
+  set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+  set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+endif()
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+
+add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -fno-semantic-interposition)
+if(FURLONG_SANITIZERS)
+  add_compile_options(-fsanitize=${FURLONG_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${FURLONG_SANITIZERS})
+endif()
+
+# Declares the static library furlong_<name> (alias furlong::<name>) from the current directory's .cpp files.
+# Further arguments are its dependencies.
+function(furlong_add_component name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_library(furlong_${name} STATIC ${sources})
+  add_library(furlong::${name} ALIAS furlong_${name})
+  set_target_properties(furlong_${name} PROPERTIES EXPORT_NAME ${name})
+  target_compile_features(furlong_${name} PUBLIC cxx_std_20)
+  target_include_directories(furlong_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+                                                    $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_link_libraries(furlong_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Declares the GoogleTest program <name>_test from the current directory's *_test.cpp files.
+# Further arguments are its dependencies.
+function(furlong_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+endfunction()

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+
+#include "furlong/instrument_state.hpp"
+
+namespace furlong::detail {
+
+// What a table needs to know about feed gaps. Invalidation is lazy, so that a gap costs O(1): the validity bits of an
+// entry count only if the entry was written after the gap.
+struct FeedGapMark {
+  std::uint64_t sequence = 0;      // The last feed gap of this epoch, or 0.
+  std::uint64_t has_occurred = 0;  // Nonzero if the feed session has had a gap, in any epoch.
+};
+
+[[nodiscard]] inline std::uint8_t get_valid_fields(const InstrumentState& state, const FeedGapMark& gap) noexcept {
+  return state.sequence < gap.sequence ? 0 : state.valid_fields;
+}
+
+struct PlainStore {
+  template <typename Field>
+  void operator()(Field& field, const Field& value) const noexcept {
+    field = value;
+  }
+};
+
+// The one definition of how an update changes an instrument. Every field is written through `store`, so that the
+// segment's writer can use atomic stores. `state.sequence` is left to the caller, because in a segment it is the
+// seqlock version; `valid_fields` is get_valid_fields() before the update.
+//
+// An instrument ignores everything before its definition, and a definition with another symbol starts a new
+// instrument. The state therefore depends only on updates that a subscriber of that symbol receives.
+template <typename Store = PlainStore>
+inline void apply_fields(InstrumentState& state, const Update& update, std::uint8_t valid_fields,
+                         const FeedGapMark& gap, Store store = {}) noexcept {
+  if (state.is_defined == 0 && update.kind != UpdateKind::kDefinition) [[unlikely]]
+    return;
+  if (update.kind == UpdateKind::kQuote) [[likely]] {
+    store(state.quote, update.quote);
+    store(state.quote_time_ns, update.source_time_ns);
+    valid_fields |= kQuoteValid;
+  } else if (update.kind == UpdateKind::kTrade) {
+    store(state.last_trade, update.trade);
+    store(state.trade_time_ns, update.source_time_ns);
+    store(state.volume, state.volume + update.trade.size);
+    valid_fields |= kTradeValid;
+  } else if (update.kind == UpdateKind::kStatus) {
+    store(state.status, update.status);
+    valid_fields |= kStatusValid;
+  } else if (update.kind == UpdateKind::kTradeSummary) {
+    store(state.last_trade, update.trade_summary.last_trade);
+    store(state.trade_time_ns, update.source_time_ns);
+    store(state.volume, update.trade_summary.volume);
+    valid_fields = (valid_fields & ~kTradeValid) | kVolumeValid;
+    if (update.trade_summary.last_trade.price != kNoPrice) valid_fields |= kTradeValid;
+  } else if (update.kind == UpdateKind::kDefinition) {
+    if (state.symbol != update.symbol) {
+      constexpr InstrumentState kEmpty;
+      store(state.status, kEmpty.status);
+      store(state.is_defined, std::uint8_t{1});
+      store(state.quote, kEmpty.quote);
+      store(state.quote_time_ns, kEmpty.quote_time_ns);
+      store(state.last_trade, kEmpty.last_trade);
+      store(state.trade_time_ns, kEmpty.trade_time_ns);
+      store(state.volume, kEmpty.volume);
+      store(state.symbol, update.symbol);
+      // After a feed gap this may be the refresh of an instrument whose halt and trades were missed.
+      valid_fields = gap.has_occurred != 0 ? 0 : kStatusValid | kVolumeValid;
+    }
+    valid_fields |= kDefinitionValid;
+  }
+  store(state.valid_fields, valid_fields);
+}
+
+// Applies `update`, which has number `sequence`, to an entry in private memory.
+inline void apply_update(InstrumentState& state, const Update& update, std::uint64_t sequence,
+                         const FeedGapMark& gap) noexcept {
+  apply_fields(state, update, get_valid_fields(state, gap), gap);
+  state.sequence = sequence;
+}
+
+}  // namespace furlong::detail

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <type_traits>
+#include <utility>
+
+#include "furlong/detail/apply_update.hpp"
+#include "furlong/events.hpp"
+
+// The interface between the compiled part of the subscriber, which validates slots, and the inline part, which calls
+// the handler. Not part of the public API.
+namespace furlong::detail {
+
+enum class PollStep : std::uint8_t { kDone, kUpdates, kGap, kSnapshot, kStatus };
+
+// A validated private copy of a slot.
+struct alignas(64) PendingUpdate {
+  Update update;
+  std::uint64_t sequence;
+  std::int64_t fresh_until_ns;
+  InstrumentHandle instrument;
+};
+
+inline constexpr std::uint32_t kUnboundId = 0xFFFF'FFFF;
+
+struct alignas(64) SubscribedInstrument {
+  InstrumentState state;
+  Symbol symbol{};  // Unlike state.symbol, it is set while the symbol has no definition.
+};
+static_assert(sizeof(SubscribedInstrument) == 128);
+
+struct PollBatch {
+  static constexpr std::uint32_t kMaxUpdateCount = 64;
+
+  SubscribedInstrument* instruments = nullptr;  // Indexed by handle.
+  std::uint32_t instrument_count = 0;
+  std::uint32_t next_update_index = 0;
+  std::uint32_t update_count = 0;
+  Status status = Status::kStale;
+  Epoch epoch;
+  std::uint64_t sequence = 0;
+  std::int64_t fresh_until_ns = kNeverFreshNs;
+  FeedGapMark feed_gap;
+  ClockFunction clock = &get_time_ns;
+  Gap gap;
+  Snapshot snapshot;
+  std::array<PendingUpdate, kMaxUpdateCount> updates{};
+};
+
+template <typename Handler>
+concept HandlesUpdates = requires(Handler& handler, const Update& update, const Delivery& delivery) {
+  handler.on_update(update, delivery);
+};
+template <typename Handler>
+concept HandlesGaps = requires(Handler& handler, const Gap& gap) {
+  handler.on_gap(gap);
+};
+template <typename Handler>
+concept HandlesSnapshots = requires(Handler& handler, const Snapshot& snapshot) {
+  handler.on_snapshot(snapshot);
+};
+template <typename Handler>
+concept HandlesStatus = requires(Handler& handler, Status status) {
+  handler.on_status(status);
+};
+
+// False for a handler without callbacks, and for one with a callback that its parameter types would exclude silently.
+template <typename Handler>
+consteval bool is_valid_handler() {
+  using Type = std::remove_cvref_t<Handler>;
+  constexpr bool kNamesUpdate = requires { &Type::on_update; };
+  constexpr bool kNamesGap = requires { &Type::on_gap; };
+  constexpr bool kNamesSnapshot = requires { &Type::on_snapshot; };
+  constexpr bool kNamesStatus = requires { &Type::on_status; };
+  return (HandlesUpdates<Handler> || HandlesGaps<Handler> || HandlesSnapshots<Handler> ||
+          HandlesStatus<Handler>)&&(HandlesUpdates<Handler> || !kNamesUpdate) &&
+         (HandlesGaps<Handler> || !kNamesGap) && (HandlesSnapshots<Handler> || !kNamesSnapshot) &&
+         (HandlesStatus<Handler> || !kNamesStatus);
+}
+
+}  // namespace furlong::detail

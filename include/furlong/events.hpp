@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <span>
+#include <string_view>
+
+#include "furlong/clock.hpp"
+#include "furlong/update.hpp"
+
+namespace furlong {
+
+// Denotes a symbol for the lifetime of one Subscriber, across epochs. Handles count up from 0, in the order of
+// SubscriberOptions::symbols, so `index` can index the program's own arrays.
+struct InstrumentHandle {
+  std::uint32_t index = 0;
+  friend bool operator==(const InstrumentHandle&, const InstrumentHandle&) = default;
+};
+
+enum class Status : std::uint8_t {
+  kLive,   // Exact and within max_age.
+  kStale,  // Behind, in a gap or not yet attached. No instrument is fresh.
+  kBlind,  // Not live again within one second. The subscriber keeps trying.
+};
+
+// "live", "stale" or "blind".
+[[nodiscard]] std::string_view get_name(Status status) noexcept;
+
+inline constexpr std::int64_t kNeverFreshNs = std::numeric_limits<std::int64_t>::min();
+
+// What accompanies an update.
+struct Delivery {
+  Epoch epoch;
+  std::uint64_t sequence = 0;
+  InstrumentHandle instrument;
+  // The time on get_time_ns() at which the update stops being fresh. kNeverFreshNs if its age has no bound, if the
+  // host has lost later updates, or if a feed gap invalidated the instrument's definition or status.
+  std::int64_t fresh_until_ns = kNeverFreshNs;
+  ClockFunction clock = &get_time_ns;
+
+  // Reads the clock, so the answer is right after a slow callback or a pause.
+  [[nodiscard]] bool is_fresh() const noexcept { return clock() <= fresh_until_ns; }
+};
+
+enum class GapCause : std::uint8_t {
+  kLapped,        // The writer overwrote updates that this subscriber had not read.
+  kLate,          // This subscriber was more than max_lag_ns behind.
+  kHostRecovery,  // The host's writer restarted or took a snapshot from the network.
+  kEpochChange,   // Another epoch started. How the old one ended is unknown.
+  kFeedGap,       // The publisher missed upstream updates. Fields stay invalid until the feed restates them.
+};
+
+// "lapped", "late", "host_recovery", "epoch_change" or "feed_gap".
+[[nodiscard]] std::string_view get_name(GapCause cause) noexcept;
+
+inline constexpr std::uint64_t kUnknownSequence = std::numeric_limits<std::uint64_t>::max();
+
+// The sequences [first_sequence, last_sequence] of `epoch` will not be delivered. A snapshot follows in the same
+// poll, except after kFeedGap, whose range is the one sequence that the feed gap itself takes.
+struct Gap {
+  GapCause cause{};
+  Epoch epoch;
+  std::uint64_t first_sequence = 0;
+  std::uint64_t last_sequence = 0;  // kUnknownSequence for kEpochChange.
+  FeedGap feed_gap{};               // Set for kFeedGap.
+};
+
+// The subscriber's state is now exactly the publisher's after `sequence` of `epoch`.
+struct Snapshot {
+  Epoch epoch;
+  std::uint64_t sequence = 0;
+  FeedPosition feed_position;                             // The upstream position of that state.
+  std::span<const InstrumentHandle> changed_instruments;  // Valid during the callback.
+};
+
+}  // namespace furlong

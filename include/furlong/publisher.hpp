@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "furlong/clock.hpp"
+#include "furlong/feed_message.hpp"
+#include "furlong/update.hpp"
+
+namespace furlong {
+
+struct ClusterConfig;
+
+struct PublisherOptions {
+  std::string config_path;  // The cluster's TOML file.
+  std::string host;         // This host's name in it. Empty if the file has one publisher host.
+};
+
+// Makes the calling program the writer of its host's segment, and one of the stream's publishers. It starts as a
+// standby and becomes active when no other publisher is. A feed handler behaves the same in both roles.
+//
+// Call it from one thread. That thread must call publish, publish_heartbeat or poll continuously, because a standby
+// serves its own host's readers from inside these calls. One internal thread sends to the network.
+class Publisher {
+ public:
+  // Listens for a running publisher first, for at most the takeover timeout. Throws std::runtime_error for a bad
+  // configuration, a socket error, or a segment that already has a writer.
+  explicit Publisher(const PublisherOptions& options);
+  Publisher(const ClusterConfig& config, const std::string& host);
+  Publisher(Publisher&&) noexcept;
+  Publisher& operator=(Publisher&&) noexcept;
+  ~Publisher();  // Sends what is already published.
+
+  // For a sequenced feed that every publisher receives. Failover then loses no state.
+  PublishResult publish(const FeedMessage& message) noexcept;
+
+  // For a feed without sequence numbers: this object is then its own feed session. Do not mix with the overload above.
+  // arrival_time_ns is as in FeedMessage.
+  PublishResult publish(std::span<const Update> updates, std::int64_t arrival_time_ns = get_time_ns()) noexcept;
+  PublishResult publish(const Update& update, std::int64_t arrival_time_ns = get_time_ns()) noexcept {
+    return publish(std::span(&update, 1), arrival_time_ns);
+  }
+  // States that the feed was alive and fully published at arrival_time_ns. Without an update or a heartbeat for
+  // max_age, every reader is stale. It is cheap enough to call in a spin loop.
+  void publish_heartbeat(std::int64_t arrival_time_ns = get_time_ns()) noexcept;
+  // States that a feed without sequence numbers lost updates.
+  void publish_feed_gap() noexcept;
+
+  // Does the periodic work without vouching for the feed. Returns whether there was any.
+  bool poll() noexcept;
+
+  // Asks a standby to take over now. Keep publishing until is_active() is false.
+  void request_handover() noexcept;
+
+  [[nodiscard]] bool is_active() const noexcept;
+  // True once this publisher is active or follows an active one.
+  [[nodiscard]] bool is_ready() const noexcept;
+  [[nodiscard]] Epoch get_epoch() const noexcept;
+  // The last sequence of get_epoch() in this host's segment.
+  [[nodiscard]] std::uint64_t get_sequence() const noexcept;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace furlong

@@ -1,0 +1,163 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "furlong/detail/apply_update.hpp"
+#include "furlong/detail/poll_batch.hpp"
+#include "furlong/events.hpp"
+#include "furlong/instrument_state.hpp"
+
+namespace furlong {
+
+class SegmentProvider;
+class SubscriberCore;
+
+enum class WaitStrategy : std::uint8_t { kSpin, kSleep };
+
+struct SubscriberOptions {
+  std::string stream;
+  std::vector<std::string> symbols;  // Empty subscribes to every instrument. A symbol may be defined later.
+  std::string directory;             // Where the host's segment is. Empty: $FURLONG_DIRECTORY, or else /dev/shm.
+  std::string name;                  // Shown by `furlong top`. Empty: the program's name.
+  std::int64_t max_age_ns = 0;       // 0: the stream's configured max_age.
+  std::int64_t max_lag_ns = 0;       // Lag at which a snapshot replaces replay. 0: the larger of 50 ms and 4 max_age.
+  bool replay_until_lapped = false;  // For recorders: ignore max_lag_ns.
+  WaitStrategy wait_strategy = WaitStrategy::kSpin;
+  std::int64_t sleep_interval_ns = 0;  // For kSleep. 0: a quarter of max_age.
+  ClockFunction clock = &get_time_ns;  // Replace only in simulations.
+};
+
+// Reads one stream from this host's segment. It has no thread and no socket, and the writer never waits for it.
+// Use each Subscriber from one thread at a time.
+class Subscriber {
+ public:
+  // A segment that does not exist yet is not an error: the subscriber is stale until it appears. Throws
+  // std::invalid_argument for bad options, and std::runtime_error for a segment that it cannot read.
+  explicit Subscriber(const SubscriberOptions& options);
+  Subscriber(const SubscriberOptions& options, std::unique_ptr<SegmentProvider> provider);
+  Subscriber(Subscriber&&) noexcept;
+  Subscriber& operator=(Subscriber&&) noexcept;
+  ~Subscriber();
+
+  // Delivers a bounded batch of events and returns the number of updates in it. Never blocks. `handler` defines any of
+  //   on_update(const Update&, const Delivery&), on_gap(const Gap&), on_snapshot(const Snapshot&), on_status(Status).
+  // The state includes an update when its callback runs. A callback may query the subscriber, but not poll it.
+  // If a callback throws, the next poll continues with the event after it.
+  template <typename Handler>
+  std::size_t poll(Handler&& handler);
+
+  // Returns when poll has work (new slots or a status change) or after timeout_ns, by the configured wait strategy.
+  void wait(std::int64_t timeout_ns = 100 * kMillisecondNs) noexcept;
+
+  // These read the clock. They are empty unless the value is exact and within max_age at the time of the call.
+  [[nodiscard]] std::optional<Quote> get_fresh_quote(InstrumentHandle instrument) const noexcept {
+    const InstrumentState* state = find_fresh_state(instrument, kQuoteValid);
+    return state != nullptr ? std::optional(state->quote) : std::nullopt;
+  }
+  [[nodiscard]] std::optional<Trade> get_fresh_trade(InstrumentHandle instrument) const noexcept {
+    const InstrumentState* state = find_fresh_state(instrument, kTradeValid);
+    return state != nullptr ? std::optional(state->last_trade) : std::nullopt;
+  }
+  [[nodiscard]] std::optional<std::uint64_t> get_fresh_volume(InstrumentHandle instrument) const noexcept {
+    const InstrumentState* state = find_fresh_state(instrument, kVolumeValid);
+    return state != nullptr ? std::optional(state->volume) : std::nullopt;
+  }
+  [[nodiscard]] std::optional<TradingStatus> get_fresh_trading_status(InstrumentHandle instrument) const noexcept {
+    const InstrumentState* state = find_fresh_state(instrument, kStatusValid);
+    return state != nullptr ? std::optional(state->status) : std::nullopt;
+  }
+  [[nodiscard]] Status get_status() const noexcept;
+
+  // The last known state, of any age. Not for trading decisions.
+  [[nodiscard]] InstrumentState get_last_state(InstrumentHandle instrument) const noexcept;
+
+  // Empty if `symbol` is not subscribed or, with a subscription to everything, not yet defined.
+  [[nodiscard]] std::optional<InstrumentHandle> find_instrument(std::string_view symbol) const noexcept;
+  // Valid until the next poll. Empty for a handle that this subscriber did not issue.
+  [[nodiscard]] std::string_view get_symbol(InstrumentHandle instrument) const noexcept;
+  [[nodiscard]] std::uint32_t get_instrument_count() const noexcept { return batch_->instrument_count; }
+
+  // The state includes every subscribed update up to this sequence of this epoch. Zero before the first snapshot.
+  [[nodiscard]] Epoch get_epoch() const noexcept { return batch_->epoch; }
+  [[nodiscard]] std::uint64_t get_sequence() const noexcept { return batch_->sequence; }
+  [[nodiscard]] std::int64_t get_max_age_ns() const noexcept;
+  // Why the subscriber is not live, for logs. Empty if it is live.
+  [[nodiscard]] std::string describe_staleness() const;
+
+ private:
+  // Advances to the next step of the current poll and fills *batch_ for it.
+  [[nodiscard]] detail::PollStep advance_poll() noexcept;
+
+  template <typename Handler>
+  std::size_t deliver_updates(Handler& handler);
+
+  [[nodiscard]] const InstrumentState* find_fresh_state(InstrumentHandle instrument,
+                                                        std::uint8_t field) const noexcept {
+    if (instrument.index >= batch_->instrument_count) return nullptr;
+    const InstrumentState& state = batch_->instruments[instrument.index].state;
+    const std::uint8_t required = field | kDefinitionValid | kStatusValid;
+    if ((detail::get_valid_fields(state, batch_->feed_gap) & required) != required) return nullptr;
+    return batch_->clock() <= batch_->fresh_until_ns ? &state : nullptr;
+  }
+
+  std::unique_ptr<SubscriberCore> core_;
+  detail::PollBatch* batch_;  // Owned by core_.
+};
+
+template <typename Handler>
+std::size_t Subscriber::poll(Handler&& handler) {
+  static_assert(detail::is_valid_handler<Handler>(),
+                "handler must define at least one callback, and each with the documented parameters");
+  std::size_t update_count = 0;
+  for (;;) {
+    switch (advance_poll()) {
+      case detail::PollStep::kUpdates:
+        update_count += deliver_updates(handler);
+        break;
+      case detail::PollStep::kGap:
+        if constexpr (detail::HandlesGaps<Handler>) handler.on_gap(std::as_const(batch_->gap));
+        break;
+      case detail::PollStep::kSnapshot:
+        if constexpr (detail::HandlesSnapshots<Handler>) handler.on_snapshot(std::as_const(batch_->snapshot));
+        break;
+      case detail::PollStep::kStatus:
+        if constexpr (detail::HandlesStatus<Handler>) handler.on_status(Status{batch_->status});
+        break;
+      case detail::PollStep::kDone:
+        return update_count;
+    }
+  }
+}
+
+template <typename Handler>
+std::size_t Subscriber::deliver_updates(Handler& handler) {
+  constexpr std::uint8_t kRequired = kDefinitionValid | kStatusValid;
+  detail::PollBatch& batch = *batch_;
+  const std::uint32_t begin = batch.next_update_index;
+  const std::uint32_t end = batch.update_count;
+  const detail::FeedGapMark feed_gap = batch.feed_gap;
+  detail::SubscribedInstrument* const instruments = batch.instruments;
+  Delivery delivery{.epoch = batch.epoch, .clock = batch.clock};
+  for (std::uint32_t index = begin; index < end; ++index) {
+    const detail::PendingUpdate& pending = batch.updates[index];
+    InstrumentState& state = instruments[pending.instrument.index].state;
+    detail::apply_update(state, pending.update, pending.sequence, feed_gap);
+    batch.next_update_index = index + 1;
+    batch.sequence = pending.sequence;
+    batch.fresh_until_ns = pending.fresh_until_ns;
+    if constexpr (detail::HandlesUpdates<Handler>) {
+      delivery.sequence = pending.sequence;
+      delivery.instrument = pending.instrument;
+      delivery.fresh_until_ns = state.has_valid(kRequired) ? pending.fresh_until_ns : kNeverFreshNs;
+      handler.on_update(pending.update, std::as_const(delivery));
+    }
+  }
+  return end - begin;
+}
+
+}  // namespace furlong

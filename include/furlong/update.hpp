@@ -1,0 +1,147 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <type_traits>
+
+namespace furlong {
+
+// A price in units of 1e-9. Zero and negative values are valid prices.
+using Price = std::int64_t;
+inline constexpr Price kPriceScale = 1'000'000'000;
+inline constexpr Price kNoPrice = std::numeric_limits<Price>::max();  // An absent side, or no trade yet.
+
+// The shortest exact decimal form of `price`; empty for kNoPrice.
+[[nodiscard]] std::string format_price(Price price);
+
+// One publisher's term of office. A higher epoch supersedes a lower one; the zero epoch means none.
+struct Epoch {
+  std::uint64_t counter = 0;
+  std::uint64_t incarnation = 0;
+  friend auto operator<=>(const Epoch&, const Epoch&) = default;
+};
+
+// A position in the upstream feed. Each update takes one sequence, and a session starts at 1 with no instruments.
+struct FeedPosition {
+  std::uint64_t session_id = 0;
+  std::uint64_t next_sequence = 1;
+  friend bool operator==(const FeedPosition&, const FeedPosition&) = default;
+};
+
+// 1 to 24 bytes without NUL, padded with NUL.
+struct alignas(8) Symbol {
+  static constexpr std::size_t kMaxLength = 24;
+  std::array<char, kMaxLength> bytes;
+
+  // Empty if `text` is empty, longer than kMaxLength or contains NUL.
+  [[nodiscard]] static constexpr std::optional<Symbol> parse(std::string_view text) noexcept {
+    if (text.empty() || text.size() > kMaxLength || text.find('\0') != std::string_view::npos) return std::nullopt;
+    Symbol symbol{};
+    std::copy(text.begin(), text.end(), symbol.bytes.begin());
+    return symbol;
+  }
+  [[nodiscard]] constexpr std::string_view get_text() const noexcept {
+    return {bytes.data(), static_cast<std::size_t>(std::find(bytes.begin(), bytes.end(), '\0') - bytes.begin())};
+  }
+  friend bool operator==(const Symbol&, const Symbol&) = default;
+};
+
+struct Quote {
+  Price bid_price;
+  Price ask_price;
+  std::uint32_t bid_size;
+  std::uint32_t ask_size;
+  friend bool operator==(const Quote&, const Quote&) = default;
+};
+
+struct Trade {
+  Price price;
+  std::uint64_t size;
+  friend bool operator==(const Trade&, const Trade&) = default;
+};
+
+// Absolute values from a feed's refresh cycle. It is not a new trade.
+struct TradeSummary {
+  Trade last_trade;  // price is kNoPrice if the instrument has not traded.
+  std::uint64_t volume;
+};
+
+enum class TradingStatus : std::uint8_t { kUnspecified, kPreOpen, kAuction, kTrading, kHalted, kClosed };
+
+// "unspecified", "pre_open", "auction", "trading", "halted" or "closed".
+[[nodiscard]] std::string_view get_name(TradingStatus status) noexcept;
+
+// The publisher missed part of the upstream feed.
+struct FeedGap {
+  std::uint64_t first_missing_sequence;
+  std::uint64_t next_sequence;  // The feed sequence of the next update.
+};
+
+enum class UpdateKind : std::uint8_t { kQuote = 1, kTrade, kStatus, kDefinition, kTradeSummary, kFeedGap };
+
+inline constexpr std::uint8_t kEndOfEventFlag = 1;  // The last update of one upstream event.
+inline constexpr std::uint8_t kRefreshFlag = 2;     // Repeats a current value; nothing happened in the market.
+
+// One market data event. `kind` selects the union member. Build updates with the make_ functions, which zero the
+// unused bytes.
+struct Update {
+  std::uint32_t instrument_id = 0;  // Dense, chosen by the feed, and below the stream's max_instruments.
+  UpdateKind kind{};
+  std::uint8_t flags = 0;
+  std::uint16_t reserved = 0;
+  std::int64_t source_time_ns = 0;  // The source's own timestamp. Furlong carries it and never interprets it.
+  union {
+    std::array<std::uint64_t, 3> payload_words{};
+    Quote quote;
+    Trade trade;
+    TradingStatus status;
+    Symbol symbol;
+    TradeSummary trade_summary;
+    FeedGap feed_gap;
+  };
+};
+static_assert(sizeof(Update) == 40 && std::is_trivially_copyable_v<Update>);
+
+[[nodiscard]] inline Update make_quote(std::uint32_t instrument_id, std::int64_t source_time_ns,
+                                       const Quote& quote) noexcept {
+  Update update{instrument_id, UpdateKind::kQuote, kEndOfEventFlag, 0, source_time_ns};
+  update.quote = quote;
+  return update;
+}
+
+[[nodiscard]] inline Update make_trade(std::uint32_t instrument_id, std::int64_t source_time_ns,
+                                       const Trade& trade) noexcept {
+  Update update{instrument_id, UpdateKind::kTrade, kEndOfEventFlag, 0, source_time_ns};
+  update.payload_words = {static_cast<std::uint64_t>(trade.price), trade.size, 0};
+  return update;
+}
+
+[[nodiscard]] inline Update make_status(std::uint32_t instrument_id, std::int64_t source_time_ns,
+                                        TradingStatus status) noexcept {
+  Update update{instrument_id, UpdateKind::kStatus, kEndOfEventFlag, 0, source_time_ns};
+  update.payload_words = {static_cast<std::uint64_t>(status), 0, 0};
+  return update;
+}
+
+[[nodiscard]] inline Update make_definition(std::uint32_t instrument_id, std::int64_t source_time_ns,
+                                            const Symbol& symbol) noexcept {
+  Update update{instrument_id, UpdateKind::kDefinition, kEndOfEventFlag, 0, source_time_ns};
+  update.symbol = symbol;
+  return update;
+}
+
+// `last_trade_time_ns` becomes the update's source_time_ns and the state's trade_time_ns.
+[[nodiscard]] inline Update make_trade_summary(std::uint32_t instrument_id, std::int64_t last_trade_time_ns,
+                                               const TradeSummary& summary) noexcept {
+  Update update{instrument_id, UpdateKind::kTradeSummary, kEndOfEventFlag | kRefreshFlag, 0, last_trade_time_ns};
+  update.trade_summary = summary;
+  return update;
+}
+
+}  // namespace furlong

@@ -1,0 +1,132 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <bit>
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+namespace furlong {
+
+enum class Role : std::uint8_t { kReader, kReceiver, kPublisher, kRecovery };
+
+// "reader", "receiver", "publisher" or "recovery".
+[[nodiscard]] std::string_view get_name(Role role) noexcept;
+
+// Indexes into a statistics file: append only, with a row in counters.cpp.
+enum class Counter : std::uint8_t {
+  kEpochCounter,
+  kSequence,
+  kMaxDutyCycleNs,
+  kLastPollTimeNs,
+  // Reader
+  kReaderStatus,
+  kRingPosition,
+  kUpdatesDelivered,
+  kGaps,
+  kStaleTransitions,
+  kBlindTransitions,
+  kLocalSnapshots,
+  kLocalSnapshotRetries,
+  // Any process with a socket
+  kDatagramsReceived,
+  kDatagramsMalformed,
+  kDatagramsForeign,
+  kDatagramsUnconfigured,
+  kDatagramsOldEpoch,
+  kSendErrors,
+  kSendsBlocked,
+  // Receiver and standby
+  kDuplicateUpdates,
+  kLossEvents,
+  kUpdatesMissed,
+  kRepairRequestsSent,
+  kSnapshotRequestsSent,
+  kSnapshotsInstalled,
+  kServerFailovers,
+  kRelayFailovers,
+  kRelayBytesSent,
+  kEpochChanges,
+  kClockBoundResets,
+  kApparentAgeNs,
+  // Publisher
+  kIsActive,
+  kIsStandbyReady,
+  kUpdatesPublished,
+  kUpdatesRejected,
+  kFeedGaps,
+  kFeedDatagramsDropped,
+  kTakeovers,
+  kStepDowns,
+  kLiveBytesSent,
+  kSenderJumps,
+  kSenderMaxDutyCycleNs,
+  // Recovery server
+  kRequestsReceived,
+  kRequestsPending,
+  kRequestsUnavailable,
+  kRequestsUnverified,
+  kRepairUnicastBytes,
+  kRepairMulticastBytes,
+  kSnapshotBytes,
+  kSnapshotsBuilt,
+  kBudgetExhaustions,
+};
+
+struct CounterDescription {
+  Counter counter;
+  std::string_view name;
+  std::string_view help;
+  bool is_gauge;
+  std::uint8_t role_mask;  // Bit 1 << Role for each role that maintains the counter.
+};
+
+[[nodiscard]] std::span<const CounterDescription> get_counter_descriptions() noexcept;
+
+// A value with one writing thread, so an increment needs no locked instruction.
+class SharedValue {
+ public:
+  void set(std::uint64_t value) noexcept { value_.store(value, std::memory_order_relaxed); }
+  void add(std::uint64_t amount = 1) noexcept { set(get() + amount); }
+  void raise_to(std::uint64_t value) noexcept {
+    if (value > get()) set(value);
+  }
+  [[nodiscard]] std::uint64_t get() const noexcept { return value_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<std::uint64_t> value_{0};
+};
+
+// What one host has cost a recovery server.
+struct HostCounters {
+  SharedValue address;
+  SharedValue request_count;
+  SharedValue bytes_sent;
+  SharedValue budget_exhaustions;
+};
+
+// One process's counters. They live in its statistics file, or in private memory in tests.
+struct Counters {
+  static constexpr std::size_t kCapacity = 96;
+  static constexpr std::size_t kLatencyBucketCount = 40;
+  static constexpr std::size_t kMaxHostCount = 1024;
+
+  // A cache line each, because the two threads of a publisher write different counters.
+  struct alignas(64) PaddedValue : SharedValue {};
+
+  std::array<PaddedValue, kCapacity> values;
+  // A reader's age of the first update of each batch. Bucket i counts ages below 2^i ns and at least 2^(i-1) ns.
+  std::array<SharedValue, kLatencyBucketCount> latency_buckets;
+  std::array<HostCounters, kMaxHostCount> hosts;  // In configuration order; address 0 ends the list.
+
+  [[nodiscard]] SharedValue& operator[](Counter counter) noexcept { return values[static_cast<std::size_t>(counter)]; }
+  [[nodiscard]] const SharedValue& operator[](Counter counter) const noexcept {
+    return values[static_cast<std::size_t>(counter)];
+  }
+  void record_latency(std::uint64_t latency_ns) noexcept {
+    latency_buckets[std::min<std::size_t>(std::bit_width(latency_ns), kLatencyBucketCount - 1)].add();
+  }
+};
+
+}  // namespace furlong

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "furlong/clock.hpp"
+#include "protocol/transport.hpp"
+
+namespace furlong {
+
+// Offsets from ClusterConfig::base_port. Every socket sends from the port on which it receives.
+enum class Port : std::uint8_t {
+  kLive,      // Live data: the live group, or the host's address with the unicast transport.
+  kRepair,    // The repair group.
+  kWriter,    // A receiver's or publisher's requests, replies and unicast repairs. Relays forward from it.
+  kRecovery,  // The recovery server.
+  kSender,    // A publisher's sender thread.
+};
+
+enum class TransportKind : std::uint8_t { kMulticast, kUnicast };
+enum class IdleStrategy : std::uint8_t { kSpin, kSleep };
+
+struct HostConfig {
+  std::string name;
+  std::uint32_t address = 0;  // Host byte order. It also selects the interface.
+  bool is_publisher = false;  // Runs `furlong publisher` or a linked feed handler instead of `furlong receiver`.
+  bool is_recovery = false;   // Runs `furlong recovery`. Every publisher host does.
+  bool is_relay = false;      // With the unicast transport, its receiver forwards live data.
+  std::string directory = "/dev/shm";
+  std::uint64_t ring_slots = 1U << 20U;  // A power of two.
+  IdleStrategy idle_strategy = IdleStrategy::kSpin;
+  int writer_cpu = -1;  // -1: not pinned.
+  int sender_cpu = -1;
+  int recovery_cpu = -1;
+};
+
+// The settings that the protocol and its sockets depend on. All hosts share them.
+struct ClusterConfig {
+  static constexpr std::size_t kMaxHostCount = 1024;
+
+  std::string stream;
+  std::uint32_t max_instruments = 1U << 17U;
+  std::int64_t max_age_ns = kMillisecondNs;
+  std::string segment_group;  // The group that may read segments. Empty: the writer's own.
+  std::vector<HostConfig> hosts;
+
+  TransportKind transport = TransportKind::kMulticast;
+  std::uint32_t live_group = 0xEFFF'4601;    // 239.255.70.1
+  std::uint32_t repair_group = 0xEFFF'4602;  // 239.255.70.2
+  std::uint16_t base_port = 14'600;
+  std::uint32_t mtu = 1500;  // 576 to 9000.
+  int multicast_ttl = 1;
+  int socket_buffer_bytes = 16 << 20;
+  std::int64_t idle_sleep_ns = 100 * kMicrosecondNs;  // For IdleStrategy::kSleep.
+
+  std::uint64_t reorder_window_updates = 1U << 19U;      // A power of two. A host further behind takes a snapshot.
+  std::int64_t request_timeout_ns = 3 * kMillisecondNs;  // The minimum; it grows with the measured round trip.
+  std::uint64_t host_repair_bytes_per_second = 600'000'000;
+  std::uint64_t total_repair_bytes_per_second = 1'000'000'000;
+  std::int64_t clock_drift_ppm = 200;  // Bounds the rate difference of any two hosts' clocks. At most 900.
+
+  std::int64_t takeover_timeout_ns = 50 * kMillisecondNs;
+  std::uint64_t retained_feed_updates = 1U << 21U;  // A power of two.
+
+  [[nodiscard]] Endpoint get_endpoint(std::uint32_t address, Port port) const noexcept {
+    return {address, static_cast<std::uint16_t>(base_port + static_cast<std::uint16_t>(port))};
+  }
+  [[nodiscard]] std::size_t get_max_datagram_size() const noexcept { return mtu - 28; }  // Less IPv4 and UDP headers.
+};
+
+}  // namespace furlong
