@@ -1,0 +1,41 @@
+
+
+#include <cstdio>
+#include <cstdlib>
+#include <exception>
+
+#include "cli/commands.hpp"
+#include "node/logging.hpp"
+
+namespace furlong {
+namespace {
+
+void add_commands([[maybe_unused]] CLI::App& app) {
+  // In the order of `furlong --help`.
+}
+
+int run_command(int argc, char** argv) {
+  configure_logging("furlong");
+  CLI::App app("Market data fan-out through shared memory and UDP multicast", "furlong");
+  app.set_version_flag("--version", "furlong " FURLONG_VERSION);
+  app.require_subcommand(1);
+  add_commands(app);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+}  // namespace furlong
+
+int main(int argc, char** argv) {
+  try {
+    return furlong::run_command(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "furlong: %s\n", error.what());
+    return EXIT_FAILURE;
+  }
+}

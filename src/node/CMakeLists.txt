@@ -1,0 +1,13 @@
+find_package(fmt REQUIRED)
+find_package(prometheus-cpp REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(Threads REQUIRED)
+find_package(tomlplusplus REQUIRED)
+
+furlong_add_component(node furlong::core fmt::fmt spdlog::spdlog Threads::Threads)
+target_link_libraries(furlong_node PRIVATE prometheus-cpp::pull tomlplusplus::tomlplusplus)
+foreach(component segment client protocol net feed)
+  if(TARGET furlong::${component})
+    target_link_libraries(furlong_node PUBLIC furlong::${component})
+  endif()
+endforeach()
