@@ -13,7 +13,8 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 
 # GCC 12 reports -Wrestrict falsely for std::string concatenation (GCC bug 105329).
-add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict> -fno-semantic-interposition)
+add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -fno-semantic-interposition
+                    $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 if(FURLONG_SANITIZERS)
   add_compile_options(-fsanitize=${FURLONG_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${FURLONG_SANITIZERS})
@@ -33,8 +34,11 @@ function(furlong_add_component name)
 endfunction()
 
 # Declares the GoogleTest program <name>_test from the current directory's *_test.cpp files.
-# Further arguments are its dependencies.
+# Further arguments are its dependencies. Does nothing unless FURLONG_BUILD_TESTS is set.
 function(furlong_add_test name)
+  if(NOT FURLONG_BUILD_TESTS)
+    return()
+  endif()
   file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)

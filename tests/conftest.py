@@ -1,0 +1,28 @@
+"""Fixtures that locate the build under test: $FURLONG_BUILD_DIRECTORY, or else build/release."""
+
+import os
+import sys
+from pathlib import Path
+
+import pytest
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent
+BUILD_DIRECTORY = Path(os.environ.get("FURLONG_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build" / "release")).resolve()
+
+# The furlong package with its compiled module takes precedence over python/furlong, which lacks it.
+sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
+
+
+@pytest.fixture(scope="session")
+def source_directory():
+    return SOURCE_DIRECTORY
+
+
+@pytest.fixture(scope="session")
+def build_directory():
+    return BUILD_DIRECTORY
+
+
+@pytest.fixture(scope="session")
+def furlong_binary():
+    return BUILD_DIRECTORY / "bin" / "furlong"
