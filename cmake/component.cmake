@@ -34,14 +34,17 @@ function(furlong_add_component name)
 endfunction()
 
 # Declares the GoogleTest program <name>_test from the current directory's *_test.cpp files.
-# Further arguments are its dependencies. Does nothing unless FURLONG_BUILD_TESTS is set.
+# Further arguments are its dependencies, then optionally PROPERTIES and CTest properties for each test.
+# Does nothing unless FURLONG_BUILD_TESTS is set.
 function(furlong_add_test name)
   if(NOT FURLONG_BUILD_TESTS)
     return()
   endif()
+  cmake_parse_arguments(test "" "" PROPERTIES ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  target_link_libraries(${name}_test PRIVATE ${test_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES ${test_PROPERTIES})
 endfunction()
