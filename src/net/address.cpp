@@ -1,0 +1,70 @@
+#include "net/address.hpp"
+
+#include <fmt/format.h>
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstring>
+#include <memory>
+#include <system_error>
+
+namespace furlong {
+namespace {
+
+std::uint32_t get_ipv4_address(const sockaddr* address) {
+  sockaddr_in copy{};
+  std::memcpy(&copy, address, sizeof copy);
+  return to_endpoint(copy).address;
+}
+
+NetworkInterface describe_interface(const ifaddrs& entry) {
+  NetworkInterface interface;
+  interface.name = entry.ifa_name;
+  interface.index = static_cast<int>(if_nametoindex(entry.ifa_name));
+  interface.is_up = (entry.ifa_flags & IFF_UP) != 0;
+  interface.is_loopback = (entry.ifa_flags & IFF_LOOPBACK) != 0;
+
+  ifreq request{};
+  interface.name.copy(request.ifr_name, IFNAMSIZ - 1);
+  const int descriptor = socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  const int error = descriptor < 0 || ioctl(descriptor, SIOCGIFMTU, &request) != 0 ? errno : 0;
+  if (descriptor >= 0) close(descriptor);
+  if (error != 0) {
+    throw std::system_error(error, std::generic_category(), "cannot read the MTU of interface=" + interface.name);
+  }
+  interface.mtu = static_cast<std::uint32_t>(request.ifr_mtu);
+  return interface;
+}
+
+}  // namespace
+
+std::string format_address(std::uint32_t address) {
+  return fmt::format("{}.{}.{}.{}", address >> 24U, address >> 16U & 0xFFU, address >> 8U & 0xFFU, address & 0xFFU);
+}
+
+std::string format_endpoint(const Endpoint& endpoint) {
+  return fmt::format("{}:{}", format_address(endpoint.address), endpoint.port);
+}
+
+std::optional<NetworkInterface> find_interface(std::uint32_t address) {
+  ifaddrs* first_entry = nullptr;
+  if (getifaddrs(&first_entry) != 0) throw std::system_error(errno, std::generic_category(), "getifaddrs failed");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> entries(first_entry, freeifaddrs);
+
+  const ifaddrs* loopback_match = nullptr;
+  for (const ifaddrs* entry = entries.get(); entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
+    const std::uint32_t differing_bits = get_ipv4_address(entry->ifa_addr) ^ address;
+    if (differing_bits == 0) return describe_interface(*entry);
+    if ((entry->ifa_flags & IFF_LOOPBACK) != 0 && (differing_bits & get_ipv4_address(entry->ifa_netmask)) == 0) {
+      loopback_match = entry;
+    }
+  }
+  if (loopback_match == nullptr) return std::nullopt;
+  return describe_interface(*loopback_match);
+}
+
+}  // namespace furlong

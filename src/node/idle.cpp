@@ -1,0 +1,44 @@
+#include "node/idle.hpp"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/prctl.h>
+
+#include <cerrno>
+#include <chrono>
+#include <system_error>
+#include <thread>
+
+namespace furlong {
+
+void pin_thread(int cpu, const char* key) {
+  if (cpu < 0) return;
+  cpu_set_t cpus;
+  CPU_ZERO(&cpus);
+  CPU_SET(cpu, &cpus);  // Ignores an index past the set, which the call below then refuses as empty.
+  if (sched_setaffinity(0, sizeof cpus, &cpus) != 0) {
+    const int error = errno;
+    throw std::system_error(
+        error, std::generic_category(),
+        fmt::format("cannot pin a thread to {}={} (select a CPU that this process may use)", key, cpu));
+  }
+}
+
+Idler::Idler(IdleStrategy strategy, std::int64_t sleep_ns) noexcept : strategy_(strategy), sleep_ns_(sleep_ns) {
+  // The default timer slack would add 50 us to each sleep.
+  if (strategy == IdleStrategy::kSleep) prctl(PR_SET_TIMERSLACK, static_cast<unsigned long>(1 + sleep_ns / 10));
+}
+
+void Idler::wait() const noexcept {
+  if (strategy_ == IdleStrategy::kSleep) {
+    std::this_thread::sleep_for(std::chrono::nanoseconds(sleep_ns_));
+    return;
+  }
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#elif defined(__aarch64__)
+  asm volatile("yield");
+#endif
+}
+
+}  // namespace furlong

@@ -1,0 +1,2 @@
+furlong_add_test(net furlong::net)
+target_link_options(net_test PRIVATE LINKER:--wrap=sendmsg)
