@@ -48,9 +48,10 @@ enum class GapCause : std::uint8_t {
   kHostRecovery,  // The host's writer restarted or took a snapshot from the network.
   kEpochChange,   // Another epoch started. How the old one ended is unknown.
   kFeedGap,       // The publisher missed upstream updates. Fields stay invalid until the feed restates them.
+  kSymbolChange,  // The feed gave a subscribed instrument another symbol, or its symbol another id.
 };
 
-// "lapped", "late", "host_recovery", "epoch_change" or "feed_gap".
+// "lapped", "late", "host_recovery", "epoch_change", "feed_gap" or "symbol_change".
 [[nodiscard]] std::string_view get_name(GapCause cause) noexcept;
 
 inline constexpr std::uint64_t kUnknownSequence = std::numeric_limits<std::uint64_t>::max();

@@ -20,10 +20,17 @@ struct FeedMessage {
 };
 
 // After any result but kAccepted, nothing of the call was published.
-enum class [[nodiscard]] PublishResult : std::uint8_t{
-    kAccepted,  // Published, or retained by a standby.
-    kInvalidKind, kInvalidInstrumentId, kInvalidSymbol, kInvalidStatus, kInvalidSequence,
+// clang-format off
+enum class [[nodiscard]] PublishResult : std::uint8_t {
+  kAccepted,  // Published, or retained by a standby.
+  kInvalidKind,
+  kInvalidInstrumentId,
+  kInvalidSymbol,
+  kInvalidStatus,
+  kInvalidSequence,
+  kInvalidArrivalTime,
 };
+// clang-format on
 
 // A sentence that states the violated rule.
 [[nodiscard]] std::string_view describe_result(PublishResult result) noexcept;

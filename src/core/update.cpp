@@ -1,5 +1,7 @@
 #include "furlong/update.hpp"
 
+#include "core/enum_name.hpp"
+
 namespace furlong {
 
 std::string format_price(Price price) {
@@ -15,9 +17,7 @@ std::string format_price(Price price) {
 }
 
 std::string_view get_name(TradingStatus status) noexcept {
-  constexpr std::array<std::string_view, 6> kNames{"unspecified", "pre_open", "auction", "trading", "halted", "closed"};
-  const auto index = static_cast<std::size_t>(status);
-  return index < kNames.size() ? kNames[index] : "invalid";
+  return select_name(status, {"unspecified", "pre_open", "auction", "trading", "halted", "closed"});
 }
 
 }  // namespace furlong

@@ -22,8 +22,6 @@ struct alignas(64) PendingUpdate {
   InstrumentHandle instrument;
 };
 
-inline constexpr std::uint32_t kUnboundId = 0xFFFF'FFFF;
-
 struct alignas(64) SubscribedInstrument {
   InstrumentState state;
   Symbol symbol{};  // Unlike state.symbol, it is set while the symbol has no definition.

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "client/instrument_table.hpp"
+#include "segment/segment_view.hpp"
+
+namespace furlong {
+
+// Follows the ring from an exact state, and turns subscribed slots into validated private copies.
+class BatchReader {
+ public:
+  explicit BatchReader(InstrumentTable& table) noexcept : table_(table) {}
+
+  void start(const SegmentView& view, const StreamState& state, std::int64_t max_age_ns) noexcept;
+
+  // Fills batch.updates. A result says why the batch ended at a gap. After kFeedGap, whose record is consumed and
+  // described in batch.gap, reading can continue; after any other cause the caller needs a snapshot.
+  [[nodiscard]] std::optional<GapCause> read(detail::PollBatch& batch) noexcept;
+
+  // After the last record that read() consumed.
+  [[nodiscard]] const StreamState& get_state() const noexcept { return state_; }
+  [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept { return get_deadline(state_.origin_time_ns); }
+
+  // Whether the last read() left committed records.
+  [[nodiscard]] bool has_backlog() const noexcept { return state_.ring_position < cursor_; }
+  [[nodiscard]] bool has_new_records() const noexcept { return state_.ring_position < view_.load_cursor(); }
+
+  struct Lag {
+    std::uint64_t record_count = 0;
+    std::int64_t duration_ns = 0;  // Between the origin times of the next and the newest record.
+  };
+  [[nodiscard]] Lag measure_lag() const noexcept;
+
+ private:
+  [[nodiscard]] std::int64_t get_deadline(std::int64_t origin_time_ns) const noexcept {
+    if (!can_be_fresh_) return kNeverFreshNs;
+    return static_cast<std::int64_t>(static_cast<std::uint64_t>(origin_time_ns) + deadline_offset_ns_);
+  }
+  void update_deadline_offset() noexcept;
+  [[nodiscard]] std::uint64_t skip_unsubscribed(std::uint64_t position, std::uint64_t end) const noexcept;
+  [[nodiscard]] std::optional<GapCause> consume_special(const Record& record, detail::PollBatch& batch) noexcept;
+  void enqueue(const Record& record, detail::PollBatch& batch) noexcept;
+
+  InstrumentTable& table_;
+  SegmentView view_;
+  StreamState state_;
+  std::uint64_t cursor_ = 0;
+  std::int64_t max_age_ns_ = 0;
+  std::uint64_t deadline_offset_ns_ = 0;
+  bool can_be_fresh_ = false;
+};
+
+}  // namespace furlong

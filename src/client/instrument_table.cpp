@@ -1,0 +1,97 @@
+#include "client/instrument_table.hpp"
+
+#include <bit>
+#include <stdexcept>
+
+namespace furlong {
+namespace {
+
+std::uint64_t hash_symbol(const Symbol& symbol) noexcept {
+  std::uint64_t hash = 0;
+  for (const std::uint64_t word : std::bit_cast<std::array<std::uint64_t, 3>>(symbol)) {
+    hash = (hash ^ word) * 0x9E37'79B9'7F4A'7C15;
+    hash ^= hash >> 32U;
+  }
+  return hash;
+}
+
+}  // namespace
+
+InstrumentTable::InstrumentTable(const std::vector<std::string>& symbols) : is_filtered_(!symbols.empty()) {
+  reserve_handles(symbols.size());
+  for (const std::string& text : symbols) {
+    const std::optional<Symbol> symbol = Symbol::parse(text);
+    if (!symbol) throw std::invalid_argument("a symbol must be 1 to 24 bytes without NUL: symbol=\"" + text + "\"");
+    if (find_symbol(*symbol) != kNone) throw std::invalid_argument("symbols has a duplicate: symbol=\"" + text + "\"");
+    add_handle(*symbol);
+  }
+}
+
+void InstrumentTable::reserve_ids(std::uint32_t max_instruments) {
+  if (!is_filtered_ && max_instruments > instruments_.capacity()) reserve_handles(max_instruments);
+  unbind_all();
+  handles_.resize(max_instruments, kNone);
+}
+
+void InstrumentTable::reserve_handles(std::size_t capacity) {
+  instruments_.reserve(capacity);
+  ids_.reserve(capacity);
+  // A filtered snapshot looks up mostly absent symbols, which a sparser table rejects without a comparison.
+  const std::size_t buckets_per_handle = is_filtered_ ? 8 : 2;
+  buckets_.assign(std::bit_ceil(buckets_per_handle * instruments_.capacity() + 1), kNone);
+  for (std::uint32_t handle = 0; handle < instruments_.size(); ++handle) {
+    buckets_[find_bucket(instruments_[handle].symbol)] = handle;
+  }
+}
+
+std::uint32_t InstrumentTable::add_handle(const Symbol& symbol) {
+  // Only a subscriber that outlives feed sessions with different symbols can exceed max_instruments handles.
+  if (instruments_.size() == instruments_.capacity()) reserve_handles(2 * instruments_.size() + 1);
+  const auto handle = static_cast<std::uint32_t>(instruments_.size());
+  buckets_[find_bucket(symbol)] = handle;
+  instruments_.push_back({.symbol = symbol});
+  ids_.push_back(kNone);
+  return handle;
+}
+
+std::size_t InstrumentTable::find_bucket(const Symbol& symbol) const noexcept {
+  const std::size_t mask = buckets_.size() - 1;
+  std::size_t bucket = hash_symbol(symbol) & mask;
+  while (buckets_[bucket] != kNone && instruments_[buckets_[bucket]].symbol != symbol) bucket = (bucket + 1) & mask;
+  return bucket;
+}
+
+std::uint32_t InstrumentTable::find_symbol(const Symbol& symbol) const noexcept {
+  return buckets_[find_bucket(symbol)];
+}
+
+std::uint32_t InstrumentTable::resolve_symbol(const Symbol& symbol) noexcept {
+  const std::uint32_t handle = find_symbol(symbol);
+  return handle != kNone || is_filtered_ ? handle : add_handle(symbol);
+}
+
+void InstrumentTable::bind(std::uint32_t handle, std::uint32_t instrument_id) noexcept {
+  if (ids_[handle] != kNone) handles_[ids_[handle]] = kNone;
+  ids_[handle] = instrument_id;
+  handles_[instrument_id] = handle;
+}
+
+void InstrumentTable::unbind_all() noexcept {
+  for (std::uint32_t& instrument_id : ids_) {
+    if (instrument_id != kNone) handles_[instrument_id] = kNone;
+    instrument_id = kNone;
+  }
+}
+
+bool InstrumentTable::accept_definition(const Update& definition) noexcept {
+  const std::uint32_t bound_handle = handles_[definition.instrument_id];
+  if (bound_handle != kNone) return instruments_[bound_handle].symbol == definition.symbol;
+  const std::uint32_t handle = resolve_symbol(definition.symbol);
+  if (handle == kNone) return true;
+  if (ids_[handle] != kNone) return false;
+  bind(handle, definition.instrument_id);
+  instruments_[handle].state = {};
+  return true;
+}
+
+}  // namespace furlong

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "furlong/detail/poll_batch.hpp"
+
+namespace furlong {
+
+// A subscriber's private state: one entry for each handle, and the bindings between handles and the epoch's ids.
+class InstrumentTable {
+ public:
+  static constexpr std::uint32_t kNone = 0xFFFF'FFFF;
+
+  // No symbols subscribes to everything. Throws std::invalid_argument for a bad or repeated symbol.
+  explicit InstrumentTable(const std::vector<std::string>& symbols);
+
+  // Allocates for a segment with this many ids, so that the data path does not, and removes all bindings.
+  void reserve_ids(std::uint32_t max_instruments);
+
+  [[nodiscard]] bool is_filtered() const noexcept { return is_filtered_; }
+  [[nodiscard]] std::span<detail::SubscribedInstrument> get_instruments() noexcept { return instruments_; }
+
+  // These return a handle's index, or kNone.
+  [[nodiscard]] std::uint32_t find_symbol(const Symbol& symbol) const noexcept;
+  // Without a filter, a new symbol gets the next handle.
+  [[nodiscard]] std::uint32_t resolve_symbol(const Symbol& symbol) noexcept;
+  [[nodiscard]] std::uint32_t get_handle(std::uint32_t instrument_id) const noexcept { return handles_[instrument_id]; }
+
+  [[nodiscard]] std::uint32_t get_id(std::uint32_t handle) const noexcept { return ids_[handle]; }
+  // Takes `handle` away from the id that it had, if any. `instrument_id` must be unbound.
+  void bind(std::uint32_t handle, std::uint32_t instrument_id) noexcept;
+  void unbind_all() noexcept;
+
+  // Binds a subscribed symbol at its first definition. False if the definition contradicts a binding, which only a
+  // snapshot can resolve: the symbol's state may then include updates that this subscriber filtered out.
+  [[nodiscard]] bool accept_definition(const Update& definition) noexcept;
+
+ private:
+  [[nodiscard]] std::size_t find_bucket(const Symbol& symbol) const noexcept;
+  void reserve_handles(std::size_t capacity);
+  std::uint32_t add_handle(const Symbol& symbol);
+
+  bool is_filtered_;
+  std::vector<detail::SubscribedInstrument> instruments_;
+  std::vector<std::uint32_t> ids_;      // By handle.
+  std::vector<std::uint32_t> handles_;  // By id.
+  // Handles by symbol, with linear probing. A node-based map would allocate when a symbol is defined mid-day.
+  std::vector<std::uint32_t> buckets_;
+};
+
+}  // namespace furlong

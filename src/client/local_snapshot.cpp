@@ -1,0 +1,108 @@
+#include "client/local_snapshot.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::uint32_t kNone = InstrumentTable::kNone;
+
+bool has_same_content(InstrumentState left, const InstrumentState& right) noexcept {
+  left.sequence = right.sequence;
+  return left == right;
+}
+
+}  // namespace
+
+void LocalSnapshot::reserve(std::uint32_t max_instruments) {
+  const std::size_t capacity = table_.is_filtered() ? table_.get_instruments().size() : max_instruments;
+  is_changed_.resize(std::max(capacity, is_changed_.size()));
+  changed_.reserve(capacity);
+}
+
+std::optional<StreamState> LocalSnapshot::take(const SegmentView& view, const StreamPosition& previous,
+                                               bool accepts_lower_epoch) noexcept {
+  view_ = &view;
+  previous_ = previous;
+  accepts_lower_epoch_ = accepts_lower_epoch;
+  const std::optional<StreamState> state = view.copy_table(*this);
+  if (!state || (is_same_epoch_ && state->next_sequence < previous.next_sequence)) return std::nullopt;
+  collect_changes(*state);
+  return state;
+}
+
+bool LocalSnapshot::begin(const StreamState& checkpoint) noexcept {
+  if (checkpoint.epoch < previous_.epoch && !accepts_lower_epoch_) return false;
+  is_same_epoch_ = checkpoint.epoch == previous_.epoch;
+  feed_gap_ = checkpoint.feed_gap;
+  next_handle_ = 0;
+  table_.unbind_all();
+  return true;
+}
+
+bool LocalSnapshot::needs_entry(std::uint32_t instrument_id) const noexcept {
+  // A torn symbol is harmless: the definition that is being written is part of the replay.
+  return !table_.is_filtered() || table_.find_symbol(view_->peek_symbol(instrument_id)) != kNone;
+}
+
+void LocalSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept {
+  if (entry.is_defined == 0) return;
+  // Handles are usually in the order of ids, which saves the hash lookup.
+  const auto instruments = table_.get_instruments();
+  const bool is_next = next_handle_ < instruments.size() && instruments[next_handle_].symbol == entry.symbol;
+  const std::uint32_t handle = is_next ? next_handle_ : table_.resolve_symbol(entry.symbol);
+  if (handle == kNone) return;
+  next_handle_ = handle + 1;
+
+  InstrumentState& state = table_.get_instruments()[handle].state;
+  if (table_.get_id(handle) != kNone) {
+    // Two ids have this symbol. The higher one wins, unless only the lower one was restated after a feed gap.
+    const auto is_valid = [&](const InstrumentState& candidate) {
+      return (detail::get_valid_fields(candidate, feed_gap_) & kDefinitionValid) != 0;
+    };
+    if (is_valid(state) && !is_valid(entry)) return;
+    mark_changed(handle);
+  }
+  table_.bind(handle, instrument_id);
+  if (!is_same_epoch_ && !has_same_content(state, entry)) mark_changed(handle);
+  state = entry;
+}
+
+bool LocalSnapshot::on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept {
+  const Update& update = record.update;
+  std::uint32_t handle = table_.get_handle(update.instrument_id);
+  if (handle != kNone && table_.get_instruments()[handle].state.sequence >= record.sequence) return true;
+  if (update.kind == UpdateKind::kDefinition) {
+    if (!table_.accept_definition(update)) return false;
+    handle = table_.get_handle(update.instrument_id);
+  }
+  if (handle == kNone) return true;
+  detail::apply_update(table_.get_instruments()[handle].state, update, record.sequence, feed_gap);
+  if (!is_same_epoch_) mark_changed(handle);
+  return true;
+}
+
+void LocalSnapshot::mark_changed(std::uint32_t handle) noexcept {
+  if (handle >= is_changed_.size()) is_changed_.resize(2 * std::size_t{handle} + 1);
+  is_changed_[handle] = 1;
+}
+
+void LocalSnapshot::collect_changes(const StreamState& state) noexcept {
+  // A feed gap changes the validity of every instrument without touching its entry.
+  const bool is_all_changed = is_same_epoch_ ? state.feed_gap.sequence >= previous_.next_sequence
+                                             : state.feed_gap.sequence != 0 || previous_.feed_gap.sequence != 0;
+  const auto instruments = table_.get_instruments();
+  is_changed_.resize(std::max(instruments.size(), is_changed_.size()));
+  changed_.clear();
+  for (std::uint32_t handle = 0; handle < instruments.size(); ++handle) {
+    InstrumentState& entry = instruments[handle].state;
+    bool is_changed = std::exchange(is_changed_[handle], 0) != 0;
+    if (table_.get_id(handle) != kNone) {
+      is_changed = is_changed || is_all_changed || (is_same_epoch_ && entry.sequence >= previous_.next_sequence);
+    } else if (entry.is_defined != 0) {
+      entry = {};
+      is_changed = true;
+    }
+    if (is_changed) changed_.push_back({handle});
+  }
+}
+
+}  // namespace furlong

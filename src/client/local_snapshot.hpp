@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "client/instrument_table.hpp"
+#include "segment/segment_view.hpp"
+
+namespace furlong {
+
+// Brings an InstrumentTable to the segment's exact state, and tracks which instruments that changed.
+class LocalSnapshot {
+ public:
+  explicit LocalSnapshot(InstrumentTable& table) : table_(table) {}
+
+  void reserve(std::uint32_t max_instruments);
+
+  // `previous` is where the table was last exact. Fails for a segment that is behind it, except that with
+  // accepts_lower_epoch any other epoch will do. After a failure the table is not exact.
+  [[nodiscard]] std::optional<StreamState> take(const SegmentView& view, const StreamPosition& previous,
+                                                bool accepts_lower_epoch) noexcept;
+
+  // Those of the last successful take().
+  [[nodiscard]] std::span<const InstrumentHandle> get_changed_instruments() const noexcept { return changed_; }
+
+ private:
+  friend class SegmentView;  // The sink of SegmentView::copy_table:
+  bool begin(const StreamState& checkpoint) noexcept;
+  bool needs_entry(std::uint32_t instrument_id) const noexcept;
+  void on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept;
+  bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
+
+  void mark_changed(std::uint32_t handle) noexcept;
+  void collect_changes(const StreamState& state) noexcept;
+
+  InstrumentTable& table_;
+  const SegmentView* view_ = nullptr;
+  StreamPosition previous_;
+  bool accepts_lower_epoch_ = false;
+  bool is_same_epoch_ = false;
+  detail::FeedGapMark feed_gap_;
+  std::uint32_t next_handle_ = 0;
+  std::vector<std::uint8_t> is_changed_;  // By handle. It accumulates over failed attempts.
+  std::vector<InstrumentHandle> changed_;
+};
+
+}  // namespace furlong

@@ -1,0 +1,44 @@
+#include "furlong/subscriber.hpp"
+
+#include "client/subscriber_core.hpp"
+
+namespace furlong {
+
+Subscriber::Subscriber(const SubscriberOptions& options) : Subscriber(options, nullptr) {}
+
+Subscriber::Subscriber(const SubscriberOptions& options, std::unique_ptr<SegmentProvider> provider)
+    : core_(std::make_unique<SubscriberCore>(options, std::move(provider))), batch_(&core_->get_batch()) {}
+
+Subscriber::Subscriber(Subscriber&&) noexcept = default;
+Subscriber& Subscriber::operator=(Subscriber&&) noexcept = default;
+Subscriber::~Subscriber() = default;
+
+detail::PollStep Subscriber::advance_poll() noexcept { return core_->advance_poll(); }
+
+void Subscriber::wait(std::int64_t timeout_ns) noexcept { core_->wait(timeout_ns); }
+
+Status Subscriber::get_status() const noexcept { return core_->get_status(batch_->clock()); }
+
+InstrumentState Subscriber::get_last_state(InstrumentHandle instrument) const noexcept {
+  if (instrument.index >= batch_->instrument_count) return {};
+  InstrumentState state = batch_->instruments[instrument.index].state;
+  state.valid_fields = detail::get_valid_fields(state, batch_->feed_gap);
+  return state;
+}
+
+std::optional<InstrumentHandle> Subscriber::find_instrument(std::string_view symbol) const noexcept {
+  const std::optional<Symbol> parsed = Symbol::parse(symbol);
+  const std::uint32_t handle = parsed ? core_->get_table().find_symbol(*parsed) : InstrumentTable::kNone;
+  return handle != InstrumentTable::kNone ? std::optional(InstrumentHandle{handle}) : std::nullopt;
+}
+
+std::string_view Subscriber::get_symbol(InstrumentHandle instrument) const noexcept {
+  if (instrument.index >= batch_->instrument_count) return {};
+  return batch_->instruments[instrument.index].symbol.get_text();
+}
+
+std::int64_t Subscriber::get_max_age_ns() const noexcept { return core_->get_max_age_ns(); }
+
+std::string Subscriber::describe_staleness() const { return core_->describe_staleness(); }
+
+}  // namespace furlong

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "client/batch_reader.hpp"
+#include "client/instrument_table.hpp"
+#include "client/local_snapshot.hpp"
+#include "furlong/subscriber.hpp"
+#include "segment/segment_provider.hpp"
+#include "segment/statistics_file.hpp"
+
+namespace furlong {
+
+// The steps of a poll: read a batch, recover from a gap, and derive the status from the clock.
+class SubscriberCore {
+ public:
+  // Without a provider it reads the segment file and publishes its counters.
+  SubscriberCore(const SubscriberOptions& options, std::unique_ptr<SegmentProvider> provider);
+
+  [[nodiscard]] detail::PollStep advance_poll() noexcept;
+  void wait(std::int64_t timeout_ns) noexcept;
+
+  [[nodiscard]] detail::PollBatch& get_batch() noexcept { return batch_; }
+  [[nodiscard]] const InstrumentTable& get_table() const noexcept { return table_; }
+  [[nodiscard]] Status get_status(std::int64_t now_ns) const noexcept;
+  [[nodiscard]] std::int64_t get_max_age_ns() const noexcept { return max_age_ns_; }
+  [[nodiscard]] std::string describe_staleness() const;
+
+ private:
+  enum class Stage : std::uint8_t { kRead, kDeliver, kRecover, kReportSnapshot, kReportStatus, kFinish };
+
+  [[nodiscard]] detail::PollStep read_batch() noexcept;
+  [[nodiscard]] detail::PollStep finish_batch() noexcept;
+  [[nodiscard]] detail::PollStep recover() noexcept;
+  [[nodiscard]] detail::PollStep report_status() noexcept;
+  [[nodiscard]] detail::PollStep change_status(Status status) noexcept;
+  [[nodiscard]] bool is_too_late() const noexcept;
+  [[nodiscard]] bool has_work(std::int64_t now_ns) const noexcept;
+  void publish_position() noexcept;
+  void publish_instruments() noexcept;
+  void check_segment() noexcept;
+  void attach();
+
+  SubscriberOptions options_;
+  bool publishes_counters_;
+  std::unique_ptr<SegmentProvider> provider_;
+  InstrumentTable table_;
+  BatchReader reader_{table_};
+  LocalSnapshot snapshot_{table_};
+  detail::PollBatch batch_;
+
+  Stage stage_ = Stage::kRead;
+  std::int64_t now_ns_ = 0;
+  std::optional<SegmentView> view_;
+  std::optional<GapCause> gap_cause_ = GapCause::kHostRecovery;  // Set from a gap until its snapshot.
+  bool has_feed_gap_ = false;
+  std::int64_t max_age_ns_ = 0;
+  std::int64_t max_lag_ns_ = 0;
+  std::int64_t stale_since_ns_ = kNoTimeNs;   // When a poll first found the subscriber not live.
+  std::int64_t replay_since_ns_ = kNoTimeNs;  // The last poll that started without a known backlog.
+  std::int64_t next_snapshot_ns_ = kNoTimeNs;
+  std::int64_t next_segment_check_ns_ = kNoTimeNs;
+  std::string attach_error_;
+
+  std::unique_ptr<Counters> private_counters_ = std::make_unique<Counters>();
+  std::unique_ptr<StatisticsFile> statistics_file_;
+  Counters* counters_ = private_counters_.get();
+};
+
+}  // namespace furlong

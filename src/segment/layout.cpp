@@ -1,0 +1,66 @@
+#include "segment/layout.hpp"
+
+#include <cstring>
+#include <stdexcept>
+#include <string>
+
+namespace furlong {
+namespace {
+
+std::size_t get_index_offset(const SegmentGeometry& geometry) noexcept {
+  return kSegmentHeaderSize + geometry.ring_slots * sizeof(Slot);
+}
+
+std::size_t get_table_offset(const SegmentGeometry& geometry) noexcept {
+  return get_index_offset(geometry) + std::max(geometry.ring_slots * sizeof(std::uint32_t), sizeof(TableEntry));
+}
+
+}  // namespace
+
+std::size_t get_segment_size(const SegmentGeometry& geometry) noexcept {
+  return get_table_offset(geometry) + geometry.max_instruments * sizeof(TableEntry);
+}
+
+void validate_geometry(const SegmentGeometry& geometry) {
+  using std::to_string;
+  if (geometry.magic != kSegmentMagic) throw std::runtime_error("not a Furlong segment: wrong magic number");
+  if (geometry.format_version != kSegmentFormatVersion) {
+    throw std::runtime_error("unsupported segment format: segment_version=" + to_string(geometry.format_version) +
+                             " supported_version=" + to_string(kSegmentFormatVersion) +
+                             "; link the client library of the release that the host's writer runs");
+  }
+  if (!std::has_single_bit(geometry.ring_slots) || geometry.ring_slots < kMinRingSlots ||
+      geometry.ring_slots > kMaxRingSlots || geometry.max_instruments == 0 ||
+      geometry.max_instruments > kMaxInstrumentLimit || geometry.max_age_ns <= 0 ||
+      geometry.max_age_ns > kMaxAgeLimitNs) {
+    throw std::runtime_error("invalid segment geometry: ring_slots=" + to_string(geometry.ring_slots) +
+                             " max_instruments=" + to_string(geometry.max_instruments) +
+                             " max_age_ns=" + to_string(geometry.max_age_ns));
+  }
+}
+
+void initialize_segment(std::span<std::byte> memory, const SegmentGeometry& geometry) noexcept {
+  auto& header = *reinterpret_cast<SegmentHeader*>(memory.data());
+  header.geometry = geometry;
+  header.generation = 1;
+  header.checkpoints[0].value = StreamState{};
+}
+
+SegmentLayout::SegmentLayout(std::span<std::byte> memory) {
+  const auto require_size = [&](std::size_t expected_size) {
+    if (memory.size() >= expected_size) return;
+    throw std::runtime_error("truncated segment: size_bytes=" + std::to_string(memory.size()) +
+                             " expected_bytes=" + std::to_string(expected_size));
+  };
+  require_size(sizeof(geometry_));
+  std::memcpy(&geometry_, memory.data(), sizeof(geometry_));
+  validate_geometry(geometry_);
+  require_size(get_segment_size(geometry_));
+  lap_shift_ = std::countr_zero(geometry_.ring_slots);
+  header_ = reinterpret_cast<SegmentHeader*>(memory.data());
+  slots_ = reinterpret_cast<Slot*>(memory.data() + kSegmentHeaderSize);
+  index_ = reinterpret_cast<std::uint32_t*>(memory.data() + get_index_offset(geometry_));
+  table_ = reinterpret_cast<TableEntry*>(memory.data() + get_table_offset(geometry_));
+}
+
+}  // namespace furlong

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "furlong/clock.hpp"
+#include "furlong/instrument_state.hpp"
+#include "segment/seqlock.hpp"
+#include "segment/stream_state.hpp"
+
+// The bytes of a segment: header, ring, id index, state table. docs/segment-format.md is the contract.
+namespace furlong {
+
+static_assert(std::endian::native == std::endian::little);
+
+inline constexpr std::uint64_t kSegmentMagic = 0x4745'5347'4C52'5546;  // "FURLGSEG"
+inline constexpr std::uint32_t kSegmentFormatVersion = 1;
+inline constexpr std::uint64_t kMinRingSlots = 16;
+inline constexpr std::uint64_t kMaxRingSlots = std::uint64_t{1} << 28U;
+inline constexpr std::uint32_t kMaxInstrumentLimit = (1U << 24U) - 2;
+inline constexpr std::int64_t kMaxAgeLimitNs = 86'400 * kSecondNs;
+
+// Constant for the lifetime of a segment file.
+struct SegmentGeometry {
+  std::uint64_t magic = kSegmentMagic;
+  std::uint32_t format_version = kSegmentFormatVersion;
+  std::uint32_t max_instruments = 0;
+  std::uint64_t stream_id = 0;
+  std::uint64_t ring_slots = 0;
+  std::int64_t max_age_ns = 0;
+  friend bool operator==(const SegmentGeometry&, const SegmentGeometry&) = default;
+};
+
+// Groups are 128 bytes apart because processors fetch cache lines in pairs, and readers spin on the cursor.
+struct SegmentHeader {
+  SegmentGeometry geometry;
+  alignas(128) std::uint64_t cursor;      // Every position below it is committed.
+  alignas(128) std::uint64_t generation;  // Odd while the table is not usable.
+  // The table includes every record before checkpoint number n, which is in checkpoints[n % 2]. With two copies, a
+  // writer that dies in one leaves the other.
+  alignas(128) std::uint64_t checkpoint_number;
+  alignas(128) std::array<Versioned<StreamState>, 2> checkpoints;
+};
+
+// The version of the slot at ring position p is p + 1.
+struct alignas(64) Slot : Versioned<Record> {};
+static_assert(sizeof(Slot) == 64);
+
+// state.sequence is the version.
+struct alignas(128) TableEntry {
+  InstrumentState state;
+};
+static_assert(sizeof(TableEntry) == 128);
+
+// An id index entry is (lap << 24) | key. The key is instrument_id + 1 for a plain update, and 0 for a record that
+// every reader must see.
+inline constexpr unsigned kIndexKeyBits = 24;
+
+inline constexpr std::size_t kSegmentHeaderSize = 4096;
+static_assert(sizeof(SegmentHeader) <= kSegmentHeaderSize);
+
+[[nodiscard]] std::size_t get_segment_size(const SegmentGeometry& geometry) noexcept;
+
+// Throws std::runtime_error unless `geometry` is of this format version and within its limits.
+void validate_geometry(const SegmentGeometry& geometry);
+
+// Makes zeroed memory of get_segment_size(geometry) bytes, aligned to 128, a segment that has no table yet.
+void initialize_segment(std::span<std::byte> memory, const SegmentGeometry& geometry) noexcept;
+
+// Typed pointers into a segment, from a private copy of its geometry.
+class SegmentLayout {
+ public:
+  SegmentLayout() = default;
+  // Throws std::runtime_error unless `memory` is a whole segment. It is written only through a SegmentWriter.
+  explicit SegmentLayout(std::span<std::byte> memory);
+
+  [[nodiscard]] const SegmentGeometry& get_geometry() const noexcept { return geometry_; }
+  [[nodiscard]] std::uint32_t get_index_lap(std::uint64_t position) const noexcept {
+    return static_cast<std::uint32_t>(position >> lap_shift_) << kIndexKeyBits;
+  }
+
+ protected:
+  [[nodiscard]] std::uint64_t get_offset(std::uint64_t position) const noexcept {
+    return position & (geometry_.ring_slots - 1);
+  }
+
+  SegmentGeometry geometry_;
+  unsigned lap_shift_ = 0;
+  SegmentHeader* header_ = nullptr;
+  Slot* slots_ = nullptr;
+  std::uint32_t* index_ = nullptr;
+  TableEntry* table_ = nullptr;
+};
+
+}  // namespace furlong

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <string>
+#include <utility>
+
+namespace furlong {
+
+// Throws std::system_error for errno, with `message` before the error's text.
+[[noreturn]] void throw_errno(const std::string& message);
+
+// Owns a file descriptor.
+class FileDescriptor {
+ public:
+  FileDescriptor() = default;
+  explicit FileDescriptor(int descriptor) noexcept : descriptor_(descriptor) {}
+  FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  FileDescriptor& operator=(FileDescriptor&& other) noexcept {
+    std::swap(descriptor_, other.descriptor_);
+    return *this;
+  }
+  ~FileDescriptor();
+
+  [[nodiscard]] int get() const noexcept { return descriptor_; }
+  [[nodiscard]] bool is_open() const noexcept { return descriptor_ >= 0; }
+
+ private:
+  int descriptor_ = -1;
+};
+
+// Owns a shared mapping of a file, with its pages already faulted in.
+class Mapping {
+ public:
+  enum class Access : bool { kReadOnly, kReadWrite };
+
+  Mapping() = default;
+  // `path` is for error messages.
+  Mapping(const FileDescriptor& descriptor, std::size_t size, Access access, const std::string& path);
+  Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
+  Mapping& operator=(Mapping&& other) noexcept {
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~Mapping();
+
+  [[nodiscard]] std::span<std::byte> get_bytes() const noexcept { return bytes_; }
+
+ private:
+  std::span<std::byte> bytes_;
+};
+
+// Reserves the blocks of a new file, so that a full filesystem is an error here and never SIGBUS later.
+void allocate_file(const FileDescriptor& descriptor, std::size_t size, const std::string& path);
+
+}  // namespace furlong

@@ -1,0 +1,169 @@
+#include "segment/segment_file.hpp"
+
+#include <fcntl.h>
+#include <grp.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <filesystem>
+#include <stdexcept>
+#include <vector>
+
+#include "core/stream_name.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr mode_t kSegmentMode = 0640;
+// Readers create their files here. Setgid makes those readable by the group, and sticky protects them from each other.
+constexpr mode_t kStatisticsDirectoryMode = S_ISGID | S_ISVTX | 0770;
+constexpr int kOpenFlags = O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK;
+
+struct stat get_file_status(const FileDescriptor& descriptor, const std::string& path) {
+  struct stat status {};
+  if (fstat(descriptor.get(), &status) != 0) throw_errno("fstat failed: path=" + path);
+  return status;
+}
+
+// The directory may be world-writable, so another user can have created the path first.
+void require_ownership(const FileDescriptor& descriptor, const std::string& path) {
+  const uid_t owner_id = get_file_status(descriptor, path).st_uid;
+  if (owner_id == geteuid()) return;
+  throw std::runtime_error("the file belongs to another user: path=" + path + " owner_uid=" + std::to_string(owner_id) +
+                           " writer_uid=" + std::to_string(geteuid()) + "; remove it or run as that user");
+}
+
+gid_t find_group_id(const std::string& name) {
+  if (name.empty()) return getegid();
+  group entry{};
+  group* result = nullptr;
+  std::vector<char> buffer(std::size_t{1} << 20U);
+  getgrnam_r(name.c_str(), &entry, buffer.data(), buffer.size(), &result);
+  if (result == nullptr) throw std::runtime_error("no such group: segment_group=" + name);
+  return entry.gr_gid;
+}
+
+void set_permissions(const FileDescriptor& descriptor, const std::string& path, gid_t group_id, mode_t mode) {
+  require_ownership(descriptor, path);
+  if (fchown(descriptor.get(), static_cast<uid_t>(-1), group_id) != 0 || fchmod(descriptor.get(), mode) != 0) {
+    throw_errno("cannot set permissions (the writer must be a member of segment_group): path=" + path +
+                " gid=" + std::to_string(group_id));
+  }
+}
+
+// The lock has a file of its own, which readers cannot open, so that none can hold it.
+FileDescriptor take_writer_lock(const std::string& path) {
+  FileDescriptor lock(open(path.c_str(), O_RDWR | O_CREAT | kOpenFlags, 0600));
+  if (!lock.is_open()) throw_errno("cannot open the writer lock: path=" + path);
+  require_ownership(lock, path);
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno != EWOULDBLOCK) throw_errno("flock failed: path=" + path);
+  throw std::runtime_error("the segment already has a writer: lock_path=" + path +
+                           "; stop that publisher or receiver, or give this host another directory");
+}
+
+void create_statistics_directory(const std::string& path, gid_t group_id) {
+  if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) throw_errno("mkdir failed: path=" + path);
+  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | kOpenFlags));
+  if (!directory.is_open()) throw_errno("cannot open the statistics directory: path=" + path);
+  set_permissions(directory, path, group_id, kStatisticsDirectoryMode);
+}
+
+FileDescriptor create_segment(const std::string& path, const SegmentGeometry& geometry, gid_t group_id) {
+  const std::string temporary_path = path + ".new";
+  unlink(temporary_path.c_str());
+  unlink(path.c_str());  // Frees its memory first, unless a reader maps it.
+  FileDescriptor descriptor(open(temporary_path.c_str(), O_RDWR | O_CREAT | O_EXCL | kOpenFlags, 0600));
+  if (!descriptor.is_open()) throw_errno("cannot create the segment: path=" + temporary_path);
+  allocate_file(descriptor, get_segment_size(geometry), temporary_path);
+  // Populating the whole file here spares each reader a share of the first page faults.
+  const Mapping mapping(descriptor, get_segment_size(geometry), Mapping::Access::kReadWrite, temporary_path);
+  initialize_segment(mapping.get_bytes(), geometry);
+  set_permissions(descriptor, temporary_path, group_id, kSegmentMode);
+  if (rename(temporary_path.c_str(), path.c_str()) != 0) throw_errno("cannot replace the segment: path=" + path);
+  return descriptor;
+}
+
+}  // namespace
+
+std::string resolve_segment_directory(const std::string& directory) {
+  if (!directory.empty()) return directory;
+  const char* const value = secure_getenv("FURLONG_DIRECTORY");
+  return value != nullptr && *value != '\0' ? value : "/dev/shm";
+}
+
+std::string get_stream_path(const std::string& directory, const std::string& stream, const std::string& suffix) {
+  validate_stream_name(stream);
+  return directory + "/furlong-" + stream + suffix;
+}
+
+SegmentFile::SegmentFile(std::string path, const FileDescriptor& descriptor, Mapping::Access access)
+    : path_(std::move(path)) {
+  const struct stat status = get_file_status(descriptor, path_);
+  if (!S_ISREG(status.st_mode) || status.st_size == 0) throw std::runtime_error("not a Furlong segment: path=" + path_);
+  if ((status.st_mode & S_IWOTH) != 0) throw std::runtime_error("the segment is world-writable: path=" + path_);
+  device_ = status.st_dev;
+  inode_ = status.st_ino;
+  mapping_ = Mapping(descriptor, static_cast<std::size_t>(status.st_size), access, path_);
+  try {
+    view_ = SegmentView(mapping_.get_bytes());
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(std::string(error.what()) + " (path=" + path_ + ")");
+  }
+}
+
+std::optional<SegmentFile> SegmentFile::reuse_file(const std::string& path, const SegmentGeometry& geometry,
+                                                   gid_t group_id) {
+  const FileDescriptor descriptor(open(path.c_str(), O_RDWR | kOpenFlags));
+  SegmentGeometry existing;
+  if (!descriptor.is_open() || pread(descriptor.get(), &existing, sizeof(existing), 0) != sizeof(existing) ||
+      existing != geometry ||
+      static_cast<std::size_t>(get_file_status(descriptor, path).st_size) != get_segment_size(geometry)) {
+    return std::nullopt;
+  }
+  set_permissions(descriptor, path, group_id, kSegmentMode);
+  return SegmentFile(path, descriptor, Mapping::Access::kReadWrite);
+}
+
+SegmentFile SegmentFile::open_for_writer(const WriterOptions& options) {
+  const auto get_path = [&](const char* suffix) { return get_stream_path(options.directory, options.stream, suffix); };
+  const SegmentGeometry geometry{.max_instruments = options.max_instruments,
+                                 .stream_id = get_stream_id(options.stream),
+                                 .ring_slots = options.ring_slots,
+                                 .max_age_ns = options.max_age_ns};
+  validate_geometry(geometry);
+  const gid_t group_id = find_group_id(options.group);
+  std::filesystem::create_directories(options.directory);
+  FileDescriptor lock = take_writer_lock(get_path(".lock"));
+  create_statistics_directory(get_path(".statistics"), group_id);
+
+  const std::string path = get_path(".segment");
+  std::optional<SegmentFile> file = reuse_file(path, geometry, group_id);
+  if (!file) file = SegmentFile(path, create_segment(path, geometry, group_id), Mapping::Access::kReadWrite);
+  file->lock_ = std::move(lock);
+  return std::move(*file);
+}
+
+std::optional<SegmentFile> SegmentFile::open_for_reader(const std::string& directory, const std::string& stream) {
+  const std::string path = get_stream_path(directory, stream, ".segment");
+  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | kOpenFlags));
+  if (!descriptor.is_open()) {
+    if (errno == ENOENT) return std::nullopt;
+    throw_errno("cannot open the segment (readers must be members of segment_group): path=" + path);
+  }
+  SegmentFile file(path, descriptor, Mapping::Access::kReadOnly);
+  if (file.view_.get_geometry().stream_id != get_stream_id(stream)) {
+    throw std::runtime_error("the segment belongs to another stream: path=" + path + " stream=" + stream);
+  }
+  return file;
+}
+
+bool SegmentFile::is_current() const noexcept {
+  struct stat status {};
+  return lstat(path_.c_str(), &status) == 0 && status.st_dev == device_ && status.st_ino == inode_;
+}
+
+}  // namespace furlong

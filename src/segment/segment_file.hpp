@@ -1,0 +1,59 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "segment/mapping.hpp"
+#include "segment/segment_view.hpp"
+
+namespace furlong {
+
+// `directory` if it is not empty, or else $FURLONG_DIRECTORY, or else /dev/shm.
+[[nodiscard]] std::string resolve_segment_directory(const std::string& directory);
+
+// <directory>/furlong-<stream><suffix>. Throws std::invalid_argument for a bad stream name.
+[[nodiscard]] std::string get_stream_path(const std::string& directory, const std::string& stream,
+                                          const std::string& suffix);
+
+// A mapped segment file. A file is complete before it gets its name, and its size never changes.
+class SegmentFile {
+ public:
+  struct WriterOptions {
+    std::string directory;
+    std::string stream;
+    std::uint64_t ring_slots = 0;
+    std::uint32_t max_instruments = 0;
+    std::int64_t max_age_ns = 0;
+    std::string group;  // Empty: the process's own.
+  };
+
+  // Takes the stream's writer lock for the lifetime of the result. Keeps an existing file of the same geometry, so that
+  // its readers stay attached, and replaces any other. Also creates the statistics directory.
+  [[nodiscard]] static SegmentFile open_for_writer(const WriterOptions& options);
+
+  // Empty if the file does not exist. Throws std::runtime_error if it is not a readable segment of `stream`.
+  [[nodiscard]] static std::optional<SegmentFile> open_for_reader(const std::string& directory,
+                                                                  const std::string& stream);
+
+  [[nodiscard]] std::span<std::byte> get_bytes() const noexcept { return mapping_.get_bytes(); }
+  [[nodiscard]] const SegmentView& get_view() const noexcept { return view_; }
+  // False once the path was removed or names another file. One system call.
+  [[nodiscard]] bool is_current() const noexcept;
+
+ private:
+  SegmentFile(std::string path, const FileDescriptor& descriptor, Mapping::Access access);
+  [[nodiscard]] static std::optional<SegmentFile> reuse_file(const std::string& path, const SegmentGeometry& geometry,
+                                                             gid_t group_id);
+
+  std::string path_;
+  dev_t device_ = 0;
+  ino_t inode_ = 0;
+  FileDescriptor lock_;  // Declared before the mapping, so that it is released after it.
+  Mapping mapping_;
+  SegmentView view_;
+};
+
+}  // namespace furlong

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "segment/segment_file.hpp"
+
+namespace furlong {
+
+// Finds a host's segment for a read-only user, and finds it again after the file was replaced.
+class SegmentProvider {
+ public:
+  virtual ~SegmentProvider() = default;
+
+  // A segment other than the one returned last, if there is one now. That invalidates the earlier view.
+  // Throws std::runtime_error for a segment that cannot be read; the earlier view then stays valid.
+  [[nodiscard]] virtual std::optional<SegmentView> find_new_segment() = 0;
+};
+
+class FileSegmentProvider final : public SegmentProvider {
+ public:
+  FileSegmentProvider(std::string directory, std::string stream)
+      : directory_(std::move(directory)), stream_(std::move(stream)) {}
+
+  std::optional<SegmentView> find_new_segment() override {
+    if (file_ && file_->is_current()) return std::nullopt;
+    std::optional<SegmentFile> file = SegmentFile::open_for_reader(directory_, stream_);
+    if (!file) return std::nullopt;
+    file_ = std::move(file);
+    return file_->get_view();
+  }
+
+ private:
+  std::string directory_;
+  std::string stream_;
+  std::optional<SegmentFile> file_;
+};
+
+}  // namespace furlong

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "segment/layout.hpp"
+
+namespace furlong {
+
+// Read-only access to a segment. No function waits without bound, since the writer may be dead.
+class SegmentView : public SegmentLayout {
+ public:
+  using SegmentLayout::SegmentLayout;
+
+  [[nodiscard]] std::uint64_t load_cursor() const noexcept {
+    return load_shared(header_->cursor, std::memory_order_acquire);  // Pairs with the store in SegmentWriter::commit.
+  }
+
+  // `position` must be below a cursor that the caller loaded. False if the slot was overwritten.
+  [[nodiscard]] bool read_record(std::uint64_t position, Record& record) const noexcept {
+    return slots_[get_offset(position)].read(position + 1, record);
+  }
+  void prefetch_record(std::uint64_t position) const noexcept { __builtin_prefetch(&slots_[get_offset(position)]); }
+
+  // The key of `position`, or a value of at least 2^24 if a later lap overwrote it. The lap tag repeats after 256
+  // laps, so a run of keys counts only once read_record has succeeded for a position after it.
+  [[nodiscard]] std::uint32_t load_index_key(std::uint64_t position) const noexcept {
+    return load_shared(index_[get_offset(position)], std::memory_order_relaxed) ^ get_index_lap(position);
+  }
+
+  // False if the writer stayed inside the entry for the whole bounded wait.
+  [[nodiscard]] bool read_entry(std::uint32_t instrument_id, InstrumentState& state) const noexcept;
+  // Not validated: torn if the instrument is being defined.
+  [[nodiscard]] Symbol peek_symbol(std::uint32_t instrument_id) const noexcept {
+    Symbol symbol;
+    load_payload(table_[instrument_id].state.symbol, symbol);
+    // Pairs with the fence in begin_write: a cursor loaded later covers any definition that was seen in part.
+    fence_shared(std::memory_order_acquire);
+    return symbol;
+  }
+
+  [[nodiscard]] std::optional<StreamState> read_checkpoint() const noexcept;
+
+  // The state at the cursor. Empty if the segment has no usable table, or if the attempt raced with the writer.
+  [[nodiscard]] std::optional<StreamState> read_head() const noexcept;
+
+  // Copies the table while the writer runs, and returns the state as of which the copy is exact. After an empty
+  // result the sink holds garbage, and the caller tries again later. The sink defines:
+  //   bool begin(const StreamState& checkpoint);   false abandons the attempt
+  //   bool needs_entry(std::uint32_t instrument_id);
+  //   void on_entry(std::uint32_t instrument_id, const InstrumentState&);
+  //   bool on_update(const Record&, const detail::FeedGapMark&);   applies it unless the entry already includes it
+  template <typename Sink>
+  [[nodiscard]] std::optional<StreamState> copy_table(Sink& sink) const noexcept;
+
+ protected:
+  // Advances `state` to the cursor, and passes each record to `on_record` first. False if the replay was lapped or
+  // on_record returned false.
+  template <typename OnRecord>
+  [[nodiscard]] bool replay_to_cursor(StreamState& state, OnRecord&& on_record) const noexcept {
+    constexpr std::uint64_t kPrefetchDistance = 16;
+    const std::uint64_t cursor = load_cursor();
+    for (Record record; state.ring_position < cursor; state.advance(record)) {
+      if (state.ring_position + kPrefetchDistance < cursor) prefetch_record(state.ring_position + kPrefetchDistance);
+      if (!read_record(state.ring_position, record) || !on_record(record)) return false;
+    }
+    return true;
+  }
+};
+
+template <typename Sink>
+std::optional<StreamState> SegmentView::copy_table(Sink& sink) const noexcept {
+  const std::uint64_t generation = begin_read(header_->generation);
+  if (generation % 2 != 0) return std::nullopt;
+  std::optional<StreamState> state = read_checkpoint();
+  if (!state || state->instrument_count > geometry_.max_instruments || !sink.begin(*state)) return std::nullopt;
+  InstrumentState entry;
+  for (std::uint32_t instrument_id = 0; instrument_id < state->instrument_count; ++instrument_id) {
+    if (!sink.needs_entry(instrument_id)) continue;
+    if (!read_entry(instrument_id, entry)) return std::nullopt;
+    sink.on_entry(instrument_id, entry);
+  }
+  // The writer commits the cursor before it changes the table, so no copied entry is ahead of the cursor loaded here.
+  const bool is_replayed = replay_to_cursor(*state, [&](const Record& record) {
+    const UpdateKind kind = record.update.kind;
+    if (is_control(kind) || kind == UpdateKind::kFeedGap) return kind != kInterruptRecord;
+    return record.update.instrument_id < geometry_.max_instruments && sink.on_update(record, state->feed_gap);
+  });
+  if (!is_replayed || !validate_read(header_->generation, generation)) return std::nullopt;
+  return state;
+}
+
+}  // namespace furlong

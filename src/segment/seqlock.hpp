@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <type_traits>
+
+#include "segment/shared_access.hpp"
+
+// The one seqlock behind slots, table entries and checkpoints. A version never repeats for the same location, so a
+// reader that loads the same version before and after the payload has an untorn copy.
+namespace furlong {
+
+inline constexpr std::uint64_t kWriteInProgress = ~std::uint64_t{0};
+
+// A word that may overlay an object of any type.
+using PayloadWord [[gnu::may_alias]] = std::uint64_t;
+
+template <typename Value>
+inline constexpr bool kIsWordSized = std::is_trivially_copyable_v<Value> && sizeof(Value) % 8 == 0;
+
+// Stores a payload, or a part of one, as relaxed atomics.
+struct SharedStore {
+  template <typename Value>
+  void operator()(Value& target, const Value& value) const noexcept {
+    if constexpr (sizeof(Value) == 1) {
+      store_shared(reinterpret_cast<std::uint8_t&>(target), static_cast<std::uint8_t>(value),
+                   std::memory_order_relaxed);
+    } else {
+      static_assert(kIsWordSized<Value>);
+#pragma GCC unroll 16
+      for (std::size_t index = 0; index < sizeof(Value) / 8; ++index) {
+        store_shared<std::uint64_t>(reinterpret_cast<PayloadWord*>(&target)[index],
+                                    reinterpret_cast<const PayloadWord*>(&value)[index], std::memory_order_relaxed);
+      }
+    }
+  }
+};
+
+// Loads a payload, or a part of one, as relaxed atomics.
+template <typename Value>
+inline void load_payload(const Value& source, Value& copy) noexcept {
+  static_assert(kIsWordSized<Value>);
+#pragma GCC unroll 16
+  for (std::size_t index = 0; index < sizeof(Value) / 8; ++index) {
+    reinterpret_cast<PayloadWord*>(&copy)[index] =
+        load_shared<std::uint64_t>(reinterpret_cast<const PayloadWord*>(&source)[index], std::memory_order_relaxed);
+  }
+}
+
+inline void begin_write(std::uint64_t& version, std::uint64_t marker = kWriteInProgress) noexcept {
+  store_shared(version, marker, std::memory_order_relaxed);
+  // Pairs with the fence in validate_read: a reader that saw a new payload word then sees the marker or a later value.
+  fence_shared(std::memory_order_release);
+}
+
+inline void end_write(std::uint64_t& version, std::uint64_t value) noexcept {
+  // Pairs with the load in begin_read: a reader that sees `value` sees the whole payload.
+  store_shared(version, value, std::memory_order_release);
+}
+
+[[nodiscard]] inline std::uint64_t begin_read(const std::uint64_t& version) noexcept {
+  return load_shared(version, std::memory_order_acquire);  // Pairs with the store in end_write.
+}
+
+[[nodiscard]] inline bool validate_read(const std::uint64_t& version, std::uint64_t expected) noexcept {
+  fence_shared(std::memory_order_acquire);  // Pairs with the fence in begin_write.
+  return load_shared(version, std::memory_order_relaxed) == expected;
+}
+
+// A value whose reader knows which version it expects.
+template <typename Value>
+struct Versioned {
+  std::uint64_t version;
+  Value value;
+
+  void write(std::uint64_t new_version, const Value& new_value) noexcept {
+    begin_write(version);
+    SharedStore{}(value, new_value);
+    end_write(version, new_version);
+  }
+
+  // After false, `copy` is garbage.
+  [[nodiscard]] bool read(std::uint64_t expected_version, Value& copy) const noexcept {
+    if (begin_read(version) != expected_version) return false;
+    load_payload(value, copy);
+    return validate_read(version, expected_version);
+  }
+};
+
+}  // namespace furlong

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+
+#include "furlong/detail/apply_update.hpp"
+#include "furlong/update.hpp"
+
+namespace furlong {
+
+// A time or an offset that is not known. It is earlier than any real value, and sums of two do not overflow.
+inline constexpr std::int64_t kNoTimeNs = -(std::int64_t{1} << 61U);
+
+// The content of a slot.
+struct Record {
+  Update update;
+  std::uint64_t sequence = 0;       // For a control record, the sequence of the next update.
+  std::int64_t origin_time_ns = 0;  // On the publisher's clock. A control record repeats the newest one.
+};
+
+// Kinds of host-local records, which take a ring position but no sequence.
+inline constexpr UpdateKind kHeartbeatRecord{128};   // Only advances the origin time.
+inline constexpr UpdateKind kClockBoundRecord{129};  // The payload is a ClockBound.
+inline constexpr UpdateKind kFlagsRecord{130};       // The payload's first word is StreamState::flags.
+inline constexpr UpdateKind kInterruptRecord{131};   // What follows does not continue what precedes.
+
+[[nodiscard]] inline bool is_control(UpdateKind kind) noexcept { return kind >= kHeartbeatRecord; }
+
+// True for the kinds that change nothing but one existing instrument.
+[[nodiscard]] inline bool is_plain(UpdateKind kind) noexcept {
+  return kind < UpdateKind::kDefinition || kind == UpdateKind::kTradeSummary;
+}
+
+// A lower bound of (this host's clock - the publisher's clock). Adding it to an origin time gives the earliest local
+// time at which the update can have arrived. The writer renews it before it appends a record that it does not cover.
+struct ClockBound {
+  std::int64_t offset_ns = kNoTimeNs;
+  std::int64_t valid_until_ns = kNoTimeNs;  // Local time. After it, the bound decays at the drift rate.
+  std::int64_t measured_ns = kNoTimeNs;     // Local time at which the publisher's host last contributed to it.
+
+  [[nodiscard]] bool is_known() const noexcept { return offset_ns != kNoTimeNs; }
+};
+
+// Bits of StreamState::flags.
+inline constexpr std::uint64_t kInLossFlag = 1;    // Later updates exist that this host does not have yet.
+inline constexpr std::uint64_t kOriginFlag = 2;    // This host's writer is the active publisher.
+inline constexpr std::uint64_t kHandoverFlag = 4;  // It asks a standby to take over.
+
+// The part of a stream's state that is the same on every host, apart from the table.
+struct StreamPosition {
+  Epoch epoch;
+  std::uint64_t next_sequence = 1;
+  std::int64_t origin_time_ns = kNoTimeNs;
+  std::uint64_t feed_session_id = 0;
+  std::uint64_t feed_sequence_offset = 0;  // Feed sequence minus stream sequence, modulo 2^64.
+  detail::FeedGapMark feed_gap;
+  std::uint64_t instrument_count = 0;  // The highest defined id plus one.
+
+  [[nodiscard]] FeedPosition get_feed_position() const noexcept {
+    return {feed_session_id, next_sequence + feed_sequence_offset};
+  }
+};
+
+// Everything that the records before ring_position determine, apart from the table.
+struct StreamState : StreamPosition {
+  std::uint64_t ring_position = 0;
+  std::uint64_t install_ring_position = 0;  // The ring continues the table's last install from here.
+  ClockBound clock_bound;
+  std::uint64_t flags = 0;
+
+  // Accounts for the record at ring_position. Plain records may be skipped, by increasing ring_position alone, if a
+  // later record is then passed here.
+  void advance(const Record& record) noexcept {
+    const Update& update = record.update;
+    ++ring_position;
+    origin_time_ns = record.origin_time_ns;
+    next_sequence = record.sequence + (is_control(update.kind) ? 0 : 1);
+    if (is_plain(update.kind)) [[likely]]
+      return;
+    if (update.kind == UpdateKind::kDefinition) {
+      instrument_count = std::max<std::uint64_t>(instrument_count, update.instrument_id + std::uint64_t{1});
+    } else if (update.kind == UpdateKind::kFeedGap) {
+      feed_gap = {record.sequence, 1};
+      feed_sequence_offset = update.feed_gap.next_sequence - next_sequence;
+    } else if (update.kind == kClockBoundRecord) {
+      clock_bound = std::bit_cast<ClockBound>(update.payload_words);
+    } else if (update.kind == kFlagsRecord) {
+      flags = update.payload_words[0];
+    }
+  }
+};
+
+}  // namespace furlong
