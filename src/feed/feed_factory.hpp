@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "core/counters.hpp"
+#include "feed/feed_config.hpp"
+#include "feed/feed_source.hpp"
+#include "feed/file_io.hpp"
+#include "feed/paced_source.hpp"
+#include "protocol/cluster_config.hpp"
+
+namespace furlong {
+
+// All of these throw std::invalid_argument for a bad configuration and std::runtime_error for a bad file or socket.
+
+// The source of the publisher on `host`. A UDP source adds to kFeedDatagramsDropped in `counters`, which may be null
+// and must otherwise outlive it.
+[[nodiscard]] std::unique_ptr<FeedSource> make_feed_source(const FeedConfig& config, const ClusterConfig& cluster,
+                                                           const HostConfig& host, Counters* counters = nullptr);
+
+// Plays config.path, or the generator if that is empty. The whole file is checked first. With is_refresh_endless, the
+// refresh cycle continues after the end.
+[[nodiscard]] std::unique_ptr<PacedSource> make_paced_source(const FeedConfig& config, std::uint32_t max_instruments,
+                                                             bool is_refresh_endless = false);
+
+// Decodes a file of any supported format, which its first bytes identify. Reading throws at bad input.
+[[nodiscard]] std::unique_ptr<Trace> open_trace(const InputFile& file, std::uint32_t max_instruments);
+
+}  // namespace furlong

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+
+#include "furlong/clock.hpp"
+#include "furlong/feed_message.hpp"
+
+namespace furlong {
+
+inline constexpr std::int64_t kFeedHeartbeatIntervalNs = 100 * kMicrosecondNs;
+
+// The input of a publisher:
+//
+//   if (publisher.is_ready()) source.start(now_ns);
+//   if (const FeedMessage* message = source.poll(now_ns)) publisher.publish(*message);
+class FeedSource {
+ public:
+  virtual ~FeedSource() = default;
+
+  // A file or generator source yields only heartbeats before the first call. Later calls have no effect.
+  virtual void start(std::int64_t /*now_ns*/) noexcept {}
+
+  // The next message or heartbeat, valid until the next call; null if there is none yet. `now_ns` is a get_time_ns()
+  // value read before the call. Never blocks or allocates.
+  [[nodiscard]] virtual const FeedMessage* poll(std::int64_t now_ns) = 0;
+
+  // True once a finite source has yielded its last update. It keeps yielding heartbeats.
+  [[nodiscard]] virtual bool is_finished() const noexcept { return false; }
+};
+
+}  // namespace furlong

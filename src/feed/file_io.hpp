@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstddef>
+#include <cstring>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <vector>
+
+namespace furlong {
+
+// The bytes of an input file, with the name that error messages use. Copies share the bytes.
+struct InputFile {
+  std::string name;
+  std::span<const std::byte> bytes;
+  std::shared_ptr<const void> mapping;  // Null if the caller owns the bytes.
+
+  [[nodiscard]] bool starts_with(std::string_view prefix) const noexcept {
+    return bytes.size() >= prefix.size() && std::memcmp(bytes.data(), prefix.data(), prefix.size()) == 0;
+  }
+  // Throws std::runtime_error with the file's name and `message`.
+  [[noreturn]] void throw_error(std::string_view message) const;
+};
+
+// Maps a regular file read-only. Throws std::runtime_error.
+[[nodiscard]] InputFile map_input_file(const std::string& path);
+
+// Reads a value at any alignment. The caller checks the bounds.
+template <typename Value>
+requires std::is_trivially_copyable_v<Value>
+[[nodiscard]] Value load_value(std::span<const std::byte> bytes, std::size_t offset) noexcept {
+  Value value;
+  std::memcpy(&value, bytes.data() + offset, sizeof(value));
+  return value;
+}
+
+enum class WriteMode : std::uint8_t {
+  kAtomic,   // The file appears at commit(), complete, or not at all.
+  kInPlace,  // What was flushed remains if the process is killed.
+};
+
+// A buffered output file. Every failure, a full disk included, throws std::runtime_error with the path.
+class OutputFile {
+ public:
+  // An existing file is an error unless should_overwrite.
+  OutputFile(std::string path, WriteMode mode, bool should_overwrite);
+  OutputFile(const OutputFile&) = delete;
+  OutputFile& operator=(const OutputFile&) = delete;
+  ~OutputFile();
+
+  void append(std::span<const std::byte> bytes) {
+    if (bytes.size() > buffer_.size() - buffered_size_) [[unlikely]]
+      return append_large(bytes);
+    std::memcpy(buffer_.data() + buffered_size_, bytes.data(), bytes.size());
+    buffered_size_ += bytes.size();
+  }
+  template <typename Value>
+  void append_value(const Value& value) {
+    append(std::as_bytes(std::span(&value, 1)));
+  }
+  void overwrite_start(std::span<const std::byte> bytes);
+  void flush();
+  // Flushes, synchronizes the file with the disk and, for kAtomic, gives it its name.
+  void commit();
+
+ private:
+  void append_large(std::span<const std::byte> bytes);
+  void write_bytes(std::span<const std::byte> bytes);
+  [[noreturn]] void throw_errno(std::string_view operation) const;
+
+  std::string path_;
+  std::string temporary_path_;
+  bool should_overwrite_;
+  int descriptor_ = -1;
+  std::vector<std::byte> buffer_;
+  std::size_t buffered_size_ = 0;
+  std::uint64_t written_size_ = 0;
+};
+
+}  // namespace furlong

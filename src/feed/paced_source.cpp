@@ -1,0 +1,84 @@
+#include "feed/paced_source.hpp"
+
+#include <algorithm>
+#include <chrono>
+
+namespace furlong {
+namespace {
+
+std::uint64_t get_wall_time_ns() noexcept {
+  const auto elapsed = std::chrono::system_clock::now().time_since_epoch();
+  return static_cast<std::uint64_t>(std::chrono::nanoseconds(elapsed).count());
+}
+
+}  // namespace
+
+PacedSource::PacedSource(std::unique_ptr<Trace> trace, const PacingOptions& options)
+    : trace_(std::move(trace)),
+      speed_(options.speed),
+      start_time_ns_(options.start_time_ns),
+      is_started_(options.start_time_ns != 0) {
+  message_.session_id = options.session_id != 0 ? options.session_id : get_wall_time_ns();
+  read_more();
+}
+
+void PacedSource::start(std::int64_t now_ns) noexcept {
+  if (!is_started_) start_time_ns_ = now_ns;
+  is_started_ = true;
+}
+
+const FeedMessage* PacedSource::poll(std::int64_t now_ns) {
+  if (begin_ >= kMaxMessageSize) {
+    std::copy_n(&block_.times_ns[begin_], end_ - begin_, block_.times_ns.begin());
+    std::copy_n(&block_.updates[begin_], end_ - begin_, block_.updates.begin());
+    end_ -= begin_;
+    begin_ = 0;
+  }
+  if (is_started_) {
+    const std::int64_t elapsed_ns = now_ns - start_time_ns_;
+    const std::size_t due_end = find_due_end(elapsed_ns);
+    if (due_end != begin_) return yield_message(start_time_ns_ + block_.times_ns[begin_], due_end - begin_);
+    if (begin_ != end_ && block_.times_ns[begin_] <= elapsed_ns) {  // A feed gap: the heartbeat shows the jump.
+      next_sequence_ += get_missing_count(block_.updates[begin_]);
+      return yield_message(start_time_ns_ + block_.times_ns[begin_++], 0);
+    }
+  }
+  return now_ns >= next_heartbeat_ns_ ? yield_message(now_ns, 0) : nullptr;
+}
+
+bool PacedSource::read_more() {
+  if (is_trace_finished_) return false;
+  const std::size_t count = trace_->read(block_.get_buffer().get_part(end_, kReadSize));
+  if (speed_ != 1) {
+    for (std::int64_t& time_ns : std::span(block_.times_ns).subspan(end_, count)) {
+      time_ns = static_cast<std::int64_t>(std::min<double>(static_cast<double>(time_ns) / speed_, kMaxScheduledTimeNs));
+    }
+  }
+  end_ += count;
+  is_trace_finished_ = count == 0;
+  return count != 0;
+}
+
+// The end of the due updates, or the index of a feed gap among them.
+std::size_t PacedSource::find_due_end(std::int64_t elapsed_ns) {
+  const std::size_t limit = begin_ + kMaxMessageSize;
+  std::size_t index = begin_;
+  while (index != limit && (index != end_ || read_more())) {
+    for (const std::size_t end = std::min(limit, end_); index != end; ++index) {
+      if (block_.times_ns[index] > elapsed_ns || block_.updates[index].kind == UpdateKind::kFeedGap) return index;
+    }
+  }
+  return index;
+}
+
+const FeedMessage* PacedSource::yield_message(std::int64_t arrival_time_ns, std::size_t count) noexcept {
+  message_.first_sequence = next_sequence_;
+  message_.arrival_time_ns = arrival_time_ns;
+  message_.updates = std::span(block_.updates).subspan(begin_, count);
+  next_sequence_ += count;
+  begin_ += count;
+  next_heartbeat_ns_ = arrival_time_ns + kFeedHeartbeatIntervalNs;
+  return &message_;
+}
+
+}  // namespace furlong

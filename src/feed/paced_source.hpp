@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "feed/feed_source.hpp"
+#include "feed/trace.hpp"
+
+namespace furlong {
+
+struct PacingOptions {
+  double speed = 1;
+  std::uint64_t session_id = 0;    // 0: the wall clock in nanoseconds, so that a later session has a higher id.
+  std::int64_t start_time_ns = 0;  // 0: the time of start(). Otherwise start() is not needed.
+};
+
+// Plays a trace open-loop: an update is due at start time + scheduled time / speed, however late the caller is. A
+// message holds the updates that are due, and its arrival time is the due time of the first.
+class PacedSource final : public FeedSource {
+ public:
+  static constexpr std::size_t kMaxMessageSize = 256;
+
+  PacedSource(std::unique_ptr<Trace> trace, const PacingOptions& options);
+
+  void start(std::int64_t now_ns) noexcept override;
+  [[nodiscard]] const FeedMessage* poll(std::int64_t now_ns) override;
+  [[nodiscard]] bool is_finished() const noexcept override { return is_trace_finished_ && begin_ == end_; }
+
+  [[nodiscard]] std::uint64_t get_session_id() const noexcept { return message_.session_id; }
+  [[nodiscard]] std::uint64_t get_next_sequence() const noexcept { return next_sequence_; }
+
+ private:
+  // Small, because reading delays the updates that become due meanwhile.
+  static constexpr std::size_t kReadSize = 64;
+
+  bool read_more();
+  [[nodiscard]] std::size_t find_due_end(std::int64_t elapsed_ns);
+  [[nodiscard]] const FeedMessage* yield_message(std::int64_t arrival_time_ns, std::size_t count) noexcept;
+
+  std::unique_ptr<Trace> trace_;
+  double speed_;
+  std::int64_t start_time_ns_;
+  bool is_started_;
+  bool is_trace_finished_ = false;
+  TraceBlock block_{2 * kMaxMessageSize + kReadSize};  // [begin_, end_) is read and not yet yielded.
+  std::size_t begin_ = 0;
+  std::size_t end_ = 0;
+  std::uint64_t next_sequence_ = 1;
+  std::int64_t next_heartbeat_ns_ = 0;
+  FeedMessage message_;
+};
+
+}  // namespace furlong

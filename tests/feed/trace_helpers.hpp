@@ -1,0 +1,115 @@
+#pragma once
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <ostream>
+#include <sstream>
+#include <string>
+#include <vector>
+
+#include "feed/feed_factory.hpp"
+#include "feed/generator.hpp"
+#include "furlong/detail/apply_update.hpp"
+
+namespace furlong {
+
+inline bool operator==(const Update& left, const Update& right) {
+  return left.instrument_id == right.instrument_id && left.kind == right.kind && left.flags == right.flags &&
+         left.source_time_ns == right.source_time_ns && left.payload_words == right.payload_words;
+}
+
+inline std::ostream& operator<<(std::ostream& stream, const Update& update) {
+  return stream << "{id=" << update.instrument_id << " kind=" << static_cast<int>(update.kind)
+                << " flags=" << static_cast<int>(update.flags) << " time=" << update.source_time_ns
+                << " payload=" << update.payload_words[0] << ',' << update.payload_words[1] << ','
+                << update.payload_words[2] << '}';
+}
+
+inline Symbol make_symbol(std::string_view text) { return Symbol::parse(text).value_or(Symbol{}); }
+
+inline TraceBlock read_all(Trace& trace) {
+  TraceBlock block;
+  visit_trace(trace, [&](std::int64_t time_ns, const Update& update) { block.append(time_ns, update); });
+  return block;
+}
+
+inline TraceBlock generate_trace(const GeneratorConfig& config) {
+  Generator generator(config);
+  return read_all(generator);
+}
+
+inline InputFile view_bytes(std::string_view bytes) { return {"input", std::as_bytes(std::span(bytes))}; }
+
+inline TraceBlock decode_bytes(std::string_view bytes, std::uint32_t max_instruments = 1U << 17U) {
+  return read_all(*open_trace(view_bytes(bytes), max_instruments));
+}
+
+// Matches a callable that throws an error whose message contains `text`.
+inline auto throws_error(const std::string& text) {
+  return testing::ThrowsMessage<std::exception>(testing::HasSubstr(text));
+}
+
+using MarketState = std::map<std::string, InstrumentState>;
+
+// The state after `updates`, by symbol, with the validity that feed gaps leave and without sequences.
+inline MarketState compute_state(std::span<const Update> updates) {
+  std::map<std::uint32_t, InstrumentState> states;
+  detail::FeedGapMark gap;
+  std::uint64_t sequence = 0;
+  for (const Update& update : updates) {
+    if (update.kind == UpdateKind::kFeedGap) {
+      gap = {++sequence, 1};
+    } else {
+      detail::apply_update(states[update.instrument_id], update, ++sequence, gap);
+    }
+  }
+  MarketState result;
+  for (auto& [id, state] : states) {
+    state.valid_fields = detail::get_valid_fields(state, gap);
+    state.sequence = 0;
+    if (state.is_defined != 0) result[std::string(state.symbol.get_text())] = state;
+  }
+  return result;
+}
+
+inline std::string read_file(const std::string& path) {
+  std::ostringstream contents;
+  contents << std::ifstream(path, std::ios::binary).rdbuf();
+  return contents.str();
+}
+
+class TemporaryDirectory {
+ public:
+  TemporaryDirectory() : path_(testing::TempDir() + "furlong-feed-XXXXXX") {
+    EXPECT_NE(mkdtemp(path_.data()), nullptr);
+  }
+  TemporaryDirectory(const TemporaryDirectory&) = delete;
+  TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
+  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
+
+  [[nodiscard]] std::string get_path(const std::string& name = "") const { return path_ + "/" + name; }
+  [[nodiscard]] std::string write_file(const std::string& name, std::string_view contents) const {
+    std::ofstream(get_path(name), std::ios::binary) << contents;
+    return get_path(name);
+  }
+
+ private:
+  std::string path_;
+};
+
+// The file that write(trace, output) produces for `block`.
+template <typename Writer>
+std::string encode_trace(const TraceBlock& block, Writer write) {
+  const TemporaryDirectory directory;
+  BufferedTrace trace(block);
+  OutputFile output(directory.get_path("trace"), WriteMode::kAtomic, false);
+  write(trace, output);
+  return read_file(directory.get_path("trace"));
+}
+
+}  // namespace furlong
