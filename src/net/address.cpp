@@ -8,7 +8,9 @@
 
 #include <cerrno>
 #include <cstring>
+#include <fstream>
 #include <memory>
+#include <sstream>
 #include <system_error>
 
 namespace furlong {
@@ -65,6 +67,21 @@ std::optional<NetworkInterface> find_interface(std::uint32_t address) {
   }
   if (loopback_match == nullptr) return std::nullopt;
   return describe_interface(*loopback_match);
+}
+
+bool has_multicast_route(const NetworkInterface& interface, std::uint32_t group) {
+  constexpr std::uint32_t kMulticastMask = 0xF000'0000;
+  std::ifstream table("/proc/thread-self/net/route");
+  for (std::string row; std::getline(table, row);) {
+    std::istringstream fields(row);
+    std::string name;
+    std::string unused;
+    std::uint32_t destination = 0;
+    std::uint32_t mask = 0;
+    fields >> name >> std::hex >> destination >> unused >> unused >> unused >> unused >> unused >> mask;
+    if (name == interface.name && ntohl(mask) >= kMulticastMask && (htonl(group) & mask) == destination) return true;
+  }
+  return false;
 }
 
 }  // namespace furlong

@@ -34,4 +34,9 @@ struct NetworkInterface {
 // The interface that has `address`, if this machine has it. A loopback interface has every address of its subnet.
 [[nodiscard]] std::optional<NetworkInterface> find_interface(std::uint32_t address);
 
+// Whether the main routing table sends `group` to `interface` by a route of its own, not by the default route. Without
+// one, the kernel allocates a route entry for each send and frees them in bursts that stall the sender
+// (journal/send-cost.md).
+[[nodiscard]] bool has_multicast_route(const NetworkInterface& interface, std::uint32_t group);
+
 }  // namespace furlong

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cerrno>
+#include <cstring>
 #include <stdexcept>
 #include <string_view>
 #include <system_error>
@@ -105,6 +106,14 @@ Endpoint configure_socket(int descriptor, const SocketOptions& options) {
   membership.imr_multiaddr.s_addr = htonl(local_address);
   set_option(descriptor, IPPROTO_IP, IP_ADD_MEMBERSHIP, membership,
              fmt::format("IP_ADD_MEMBERSHIP group={} interface={}", format_address(local_address), interface.name));
+  if (options.is_own_source_blocked) {
+    group_source_req filter{.gsr_interface = static_cast<std::uint32_t>(interface.index)};
+    const sockaddr_in group = to_socket_address({local_address, 0});
+    const sockaddr_in source = to_socket_address({options.host_address, 0});
+    std::memcpy(&filter.gsr_group, &group, sizeof group);
+    std::memcpy(&filter.gsr_source, &source, sizeof source);
+    set_option(descriptor, IPPROTO_IP, MCAST_BLOCK_SOURCE, filter, "MCAST_BLOCK_SOURCE");
+  }
   return bound_endpoint;
 }
 

@@ -1,12 +1,10 @@
 #include "net/udp_socket.hpp"
 
 #include <netinet/udp.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
-#include <system_error>
 
 #include "net/socket_setup.hpp"
 
@@ -21,7 +19,7 @@ struct alignas(cmsghdr) ControlBuffer {
 
 int open_descriptor() {
   const int descriptor = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (descriptor < 0) throw std::system_error(errno, std::generic_category(), "cannot create a UDP socket");
+  if (descriptor < 0) throw_errno("cannot create a UDP socket");
   return descriptor;
 }
 
@@ -64,15 +62,12 @@ struct UdpSocket::ReceiveBuffers {
   alignas(64) PerBatch<std::array<std::byte, kReceiveBufferSize>> payloads;
 };
 
-UdpSocket::UdpSocket(int descriptor) : descriptor_(descriptor) {}
+UdpSocket::UdpSocket(const SocketOptions& options)
+    : descriptor_(open_descriptor()),
+      local_endpoint_(configure_socket(descriptor_.get(), options)),
+      buffers_(std::make_unique<ReceiveBuffers>()) {}
 
-// The delegation makes the destructor close the descriptor if the body throws.
-UdpSocket::UdpSocket(const SocketOptions& options) : UdpSocket(open_descriptor()) {
-  buffers_ = std::make_unique<ReceiveBuffers>();
-  local_endpoint_ = configure_socket(descriptor_, options);
-}
-
-UdpSocket::~UdpSocket() { close(descriptor_); }
+UdpSocket::~UdpSocket() = default;
 
 std::size_t UdpSocket::send(const Endpoint& destination, const DatagramBatch& batch) noexcept {
   const std::size_t datagram_size = batch.datagram_size == 0 ? batch.bytes.size() : batch.datagram_size;
@@ -106,7 +101,7 @@ int UdpSocket::send_once(sockaddr_in destination, std::span<const std::byte> byt
                          std::size_t datagram_size) const noexcept {
   if (bytes.size() <= datagram_size) {
     const auto* address = reinterpret_cast<const sockaddr*>(&destination);
-    return sendto(descriptor_, bytes.data(), bytes.size(), 0, address, sizeof destination) < 0 ? errno : 0;
+    return sendto(descriptor_.get(), bytes.data(), bytes.size(), 0, address, sizeof destination) < 0 ? errno : 0;
   }
   iovec vector{const_cast<std::byte*>(bytes.data()), bytes.size()};  // NOLINT(cppcoreguidelines-pro-type-const-cast)
   ControlBuffer control_buffer;
@@ -122,14 +117,24 @@ int UdpSocket::send_once(sockaddr_in destination, std::span<const std::byte> byt
   control->cmsg_type = UDP_SEGMENT;
   control->cmsg_len = CMSG_LEN(sizeof segment_size);
   std::memcpy(CMSG_DATA(control), &segment_size, sizeof segment_size);
-  return sendmsg(descriptor_, &message, 0) < 0 ? errno : 0;
+  return sendmsg(descriptor_.get(), &message, 0) < 0 ? errno : 0;
+}
+
+int UdpSocket::receive_messages(unsigned message_limit) noexcept {
+  mmsghdr* messages = buffers_->messages.data();
+  if (message_limit > 1) return recvmmsg(descriptor_.get(), messages, message_limit, 0, nullptr);
+  const ssize_t size = recvmsg(descriptor_.get(), &messages->msg_hdr, 0);
+  messages->msg_len = static_cast<unsigned>(size);
+  return size < 0 ? -1 : 1;
 }
 
 ReceiveResult UdpSocket::receive() noexcept {
-  const int result = recvmmsg(descriptor_, buffers_->messages.data(), kMaxBatchesPerReceive, 0, nullptr);
-  if (result < 0) return {.is_drained = errno == EAGAIN};
+  // The first arrival at an empty queue returns at once, without the kernel's failed attempt to read a second.
+  const unsigned message_limit = was_drained_ ? 1 : kMaxBatchesPerReceive;
+  const int result = receive_messages(message_limit);
+  was_drained_ = result < 0 ? errno == EAGAIN : static_cast<unsigned>(result) < message_limit;
 
-  const auto message_count = static_cast<std::size_t>(result);
+  const auto message_count = static_cast<std::size_t>(std::max(result, 0));
   std::size_t batch_count = 0;
   for (std::size_t index = 0; index < message_count; ++index) {
     const mmsghdr& message = buffers_->messages[index];
@@ -142,7 +147,7 @@ ReceiveResult UdpSocket::receive() noexcept {
     }
     buffers_->reset_message(index);
   }
-  return {std::span(batches_).first(batch_count), message_count < kMaxBatchesPerReceive};
+  return {std::span(batches_).first(batch_count), was_drained_};
 }
 
 }  // namespace furlong

@@ -11,6 +11,7 @@
 #include "core/counters.hpp"
 #include "net/address.hpp"
 #include "protocol/transport.hpp"
+#include "segment/mapping.hpp"
 
 namespace furlong {
 
@@ -25,6 +26,9 @@ struct SocketOptions {
   // Whether this machine's own sockets receive the multicast that this socket sends. On a loopback interface they
   // always do.
   bool is_multicast_looped = true;
+  // For a group socket: filter out what host_address sends. The kernel caches the route for this host's own sends to
+  // the group only while every member socket on the interface does so.
+  bool is_own_source_blocked = false;
   int receive_buffer_bytes = 0;  // 0 keeps the kernel's default.
   int send_buffer_bytes = 0;
 };
@@ -66,21 +70,23 @@ class UdpSocket final : public Transport {
   std::size_t send(const Endpoint& destination, const DatagramBatch& batch) noexcept override;
   [[nodiscard]] ReceiveResult receive() noexcept;
 
-  [[nodiscard]] int get_descriptor() const noexcept { return descriptor_; }
+  [[nodiscard]] int get_descriptor() const noexcept { return descriptor_.get(); }
   [[nodiscard]] Endpoint get_local_endpoint() const noexcept { return local_endpoint_; }
   [[nodiscard]] const SocketStatistics& get_statistics() const noexcept { return statistics_; }
 
  private:
   struct ReceiveBuffers;
 
-  explicit UdpSocket(int descriptor);
   // Returns 0 or the errno.
   [[nodiscard]] int send_once(sockaddr_in destination, std::span<const std::byte> bytes,
                               std::size_t datagram_size) const noexcept;
+  // Returns the number of messages, or -1.
+  [[nodiscard]] int receive_messages(unsigned message_limit) noexcept;
 
-  int descriptor_;
+  FileDescriptor descriptor_;
   Endpoint local_endpoint_;
   bool is_segmentation_supported_ = true;
+  bool was_drained_ = true;
   SocketStatistics statistics_;
   std::unique_ptr<ReceiveBuffers> buffers_;
   std::array<ReceivedBatch, kMaxBatchesPerReceive> batches_;

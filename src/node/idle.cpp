@@ -9,6 +9,8 @@
 #include <system_error>
 #include <thread>
 
+#include "core/spin.hpp"
+
 namespace furlong {
 
 void pin_thread(int cpu, const char* key) {
@@ -34,11 +36,7 @@ void Idler::wait() const noexcept {
     std::this_thread::sleep_for(std::chrono::nanoseconds(sleep_ns_));
     return;
   }
-#if defined(__x86_64__)
-  __builtin_ia32_pause();
-#elif defined(__aarch64__)
-  asm volatile("yield");
-#endif
+  pause_cpu();
 }
 
 }  // namespace furlong

@@ -137,16 +137,17 @@ TEST(UdpSocket, ReportsDrainedOnlyWhenTheQueueIsEmpty) {
   UdpSocket sender(make_options(kLoopbackA));
   UdpSocket receiver(make_options(kLoopbackB));
   EXPECT_TRUE(receiver.receive().is_drained);
-  for (std::size_t index = 0; index <= UdpSocket::kMaxBatchesPerReceive; ++index) {
+  constexpr std::size_t kDatagramCount = 2 * UdpSocket::kMaxBatchesPerReceive + 5;
+  for (std::size_t index = 0; index < kDatagramCount; ++index) {
     send_datagram(sender, receiver.get_local_endpoint(), make_bytes(10));
   }
   std::size_t batch_count = 0;
-  while (batch_count <= UdpSocket::kMaxBatchesPerReceive && wait_until_readable(receiver)) {
+  for (bool is_drained = false; !is_drained;) {
     const ReceiveResult result = receiver.receive();
-    EXPECT_EQ(result.is_drained, result.batches.size() < UdpSocket::kMaxBatchesPerReceive);
     batch_count += result.batches.size();
+    is_drained = result.is_drained;
   }
-  EXPECT_EQ(batch_count, UdpSocket::kMaxBatchesPerReceive + 1);
+  EXPECT_EQ(batch_count, kDatagramCount);
 }
 
 TEST(UdpSocket, DiscardsAndCountsAnEmptyDatagram) {
@@ -184,6 +185,30 @@ TEST(UdpSocket, SeparatesTwoGroupsAndUnicastOnOnePort) {
   for (std::size_t index = 0; index < receivers.size(); ++index) {
     EXPECT_THAT(receive_datagrams(*receivers[index], 1, sender), ElementsAre(make_bytes(8, index)));
   }
+}
+
+TEST(UdpSocket, BlocksItsOwnHostAsASourceWithoutAffectingOtherHosts) {
+  UdpSocket own_sender(make_options(kLoopbackA));
+  UdpSocket other_sender(make_options(kLoopbackB));
+  UdpSocket other_receiver(make_options(kLoopbackC, {kGroup, 0}));
+  SocketOptions options = make_options(kLoopbackA, other_receiver.get_local_endpoint());
+  options.is_own_source_blocked = true;
+  UdpSocket own_receiver(options);
+  send_datagram(own_sender, options.local_endpoint, make_bytes(8, 1));
+  EXPECT_THAT(receive_datagrams(other_receiver, 1, own_sender), ElementsAre(make_bytes(8, 1)));
+  send_datagram(other_sender, options.local_endpoint, make_bytes(8, 2));
+  EXPECT_THAT(receive_datagrams(own_receiver, 1, other_sender), ElementsAre(make_bytes(8, 2)));
+}
+
+TEST(MulticastRoute, IsFoundOnlyOnTheInterfaceAndNotAsTheDefaultRoute) {
+  run_in_namespace([] {
+    const NetworkInterface interface = find_interface(kVethA).value_or(NetworkInterface{});
+    run_shell("ip route add default dev veth-a && ip route add 224.0.0.0/4 dev veth-b");
+    EXPECT_FALSE(has_multicast_route(interface, kGroup));
+    run_shell("ip route add 239.255.77.1/32 dev veth-a");
+    EXPECT_TRUE(has_multicast_route(interface, kGroup));
+    EXPECT_FALSE(has_multicast_route(interface, kOtherGroup));
+  });
 }
 
 TEST(UdpSocket, RefusesAUnicastPortInUse) {

@@ -1,0 +1,5 @@
+find_package(CLI11 REQUIRED)
+find_package(Threads REQUIRED)
+
+add_executable(raw_socket_bench raw_socket_bench.cpp topology.cpp)
+target_link_libraries(raw_socket_bench PRIVATE furlong::net CLI11::CLI11 Threads::Threads)
