@@ -1,7 +1,8 @@
 find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(furlong_cli ${sources})
 set_target_properties(furlong_cli PROPERTIES OUTPUT_NAME furlong)
 target_compile_definitions(furlong_cli PRIVATE FURLONG_VERSION="${PROJECT_VERSION}")
-target_link_libraries(furlong_cli PRIVATE furlong::node CLI11::CLI11)
+target_link_libraries(furlong_cli PRIVATE furlong::node CLI11::CLI11 nlohmann_json::nlohmann_json)

@@ -10,8 +10,11 @@
 namespace furlong {
 namespace {
 
-void add_commands([[maybe_unused]] CLI::App& app) {
+void add_commands(CLI::App& app) {
   // In the order of `furlong --help`.
+  add_tail_command(app);
+  add_top_command(app);
+  add_metrics_command(app);
 }
 
 int run_command(int argc, char** argv) {

@@ -82,6 +82,10 @@ struct CounterDescription {
   std::uint8_t role_mask;  // Bit 1 << Role for each role that maintains the counter.
 };
 
+[[nodiscard]] inline bool is_maintained_by(const CounterDescription& description, Role role) noexcept {
+  return (description.role_mask >> static_cast<unsigned>(role) & 1U) != 0;
+}
+
 [[nodiscard]] std::span<const CounterDescription> get_counter_descriptions() noexcept;
 
 // A value with one writing thread, so an increment needs no locked instruction.

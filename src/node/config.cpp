@@ -6,6 +6,8 @@
 #include <memory>
 #include <system_error>
 
+#include "net/address.hpp"
+#include "node/config_feed.hpp"
 #include "node/config_hosts.hpp"
 #include "node/config_table.hpp"
 #include "node/config_values.hpp"
@@ -98,6 +100,9 @@ Config parse_config(std::string_view text, const std::string& path) {
   read_network(root.get_table("network"), cluster);
   read_recovery(root.get_table("recovery"), cluster);
   read_failover(root.get_table("failover"), cluster);
+  ConfigTable feed_table = root.get_table("feed");
+  config.has_feed_table = root.has_key("feed");
+  if (config.has_feed_table) config.feed = read_feed(std::move(feed_table), cluster.max_instruments);
   config.metrics = read_metrics(root.get_table("metrics"), cluster);
   std::vector<ConfigTable> host_tables = root.get_tables("hosts");
   root.reject_unknown_keys();
@@ -138,6 +143,11 @@ const HostConfig& find_publisher_host(const ClusterConfig& cluster, const std::s
   if (!name.empty() && find_host(cluster, name).is_publisher) return find_host(cluster, name);
   throw ConfigError(fmt::format(R"(host "{}" is not a publisher of stream "{}"; expected one of {})", escape_text(name),
                                 cluster.stream, list_host_names(cluster, true)));
+}
+
+std::string describe_host_address(const ClusterConfig& cluster, std::uint32_t address) {
+  const auto host = std::ranges::find(cluster.hosts, address, &HostConfig::address);
+  return host != cluster.hosts.end() ? host->name : format_address(address);
 }
 
 }  // namespace furlong

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "feed/feed_config.hpp"
 #include "protocol/cluster_config.hpp"
 
 namespace furlong {
@@ -29,6 +30,8 @@ struct MetricsConfig {
 struct Config {
   std::string path;
   ClusterConfig cluster;
+  bool has_feed_table = false;  // Without one, each publisher is a linked feed handler.
+  FeedConfig feed;
   MetricsConfig metrics;
 };
 
@@ -39,6 +42,9 @@ struct Config {
 [[nodiscard]] const HostConfig& find_host(const ClusterConfig& cluster, const std::string& name);
 // An empty name selects the cluster's only publisher host.
 [[nodiscard]] const HostConfig& find_publisher_host(const ClusterConfig& cluster, const std::string& name);
+
+// The name of the host with this address, or else the address.
+[[nodiscard]] std::string describe_host_address(const ClusterConfig& cluster, std::uint32_t address);
 
 [[nodiscard]] constexpr bool is_loopback_address(std::uint32_t address) noexcept { return address >> 24U == 127; }
 

@@ -109,13 +109,6 @@ void ConfigTable::read_number(std::string_view key, double& value, Range<double>
   value = *number;
 }
 
-void ConfigTable::read_boolean(std::string_view key, bool& value) {
-  const toml::node* node = find_node(key);
-  if (node == nullptr) return;
-  if (!node->is_boolean()) reject_value(key, "expected true or false");
-  value = node->as_boolean()->get();
-}
-
 void ConfigTable::read_duration(std::string_view key, std::int64_t& value_ns, IntegerRange range_ns) {
   const toml::node* node = find_node(key);
   if (node == nullptr) return;
@@ -212,11 +205,16 @@ void ConfigTable::reject_unknown_keys() const {
   }
 }
 
-void ConfigTable::reject_value(std::string_view key, std::string_view rule) const {
+std::string ConfigTable::get_location(std::string_view key) const {
   const toml::node* node = table_->get(key);
   const toml::source_index line = (node != nullptr ? node->source() : table_->source()).begin.line;
-  throw ConfigError(fmt::format("{}:{}: {}{} {}: {}", path_, std::max<toml::source_index>(line, 1), key_prefix_,
-                                escape_text(key), node != nullptr ? "= " + format_value(*node) : "is not set", rule));
+  return fmt::format("{}:{}", path_, std::max<toml::source_index>(line, 1));
+}
+
+void ConfigTable::reject_value(std::string_view key, std::string_view rule) const {
+  const toml::node* node = table_->get(key);
+  throw ConfigError(fmt::format("{}: {}{} {}: {}", get_location(key), key_prefix_, escape_text(key),
+                                node != nullptr ? "= " + format_value(*node) : "is not set", rule));
 }
 
 }  // namespace furlong

@@ -41,7 +41,6 @@ class ConfigTable {
   }
   void read_power_of_two(std::string_view key, std::uint64_t& value, IntegerRange range);
   void read_number(std::string_view key, double& value, Range<double> range);
-  void read_boolean(std::string_view key, bool& value);
   void read_duration(std::string_view key, std::int64_t& value_ns, IntegerRange range_ns);
   // Not empty, and without control characters.
   void read_string(std::string_view key, std::string& value);
@@ -75,6 +74,8 @@ class ConfigTable {
   void require_key(std::string_view key, std::string_view rule) const;
   // Throws for the first key that no read_ or get_ function has asked for.
   void reject_unknown_keys() const;
+  // "PATH:LINE" of the key, or of the table if the key is absent.
+  [[nodiscard]] std::string get_location(std::string_view key) const;
   // Throws "PATH:LINE: KEY = VALUE: RULE".
   [[noreturn]] void reject_value(std::string_view key, std::string_view rule) const;
 

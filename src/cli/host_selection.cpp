@@ -1,0 +1,79 @@
+#include "cli/host_selection.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <vector>
+
+#include "net/address.hpp"
+#include "node/config.hpp"
+#include "node/config_values.hpp"
+#include "segment/segment_file.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr const char* kHostHelp = "The host's name in the file. Default: the only host whose address this machine has";
+
+std::string find_only_stream(const std::string& directory) {
+  constexpr std::string_view kPrefix = "furlong-";
+  std::vector<std::string> streams;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    const std::string stem = entry.path().stem();
+    if (entry.path().extension() == ".segment" && stem.starts_with(kPrefix)) {
+      streams.push_back(escape_text(stem.substr(kPrefix.size())));
+    }
+  }
+  if (streams.size() == 1) return streams.front();
+  if (streams.empty()) {
+    throw std::runtime_error(fmt::format(
+        "directory={} has no segment; start the host's publisher or receiver, or pass --directory or --config",
+        directory));
+  }
+  std::ranges::sort(streams);
+  throw std::runtime_error(fmt::format("directory={} has several streams; pass --stream with one of {}", directory,
+                                       fmt::join(streams, ", ")));
+}
+
+}  // namespace
+
+void add_host_arguments(CLI::App& command, HostArguments& arguments) {
+  command.add_option("config", arguments.config_path, "The cluster's TOML file")->required();
+  command.add_option("--host", arguments.host_name, kHostHelp);
+}
+
+const HostConfig& select_host(const ClusterConfig& cluster, const std::string& name) {
+  if (!name.empty()) return find_host(cluster, name);
+  std::vector<std::string> local_names;
+  for (const HostConfig& host : cluster.hosts) {
+    if (find_interface(host.address)) local_names.push_back(host.name);
+  }
+  if (local_names.size() == 1) return find_host(cluster, local_names.front());
+  throw std::runtime_error(
+      local_names.empty()
+          ? fmt::format(R"(this machine has the address of no host of stream "{}"; check hosts.address)",
+                        cluster.stream)
+          : fmt::format("several hosts are on this machine; pass --host with one of {}", fmt::join(local_names, ", ")));
+}
+
+void add_segment_options(CLI::App& command, SegmentSelection& selection) {
+  auto* stream = command.add_option("--stream", selection.stream, "Default: the only stream in the directory");
+  auto* directory =
+      command.add_option("--directory", selection.directory, "Of the segment. Default: $FURLONG_DIRECTORY or /dev/shm");
+  auto* config = command.add_option("--config", selection.host.config_path, "Take both from the cluster's TOML file");
+  config->excludes(stream, directory);
+  command.add_option("--host", selection.host.host_name, kHostHelp)->needs(config);
+}
+
+void resolve_segment_selection(SegmentSelection& selection) {
+  if (!selection.host.config_path.empty()) {
+    selection.cluster = load_config(selection.host.config_path).cluster;
+    selection.stream = selection.cluster.stream;
+    selection.directory = select_host(selection.cluster, selection.host.host_name).directory;
+  }
+  selection.directory = resolve_segment_directory(selection.directory);
+  if (selection.stream.empty()) selection.stream = find_only_stream(selection.directory);
+}
+
+}  // namespace furlong

@@ -1,0 +1,194 @@
+#include "cli/supervisor.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <cstring>
+#include <filesystem>
+#include <system_error>
+
+#include "furlong/clock.hpp"
+#include "node/config_values.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::int64_t kStartTimeoutNs = 60 * kSecondNs;
+constexpr std::int64_t kStopTimeoutNs = 5 * kSecondNs;
+constexpr std::int64_t kShortRunNs = kSecondNs;
+
+FileDescriptor create_signal_descriptor() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGCHLD, SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals, signal_number);
+  // An inherited SIG_IGN for SIGCHLD would make the kernel reap the children without a signal.
+  std::signal(SIGCHLD, SIG_DFL);
+  struct sigaction hangup_action {};
+  sigaction(SIGHUP, nullptr, &hangup_action);
+  if (hangup_action.sa_handler == SIG_IGN) sigdelset(&signals, SIGHUP);  // Under nohup.
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  const int descriptor = signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK);
+  if (descriptor < 0) throw std::system_error(errno, std::generic_category(), "cannot create a signalfd");
+  return FileDescriptor(descriptor);
+}
+
+[[noreturn]] void execute_child(std::string executable_path, std::vector<std::string> arguments, pid_t parent_id) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent_id) _exit(EXIT_FAILURE);
+  setpgid(0, 0);  // Keeps the terminal's signals away, so that only the supervisor stops the child.
+  std::signal(SIGINT, SIG_DFL);
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  std::vector<char*> pointers{executable_path.data()};
+  for (std::string& argument : arguments) pointers.push_back(argument.data());
+  pointers.push_back(nullptr);
+  execv(executable_path.c_str(), pointers.data());
+  spdlog::error("cannot execute path={}: {}", executable_path, std::strerror(errno));
+  _exit(EXIT_FAILURE);
+}
+
+// The first three restarts are immediate. After that the delay doubles from 100 ms to 3.2 s.
+std::int64_t get_restart_delay_ns(int short_run_count) {
+  constexpr int kImmediateRestartCount = 3;
+  if (short_run_count <= kImmediateRestartCount) return 0;
+  return (100 * kMillisecondNs) << std::min(short_run_count - kImmediateRestartCount - 1, 5);
+}
+
+std::string describe_exit(int wait_status) {
+  return WIFSIGNALED(wait_status) ? fmt::format("was killed by signal {}", WTERMSIG(wait_status))
+                                  : fmt::format("exited with status {}", WEXITSTATUS(wait_status));
+}
+
+}  // namespace
+
+Supervisor::Supervisor(std::int64_t watchdog_timeout_ns)
+    : watchdog_timeout_ns_(watchdog_timeout_ns),
+      // The path and not the inode, so that a restart runs an upgraded executable.
+      executable_path_(std::filesystem::read_symlink("/proc/self/exe")),
+      signal_descriptor_(create_signal_descriptor()) {
+  setenv("NOTIFY_SOCKET", notification_socket_.get_address().c_str(), 1);
+  setenv("WATCHDOG_USEC", std::to_string(watchdog_timeout_ns / kMicrosecondNs).c_str(), 1);
+  unsetenv("WATCHDOG_PID");
+}
+
+Supervisor::~Supervisor() {
+  std::erase_if(services_, [](const Service& service) { return service.process_id == 0; });
+  for (const Service& service : services_) {
+    kill(service.process_id, SIGINT);
+    kill(service.process_id, SIGCONT);
+  }
+  const std::int64_t deadline_ns = get_time_ns() + kStopTimeoutNs;
+  while (!services_.empty() && get_time_ns() < deadline_ns) {
+    (void)wait_for_event(deadline_ns);
+    read_notifications();
+    std::erase_if(services_, [](const Service& service) { return waitpid(service.process_id, nullptr, WNOHANG) != 0; });
+  }
+  for (const Service& service : services_) {
+    spdlog::warn("{} did not stop within {}; killing it", service.definition.name, format_duration(kStopTimeoutNs));
+    kill(service.process_id, SIGKILL);
+    waitpid(service.process_id, nullptr, 0);
+  }
+}
+
+void Supervisor::start_service(ServiceDefinition definition) {
+  spawn_process(services_.emplace_back(Service{.definition = std::move(definition)}));
+}
+
+void Supervisor::spawn_process(Service& service) {
+  const pid_t parent_id = getpid();
+  const pid_t process_id = fork();
+  if (process_id == 0) execute_child(executable_path_, service.definition.arguments, parent_id);
+  service.start_time_ns = get_time_ns();
+  if (process_id < 0) {
+    spdlog::error("cannot start {}: {}; retrying", service.definition.name, std::strerror(errno));
+    service.deadline_ns = service.start_time_ns + kSecondNs;
+    return;
+  }
+  service.process_id = process_id;
+  service.deadline_ns = service.definition.is_daemon ? service.start_time_ns + kStartTimeoutNs : kNoDeadlineNs;
+  spdlog::info("started {}: process_id={}", service.definition.name, process_id);
+}
+
+bool Supervisor::is_every_daemon_ready() const {
+  return std::ranges::all_of(services_,
+                             [](const Service& service) { return service.was_ready || !service.definition.is_daemon; });
+}
+
+bool Supervisor::handle_events() {
+  std::int64_t deadline_ns = get_time_ns() + kSecondNs;
+  for (const Service& service : services_) deadline_ns = std::min(deadline_ns, service.deadline_ns);
+  if (!wait_for_event(deadline_ns)) return false;
+  const std::int64_t now_ns = get_time_ns();
+  const bool was_suspended = now_ns - deadline_ns > watchdog_timeout_ns_ / 4;
+  read_notifications();
+  for (Service& service : services_) {
+    int wait_status = 0;
+    if (service.process_id != 0 && waitpid(service.process_id, &wait_status, WNOHANG) > 0) {
+      handle_exit(service, wait_status);
+    }
+    // While this process or the whole machine was suspended, a healthy daemon could not report.
+    if (was_suspended) service.deadline_ns = std::max(service.deadline_ns, now_ns + watchdog_timeout_ns_);
+    if (now_ns >= service.deadline_ns) handle_deadline(service);
+  }
+  return true;
+}
+
+bool Supervisor::wait_for_event(std::int64_t deadline_ns) {
+  std::array<pollfd, 2> descriptors{
+      {{signal_descriptor_.get(), POLLIN, 0}, {notification_socket_.get_descriptor(), POLLIN, 0}}};
+  const std::int64_t timeout_ms = std::max<std::int64_t>(deadline_ns - get_time_ns(), 0) / kMillisecondNs + 1;
+  poll(descriptors.data(), descriptors.size(), static_cast<int>(timeout_ms));
+  signalfd_siginfo signal_info{};
+  while (read(signal_descriptor_.get(), &signal_info, sizeof signal_info) > 0) {
+    if (signal_info.ssi_signo != SIGCHLD) return false;
+  }
+  return true;
+}
+
+void Supervisor::read_notifications() {
+  while (const auto notification = notification_socket_.receive_notification()) {
+    const auto service = std::ranges::find(services_, notification->process_id, &Service::process_id);
+    if (notification->process_id == 0 || service == services_.end()) continue;
+    service->was_ready = service->was_ready || notification->state == "READY=1";
+    service->deadline_ns =
+        get_time_ns() + (notification->state == "STOPPING=1" ? kStopTimeoutNs : watchdog_timeout_ns_);
+  }
+}
+
+void Supervisor::handle_exit(Service& service, int wait_status) {
+  const std::string event = fmt::format("{} {}", service.definition.name, describe_exit(wait_status));
+  service.process_id = 0;
+  service.deadline_ns = kNoDeadlineNs;
+  if (WIFEXITED(wait_status) && wait_status != 0 && !service.was_ready) throw std::runtime_error(event);
+  if (wait_status == 0 && !service.definition.is_daemon) {
+    spdlog::info("{} finished", service.definition.name);
+    return;
+  }
+  const std::int64_t now_ns = get_time_ns();
+  service.short_run_count = now_ns - service.start_time_ns < kShortRunNs ? service.short_run_count + 1 : 0;
+  const std::int64_t delay_ns = get_restart_delay_ns(service.short_run_count);
+  service.deadline_ns = now_ns + delay_ns;
+  spdlog::warn("{}; restarting it{}", event, delay_ns == 0 ? "" : " in " + format_duration(delay_ns));
+  if (delay_ns == 0) spawn_process(service);
+}
+
+void Supervisor::handle_deadline(Service& service) {
+  if (service.process_id == 0) {
+    spawn_process(service);
+    return;
+  }
+  spdlog::error("{} missed its watchdog deadline; killing process_id={}", service.definition.name, service.process_id);
+  kill(service.process_id, SIGKILL);
+  service.deadline_ns = kNoDeadlineNs;
+}
+
+}  // namespace furlong

@@ -1,0 +1,144 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <memory>
+#include <vector>
+
+#include "cli/commands.hpp"
+#include "cli/duration_option.hpp"
+#include "cli/host_selection.hpp"
+#include "cli/stop_signal.hpp"
+#include "furlong/subscriber.hpp"
+#include "segment/mapping.hpp"
+
+namespace furlong {
+namespace {
+
+struct TailOptions {
+  SegmentSelection segment;
+  std::vector<std::string> symbols;
+  std::int64_t interval_ns = 200 * kMillisecondNs;
+  std::int64_t duration_ns = 0;
+  std::int64_t max_age_ns = 0;
+  std::uint64_t max_line_count = 0;
+};
+
+std::string format_level(Price price, std::uint64_t size) {
+  return price == kNoPrice ? "-" : fmt::format("{} x {}", format_price(price), size);
+}
+
+// Prints events as they occur. Prints an instrument's state when it changed: at once, or at the next interval.
+class PricePrinter {
+ public:
+  PricePrinter(const Subscriber& subscriber, const TailOptions& options) : subscriber_(subscriber), options_(options) {}
+
+  void on_update(const Update& update, const Delivery& delivery) {
+    if ((update.flags & kRefreshFlag) != 0 && !has_feed_gap_) return;
+    mark_changed(delivery.instrument);
+    if (options_.interval_ns == 0) print_changes();
+  }
+  void on_gap(const Gap& gap) {
+    has_feed_gap_ = has_feed_gap_ || gap.cause == GapCause::kFeedGap;
+    fmt::print("# gap: cause={} epoch={} first_sequence={} last_sequence={}\n", get_name(gap.cause), gap.epoch.counter,
+               gap.first_sequence,
+               gap.last_sequence == kUnknownSequence ? "unknown" : std::to_string(gap.last_sequence));
+  }
+  void on_snapshot(const Snapshot& snapshot) {
+    fmt::print("# snapshot: epoch={} sequence={}\n", snapshot.epoch.counter, snapshot.sequence);
+    for (const InstrumentHandle instrument : snapshot.changed_instruments) mark_changed(instrument);
+  }
+  void on_status(Status status) const {
+    const std::string reason = subscriber_.describe_staleness();
+    fmt::print("# status: {}{}{}\n", get_name(status), reason.empty() ? "" : ": ", reason);
+  }
+
+  void print_changes() {
+    for (const InstrumentHandle instrument : changed_instruments_) {
+      is_changed_[instrument.index] = false;
+      if (!is_finished()) print_instrument(instrument);
+    }
+    changed_instruments_.clear();
+  }
+  void print_undefined_symbols() const {
+    for (std::uint32_t index = 0; !options_.symbols.empty() && index < subscriber_.get_instrument_count(); ++index) {
+      if (subscriber_.get_last_state({index}).is_defined != 0) continue;
+      fmt::print("# the feed has not defined symbol {}\n", escape_text(subscriber_.get_symbol({index})));
+    }
+  }
+  [[nodiscard]] bool is_finished() const {
+    return line_count_ >= options_.max_line_count && options_.max_line_count != 0;
+  }
+
+ private:
+  void mark_changed(InstrumentHandle instrument) {
+    if (instrument.index >= is_changed_.size()) is_changed_.resize(instrument.index + 1);
+    if (!is_changed_[instrument.index]) changed_instruments_.push_back(instrument);
+    is_changed_[instrument.index] = true;
+  }
+  void print_instrument(InstrumentHandle instrument) {
+    const InstrumentState state = subscriber_.get_last_state(instrument);
+    if (state.is_defined == 0) return;
+    fmt::print("{:<10} {}  bid {:<18} ask {:<18} last {:<18} volume {:<10} {}\n",
+               escape_text(subscriber_.get_symbol(instrument)),
+               subscriber_.get_fresh_quote(instrument) ? "fresh" : "STALE",
+               format_level(state.quote.bid_price, state.quote.bid_size),
+               format_level(state.quote.ask_price, state.quote.ask_size),
+               format_level(state.last_trade.price, state.last_trade.size), state.volume, get_name(state.status));
+    ++line_count_;
+  }
+
+  const Subscriber& subscriber_;
+  const TailOptions& options_;
+  std::vector<bool> is_changed_;
+  std::vector<InstrumentHandle> changed_instruments_;
+  std::uint64_t line_count_ = 0;
+  bool has_feed_gap_ = false;
+};
+
+void run_tail(TailOptions& options) {
+  resolve_segment_selection(options.segment);
+  const std::atomic<bool>& is_stop_requested = install_stop_handler();
+  Subscriber subscriber({.stream = options.segment.stream,
+                         .symbols = options.symbols,
+                         .directory = options.segment.directory,
+                         .name = "furlong tail",
+                         .max_age_ns = options.max_age_ns,
+                         .wait_strategy = WaitStrategy::kSleep});
+  PricePrinter printer(subscriber, options);
+  const std::int64_t start_ns = get_time_ns();
+  std::int64_t next_print_ns = start_ns;
+  bool has_checked_symbols = false;
+  while (!is_stop_requested && !printer.is_finished()) {
+    subscriber.poll(printer);
+    const std::int64_t now_ns = get_time_ns();
+    if (options.duration_ns != 0 && now_ns - start_ns >= options.duration_ns) break;
+    if (now_ns >= next_print_ns && subscriber.get_sequence() != 0) {
+      printer.print_changes();
+      next_print_ns = now_ns + options.interval_ns;
+    }
+    if (!has_checked_symbols && now_ns - start_ns > kSecondNs && subscriber.get_status() == Status::kLive) {
+      printer.print_undefined_symbols();
+      has_checked_symbols = true;
+    }
+    if (std::fflush(stdout) != 0 && errno != EINTR) throw_errno("cannot write to standard output");
+    subscriber.wait(10 * kMillisecondNs);
+  }
+}
+
+}  // namespace
+
+void add_tail_command(CLI::App& app) {
+  const auto options = std::make_shared<TailOptions>();
+  CLI::App& command = *app.add_subcommand("tail", "Print live prices and status from this host's segment");
+  command.add_option("symbols", options->symbols, "Default: every instrument");
+  add_segment_options(command, options->segment);
+  add_duration_option(command, "--interval", options->interval_ns,
+                      "Print each changed instrument this often; 0s prints every update");
+  add_duration_option(command, "--max-age", options->max_age_ns, "Default: the stream's max_age");
+  add_duration_option(command, "--duration", options->duration_ns, "Exit after this time");
+  command.add_option("-n,--lines", options->max_line_count, "Exit after this many price lines");
+  command.callback([options] { run_tail(*options); });
+}
+
+}  // namespace furlong

@@ -1,0 +1,97 @@
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <memory>
+#include <sstream>
+
+#include "cli/commands.hpp"
+#include "cli/duration_option.hpp"
+#include "cli/host_selection.hpp"
+#include "cli/stop_signal.hpp"
+#include "cli/top_report.hpp"
+#include "segment/segment_provider.hpp"
+
+namespace furlong {
+namespace {
+
+struct TopOptions {
+  SegmentSelection segment;
+  std::int64_t interval_ns = kSecondNs;
+  bool is_once = false;
+  bool is_json = false;
+};
+
+HostSample take_sample(const SegmentSelection& segment, const SegmentView& view) {
+  constexpr int kMaxAttemptCount = 16;  // An attempt fails if it races with the writer's checkpoint.
+  HostSample sample;
+  for (int attempt = 0; attempt < kMaxAttemptCount && !sample.head; ++attempt) sample.head = view.read_head();
+  sample.time_ns = get_time_ns();
+  sample.processes = read_statistics(segment.directory, segment.stream);
+  return sample;
+}
+
+// Replaces the terminal's contents with as many lines as fit.
+void redraw_terminal(const std::string& report) {
+  winsize size{};
+  ioctl(STDOUT_FILENO, TIOCGWINSZ, &size);
+  std::istringstream lines(report);
+  std::string screen = "\x1b[H";
+  int row_count = 1;
+  for (std::string line; row_count != size.ws_row && std::getline(lines, line); ++row_count) {
+    screen += line + "\x1b[K\n";
+  }
+  // Line wrapping is off while the screen is written, so that a narrow terminal cuts lines instead of scrolling.
+  fmt::print("\x1b[?7l{}\x1b[J\x1b[?7h", screen);
+}
+
+void run_top(TopOptions& options) {
+  resolve_segment_selection(options.segment);
+  const SegmentSelection& segment = options.segment;
+  if (options.is_json) {
+    fmt::print("{}\n", format_processes_json(read_statistics(segment.directory, segment.stream)));
+    return;
+  }
+  FileSegmentProvider provider(segment.directory, segment.stream);
+  std::optional<SegmentView> view = provider.find_new_segment();
+  if (!view) {
+    throw std::runtime_error(fmt::format("no segment: path={}; start the host's publisher or receiver",
+                                         get_stream_path(segment.directory, segment.stream, ".segment")));
+  }
+  const std::atomic<bool>& is_stop_requested = install_stop_handler();
+  const bool is_redrawn = !options.is_once && isatty(STDOUT_FILENO) != 0;
+  HostSample previous = take_sample(segment, *view);
+  do {
+    const timespec interval{options.interval_ns / kSecondNs, options.interval_ns % kSecondNs};
+    nanosleep(&interval, nullptr);
+    if (is_stop_requested) break;
+    if (const auto new_view = provider.find_new_segment()) view = new_view;
+    HostSample current = take_sample(segment, *view);
+    const std::string report =
+        fmt::format("stream {}  directory {}\n{}", segment.stream, segment.directory,
+                    format_host_report(segment.cluster, view->get_geometry(), previous, current));
+    if (is_redrawn) {
+      redraw_terminal(report);
+    } else {
+      fmt::print("{}{}", report, options.is_once ? "" : "\n");
+    }
+    std::fflush(stdout);
+    previous = std::move(current);
+  } while (!options.is_once && !is_stop_requested);
+}
+
+}  // namespace
+
+void add_top_command(CLI::App& app) {
+  const auto options = std::make_shared<TopOptions>();
+  CLI::App& command = *app.add_subcommand("top", "Show the readers and the daemons of this host");
+  add_segment_options(command, options->segment);
+  add_duration_option(command, "--interval", options->interval_ns, "Between reports", 10 * kMillisecondNs);
+  command.add_flag("--once", options->is_once, "Print one report, after one interval");
+  command.add_flag("--json", options->is_json, "Print every process's counters as JSON, at once");
+  command.callback([options] { run_top(*options); });
+}
+
+}  // namespace furlong

@@ -1,0 +1,168 @@
+#include "cli/top_report.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+#include "furlong/events.hpp"
+#include "net/address.hpp"
+#include "node/config.hpp"
+#include "node/config_values.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::size_t kLineWidth = 118;
+constexpr std::string_view kReaderRow = "{:<24} {:>8} {:<8} {:>10} {:>10} {:>7} {:>7} {:>9} {:>9} {:>9}\n";
+
+std::string format_rate(std::uint64_t count, std::int64_t elapsed_ns) {
+  const double rate = static_cast<double>(count) * kSecondNs / static_cast<double>(elapsed_ns);
+  if (rate >= 1e6) return fmt::format("{:.2f}M", rate / 1e6);
+  return rate >= 1e4 ? fmt::format("{:.1f}k", rate / 1e3) : fmt::format("{:.0f}", rate);
+}
+
+// The upper bound of the bucket that holds the quantile of the latencies recorded between the two samples.
+std::string format_latency(const Counters& previous, const Counters& current, double quantile) {
+  std::array<std::uint64_t, Counters::kLatencyBucketCount> counts{};
+  for (std::size_t index = 0; index < counts.size(); ++index) {
+    counts[index] = current.latency_buckets[index].get() - previous.latency_buckets[index].get();
+  }
+  std::partial_sum(counts.begin(), counts.end(), counts.begin());
+  if (counts.back() == 0) return "-";
+  const auto bucket = std::ranges::find_if(counts, [&](std::uint64_t count) {
+    return static_cast<double>(count) >= quantile * static_cast<double>(counts.back());
+  });
+  return "<" + format_duration(std::int64_t{1} << (bucket - counts.begin()));
+}
+
+// A reader that stopped polling cannot update its status, so its last one is not shown.
+std::string_view describe_reader_status(const Counters& counters, std::int64_t now_ns) {
+  if (static_cast<std::int64_t>(counters[Counter::kLastPollTimeNs].get()) < now_ns - kSecondNs) return "stalled";
+  return get_name(static_cast<Status>(counters[Counter::kReaderStatus].get()));
+}
+
+std::string format_lag(const Counters& counters, const std::optional<StreamState>& head) {
+  if (!head || head->epoch.counter != counters[Counter::kEpochCounter].get()) return "-";
+  const std::uint64_t sequence = head->next_sequence - 1;
+  return std::to_string(sequence - std::min(sequence, counters[Counter::kSequence].get()));
+}
+
+std::string format_reader(const ProcessStatistics& reader, const HostSample& previous, const HostSample& current) {
+  const auto match = std::ranges::find_if(previous.processes, [&](const ProcessStatistics& process) {
+    return process.role == Role::kReader && process.process_id == reader.process_id && process.name == reader.name;
+  });
+  const Counters& after = *reader.counters;
+  const Counters& before = match != previous.processes.end() ? *match->counters : after;
+  const std::uint64_t update_count = after[Counter::kUpdatesDelivered].get() - before[Counter::kUpdatesDelivered].get();
+  return fmt::format(kReaderRow, escape_text(reader.name), reader.process_id,
+                     describe_reader_status(after, current.time_ns), format_lag(after, current.head),
+                     format_rate(update_count, current.time_ns - previous.time_ns), after[Counter::kGaps].get(),
+                     after[Counter::kStaleTransitions].get(), format_latency(before, after, 0.5),
+                     format_latency(before, after, 0.99), format_latency(before, after, 0.999));
+}
+
+std::string format_segment(const SegmentGeometry& geometry, const HostSample& previous, const HostSample& current) {
+  if (!current.head) return "the segment has no state yet: its writer waits for a publisher or a snapshot\n";
+  const StreamState& head = *current.head;
+  const bool is_same_epoch = previous.head && previous.head->epoch == head.epoch;
+  const std::uint64_t update_count = is_same_epoch ? head.next_sequence - previous.head->next_sequence : 0;
+  const bool is_age_known = head.clock_bound.is_known() && head.origin_time_ns != kNoTimeNs;
+  return fmt::format(
+      "epoch {}  sequence {}  updates/s {}  instruments {} of {}  age {} (max_age {}){}\n", head.epoch.counter,
+      head.next_sequence - 1, format_rate(update_count, current.time_ns - previous.time_ns), head.instrument_count,
+      geometry.max_instruments,
+      is_age_known ? format_duration(current.time_ns - head.origin_time_ns - head.clock_bound.offset_ns) : "unknown",
+      format_duration(geometry.max_age_ns), (head.flags & kInLossFlag) != 0 ? "  RECOVERING LOSS" : "");
+}
+
+// The counters that are not zero, wrapped at kLineWidth.
+std::string format_counters(const ProcessStatistics& daemon) {
+  std::string text;
+  std::string line = " ";
+  for (const CounterDescription& description : get_counter_descriptions()) {
+    const std::uint64_t value = (*daemon.counters)[description.counter].get();
+    if (value == 0 || is_maintained_by(description, Role::kReader)) continue;
+    const std::string_view name = description.name;
+    const std::string item = name.ends_with("_ns") ? fmt::format(" {}={}", name.substr(0, name.rfind('_')),
+                                                                 format_duration(static_cast<std::int64_t>(value)))
+                                                   : fmt::format(" {}={}", name, value);
+    if (line.size() + item.size() > kLineWidth) text += std::exchange(line, " ") + "\n";
+    line += item;
+  }
+  return line == " " ? text : text + line + "\n";
+}
+
+std::string format_requesting_hosts(const ClusterConfig& cluster, const Counters& counters) {
+  constexpr std::size_t kMaxRowCount = 5;
+  std::vector<const HostCounters*> hosts;
+  for (const HostCounters& host : counters.hosts) {
+    if (host.request_count.get() != 0) hosts.push_back(&host);
+  }
+  std::ranges::stable_sort(hosts, std::greater{}, [](const HostCounters* host) { return host->bytes_sent.get(); });
+  hosts.resize(std::min(hosts.size(), kMaxRowCount));
+  std::string text;
+  for (const HostCounters* host : hosts) {
+    text += fmt::format("  host {}: requests={} bytes_sent={} budget_exhaustions={}\n",
+                        describe_host_address(cluster, static_cast<std::uint32_t>(host->address.get())),
+                        host->request_count.get(), host->bytes_sent.get(), host->budget_exhaustions.get());
+  }
+  return text;
+}
+
+std::string format_daemon(const ClusterConfig& cluster, const ProcessStatistics& daemon) {
+  const Counters& counters = *daemon.counters;
+  std::string_view state;
+  if (daemon.role == Role::kPublisher) {
+    state = counters[Counter::kIsStandbyReady].get() != 0 ? "  standby" : "  standby, not ready";
+    if (counters[Counter::kIsActive].get() != 0) state = "  active";
+  }
+  return fmt::format("\n{} {}  pid {}{}\n{}{}", get_name(daemon.role), escape_text(daemon.name), daemon.process_id,
+                     state, format_counters(daemon), format_requesting_hosts(cluster, counters));
+}
+
+}  // namespace
+
+std::string format_host_report(const ClusterConfig& cluster, const SegmentGeometry& geometry,
+                               const HostSample& previous, const HostSample& current) {
+  std::string readers =
+      fmt::format(kReaderRow, "READER", "PID", "STATUS", "LAG", "UPDATES/S", "GAPS", "STALES", "P50", "P99", "P99.9");
+  std::string daemons;
+  bool has_writer = false;
+  for (const ProcessStatistics& process : current.processes) {
+    has_writer = has_writer || process.role == Role::kPublisher || process.role == Role::kReceiver;
+    if (process.role == Role::kReader) {
+      readers += format_reader(process, previous, current);
+    } else {
+      daemons += format_daemon(cluster, process);
+    }
+  }
+  return fmt::format("{}{}{}\n{}", format_segment(geometry, previous, current),
+                     has_writer ? "" : "NO WRITER: this host's publisher or receiver is not running\n", daemons,
+                     readers);
+}
+
+std::string format_processes_json(const std::vector<ProcessStatistics>& processes) {
+  auto document = nlohmann::ordered_json::array();
+  for (const ProcessStatistics& process : processes) {
+    nlohmann::ordered_json entry{
+        {"role", get_name(process.role)}, {"name", process.name}, {"process_id", process.process_id}};
+    for (const CounterDescription& description : get_counter_descriptions()) {
+      if (!is_maintained_by(description, process.role)) continue;
+      entry["counters"][std::string(description.name)] =
+          static_cast<std::int64_t>((*process.counters)[description.counter].get());
+    }
+    for (const HostCounters& host : process.counters->hosts) {
+      if (host.address.get() == 0) break;
+      entry["hosts"][format_address(static_cast<std::uint32_t>(host.address.get()))] = {
+          {"requests", host.request_count.get()},
+          {"bytes_sent", host.bytes_sent.get()},
+          {"budget_exhaustions", host.budget_exhaustions.get()}};
+    }
+    document.push_back(std::move(entry));
+  }
+  return document.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
+}
+
+}  // namespace furlong

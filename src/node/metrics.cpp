@@ -1,0 +1,183 @@
+#include "node/metrics.hpp"
+
+#include <fmt/format.h>
+#include <prometheus/exposer.h>
+#include <prometheus/metric_family.h>
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <map>
+
+#include "net/address.hpp"
+#include "node/config_values.hpp"
+#include "segment/statistics_file.hpp"
+
+namespace furlong {
+namespace {
+
+using prometheus::ClientMetric;
+using prometheus::MetricFamily;
+using prometheus::MetricType;
+using Labels = std::vector<ClientMetric::Label>;
+
+constexpr double kSecondsPerNs = 1e-9;
+
+Labels add_label(Labels labels, std::string name, std::string value) {
+  labels.push_back({std::move(name), std::move(value)});
+  return labels;
+}
+
+// The samples of one scrape, grouped by metric.
+class SampleSet {
+ public:
+  ClientMetric& add_sample(const std::string& name, std::string_view help, MetricType type, const Labels& labels) {
+    const auto entry = families_.try_emplace(name, MetricFamily{"furlong_" + name, std::string(help), type}).first;
+    return entry->second.metric.emplace_back(ClientMetric{.label = labels});
+  }
+  void add_gauge(const std::string& name, std::string_view help, const Labels& labels, double value) {
+    add_sample(name, help, MetricType::Gauge, labels).gauge.value = value;
+  }
+  void add_total(const std::string& name, std::string_view help, const Labels& labels, const SharedValue& value) {
+    add_sample(name + "_total", help, MetricType::Counter, labels).counter.value = static_cast<double>(value.get());
+  }
+  std::vector<MetricFamily> release_families() {
+    std::vector<MetricFamily> families;
+    for (auto& [name, family] : families_) families.push_back(std::move(family));
+    return families;
+  }
+
+ private:
+  std::map<std::string, MetricFamily> families_;
+};
+
+// Converts to Prometheus's conventions: seconds, and no type name such as "counter" in a metric's name.
+void add_counter(SampleSet& samples, const CounterDescription& description, const ProcessStatistics& process,
+                 const Labels& labels) {
+  const SharedValue& value = (*process.counters)[description.counter];
+  const auto gauge_value = static_cast<double>(static_cast<std::int64_t>(value.get()));
+  const std::string name(description.counter == Counter::kEpochCounter ? "epoch" : description.name);
+  if (description.counter == Counter::kLastPollTimeNs) {
+    if (value.get() == 0) return;
+    samples.add_gauge("poll_age_seconds", "Time since the process last polled", labels,
+                      (static_cast<double>(get_time_ns()) - gauge_value) * kSecondsPerNs);
+  } else if (!description.is_gauge) {
+    samples.add_total(name, description.help, labels, value);
+  } else if (name.ends_with("_ns")) {
+    samples.add_gauge(name.substr(0, name.rfind('_')) + "_seconds", description.help, labels,
+                      gauge_value * kSecondsPerNs);
+  } else {
+    samples.add_gauge(name, description.help, labels, gauge_value);
+  }
+}
+
+void add_latency_histogram(SampleSet& samples, const Counters& counters, const Labels& labels) {
+  constexpr int kFirstBucketIndex = 10;  // 1.024 us
+  constexpr int kLastBucketIndex = 30;   // 1.07 s
+  constexpr std::string_view kHelp = "Age of the first update of each batch; the sum is estimated from the buckets";
+  auto& histogram = samples.add_sample("reader_latency_seconds", kHelp, MetricType::Histogram, labels).histogram;
+  for (int index = 0; index < static_cast<int>(Counters::kLatencyBucketCount); ++index) {
+    const std::uint64_t count = counters.latency_buckets[index].get();
+    const double upper_bound = std::ldexp(1.0, index) / kSecondNs;
+    histogram.sample_count += count;
+    histogram.sample_sum += 0.75 * upper_bound * static_cast<double>(count);
+    if (index >= kFirstBucketIndex && index <= kLastBucketIndex) {
+      histogram.bucket.push_back({histogram.sample_count, upper_bound});
+    }
+  }
+  histogram.bucket.push_back({histogram.sample_count, std::numeric_limits<double>::infinity()});
+}
+
+class StatisticsCollector final : public prometheus::Collectable {
+ public:
+  StatisticsCollector(ClusterConfig cluster, HostConfig host, Role role)
+      : cluster_(std::move(cluster)), host_(std::move(host)), role_(role) {}
+
+  std::vector<MetricFamily> Collect() const override {
+    SampleSet samples;
+    const std::vector<ProcessStatistics> processes = read_statistics(host_.directory, cluster_.stream);
+    for (const ProcessStatistics& process : processes) {
+      if (process.role == role_ || (process.role == Role::kReader && role_ != Role::kRecovery)) {
+        add_process(samples, process);
+      }
+    }
+    const auto daemon = std::ranges::find(processes, role_, &ProcessStatistics::role);
+    samples.add_gauge("process_id", "Process id of the daemon; 0 while it is not running", make_labels(role_),
+                      daemon != processes.end() ? daemon->process_id : 0);
+    if (role_ != Role::kRecovery) {
+      const auto reader_count = std::ranges::count(processes, Role::kReader, &ProcessStatistics::role);
+      samples.add_gauge("readers", "Readers on this host", make_labels(role_), static_cast<double>(reader_count));
+    }
+    return samples.release_families();
+  }
+
+ private:
+  [[nodiscard]] Labels make_labels(Role role) const {
+    return {{"stream", cluster_.stream}, {"host", host_.name}, {"role", std::string(get_name(role))}};
+  }
+
+  void add_process(SampleSet& samples, const ProcessStatistics& process) const {
+    Labels labels = make_labels(process.role);
+    if (process.role == Role::kReader) {
+      // Prometheus rejects a whole scrape for one label that is not UTF-8.
+      labels.push_back({"reader", escape_text(process.name)});
+      labels.push_back({"process_id", std::to_string(process.process_id)});
+      add_latency_histogram(samples, *process.counters, labels);
+    }
+    for (const CounterDescription& description : get_counter_descriptions()) {
+      if (is_maintained_by(description, process.role)) add_counter(samples, description, process, labels);
+    }
+    if (process.role == Role::kRecovery) add_requesting_hosts(samples, *process.counters, labels);
+  }
+
+  void add_requesting_hosts(SampleSet& samples, const Counters& counters, const Labels& server_labels) const {
+    for (const HostCounters& host : counters.hosts) {
+      const auto address = static_cast<std::uint32_t>(host.address.get());
+      if (address == 0) break;
+      const Labels labels = add_label(server_labels, "requesting_host", describe_host_address(cluster_, address));
+      samples.add_total("host_requests", "Requests from one host", labels, host.request_count);
+      samples.add_total("host_sent_bytes", "Repair and snapshot bytes sent to one host", labels, host.bytes_sent);
+      samples.add_total("host_budget_exhaustions", "Budget exhaustions that delayed one host", labels,
+                        host.budget_exhaustions);
+    }
+  }
+
+  ClusterConfig cluster_;
+  HostConfig host_;
+  Role role_;
+};
+
+}  // namespace
+
+std::optional<Endpoint> get_metrics_endpoint(const MetricsConfig& metrics, const HostConfig& host, Role role) {
+  if (metrics.base_port == 0) return std::nullopt;
+  // Hosts with loopback addresses share a machine, so one address for all would give them the same endpoint.
+  const bool uses_host_address =
+      metrics.uses_host_address || (is_loopback_address(metrics.address) && is_loopback_address(host.address));
+  return Endpoint{uses_host_address ? host.address : metrics.address,
+                  static_cast<std::uint16_t>(metrics.base_port + (role == Role::kRecovery ? 1 : 0))};
+}
+
+struct MetricsExporter::Server {
+  std::shared_ptr<StatisticsCollector> collector;
+  prometheus::Exposer exposer;
+};
+
+MetricsExporter::MetricsExporter(const Config& config, const HostConfig& host, Role role) {
+  const auto endpoint = get_metrics_endpoint(config.metrics, host, role);
+  if (!endpoint) throw std::runtime_error(fmt::format("{}: metrics.base_port = 0 disables metrics", config.path));
+  try {
+    server_.reset(new Server{std::make_shared<StatisticsCollector>(config.cluster, host, role),
+                             prometheus::Exposer(format_endpoint(*endpoint))});
+  } catch (const std::runtime_error&) {
+    throw std::runtime_error(
+        fmt::format("cannot serve metrics on endpoint={}: the port is in use or the address is not local; change "
+                    "metrics.base_port or metrics.address",
+                    format_endpoint(*endpoint)));
+  }
+  server_->exposer.RegisterCollectable(server_->collector);
+}
+
+MetricsExporter::~MetricsExporter() = default;
+
+}  // namespace furlong
