@@ -9,5 +9,6 @@ namespace furlong {
 void add_tail_command(CLI::App& app);
 void add_top_command(CLI::App& app);
 void add_metrics_command(CLI::App& app);
+void add_convert_command(CLI::App& app);
 
 }  // namespace furlong

@@ -15,6 +15,7 @@ void add_commands(CLI::App& app) {
   add_tail_command(app);
   add_top_command(app);
   add_metrics_command(app);
+  add_convert_command(app);
 }
 
 int run_command(int argc, char** argv) {

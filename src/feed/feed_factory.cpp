@@ -6,70 +6,86 @@
 #include <stdexcept>
 
 #include "feed/binary_file.hpp"
+#include "feed/csv_file.hpp"
 #include "feed/generator.hpp"
 #include "feed/refreshing_trace.hpp"
+#include "feed/udp_source.hpp"
 
 namespace furlong {
 namespace {
 
-struct PlayableTrace {
+struct MeasuredTrace {
   std::unique_ptr<Trace> trace;
   std::int64_t duration_ns = 0;
+  std::uint32_t instrument_count = 0;
 };
 
-// Formats other than the binary one are decoded into memory, so that neither a bad row nor decoding time can
-// interrupt the replay.
-PlayableTrace load_file(const std::string& path, std::uint32_t max_instruments) {
-  const InputFile file = map_input_file(path);
+// For a replay, formats other than the binary one are decoded into memory, so that neither a bad row nor decoding
+// time can interrupt it. A conversion decodes twice if it needs the duration or the instrument count.
+MeasuredTrace load_file(const InputFile& file, std::uint32_t max_instruments, TraceUse use, bool needs_measures) {
   if (file.starts_with(kBinaryFeedMagic)) {
     auto trace = std::make_unique<BinaryFileTrace>(file, max_instruments);
-    const std::int64_t duration_ns = trace->get_header().duration_ns;
-    return {std::move(trace), duration_ns};
+    const BinaryFeedHeader header = trace->get_header();
+    return {std::move(trace), header.duration_ns, header.instrument_count};
   }
+  const bool is_replay = use != TraceUse::kConversion;
+  MeasuredTrace result;
   TraceBlock block;
-  visit_trace(*open_trace(file, max_instruments),
-              [&](std::int64_t time_ns, const Update& update) { block.append(time_ns, update); });
-  const std::int64_t duration_ns = block.times_ns.empty() ? 0 : block.times_ns.back();
-  return {std::make_unique<BufferedTrace>(std::move(block)), duration_ns};
+  if (is_replay || needs_measures) {
+    visit_trace(*open_trace(file, max_instruments), [&](std::int64_t time_ns, const Update& update) {
+      result.duration_ns = time_ns;
+      result.instrument_count = std::max(result.instrument_count, update.instrument_id + 1);
+      if (is_replay) block.append(time_ns, update);
+    });
+  }
+  result.trace = is_replay ? std::make_unique<BufferedTrace>(std::move(block)) : open_trace(file, max_instruments);
+  return result;
 }
 
-PlayableTrace make_generator(GeneratorConfig config, std::uint32_t max_instruments) {
+MeasuredTrace make_generator(GeneratorConfig config, std::uint32_t max_instruments) {
   if (config.instrument_count > max_instruments) {
     throw std::invalid_argument(fmt::format("feed.instrument_count = {} exceeds max_instruments = {}",
                                             config.instrument_count, max_instruments));
   }
   config.max_listing_count = std::min(config.max_listing_count, max_instruments - config.instrument_count);
-  return {std::make_unique<Generator>(config), config.duration_ns};
+  return {std::make_unique<Generator>(config), config.duration_ns, config.instrument_count + config.max_listing_count};
 }
 
 }  // namespace
 
 std::unique_ptr<Trace> open_trace(const InputFile& file, std::uint32_t max_instruments) {
-  return std::make_unique<BinaryFileTrace>(file, max_instruments);
+  if (file.starts_with(kBinaryFeedMagic)) return std::make_unique<BinaryFileTrace>(file, max_instruments);
+  return open_csv_trace(file, max_instruments);
 }
 
-std::unique_ptr<PacedSource> make_paced_source(const FeedConfig& config, std::uint32_t max_instruments,
-                                               bool is_refresh_endless) {
+std::unique_ptr<Trace> make_trace(const FeedConfig& config, std::uint32_t max_instruments, TraceUse use) {
   validate_feed_config(config, max_instruments);
-  auto [trace, duration_ns] =
-      config.path.empty() ? make_generator(config.generator, max_instruments) : load_file(config.path, max_instruments);
-  double speed = config.speed;
-  if (config.replay_duration_ns != 0 && duration_ns != 0) {
-    speed = static_cast<double>(duration_ns) / static_cast<double>(config.replay_duration_ns);
-  }
   const std::int64_t cycle_ns = config.refresh_cycle_ns.value_or(config.source == FeedSourceKind::kUdp ? kSecondNs : 0);
-  if (cycle_ns != 0) {
-    const double trace_cycle_ns = std::clamp<double>(static_cast<double>(cycle_ns) * speed, 1, kMaxScheduledTimeNs);
-    trace = std::make_unique<RefreshingTrace>(std::move(trace), static_cast<std::int64_t>(trace_cycle_ns),
-                                              max_instruments, is_refresh_endless);
+  const bool needs_measures = cycle_ns != 0 || config.replay_duration_ns != 0;
+  MeasuredTrace input = config.path.empty()
+                            ? make_generator(config.generator, max_instruments)
+                            : load_file(map_input_file(config.path), max_instruments, use, needs_measures);
+  double speed = config.speed;
+  if (config.replay_duration_ns != 0 && input.duration_ns != 0) {
+    speed = static_cast<double>(input.duration_ns) / static_cast<double>(config.replay_duration_ns);
   }
-  return std::make_unique<PacedSource>(std::move(trace), PacingOptions{speed, config.session_id, config.start_time_ns});
+  auto trace = scale_trace(std::move(input.trace), speed);
+  if (cycle_ns == 0) return trace;
+  return std::make_unique<RefreshingTrace>(std::move(trace), cycle_ns, input.instrument_count,
+                                           use == TraceUse::kEndlessReplay);
+}
+
+std::unique_ptr<PacedSource> make_paced_source(const FeedConfig& config, std::uint32_t max_instruments) {
+  return std::make_unique<PacedSource>(
+      make_trace(config, max_instruments, TraceUse::kReplay),
+      PacingOptions{.session_id = config.session_id, .start_time_ns = config.start_time_ns});
 }
 
 std::unique_ptr<FeedSource> make_feed_source(const FeedConfig& config, const ClusterConfig& cluster,
-                                             const HostConfig& /*host*/, Counters* /*counters*/) {
-  if (config.source == FeedSourceKind::kUdp) throw std::invalid_argument(R"(feed.source = "udp" is not supported)");
-  return make_paced_source(config, cluster.max_instruments);
+                                             const HostConfig& host, Counters* counters) {
+  if (config.source != FeedSourceKind::kUdp) return make_paced_source(config, cluster.max_instruments);
+  validate_feed_config(config, cluster.max_instruments);
+  return std::make_unique<UdpSource>(config, cluster, host, counters);
 }
 
 }  // namespace furlong

@@ -20,10 +20,17 @@ namespace furlong {
 [[nodiscard]] std::unique_ptr<FeedSource> make_feed_source(const FeedConfig& config, const ClusterConfig& cluster,
                                                            const HostConfig& host, Counters* counters = nullptr);
 
-// Plays config.path, or the generator if that is empty. The whole file is checked first. With is_refresh_endless, the
-// refresh cycle continues after the end.
-[[nodiscard]] std::unique_ptr<PacedSource> make_paced_source(const FeedConfig& config, std::uint32_t max_instruments,
-                                                             bool is_refresh_endless = false);
+enum class TraceUse : std::uint8_t {
+  kReplay,         // The whole file is checked first, and reading neither fails nor allocates.
+  kEndlessReplay,  // The same, and the refresh cycle continues after the end.
+  kConversion,     // The file is decoded while it is read.
+};
+
+// config.path, or the generator if that is empty, at the configured speed and with the configured refresh cycle.
+[[nodiscard]] std::unique_ptr<Trace> make_trace(const FeedConfig& config, std::uint32_t max_instruments, TraceUse use);
+
+// Plays that trace with the configured session id and start time.
+[[nodiscard]] std::unique_ptr<PacedSource> make_paced_source(const FeedConfig& config, std::uint32_t max_instruments);
 
 // Decodes a file of any supported format, which its first bytes identify. Reading throws at bad input.
 [[nodiscard]] std::unique_ptr<Trace> open_trace(const InputFile& file, std::uint32_t max_instruments);

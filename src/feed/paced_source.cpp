@@ -14,10 +14,11 @@ std::uint64_t get_wall_time_ns() noexcept {
 }  // namespace
 
 PacedSource::PacedSource(std::unique_ptr<Trace> trace, const PacingOptions& options)
-    : trace_(std::move(trace)),
-      speed_(options.speed),
+    : trace_(scale_trace(std::move(trace), options.speed)),
+      max_message_size_(options.max_message_size),
       start_time_ns_(options.start_time_ns),
-      is_started_(options.start_time_ns != 0) {
+      is_started_(options.start_time_ns != 0),
+      block_(2 * max_message_size_ + kReadSize) {
   message_.session_id = options.session_id != 0 ? options.session_id : get_wall_time_ns();
   read_more();
 }
@@ -28,7 +29,7 @@ void PacedSource::start(std::int64_t now_ns) noexcept {
 }
 
 const FeedMessage* PacedSource::poll(std::int64_t now_ns) {
-  if (begin_ >= kMaxMessageSize) {
+  if (begin_ >= max_message_size_) {
     std::copy_n(&block_.times_ns[begin_], end_ - begin_, block_.times_ns.begin());
     std::copy_n(&block_.updates[begin_], end_ - begin_, block_.updates.begin());
     end_ -= begin_;
@@ -49,11 +50,6 @@ const FeedMessage* PacedSource::poll(std::int64_t now_ns) {
 bool PacedSource::read_more() {
   if (is_trace_finished_) return false;
   const std::size_t count = trace_->read(block_.get_buffer().get_part(end_, kReadSize));
-  if (speed_ != 1) {
-    for (std::int64_t& time_ns : std::span(block_.times_ns).subspan(end_, count)) {
-      time_ns = static_cast<std::int64_t>(std::min<double>(static_cast<double>(time_ns) / speed_, kMaxScheduledTimeNs));
-    }
-  }
   end_ += count;
   is_trace_finished_ = count == 0;
   return count != 0;
@@ -61,7 +57,7 @@ bool PacedSource::read_more() {
 
 // The end of the due updates, or the index of a feed gap among them.
 std::size_t PacedSource::find_due_end(std::int64_t elapsed_ns) {
-  const std::size_t limit = begin_ + kMaxMessageSize;
+  const std::size_t limit = begin_ + max_message_size_;
   std::size_t index = begin_;
   while (index != limit && (index != end_ || read_more())) {
     for (const std::size_t end = std::min(limit, end_); index != end; ++index) {

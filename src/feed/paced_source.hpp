@@ -12,14 +12,13 @@ struct PacingOptions {
   double speed = 1;
   std::uint64_t session_id = 0;    // 0: the wall clock in nanoseconds, so that a later session has a higher id.
   std::int64_t start_time_ns = 0;  // 0: the time of start(). Otherwise start() is not needed.
+  std::size_t max_message_size = 256;
 };
 
 // Plays a trace open-loop: an update is due at start time + scheduled time / speed, however late the caller is. A
 // message holds the updates that are due, and its arrival time is the due time of the first.
 class PacedSource final : public FeedSource {
  public:
-  static constexpr std::size_t kMaxMessageSize = 256;
-
   PacedSource(std::unique_ptr<Trace> trace, const PacingOptions& options);
 
   void start(std::int64_t now_ns) noexcept override;
@@ -38,11 +37,11 @@ class PacedSource final : public FeedSource {
   [[nodiscard]] const FeedMessage* yield_message(std::int64_t arrival_time_ns, std::size_t count) noexcept;
 
   std::unique_ptr<Trace> trace_;
-  double speed_;
+  std::size_t max_message_size_;
   std::int64_t start_time_ns_;
   bool is_started_;
   bool is_trace_finished_ = false;
-  TraceBlock block_{2 * kMaxMessageSize + kReadSize};  // [begin_, end_) is read and not yet yielded.
+  TraceBlock block_;  // [begin_, end_) is read and not yet yielded.
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
   std::uint64_t next_sequence_ = 1;

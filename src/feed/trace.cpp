@@ -3,6 +3,31 @@
 #include <algorithm>
 
 namespace furlong {
+namespace {
+
+class ScaledTrace final : public Trace {
+ public:
+  ScaledTrace(std::unique_ptr<Trace> input, double speed) : input_(std::move(input)), speed_(speed) {}
+
+  std::size_t read(const TraceBuffer& buffer) override {
+    const std::size_t count = input_->read(buffer);
+    for (std::int64_t& time_ns : buffer.times_ns.first(count)) {
+      time_ns = static_cast<std::int64_t>(std::min<double>(static_cast<double>(time_ns) / speed_, kMaxScheduledTimeNs));
+    }
+    return count;
+  }
+
+ private:
+  std::unique_ptr<Trace> input_;
+  double speed_;
+};
+
+}  // namespace
+
+std::unique_ptr<Trace> scale_trace(std::unique_ptr<Trace> trace, double speed) {
+  if (speed == 1) return trace;
+  return std::make_unique<ScaledTrace>(std::move(trace), speed);
+}
 
 std::size_t BufferedTrace::read(const TraceBuffer& buffer) {
   while (read_index_ == block_.updates.size()) {

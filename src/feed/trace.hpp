@@ -2,6 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -67,6 +69,9 @@ void visit_trace(Trace& trace, Visitor&& visit) {
     for (std::size_t index = 0; index < count; ++index) visit(block.times_ns[index], block.updates[index]);
   }
 }
+
+// `trace` with its scheduled times divided by `speed`.
+[[nodiscard]] std::unique_ptr<Trace> scale_trace(std::unique_ptr<Trace> trace, double speed);
 
 // A trace in memory. A decoder derives from it and supplies one piece at a time.
 class BufferedTrace : public Trace {

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "furlong/feed_message.hpp"
+
+namespace furlong {
+
+// The live feed's datagram of docs/feeds.md: this header, then update_count updates.
+inline constexpr std::array<char, 4> kFeedDatagramMagic{'F', 'U', 'R', 'F'};
+inline constexpr std::uint16_t kFeedDatagramVersion = 1;
+inline constexpr std::size_t kMaxFeedDatagramUpdates = 1636;  // What the largest UDP payload holds.
+
+struct FeedDatagramHeader {
+  std::array<char, 4> magic = kFeedDatagramMagic;
+  std::uint32_t checksum = 0;  // The low half of XXH3-64 of every later byte.
+  std::uint16_t version = kFeedDatagramVersion;
+  std::uint16_t update_count = 0;
+  std::uint32_t stream_id = 0;  // The low half of get_stream_id().
+  std::uint64_t session_id = 0;
+  std::uint64_t first_sequence = 0;
+};
+static_assert(sizeof(FeedDatagramHeader) == 32);
+
+// A valid datagram. Its updates may be misaligned.
+struct FeedDatagram {
+  std::uint64_t session_id = 0;
+  std::uint64_t first_sequence = 0;
+  std::span<const std::byte> update_bytes;
+
+  [[nodiscard]] std::uint64_t get_end_sequence() const noexcept {
+    return first_sequence + update_bytes.size() / sizeof(Update);
+  }
+};
+
+enum class FeedDropReason : std::uint8_t {
+  kNone,
+  kMalformed,
+  kVersion,
+  kChecksum,
+  kStream,
+  kInvalidUpdate,
+  kSender,
+  kOldSession
+};
+
+// The cause, and the remedy where there is one.
+[[nodiscard]] std::string_view describe_reason(FeedDropReason reason) noexcept;
+
+[[nodiscard]] constexpr std::size_t get_feed_datagram_size(std::size_t update_count) noexcept {
+  return sizeof(FeedDatagramHeader) + update_count * sizeof(Update);
+}
+
+// Writes `message` as one datagram at the start of `bytes`, which must hold it, and returns its size.
+std::size_t encode_feed_datagram(const FeedMessage& message, std::uint64_t stream_id,
+                                 std::span<std::byte> bytes) noexcept;
+
+// Sets `datagram` and returns kNone if `bytes` is valid for this stream.
+[[nodiscard]] FeedDropReason decode_feed_datagram(std::span<const std::byte> bytes, std::uint64_t stream_id,
+                                                  std::uint32_t max_instruments, FeedDatagram& datagram) noexcept;
+
+}  // namespace furlong

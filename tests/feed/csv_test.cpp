@@ -1,0 +1,133 @@
+#include <fmt/format.h>
+
+#include <random>
+
+#include "feed/csv_file.hpp"
+#include "feed/decimal.hpp"
+#include "feed/trace_helpers.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::string_view kHeader = "time_ns,symbol,kind,bid_price,bid_size,ask_price,ask_size,price,size,status\n";
+
+TEST(Decimal, IsExact) {
+  const std::vector<std::pair<std::string_view, std::int64_t>> cases{{"0", 0},
+                                                                     {"-0.000000001", -1},
+                                                                     {"+1.5", 1'500'000'000},
+                                                                     {".25", 250'000'000},
+                                                                     {"3.", 3'000'000'000},
+                                                                     {"0.1000000000000", 100'000'000},
+                                                                     {"1E-7", 100},
+                                                                     {"1.25e+2", 125'000'000'000},
+                                                                     {"9223372036.854775806", kNoPrice - 1}};
+  for (const auto& [text, expected] : cases) EXPECT_EQ(parse_decimal(text, 9), expected) << text;
+  for (const char* text : {"", "-", ".", "1.2.3", "1,5", "1e", "e5", "1e-10", "0.0000000001", "9223372036.854775808",
+                           "1e300", "nan", "0x10", "--1", "1 2"}) {
+    EXPECT_EQ(parse_decimal(text, 9), std::nullopt) << text;
+  }
+}
+
+TEST(Decimal, InvertsFormatPrice) {
+  std::mt19937_64 random(1);
+  for (int count = 0; count < 100'000; ++count) {
+    const Price price = static_cast<Price>(random()) >> (random() % 64);
+    ASSERT_EQ(parse_decimal(format_price(price), 9), price);
+  }
+}
+
+TEST(Csv, DefinesEachSymbolAtItsFirstRow) {
+  const TraceBlock block = decode_bytes(
+      std::string(kHeader) + "100,IBM,quote,1.5,10,,,,,\n130,BAC,trade,,,,,-2,7,\n120,IBM,status,,,,,,,halted");
+  EXPECT_THAT(block.updates, testing::ElementsAre(make_definition(0, 100, make_symbol("IBM")),
+                                                  make_quote(0, 100, {1'500'000'000, kNoPrice, 10, 0}),
+                                                  make_definition(1, 130, make_symbol("BAC")),
+                                                  make_trade(1, 130, {-2 * kPriceScale, 7}),
+                                                  make_status(0, 120, TradingStatus::kHalted)));
+  EXPECT_THAT(block.times_ns, testing::ElementsAre(0, 0, 30, 30, 30));
+}
+
+TEST(Csv, ReadsCommonVariantsAlike) {
+  const TraceBlock expected = decode_bytes("time_ns,symbol,kind,price,size\n1,A b,trade,2.5,3\n");
+  ASSERT_EQ(expected.updates.size(), 2U);
+  for (const char* text : {
+           "\xEF\xBB\xBFtime_ns,symbol,kind,price,size\r\n1,A b,trade,2.5,3\r\n",
+           "time_ns,symbol,kind,price,size\r1,A b,trade,2.5,3",
+           "time_ns;symbol;kind;price;size\n1;A b;trade;2.5;3\n",
+           "time_ns\tsymbol\tkind\tbid_price\tprice\tsize\n1\tA b\ttrade\t\t2.5\t3\n",
+           "Time NS,SYMBOL,Kind,Price,Size\n1,A b,TRADE,2.50,3.0\n",
+           "\n,,,,\ntime_ns,symbol,kind,price,size\n\n , ,,,\n1,A b,trade,2.5,3\n\n",
+           "size, price, venue, kind, symbol, time_ns\n\"3\", 2.5 ,\"x,\ny\", trade,\"A b\",1\n",
+       }) {
+    EXPECT_EQ(decode_bytes(text).updates, expected.updates) << text;
+  }
+}
+
+TEST(Csv, ErrorsNameTheFileLineColumnAndValue) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"2,A,quote,1.2x,1,,,,,", R"(column 4: bid_price="1.2x")"},
+      {"2,A,quote,0.0000000001,1,,,,,", "column 4: bid_price="},
+      {"2,A,quote,9223372036.854775807,1,,,,,", "column 4: bid_price="},
+      {"2,A,quote,1,,,,,,", R"(column 5: bid_size="")"},
+      {"2,A,quote,1,4294967296,,,,,", "column 5: bid_size="},
+      {"2,A,trade,,,,,,5,", R"(column 8: price="": a trade needs a price)"},
+      {"2,A,trade,,,,,1,-5,", "column 9: size="},
+      {"2,A,trade,,,,,1,1.5,", "column 9: size="},
+      {"2,A,trade,,,,,1,1.000,", "column 9: size="},
+      {"2,A,status,,,,,,,open", "column 10: status="},
+      {"2,A,\x1B[2J,,,,,,,", R"(column 3: kind="\x1b[2J")"},
+      {"1.38E+18,A,trade,,,,,1,1,", "column 1: time_ns="},
+      {"2,,trade,,,,,1,1,", "column 2: symbol="},
+      {"2," + std::string(25, 'X') + ",trade,,,,,1,1,", "column 2: symbol="},
+      {"2,B,trade,,,,,1,1,", R"(column 2: symbol="B": the file has more symbols than max_instruments=1)"},
+      {"2,A,quote,1,1", "column 6: the row has 5 fields, but the header has 10"},
+      {"2,A,trade,,,,,1,5,7,", "column 11: the row has 11 fields"},
+      {"2,A\"B,trade", "column 2: misplaced double quote"},
+      {"2,\"A,trade\n\n", "column 2: the closing quote is missing"},
+      {"2,\"" + std::string(70'000, 'x'), "column 2: the row exceeds 65536 bytes"}};
+  for (const auto& [row, expected] : cases) {
+    const std::string text = fmt::format("{}1,A,trade,,,,,1,1,\r\n\r\n{}", kHeader, row);
+    EXPECT_THAT([&] { decode_bytes(text, 1); }, throws_error("input: line 4, " + expected));
+  }
+}
+
+TEST(Csv, RejectsABadHeader) {
+  EXPECT_THAT([] { decode_bytes("Ticks of Monday\ntime_ns,symbol,kind\n"); }, throws_error("no title above it"));
+  EXPECT_THAT([] { decode_bytes("time_ns,symbol,kind,Symbol\n"); },
+              throws_error("column 4: the header names symbol twice"));
+  EXPECT_THAT([] { decode_bytes("\n\n"); }, throws_error("no header row"));
+  EXPECT_THAT(
+      [] { decode_bytes("time_ns,symbol,kind,bid,bid_size\n1,A,quote,2,3\n"); },
+      throws_error(R"(needs the column bid_price, which the header lacks; the header has the unknown column "bid")"));
+}
+
+TEST(Csv, ABadLastRowStopsTheSourceBeforeItsFirstUpdate) {
+  const TemporaryDirectory directory;
+  const std::string path =
+      directory.write_file("feed.csv", std::string(kHeader) + "1,A,trade,,,,,1,1,\n2,A,trade,,,,,x,1,\n");
+  EXPECT_THAT([&] { return make_paced_source({.source = FeedSourceKind::kFile, .path = path}, 10); },
+              throws_error(path + ": line 3, column 8"));
+}
+
+TEST(Csv, RoundTripsTheStateOfAFeedWithAGapAndARefresh) {
+  const FeedConfig config{.generator = {.instrument_count = 50, .update_count = 5000, .rate = 1e4},
+                          .refresh_cycle_ns = 100 * kMillisecondNs};
+  TraceBlock block = read_all(*make_trace(config, 100, TraceUse::kConversion));
+  block.updates[1000] = make_feed_gap(0);
+  EXPECT_TRUE(compute_state(decode_bytes(encode_trace(block, write_csv_feed)).updates) == compute_state(block.updates));
+}
+
+TEST(Csv, SymbolsStayText) {
+  TraceBlock block;
+  std::uint32_t id = 0;
+  for (const char* symbol : {"=1+1", "'=x", "'", "a,\"b\"", " a ", "a\r\nb", "-", "a;b;c;d;e;f;g;h;i;j;k;l"}) {
+    block.append(0, make_definition(id, 0, make_symbol(symbol)));
+    block.append(0, make_trade(id++, 0, {1, 1}));
+  }
+  const std::string text = encode_trace(block, write_csv_feed);
+  EXPECT_THAT(text, testing::HasSubstr("\n0,'=1+1,trade"));
+  EXPECT_EQ(decode_bytes(text).updates, block.updates);
+}
+
+}  // namespace
+}  // namespace furlong

@@ -1,0 +1,118 @@
+#include "feed/udp_source.hpp"
+
+#include <thread>
+
+#include "feed/feed_sender.hpp"
+#include "feed/trace_helpers.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::uint32_t kLoopback = 0x7F00'0001;
+constexpr std::uint32_t kSenderAddress = 0x7F00'0002;
+
+std::array<std::uint16_t, 2> find_free_ports() {
+  const SocketOptions options{.host_address = kLoopback, .local_endpoint = {kLoopback, 0}};
+  const UdpSocket first(options);
+  return {first.get_local_endpoint().port, UdpSocket(options).get_local_endpoint().port};
+}
+
+// The parameter is the address of both lines.
+class UdpSourceTest : public testing::TestWithParam<std::uint32_t> {
+ protected:
+  void SetUp() override {
+    const auto ports = find_free_ports();
+    feed_.line_a = {GetParam(), ports[0]};
+    feed_.line_b = {GetParam(), ports[1]};
+    source_ = std::make_unique<UdpSource>(feed_, cluster_, cluster_.hosts[0], counters_.get());
+  }
+
+  FeedSender make_line_sender(std::size_t line_index) const {
+    FeedSenderOptions options = make_sender_options(feed_, cluster_);
+    options.destinations = {options.destinations.at(line_index)};
+    return FeedSender(options);
+  }
+
+  FeedMessage get_range(std::size_t begin, std::size_t end) const {
+    return {1, begin + 1, 0, std::span(updates_).subspan(begin, end - begin)};
+  }
+
+  template <typename Predicate>
+  void poll_until(Predicate is_done) {
+    const std::int64_t deadline_ns = get_time_ns() + 20 * kSecondNs;
+    while (!is_done()) {
+      ASSERT_LT(get_time_ns(), deadline_ns);
+      if (const FeedMessage* message = source_->poll(get_time_ns())) {
+        received_.insert(received_.end(), message->updates.begin(), message->updates.end());
+        last_message_ = *message;
+      }
+    }
+  }
+
+  ClusterConfig cluster_{
+      .stream = "test", .hosts = {{.address = kLoopback, .is_publisher = true}}, .socket_buffer_bytes = 200'000};
+  FeedConfig feed_{
+      .source = FeedSourceKind::kUdp, .sender_addresses = {kSenderAddress}, .hold_timeout_ns = 50 * kMillisecondNs};
+  std::vector<Update> updates_ = generate_trace({.instrument_count = 100, .update_count = 20'000}).updates;
+  std::unique_ptr<Counters> counters_ = std::make_unique<Counters>();
+  std::unique_ptr<UdpSource> source_;
+  std::vector<Update> received_;
+  FeedMessage last_message_;
+};
+
+TEST_P(UdpSourceTest, CarriesAFeedOnBothLines) {
+  FeedSender sender(make_sender_options(feed_, cluster_));
+  for (std::size_t end = 2000; end <= updates_.size(); end += 2000) {
+    sender.send(get_range(end - 2000, end));
+    poll_until([&] { return received_.size() == end; });
+  }
+  EXPECT_TRUE(received_ == updates_);
+}
+
+TEST_P(UdpSourceTest, APauseNeitherLosesWhatOneLineHoldsNorMakesItLookNew) {
+  make_line_sender(0).send(get_range(100, 200));
+  const std::int64_t arrival_time_ns = get_time_ns();
+  EXPECT_EQ(source_->poll(get_time_ns()), nullptr);
+  make_line_sender(1).send(get_range(0, 100));
+  std::this_thread::sleep_for(std::chrono::nanoseconds(2 * feed_.hold_timeout_ns));
+  poll_until([&] { return !received_.empty(); });
+  EXPECT_EQ(last_message_.first_sequence, 1U);
+  EXPECT_EQ(received_.size(), 200U);
+  EXPECT_LE(last_message_.arrival_time_ns, arrival_time_ns);
+}
+
+TEST_P(UdpSourceTest, ArrivalTimeFollowsTheLastDrainedReceive) {
+  const std::int64_t drained_time_ns = get_time_ns();
+  EXPECT_EQ(source_->poll(drained_time_ns), nullptr);
+  make_line_sender(1).send(get_range(0, 0));
+  poll_until([&] { return last_message_.session_id != 0; });
+  EXPECT_GE(last_message_.arrival_time_ns, drained_time_ns);
+}
+
+TEST_P(UdpSourceTest, LossOnBothLinesIsAJumpEvenBeyondTheWindow) {
+  make_line_sender(0).send({1, 1'000'000, 0, std::span(updates_).first(100)});
+  poll_until([&] { return received_.size() == 100; });
+  EXPECT_EQ(last_message_.first_sequence + last_message_.updates.size(), 1'000'100U);
+}
+
+TEST_P(UdpSourceTest, CountsAndDropsWhatIsNotItsFeed) {
+  FeedSenderOptions options = make_sender_options(feed_, cluster_);
+  UdpSocket({.host_address = kSenderAddress, .local_endpoint = {kSenderAddress, 0}})
+      .send(options.destinations[0], {std::as_bytes(std::span("text"))});
+  options.stream = "other";
+  FeedSender(options).send({9, 1});
+  options.stream = cluster_.stream;
+  options.source_address = kSenderAddress + 1;
+  FeedSender(options).send({9, 1});
+  poll_until([&] { return (*counters_)[Counter::kFeedDatagramsDropped].get() == 5; });
+  EXPECT_EQ(last_message_.session_id, 0U);
+  EXPECT_EQ(source_->get_drop_count(FeedDropReason::kMalformed), 1U);
+  EXPECT_EQ(source_->get_drop_count(FeedDropReason::kStream), 2U);
+  EXPECT_EQ(source_->get_drop_count(FeedDropReason::kSender), 2U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Lines, UdpSourceTest, testing::Values(0, 0xEFFF'4663),
+                         [](const auto& test) { return test.param == 0 ? "Unicast" : "Multicast"; });
+
+}  // namespace
+}  // namespace furlong
