@@ -1,0 +1,107 @@
+#include "node/node_monitor.hpp"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <chrono>
+#include <string_view>
+#include <system_error>
+
+#include "furlong/clock.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::chrono::milliseconds kCheckInterval(100);
+
+struct LogRule {
+  Counter counter;
+  spdlog::level::level_enum level;
+  std::int64_t min_interval_ns;
+  std::string_view message;
+};
+
+constexpr auto kInfo = spdlog::level::info;
+constexpr auto kWarning = spdlog::level::warn;
+constexpr std::int64_t kStateIntervalNs = kSecondNs;
+constexpr std::int64_t kErrorIntervalNs = 10 * kSecondNs;
+
+using enum Counter;
+constexpr auto kLogRules = std::to_array<LogRule>({
+    {kEpochCounter, kInfo, kStateIntervalNs, "the epoch changed"},
+    {kTakeovers, kInfo, kStateIntervalNs, "this publisher became active"},
+    {kStepDowns, kWarning, kStateIntervalNs, "this publisher became the standby"},
+    {kSnapshotsInstalled, kInfo, kStateIntervalNs, "installed a network snapshot"},
+    {kServerFailovers, kWarning, kErrorIntervalNs, "a recovery server did not answer"},
+    {kRelayFailovers, kWarning, kErrorIntervalNs, "changed to another relay"},
+    {kUpdatesMissed, kWarning, kErrorIntervalNs, "live datagrams were lost or reordered"},
+    {kClockBoundResets, kWarning, kErrorIntervalNs, "data contradicted the clock bound; check clock_drift_ppm"},
+    {kFeedGaps, kWarning, kErrorIntervalNs, "the upstream feed had a gap"},
+    {kFeedDatagramsDropped, kWarning, kErrorIntervalNs, "dropped invalid upstream datagrams"},
+    {kUpdatesRejected, kWarning, kErrorIntervalNs, "refused invalid updates"},
+    {kSenderJumps, kWarning, kErrorIntervalNs, "the sender thread was lapped, so every host needs a snapshot"},
+    {kDatagramsMalformed, kWarning, kErrorIntervalNs, "dropped corrupt datagrams"},
+    {kDatagramsForeign, kWarning, kErrorIntervalNs, "dropped datagrams of another stream or format version"},
+    {kDatagramsUnconfigured, kWarning, kErrorIntervalNs, "dropped datagrams from an unconfigured source"},
+    {kSendErrors, kWarning, kErrorIntervalNs, "send calls failed"},
+    {kBudgetExhaustions, kWarning, kErrorIntervalNs, "a repair budget is exhausted"},
+});
+
+std::string_view get_counter_name(Counter counter) {
+  return get_counter_descriptions()[static_cast<std::size_t>(counter)].name;
+}
+
+}  // namespace
+
+NodeMonitor::NodeMonitor(Counters& counters, std::vector<const UdpSocket*> sockets, const SegmentFile* segment_file)
+    : counters_(counters),
+      sockets_(std::move(sockets)),
+      segment_file_(segment_file),
+      log_states_(kLogRules.size()),
+      thread_([this](const std::stop_token& stop_token) { run_checks(stop_token); }) {}
+
+void NodeMonitor::run_checks(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "furlong-monitor");
+  std::mutex mutex;
+  std::condition_variable_any stop_condition;
+  std::unique_lock lock(mutex);
+  while (!stop_token.stop_requested()) {
+    stop_condition.wait_for(lock, stop_token, kCheckInterval, [] { return false; });
+    total_socket_statistics();
+    log_changes();
+    if (segment_file_ != nullptr && !is_segment_removed() && !segment_file_->is_current()) {
+      spdlog::error("the segment file was removed or replaced; restart this process to create it again");
+      is_segment_removed_.store(true, std::memory_order_relaxed);
+    }
+  }
+}
+
+void NodeMonitor::total_socket_statistics() {
+  std::uint64_t error_count = 0;
+  std::uint64_t blocked_count = 0;
+  for (const UdpSocket* socket : sockets_) {
+    const SocketStatistics& statistics = socket->get_statistics();
+    error_count += statistics.send_errors.get();
+    blocked_count += statistics.sends_blocked.get();
+    if (statistics.send_errors.get() != 0) last_send_errno_ = static_cast<int>(statistics.last_send_errno.get());
+  }
+  counters_[kSendErrors].set(error_count);
+  counters_[kSendsBlocked].set(blocked_count);
+}
+
+void NodeMonitor::log_changes() {
+  const std::int64_t now_ns = get_time_ns();
+  for (std::size_t index = 0; index < kLogRules.size(); ++index) {
+    const LogRule& rule = kLogRules[index];
+    LogState& state = log_states_[index];
+    const std::uint64_t value = counters_[rule.counter].get();
+    if (value == state.logged_value || now_ns < state.next_log_time_ns) continue;
+    const std::string detail =
+        rule.counter == kSendErrors ? " error=" + std::generic_category().message(last_send_errno_) : "";
+    spdlog::log(rule.level, "{}: {}={}{}", rule.message, get_counter_name(rule.counter), value, detail);
+    state = {value, now_ns + rule.min_interval_ns};
+  }
+}
+
+}  // namespace furlong

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <cstdint>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "core/counters.hpp"
+#include "net/udp_socket.hpp"
+#include "segment/segment_file.hpp"
+
+namespace furlong {
+
+// A thread that does a node's slow work ten times a second, so that the polling threads neither log nor touch the
+// filesystem. It logs changes of the counters, a bounded number of lines a second, totals the sockets' statistics, and
+// checks that the segment file still exists.
+class NodeMonitor {
+ public:
+  // The arguments outlive the monitor. `segment_file` is null for a node that is not the writer.
+  NodeMonitor(Counters& counters, std::vector<const UdpSocket*> sockets, const SegmentFile* segment_file);
+
+  [[nodiscard]] bool is_segment_removed() const noexcept { return is_segment_removed_.load(std::memory_order_relaxed); }
+
+ private:
+  struct LogState {
+    std::uint64_t logged_value = 0;
+    std::int64_t next_log_time_ns = 0;
+  };
+
+  void run_checks(const std::stop_token& stop_token);
+  void total_socket_statistics();
+  void log_changes();
+
+  Counters& counters_;
+  std::vector<const UdpSocket*> sockets_;
+  const SegmentFile* segment_file_;
+  std::vector<LogState> log_states_;
+  int last_send_errno_ = 0;
+  alignas(64) std::atomic<bool> is_segment_removed_ = false;
+  std::jthread thread_;  // Last, so that it is joined first.
+};
+
+}  // namespace furlong
