@@ -1,0 +1,72 @@
+#pragma once
+
+#include <sched.h>
+#include <x86intrin.h>
+
+#include <cstdint>
+#include <string>
+#include <system_error>
+
+#include "furlong/clock.hpp"
+
+namespace furlong::bench {
+
+// Does nothing for a negative `cpu`.
+inline void pin_thread(int cpu) {
+  if (cpu < 0) return;
+  cpu_set_t cpus;
+  CPU_ZERO(&cpus);
+  CPU_SET(cpu, &cpus);
+  if (sched_setaffinity(0, sizeof(cpus), &cpus) != 0) {
+    throw std::system_error(errno, std::generic_category(), "sched_setaffinity failed: cpu=" + std::to_string(cpu));
+  }
+}
+
+// get_time_ns() extrapolated with the time-stamp counter, which costs half as much to read.
+class TscClock {
+ public:
+  TscClock() noexcept {
+    constexpr std::int64_t kCalibrationNs = 100 * kMillisecondNs;
+    const Sample first = take_sample();
+    while (get_time_ns() < first.time_ns + kCalibrationNs) _mm_pause();
+    base_ = take_sample();
+    scale_ = static_cast<std::uint64_t>((static_cast<__int128>(base_.time_ns - first.time_ns) << kScaleBits) /
+                                        (base_.ticks - first.ticks));
+  }
+
+  [[nodiscard]] std::int64_t read_ns() const noexcept { return convert_ticks(__rdtsc()); }
+  // RDTSC may execute before an earlier load has completed, which would hide that load's cache miss. RDTSCP waits.
+  [[nodiscard]] std::int64_t read_ordered_ns() const noexcept {
+    unsigned processor = 0;
+    return convert_ticks(__rdtscp(&processor));
+  }
+
+ private:
+  static constexpr int kScaleBits = 48;
+  struct Sample {
+    std::int64_t time_ns;
+    std::uint64_t ticks;
+  };
+
+  // The narrowest of several attempts, so that an interrupt cannot skew the calibration.
+  static Sample take_sample() noexcept {
+    Sample best{};
+    std::uint64_t best_width = ~std::uint64_t{0};
+    for (int attempt = 0; attempt < 100; ++attempt) {
+      const std::uint64_t before = __rdtsc();
+      const std::int64_t time_ns = get_time_ns();
+      const std::uint64_t width = __rdtsc() - before;
+      if (width < best_width) best = {time_ns, before + width / 2}, best_width = width;
+    }
+    return best;
+  }
+  [[nodiscard]] std::int64_t convert_ticks(std::uint64_t ticks) const noexcept {
+    return base_.time_ns +
+           static_cast<std::int64_t>((static_cast<unsigned __int128>(ticks - base_.ticks) * scale_) >> kScaleBits);
+  }
+
+  Sample base_{};
+  std::uint64_t scale_ = 0;
+};
+
+}  // namespace furlong::bench

@@ -1,0 +1,5 @@
+if(NOT CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  return()
+endif()
+add_executable(furlong_fan_out furlong_fan_out.cpp)
+target_link_libraries(furlong_fan_out PRIVATE furlong_bench_common furlong::client)
