@@ -1,0 +1,67 @@
+#include "scenario/checker/feed_history.hpp"
+
+#include <algorithm>
+
+namespace furlong::scenario {
+namespace {
+
+const FeederHeader& open_feeders(const RunDescription& run, std::deque<RecordFile<FeederHeader>>& feeders) {
+  const FeederHeader* furthest = nullptr;
+  for (const std::string& path : run.feeder_record_paths) {
+    const FeederHeader& header = feeders.emplace_back(path).get_header();
+    if (header.start_time_ns == 0) continue;
+    if (furthest != nullptr && (header.start_time_ns != furthest->start_time_ns || header.mode != FeederMode::kApi)) {
+      throw std::runtime_error("several feeders must use the paced API mode and one --start-time-ns: path=" + path);
+    }
+    if (furthest == nullptr || header.feed_count > furthest->feed_count) furthest = &header;
+  }
+  if (furthest == nullptr) throw std::runtime_error("no feeder was given a start time");
+  return *furthest;
+}
+
+}  // namespace
+
+FeedHistory::FeedHistory(const RunDescription& run)
+    : header_(open_feeders(run, feeders_)),
+      file_(run.feed_path),
+      schedule_(parse_feed_file(file_, run.feed_path), header_.trace_options),
+      feed_delay_ns_(run.feed_delay_ns),
+      allows_feed_gaps_(run.allows_feed_gaps.value_or(header_.mode == FeederMode::kUdp || feeders_.size() > 1 ||
+                                                      header_.discarded_count > 0)) {
+  for (const RecordFile<FeederHeader>& feeder : feeders_) {
+    for (const RecordView& view : feeder.get_records()) {
+      if (view.type != RecordType::kSends) continue;
+      const std::span groups = view.get_tail<SendsRecord, SendGroup>();
+      sends_.insert(sends_.end(), groups.begin(), groups.end());
+      has_all_sends_ = view.get_record<SendsRecord>().is_last != 0;
+    }
+  }
+  const std::span instruments = schedule_.get_instruments();
+  for (std::uint32_t instrument_id = 0; instrument_id < instruments.size(); ++instrument_id) {
+    const std::string_view symbol = instruments[instrument_id].symbol.get_text();
+    if (!symbol.empty()) instrument_ids_.emplace(symbol, instrument_id);
+  }
+}
+
+std::optional<std::uint32_t> FeedHistory::find_instrument_id(const Symbol& symbol) const {
+  const auto iterator = instrument_ids_.find(symbol.get_text());
+  return iterator != instrument_ids_.end() ? std::optional(iterator->second) : std::nullopt;
+}
+
+std::int64_t FeedHistory::get_age_origin_ns(std::uint64_t feed_count, std::int64_t time_ns) const noexcept {
+  if (header_.mode == FeederMode::kApi) {
+    // An update arrives at its scheduled time, however late the feeder gets to it.
+    return feed_count < schedule_.get_update_count() ? make_cursor(feed_count).get_time_ns() : kNoEndNs;
+  }
+  const auto next_update = std::partition_point(sends_.begin(), sends_.end(),
+                                                [&](const SendGroup& group) { return group.feed_count <= feed_count; });
+  const auto next_send = std::partition_point(sends_.begin(), sends_.end(),
+                                              [&](const SendGroup& group) { return group.begin_time_ns <= time_ns; });
+  std::int64_t origin_ns = next_update != sends_.end() ? next_update->end_time_ns : kNoEndNs;
+  if (next_send != sends_.begin() && (next_send != sends_.end() || has_all_sends_)) {
+    origin_ns = std::min(origin_ns, std::prev(next_send)->end_time_ns);
+  }
+  return origin_ns == kNoEndNs ? kNoEndNs : origin_ns + feed_delay_ns_;
+}
+
+}  // namespace furlong::scenario

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "furlong/instrument_state.hpp"
+#include "scenario/records/feed_schedule.hpp"
+
+namespace furlong::scenario {
+
+// The true state of every instrument after a prefix of the trace, none of it lost. It is written from the documented
+// meaning of each update, and uses only the data types of the product.
+class MarketModel {
+ public:
+  struct alignas(64) Instrument {
+    DeliveryTotals totals;                // Over the updates that a subscriber of it receives.
+    std::uint64_t change_feed_count = 0;  // The last update that changed its state.
+    InstrumentState state;
+  };
+
+  MarketModel(const FeedSchedule& schedule, std::int64_t start_time_ns)
+      : cursor_(schedule, start_time_ns, 0), instruments_(schedule.get_instruments().size()) {}
+
+  // feed_count must not decrease.
+  void advance_to(std::uint64_t feed_count) noexcept;
+
+  // Indexed by instrument_id.
+  [[nodiscard]] std::span<const Instrument> get_instruments() const noexcept { return instruments_; }
+  [[nodiscard]] const DeliveryTotals& get_totals() const noexcept { return totals_; }
+  [[nodiscard]] std::uint32_t get_defined_count() const noexcept { return defined_count_; }
+
+ private:
+  // Returns whether the state changed.
+  bool apply(const Update& update, InstrumentState& state) noexcept;
+
+  FeedSchedule::Cursor cursor_;
+  std::vector<Instrument> instruments_;
+  DeliveryTotals totals_;
+  std::uint32_t defined_count_ = 0;
+};
+
+}  // namespace furlong::scenario

@@ -1,0 +1,242 @@
+#include "scenario/checker/report.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace furlong::scenario {
+namespace {
+
+using EventKind = ReaderEvent::Kind;
+
+constexpr std::size_t kMaxReadersWithBuckets = 64;
+constexpr std::size_t kMaxTimelineLength = 2000;
+constexpr std::size_t kMaxTotalTimelineLength = 240'000;
+
+struct Percentile {
+  const char* name;
+  double fraction;
+};
+constexpr std::array<Percentile, 4> kPercentiles{{{"p50", 0.5}, {"p90", 0.9}, {"p99", 0.99}, {"p999", 0.999}}};
+
+// The upper median.
+std::int64_t get_median(std::vector<std::int64_t> values) {
+  std::ranges::sort(values);
+  return values[values.size() / 2];
+}
+
+std::ptrdiff_t count_events(const ReaderHistory& reader, EventKind kind) {
+  return std::ranges::count(reader.events, kind, &ReaderEvent::kind);
+}
+
+// Adds each percentile of the median reader, the worst reader's p99.9, and the histogram of all of them together.
+void add_latency_group(const std::string& name, const std::vector<Histogram>& readers, Json& report, Json& histograms) {
+  if (readers.empty()) return;
+  std::vector<std::int64_t> values(readers.size());
+  for (const Percentile& percentile : kPercentiles) {
+    std::ranges::transform(readers, values.begin(),
+                           [&](const Histogram& reader) { return reader.get_percentile_ns(percentile.fraction); });
+    report[name + "_" + percentile.name + "_ns"] = get_median(values);
+  }
+  report[name + "_worst_p999_ns"] = std::ranges::max(values);
+  Histogram total;
+  for (const Histogram& reader : readers) total.add(reader);
+  histograms[name] = describe_histogram(total);
+}
+
+void add_latency_figures(const CheckedRun& checked, Json& report, Json& histograms) {
+  if (checked.feed.get_header().mode == FeederMode::kApiUnpaced) return;
+  std::uint64_t late_fresh_count = 0;
+  std::uint64_t delivered_count = 0;
+  for (const bool is_remote : {false, true}) {
+    std::vector<Histogram> totals;
+    std::vector<Histogram> bursts;
+    for (const auto& [history, timing] : checked.readers) {
+      const ReaderHeader& header = history->get_header();
+      if (history->description.is_targeted || (header.is_remote != 0) != is_remote) continue;
+      late_fresh_count += header.late_fresh_count;
+      delivered_count += header.latencies[0].get_count() + header.latencies[1].get_count();
+      if (const Histogram total = timing.get_total_latency(); total.get_count() != 0) totals.push_back(total);
+      if (timing.latencies[kBurstBit].get_count() != 0) bursts.push_back(timing.latencies[kBurstBit]);
+    }
+    const std::string name = is_remote ? "remote" : "local";
+    add_latency_group(name, totals, report, histograms);
+    add_latency_group(name + "_burst", bursts, report, histograms);
+  }
+  if (delivered_count == 0) return;
+  report["late_fresh_fraction"] = static_cast<double>(late_fresh_count) / static_cast<double>(delivered_count);
+}
+
+void add_noise_floor(const CheckedRun& checked, Json& report, Json& histograms) {
+  std::vector<Histogram> cores;
+  for (const CheckedReader& reader : checked.readers) {
+    const Histogram& noise_floor = reader.history->get_header().noise_floor;
+    if (noise_floor.get_count() != 0) cores.push_back(noise_floor);
+  }
+  add_latency_group("noise_floor", cores, report, histograms);
+}
+
+void add_recovery_figures(const CheckedRun& checked, Json& report, Json& histograms) {
+  std::vector<std::int64_t> times_ns;
+  std::int64_t blind_ns = 0;
+  std::int64_t max_fresh_age_ns = 0;
+  for (const auto& [history, timing] : checked.readers) {
+    times_ns.insert(times_ns.end(), timing.recovery_times_ns.begin(), timing.recovery_times_ns.end());
+    blind_ns += timing.blind_ns;
+    max_fresh_age_ns = std::max(max_fresh_age_ns, timing.max_fresh_age_ns);
+  }
+  report["max_fresh_age_ns"] = max_fresh_age_ns;
+  report["max_age_ns"] = checked.run.max_age_ns;
+  report["blind_reader_seconds"] = static_cast<double>(blind_ns) / kSecondNs;
+  if (times_ns.empty()) return;
+  report["recovery_p50_ns"] = get_median(times_ns);
+  report["recovery_max_ns"] = std::ranges::max(times_ns);
+  Histogram histogram;
+  for (const std::int64_t time_ns : times_ns) histogram.record(time_ns);
+  histograms["recovery"] = describe_histogram(histogram);
+}
+
+void add_failover_figures(const CheckedRun& checked, Json& report) {
+  report["epoch_count"] = checked.epochs.epoch_count;
+  report["feed_updates_lost"] = checked.epochs.feed_updates_lost;
+  Json failovers = Json::array();
+  std::optional<std::int64_t> max_time_ns;
+  for (std::size_t index = 0; index < checked.run.faults.size(); ++index) {
+    std::optional<std::int64_t> time_ns;
+    for (const CheckedReader& reader : checked.readers) {
+      time_ns = std::max(time_ns, reader.timing.failover_times_ns[index]);
+    }
+    if (time_ns) failovers.push_back({{"name", checked.run.faults[index].name}, {"duration_ns", *time_ns}});
+    max_time_ns = std::max(max_time_ns, time_ns);
+  }
+  if (max_time_ns) report["failover_max_ns"] = *max_time_ns;
+  report["failovers"] = failovers;
+}
+
+// The first value is from the second second of the trace, when the reader has its instruments.
+Json describe_memory(const ReaderHistory& reader, std::int64_t start_time_ns) {
+  const std::vector<MemoryRecord>& samples = reader.memory_samples;
+  if (samples.empty()) return {{"first", 0}, {"max", 0}, {"last", 0}};
+  const auto first = std::partition_point(samples.begin(), samples.end() - 1, [&](const MemoryRecord& sample) {
+    return sample.time_ns < std::max(start_time_ns, samples.front().time_ns) + kSecondNs;
+  });
+  return {{"first", first->own_bytes},
+          {"max", std::ranges::max(samples, {}, &MemoryRecord::own_bytes).own_bytes},
+          {"last", samples.back().own_bytes}};
+}
+
+// Over `max_length`, it keeps the events of the longest stale periods, and every blind one.
+Json describe_timeline(const ReaderHistory& reader, std::int64_t start_time_ns, std::size_t max_length) {
+  constexpr std::array kNames{"live", "stale", "blind", "gap", "snapshot"};
+  struct Period {
+    std::span<const ReaderEvent> events;  // Up to and including the next kLive.
+    [[nodiscard]] std::int64_t get_duration_ns() const {
+      return events.back().time.time_ns - events.front().time.previous_poll_ns;
+    }
+  };
+  std::vector<Period> periods;
+  for (auto begin = reader.events.begin(); begin != reader.events.end();) {
+    const auto last = std::ranges::find(begin, reader.events.end() - 1, EventKind::kLive, &ReaderEvent::kind);
+    periods.push_back({{begin, last + 1}});
+    begin = last + 1;
+  }
+  if (!periods.empty())
+    std::ranges::sort(periods.begin() + 1, periods.end(), std::greater<>(), &Period::get_duration_ns);
+  std::vector<const ReaderEvent*> events;
+  for (const Period& period : periods) {
+    if (events.size() + 2 > max_length) break;
+    for (const ReaderEvent& event : period.events) {
+      const bool is_last = &event == &period.events.back();
+      if (is_last || events.size() + 1 < max_length) events.push_back(&event);
+    }
+  }
+  std::ranges::sort(events);
+  Json timeline = Json::array();
+  for (const ReaderEvent* const event : events) {
+    timeline.push_back({event->time.time_ns - start_time_ns, kNames.at(static_cast<std::size_t>(event->kind))});
+  }
+  return timeline;
+}
+
+Json describe_reader(const CheckedRun& checked, const CheckedReader& reader) {
+  const ReaderHistory& history = *reader.history;
+  const ReaderHeader& header = history.get_header();
+  const std::int64_t start_time_ns = checked.feed.get_header().start_time_ns;
+  const bool includes_buckets = checked.readers.size() <= kMaxReadersWithBuckets;
+  const std::size_t timeline_length = std::min(kMaxTimelineLength, kMaxTotalTimelineLength / checked.readers.size());
+  return {{"name", history.description.name},
+          {"host", history.description.host},
+          {"is_remote", header.is_remote != 0},
+          {"is_targeted", history.description.is_targeted},
+          {"violation_count", history.violations.count},
+          {"update_count", history.deliveries.empty() ? 0 : history.deliveries.back().totals.update_count},
+          {"gap_count", count_events(history, EventKind::kGap)},
+          {"snapshot_count", count_events(history, EventKind::kSnapshot)},
+          {"stale_count", count_events(history, EventKind::kStale)},
+          {"fresh_query_count", header.fresh_query_count},
+          {"checked_fresh_answer_count", history.fresh_answers.size()},
+          {"final_missing_field_count", history.states.empty() ? 0 : history.states.back().missing_field_count},
+          {"latency", describe_histogram(reader.timing.get_total_latency(), includes_buckets)},
+          {"burst_latency", describe_histogram(reader.timing.latencies[kBurstBit], includes_buckets)},
+          {"noise_floor_p999_ns", header.noise_floor.get_percentile_ns(0.999)},
+          {"max_fresh_age_ns", reader.timing.max_fresh_age_ns},
+          {"own_memory_bytes", describe_memory(history, start_time_ns)},
+          {"data_path_allocation_count", header.data_path_allocation_count},
+          {"timeline", describe_timeline(history, start_time_ns, timeline_length)}};
+}
+
+void add_reader_totals(const Json& readers, Json& report) {
+  std::set<std::string> hosts;
+  std::uint64_t max_memory_bytes = 0;
+  for (const Json& reader : readers) {
+    hosts.insert(reader["host"].get<std::string>());
+    max_memory_bytes = std::max(max_memory_bytes, reader["own_memory_bytes"]["max"].get<std::uint64_t>());
+  }
+  report["host_count"] = hosts.size();
+  report["reader_count"] = readers.size();
+  for (const char* const key : {"gap_count", "snapshot_count", "data_path_allocation_count"}) {
+    std::uint64_t count = 0;
+    for (const Json& reader : readers) count += reader[key].get<std::uint64_t>();
+    report[key] = count;
+  }
+  report["reader_max_memory_bytes"] = max_memory_bytes;
+}
+
+}  // namespace
+
+Json describe_histogram(const Histogram& histogram, bool includes_buckets) {
+  Json description = {{"count", histogram.get_count()}};
+  for (const Percentile& percentile : kPercentiles) {
+    description[std::string(percentile.name) + "_ns"] = histogram.get_percentile_ns(percentile.fraction);
+  }
+  description["max_ns"] = histogram.get_percentile_ns(1);
+  if (!includes_buckets) return description;
+  Json& buckets = description["buckets"] = Json::array();
+  for (std::size_t index = 0; index < Histogram::kBucketCount; ++index) {
+    const std::uint64_t count = histogram.counts[index];
+    if (count != 0) buckets.push_back({Histogram::get_lower_bound_ns(index + 1) - 1, count});
+  }
+  return description;
+}
+
+Json make_report(const CheckedRun& checked) {
+  Json readers = Json::array();
+  for (const CheckedReader& reader : checked.readers) readers.push_back(describe_reader(checked, reader));
+  Json report = {{"violation_count", checked.count_violations()}};
+  Json histograms = Json::object();
+  add_reader_totals(readers, report);
+  add_publisher_figures(checked, report, histograms);
+  add_latency_figures(checked, report, histograms);
+  add_noise_floor(checked, report, histograms);
+  add_recovery_figures(checked, report, histograms);
+  add_failover_figures(checked, report);
+  report["start_time_ns"] = checked.feed.get_header().start_time_ns;
+  Json& violations = report["violations"] = Json::array();
+  for (const auto& [rule, reader, message] : checked.list_violations()) {
+    violations.push_back({{"promise", rule.promise}, {"rule", rule.name}, {"reader", reader}, {"message", message}});
+  }
+  report["histograms"] = std::move(histograms);
+  report["readers"] = std::move(readers);
+  return report;
+}
+
+}  // namespace furlong::scenario

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+namespace furlong::scenario {
+
+inline constexpr std::int64_t kNoEndNs = std::numeric_limits<std::int64_t>::max() / 2;
+
+struct ReaderDescription {
+  std::string name;
+  std::string host;
+  std::string record_path;
+  bool is_targeted = false;  // By a fault. It is left out of the latency figures.
+  bool is_killed = false;
+};
+
+struct ReaderSelection {
+  std::optional<std::set<std::string>> names;  // Empty: every reader.
+
+  [[nodiscard]] bool contains(const std::string& name) const { return !names || names->contains(name); }
+};
+
+enum class FailoverExpectation { kNone, kPossible, kRequired };
+
+struct Fault {
+  std::string name;
+  std::int64_t start_ns = 0;
+  std::int64_t end_ns = kNoEndNs;
+  ReaderSelection readers;  // Those that it may make stale or blind.
+  FailoverExpectation failover = FailoverExpectation::kNone;
+  ReaderSelection failover_readers;
+};
+
+struct PublisherInterval {
+  bool is_faulted = false;
+  std::int64_t start_ns = 0;
+  std::int64_t end_ns = 0;
+};
+
+// What the scenario runner did. Times are on the oracle's clock.
+struct RunDescription {
+  std::string feed_path;
+  std::vector<std::string> feeder_record_paths;
+  std::int64_t max_age_ns = 0;
+  std::int64_t clock_error_ns = 0;  // Bounds each process's error against the oracle's clock.
+  std::int64_t feed_delay_ns = 0;   // Bounds the delay from a UDP feeder to a publisher's host.
+  std::optional<bool> allows_feed_gaps;
+  std::optional<std::size_t> max_epoch_count;
+  std::vector<ReaderDescription> readers;
+  std::vector<Fault> faults;
+  std::vector<PublisherInterval> publisher_intervals;
+};
+
+// Reads the JSON form. Relative paths in it are relative to the file. Throws std::runtime_error.
+[[nodiscard]] RunDescription load_run_description(const std::string& path);
+
+}  // namespace furlong::scenario

@@ -1,0 +1,157 @@
+#include "scenario/feeder/feeder.hpp"
+
+#include <chrono>
+#include <thread>
+#include <utility>
+
+namespace furlong::scenario {
+
+Feeder::Feeder(const FeedSchedule& schedule, FeedSink& sink, RecordWriter<FeederHeader>& records,
+               const FeederOptions& options)
+    : schedule_(schedule),
+      sink_(sink),
+      records_(records),
+      header_(records.get_header()),
+      options_(options),
+      is_paced_(header_.mode != FeederMode::kApiUnpaced),
+      heartbeat_interval_ns_(sink.get_heartbeat_interval_ns()),
+      cursor_(schedule, 0, 0),
+      batch_(sink.get_max_batch_size()) {
+  buckets_.reserve(Histogram::kBucketCount);
+  sends_.reserve(4096);
+}
+
+void Feeder::run(const std::atomic<bool>& is_stop_requested) {
+  const auto should_run = [&] { return !is_stop_requested.load(std::memory_order_relaxed); };
+  read_clock();
+  window_.begin_time_ns = now_ns_;
+  while (should_run() && options_.start_time_ns == 0 && load_word(header_.requested_start_time_ns) == 0) {
+    run_idle_step();
+    if (sink_.is_ready()) set_state(FeederState::kReady);
+  }
+  if (should_run()) start_trace();
+  while (should_run() && !is_trace_finished()) {
+    if (now_ns_ < (is_paced_ ? cursor_.get_time_ns() : header_.start_time_ns)) {
+      run_idle_step();
+    } else {
+      send_due_updates();
+    }
+  }
+  if (should_run()) set_state(FeederState::kFinished);
+  while (should_run()) run_idle_step();
+  append_window();
+  append_sends(true);
+}
+
+void Feeder::read_clock() noexcept {
+  clock_offset_ns_ = load_word(header_.clock_offset_ns);
+  now_ns_ = get_time_ns() - clock_offset_ns_;
+}
+
+void Feeder::start_trace() {
+  std::uint64_t first_index = 0;
+  if (options_.start_time_ns != 0) {
+    header_.start_time_ns = options_.start_time_ns;
+    first_index =
+        std::min(schedule_.count_updates_before(now_ns_ - header_.start_time_ns), schedule_.get_update_count());
+  } else {
+    // A heartbeat has vouched for the feed up to now_ns_, so no update may be scheduled before it.
+    header_.start_time_ns = std::max(load_word(header_.requested_start_time_ns), now_ns_ + 2);
+  }
+  const bool is_endless = !is_paced_ && header_.trace_options.duration_ns != 0;
+  end_index_ = is_endless ? UINT64_MAX : schedule_.get_update_count();
+  cursor_ = {schedule_, header_.start_time_ns, first_index};
+  store_word(header_.feed_count, static_cast<std::int64_t>(first_index));
+  set_state(FeederState::kRunning);
+}
+
+bool Feeder::is_trace_finished() const noexcept {
+  if (end_index_ != UINT64_MAX) return cursor_.get_index() >= end_index_;
+  return now_ns_ - header_.start_time_ns >= header_.trace_options.duration_ns;
+}
+
+void Feeder::send_due_updates() {
+  // A local copy stays in registers while the loop stores to batch_.
+  FeedSchedule::Cursor cursor = cursor_;
+  const std::size_t max_count = std::min<std::uint64_t>(batch_.size(), end_index_ - cursor.get_index());
+  const std::int64_t due_time_ns = is_paced_ ? now_ns_ : INT64_MAX;
+  Update* const batch = batch_.data();
+  std::size_t count = 0;
+  for (; count < max_count && cursor.get_time_ns() <= due_time_ns; cursor.advance()) {
+    cursor.prefetch();
+    batch[count++] = cursor.get_update();
+  }
+  cursor_ = cursor;
+
+  const std::span<const Update> updates(batch, count);
+  // The last update is never discarded, so that every reader can reach the end of the trace.
+  if (load_word(header_.is_discarding) != 0 && cursor.get_index() != end_index_) {
+    header_.discarded_count += count;
+    sink_.poll();
+    read_clock();
+  } else {
+    send_message(updates, is_paced_ ? updates.front().source_time_ns : now_ns_);
+    record_batch(updates, std::exchange(header_.last_update_time_ns, now_ns_));
+  }
+  store_word(header_.feed_count, static_cast<std::int64_t>(cursor.get_index()));
+  if (now_ns_ - window_.begin_time_ns >= kPublisherWindowNs) append_window();
+}
+
+void Feeder::record_batch(std::span<const Update> updates, std::int64_t previous_update_time_ns) noexcept {
+  window_.update_count += updates.size();
+  if (!is_paced_) return;
+  for (const Update& update : updates) window_latency_.record(now_ns_ - update.source_time_ns);
+  if ((updates.back().source_time_ns & kBurstBit) == 0) return;
+  // A burst has updates in each of its windows, so a longer idle time precedes the burst and is not part of it.
+  const std::int64_t first_time_ns = updates.front().source_time_ns;
+  const bool was_idle = first_time_ns - previous_update_time_ns > kMillisecondNs;
+  header_.burst_update_count += updates.size();
+  header_.burst_elapsed_ns += now_ns_ - (was_idle ? first_time_ns : previous_update_time_ns);
+}
+
+void Feeder::run_idle_step() {
+  if (now_ns_ - last_send_ns_ >= heartbeat_interval_ns_ && load_word(header_.is_discarding) == 0) {
+    send_message({}, now_ns_);
+  } else {
+    sink_.poll();
+    if (options_.idle_sleep_ns > 0) std::this_thread::sleep_for(std::chrono::nanoseconds(options_.idle_sleep_ns));
+    read_clock();
+  }
+  if (now_ns_ - window_.begin_time_ns >= kPublisherWindowNs) append_window();
+}
+
+void Feeder::send_message(std::span<const Update> updates, std::int64_t arrival_time_ns) {
+  const std::int64_t begin_time_ns = now_ns_;
+  const std::uint64_t feed_count = cursor_.get_index();
+  sink_.send({kFeedSessionId, feed_count - updates.size() + 1, arrival_time_ns + clock_offset_ns_, updates});
+  read_clock();
+  last_send_ns_ = now_ns_;
+  if (header_.mode == FeederMode::kApi) return;  // The schedule gives the arrival times.
+  if (sends_.empty() || now_ns_ - sends_.back().begin_time_ns > options_.send_time_resolution_ns) {
+    sends_.push_back({begin_time_ns});
+  }
+  sends_.back().end_time_ns = now_ns_;
+  sends_.back().feed_count = feed_count;
+}
+
+void Feeder::append_window() {
+  buckets_.clear();
+  std::uint64_t remaining_count = is_paced_ ? window_.update_count : 0;
+  for (std::uint32_t index = 0; remaining_count != 0; ++index) {
+    const std::uint64_t count = std::exchange(window_latency_.counts[index], 0);
+    if (count != 0) buckets_.push_back({index, static_cast<std::uint32_t>(count)});
+    remaining_count -= count;
+  }
+  window_.end_time_ns = now_ns_;
+  records_.append(window_, std::span<const BucketCount>(buckets_));
+  window_ = {now_ns_};
+  if (!sends_.empty()) append_sends(false);
+  store_word(header_.is_active, sink_.is_active() ? 1 : 0);
+}
+
+void Feeder::append_sends(bool is_last) {
+  records_.append(SendsRecord{is_last ? 1U : 0U}, std::span<const SendGroup>(sends_));
+  sends_.clear();
+}
+
+}  // namespace furlong::scenario

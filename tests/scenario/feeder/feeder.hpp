@@ -1,0 +1,64 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <vector>
+
+#include "scenario/feeder/feed_sink.hpp"
+#include "scenario/records/feed_schedule.hpp"
+#include "scenario/records/record_file.hpp"
+
+namespace furlong::scenario {
+
+struct FeederOptions {
+  // If set, the feeder joins a trace that has this start, at the update that is due. Otherwise the runner sets
+  // FeederHeader::requested_start_time_ns.
+  std::int64_t start_time_ns = 0;
+  std::int64_t idle_sleep_ns = 0;  // 0: spin.
+  // The error of the recorded send times, which makes the checker underestimate an age by as much.
+  std::int64_t send_time_resolution_ns = 20 * kMicrosecondNs;
+};
+
+// Replays a schedule open-loop: a late feeder sends all that is due, and latency counts from the scheduled time.
+class Feeder {
+ public:
+  Feeder(const FeedSchedule& schedule, FeedSink& sink, RecordWriter<FeederHeader>& records,
+         const FeederOptions& options);
+
+  // Sends heartbeats, the trace, and heartbeats again, until is_stop_requested.
+  void run(const std::atomic<bool>& is_stop_requested);
+
+ private:
+  void read_clock() noexcept;
+  void set_state(FeederState state) noexcept { store_word(header_.state, static_cast<std::int64_t>(state)); }
+  void start_trace();
+  [[nodiscard]] bool is_trace_finished() const noexcept;
+  void send_due_updates();
+  void record_batch(std::span<const Update> updates, std::int64_t previous_update_time_ns) noexcept;
+  void run_idle_step();
+  void send_message(std::span<const Update> updates, std::int64_t arrival_time_ns);
+  void append_window();
+  void append_sends(bool is_last);
+
+  const FeedSchedule& schedule_;
+  FeedSink& sink_;
+  RecordWriter<FeederHeader>& records_;
+  FeederHeader& header_;
+  const FeederOptions options_;
+  const bool is_paced_;
+  const std::int64_t heartbeat_interval_ns_;
+
+  FeedSchedule::Cursor cursor_;
+  std::uint64_t end_index_ = 0;
+  std::vector<Update> batch_;
+  std::int64_t clock_offset_ns_ = 0;
+  std::int64_t now_ns_ = 0;  // On the oracle's clock.
+  std::int64_t last_send_ns_ = 0;
+
+  PublisherWindowRecord window_;
+  Histogram window_latency_;
+  std::vector<BucketCount> buckets_;
+  std::vector<SendGroup> sends_;
+};
+
+}  // namespace furlong::scenario

@@ -1,0 +1,104 @@
+#include <CLI/CLI.hpp>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "scenario/feeder/feeder.hpp"
+#include "scenario/records/process.hpp"
+
+namespace furlong::scenario {
+namespace {
+
+struct CommandOptions {
+  std::string feed_path;
+  std::string record_path;
+  std::string config_path;
+  std::string host;
+  TraceOptions trace;
+  FeederOptions feeder;
+  UdpSinkOptions udp;
+  std::int64_t clock_offset_ns = 0;
+  std::int64_t max_age_ns = kMillisecondNs;
+  int cpu = -1;
+  bool is_unpaced = false;
+  bool should_describe = false;
+};
+
+void add_options(CLI::App& app, CommandOptions& options) {
+  app.add_option("--feed", options.feed_path, "The binary feed file")->required();
+  app.add_option("--speed", options.trace.speed, "Divides the file's times");
+  app.add_option("--duration-ns", options.trace.duration_ns, "Cuts or loops the file to this length");
+  app.add_option("--burst-min-rate", options.trace.burst_min_rate, "Updates/s at which a 1 ms window is a burst");
+  app.add_flag("--describe", options.should_describe, "Prints the trace's size, symbols and bursts as JSON, and exits");
+  app.add_option("--record", options.record_path, "The record file to create");
+  app.add_option("--clock-offset-ns", options.clock_offset_ns, "This process's clock minus the oracle's");
+  app.add_option("--start-time-ns", options.feeder.start_time_ns, "Joins a trace that starts or started at this time");
+  app.add_option("--idle-sleep-ns", options.feeder.idle_sleep_ns, "Sleeps this long when nothing is due");
+  app.add_option("--cpu", options.cpu, "The CPU to run on");
+  CLI::Option* const config = app.add_option("--config", options.config_path, "Publishes in this process");
+  app.add_option("--host", options.host, "The publisher's host");
+  app.add_flag("--unpaced", options.is_unpaced, "Publishes as fast as possible")->needs(config);
+  CLI::Option* const stream = app.add_option("--stream", options.udp.stream, "The stream's name, for --udp");
+  app.add_option("--udp", options.udp.destinations, "Sends the live feed to ADDRESS:PORT")
+      ->excludes(config)
+      ->needs(stream);
+  app.add_option("--source-address", options.udp.source_address, "The live feed's source address");
+  app.add_option("--mtu", options.udp.mtu, "The live feed's MTU");
+  app.add_option("--max-age-ns", options.max_age_ns, "The stream's max_age")->check(CLI::PositiveNumber);
+}
+
+void print_description(const FeedSchedule& schedule) {
+  const std::uint64_t update_count = schedule.get_update_count();
+  nlohmann::json description = {{"update_count", update_count},
+                                {"duration_ns", update_count != 0 ? schedule.get_offset_ns(update_count - 1) : 0},
+                                {"max_instrument_id", schedule.get_instruments().size() - 1},
+                                {"symbols", nlohmann::json::array()},
+                                {"bursts", nlohmann::json::array()}};
+  for (const FeedSchedule::Instrument& instrument : schedule.get_instruments()) {
+    if (instrument.definition_index < update_count) description["symbols"].push_back(instrument.symbol.get_text());
+  }
+  for (const IndexRange& burst : schedule.list_bursts()) {
+    description["bursts"].push_back({schedule.get_offset_ns(burst.begin), schedule.get_offset_ns(burst.end - 1)});
+  }
+  std::cout << description << '\n';
+}
+
+void run_feeder(const FeedSchedule& schedule, CommandOptions& options) {
+  const bool is_udp = !options.udp.destinations.empty();
+  if (options.record_path.empty() || (!is_udp && options.config_path.empty())) {
+    throw std::runtime_error("--record and one of --config and --udp are required");
+  }
+  const FeederMode api_mode = options.is_unpaced ? FeederMode::kApiUnpaced : FeederMode::kApi;
+  const std::atomic<bool>& is_stop_requested = install_stop_flag();
+  RecordWriter<FeederHeader> records(options.record_path, {.clock_offset_ns = options.clock_offset_ns,
+                                                           .mode = is_udp ? FeederMode::kUdp : api_mode,
+                                                           .trace_options = options.trace});
+  const std::unique_ptr<FeedSink> sink =
+      is_udp ? make_udp_sink(options.udp, options.max_age_ns) : make_publisher_sink(options.config_path, options.host);
+  pin_to_cpu(options.cpu);  // After the publisher has started its sender thread, which would inherit the CPU.
+  options.feeder.send_time_resolution_ns = options.max_age_ns / 50;
+  Feeder(schedule, *sink, records, options.feeder).run(is_stop_requested);
+}
+
+int run_command(int argument_count, char** arguments) {
+  CommandOptions options;
+  CLI::App app("Replays a binary feed file through the publishing API or as the live UDP feed, until SIGTERM");
+  add_options(app, options);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  const MappedFile file(options.feed_path);
+  const FeedSchedule schedule(parse_feed_file(file, options.feed_path), options.trace);
+  if (options.should_describe) {
+    print_description(schedule);
+  } else {
+    run_feeder(schedule, options);
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace furlong::scenario
+
+int main(int argc, char** argv) { return furlong::scenario::run_program(furlong::scenario::run_command, argc, argv); }

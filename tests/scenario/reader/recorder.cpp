@@ -1,0 +1,184 @@
+#include "scenario/reader/recorder.hpp"
+
+#include "scenario/reader/process_probes.hpp"
+
+namespace furlong::scenario {
+namespace {
+
+constexpr std::int64_t kLocalLateLimitNs = 50 * kMicrosecondNs;
+constexpr std::int64_t kRemoteLateLimitNs = 200 * kMicrosecondNs;
+constexpr std::int64_t kQueriesPerMaxAge = 50;
+constexpr std::uint32_t kMaxOrderErrorCount = 100;
+
+// The validity of a defined instrument that no feed gap has affected.
+std::uint8_t get_complete_fields(const InstrumentState& state) {
+  return kDefinitionValid | kStatusValid | kVolumeValid | (state.quote_time_ns != 0 ? kQuoteValid : 0) |
+         (state.last_trade.price != kNoPrice ? kTradeValid : 0);
+}
+
+}  // namespace
+
+Recorder::Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, std::int64_t checkpoint_interval_ns)
+    : subscriber_(subscriber),
+      records_(records),
+      header_(records.get_header()),
+      freshness_(records),
+      checkpoint_interval_ns_(checkpoint_interval_ns),
+      late_limit_ns_(header_.is_remote != 0 ? kRemoteLateLimitNs : kLocalLateLimitNs),
+      clock_offset_ns_(load_word(header_.clock_offset_ns)),
+      last_poll_end_ns_(read_clock_ns()),
+      previous_poll_ns_(last_poll_end_ns_) {
+  on_status(Status::kStale);
+}
+
+void Recorder::poll(bool must_query) {
+  clock_offset_ns_ = load_word(header_.clock_offset_ns);
+  delay_per_update_ns_ = load_word(header_.delay_per_update_ns);
+  pending_limit_ = delay_per_update_ns_ > 0 ? 1 : kMaxPendingCount;
+  if (must_query || last_poll_end_ns_ >= next_query_ns_) {
+    const std::int64_t now_ns = read_clock_ns();
+    freshness_.query(subscriber_, now_ns);
+    ++header_.fresh_query_count;
+    next_query_ns_ = now_ns + query_interval_ns_;
+  }
+
+  const std::uint64_t allocation_count = get_allocation_count();
+  const std::uint32_t instrument_count = subscriber_.get_instrument_count();
+  has_state_event_ = false;
+  const std::size_t update_count = subscriber_.poll(*this);
+  const EventTime time = time_pending_deliveries();
+  if (update_count > 0 && !has_state_event_ && instrument_count == subscriber_.get_instrument_count()) {
+    header_.data_path_allocation_count += get_allocation_count() - allocation_count;
+  }
+
+  previous_poll_ns_ = last_poll_end_ns_;
+  last_poll_end_ns_ = time.time_ns;
+  store_open_checkpoint({time.time_ns, previous_poll_ns_});
+  if (time.time_ns >= next_checkpoint_ns_) append_periodic_records(time.time_ns);
+}
+
+void Recorder::finish() {
+  freshness_.flush();
+  records_.append(MemoryRecord{read_clock_ns(), read_own_memory_bytes()});
+  append_state({time_pending_deliveries(), StateReason::kFinal, subscriber_.get_epoch(), subscriber_.get_sequence()},
+               {});
+}
+
+void Recorder::on_gap(const Gap& gap) {
+  const EventTime time = time_pending_deliveries();
+  freshness_.flush();
+  records_.append(GapRecord{time, gap, get_totals()});
+  if (gap.cause != GapCause::kFeedGap) return;
+  last_sequence_ = gap.last_sequence;
+  feed_offset_ = gap.feed_gap.next_sequence - 1 - gap.last_sequence;
+  append_state({time, StateReason::kFeedGap, gap.epoch, gap.last_sequence}, {});
+}
+
+void Recorder::on_snapshot(const Snapshot& snapshot) {
+  const EventTime time = time_pending_deliveries();
+  freshness_.flush();
+  epoch_ = snapshot.epoch;
+  last_sequence_ = snapshot.sequence;
+  feed_offset_ = snapshot.feed_position.next_sequence - 1 - snapshot.sequence;
+  query_interval_ns_ = subscriber_.get_max_age_ns() / kQueriesPerMaxAge;
+  store_word(header_.epoch_counter, static_cast<std::int64_t>(epoch_.counter));
+  append_state({time, StateReason::kSnapshot, snapshot.epoch, snapshot.sequence, snapshot.feed_position},
+               snapshot.changed_instruments);
+}
+
+void Recorder::on_status(Status status) {
+  records_.append(StatusRecord{time_pending_deliveries(), status});
+  store_word(header_.status, static_cast<std::int64_t>(status));
+}
+
+void Recorder::end_batch(const Delivery& delivery) {
+  const std::int64_t scheduled_time_ns = pending_[pending_count_ - 1].scheduled_time_ns;
+  std::int64_t now_ns = time_pending_deliveries().time_ns;
+  if (delay_per_update_ns_ <= 0) return;
+  for (const std::int64_t end_ns = now_ns + delay_per_update_ns_; now_ns < end_ns;) now_ns = read_clock_ns();
+  if (delivery.is_fresh()) {
+    freshness_.observe_delivery(delivery.sequence, scheduled_time_ns, now_ns,
+                                delivery.fresh_until_ns - clock_offset_ns_);
+  }
+}
+
+EventTime Recorder::time_pending_deliveries() {
+  const std::int64_t now_ns = read_clock_ns();
+  if (pending_count_ == 0) return {now_ns, previous_poll_ns_};
+  const std::span pending = std::span(pending_).first(pending_count_);
+  update_count_ += pending_count_;
+  pending_count_ = 0;
+  freshness_.observe_next_update(pending.front().scheduled_time_ns);
+  const auto observe_freshness = [&](const PendingDelivery& delivery) {
+    // The callback ran between the end of the previous poll and now.
+    if (delivery.fresh_until_ns < last_poll_end_ns_ + clock_offset_ns_) return;
+    const std::int64_t fresh_until_ns = delivery.fresh_until_ns - clock_offset_ns_;
+    freshness_.observe_delivery(delivery.sequence, delivery.scheduled_time_ns, std::min(now_ns, fresh_until_ns),
+                                fresh_until_ns);
+  };
+  observe_freshness(pending.front());
+  for (const PendingDelivery& delivery : pending) {
+    const std::int64_t latency_ns = now_ns - delivery.scheduled_time_ns;
+    header_.latencies[static_cast<std::size_t>(delivery.scheduled_time_ns & kBurstBit)].record(latency_ns);
+    if (latency_ns > late_limit_ns_) [[unlikely]] {
+      if (now_ns + clock_offset_ns_ <= delivery.fresh_until_ns) ++header_.late_fresh_count;
+      observe_freshness(delivery);
+    }
+  }
+  return {now_ns, previous_poll_ns_};
+}
+
+void Recorder::store_open_checkpoint(const EventTime& time) {
+  const std::int64_t index = header_.open_checkpoint_index ^ 1;
+  const std::uint64_t sequence = subscriber_.get_sequence();
+  header_.open_checkpoints[static_cast<std::size_t>(index)] = {time, subscriber_.get_epoch(), sequence, get_totals()};
+  store_word(header_.open_checkpoint_index, index);
+  store_word(header_.feed_count, static_cast<std::int64_t>(sequence + feed_offset_));
+}
+
+void Recorder::append_periodic_records(std::int64_t now_ns) {
+  next_checkpoint_ns_ = now_ns + checkpoint_interval_ns_;
+  freshness_.flush();
+  append_new_symbols();
+  records_.append(header_.open_checkpoints[static_cast<std::size_t>(header_.open_checkpoint_index)]);
+  if (now_ns < next_memory_sample_ns_) return;
+  next_memory_sample_ns_ = now_ns + kSecondNs;
+  records_.append(MemoryRecord{now_ns, read_own_memory_bytes()});
+}
+
+void Recorder::append_order_error(const Delivery& delivery) {
+  if (++order_error_count_ > kMaxOrderErrorCount) return;
+  records_.append(OrderErrorRecord{delivery.epoch, delivery.sequence, last_sequence_});
+}
+
+void Recorder::append_new_symbols() {
+  std::array<Symbol, 1024> symbols;  // NOLINT(cppcoreguidelines-pro-type-member-init): filled up to `count`.
+  while (recorded_symbol_count_ < subscriber_.get_instrument_count()) {
+    const SymbolsRecord record{recorded_symbol_count_};
+    std::size_t count = 0;
+    while (count < symbols.size() && recorded_symbol_count_ < subscriber_.get_instrument_count()) {
+      symbols[count++] = Symbol::parse(subscriber_.get_symbol({recorded_symbol_count_++})).value_or(Symbol{});
+    }
+    records_.append(record, std::span<const Symbol>(symbols).first(count));
+  }
+}
+
+void Recorder::append_state(StateRecord record, std::span<const InstrumentHandle> changed_instruments) {
+  has_state_event_ = true;
+  append_new_symbols();
+  record.totals = get_totals();
+  record.handle_count = subscriber_.get_instrument_count();
+  const std::size_t bitmap_size = record.get_bitmap_size();
+  state_tail_.assign(bitmap_size + record.handle_count, 0);
+  for (const InstrumentHandle handle : changed_instruments) state_tail_.at(handle.index / 8) |= 1U << handle.index % 8;
+  for (std::uint32_t index = 0; index < record.handle_count; ++index) {
+    const InstrumentState state = subscriber_.get_last_state({index});
+    record.state_digest += hash_state(index, state, state.valid_fields);
+    state_tail_[bitmap_size + index] = state.valid_fields | (state.is_defined != 0 ? kIsDefinedFlag : 0);
+    if (state.valid_fields != get_complete_fields(state)) record.has_flag_list = 1;
+  }
+  if (record.has_flag_list == 0) state_tail_.resize(bitmap_size);
+  records_.append(record, std::span<const std::uint8_t>(state_tail_));
+}
+
+}  // namespace furlong::scenario

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "furlong/subscriber.hpp"
+#include "scenario/reader/freshness_sampler.hpp"
+#include "scenario/records/digest.hpp"
+#include "scenario/records/record_file.hpp"
+
+namespace furlong::scenario {
+
+// The handler of a scenario's reader. For each update it adds a hash to a digest and keeps the scheduled time. One
+// clock reading after at most kMaxPendingCount callbacks then times them all, so a latency is never understated.
+class Recorder {
+ public:
+  Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, std::int64_t checkpoint_interval_ns);
+
+  // Makes a fresh query if one is due or must_query is set, then polls once.
+  void poll(bool must_query);
+  // Appends the final state.
+  void finish();
+
+  void on_update(const Update& update, const Delivery& delivery) {
+    if (delivery.sequence <= last_sequence_ || delivery.epoch != epoch_) [[unlikely]] {
+      append_order_error(delivery);
+    }
+    last_sequence_ = delivery.sequence;
+    digest_ += hash_update(delivery.sequence + feed_offset_, update);
+    pending_[pending_count_] = {update.source_time_ns, delivery.fresh_until_ns, delivery.sequence};
+    if (++pending_count_ == pending_limit_) [[unlikely]] {
+      end_batch(delivery);
+    }
+  }
+  void on_gap(const Gap& gap);
+  void on_snapshot(const Snapshot& snapshot);
+  void on_status(Status status);
+
+ private:
+  static constexpr std::uint32_t kMaxPendingCount = 64;
+
+  struct PendingDelivery {
+    std::int64_t scheduled_time_ns;
+    std::int64_t fresh_until_ns;  // On this process's clock.
+    std::uint64_t sequence;
+  };
+
+  [[nodiscard]] std::int64_t read_clock_ns() const noexcept { return get_time_ns() - clock_offset_ns_; }
+  [[nodiscard]] DeliveryTotals get_totals() const noexcept { return {update_count_, digest_}; }
+
+  void end_batch(const Delivery& delivery);
+  // Reads the clock and records the latency of the pending deliveries.
+  EventTime time_pending_deliveries();
+  void store_open_checkpoint(const EventTime& time);
+  void append_periodic_records(std::int64_t now_ns);
+  void append_order_error(const Delivery& delivery);
+  void append_new_symbols();
+  void append_state(StateRecord record, std::span<const InstrumentHandle> changed_instruments);
+
+  Subscriber& subscriber_;
+  RecordWriter<ReaderHeader>& records_;
+  ReaderHeader& header_;
+  FreshnessSampler freshness_;
+  const std::int64_t checkpoint_interval_ns_;
+  const std::int64_t late_limit_ns_;
+
+  Epoch epoch_;
+  std::uint64_t last_sequence_ = 0;
+  std::uint64_t feed_offset_ = 0;  // Feed sequence minus stream sequence, modulo 2^64.
+  std::uint64_t digest_ = 0;
+  std::uint64_t update_count_ = 0;  // Without the pending deliveries.
+  std::uint32_t pending_count_ = 0;
+  std::uint32_t pending_limit_ = kMaxPendingCount;  // 1 while the reader is slowed.
+  std::array<PendingDelivery, kMaxPendingCount> pending_{};
+
+  std::int64_t clock_offset_ns_ = 0;
+  std::int64_t delay_per_update_ns_ = 0;
+  std::int64_t last_poll_end_ns_ = 0;
+  std::int64_t previous_poll_ns_ = 0;
+  std::int64_t next_query_ns_ = 0;
+  std::int64_t query_interval_ns_ = 0;
+  std::int64_t next_checkpoint_ns_ = 0;
+  std::int64_t next_memory_sample_ns_ = 0;
+  std::uint32_t order_error_count_ = 0;
+  std::uint32_t recorded_symbol_count_ = 0;
+  bool has_state_event_ = false;  // The current poll had a gap or a snapshot.
+  std::vector<std::uint8_t> state_tail_;
+};
+
+}  // namespace furlong::scenario

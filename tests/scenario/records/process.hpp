@@ -1,0 +1,16 @@
+#pragma once
+
+#include <atomic>
+
+namespace furlong::scenario {
+
+// The returned flag is set by SIGTERM and SIGINT.
+[[nodiscard]] const std::atomic<bool>& install_stop_flag();
+
+// Restricts the calling thread to `cpu`. A negative value does nothing. Throws std::system_error.
+void pin_to_cpu(int cpu);
+
+// Returns the result of `run`, or prints its exception and returns 2.
+int run_program(int (*run)(int, char**), int argument_count, char** arguments) noexcept;
+
+}  // namespace furlong::scenario

@@ -1,0 +1,158 @@
+#include "scenario/synthetic_run.hpp"
+
+namespace furlong::scenario {
+namespace {
+
+class TimingRules : public SyntheticRun {
+ protected:
+  static void report_fresh_query(SyntheticReader& reader, std::int64_t time_ns) {
+    reader.records.append(FreshAnswerRecord{time_ns, kNeverFreshNs, reader.sequence, 0, 0, FreshSource::kLiveStatus});
+  }
+
+  static void report_status_at(SyntheticReader& reader, std::int64_t offset_ms, Status status) {
+    reader.time_ns = kStartNs + offset_ms * kMillisecondNs;
+    reader.report_status(status);
+  }
+
+  Fault& add_fault(std::int64_t start_ms, std::int64_t end_ms) {
+    return run.faults.emplace_back("fault", kStartNs + start_ms * kMillisecondNs, kStartNs + end_ms * kMillisecondNs);
+  }
+
+  void use_udp_feed(const std::vector<SendGroup>& sends) {
+    feeder.get_header().mode = FeederMode::kUdp;
+    feeder.append(SendsRecord{1}, std::span<const SendGroup>(sends));
+  }
+
+  void add_publisher_window(std::int64_t begin_ms, std::uint32_t update_count, std::int64_t latency_ns) {
+    const std::int64_t begin_ns = kStartNs + begin_ms * kMillisecondNs;
+    const std::array buckets{
+        BucketCount{static_cast<std::uint32_t>(Histogram::get_bucket_index(latency_ns)), update_count}};
+    feeder.append(PublisherWindowRecord{begin_ns, begin_ns + kPublisherWindowNs, update_count},
+                  std::span<const BucketCount>(buckets));
+  }
+};
+
+TEST_F(TimingRules, LimitsAgeOfQueryToMaxAge) {
+  SyntheticReader& reader = add_live_reader(50);
+  report_fresh_query(reader, get_scheduled_time_ns(50) + kMillisecondNs);
+  report_fresh_query(add_live_reader(60), get_scheduled_time_ns(60) + kMillisecondNs + 1);
+  EXPECT_EQ(finish_and_check_run(), Rules{"fresh_age"});
+  EXPECT_EQ(report["violation_count"], 1);
+  EXPECT_EQ(report["max_fresh_age_ns"], kMillisecondNs + 1);
+  run.clock_error_ns = 1;
+  EXPECT_EQ(check_run(), Rules{});
+}
+
+TEST_F(TimingRules, RejectsDeliveryWhoseDeadlineIsTooLate) {
+  const std::int64_t time_ns = get_scheduled_time_ns(50);
+  add_live_reader(50).records.append(
+      FreshAnswerRecord{time_ns, time_ns + 2 * kMillisecondNs, 50, 0, 0, FreshSource::kDelivery});
+  EXPECT_EQ(finish_and_check_run(), Rules{"fresh_age"});
+}
+
+TEST_F(TimingRules, CountsAgeFromSendTimeOfUdpFeed) {
+  const std::int64_t send_time_ns = kStartNs + 20 * kMillisecondNs;
+  use_udp_feed({{send_time_ns, send_time_ns, kUpdateCount}});
+  report_fresh_query(add_live_reader(50), send_time_ns + 900 * kMicrosecondNs);
+  EXPECT_EQ(finish_and_check_run(), Rules{});
+  EXPECT_EQ(report["max_fresh_age_ns"], 900 * kMicrosecondNs);
+}
+
+TEST_F(TimingRules, RejectsFreshAnswerWhileFeedIsSilent) {
+  use_udp_feed({{kStartNs, kStartNs, 50}, {kStartNs + kSecondNs, kStartNs + kSecondNs, kUpdateCount}});
+  report_fresh_query(add_live_reader(50), kStartNs + 2 * kMillisecondNs);
+  EXPECT_EQ(finish_and_check_run(), Rules{"fresh_age"});
+}
+
+TEST_F(TimingRules, RequiresBlindReportAtFirstPollAfterOneSecond) {
+  add_fault(10, 2000);
+  SyntheticReader& paused_reader = add_live_reader();
+  report_status_at(paused_reader, 10, Status::kStale);
+  paused_reader.poll_interval_ns = 1900 * kMillisecondNs;
+  report_status_at(paused_reader, 2001, Status::kLive);
+  SyntheticReader& polling_reader = add_live_reader();
+  report_status_at(polling_reader, 10, Status::kStale);
+  report_status_at(polling_reader, 1011, Status::kLive);
+  EXPECT_EQ(finish_and_check_run(), Rules{"blind_deadline"});
+  EXPECT_EQ(report["readers"][0]["violation_count"], 0);
+}
+
+TEST_F(TimingRules, AllowsBlindnessUntilOneSecondAfterFault) {
+  Fault& fault = add_fault(10, 2000);
+  SyntheticReader& reader = add_live_reader();
+  report_status_at(reader, 10, Status::kStale);
+  report_status_at(reader, 1000, Status::kBlind);
+  report_status_at(reader, 3000, Status::kLive);
+  EXPECT_EQ(finish_and_check_run(), Rules{});
+  EXPECT_EQ(report["blind_reader_seconds"], 2.0);
+  EXPECT_EQ(report["recovery_max_ns"], kSecondNs);
+  --fault.end_ns;
+  EXPECT_EQ(check_run(), Rules{"unjustified_blind"});
+  ++fault.end_ns;
+  fault.readers.names = {"another reader"};
+  EXPECT_EQ(check_run(), Rules{"unjustified_blind"});
+}
+
+TEST_F(TimingRules, MeasuresRecoveryOfPausedReaderFromItsResumption) {
+  add_fault(1, 100);
+  add_fault(200, 202);  // It causes no outage, and so no sample.
+  SyntheticReader& reader = add_live_reader();
+  reader.poll_interval_ns = 101 * kMillisecondNs;
+  report_status_at(reader, 101, Status::kStale);
+  report_status_at(reader, 103, Status::kLive);
+  EXPECT_EQ(finish_and_check_run(), Rules{});
+  EXPECT_EQ(report["histograms"]["recovery"]["count"], 1);
+  EXPECT_EQ(report["recovery_p50_ns"], 3 * kMillisecondNs);
+}
+
+TEST_F(TimingRules, LimitsFailoverTo500Milliseconds) {
+  Fault& fault = add_fault(10, 20);
+  fault.failover = FailoverExpectation::kRequired;
+  for (const std::int64_t live_ms : {70, 510}) {
+    SyntheticReader& reader = add_live_reader();
+    report_status_at(reader, 11, Status::kStale);
+    reader.fail_over(60);
+    report_status_at(reader, live_ms, Status::kLive);
+  }
+  EXPECT_EQ(finish_and_check_run(), Rules{});
+  EXPECT_EQ(report["failover_max_ns"], 500 * kMillisecondNs);
+  --fault.start_ns;
+  EXPECT_EQ(check_run(), Rules{"failover_time"});
+  fault.failover = FailoverExpectation::kNone;
+  run.max_epoch_count = 1;
+  EXPECT_EQ(check_run(), Rules{"false_failover"});
+}
+
+TEST_F(TimingRules, RejectsMissingFailover) {
+  add_fault(10, 20).failover = FailoverExpectation::kRequired;
+  report_status_at(add_live_reader(), 600, Status::kStale);
+  EXPECT_EQ(finish_and_check_run(), Rules{"failover_time"});
+}
+
+TEST_F(TimingRules, CountsUpdateLostToGapUntilItsSnapshot) {
+  add_live_reader(100, {1}).recover_at(500);
+  EXPECT_EQ(finish_and_check_run(), Rules{});
+  const Json& latency = report["histograms"]["local"];
+  EXPECT_EQ(latency["count"], 100);
+  EXPECT_NEAR(latency["p50_ns"].get<double>(), 200.0 * kSpacingNs, 4.0 * kSpacingNs);
+  run.readers[0].is_targeted = true;
+  check_run();
+  EXPECT_FALSE(report.contains("local_p50_ns"));
+}
+
+TEST_F(TimingRules, ComparesFaultedWithBaselineIntervals) {
+  for (const std::int64_t begin_ms : {0, 20, 40}) {
+    const bool is_faulted = begin_ms == 20;
+    const std::int64_t begin_ns = kStartNs + begin_ms * kMillisecondNs;
+    run.publisher_intervals.push_back({is_faulted, begin_ns, begin_ns + 15 * kMillisecondNs});
+    add_publisher_window(begin_ms, is_faulted ? 900 : 1000, is_faulted ? 120 : 100);
+    add_publisher_window(begin_ms + 10, 1, kSecondNs);  // It is not inside an interval.
+  }
+  check_run();
+  EXPECT_DOUBLE_EQ(report["publisher_rate_ratio"], 0.9);
+  EXPECT_DOUBLE_EQ(report["publisher_latency_ratio"], 1.2);
+  EXPECT_EQ(report["publisher"]["is_within_limits"], false);
+}
+
+}  // namespace
+}  // namespace furlong::scenario
