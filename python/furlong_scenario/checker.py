@@ -1,0 +1,128 @@
+"""Describes a finished run to furlong_scenario_checker and returns its result."""
+
+import json
+import subprocess
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from .cluster import Cluster
+from .injector import FAILOVER_LIMIT_NS, FaultEvent
+from .system import ScenarioError
+from .topology import get_max_age_ns
+
+Report = dict[str, Any]
+
+
+def add_violation(report: Report, rule: str, message: str) -> None:
+    report["violation_count"] += 1
+    report["violations"].append({"promise": "scenario", "rule": rule, "reader": "", "message": message})
+
+
+def list_incarnations(cluster: Cluster, reader_names: Iterable[str]) -> list[str]:
+    return [
+        incarnation.name
+        for name in sorted(reader_names)
+        for incarnation in cluster.processes[name].incarnations
+        if incarnation.record_path.exists()
+    ]
+
+
+def describe_failover(cluster: Cluster, event: FaultEvent, events: Sequence[FaultEvent]) -> Report:
+    """The time limit does not apply to a reader that another fault affects meanwhile."""
+    excused_readers = set(event.frozen_readers)
+    is_required = not cluster.options.is_scaled_down
+    for other in events:
+        is_over = other.end_ns is not None and other.end_ns < event.start_ns
+        if other is not event and not is_over and other.start_ns < event.start_ns + FAILOVER_LIMIT_NS:
+            excused_readers |= other.readers or set()
+            is_required &= other.readers is not None and not other.disturbs_publisher
+    readers = list_incarnations(cluster, {reader.name for reader in cluster.readers} - excused_readers)
+    return {"failover": "required" if is_required else "possible", "failover_readers": readers} if readers else {}
+
+
+def describe_fault(cluster: Cluster, event: FaultEvent, events: Sequence[FaultEvent]) -> Report:
+    fault: Report = {"name": event.name, "start_ns": event.start_ns}
+    if event.end_ns is not None:
+        fault["end_ns"] = event.end_ns
+    if event.readers is not None:
+        fault["readers"] = list_incarnations(cluster, event.readers)
+    return fault | (describe_failover(cluster, event, events) if event.stops_active_publisher else {})
+
+
+def list_publisher_intervals(cluster: Cluster) -> list[Report]:
+    comparison = cluster.scenario.publisher_comparison
+    if comparison is None:
+        return []
+    last_offset_ns = max(comparison.baseline_at_ns, comparison.faulted_at_ns) + comparison.duration_ns
+    return [
+        {"label": label, "start_ns": start_ns, "end_ns": start_ns + comparison.duration_ns}
+        for cycle_ns in range(0, cluster.trace.duration_ns - last_offset_ns + 1, comparison.every_ns)
+        for label, offset_ns in (("baseline", comparison.baseline_at_ns), ("faulted", comparison.faulted_at_ns))
+        for start_ns in [cluster.start_time_ns + cycle_ns + offset_ns]
+    ]
+
+
+def describe_run(cluster: Cluster, events: Sequence[FaultEvent]) -> Report:
+    is_everyone_targeted = any(event.readers is None for event in events)
+    targeted_readers = {name for event in events for name in event.readers or ()}
+    feed_series = [series for series in cluster.scenario.faults if "feed" in series.traffic]
+    run: Report = {
+        "feed": cluster.trace.path.name,
+        "feeders": [
+            incarnation.record_path.name
+            for feeder in cluster.feeders
+            for incarnation in feeder.incarnations
+            if incarnation.record_path.exists()
+        ],
+        "max_age_ns": get_max_age_ns(cluster.scenario),
+        "feed_delay_ns": max(
+            (series.delay_ns for series in feed_series if series.kind in ("delay", "reorder")), default=0
+        ),
+        "readers": [
+            {
+                "name": incarnation.name,
+                "host": cluster.topology.processes[reader.name].host_name,
+                "record": incarnation.record_path.name,
+                "is_targeted": is_everyone_targeted or reader.name in targeted_readers,
+                "is_killed": incarnation.is_killed,
+            }
+            for reader in cluster.readers
+            for incarnation in reader.incarnations
+            if incarnation.record_path.exists()
+        ],
+        "faults": [describe_fault(cluster, event, events) for event in events],
+        "publisher_intervals": list_publisher_intervals(cluster),
+    }
+    # On shared cores a publisher can really stall for the takeover timeout.
+    if not cluster.options.is_scaled_down and not any(event.disturbs_publisher for event in events):
+        run["max_epoch_count"] = 1
+    return run
+
+
+def run_checker(cluster: Cluster, events: Sequence[FaultEvent]) -> Report:
+    run_path, result_path = cluster.directory / "run.json", cluster.directory / "result.json"
+    run_path.write_text(json.dumps(describe_run(cluster, events), indent=1))
+    command = [cluster.get_program("furlong_scenario_checker"), str(run_path), f"--output={result_path}"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    if result.returncode not in (0, 1):
+        message = f"the checker ended with exit_status={result.returncode}: {result.stderr.strip()}"
+        raise ScenarioError("\n".join([*cluster.crashes, message]))
+    report: Report = json.loads(result_path.read_text())
+    for crash in cluster.crashes:
+        add_violation(report, "process_crash", crash)
+    report["host_count"] = len(cluster.topology.hosts)
+    report["reader_count"] = len(cluster.readers)
+    report["duration_ns"] = cluster.trace.duration_ns
+    report["offered_rate"] = cluster.trace.update_count * 1e9 / max(cluster.trace.duration_ns, 1)
+    report["bursts"] = cluster.trace.bursts
+    report["fault_count"] = len(events)
+    report["faults"] = [
+        {
+            "name": event.name,
+            "kind": event.kind,
+            "start_ns": max(event.start_ns - cluster.start_time_ns, 0),
+            "end_ns": None if event.end_ns is None else event.end_ns - cluster.start_time_ns,
+        }
+        for event in events
+    ]
+    return report

@@ -1,0 +1,205 @@
+"""A running cluster: its hosts, its configuration file and the command line of each process."""
+
+import copy
+import json
+import os
+import random
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import tomli_w
+
+from .hosts import connect_hosts, create_host
+from .link_faults import FEED_PORT_OFFSETS
+from .processes import Incarnation, Process, Word
+from .scenario import ReaderGroup, Scenario
+from .system import MILLISECOND_NS, SECOND_NS, ScenarioError, run_command
+from .topology import FEED_HOST, ProcessPlan, Topology, get_max_age_ns
+from .trace import Trace
+
+STREAM = "scenario"
+DEFAULT_BASE_PORT = 14_600
+MAX_CLOCK_OFFSET_NS = 1000 * SECOND_NS
+NOISE_FLOOR_DURATION_NS = 500 * MILLISECOND_NS
+
+
+@dataclass(frozen=True)
+class RunOptions:
+    binary_directory: Path
+    is_pinned: bool
+    is_scaled_down: bool
+    is_verbose: bool = False
+    final_state_path: Path | None = None
+    artifact_directory: Path | None = None
+
+
+def assign_cpus(topology: Topology) -> dict[str, list[int]]:
+    """Give each spinning thread a core, and confine this process and its unpinned children to the remaining ones."""
+    free_cpus = sorted(os.sched_getaffinity(0))
+    cpus = {
+        name: [free_cpus.pop() for _ in range(plan.spinning_thread_count)] for name, plan in topology.processes.items()
+    }
+    os.sched_setaffinity(0, free_cpus)
+    return cpus
+
+
+def choose_symbols(reader: ReaderGroup, symbols: list[str], generator: random.Random) -> list[str]:
+    """The size of a random subscription is log-uniform, so that small ones are the most common."""
+    if not reader.max_symbols:
+        return reader.symbols
+    count = round(reader.min_symbols * (reader.max_symbols / reader.min_symbols) ** generator.random())
+    return generator.sample(symbols, min(count, len(symbols)))
+
+
+class Cluster:
+    def __init__(self, scenario: Scenario, topology: Topology, trace: Trace, options: RunOptions, directory: Path):
+        self.scenario = scenario
+        self.topology = topology
+        self.trace = trace
+        self.options = options
+        self.directory = directory
+        self.start_time_ns = 0
+        self.crashes: list[str] = []
+        self.base_port: int = scenario.cluster.get("network", {}).get("base_port", DEFAULT_BASE_PORT)
+        self.cpus = assign_cpus(topology) if options.is_pinned else {}
+        self.is_udp_feed = scenario.workload.input == "udp"
+
+        generator = random.Random(f"{scenario.seed} clocks")
+        self.hosts = {
+            name: create_host(
+                name,
+                index,
+                name == FEED_HOST or bool(topology.hosts[name].roles),
+                generator.randrange(MAX_CLOCK_OFFSET_NS),
+                directory / "hosts" / name,
+            )
+            for index, name in enumerate([*topology.hosts, *([FEED_HOST] if self.is_udp_feed else [])])
+        }
+        connect_hosts(list(self.hosts.values()))
+        self.config_path = directory / "cluster.toml"
+        self.config_path.write_text(tomli_w.dumps(self.make_config()))
+        self.processes = {
+            name: Process(name, directory, partial(self.make_command, plan), self.record_crash)
+            for name, plan in topology.processes.items()
+        }
+        self.readers = [self.processes[plan.name] for plan in topology.list_processes("reader")]
+        self.feeders = [
+            self.processes[plan.name] for plan in topology.list_processes("feeder" if self.is_udp_feed else "publisher")
+        ]
+
+    def get_program(self, name: str) -> str:
+        return str(self.options.binary_directory / name)
+
+    def record_crash(self, process: Process, exit_status: int) -> None:
+        self.crashes.append(f"{process.name} ended with exit_status={exit_status}:\n{process.read_log_tail()}")
+
+    def make_host_config(self, name: str) -> dict[str, Any]:
+        group, host = self.topology.hosts[name], self.hosts[name]
+        config: dict[str, Any] = {"name": name, "address": host.address, "roles": group.roles, "idle": group.idle}
+        config["directory"] = str(host.directory)
+        if group.ring_slots is not None:
+            config["ring_slots"] = group.ring_slots
+        writer_cpus = self.cpus.get(f"{name}/publisher", []) + self.cpus.get(f"{name}/receiver", [])
+        config.update(zip(("writer_cpu", "sender_cpu"), writer_cpus))
+        config.update(zip(("recovery_cpu",), self.cpus.get(f"{name}/recovery", [])))
+        return config
+
+    def make_config(self) -> dict[str, Any]:
+        config = copy.deepcopy(self.scenario.cluster)
+        for key in config.keys() & {"stream", "hosts"}:
+            raise ScenarioError(f"cluster.{key}: the runner sets this key")
+        config["stream"] = STREAM
+        config.setdefault("max_instruments", max(1 << 17, self.trace.max_instrument_id + 1))
+        config.setdefault("metrics", {"base_port": 0})
+        if self.is_udp_feed:
+            line_a, line_b = (f"0.0.0.0:{self.base_port + offset}" for offset in FEED_PORT_OFFSETS)
+            config.setdefault("feed", {}).update(
+                source="udp", line_a=line_a, line_b=line_b, sender_addresses=[self.hosts[FEED_HOST].address]
+            )
+        config["hosts"] = [self.make_host_config(name) for name in self.topology.hosts]
+        return config
+
+    def make_command(self, plan: ProcessPlan, incarnation: Incarnation) -> list[str]:
+        host = self.hosts[plan.host_name]
+        recording = [f"--record={incarnation.record_path}", f"--clock-offset-ns={host.clock_offset_ns}"]
+        if plan.role == "reader":
+            command = [*self.make_reader_command(plan, incarnation), *recording]
+        elif plan.role == "feeder" or (plan.role == "publisher" and not self.is_udp_feed):
+            command = [*self.make_feeder_command(plan), *recording]
+        else:
+            command = [self.get_program("furlong"), plan.role, str(self.config_path), f"--host={plan.host_name}"]
+        return host.wrap_command(command)
+
+    def make_feeder_command(self, plan: ProcessPlan) -> list[str]:
+        command = [self.get_program("furlong_scenario_feeder"), *self.trace.feeder_options]
+        if self.start_time_ns:
+            command.append(f"--start-time-ns={self.start_time_ns}")
+        if not self.is_udp_feed:
+            command += [f"--config={self.config_path}", f"--host={plan.host_name}"]
+            return command + ["--unpaced"] * self.scenario.workload.unpaced
+        command += [f"--cpu={cpu}" for cpu in self.cpus.get(plan.name, [])]
+        command += [
+            f"--source-address={self.hosts[FEED_HOST].address}",
+            f"--max-age-ns={get_max_age_ns(self.scenario)}",
+        ]
+        return command + [
+            f"--udp={self.hosts[name].address}:{self.base_port + offset}"
+            for offset in FEED_PORT_OFFSETS
+            for name in self.topology.list_hosts("publisher")
+        ]
+
+    def make_reader_command(self, plan: ProcessPlan, incarnation: Incarnation) -> list[str]:
+        assert plan.reader is not None
+        command = [self.get_program("furlong_scenario_reader"), f"--stream={STREAM}", f"--wait={plan.reader.wait}"]
+        command += [f"--directory={self.hosts[plan.host_name].directory}", f"--name={incarnation.name}"]
+        symbols = choose_symbols(plan.reader, self.trace.symbols, random.Random(f"{self.scenario.seed} {plan.name}"))
+        if symbols:
+            symbols_path = incarnation.record_path.with_suffix(".symbols")
+            symbols_path.write_text("".join(f"{symbol}\n" for symbol in symbols))
+            command.append(f"--symbols-file={symbols_path}")
+        for cpu in self.cpus.get(plan.name, []):
+            command += [f"--cpu={cpu}", f"--noise-floor-ns={NOISE_FLOOR_DURATION_NS}"]
+        if plan.host_name != self.topology.list_hosts("publisher")[0]:
+            command.append("--remote")
+        if plan.reader.replay_until_lapped:
+            command.append("--replay-until-lapped")
+        if self.trace.duration_ns > 30 * SECOND_NS or len(self.readers) > 100:
+            command.append(f"--checkpoint-interval-ns={SECOND_NS}")
+        if self.options.final_state_path is not None and plan is self.choose_final_state_reader():
+            command.append(f"--final-state={self.options.final_state_path}")
+        return command
+
+    def choose_final_state_reader(self) -> ProcessPlan:
+        """Prefer a reader of every instrument, then one on a host without a publisher."""
+        publisher_hosts = self.topology.list_hosts("publisher")
+        return min(
+            self.topology.list_processes("reader"),
+            key=lambda plan: (
+                bool(plan.reader and (plan.reader.symbols or plan.reader.max_symbols)),
+                plan.host_name in publisher_hosts,
+            ),
+        )
+
+    def read_counters(self, host_name: str) -> dict[str, dict[str, int]]:
+        """Return the counters of the host's daemons, by role."""
+        command = [self.get_program("furlong"), "top", "--json", f"--stream={STREAM}"]
+        try:
+            entries = json.loads(run_command([*command, f"--directory={self.hosts[host_name].directory}"]))
+        except ScenarioError:
+            return {}  # The host has no segment yet.
+        return {entry["role"]: entry["counters"] for entry in entries if entry["role"] != "reader"}
+
+    def find_active_host(self) -> str | None:
+        names = [
+            name for name in self.topology.list_hosts("publisher") if self.processes[f"{name}/publisher"].is_running
+        ]
+        for name in names:
+            if self.is_udp_feed:
+                is_active = self.read_counters(name).get("publisher", {}).get("is_active")
+            else:
+                is_active = self.processes[f"{name}/publisher"].read_word(Word.IS_ACTIVE)
+            if is_active:
+                return name
+        return None

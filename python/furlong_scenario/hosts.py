@@ -1,0 +1,122 @@
+"""Emulated hosts: a network namespace on a bridge, a tmpfs and a skewed monotonic clock for each."""
+
+import os
+import resource
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from ipaddress import IPv4Address
+from pathlib import Path
+
+from .system import CLONE_NEWNET, CLONE_NEWTIME, SECOND_NS, call_libc, mount_tmpfs, run_command
+
+FIRST_ADDRESS = IPv4Address("10.70.0.1")
+PREFIX_LENGTH = 16
+MTU = 1500
+
+
+@dataclass(frozen=True)
+class Host:
+    name: str
+    index: int
+    is_server: bool  # Other hosts send to it.
+    clock_offset_ns: int  # Its monotonic clocks minus the oracle's.
+    directory: Path
+    network_namespace: str
+    time_namespace: str
+
+    @property
+    def address(self) -> str:
+        return str(FIRST_ADDRESS + self.index)
+
+    @property
+    def mac_address(self) -> str:
+        return "02:00:" + (FIRST_ADDRESS + self.index).packed.hex(":")
+
+    @property
+    def port_name(self) -> str:
+        """The bridge's end of this host's link."""
+        return f"port{self.index}"
+
+    def wrap_command(self, command: Sequence[str]) -> list[str]:
+        """Return a command that executes `command` on this host, without a further fork."""
+        return ["nsenter", f"--net={self.network_namespace}", f"--time={self.time_namespace}", "--", *command]
+
+    def wipe_directory(self) -> None:
+        """Replace the shared memory with an empty one. The host's processes must have ended."""
+        call_libc("umount2", bytes(self.directory), 2)  # MNT_DETACH
+        mount_tmpfs(self.directory)
+
+
+def hold_namespace(name: str) -> str:
+    """Keep this process's namespace alive and return a path by which other processes can enter it."""
+    return f"/proc/{os.getpid()}/fd/{os.open(f'/proc/self/ns/{name}', os.O_RDONLY)}"
+
+
+def create_host(name: str, index: int, is_server: bool, clock_offset_ns: int, directory: Path) -> Host:
+    """Create the namespaces and the tmpfs. The caller must have one thread, and stays in its own namespaces."""
+    with open("/proc/self/ns/net") as own_network, open("/proc/self/ns/time") as own_time:
+        call_libc("unshare", CLONE_NEWNET | CLONE_NEWTIME)
+        offsets_path = Path("/proc/self/timens_offsets")
+        _, seconds, nanoseconds = offsets_path.read_text().split()[:3]  # The caller's own offset.
+        offset_ns = int(seconds) * SECOND_NS + int(nanoseconds) + clock_offset_ns
+        offsets_path.write_text("monotonic {} {}".format(*divmod(offset_ns, SECOND_NS)))
+        namespaces = hold_namespace("net"), hold_namespace("time_for_children")
+        call_libc("setns", own_network.fileno(), CLONE_NEWNET)
+        call_libc("setns", own_time.fileno(), CLONE_NEWTIME)
+    mount_tmpfs(directory)
+    return Host(name, index, is_server, clock_offset_ns, directory, *namespaces)
+
+
+def run_ip_commands(commands: Sequence[str], host: Host | None = None) -> None:
+    command = ["ip", "-batch", "-"]
+    run_command(host.wrap_command(command) if host else command, "\n".join(commands) + "\n")
+
+
+def configure_interface(host: Host, hosts: Sequence[Host]) -> None:
+    # Permanent entries, because all namespaces share the kernel's limit on learned ones (1,024 by default).
+    peers = [peer for peer in hosts if peer is not host and (host.is_server or peer.is_server)]
+    commands = [
+        "link set lo up",
+        "link set eth0 addrgenmode none",
+        "link set eth0 up",
+        f"address add {host.address}/{PREFIX_LENGTH} dev eth0",
+        "route add 224.0.0.0/4 dev eth0",
+        *(f"neighbour add {peer.address} lladdr {peer.mac_address} dev eth0 nud permanent" for peer in peers),
+    ]
+    run_ip_commands(commands, host)
+
+
+def connect_hosts(hosts: Sequence[Host]) -> None:
+    """Attach every host to one bridge in this process's network namespace.
+
+    The bridge floods multicast, so that delivery does not depend on an IGMP querier or on membership timers.
+    """
+    for setting_path in Path("/proc/sys/net/bridge").glob("bridge-nf-call-*"):
+        setting_path.write_text("0")
+    commands = ["link add switch type bridge mcast_snooping 0", "link set switch addrgenmode none"]
+    for host in hosts:
+        commands += [
+            f"link add {host.port_name} mtu {MTU} master switch type veth "
+            f"peer name eth0 mtu {MTU} address {host.mac_address} netns {host.network_namespace}",
+            f"link set {host.port_name} addrgenmode none",
+            f"link set {host.port_name} up",
+        ]
+    run_ip_commands([*commands, "link set switch up"])
+    # Static entries keep the bridge from flooding unicast to a host that has been silent.
+    entries = "".join(f"fdb replace {host.mac_address} dev {host.port_name} master static\n" for host in hosts)
+    run_command(["bridge", "-batch", "-"], entries)
+    with ThreadPoolExecutor(max_workers=8) as executor:
+        list(executor.map(lambda host: configure_interface(host, hosts), hosts))
+
+
+def raise_descriptor_limit() -> None:
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def get_receive_buffer_drop_count(host: Host) -> int:
+    """Return how many UDP receives, each up to 64 datagrams, met a full socket buffer on the host."""
+    lines = run_command(host.wrap_command(["cat", "/proc/self/net/snmp"])).splitlines()
+    names, values = (line.split() for line in lines if line.startswith("Udp:"))
+    return int(values[names.index("RcvbufErrors")])

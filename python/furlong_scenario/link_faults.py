@@ -1,0 +1,195 @@
+"""Faults of the network, as nftables rules that the kernel switches on and off by its own clock.
+
+Rules sit at the bridge's egress to each host, and a map from time to chain selects those in force. So an outage has
+its exact length on every host at once, however late the runner is scheduled. Loss is decided in the kernel. Delay,
+reordering and duplication divert the matching packets through a furlong_impairment process.
+"""
+
+import json
+import os
+import re
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from .hosts import Host, run_ip_commands
+from .scenario import FaultSeries
+from .schedule import Fault
+from .system import run_command
+from .time_map import add_intervals
+
+FORWARDED_MARK = 0xFFFF_FFFF  # Other packets carry their serial number as their mark.
+PROBABILITY_SCALE = 1_000_000
+ETHERNET_HEADER_BYTES = 14  # Counters at an egress hook include it.
+RECOVERY_PORT_OFFSET = 3
+FEED_PORT_OFFSETS = (10, 11)  # Lines A and B.
+
+
+@dataclass(frozen=True)
+class LinkRule:
+    """What the faults of one series do to packets that go from `sources` to `destinations`."""
+
+    series_index: int
+    series: FaultSeries = field(compare=False)
+    sources: tuple[str, ...]  # Empty: any host.
+    destinations: tuple[str, ...]
+
+    @property
+    def is_loss(self) -> bool:
+        return self.series.kind in ("drop", "partition")
+
+
+def get_direction(series: FaultSeries) -> str:
+    return series.direction or ("both" if series.kind == "partition" else "in")
+
+
+def list_rules(fault: Fault, host_names: Sequence[str]) -> list[LinkRule]:
+    peers = fault.peers
+    if fault.series.kind == "partition" and not peers:
+        peers = tuple(name for name in host_names if name not in fault.targets)
+    rules = []
+    if get_direction(fault.series) != "out":
+        rules.append(LinkRule(fault.series_index, fault.series, peers, fault.targets))
+    if get_direction(fault.series) != "in":
+        rules.append(LinkRule(fault.series_index, fault.series, fault.targets, peers or tuple(host_names)))
+    return rules
+
+
+def split_timeline(spans: Sequence[tuple[int, int, int]]) -> list[tuple[int, int, tuple[int, ...]]]:
+    """Turn overlapping (start, end, value) spans into disjoint intervals, each with the sorted values in force."""
+    edges = sorted(edge for start, end, value in spans if start < end for edge in ((start, 1, value), (end, 0, value)))
+    values: list[int] = []
+    intervals = []
+    for (time, is_start, value), (next_time, _, _) in zip(edges, edges[1:]):
+        if is_start:
+            values.append(value)
+        else:
+            values.remove(value)
+        if values and time < next_time:
+            intervals.append((time, next_time, tuple(sorted(set(values)))))
+    return intervals
+
+
+def can_forward_whole_batches() -> bool:
+    """Packet sockets carry UDP segmentation offload since Linux 6.2."""
+    return tuple(int(part) for part in re.findall(r"[0-9]+", os.uname().release)[:2]) >= (6, 2)
+
+
+class LinkFaults:
+    def __init__(self, faults: Sequence[Fault], hosts: Mapping[str, Host], base_port: int, seed: int) -> None:
+        self.hosts = hosts
+        self.base_port = base_port
+        self.seed = seed
+        spans = [(fault.start_ns, fault.end_ns, rule) for fault in faults for rule in list_rules(fault, list(hosts))]
+        # Loss comes first, because a diverted packet meets no further rule.
+        self.rules = sorted(dict.fromkeys(rule for _, _, rule in spans), key=lambda rule: not rule.is_loss)
+        rule_indexes = {rule: index for index, rule in enumerate(self.rules)}
+        self.intervals = split_timeline([(start_ns, end_ns, rule_indexes[rule]) for start_ns, end_ns, rule in spans])
+        self.chains = {
+            indexes: f"interval{number}"
+            for number, indexes in enumerate(dict.fromkeys(indexes for _, _, indexes in self.intervals))
+        }
+        self.diversions = {
+            (rule.series_index, self.hosts[name]): rule.series
+            for rule in self.rules
+            if not rule.is_loss
+            for name in rule.destinations
+        }
+
+    def create_diversions(self) -> list[list[str]]:
+        """Create the interfaces, and return the arguments of the furlong_impairment process that each one needs."""
+        commands: list[str] = []
+        argument_lists: list[list[str]] = []
+        for (series_index, host), series in self.diversions.items():
+            suffix = f"{series_index}-{host.index}"
+            # With one segment allowed, the kernel splits each batch, so that single datagrams are affected.
+            limit = "" if series.kind == "delay" and can_forward_whole_batches() else "gso_max_segs 1"
+            commands += [
+                f"link add in{suffix} {limit} type veth peer name out{suffix}",
+                *(f"link set {end}{suffix} {state}" for state in ("addrgenmode none", "up") for end in ("in", "out")),
+            ]
+            impairment = {
+                "delay": [f"--delay-ns={series.delay_ns}"],
+                "reorder": [f"--reorder-probability={series.probability}", f"--reorder-delay-ns={series.delay_ns}"],
+                "duplicate": [f"--duplicate-probability={series.probability}"],
+            }[series.kind]
+            route = [f"--input=out{suffix}", f"--output={host.port_name}", f"--mark={FORWARDED_MARK}"]
+            argument_lists.append([*route, *impairment, f"--seed={self.seed + len(argument_lists)}"])
+        if commands:
+            run_ip_commands(commands)
+        return argument_lists
+
+    def format_match(self, rule: LinkRule, destinations: Sequence[str]) -> str:
+        ports = {
+            "live": f"{self.base_port}",
+            "recovery": f"{self.base_port + 1}-{self.base_port + 4}",
+            "feed": ", ".join(str(self.base_port + offset) for offset in FEED_PORT_OFFSETS),
+        }
+        match = f"oif {{ {', '.join(self.hosts[name].port_name for name in destinations)} }}"
+        if rule.sources:
+            match += f" ip saddr {{ {', '.join(self.hosts[name].address for name in rule.sources)} }}"
+        return f"{match} udp dport {{ {', '.join(ports[kind] for kind in set(rule.series.traffic))} }}"
+
+    def format_rule(self, rule: LinkRule) -> str:
+        counter = f"counter name series{rule.series_index}"
+        if not rule.is_loss:
+            return "; ".join(
+                f'{self.format_match(rule, [name])} {counter} fwd to "in{rule.series_index}-{self.hosts[name].index}"'
+                for name in rule.destinations
+            )
+        match = self.format_match(rule, rule.destinations)
+        if rule.series.probability < 1:
+            key = "meta mark" if rule.series.correlated else "meta mark . meta oif"
+            threshold = round(rule.series.probability * PROBABILITY_SCALE)
+            match += (
+                f" jhash {key} mod {PROBABILITY_SCALE} seed {(self.seed + rule.series_index) % 2**32} < {threshold}"
+            )
+        return f"{match} {counter} goto lose"
+
+    def format_ruleset(self) -> str:
+        ports = sorted({self.hosts[name].port_name for rule in self.rules for name in rule.destinations})
+        lines = [
+            "table bridge furlong {",
+            "counter recovery_sent {}",
+            "chain number { type filter hook prerouting priority 0;",
+            f"meta mark set numgen inc mod {2**31 - 1}",
+            f"udp sport {self.base_port + RECOVERY_PORT_OFFSET} counter name recovery_sent; }}",
+            "}",
+            "table netdev furlong {",
+            "map schedule { typeof meta time : verdict; flags interval; }",
+            # The copies of a multicast packet share a serial number, so it counts once however many hosts lose it.
+            "set lost_packets { typeof meta mark; flags dynamic, timeout; timeout 1s; size 4000000; }",
+            "counter distinct_lost {}",
+            *(f"counter series{index} {{}}" for index in {rule.series_index for rule in self.rules}),
+            f"chain lose {{ udp dport {self.base_port} meta mark != @lost_packets",
+        ]
+        lines[-1] += " add @lost_packets { meta mark } counter name distinct_lost; drop; }"
+        lines += [f"chain rule{index} {{ {self.format_rule(rule)}; }}" for index, rule in enumerate(self.rules)]
+        for indexes, chain in self.chains.items():
+            lines.append(f"chain {chain} {{ {' '.join(f'jump rule{index};' for index in indexes)} }}")
+        for port in ports:
+            lines.append(f'chain {port} {{ type filter hook egress device "{port}" priority 0;')
+            lines.append(f"meta mark != {FORWARDED_MARK} meta time vmap @schedule; }}")
+        return "\n".join([*lines, "}\n"])
+
+    def load_ruleset(self) -> None:
+        """Start counting. No fault is in force until start_schedule."""
+        if self.rules:
+            run_command(["nft", "-f", "-"], self.format_ruleset())
+
+    def start_schedule(self, start_wall_time_ns: int) -> None:
+        intervals = [
+            (start_wall_time_ns + start_ns, start_wall_time_ns + end_ns, self.chains[indexes])
+            for start_ns, end_ns, indexes in self.intervals
+        ]
+        add_intervals("furlong", "schedule", intervals)
+
+    def read_byte_counts(self) -> dict[str, int]:
+        """Return the IP bytes of distinct_lost, recovery_sent and seriesINDEX. A batch counts its headers once."""
+        if not self.rules:
+            return {}
+        items = json.loads(run_command(["nft", "--json", "list", "counters"]))["nftables"]
+        return {
+            counter["name"]: counter["bytes"]
+            - counter["packets"] * ETHERNET_HEADER_BYTES * (counter["family"] == "netdev")
+            for counter in (item["counter"] for item in items if "counter" in item)
+        }

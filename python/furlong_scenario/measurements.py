@@ -1,0 +1,75 @@
+"""Figures that the runner takes itself: resource use, the daemons' counters and bytes on the wire."""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+
+from .checker import Report
+from .cluster import Cluster
+from .hosts import get_receive_buffer_drop_count
+from .processes import ResourceUsage, read_resource_usage
+from .system import SECOND_NS, get_time_ns
+
+
+@dataclass(frozen=True)
+class UsageSample:
+    time_ns: int
+    usage_by_process: dict[str, ResourceUsage]
+
+
+def sample_resource_usage(cluster: Cluster) -> UsageSample:
+    sample = UsageSample(get_time_ns(), {})
+    for name, process in cluster.processes.items():
+        if process.process_id is not None:
+            with suppress(OSError):  # It has just ended.
+                sample.usage_by_process[name] = read_resource_usage(process.process_id)
+    return sample
+
+
+def measure_processes(cluster: Cluster, first: UsageSample, last: UsageSample) -> Report:
+    """Resident bytes include the mapped segment. CPU use covers the processes that were never restarted."""
+    names_by_role = defaultdict(list)
+    for name in last.usage_by_process:
+        names_by_role[cluster.topology.processes[name].role].append(name)
+    resources = {}
+    for role, names in names_by_role.items():
+        usages = [(first.usage_by_process.get(name), last.usage_by_process[name]) for name in names]
+        cpu_seconds = [
+            new.cpu_seconds - old.cpu_seconds for old, new in usages if old and old.process_id == new.process_id
+        ]
+        resources[role] = {
+            "process_count": len(names),
+            "mean_cores": sum(cpu_seconds) / max(len(cpu_seconds), 1) * SECOND_NS / (last.time_ns - first.time_ns),
+            "first_max_resident_bytes": max((old.resident_bytes for old, _ in usages if old), default=0),
+            "last_max_resident_bytes": max(new.resident_bytes for _, new in usages),
+            "first_max_descriptor_count": max((old.descriptor_count for old, _ in usages if old), default=0),
+            "last_max_descriptor_count": max(new.descriptor_count for _, new in usages),
+        }
+    report: Report = {"resources": resources}
+    if "receiver" in resources:
+        report["receiver_max_resident_bytes"] = resources["receiver"]["last_max_resident_bytes"]
+    return report
+
+
+def measure_network(cluster: Cluster, byte_counts: Mapping[str, int]) -> Report:
+    counters = {name: cluster.read_counters(name) for name in cluster.topology.hosts}
+    totals: Counter[str] = Counter()
+    for counters_by_role in counters.values():
+        for values in counters_by_role.values():
+            totals.update(values)
+    report: Report = {
+        "counters": counters,
+        "socket_buffer_drop_count": sum(get_receive_buffer_drop_count(host) for host in cluster.hosts.values()),
+        "repair_request_count": totals["repair_requests_sent"],
+        "network_snapshot_count": totals["snapshots_installed"],
+    }
+    if byte_counts:
+        series_bytes = {name.removeprefix("series"): count for name, count in byte_counts.items() if "series" in name}
+        report["impaired_bytes_by_fault"] = series_bytes
+        report["min_impaired_bytes"] = min(series_bytes.values())
+        report["distinct_lost_bytes"] = byte_counts["distinct_lost"]
+        report["recovery_sent_bytes"] = byte_counts["recovery_sent"]
+        if byte_counts["distinct_lost"]:
+            report["repair_amplification"] = byte_counts["recovery_sent"] / byte_counts["distinct_lost"]
+    return report

@@ -1,0 +1,156 @@
+"""One run of a scenario, from set-up to report. It executes inside the sandbox."""
+
+import asyncio
+import os
+import shutil
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from .checker import Report, run_checker
+from .cluster import Cluster, RunOptions
+from .hosts import raise_descriptor_limit
+from .injector import Injector, sleep_until
+from .link_faults import LinkFaults
+from .measurements import measure_network, measure_processes, sample_resource_usage
+from .processes import FEEDER_FINISHED, FEEDER_READY, READER_LIVE, Process, Word
+from .scenario import Scenario
+from .schedule import Fault, schedule_faults
+from .system import MILLISECOND_NS, SECOND_NS, ScenarioError, get_time_ns, get_wall_clock_offset_ns, mount_tmpfs
+from .topology import plan_topology
+from .trace import prepare_trace
+
+START_TIMEOUT_NS = 60 * SECOND_NS
+SETTLE_TIMEOUT_NS = 10 * SECOND_NS
+STOP_TIMEOUT_SECONDS = 60
+START_LEAD_NS = 100 * MILLISECOND_NS
+POLL_INTERVAL_SECONDS = 0.01
+
+
+async def wait_until_each(
+    cluster: Cluster, processes: Sequence[Process], condition: Callable[[Process], bool], timeout_ns: int
+) -> list[Process]:
+    """Return the processes that never met the condition before the timeout, or before a crash during set-up."""
+    deadline_ns = get_time_ns() + timeout_ns
+    while True:
+        processes = [process for process in processes if process.process_id and not condition(process)]
+        if not processes or get_time_ns() > deadline_ns or (cluster.crashes and not cluster.start_time_ns):
+            return list(processes)
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+
+def start_forwarders(cluster: Cluster, link_faults: LinkFaults) -> None:
+    for index, arguments in enumerate(link_faults.create_diversions()):
+        command = [cluster.get_program("furlong_impairment"), *arguments]
+        Process(f"forwarder{index}", cluster.directory, lambda _: command, cluster.record_crash).start()
+
+
+async def start_processes(cluster: Cluster, faults: Sequence[Fault]) -> None:
+    """Start everything but what starts late, and wait until each reader that has a running writer is live."""
+    for fault in faults:
+        for name in fault.targets if fault.series.kind == "start_late" else ():
+            cluster.processes[name].hold_count += 1
+    for process in sorted(cluster.processes.values(), key=lambda process: "/reader" in process.name):
+        process.start()
+    pending = await wait_until_each(
+        cluster, cluster.feeders, lambda feeder: feeder.read_word(Word.STATE) == FEEDER_READY, START_TIMEOUT_NS
+    )
+    plans = [plan for name, plan in cluster.topology.processes.items() if cluster.processes[name].is_running]
+    writer_hosts = {plan.host_name for plan in plans if plan.role in ("publisher", "receiver")}
+    has_source = {"publisher", "recovery"} <= {plan.role for plan in plans} and any(
+        feeder.is_running for feeder in cluster.feeders
+    )
+    readers = [cluster.processes[plan.name] for plan in plans if plan.reader and plan.host_name in writer_hosts]
+    if has_source and not pending:
+        pending = await wait_until_each(
+            cluster, readers, lambda reader: reader.read_word(Word.STATE) == READER_LIVE, START_TIMEOUT_NS
+        )
+    if cluster.crashes:
+        raise ScenarioError(f"during set-up, {cluster.crashes[0]}")
+    if pending:
+        raise ScenarioError(
+            f"{len(pending)} processes were not ready after {START_TIMEOUT_NS // SECOND_NS} s, the first being "
+            f"{pending[0].name}; --artifacts keeps the logs"
+        )
+
+
+async def wait_for_completion(cluster: Cluster) -> None:
+    """Wait until the feed has ended and the readers have caught up. The checker reports those that have not."""
+    await sleep_until(cluster.start_time_ns + cluster.trace.duration_ns)
+    await wait_until_each(
+        cluster, cluster.feeders, lambda feeder: feeder.read_word(Word.STATE) == FEEDER_FINISHED, START_TIMEOUT_NS
+    )
+    update_count = max(feeder.read_word(Word.UPDATE_COUNT) or 0 for feeder in cluster.feeders)
+    await wait_until_each(
+        cluster,
+        cluster.readers,
+        lambda reader: reader.read_word(Word.UPDATE_COUNT) == update_count
+        and reader.read_word(Word.STATE) == READER_LIVE,
+        SETTLE_TIMEOUT_NS,
+    )
+
+
+async def stop_processes(cluster: Cluster, processes: Sequence[Process]) -> None:
+    for process in processes:
+        process.terminate()
+    waits = {asyncio.create_task(process.wait_for_exit()): process for process in processes}
+    _, pending = await asyncio.wait(waits, timeout=STOP_TIMEOUT_SECONDS)
+    for task in pending:
+        cluster.crashes.append(f"{waits[task].name} did not end within {STOP_TIMEOUT_SECONDS} s of SIGTERM")
+        waits[task].kill()
+
+
+async def run_workload(cluster: Cluster, faults: Sequence[Fault]) -> tuple[Injector, Report]:
+    link_faults = LinkFaults(
+        [fault for fault in faults if fault.series.is_link_fault],
+        cluster.hosts,
+        cluster.base_port,
+        cluster.scenario.seed,
+    )
+    start_forwarders(cluster, link_faults)
+    await start_processes(cluster, faults)
+    first_usage = sample_resource_usage(cluster)
+    link_faults.load_ruleset()
+
+    injector = Injector(cluster, get_wall_clock_offset_ns())
+    cluster.start_time_ns = get_time_ns() + START_LEAD_NS
+    for feeder in cluster.feeders:
+        feeder.write_word(Word.START_TIME_NS, cluster.start_time_ns)
+    link_faults.start_schedule(cluster.start_time_ns + injector.wall_clock_offset_ns)
+    await injector.inject_faults(faults)
+    await sleep_until(cluster.start_time_ns + max((fault.end_ns for fault in faults), default=0))
+    await wait_for_completion(cluster)
+
+    last_usage = sample_resource_usage(cluster)
+    byte_counts = link_faults.read_byte_counts()
+    await stop_processes(cluster, cluster.readers)
+    measurements = measure_processes(cluster, first_usage, last_usage) | measure_network(cluster, byte_counts)
+    await stop_processes(cluster, list(cluster.processes.values()))
+    return injector, measurements
+
+
+def copy_artifacts(directory: Path, artifact_directory: Path) -> None:
+    shutil.copytree(
+        directory, artifact_directory, symlinks=True, ignore=shutil.ignore_patterns("hosts"), dirs_exist_ok=True
+    )
+
+
+def run_scenario(scenario: Scenario, options: RunOptions) -> Report:
+    # Each run mounts its own tmpfs here, in its own mount namespace.
+    directory = options.binary_directory.parent / "scenario-mount"
+    mount_tmpfs(directory)
+    raise_descriptor_limit()
+    cpus = os.sched_getaffinity(0)
+    try:
+        topology = plan_topology(scenario)
+        trace = prepare_trace(scenario, options.binary_directory, directory)
+        duration_ns = scenario.workload.duration_ns if scenario.workload.fit_feed else trace.duration_ns
+        faults = schedule_faults(scenario, topology, duration_ns, trace.update_times_ns)
+        set_up_start_ns = get_time_ns()
+        cluster = Cluster(scenario, topology, trace, options, directory)
+        network_set_up_ns = get_time_ns() - set_up_start_ns
+        injector, measurements = asyncio.run(run_workload(cluster, faults))
+        os.sched_setaffinity(0, cpus)
+        return run_checker(cluster, injector.events) | measurements | {"network_set_up_ns": network_set_up_ns}
+    finally:
+        if options.artifact_directory is not None:
+            copy_artifacts(directory, options.artifact_directory)

@@ -1,0 +1,262 @@
+"""The scenario file's schema. docs/scenarios.md describes each key."""
+
+import re
+import tomllib
+from collections.abc import Sequence
+from decimal import Decimal
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Literal
+
+import pydantic
+
+from .system import MILLISECOND_NS, SECOND_NS, ScenarioError
+
+if TYPE_CHECKING or pydantic.VERSION.startswith("1."):  # Debian 12
+    from pydantic import BaseModel, Field, StrictBool, StrictStr, ValidationError, root_validator
+else:
+    from pydantic.v1 import BaseModel, Field, StrictBool, StrictStr, ValidationError, root_validator
+
+UNITS_NS = {"ns": 1, "us": 10**3, "ms": 10**6, "s": 10**9}
+MAX_DURATION_NS = 24 * 3600 * SECOND_NS
+MAX_HOST_COUNT = 1000  # A Linux bridge has at most 1,023 ports.
+NAME_PATTERN = re.compile(r"[a-z][a-z0-9-]{0,23}")
+
+# The keys that each kind of fault accepts, besides the keys that say when it happens.
+LINK_KEYS = {"hosts", "peers", "direction", "traffic"}
+KEYS_BY_FAULT_KIND: dict[str, set[str]] = {
+    "pause": {"processes"},
+    "slow": {"processes", "update_delay", "run_fraction"},
+    "kill": {"processes", "restart"},
+    "restart": {"processes"},
+    "start_late": {"processes"},
+    "wipe": {"hosts"},
+    "feed_gap": set(),
+    "partition": LINK_KEYS,
+    "drop": LINK_KEYS | {"probability", "correlated"},
+    "delay": LINK_KEYS | {"delay"},
+    "reorder": LINK_KEYS | {"probability", "delay"},
+    "duplicate": LINK_KEYS | {"probability"},
+}
+TIMING_KEYS = {"kind", "at", "at_update", "duration", "every", "random", "count", "until", "choose"}
+Table = dict[str, Any]
+
+
+def parse_duration_ns(key: str, value: object) -> int:
+    match = re.fullmatch(r"([0-9]+(?:\.[0-9]+)?)(ns|us|ms|s)", value) if isinstance(value, str) else None
+    if match is None:
+        raise ValueError(f'{key} = {value!r}: expected a duration such as "250us", "2ms" or "1.5s"')
+    duration_ns = int(Decimal(match[1]) * UNITS_NS[match[2]])
+    if duration_ns > MAX_DURATION_NS:
+        raise ValueError(f"{key} = {value!r}: expected at most 24 hours")
+    return duration_ns
+
+
+class Model(BaseModel):
+    """A table without unknown keys. The field NAME_ns holds the duration that the file gives as NAME."""
+
+    class Config:
+        extra = "forbid"
+
+        @staticmethod
+        def alias_generator(field_name: str) -> str:
+            return field_name.removesuffix("_ns")
+
+    @root_validator(pre=True)
+    def convert_values(cls, table: Table) -> Table:
+        for key in table.keys() & cls.__fields__.keys():  # Pydantic would truncate 1.5 and accept true and "1".
+            field_type = cls.__fields__[key].type_
+            for number_type, accepted_types in ((int, (int,)), (float, (int, float))):
+                is_number = isinstance(field_type, type) and issubclass(field_type, number_type)
+                if is_number and field_type is not StrictBool and type(table[key]) not in accepted_types:
+                    raise ValueError(f"{key} = {table[key]!r}: expected type {number_type.__name__}")
+        keys = [key for key in table if f"{key}_ns" in cls.__fields__]
+        return table | {key: parse_duration_ns(key, table[key]) for key in keys}
+
+
+class Workload(Model):
+    feed: StrictStr | None = None
+    instruments: int = Field(40_000, ge=1, le=16_000_000)
+    rate: float = Field(2e6, gt=0, le=1e9)
+    burst_rate: float = Field(0, ge=0, le=1e9)
+    burst_duration_ns: int = Field(100 * MILLISECOND_NS, gt=0)
+    burstiness: float = Field(0, ge=0, le=0.9)
+    updates_per_instant: int = Field(1, ge=1, le=1_000_000)
+    burst_period_ns: int = Field(SECOND_NS, gt=0)
+    trace_duration_ns: int = Field(SECOND_NS, gt=0)
+    duration_ns: int = Field(5 * SECOND_NS, ge=10 * MILLISECOND_NS)
+    speed: float = Field(1, gt=0, le=1e9)
+    fit_feed: StrictBool = False
+    refresh_cycle_ns: int = 0
+    input: Literal["api", "udp"] = "api"
+    unpaced: StrictBool = False
+
+
+class ReaderGroup(Model):
+    count: int = Field(1, ge=1, le=1000)
+    wait: Literal["spin", "sleep"] = "spin"
+    symbols: list[StrictStr] = []
+    min_symbols: int = Field(0, ge=0)
+    max_symbols: int = Field(0, ge=0)
+    replay_until_lapped: StrictBool = False
+
+    @root_validator(skip_on_failure=True)
+    def check_subscription(cls, fields: Table) -> Table:
+        minimum, maximum = fields["min_symbols"], fields["max_symbols"]
+        if (minimum or maximum) and (fields["symbols"] or not 1 <= minimum <= maximum):
+            raise ValueError(
+                f"min_symbols = {minimum}, max_symbols = {maximum}: expected 1 <= min_symbols <= max_symbols, "
+                "and no key symbols"
+            )
+        return fields
+
+
+class HostGroup(Model):
+    name: StrictStr
+    count: int | None = Field(None, ge=1, le=MAX_HOST_COUNT)
+    roles: list[Literal["publisher", "recovery", "relay"]] = []
+    idle: Literal["spin", "sleep"] = "spin"
+    ring_slots: int | None = None
+    readers: list[ReaderGroup] = []
+
+    @root_validator(skip_on_failure=True)
+    def check_name(cls, fields: Table) -> Table:
+        if not NAME_PATTERN.fullmatch(fields["name"]) or fields["name"] == "feed":
+            raise ValueError(f'name = {fields["name"]!r}: expected {NAME_PATTERN.pattern}, other than "feed"')
+        return fields
+
+
+class FaultSeries(Model):
+    """One [[faults]] table: a fault and its repetitions."""
+
+    kind: StrictStr
+    at_ns: int = 0
+    at_update: int | None = Field(None, ge=0)
+    duration_ns: int = 0
+    every_ns: int | None = Field(None, ge=MILLISECOND_NS)
+    random: StrictBool = False
+    count: int | None = Field(None, ge=1)
+    until_ns: int | None = None
+    choose: int | None = Field(None, ge=1)
+    processes: list[StrictStr] = []
+    restart: StrictBool = True
+    update_delay_ns: int = 0
+    run_fraction: float = Field(0.1, gt=0, lt=1)
+    hosts: list[StrictStr] = []
+    peers: list[StrictStr] = []
+    direction: Literal["in", "out", "both"] | None = None
+    traffic: list[Literal["live", "recovery", "feed"]] = ["live", "recovery"]
+    probability: float = Field(1, gt=0, le=1)
+    correlated: StrictBool = False
+    delay_ns: int = MILLISECOND_NS
+
+    @root_validator(pre=True)
+    def check_keys(cls, table: Table) -> Table:
+        kind = table.get("kind")
+        if not isinstance(kind, str) or kind not in KEYS_BY_FAULT_KIND:
+            raise ValueError(f"kind = {kind!r}: expected one of {', '.join(KEYS_BY_FAULT_KIND)}")
+        keys = KEYS_BY_FAULT_KIND[kind]
+        for key in table.keys() - keys - TIMING_KEYS:
+            raise ValueError(
+                f"unknown key {key!r} for kind = {kind!r}; expected {', '.join(sorted(keys | TIMING_KEYS))}"
+            )
+        required_keys = keys & {"processes", "hosts"}
+        if kind not in ("kill", "restart", "wipe", "start_late"):
+            required_keys.add("duration")
+        for key in required_keys:
+            if not table.get(key):
+                raise ValueError(f"kind = {kind!r} requires the key {key}")
+        if ("at" in table) == ("at_update" in table):
+            raise ValueError("expected exactly one of the keys at and at_update")
+        for key in table.keys() & {"random", "count", "until"} if "every" not in table else ():
+            raise ValueError(f"the key {key} requires the key every")
+        if kind == "start_late" and table.keys() & {"every", "duration"}:
+            raise ValueError("kind = 'start_late' accepts neither every nor duration")
+        return table
+
+    @property
+    def is_link_fault(self) -> bool:
+        return "traffic" in KEYS_BY_FAULT_KIND[self.kind]
+
+
+class PublisherComparison(Model):
+    """Interleaved intervals without and with faults, from which the publisher's ratios come."""
+
+    baseline_at_ns: int
+    faulted_at_ns: int
+    duration_ns: int = Field(ge=30 * MILLISECOND_NS)
+    every_ns: int = Field(ge=60 * MILLISECOND_NS)
+    repeat_unpaced: StrictBool = False
+
+
+class RateSearch(Model):
+    min_rate: float = Field(gt=0, le=1e9)
+    max_rate: float = Field(gt=0, le=1e9)
+    steps: int = Field(6, ge=1, le=20)
+
+
+class Limit(Model):
+    min: float | None = None
+    max: float | None = None
+
+
+class Scenario(Model):
+    description: StrictStr = ""
+    seed: int = Field(1, ge=0, lt=2**63)
+    cores: int | None = Field(None, ge=1)
+    workload: Workload = Field(default_factory=lambda: Workload.parse_obj({}))
+    cluster: Table = {}
+    hosts: list[HostGroup]
+    faults: list[FaultSeries] = []
+    publisher_comparison: PublisherComparison | None = None
+    rate_search: RateSearch | None = None
+    requirements: dict[str, Limit] = {}
+    targets: dict[str, Limit] = {}
+
+
+def describe_error(document: Table, error: Any) -> str:
+    location = [part for part in error["loc"] if part != "__root__"]
+    key = "".join(f"[{part}]" if isinstance(part, int) else f".{part}" for part in location).lstrip(".")
+    if error["type"] == "value_error.extra":
+        return f"unknown key {key!r}"
+    if error["type"] == "value_error.missing":
+        return f"missing key {key}"
+    value: Any = document
+    for part in location:
+        value = value[part]
+    return f"{key}: {error['msg']}" if isinstance(value, dict) else f"{key} = {value!r}: {error['msg']}"
+
+
+def apply_override(document: Table, override: str) -> None:
+    """Apply KEY=VALUE, where KEY is dotted, with indexes for arrays, and VALUE is TOML or a bare string."""
+    key, separator, text = override.partition("=")
+    try:
+        value = tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        value = text
+    try:
+        if not separator:
+            raise ValueError
+        *parents, name = key.split(".")
+        node: Any = document
+        for part in parents:
+            node = node[int(part)] if isinstance(node, list) else node.setdefault(part, {})
+        node[int(name) if isinstance(node, list) else name] = value
+    except (ValueError, LookupError, TypeError, AttributeError):
+        raise ScenarioError(f"--set {override!r}: expected KEY=VALUE, such as hosts.1.count=8") from None
+
+
+def load_scenario(path: Path, overrides: Sequence[str] = ()) -> Scenario:
+    try:
+        with path.open("rb") as file:
+            document = tomllib.load(file)
+    except (OSError, ValueError) as error:
+        raise ScenarioError(f"{path}: {error}") from None
+    for override in overrides:
+        apply_override(document, override)
+    try:
+        scenario = Scenario.parse_obj(document)
+    except ValidationError as error:
+        raise ScenarioError("\n".join(f"{path}: {describe_error(document, item)}" for item in error.errors())) from None
+    if scenario.workload.feed is not None:
+        scenario.workload.feed = str(path.parent.resolve() / scenario.workload.feed)
+    return scenario

@@ -1,0 +1,116 @@
+"""The hosts and processes that a scenario describes, and how it scales down to a small machine."""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+from .scenario import MAX_HOST_COUNT, HostGroup, ReaderGroup, Scenario, parse_duration_ns
+from .system import MILLISECOND_NS, ScenarioError
+
+FEED_HOST = "feed"
+UNPINNED_CORE_COUNT = 2  # For the runner, the kernel and every sleeping process.
+SCALED_RATE_PER_CORE = 100_000
+SCALED_MAX_AGE_NS = 50 * MILLISECOND_NS
+SCALED_INSTRUMENTS_PER_CORE = 5000
+Role = Literal["publisher", "receiver", "recovery", "reader", "feeder"]
+
+
+@dataclass(frozen=True)
+class ProcessPlan:
+    name: str  # HOST/publisher, HOST/receiver, HOST/recovery, HOST/readerINDEX or feed/feeder.
+    host_name: str
+    role: Role
+    spinning_thread_count: int
+    reader: ReaderGroup | None = field(default=None, compare=False)
+
+
+@dataclass
+class Topology:
+    hosts: dict[str, HostGroup]  # Without the feed's host.
+    processes: dict[str, ProcessPlan]
+
+    def list_hosts(self, role: str) -> list[str]:
+        return [name for name, group in self.hosts.items() if role in group.roles]
+
+    def list_processes(self, role: Role) -> list[ProcessPlan]:
+        return [process for process in self.processes.values() if process.role == role]
+
+    def count_spinning_threads(self) -> int:
+        return sum(process.spinning_thread_count for process in self.processes.values())
+
+
+def plan_processes(host_name: str, group: HostGroup) -> list[ProcessPlan]:
+    spin_count = int(group.idle == "spin")
+    if "publisher" in group.roles:
+        processes = [ProcessPlan(f"{host_name}/publisher", host_name, "publisher", 2 * spin_count)]
+    else:
+        processes = [ProcessPlan(f"{host_name}/receiver", host_name, "receiver", spin_count)]
+    if "publisher" in group.roles or "recovery" in group.roles:
+        processes.append(ProcessPlan(f"{host_name}/recovery", host_name, "recovery", spin_count))
+    readers = [reader for reader in group.readers for _ in range(reader.count)]
+    return processes + [
+        ProcessPlan(f"{host_name}/reader{index}", host_name, "reader", int(reader.wait == "spin"), reader)
+        for index, reader in enumerate(readers)
+    ]
+
+
+def plan_topology(scenario: Scenario) -> Topology:
+    hosts: dict[str, HostGroup] = {}
+    for group in scenario.hosts:
+        for name in [group.name] if group.count is None else [f"{group.name}{index}" for index in range(group.count)]:
+            if name in hosts:
+                raise ScenarioError(f"hosts: two hosts have the name {name!r}")
+            hosts[name] = group
+        if len(hosts) > MAX_HOST_COUNT:
+            raise ScenarioError(f"hosts: expected at most {MAX_HOST_COUNT} hosts, found {len(hosts)} or more")
+    processes = [process for name, group in hosts.items() for process in plan_processes(name, group)]
+    if scenario.workload.input == "udp":
+        is_spinning = any(group.idle == "spin" for group in scenario.hosts)
+        processes.append(ProcessPlan(f"{FEED_HOST}/feeder", FEED_HOST, "feeder", int(is_spinning)))
+    topology = Topology(hosts, {process.name: process for process in processes})
+    if not topology.list_hosts("publisher"):
+        raise ScenarioError('hosts: at least one [[hosts]] table needs roles = ["publisher"]')
+    if not topology.list_processes("reader"):
+        raise ScenarioError("hosts: at least one [[hosts.readers]] table is required")
+    return topology
+
+
+def get_max_age_ns(scenario: Scenario) -> int:
+    try:
+        return parse_duration_ns("cluster.max_age", scenario.cluster.get("max_age", "1ms"))
+    except ValueError as error:
+        raise ScenarioError(str(error)) from None
+
+
+def count_required_cores(scenario: Scenario) -> int:
+    return max(scenario.cores or 0, plan_topology(scenario).count_spinning_threads() + UNPINNED_CORE_COUNT)
+
+
+def scale_down(scenario: Scenario, core_count: int) -> tuple[Scenario, str]:
+    """Return a variant with the same faults that `core_count` shared cores can run, and a description of it."""
+    scaled = scenario.copy(deep=True)
+    for group in scaled.hosts:
+        group.idle = "sleep"
+        if group.count is not None:
+            group.count = min(group.count, 2 * core_count)
+        for reader in group.readers:
+            reader.wait = "sleep"
+            reader.count = min(reader.count, 2 * core_count)
+    workload = scaled.workload
+    rate_factor = min(1.0, SCALED_RATE_PER_CORE * core_count / max(workload.rate, workload.burst_rate))
+    workload.rate *= rate_factor
+    workload.burst_rate *= rate_factor
+    workload.instruments = min(workload.instruments, SCALED_INSTRUMENTS_PER_CORE * core_count)
+    for series in scaled.faults:
+        if series.at_update is not None and workload.feed is None:
+            series.at_update = int(series.at_update * rate_factor)
+    max_age_ns = max(get_max_age_ns(scenario), SCALED_MAX_AGE_NS)
+    scaled.cluster["max_age"] = f"{max_age_ns}ns"
+    scaled.cluster.setdefault("network", {})["idle_sleep"] = "1ms"
+    scaled.cluster.setdefault("recovery", {})["request_timeout"] = "20ms"
+    scaled.cluster.setdefault("failover", {})["takeover_timeout"] = "200ms"
+    topology = plan_topology(scaled)
+    return scaled, (
+        f"scaled down, because the scenario needs {count_required_cores(scenario)} cores and has {core_count}: "
+        f"{len(topology.hosts)} hosts, {len(topology.list_processes('reader'))} readers, sleeping waits, "
+        f"max_age {max_age_ns / MILLISECOND_NS:g} ms, generated rates x{rate_factor:.3g}; targets do not apply"
+    )

@@ -1,0 +1,84 @@
+"""Prepares the binary feed file that the feeder replays."""
+
+import json
+from dataclasses import dataclass
+from pathlib import Path
+
+from .scenario import Scenario
+from .system import ScenarioError, run_command
+
+BINARY_FEED_MAGIC = b"FURLFEED"
+
+
+@dataclass(frozen=True)
+class Trace:
+    path: Path
+    feeder_options: list[str]
+    duration_ns: int
+    update_count: int
+    max_instrument_id: int
+    symbols: list[str]
+    bursts: list[list[int]]
+    update_times_ns: dict[int, int]  # For the indexes that faults name.
+
+
+def is_binary_feed(path: str) -> bool:
+    try:
+        with open(path, "rb") as file:
+            return file.read(len(BINARY_FEED_MAGIC)) == BINARY_FEED_MAGIC
+    except OSError as error:
+        raise ScenarioError(f"feed={path}: {error.strerror}") from None
+
+
+def write_feed_file(scenario: Scenario, binary_directory: Path, path: Path) -> None:
+    workload = scenario.workload
+    convert = [str(binary_directory / "furlong"), "convert"]
+    if workload.refresh_cycle_ns:
+        convert.append(f"--refresh-cycle={workload.refresh_cycle_ns}ns")
+    if workload.feed is None:
+        generator_options = {
+            "seed": scenario.seed,
+            "instrument-count": workload.instruments,
+            "duration": f"{workload.trace_duration_ns}ns",
+            "rate": workload.rate,
+            "burst-rate": workload.burst_rate,
+            "burst-period": f"{workload.burst_period_ns}ns",
+            "burst-duration": f"{workload.burst_duration_ns}ns",
+            "burstiness": workload.burstiness,
+            "updates-per-instant": workload.updates_per_instant,
+        }
+        run_command(
+            [*convert, "--generate", str(path), *(f"--{key}={value}" for key, value in generator_options.items())]
+        )
+    elif is_binary_feed(workload.feed):
+        path.symlink_to(workload.feed)
+    else:
+        run_command([*convert, workload.feed, str(path)])
+
+
+def prepare_trace(scenario: Scenario, binary_directory: Path, directory: Path) -> Trace:
+    """A generated trace repeats for the workload's duration. A given file is played once."""
+    workload = scenario.workload
+    path = directory / "trace.feed"
+    write_feed_file(scenario, binary_directory, path)
+    describe = [str(binary_directory / "furlong_scenario_feeder"), "--describe"]
+    options = [f"--feed={path}"]
+    speed = workload.speed
+    if workload.feed is None:
+        options.append(f"--duration-ns={workload.duration_ns}")
+    elif workload.fit_feed:
+        speed = json.loads(run_command([*describe, *options]))["duration_ns"] / workload.duration_ns or 1
+    options.append(f"--speed={speed}")
+    if workload.burst_rate > workload.rate and workload.feed is None:
+        options.append(f"--burst-min-rate={(workload.rate + workload.burst_rate) / 2 * workload.speed}")
+    indexes = [series.at_update for series in scenario.faults if series.at_update is not None]
+    description = json.loads(run_command([*describe, *options, *(f"--update-index={index}" for index in indexes)]))
+    for index in indexes:
+        if index >= description["update_count"]:
+            raise ScenarioError(f"at_update = {index}: the workload has {description['update_count']} updates")
+    return Trace(
+        path,
+        options,
+        update_times_ns=dict(zip(indexes, description.get("update_times_ns", []))),
+        **{key: description[key] for key in ("duration_ns", "update_count", "max_instrument_id", "symbols", "bursts")},
+    )
