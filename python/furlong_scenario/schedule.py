@@ -82,7 +82,7 @@ def generate_start_times(series: FaultSeries, first_ns: int, end_ns: int, genera
 def schedule_faults(
     scenario: Scenario, topology: Topology, duration_ns: int, update_times_ns: Mapping[int, int]
 ) -> list[Fault]:
-    """No fault starts after `duration_ns`. `update_times_ns` gives the scheduled time of each update index that a fault names."""
+    """No fault starts after `duration_ns`. `update_times_ns` maps each at_update to its scheduled time."""
     faults: list[Fault] = []
     for index, series in enumerate(scenario.faults):
         generator = random.Random(f"{scenario.seed} faults {index}")
