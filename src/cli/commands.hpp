@@ -5,10 +5,12 @@
 namespace furlong {
 
 // Each function adds one subcommand, whose callback runs it. A callback reports a failure by throwing: main prints a
-// std::exception and exits with status 1, and exits silently with the status of a CLI::RuntimeError.
+// std::exception and exits with status 1 (78 for a ConfigError), and exits silently with the status of a
+// CLI::RuntimeError.
 void add_tail_command(CLI::App& app);
 void add_top_command(CLI::App& app);
 void add_metrics_command(CLI::App& app);
 void add_convert_command(CLI::App& app);
+void add_doctor_command(CLI::App& app);
 
 }  // namespace furlong

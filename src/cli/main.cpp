@@ -1,10 +1,12 @@
 
+#include <sysexits.h>
 
 #include <cstdio>
 #include <cstdlib>
 #include <exception>
 
 #include "cli/commands.hpp"
+#include "node/config.hpp"
 #include "node/logging.hpp"
 
 namespace furlong {
@@ -16,6 +18,7 @@ void add_commands(CLI::App& app) {
   add_top_command(app);
   add_metrics_command(app);
   add_convert_command(app);
+  add_doctor_command(app);
 }
 
 int run_command(int argc, char** argv) {
@@ -40,6 +43,7 @@ int main(int argc, char** argv) {
     return furlong::run_command(argc, argv);
   } catch (const std::exception& error) {
     std::fprintf(stderr, "furlong: %s\n", error.what());
-    return EXIT_FAILURE;
+    // A service manager can tell from EX_CONFIG that a restart is of no use.
+    return dynamic_cast<const furlong::ConfigError*>(&error) != nullptr ? EX_CONFIG : EXIT_FAILURE;
   }
 }

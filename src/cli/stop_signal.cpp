@@ -3,14 +3,26 @@
 #include <csignal>
 
 namespace furlong {
+namespace {
+
+// NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables): a signal handler has no other state.
+std::atomic<bool> is_stop_requested{false};
+std::atomic<int> stop_signal{0};
+// NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
+
+}  // namespace
 
 const std::atomic<bool>& install_stop_handler() {
-  static std::atomic<bool> is_stop_requested{false};
   struct sigaction action {};
-  action.sa_handler = [](int) { is_stop_requested.store(true, std::memory_order_relaxed); };
+  action.sa_handler = [](int signal_number) {
+    stop_signal = signal_number;
+    is_stop_requested = true;
+  };
   sigaction(SIGINT, &action, nullptr);
   sigaction(SIGTERM, &action, nullptr);
   return is_stop_requested;
 }
+
+int get_stop_signal() noexcept { return stop_signal; }
 
 }  // namespace furlong

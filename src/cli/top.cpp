@@ -25,12 +25,7 @@ struct TopOptions {
 };
 
 HostSample take_sample(const SegmentSelection& segment, const SegmentView& view) {
-  constexpr int kMaxAttemptCount = 16;  // An attempt fails if it races with the writer's checkpoint.
-  HostSample sample;
-  for (int attempt = 0; attempt < kMaxAttemptCount && !sample.head; ++attempt) sample.head = view.read_head();
-  sample.time_ns = get_time_ns();
-  sample.processes = read_statistics(segment.directory, segment.stream);
-  return sample;
+  return {read_head_with_retries(view), get_time_ns(), read_statistics(segment.directory, segment.stream)};
 }
 
 // Replaces the terminal's contents with as many lines as fit.

@@ -124,6 +124,13 @@ std::string format_daemon(const ClusterConfig& cluster, const ProcessStatistics&
 
 }  // namespace
 
+std::optional<StreamState> read_head_with_retries(const SegmentView& view) noexcept {
+  constexpr int kMaxAttemptCount = 16;  // An attempt fails if it races with the writer's checkpoint.
+  std::optional<StreamState> head;
+  for (int attempt = 0; attempt < kMaxAttemptCount && !head; ++attempt) head = view.read_head();
+  return head;
+}
+
 std::string format_host_report(const ClusterConfig& cluster, const SegmentGeometry& geometry,
                                const HostSample& previous, const HostSample& current) {
   std::string readers =

@@ -145,6 +145,10 @@ const HostConfig& find_publisher_host(const ClusterConfig& cluster, const std::s
                                 cluster.stream, list_host_names(cluster, true)));
 }
 
+bool has_standby_host(const ClusterConfig& cluster) {
+  return std::ranges::count_if(cluster.hosts, &HostConfig::is_publisher) > 1;
+}
+
 std::string describe_host_address(const ClusterConfig& cluster, std::uint32_t address) {
   const auto host = std::ranges::find(cluster.hosts, address, &HostConfig::address);
   return host != cluster.hosts.end() ? host->name : format_address(address);

@@ -43,6 +43,8 @@ struct Config {
 // An empty name selects the cluster's only publisher host.
 [[nodiscard]] const HostConfig& find_publisher_host(const ClusterConfig& cluster, const std::string& name);
 
+[[nodiscard]] bool has_standby_host(const ClusterConfig& cluster);
+
 // The name of the host with this address, or else the address.
 [[nodiscard]] std::string describe_host_address(const ClusterConfig& cluster, std::uint32_t address);
 

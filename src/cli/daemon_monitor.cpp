@@ -1,0 +1,64 @@
+#include "cli/daemon_monitor.hpp"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <chrono>
+
+#include "net/address.hpp"
+#include "node/logging.hpp"
+
+namespace furlong {
+
+DaemonMonitor::DaemonMonitor(const Config& config, const HostConfig& host, Role role,
+                             std::function<void()> periodic_task)
+    : config_(config), host_(host), role_(role), periodic_task_(std::move(periodic_task)) {
+  configure_logging(fmt::format("{} {}", get_name(role), host.name));
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { run_thread(stop_token); });
+}
+
+void DaemonMonitor::report_ready() {
+  const std::scoped_lock lock(mutex_);
+  is_ready_ = true;
+  condition_.notify_one();
+}
+
+void DaemonMonitor::run_thread(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "furlong-monitor");
+  std::unique_lock lock(mutex_);
+  if (!condition_.wait(lock, stop_token, [this] { return is_ready_; })) return;
+  spdlog::info("running: stream={} address={} directory={}", config_.cluster.stream, format_address(host_.address),
+               host_.directory);
+  start_exporter();
+  notifier_.send_state("READY=1");
+  constexpr std::int64_t kMaxPeriodNs = 100 * kMillisecondNs;
+  const std::int64_t timeout_ns = notifier_.get_watchdog_timeout_ns();
+  const std::chrono::nanoseconds period(timeout_ns > 0 ? std::min(timeout_ns / 4, kMaxPeriodNs) : kMaxPeriodNs);
+  std::int64_t next_keepalive_ns = 0;
+  for (std::uint64_t count = 1; !stop_token.stop_requested(); ++count) {
+    const std::int64_t now_ns = get_time_ns();
+    if (timeout_ns > 0 && now_ns >= next_keepalive_ns && has_progress_.exchange(false, std::memory_order_relaxed)) {
+      notifier_.send_state("WATCHDOG=1");
+      next_keepalive_ns = now_ns + timeout_ns / 8;
+    }
+    if (periodic_task_) periodic_task_();
+    if (count % 16 == 0) start_exporter();
+    condition_.wait_for(lock, stop_token, period, [] { return false; });
+  }
+  notifier_.send_state("STOPPING=1");
+}
+
+// Prices do not depend on monitoring, so a port that is in use is not fatal.
+void DaemonMonitor::start_exporter() {
+  const auto endpoint = get_metrics_endpoint(config_.metrics, host_, role_);
+  if (exporter_ || !endpoint) return;
+  try {
+    exporter_.emplace(config_, host_, role_);
+    spdlog::info("serving metrics: http://{}/metrics", format_endpoint(*endpoint));
+  } catch (const std::runtime_error& error) {
+    if (!std::exchange(has_exporter_failed_, true)) spdlog::error("{}; retrying", error.what());
+  }
+}
+
+}  // namespace furlong

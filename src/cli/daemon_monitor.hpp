@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <thread>
+
+#include "cli/service_notification.hpp"
+#include "node/config.hpp"
+#include "node/metrics.hpp"
+
+namespace furlong {
+
+// A thread that does everything in a daemon that could block: it serves metrics, reports to the supervisor, and feeds
+// the watchdog for as long as the main loop makes progress.
+class DaemonMonitor {
+ public:
+  // Construct it before the main thread is pinned, since a new thread inherits the affinity. The thread calls
+  // periodic_task at least every 100 ms. `config` and `host` must outlive this object.
+  DaemonMonitor(const Config& config, const HostConfig& host, Role role, std::function<void()> periodic_task = {});
+
+  void report_ready();
+  // One store, to a cache line that the monitor's thread touches a few times a second.
+  void report_progress() noexcept { has_progress_.store(true, std::memory_order_relaxed); }
+
+ private:
+  void run_thread(const std::stop_token& stop_token);
+  void start_exporter();
+
+  alignas(64) std::atomic<bool> has_progress_{false};
+  alignas(64) const Config& config_;
+  const HostConfig& host_;
+  Role role_;
+  std::function<void()> periodic_task_;
+  ServiceNotifier notifier_;
+  std::optional<MetricsExporter> exporter_;
+  bool has_exporter_failed_ = false;
+  std::mutex mutex_;
+  std::condition_variable_any condition_;
+  bool is_ready_ = false;
+  std::jthread thread_;  // Last, so that it stops first.
+};
+
+}  // namespace furlong

@@ -1,0 +1,75 @@
+#include <fmt/format.h>
+
+#include <array>
+#include <functional>
+#include <memory>
+
+#include "cli/commands.hpp"
+#include "cli/doctor_checks.hpp"
+#include "cli/duration_option.hpp"
+#include "cli/host_selection.hpp"
+#include "node/config.hpp"
+
+namespace furlong {
+namespace {
+
+struct DoctorOptions {
+  HostArguments host;
+  int cpu = -1;
+  std::int64_t noise_duration_ns = kSecondNs;
+  bool is_strict = false;
+};
+
+Severity run_check(std::string_view name, const std::function<Finding()>& check) {
+  constexpr std::array kLabels{"ok", "skipped", "WARNING", "ERROR"};
+  Finding finding;
+  try {
+    finding = check();
+  } catch (const std::runtime_error& error) {
+    finding = {Severity::kError, error.what()};
+  }
+  fmt::print("{:<8} {:<15} {}\n", kLabels.at(static_cast<std::size_t>(finding.severity)), name, finding.detail);
+  if (finding.severity >= Severity::kWarning && !finding.remedy.empty()) {
+    fmt::print("{:<24} remedy: {}\n", "", finding.remedy);
+  }
+  std::fflush(stdout);
+  return finding.severity;
+}
+
+void run_doctor(const DoctorOptions& options) {
+  const ClusterConfig cluster = load_config(options.host.config_path).cluster;
+  const HostConfig& host = select_host(cluster, options.host.host_name);
+  const Severity severity = std::max({
+      run_check("configuration",
+                [&] {
+                  return Finding{Severity::kOk, fmt::format("stream={} host={} host_count={}", cluster.stream,
+                                                            host.name, cluster.hosts.size())};
+                }),
+      run_check("socket buffers", [&] { return check_socket_buffers(cluster); }),
+      run_check("shared memory", [&] { return check_shared_memory(cluster, host); }),
+      run_check("huge pages", [&] { return check_huge_pages(host); }),
+      run_check("MTU", [&] { return check_mtu(cluster, host); }),
+      run_check("multicast", [&] { return check_multicast(cluster, host); }),
+      run_check("clock source", check_clock_source),
+      run_check("clock offset", [&] { return check_clock_offset(cluster, host); }),
+      run_check("CPU isolation", [&] { return check_cpu_isolation(host); }),
+      run_check("noise floor",
+                [&] { return check_noise_floor(cluster, host, options.cpu, options.noise_duration_ns); }),
+  });
+  if (severity >= (options.is_strict ? Severity::kWarning : Severity::kError)) throw CLI::RuntimeError(EXIT_FAILURE);
+}
+
+}  // namespace
+
+void add_doctor_command(CLI::App& app) {
+  const auto options = std::make_shared<DoctorOptions>();
+  CLI::App& command = *app.add_subcommand("doctor", "Check this machine for a host, and print the remedies");
+  add_host_arguments(command, options->host);
+  command.add_option("--cpu", options->cpu, "Where to measure the noise floor. Default: the host's writer_cpu")
+      ->check(CLI::Range(0, CPU_SETSIZE - 1));
+  add_duration_option(command, "--noise-duration", options->noise_duration_ns, "Of that measurement", kMillisecondNs);
+  command.add_flag("--strict", options->is_strict, "Exit with status 1 for a warning too");
+  command.callback([options] { run_doctor(*options); });
+}
+
+}  // namespace furlong

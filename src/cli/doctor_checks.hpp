@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "protocol/cluster_config.hpp"
+
+namespace furlong {
+
+enum class Severity : std::uint8_t {
+  kOk,
+  kSkipped,
+  kWarning,  // Costs latency or causes recoveries.
+  kError,    // The host's daemons do not start, or its readers are not live.
+};
+
+struct Finding {
+  Severity severity = Severity::kOk;
+  std::string detail;
+  std::string remedy;
+};
+
+// No check sends a datagram or changes a setting.
+
+[[nodiscard]] Finding check_socket_buffers(const ClusterConfig& cluster);
+[[nodiscard]] Finding check_mtu(const ClusterConfig& cluster, const HostConfig& host);
+[[nodiscard]] Finding check_multicast(const ClusterConfig& cluster, const HostConfig& host);
+[[nodiscard]] Finding check_clock_offset(const ClusterConfig& cluster, const HostConfig& host);
+
+[[nodiscard]] Finding check_shared_memory(const ClusterConfig& cluster, const HostConfig& host);
+[[nodiscard]] Finding check_huge_pages(const HostConfig& host);
+[[nodiscard]] Finding check_clock_source();
+[[nodiscard]] Finding check_cpu_isolation(const HostConfig& host);
+// Spins for duration_ns on `cpu`. With -1, it uses the host's writer_cpu, unless the host's daemons are running.
+[[nodiscard]] Finding check_noise_floor(const ClusterConfig& cluster, const HostConfig& host, int cpu,
+                                        std::int64_t duration_ns);
+
+}  // namespace furlong

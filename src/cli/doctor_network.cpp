@@ -1,0 +1,128 @@
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "cli/doctor_checks.hpp"
+#include "cli/top_report.hpp"
+#include "net/udp_socket.hpp"
+#include "node/config.hpp"
+#include "node/config_values.hpp"
+#include "segment/segment_file.hpp"
+#include "segment/statistics_file.hpp"
+
+namespace furlong {
+namespace {
+
+using enum Severity;
+
+FileDescriptor create_udp_socket() { return FileDescriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)); }
+
+int get_integer_option(const FileDescriptor& descriptor, int level, int option) {
+  int value = 0;
+  socklen_t length = sizeof value;
+  if (getsockopt(descriptor.get(), level, option, &value, &length) != 0) throw_errno("getsockopt failed");
+  return value;
+}
+
+// What an unprivileged process gets. The kernel reports twice the size, to allow for its own overhead.
+int measure_granted_bytes(int option, int requested_bytes) {
+  const FileDescriptor descriptor = create_udp_socket();
+  setsockopt(descriptor.get(), SOL_SOCKET, option, &requested_bytes, sizeof requested_bytes);
+  return get_integer_option(descriptor, SOL_SOCKET, option) / 2;
+}
+
+// 0 if there is no route. Connecting a UDP socket only looks up the route.
+int find_route_mtu(std::uint32_t source_address, const Endpoint& destination) {
+  const FileDescriptor descriptor = create_udp_socket();
+  const sockaddr_in source = to_socket_address({source_address, 0});
+  const sockaddr_in target = to_socket_address(destination);
+  const bool has_route = bind(descriptor.get(), reinterpret_cast<const sockaddr*>(&source), sizeof source) == 0 &&
+                         connect(descriptor.get(), reinterpret_cast<const sockaddr*>(&target), sizeof target) == 0;
+  return has_route ? get_integer_option(descriptor, IPPROTO_IP, IP_MTU) : 0;
+}
+
+}  // namespace
+
+Finding check_socket_buffers(const ClusterConfig& cluster) {
+  const int requested_bytes = cluster.socket_buffer_bytes;
+  const int receive_bytes = measure_granted_bytes(SO_RCVBUF, requested_bytes);
+  const int send_bytes = measure_granted_bytes(SO_SNDBUF, requested_bytes);
+  return {std::min(receive_bytes, send_bytes) < requested_bytes ? kWarning : kOk,
+          fmt::format("requested_bytes={} granted_receive_bytes={} granted_send_bytes={}", requested_bytes,
+                      receive_bytes, send_bytes),
+          fmt::format("sysctl -w net.core.rmem_max={0} net.core.wmem_max={0}", requested_bytes)};
+}
+
+Finding check_mtu(const ClusterConfig& cluster, const HostConfig& host) {
+  const auto interface = find_interface(host.address);
+  if (!interface || !interface->is_up) {
+    return {kError, fmt::format("no interface that is up has address={}", format_address(host.address)),
+            "correct the host's address, or bring its interface up"};
+  }
+  const std::string detail =
+      fmt::format("mtu={} interface={} interface_mtu={}", cluster.mtu, interface->name, interface->mtu);
+  if (interface->mtu < cluster.mtu) {
+    return {kError, detail, fmt::format("lower network.mtu, or: ip link set {} mtu {}", interface->name, cluster.mtu)};
+  }
+  for (const HostConfig& peer : cluster.hosts) {
+    const int route_mtu = find_route_mtu(host.address, cluster.get_endpoint(peer.address, Port::kWriter));
+    if (route_mtu >= static_cast<int>(cluster.mtu)) continue;
+    if (route_mtu == 0) {
+      return {kError, fmt::format("no route to host {}: address={}", peer.name, format_address(peer.address)),
+              "add a route, or correct that host's address"};
+    }
+    return {kError, fmt::format("mtu={} exceeds route_mtu={} to host {}", cluster.mtu, route_mtu, peer.name),
+            "lower network.mtu"};
+  }
+  return {kOk, detail};
+}
+
+Finding check_multicast(const ClusterConfig& cluster, const HostConfig& host) {
+  if (cluster.transport != TransportKind::kMulticast) return {kSkipped, "the transport is unicast"};
+  const Endpoint group = cluster.get_endpoint(cluster.live_group, Port::kLive);
+  UdpSocket socket({.host_address = host.address, .local_endpoint = group});
+  const std::int64_t deadline_ns = get_time_ns() + kSecondNs;
+  while (get_time_ns() < deadline_ns) {
+    for (const ReceivedBatch& batch : socket.receive().batches) {
+      const auto source = std::ranges::find(cluster.hosts, batch.source.address, &HostConfig::address);
+      if (source == cluster.hosts.end() || !source->is_publisher) continue;
+      return {kOk, fmt::format("group={} arrives from publisher {}", format_endpoint(group), source->name)};
+    }
+    pollfd descriptor{socket.get_descriptor(), POLLIN, 0};
+    poll(&descriptor, 1, 100);
+  }
+  for (const ProcessStatistics& process : read_statistics(host.directory, cluster.stream)) {
+    if ((*process.counters)[Counter::kIsActive].get() == 0) continue;
+    return {kSkipped, "this host is the active publisher; run the check on another host"};
+  }
+  return {kWarning, fmt::format("joined group={}, but no publisher's datagram arrived in 1s", format_endpoint(group)),
+          "start a publisher and its feed; if they run, check the firewall, rp_filter, the switch's IGMP querier and "
+          "network.multicast_ttl; without multicast, set network.transport = \"unicast\""};
+}
+
+Finding check_clock_offset(const ClusterConfig& cluster, const HostConfig& host) {
+  const std::vector<ProcessStatistics> processes = read_statistics(host.directory, cluster.stream);
+  const auto writer = std::ranges::find_if(processes, [](const ProcessStatistics& process) {
+    return process.role == Role::kPublisher || process.role == Role::kReceiver;
+  });
+  if (writer == processes.end())
+    return {kSkipped, "the host's publisher or receiver, which measures it, is not running"};
+  const auto file = SegmentFile::open_for_reader(host.directory, cluster.stream);
+  const std::optional<StreamState> head = file ? read_head_with_retries(file->get_view()) : std::nullopt;
+  if (!head || !head->clock_bound.is_known()) {
+    return {kError, "the host has no bound on the publisher's clock, so no price is fresh",
+            fmt::format("start a publisher and its recovery server, and allow UDP ports {} to {} between the hosts",
+                        cluster.base_port, cluster.get_endpoint(0, Port::kSender).port)};
+  }
+  if ((head->flags & kOriginFlag) != 0) return {kOk, "this host is the active publisher"};
+  const auto age_ns = static_cast<std::int64_t>((*writer->counters)[Counter::kApparentAgeNs].get());
+  return {age_ns > cluster.max_age_ns / 2 ? kWarning : kOk,
+          fmt::format("offset={}; with its uncertainty, a datagram is {} old on arrival, of max_age={}",
+                      format_duration(head->clock_bound.offset_ns), format_duration(age_ns),
+                      format_duration(cluster.max_age_ns)),
+          "raise max_age to several round trips of the network, or set idle = \"spin\" on the recovery hosts"};
+}
+
+}  // namespace furlong

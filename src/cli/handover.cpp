@@ -1,0 +1,83 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <memory>
+#include <thread>
+
+#include "cli/commands.hpp"
+#include "cli/duration_option.hpp"
+#include "cli/handover_pipe.hpp"
+#include "cli/host_selection.hpp"
+#include "net/address.hpp"
+#include "node/config.hpp"
+#include "segment/statistics_file.hpp"
+
+namespace furlong {
+namespace {
+
+struct HandoverOptions {
+  HostArguments host;
+  std::int64_t timeout_ns = 3 * kSecondNs;
+};
+
+std::unique_ptr<Counters> find_publisher_counters(const ClusterConfig& cluster, const HostConfig& host) {
+  std::vector<ProcessStatistics> processes = read_statistics(host.directory, cluster.stream);
+  const auto publisher = std::ranges::find(processes, Role::kPublisher, &ProcessStatistics::role);
+  return publisher != processes.end() ? std::move(publisher->counters) : nullptr;
+}
+
+bool is_active_publisher(const ClusterConfig& cluster, const HostConfig& host) {
+  const std::unique_ptr<Counters> counters = find_publisher_counters(cluster, host);
+  if (!counters) {
+    throw std::runtime_error(
+        fmt::format(R"(no publisher of host "{}" is running: directory={})", host.name, host.directory));
+  }
+  return (*counters)[Counter::kIsActive].get() != 0;
+}
+
+// Among several hosts on this machine, the default is the active publisher's.
+const HostConfig& select_publisher(const ClusterConfig& cluster, const std::string& name) {
+  for (const HostConfig& host : cluster.hosts) {
+    if (!name.empty() || !host.is_publisher || !find_interface(host.address)) continue;
+    const std::unique_ptr<Counters> counters = find_publisher_counters(cluster, host);
+    if (counters && (*counters)[Counter::kIsActive].get() != 0) return host;
+  }
+  return find_publisher_host(cluster, select_host(cluster, name).name);
+}
+
+void run_handover(const HandoverOptions& options) {
+  const ClusterConfig cluster = load_config(options.host.config_path).cluster;
+  if (!has_standby_host(cluster)) {
+    throw ConfigError(fmt::format("{}: a handover needs a second publisher host", options.host.config_path));
+  }
+  const HostConfig& host = select_publisher(cluster, options.host.host_name);
+  if (!is_active_publisher(cluster, host)) {
+    fmt::print("host {} is already a standby\n", host.name);
+    return;
+  }
+  HandoverPipe::send_request(cluster, host);
+  const std::int64_t deadline_ns = get_time_ns() + options.timeout_ns;
+  while (is_active_publisher(cluster, host)) {
+    if (get_time_ns() > deadline_ns) {
+      throw std::runtime_error(fmt::format(
+          R"(no standby took over within {}, and host "{}" is still active; check the standby with `furlong top`)",
+          format_duration(options.timeout_ns), host.name));
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+  fmt::print("host {} handed over, and is now a standby\n", host.name);
+}
+
+}  // namespace
+
+void add_handover_command(CLI::App& app) {
+  const auto options = std::make_shared<HandoverOptions>();
+  CLI::App& command =
+      *app.add_subcommand("handover", "Make the active publisher on this machine hand over to a standby");
+  add_host_arguments(command, options->host);
+  add_duration_option(command, "--timeout", options->timeout_ns, "How long to wait for the standby");
+  command.callback([options] { run_handover(*options); });
+}
+
+}  // namespace furlong

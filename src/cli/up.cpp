@@ -1,0 +1,114 @@
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <memory>
+
+#include "cli/commands.hpp"
+#include "cli/duration_option.hpp"
+#include "cli/supervisor.hpp"
+#include "net/address.hpp"
+#include "node/config.hpp"
+#include "node/logging.hpp"
+#include "node/metrics.hpp"
+#include "segment/segment_file.hpp"
+
+namespace furlong {
+namespace {
+
+struct UpOptions {
+  std::string config_path;
+  std::vector<std::string> host_names;
+  std::int64_t watchdog_timeout_ns = 2 * kSecondNs;
+  bool has_external_feed = false;
+};
+
+std::vector<HostConfig> select_hosts(const Config& config, const std::vector<std::string>& names) {
+  for (const std::string& name : names) (void)find_host(config.cluster, name);
+  std::vector<HostConfig> hosts;
+  for (const HostConfig& host : config.cluster.hosts) {
+    if (!names.empty() && std::ranges::count(names, host.name) == 0) continue;
+    if (!find_interface(host.address)) {
+      throw ConfigError(
+          fmt::format(R"({}: this machine does not have address={} of host "{}"; select hosts with --host)",
+                      config.path, format_address(host.address), host.name));
+    }
+    hosts.push_back(host);
+  }
+  return hosts;
+}
+
+// Without a [feed] table, the writer of a publisher host is the user's feed handler.
+bool is_writer_supervised(const Config& config, const HostConfig& host) {
+  return config.has_feed_table || !host.is_publisher;
+}
+
+// Whether the configured feed is sent from this machine, by `furlong feed`.
+bool is_feed_supervised(const Config& config, const UpOptions& options) {
+  return config.feed.source == FeedSourceKind::kUdp && options.host_names.empty() && !options.has_external_feed &&
+         std::ranges::all_of(config.feed.sender_addresses, is_loopback_address);
+}
+
+void start_daemon(Supervisor& supervisor, const Config& config, const HostConfig& host, Role role) {
+  const std::string command(get_name(role));
+  supervisor.start_service({command + " " + host.name, {command, "--host", host.name, "--", config.path}});
+}
+
+bool wait_until_ready(Supervisor& supervisor) {
+  while (!supervisor.is_every_daemon_ready()) {
+    if (!supervisor.handle_events()) return false;
+  }
+  return true;
+}
+
+// Returns after a stop signal. The result says whether the cluster had started by then.
+bool supervise_cluster(const Config& config, const std::vector<HostConfig>& hosts, const UpOptions& options) {
+  Supervisor supervisor(options.watchdog_timeout_ns);
+  for (const HostConfig& host : hosts) {
+    if (is_writer_supervised(config, host)) {
+      start_daemon(supervisor, config, host, get_writer_role(host));
+    } else {
+      spdlog::info("there is no [feed] table, so host {} waits for a linked feed handler", host.name);
+    }
+  }
+  if (!wait_until_ready(supervisor)) return false;
+  for (const HostConfig& host : hosts) {
+    if (host.is_recovery) start_daemon(supervisor, config, host, Role::kRecovery);
+  }
+  if (!wait_until_ready(supervisor)) return false;
+  if (is_feed_supervised(config, options)) supervisor.start_service({"feed", {"feed", "--", config.path}, false});
+  spdlog::info("the cluster is up; see it with: furlong tail --config {} --host {}", config.path, hosts.back().name);
+  while (supervisor.handle_events()) {
+  }
+  spdlog::info("stopping");
+  return true;
+}
+
+void run_up(const UpOptions& options) {
+  configure_logging("up");
+  const Config config = load_config(options.config_path);
+  const std::vector<HostConfig> hosts = select_hosts(config, options.host_names);
+  if (!supervise_cluster(config, hosts, options)) return;
+  // Segments are memory. A reader that still maps one stays stale, and attaches to the next.
+  for (const HostConfig& host : hosts) {
+    if (!is_writer_supervised(config, host)) continue;
+    for (const char* suffix : {".segment", ".handover"}) {
+      std::filesystem::remove(get_stream_path(host.directory, config.cluster.stream, suffix));
+    }
+  }
+}
+
+}  // namespace
+
+void add_up_command(CLI::App& app) {
+  const auto options = std::make_shared<UpOptions>();
+  CLI::App& command = *app.add_subcommand("up", "Run a whole cluster on this machine, and restart what dies");
+  command.add_option("config", options->config_path, "The cluster's TOML file")->required();
+  command.add_option("--host", options->host_names, "Run only this host; may be repeated")->allow_extra_args(false);
+  add_duration_option(command, "--watchdog", options->watchdog_timeout_ns, "Kill a daemon that is frozen this long",
+                      400 * kMillisecondNs);
+  command.add_flag("--no-feed", options->has_external_feed, "Do not run `furlong feed` for a UDP feed on loopback");
+  command.callback([options] { run_up(*options); });
+}
+
+}  // namespace furlong
