@@ -13,6 +13,7 @@ from pathlib import Path
 
 from .checker import Report, add_violation
 from .cluster import RunOptions
+from .html_report import format_html_report
 from .run import run_scenario
 from .sandbox import call_in_sandbox
 from .scenario import Limit, Scenario, load_scenario
@@ -175,6 +176,8 @@ def main() -> int:
         print(format_summary(report, arguments.verbose))
         if arguments.report:
             arguments.report.write_text(json.dumps(report) + "\n")
+        if arguments.html:
+            arguments.html.write_text(format_html_report(report), encoding="utf-8")
         if arguments.histograms:
             write_percentile_files(report, arguments.histograms)
     except (ScenarioError, OSError) as error:

@@ -136,10 +136,12 @@ class Cluster:
         command = [self.get_program("furlong_scenario_feeder"), *self.trace.feeder_options]
         if self.start_time_ns:
             command.append(f"--start-time-ns={self.start_time_ns}")
+        if not plan.spinning_thread_count:
+            command.append(f"--idle-sleep-ns={get_max_age_ns(self.scenario) // 50}")
         if not self.is_udp_feed:
             command += [f"--config={self.config_path}", f"--host={plan.host_name}"]
             return command + ["--unpaced"] * self.scenario.workload.unpaced
-        command += [f"--cpu={cpu}" for cpu in self.cpus.get(plan.name, [])]
+        command += [f"--stream={STREAM}", *(f"--cpu={cpu}" for cpu in self.cpus.get(plan.name, []))]
         command += [
             f"--source-address={self.hosts[FEED_HOST].address}",
             f"--max-age-ns={get_max_age_ns(self.scenario)}",

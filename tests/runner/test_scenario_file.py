@@ -47,7 +47,7 @@ def test_each_scenario_is_valid_and_scales_down(path):
     "text, expected_message",
     [
         ("sed = 1", "test.toml: unknown key 'sed'"),
-        ("seed = ", "test.toml: Invalid value (at line 6"),
+        ("seed = \n", "test.toml: Invalid value (at line 6"),
         ("seed = 1.5", "seed = 1.5: expected type int"),
         ("[workload]\nrates = 1", "unknown key 'workload.rates'"),
         ("[workload]\nrate = -1", "workload.rate = -1: ensure this value is greater than 0"),
