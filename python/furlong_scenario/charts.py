@@ -50,7 +50,9 @@ def draw_percentile_curves(parent: Element, histograms: Mapping[str, Report]) ->
 
     for exponent in range(low, high + 1):
         add_element(svg, "line", x1=get_x(0), x2=get_x(MAX_NINES), y1=get_y(exponent), y2=get_y(exponent))
-        add_element(svg, "text", format_duration(10**exponent), x=get_x(0) - 8, y=get_y(exponent) + 4, text_anchor="end")
+        add_element(
+            svg, "text", format_duration(10**exponent), x=get_x(0) - 8, y=get_y(exponent) + 4, text_anchor="end"
+        )
     for fraction in (0.5, *(1 - 10**-nines for nines in range(1, MAX_NINES + 1))):
         x = get_x(-math.log10(1 - fraction))
         add_element(svg, "line", x1=x, x2=x, y1=get_y(low), y2=get_y(high))
@@ -68,7 +70,9 @@ def rasterize_status(readers: Sequence[Report], duration_ns: int) -> list[int]:
     """Return, for each pixel, the worst status of any of the readers, as an index into STATUS_CLASSES."""
     pixels = [0] * PLOT_WIDTH
     for reader in readers:
-        changes = [(time_ns, STATUS_CLASSES.index(name)) for time_ns, name in reader["timeline"] if name in STATUS_CLASSES]
+        changes = [
+            (time_ns, STATUS_CLASSES.index(name)) for time_ns, name in reader["timeline"] if name in STATUS_CLASSES
+        ]
         changes.append((reader.get("end_ns", duration_ns), 0))
         for (start_ns, status), (end_ns, _) in zip(changes, changes[1:]):
             if end_ns > 0 and start_ns < duration_ns:
@@ -97,7 +101,12 @@ def draw_timeline(parent: Element, report: Report) -> None:
     height = (len(span_rows) + len(reader_rows)) * ROW_HEIGHT
     svg = add_element(parent, "svg", viewBox=f"0 0 {WIDTH} {height + 24}", role="img", aria_label="Timeline")
 
-    step_ns = next(step for power in itertools.count() for step in (10**power, 2 * 10**power, 5 * 10**power) if 12 * step > duration_ns)
+    step_ns = next(
+        step
+        for power in itertools.count()
+        for step in (10**power, 2 * 10**power, 5 * 10**power)
+        if 12 * step > duration_ns
+    )
     for time_ns in range(0, duration_ns + 1, step_ns):
         x = LEFT_MARGIN + get_pixel(time_ns, duration_ns)
         add_element(svg, "line", x1=x, x2=x, y1=16, y2=height + 22)

@@ -38,7 +38,9 @@ def add_percentiles(body: Element, report: Report) -> None:
     if not histograms:
         return
     add_element(body, "h2", "Percentiles")
-    add_element(body, "p", "Latency runs from an update's scheduled time to the callback of a reader that no fault targets.")
+    add_element(
+        body, "p", "Latency runs from an update's scheduled time to the callback of a reader that no fault targets."
+    )
     draw_percentile_curves(body, histograms)
     rows = (
         [HISTOGRAM_TITLES[name], *(format_value(key, histogram[key]) for key in ("count", *PERCENTILE_KEYS.values()))]
@@ -85,10 +87,19 @@ def format_html_report(report: Report) -> str:
 
     violation_count = report["violation_count"]
     verdict = f"{violation_count} violations" if violation_count else "no violation"
-    add_element(add_element(body, "h1", f"{report['scenario']}: "), "span", verdict, class_="missed" if violation_count else "met")
+    add_element(
+        add_element(body, "h1", f"{report['scenario']}: "),
+        "span",
+        verdict,
+        class_="missed" if violation_count else "met",
+    )
     add_element(body, "p", report["description"])
     pinning = "pinned" if report["is_pinned"] else "not pinned"
-    add_element(body, "p", f"Seed {report['seed']}; {report['core_count']} cores, {pinning}; {report['scaling'] or 'full size'}.")
+    add_element(
+        body,
+        "p",
+        f"Seed {report['seed']}; {report['core_count']} cores, {pinning}; {report['scaling'] or 'full size'}.",
+    )
     if report["violations"]:
         keys = ("promise", "rule", "reader", "message")
         add_element(body, "h2", "Violations")
