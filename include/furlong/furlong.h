@@ -1,0 +1,293 @@
+// The C API (C11). It mirrors subscriber.hpp and publisher.hpp, whose comments apply. Link libfurlong_c for the
+// subscriber and libfurlong_publisher for the publisher. No function throws. Pointer parameters must not be NULL unless
+// their comment allows it. Use each subscriber or publisher from one thread at a time.
+#pragma once
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+#define FURLONG_NOEXCEPT noexcept
+extern "C" {
+#else
+#define FURLONG_NOEXCEPT
+#endif
+
+// NOLINTBEGIN(modernize-redundant-void-arg): C needs (void) for an empty parameter list.
+
+// ---- Data ----
+
+#define FURLONG_PRICE_SCALE INT64_C(1000000000)  // Prices are in units of 1e-9, and may be zero or negative.
+#define FURLONG_NO_PRICE INT64_MAX               // An absent side, or no trade yet.
+#define FURLONG_NEVER_FRESH_NS INT64_MIN
+#define FURLONG_UNKNOWN_SEQUENCE UINT64_MAX
+#define FURLONG_MAX_SYMBOL_LENGTH 24
+#define FURLONG_PRICE_TEXT_SIZE 22  // The longest formatted price and its NUL.
+
+typedef enum FurlongUpdateKind {
+  FURLONG_KIND_QUOTE = 1,
+  FURLONG_KIND_TRADE,
+  FURLONG_KIND_STATUS,
+  FURLONG_KIND_DEFINITION,
+  FURLONG_KIND_TRADE_SUMMARY,
+} FurlongUpdateKind;
+
+typedef enum FurlongUpdateFlag { FURLONG_FLAG_END_OF_EVENT = 1, FURLONG_FLAG_REFRESH = 2 } FurlongUpdateFlag;
+
+typedef enum FurlongTradingStatus {
+  FURLONG_TRADING_STATUS_UNSPECIFIED,
+  FURLONG_TRADING_STATUS_PRE_OPEN,
+  FURLONG_TRADING_STATUS_AUCTION,
+  FURLONG_TRADING_STATUS_TRADING,
+  FURLONG_TRADING_STATUS_HALTED,
+  FURLONG_TRADING_STATUS_CLOSED,
+} FurlongTradingStatus;
+
+typedef enum FurlongValidField {
+  FURLONG_VALID_DEFINITION = 1,
+  FURLONG_VALID_STATUS = 2,
+  FURLONG_VALID_QUOTE = 4,
+  FURLONG_VALID_TRADE = 8,
+  FURLONG_VALID_VOLUME = 16,
+} FurlongValidField;
+
+typedef struct FurlongEpoch {
+  uint64_t counter;
+  uint64_t incarnation;
+} FurlongEpoch;
+
+typedef struct FurlongQuote {
+  int64_t bid_price;
+  int64_t ask_price;
+  uint32_t bid_size;
+  uint32_t ask_size;
+} FurlongQuote;
+
+typedef struct FurlongTrade {
+  int64_t price;
+  uint64_t size;
+} FurlongTrade;
+
+typedef struct FurlongTradeSummary {
+  FurlongTrade last_trade;
+  uint64_t volume;
+} FurlongTradeSummary;
+
+// `kind` selects the union member. A publisher zeroes the whole struct before it sets the fields.
+typedef struct FurlongUpdate {
+  uint32_t instrument_id;  // The feed's id. Subscribers use FurlongDelivery.instrument.
+  uint8_t kind;            // FurlongUpdateKind.
+  uint8_t flags;           // FurlongUpdateFlag bits.
+  uint16_t reserved;
+  int64_t source_time_ns;
+  union {
+    FurlongQuote quote;
+    FurlongTrade trade;
+    uint8_t status;                          // FurlongTradingStatus.
+    char symbol[FURLONG_MAX_SYMBOL_LENGTH];  // Padded with NUL; not terminated at the maximum length.
+    FurlongTradeSummary trade_summary;
+  };
+} FurlongUpdate;
+
+typedef struct FurlongInstrumentState {
+  uint64_t sequence;
+  uint8_t valid_fields;  // FurlongValidField bits.
+  uint8_t status;        // FurlongTradingStatus.
+  uint8_t is_defined;
+  uint8_t reserved[5];
+  FurlongQuote quote;
+  int64_t quote_time_ns;
+  FurlongTrade last_trade;
+  int64_t trade_time_ns;
+  uint64_t volume;
+  char symbol[FURLONG_MAX_SYMBOL_LENGTH];
+} FurlongInstrumentState;
+
+// Why an open function failed. The message is NUL-terminated, and truncated if it is longer.
+typedef struct FurlongError {
+  char message[1024];
+} FurlongError;
+
+// CLOCK_MONOTONIC_RAW, the clock of every arrival time and deadline.
+int64_t furlong_get_time_ns(void) FURLONG_NOEXCEPT;
+
+// Writes the shortest exact decimal form of `price` (empty for FURLONG_NO_PRICE), and returns `text`.
+const char* furlong_format_price(int64_t price, char text[FURLONG_PRICE_TEXT_SIZE]) FURLONG_NOEXCEPT;
+
+// ---- Subscriber ----
+
+typedef struct FurlongSubscriber FurlongSubscriber;
+
+// Denotes a symbol for the subscriber's lifetime. Handles count up from 0 in the order of the options' symbols.
+typedef uint32_t FurlongInstrument;
+
+typedef enum FurlongStatus { FURLONG_STATUS_LIVE, FURLONG_STATUS_STALE, FURLONG_STATUS_BLIND } FurlongStatus;
+
+typedef enum FurlongGapCause {
+  FURLONG_GAP_LAPPED,
+  FURLONG_GAP_LATE,
+  FURLONG_GAP_HOST_RECOVERY,
+  FURLONG_GAP_EPOCH_CHANGE,
+  FURLONG_GAP_FEED_GAP,
+  FURLONG_GAP_SYMBOL_CHANGE,
+} FurlongGapCause;
+
+typedef enum FurlongWaitStrategy { FURLONG_WAIT_SPIN, FURLONG_WAIT_SLEEP } FurlongWaitStrategy;
+
+// Only `stream` is required. Zero or NULL selects each other field's default.
+typedef struct FurlongSubscriberOptions {
+  const char* stream;
+  const char* const* symbols;
+  size_t symbol_count;  // 0 subscribes to every instrument.
+  const char* directory;
+  const char* name;
+  int64_t max_age_ns;
+  int64_t max_lag_ns;
+  bool replay_until_lapped;
+  FurlongWaitStrategy wait_strategy;
+  int64_t sleep_interval_ns;
+} FurlongSubscriberOptions;
+
+typedef struct FurlongDelivery {
+  FurlongEpoch epoch;
+  uint64_t sequence;
+  FurlongInstrument instrument;
+  int64_t fresh_until_ns;  // On furlong_get_time_ns().
+} FurlongDelivery;
+
+// The sequences [first_sequence, last_sequence] of `epoch` will not be delivered.
+typedef struct FurlongGap {
+  FurlongGapCause cause;
+  FurlongEpoch epoch;
+  uint64_t first_sequence;
+  uint64_t last_sequence;                // FURLONG_UNKNOWN_SEQUENCE for FURLONG_GAP_EPOCH_CHANGE.
+  uint64_t first_missing_feed_sequence;  // These two are set for FURLONG_GAP_FEED_GAP.
+  uint64_t next_feed_sequence;
+} FurlongGap;
+
+// The subscriber's state is now exactly the publisher's after `sequence` of `epoch`.
+typedef struct FurlongSnapshot {
+  FurlongEpoch epoch;
+  uint64_t sequence;
+  uint64_t feed_session_id;
+  uint64_t next_feed_sequence;
+  const FurlongInstrument* changed_instruments;
+  size_t changed_instrument_count;
+} FurlongSnapshot;
+
+// Each callback may be NULL. Its arguments are valid until it returns. It may query the subscriber, but must not poll
+// or close it, and must return normally.
+typedef struct FurlongHandler {
+  void* context;
+  void (*on_update)(void* context, const FurlongUpdate* update, const FurlongDelivery* delivery);
+  void (*on_gap)(void* context, const FurlongGap* gap);
+  void (*on_snapshot)(void* context, const FurlongSnapshot* snapshot);
+  void (*on_status)(void* context, FurlongStatus status);
+} FurlongHandler;
+
+// Returns NULL on failure, and then fills `error` unless that is NULL. A segment that does not exist yet is not a
+// failure: the subscriber is stale until it appears.
+FurlongSubscriber* furlong_subscriber_open(const FurlongSubscriberOptions* options,
+                                           FurlongError* error) FURLONG_NOEXCEPT;
+// `subscriber` may be NULL.
+void furlong_subscriber_close(FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
+
+// Delivers a bounded batch of events and returns the number of updates in it. Never blocks. `handler` may be NULL.
+size_t furlong_subscriber_poll(FurlongSubscriber* subscriber, const FurlongHandler* handler) FURLONG_NOEXCEPT;
+// Returns when poll has work, or after timeout_ns.
+void furlong_subscriber_wait(FurlongSubscriber* subscriber, int64_t timeout_ns) FURLONG_NOEXCEPT;
+
+// These read the clock. They return false, and leave the result unchanged, unless the value is exact and within max_age
+// at the time of the call.
+bool furlong_delivery_is_fresh(const FurlongDelivery* delivery) FURLONG_NOEXCEPT;
+bool furlong_subscriber_get_fresh_quote(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                        FurlongQuote* quote) FURLONG_NOEXCEPT;
+bool furlong_subscriber_get_fresh_trade(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                        FurlongTrade* trade) FURLONG_NOEXCEPT;
+bool furlong_subscriber_get_fresh_volume(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                         uint64_t* volume) FURLONG_NOEXCEPT;
+bool furlong_subscriber_get_fresh_trading_status(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                                 FurlongTradingStatus* status) FURLONG_NOEXCEPT;
+
+// Reads the clock.
+FurlongStatus furlong_subscriber_get_status(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
+// The last known state, of any age. Not for trading decisions.
+FurlongInstrumentState furlong_subscriber_get_last_state(const FurlongSubscriber* subscriber,
+                                                         FurlongInstrument instrument) FURLONG_NOEXCEPT;
+
+// Returns false if `symbol` is not subscribed or, with a subscription to everything, not yet defined.
+bool furlong_subscriber_find_instrument(const FurlongSubscriber* subscriber, const char* symbol,
+                                        FurlongInstrument* instrument) FURLONG_NOEXCEPT;
+// Writes the NUL-terminated symbol (empty for a handle that this subscriber did not issue), and returns `text`.
+const char* furlong_subscriber_get_symbol(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                          char text[FURLONG_MAX_SYMBOL_LENGTH + 1]) FURLONG_NOEXCEPT;
+uint32_t furlong_subscriber_get_instrument_count(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
+FurlongEpoch furlong_subscriber_get_epoch(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
+uint64_t furlong_subscriber_get_sequence(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
+int64_t furlong_subscriber_get_max_age_ns(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
+// Writes why the subscriber is not live (empty if it is), truncated to text_size bytes with the NUL. Returns `text`.
+const char* furlong_subscriber_describe_staleness(const FurlongSubscriber* subscriber, char* text,
+                                                  size_t text_size) FURLONG_NOEXCEPT;
+
+// These return static strings.
+const char* furlong_get_status_name(FurlongStatus status) FURLONG_NOEXCEPT;
+const char* furlong_get_gap_cause_name(FurlongGapCause cause) FURLONG_NOEXCEPT;
+const char* furlong_get_trading_status_name(FurlongTradingStatus status) FURLONG_NOEXCEPT;
+
+// ---- Publisher ----
+
+typedef struct FurlongPublisher FurlongPublisher;
+
+// After any result but FURLONG_PUBLISH_ACCEPTED, nothing of the call was published.
+typedef enum FurlongPublishResult {
+  FURLONG_PUBLISH_ACCEPTED,
+  FURLONG_PUBLISH_INVALID_KIND,
+  FURLONG_PUBLISH_INVALID_INSTRUMENT_ID,
+  FURLONG_PUBLISH_INVALID_SYMBOL,
+  FURLONG_PUBLISH_INVALID_STATUS,
+  FURLONG_PUBLISH_INVALID_SEQUENCE,
+  FURLONG_PUBLISH_INVALID_ARRIVAL_TIME,
+} FurlongPublishResult;
+
+// Consecutive updates of a sequenced upstream feed, or its heartbeat if update_count is 0.
+typedef struct FurlongFeedMessage {
+  uint64_t session_id;
+  uint64_t first_sequence;
+  int64_t arrival_time_ns;  // On furlong_get_time_ns(): when the message reached this host, not when it was dequeued.
+  const FurlongUpdate* updates;
+  size_t update_count;
+} FurlongFeedMessage;
+
+// `host` may be NULL if the file has one publisher host. Returns NULL on failure, and then fills `error` unless that is
+// NULL. Call one of the publish functions or furlong_publisher_poll continuously from then on.
+FurlongPublisher* furlong_publisher_open(const char* config_path, const char* host,
+                                         FurlongError* error) FURLONG_NOEXCEPT;
+// Sends what is already published. `publisher` may be NULL.
+void furlong_publisher_close(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
+
+// For a sequenced feed that every publisher receives.
+FurlongPublishResult furlong_publisher_publish_message(FurlongPublisher* publisher,
+                                                       const FurlongFeedMessage* message) FURLONG_NOEXCEPT;
+// These three are for a feed without sequence numbers. Do not mix them with furlong_publisher_publish_message.
+FurlongPublishResult furlong_publisher_publish(FurlongPublisher* publisher, const FurlongUpdate* updates,
+                                               size_t update_count, int64_t arrival_time_ns) FURLONG_NOEXCEPT;
+void furlong_publisher_publish_heartbeat(FurlongPublisher* publisher, int64_t arrival_time_ns) FURLONG_NOEXCEPT;
+void furlong_publisher_publish_feed_gap(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
+
+// Does the periodic work without vouching for the feed. Returns whether there was any.
+bool furlong_publisher_poll(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
+void furlong_publisher_request_handover(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
+bool furlong_publisher_is_active(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
+bool furlong_publisher_is_ready(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
+FurlongEpoch furlong_publisher_get_epoch(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
+uint64_t furlong_publisher_get_sequence(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
+
+// A static sentence that states the violated rule.
+const char* furlong_describe_publish_result(FurlongPublishResult result) FURLONG_NOEXCEPT;
+
+// NOLINTEND(modernize-redundant-void-arg)
+
+#ifdef __cplusplus
+}
+#endif

@@ -1,0 +1,20 @@
+# Declares the shared library furlong_<name> (alias furlong::<name>) from the given sources. Shared libraries spare a C
+# program the C++ runtime's link flags, and a feed handler the third-party libraries' development packages.
+function(furlong_add_shared_library name)
+  add_library(furlong_${name} SHARED ${ARGN})
+  add_library(furlong::${name} ALIAS furlong_${name})
+  set(export_map ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+  set_target_properties(furlong_${name} PROPERTIES EXPORT_NAME ${name} LINK_DEPENDS ${export_map}
+                        VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+  target_include_directories(furlong_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+  target_link_options(furlong_${name} PRIVATE LINKER:--version-script=${export_map} LINKER:--no-undefined)
+endfunction()
+
+furlong_add_shared_library(c subscriber.cpp layout.cpp)
+target_link_libraries(furlong_c PRIVATE furlong::client)
+
+if(FURLONG_BUILD_NODE AND EXISTS ${PROJECT_SOURCE_DIR}/src/node/publisher.cpp)
+  # The publishing library, for both C and C++.
+  furlong_add_shared_library(publisher publisher.cpp)
+  target_link_libraries(furlong_publisher PUBLIC furlong::core PRIVATE furlong::node)
+endif()

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <exception>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+
+#include "furlong/furlong.h"
+
+// Shared by the two libraries of the C API. layout.cpp asserts that the C and C++ types match.
+namespace furlong::c_api {
+
+// Copies `source` into `text`, truncated to text_size bytes with the NUL.
+inline const char* copy_text(std::string_view source, char* text, std::size_t text_size) noexcept {
+  if (text_size > 0) text[source.copy(text, text_size - 1)] = '\0';
+  return text;
+}
+
+[[nodiscard]] inline std::string get_optional_text(const char* text) { return text != nullptr ? text : ""; }
+
+[[nodiscard]] inline std::string get_required_text(const char* text, const std::string& parameter_name) {
+  if (text == nullptr) throw std::invalid_argument(parameter_name + " is NULL");
+  return text;
+}
+
+// Returns a new Handle that wraps the result of `create`, or nullptr with the message of its exception in `error`.
+template <typename Handle, typename Function>
+Handle* create_handle(FurlongError* error, Function create) noexcept {
+  try {
+    return new Handle{create()};
+  } catch (const std::exception& exception) {
+    if (error != nullptr) copy_text(exception.what(), error->message, sizeof(error->message));
+    return nullptr;
+  }
+}
+
+}  // namespace furlong::c_api

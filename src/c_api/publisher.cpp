@@ -1,0 +1,76 @@
+#include "furlong/publisher.hpp"
+
+#include <bit>
+#include <span>
+
+#include "c_api/conversion.hpp"
+
+struct FurlongPublisher {
+  furlong::Publisher instance;
+};
+
+using namespace furlong;
+using namespace furlong::c_api;
+
+namespace {
+
+// The layouts are equal, and only the caller's code writes through the C type.
+std::span<const Update> view_updates(const FurlongUpdate* updates, std::size_t update_count) noexcept {
+  return {reinterpret_cast<const Update*>(updates), update_count};
+}
+
+}  // namespace
+
+FurlongPublisher* furlong_publisher_open(const char* config_path, const char* host, FurlongError* error) noexcept {
+  return create_handle<FurlongPublisher>(error, [&] {
+    return Publisher({.config_path = get_required_text(config_path, "config_path"), .host = get_optional_text(host)});
+  });
+}
+
+void furlong_publisher_close(FurlongPublisher* publisher) noexcept { delete publisher; }
+
+FurlongPublishResult furlong_publisher_publish_message(FurlongPublisher* publisher,
+                                                       const FurlongFeedMessage* message) noexcept {
+  return static_cast<FurlongPublishResult>(
+      publisher->instance.publish(FeedMessage{.session_id = message->session_id,
+                                              .first_sequence = message->first_sequence,
+                                              .arrival_time_ns = message->arrival_time_ns,
+                                              .updates = view_updates(message->updates, message->update_count)}));
+}
+
+FurlongPublishResult furlong_publisher_publish(FurlongPublisher* publisher, const FurlongUpdate* updates,
+                                               size_t update_count, int64_t arrival_time_ns) noexcept {
+  return static_cast<FurlongPublishResult>(
+      publisher->instance.publish(view_updates(updates, update_count), arrival_time_ns));
+}
+
+void furlong_publisher_publish_heartbeat(FurlongPublisher* publisher, int64_t arrival_time_ns) noexcept {
+  publisher->instance.publish_heartbeat(arrival_time_ns);
+}
+
+void furlong_publisher_publish_feed_gap(FurlongPublisher* publisher) noexcept {
+  publisher->instance.publish_feed_gap();
+}
+
+bool furlong_publisher_poll(FurlongPublisher* publisher) noexcept { return publisher->instance.poll(); }
+
+void furlong_publisher_request_handover(FurlongPublisher* publisher) noexcept {
+  publisher->instance.request_handover();
+}
+
+bool furlong_publisher_is_active(const FurlongPublisher* publisher) noexcept { return publisher->instance.is_active(); }
+
+bool furlong_publisher_is_ready(const FurlongPublisher* publisher) noexcept { return publisher->instance.is_ready(); }
+
+FurlongEpoch furlong_publisher_get_epoch(const FurlongPublisher* publisher) noexcept {
+  return std::bit_cast<FurlongEpoch>(publisher->instance.get_epoch());
+}
+
+uint64_t furlong_publisher_get_sequence(const FurlongPublisher* publisher) noexcept {
+  return publisher->instance.get_sequence();
+}
+
+// describe_result returns views of string literals, which are NUL-terminated.
+const char* furlong_describe_publish_result(FurlongPublishResult result) noexcept {
+  return describe_result(static_cast<PublishResult>(result)).data();
+}

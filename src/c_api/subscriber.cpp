@@ -1,0 +1,199 @@
+#include "furlong/subscriber.hpp"
+
+#include <bit>
+#include <new>
+#include <optional>
+
+#include "c_api/conversion.hpp"
+
+struct FurlongSubscriber {
+  furlong::Subscriber instance;
+};
+
+namespace furlong::c_api {
+namespace {
+
+SubscriberOptions convert_options(const FurlongSubscriberOptions* options) {
+  if (options == nullptr) throw std::invalid_argument("options is NULL");
+  if (options->symbols == nullptr && options->symbol_count != 0) {
+    throw std::invalid_argument("symbols is NULL, but symbol_count=" + std::to_string(options->symbol_count));
+  }
+  if (options->symbols != nullptr && options->symbol_count == 0) {
+    throw std::invalid_argument("symbols is set, but symbol_count=0; leave symbols NULL to subscribe to everything");
+  }
+  // C allows any int in an enum field; C++ does not allow loading it as the enum.
+  const auto wait_strategy = std::bit_cast<int>(options->wait_strategy);
+  if (wait_strategy != FURLONG_WAIT_SPIN && wait_strategy != FURLONG_WAIT_SLEEP) {
+    throw std::invalid_argument("wait_strategy=" + std::to_string(wait_strategy) + " is not a FurlongWaitStrategy");
+  }
+  SubscriberOptions result{.stream = get_required_text(options->stream, "stream"),
+                           .directory = get_optional_text(options->directory),
+                           .name = get_optional_text(options->name),
+                           .max_age_ns = options->max_age_ns,
+                           .max_lag_ns = options->max_lag_ns,
+                           .replay_until_lapped = options->replay_until_lapped,
+                           .wait_strategy = static_cast<WaitStrategy>(wait_strategy),
+                           .sleep_interval_ns = options->sleep_interval_ns};
+  for (std::size_t index = 0; index < options->symbol_count; ++index) {
+    result.symbols.push_back(get_required_text(options->symbols[index], "symbols[" + std::to_string(index) + "]"));
+  }
+  return result;
+}
+
+// The pointer casts are sound because the layouts are equal and only the caller's code reads through them.
+struct HandlerAdapter {
+  FurlongHandler handler;
+
+  void on_update(const Update& update, const Delivery& delivery) const {
+    if (handler.on_update == nullptr) return;
+    const FurlongDelivery c_delivery{std::bit_cast<FurlongEpoch>(delivery.epoch), delivery.sequence,
+                                     delivery.instrument.index, delivery.fresh_until_ns};
+    handler.on_update(handler.context, reinterpret_cast<const FurlongUpdate*>(&update), &c_delivery);
+  }
+  void on_gap(const Gap& gap) const {
+    if (handler.on_gap == nullptr) return;
+    const FurlongGap c_gap{.cause = static_cast<FurlongGapCause>(gap.cause),
+                           .epoch = std::bit_cast<FurlongEpoch>(gap.epoch),
+                           .first_sequence = gap.first_sequence,
+                           .last_sequence = gap.last_sequence,
+                           .first_missing_feed_sequence = gap.feed_gap.first_missing_sequence,
+                           .next_feed_sequence = gap.feed_gap.next_sequence};
+    handler.on_gap(handler.context, &c_gap);
+  }
+  void on_snapshot(const Snapshot& snapshot) const {
+    if (handler.on_snapshot == nullptr) return;
+    const FurlongSnapshot c_snapshot{
+        .epoch = std::bit_cast<FurlongEpoch>(snapshot.epoch),
+        .sequence = snapshot.sequence,
+        .feed_session_id = snapshot.feed_position.session_id,
+        .next_feed_sequence = snapshot.feed_position.next_sequence,
+        .changed_instruments = reinterpret_cast<const FurlongInstrument*>(snapshot.changed_instruments.data()),
+        .changed_instrument_count = snapshot.changed_instruments.size()};
+    handler.on_snapshot(handler.context, &c_snapshot);
+  }
+  void on_status(Status status) const {
+    if (handler.on_status != nullptr) handler.on_status(handler.context, static_cast<FurlongStatus>(status));
+  }
+};
+
+template <typename Value, typename Result>
+bool store_if_present(const std::optional<Value>& value, Result* result) noexcept {
+  if (!value) return false;
+  if constexpr (std::is_enum_v<Value>) {
+    *result = static_cast<Result>(*value);
+  } else {
+    *result = std::bit_cast<Result>(*value);
+  }
+  return true;
+}
+
+}  // namespace
+}  // namespace furlong::c_api
+
+using namespace furlong;
+using namespace furlong::c_api;
+
+int64_t furlong_get_time_ns() noexcept { return get_time_ns(); }
+
+const char* furlong_format_price(int64_t price, char* text) noexcept {
+  try {
+    return copy_text(format_price(price), text, FURLONG_PRICE_TEXT_SIZE);
+  } catch (const std::bad_alloc&) {
+    return copy_text("(out of memory)", text, FURLONG_PRICE_TEXT_SIZE);
+  }
+}
+
+FurlongSubscriber* furlong_subscriber_open(const FurlongSubscriberOptions* options, FurlongError* error) noexcept {
+  return create_handle<FurlongSubscriber>(error, [&] { return Subscriber(convert_options(options)); });
+}
+
+void furlong_subscriber_close(FurlongSubscriber* subscriber) noexcept { delete subscriber; }
+
+size_t furlong_subscriber_poll(FurlongSubscriber* subscriber, const FurlongHandler* handler) noexcept {
+  return subscriber->instance.poll(HandlerAdapter{handler != nullptr ? *handler : FurlongHandler{}});
+}
+
+void furlong_subscriber_wait(FurlongSubscriber* subscriber, int64_t timeout_ns) noexcept {
+  subscriber->instance.wait(timeout_ns);
+}
+
+bool furlong_delivery_is_fresh(const FurlongDelivery* delivery) noexcept {
+  return Delivery{.fresh_until_ns = delivery->fresh_until_ns}.is_fresh();
+}
+
+bool furlong_subscriber_get_fresh_quote(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                        FurlongQuote* quote) noexcept {
+  return store_if_present(subscriber->instance.get_fresh_quote({instrument}), quote);
+}
+
+bool furlong_subscriber_get_fresh_trade(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                        FurlongTrade* trade) noexcept {
+  return store_if_present(subscriber->instance.get_fresh_trade({instrument}), trade);
+}
+
+bool furlong_subscriber_get_fresh_volume(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                         uint64_t* volume) noexcept {
+  return store_if_present(subscriber->instance.get_fresh_volume({instrument}), volume);
+}
+
+bool furlong_subscriber_get_fresh_trading_status(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                                 FurlongTradingStatus* status) noexcept {
+  return store_if_present(subscriber->instance.get_fresh_trading_status({instrument}), status);
+}
+
+FurlongStatus furlong_subscriber_get_status(const FurlongSubscriber* subscriber) noexcept {
+  return static_cast<FurlongStatus>(subscriber->instance.get_status());
+}
+
+FurlongInstrumentState furlong_subscriber_get_last_state(const FurlongSubscriber* subscriber,
+                                                         FurlongInstrument instrument) noexcept {
+  return std::bit_cast<FurlongInstrumentState>(subscriber->instance.get_last_state({instrument}));
+}
+
+bool furlong_subscriber_find_instrument(const FurlongSubscriber* subscriber, const char* symbol,
+                                        FurlongInstrument* instrument) noexcept {
+  return store_if_present(subscriber->instance.find_instrument(symbol), instrument);
+}
+
+const char* furlong_subscriber_get_symbol(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                          char* text) noexcept {
+  return copy_text(subscriber->instance.get_symbol({instrument}), text, FURLONG_MAX_SYMBOL_LENGTH + 1);
+}
+
+uint32_t furlong_subscriber_get_instrument_count(const FurlongSubscriber* subscriber) noexcept {
+  return subscriber->instance.get_instrument_count();
+}
+
+FurlongEpoch furlong_subscriber_get_epoch(const FurlongSubscriber* subscriber) noexcept {
+  return std::bit_cast<FurlongEpoch>(subscriber->instance.get_epoch());
+}
+
+uint64_t furlong_subscriber_get_sequence(const FurlongSubscriber* subscriber) noexcept {
+  return subscriber->instance.get_sequence();
+}
+
+int64_t furlong_subscriber_get_max_age_ns(const FurlongSubscriber* subscriber) noexcept {
+  return subscriber->instance.get_max_age_ns();
+}
+
+const char* furlong_subscriber_describe_staleness(const FurlongSubscriber* subscriber, char* text,
+                                                  size_t text_size) noexcept {
+  try {
+    return copy_text(subscriber->instance.describe_staleness(), text, text_size);
+  } catch (const std::exception& exception) {
+    return copy_text(exception.what(), text, text_size);
+  }
+}
+
+// get_name returns views of string literals, which are NUL-terminated.
+const char* furlong_get_status_name(FurlongStatus status) noexcept {
+  return get_name(static_cast<Status>(status)).data();
+}
+
+const char* furlong_get_gap_cause_name(FurlongGapCause cause) noexcept {
+  return get_name(static_cast<GapCause>(cause)).data();
+}
+
+const char* furlong_get_trading_status_name(FurlongTradingStatus status) noexcept {
+  return get_name(static_cast<TradingStatus>(status)).data();
+}
