@@ -1,0 +1,53 @@
+"""Furlong's subscriber for Python: callbacks, NumPy batches and fresh-state queries."""
+
+from furlong._native import (
+    NEVER_FRESH_NS,
+    NO_PRICE,
+    PRICE_SCALE,
+    UPDATE_DTYPE,
+    Batch,
+    Subscriber,
+    Update,
+    format_price,
+    get_time_ns,
+)
+from furlong._types import (
+    Epoch,
+    Gap,
+    GapCause,
+    InstrumentState,
+    Quote,
+    Snapshot,
+    Status,
+    Trade,
+    TradingStatus,
+    UpdateFlag,
+    UpdateKind,
+    ValidField,
+    WaitStrategy,
+)
+
+__all__ = [
+    "NEVER_FRESH_NS",
+    "NO_PRICE",
+    "PRICE_SCALE",
+    "UPDATE_DTYPE",
+    "Batch",
+    "Epoch",
+    "Gap",
+    "GapCause",
+    "InstrumentState",
+    "Quote",
+    "Snapshot",
+    "Status",
+    "Subscriber",
+    "Trade",
+    "TradingStatus",
+    "Update",
+    "UpdateFlag",
+    "UpdateKind",
+    "ValidField",
+    "WaitStrategy",
+    "format_price",
+    "get_time_ns",
+]

@@ -1,0 +1,116 @@
+"""The value types that the compiled module returns. Prices are integers in units of 1e-9."""
+
+from dataclasses import dataclass
+from enum import IntEnum, IntFlag
+from typing import NamedTuple
+
+
+class Status(IntEnum):
+    """A subscriber's status."""
+
+    LIVE = 0
+    STALE = 1
+    BLIND = 2
+
+
+class GapCause(IntEnum):
+    LAPPED = 0
+    LATE = 1
+    HOST_RECOVERY = 2
+    EPOCH_CHANGE = 3
+    FEED_GAP = 4
+    SYMBOL_CHANGE = 5
+
+
+class WaitStrategy(IntEnum):
+    SPIN = 0
+    SLEEP = 1
+
+
+class UpdateKind(IntEnum):
+    QUOTE = 1
+    TRADE = 2
+    STATUS = 3
+    DEFINITION = 4
+    TRADE_SUMMARY = 5
+
+
+class UpdateFlag(IntFlag):
+    END_OF_EVENT = 1
+    REFRESH = 2
+
+
+class TradingStatus(IntEnum):
+    UNSPECIFIED = 0
+    PRE_OPEN = 1
+    AUCTION = 2
+    TRADING = 3
+    HALTED = 4
+    CLOSED = 5
+
+
+class ValidField(IntFlag):
+    DEFINITION = 1
+    STATUS = 2
+    QUOTE = 4
+    TRADE = 8
+    VOLUME = 16
+
+
+class Epoch(NamedTuple):
+    """A higher epoch supersedes a lower one; (0, 0) means none."""
+
+    counter: int
+    incarnation: int
+
+
+class Quote(NamedTuple):
+    """The price of an absent side is None."""
+
+    bid_price: int | None
+    ask_price: int | None
+    bid_size: int
+    ask_size: int
+
+
+class Trade(NamedTuple):
+    """price is None if the instrument has not traded."""
+
+    price: int | None
+    size: int
+
+
+@dataclass(frozen=True)
+class InstrumentState:
+    """The last known values, of any age. A field whose bit in valid_fields is clear may be wrong."""
+
+    sequence: int
+    valid_fields: ValidField
+    status: TradingStatus
+    quote: Quote
+    quote_time_ns: int
+    last_trade: Trade
+    trade_time_ns: int
+    volume: int
+
+
+@dataclass(frozen=True)
+class Gap:
+    """The sequences first_sequence to last_sequence (None if unknown) of the epoch will not be delivered."""
+
+    cause: GapCause
+    epoch: Epoch
+    first_sequence: int
+    last_sequence: int | None
+    missing_feed_sequences: range  # Empty unless cause is FEED_GAP.
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """The subscriber's state is now exactly the publisher's after this sequence of this epoch."""
+
+    epoch: Epoch
+    sequence: int
+    feed_session_id: int
+    next_feed_sequence: int
+    changed_instruments: list[int]

@@ -1,0 +1,94 @@
+#include "conversion.hpp"
+
+namespace furlong::python {
+namespace {
+
+// A class that is looked up at its first use. The reference is never released, because a static destructor would run
+// after the interpreter's shutdown. The GIL guards it; a static initializer's lock could deadlock with the GIL.
+class CachedType {
+ public:
+  explicit CachedType(const char* name) noexcept : name_(name) {}
+
+  template <typename... Arguments>
+  py::object operator()(Arguments&&... arguments) {
+    if (!type_) type_ = get_type(name_).release();
+    return type_(std::forward<Arguments>(arguments)...);
+  }
+
+ private:
+  const char* name_;
+  py::handle type_;
+};
+
+py::object convert_price(Price price) { return price == kNoPrice ? py::object(py::none()) : py::int_(price); }
+
+py::object check_result(PyObject* result) {
+  if (result == nullptr) throw py::error_already_set();
+  return py::reinterpret_steal<py::object>(result);
+}
+
+}  // namespace
+
+py::object get_type(const char* name) { return py::module_::import("furlong._types").attr(name); }
+
+py::object to_python(std::string_view text) {
+  return check_result(PyUnicode_DecodeUTF8(text.data(), static_cast<Py_ssize_t>(text.size()), "surrogateescape"));
+}
+
+std::string encode_text(const py::str& text) {
+  return check_result(PyUnicode_AsEncodedString(text.ptr(), "utf-8", "surrogateescape")).cast<std::string>();
+}
+
+py::object to_python(Status status) {
+  static CachedType type("Status");
+  return type(static_cast<int>(status));
+}
+
+py::object to_python(TradingStatus status) {
+  static CachedType type("TradingStatus");
+  return type(static_cast<int>(status));
+}
+
+py::object to_python(UpdateKind kind) {
+  static CachedType type("UpdateKind");
+  return type(static_cast<int>(kind));
+}
+
+py::object to_python(const Epoch& epoch) {
+  static CachedType type("Epoch");
+  return type(epoch.counter, epoch.incarnation);
+}
+
+py::object to_python(const Quote& quote) {
+  static CachedType type("Quote");
+  return type(convert_price(quote.bid_price), convert_price(quote.ask_price), quote.bid_size, quote.ask_size);
+}
+
+py::object to_python(const Trade& trade) {
+  static CachedType type("Trade");
+  return type(convert_price(trade.price), trade.size);
+}
+
+py::object to_python(const InstrumentState& state) {
+  static CachedType type("InstrumentState");
+  static CachedType valid_field_type("ValidField");
+  return type(state.sequence, valid_field_type(state.valid_fields), to_python(state.status), to_python(state.quote),
+              state.quote_time_ns, to_python(state.last_trade), state.trade_time_ns, state.volume);
+}
+
+py::object to_python(const Gap& gap) {
+  const FeedGap feed_gap = gap.cause == GapCause::kFeedGap ? gap.feed_gap : FeedGap{};
+  const py::object range_type = py::module_::import("builtins").attr("range");
+  return get_type("Gap")(get_type("GapCause")(static_cast<int>(gap.cause)), to_python(gap.epoch), gap.first_sequence,
+                         gap.last_sequence == kUnknownSequence ? py::none() : to_python(gap.last_sequence),
+                         range_type(feed_gap.first_missing_sequence, feed_gap.next_sequence));
+}
+
+py::object to_python(const Snapshot& snapshot) {
+  py::list changed_instruments;
+  for (const InstrumentHandle instrument : snapshot.changed_instruments) changed_instruments.append(instrument.index);
+  return get_type("Snapshot")(to_python(snapshot.epoch), snapshot.sequence, snapshot.feed_position.session_id,
+                              snapshot.feed_position.next_sequence, changed_instruments);
+}
+
+}  // namespace furlong::python

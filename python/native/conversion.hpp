@@ -1,0 +1,42 @@
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "furlong/events.hpp"
+#include "furlong/instrument_state.hpp"
+
+// Converts C++ values to the types of furlong/_types.py. Every function needs the GIL.
+namespace furlong::python {
+
+namespace py = pybind11;
+
+// The class `name` of furlong._types.
+py::object get_type(const char* name);
+
+// Symbols are bytes. They are UTF-8 here, and other bytes survive a round trip as lone surrogates.
+py::object to_python(std::string_view text);
+std::string encode_text(const py::str& text);
+
+inline py::object to_python(std::uint64_t value) { return py::int_(value); }
+inline py::object to_python(InstrumentHandle instrument) { return py::int_(instrument.index); }
+py::object to_python(Status status);
+py::object to_python(TradingStatus status);
+py::object to_python(UpdateKind kind);
+py::object to_python(const Epoch& epoch);
+py::object to_python(const Quote& quote);
+py::object to_python(const Trade& trade);
+py::object to_python(const InstrumentState& state);
+py::object to_python(const Gap& gap);
+py::object to_python(const Snapshot& snapshot);
+
+template <typename Value>
+py::object to_python(const std::optional<Value>& value) {
+  return value ? to_python(*value) : py::none();
+}
+
+}  // namespace furlong::python

@@ -1,0 +1,175 @@
+// Declares furlong._native. furlong/_native.pyi holds its type annotations.
+
+#include <pybind11/stl.h>
+#include <pybind11/stl/filesystem.h>
+
+#include <filesystem>
+
+#include "python_subscriber.hpp"
+
+namespace furlong::python {
+namespace {
+
+using namespace pybind11::literals;
+
+constexpr std::int64_t kDefaultTimeoutNs = 100 * kMillisecondNs;
+constexpr std::int64_t kDefaultBatchCount = 16384;
+
+std::vector<std::string> encode_symbols(const std::optional<std::vector<py::str>>& symbols) {
+  if (!symbols) return {};
+  if (symbols->empty()) throw py::value_error("symbols is empty; pass None to subscribe to every instrument");
+  std::vector<std::string> encoded_symbols;
+  for (const py::str& symbol : *symbols) encoded_symbols.push_back(encode_text(symbol));
+  return encoded_symbols;
+}
+
+std::unique_ptr<PythonSubscriber> create_subscriber(const std::string& stream,
+                                                    const std::optional<std::vector<py::str>>& symbols,
+                                                    const std::optional<std::filesystem::path>& directory,
+                                                    const std::string& name, std::int64_t max_age_ns,
+                                                    std::int64_t max_lag_ns, bool replay_until_lapped,
+                                                    const py::object& wait_strategy, std::int64_t sleep_interval_ns) {
+  return std::make_unique<PythonSubscriber>(
+      SubscriberOptions{.stream = stream,
+                        .symbols = encode_symbols(symbols),
+                        .directory = directory.value_or(""),
+                        .name = name,
+                        .max_age_ns = max_age_ns,
+                        .max_lag_ns = max_lag_ns,
+                        .replay_until_lapped = replay_until_lapped,
+                        .wait_strategy = static_cast<WaitStrategy>(get_type("WaitStrategy")(wait_strategy).cast<int>()),
+                        .sleep_interval_ns = sleep_interval_ns});
+}
+
+// Each makes a Python method from a const member function of Subscriber.
+template <auto kQuery>
+py::object query_subscriber(const PythonSubscriber& self) {
+  return to_python((self.get_subscriber().*kQuery)());
+}
+template <auto kQuery>
+py::object query_instrument(const PythonSubscriber& self, std::int64_t instrument) {
+  return to_python((self.get_subscriber().*kQuery)(self.check_instrument(instrument)));
+}
+
+py::object get_trade(const DeliveredUpdate& self) {
+  if (self.update.kind == UpdateKind::kTradeSummary) return to_python(self.update.trade_summary.last_trade);
+  return self.update.kind == UpdateKind::kTrade ? to_python(self.update.trade) : py::none();
+}
+
+void declare_update(py::module_& module) {
+  using Self = const DeliveredUpdate&;
+  py::class_<DeliveredUpdate>(module, "Update", "One update. quote, trade, status and volume are None for other kinds.")
+      .def_property_readonly("epoch", [](Self self) { return to_python(self.delivery.epoch); })
+      .def_property_readonly("sequence", [](Self self) { return self.delivery.sequence; })
+      .def_property_readonly("instrument", [](Self self) { return self.delivery.instrument.index; })
+      .def_property_readonly("kind", [](Self self) { return to_python(self.update.kind); })
+      .def_property_readonly("flags", [](Self self) { return get_type("UpdateFlag")(self.update.flags); })
+      .def_property_readonly("source_time_ns", [](Self self) { return self.update.source_time_ns; })
+      .def_property_readonly(
+          "quote",
+          [](Self self) { return self.update.kind == UpdateKind::kQuote ? to_python(self.update.quote) : py::none(); })
+      .def_property_readonly("trade", &get_trade, "A TRADE, or the last trade that a TRADE_SUMMARY restates.")
+      .def_property_readonly("status",
+                             [](Self self) {
+                               return self.update.kind == UpdateKind::kStatus ? to_python(self.update.status)
+                                                                              : py::none();
+                             })
+      .def_property_readonly("volume",
+                             [](Self self) {
+                               const bool is_summary = self.update.kind == UpdateKind::kTradeSummary;
+                               return is_summary ? to_python(self.update.trade_summary.volume) : py::none();
+                             })
+      .def_property_readonly("fresh_until_ns", [](Self self) { return self.delivery.fresh_until_ns; })
+      .def(
+          "is_fresh", [](Self self) { return self.delivery.is_fresh(); }, "Reads the clock.")
+      .def("__repr__", [](const py::object& self) {
+        return py::str(
+                   "Update(sequence={0.sequence}, instrument={0.instrument}, kind={0.kind.name}, "
+                   "quote={0.quote}, trade={0.trade}, status={0.status!r})")
+            .format(self);
+      });
+}
+
+void declare_batch(py::module_& module) {
+  PYBIND11_NUMPY_DTYPE(UpdateRow, sequence, fresh_until_ns, source_time_ns, instrument, kind, flags, status, bid_price,
+                       ask_price, bid_size, ask_size, price, size, volume);
+  module.attr("UPDATE_DTYPE") = py::dtype::of<UpdateRow>();
+  py::class_<Batch>(module, "Batch", "Consecutive updates of one epoch, and the event that followed them, if any.")
+      .def_readonly("updates", &Batch::updates, "An array of UPDATE_DTYPE, which the program may keep.")
+      .def_property_readonly("epoch", [](const Batch& self) { return to_python(self.epoch); })
+      .def_readonly("event", &Batch::event, "The Gap, Snapshot or Status that came after the updates, or None.")
+      .def_readonly("fresh_until_ns", &Batch::fresh_until_ns,
+                    "The minimum over the updates. NEVER_FRESH_NS if there are none, or if event is a Gap.")
+      .def(
+          "is_fresh", [](const Batch& self) { return Delivery{.fresh_until_ns = self.fresh_until_ns}.is_fresh(); },
+          "Whether every update is fresh. Reads the clock.");
+}
+
+void declare_queries(py::class_<PythonSubscriber>& type) {
+  constexpr const char* kFreshHelp = "None unless the value is exact and within max_age at the time of the call.";
+  type.def("get_fresh_quote", &query_instrument<&Subscriber::get_fresh_quote>, "instrument"_a, kFreshHelp)
+      .def("get_fresh_trade", &query_instrument<&Subscriber::get_fresh_trade>, "instrument"_a, kFreshHelp)
+      .def("get_fresh_volume", &query_instrument<&Subscriber::get_fresh_volume>, "instrument"_a, kFreshHelp)
+      .def("get_fresh_trading_status", &query_instrument<&Subscriber::get_fresh_trading_status>, "instrument"_a,
+           kFreshHelp)
+      .def("get_last_state", &query_instrument<&Subscriber::get_last_state>, "instrument"_a,
+           "The last known state, of any age. Not for trading decisions.")
+      .def("get_symbol", &query_instrument<&Subscriber::get_symbol>, "instrument"_a)
+      .def("get_status", &query_subscriber<&Subscriber::get_status>, "Reads the clock.")
+      .def("get_instrument_count", &query_subscriber<&Subscriber::get_instrument_count>)
+      .def("get_epoch", &query_subscriber<&Subscriber::get_epoch>)
+      .def("get_sequence", &query_subscriber<&Subscriber::get_sequence>)
+      .def("get_max_age_ns", &query_subscriber<&Subscriber::get_max_age_ns>)
+      .def("describe_staleness", &query_subscriber<&Subscriber::describe_staleness>, "Empty if the status is LIVE.")
+      .def(
+          "find_instrument",
+          [](const PythonSubscriber& self, const py::str& symbol) {
+            return to_python(self.get_subscriber().find_instrument(encode_text(symbol)));
+          },
+          "symbol"_a, "None if symbol is not subscribed or, with a subscription to everything, not yet defined.");
+}
+
+void declare_subscriber(py::module_& module) {
+  py::class_<PythonSubscriber> type(module, "Subscriber", "Reads one stream on this host, from one thread at a time.");
+  type.def(py::init(&create_subscriber), "stream"_a, "symbols"_a = py::none(), py::kw_only(),
+           "directory"_a = py::none(), "name"_a = "", "max_age_ns"_a = 0, "max_lag_ns"_a = 0,
+           "replay_until_lapped"_a = false, "wait_strategy"_a = get_type("WaitStrategy").attr("SLEEP"),
+           "sleep_interval_ns"_a = 0, "Instrument handles are the indexes in symbols. None subscribes to everything.")
+      .def("__enter__", [](const py::object& self) { return self; })
+      .def("__exit__", [](PythonSubscriber& self, const py::args&) { self.close(); })
+      .def("close", &PythonSubscriber::close)
+      .def(
+          "poll",
+          [](PythonSubscriber& self, py::object on_update, py::object on_gap, py::object on_snapshot,
+             py::object on_status) {
+            return self.poll({std::move(on_update), std::move(on_gap), std::move(on_snapshot), std::move(on_status)});
+          },
+          py::kw_only(), "on_update"_a = py::none(), "on_gap"_a = py::none(), "on_snapshot"_a = py::none(),
+          "on_status"_a = py::none(),
+          "Delivers a bounded number of events without blocking, and returns the number of updates among them.")
+      .def("wait", &PythonSubscriber::wait, "timeout_ns"_a = kDefaultTimeoutNs,
+           "Returns when poll has work or after timeout_ns. Releases the GIL.")
+      .def("read_batch", &PythonSubscriber::read_batch, "timeout_ns"_a = kDefaultTimeoutNs,
+           "max_count"_a = kDefaultBatchCount,
+           "Returns the pending updates, up to max_count or the next event. If nothing is pending, waits without the "
+           "GIL for at most timeout_ns.");
+  declare_queries(type);
+}
+
+void declare_module(py::module_& module) {
+  module.attr("NEVER_FRESH_NS") = kNeverFreshNs;
+  module.attr("NO_PRICE") = kNoPrice;
+  module.attr("PRICE_SCALE") = kPriceScale;
+  module.def("get_time_ns", &get_time_ns, "CLOCK_MONOTONIC_RAW, the clock of fresh_until_ns.");
+  module.def(
+      "format_price", [](std::optional<Price> price) { return format_price(price.value_or(kNoPrice)); }, "price"_a,
+      "The shortest exact decimal form of price; empty for None and NO_PRICE.");
+  declare_update(module);
+  declare_batch(module);
+  declare_subscriber(module);
+}
+
+}  // namespace
+}  // namespace furlong::python
+
+PYBIND11_MODULE(_native, module) { furlong::python::declare_module(module); }

@@ -1,0 +1,193 @@
+#include "python_subscriber.hpp"
+
+#include <algorithm>
+#include <limits>
+#include <stdexcept>
+#include <string>
+#include <utility>
+
+namespace furlong::python {
+namespace {
+
+constexpr std::int64_t kSignalCheckIntervalNs = 20 * kMillisecondNs;
+constexpr std::int64_t kMaxBatchCount = 1 << 20;
+
+class ScopedFlag {
+ public:
+  explicit ScopedFlag(bool& flag) noexcept : flag_(flag) { flag_ = true; }
+  ScopedFlag(const ScopedFlag&) = delete;
+  ScopedFlag& operator=(const ScopedFlag&) = delete;
+  ~ScopedFlag() { flag_ = false; }
+
+ private:
+  bool& flag_;
+};
+
+struct CallbackHandler {
+  const Callbacks& callbacks;
+
+  void on_update(const Update& update, const Delivery& delivery) const {
+    if (!callbacks.on_update.is_none()) callbacks.on_update(DeliveredUpdate{update, delivery});
+  }
+  void on_gap(const Gap& gap) const { invoke_callback(callbacks.on_gap, gap); }
+  void on_snapshot(const Snapshot& snapshot) const { invoke_callback(callbacks.on_snapshot, snapshot); }
+  void on_status(Status status) const { invoke_callback(callbacks.on_status, status); }
+
+  template <typename Event>
+  static void invoke_callback(const py::object& callback, const Event& event) {
+    if (!callback.is_none()) callback(to_python(event));
+  }
+};
+
+// Thrown to leave a poll early; the next poll continues after the last delivered event. The subscriber's state is
+// therefore exactly that at the end of the batch.
+struct BatchComplete : std::exception {};
+
+struct BatchHandler {
+  std::vector<UpdateRow>& rows;
+  std::size_t max_count;
+  Epoch epoch;
+  std::int64_t fresh_until_ns = std::numeric_limits<std::int64_t>::max();
+  py::object event = py::none();
+
+  void on_update(const Update& update, const Delivery& delivery) {
+    UpdateRow& row = rows.emplace_back();
+    row.sequence = delivery.sequence;
+    row.fresh_until_ns = delivery.fresh_until_ns;
+    row.source_time_ns = update.source_time_ns;
+    row.instrument = delivery.instrument.index;
+    row.kind = static_cast<std::uint8_t>(update.kind);
+    row.flags = update.flags;
+    copy_payload(update, row);
+    fresh_until_ns = std::min(fresh_until_ns, delivery.fresh_until_ns);
+    if (rows.size() == max_count) throw BatchComplete();
+  }
+  void on_gap(const Gap& gap) {
+    fresh_until_ns = kNeverFreshNs;
+    complete_batch(gap);
+  }
+  void on_snapshot(const Snapshot& snapshot) { complete_batch(snapshot); }
+  void on_status(Status status) { complete_batch(status); }
+
+  template <typename Event>
+  void complete_batch(const Event& final_event) {
+    event = to_python(final_event);
+    throw BatchComplete();
+  }
+
+  static void copy_payload(const Update& update, UpdateRow& row) noexcept {
+    if (update.kind == UpdateKind::kQuote) {
+      row.bid_price = update.quote.bid_price;
+      row.ask_price = update.quote.ask_price;
+      row.bid_size = update.quote.bid_size;
+      row.ask_size = update.quote.ask_size;
+    } else if (update.kind == UpdateKind::kTrade) {
+      row.price = update.trade.price;
+      row.size = update.trade.size;
+    } else if (update.kind == UpdateKind::kStatus) {
+      row.status = static_cast<std::uint16_t>(update.status);
+    } else if (update.kind == UpdateKind::kTradeSummary) {
+      row.price = update.trade_summary.last_trade.price;
+      row.size = update.trade_summary.last_trade.size;
+      row.volume = update.trade_summary.volume;
+    }
+  }
+};
+
+std::int64_t compute_deadline_ns(std::int64_t timeout_ns) {
+  if (timeout_ns < 0) throw py::value_error("timeout_ns=" + std::to_string(timeout_ns) + " must not be negative");
+  const std::int64_t now_ns = get_time_ns();
+  return now_ns + std::min(timeout_ns, std::numeric_limits<std::int64_t>::max() - now_ns);
+}
+
+}  // namespace
+
+std::size_t PythonSubscriber::poll(const Callbacks& callbacks) {
+  // Checked first, because a TypeError from the call itself would lose the event.
+  for (const auto* callback : {&callbacks.on_update, &callbacks.on_gap, &callbacks.on_snapshot, &callbacks.on_status}) {
+    if (!callback->is_none() && PyCallable_Check(callback->ptr()) == 0) {
+      throw py::type_error("a callback must be callable or None, not " + py::repr(*callback).cast<std::string>());
+    }
+  }
+  check_idle();
+  const ScopedFlag busy(is_busy_);
+  return subscriber_->poll(CallbackHandler{callbacks});
+}
+
+void PythonSubscriber::wait(std::int64_t timeout_ns) {
+  check_idle();
+  const ScopedFlag busy(is_busy_);
+  wait_until(compute_deadline_ns(timeout_ns));
+}
+
+Batch PythonSubscriber::read_batch(std::int64_t timeout_ns, std::int64_t max_count) {
+  if (max_count < 1 || max_count > kMaxBatchCount) {
+    throw py::value_error("max_count=" + std::to_string(max_count) + " must be 1 to " + std::to_string(kMaxBatchCount));
+  }
+  check_idle();
+  const ScopedFlag busy(is_busy_);
+  const std::int64_t deadline_ns = compute_deadline_ns(timeout_ns);
+  rows_.clear();
+  // Only a snapshot changes the epoch, and it ends the batch.
+  BatchHandler handler{
+      .rows = rows_, .max_count = static_cast<std::size_t>(max_count), .epoch = subscriber_->get_epoch()};
+  try {
+    // The remainder of the previous batch's poll can be empty although updates are pending.
+    if (std::exchange(is_poll_interrupted_, false)) subscriber_->poll(handler);
+    // The GIL is kept while there is work: reacquiring it can take another thread's whole switch interval.
+    while (subscriber_->poll(handler) > 0 || (rows_.empty() && wait_until(deadline_ns))) {
+    }
+  } catch (const BatchComplete&) {
+    is_poll_interrupted_ = true;
+  }
+  return {.updates = py::array_t<UpdateRow>(static_cast<py::ssize_t>(rows_.size()), rows_.data()),
+          .epoch = handler.epoch,
+          .event = std::move(handler.event),
+          .fresh_until_ns = rows_.empty() ? kNeverFreshNs : handler.fresh_until_ns};
+}
+
+void PythonSubscriber::close() {
+  if (!subscriber_) return;
+  check_idle();
+  subscriber_.reset();
+  rows_ = std::vector<UpdateRow>();
+}
+
+const Subscriber& PythonSubscriber::get_subscriber() const {
+  if (!subscriber_) throw py::value_error("the subscriber is closed");
+  if (is_waiting_) throw std::runtime_error("another thread is waiting on this subscriber; use one for each thread");
+  return *subscriber_;
+}
+
+InstrumentHandle PythonSubscriber::check_instrument(std::int64_t instrument) const {
+  const std::uint32_t instrument_count = get_subscriber().get_instrument_count();
+  if (instrument < 0 || instrument >= instrument_count) {
+    throw py::index_error("instrument=" + std::to_string(instrument) +
+                          " is not a handle of this subscriber: instrument_count=" + std::to_string(instrument_count));
+  }
+  return {static_cast<std::uint32_t>(instrument)};
+}
+
+void PythonSubscriber::check_idle() const {
+  static_cast<void>(get_subscriber());
+  if (is_busy_) throw std::runtime_error("poll, wait or read_batch is already running; a callback may only query");
+}
+
+bool PythonSubscriber::wait_until(std::int64_t deadline_ns) {
+  for (std::int64_t now_ns = get_time_ns(); now_ns < deadline_ns;) {
+    const std::int64_t interval_end_ns = now_ns + std::min(deadline_ns - now_ns, kSignalCheckIntervalNs);
+    bool has_work = false;
+    {
+      const ScopedFlag waiting(is_waiting_);
+      const py::gil_scoped_release release;
+      subscriber_->wait(interval_end_ns - now_ns);
+      has_work = get_time_ns() < interval_end_ns;
+    }
+    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+    if (has_work) return true;
+    now_ns = get_time_ns();
+  }
+  return false;
+}
+
+}  // namespace furlong::python
