@@ -9,6 +9,7 @@ cmake_dependent_option(FURLONG_BUILD_TESTS "Build the tests, the examples and th
 cmake_dependent_option(FURLONG_BUILD_BENCHMARKS "Build the benchmarks" ${PROJECT_IS_TOP_LEVEL} FURLONG_BUILD_NODE OFF)
 cmake_dependent_option(FURLONG_BUILD_SCENARIO_TOOLS "Build the programs that scripts/run-scenario starts"
                        ${PROJECT_IS_TOP_LEVEL} FURLONG_BUILD_NODE OFF)
+option(FURLONG_INSTALL "Generate the install and package targets" ${PROJECT_IS_TOP_LEVEL})
 set(FURLONG_SANITIZERS "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
 
 include(cmake/component.cmake)
@@ -32,3 +33,7 @@ foreach(directory IN LISTS furlong_directories)
     add_subdirectory(${directory})
   endif()
 endforeach()
+
+if(FURLONG_INSTALL)
+  include(cmake/install.cmake)
+endif()

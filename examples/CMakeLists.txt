@@ -1,0 +1,18 @@
+# Builds inside Furlong's tree, or by itself against an installed Furlong.
+cmake_minimum_required(VERSION 3.22)
+project(furlong_examples LANGUAGES C CXX)
+
+if(NOT TARGET furlong::client)
+  find_package(furlong 0.1 REQUIRED COMPONENTS client c OPTIONAL_COMPONENTS publisher)
+endif()
+
+add_executable(strategy strategy.cpp)
+target_link_libraries(strategy PRIVATE furlong::client)
+
+add_executable(reader reader.c)
+target_link_libraries(reader PRIVATE furlong::c)
+
+if(TARGET furlong::publisher)
+  add_executable(feed_handler feed_handler.cpp)
+  target_link_libraries(feed_handler PRIVATE furlong::publisher)
+endif()
