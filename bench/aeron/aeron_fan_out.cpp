@@ -70,7 +70,8 @@ class AeronSystem {
       const std::string agent = host == 0 ? "AERON_SENDER" : "AERON_RECEIVER";
       variables.insert({{agent + "_IDLE_STRATEGY", "spin"},
                         {agent + "_CPU_AFFINITY", std::to_string(options_.get_network_cpu(host))},
-                        {agent + "_IO_VECTOR_CAPACITY", "16"},
+                        {"AERON_SENDER_IO_VECTOR_CAPACITY", "16"},
+                        {"AERON_RECEIVER_IO_VECTOR_CAPACITY", "16"},
                         {"AERON_NETWORK_PUBLICATION_MAX_MESSAGES_PER_SEND", "16"},
                         {"AERON_SOCKET_SO_RCVBUF", "2m"},
                         {"AERON_SOCKET_SO_SNDBUF", "2m"},
