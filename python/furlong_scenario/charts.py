@@ -73,7 +73,7 @@ def rasterize_status(readers: Sequence[Report], duration_ns: int) -> list[int]:
         changes = [
             (time_ns, STATUS_CLASSES.index(name)) for time_ns, name in reader["timeline"] if name in STATUS_CLASSES
         ]
-        changes.append((reader.get("end_ns", duration_ns), 0))
+        changes.append((reader["end_ns"], 0))
         for (start_ns, status), (end_ns, _) in zip(changes, changes[1:]):
             if end_ns > 0 and start_ns < duration_ns:
                 for pixel in range(get_pixel(start_ns, duration_ns), get_pixel(end_ns, duration_ns) + 1):

@@ -7,7 +7,7 @@ from typing import Any
 
 from .cluster import Cluster
 from .injector import FAILOVER_LIMIT_NS, FaultEvent
-from .system import ScenarioError
+from .system import ScenarioError, get_time_ns
 from .topology import get_max_age_ns
 
 Report = dict[str, Any]
@@ -110,6 +110,9 @@ def run_checker(cluster: Cluster, events: Sequence[FaultEvent]) -> Report:
     report: Report = json.loads(result_path.read_text())
     for crash in cluster.crashes:
         add_violation(report, "process_crash", crash)
+    end_times_ns = {item.name: item.end_ns for reader in cluster.readers for item in reader.incarnations}
+    for reader in report["readers"]:
+        reader["end_ns"] = (end_times_ns[reader["name"]] or get_time_ns()) - cluster.start_time_ns
     report["host_count"] = len(cluster.topology.hosts)
     report["reader_count"] = len(cluster.readers)
     report["duration_ns"] = cluster.trace.duration_ns

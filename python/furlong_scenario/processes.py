@@ -34,7 +34,7 @@ FEEDER_READY, FEEDER_FINISHED = 1, 3
 class Incarnation:
     name: str
     record_path: Path
-    start_ns: int
+    end_ns: int | None = None
     is_killed: bool = False
 
 
@@ -73,9 +73,7 @@ class Process:
             return
         number = len(self.incarnations)
         incarnation = Incarnation(
-            f"{self.name}#{number}" if number else self.name,
-            self.log_path.with_suffix(f".{number}.record"),
-            get_time_ns(),
+            f"{self.name}#{number}" if number else self.name, self.log_path.with_suffix(f".{number}.record")
         )
         self.incarnations.append(incarnation)
         with self.log_path.open("ab") as log:
@@ -93,6 +91,7 @@ class Process:
         asyncio.get_running_loop().remove_reader(descriptor)
         os.close(descriptor)
         exit_status = child.wait()
+        self.incarnations[-1].end_ns = get_time_ns()
         self._child = None
         self._words = None
         self._exit_event.set()

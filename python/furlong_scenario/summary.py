@@ -16,7 +16,8 @@ SUMMARY_KEYS = """
     max_fresh_age_ns max_age_ns late_fresh_fraction recovery_p50_ns recovery_max_ns blind_reader_seconds
     publisher_rate_ratio publisher_latency_ratio publisher_unpaced_rate_ratio
     distinct_lost_bytes repair_amplification socket_buffer_drop_count
-    epoch_count failover_max_ns feed_updates_lost receiver_max_resident_bytes violation_count
+    epoch_count failover_max_ns feed_updates_lost receiver_max_resident_bytes reader_max_memory_bytes
+    data_path_allocation_count violation_count
 """.split()
 HISTOGRAM_TITLES = {
     "local": "Latency on the publisher's host",
@@ -24,6 +25,7 @@ HISTOGRAM_TITLES = {
     "remote": "Latency on other hosts",
     "remote_burst": "Latency on other hosts, in bursts",
     "publisher": "Scheduled time to the publisher's commit",
+    "feeder": "Scheduled time to the end of the feed's send",
     "noise_floor": "Delay in an empty spin loop",
     "recovery": "End of a fault to live",
 }
