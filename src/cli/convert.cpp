@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cli/commands.hpp"
-#include "cli/feed_options.hpp"
+#include "cli/duration_option.hpp"
 #include "cli/stop_signal.hpp"
 #include "feed/binary_file.hpp"
 #include "feed/csv_file.hpp"
@@ -20,6 +20,7 @@ struct ConvertOptions {
   std::vector<std::string> paths;
   bool is_generated = false;
   bool should_overwrite = false;
+  std::int64_t refresh_cycle_ns = 0;
   FeedConfig feed;
 };
 
@@ -40,6 +41,7 @@ class InterruptibleTrace final : public Trace {
 
 FeedConfig get_input_config(const ConvertOptions& options) {
   FeedConfig feed = options.feed;
+  feed.refresh_cycle_ns = options.refresh_cycle_ns;
   if (options.paths.size() != (options.is_generated ? 1U : 2U)) {
     throw std::invalid_argument("convert takes INPUT OUTPUT, or --generate OUTPUT");
   }
@@ -70,6 +72,33 @@ void run_convert(const ConvertOptions& options) {
   fmt::print("wrote {} {} to {}\n", count, is_csv ? "rows" : "records", output_path);
 }
 
+void add_generator_options(CLI::App& command, GeneratorConfig& config) {
+  const auto add_number = [&](const std::string& name, auto& value, const std::string& help) {
+    command.add_option(name, value, help)
+        ->default_str(fmt::to_string(value))
+        ->check(CLI::NonNegativeNumber.description(""));
+  };
+  add_number("--seed", config.seed, "The same seed and options give the same feed");
+  add_number("--instrument-count", config.instrument_count, "Instruments defined at the opening");
+  add_duration_option(command, "--duration", config.duration_ns, "Length of the feed; 0: no limit");
+  add_number("--update-count", config.update_count, "Updates before any refresh is added; 0: no limit");
+  add_number("--rate", config.rate, "Updates per second outside the burst intervals");
+  add_number("--burst-rate", config.burst_rate, "Updates per second inside them; 0: no burst intervals");
+  add_duration_option(command, "--burst-period", config.burst_period_ns, "Time from one burst interval to the next");
+  add_duration_option(command, "--burst-duration", config.burst_duration_ns,
+                      "The last part of each period is the burst interval");
+  add_number("--burstiness", config.burstiness, "Random variation of the spacing, 0 to 0.9");
+  add_number("--updates-per-instant", config.updates_per_instant, "Consecutive updates with one scheduled time");
+  add_number("--zipf-exponent", config.zipf_exponent, "Skew of instrument popularity; 0: uniform");
+  add_duration_option(command, "--hot-set-period", config.hot_set_period_ns, "How often popularity moves; 0: never");
+  add_number("--dormant-fraction", config.dormant_fraction, "Instruments with only an opening quote");
+  add_number("--trade-fraction", config.trade_fraction, "Events that are a trade and a quote");
+  add_number("--halts-per-second", config.halts_per_second, "Trading halts");
+  add_duration_option(command, "--halt-duration", config.halt_duration_ns, "Length of each halt");
+  add_number("--listings-per-second", config.listings_per_second, "Mid-day definitions");
+  add_number("--max-listing-count", config.max_listing_count, "Limit of mid-day definitions");
+}
+
 }  // namespace
 
 void add_convert_command(CLI::App& app) {
@@ -84,12 +113,9 @@ void add_convert_command(CLI::App& app) {
   CLI::Option* const generate = command.add_flag("--generate", options->is_generated, "Take the generator as input");
   command.add_flag("--overwrite", options->should_overwrite, "Replace an existing OUTPUT");
   command.add_option("--speed", feed.speed, "Divide scheduled times by this factor");
-  add_duration_option(
-      command, "--replay-duration", [&feed](std::int64_t value_ns) { feed.replay_duration_ns = value_ns; },
-      "Scale scheduled times to this length");
-  add_duration_option(
-      command, "--refresh-cycle", [&feed](std::int64_t value_ns) { feed.refresh_cycle_ns = value_ns; },
-      "Restate every instrument once in this period");
+  add_duration_option(command, "--replay-duration", feed.replay_duration_ns, "Scale scheduled times to this length");
+  add_duration_option(command, "--refresh-cycle", options->refresh_cycle_ns,
+                      "Restate every instrument once in this period");
   const std::size_t common_count = command.get_options().size();
   add_generator_options(command, feed.generator);
   const std::vector<CLI::Option*> all_options = command.get_options();

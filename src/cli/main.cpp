@@ -17,6 +17,8 @@ void add_commands(CLI::App& app) {
   add_tail_command(app);
   add_top_command(app);
   add_metrics_command(app);
+  add_feed_command(app);
+  add_record_command(app);
   add_convert_command(app);
   add_doctor_command(app);
 }

@@ -6,8 +6,11 @@
 #include <stdexcept>
 
 #include "feed/binary_file.hpp"
+#include "feed/byte_stream.hpp"
 #include "feed/csv_file.hpp"
+#include "feed/dbn_file.hpp"
 #include "feed/generator.hpp"
+#include "feed/recording.hpp"
 #include "feed/refreshing_trace.hpp"
 #include "feed/udp_source.hpp"
 
@@ -55,6 +58,8 @@ MeasuredTrace make_generator(GeneratorConfig config, std::uint32_t max_instrumen
 
 std::unique_ptr<Trace> open_trace(const InputFile& file, std::uint32_t max_instruments) {
   if (file.starts_with(kBinaryFeedMagic)) return std::make_unique<BinaryFileTrace>(file, max_instruments);
+  if (file.starts_with(kRecordingMagic)) return open_recording_trace(file, max_instruments);
+  if (file.starts_with(kDbnMagic) || file.starts_with(kZstdMagic)) return open_dbn_trace(file, max_instruments);
   return open_csv_trace(file, max_instruments);
 }
 

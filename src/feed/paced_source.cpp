@@ -1,17 +1,10 @@
 #include "feed/paced_source.hpp"
 
 #include <algorithm>
-#include <chrono>
+
+#include "feed/wall_clock.hpp"
 
 namespace furlong {
-namespace {
-
-std::uint64_t get_wall_time_ns() noexcept {
-  const auto elapsed = std::chrono::system_clock::now().time_since_epoch();
-  return static_cast<std::uint64_t>(std::chrono::nanoseconds(elapsed).count());
-}
-
-}  // namespace
 
 PacedSource::PacedSource(std::unique_ptr<Trace> trace, const PacingOptions& options)
     : trace_(scale_trace(std::move(trace), options.speed)),
@@ -19,7 +12,7 @@ PacedSource::PacedSource(std::unique_ptr<Trace> trace, const PacingOptions& opti
       start_time_ns_(options.start_time_ns),
       is_started_(options.start_time_ns != 0),
       block_(2 * max_message_size_ + kReadSize) {
-  message_.session_id = options.session_id != 0 ? options.session_id : get_wall_time_ns();
+  message_.session_id = options.session_id != 0 ? options.session_id : static_cast<std::uint64_t>(get_wall_time_ns());
   read_more();
 }
 

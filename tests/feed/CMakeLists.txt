@@ -1,1 +1,5 @@
-furlong_add_test(feed furlong_feed)
+if(NOT FURLONG_BUILD_TESTS)
+  return()
+endif()
+furlong_add_test(feed furlong::feed ${FURLONG_ZSTD_LIBRARY})
+target_compile_definitions(feed_test PRIVATE FURLONG_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")

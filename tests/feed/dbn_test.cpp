@@ -1,0 +1,157 @@
+#include <fmt/format.h>
+
+#include "feed/csv_rows.hpp"
+#include "feed/dbn_builder.hpp"
+#include "feed/trace_helpers.hpp"
+
+namespace furlong {
+namespace {
+
+using testing::ElementsAre;
+using testing::Key;
+constexpr std::int64_t kTimeNs = DbnBuilder::kTimeNs;
+constexpr std::int64_t kDayNs = 86'400 * kSecondNs;
+
+Update clear_flags(Update update) {
+  update.flags = 0;
+  return update;
+}
+
+class DbnVersion : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Each, DbnVersion, testing::Values(1, 2, 3));
+
+TEST_P(DbnVersion, DecodesEachRecordType) {
+  DbnBuilder builder(GetParam(), {{"ESH1", 20201228, 20201229, "5482"}});
+  builder.add_book(5482, 'A', {9, 9}, {1, kNoPrice, 3, 0xFFFF'FFFF}, 0).add_book(5482, 'T', {5, 6}, {1, 2, 3, 4});
+  builder.add_record(0x20, 56, 1).add_definition(77, "MSFT").add_status(77, 9, 'N').add_status(77, 14, '~');
+  builder.add_book(77, 'M', {1, 1}, {1, 2, 3, 4}, 0x84)
+      .add_symbol_mapping(78, "IBM")
+      .add_trade(78, {-7, 8})
+      .add_trade(79, {1, 1});
+  const std::vector expected{make_definition(0, kTimeNs, make_symbol("ESH1")),
+                             clear_flags(make_quote(0, kTimeNs, {1, kNoPrice, 3, 0})),
+                             clear_flags(make_quote(0, kTimeNs, {1, 2, 3, 4})),
+                             make_trade(0, kTimeNs, {5, 6}),
+                             make_definition(1, kTimeNs, make_symbol("MSFT")),
+                             make_status(1, kTimeNs, TradingStatus::kHalted),
+                             make_quote(1, kTimeNs, {kNoPrice, kNoPrice, 0, 0}),
+                             make_definition(2, kTimeNs, make_symbol("IBM")),
+                             make_trade(2, kTimeNs, {-7, 8}),
+                             make_definition(3, kTimeNs, make_symbol("79")),
+                             make_trade(3, kTimeNs, {1, 1})};
+  EXPECT_EQ(decode_bytes(builder.get_bytes()).updates, expected);
+  EXPECT_EQ(decode_bytes(compress_zstd(builder.get_bytes())).updates, expected);
+}
+
+TEST_P(DbnVersion, RejectsEveryTruncationInsideARecordOrFrame) {
+  DbnBuilder builder(GetParam(), {{"A", 20201228, 20201229, "1"}});
+  const std::size_t metadata_size = builder.get_bytes().size();
+  const std::string plain = builder.add_trade(1, {1, 1}).get_bytes();
+  for (const std::string& bytes : {plain, compress_zstd(plain)}) {
+    for (std::size_t size = 4; size < bytes.size(); ++size) {
+      if (size == metadata_size) continue;
+      ASSERT_THAT([&] { decode_bytes(bytes.substr(0, size)); }, throws_error("truncated")) << size;
+    }
+  }
+}
+
+TEST(Dbn, FollowsASymbolWhoseIdChangesByDate) {
+  DbnBuilder builder(3,
+                     {{"A", 20201228, 20201229, "1"}, {"B", 20201229, 20201230, "1"}, {"A", 20201229, 20201230, "2"}});
+  builder.add_trade(1, {1, 1}).add_trade(1, {1, 10}, kTimeNs + kDayNs).add_trade(2, {1, 100}, kTimeNs + kDayNs);
+  const TraceBlock block = decode_bytes(builder.get_bytes());
+  EXPECT_EQ(compute_state(block.updates).at("A").volume, 101U);
+  EXPECT_EQ(compute_state(block.updates).at("B").volume, 10U);
+  EXPECT_EQ(block.times_ns.back(), kDayNs);
+}
+
+TEST(Dbn, NeverMergesTheBooksOfAParentSymbolOrOfTwoPublishers) {
+  DbnBuilder builder(3, {{"ES.FUT", 20201228, 20201229, "1"}, {"ES.FUT", 20201228, 20201229, "2"}}, 4);
+  builder.add_trade(1, {1, 1}).add_trade(2, {1, 1}).add_trade(2, {1, 1}).put_value(2, std::uint16_t{40});
+  EXPECT_THAT(compute_state(decode_bytes(builder.get_bytes()).updates), ElementsAre(Key("1"), Key("2"), Key("2@40")));
+}
+
+TEST(Dbn, ReadsRecordsAcrossFramesAndBuffers) {
+  DbnBuilder builder(2, {});
+  for (std::uint64_t index = 1; index <= 20'000; ++index) builder.add_trade(1, {1, index});
+  const std::string& bytes = builder.get_bytes();
+  const TraceBlock block = decode_bytes(compress_zstd(bytes.substr(0, 1001)) + compress_zstd(bytes.substr(1001)));
+  EXPECT_EQ(compute_state(block.updates).at("1").volume, 200'010'000U);
+}
+
+TEST(Dbn, NamesWhatItCannotUse) {
+  const auto expect_error = [](const std::string& bytes, const std::string& text) {
+    EXPECT_THAT([&] { decode_bytes(bytes, 1); }, throws_error(text));
+  };
+  expect_error(DbnBuilder(4, {}).get_bytes(), "DBN version 4 is not supported");
+  expect_error(compress_zstd("time_ns,symbol,kind\n"), "not a DBN file");
+  expect_error(DbnBuilder(3, {}).add_record(0xA0, 56, 1).get_bytes(), "it has rtype 0xa0");
+  expect_error(DbnBuilder(3, {}).add_record(0x01, 48, 1).get_bytes(), "byte 128: a record of rtype 0x01 has 48 bytes");
+  expect_error(DbnBuilder(3, {}).add_trade(1, {}).put_value(0, '\0').get_bytes(), "has 0 bytes");
+  expect_error(DbnBuilder(3, {}).add_trade(1, {}).add_trade(2, {}).get_bytes(), "max_instruments=1");
+}
+
+// Databento's own test files, which are not part of the repository.
+class DbnSample : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!std::filesystem::exists(kDirectory)) GTEST_SKIP() << "the sample files are absent: " << kDirectory;
+  }
+
+  static TraceBlock decode_file(const std::filesystem::path& path) {
+    return read_all(*open_trace(map_input_file(path), 100));
+  }
+
+  // The updates that the decoded values in expected/SCHEMA.csv stand for.
+  static TraceBlock read_expected(const std::string& schema) {
+    CsvRows rows(map_input_file(fmt::format("{}/expected/{}.csv", kDirectory, schema)));
+    const auto get_number = [&](std::size_t index) { return std::stoll(std::string(rows.get_field(index))); };
+    TraceBlock block;
+    std::int64_t first_time_ns = 0;
+    for (rows.read_row(); rows.read_row();) {
+      if (block.updates.empty()) {
+        first_time_ns = get_number(0);
+        block.append(0, make_definition(0, get_number(1), make_symbol("ESH1")));
+      }
+      const bool is_trade = rows.get_field(5) == "T";
+      if (schema != "trades") {
+        const Update quote = make_quote(0, get_number(1),
+                                        {get_number(13), get_number(14), static_cast<std::uint32_t>(get_number(15)),
+                                         static_cast<std::uint32_t>(get_number(16))});
+        block.append(get_number(0) - first_time_ns, is_trade ? clear_flags(quote) : quote);
+      }
+      if (is_trade)
+        block.append(get_number(0) - first_time_ns,
+                     make_trade(0, get_number(1), {get_number(8), static_cast<std::uint64_t>(get_number(9))}));
+    }
+    return block;
+  }
+
+  static constexpr const char* kDirectory = FURLONG_SOURCE_DIRECTORY "/../shared/data/dbn";
+};
+
+TEST_F(DbnSample, TicksEqualTheExpectedValuesInEveryVersion) {
+  for (const char* schema : {"mbp-1", "tbbo", "trades"}) {
+    const TraceBlock expected = read_expected(schema);
+    for (const char* suffix : {"dbn", "v1.dbn.zst", "v2.dbn.zst", "v3.dbn.zst"}) {
+      const TraceBlock actual = decode_file(fmt::format("{}/test_data.{}.{}", kDirectory, schema, suffix));
+      EXPECT_EQ(actual.updates, expected.updates) << schema << '.' << suffix;
+      EXPECT_EQ(actual.times_ns, expected.times_ns) << schema << '.' << suffix;
+    }
+  }
+}
+
+TEST_F(DbnSample, OtherSchemasAgreeBetweenVersions) {
+  for (const char* schema : {"definition", "status", "bbo-1s", "cmbp-1"}) {
+    const TraceBlock expected = decode_file(fmt::format("{}/test_data.{}.v3.dbn.zst", kDirectory, schema));
+    EXPECT_FALSE(expected.updates.empty());
+    EXPECT_EQ(decode_file(fmt::format("{}/test_data.{}.v2.dbn.zst", kDirectory, schema)).updates, expected.updates)
+        << schema;
+  }
+  EXPECT_THAT(compute_state(decode_file(fmt::format("{}/test_data.definition.v1.dbn.zst", kDirectory)).updates),
+              ElementsAre(Key("MSFT")));
+  EXPECT_THAT([] { decode_file(fmt::format("{}/test_data.mbp-1.v4.dbn.zst", kDirectory)); }, throws_error("version 4"));
+}
+
+}  // namespace
+}  // namespace furlong
