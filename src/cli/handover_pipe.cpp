@@ -31,7 +31,8 @@ void HandoverPipe::send_request(const ClusterConfig& cluster, const HostConfig& 
   const std::string path = get_stream_path(host.directory, cluster.stream, ".handover");
   const FileDescriptor descriptor(open(path.c_str(), O_WRONLY | kOpenFlags));
   struct stat status {};
-  if (fstat(descriptor.get(), &status) != 0 || !S_ISFIFO(status.st_mode) || write(descriptor.get(), "h", 1) != 1) {
+  if (!descriptor.is_open() || fstat(descriptor.get(), &status) != 0 || !S_ISFIFO(status.st_mode) ||
+      write(descriptor.get(), "h", 1) != 1) {
     throw std::runtime_error("cannot write to the handover pipe: path=" + path +
                              "; run this command as the user of `furlong publisher`. A linked feed handler has no "
                              "pipe, and calls Publisher::request_handover instead");

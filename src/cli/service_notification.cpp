@@ -7,7 +7,6 @@
 #include <cstddef>
 #include <cstdlib>
 #include <cstring>
-#include <system_error>
 
 #include "furlong/clock.hpp"
 
@@ -50,10 +49,10 @@ NotificationSocket::NotificationSocket() : socket_(socket(AF_UNIX, SOCK_DGRAM | 
   sockaddr_un address{.sun_family = AF_UNIX};
   auto* generic_address = reinterpret_cast<sockaddr*>(&address);
   socklen_t length = sizeof address;
-  if (setsockopt(socket_.get(), SOL_SOCKET, SO_PASSCRED, &is_enabled, sizeof is_enabled) != 0 ||
+  if (!socket_.is_open() || setsockopt(socket_.get(), SOL_SOCKET, SO_PASSCRED, &is_enabled, sizeof is_enabled) != 0 ||
       bind(socket_.get(), generic_address, sizeof address.sun_family) != 0 ||
       getsockname(socket_.get(), generic_address, &length) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot create the notification socket");
+    throw_errno("cannot create the notification socket");
   }
   address_ = "@" + std::string(&address.sun_path[1], length - kPathOffset - 1);
 }

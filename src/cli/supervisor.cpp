@@ -13,7 +13,6 @@
 #include <csignal>
 #include <cstring>
 #include <filesystem>
-#include <system_error>
 
 #include "furlong/clock.hpp"
 #include "node/config_values.hpp"
@@ -36,7 +35,7 @@ FileDescriptor create_signal_descriptor() {
   if (hangup_action.sa_handler == SIG_IGN) sigdelset(&signals, SIGHUP);  // Under nohup.
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   const int descriptor = signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK);
-  if (descriptor < 0) throw std::system_error(errno, std::generic_category(), "cannot create a signalfd");
+  if (descriptor < 0) throw_errno("cannot create a signalfd");
   return FileDescriptor(descriptor);
 }
 

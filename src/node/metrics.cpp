@@ -43,6 +43,7 @@ class SampleSet {
   }
   std::vector<MetricFamily> release_families() {
     std::vector<MetricFamily> families;
+    families.reserve(families_.size());
     for (auto& [name, family] : families_) families.push_back(std::move(family));
     return families;
   }
@@ -158,24 +159,19 @@ std::optional<Endpoint> get_metrics_endpoint(const MetricsConfig& metrics, const
                   static_cast<std::uint16_t>(metrics.base_port + (role == Role::kRecovery ? 1 : 0))};
 }
 
-struct MetricsExporter::Server {
-  std::shared_ptr<StatisticsCollector> collector;
-  prometheus::Exposer exposer;
-};
-
-MetricsExporter::MetricsExporter(const Config& config, const HostConfig& host, Role role) {
+MetricsExporter::MetricsExporter(const Config& config, const HostConfig& host, Role role)
+    : collector_(std::make_shared<StatisticsCollector>(config.cluster, host, role)) {
   const auto endpoint = get_metrics_endpoint(config.metrics, host, role);
   if (!endpoint) throw std::runtime_error(fmt::format("{}: metrics.base_port = 0 disables metrics", config.path));
   try {
-    server_.reset(new Server{std::make_shared<StatisticsCollector>(config.cluster, host, role),
-                             prometheus::Exposer(format_endpoint(*endpoint))});
+    exposer_ = std::make_unique<prometheus::Exposer>(format_endpoint(*endpoint));
   } catch (const std::runtime_error&) {
     throw std::runtime_error(
         fmt::format("cannot serve metrics on endpoint={}: the port is in use or the address is not local; change "
                     "metrics.base_port or metrics.address",
                     format_endpoint(*endpoint)));
   }
-  server_->exposer.RegisterCollectable(server_->collector);
+  exposer_->RegisterCollectable(collector_);
 }
 
 MetricsExporter::~MetricsExporter() = default;

@@ -7,6 +7,11 @@
 #include "core/counters.hpp"
 #include "node/config.hpp"
 
+namespace prometheus {
+class Collectable;
+class Exposer;
+}  // namespace prometheus
+
 namespace furlong {
 
 // kPublisher or kReceiver.
@@ -29,8 +34,8 @@ class MetricsExporter {
   ~MetricsExporter();
 
  private:
-  struct Server;
-  std::unique_ptr<Server> server_;
+  std::shared_ptr<prometheus::Collectable> collector_;
+  std::unique_ptr<prometheus::Exposer> exposer_;
 };
 
 }  // namespace furlong

@@ -114,8 +114,8 @@ TEST(ConfigProperty, InvariantCheckDetectsPlantedViolation) {
 }
 
 TEST(ConfigProperty, FormattedDurationParsesToFourDigits) {
-  std::mt19937_64 random(1);
-  for (int index = 0; index < 10'000; ++index) {
+  for (std::uint64_t seed = 0; seed < 10'000; ++seed) {
+    std::mt19937_64 random(seed);
     const auto duration_ns = static_cast<std::int64_t>(random() >> (8 + random() % 56));
     const auto parsed_ns = parse_duration_ns(format_duration(duration_ns));
     ASSERT_TRUE(parsed_ns) << duration_ns;

@@ -1,0 +1,61 @@
+# docs/operations.md says what to do about each alert. The scrape job must be named "furlong".
+groups:
+  - name: furlong
+    rules:
+      - alert: FurlongReaderBlind
+        # The second term catches a reader that was blind only between two scrapes.
+        expr: furlong_reader_status == 2 or increase(furlong_blind_transitions_total[1m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Reader {{ $labels.reader }} on {{ $labels.host }} had no fresh prices for over a second"
+
+      - alert: FurlongReaderStalled
+        expr: furlong_poll_age_seconds{role="reader"} > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "Reader {{ $labels.reader }} on {{ $labels.host }} stopped polling"
+
+      - alert: FurlongDaemonDown
+        expr: up{job="furlong"} == 0 or furlong_process_id == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The daemon at {{ $labels.instance }} is not running"
+
+      - alert: FurlongDaemonRestarted
+        expr: changes(furlong_process_id[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.role }} of {{ $labels.host }} restarted"
+
+      - alert: FurlongNoActivePublisher
+        expr: group by (stream) (furlong_process_id) unless on (stream) furlong_is_active == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Stream {{ $labels.stream }} has no active publisher"
+
+      - alert: FurlongFailover
+        expr: increase(furlong_takeovers_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The publisher on {{ $labels.host }} started a new epoch of stream {{ $labels.stream }}"
+
+      - alert: FurlongNoStandby
+        expr: group by (stream) (furlong_is_active == 1) unless on (stream) furlong_is_standby_ready == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "No standby is ready to take over stream {{ $labels.stream }}"
+
+      - alert: FurlongFeedGap
+        expr: increase(furlong_feed_gaps_total[1m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The publisher on {{ $labels.host }} missed part of the upstream feed"
+
+      - alert: FurlongRepairBudgetExhausted
+        expr: increase(furlong_host_budget_exhaustions_total[1m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The recovery server on {{ $labels.host }} delayed repairs for {{ $labels.requesting_host }}"
