@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -65,6 +67,10 @@ struct ClusterConfig {
 
   [[nodiscard]] Endpoint get_endpoint(std::uint32_t address, Port port) const noexcept {
     return {address, static_cast<std::uint16_t>(base_port + static_cast<std::uint16_t>(port))};
+  }
+  // The window also holds what arrives during a snapshot's transfer, which takes longer for a larger table.
+  [[nodiscard]] std::uint64_t get_reorder_window_size() const noexcept {
+    return std::max<std::uint64_t>(reorder_window_updates, 2 * std::bit_ceil<std::uint64_t>(max_instruments));
   }
   [[nodiscard]] std::size_t get_max_datagram_size() const noexcept { return mtu - 28; }  // Less IPv4 and UDP headers.
 };

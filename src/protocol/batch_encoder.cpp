@@ -1,0 +1,73 @@
+#include "protocol/batch_encoder.hpp"
+
+#include "core/stream_name.hpp"
+
+namespace furlong {
+namespace {
+
+std::size_t get_max_datagram_count(std::size_t datagram_size) noexcept {
+  return std::min(kMaxDatagramsPerSend, kMaxBytesPerSend / datagram_size);
+}
+
+}  // namespace
+
+BatchEncoder::BatchEncoder(const ClusterConfig& config)
+    : updates_per_datagram_((config.get_max_datagram_size() - sizeof(DataHeader)) / sizeof(Update)),
+      entries_per_datagram_((config.get_max_datagram_size() - sizeof(ChunkHeader)) / sizeof(InstrumentState)),
+      data_datagram_size_(sizeof(DataHeader) + updates_per_datagram_ * sizeof(Update)),
+      chunk_datagram_size_(sizeof(ChunkHeader) + entries_per_datagram_ * sizeof(InstrumentState)),
+      max_data_batch_size_(get_max_datagram_count(data_datagram_size_) * data_datagram_size_),
+      data_header_{{.stream_id = get_stream_id(config.stream)}},
+      buffer_(kMaxBytesPerSend) {}
+
+std::size_t BatchEncoder::get_max_update_count() const noexcept {
+  return get_max_datagram_count(data_datagram_size_) * updates_per_datagram_;
+}
+
+std::size_t BatchEncoder::get_max_entry_count() const noexcept {
+  return get_max_datagram_count(chunk_datagram_size_) * entries_per_datagram_;
+}
+
+void BatchEncoder::begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address) noexcept {
+  data_header_.header.type = type;
+  data_header_.header.epoch = epoch;
+  data_header_.publisher_address = publisher_address;
+  size_ = 0;
+  datagram_end_ = 0;
+}
+
+void BatchEncoder::begin_datagram(std::uint64_t first_sequence, std::int64_t origin_time_ns) noexcept {
+  data_header_.first_sequence = first_sequence;
+  data_header_.origin_time_ns = origin_time_ns;
+  datagram_end_ = size_ + data_datagram_size_;
+  append_bytes(std::as_bytes(std::span(&data_header_, 1)));
+}
+
+void BatchEncoder::append_bytes(std::span<const std::byte> bytes) noexcept {
+  std::memcpy(buffer_.data() + size_, bytes.data(), bytes.size());
+  size_ += bytes.size();
+}
+
+DatagramBatch BatchEncoder::encode_chunks(const StreamPosition& position, std::span<const InstrumentState> entries,
+                                          const Range& ids) noexcept {
+  size_ = 0;
+  ChunkHeader chunk{
+      {.type = MessageType::kSnapshotChunk, .stream_id = data_header_.header.stream_id, .epoch = position.epoch},
+      position};
+  for (std::uint64_t first_id = ids.begin; first_id < ids.end; first_id += entries_per_datagram_) {
+    chunk.first_instrument_id = first_id;
+    append_bytes(std::as_bytes(std::span(&chunk, 1)));
+    append_bytes(std::as_bytes(entries.subspan(first_id, std::min(entries_per_datagram_, ids.end - first_id))));
+  }
+  return finish(chunk_datagram_size_);
+}
+
+DatagramBatch BatchEncoder::finish(std::size_t datagram_size) noexcept {
+  const std::span<std::byte> bytes = std::span(buffer_).first(size_);
+  for (std::size_t offset = 0; offset < size_; offset += datagram_size) {
+    write_checksum(bytes.subspan(offset, std::min(datagram_size, size_ - offset)));
+  }
+  return {bytes, datagram_size};
+}
+
+}  // namespace furlong

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "protocol/cluster_config.hpp"
+#include "protocol/wire.hpp"
+
+namespace furlong {
+
+// Builds the datagrams of one send call. A result is valid until the next begin_data or encode_ call.
+class BatchEncoder {
+ public:
+  explicit BatchEncoder(const ClusterConfig& config);
+
+  void begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address = 0) noexcept;
+  // Updates must have consecutive sequences, and there must be room.
+  void add_update(const Record& record) noexcept {
+    if (size_ == datagram_end_) begin_datagram(record.sequence, record.origin_time_ns);
+    Update update = record.update;
+    update.reserved = static_cast<std::uint16_t>(std::clamp<std::int64_t>(
+        (record.origin_time_ns - data_header_.origin_time_ns) >> DataHeader::kOriginUnitBits, 0, 0xFFFF));
+    std::memcpy(buffer_.data() + size_, &update, sizeof(update));
+    size_ += sizeof(update);
+  }
+  // Instead of any update.
+  void add_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept {
+    begin_datagram(next_sequence, origin_time_ns);
+  }
+  [[nodiscard]] bool is_empty() const noexcept { return size_ == 0; }
+  [[nodiscard]] bool is_full() const noexcept { return size_ == max_data_batch_size_; }
+  [[nodiscard]] DatagramBatch finish_data() noexcept { return finish(data_datagram_size_); }
+
+  // `ids` has at most get_max_entry_count() ids, all below entries.size().
+  [[nodiscard]] DatagramBatch encode_chunks(const StreamPosition& position, std::span<const InstrumentState> entries,
+                                            const Range& ids) noexcept;
+
+  [[nodiscard]] std::size_t get_updates_per_datagram() const noexcept { return updates_per_datagram_; }
+  [[nodiscard]] std::size_t get_entries_per_datagram() const noexcept { return entries_per_datagram_; }
+  [[nodiscard]] std::size_t get_max_update_count() const noexcept;
+  [[nodiscard]] std::size_t get_max_entry_count() const noexcept;
+
+ private:
+  void begin_datagram(std::uint64_t first_sequence, std::int64_t origin_time_ns) noexcept;
+  void append_bytes(std::span<const std::byte> bytes) noexcept;
+  [[nodiscard]] DatagramBatch finish(std::size_t datagram_size) noexcept;
+
+  std::size_t updates_per_datagram_;
+  std::size_t entries_per_datagram_;
+  std::size_t data_datagram_size_;
+  std::size_t chunk_datagram_size_;
+  std::size_t max_data_batch_size_;
+  DataHeader data_header_;
+  std::vector<std::byte> buffer_;
+  std::size_t size_ = 0;
+  std::size_t datagram_end_ = 0;
+};
+
+}  // namespace furlong

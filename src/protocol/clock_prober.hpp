@@ -1,0 +1,43 @@
+#pragma once
+
+#include "protocol/clock_estimator.hpp"
+#include "protocol/server_directory.hpp"
+
+namespace furlong {
+
+// Probes the recovery servers for the publisher's clock. The probes also fetch cookies, measure round trips, and tell
+// the servers which epoch this host follows.
+class ClockProber {
+ public:
+  ClockProber(const HostContext& context, ServerDirectory& servers) noexcept
+      : context_(context), servers_(servers), estimator_(context.config.clock_drift_ppm) {}
+
+  // Discards the bound, for another epoch or because it was wrong.
+  void reset() noexcept;
+  // Probes often for a while, because a first sample is rarely a tight one.
+  void accelerate() noexcept;
+
+  // needs_bound: readers are waiting for a bound, so ask every server if there is none.
+  void poll(const Epoch& epoch, bool needs_bound, std::int64_t now_ns) noexcept;
+  // Returns whether the reply was a sample for `epoch`.
+  bool on_reply(const StatusMessage& status, const Epoch& epoch, std::int64_t now_ns) noexcept;
+
+  [[nodiscard]] const ClockEstimator& get_estimator() const noexcept { return estimator_; }
+
+ private:
+  void send_probe(std::uint32_t host_index, Port port, const Epoch& epoch, std::int64_t now_ns) noexcept;
+  void probe_all(const Epoch& epoch, bool includes_root, std::int64_t now_ns) noexcept;
+  [[nodiscard]] std::uint64_t get_nonce() const noexcept {
+    return derive_secret(context_.random_seed, kMaxSequence + reset_count_);
+  }
+
+  HostContext context_;
+  ServerDirectory& servers_;
+  ClockEstimator estimator_;
+  std::uint64_t reset_count_ = 0;
+  std::uint64_t probe_count_ = 0;
+  std::int64_t interval_ns_ = kMillisecondNs;
+  std::int64_t next_probe_ns_ = kNoTimeNs;
+};
+
+}  // namespace furlong

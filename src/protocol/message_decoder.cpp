@@ -1,0 +1,145 @@
+#include "protocol/message_decoder.hpp"
+
+#include "core/stream_name.hpp"
+#include "furlong/feed_message.hpp"
+
+namespace furlong {
+namespace {
+
+bool is_valid_time(std::int64_t time_ns) noexcept {
+  return time_ns == kNoTimeNs || (time_ns > -kMaxTimeNs && time_ns < kMaxTimeNs);
+}
+
+bool is_valid_sequence(std::uint64_t sequence) noexcept { return sequence != 0 && sequence < kMaxSequence; }
+
+bool is_valid_status(const StatusMessage& status) noexcept {
+  return status.highest_epoch.counter < kMaxSequence && is_valid_sequence(status.next_sequence) &&
+         is_valid_time(status.origin_time_ns) && is_valid_time(status.probe_time_ns) &&
+         is_valid_time(status.publisher_time_ns) && status.bound_age_ns >= 0 && status.bound_age_ns < kMaxTimeNs &&
+         status.reason <= StatusReason::kSnapshotUnavailable;
+}
+
+bool is_valid_request(const RequestMessage& request) noexcept {
+  return request.range_count != 0 && request.range_count <= RequestMessage::kMaxRangeCount &&
+         std::ranges::all_of(std::span(request.ranges).first(request.range_count),
+                             [](const Range& range) { return !range.is_empty() && range.end <= kMaxSequence; });
+}
+
+}  // namespace
+
+MessageDecoder::MessageDecoder(const ClusterConfig& config, Counters& counters)
+    : config_(config), counters_(counters), stream_id_(get_stream_id(config.stream)) {
+  for (std::uint32_t index = 0; index < config.hosts.size(); ++index) {
+    addresses_.push_back({config.hosts[index].address, index});
+  }
+  std::ranges::sort(addresses_, {}, &HostAddress::address);
+}
+
+std::optional<Message> MessageDecoder::decode(std::span<const std::byte> datagram, const Endpoint& source) noexcept {
+  const auto drop = [&](Counter reason) {
+    counters_[reason].add();
+    return std::nullopt;
+  };
+  counters_[Counter::kDatagramsReceived].add();
+  if (datagram.size() < sizeof(WireHeader)) return drop(Counter::kDatagramsMalformed);
+  const auto header = read_unaligned<WireHeader>(datagram);
+  if (header.magic != kWireMagic || header.format_version != kWireFormatVersion || header.stream_id != stream_id_) {
+    return drop(Counter::kDatagramsForeign);
+  }
+  if (header.checksum != compute_checksum(datagram) || !is_well_formed(header, datagram)) {
+    return drop(Counter::kDatagramsMalformed);
+  }
+  const auto host = std::ranges::lower_bound(addresses_, source.address, {}, &HostAddress::address);
+  if (host == addresses_.end() || host->address != source.address ||
+      !is_permitted(header.type, config_.hosts[host->host_index], source)) {
+    return drop(Counter::kDatagramsUnconfigured);
+  }
+  return Message{header.type, header.epoch, host->host_index,
+                 source == config_.get_endpoint(source.address, Port::kRecovery), datagram};
+}
+
+bool MessageDecoder::is_permitted(MessageType type, const HostConfig& host, const Endpoint& source) const noexcept {
+  const auto is_from = [&](Port port) { return source == config_.get_endpoint(host.address, port); };
+  const bool is_live_source =
+      (host.is_publisher && is_from(Port::kSender)) || (host.is_relay && is_from(Port::kWriter));
+  const bool is_server = host.is_recovery && is_from(Port::kRecovery);
+  switch (type) {
+    case MessageType::kLive:
+      return is_live_source;
+    case MessageType::kRepair:
+    case MessageType::kSnapshotChunk:
+      return is_server;
+    case MessageType::kStatus:
+      return is_live_source || is_server;
+    case MessageType::kProbe:
+    case MessageType::kRepairRequest:
+    case MessageType::kSnapshotRequest:
+      return is_from(Port::kWriter);
+  }
+  return false;
+}
+
+bool MessageDecoder::is_well_formed(const WireHeader& header, std::span<const std::byte> datagram) const noexcept {
+  if (header.epoch.counter >= kMaxSequence) return false;
+  const bool has_epoch = header.epoch.counter != 0;
+  if (!has_epoch && header.epoch.incarnation != 0) return false;
+  switch (header.type) {
+    case MessageType::kLive:
+    case MessageType::kRepair:
+      return has_epoch && is_valid_data(datagram);
+    case MessageType::kSnapshotChunk:
+      return has_epoch && is_valid_chunk(datagram);
+    case MessageType::kProbe:
+      return datagram.size() == sizeof(ProbeMessage) &&
+             read_unaligned<ProbeMessage>(datagram).purpose <= ProbePurpose::kUnsubscribe &&
+             is_valid_time(read_unaligned<ProbeMessage>(datagram).send_time_ns);
+    case MessageType::kStatus:
+      return datagram.size() == sizeof(StatusMessage) && is_valid_status(read_unaligned<StatusMessage>(datagram));
+    case MessageType::kRepairRequest:
+    case MessageType::kSnapshotRequest:
+      return has_epoch && datagram.size() == sizeof(RequestMessage) &&
+             is_valid_request(read_unaligned<RequestMessage>(datagram));
+  }
+  return false;
+}
+
+bool MessageDecoder::is_valid_data(std::span<const std::byte> datagram) const noexcept {
+  if (datagram.size() < sizeof(DataHeader) || (datagram.size() - sizeof(DataHeader)) % sizeof(Update) != 0) {
+    return false;
+  }
+  const auto header = read_unaligned<DataHeader>(datagram);
+  if (!is_valid_sequence(header.first_sequence) || !is_valid_time(header.origin_time_ns)) return false;
+  for (std::size_t offset = sizeof(DataHeader); offset < datagram.size(); offset += sizeof(Update)) {
+    const auto update = read_unaligned<Update>(datagram, offset);
+    if (update.instrument_id >= config_.max_instruments) return false;
+    if (update.kind == UpdateKind::kQuote || update.kind == UpdateKind::kTrade) [[likely]]
+      continue;
+    if (update.kind != UpdateKind::kFeedGap &&
+        validate_update(update, config_.max_instruments) != PublishResult::kAccepted) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool MessageDecoder::is_valid_chunk(std::span<const std::byte> datagram) const noexcept {
+  if (datagram.size() <= sizeof(ChunkHeader) ||
+      (datagram.size() - sizeof(ChunkHeader)) % sizeof(InstrumentState) != 0) {
+    return false;
+  }
+  const auto chunk = read_unaligned<ChunkHeader>(datagram);
+  const StreamPosition& position = chunk.position;
+  if (position.epoch != chunk.header.epoch || !is_valid_sequence(position.next_sequence) ||
+      !is_valid_time(position.origin_time_ns) || position.feed_gap.sequence >= position.next_sequence ||
+      position.instrument_count > config_.max_instruments || chunk.first_instrument_id >= config_.max_instruments ||
+      get_chunk_range(datagram).end > get_entry_range(position).end) {
+    return false;
+  }
+  for (std::size_t offset = sizeof(ChunkHeader); offset < datagram.size(); offset += sizeof(InstrumentState)) {
+    const auto entry = read_unaligned<InstrumentState>(datagram, offset);
+    if (entry.sequence >= position.next_sequence || entry.status > TradingStatus::kClosed) return false;
+  }
+  return true;
+}
+
+}  // namespace furlong

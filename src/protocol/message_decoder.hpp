@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/counters.hpp"
+#include "protocol/cluster_config.hpp"
+#include "protocol/wire.hpp"
+
+namespace furlong {
+
+// The only way from bytes to a Message. It counts and drops whatever is corrupt, of another stream, or from a source
+// whose configured role may not send it, so the state machines can trust sizes, ids and ranges.
+class MessageDecoder {
+ public:
+  MessageDecoder(const ClusterConfig& config, Counters& counters);
+
+  [[nodiscard]] std::optional<Message> decode(std::span<const std::byte> datagram, const Endpoint& source) noexcept;
+
+  template <typename OnMessage>
+  void visit_messages(const DatagramBatch& batch, const Endpoint& source, OnMessage&& on_message) noexcept {
+    std::span<const std::byte> rest = batch.bytes;
+    do {
+      const std::size_t size = batch.datagram_size != 0 ? std::min(batch.datagram_size, rest.size()) : rest.size();
+      if (const std::optional<Message> message = decode(rest.first(size), source)) on_message(*message);
+      rest = rest.subspan(size);
+    } while (!rest.empty());
+  }
+
+ private:
+  struct HostAddress {
+    std::uint32_t address;
+    std::uint32_t host_index;
+  };
+
+  [[nodiscard]] bool is_permitted(MessageType type, const HostConfig& host, const Endpoint& source) const noexcept;
+  [[nodiscard]] bool is_well_formed(const WireHeader& header, std::span<const std::byte> datagram) const noexcept;
+  [[nodiscard]] bool is_valid_data(std::span<const std::byte> datagram) const noexcept;
+  [[nodiscard]] bool is_valid_chunk(std::span<const std::byte> datagram) const noexcept;
+
+  const ClusterConfig& config_;
+  Counters& counters_;
+  std::uint64_t stream_id_;
+  std::vector<HostAddress> addresses_;  // Sorted.
+};
+
+}  // namespace furlong

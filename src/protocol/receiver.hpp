@@ -1,0 +1,96 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/clock_prober.hpp"
+#include "protocol/message_decoder.hpp"
+#include "protocol/relay.hpp"
+#include "protocol/reorder_window.hpp"
+#include "protocol/requester.hpp"
+#include "segment/segment_writer.hpp"
+
+namespace furlong {
+
+// Follows the highest epoch from the network and writes it, in order, to the host's segment.
+//
+// Its transport is the Port::kWriter socket. Its input is that socket, Port::kLive and, with multicast, the repair
+// group. While is_recovering(), drain all three before each poll, so that it asks for nothing that it already has.
+// Otherwise the last two need a look only every few tens of microseconds.
+class Receiver {
+ public:
+  // Never goes below the (epoch, sequence) that `writer` found in the segment.
+  Receiver(const HostContext& context, SegmentWriter& writer);
+  Receiver(const Receiver&) = delete;
+  Receiver& operator=(const Receiver&) = delete;
+  ~Receiver() = default;
+
+  void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
+    on_datagrams(batch, source, now_ns, [](const Message&) {});
+  }
+  // Also passes each valid message to `on_message`, after handling it.
+  template <typename OnMessage>
+  void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns,
+                    OnMessage&& on_message) noexcept {
+    decoder_.visit_messages(batch, source, [&](const Message& message) {
+      handle_message(message, now_ns);
+      on_message(message);
+    });
+    finish_batch(batch, now_ns);
+  }
+  void poll(std::int64_t now_ns) noexcept;
+
+  // Leaves the current epoch for a higher one, or just fences the lower ones out until that one shows itself.
+  void follow(const Epoch& epoch) noexcept;
+
+  [[nodiscard]] const Epoch& get_epoch() const noexcept { return epoch_; }
+  // Whether the segment continues the followed epoch, as opposed to waiting for a snapshot.
+  [[nodiscard]] bool is_synchronized() const noexcept { return is_synchronized_; }
+  [[nodiscard]] bool is_recovering() const noexcept {
+    return is_synchronized_ ? writer_.get_state().next_sequence < highest_sequence_ : epoch_ != Epoch{};
+  }
+  // The host of the followed epoch's publisher, if known.
+  [[nodiscard]] std::optional<std::uint32_t> get_root() const noexcept { return servers_.get_root(); }
+  // When a repair or a snapshot chunk last added something.
+  [[nodiscard]] std::int64_t get_last_recovery_ns() const noexcept { return last_recovery_ns_; }
+
+ private:
+  void handle_message(const Message& message, std::int64_t now_ns) noexcept;
+  void on_live(const DataMessage& data, std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool store_updates(const DataMessage& data, std::int64_t now_ns) noexcept;
+  void on_chunk(const Message& message, std::int64_t now_ns) noexcept;
+  void on_status(const Message& message, std::int64_t now_ns) noexcept;
+  void on_refusal(const StatusMessage& status) noexcept;
+  void finish_batch(const DatagramBatch& batch, std::int64_t now_ns) noexcept;
+
+  void observe_range(const Range& range) noexcept;
+  void observe_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept;
+  void start_snapshot() noexcept;
+  [[nodiscard]] std::uint64_t get_minimum_snapshot_sequence() const noexcept;
+  void renew_clock_bound(std::int64_t now_ns) noexcept;
+  void write_in_order(std::int64_t now_ns) noexcept;
+
+  HostContext context_;
+  SegmentWriter& writer_;
+  MessageDecoder decoder_;
+  ServerDirectory servers_;
+  ClockProber prober_;
+  Requester requester_;
+  ReorderWindow window_;
+  SnapshotAssembler assembler_;
+  RelayLease relay_lease_;
+  std::optional<Relay> relay_;
+
+  Epoch epoch_;
+  bool is_synchronized_ = false;
+  bool is_clock_bound_changed_ = false;
+  bool has_live_data_ = false;          // In the current batch.
+  std::uint64_t highest_sequence_ = 0;  // Every sequence below it is known to exist. 0 if none was seen.
+  std::uint32_t publisher_address_ = 0;
+  // The newest heartbeat, which counts once everything before its sequence is written.
+  std::uint64_t heartbeat_sequence_ = 0;
+  std::int64_t heartbeat_origin_ns_ = kNoTimeNs;
+  std::int64_t last_live_ns_ = kNoTimeNs;
+  std::int64_t last_recovery_ns_ = kNoTimeNs;
+};
+
+}  // namespace furlong

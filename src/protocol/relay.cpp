@@ -1,0 +1,68 @@
+#include "protocol/relay.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::int64_t kLeaseNs = 250 * kMillisecondNs;
+constexpr std::int64_t kRenewalIntervalNs = 50 * kMillisecondNs;
+// Four times the interval at which a sender repeats its heartbeat.
+constexpr std::int64_t kMinSilenceNs = 20 * kMillisecondNs;
+
+}  // namespace
+
+void Relay::on_probe(const Message& message, std::int64_t now_ns) noexcept {
+  const auto probe = message.read<ProbeMessage>();
+  const std::uint64_t cookie = context_.get_cookie(message.host_index);
+  if (probe.cookie == cookie) {
+    lease_ends_ns_[message.host_index] = probe.purpose == ProbePurpose::kSubscribe ? now_ns + kLeaseNs : kNoTimeNs;
+  } else {
+    context_.send_message(message.host_index, Port::kWriter,
+                          StatusMessage{.cookie = cookie, .reason = StatusReason::kUnverified});
+  }
+}
+
+void Relay::forward(const DatagramBatch& batch, std::int64_t now_ns) noexcept {
+  for (std::uint32_t index = 0; index < lease_ends_ns_.size(); ++index) {
+    if (now_ns >= lease_ends_ns_[index]) continue;
+    // What a full buffer refuses is loss, which that host repairs. Waiting would delay all the others.
+    context_.counters[Counter::kRelayBytesSent].add(
+        context_.transport.send(context_.get_endpoint(index, Port::kLive), batch));
+  }
+}
+
+RelayLease::RelayLease(const HostContext& context) : context_(context) {
+  if (context.config.transport != TransportKind::kUnicast || context.get_host().is_relay) return;
+  for (std::uint32_t index = 0; index < context.config.hosts.size(); ++index) {
+    if (context.config.hosts[index].is_relay) relays_.push_back({index});
+  }
+  if (!relays_.empty()) current_index_ = context.host_index % relays_.size();
+}
+
+void RelayLease::on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept {
+  const auto relay = std::ranges::find(relays_, host_index, &Candidate::host_index);
+  if (relay != relays_.end() && std::exchange(relay->cookie, cookie) != cookie) next_renewal_ns_ = kNoTimeNs;
+}
+
+void RelayLease::poll(std::int64_t request_timeout_ns, std::int64_t now_ns) noexcept {
+  if (relays_.empty()) return;
+  if (last_activity_ns_ == kNoTimeNs) last_activity_ns_ = now_ns;
+  if (now_ns - last_activity_ns_ > std::max(kMinSilenceNs, 4 * request_timeout_ns)) {
+    if (relays_.size() > 1) {
+      send(ProbePurpose::kUnsubscribe);
+      current_index_ = (current_index_ + 1) % relays_.size();
+      context_.counters[Counter::kRelayFailovers].add();
+    }
+    last_activity_ns_ = now_ns;
+    next_renewal_ns_ = now_ns;
+  }
+  if (now_ns < next_renewal_ns_) return;
+  next_renewal_ns_ = now_ns + kRenewalIntervalNs;
+  send(ProbePurpose::kSubscribe);
+}
+
+void RelayLease::send(ProbePurpose purpose) noexcept {
+  const Candidate& relay = relays_[current_index_];
+  context_.send_message(relay.host_index, Port::kWriter, ProbeMessage{.cookie = relay.cookie, .purpose = purpose});
+}
+
+}  // namespace furlong

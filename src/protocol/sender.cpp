@@ -1,0 +1,124 @@
+#include "protocol/sender.hpp"
+
+#include "protocol/status_message.hpp"
+
+namespace furlong {
+namespace {
+
+// While the feed is silent, the last heartbeat is repeated with its old origin time. That makes nothing fresh, but
+// reveals tail loss and tells new hosts the epoch.
+constexpr std::int64_t kRepeatIntervalNs = 5 * kMillisecondNs;
+constexpr std::int64_t kHeadCheckIntervalNs = 200 * kMicrosecondNs;
+constexpr std::uint64_t kPrefetchDistance = 24;
+
+std::vector<Endpoint> get_destinations(const HostContext& context) {
+  const ClusterConfig& config = context.config;
+  if (config.hosts.size() == 1) return {};
+  if (config.transport == TransportKind::kMulticast) return {config.get_endpoint(config.live_group, Port::kLive)};
+  const bool has_relays = std::ranges::any_of(config.hosts, &HostConfig::is_relay);
+  std::vector<Endpoint> destinations;
+  for (std::uint32_t index = 0; index < config.hosts.size(); ++index) {
+    if (has_relays ? config.hosts[index].is_relay : index != context.host_index) {
+      destinations.push_back(context.get_endpoint(index, Port::kLive));
+    }
+  }
+  return destinations;
+}
+
+}  // namespace
+
+Sender::Sender(const HostContext& context, const SegmentView& view)
+    : context_(context),
+      view_(view),
+      decoder_(context.config, context.counters),
+      encoder_(context.config),
+      destinations_(get_destinations(context)) {}
+
+void Sender::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
+  decoder_.visit_messages(batch, source, [&](const Message& message) {
+    if (message.type == MessageType::kProbe)
+      answer_probe(context_, message, state_, describe_segment(state_, {}), now_ns);
+  });
+}
+
+bool Sender::poll(std::int64_t now_ns) noexcept {
+  if (destinations_.empty()) return false;  // A cluster of one host.
+  if (!state_ && now_ns >= next_head_check_ns_) {
+    next_head_check_ns_ = now_ns + kHeadCheckIntervalNs;
+    follow_head();
+  }
+  if (state_ && batch_.bytes.empty()) encode_batch(now_ns);
+  const bool has_batch = !batch_.bytes.empty();
+  if (has_batch) send_batch();
+  if (state_ && now_ns >= next_announcement_ns_) {
+    next_announcement_ns_ = now_ns + get_announcement_interval_ns(context_.config);
+    announce_to_publishers(context_, describe_segment(state_, {}), true);
+  }
+  return has_batch;
+}
+
+// Receivers see the skipped sequences as a hole, and repair it or take a snapshot.
+void Sender::follow_head() noexcept {
+  state_ = view_.read_head();
+  if (state_ && (state_->flags & kOriginFlag) == 0) state_.reset();
+  has_new_heartbeat_ = true;
+  next_announcement_ns_ = kNoTimeNs;
+}
+
+void Sender::encode_batch(std::int64_t now_ns) noexcept {
+  encoder_.begin_data(MessageType::kLive, state_->epoch, context_.get_host().address);
+  if (!read_ring()) {
+    state_.reset();
+    next_head_check_ns_ = kNoTimeNs;
+  } else if (encoder_.is_empty() && (has_new_heartbeat_ || now_ns >= next_repeat_ns_)) {
+    encoder_.add_heartbeat(state_->next_sequence, state_->origin_time_ns);
+    has_new_heartbeat_ = false;
+  }
+  if (encoder_.is_empty()) return;
+  batch_ = encoder_.finish_data();
+  next_repeat_ns_ = now_ns + kRepeatIntervalNs;
+}
+
+// False if the ring no longer continues this publisher's stream.
+bool Sender::read_ring() noexcept {
+  StreamState& state = *state_;
+  const std::uint64_t cursor = view_.load_cursor();
+  for (std::uint64_t position = state.ring_position;
+       position < std::min(cursor, state.ring_position + kPrefetchDistance); ++position) {
+    view_.prefetch_record(position);
+  }
+  Record record;
+  while (state.ring_position < cursor && !encoder_.is_full()) {
+    if (state.ring_position + kPrefetchDistance < cursor)
+      view_.prefetch_record(state.ring_position + kPrefetchDistance);
+    if (!view_.read_record(state.ring_position, record)) {
+      context_.counters[Counter::kSenderJumps].add();
+      return false;
+    }
+    state.advance(record);
+    has_new_heartbeat_ = is_control(record.update.kind);
+    if (!has_new_heartbeat_) [[likely]] {
+      encoder_.add_update(record);
+    } else if (record.update.kind == kInterruptRecord || (state.flags & kOriginFlag) == 0) {
+      return false;
+    } else if (record.update.kind == kFlagsRecord) {
+      next_announcement_ns_ = kNoTimeNs;
+    }
+  }
+  return true;
+}
+
+void Sender::send_batch() noexcept {
+  for (; destination_index_ < destinations_.size(); ++destination_index_) {
+    const std::size_t size = context_.transport.send(destinations_[destination_index_],
+                                                     {batch_.bytes.subspan(sent_size_), batch_.datagram_size});
+    context_.counters[Counter::kLiveBytesSent].add(size);
+    sent_size_ += size;
+    if (sent_size_ < batch_.bytes.size()) return;
+    sent_size_ = 0;
+  }
+  destination_index_ = 0;
+  batch_ = {};
+}
+
+}  // namespace furlong

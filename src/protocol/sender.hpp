@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/batch_encoder.hpp"
+#include "protocol/host_context.hpp"
+#include "protocol/message_decoder.hpp"
+#include "segment/segment_view.hpp"
+
+namespace furlong {
+
+// Sends the live stream while its host's writer is the active publisher. It is one more reader of the ring and shares
+// nothing else with the publishing thread. Whatever was committed during one send call goes into the next, so batches
+// grow with the load and no timer delays an update.
+//
+// Its transport and its only input is the Port::kSender socket. That gets clock probes only while no recovery server
+// can answer them, so reading it every few hundred microseconds is enough.
+class Sender {
+ public:
+  Sender(const HostContext& context, const SegmentView& view);
+
+  void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept;
+  // Sends at most one batch. Returns whether it did any work.
+  bool poll(std::int64_t now_ns) noexcept;
+
+  // While false, the thread may sleep between polls.
+  [[nodiscard]] bool is_active() const noexcept { return state_.has_value(); }
+  // True if everything committed was handed to the transport.
+  [[nodiscard]] bool is_drained() const noexcept {
+    return !state_ || (batch_.bytes.empty() && state_->ring_position == view_.load_cursor());
+  }
+
+ private:
+  void follow_head() noexcept;
+  void encode_batch(std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool read_ring() noexcept;
+  void send_batch() noexcept;
+
+  HostContext context_;
+  SegmentView view_;
+  MessageDecoder decoder_;
+  BatchEncoder encoder_;
+  std::vector<Endpoint> destinations_;
+  std::optional<StreamState> state_;
+
+  DatagramBatch batch_;  // Not empty while a full socket buffer holds it up.
+  std::size_t destination_index_ = 0;
+  std::size_t sent_size_ = 0;
+
+  bool has_new_heartbeat_ = false;
+  std::int64_t next_head_check_ns_ = kNoTimeNs;
+  std::int64_t next_repeat_ns_ = kNoTimeNs;
+  std::int64_t next_announcement_ns_ = kNoTimeNs;
+};
+
+}  // namespace furlong

@@ -1,0 +1,52 @@
+#include "protocol/state_table.hpp"
+
+namespace furlong {
+
+void StateTable::reset(std::uint64_t feed_session_id) noexcept {
+  state_ = {{.feed_session_id = feed_session_id}};
+  entries_.front() = {};
+}
+
+bool StateTable::copy_from(const SegmentView& view) noexcept {
+  if (view.get_geometry().max_instruments > entries_.size()) return false;
+  const std::optional<StreamState> state = view.copy_table(*this);
+  if (state) state_ = *state;
+  return state.has_value();
+}
+
+bool StateTable::begin(const StreamState& checkpoint) noexcept {
+  state_ = checkpoint;
+  entries_.front() = {};
+  return true;
+}
+
+bool StateTable::on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept {
+  const std::uint32_t instrument_id = record.update.instrument_id;
+  if (record.update.kind == UpdateKind::kDefinition) {
+    while (state_.instrument_count <= instrument_id) entries_[state_.instrument_count++] = {};
+  }
+  if (instrument_id < state_.instrument_count && entries_[instrument_id].sequence < record.sequence) {
+    detail::apply_update(entries_[instrument_id], record.update, record.sequence, feed_gap);
+  }
+  return true;
+}
+
+void StateTable::apply(const Update& update) noexcept {
+  const Record record{update, state_.next_sequence, kNoTimeNs};
+  if (update.kind != UpdateKind::kFeedGap) on_update(record, state_.feed_gap);
+  state_.advance(record);
+}
+
+void StateTable::rebase(const Epoch& epoch, std::uint64_t first_sequence) noexcept {
+  for (InstrumentState& entry : std::span(entries_).first(state_.instrument_count)) {
+    entry.valid_fields = detail::get_valid_fields(entry, state_.feed_gap);
+    entry.sequence = 0;
+  }
+  state_.feed_sequence_offset = state_.get_feed_position().next_sequence - first_sequence;
+  state_.epoch = epoch;
+  state_.next_sequence = first_sequence;
+  state_.origin_time_ns = kNoTimeNs;  // The content has no known age until the feed speaks again.
+  state_.feed_gap.sequence = 0;
+}
+
+}  // namespace furlong

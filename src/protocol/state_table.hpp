@@ -1,0 +1,44 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "segment/segment_view.hpp"
+
+namespace furlong {
+
+// A whole table in private memory: a recovery server's snapshot, or a standby's own view of the feed.
+class StateTable {
+ public:
+  explicit StateTable(std::uint32_t max_instruments) : entries_(max_instruments) {}
+
+  [[nodiscard]] const StreamPosition& get_position() const noexcept { return state_; }
+  [[nodiscard]] std::span<const InstrumentState> get_entries() const noexcept {
+    return std::span(entries_).first(state_.instrument_count);
+  }
+  // With one undefined entry if the table is empty.
+  [[nodiscard]] std::span<const InstrumentState> get_wire_entries() const noexcept {
+    return std::span(entries_).first(std::max<std::uint64_t>(state_.instrument_count, 1));
+  }
+
+  // The start of a feed session.
+  void reset(std::uint64_t feed_session_id) noexcept;
+  // False if the segment has no table or the copy raced with its writer. The content is then garbage.
+  [[nodiscard]] bool copy_from(const SegmentView& view) noexcept;
+  // Gives `update` the next sequence.
+  void apply(const Update& update) noexcept;
+  // Keeps the content and the feed position, as the state before the first update of `epoch`.
+  void rebase(const Epoch& epoch, std::uint64_t first_sequence) noexcept;
+
+ private:
+  friend class SegmentView;  // The sink of SegmentView::copy_table:
+  bool begin(const StreamState& checkpoint) noexcept;
+  static bool needs_entry(std::uint32_t /*instrument_id*/) noexcept { return true; }
+  void on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept { entries_[instrument_id] = entry; }
+  bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
+
+  StreamState state_;
+  std::vector<InstrumentState> entries_;
+};
+
+}  // namespace furlong

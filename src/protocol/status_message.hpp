@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/host_context.hpp"
+
+namespace furlong {
+
+// Describes a segment. `head` is empty if it has no table.
+[[nodiscard]] StatusMessage describe_segment(const std::optional<StreamState>& head,
+                                             const Epoch& highest_epoch) noexcept;
+
+// Makes `status`, which describes `head`, the answer to `probe` and sends it.
+void answer_probe(const HostContext& context, const Message& probe, const std::optional<StreamState>& head,
+                  StatusMessage status, std::int64_t now_ns) noexcept;
+
+// Sends `status` to the writer of every publisher host, except this host's if is_own_host_skipped.
+void announce_to_publishers(const HostContext& context, const StatusMessage& status, bool is_own_host_skipped) noexcept;
+
+[[nodiscard]] inline std::int64_t get_announcement_interval_ns(const ClusterConfig& config) noexcept {
+  return std::min(config.takeover_timeout_ns / 5, 20 * kMillisecondNs);
+}
+
+}  // namespace furlong

@@ -1,0 +1,23 @@
+#include "protocol/wire.hpp"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace furlong {
+
+std::uint32_t compute_checksum(std::span<const std::byte> datagram) noexcept {
+  const std::span<const std::byte> body = datagram.subspan(offsetof(WireHeader, stream_id));
+  return static_cast<std::uint32_t>(XXH3_64bits(body.data(), body.size())) ^ read_unaligned<std::uint32_t>(datagram);
+}
+
+void write_checksum(std::span<std::byte> datagram) noexcept {
+  const std::uint32_t checksum = compute_checksum(datagram);
+  std::memcpy(datagram.data() + offsetof(WireHeader, checksum), &checksum, sizeof(checksum));
+}
+
+std::uint64_t derive_secret(std::uint64_t seed, std::uint64_t index) noexcept {
+  const std::array<std::uint64_t, 3> input{seed, index, ~seed};
+  return XXH3_64bits(input.data(), sizeof(input));
+}
+
+}  // namespace furlong

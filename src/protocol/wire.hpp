@@ -1,0 +1,178 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <cstring>
+#include <span>
+
+#include "furlong/instrument_state.hpp"
+#include "protocol/range_set.hpp"
+#include "segment/stream_state.hpp"
+
+// The datagrams, as little-endian structs without padding. docs/wire-format.md is the contract.
+namespace furlong {
+
+inline constexpr std::uint16_t kWireMagic = 0x4C46;  // "FL"
+inline constexpr std::uint8_t kWireFormatVersion = 1;
+
+// Sequences, epoch counters and the magnitudes of times are below this, so that their sums do not overflow.
+inline constexpr std::uint64_t kMaxSequence = std::uint64_t{1} << 62U;
+inline constexpr std::int64_t kMaxTimeNs = std::int64_t{1} << 60U;
+
+enum class MessageType : std::uint8_t {
+  kLive = 1,
+  kRepair,
+  kSnapshotChunk,
+  kProbe,
+  kStatus,
+  kRepairRequest,
+  kSnapshotRequest,
+};
+
+struct WireHeader {
+  std::uint16_t magic = kWireMagic;
+  std::uint8_t format_version = kWireFormatVersion;
+  MessageType type{};
+  std::uint32_t checksum = 0;
+  std::uint64_t stream_id = 0;
+  Epoch epoch;
+};
+
+// kLive and kRepair. Updates with consecutive sequences follow; without any it is a heartbeat. The `reserved` field of
+// each update holds its origin time after origin_time_ns, rounded down, which can only make it older.
+struct DataHeader {
+  static constexpr unsigned kOriginUnitBits = 6;
+
+  WireHeader header;
+  std::uint64_t first_sequence = 0;
+  std::int64_t origin_time_ns = 0;
+  std::uint32_t publisher_address = 0;  // In kLive.
+  std::uint32_t reserved = 0;
+};
+
+// kSnapshotChunk. At least one InstrumentState follows, so an empty table is sent as one undefined entry.
+struct ChunkHeader {
+  WireHeader header;
+  StreamPosition position;
+  std::uint64_t first_instrument_id = 0;
+};
+
+[[nodiscard]] inline Range get_entry_range(const StreamPosition& position) noexcept {
+  return {0, std::max<std::uint64_t>(position.instrument_count, 1)};
+}
+
+enum class ProbePurpose : std::uint8_t { kClock, kSubscribe, kUnsubscribe };
+
+// Its epoch is the one that the host follows. It is as long as its answer, so it amplifies nothing.
+struct ProbeMessage {
+  WireHeader header{.type = MessageType::kProbe};
+  std::uint64_t nonce = 0;
+  std::int64_t send_time_ns = 0;
+  std::uint64_t cookie = 0;  // For a relay.
+  ProbePurpose purpose = ProbePurpose::kClock;
+  std::array<std::uint8_t, 87> padding{};
+};
+
+enum class StatusReason : std::uint8_t {
+  kAnnouncement,
+  kProbeReply,
+  kUnverified,           // The request lacked the cookie that this message carries.
+  kPending,              // The server does not have the data yet.
+  kRepairUnavailable,    // Some requested sequence below `subject` is gone.
+  kSnapshotUnavailable,  // The snapshot whose next_sequence is `subject` is gone.
+};
+
+// What the sender's segment holds. Its epoch is zero if the segment has no table.
+struct StatusMessage {
+  WireHeader header{.type = MessageType::kStatus};
+  Epoch highest_epoch;  // Heard of from any host.
+  std::uint64_t next_sequence = 1;
+  std::int64_t origin_time_ns = kNoTimeNs;
+  FeedPosition feed_position;
+  std::uint64_t flags = 0;  // StreamState::flags.
+  std::uint64_t cookie = 0;
+  std::uint64_t subject = 0;
+  // For kProbeReply: the probe's values, an upper bound of the publisher's clock when the probe was sent, and how long
+  // ago the publisher's host last contributed to that bound.
+  std::uint64_t nonce = 0;
+  std::int64_t probe_time_ns = 0;
+  std::int64_t publisher_time_ns = kNoTimeNs;
+  std::int64_t bound_age_ns = 0;
+  StatusReason reason = StatusReason::kAnnouncement;
+  std::array<std::uint8_t, 7> padding{};
+};
+
+// kRepairRequest names sequences, and kSnapshotRequest instrument ids.
+struct RequestMessage {
+  static constexpr std::uint32_t kMaxRangeCount = 30;
+
+  WireHeader header;
+  std::uint64_t cookie = 0;
+  std::uint64_t snapshot_sequence = 0;  // The next_sequence of the snapshot being assembled, or 0 for any snapshot...
+  std::uint64_t minimum_sequence = 0;   // ...whose next_sequence is at least this.
+  std::uint32_t attempt = 0;            // 0 unless an earlier request for these ranges timed out.
+  std::uint32_t range_count = 0;
+  std::array<Range, kMaxRangeCount> ranges{};
+};
+
+static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 56 && sizeof(ChunkHeader) == 112);
+static_assert(sizeof(ProbeMessage) == 144 && sizeof(StatusMessage) == 144 && sizeof(RequestMessage) == 544);
+
+// `datagram` has at least a WireHeader.
+[[nodiscard]] std::uint32_t compute_checksum(std::span<const std::byte> datagram) noexcept;
+void write_checksum(std::span<std::byte> datagram) noexcept;
+
+// A pseudorandom value for each (seed, index).
+[[nodiscard]] std::uint64_t derive_secret(std::uint64_t seed, std::uint64_t index) noexcept;
+
+// Datagrams have no alignment.
+template <typename Value>
+[[nodiscard]] inline Value read_unaligned(std::span<const std::byte> bytes, std::size_t offset = 0) noexcept {
+  Value value;
+  std::memcpy(&value, bytes.data() + offset, sizeof(value));
+  return value;
+}
+
+// A datagram that passed MessageDecoder.
+struct Message {
+  MessageType type{};
+  Epoch epoch;
+  std::uint32_t host_index = 0;
+  bool is_from_server = false;  // As opposed to a publisher's sender, a relay or a receiver.
+  std::span<const std::byte> bytes;
+
+  template <typename Body>
+  [[nodiscard]] Body read() const noexcept {
+    return read_unaligned<Body>(bytes);
+  }
+};
+
+class DataMessage {
+ public:
+  explicit DataMessage(std::span<const std::byte> bytes) noexcept
+      : bytes_(bytes), header_(read_unaligned<DataHeader>(bytes)) {}
+
+  [[nodiscard]] const DataHeader& get_header() const noexcept { return header_; }
+  [[nodiscard]] Range get_range() const noexcept {
+    return {header_.first_sequence, header_.first_sequence + (bytes_.size() - sizeof(DataHeader)) / sizeof(Update)};
+  }
+  // `sequence` is in get_range().
+  [[nodiscard]] Record get_record(std::uint64_t sequence) const noexcept {
+    auto update =
+        read_unaligned<Update>(bytes_, sizeof(DataHeader) + (sequence - header_.first_sequence) * sizeof(Update));
+    const std::int64_t delay_ns = std::int64_t{update.reserved} << DataHeader::kOriginUnitBits;
+    update.reserved = 0;
+    return {update, sequence, header_.origin_time_ns + delay_ns};
+  }
+
+ private:
+  std::span<const std::byte> bytes_;
+  DataHeader header_;
+};
+
+[[nodiscard]] inline Range get_chunk_range(std::span<const std::byte> bytes) noexcept {
+  const std::uint64_t begin = read_unaligned<ChunkHeader>(bytes).first_instrument_id;
+  return {begin, begin + (bytes.size() - sizeof(ChunkHeader)) / sizeof(InstrumentState)};
+}
+
+}  // namespace furlong
