@@ -1,2 +1,4 @@
 add_executable(feed_bench feed_bench.cpp)
 target_link_libraries(feed_bench PRIVATE furlong_feed)
+add_executable(live_feed_bench live_feed_bench.cpp)
+target_link_libraries(live_feed_bench PRIVATE furlong_feed)

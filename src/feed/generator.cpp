@@ -11,11 +11,10 @@ namespace {
 constexpr double kNever = std::numeric_limits<double>::infinity();
 constexpr double kMinOpeningRate = 2e6;
 constexpr Price kTick = kPriceScale / 100;
-constexpr std::uint64_t kLotSize = 100;
+constexpr std::uint32_t kLotSize = 100;
 constexpr std::int64_t kChunkSize = 16;                   // Updates with the same spacing.
 constexpr std::array<unsigned, 3> kBurstLevels{0, 4, 8};  // Spacing varies over 2^level chunks.
 constexpr std::size_t kMaxStepCount = 3;                  // The most updates that one step writes.
-constexpr std::uint32_t kListingShare = 256;              // One event in this many goes to a mid-day listing.
 
 // The output function of SplitMix64.
 constexpr std::uint64_t mix_bits(std::uint64_t value) noexcept {
@@ -39,11 +38,34 @@ const GeneratorConfig& get_validated(const GeneratorConfig& config) {
   return config;
 }
 
+// Updates are written field by field. Copying a temporary from make_quote would load 16 bytes from several pending
+// stores, which the processor cannot forward.
+void write_header(Update& update, std::uint32_t id, UpdateKind kind, std::uint8_t flags,
+                  std::int64_t time_ns) noexcept {
+  update.instrument_id = id;
+  update.kind = kind;
+  update.flags = flags;
+  update.reserved = 0;
+  update.source_time_ns = time_ns;
+}
+
 // Uses bits 0 to 13 of random_bits.
-Quote build_quote(std::int32_t bid_ticks, std::uint32_t random_bits) noexcept {
-  return {bid_ticks * kTick, (bid_ticks + 1 + Price{random_bits & 3U}) * kTick,
-          static_cast<std::uint32_t>((1 + (random_bits >> 2U & 63U)) * kLotSize),
-          static_cast<std::uint32_t>((1 + (random_bits >> 8U & 63U)) * kLotSize)};
+void write_quote(Update& update, std::uint32_t id, std::int64_t time_ns, std::int32_t bid_ticks,
+                 std::uint32_t random_bits) noexcept {
+  write_header(update, id, UpdateKind::kQuote, kEndOfEventFlag, time_ns);
+  update.quote.bid_price = bid_ticks * kTick;
+  update.quote.ask_price = (bid_ticks + 1 + Price{random_bits & 3U}) * kTick;
+  update.quote.bid_size = (1 + (random_bits >> 2U & 63U)) * kLotSize;
+  update.quote.ask_size = (1 + (random_bits >> 8U & 63U)) * kLotSize;
+}
+
+// The first update of an event. Uses bits 16 to 19 of random_bits.
+void write_trade(Update& update, std::uint32_t id, std::int64_t time_ns, std::int32_t ticks,
+                 std::uint32_t random_bits) noexcept {
+  write_header(update, id, UpdateKind::kTrade, 0, time_ns);
+  update.payload_words[0] = static_cast<std::uint64_t>(ticks * kTick);
+  update.payload_words[1] = (1 + (random_bits >> 16U & 15U)) * std::uint64_t{kLotSize};
+  update.payload_words[2] = 0;
 }
 
 std::size_t write_status(const TraceBuffer& buffer, double time_ns, std::uint32_t id, TradingStatus status) noexcept {
@@ -99,23 +121,22 @@ std::size_t Generator::read(const TraceBuffer& buffer) noexcept {
 // would be mispredicted. Members are copied to locals, which the stores into the buffer cannot alias.
 std::size_t Generator::generate_events(const TraceBuffer& buffer) noexcept {
   if (chunk_remaining_count_ <= 0) start_chunk();
+  if (event_index_ == events_.size()) draw_events();
   const auto trade_threshold = static_cast<std::uint32_t>(config_.trade_fraction * 4096);
   const std::size_t end = std::min(buffer.size() - 1, static_cast<std::size_t>(chunk_remaining_count_));
   const std::array<double, 2> steps_ns{spacing_ns_, 2 * spacing_ns_};
   const double next_timer_ns = next_timer_ns_;
   std::int64_t* const times_ns = buffer.times_ns.data();
   Update* const updates = buffer.updates.data();
-  std::uint64_t random_state = random_state_;
+  std::size_t event_index = event_index_;
   double time_ns = time_ns_;
   std::size_t count = 0;
-  while (count < end && time_ns < next_timer_ns) {
-    const std::uint64_t random_bits = draw_bits(random_state);
-    const auto event_bits = static_cast<std::uint32_t>(random_bits >> 32U);
-    const std::uint32_t rank = sampler_.sample_rank(static_cast<std::uint32_t>(random_bits));
-    std::uint32_t id = get_instrument_id(rank);
-    if (bid_ticks_[id] < 0 || random_bits % kListingShare == 0) [[unlikely]] {
-      id = find_tradable_id(rank, random_bits);
-    }
+  while (count < end && event_index != events_.size() && time_ns < next_timer_ns) {
+    const Event event = events_[event_index++];
+    const std::uint32_t event_bits = event.random_bits;
+    std::uint32_t id = event.instrument_id;
+    if (bid_ticks_[id] < 0) [[unlikely]]
+      id = find_tradable_id(event_bits);
     const std::int32_t old_ticks = bid_ticks_[id];
     const auto step =
         static_cast<std::int32_t>(event_bits >> 14U & 1U) - static_cast<std::int32_t>(event_bits >> 15U & 1U);
@@ -125,17 +146,33 @@ std::size_t Generator::generate_events(const TraceBuffer& buffer) noexcept {
     const auto time = static_cast<std::int64_t>(time_ns);
     const std::size_t trade_count = event_bits >> 20U < trade_threshold ? 1 : 0;
     times_ns[count] = time;
-    updates[count] = make_trade(id, time, {old_ticks * kTick, (1 + (event_bits >> 16U & 15U)) * kLotSize});
-    updates[count].flags = 0;
+    write_trade(updates[count], id, time, old_ticks, event_bits);
     count += trade_count;
     times_ns[count] = time;
-    updates[count++] = make_quote(id, time, build_quote(ticks, event_bits));
+    write_quote(updates[count++], id, time, ticks, event_bits);
     time_ns += steps_ns[trade_count];
   }
-  random_state_ = random_state;
+  event_index_ = event_index;
   time_ns_ = time_ns;
   chunk_remaining_count_ -= static_cast<std::int64_t>(count);
   return count;
+}
+
+// A separate pass, so that the price loads are prefetched and no load waits for the address of a price store.
+void Generator::draw_events() noexcept {
+  std::uint64_t random_state = random_state_;
+  for (Event& event : events_) {
+    const std::uint64_t random_bits = draw_bits(random_state);
+    event = {get_instrument_id(sampler_.sample_rank(static_cast<std::uint32_t>(random_bits))),
+             static_cast<std::uint32_t>(random_bits >> 32U)};
+    __builtin_prefetch(&bid_ticks_[event.instrument_id], 1);
+  }
+  random_state_ = random_state;
+  event_index_ = 0;
+  if (const std::uint32_t listing_count = defined_count_ - config_.instrument_count; listing_count != 0) {
+    events_.back().instrument_id =
+        config_.instrument_count + static_cast<std::uint32_t>(draw_bits(random_state_) % listing_count);
+  }
 }
 
 // Sets the spacing of the next chunk. At each level one half of an aligned run of chunks, chosen at random, is faster
@@ -198,7 +235,7 @@ std::size_t Generator::define_instrument(const TraceBuffer& buffer) noexcept {
   bid_ticks_[id] = static_cast<std::int32_t>(500 + (random_bits >> 32U) % 50'000);
   buffer.updates[0] = make_definition(id, time, get_generated_symbol(id));
   buffer.updates[1] = make_status(id, time, TradingStatus::kTrading);
-  buffer.updates[2] = make_quote(id, time, build_quote(bid_ticks_[id], static_cast<std::uint32_t>(random_bits)));
+  write_quote(buffer.updates[2], id, time, bid_ticks_[id], static_cast<std::uint32_t>(random_bits));
   std::fill_n(buffer.times_ns.begin(), kMaxStepCount, time);
   return kMaxStepCount;
 }
@@ -225,12 +262,9 @@ std::uint32_t Generator::get_instrument_id(std::uint32_t rank) const noexcept {
   return static_cast<std::uint32_t>(position * id_stride_ % config_.instrument_count);
 }
 
-// A mid-day listing, or the first instrument from `rank` on that is not halted.
-std::uint32_t Generator::find_tradable_id(std::uint32_t rank, std::uint64_t random_bits) const noexcept {
-  const std::uint32_t listing_count = defined_count_ - config_.instrument_count;
-  if (random_bits % kListingShare == 0 && listing_count != 0) {
-    return config_.instrument_count + static_cast<std::uint32_t>(mix_bits(random_bits) % listing_count);
-  }
+// Replaces a halted instrument with another one of a similar popularity.
+std::uint32_t Generator::find_tradable_id(std::uint32_t random_bits) const noexcept {
+  std::uint32_t rank = sampler_.sample_rank(static_cast<std::uint32_t>(mix_bits(random_bits)));
   while (bid_ticks_[get_instrument_id(rank)] < 0) rank = (rank + 1) % active_count_;
   return get_instrument_id(rank);
 }

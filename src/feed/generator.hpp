@@ -26,6 +26,10 @@ class Generator final : public Trace {
  private:
   static constexpr std::size_t kMaxHaltCount = 1024;
 
+  struct Event {
+    std::uint32_t instrument_id;
+    std::uint32_t random_bits;
+  };
   struct Halt {
     std::uint32_t instrument_id;
     double end_time_ns;
@@ -38,12 +42,13 @@ class Generator final : public Trace {
   std::size_t begin_halt(const TraceBuffer& buffer) noexcept;
   std::size_t end_halt(const TraceBuffer& buffer) noexcept;
 
+  void draw_events() noexcept;
   void change_rate() noexcept;
   void start_chunk() noexcept;
   void group_instants(const TraceBuffer& buffer) noexcept;
   [[nodiscard]] std::size_t limit_count(const TraceBuffer& buffer) noexcept;
   [[nodiscard]] std::uint32_t get_instrument_id(std::uint32_t rank) const noexcept;
-  [[nodiscard]] std::uint32_t find_tradable_id(std::uint32_t rank, std::uint64_t random_bits) const noexcept;
+  [[nodiscard]] std::uint32_t find_tradable_id(std::uint32_t random_bits) const noexcept;
 
   GeneratorConfig config_;
   std::uint32_t active_count_;  // Opening instruments that are not dormant.
@@ -53,6 +58,8 @@ class Generator final : public Trace {
   std::vector<std::int32_t> bid_ticks_;  // By id. Negated during a halt.
   std::uint32_t defined_count_ = 0;
   std::uint32_t rank_offset_ = 0;
+  std::array<Event, 128> events_{};  // Drawn ahead. The last goes to a mid-day listing, if there is one.
+  std::size_t event_index_ = events_.size();
 
   double time_ns_ = 0;
   double rate_;

@@ -35,18 +35,15 @@ std::size_t RefreshingTrace::read(const TraceBuffer& buffer) {
   std::size_t empty_refresh_count = 0;  // Ends an endless trace in which nothing is valid.
   while (buffer.size() - count >= kMaxRefreshUpdateCount && empty_refresh_count <= defined_ids_.size()) {
     if (begin_ == end_ && !is_input_finished_) {
-      begin_ = 0;
-      end_ = input_->read(block_.get_buffer());
-      is_input_finished_ = end_ == 0;
+      read_input();
     }
-    const auto defined_count = static_cast<double>(defined_ids_.size());
     if (is_input_finished_) {
       if (defined_ids_.empty() || (!is_endless_ && final_refresh_count_ == defined_ids_.size())) break;
       ++final_refresh_count_;
-    } else if (is_inside_event_ ||
-               (static_cast<double>(block_.times_ns[begin_]) - cycle_position_ns_) * defined_count < cycle_ns_) {
+    } else if (!is_refresh_due()) {
       last_time_ns_ = buffer.times_ns[count] = std::max(last_time_ns_, block_.times_ns[begin_]);
-      apply_input(buffer.updates[count++] = block_.updates[begin_++]);
+      buffer.updates[count++] = block_.updates[begin_];
+      apply_input(block_.updates[begin_++]);
       continue;
     }
     const std::size_t refresh_count = refresh_next_instrument(buffer.get_part(count, kMaxRefreshUpdateCount));
@@ -54,6 +51,23 @@ std::size_t RefreshingTrace::read(const TraceBuffer& buffer) {
     if (refresh_count == 0 && is_input_finished_) ++empty_refresh_count;
   }
   return count;
+}
+
+void RefreshingTrace::read_input() {
+  begin_ = 0;
+  end_ = input_->read(block_.get_buffer());
+  is_input_finished_ = end_ == 0;
+  for (const Update& update : std::span(block_.updates).first(end_)) {
+    if (update.kind != UpdateKind::kFeedGap) __builtin_prefetch(&states_[update.instrument_id], 1);
+  }
+}
+
+// An event ends at its flag or, for an input that does not set the flag, when time advances.
+bool RefreshingTrace::is_refresh_due() const noexcept {
+  const std::int64_t time_ns = block_.times_ns[begin_];
+  if ((static_cast<double>(time_ns) - cycle_position_ns_) * static_cast<double>(defined_ids_.size()) < cycle_ns_)
+    return false;
+  return !is_inside_event_ || time_ns > last_time_ns_;
 }
 
 void RefreshingTrace::apply_input(const Update& update) noexcept {

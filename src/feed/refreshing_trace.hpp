@@ -26,6 +26,8 @@ class RefreshingTrace final : public Trace {
   [[nodiscard]] std::size_t read(const TraceBuffer& buffer) override;
 
  private:
+  void read_input();
+  [[nodiscard]] bool is_refresh_due() const noexcept;
   void apply_input(const Update& update) noexcept;
   std::size_t refresh_next_instrument(const TraceBuffer& buffer) noexcept;
 

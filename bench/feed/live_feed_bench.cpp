@@ -1,0 +1,113 @@
+// Sends the generator as a live feed on two loopback lines for 3 s, and checks what each receiver gets:
+//   live_feed_bench RATE RECEIVER_COUNT unicast|multicast
+// Age is the time from an update's schedule to its reception. Apparent age counts from the message's arrival time.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <atomic>
+#include <exception>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "feed/feed_factory.hpp"
+#include "feed/feed_sender.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::uint32_t kFirstAddress = 0x7F00'4601;
+constexpr std::uint32_t kGroup = 0xEFFF'4664;
+constexpr std::int64_t kDurationNs = 3 * kSecondNs;
+
+std::uint64_t extend_digest(std::uint64_t digest, std::span<const Update> updates) {
+  for (const Update& update : updates) digest = digest * 31 + update.payload_words[0] + update.instrument_id;
+  return digest;
+}
+
+std::string format_percentiles(std::vector<std::int64_t>& values_ns) {
+  std::ranges::sort(values_ns);
+  const auto get_percentile_us = [&](std::size_t per_mille) {
+    return static_cast<double>(values_ns.at(values_ns.size() * per_mille / 1000)) / 1e3;
+  };
+  return fmt::format("p50 {:.1f} p90 {:.1f} p99 {:.1f} us", get_percentile_us(500), get_percentile_us(900),
+                     get_percentile_us(990));
+}
+
+struct Receiver {
+  std::unique_ptr<FeedSource> source;
+  std::uint64_t update_count = 0;
+  std::uint64_t digest = 0;
+  std::vector<std::int64_t> ages_ns;
+  std::vector<std::int64_t> apparent_ages_ns;
+
+  void receive_until(const std::stop_token& stop, std::int64_t start_time_ns) {
+    while (!stop.stop_requested()) {
+      const FeedMessage* message = source->poll(get_time_ns());
+      if (message == nullptr || message->updates.empty()) continue;
+      const std::int64_t now_ns = get_time_ns();
+      ages_ns.push_back(now_ns - start_time_ns - message->updates[message->updates.size() / 2].source_time_ns);
+      apparent_ages_ns.push_back(now_ns - message->arrival_time_ns);
+      digest = extend_digest(digest, message->updates);
+      update_count += message->updates.size();
+    }
+  }
+};
+
+bool run_benchmark(double rate, std::uint32_t receiver_count, bool is_multicast) {
+  ClusterConfig cluster{.stream = "live_feed_bench"};
+  for (std::uint32_t index = 1; index <= receiver_count; ++index) {
+    cluster.hosts.push_back({.address = kFirstAddress + index, .is_publisher = true});
+  }
+  const FeedConfig feed{.source = FeedSourceKind::kUdp,
+                        .generator = {.duration_ns = kDurationNs, .rate = rate},
+                        .refresh_cycle_ns = 0,
+                        .line_a = {is_multicast ? kGroup : 0, 24'710},
+                        .line_b = {is_multicast ? kGroup : 0, 24'711},
+                        .sender_addresses = {kFirstAddress}};
+  FeedSender sender(make_sender_options(feed, cluster));
+  const std::int64_t start_time_ns = get_time_ns() + 200 * kMillisecondNs;
+  PacedSource source(make_trace(feed, cluster.max_instruments, TraceUse::kReplay),
+                     {.start_time_ns = start_time_ns, .max_message_size = sender.get_batch_size()});
+  std::vector<Receiver> receivers(receiver_count);
+  std::vector<std::jthread> threads;
+  for (std::uint32_t index = 0; index < receiver_count; ++index) {
+    receivers[index].source = make_feed_source(feed, cluster, cluster.hosts[index]);
+    threads.emplace_back(
+        [&, index](const std::stop_token& stop) { receivers[index].receive_until(stop, start_time_ns); });
+  }
+
+  std::uint64_t digest = 0;
+  while (!source.is_finished()) {
+    const FeedMessage* message = source.poll(get_time_ns());
+    if (message == nullptr) continue;
+    sender.send(*message);
+    digest = extend_digest(digest, message->updates);
+  }
+  const std::uint64_t sent_count = source.get_next_sequence() - 1;
+  fmt::print("sent {:.1f}M updates/s\n",
+             static_cast<double>(sent_count) * 1e3 / static_cast<double>(get_time_ns() - start_time_ns));
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  threads.clear();
+  for (Receiver& receiver : receivers) {
+    fmt::print("lost {}; age {}; apparent age {}\n", sent_count - receiver.update_count,
+               format_percentiles(receiver.ages_ns), format_percentiles(receiver.apparent_ages_ns));
+  }
+  return std::ranges::all_of(receivers, [&](const Receiver& receiver) { return receiver.digest == digest; });
+}
+
+}  // namespace
+}  // namespace furlong
+
+int main(int argc, char** argv) try {
+  const std::vector<std::string> arguments(argv, argv + argc);
+  if (argc != 4) throw std::invalid_argument("usage: live_feed_bench RATE RECEIVER_COUNT unicast|multicast");
+  return furlong::run_benchmark(std::stod(arguments[1]), static_cast<std::uint32_t>(std::stoul(arguments[2])),
+                                arguments[3] == "multicast")
+             ? 0
+             : 1;
+} catch (const std::exception& error) {
+  std::fputs(fmt::format("{}\n", error.what()).c_str(), stderr);
+  return 1;
+}
