@@ -65,6 +65,13 @@ TEST(FeedSchedule, LoopsAndMarksBursts) {
   }
 }
 
+TEST(FeedSchedule, LoopsOnlyThePeriod) {
+  const std::vector records = make_bursty_records();
+  const FeedSchedule schedule(records, {.speed = 2, .duration_ns = 2 * kMillisecondNs, .period_ns = kMillisecondNs});
+  EXPECT_EQ(schedule.get_update_count(), 400);
+  EXPECT_EQ(schedule.get_offset_ns(301), 301 * kSpacingNs / 2);
+}
+
 TEST(FeedSchedule, ScalesTime) {
   const std::vector records = make_bursty_records();
   EXPECT_EQ(FeedSchedule(records, {.speed = 4}).get_offset_ns(100), 100 * kSpacingNs / 4);

@@ -27,6 +27,7 @@ void add_options(CLI::App& app, CommandOptions& options) {
   app.add_option("--feed", options.feed_path, "The binary feed file")->required();
   app.add_option("--speed", options.trace.speed, "Divides the file's times");
   app.add_option("--duration-ns", options.trace.duration_ns, "Cuts or loops the file to this length");
+  app.add_option("--period-ns", options.trace.period_ns, "Uses only this much of the file, before --speed applies");
   app.add_option("--burst-min-rate", options.trace.burst_min_rate, "Updates/s at which a 1 ms window is a burst");
   app.add_flag("--describe", options.should_describe, "Prints the trace's size, symbols and bursts as JSON, and exits");
   app.add_option("--record", options.record_path, "The record file to create");

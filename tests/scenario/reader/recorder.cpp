@@ -1,5 +1,7 @@
 #include "scenario/reader/recorder.hpp"
 
+#include <tuple>
+
 #include "scenario/reader/process_probes.hpp"
 
 namespace furlong::scenario {
@@ -109,23 +111,36 @@ EventTime Recorder::time_pending_deliveries() {
   update_count_ += pending_count_;
   pending_count_ = 0;
   freshness_.observe_next_update(pending.front().scheduled_time_ns);
-  const auto observe_freshness = [&](const PendingDelivery& delivery) {
-    // The callback ran between the end of the previous poll and now.
-    if (delivery.fresh_until_ns < last_poll_end_ns_ + clock_offset_ns_) return;
-    const std::int64_t fresh_until_ns = delivery.fresh_until_ns - clock_offset_ns_;
-    freshness_.observe_delivery(delivery.sequence, delivery.scheduled_time_ns, std::min(now_ns, fresh_until_ns),
-                                fresh_until_ns);
+  sample_freshness(pending.front(), now_ns);
+  // Scheduled times do not decrease. A reader with a backlog has one bucket for a whole batch, so the cost of the
+  // histogram does not limit the highest rate.
+  const auto get_bucket_key = [&](const PendingDelivery& delivery) {
+    return std::tuple(Histogram::get_bucket_index(now_ns - delivery.scheduled_time_ns),
+                      delivery.scheduled_time_ns & kBurstBit, now_ns - delivery.scheduled_time_ns > late_limit_ns_,
+                      now_ns + clock_offset_ns_ <= delivery.fresh_until_ns);
   };
-  observe_freshness(pending.front());
-  for (const PendingDelivery& delivery : pending) {
-    const std::int64_t latency_ns = now_ns - delivery.scheduled_time_ns;
-    header_.latencies[static_cast<std::size_t>(delivery.scheduled_time_ns & kBurstBit)].record(latency_ns);
-    if (latency_ns > late_limit_ns_) [[unlikely]] {
-      if (now_ns + clock_offset_ns_ <= delivery.fresh_until_ns) ++header_.late_fresh_count;
-      observe_freshness(delivery);
-    }
+  if (pending.size() == kMaxPendingCount && get_bucket_key(pending.front()) == get_bucket_key(pending.back())) {
+    record_latency(pending.front(), now_ns, pending.size());
+  } else {
+    for (const PendingDelivery& delivery : pending) record_latency(delivery, now_ns, 1);
   }
   return {now_ns, previous_poll_ns_};
+}
+
+inline void Recorder::record_latency(const PendingDelivery& delivery, std::int64_t now_ns, std::uint64_t count) noexcept {
+  const std::int64_t latency_ns = now_ns - delivery.scheduled_time_ns;
+  header_.latencies[static_cast<std::size_t>(delivery.scheduled_time_ns & kBurstBit)].record(latency_ns, count);
+  if (latency_ns <= late_limit_ns_) return;
+  if (now_ns + clock_offset_ns_ <= delivery.fresh_until_ns) header_.late_fresh_count += count;
+  sample_freshness(delivery, now_ns);
+}
+
+void Recorder::sample_freshness(const PendingDelivery& delivery, std::int64_t now_ns) noexcept {
+  // The callback ran between the end of the previous poll and now_ns.
+  if (delivery.fresh_until_ns < last_poll_end_ns_ + clock_offset_ns_) return;
+  const std::int64_t fresh_until_ns = delivery.fresh_until_ns - clock_offset_ns_;
+  freshness_.observe_delivery(delivery.sequence, delivery.scheduled_time_ns, std::min(now_ns, fresh_until_ns),
+                              fresh_until_ns);
 }
 
 void Recorder::store_open_checkpoint(const EventTime& time) {
@@ -171,12 +186,17 @@ void Recorder::append_state(StateRecord record, std::span<const InstrumentHandle
   const std::size_t bitmap_size = record.get_bitmap_size();
   state_tail_.assign(bitmap_size + record.handle_count, 0);
   for (const InstrumentHandle handle : changed_instruments) state_tail_.at(handle.index / 8) |= 1U << handle.index % 8;
+  std::uint8_t* const flags = state_tail_.data() + bitmap_size;
+  std::uint64_t digest = 0;
+  std::uint32_t incomplete_fields = 0;
   for (std::uint32_t index = 0; index < record.handle_count; ++index) {
     const InstrumentState state = subscriber_.get_last_state({index});
-    record.state_digest += hash_state(index, state, state.valid_fields);
-    state_tail_[bitmap_size + index] = state.valid_fields | (state.is_defined != 0 ? kIsDefinedFlag : 0);
-    if (state.valid_fields != get_complete_fields(state)) record.has_flag_list = 1;
+    digest += hash_state(index, state, state.valid_fields);
+    flags[index] = state.valid_fields | (state.is_defined != 0 ? kIsDefinedFlag : 0);
+    incomplete_fields |= state.valid_fields ^ get_complete_fields(state);
   }
+  record.state_digest = digest;
+  record.has_flag_list = incomplete_fields != 0 ? 1 : 0;
   if (record.has_flag_list == 0) state_tail_.resize(bitmap_size);
   records_.append(record, std::span<const std::uint8_t>(state_tail_));
 }

@@ -24,7 +24,7 @@ class Recorder {
   void finish();
 
   void on_update(const Update& update, const Delivery& delivery) {
-    if (delivery.sequence <= last_sequence_ || delivery.epoch != epoch_) [[unlikely]] {
+    if (delivery.sequence <= last_sequence_ || delivery.epoch.counter != epoch_.counter) [[unlikely]] {
       append_order_error(delivery);
     }
     last_sequence_ = delivery.sequence;
@@ -53,6 +53,8 @@ class Recorder {
   void end_batch(const Delivery& delivery);
   // Reads the clock and records the latency of the pending deliveries.
   EventTime time_pending_deliveries();
+  void record_latency(const PendingDelivery& delivery, std::int64_t now_ns, std::uint64_t count) noexcept;
+  void sample_freshness(const PendingDelivery& delivery, std::int64_t now_ns) noexcept;
   void store_open_checkpoint(const EventTime& time);
   void append_periodic_records(std::int64_t now_ns);
   void append_order_error(const Delivery& delivery);

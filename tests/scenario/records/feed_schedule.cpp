@@ -47,10 +47,16 @@ FeedSchedule::FeedSchedule(std::span<const FeedRecord> records, const TraceOptio
     throw std::runtime_error("speed must be positive and duration_ns must not be negative: speed=" +
                              std::to_string(options.speed) + " duration_ns=" + std::to_string(options.duration_ns));
   }
+  if (options.period_ns != 0) {
+    records_ = {records.begin(), std::ranges::lower_bound(records, options.period_ns, {}, &FeedRecord::time_ns)};
+    if (records_.empty()) throw_unsupported(0, "no record precedes period_ns=" + std::to_string(options.period_ns));
+  }
   scan_records(options.burst_min_rate);
-  const std::int64_t last_time_ns = scale_time_ns(records.back());
-  lap_duration_ns_ = last_time_ns + last_time_ns / std::ssize(records) + 1;
-  update_count_ = options.duration_ns == 0 ? records.size() : count_updates_before(options.duration_ns);
+  const std::int64_t last_time_ns = scale_time_ns(records_.back());
+  const std::int64_t end_time_ns =
+      options.period_ns != 0 ? scale_time_ns({options.period_ns}) : last_time_ns + last_time_ns / std::ssize(records_);
+  lap_duration_ns_ = std::max(end_time_ns, last_time_ns + 1);
+  update_count_ = options.duration_ns == 0 ? records_.size() : count_updates_before(options.duration_ns);
 }
 
 void FeedSchedule::scan_records(double burst_min_rate) {

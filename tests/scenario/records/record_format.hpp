@@ -184,6 +184,7 @@ struct PublisherWindowRecord {
 struct TraceOptions {
   double speed = 1;
   std::int64_t duration_ns = 0;  // The file is cut or looped to this length. 0: once through.
+  std::int64_t period_ns = 0;    // Only this much of the file is used, before `speed` applies. 0: all of it.
   double burst_min_rate = 5e6;   // Updates per second, in a window of 1 ms.
 };
 
