@@ -30,3 +30,6 @@ if(EXISTS ${PROJECT_SOURCE_DIR}/src/node/publisher.cpp AND EXISTS ${PROJECT_SOUR
 endif()
 
 furlong_add_test(scenario furlong_scenario_checker_library)
+if(FURLONG_BUILD_TESTS)
+  add_subdirectory(planted_bugs)
+endif()

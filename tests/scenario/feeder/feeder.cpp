@@ -55,8 +55,8 @@ void Feeder::start_trace() {
     first_index =
         std::min(schedule_.count_updates_before(now_ns_ - header_.start_time_ns), schedule_.get_update_count());
   } else {
-    // A heartbeat has vouched for the feed up to now_ns_, so no update may be scheduled before it.
-    header_.start_time_ns = std::max(load_word(header_.requested_start_time_ns), now_ns_ + 2);
+    // No update may be scheduled before a heartbeat that was already sent, even after kBurstBit is cleared.
+    header_.start_time_ns = std::max(load_word(header_.requested_start_time_ns), last_send_ns_ + 1);
   }
   const bool is_endless = !is_paced_ && header_.trace_options.duration_ns != 0;
   end_index_ = is_endless ? UINT64_MAX : schedule_.get_update_count();
@@ -125,7 +125,7 @@ void Feeder::send_message(std::span<const Update> updates, std::int64_t arrival_
   const std::uint64_t feed_count = cursor_.get_index();
   sink_.send({kFeedSessionId, feed_count - updates.size() + 1, arrival_time_ns + clock_offset_ns_, updates});
   read_clock();
-  last_send_ns_ = now_ns_;
+  last_send_ns_ = begin_time_ns;
   if (header_.mode == FeederMode::kApi) return;  // The schedule gives the arrival times.
   if (sends_.empty() || now_ns_ - sends_.back().begin_time_ns > options_.send_time_resolution_ns) {
     sends_.push_back({begin_time_ns});

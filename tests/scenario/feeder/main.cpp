@@ -16,6 +16,7 @@ struct CommandOptions {
   TraceOptions trace;
   FeederOptions feeder;
   UdpSinkOptions udp;
+  std::vector<std::uint64_t> update_indexes;
   std::int64_t clock_offset_ns = 0;
   std::int64_t max_age_ns = kMillisecondNs;
   int cpu = -1;
@@ -30,6 +31,7 @@ void add_options(CLI::App& app, CommandOptions& options) {
   app.add_option("--period-ns", options.trace.period_ns, "Uses only this much of the file, before --speed applies");
   app.add_option("--burst-min-rate", options.trace.burst_min_rate, "Updates/s at which a 1 ms window is a burst");
   app.add_flag("--describe", options.should_describe, "Prints the trace's size, symbols and bursts as JSON, and exits");
+  app.add_option("--update-index", options.update_indexes, "Adds this update's scheduled time to --describe");
   app.add_option("--record", options.record_path, "The record file to create");
   app.add_option("--clock-offset-ns", options.clock_offset_ns, "This process's clock minus the oracle's");
   app.add_option("--start-time-ns", options.feeder.start_time_ns, "Joins a trace that starts or started at this time");
@@ -47,15 +49,19 @@ void add_options(CLI::App& app, CommandOptions& options) {
   app.add_option("--max-age-ns", options.max_age_ns, "The stream's max_age")->check(CLI::PositiveNumber);
 }
 
-void print_description(const FeedSchedule& schedule) {
+void print_description(const FeedSchedule& schedule, const std::vector<std::uint64_t>& update_indexes) {
   const std::uint64_t update_count = schedule.get_update_count();
   nlohmann::json description = {{"update_count", update_count},
                                 {"duration_ns", update_count != 0 ? schedule.get_offset_ns(update_count - 1) : 0},
                                 {"max_instrument_id", schedule.get_instruments().size() - 1},
+                                {"update_times_ns", nlohmann::json::array()},
                                 {"symbols", nlohmann::json::array()},
                                 {"bursts", nlohmann::json::array()}};
   for (const FeedSchedule::Instrument& instrument : schedule.get_instruments()) {
     if (instrument.definition_index < update_count) description["symbols"].push_back(instrument.symbol.get_text());
+  }
+  for (const std::uint64_t index : update_indexes) {
+    description["update_times_ns"].push_back(schedule.get_offset_ns(std::min(index, update_count)));
   }
   for (const IndexRange& burst : schedule.list_bursts()) {
     description["bursts"].push_back({schedule.get_offset_ns(burst.begin), schedule.get_offset_ns(burst.end - 1)});
@@ -92,7 +98,7 @@ int run_command(int argument_count, char** arguments) {
   const MappedFile file(options.feed_path);
   const FeedSchedule schedule(parse_feed_file(file, options.feed_path), options.trace);
   if (options.should_describe) {
-    print_description(schedule);
+    print_description(schedule, options.update_indexes);
   } else {
     run_feeder(schedule, options);
   }

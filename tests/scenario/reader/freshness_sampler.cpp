@@ -7,8 +7,6 @@
 namespace furlong::scenario {
 namespace {
 
-constexpr std::uint64_t kQuerySourceCount = 5;
-
 template <typename Value>
 std::optional<std::uint64_t> hash_answer(const std::optional<Value>& answer) {
   return answer ? std::optional(hash_value(*answer)) : std::nullopt;

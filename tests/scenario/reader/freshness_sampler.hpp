@@ -11,6 +11,8 @@ namespace furlong::scenario {
 // checker computes their true ages. All times are on the oracle's clock.
 class FreshnessSampler {
  public:
+  static constexpr std::uint32_t kQuerySourceCount = 5;  // Consecutive queries use each source once.
+
   explicit FreshnessSampler(RecordAppender& records) : records_(records) {}
 
   // Makes one fresh query, which begins at or after time_ns. Instrument and field rotate.

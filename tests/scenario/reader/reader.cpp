@@ -60,7 +60,8 @@ void run_reader(const ReaderOptions& options) {
     if (sleep_ns > 0) std::this_thread::sleep_for(std::chrono::nanoseconds(sleep_ns));
     subscriber.wait(wait_timeout_ns);
     const bool is_after_pause = was_resumed.load(std::memory_order_relaxed) && was_resumed.exchange(false);
-    recorder.poll(is_after_pause || is_sleeping || sleep_ns > 0);
+    const std::uint32_t regular_query_count = is_sleeping || sleep_ns > 0 ? 1 : 0;
+    recorder.poll(is_after_pause ? FreshnessSampler::kQuerySourceCount : regular_query_count);
   }
   recorder.finish();
   if (!options.final_state_path.empty()) write_final_state(subscriber, options.final_state_path);

@@ -33,11 +33,12 @@ Recorder::Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, 
   on_status(Status::kStale);
 }
 
-void Recorder::poll(bool must_query) {
+void Recorder::poll(std::uint32_t min_query_count) {
   clock_offset_ns_ = load_word(header_.clock_offset_ns);
   delay_per_update_ns_ = load_word(header_.delay_per_update_ns);
   pending_limit_ = delay_per_update_ns_ > 0 ? 1 : kMaxPendingCount;
-  if (must_query || last_poll_end_ns_ >= next_query_ns_) {
+  const std::uint32_t query_count = std::max(min_query_count, last_poll_end_ns_ >= next_query_ns_ ? 1U : 0U);
+  for (std::uint32_t index = 0; index < query_count; ++index) {
     const std::int64_t now_ns = read_clock_ns();
     freshness_.query(subscriber_, now_ns);
     ++header_.fresh_query_count;
@@ -127,7 +128,8 @@ EventTime Recorder::time_pending_deliveries() {
   return {now_ns, previous_poll_ns_};
 }
 
-inline void Recorder::record_latency(const PendingDelivery& delivery, std::int64_t now_ns, std::uint64_t count) noexcept {
+inline void Recorder::record_latency(const PendingDelivery& delivery, std::int64_t now_ns,
+                                     std::uint64_t count) noexcept {
   const std::int64_t latency_ns = now_ns - delivery.scheduled_time_ns;
   header_.latencies[static_cast<std::size_t>(delivery.scheduled_time_ns & kBurstBit)].record(latency_ns, count);
   if (latency_ns <= late_limit_ns_) return;

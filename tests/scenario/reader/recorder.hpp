@@ -18,8 +18,8 @@ class Recorder {
  public:
   Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, std::int64_t checkpoint_interval_ns);
 
-  // Makes a fresh query if one is due or must_query is set, then polls once.
-  void poll(bool must_query);
+  // Makes min_query_count fresh queries, or one if that is due, then polls once.
+  void poll(std::uint32_t min_query_count);
   // Appends the final state.
   void finish();
 

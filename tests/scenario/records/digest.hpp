@@ -11,9 +11,9 @@
 // of running sums. hash_update costs three multiplications, which a reader can afford for every update.
 namespace furlong::scenario {
 
-inline constexpr std::array<std::uint64_t, 6> kHashKeys{
-    0x9E37'79B9'7F4A'7C15, 0xC2B2'AE3D'27D4'EB4F, 0xD6E8'FEB8'6659'FD93, 0xA076'1D64'78BD'642F,
-    0xE703'7ED1'A0B4'28DB, 0x8EBC'6AF0'9C88'C6E3};
+inline constexpr std::array<std::uint64_t, 6> kHashKeys{0x9E37'79B9'7F4A'7C15, 0xC2B2'AE3D'27D4'EB4F,
+                                                        0xD6E8'FEB8'6659'FD93, 0xA076'1D64'78BD'642F,
+                                                        0xE703'7ED1'A0B4'28DB, 0x8EBC'6AF0'9C88'C6E3};
 
 // Folds a 128-bit product. `key` identifies the update or the instrument, and kPairIndex the two words within it.
 template <std::size_t kPairIndex, typename Left, typename Right>
@@ -50,7 +50,8 @@ template <std::size_t kPairIndex, typename Left, typename Right>
   const auto symbol = std::bit_cast<std::array<std::uint64_t, 3>>(state.symbol);
   const auto quote = std::bit_cast<std::array<std::uint64_t, 3>>(state.quote);
   const std::uint64_t symbol_hash = mix_words<1>(symbol[0], symbol[1], key) + symbol[2] * key;
-  const std::uint64_t quote_hash = mix_words<2>(quote[0], quote[1], key) + mix_words<3>(quote[2], state.quote_time_ns, key);
+  const std::uint64_t quote_hash =
+      mix_words<2>(quote[0], quote[1], key) + mix_words<3>(quote[2], state.quote_time_ns, key);
   const std::uint64_t trade_hash = mix_words<4>(state.last_trade.price, state.trade_time_ns, key);
   return (symbol_hash & get_mask(kDefinitionValid)) + (quote_hash & get_mask(kQuoteValid)) +
          ((trade_hash + state.last_trade.size * key) & get_mask(kTradeValid)) +
