@@ -12,6 +12,7 @@
 namespace furlong {
 
 struct ClusterConfig;
+struct Counters;
 
 struct PublisherOptions {
   std::string config_path;  // The cluster's TOML file.
@@ -60,6 +61,10 @@ class Publisher {
   [[nodiscard]] Epoch get_epoch() const noexcept;
   // The last sequence of get_epoch() in this host's segment.
   [[nodiscard]] std::uint64_t get_sequence() const noexcept;
+  // True once the segment file was removed or replaced. This host's readers then need a new Publisher.
+  [[nodiscard]] bool is_segment_removed() const noexcept;
+  // For the daemons; the type is not part of the installed interface.
+  [[nodiscard]] Counters& get_counters() noexcept;
 
  private:
   class Implementation;

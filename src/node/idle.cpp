@@ -4,7 +4,6 @@
 #include <sched.h>
 #include <sys/prctl.h>
 
-#include <cerrno>
 #include <chrono>
 #include <system_error>
 #include <thread>
@@ -13,13 +12,12 @@
 
 namespace furlong {
 
-void pin_thread(int cpu, const char* key) {
+void pin_thread(int cpu, const char* key, pthread_t thread) {
   if (cpu < 0) return;
   cpu_set_t cpus;
   CPU_ZERO(&cpus);
   CPU_SET(cpu, &cpus);  // Ignores an index past the set, which the call below then refuses as empty.
-  if (sched_setaffinity(0, sizeof cpus, &cpus) != 0) {
-    const int error = errno;
+  if (const int error = pthread_setaffinity_np(thread, sizeof cpus, &cpus); error != 0) {
     throw std::system_error(
         error, std::generic_category(),
         fmt::format("cannot pin a thread to {}={} (select a CPU that this process may use)", key, cpu));

@@ -1,14 +1,16 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <cstdint>
 
 #include "protocol/cluster_config.hpp"
 
 namespace furlong {
 
-// Restricts the calling thread to `cpu`; -1 does nothing. `key` names the setting in the error. Threads that the caller
+// Restricts `thread` to `cpu`; -1 does nothing. `key` names the setting in the error. Threads that it
 // starts later inherit the restriction. Throws std::runtime_error.
-void pin_thread(int cpu, const char* key);
+void pin_thread(int cpu, const char* key, pthread_t thread = pthread_self());
 
 // What a polling loop does after an iteration without work. Construct it on the thread that uses it.
 //

@@ -65,13 +65,6 @@ FileDescriptor take_writer_lock(const std::string& path) {
                            "; stop that publisher or receiver, or give this host another directory");
 }
 
-void create_statistics_directory(const std::string& path, gid_t group_id) {
-  if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) throw_errno("mkdir failed: path=" + path);
-  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | kOpenFlags));
-  if (!directory.is_open()) throw_errno("cannot open the statistics directory: path=" + path);
-  set_permissions(directory, path, group_id, kStatisticsDirectoryMode);
-}
-
 FileDescriptor create_segment(const std::string& path, const SegmentGeometry& geometry, gid_t group_id) {
   const std::string temporary_path = path + ".new";
   unlink(temporary_path.c_str());
@@ -128,6 +121,15 @@ std::optional<SegmentFile> SegmentFile::reuse_file(const std::string& path, cons
   return SegmentFile(path, descriptor, Mapping::Access::kReadWrite);
 }
 
+void create_statistics_directory(const std::string& directory, const std::string& stream, const std::string& group) {
+  const std::string path = get_stream_path(directory, stream, ".statistics");
+  std::filesystem::create_directories(directory);
+  if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) throw_errno("mkdir failed: path=" + path);
+  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | kOpenFlags));
+  if (!descriptor.is_open()) throw_errno("cannot open the statistics directory: path=" + path);
+  set_permissions(descriptor, path, find_group_id(group), kStatisticsDirectoryMode);
+}
+
 SegmentFile SegmentFile::open_for_writer(const WriterOptions& options) {
   const auto get_path = [&](const char* suffix) { return get_stream_path(options.directory, options.stream, suffix); };
   const SegmentGeometry geometry{.max_instruments = options.max_instruments,
@@ -138,7 +140,7 @@ SegmentFile SegmentFile::open_for_writer(const WriterOptions& options) {
   const gid_t group_id = find_group_id(options.group);
   std::filesystem::create_directories(options.directory);
   FileDescriptor lock = take_writer_lock(get_path(".lock"));
-  create_statistics_directory(get_path(".statistics"), group_id);
+  create_statistics_directory(options.directory, options.stream, options.group);
 
   const std::string path = get_path(".segment");
   std::optional<SegmentFile> file = reuse_file(path, geometry, group_id);

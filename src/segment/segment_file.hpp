@@ -18,6 +18,9 @@ namespace furlong {
 [[nodiscard]] std::string get_stream_path(const std::string& directory, const std::string& stream,
                                           const std::string& suffix);
 
+// Creates `directory` and the stream's statistics directory in it. An empty `group` means the process's own.
+void create_statistics_directory(const std::string& directory, const std::string& stream, const std::string& group);
+
 // A mapped segment file. A file is complete before it gets its name, and its size never changes.
 class SegmentFile {
  public:

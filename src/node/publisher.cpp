@@ -1,0 +1,144 @@
+#include "furlong/publisher.hpp"
+
+#include <chrono>
+#include <stdexcept>
+#include <thread>
+
+#include "node/config.hpp"
+#include "node/idle.hpp"
+#include "node/node_monitor.hpp"
+#include "node/sender_thread.hpp"
+#include "node/writer_host.hpp"
+#include "protocol/publisher_core.hpp"
+
+namespace furlong {
+namespace {
+
+// Between two looks at the sockets from inside publish calls. Each look is a system call.
+constexpr std::int64_t kActivePollIntervalNs = kMillisecondNs;
+constexpr std::int64_t kStandbyPollIntervalNs = 2 * kMicrosecondNs;
+
+std::uint64_t get_wall_time_ms() {
+  const auto time = std::chrono::system_clock::now().time_since_epoch();
+  return std::max<std::int64_t>(std::chrono::duration_cast<std::chrono::milliseconds>(time).count(), 0);
+}
+
+}  // namespace
+
+class Publisher::Implementation {
+ public:
+  Implementation(const ClusterConfig& config, const HostConfig& host)
+      : host_(config, host, Role::kPublisher),
+        core_(host_.get_context(), host_.get_writer(), {.get_wall_time_ms = get_wall_time_ms}, get_time_ns()),
+        sender_thread_(host_.get_context(), host_.get_segment_file().get_view()),
+        monitor_(host_.get_context().counters, {&host_.get_writer_socket(), &sender_thread_.get_socket()},
+                 &host_.get_segment_file()) {
+    pin_thread(host.writer_cpu, "writer_cpu");
+    while (core_.is_listening(get_time_ns())) {
+      if (!poll()) std::this_thread::sleep_for(std::chrono::microseconds(100));
+    }
+  }
+
+  PublishResult publish(const FeedMessage& message) noexcept {
+    const std::int64_t now_ns = estimate_time_ns(message.arrival_time_ns);
+    const PublishResult result = core_.publish(message, now_ns);
+    if (now_ns >= next_poll_ns_) [[unlikely]]
+      poll();
+    return result;
+  }
+
+  // Publishes in this object's own feed session, after skipping skipped_count of its sequences.
+  PublishResult publish_own(std::span<const Update> updates, std::int64_t arrival_time_ns,
+                            std::uint64_t skipped_count = 0) noexcept {
+    next_own_position_.next_sequence += skipped_count;
+    const PublishResult result =
+        publish({next_own_position_.session_id, next_own_position_.next_sequence, arrival_time_ns, updates});
+    if (result == PublishResult::kAccepted) next_own_position_.next_sequence += updates.size();
+    return result;
+  }
+
+  bool poll() noexcept {
+    if (!core_.is_active()) {
+      const bool has_received = host_.poll_receiver(core_, core_.get_receiver());
+      next_poll_ns_ = get_time_ns() + kStandbyPollIntervalNs;
+      return has_received;
+    }
+    const std::int64_t start_ns = get_time_ns();
+    if (start_ns < next_poll_ns_) return false;
+    const bool has_received = drain_socket(&host_.get_writer_socket(), core_);
+    const std::int64_t now_ns = get_time_ns();
+    core_.poll(now_ns);
+    next_poll_ns_ = now_ns + (core_.is_active() ? kActivePollIntervalNs : 0);
+    record_duty_cycle(host_.get_context().counters, start_ns, now_ns);
+    return has_received;
+  }
+
+  [[nodiscard]] PublisherCore& get_core() noexcept { return core_; }
+  [[nodiscard]] const WriterHost& get_host() const noexcept { return host_; }
+  [[nodiscard]] const NodeMonitor& get_monitor() const noexcept { return monitor_; }
+
+ private:
+  // Reading the clock costs more than publishing an update. An arrival time is never in the future, so one that is
+  // shortly after the last reading is a better estimate than that reading, and a wrong one errs by at most the limit.
+  std::int64_t estimate_time_ns(std::int64_t arrival_time_ns) noexcept {
+    constexpr std::int64_t kMaxEstimateNs = 5 * kMicrosecondNs;
+    constexpr std::uint32_t kMaxEstimateCount = 64;
+    if (core_.is_active() && arrival_time_ns > clock_reading_ns_ - kMaxEstimateNs &&
+        arrival_time_ns < clock_reading_ns_ + kMaxEstimateNs && ++estimate_count_ < kMaxEstimateCount) [[likely]] {
+      return std::max(arrival_time_ns, clock_reading_ns_);
+    }
+    estimate_count_ = 0;
+    return clock_reading_ns_ = get_time_ns();
+  }
+
+  WriterHost host_;
+  PublisherCore core_;
+  FeedPosition next_own_position_{.session_id = generate_random_seed()};
+  std::int64_t next_poll_ns_ = kNoTimeNs;
+  std::int64_t clock_reading_ns_ = kNoTimeNs;
+  std::uint32_t estimate_count_ = 0;
+  SenderThread sender_thread_;
+  NodeMonitor monitor_;
+};
+
+Publisher::Publisher(const PublisherOptions& options)
+    : Publisher(load_config(options.config_path).cluster, options.host) {}
+
+Publisher::Publisher(const ClusterConfig& config, const std::string& host)
+    : implementation_(std::make_unique<Implementation>(config, find_publisher_host(config, host))) {}
+
+Publisher::Publisher(Publisher&&) noexcept = default;
+Publisher& Publisher::operator=(Publisher&&) noexcept = default;
+Publisher::~Publisher() = default;
+
+PublishResult Publisher::publish(const FeedMessage& message) noexcept { return implementation_->publish(message); }
+
+PublishResult Publisher::publish(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
+  return implementation_->publish_own(updates, arrival_time_ns);
+}
+
+void Publisher::publish_heartbeat(std::int64_t arrival_time_ns) noexcept {
+  static_cast<void>(implementation_->publish_own({}, arrival_time_ns));
+}
+
+void Publisher::publish_feed_gap() noexcept { static_cast<void>(implementation_->publish_own({}, get_time_ns(), 1)); }
+
+bool Publisher::poll() noexcept { return implementation_->poll(); }
+
+void Publisher::request_handover() noexcept { implementation_->get_core().request_handover(get_time_ns()); }
+
+bool Publisher::is_active() const noexcept { return implementation_->get_core().is_active(); }
+
+bool Publisher::is_ready() const noexcept { return implementation_->get_core().is_ready(); }
+
+Epoch Publisher::get_epoch() const noexcept { return implementation_->get_host().get_writer().get_state().epoch; }
+
+std::uint64_t Publisher::get_sequence() const noexcept {
+  return implementation_->get_host().get_writer().get_state().next_sequence - 1;
+}
+
+bool Publisher::is_segment_removed() const noexcept { return implementation_->get_monitor().is_segment_removed(); }
+
+Counters& Publisher::get_counters() noexcept { return implementation_->get_host().get_context().counters; }
+
+}  // namespace furlong

@@ -1,0 +1,45 @@
+#include <stdexcept>
+
+#include "node/idle.hpp"
+#include "node/node.hpp"
+#include "node/node_monitor.hpp"
+#include "node/writer_host.hpp"
+
+namespace furlong {
+namespace {
+
+class ReceiverNode final : public Node {
+ public:
+  ReceiverNode(const ClusterConfig& config, const HostConfig& host)
+      : host_(config, host, Role::kReceiver),
+        receiver_(host_.get_context(), host_.get_writer()),
+        monitor_(host_.get_context().counters, {&host_.get_writer_socket()}, &host_.get_segment_file()),
+        idler_(host.idle_strategy, config.idle_sleep_ns) {
+    pin_thread(host.writer_cpu, "writer_cpu");
+  }
+
+  bool poll() override {
+    if (monitor_.is_segment_removed()) [[unlikely]] {
+      const HostContext& context = host_.get_context();
+      throw std::runtime_error("the segment file was removed or replaced: path=" +
+                               get_stream_path(context.get_host().directory, context.config.stream, ".segment"));
+    }
+    return host_.poll_receiver(receiver_, receiver_);
+  }
+  void wait() noexcept override { idler_.wait(); }
+  Counters& get_counters() noexcept override { return host_.get_context().counters; }
+
+ private:
+  WriterHost host_;
+  Receiver receiver_;
+  NodeMonitor monitor_;
+  Idler idler_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> make_receiver_node(const ClusterConfig& config, const HostConfig& host) {
+  return std::make_unique<ReceiverNode>(config, host);
+}
+
+}  // namespace furlong

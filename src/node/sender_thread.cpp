@@ -1,0 +1,63 @@
+#include "node/sender_thread.hpp"
+
+#include <pthread.h>
+
+#include <chrono>
+
+#include "node/host_sockets.hpp"
+#include "node/idle.hpp"
+#include "node/node_context.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::int64_t kReceiveIntervalNs = 200 * kMicrosecondNs;
+constexpr std::chrono::microseconds kStandbySleep(200);
+// Long enough for the sender to notice a takeover that has just happened.
+constexpr std::int64_t kMinShutdownNs = kMillisecondNs;
+constexpr std::int64_t kMaxShutdownNs = kSecondNs;
+
+}  // namespace
+
+SenderThread::SenderThread(const HostContext& publisher_context, const SegmentView& view)
+    : socket_(open_host_socket(publisher_context.config, publisher_context.get_host(), Port::kSender)),
+      context_(make_host_context(publisher_context.config, publisher_context.get_host(), *socket_,
+                                 publisher_context.counters)),
+      sender_(context_, view) {
+  if (context_.config.hosts.size() == 1) return;  // There is nobody to send to.
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { run_sender(stop_token); });
+  pin_thread(context_.get_host().sender_cpu, "sender_cpu", thread_.native_handle());
+}
+
+void SenderThread::run_sender(const std::stop_token& stop_token) noexcept {
+  pthread_setname_np(pthread_self(), "furlong-sender");
+  const Idler idler(context_.get_host().idle_strategy, context_.config.idle_sleep_ns);
+  std::int64_t next_receive_ns = kNoTimeNs;
+  std::int64_t now_ns = get_time_ns();
+  while (!stop_token.stop_requested()) {
+    const std::int64_t start_ns = now_ns;
+    const bool has_sent = sender_.poll(now_ns);
+    if (now_ns >= next_receive_ns) {
+      next_receive_ns = now_ns + kReceiveIntervalNs;
+      receive_once(*socket_, sender_);
+    }
+    if (!sender_.is_active()) {
+      std::this_thread::sleep_for(kStandbySleep);
+    } else if (!has_sent) {
+      idler.wait();
+    }
+    now_ns = get_time_ns();
+    if (has_sent) context_.counters[Counter::kSenderMaxDutyCycleNs].raise_to(now_ns - start_ns);
+  }
+  send_remainder();
+}
+
+void SenderThread::send_remainder() noexcept {
+  const std::int64_t start_ns = get_time_ns();
+  for (std::int64_t now_ns = start_ns; now_ns - start_ns < kMaxShutdownNs; now_ns = get_time_ns()) {
+    sender_.poll(now_ns);
+    if (now_ns - start_ns >= kMinShutdownNs && sender_.is_drained()) return;
+  }
+}
+
+}  // namespace furlong

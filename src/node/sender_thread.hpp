@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <thread>
+
+#include "net/udp_socket.hpp"
+#include "protocol/sender.hpp"
+
+namespace furlong {
+
+// Runs a publisher's Sender. The destructor first sends what is committed, for at most a second.
+class SenderThread {
+ public:
+  // `publisher_context` is the publishing thread's. Throws std::runtime_error.
+  SenderThread(const HostContext& publisher_context, const SegmentView& view);
+
+  [[nodiscard]] const UdpSocket& get_socket() const noexcept { return *socket_; }
+
+ private:
+  void run_sender(const std::stop_token& stop_token) noexcept;
+  void send_remainder() noexcept;
+
+  std::unique_ptr<UdpSocket> socket_;
+  HostContext context_;
+  alignas(128) Sender sender_;  // Shares no cache line with the publishing thread's state.
+  std::jthread thread_;
+};
+
+}  // namespace furlong

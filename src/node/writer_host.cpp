@@ -1,0 +1,20 @@
+#include "node/writer_host.hpp"
+
+namespace furlong {
+
+WriterHost::WriterHost(const ClusterConfig& config, const HostConfig& host, Role role)
+    : config_(config),
+      segment_file_(SegmentFile::open_for_writer({.directory = host.directory,
+                                                  .stream = config.stream,
+                                                  .ring_slots = host.ring_slots,
+                                                  .max_instruments = config.max_instruments,
+                                                  .max_age_ns = config.max_age_ns,
+                                                  .group = config.segment_group})),
+      writer_socket_(open_host_socket(config, host, Port::kWriter)),
+      live_socket_(open_host_socket(config, host, Port::kLive)),
+      repair_socket_(open_host_socket(config, host, Port::kRepair)),
+      writer_(segment_file_.get_bytes()),
+      statistics_file_(host.directory, config.stream, role, host.name),
+      context_(make_host_context(config_, host, *writer_socket_, statistics_file_.get_counters())) {}
+
+}  // namespace furlong

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "node/host_sockets.hpp"
+#include "node/node_context.hpp"
+#include "protocol/receiver.hpp"
+#include "segment/segment_file.hpp"
+#include "segment/segment_writer.hpp"
+#include "segment/statistics_file.hpp"
+
+namespace furlong {
+
+// What a receiver and a publisher both own: the host's segment, a statistics file, and a Receiver's three sockets.
+class WriterHost {
+ public:
+  // Throws std::runtime_error.
+  WriterHost(const ClusterConfig& config, const HostConfig& host, Role role);
+  WriterHost(const WriterHost&) = delete;
+  WriterHost& operator=(const WriterHost&) = delete;
+  ~WriterHost() = default;
+
+  [[nodiscard]] const HostContext& get_context() const noexcept { return context_; }
+  [[nodiscard]] const SegmentFile& get_segment_file() const noexcept { return segment_file_; }
+  [[nodiscard]] SegmentWriter& get_writer() noexcept { return writer_; }
+  [[nodiscard]] const SegmentWriter& get_writer() const noexcept { return writer_; }
+  [[nodiscard]] UdpSocket& get_writer_socket() const noexcept { return *writer_socket_; }
+
+  // One pass of `machine`, which is or contains `receiver`. Returns whether anything arrived.
+  template <typename Machine>
+  bool poll_receiver(Machine& machine, const Receiver& receiver) noexcept {
+    const std::int64_t start_ns = get_time_ns();
+    const ReceiveResult live = receive_once(*live_socket_, machine);
+    bool has_received = !live.batches.empty();
+    // Control work costs least directly after a live batch, when the next one is furthest away.
+    const bool is_control_due = start_ns >= next_control_ns_ + (has_received ? 0 : kControlIntervalNs);
+    if (is_control_due || receiver.is_recovering()) {
+      if (!live.is_drained && receiver.is_recovering()) drain_socket(live_socket_.get(), machine);
+      has_received = drain_socket(repair_socket_.get(), machine) || has_received;
+      has_received = drain_socket(writer_socket_.get(), machine) || has_received;
+      machine.poll(get_time_ns());
+      next_control_ns_ = start_ns + kControlIntervalNs;
+    } else if (!has_received) {
+      return false;
+    }
+    record_duty_cycle(context_.counters, start_ns, get_time_ns());
+    return has_received;
+  }
+
+ private:
+  static constexpr std::int64_t kControlIntervalNs = 40 * kMicrosecondNs;
+
+  ClusterConfig config_;
+  SegmentFile segment_file_;  // Before the sockets, so that a second writer is told about the lock, not about a port.
+  std::unique_ptr<UdpSocket> writer_socket_;
+  std::unique_ptr<UdpSocket> live_socket_;
+  std::unique_ptr<UdpSocket> repair_socket_;
+  SegmentWriter writer_;
+  StatisticsFile statistics_file_;
+  HostContext context_;
+  std::int64_t next_control_ns_ = kNoTimeNs;
+};
+
+}  // namespace furlong
