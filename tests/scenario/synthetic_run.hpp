@@ -47,6 +47,7 @@ class SyntheticReader {
       : records(path, {.is_filtered = subscribed_ids.empty() ? 0 : 1}),
         instrument_ids_(subscribed_ids.empty() ? std::vector<std::uint32_t>{0, 1, 2, 3} : std::move(subscribed_ids)) {
     std::vector<Symbol> symbols;
+    symbols.reserve(instrument_ids_.size());
     for (const std::uint32_t instrument_id : instrument_ids_) {
       symbols.push_back(make_feed_record(instrument_id).update.symbol);
     }

@@ -64,6 +64,15 @@ TEST_F(TimingRules, RejectsFreshAnswerWhileFeedIsSilent) {
   EXPECT_EQ(finish_and_check_run(), Rules{"fresh_age"});
 }
 
+TEST_F(TimingRules, BoundsFreshnessAfterUdpFeederIsKilled) {
+  feeder.get_header().mode = FeederMode::kUdp;
+  feeder.get_header().last_send_time_ns = kStartNs + kSecondNs;
+  report_fresh_query(add_live_reader(kUpdateCount), kStartNs + 1001 * kMillisecondNs);
+  report_fresh_query(add_live_reader(kUpdateCount), kStartNs + 1100 * kMillisecondNs);
+  EXPECT_EQ(finish_and_check_run(), Rules{"fresh_age"});
+  EXPECT_EQ(report["violations"][0]["reader"], "reader1");
+}
+
 TEST_F(TimingRules, RequiresBlindReportAtFirstPollAfterOneSecond) {
   add_fault(10, 2000);
   SyntheticReader& paused_reader = add_live_reader();

@@ -10,13 +10,30 @@ const FeederHeader& open_feeders(const RunDescription& run, std::deque<RecordFil
   for (const std::string& path : run.feeder_record_paths) {
     const FeederHeader& header = feeders.emplace_back(path).get_header();
     if (header.start_time_ns == 0) continue;
-    if (furthest != nullptr && (header.start_time_ns != furthest->start_time_ns || header.mode != FeederMode::kApi)) {
-      throw std::runtime_error("several feeders must use the paced API mode and one --start-time-ns: path=" + path);
+    if (furthest != nullptr && (header.start_time_ns != furthest->start_time_ns || header.mode != furthest->mode)) {
+      throw std::runtime_error("all feeders must have the same mode and start time: path=" + path);
     }
     if (furthest == nullptr || header.feed_count > furthest->feed_count) furthest = &header;
   }
   if (furthest == nullptr) throw std::runtime_error("no feeder was given a start time");
   return *furthest;
+}
+
+// Feeders that record sends run one after another, in the order of RunDescription::feeder_record_paths.
+void add_sends(const RecordFile<FeederHeader>& feeder, std::vector<SendGroup>& sends) {
+  bool is_complete = false;
+  for (const RecordView& view : feeder.get_records()) {
+    if (view.type != RecordType::kSends) continue;
+    const std::span groups = view.get_tail<SendsRecord, SendGroup>();
+    sends.insert(sends.end(), groups.begin(), groups.end());
+    is_complete = view.get_record<SendsRecord>().is_last != 0;
+  }
+  if (is_complete) return;
+  // A killed feeder had not appended its last sends, and one may have been in progress.
+  constexpr std::int64_t kMaxSendDurationNs = 20 * kMillisecondNs;
+  const FeederHeader& header = feeder.get_header();
+  sends.push_back({sends.empty() ? 0 : sends.back().begin_time_ns, header.last_send_time_ns + kMaxSendDurationNs,
+                   static_cast<std::uint64_t>(header.feed_count)});
 }
 
 }  // namespace
@@ -28,13 +45,8 @@ FeedHistory::FeedHistory(const RunDescription& run)
       feed_delay_ns_(run.feed_delay_ns),
       allows_feed_gaps_(run.allows_feed_gaps.value_or(header_.mode == FeederMode::kUdp || feeders_.size() > 1 ||
                                                       header_.discarded_count > 0)) {
-  for (const RecordFile<FeederHeader>& feeder : feeders_) {
-    for (const RecordView& view : feeder.get_records()) {
-      if (view.type != RecordType::kSends) continue;
-      const std::span groups = view.get_tail<SendsRecord, SendGroup>();
-      sends_.insert(sends_.end(), groups.begin(), groups.end());
-      has_all_sends_ = view.get_record<SendsRecord>().is_last != 0;
-    }
+  if (header_.mode != FeederMode::kApi) {
+    for (const RecordFile<FeederHeader>& feeder : feeders_) add_sends(feeder, sends_);
   }
   const std::span instruments = schedule_.get_instruments();
   for (std::uint32_t instrument_id = 0; instrument_id < instruments.size(); ++instrument_id) {
@@ -58,9 +70,7 @@ std::int64_t FeedHistory::get_age_origin_ns(std::uint64_t feed_count, std::int64
   const auto next_send = std::partition_point(sends_.begin(), sends_.end(),
                                               [&](const SendGroup& group) { return group.begin_time_ns <= time_ns; });
   std::int64_t origin_ns = next_update != sends_.end() ? next_update->end_time_ns : kNoEndNs;
-  if (next_send != sends_.begin() && (next_send != sends_.end() || has_all_sends_)) {
-    origin_ns = std::min(origin_ns, std::prev(next_send)->end_time_ns);
-  }
+  if (next_send != sends_.begin()) origin_ns = std::min(origin_ns, std::prev(next_send)->end_time_ns);
   return origin_ns == kNoEndNs ? kNoEndNs : origin_ns + feed_delay_ns_;
 }
 

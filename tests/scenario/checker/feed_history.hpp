@@ -43,7 +43,6 @@ class FeedHistory {
   std::int64_t feed_delay_ns_;
   bool allows_feed_gaps_;
   std::vector<SendGroup> sends_;
-  bool has_all_sends_ = false;
   std::unordered_map<std::string_view, std::uint32_t> instrument_ids_;
 };
 

@@ -56,7 +56,7 @@ void Feeder::start_trace() {
         std::min(schedule_.count_updates_before(now_ns_ - header_.start_time_ns), schedule_.get_update_count());
   } else {
     // No update may be scheduled before a heartbeat that was already sent, even after kBurstBit is cleared.
-    header_.start_time_ns = std::max(load_word(header_.requested_start_time_ns), last_send_ns_ + 1);
+    header_.start_time_ns = std::max(load_word(header_.requested_start_time_ns), header_.last_send_time_ns + 1);
   }
   const bool is_endless = !is_paced_ && header_.trace_options.duration_ns != 0;
   end_index_ = is_endless ? UINT64_MAX : schedule_.get_update_count();
@@ -110,7 +110,7 @@ void Feeder::record_batch(std::span<const Update> updates, std::int64_t previous
 }
 
 void Feeder::run_idle_step() {
-  if (now_ns_ - last_send_ns_ >= heartbeat_interval_ns_ && load_word(header_.is_discarding) == 0) {
+  if (now_ns_ - header_.last_send_time_ns >= heartbeat_interval_ns_ && load_word(header_.is_discarding) == 0) {
     send_message({}, now_ns_);
   } else {
     sink_.poll();
@@ -123,9 +123,9 @@ void Feeder::run_idle_step() {
 void Feeder::send_message(std::span<const Update> updates, std::int64_t arrival_time_ns) {
   const std::int64_t begin_time_ns = now_ns_;
   const std::uint64_t feed_count = cursor_.get_index();
+  header_.last_send_time_ns = begin_time_ns;
   sink_.send({kFeedSessionId, feed_count - updates.size() + 1, arrival_time_ns + clock_offset_ns_, updates});
   read_clock();
-  last_send_ns_ = begin_time_ns;
   if (header_.mode == FeederMode::kApi) return;  // The schedule gives the arrival times.
   if (sends_.empty() || now_ns_ - sends_.back().begin_time_ns > options_.send_time_resolution_ns) {
     sends_.push_back({begin_time_ns});

@@ -53,7 +53,6 @@ class Feeder {
   std::vector<Update> batch_;
   std::int64_t clock_offset_ns_ = 0;
   std::int64_t now_ns_ = 0;  // On the oracle's clock.
-  std::int64_t last_send_ns_ = 0;
 
   PublisherWindowRecord window_;
   Histogram window_latency_;

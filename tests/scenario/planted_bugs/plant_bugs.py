@@ -17,7 +17,8 @@ SEQLOCK = "src/segment/seqlock.hpp"
 SUBSCRIBER = "include/furlong/subscriber.hpp"
 PATCHES = (
     # Not a bug: it is the effect of a reader that is descheduled inside a slot, made frequent.
-    Patch("slow_slot_copy", SEQLOCK, "load_payload(value, copy);", "if ({is_active}) spin_for_planted_bug(); {original}"),
+    Patch("slow_slot_copy", SEQLOCK, "load_payload(value, copy);",
+          "if ({is_active}) spin_for_planted_bug(); {original}"),
     Patch("no_second_version_check", SEQLOCK, "fence_shared(std::memory_order_acquire);",
           "if ({is_active}) return true; {original}"),
     Patch("skipped_update", SUBSCRIBER, "handler.on_update(",
@@ -29,7 +30,8 @@ PATCHES = (
           "--batch_->snapshot.sequence, --batch_->snapshot.feed_position.next_sequence;"),
     Patch("query_ignores_age", SUBSCRIBER, "batch_->clock() <= batch_->fresh_until_ns", "({is_active} || {original})"),
     Patch("late_delivery_is_fresh", SUBSCRIBER, "delivery.sequence = ",
-          "if ({is_active}) const_cast<detail::PendingUpdate&>(pending).fresh_until_ns = get_time_ns() + 1000; {original}"),
+          "if ({is_active}) const_cast<detail::PendingUpdate&>(pending).fresh_until_ns = get_time_ns() + 1000; "
+          "{original}"),
 )
 
 

@@ -206,6 +206,7 @@ struct FeederHeader {
   FeederMode mode{};
   TraceOptions trace_options;
   std::int64_t start_time_ns = 0;
+  std::int64_t last_send_time_ns = 0;    // When the last send began.
   std::int64_t last_update_time_ns = 0;  // When the last update was committed or sent.
   std::uint64_t discarded_count = 0;
   std::uint64_t burst_update_count = 0;
