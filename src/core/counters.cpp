@@ -73,6 +73,8 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
     {kSnapshotsBuilt, "snapshots_built", "Snapshots built", kTotal, kRecovery},
     {kBudgetExhaustions, "budget_exhaustions", "Times that a byte budget delayed sending for over 100 ms", kTotal,
      kRecovery},
+    {kFeedLineADatagrams, "feed_line_a_datagrams", "Valid upstream datagrams on line A", kTotal, kPublisher},
+    {kFeedLineBDatagrams, "feed_line_b_datagrams", "Valid upstream datagrams on line B", kTotal, kPublisher},
 });
 static_assert(kDescriptions.size() <= Counters::kCapacity);
 

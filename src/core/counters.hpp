@@ -72,6 +72,9 @@ enum class Counter : std::uint8_t {
   kSnapshotBytes,
   kSnapshotsBuilt,
   kBudgetExhaustions,
+  // Publisher with a live feed
+  kFeedLineADatagrams,
+  kFeedLineBDatagrams,
 };
 
 struct CounterDescription {

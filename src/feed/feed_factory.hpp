@@ -15,7 +15,7 @@ namespace furlong {
 
 // All of these throw std::invalid_argument for a bad configuration and std::runtime_error for a bad file or socket.
 
-// The source of the publisher on `host`. A UDP source adds to kFeedDatagramsDropped in `counters`, which may be null
+// The source of the publisher on `host`. A UDP source counts its datagrams in `counters`, which may be null
 // and must otherwise outlive it.
 [[nodiscard]] std::unique_ptr<FeedSource> make_feed_source(const FeedConfig& config, const ClusterConfig& cluster,
                                                            const HostConfig& host, Counters* counters = nullptr);

@@ -16,7 +16,8 @@ UdpSource::UdpSource(const FeedConfig& config, const ClusterConfig& cluster, con
       arbiter_(config.hold_timeout_ns) {
   for (const Endpoint& endpoint : {config.line_a, config.line_b}) {
     if (endpoint.port == 0) continue;
-    Line& line = lines_.emplace_back();
+    const Counter datagram_counter = lines_.empty() ? Counter::kFeedLineADatagrams : Counter::kFeedLineBDatagrams;
+    Line& line = lines_.emplace_back(Line{datagram_counter});
     line.arrival_bound_ns = line.next_arrival_bound_ns = get_time_ns();
     line.socket = std::make_unique<UdpSocket>(
         SocketOptions{.host_address = host.address,
@@ -46,13 +47,14 @@ void UdpSource::read_line(Line& line, std::int64_t now_ns) noexcept {
     const auto& [batch, source] = line.batches.front();
     for (; line.batch_offset < batch.bytes.size(); line.batch_offset += batch.datagram_size) {
       const std::size_t size = std::min(batch.datagram_size, batch.bytes.size() - line.batch_offset);
-      if (!offer_datagram(batch.bytes.subspan(line.batch_offset, size), source, now_ns)) return;
+      if (!offer_datagram(line, batch.bytes.subspan(line.batch_offset, size), source, now_ns)) return;
     }
   }
   line.arrival_bound_ns = line.next_arrival_bound_ns;
 }
 
-bool UdpSource::offer_datagram(std::span<const std::byte> bytes, const Endpoint& source, std::int64_t now_ns) noexcept {
+bool UdpSource::offer_datagram(const Line& line, std::span<const std::byte> bytes, const Endpoint& source,
+                               std::int64_t now_ns) noexcept {
   FeedDatagram datagram;
   FeedDropReason reason = std::ranges::find(sender_addresses_, source.address) != sender_addresses_.end()
                               ? decode_feed_datagram(bytes, stream_id_, max_instruments_, datagram)
@@ -60,6 +62,7 @@ bool UdpSource::offer_datagram(std::span<const std::byte> bytes, const Endpoint&
   if (reason == FeedDropReason::kNone) [[likely]] {
     const std::int64_t arrival_bound_ns = std::min(lines_.front().arrival_bound_ns, lines_.back().arrival_bound_ns);
     const LineArbiter::Result result = arbiter_.add_datagram(datagram, arrival_bound_ns, now_ns);
+    if (result == LineArbiter::Result::kConsumed) increment_counter(line.datagram_counter);
     if (result != LineArbiter::Result::kOldSession) return result == LineArbiter::Result::kConsumed;
     reason = FeedDropReason::kOldSession;
   }
@@ -69,7 +72,7 @@ bool UdpSource::offer_datagram(std::span<const std::byte> bytes, const Endpoint&
 
 // Only the first drop for each reason is logged, which bounds the time that logging takes from the publishing thread.
 void UdpSource::count_drop(FeedDropReason reason, const Endpoint& source) noexcept {
-  if (counters_ != nullptr) (*counters_)[Counter::kFeedDatagramsDropped].add();
+  increment_counter(Counter::kFeedDatagramsDropped);
   if (drop_counts_[static_cast<std::size_t>(reason)]++ != 0) return;
   spdlog::warn("dropped a feed datagram from {}, and will only count further ones: {}", format_endpoint(source),
                describe_reason(reason));

@@ -34,6 +34,7 @@ class UdpSource final : public FeedSource {
 
  private:
   struct Line {
+    Counter datagram_counter{};
     std::int64_t arrival_bound_ns = 0;  // No later than the arrival of any datagram that the arbiter has not consumed.
     std::unique_ptr<UdpSocket> socket;
     std::span<const ReceivedBatch> batches;  // Not empty between polls only while the arbiter has no space.
@@ -43,8 +44,11 @@ class UdpSource final : public FeedSource {
 
   void read_line(Line& line, std::int64_t now_ns) noexcept;
   // Returns false if the arbiter has no space.
-  [[nodiscard]] bool offer_datagram(std::span<const std::byte> bytes, const Endpoint& source,
+  [[nodiscard]] bool offer_datagram(const Line& line, std::span<const std::byte> bytes, const Endpoint& source,
                                     std::int64_t now_ns) noexcept;
+  void increment_counter(Counter counter) const noexcept {
+    if (counters_ != nullptr) (*counters_)[counter].add();
+  }
   void count_drop(FeedDropReason reason, const Endpoint& source) noexcept;
   [[nodiscard]] std::int64_t get_scanned_time_ns(std::int64_t now_ns) const noexcept;
 

@@ -15,6 +15,7 @@
 #include "feed/feed_factory.hpp"
 #include "feed/generator.hpp"
 #include "furlong/detail/apply_update.hpp"
+#include "net/udp_socket.hpp"
 
 namespace furlong {
 
@@ -75,6 +76,14 @@ inline MarketState compute_state(std::span<const Update> updates) {
     if (state.is_defined != 0) result[std::string(state.symbol.get_text())] = state;
   }
   return result;
+}
+
+inline constexpr std::uint32_t kLoopback = 0x7F00'0001;
+
+inline std::array<std::uint16_t, 2> find_free_ports() {
+  const SocketOptions options{.host_address = kLoopback, .local_endpoint = {kLoopback, 0}};
+  const UdpSocket first(options);
+  return {first.get_local_endpoint().port, UdpSocket(options).get_local_endpoint().port};
 }
 
 inline std::string read_file(const std::string& path) {

@@ -8,14 +8,7 @@
 namespace furlong {
 namespace {
 
-constexpr std::uint32_t kLoopback = 0x7F00'0001;
 constexpr std::uint32_t kSenderAddress = 0x7F00'0002;
-
-std::array<std::uint16_t, 2> find_free_ports() {
-  const SocketOptions options{.host_address = kLoopback, .local_endpoint = {kLoopback, 0}};
-  const UdpSocket first(options);
-  return {first.get_local_endpoint().port, UdpSocket(options).get_local_endpoint().port};
-}
 
 // The parameter is the address of both lines.
 class UdpSourceTest : public testing::TestWithParam<std::uint32_t> {
@@ -87,6 +80,8 @@ TEST_P(UdpSourceTest, ArrivalTimeFollowsTheLastDrainedReceive) {
   make_line_sender(1).send(get_range(0, 0));
   poll_until([&] { return last_message_.session_id != 0; });
   EXPECT_GE(last_message_.arrival_time_ns, drained_time_ns);
+  EXPECT_EQ((*counters_)[Counter::kFeedLineADatagrams].get(), 0U);
+  EXPECT_EQ((*counters_)[Counter::kFeedLineBDatagrams].get(), 1U);
 }
 
 TEST_P(UdpSourceTest, LossOnBothLinesIsAJumpEvenBeyondTheWindow) {

@@ -1,0 +1,121 @@
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+#include <random>
+
+#include "feed/binary_file.hpp"
+#include "feed/csv_file.hpp"
+#include "feed/dbn_builder.hpp"
+#include "feed/parser_contract.hpp"
+#include "feed/recorded_stream.hpp"
+
+namespace furlong {
+namespace {
+
+TraceBlock make_sample_trace() {
+  TraceBlock block =
+      read_all(*make_trace({.generator = {.instrument_count = 2, .update_count = 16}, .refresh_cycle_ns = kSecondNs}, 2,
+                           TraceUse::kConversion));
+  block.updates.back() = make_feed_gap(0, 3);
+  return block;
+}
+
+std::vector<std::string> make_dbn_samples() {
+  std::vector<std::string> samples;
+  for (const int version : {1, 2, 3}) {
+    DbnBuilder builder(version, {{"A", 20201228, 20201229, "1"}});
+    builder.add_book(1, 'T', {1, 2}, {1, 2, 3, 4})
+        .add_definition(2, "B")
+        .add_status(2, 7, 'Y')
+        .add_symbol_mapping(3, "C");
+    samples.push_back(builder.add_trade(3, {1, 1}).get_bytes());
+  }
+  samples.push_back(compress_zstd(samples.back()));
+  return samples;
+}
+
+std::string make_recording_sample() {
+  RecordedStream stream(0);
+  for (const std::size_t count : {10, 10, 2000}) {
+    stream.publish_updates(count);
+    stream.record_all();
+  }
+  stream.publish_feed_gap();
+  stream.record_all();
+  stream.start_session(8);
+  stream.record_all();
+  stream.publish_updates(10);
+  return stream.record_all();
+}
+
+std::string make_datagram_sample() {
+  const TraceBlock block = make_sample_trace();
+  std::string sample;
+  for (const std::size_t index : {0, 6, 3, 3, 12, 14, 9}) {
+    std::string bytes(get_feed_datagram_size(index % 7 == 0 ? 0 : 3), '\0');
+    const auto updates = std::span(block.updates).subspan(index, index % 7 == 0 ? 0 : 3);
+    encode_feed_datagram({1, index + 1, 0, updates}, kContractStreamId, std::as_writable_bytes(std::span(bytes)));
+    sample += std::string{static_cast<char>(bytes.size()), '\0'} + bytes;
+  }
+  return sample;
+}
+
+std::vector<std::string> make_samples(const std::string& format) {
+  if (format == "csv") return {encode_trace(make_sample_trace(), write_csv_feed)};
+  if (format == "binary") return {encode_trace(make_sample_trace(), write_binary_feed)};
+  if (format == "dbn") return make_dbn_samples();
+  return {format == "recording" ? make_recording_sample() : make_datagram_sample()};
+}
+
+void mutate_bytes(std::string& bytes, std::mt19937_64& random) {
+  constexpr std::string_view kSpecialBytes{"\0\x01\x06\x7F\x80\xFF\",\n.-e", 12};
+  const std::size_t index = random() % bytes.size();
+  switch (random() % 8) {
+    case 0:
+      bytes.resize(index + 1);
+      break;
+    case 1:
+      bytes.insert(index, bytes.substr(random() % bytes.size(), random() % 130));
+      break;
+    case 2:
+    case 3:
+      bytes[index] = static_cast<char>(random());
+      break;
+    default:
+      bytes[index] = kSpecialBytes[random() % kSpecialBytes.size()];
+  }
+}
+
+// Saves a sample as a libFuzzer seed, if $FURLONG_CORPUS_DIRECTORY asks for that.
+void save_seed(const std::string& format, const std::string& sample) {
+  const char* const corpus_directory = std::getenv("FURLONG_CORPUS_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
+  if (corpus_directory == nullptr) return;
+  const auto directory = std::filesystem::path(corpus_directory) / format;
+  std::filesystem::create_directories(directory);
+  std::ofstream(directory / std::to_string(sample.size()), std::ios::binary) << sample;
+}
+
+class Parser : public testing::TestWithParam<std::string> {};
+INSTANTIATE_TEST_SUITE_P(Each, Parser, testing::Values("csv", "binary", "dbn", "recording", "datagram"),
+                         [](const auto& test) { return test.param; });
+
+TEST_P(Parser, KeepsItsContractUnderMutation) {
+  spdlog::set_level(spdlog::level::err);
+  std::mt19937_64 random(1);
+  for (const std::string& sample : make_samples(GetParam())) {
+    save_seed(GetParam(), sample);
+    ASSERT_TRUE(check_parser_contract(GetParam(), sample).is_accepted);
+    std::array<int, 2> counts{};
+    for (int iteration = 0; iteration < 3000; ++iteration) {
+      std::string bytes = sample;
+      for (std::uint64_t count = 1 + random() % 4; count != 0; --count) mutate_bytes(bytes, random);
+      const ContractResult result = check_parser_contract(GetParam(), bytes);
+      ASSERT_EQ(result.violation, "") << testing::PrintToString(bytes);
+      ++counts.at(result.is_accepted ? 1 : 0);
+    }
+    EXPECT_THAT(counts, testing::Each(testing::Gt(0))) << "the mutations must reach both outcomes";
+  }
+}
+
+}  // namespace
+}  // namespace furlong
