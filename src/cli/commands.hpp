@@ -14,5 +14,10 @@ void add_feed_command(CLI::App& app);
 void add_record_command(CLI::App& app);
 void add_convert_command(CLI::App& app);
 void add_doctor_command(CLI::App& app);
+void add_up_command(CLI::App& app);
+void add_publisher_command(CLI::App& app);
+void add_receiver_command(CLI::App& app);
+void add_recovery_command(CLI::App& app);
+void add_handover_command(CLI::App& app);
 
 }  // namespace furlong

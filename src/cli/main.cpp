@@ -14,13 +14,18 @@ namespace {
 
 void add_commands(CLI::App& app) {
   // In the order of `furlong --help`.
+  add_up_command(app);
+  add_publisher_command(app);
+  add_receiver_command(app);
+  add_recovery_command(app);
   add_tail_command(app);
   add_top_command(app);
+  add_doctor_command(app);
+  add_handover_command(app);
   add_metrics_command(app);
   add_feed_command(app);
   add_record_command(app);
   add_convert_command(app);
-  add_doctor_command(app);
 }
 
 int run_command(int argc, char** argv) {
