@@ -25,9 +25,7 @@ furlong_add_scenario_part(records)
 furlong_add_scenario_part(checker furlong_scenario_records_library fmt::fmt nlohmann_json::nlohmann_json
                           Threads::Threads)
 furlong_add_scenario_part(reader furlong_scenario_records_library furlong::client)
-if(EXISTS ${PROJECT_SOURCE_DIR}/src/node/publisher.cpp AND EXISTS ${PROJECT_SOURCE_DIR}/src/feed/feed_sender.cpp)
-  furlong_add_scenario_part(feeder furlong_scenario_records_library furlong::node nlohmann_json::nlohmann_json)
-endif()
+furlong_add_scenario_part(feeder furlong_scenario_records_library furlong::node nlohmann_json::nlohmann_json)
 
 furlong_add_test(scenario furlong_scenario_checker_library)
 if(FURLONG_BUILD_TESTS)
