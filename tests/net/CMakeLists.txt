@@ -1,2 +1,2 @@
-furlong_add_test(net furlong::net)
+furlong_add_test(net furlong::node)
 target_link_options(net_test PRIVATE LINKER:--wrap=sendmsg)

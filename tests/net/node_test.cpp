@@ -1,0 +1,146 @@
+// The drivers, with real sockets on loopback and real segment files.
+
+#include "node/node.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <thread>
+
+#include "furlong/publisher.hpp"
+#include "furlong/subscriber.hpp"
+#include "segment/segment_file.hpp"
+
+namespace furlong {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+class NodeTest : public ::testing::TestWithParam<TransportKind> {
+ protected:
+  // The addresses and groups contain the process id, so that parallel runs share none.
+  NodeTest() : directory_(::testing::TempDir() + "furlong-node-test-" + std::to_string(getpid())) {
+    const std::uint32_t suffix = (static_cast<std::uint32_t>(getpid()) % 0xFFFFFU + 0x1000U) << 2U;
+    const auto make_host = [&](const char* name, std::uint32_t number) {
+      return HostConfig{.name = name,
+                        .address = 0x7F00'0000 + suffix + number,
+                        .is_publisher = number == 1,
+                        .is_recovery = number == 1,
+                        .directory = directory_ / name,
+                        .ring_slots = 1U << 14U,
+                        .idle_strategy = IdleStrategy::kSleep};
+    };
+    config_ = {.stream = "test",
+               .max_instruments = 16,
+               .max_age_ns = kSecondNs,
+               .hosts = {make_host("alpha", 1), make_host("beta", 2)},
+               .transport = GetParam(),
+               .live_group = 0xEF00'0000 + suffix,
+               .repair_group = 0xEF00'0001 + suffix,
+               .socket_buffer_bytes = 200'000,
+               .reorder_window_updates = 1U << 12U};
+  }
+  ~NodeTest() override { std::filesystem::remove_all(directory_); }
+
+  void start_cluster() {
+    recovery_ = make_recovery_node(config_, config_.hosts[0]);
+    receiver_ = make_receiver_node(config_, config_.hosts[1]);
+    publisher_.emplace(config_, "alpha");
+    subscriber_.emplace(SubscriberOptions{.stream = config_.stream, .directory = config_.hosts[1].directory});
+    ASSERT_EQ(publisher_->publish(make_definition(0, 0, Symbol::parse("IBM").value_or(Symbol{}))),
+              PublishResult::kAccepted);
+    ASSERT_TRUE(poll_until([&] { return subscriber_->get_status() == Status::kLive; }));
+  }
+
+  bool poll_until(const std::function<bool()>& is_done) {
+    struct Handler {
+      void on_status(Status /*status*/) {}
+    } handler;
+    for (const std::int64_t deadline_ns = get_time_ns() + 20 * kSecondNs; get_time_ns() < deadline_ns;) {
+      if (publisher_) publisher_->publish_heartbeat();
+      recovery_->poll();
+      if (!receiver_->poll()) receiver_->wait();
+      subscriber_->poll(handler);
+      if (is_done()) return true;
+    }
+    return false;
+  }
+
+  void publish_trades(int trade_count) {
+    for (int index = 0; index < trade_count; ++index) {
+      ASSERT_EQ(publisher_->publish(make_trade(0, 0, {kPriceScale, 1})), PublishResult::kAccepted);
+    }
+  }
+
+  [[nodiscard]] InstrumentHandle get_instrument() const {
+    return subscriber_->find_instrument("IBM").value_or(InstrumentHandle{});
+  }
+  bool poll_until_volume(std::uint64_t expected_volume) {
+    return poll_until([&] { return subscriber_->get_last_state(get_instrument()).volume == expected_volume; });
+  }
+
+  std::filesystem::path directory_;
+  ClusterConfig config_;
+  std::unique_ptr<Node> recovery_;
+  std::unique_ptr<Node> receiver_;
+  std::optional<Publisher> publisher_;
+  std::optional<Subscriber> subscriber_;
+};
+
+TEST_P(NodeTest, DeliversEveryUpdateAfterTheReceiveBufferOverflows) {
+  config_.socket_buffer_bytes = 4096;
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  publish_trades(4000);
+  const SharedValue& sent_bytes = publisher_->get_counters()[Counter::kLiveBytesSent];
+  for (int attempt = 0; attempt < 20'000 && sent_bytes.get() < 4000 * 24; ++attempt) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  publish_trades(4000);
+  EXPECT_TRUE(poll_until_volume(8000));
+  EXPECT_GT(receiver_->get_counters()[Counter::kUpdatesMissed].get(), 0);
+}
+
+TEST_P(NodeTest, SendsPublishedUpdatesBeforeThePublisherIsDestroyed) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  publish_trades(100);
+  publisher_.reset();
+  EXPECT_TRUE(poll_until_volume(100));
+  EXPECT_EQ(receiver_->get_counters()[Counter::kUpdatesMissed].get(), 0);
+}
+
+TEST_P(NodeTest, InvalidatesTheStateAfterAFeedGap) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  publish_trades(1);
+  ASSERT_TRUE(poll_until([&] { return subscriber_->get_fresh_volume(get_instrument()) == 1; }));
+  publisher_->publish_feed_gap();
+  EXPECT_TRUE(poll_until([&] { return subscriber_->get_sequence() == 3; }));
+  EXPECT_EQ(subscriber_->get_fresh_volume(get_instrument()), std::nullopt);
+}
+
+TEST_P(NodeTest, ReportsARemovedSegmentFile) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  std::filesystem::remove(get_stream_path(config_.hosts[0].directory, config_.stream, ".segment"));
+  EXPECT_TRUE(poll_until([&] { return publisher_->is_segment_removed(); }));
+  const std::string path = get_stream_path(config_.hosts[1].directory, config_.stream, ".segment");
+  std::filesystem::remove(path);
+  EXPECT_THAT([&] { poll_until([] { return false; }); }, ThrowsMessage<std::runtime_error>(HasSubstr(path)));
+}
+
+TEST_P(NodeTest, RefusesACpuThatDoesNotExist) {
+  config_.hosts[0].sender_cpu = 100'000;
+  EXPECT_THAT([&] { Publisher(config_, "alpha"); }, ThrowsMessage<std::runtime_error>(HasSubstr("sender_cpu=100000")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Transports, NodeTest, ::testing::Values(TransportKind::kMulticast, TransportKind::kUnicast),
+                         [](const auto& parameter) {
+                           return parameter.param == TransportKind::kMulticast ? "multicast" : "unicast";
+                         });
+
+}  // namespace
+}  // namespace furlong
