@@ -70,6 +70,7 @@ void NodeMonitor::run_checks(const std::stop_token& stop_token) {
     stop_condition.wait_for(lock, stop_token, kCheckInterval, [] { return false; });
     total_socket_statistics();
     log_changes();
+    if (stop_token.stop_requested()) return;
     if (segment_file_ != nullptr && !is_segment_removed() && !segment_file_->is_current()) {
       spdlog::error("the segment file was removed or replaced; restart this process to create it again");
       is_segment_removed_.store(true, std::memory_order_relaxed);
