@@ -65,7 +65,7 @@ def prepare_trace(scenario: Scenario, binary_directory: Path, directory: Path) -
     options = [f"--feed={path}"]
     speed = workload.speed
     if workload.feed is None:
-        options.append(f"--duration-ns={workload.duration_ns}")
+        options += [f"--duration-ns={workload.duration_ns}", f"--period-ns={workload.trace_duration_ns}"]
     elif workload.fit_feed:
         speed = json.loads(run_command([*describe, *options]))["duration_ns"] / workload.duration_ns or 1
     options.append(f"--speed={speed}")
