@@ -103,7 +103,6 @@ class Cluster:
             config["ring_slots"] = group.ring_slots
         writer_cpus = self.cpus.get(f"{name}/publisher", []) + self.cpus.get(f"{name}/receiver", [])
         config.update(zip(("writer_cpu", "sender_cpu"), writer_cpus))
-        config.update(zip(("recovery_cpu",), self.cpus.get(f"{name}/recovery", [])))
         return config
 
     def make_config(self) -> dict[str, Any]:

@@ -45,7 +45,7 @@ def plan_processes(host_name: str, group: HostGroup) -> list[ProcessPlan]:
     else:
         processes = [ProcessPlan(f"{host_name}/receiver", host_name, "receiver", spin_count)]
     if "publisher" in group.roles or "recovery" in group.roles:
-        processes.append(ProcessPlan(f"{host_name}/recovery", host_name, "recovery", spin_count))
+        processes.append(ProcessPlan(f"{host_name}/recovery", host_name, "recovery", 0))  # It always blocks.
     readers = [reader for reader in group.readers for _ in range(reader.count)]
     return processes + [
         ProcessPlan(f"{host_name}/reader{index}", host_name, "reader", int(reader.wait == "spin"), reader)
