@@ -51,11 +51,10 @@ void DaemonMonitor::run_thread(const std::stop_token& stop_token) {
 
 // Prices do not depend on monitoring, so a port that is in use is not fatal.
 void DaemonMonitor::start_exporter() {
-  const auto endpoint = get_metrics_endpoint(config_.metrics, host_, role_);
-  if (exporter_ || !endpoint) return;
+  if (is_exporting_ || config_.metrics.base_port == 0) return;
   try {
-    exporter_.emplace(config_, host_, role_);
-    spdlog::info("serving metrics: http://{}/metrics", format_endpoint(*endpoint));
+    start_metrics_exporter(config_, host_, role_);
+    is_exporting_ = true;
   } catch (const std::runtime_error& error) {
     if (!std::exchange(has_exporter_failed_, true)) spdlog::error("{}; retrying", error.what());
   }

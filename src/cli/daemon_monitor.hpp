@@ -4,7 +4,6 @@
 #include <condition_variable>
 #include <functional>
 #include <mutex>
-#include <optional>
 #include <stop_token>
 #include <thread>
 
@@ -36,7 +35,7 @@ class DaemonMonitor {
   Role role_;
   std::function<void()> periodic_task_;
   ServiceNotifier notifier_;
-  std::optional<MetricsExporter> exporter_;
+  bool is_exporting_ = false;
   bool has_exporter_failed_ = false;
   std::mutex mutex_;
   std::condition_variable_any condition_;

@@ -122,7 +122,7 @@ Finding check_clock_offset(const ClusterConfig& cluster, const HostConfig& host)
           fmt::format("offset={}; with its uncertainty, a datagram is {} old on arrival, of max_age={}",
                       format_duration(head->clock_bound.offset_ns), format_duration(age_ns),
                       format_duration(cluster.max_age_ns)),
-          "raise max_age to several round trips of the network, or set idle = \"spin\" on the recovery hosts"};
+          "raise max_age to several round trips of the network, or set idle = \"spin\" here and on the publishers"};
 }
 
 }  // namespace furlong

@@ -15,7 +15,7 @@ void run_metrics(const HostArguments& arguments) {
   const std::atomic<bool>& is_stop_requested = install_stop_handler();
   const Config config = load_config(arguments.config_path);
   const HostConfig& host = select_host(config.cluster, arguments.host_name);
-  const MetricsExporter exporter(config, host, get_writer_role(host));
+  start_metrics_exporter(config, host, get_writer_role(host));
   while (!is_stop_requested) std::this_thread::sleep_for(std::chrono::milliseconds(100));
 }
 

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <memory>
+#include <optional>
 
 #include "cli/commands.hpp"
 #include "cli/daemon_monitor.hpp"

@@ -54,13 +54,6 @@ void start_daemon(Supervisor& supervisor, const Config& config, const HostConfig
   supervisor.start_service({command + " " + host.name, {command, "--host", host.name, "--", config.path}});
 }
 
-bool wait_until_ready(Supervisor& supervisor) {
-  while (!supervisor.is_every_daemon_ready()) {
-    if (!supervisor.handle_events()) return false;
-  }
-  return true;
-}
-
 // Returns after a stop signal. The result says whether the cluster had started by then.
 bool supervise_cluster(const Config& config, const std::vector<HostConfig>& hosts, const UpOptions& options) {
   Supervisor supervisor(options.watchdog_timeout_ns);
@@ -70,12 +63,11 @@ bool supervise_cluster(const Config& config, const std::vector<HostConfig>& host
     } else {
       spdlog::info("there is no [feed] table, so host {} waits for a linked feed handler", host.name);
     }
-  }
-  if (!wait_until_ready(supervisor)) return false;
-  for (const HostConfig& host : hosts) {
     if (host.is_recovery) start_daemon(supervisor, config, host, Role::kRecovery);
   }
-  if (!wait_until_ready(supervisor)) return false;
+  while (!supervisor.is_every_daemon_ready()) {
+    if (!supervisor.handle_events()) return false;
+  }
   if (is_feed_supervised(config, options)) supervisor.start_service({"feed", {"feed", "--", config.path}, false});
   spdlog::info("the cluster is up; see it with: furlong tail --config {} --host {}", config.path, hosts.back().name);
   while (supervisor.handle_events()) {

@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 #include <prometheus/exposer.h>
 #include <prometheus/metric_family.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <list>
 #include <map>
+#include <memory>
 
 #include "net/address.hpp"
 #include "node/config_values.hpp"
@@ -148,6 +151,16 @@ class StatisticsCollector final : public prometheus::Collectable {
   Role role_;
 };
 
+struct Exporter {
+  Exporter(const std::string& endpoint, std::shared_ptr<StatisticsCollector> statistics_collector)
+      : collector(std::move(statistics_collector)), exposer(endpoint) {
+    exposer.RegisterCollectable(collector);
+  }
+
+  std::shared_ptr<StatisticsCollector> collector;
+  prometheus::Exposer exposer;
+};
+
 }  // namespace
 
 std::optional<Endpoint> get_metrics_endpoint(const MetricsConfig& metrics, const HostConfig& host, Role role) {
@@ -159,21 +172,20 @@ std::optional<Endpoint> get_metrics_endpoint(const MetricsConfig& metrics, const
                   static_cast<std::uint16_t>(metrics.base_port + (role == Role::kRecovery ? 1 : 0))};
 }
 
-MetricsExporter::MetricsExporter(const Config& config, const HostConfig& host, Role role)
-    : collector_(std::make_shared<StatisticsCollector>(config.cluster, host, role)) {
+void start_metrics_exporter(const Config& config, const HostConfig& host, Role role) {
   const auto endpoint = get_metrics_endpoint(config.metrics, host, role);
-  if (!endpoint) throw std::runtime_error(fmt::format("{}: metrics.base_port = 0 disables metrics", config.path));
+  if (!endpoint) throw ConfigError(fmt::format("{}: metrics.base_port = 0 disables metrics", config.path));
+  static auto& exporters = *new std::list<Exporter>;  // Never destroyed.
   try {
-    exposer_ = std::make_unique<prometheus::Exposer>(format_endpoint(*endpoint));
+    exporters.emplace_back(format_endpoint(*endpoint),
+                           std::make_shared<StatisticsCollector>(config.cluster, host, role));
   } catch (const std::runtime_error&) {
     throw std::runtime_error(
         fmt::format("cannot serve metrics on endpoint={}: the port is in use or the address is not local; change "
                     "metrics.base_port or metrics.address",
                     format_endpoint(*endpoint)));
   }
-  exposer_->RegisterCollectable(collector_);
+  spdlog::info("serving metrics: http://{}/metrics", format_endpoint(*endpoint));
 }
-
-MetricsExporter::~MetricsExporter() = default;
 
 }  // namespace furlong

@@ -1,16 +1,9 @@
 #pragma once
 
-#include <memory>
 #include <optional>
-#include <string>
 
 #include "core/counters.hpp"
 #include "node/config.hpp"
-
-namespace prometheus {
-class Collectable;
-class Exposer;
-}  // namespace prometheus
 
 namespace furlong {
 
@@ -25,17 +18,9 @@ namespace furlong {
 
 // Serves one daemon's counters to Prometheus, and with a writer's also those of the host's readers. Each scrape reads
 // the host's statistics files, so the exporter may be in another process than the daemon.
-class MetricsExporter {
- public:
-  // Starts threads. Throws std::runtime_error if metrics are disabled or the port is not available.
-  MetricsExporter(const Config& config, const HostConfig& host, Role role);
-  MetricsExporter(const MetricsExporter&) = delete;
-  MetricsExporter& operator=(const MetricsExporter&) = delete;
-  ~MetricsExporter();
-
- private:
-  std::shared_ptr<prometheus::Collectable> collector_;
-  std::unique_ptr<prometheus::Exposer> exposer_;
-};
+//
+// The server's threads run until the process exits, because stopping them takes up to two seconds, which would delay
+// every restart. Throws std::runtime_error if metrics are disabled or the port is not available.
+void start_metrics_exporter(const Config& config, const HostConfig& host, Role role);
 
 }  // namespace furlong

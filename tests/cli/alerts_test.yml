@@ -1,0 +1,79 @@
+# Input of `promtool test rules`. Each case lists every alert that fires, so it also shows that no other does.
+rule_files: [../../deploy/prometheus/alerts.yml]
+evaluation_interval: 5s
+
+tests:
+  - name: healthy cluster
+    interval: 5s
+    input_series:
+      - {series: 'up{job="furlong"}', values: 1+0x30}
+      - {series: 'furlong_process_id{stream="s", host="a"}', values: 7+0x30}
+      - {series: 'furlong_is_active{stream="s", host="a"}', values: 1+0x30}
+      - {series: 'furlong_is_active{stream="s", host="b"}', values: 0+0x30}
+      - {series: 'furlong_is_standby_ready{stream="s", host="a"}', values: 0+0x30}
+      - {series: 'furlong_is_standby_ready{stream="s", host="b"}', values: 1+0x30}
+      - {series: 'furlong_takeovers_total{stream="s", host="a"}', values: 1+0x30}
+      - {series: 'furlong_feed_gaps_total', values: 3+0x30}
+      - {series: 'furlong_reader_status', values: 0 1 0+0x28}
+      - {series: 'furlong_blind_transitions_total', values: 2+0x30}
+      - {series: 'furlong_poll_age_seconds{role="reader"}', values: 0.1+0x30}
+      - {series: 'furlong_host_budget_exhaustions_total', values: 4+0x30}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS[2m])', eval_time: 2m, exp_samples: []}
+
+  - name: blind and stalled readers
+    interval: 5s
+    input_series:
+      - {series: 'furlong_reader_status{host="c", reader="blind"}', values: 0 2+0x10}
+      - {series: 'furlong_reader_status{host="c", reader="recovered"}', values: 0+0x11}
+      - {series: 'furlong_blind_transitions_total{host="c", reader="recovered"}', values: 0 1+0x10}
+      - {series: 'furlong_poll_age_seconds{host="c", role="reader", reader="paused"}', values: 0+5x11}
+    promql_expr_test:
+      - expr: &firing sum without (alertstate, severity, role) (ALERTS{alertstate="firing"})
+        eval_time: 30s
+        exp_samples:
+          - {labels: '{alertname="FurlongReaderBlind", host="c", reader="blind"}', value: 1}
+          - {labels: '{alertname="FurlongReaderBlind", host="c", reader="recovered"}', value: 1}
+          - {labels: '{alertname="FurlongReaderStalled", host="c", reader="paused"}', value: 1}
+
+  - name: the active publisher dies and stays down
+    interval: 5s
+    input_series:
+      - {series: 'up{job="furlong", instance="a:14600"}', values: 1 1 0+0x30}
+      - {series: 'furlong_is_active{stream="s", host="a"}', values: 1 1 stale}
+      - {series: 'furlong_is_active{stream="s", host="b"}', values: 0 0 1+0x30}
+      - {series: 'furlong_is_standby_ready{stream="s", host="b"}', values: 1 1 0+0x30}
+      - {series: 'furlong_takeovers_total{stream="s", host="b"}', values: 0 0 1+0x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 90s
+        exp_samples:
+          - {labels: '{alertname="FurlongDaemonDown", job="furlong", instance="a:14600"}', value: 1}
+          - {labels: '{alertname="FurlongFailover", stream="s", host="b"}', value: 1}
+          - {labels: '{alertname="FurlongNoStandby", stream="s"}', value: 1}
+
+  - name: a sole linked feed handler exits
+    interval: 5s
+    input_series:
+      - {series: 'furlong_process_id{stream="s", host="a"}', values: 7 7 0+0x10}
+      - {series: 'furlong_is_active{stream="s", host="a"}', values: 1 1 stale}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 40s
+        exp_samples:
+          - {labels: '{alertname="FurlongDaemonDown", stream="s", host="a"}', value: 1}
+          - {labels: '{alertname="FurlongDaemonRestarted", stream="s", host="a"}', value: 1}
+          - {labels: '{alertname="FurlongNoActivePublisher", stream="s"}', value: 1}
+
+  - name: feed gap and exhausted repair budget
+    interval: 5s
+    input_series:
+      - {series: 'furlong_feed_gaps_total{host="a"}', values: 0 1+0x5}
+      - {series: 'furlong_host_budget_exhaustions_total{host="a", requesting_host="c"}', values: 0+1x6}
+      - {series: 'furlong_host_budget_exhaustions_total{host="a", requesting_host="d"}', values: 0+0x6}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20s
+        exp_samples:
+          - {labels: '{alertname="FurlongFeedGap", host="a"}', value: 1}
+          - {labels: '{alertname="FurlongRepairBudgetExhausted", host="a", requesting_host="c"}', value: 1}

@@ -1,0 +1,152 @@
+"""Runs examples/cluster.toml with its own loopback addresses, ports and directories."""
+
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import time
+from contextlib import ExitStack
+
+TIMEOUT_SECONDS = 30
+HOST_NAMES = ("alpha", "beta", "gamma")
+
+
+def wait_until(condition, description):
+    """Returns the first true result of condition()."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"timeout while waiting until {description}"
+        time.sleep(0.02)
+    return result
+
+
+def is_process_running(process_id):
+    try:
+        with open(f"/proc/{process_id}/stat") as file:
+            return file.read().rpartition(") ")[2][0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def find_free_base_port(port_count=11):
+    """The first of port_count consecutive ports that are free for UDP and TCP, below the ephemeral range."""
+    while True:
+        base_port = random.SystemRandom().randrange(21000, 32000, 20)
+        with ExitStack() as sockets:
+            try:
+                for port in range(base_port, base_port + port_count):
+                    for kind in (socket.SOCK_DGRAM, socket.SOCK_STREAM):
+                        sockets.enter_context(socket.socket(socket.AF_INET, kind)).bind(("127.0.0.1", port))
+                return base_port
+            except OSError:
+                continue
+
+
+class LoopbackCluster:
+    def __init__(self, furlong_binary, example_path, directory):
+        self.furlong_binary = furlong_binary
+        self.directory = directory
+        self.base_port = find_free_base_port()
+        self.config_path = directory / "cluster.toml"
+        self.processes = []
+        self.config_path.write_text(example_path.read_text())
+        self.edit_config("[network]\n", f"[network]\nbase_port = {self.base_port}\n")
+        self.edit_config(":14610", f":{self.base_port + 10}")
+        self.edit_config('"/dev/shm/furlong-demo-', '"')
+        self.edit_config('name = "gamma"\n', 'name = "gamma"\ndirectory = "gamma"\n')
+
+    def edit_config(self, old_text, new_text):
+        text = self.config_path.read_text()
+        assert old_text in text
+        self.config_path.write_text(text.replace(old_text, new_text))
+
+    def replace_feed_table(self, new_text):
+        text = self.config_path.read_text()
+        self.edit_config(text[text.index("\n[feed]") : text.index("\n[[hosts]]")], f"\n{new_text}\n")
+
+    def remove_standby(self):
+        self.edit_config('roles = ["publisher"]  # The standby.', "")
+
+    def run_command(self, *arguments, expected_status=0):
+        result = subprocess.run(
+            [self.furlong_binary, *arguments], capture_output=True, text=True, timeout=TIMEOUT_SECONDS
+        )
+        assert result.returncode == expected_status, result.stdout + result.stderr
+        return result
+
+    def start_program(self, command, environment=None):
+        """Starts a process whose output goes to the file process.log_path."""
+        log_path = self.directory / f"process-{len(self.processes)}.log"
+        with log_path.open("w") as log_file:
+            process = subprocess.Popen(
+                command, stdout=log_file, stderr=log_file, env={**os.environ, **(environment or {})}
+            )
+        process.log_path = log_path
+        self.processes.append(process)
+        return process
+
+    def start_command(self, *arguments, environment=None):
+        return self.start_program([self.furlong_binary, *arguments], environment)
+
+    def start_daemon(self, role, host, environment=None):
+        return self.start_command(role, self.config_path, "--host", host, environment=environment)
+
+    def start_cluster(self, *options):
+        """Returns the process of `furlong up` once every host has a fresh price."""
+        supervisor = self.start_command("up", self.config_path, *options)
+        wait_for_output(supervisor, "the cluster is up")
+        for host in HOST_NAMES:
+            self.wait_for_fresh_price(host)
+        return supervisor
+
+    def start_tail(self, host, *arguments):
+        return self.start_command("tail", "--config", self.config_path, "--host", host, *arguments)
+
+    def wait_for_fresh_price(self, host):
+        tail = self.start_tail(host)
+        wait_for_output(tail, " fresh ")
+        tail.terminate()
+        assert tail.wait(TIMEOUT_SECONDS) == 0
+
+    def get_processes(self, host):
+        return json.loads(self.run_command("top", "--config", self.config_path, "--host", host, "--json").stdout)
+
+    def find_process(self, host, role):
+        return next((process for process in self.get_processes(host) if process["role"] == role), None)
+
+    def get_counter(self, host, role, name):
+        process = self.find_process(host, role)
+        return process and process["counters"][name]
+
+    def wait_for_standby(self):
+        """Returns the names of the active publisher's host and of the standby's."""
+
+        def find_pair():
+            for active, standby in (("alpha", "beta"), ("beta", "alpha")):
+                if self.get_counter(active, "publisher", "is_active"):
+                    return self.get_counter(standby, "publisher", "is_standby_ready") and (active, standby)
+
+        return wait_until(find_pair, "a standby is ready")
+
+    def stop_processes(self):
+        for process in self.processes:
+            process.send_signal(signal.SIGINT)
+            process.send_signal(signal.SIGCONT)
+        for process in self.processes:
+            try:
+                process.wait(TIMEOUT_SECONDS)
+            finally:
+                process.kill()
+                print(process.args, process.log_path.read_text(errors="replace")[-6000:], sep="\n")
+
+
+def wait_for_output(process, text):
+    def has_output():
+        has_exited = process.poll() is not None
+        output = process.log_path.read_text(errors="replace")
+        assert text in output or not has_exited, f"the process exited without printing {text!r}: {output}"
+        return text in output
+
+    wait_until(has_output, f"{process.args} prints {text!r}")

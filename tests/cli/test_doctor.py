@@ -1,0 +1,40 @@
+import re
+
+import pytest
+
+pytestmark = pytest.mark.sanitize
+
+
+def run_doctor(cluster, *options, expected_status=0):
+    """Maps each check's name to its (severity, detail and remedy)."""
+    arguments = ("doctor", cluster.config_path, "--host", "gamma", "--noise-duration", "20ms", *options)
+    output = cluster.run_command(*arguments, expected_status=expected_status).stdout
+    return {line[9:24].strip(): (line[:8].strip(), line[25:]) for line in re.split(r"\n(?=\S)", output)}
+
+
+def test_running_cluster_passes_network_checks(cluster):
+    cluster.start_cluster()
+    findings = run_doctor(cluster)
+    assert findings["multicast"][0] == findings["MTU"][0] == findings["shared memory"][0] == "ok"
+    assert "offset=" in findings["clock offset"][1]
+    assert findings["noise floor"][0] == "skipped"
+
+
+def test_each_problem_has_its_remedy(cluster):
+    cluster.edit_config("socket_buffer_bytes = 200_000", "socket_buffer_bytes = 1_073_741_823")
+    cluster.edit_config('stream = "demo"', 'stream = "demo"\nsegment_group = "no-such-group"')
+    cluster.edit_config('name = "gamma"', 'name = "gamma"\nwriter_cpu = 1023')
+    findings = run_doctor(cluster, expected_status=1)
+    for name, expected_severity, expected_text in (
+        ("socket buffers", "WARNING", "remedy: sysctl -w net.core.rmem_max=1073741823"),
+        ("shared memory", "ERROR", "remedy: create the group"),
+        ("multicast", "WARNING", "IGMP querier"),
+        ("CPU isolation", "ERROR", "cpu=1023 is not online"),
+    ):
+        assert findings[name][0] == expected_severity and expected_text in findings[name][1]
+
+
+def test_strict_fails_for_warning(cluster):
+    findings = run_doctor(cluster, "--strict", expected_status=1)
+    assert "ERROR" not in [severity for severity, _ in findings.values()]
+    assert re.search(r"delayed by [\d.]+[um]?s at p99.9", findings["noise floor"][1])

@@ -1,0 +1,93 @@
+"""Metrics and alert rules, against Prometheus's own server and promtool."""
+
+import json
+import re
+import shutil
+import socket
+import subprocess
+import urllib.parse
+import urllib.request
+
+import pytest
+
+from cli.loopback_cluster import wait_for_output, wait_until
+
+pytestmark = pytest.mark.skipif(not shutil.which("promtool"), reason="the Debian package prometheus is not installed")
+
+
+def fetch_text(url):
+    """Empty if the server is not ready."""
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=10) as response:
+            return response.read().decode()
+    except OSError:
+        return ""
+
+
+def start_prometheus(cluster, deploy_directory):
+    """Starts it with the shipped configuration, and returns a function that evaluates a query."""
+    text = (deploy_directory / "prometheus.yml").read_text().replace(": 5s", ": 250ms")
+    text = re.sub(r":1460(\d)", lambda match: f":{cluster.base_port + int(match[1])}", text)
+    (cluster.directory / "prometheus.yml").write_text(text)
+    shutil.copy(deploy_directory / "alerts.yml", cluster.directory)
+    endpoint = f"127.0.0.1:{cluster.base_port + 9}"
+    cluster.start_program(
+        [
+            "prometheus",
+            f"--config.file={cluster.directory}/prometheus.yml",
+            f"--storage.tsdb.path={cluster.directory}/tsdb",
+            f"--web.listen-address={endpoint}",
+        ]
+    )
+
+    def run_query(query):
+        response = fetch_text(f"http://{endpoint}/api/v1/query?" + urllib.parse.urlencode({"query": query}))
+        return json.loads(response)["data"]["result"] if response else []
+
+    return run_query
+
+
+def test_alert_rules(source_directory):
+    subprocess.run(["promtool", "test", "rules", source_directory / "tests/cli/alerts_test.yml"], check=True)
+
+
+def test_prometheus_scrapes_every_daemon_and_alerts_on_failover(cluster, source_directory):
+    deploy_directory = source_directory / "deploy" / "prometheus"
+    run_query = start_prometheus(cluster, deploy_directory)
+    cluster.start_cluster()
+    cluster.start_tail("gamma", "--interval", "1000s")
+    _, standby_host = cluster.wait_for_standby()
+    for query in (
+        "sum(up) == 5",
+        'furlong_reader_status{host="gamma", reader="furlong tail"} == 0',
+        "histogram_quantile(0.5, rate(furlong_reader_latency_seconds_bucket[5s])) > 0",
+        'furlong_host_requests_total{requesting_host="gamma"}',
+        f'count_over_time(furlong_takeovers_total{{host="{standby_host}"}}[1m]) > 1',
+        *set(re.findall(r"furlong_\w+", (deploy_directory / "alerts.yml").read_text())),
+    ):
+        wait_until(lambda: run_query(query), f"Prometheus has a result for {query}")
+    for target in (f"1:{cluster.base_port}", f"1:{cluster.base_port + 1}", f"3:{cluster.base_port}"):
+        text = fetch_text(f"http://127.0.0.{target}/metrics")
+        own_lines = "".join(line for line in text.splitlines(keepends=True) if "furlong_" in line)
+        assert own_lines
+        subprocess.run(["promtool", "check", "metrics"], input=own_lines, text=True, check=True)
+
+    cluster.run_command("handover", cluster.config_path)
+    alert_query = f'ALERTS{{alertname="FurlongFailover", alertstate="firing", host="{standby_host}"}}'
+    wait_until(lambda: run_query(alert_query), "the failover alert fires")
+
+
+def test_separate_exporter_reports_writer_in_another_process(cluster):
+    url = f"http://127.0.0.1:{cluster.base_port}/metrics"
+    sample = 'furlong_process_id{stream="demo",host="alpha",role="publisher"} '
+    cluster.start_daemon("metrics", "alpha")
+    wait_until(lambda: sample + "0\n" in fetch_text(url), "the exporter reports no publisher")
+    publisher = cluster.start_daemon("publisher", "alpha")
+    wait_until(lambda: f"{sample}{publisher.pid}\n" in fetch_text(url), "the exporter reports the publisher")
+
+
+def test_daemon_runs_while_metrics_port_is_in_use(cluster):
+    with socket.create_server(("127.0.0.3", cluster.base_port)):
+        daemon = cluster.start_daemon("receiver", "gamma")
+        wait_for_output(daemon, "cannot serve metrics")
+    wait_until(lambda: "furlong_readers" in fetch_text(f"http://127.0.0.3:{cluster.base_port}/metrics"), "it serves")

@@ -1,0 +1,139 @@
+"""`furlong up` and the daemons that it supervises."""
+
+import os
+import re
+import signal
+import socket
+
+import pytest
+
+from cli.loopback_cluster import HOST_NAMES, TIMEOUT_SECONDS, is_process_running, wait_for_output, wait_until
+
+pytestmark = pytest.mark.sanitize
+
+
+def get_child_ids(supervisor):
+    return [int(text) for text in re.findall(r"started .*: process_id=(\d+)", supervisor.log_path.read_text())]
+
+
+def wait_for_restart(cluster, host, role, old_process_id):
+    def find_new_process():
+        process = cluster.find_process(host, role)
+        return process and process["process_id"] != old_process_id
+
+    wait_until(find_new_process, f"the {role} of {host} restarts")
+
+
+def test_example_cluster_delivers_prices_and_stops_cleanly(cluster):
+    supervisor = cluster.start_cluster()
+    child_ids = get_child_ids(supervisor)
+    assert len(child_ids) == 6
+    supervisor.terminate()
+    assert supervisor.wait(TIMEOUT_SECONDS) == 0
+    assert not any(map(is_process_running, child_ids))
+    assert "killing" not in supervisor.log_path.read_text()
+    assert not list(cluster.directory.glob("*/*.segment"))
+
+
+def test_killed_daemons_restart_and_readers_recover(cluster):
+    cluster.start_cluster()
+    active_host, standby_host = cluster.wait_for_standby()
+    for host in HOST_NAMES:
+        cluster.start_tail(host, "--interval", "1000s")
+        wait_until(lambda: cluster.get_counter(host, "reader", "epoch_counter"), "the reader has a snapshot")
+    old_epoch = cluster.get_counter(active_host, "publisher", "epoch_counter")
+    for host, role in (("gamma", "receiver"), (standby_host, "recovery"), (active_host, "publisher")):
+        process_id = cluster.find_process(host, role)["process_id"]
+        os.kill(process_id, signal.SIGKILL)
+        wait_for_restart(cluster, host, role, process_id)
+
+    def is_live_in_new_epoch(host):
+        counters = cluster.find_process(host, "reader")["counters"]
+        return counters["epoch_counter"] > old_epoch and counters["reader_status"] == 0
+
+    for host in HOST_NAMES:
+        wait_until(lambda: is_live_in_new_epoch(host), f"the reader on {host} is live in a new epoch")
+
+
+def test_watchdog_kills_frozen_writer(cluster):
+    supervisor = cluster.start_cluster("--watchdog", "1s")
+    process_id = cluster.find_process("gamma", "receiver")["process_id"]
+    os.kill(process_id, signal.SIGSTOP)
+    wait_for_output(supervisor, f"missed its watchdog deadline; killing process_id={process_id}")
+    wait_for_restart(cluster, "gamma", "receiver", process_id)
+    cluster.wait_for_fresh_price("gamma")
+
+
+def test_killed_supervisor_leaves_no_orphan(cluster):
+    supervisor = cluster.start_cluster()
+    child_ids = get_child_ids(supervisor)
+    os.kill(child_ids[0], signal.SIGSTOP)
+    supervisor.kill()
+    wait_until(lambda: not any(map(is_process_running, child_ids)), "every child has exited")
+    cluster.start_cluster()
+
+
+def test_second_supervisor_fails_and_leaves_first_cluster_running(cluster):
+    supervisor = cluster.start_cluster()
+    cluster.run_command("up", cluster.config_path, expected_status=1)
+    assert len(list(cluster.directory.glob("*/*.segment"))) == 3
+    assert "restarting" not in supervisor.log_path.read_text()
+    cluster.wait_for_fresh_price("gamma")
+
+
+def test_crash_loop_backs_off_and_recovers(cluster):
+    supervisor = cluster.start_cluster()
+    process_id = cluster.find_process("gamma", "receiver")["process_id"]
+    cluster.edit_config("max_age =", "max_ag =")
+    os.kill(process_id, signal.SIGKILL)
+    wait_for_output(supervisor, "receiver gamma exited with status 78; restarting it in 200ms")
+    assert "receiver gamma was killed by signal 9; restarting it\n" in supervisor.log_path.read_text()
+    cluster.edit_config("max_ag =", "max_age =")
+    cluster.wait_for_fresh_price("gamma")
+
+
+def test_wiped_segment_is_replaced(cluster):
+    cluster.start_cluster()
+    for host in ("gamma", "alpha"):
+        (cluster.directory / host / "furlong-demo.segment").unlink()
+        cluster.wait_for_fresh_price(host)
+
+
+def test_bad_feed_file_stops_start(cluster):
+    (cluster.directory / "ticks.csv").write_text("time_ns,symbol,kind,price,size\n1,IBM,trade,abc,1\n")
+    cluster.remove_standby()
+    cluster.replace_feed_table('[feed]\nsource = "file"\npath = "ticks.csv"')
+    result = cluster.run_command("up", cluster.config_path, expected_status=1)
+    assert re.search(r"ticks.csv.*2.*abc", result.stderr)
+    assert "publisher alpha exited with status 1" in result.stderr
+
+
+def test_daemon_reports_to_service_manager(cluster):
+    socket_path = str(cluster.directory / "notify")
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind(socket_path)
+        manager.settimeout(TIMEOUT_SECONDS)
+        daemon = cluster.start_daemon("receiver", "gamma", {"NOTIFY_SOCKET": socket_path, "WATCHDOG_USEC": "200000"})
+        assert [manager.recv(100) for _ in range(3)] == [b"READY=1", b"WATCHDOG=1", b"WATCHDOG=1"]
+        daemon.terminate()
+        wait_until(lambda: manager.recv(100) == b"STOPPING=1", "the daemon reports that it stops")
+    assert daemon.wait(TIMEOUT_SECONDS) == 0
+
+
+@pytest.mark.parametrize(
+    "command, host, expected_message",
+    [
+        ("publisher", "gamma", 'host "gamma" is not a publisher'),
+        ("recovery", "gamma", 'does not have the role "recovery"'),
+        ("receiver", "delta", "expected one of alpha, beta, gamma"),
+    ],
+)
+def test_daemon_refuses_wrong_host(cluster, command, host, expected_message):
+    result = cluster.run_command(command, cluster.config_path, "--host", host, expected_status=os.EX_CONFIG)
+    assert expected_message in result.stderr
+
+
+def test_publisher_has_no_default_feed(cluster):
+    cluster.replace_feed_table("")
+    result = cluster.run_command("publisher", cluster.config_path, "--host", "alpha", expected_status=os.EX_CONFIG)
+    assert "needs a [feed] table" in result.stderr
