@@ -33,6 +33,7 @@ bool LocalSnapshot::begin(const StreamState& checkpoint) noexcept {
   if (checkpoint.epoch < previous_.epoch && !accepts_lower_epoch_) return false;
   is_same_epoch_ = checkpoint.epoch == previous_.epoch;
   feed_gap_ = checkpoint.feed_gap;
+  entry_count_ = checkpoint.instrument_count;
   next_handle_ = 0;
   table_.unbind_all();
   return true;
@@ -62,7 +63,8 @@ void LocalSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState&
     mark_changed(handle);
   }
   table_.bind(handle, instrument_id);
-  if (!is_same_epoch_ && !has_same_content(state, entry)) mark_changed(handle);
+  // This attempt can fail after it has overwritten `state`, and the next one can find another epoch.
+  if (is_same_epoch_ ? state.sequence != entry.sequence : !has_same_content(state, entry)) mark_changed(handle);
   state = entry;
 }
 
@@ -71,13 +73,23 @@ bool LocalSnapshot::on_update(const Record& record, const detail::FeedGapMark& f
   std::uint32_t handle = table_.get_handle(update.instrument_id);
   if (handle != kNone && table_.get_instruments()[handle].state.sequence >= record.sequence) return true;
   if (update.kind == UpdateKind::kDefinition) {
-    if (!table_.accept_definition(update)) return false;
+    if ((handle == kNone && is_superseded(record)) || !table_.accept_definition(update)) return false;
     handle = table_.get_handle(update.instrument_id);
   }
   if (handle == kNone) return true;
   detail::apply_update(table_.get_instruments()[handle].state, update, record.sequence, feed_gap);
-  if (!is_same_epoch_) mark_changed(handle);
+  mark_changed(handle);
   return true;
+}
+
+// True for the definition of a subscribed symbol whose entry has since been given another one. It may be a refresh, and
+// binding it would replace the symbol's last known state with an empty one.
+bool LocalSnapshot::is_superseded(const Record& definition) const noexcept {
+  const Update& update = definition.update;
+  if (update.instrument_id >= entry_count_ || table_.find_symbol(update.symbol) == kNone) return false;
+  InstrumentState entry;
+  return !view_->read_entry(update.instrument_id, entry) ||
+         (entry.sequence > definition.sequence && entry.symbol != update.symbol);
 }
 
 void LocalSnapshot::mark_changed(std::uint32_t handle) noexcept {

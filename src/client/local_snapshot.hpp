@@ -32,6 +32,7 @@ class LocalSnapshot {
   void on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept;
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
 
+  [[nodiscard]] bool is_superseded(const Record& definition) const noexcept;
   void mark_changed(std::uint32_t handle) noexcept;
   void collect_changes(const StreamState& state) noexcept;
 
@@ -41,6 +42,7 @@ class LocalSnapshot {
   bool accepts_lower_epoch_ = false;
   bool is_same_epoch_ = false;
   detail::FeedGapMark feed_gap_;
+  std::uint64_t entry_count_ = 0;
   std::uint32_t next_handle_ = 0;
   std::vector<std::uint8_t> is_changed_;  // By handle. It accumulates over failed attempts.
   std::vector<InstrumentHandle> changed_;

@@ -45,7 +45,7 @@ class SegmentView : public SegmentLayout {
   [[nodiscard]] std::optional<StreamState> read_head() const noexcept;
 
   // Copies the table while the writer runs, and returns the state as of which the copy is exact. After an empty
-  // result the sink holds garbage, and the caller tries again later. The sink defines:
+  // result the sink is not exact, and the caller tries again later. The sink defines:
   //   bool begin(const StreamState& checkpoint);   false abandons the attempt
   //   bool needs_entry(std::uint32_t instrument_id);
   //   void on_entry(std::uint32_t instrument_id, const InstrumentState&);
@@ -77,7 +77,8 @@ std::optional<StreamState> SegmentView::copy_table(Sink& sink) const noexcept {
   InstrumentState entry;
   for (std::uint32_t instrument_id = 0; instrument_id < state->instrument_count; ++instrument_id) {
     if (!sink.needs_entry(instrument_id)) continue;
-    if (!read_entry(instrument_id, entry)) return std::nullopt;
+    // Only the generation guards an install's stores, and a sink must never see a torn symbol or price.
+    if (!read_entry(instrument_id, entry) || !validate_read(header_->generation, generation)) return std::nullopt;
     sink.on_entry(instrument_id, entry);
   }
   // The writer commits the cursor before it changes the table, so no copied entry is ahead of the cursor loaded here.

@@ -1,0 +1,10 @@
+# The real segment and client, compiled against instrumented/segment/shared_access.hpp.
+file(GLOB product_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/segment/*.cpp
+     ${PROJECT_SOURCE_DIR}/src/client/*.cpp)
+add_library(instrumented_client STATIC ${product_sources})
+set_target_properties(instrumented_client PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+target_include_directories(instrumented_client BEFORE PUBLIC instrumented)
+target_link_libraries(instrumented_client PUBLIC furlong::core)
+
+furlong_add_test(model instrumented_client)
+target_compile_definitions(model_test PRIVATE FURLONG_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+
+// Replaces src/segment/shared_access.hpp, by include path, so that a test controls every shared access of the real
+// writer and the real subscriber.
+namespace furlong::testing {
+
+struct Access {
+  std::memory_order order;
+  bool is_streamed;
+  const char* file;
+  int line;
+};
+
+// Receives the accesses made during its lifetime, except while a newer interceptor exists. Single-threaded.
+class AccessInterceptor {
+ public:
+  AccessInterceptor() noexcept : outer_(current) { current = this; }
+  AccessInterceptor(const AccessInterceptor&) = delete;
+  AccessInterceptor& operator=(const AccessInterceptor&) = delete;
+  virtual ~AccessInterceptor() { current = outer_; }
+
+  // `value` is the content of memory.
+  virtual std::uint64_t on_load(const void* /*address*/, std::size_t /*size*/, std::uint64_t value, const Access&) {
+    return value;
+  }
+  // Memory changes after the call.
+  virtual void on_store(void* /*address*/, std::size_t /*size*/, std::uint64_t /*value*/, const Access&) {}
+  virtual void on_fence(const Access&) {}
+
+  static inline AccessInterceptor* current = nullptr;
+
+ private:
+  AccessInterceptor* outer_;
+};
+
+template <typename Word>
+void intercept_store(Word& word, Word value, const Access& access) {
+  if (AccessInterceptor::current != nullptr) AccessInterceptor::current->on_store(&word, sizeof(Word), value, access);
+  __atomic_store_n(&word, value, __ATOMIC_RELAXED);
+}
+
+inline void intercept_fence(const Access& access) {
+  if (AccessInterceptor::current != nullptr) AccessInterceptor::current->on_fence(access);
+}
+
+}  // namespace furlong::testing
+
+namespace furlong {
+
+template <typename Word>
+[[nodiscard]] Word load_shared(const Word& word, std::memory_order order, const char* file = __builtin_FILE(),
+                               int line = __builtin_LINE()) noexcept {
+  const Word value = __atomic_load_n(&word, __ATOMIC_RELAXED);
+  testing::AccessInterceptor* const interceptor = testing::AccessInterceptor::current;
+  if (interceptor == nullptr) return value;
+  return static_cast<Word>(interceptor->on_load(&word, sizeof(Word), value, {order, false, file, line}));
+}
+
+template <typename Word>
+void store_shared(Word& word, Word value, std::memory_order order, const char* file = __builtin_FILE(),
+                  int line = __builtin_LINE()) noexcept {
+  testing::intercept_store(word, value, {order, false, file, line});
+}
+
+inline void fence_shared(std::memory_order order, const char* file = __builtin_FILE(),
+                         int line = __builtin_LINE()) noexcept {
+  testing::intercept_fence({order, false, file, line});
+}
+
+template <typename Word>
+void stream_shared(Word& word, Word value, const char* file = __builtin_FILE(), int line = __builtin_LINE()) noexcept {
+  testing::intercept_store(word, value, {std::memory_order_relaxed, true, file, line});
+}
+
+inline void fence_streamed(const char* file = __builtin_FILE(), int line = __builtin_LINE()) noexcept {
+  testing::intercept_fence({std::memory_order_release, true, file, line});
+}
+
+}  // namespace furlong

@@ -1,0 +1,177 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <deque>
+#include <iterator>
+#include <string_view>
+#include <vector>
+
+#include "furlong/clock.hpp"
+#include "furlong/instrument_state.hpp"
+
+// A reference model of a stream. It shares no logic with the product: it keeps every state that an instrument has had,
+// and invalidates eagerly at a feed gap.
+namespace furlong::testing {
+
+class EpochModel {
+ public:
+  struct Event {
+    Update update;
+    std::int64_t origin_time_ns = 0;
+    std::uint64_t next_feed_sequence = 1;
+    std::uint64_t last_feed_gap = 0;
+  };
+
+  // `initial_states` are indexed by id. Sequence 0 denotes them.
+  EpochModel(Epoch epoch, std::vector<InstrumentState> initial_states, bool inherits_feed_gap,
+             std::int64_t start_time_ns)
+      : epoch_(epoch), inherits_feed_gap_(inherits_feed_gap), newest_time_ns_(start_time_ns) {
+    events_.push_back({.origin_time_ns = start_time_ns});
+    for (InstrumentState& state : initial_states) {
+      state.sequence = 0;
+      histories_.push_back({{0, state}});
+    }
+  }
+
+  void publish(const Update& update, std::int64_t origin_time_ns) {
+    const std::uint64_t sequence = events_.size();
+    Event event{update, origin_time_ns, events_.back().next_feed_sequence + 1, events_.back().last_feed_gap};
+    if (update.kind == UpdateKind::kFeedGap) {
+      event.next_feed_sequence = update.feed_gap.next_sequence;
+      event.last_feed_gap = sequence;
+      for (auto& history : histories_) {
+        history.push_back({sequence, history.back().state});
+        history.back().state.valid_fields = 0;
+      }
+    } else {
+      apply_to_instrument(update, sequence);
+    }
+    events_.push_back(event);
+    newest_time_ns_ = origin_time_ns;
+  }
+  void record_heartbeat(std::int64_t origin_time_ns) { newest_time_ns_ = origin_time_ns; }
+
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+  [[nodiscard]] std::uint64_t get_last_sequence() const { return events_.size() - 1; }
+  [[nodiscard]] const Event& get_event(std::uint64_t sequence) const { return events_.at(sequence); }
+  [[nodiscard]] bool has_had_feed_gap(std::uint64_t sequence) const {
+    return inherits_feed_gap_ || get_event(sequence).last_feed_gap != 0;
+  }
+  // The latest time at which the state after `sequence` is known to have been the publisher's.
+  [[nodiscard]] std::int64_t get_exact_until_ns(std::uint64_t sequence) const {
+    return sequence < get_last_sequence() ? get_event(sequence + 1).origin_time_ns : newest_time_ns_;
+  }
+
+  [[nodiscard]] InstrumentState get_state(std::uint32_t instrument_id, std::uint64_t sequence) const {
+    if (instrument_id >= histories_.size()) return {};
+    const auto& history = histories_[instrument_id];
+    return std::prev(std::ranges::upper_bound(history, sequence, {}, &Version::sequence))->state;
+  }
+  // The default state if no id has `symbol`.
+  [[nodiscard]] InstrumentState find_state(std::string_view symbol, std::uint64_t sequence) const {
+    for (std::uint32_t instrument_id = histories_.size(); instrument_id-- > 0;) {
+      const InstrumentState state = get_state(instrument_id, sequence);
+      if (state.is_defined != 0 && state.symbol.get_text() == symbol) return state;
+    }
+    return {};
+  }
+  // Up to the highest defined id.
+  [[nodiscard]] std::vector<InstrumentState> get_table(std::uint64_t sequence) const {
+    std::vector<InstrumentState> table(histories_.size());
+    for (std::uint32_t index = 0; index < table.size(); ++index) table[index] = get_state(index, sequence);
+    while (!table.empty() && table.back().is_defined == 0) table.pop_back();
+    return table;
+  }
+
+ private:
+  struct Version {
+    std::uint64_t sequence;
+    InstrumentState state;
+  };
+
+  void apply_to_instrument(const Update& update, std::uint64_t sequence) {
+    InstrumentState state = get_state(update.instrument_id, sequence);
+    if (state.is_defined == 0 && update.kind != UpdateKind::kDefinition) return;
+    switch (update.kind) {
+      case UpdateKind::kDefinition:
+        if (state.symbol != update.symbol) {
+          state = {.is_defined = 1, .symbol = update.symbol};
+          if (!has_had_feed_gap(sequence - 1)) state.valid_fields = kStatusValid | kVolumeValid;
+        }
+        state.valid_fields |= kDefinitionValid;
+        break;
+      case UpdateKind::kQuote:
+        state.quote = update.quote;
+        state.quote_time_ns = update.source_time_ns;
+        state.valid_fields |= kQuoteValid;
+        break;
+      case UpdateKind::kTrade:
+        state.last_trade = update.trade;
+        state.trade_time_ns = update.source_time_ns;
+        state.volume += update.trade.size;
+        state.valid_fields |= kTradeValid;
+        break;
+      case UpdateKind::kTradeSummary:
+        state.last_trade = update.trade_summary.last_trade;
+        state.trade_time_ns = update.source_time_ns;
+        state.volume = update.trade_summary.volume;
+        state.valid_fields |= kVolumeValid | kTradeValid;
+        if (state.last_trade.price == kNoPrice) state.valid_fields ^= kTradeValid;
+        break;
+      default:
+        state.status = update.status;
+        state.valid_fields |= kStatusValid;
+    }
+    state.sequence = sequence;
+    while (histories_.size() <= update.instrument_id) histories_.push_back({{0, InstrumentState{}}});
+    histories_[update.instrument_id].push_back({sequence, state});
+  }
+
+  Epoch epoch_;
+  bool inherits_feed_gap_;
+  std::int64_t newest_time_ns_;
+  std::vector<Event> events_;                    // By sequence.
+  std::vector<std::vector<Version>> histories_;  // By id.
+};
+
+class StreamModel {
+ public:
+  EpochModel& begin_epoch(std::int64_t start_time_ns, std::vector<InstrumentState> initial_states = {},
+                          bool inherits_feed_gap = false) {
+    const Epoch epoch{epochs_.size() + 1, ~std::uint64_t{epochs_.size()}};
+    return epochs_.emplace_back(epoch, std::move(initial_states), inherits_feed_gap, start_time_ns);
+  }
+
+  [[nodiscard]] EpochModel& get_current() { return epochs_.back(); }
+  [[nodiscard]] const std::deque<EpochModel>& get_epochs() const { return epochs_; }
+  [[nodiscard]] const EpochModel* find_epoch(Epoch epoch) const {
+    const auto match = std::ranges::find(epochs_, epoch, &EpochModel::get_epoch);
+    return match != epochs_.end() ? &*match : nullptr;
+  }
+
+ private:
+  std::deque<EpochModel> epochs_;
+};
+
+[[nodiscard]] inline Update define_symbol(std::uint32_t instrument_id, std::string_view symbol) {
+  return make_definition(instrument_id, 0, Symbol::parse(symbol).value());
+}
+
+// Every word of these updates depends on `seed`, so any mixture of two of them differs from both. Odd seeds give
+// negative prices, which set the top bit of a word.
+[[nodiscard]] inline Update make_distinct_quote(std::uint32_t instrument_id, std::uint32_t seed) {
+  const Price price = seed % 2 == 0 ? 1000 + Price{seed} : -1000 - Price{seed};
+  return make_quote(instrument_id, seed, {price, price + 5, seed + 1, seed + 2});
+}
+[[nodiscard]] inline Update make_distinct_trade(std::uint32_t instrument_id, std::uint32_t seed) {
+  return make_trade(instrument_id, seed, {2000 + Price{seed}, seed + 3});
+}
+
+[[nodiscard]] inline Update make_feed_gap(std::uint64_t first_missing_sequence, std::uint64_t next_sequence) {
+  Update update{.kind = UpdateKind::kFeedGap};
+  update.feed_gap = {first_missing_sequence, next_sequence};
+  return update;
+}
+
+}  // namespace furlong::testing
