@@ -1,0 +1,194 @@
+// Runs the real subscriber against every value that the C++ memory model lets its loads return, which x86 never shows.
+
+#include "model/weak_memory.hpp"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+#include <regex>
+#include <set>
+
+#include "model/race.hpp"
+
+namespace furlong::testing {
+namespace {
+
+constexpr std::size_t kExhaustive = SIZE_MAX;
+
+struct WeakRace {
+  Race race;
+  std::size_t max_deviation_count = kExhaustive;
+  bool laps_reader = false;
+
+  friend void PrintTo(const WeakRace& weak_race, std::ostream* stream) { *stream << weak_race.race.name; }
+};
+
+void define_one(TestHost& host) {
+  host.publish(define_symbol(0, "AAAAAAAA1"));
+  host.publish(make_distinct_quote(0, 100));
+}
+
+void define_two(TestHost& host) {
+  host.publish(define_symbol(1, "OTHER"));
+  define_one(host);
+}
+
+void publish_trade(TestHost& host) { host.publish(make_distinct_trade(0, host.get_epoch().get_last_sequence())); }
+
+void publish_two_trades(TestHost& host) {
+  publish_trade(host);
+  publish_trade(host);
+}
+
+// Every eighth update is of instrument 0, and the others are of instrument 1.
+template <std::uint32_t Count>
+void publish_batch(TestHost& host) {
+  for (std::uint32_t index = 0; index < Count; ++index) {
+    host.append(make_distinct_trade(index % 8 != 0, host.get_epoch().get_last_sequence()));
+  }
+  host.get_writer().commit();
+}
+
+void define_another(TestHost& host) { host.publish(define_symbol(1, "BBBBBBBB2")); }
+
+void change_symbol(TestHost& host) { host.publish(define_symbol(0, "BBBBBBBB2")); }
+
+// Each definition forces a checkpoint, so the second overwrites the one that a reader may be copying.
+void refresh_twice(TestHost& host) {
+  for (int count = 0; count < 2; ++count) host.publish(define_symbol(0, "AAAAAAAA1"));
+}
+
+void install_later_state(TestHost& host) {
+  host.publish_elsewhere(make_distinct_trade(0, 101));
+  host.install_current_state();
+}
+
+void restart_in_new_epoch(TestHost& host) {
+  host.restart_writer();
+  InstrumentState state = host.get_epoch().get_state(0, 1);
+  state.symbol = Symbol::parse("BBBBBBBB2").value();
+  host.begin_epoch({state});
+}
+
+std::vector<WeakRace> list_races() {
+  const std::vector<std::string> filter = {"AAAAAAAA1"};
+  return {
+      {{"slot_written", {}, 16, define_one, nullptr, publish_two_trades}},
+      {{"entry_overwritten", {}, 16, nullptr, define_one, publish_trade}},
+      {{"entry_overwritten_twice", {}, 16, nullptr, define_one, publish_two_trades}, 4},
+      {{"instrument_defined", {}, 16, nullptr, define_one, define_another}},
+      {{"symbol_changed", {}, 16, nullptr, define_one, change_symbol}, 4},
+      {{"symbol_changed_filtered", filter, 16, nullptr, define_one, change_symbol}},
+      {{"symbol_gained_filtered", {"BBBBBBBB2"}, 16, nullptr, define_one, change_symbol}, 4},
+      {{"checkpoint_overwritten", {}, 16, nullptr, define_one, refresh_twice}},
+      {{"state_installed", {}, 16, nullptr, define_one, install_later_state}},
+      {{"writer_restarted", {}, 16, nullptr, define_one, restart_in_new_epoch}, 4},
+      {{"slot_overwritten", {}, 16, define_two, publish_trade, publish_batch<16>}, 3, true},
+      {{"slot_overwritten_twice", {}, 16, define_two, publish_trade, publish_batch<32>}, 2, true},
+      {{"slot_written_in_second_lap", {}, 16, define_two, nullptr, publish_batch<15>}, 3},
+      {{"id_index_written", filter, 256, define_two, nullptr, publish_batch<100>}, 2},
+      {{"id_index_overwritten", filter, 128, define_two, publish_batch<120>, publish_batch<18>}, 2, true},
+  };
+}
+
+struct Exploration {
+  std::string violation;
+  std::size_t execution_count = 0;
+};
+
+Exploration explore_race(const WeakRace& weak_race, const std::optional<OrderingSite>& weakened_site) {
+  RecordedRace race(weak_race.race);
+  race.get_trace().seek(race.get_begin());
+  WeakMemory memory(race.get_trace().get_steps(), race.get_begin(), {weak_race.max_deviation_count, weakened_site});
+  Exploration exploration;
+  for (bool has_more = true; has_more && exploration.violation.empty(); ++exploration.execution_count) {
+    const std::unique_ptr<CheckingReader> reader = race.start_reader();
+    has_more = memory.run_execution([&] { reader->poll(); });
+    exploration.violation = race.finish(*reader);
+    if (!weak_race.laps_reader && reader->get_gap_count(GapCause::kLapped) != 0) {
+      exploration.violation += "a reader that was not lapped reported kLapped";
+    }
+  }
+  return exploration;
+}
+
+// A successor of a dead writer cannot retry: whatever checkpoint number it sees must have its checkpoint.
+Exploration explore_checkpoint_number(const std::optional<OrderingSite>& weakened_site) {
+  RecordedRace race({"checkpoint_written", {}, 16, nullptr, define_one, define_another});
+  race.get_trace().seek(race.get_begin());
+  WeakMemory memory(race.get_trace().get_steps(), race.get_begin(), {kExhaustive, weakened_site});
+  const SegmentView view(race.get_host().get_bytes());
+  std::set<std::size_t> load_counts;
+  Exploration exploration;
+  for (bool has_more = true; has_more; ++exploration.execution_count) {
+    has_more = memory.run_execution([&] { static_cast<void>(view.read_checkpoint()); });
+    load_counts.insert(memory.get_load_count());
+  }
+  if (load_counts.size() != 1) exploration.violation = "read_checkpoint needed a second attempt";
+  return exploration;
+}
+
+// Every line of the segment and the client that names an ordering stronger than relaxed.
+std::vector<OrderingSite> find_ordering_sites() {
+  const std::regex ordering(R"(memory_order_(acq|release|seq_cst)|fence_streamed\()");
+  std::vector<OrderingSite> sites;
+  for (const char* const component : {"segment", "client"}) {
+    const auto directory = std::filesystem::path(FURLONG_SOURCE_DIRECTORY) / "src" / component;
+    for (const std::filesystem::path& path : std::filesystem::directory_iterator(directory)) {
+      if (path.filename() == "shared_access.hpp") continue;
+      std::ifstream file(path);
+      int line_number = 1;
+      for (std::string line; std::getline(file, line); ++line_number) {
+        if (!std::regex_search(line.substr(0, line.find("//")), ordering)) continue;
+        sites.push_back({component / path.filename(), line_number});
+      }
+    }
+  }
+  return sites;
+}
+
+class WeakMemoryRace : public ::testing::TestWithParam<WeakRace> {};
+
+TEST_P(WeakMemoryRace, ReaderIsExactInEveryExecution) {
+  const Exploration exploration = explore_race(GetParam(), std::nullopt);
+  EXPECT_EQ(exploration.violation, "");
+  EXPECT_GT(exploration.execution_count, 1U);
+  std::cout << "execution_count=" << exploration.execution_count << '\n';
+}
+
+INSTANTIATE_TEST_SUITE_P(, WeakMemoryRace, ::testing::ValuesIn(list_races()), ::testing::PrintToStringParamName());
+
+TEST(WeakMemory, CheckpointNumberNeverPrecedesItsCheckpoint) {
+  const Exploration exploration = explore_checkpoint_number(std::nullopt);
+  EXPECT_EQ(exploration.violation, "");
+  EXPECT_GT(exploration.execution_count, 1U);
+}
+
+std::string find_violation(const OrderingSite& weakened_site) {
+  // Most weakened orderings show within one or two deviations, which are cheap to explore.
+  for (const std::size_t max_deviation_count : {1, 2, 3}) {
+    for (WeakRace weak_race : list_races()) {
+      if (max_deviation_count > weak_race.max_deviation_count) continue;
+      weak_race.max_deviation_count = max_deviation_count;
+      const std::string violation = explore_race(weak_race, weakened_site).violation;
+      if (!violation.empty()) return weak_race.race.name + ": " + violation;
+    }
+    if (std::string violation = explore_checkpoint_number(weakened_site).violation; !violation.empty())
+      return violation;
+  }
+  return {};
+}
+
+TEST(WeakMemory, FailsWhenAnyOneOrderingIsWeakened) {
+  const std::vector<OrderingSite> sites = find_ordering_sites();
+  ASSERT_GE(sites.size(), 4U) << "a seqlock alone has four";
+  for (const auto& [file, line] : sites) {
+    const std::string violation = find_violation({file, line});
+    EXPECT_NE(violation, "") << file << ":" << line << " is redundant, or list_races() lacks a race that needs it";
+    std::cout << file << ":" << line << " weakened: " << violation << '\n';
+  }
+}
+
+}  // namespace
+}  // namespace furlong::testing
