@@ -10,6 +10,7 @@ cmake_dependent_option(FURLONG_BUILD_BENCHMARKS "Build the benchmarks" ${PROJECT
 cmake_dependent_option(FURLONG_BUILD_SCENARIO_TOOLS "Build the programs that scripts/run-scenario starts"
                        ${PROJECT_IS_TOP_LEVEL} FURLONG_BUILD_NODE OFF)
 option(FURLONG_INSTALL "Generate the install and package targets" ${PROJECT_IS_TOP_LEVEL})
+option(FURLONG_UNITY_BUILD "Compile src/cli as one translation unit; turn off for tools that need each file" ON)
 set(FURLONG_SANITIZERS "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
 
 include(cmake/component.cmake)

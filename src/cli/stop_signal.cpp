@@ -6,7 +6,7 @@ namespace furlong {
 namespace {
 
 // NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables): a signal handler has no other state.
-std::atomic<bool> is_stop_requested{false};
+std::atomic<bool> has_stop_signal{false};
 std::atomic<int> stop_signal{0};
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
@@ -16,11 +16,11 @@ const std::atomic<bool>& install_stop_handler() {
   struct sigaction action {};
   action.sa_handler = [](int signal_number) {
     stop_signal = signal_number;
-    is_stop_requested = true;
+    has_stop_signal = true;
   };
   sigaction(SIGINT, &action, nullptr);
   sigaction(SIGTERM, &action, nullptr);
-  return is_stop_requested;
+  return has_stop_signal;
 }
 
 int get_stop_signal() noexcept { return stop_signal; }
