@@ -1,0 +1,95 @@
+#!/usr/bin/python3
+"""Measures whether the C and Python clients keep up with a publisher, and their latency from the scheduled time.
+
+Build first with scripts/build --tests --benchmarks. Exits with 1 if an update is wrong, or missing without a gap.
+"""
+
+import argparse
+import itertools
+import os
+import re
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+SCRIPT_DIRECTORY = Path(__file__).resolve().parent
+BUILD_DIRECTORY = Path(os.environ.get("FURLONG_BUILD_DIRECTORY", SCRIPT_DIRECTORY.parent.parent / "build/release"))
+INSTRUMENT_COUNT = 40_000  # As in writer.cpp.
+PYTHON_READER = [sys.executable, str(SCRIPT_DIRECTORY / "python_reader.py")]
+READER_COMMANDS = {
+    "c": [str(BUILD_DIRECTORY / "bin/clients_c_reader")],
+    "python-batch": [*PYTHON_READER, "batch", "spin"],
+    "python-batch-sleep": [*PYTHON_READER, "batch", "sleep"],
+    "python-callback": [*PYTHON_READER, "callback", "spin"],
+}
+CONFIG_TEMPLATE = """
+stream = "clients"
+[network]
+transport = "unicast"
+[[hosts]]
+name = "local"
+address = "127.74.0.1"
+roles = ["publisher"]
+directory = "{directory}"
+"""
+
+
+def select_symbols(symbol_count: int) -> list[str]:
+    """Evenly spaced popularity ranks from the tenth. Empty means every instrument."""
+    if symbol_count == INSTRUMENT_COUNT:
+        return []
+    return [str((9 + index * INSTRUMENT_COUNT // symbol_count) % INSTRUMENT_COUNT) for index in range(symbol_count)]
+
+
+def run_processes(reader_name: str, symbols: list[str], rate: float, seconds: float) -> tuple[int, list[int]]:
+    """Returns the number of updates that the reader should get, and the numbers that it printed."""
+    update_count = int(rate * seconds)
+    environment = {**os.environ, "PYTHONPATH": str(BUILD_DIRECTORY / "python")}
+    timeout = ["timeout", str(10 * seconds + 30)]
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        config_path = Path(directory, "cluster.toml")
+        config_path.write_text(CONFIG_TEMPLATE.format(directory=directory))
+        writer_arguments = [BUILD_DIRECTORY / "bin/clients_writer", config_path, rate, update_count, *symbols]
+        reader_arguments = [*READER_COMMANDS[reader_name], directory, INSTRUMENT_COUNT + update_count, *symbols]
+        pipe = subprocess.PIPE
+        with (
+            subprocess.Popen([*timeout, *map(str, writer_arguments)], stdin=pipe, stdout=pipe) as writer,
+            subprocess.Popen([*timeout, *map(str, reader_arguments)], stdout=pipe, env=environment) as reader,
+        ):
+            if reader.stdout is None or reader.stdout.readline() != b"live\n":
+                writer.terminate()
+                sys.exit(f"reader {reader_name} did not become live")
+            expected_count = int(re.findall(rb"subscribed_count=(\d+)", writer.communicate()[0])[0])
+            return expected_count, [int(word) for word in reader.stdout.read().split()]
+
+
+def measure_reader(reader_name: str, symbol_count: int, rate: float, seconds: float) -> bool:
+    expected_count, numbers = run_processes(reader_name, select_symbols(symbol_count), rate, seconds)
+    update_count, wrong_count, gap_count, *latencies_ns = numbers
+    percentiles = " ".join(f"{value / 1000:9.1f}" for value in np.percentile(latencies_ns or [0], [50, 90, 99]))
+    print(
+        f"{reader_name:18} {symbol_count:7} {rate:11,.0f} {update_count / seconds:11,.0f} "
+        f"{expected_count - update_count:9} {gap_count:4} {wrong_count:5} {percentiles}",
+        flush=True,
+    )
+    return wrong_count == 0 and (update_count == expected_count or (update_count < expected_count and gap_count > 0))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--readers", nargs="+", choices=READER_COMMANDS, default=list(READER_COMMANDS))
+    parser.add_argument("--symbol-counts", nargs="+", type=int, default=[10, 1000, INSTRUMENT_COUNT])
+    parser.add_argument("--rates", nargs="+", type=float, default=[10e6], help="published updates per second")
+    parser.add_argument("--seconds", type=float, default=2)
+    arguments = parser.parse_args()
+    print("reader             symbols published/s delivered/s   missing gaps wrong    p50_us    p90_us    p99_us")
+    cases = itertools.product(arguments.readers, arguments.symbol_counts, arguments.rates)
+    results = [measure_reader(name, symbol_count, rate, arguments.seconds) for name, symbol_count, rate in cases]
+    return 0 if all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

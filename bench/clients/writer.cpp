@@ -1,0 +1,91 @@
+// Publishes paced quotes with Zipf-distributed instruments for run.py. A quote's source time is its scheduled time, and
+// its bid price is its sequence. A feed gap marks the end.
+// Usage: clients_writer CONFIG RATE UPDATE_COUNT SYMBOL...
+// Starts when standard input closes, and then prints how many quotes the symbols had (no symbol: all instruments).
+
+#include <poll.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <iostream>
+#include <random>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "furlong/publisher.hpp"
+
+namespace {
+
+using namespace furlong;
+
+constexpr std::uint32_t kInstrumentCount = 40'000;  // The symbols are the decimal ids.
+constexpr std::size_t kIdCycleLength = 1 << 22;
+constexpr std::size_t kMaxBatchSize = 256;
+
+std::vector<std::uint32_t> draw_instrument_ids() {
+  std::discrete_distribution<std::uint32_t> zipf(kInstrumentCount, 0.5, kInstrumentCount + 0.5,
+                                                 [](double rank) { return 1 / rank; });
+  std::mt19937 engine(std::random_device{}());
+  std::vector<std::uint32_t> ids(kIdCycleLength);
+  std::ranges::generate(ids, [&] { return zipf(engine); });
+  return ids;
+}
+
+void publish_or_throw(Publisher& publisher, std::span<const Update> updates, std::int64_t arrival_time_ns) {
+  const PublishResult result = publisher.publish(updates, arrival_time_ns);
+  if (result != PublishResult::kAccepted) throw std::runtime_error(std::string(describe_result(result)));
+}
+
+void define_instruments(Publisher& publisher) {
+  std::vector<Update> definitions(kInstrumentCount);
+  for (std::uint32_t id = 0; id < kInstrumentCount; ++id) {
+    definitions[id] = make_definition(id, 0, Symbol::parse(std::to_string(id)).value());
+  }
+  while (!publisher.is_active()) publisher.publish_heartbeat();
+  publish_or_throw(publisher, definitions, get_time_ns());
+}
+
+void publish_quotes(Publisher& publisher, const std::vector<std::uint32_t>& ids, double rate, std::uint64_t count) {
+  const std::uint64_t first_sequence = publisher.get_sequence() + 1;
+  const double interval_ns = kSecondNs / rate;
+  const std::int64_t start_ns = get_time_ns();
+  std::vector<Update> batch;
+  for (std::uint64_t index = 0; index < count; batch.clear()) {
+    const std::int64_t now_ns = get_time_ns();
+    for (; index < count && batch.size() < kMaxBatchSize; ++index) {
+      const auto scheduled_ns = start_ns + static_cast<std::int64_t>(static_cast<double>(index) * interval_ns);
+      if (scheduled_ns > now_ns) break;
+      const auto price = static_cast<Price>(first_sequence + index);
+      batch.push_back(make_quote(ids[index % kIdCycleLength], scheduled_ns, {price, price + 1, 1, 1}));
+    }
+    if (batch.empty()) {
+      publisher.publish_heartbeat(now_ns);
+    } else {
+      publish_or_throw(publisher, batch, batch.front().source_time_ns);
+    }
+  }
+  publisher.publish_feed_gap();
+}
+
+}  // namespace
+
+int main(int argc, char** argv) try {
+  if (argc < 4) throw std::invalid_argument("usage: clients_writer CONFIG RATE UPDATE_COUNT SYMBOL...");
+  const std::uint64_t update_count = std::stoull(argv[3]);
+  const std::vector<std::uint32_t> ids = draw_instrument_ids();
+  Publisher publisher({.config_path = argv[1]});
+  define_instruments(publisher);
+  for (pollfd input{STDIN_FILENO, POLLIN, 0}; poll(&input, 1, 0) == 0;) publisher.publish_heartbeat();
+  publish_quotes(publisher, ids, std::stod(argv[2]), update_count);
+
+  std::vector<bool> is_subscribed(kInstrumentCount, argc == 4);
+  for (int index = 4; index < argc; ++index) is_subscribed.at(std::stoul(argv[index])) = true;
+  std::uint64_t subscribed_count = 0;
+  for (std::uint64_t index = 0; index < update_count; ++index)
+    subscribed_count += is_subscribed[ids[index % kIdCycleLength]];
+  std::cout << "subscribed_count=" << subscribed_count << '\n';
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}
