@@ -7,7 +7,7 @@ set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
     "Delivers one publisher's prices to many trading programs on many hosts,
 through UDP multicast and shared memory. This package has the daemons and
 their systemd units, and the C and C++ libraries with their headers.")
-set(CPACK_DEBIAN_PACKAGE_MAINTAINER "Furlong <root@localhost>" CACHE STRING "The Debian package's Maintainer field")
+set(CPACK_DEBIAN_PACKAGE_MAINTAINER "Furlong <furlong@localhost>" CACHE STRING "The Debian package's Maintainer field")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)

@@ -18,7 +18,7 @@ def report_interval(subscriber: furlong.Subscriber) -> str:
         batch = subscriber.read_batch(timeout_ns=10_000_000)
         gap_count += isinstance(batch.event, furlong.Gap)
         update_counts.resize(subscriber.get_instrument_count(), refcheck=False)
-        np.add.at(update_counts, batch.updates["instrument"], 1)
+        update_counts += np.bincount(batch.updates["instrument"], minlength=update_counts.size)
 
     report = f"{subscriber.get_status().name.lower()} updates={update_counts.sum()} gaps={gap_count}"
     if update_counts.any():

@@ -12,6 +12,9 @@ BUILD_DIRECTORY = Path(os.environ.get("FURLONG_BUILD_DIRECTORY", SOURCE_DIRECTOR
 # The furlong package with its compiled module takes precedence over python/furlong, which lacks it.
 sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
 
+# A sanitizer build has no Python module.
+collect_ignore = ["python"] if BUILD_DIRECTORY.name == "sanitize" else []
+
 
 @pytest.fixture(scope="session")
 def source_directory():

@@ -102,6 +102,16 @@ std::int64_t compute_deadline_ns(std::int64_t timeout_ns) {
 
 }  // namespace
 
+template <typename Handler>
+std::size_t PythonSubscriber::poll_handler(Handler&& handler) {
+  const bool was_interrupted = std::exchange(is_poll_interrupted_, true);
+  std::size_t update_count = subscriber_->poll(handler);
+  // The remainder of an interrupted poll can be empty although updates are pending.
+  if (was_interrupted && update_count == 0) update_count = subscriber_->poll(handler);
+  is_poll_interrupted_ = false;
+  return update_count;
+}
+
 std::size_t PythonSubscriber::poll(const Callbacks& callbacks) {
   // Checked first, because a TypeError from the call itself would lose the event.
   for (const auto* callback : {&callbacks.on_update, &callbacks.on_gap, &callbacks.on_snapshot, &callbacks.on_status}) {
@@ -111,7 +121,7 @@ std::size_t PythonSubscriber::poll(const Callbacks& callbacks) {
   }
   check_idle();
   const ScopedFlag busy(is_busy_);
-  return subscriber_->poll(CallbackHandler{callbacks});
+  return poll_handler(CallbackHandler{callbacks});
 }
 
 void PythonSubscriber::wait(std::int64_t timeout_ns) {
@@ -132,13 +142,10 @@ Batch PythonSubscriber::read_batch(std::int64_t timeout_ns, std::int64_t max_cou
   BatchHandler handler{
       .rows = rows_, .max_count = static_cast<std::size_t>(max_count), .epoch = subscriber_->get_epoch()};
   try {
-    // The remainder of the previous batch's poll can be empty although updates are pending.
-    if (std::exchange(is_poll_interrupted_, false)) subscriber_->poll(handler);
     // The GIL is kept while there is work: reacquiring it can take another thread's whole switch interval.
-    while (subscriber_->poll(handler) > 0 || (rows_.empty() && wait_until(deadline_ns))) {
+    while (poll_handler(handler) > 0 || (rows_.empty() && wait_until(deadline_ns))) {
     }
-  } catch (const BatchComplete&) {
-    is_poll_interrupted_ = true;
+  } catch (const BatchComplete&) {  // NOLINT(bugprone-empty-catch): it only ends the loop.
   }
   return {.updates = py::array_t<UpdateRow>(static_cast<py::ssize_t>(rows_.size()), rows_.data()),
           .epoch = handler.epoch,

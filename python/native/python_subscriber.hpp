@@ -68,13 +68,15 @@ class PythonSubscriber {
   [[nodiscard]] InstrumentHandle check_instrument(std::int64_t instrument) const;
 
  private:
+  template <typename Handler>
+  std::size_t poll_handler(Handler&& handler);
   void check_idle() const;
   // Waits until poll has work, but at most until deadline_ns. Returns false if the deadline has passed.
   bool wait_until(std::int64_t deadline_ns);
 
   std::optional<Subscriber> subscriber_;
   std::vector<UpdateRow> rows_;       // Reused by read_batch.
-  bool is_poll_interrupted_ = false;  // The last batch ended inside a poll.
+  bool is_poll_interrupted_ = false;  // An exception ended the last poll.
   bool is_busy_ = false;              // poll, wait or read_batch is running.
   bool is_waiting_ = false;           // A thread is using subscriber_ without the GIL.
 };

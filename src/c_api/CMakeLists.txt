@@ -13,7 +13,7 @@ endfunction()
 furlong_add_shared_library(c subscriber.cpp layout.cpp)
 target_link_libraries(furlong_c PRIVATE furlong::client)
 
-if(FURLONG_BUILD_NODE AND EXISTS ${PROJECT_SOURCE_DIR}/src/node/publisher.cpp)
+if(FURLONG_BUILD_NODE)
   # The publishing library, for both C and C++.
   furlong_add_shared_library(publisher publisher.cpp)
   target_link_libraries(furlong_publisher PUBLIC furlong::core PRIVATE furlong::node)

@@ -1,0 +1,1 @@
+furlong_add_test(c_api furlong::c furlong::publisher)

@@ -1,0 +1,298 @@
+// Uses the C API alone, on both sides of a segment.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "furlong/furlong.h"
+
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr std::int64_t kTimeoutNs = 30'000'000'000;
+constexpr const char* kLongestSymbol = "ABCDEFGHIJKLMNOPQRSTUVWX";
+constexpr FurlongQuote kQuote{.bid_price = -5, .ask_price = FURLONG_NO_PRICE, .bid_size = 7, .ask_size = 0};
+
+FurlongUpdate make_update(std::uint32_t instrument_id, FurlongUpdateKind kind) {
+  FurlongUpdate update;
+  std::memset(&update, 0, sizeof(update));
+  update.instrument_id = instrument_id;
+  update.kind = kind;
+  update.source_time_ns = 42;
+  return update;
+}
+
+FurlongUpdate make_definition(std::uint32_t instrument_id, const std::string& symbol) {
+  FurlongUpdate update = make_update(instrument_id, FURLONG_KIND_DEFINITION);
+  symbol.copy(update.symbol, sizeof(update.symbol));
+  return update;
+}
+
+FurlongUpdate make_quote(std::uint32_t instrument_id) {
+  FurlongUpdate update = make_update(instrument_id, FURLONG_KIND_QUOTE);
+  update.quote = kQuote;
+  return update;
+}
+
+struct Events {
+  std::vector<FurlongUpdate> updates;
+  std::vector<FurlongDelivery> deliveries;
+  std::vector<FurlongGap> gaps;
+  std::vector<std::uint64_t> snapshot_sequences;
+  std::vector<FurlongInstrument> changed_instruments;
+  std::vector<FurlongStatus> statuses;
+
+  FurlongHandler make_handler() {
+    return {
+        .context = this,
+        .on_update =
+            [](void* self, const FurlongUpdate* update, const FurlongDelivery* delivery) {
+              static_cast<Events*>(self)->updates.push_back(*update);
+              static_cast<Events*>(self)->deliveries.push_back(*delivery);
+            },
+        .on_gap = [](void* self, const FurlongGap* gap) { static_cast<Events*>(self)->gaps.push_back(*gap); },
+        .on_snapshot =
+            [](void* self, const FurlongSnapshot* snapshot) {
+              static_cast<Events*>(self)->snapshot_sequences.push_back(snapshot->sequence);
+              static_cast<Events*>(self)->changed_instruments.assign(
+                  snapshot->changed_instruments, snapshot->changed_instruments + snapshot->changed_instrument_count);
+            },
+        .on_status = [](void* self, FurlongStatus status) { static_cast<Events*>(self)->statuses.push_back(status); }};
+  }
+};
+
+// A publisher with the instruments IBM (id 0) and kLongestSymbol (id 1), and a subscriber to them in reverse order.
+class StreamTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::filesystem::create_directories(directory_);
+    std::ofstream(config_path_) << "stream = 'c'\nmax_instruments = 16\nmax_age = '60s'\n"
+                                << "[network]\ntransport = 'unicast'\n[[hosts]]\nname = 'a'\nroles = ['publisher']\n"
+                                << "address = '127.71." << getpid() / 250 % 250 << '.' << getpid() % 250 + 1 << "'\n"
+                                << "ring_slots = 4096\ndirectory = '" << directory_ << "'\n";
+    FurlongError error{};
+    publisher_ = furlong_publisher_open(config_path_.c_str(), nullptr, &error);
+    ASSERT_NE(publisher_, nullptr) << error.message;
+  }
+
+  void TearDown() override {
+    furlong_subscriber_close(subscriber_);
+    furlong_publisher_close(publisher_);
+    std::filesystem::remove_all(directory_);
+  }
+
+  void start_stream(std::int64_t max_age_ns = 0) {
+    poll_until([&] {
+      furlong_publisher_publish_heartbeat(publisher_, furlong_get_time_ns());
+      return furlong_publisher_is_active(publisher_);
+    });
+    publish_updates({make_definition(0, "IBM"), make_definition(1, kLongestSymbol)});
+    open_subscriber(max_age_ns);
+  }
+
+  void open_subscriber(std::int64_t max_age_ns) {
+    const std::array symbols{kLongestSymbol, "IBM"};
+    const FurlongSubscriberOptions options{.stream = "c",
+                                           .symbols = symbols.data(),
+                                           .symbol_count = symbols.size(),
+                                           .directory = directory_.c_str(),
+                                           .max_age_ns = max_age_ns};
+    subscriber_ = furlong_subscriber_open(&options, nullptr);
+    ASSERT_NE(subscriber_, nullptr);
+    poll_until_current();
+  }
+
+  void publish_updates(const std::vector<FurlongUpdate>& updates) {
+    ASSERT_EQ(furlong_publisher_publish(publisher_, updates.data(), updates.size(), furlong_get_time_ns()),
+              FURLONG_PUBLISH_ACCEPTED);
+  }
+
+  void poll_until(const std::function<bool()>& condition) {
+    const FurlongHandler handler = events_.make_handler();
+    const std::int64_t deadline_ns = furlong_get_time_ns() + kTimeoutNs;
+    do {
+      ASSERT_LT(furlong_get_time_ns(), deadline_ns);
+      furlong_publisher_poll(publisher_);
+      if (subscriber_ != nullptr) furlong_subscriber_poll(subscriber_, &handler);
+    } while (!condition());
+  }
+
+  void poll_until_current() {
+    poll_until(
+        [&] { return furlong_subscriber_get_sequence(subscriber_) == furlong_publisher_get_sequence(publisher_); });
+  }
+
+  const std::string directory_ = testing::TempDir() + "furlong-c-api-" + std::to_string(getpid());
+  const std::string config_path_ = directory_ + "/cluster.toml";
+  FurlongPublisher* publisher_ = nullptr;
+  FurlongSubscriber* subscriber_ = nullptr;
+  Events events_;
+};
+
+TEST_F(StreamTest, DeliversUpdatesAndAnswersQueries) {
+  start_stream();
+  FurlongUpdate trade = make_update(0, FURLONG_KIND_TRADE);
+  trade.trade = {.price = 9, .size = 300};
+  FurlongUpdate halt = make_update(0, FURLONG_KIND_STATUS);
+  halt.status = FURLONG_TRADING_STATUS_HALTED;
+  publish_updates({make_quote(0), trade, halt});
+  poll_until_current();
+
+  EXPECT_THAT(events_.statuses, ElementsAre(FURLONG_STATUS_LIVE));
+  ASSERT_EQ(events_.updates.size(), 3);
+  EXPECT_EQ(std::memcmp(&events_.updates[1].trade, &trade.trade, sizeof(FurlongTrade)), 0);
+  EXPECT_EQ(events_.updates[1].source_time_ns, 42);
+  const FurlongDelivery& delivery = events_.deliveries[2];
+  EXPECT_EQ(delivery.instrument, 1);
+  EXPECT_EQ(delivery.sequence, furlong_publisher_get_sequence(publisher_));
+  EXPECT_EQ(delivery.epoch.incarnation, furlong_publisher_get_epoch(publisher_).incarnation);
+  EXPECT_EQ(delivery.epoch.counter, furlong_subscriber_get_epoch(subscriber_).counter);
+  EXPECT_TRUE(furlong_delivery_is_fresh(&delivery));
+
+  FurlongQuote quote{};
+  FurlongTrade last_trade{};
+  std::uint64_t volume = 0;
+  FurlongTradingStatus status{};
+  EXPECT_FALSE(furlong_subscriber_get_fresh_quote(subscriber_, 0, &quote));
+  EXPECT_FALSE(furlong_subscriber_get_fresh_quote(subscriber_, 2, &quote));
+  ASSERT_TRUE(furlong_subscriber_get_fresh_quote(subscriber_, 1, &quote));
+  EXPECT_EQ(std::memcmp(&quote, &kQuote, sizeof(quote)), 0);
+  EXPECT_TRUE(furlong_subscriber_get_fresh_trade(subscriber_, 1, &last_trade));
+  EXPECT_EQ(last_trade.price, 9);
+  EXPECT_TRUE(furlong_subscriber_get_fresh_volume(subscriber_, 1, &volume));
+  EXPECT_EQ(volume, 300);
+  EXPECT_TRUE(furlong_subscriber_get_fresh_trading_status(subscriber_, 1, &status));
+  EXPECT_STREQ(furlong_get_trading_status_name(status), "halted");
+}
+
+TEST_F(StreamTest, ResolvesSymbols) {
+  start_stream();
+  FurlongInstrument instrument = 9;
+  EXPECT_FALSE(furlong_subscriber_find_instrument(subscriber_, "BAC", &instrument));
+  EXPECT_TRUE(furlong_subscriber_find_instrument(subscriber_, "IBM", &instrument));
+  EXPECT_EQ(instrument, 1);
+  std::array<char, FURLONG_MAX_SYMBOL_LENGTH + 1> text{};
+  EXPECT_STREQ(furlong_subscriber_get_symbol(subscriber_, 0, text.data()), kLongestSymbol);
+  EXPECT_STREQ(furlong_subscriber_get_symbol(subscriber_, 2, text.data()), "");
+  EXPECT_EQ(furlong_subscriber_get_instrument_count(subscriber_), 2);
+}
+
+TEST_F(StreamTest, FreshnessExpiresWithoutAPoll) {
+  constexpr std::int64_t kMaxAgeNs = 20'000'000;
+  start_stream(kMaxAgeNs);
+  FurlongQuote quote{};
+  poll_until([&] {
+    if (furlong_subscriber_get_fresh_quote(subscriber_, 1, &quote) && !events_.deliveries.empty()) return true;
+    publish_updates({make_quote(0)});
+    return false;
+  });
+  usleep(2 * kMaxAgeNs / 1000);
+  EXPECT_FALSE(furlong_subscriber_get_fresh_quote(subscriber_, 1, &quote));
+  EXPECT_FALSE(furlong_delivery_is_fresh(&events_.deliveries.back()));
+  EXPECT_NE(furlong_subscriber_get_status(subscriber_), FURLONG_STATUS_LIVE);
+  EXPECT_EQ(furlong_subscriber_get_last_state(subscriber_, 1).quote.bid_price, kQuote.bid_price);
+  EXPECT_EQ(furlong_subscriber_get_max_age_ns(subscriber_), kMaxAgeNs);
+  std::array<char, 10> reason{};
+  EXPECT_EQ(std::strlen(furlong_subscriber_describe_staleness(subscriber_, reason.data(), reason.size())), 9);
+}
+
+TEST_F(StreamTest, LappedSubscriberGetsAGapAndASnapshot) {
+  start_stream();
+  const std::uint64_t first_sequence = furlong_publisher_get_sequence(publisher_) + 1;
+  publish_updates(std::vector(10'000, make_quote(0)));
+  poll_until_current();
+  ASSERT_EQ(events_.gaps.size(), 1);
+  EXPECT_STREQ(furlong_get_gap_cause_name(events_.gaps[0].cause), "lapped");
+  EXPECT_EQ(events_.gaps[0].first_sequence, first_sequence);
+  EXPECT_EQ(events_.gaps[0].last_sequence, first_sequence + 9'999);
+  EXPECT_EQ(events_.snapshot_sequences.back(), events_.gaps[0].last_sequence);
+  EXPECT_THAT(events_.changed_instruments, ElementsAre(1));
+}
+
+TEST_F(StreamTest, SequenceJumpIsAFeedGap) {
+  const auto publish_message = [&](std::uint64_t first_sequence, const std::vector<FurlongUpdate>& updates) {
+    const FurlongFeedMessage message{7, first_sequence, furlong_get_time_ns(), updates.data(), updates.size()};
+    EXPECT_EQ(furlong_publisher_publish_message(publisher_, &message), FURLONG_PUBLISH_ACCEPTED);
+  };
+  poll_until([&] {
+    publish_message(1, {});
+    return furlong_publisher_is_ready(publisher_);
+  });
+  publish_message(1, {make_definition(0, "IBM"), make_quote(0)});
+  open_subscriber(0);
+  publish_message(10, {make_quote(0)});
+  poll_until_current();
+  ASSERT_EQ(events_.gaps.size(), 1);
+  EXPECT_EQ(events_.gaps[0].cause, FURLONG_GAP_FEED_GAP);
+  EXPECT_EQ(events_.gaps[0].first_missing_feed_sequence, 3);
+  EXPECT_EQ(events_.gaps[0].next_feed_sequence, 10);
+  FurlongQuote quote{};
+  EXPECT_FALSE(furlong_subscriber_get_fresh_quote(subscriber_, 1, &quote));
+  EXPECT_FALSE(furlong_delivery_is_fresh(&events_.deliveries.back()));
+}
+
+TEST_F(StreamTest, PollsWithoutAHandler) {
+  start_stream();
+  publish_updates({make_quote(0)});
+  furlong_publisher_poll(publisher_);
+  furlong_subscriber_wait(subscriber_, kTimeoutNs);
+  EXPECT_EQ(furlong_subscriber_poll(subscriber_, nullptr), 1);
+}
+
+TEST_F(StreamTest, InvalidUpdateRejectsTheWholeCall) {
+  start_stream();
+  const std::uint64_t sequence = furlong_publisher_get_sequence(publisher_);
+  const std::array updates{make_quote(0), make_quote(16)};
+  const FurlongPublishResult result =
+      furlong_publisher_publish(publisher_, updates.data(), updates.size(), furlong_get_time_ns());
+  EXPECT_EQ(result, FURLONG_PUBLISH_INVALID_INSTRUMENT_ID);
+  EXPECT_THAT(furlong_describe_publish_result(result), HasSubstr("max_instruments"));
+  EXPECT_EQ(furlong_publisher_get_sequence(publisher_), sequence);
+}
+
+TEST_F(StreamTest, PublisherOpenReportsErrors) {
+  FurlongError error{};
+  EXPECT_EQ(furlong_publisher_open(config_path_.c_str(), "unknown_host", &error), nullptr);
+  EXPECT_THAT(error.message, HasSubstr("unknown_host"));
+  EXPECT_EQ(furlong_publisher_open(nullptr, nullptr, &error), nullptr);
+  EXPECT_STREQ(error.message, "config_path is NULL");
+  EXPECT_EQ(furlong_publisher_open((directory_ + '/' + std::string(2000, 'x')).c_str(), nullptr, &error), nullptr);
+  EXPECT_LT(strnlen(error.message, sizeof(error.message)), sizeof(error.message));
+  EXPECT_EQ(furlong_publisher_open(config_path_.c_str(), "a", nullptr), nullptr) << "the segment has a writer";
+}
+
+std::string get_open_error(const FurlongSubscriberOptions& options) {
+  FurlongError error{};
+  furlong_subscriber_close(furlong_subscriber_open(&options, &error));
+  return error.message;
+}
+
+TEST(SubscriberOpen, ReportsBadOptions) {
+  const std::array<const char*, 2> symbols{"IBM", nullptr};
+  EXPECT_EQ(get_open_error({}), "stream is NULL");
+  EXPECT_THAT(get_open_error({.stream = "a/b"}), HasSubstr("a/b"));
+  EXPECT_THAT(get_open_error({.stream = "c", .symbol_count = 1}), HasSubstr("symbol_count=1"));
+  EXPECT_THAT(get_open_error({.stream = "c", .symbols = symbols.data()}), HasSubstr("symbol_count=0"));
+  EXPECT_EQ(get_open_error({.stream = "c", .symbols = symbols.data(), .symbol_count = 2}), "symbols[1] is NULL");
+  EXPECT_THAT(get_open_error({.stream = "c", .max_age_ns = -1}), HasSubstr("max_age_ns=-1"));
+  FurlongSubscriberOptions options{.stream = "c"};
+  std::memset(&options.wait_strategy, 0xFF, sizeof(options.wait_strategy));
+  EXPECT_THAT(get_open_error(options), HasSubstr("wait_strategy=-1"));
+}
+
+TEST(FormatPrice, FitsTheLongestPrice) {
+  std::array<char, FURLONG_PRICE_TEXT_SIZE> text{};
+  EXPECT_STREQ(furlong_format_price(INT64_MIN, text.data()), "-9223372036.854775808");
+  EXPECT_STREQ(furlong_format_price(FURLONG_NO_PRICE, text.data()), "");
+}
+
+}  // namespace

@@ -1,0 +1,79 @@
+"""A publisher inside the test's process, through the C API, so that a test decides exactly what is published."""
+
+import ctypes
+import os
+import struct
+import time
+
+HEADER = "<IBBHq"
+SOURCE_TIME_NS = 42
+
+
+def make_quote(instrument_id, bid_price, ask_price, bid_size=1, ask_size=2):
+    quote = (bid_price, ask_price, bid_size, ask_size)
+    return struct.pack(HEADER + "qqII", instrument_id, 1, 1, 0, SOURCE_TIME_NS, *quote)
+
+
+def make_trade(instrument_id, price, size):
+    return struct.pack(HEADER + "qQ8x", instrument_id, 2, 1, 0, SOURCE_TIME_NS, price, size)
+
+
+def make_status(instrument_id, status):
+    return struct.pack(HEADER + "B23x", instrument_id, 3, 1, 0, SOURCE_TIME_NS, status)
+
+
+def make_definition(instrument_id, symbol):
+    return struct.pack(HEADER + "24s", instrument_id, 4, 1, 0, SOURCE_TIME_NS, symbol)
+
+
+def make_trade_summary(instrument_id, price, size, volume):
+    return struct.pack(HEADER + "qQQ", instrument_id, 5, 3, 0, SOURCE_TIME_NS, price, size, volume)
+
+
+def get_time():
+    return ctypes.c_int64(time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW))
+
+
+class Publisher:
+    """Publishes the stream "python" in `directory`, with a ring of 4096 slots."""
+
+    def __init__(self, library_path, directory):
+        config_path = directory / "cluster.toml"
+        config_path.write_text(f"""
+            stream = "python"
+            max_instruments = 16
+            max_age = "60s"
+            [network]
+            transport = "unicast"
+            [[hosts]]
+            name = "a"
+            address = "127.72.{os.getpid() // 250 % 250}.{os.getpid() % 250 + 1}"
+            roles = ["publisher"]
+            ring_slots = 4096
+            directory = "{directory}"
+            """)
+        self.library = ctypes.CDLL(library_path)
+        self.library.furlong_publisher_open.restype = ctypes.c_void_p
+        self.library.furlong_publisher_is_active.restype = ctypes.c_bool
+        self.library.furlong_publisher_get_sequence.restype = ctypes.c_uint64
+        error = ctypes.create_string_buffer(1024)
+        self.handle = ctypes.c_void_p(self.library.furlong_publisher_open(bytes(config_path), None, error))
+        assert self.handle, error.value
+        deadline = time.monotonic() + 30
+        while not self.library.furlong_publisher_is_active(self.handle):
+            assert time.monotonic() < deadline
+            self.library.furlong_publisher_publish_heartbeat(self.handle, get_time())
+
+    def publish(self, *updates):
+        update_count = ctypes.c_size_t(len(updates))
+        assert self.library.furlong_publisher_publish(self.handle, b"".join(updates), update_count, get_time()) == 0
+
+    def publish_feed_gap(self):
+        self.library.furlong_publisher_publish_feed_gap(self.handle)
+
+    def get_sequence(self):
+        return self.library.furlong_publisher_get_sequence(self.handle)
+
+    def close(self):
+        self.library.furlong_publisher_close(self.handle)
+        self.handle = None

@@ -1,0 +1,252 @@
+import ast
+import os
+import re
+import signal
+import threading
+import time
+
+import pytest
+from ctypes_publisher import Publisher, make_definition, make_quote, make_status, make_trade, make_trade_summary
+
+import furlong
+
+TIMEOUT_NS = 30 * 10**9
+BAC, IBM = 0, 1  # Handles. The feed's ids are the reverse.
+IBM_ID, BAC_ID = 0, 1
+
+
+@pytest.fixture
+def publisher(build_directory, tmp_path):
+    publisher = Publisher(build_directory / "src/c_api/libfurlong_publisher.so", tmp_path)
+    publisher.publish(make_definition(IBM_ID, b"IBM"), make_definition(BAC_ID, b"BAC"))
+    yield publisher
+    publisher.close()
+
+
+@pytest.fixture
+def subscriber(publisher, tmp_path):
+    with furlong.Subscriber("python", ["BAC", "IBM"], directory=tmp_path) as subscriber:
+        assert isinstance(subscriber.read_batch(TIMEOUT_NS).event, furlong.Snapshot)
+        assert subscriber.read_batch(TIMEOUT_NS).event is furlong.Status.LIVE
+        yield subscriber
+
+
+def poll_until_current(subscriber, publisher, **callbacks):
+    deadline_ns = furlong.get_time_ns() + TIMEOUT_NS
+    while subscriber.get_sequence() != publisher.get_sequence():
+        assert furlong.get_time_ns() < deadline_ns
+        subscriber.poll(**callbacks)
+
+
+def publish_each_kind(publisher):
+    publisher.publish(
+        make_quote(IBM_ID, -5, furlong.NO_PRICE, 7, 0),
+        make_trade(BAC_ID, 9, 300),
+        make_status(IBM_ID, furlong.TradingStatus.HALTED),
+        make_trade_summary(BAC_ID, 8, 100, 2**40),
+        make_definition(IBM_ID, b"IBM"),
+    )
+
+
+def test_callbacks_deliver_each_kind(publisher, subscriber):
+    publish_each_kind(publisher)
+    updates = []
+    poll_until_current(subscriber, publisher, on_update=updates.append)
+    assert [(u.instrument, u.kind.name, u.quote, u.trade, u.status, u.volume) for u in updates] == [
+        (IBM, "QUOTE", furlong.Quote(-5, None, 7, 0), None, None, None),
+        (BAC, "TRADE", None, furlong.Trade(9, 300), None, None),
+        (IBM, "STATUS", None, None, furlong.TradingStatus.HALTED, None),
+        (BAC, "TRADE_SUMMARY", None, furlong.Trade(8, 100), None, 2**40),
+        (IBM, "DEFINITION", None, None, None, None),
+    ]
+    assert [update.sequence for update in updates] == [3, 4, 5, 6, 7]
+    assert all(update.is_fresh() and update.epoch == subscriber.get_epoch() for update in updates)
+    assert furlong.UpdateFlag.REFRESH in updates[3].flags
+    assert "kind=QUOTE" in repr(updates[0])
+
+
+def test_batch_delivers_each_kind(publisher, subscriber):
+    publish_each_kind(publisher)
+    batch = subscriber.read_batch(TIMEOUT_NS)
+    absent = furlong.NO_PRICE
+    fields = "sequence instrument kind status bid_price ask_price bid_size ask_size price size volume".split()
+    assert batch.updates[fields].tolist() == [
+        (3, IBM, 1, 0, -5, absent, 7, 0, absent, 0, 0),
+        (4, BAC, 2, 0, absent, absent, 0, 0, 9, 300, 0),
+        (5, IBM, 3, 4, absent, absent, 0, 0, absent, 0, 0),
+        (6, BAC, 5, 0, absent, absent, 0, 0, 8, 100, 2**40),
+        (7, IBM, 4, 0, absent, absent, 0, 0, absent, 0, 0),
+    ]
+    assert batch.updates.dtype == furlong.UPDATE_DTYPE
+    assert batch.is_fresh() and batch.event is None and batch.epoch == subscriber.get_epoch()
+
+
+def test_queries_return_the_state(publisher, subscriber):
+    publish_each_kind(publisher)
+    poll_until_current(subscriber, publisher)
+    assert subscriber.get_fresh_quote(IBM) == (-5, None, 7, 0)
+    assert subscriber.get_fresh_quote(BAC) is None
+    assert subscriber.get_fresh_trade(BAC) == (8, 100)
+    assert subscriber.get_fresh_volume(BAC) == 2**40
+    assert subscriber.get_fresh_trading_status(IBM) is furlong.TradingStatus.HALTED
+    state = subscriber.get_last_state(BAC)
+    assert (state.sequence, state.last_trade, state.trade_time_ns, state.volume) == (6, (8, 100), 42, 2**40)
+    assert furlong.ValidField.QUOTE not in state.valid_fields
+    assert (subscriber.find_instrument("IBM"), subscriber.find_instrument("F")) == (IBM, None)
+
+
+@pytest.mark.parametrize("max_count", [1, 63, 64, 65, 1000])
+def test_batches_lose_nothing_and_match_the_state(publisher, subscriber, max_count):
+    publisher.publish(*(make_quote(IBM_ID, price, price) for price in range(300)))
+    batches = []
+    while len((batch := subscriber.read_batch(0, max_count)).updates):
+        assert len(batch.updates) <= max_count
+        assert subscriber.get_fresh_quote(IBM).bid_price == batch.updates["bid_price"][-1]
+        batches.append(batch)
+    assert [price for batch in batches for price in batch.updates["bid_price"]] == list(range(300))
+    assert not batch.is_fresh()
+
+
+def test_batch_is_as_fresh_as_its_oldest_update(publisher, subscriber):
+    publisher.publish(make_quote(IBM_ID, 1, 2))
+    time.sleep(0.01)
+    publisher.publish(make_quote(IBM_ID, 3, 4))
+    batch = subscriber.read_batch(TIMEOUT_NS)
+    assert batch.fresh_until_ns == batch.updates["fresh_until_ns"][0] < batch.updates["fresh_until_ns"][1]
+
+
+def test_freshness_expires_without_a_poll(publisher, tmp_path):
+    subscriber = furlong.Subscriber("python", ["IBM"], directory=tmp_path, max_age_ns=20_000_000)
+    deadline_ns = furlong.get_time_ns() + TIMEOUT_NS
+    updates = []
+    while True:
+        assert furlong.get_time_ns() < deadline_ns
+        publisher.publish(make_quote(IBM_ID, 1, 2))
+        subscriber.poll(on_update=updates.append)
+        publisher.publish(make_quote(IBM_ID, 1, 2))
+        batch = subscriber.read_batch(0)
+        if updates and updates[-1].is_fresh() and batch.is_fresh() and subscriber.get_fresh_quote(0):
+            break
+    time.sleep(0.04)
+    assert not batch.is_fresh() and not updates[-1].is_fresh()
+    assert subscriber.get_fresh_quote(0) is None
+    assert subscriber.get_status() is not furlong.Status.LIVE
+    assert subscriber.describe_staleness()
+
+
+def test_feed_gap_ends_the_batch_and_its_freshness(publisher, subscriber):
+    publisher.publish(make_quote(IBM_ID, 1, 2))
+    publisher.publish_feed_gap()
+    publisher.publish(make_quote(IBM_ID, 3, 4))
+    before, after = subscriber.read_batch(TIMEOUT_NS), subscriber.read_batch(TIMEOUT_NS)
+    assert before.updates["bid_price"].tolist() == [1]
+    assert before.event.cause is furlong.GapCause.FEED_GAP and before.event.missing_feed_sequences
+    assert after.updates["bid_price"].tolist() == [3]
+    assert not before.is_fresh() and not after.is_fresh()
+    assert subscriber.get_fresh_quote(IBM) is None
+
+
+def test_lapped_subscriber_gets_a_gap_and_a_snapshot(publisher, subscriber):
+    publisher.publish(*[make_quote(IBM_ID, 1, 2)] * 10_000)
+    events = []
+    poll_until_current(subscriber, publisher, on_gap=events.append, on_snapshot=events.append)
+    gap, snapshot = events
+    assert gap == furlong.Gap(furlong.GapCause.LAPPED, subscriber.get_epoch(), 3, 10_002, range(0))
+    assert (snapshot.sequence, snapshot.changed_instruments) == (10_002, [IBM])
+
+
+def test_poll_continues_after_a_callback_raises(publisher, subscriber):
+    publisher.publish(*(make_quote(IBM_ID, price, price) for price in range(3)))
+    with pytest.raises(ZeroDivisionError):
+        subscriber.poll(on_update=lambda update: 1 / update.quote.bid_price)
+    assert subscriber.read_batch(0).updates["bid_price"].tolist() == [1, 2]
+
+
+@pytest.mark.parametrize("method", ["poll", "wait", "read_batch", "close"])
+def test_callback_cannot_reenter(publisher, subscriber, method):
+    publisher.publish(make_quote(IBM_ID, 1, 2))
+    with pytest.raises(RuntimeError, match="already running"):
+        subscriber.poll(on_update=lambda update: getattr(subscriber, method)())
+
+
+def test_symbols_that_are_not_utf8_round_trip(publisher, tmp_path):
+    publisher.publish(make_definition(2, b"\xff\n"), make_definition(3, "7203.東".encode()))
+    subscriber = furlong.Subscriber("python", directory=tmp_path)
+    poll_until_current(subscriber, publisher)
+    symbols = [subscriber.get_symbol(index) for index in range(subscriber.get_instrument_count())]
+    assert sorted(symbols) == ["7203.東", "BAC", "IBM", "\udcff\n"]
+    assert [subscriber.find_instrument(symbol) for symbol in symbols] == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("method", ["wait", "read_batch"])
+def test_waiting_releases_the_gil_and_ctrl_c_interrupts_it(subscriber, method):
+    def interrupt_once_waiting():
+        deadline_ns = furlong.get_time_ns() + TIMEOUT_NS
+        with pytest.raises(RuntimeError, match="another thread is waiting"):
+            while furlong.get_time_ns() < deadline_ns:
+                subscriber.get_status()
+        os.kill(os.getpid(), signal.SIGINT)
+
+    subscriber.poll()
+    # A shell ignores SIGINT for its background jobs.
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    thread = threading.Thread(target=interrupt_once_waiting)
+    thread.start()
+    start_ns = furlong.get_time_ns()
+    with pytest.raises(KeyboardInterrupt):
+        getattr(subscriber, method)(TIMEOUT_NS)
+    assert furlong.get_time_ns() - start_ns < TIMEOUT_NS
+    thread.join()
+    signal.signal(signal.SIGINT, previous_handler)
+    assert subscriber.get_status() is furlong.Status.LIVE
+
+
+@pytest.mark.parametrize(
+    "arguments, error, message",
+    [
+        ({"stream": "a/b"}, ValueError, "a/b"),
+        ({"symbols": []}, ValueError, "pass None"),
+        ({"symbols": "IBM"}, TypeError, "incompatible"),
+        ({"symbols": [7]}, TypeError, "incompatible"),
+        ({"symbols": ["X" * 25]}, ValueError, "X" * 25),
+        ({"max_age_ns": -1}, ValueError, "max_age_ns=-1"),
+        ({"wait_strategy": 7}, ValueError, "not a valid WaitStrategy"),
+    ],
+)
+def test_bad_options_raise(tmp_path, arguments, error, message):
+    with pytest.raises(error, match=message):
+        furlong.Subscriber(**{"stream": "python", "directory": tmp_path, **arguments})
+
+
+def test_bad_calls_raise(subscriber):
+    for instrument in (-1, 2, 2**32):
+        with pytest.raises(IndexError, match=f"instrument={instrument}"):
+            subscriber.get_fresh_quote(instrument)
+    with pytest.raises(ValueError, match="max_count=0"):
+        subscriber.read_batch(max_count=0)
+    with pytest.raises(ValueError, match="timeout_ns=-1"):
+        subscriber.wait(-1)
+    with pytest.raises(TypeError, match="callable"):
+        subscriber.poll(on_update=3)
+    subscriber.close()
+    with pytest.raises(ValueError, match="closed"):
+        subscriber.poll()
+
+
+def test_stubs_declare_exactly_the_compiled_members(source_directory):
+    stub = ast.parse((source_directory / "python/furlong/_native.pyi").read_text())
+    for definition in (node for node in stub.body if isinstance(node, ast.ClassDef)):
+        declared = {member.name for member in definition.body if not member.name.startswith("_")}
+        assert declared == {name for name in vars(getattr(furlong, definition.name)) if not name.startswith("_")}
+
+
+@pytest.mark.parametrize("name", ["Status", "GapCause", "WaitStrategy", "UpdateKind", "TradingStatus"])
+def test_enums_match_the_c_and_cpp_headers(source_directory, name):
+    headers = "".join(path.read_text() for path in (source_directory / "include/furlong").glob("*.h*"))
+    headers = re.sub("//.*", "", headers)
+    cpp_names = re.findall(r"\bk(\w+)", re.search(rf"enum class {name} .*?{{(.*?)}}", headers, re.DOTALL)[1])
+    c_names = re.findall(r"FURLONG_\w+", re.search(rf"enum Furlong{name} {{(.*?)}}", headers, re.DOTALL)[1])
+    if name == "UpdateKind":
+        cpp_names.remove("FeedGap")  # Delivered as a gap.
+    assert [member.name.title().replace("_", "") for member in getattr(furlong, name)] == cpp_names
+    assert len(c_names) == len(cpp_names)
