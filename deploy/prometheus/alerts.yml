@@ -54,6 +54,15 @@ groups:
         annotations:
           summary: "The publisher on {{ $labels.host }} missed part of the upstream feed"
 
+      - alert: FurlongFeedLineSilent
+        # A line that never had a datagram may be unconfigured.
+        expr: >-
+          increase(furlong_feed_datagrams_total[30s]) == 0 and furlong_feed_datagrams_total > 0
+          and ignoring (line) increase(furlong_feed_datagrams_total[30s]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Feed line {{ $labels.line }} is silent on {{ $labels.host }}, so any loss on the other is a feed gap"
+
       - alert: FurlongRepairBudgetExhausted
         expr: increase(furlong_host_budget_exhaustions_total[1m]) > 0
         labels: {severity: warning}

@@ -45,18 +45,18 @@ class PublisherDaemon {
       source_->start(now_ns);
       is_source_started_ = true;
     }
-    const FeedMessage* message = source_->poll(now_ns);
-    if (message != nullptr) {
+    // publish does the periodic work itself, so poll and its clock read are left to the iterations without a message.
+    if (const FeedMessage* message = source_->poll(now_ns)) {
       const PublishResult result = publisher_.publish(*message);
       if (result != PublishResult::kAccepted) last_rejection_.store(result, std::memory_order_relaxed);
+    } else if (!publisher_.poll()) {
+      idler_.wait();
     }
-    const bool has_worked = publisher_.poll();
     monitor_.report_progress();
     if (is_handover_requested_.load(std::memory_order_relaxed)) [[unlikely]] {
       is_handover_requested_ = false;
       publisher_.request_handover();
     }
-    if (message == nullptr && !has_worked) idler_.wait();
   }
 
   void hand_over() {

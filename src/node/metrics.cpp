@@ -55,7 +55,7 @@ class SampleSet {
   std::map<std::string, MetricFamily> families_;
 };
 
-// Converts to Prometheus's conventions: seconds, and no type name such as "counter" in a metric's name.
+// Converts to Prometheus's conventions: seconds, labels, and no type name such as "counter" in a metric's name.
 void add_counter(SampleSet& samples, const CounterDescription& description, const ProcessStatistics& process,
                  const Labels& labels) {
   const SharedValue& value = (*process.counters)[description.counter];
@@ -65,6 +65,11 @@ void add_counter(SampleSet& samples, const CounterDescription& description, cons
     if (value.get() == 0) return;
     samples.add_gauge("poll_age_seconds", "Time since the process last polled", labels,
                       (static_cast<double>(get_time_ns()) - gauge_value) * kSecondsPerNs);
+  } else if (description.counter == Counter::kFeedLineADatagrams ||
+             description.counter == Counter::kFeedLineBDatagrams) {
+    samples.add_total("feed_datagrams", "Valid upstream datagrams",
+                      add_label(labels, "line", description.counter == Counter::kFeedLineADatagrams ? "a" : "b"),
+                      value);
   } else if (!description.is_gauge) {
     samples.add_total(name, description.help, labels, value);
   } else if (name.ends_with("_ns")) {

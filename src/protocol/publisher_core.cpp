@@ -69,6 +69,8 @@ PublishResult PublisherCore::publish(const FeedMessage& message, std::int64_t no
 
 // Brings the feed position to message.first_sequence or beyond, in message's session.
 void PublisherCore::align_feed(const FeedMessage& message, std::int64_t origin_time_ns) noexcept {
+  // A standby that starts in mid-session has missed nothing that the stream lacks.
+  const bool is_joining = !has_session_ && !is_active_ && !is_sole();
   if (!std::exchange(has_session_, true) || get_feed_position().session_id != message.session_id) {
     shadow_.start_session(message.session_id);
     if (is_active_) start_epoch();
@@ -76,7 +78,7 @@ void PublisherCore::align_feed(const FeedMessage& message, std::int64_t origin_t
   if (const std::uint64_t next_sequence = get_feed_position().next_sequence; message.first_sequence > next_sequence) {
     Update update{.kind = UpdateKind::kFeedGap};
     update.payload_words = {next_sequence, message.first_sequence, 0};
-    context_.counters[Counter::kFeedGaps].add();
+    if (!is_joining) context_.counters[Counter::kFeedGaps].add();
     if (is_active_) {
       write_updates({&update, 1}, origin_time_ns);
     } else {

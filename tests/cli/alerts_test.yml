@@ -14,6 +14,8 @@ tests:
       - {series: 'furlong_is_standby_ready{stream="s", host="b"}', values: 1+0x30}
       - {series: 'furlong_takeovers_total{stream="s", host="a"}', values: 1+0x30}
       - {series: 'furlong_feed_gaps_total', values: 3+0x30}
+      - {series: 'furlong_feed_datagrams_total{line="a"}', values: 1+9x30}
+      - {series: 'furlong_feed_datagrams_total{line="b"}', values: 0+0x30}
       - {series: 'furlong_reader_status', values: 0 1 0+0x28}
       - {series: 'furlong_blind_transitions_total', values: 2+0x30}
       - {series: 'furlong_poll_age_seconds{role="reader"}', values: 0.1+0x30}
@@ -65,9 +67,11 @@ tests:
           - {labels: '{alertname="FurlongDaemonRestarted", stream="s", host="a"}', value: 1}
           - {labels: '{alertname="FurlongNoActivePublisher", stream="s"}', value: 1}
 
-  - name: feed gap and exhausted repair budget
+  - name: feed gap, silent line and exhausted repair budget
     interval: 5s
     input_series:
+      - {series: 'furlong_feed_datagrams_total{host="a", line="a"}', values: 5+9x6}
+      - {series: 'furlong_feed_datagrams_total{host="a", line="b"}', values: 5+0x6}
       - {series: 'furlong_feed_gaps_total{host="a"}', values: 0 1+0x5}
       - {series: 'furlong_host_budget_exhaustions_total{host="a", requesting_host="c"}', values: 0+1x6}
       - {series: 'furlong_host_budget_exhaustions_total{host="a", requesting_host="d"}', values: 0+0x6}
@@ -76,4 +80,5 @@ tests:
         eval_time: 20s
         exp_samples:
           - {labels: '{alertname="FurlongFeedGap", host="a"}', value: 1}
+          - {labels: '{alertname="FurlongFeedLineSilent", host="a", line="b"}', value: 1}
           - {labels: '{alertname="FurlongRepairBudgetExhausted", host="a", requesting_host="c"}', value: 1}
