@@ -1,11 +1,14 @@
 // The fan-out benchmark through Furlong's public API, with default settings.
 
+#include <arpa/inet.h>
+#include <spdlog/spdlog.h>
+
 #include <optional>
 
 #include "common/fan_out.hpp"
+#include "furlong/publisher.hpp"
 #include "furlong/subscriber.hpp"
-#include "segment/segment_file.hpp"
-#include "segment/segment_writer.hpp"
+#include "node/node.hpp"
 
 namespace furlong::bench {
 namespace {
@@ -33,44 +36,68 @@ class FurlongSystem {
   class Source;
 
   FurlongSystem(const Options& options, const Workload& workload, const Settings& settings)
-      : options_(options), workload_(workload), settings_(settings), directory_(settings.directory) {}
+      : options_(options), workload_(workload), settings_(settings), directory_(settings.directory) {
+    spdlog::set_level(spdlog::level::err);
+    config_.max_instruments = std::max(config_.max_instruments, options.instrument_count);
+    for (int host = 0; host < options.get_host_count(); ++host) config_.hosts.push_back(make_host_config(host));
+    if (options.get_host_count() == 1) return;
+    for (int host = 0; host < options.get_host_count(); ++host) daemons_.start([&] { run_daemon(host); });
+  }
 
  private:
+  [[nodiscard]] HostConfig make_host_config(int host) const {
+    const bool is_publisher = host == 0;
+    const std::uint64_t default_ring_slots = is_publisher ? 1U << 21U : 1U << 20U;
+    const bool is_loopback = options_.network_namespaces.empty();
+    return {.name = "host" + std::to_string(host),
+            // On loopback, the process id keeps parallel runs apart.
+            .address = is_loopback ? 0x7F40'0000 + getpid() : ntohl(inet_addr(Options::get_host_address(host).c_str())),
+            .is_publisher = is_publisher,
+            .is_recovery = is_publisher,
+            .directory = directory_.get_host_path(host),
+            .ring_slots = settings_.ring_slots != 0 ? settings_.ring_slots : default_ring_slots,
+            .writer_cpu = is_publisher ? -1 : options_.get_network_cpu(host),
+            .sender_cpu = options_.get_network_cpu(host)};
+  }
+
+  void run_daemon(int host) const {
+    enter_host_namespace(options_, host);
+    const auto node = (host == 0 ? make_recovery_node : make_receiver_node)(config_, config_.hosts[host]);
+    while (true) {
+      if (!node->poll()) node->wait();
+    }
+  }
+
   const Options& options_;
   const Workload& workload_;
   Settings settings_;
   SharedMemoryDirectory directory_;
+  ClusterConfig config_{.stream = kStream};
+  ChildProcesses daemons_;
 };
 
 class FurlongSystem::Sink {
  public:
-  explicit Sink(const FurlongSystem& system)
-      : file_(SegmentFile::open_for_writer({system.directory_.get_host_path(0), kStream,
-                                            system.settings_.ring_slots ? system.settings_.ring_slots : 1U << 21U,
-                                            std::max(1U << 17U, system.options_.instrument_count), kMillisecondNs})),
-        writer_(file_.get_bytes()) {
-    writer_.install({.epoch = {1, 1}, .feed_session_id = 1}, {}, {0, std::int64_t{1} << 60, 0}, kOriginFlag);
+  explicit Sink(const FurlongSystem& system) : publisher_(start_publisher(system)) {
     for (std::uint32_t id = 0; id < system.options_.instrument_count; ++id) {
-      writer_.append_update(make_definition(id, 0, *Symbol::parse(make_symbol_text(id))), get_time_ns());
+      const Update update = make_definition(id, 0, Symbol::parse(make_symbol_text(id)).value_or(Symbol{}));
+      publish({&update, 1}, get_time_ns());
     }
-    writer_.commit();
   }
-  [[nodiscard]] bool is_ready() const { return true; }
+  [[nodiscard]] bool is_ready() const { return publisher_.is_ready(); }
   void publish(std::span<const Update> updates, std::int64_t now_ns) {
-    for (const Update& update : updates) writer_.append_update(update, updates[0].source_time_ns);
-    writer_.commit();
-    last_ns_ = now_ns;
+    const PublishResult result = publisher_.publish(updates, now_ns);
+    if (result != PublishResult::kAccepted) throw std::runtime_error(std::string(describe_result(result)));
   }
-  void idle(std::int64_t now_ns) {
-    if (now_ns < last_ns_ + 100'000) return;
-    writer_.append_heartbeat(last_ns_ = now_ns);
-    writer_.commit();
-  }
+  void idle(std::int64_t now_ns) { publisher_.publish_heartbeat(now_ns); }
 
  private:
-  SegmentFile file_;
-  SegmentWriter writer_;
-  std::int64_t last_ns_ = 0;
+  static Publisher start_publisher(const FurlongSystem& system) {
+    enter_host_namespace(system.options_, 0);
+    return {system.config_, system.config_.hosts[0].name};
+  }
+
+  Publisher publisher_;
 };
 
 class FurlongSystem::Source {
