@@ -19,12 +19,14 @@ constexpr const char* kHostHelp = "The host's name in the file. Default: the onl
 std::string find_only_stream(const std::string& directory) {
   constexpr std::string_view kPrefix = "furlong-";
   std::vector<std::string> streams;
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
     const std::string stem = entry.path().stem();
     if (entry.path().extension() == ".segment" && stem.starts_with(kPrefix)) {
       streams.push_back(escape_text(stem.substr(kPrefix.size())));
     }
   }
+  if (error) throw std::system_error(error, "cannot read directory=" + directory);
   if (streams.size() == 1) return streams.front();
   if (streams.empty()) {
     throw std::runtime_error(fmt::format(
@@ -63,14 +65,19 @@ void add_segment_options(CLI::App& command, SegmentSelection& selection) {
       command.add_option("--directory", selection.directory, "Of the segment. Default: $FURLONG_DIRECTORY or /dev/shm");
   auto* config = command.add_option("--config", selection.host.config_path, "Take both from the cluster's TOML file");
   config->excludes(stream, directory);
-  command.add_option("--host", selection.host.host_name, kHostHelp)->needs(config);
+  command.add_option("--host", selection.host.host_name, "Default: this machine's host; the last, on loopback")
+      ->needs(config);
 }
 
 void resolve_segment_selection(SegmentSelection& selection) {
   if (!selection.host.config_path.empty()) {
     selection.cluster = load_config(selection.host.config_path).cluster;
     selection.stream = selection.cluster.stream;
-    selection.directory = select_host(selection.cluster, selection.host.host_name).directory;
+    // Any host of a cluster on loopback has the same prices, so a reader need not name one.
+    const HostConfig& last_host = selection.cluster.hosts.back();
+    const bool uses_last_host = selection.host.host_name.empty() && is_loopback_address(last_host.address);
+    selection.directory =
+        (uses_last_host ? last_host : select_host(selection.cluster, selection.host.host_name)).directory;
   }
   selection.directory = resolve_segment_directory(selection.directory);
   if (selection.stream.empty()) selection.stream = find_only_stream(selection.directory);

@@ -34,6 +34,10 @@ int run_command(int argc, char** argv) {
   app.set_version_flag("--version", "furlong " FURLONG_VERSION);
   app.require_subcommand(1);
   add_commands(app);
+  if (argc == 1) {
+    std::fputs(app.help().c_str(), stderr);
+    return EX_USAGE;
+  }
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

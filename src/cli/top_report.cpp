@@ -145,9 +145,9 @@ std::string format_host_report(const ClusterConfig& cluster, const SegmentGeomet
       daemons += format_daemon(cluster, process);
     }
   }
-  return fmt::format("{}{}{}\n{}", format_segment(geometry, previous, current),
-                     has_writer ? "" : "NO WRITER: this host's publisher or receiver is not running\n", daemons,
-                     readers);
+  return fmt::format("{}{}\n{}{}", format_segment(geometry, previous, current),
+                     has_writer ? "" : "NO WRITER: this host's publisher or receiver is not running\n", readers,
+                     daemons);
 }
 
 std::string format_processes_json(const std::vector<ProcessStatistics>& processes) {

@@ -1,4 +1,5 @@
 import re
+import subprocess
 
 import pytest
 
@@ -38,3 +39,15 @@ def test_strict_fails_for_warning(cluster):
     findings = run_doctor(cluster, "--strict", expected_status=1)
     assert "ERROR" not in [severity for severity, _ in findings.values()]
     assert re.search(r"delayed by [\d.]+[um]?s at p99.9", findings["noise floor"][1])
+
+
+def test_small_mtu_and_small_filesystem_are_errors(cluster):
+    script = 'ip link set lo up mtu 1200 && mkdir gamma && mount -t tmpfs -o size=1m none gamma || exit 77; exec "$@"'
+    doctor = [cluster.furlong_binary, "doctor", "cluster.toml", "--host", "gamma", "--noise-duration", "1ms"]
+    command = ["unshare", "--map-root-user", "--net", "--mount", "sh", "-c", script, "sh", *doctor]
+    result = subprocess.run(command, cwd=cluster.directory, capture_output=True, text=True)
+    if result.returncode == 77 or result.stderr.startswith("unshare:"):
+        pytest.skip(f"cannot set up the namespaces: {result.stderr}")
+    assert result.returncode == 1
+    assert re.search(r"ERROR +MTU +mtu=1500 interface=lo interface_mtu=1200\n +remedy: lower", result.stdout)
+    assert re.search(r"ERROR +shared memory .* available_bytes=1048576\n +remedy: lower ring_slots", result.stdout)
