@@ -17,6 +17,8 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "the feed formats are read and written in host byte order");
 
 constexpr std::size_t kBufferSize = 256 << 10;
+constexpr std::uint32_t kWritebackSize = 4 << 20;
+constexpr off_t kCachedSize = 128 << 20;
 
 [[noreturn]] void throw_exists(const std::string& path) {
   throw std::runtime_error(fmt::format("{}: the file exists; choose another path or pass --overwrite", path));
@@ -90,6 +92,17 @@ void OutputFile::write_bytes(std::span<const std::byte> bytes) {
     if (result < 0) throw_errno(fmt::format("write after {} bytes", written_size_));
     written_size_ += static_cast<std::size_t>(result);
     bytes = bytes.subspan(static_cast<std::size_t>(result));
+  }
+  if (temporary_path_.empty()) release_page_cache();
+}
+
+// Starts writeback early and drops what is on disk, so that a long recording reuses a few pages instead of filling the
+// host's memory with dirty ones. Both calls are hints; a write error surfaces in commit().
+void OutputFile::release_page_cache() noexcept {
+  for (; written_size_ - submitted_size_ >= kWritebackSize; submitted_size_ += kWritebackSize) {
+    const auto offset = static_cast<off_t>(submitted_size_);
+    sync_file_range(descriptor_, offset, kWritebackSize, SYNC_FILE_RANGE_WRITE);
+    if (offset >= kCachedSize) posix_fadvise(descriptor_, offset - kCachedSize, kWritebackSize, POSIX_FADV_DONTNEED);
   }
 }
 

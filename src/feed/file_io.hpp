@@ -68,6 +68,7 @@ class OutputFile {
  private:
   void append_large(std::span<const std::byte> bytes);
   void write_bytes(std::span<const std::byte> bytes);
+  void release_page_cache() noexcept;
   [[noreturn]] void throw_errno(std::string_view operation) const;
 
   std::string path_;
@@ -77,6 +78,7 @@ class OutputFile {
   std::vector<std::byte> buffer_;
   std::size_t buffered_size_ = 0;
   std::uint64_t written_size_ = 0;
+  std::uint64_t submitted_size_ = 0;  // Writeback has been started below this offset.
 };
 
 }  // namespace furlong
