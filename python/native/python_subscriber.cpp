@@ -46,6 +46,7 @@ struct BatchComplete : std::exception {};
 struct BatchHandler {
   std::vector<UpdateRow>& rows;
   std::size_t max_count;
+  bool& is_live_unreported;
   Epoch epoch;
   std::int64_t fresh_until_ns = std::numeric_limits<std::int64_t>::max();
   py::object event = py::none();
@@ -67,7 +68,12 @@ struct BatchHandler {
     complete_batch(gap);
   }
   void on_snapshot(const Snapshot& snapshot) { complete_batch(snapshot); }
-  void on_status(Status status) { complete_batch(status); }
+  // A subscriber that is catching up becomes live at a lag of max_age. Returning to Python at that point would make it
+  // stale again, and so hold it at that lag.
+  void on_status(Status status) {
+    is_live_unreported = status == Status::kLive;
+    if (!is_live_unreported) complete_batch(status);
+  }
 
   template <typename Event>
   void complete_batch(const Event& final_event) {
@@ -121,7 +127,9 @@ std::size_t PythonSubscriber::poll(const Callbacks& callbacks) {
   }
   check_idle();
   const ScopedFlag busy(is_busy_);
-  return poll_handler(CallbackHandler{callbacks});
+  const CallbackHandler handler{callbacks};
+  if (std::exchange(is_live_unreported_, false)) handler.on_status(Status::kLive);
+  return poll_handler(handler);
 }
 
 void PythonSubscriber::wait(std::int64_t timeout_ns) {
@@ -139,14 +147,17 @@ Batch PythonSubscriber::read_batch(std::int64_t timeout_ns, std::int64_t max_cou
   const std::int64_t deadline_ns = compute_deadline_ns(timeout_ns);
   rows_.clear();
   // Only a snapshot changes the epoch, and it ends the batch.
-  BatchHandler handler{
-      .rows = rows_, .max_count = static_cast<std::size_t>(max_count), .epoch = subscriber_->get_epoch()};
+  BatchHandler handler{.rows = rows_,
+                       .max_count = static_cast<std::size_t>(max_count),
+                       .is_live_unreported = is_live_unreported_,
+                       .epoch = subscriber_->get_epoch()};
   try {
     // The GIL is kept while there is work: reacquiring it can take another thread's whole switch interval.
-    while (poll_handler(handler) > 0 || (rows_.empty() && wait_until(deadline_ns))) {
+    while (poll_handler(handler) > 0 || (rows_.empty() && !is_live_unreported_ && wait_until(deadline_ns))) {
     }
   } catch (const BatchComplete&) {  // NOLINT(bugprone-empty-catch): it only ends the loop.
   }
+  if (handler.event.is_none() && std::exchange(is_live_unreported_, false)) handler.event = to_python(Status::kLive);
   return {.updates = py::array_t<UpdateRow>(static_cast<py::ssize_t>(rows_.size()), rows_.data()),
           .epoch = handler.epoch,
           .event = std::move(handler.event),

@@ -77,6 +77,7 @@ class PythonSubscriber {
   std::optional<Subscriber> subscriber_;
   std::vector<UpdateRow> rows_;       // Reused by read_batch.
   bool is_poll_interrupted_ = false;  // An exception ended the last poll.
+  bool is_live_unreported_ = false;   // read_batch has deferred a change to kLive.
   bool is_busy_ = false;              // poll, wait or read_batch is running.
   bool is_waiting_ = false;           // A thread is using subscriber_ without the GIL.
 };

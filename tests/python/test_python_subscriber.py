@@ -134,6 +134,16 @@ def test_freshness_expires_without_a_poll(publisher, tmp_path):
     assert subscriber.describe_staleness()
 
 
+def test_becoming_live_does_not_end_a_batch(publisher, tmp_path):
+    subscriber = furlong.Subscriber("python", ["IBM"], directory=tmp_path, max_age_ns=10**9, replay_until_lapped=True)
+    poll_until_current(subscriber, publisher)
+    while subscriber.read_batch(TIMEOUT_NS).event is not furlong.Status.STALE:
+        pass
+    publisher.publish(*[make_quote(IBM_ID, 1, 2)] * 3000)
+    batch = subscriber.read_batch(TIMEOUT_NS)
+    assert (len(batch.updates), batch.event) == (3000, furlong.Status.LIVE)
+
+
 def test_feed_gap_ends_the_batch_and_its_freshness(publisher, subscriber):
     publisher.publish(make_quote(IBM_ID, 1, 2))
     publisher.publish_feed_gap()
