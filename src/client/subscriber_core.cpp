@@ -16,6 +16,7 @@ using detail::PollStep;
 
 // Short of one second, so that a subscriber that polls every few milliseconds reports blind by that deadline.
 constexpr std::int64_t kBlindTimeoutNs = 980 * kMillisecondNs;
+constexpr std::int64_t kLowerEpochDelayNs = 500 * kMillisecondNs;
 constexpr std::int64_t kSegmentCheckIntervalNs = 10 * kMillisecondNs;
 constexpr std::int64_t kSnapshotRetryNs = 100 * kMicrosecondNs;
 constexpr std::int64_t kMinMaxLagNs = 50 * kMillisecondNs;
@@ -169,7 +170,8 @@ PollStep SubscriberCore::recover() noexcept {
   const StreamPosition previous = reader_.get_state();
   const std::int64_t start_ns = batch_.clock();
   // A wiped host can come back on a lower epoch whose publisher is the only one left. Its prices are true as well.
-  const std::optional<StreamState> state = snapshot_.take(*view_, previous, batch_.status == Status::kBlind);
+  const bool accepts_lower_epoch = batch_.status != Status::kLive && now_ns_ - stale_since_ns_ >= kLowerEpochDelayNs;
+  const std::optional<StreamState> state = snapshot_.take(*view_, previous, accepts_lower_epoch);
   publish_instruments();
   now_ns_ = batch_.clock();
   // Copying takes cache lines from the writer, so it gets at most a third of this subscriber's time.

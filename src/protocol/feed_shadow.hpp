@@ -2,8 +2,8 @@
 
 #include <exception>
 #include <span>
-#include <vector>
 
+#include "core/huge_page_allocator.hpp"
 #include "protocol/cluster_config.hpp"
 #include "protocol/state_table.hpp"
 #include "segment/segment_writer.hpp"
@@ -41,7 +41,7 @@ class FeedShadow {
   bool has_own_gap_ = false;
   std::uint64_t retained_begin_ = 1;  // With an own gap: the first feed sequence after it.
   std::uint64_t retained_capacity_;
-  std::vector<Update> retained_;  // By (feed sequence - retained_begin_) modulo the capacity.
+  HugePageVector<Update> retained_;  // By (feed sequence - retained_begin_) modulo the capacity.
 };
 
 }  // namespace furlong

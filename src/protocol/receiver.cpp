@@ -33,7 +33,6 @@ void Receiver::follow(const Epoch& epoch) noexcept {
   heartbeat_sequence_ = 0;
   heartbeat_origin_ns_ = kNoTimeNs;
   window_.clear();
-  servers_.set_root(std::nullopt);
   prober_.reset();
   start_snapshot();
   context_.counters[Counter::kEpochChanges].add();
@@ -80,7 +79,7 @@ void Receiver::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
     publisher_address_ = header.publisher_address;
     const auto& hosts = context_.config.hosts;
     const auto host = std::ranges::find(hosts, publisher_address_, &HostConfig::address);
-    if (host != hosts.end()) servers_.set_root(static_cast<std::uint32_t>(host - hosts.begin()));
+    if (host != hosts.end()) servers_.set_root(static_cast<std::uint32_t>(host - hosts.begin()), now_ns);
   }
   if (const ClockBound bound = prober_.get_estimator().get_bound(now_ns); bound.is_known()) {
     const std::int64_t age_ns = now_ns - (header.origin_time_ns + bound.offset_ns);
@@ -180,7 +179,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
     is_clock_bound_changed_ = true;
   }
   if (message.epoch != epoch_ || epoch_ == Epoch{}) return;
-  if ((status.flags & kOriginFlag) != 0) servers_.set_root(message.host_index);
+  if ((status.flags & kOriginFlag) != 0) servers_.set_root(message.host_index, now_ns);
   if (now_ns - last_live_ns_ > kLiveSilenceNs && !has_live_data_) {
     observe_heartbeat(status.next_sequence, status.origin_time_ns);
   }

@@ -48,7 +48,7 @@ class Receiver {
   [[nodiscard]] bool is_recovering() const noexcept {
     return is_synchronized_ ? writer_.get_state().next_sequence < highest_sequence_ : epoch_ != Epoch{};
   }
-  // The host of the followed epoch's publisher, if known.
+  // The host of the publisher that was last known to be active.
   [[nodiscard]] std::optional<std::uint32_t> get_root() const noexcept { return servers_.get_root(); }
   // When a repair or a snapshot chunk last added something.
   [[nodiscard]] std::int64_t get_last_recovery_ns() const noexcept { return last_recovery_ns_; }

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <vector>
-
+#include "core/huge_page_allocator.hpp"
 #include "protocol/wire.hpp"
 
 namespace furlong {
@@ -56,7 +55,7 @@ class ReorderWindow {
 
   [[nodiscard]] Entry& get_entry(std::uint64_t sequence) noexcept { return entries_[sequence & (entries_.size() - 1)]; }
 
-  std::vector<Entry> entries_;
+  HugePageVector<Entry> entries_;
   RangeSet held_{4096};
   std::uint64_t end_ = 0;
 };

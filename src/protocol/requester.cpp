@@ -12,6 +12,9 @@ constexpr std::uint32_t kMaxSilentCount = 2;
 constexpr std::int64_t kMaxPendingRepairTimeouts = 6;
 constexpr std::int64_t kMaxPendingSnapshotTimeouts = 25;
 constexpr std::uint32_t kMaxBackoffShift = 3;
+// These two keep the search for a working server well within one second, whatever the round trip is.
+constexpr std::int64_t kMaxBackoffNs = 50 * kMillisecondNs;
+constexpr std::int64_t kMaxPendingNs = 250 * kMillisecondNs;
 constexpr std::uint32_t kMaxRequestsPerPoll = 8;
 
 }  // namespace
@@ -37,7 +40,9 @@ void Requester::on_progress(std::uint64_t first_item, std::int64_t now_ns) noexc
 
 void Requester::start_timer(std::int64_t now_ns) noexcept {
   const auto round_count = static_cast<std::uint32_t>(failover_count_ / servers_.get_servers().size());
-  deadline_ns_ = now_ns + (servers_.get_timeout_ns() << std::min(silent_count_ + round_count, kMaxBackoffShift));
+  const std::int64_t timeout_ns = servers_.get_timeout_ns();
+  const std::int64_t backoff_ns = timeout_ns << std::min(silent_count_ + round_count, kMaxBackoffShift);
+  deadline_ns_ = now_ns + std::max(timeout_ns, std::min(backoff_ns, kMaxBackoffNs));
 }
 
 Requester::Action Requester::check_timer(std::int64_t max_pending_timeouts, std::int64_t now_ns) noexcept {
@@ -48,8 +53,8 @@ Requester::Action Requester::check_timer(std::int64_t max_pending_timeouts, std:
   } else if (now_ns >= *deadline_ns_) {
     ++attempt_;
     silent_count_ = std::exchange(is_pending_, false) ? 0 : silent_count_ + 1;
-    if (silent_count_ >= kMaxSilentCount ||
-        (silent_count_ == 0 && now_ns - last_progress_ns_ >= max_pending_timeouts * servers_.get_timeout_ns())) {
+    const std::int64_t max_pending_ns = std::min(max_pending_timeouts * servers_.get_timeout_ns(), kMaxPendingNs);
+    if (silent_count_ >= kMaxSilentCount || (silent_count_ == 0 && now_ns - last_progress_ns_ >= max_pending_ns)) {
       servers_.report_failure(server_index_, now_ns);
       server_index_ = servers_.select_server(now_ns);
       context_.counters[Counter::kServerFailovers].add();

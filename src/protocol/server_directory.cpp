@@ -6,7 +6,7 @@ namespace furlong {
 namespace {
 
 constexpr std::int64_t kFailurePenaltyNs = 500 * kMillisecondNs;
-constexpr std::int64_t kMaxRoundTripNs = 100 * kMillisecondNs;
+constexpr std::int64_t kMaxRoundTripNs = 40 * kMillisecondNs;
 
 }  // namespace
 
@@ -21,11 +21,12 @@ ServerDirectory::ServerDirectory(const HostContext& context)
   std::ranges::sort(servers_, {}, [&](std::uint32_t index) { return derive_secret(context.host_index, index); });
 }
 
-void ServerDirectory::set_root(std::optional<std::uint32_t> host_index) noexcept {
+void ServerDirectory::set_root(std::uint32_t host_index, std::int64_t now_ns) noexcept {
   if (host_index == root_) return;
-  root_ = host_index;
-  // Servers that could not help in the old epoch may well help in the new one.
+  // Servers that could not help in the old epoch may help in the new one. The old root probably has no writer now.
   for (const std::uint32_t index : servers_) peers_[index].failure_time_ns = kNoTimeNs;
+  if (root_) report_failure(*root_, now_ns);
+  root_ = host_index;
 }
 
 std::uint32_t ServerDirectory::select_server(std::int64_t now_ns) const noexcept {
@@ -48,9 +49,10 @@ void ServerDirectory::on_probe_sent(std::uint32_t host_index, std::int64_t now_n
 }
 
 void ServerDirectory::on_round_trip(std::int64_t round_trip_ns) noexcept {
-  // A pause of either process makes one sample huge. The limit keeps that from slowing the recovery after the pause.
-  const std::int64_t sample_ns = std::min({round_trip_ns, 2 * get_timeout_ns(), kMaxRoundTripNs});
-  round_trip_ns_ += (sample_ns - round_trip_ns_) / 8;
+  // A paused process answers its queued probes all at once, each with a huge sample. Rising slowly and falling fast
+  // keeps that from delaying the recovery after the pause.
+  const std::int64_t sample_ns = std::min({round_trip_ns, get_timeout_ns(), kMaxRoundTripNs});
+  round_trip_ns_ += (sample_ns - round_trip_ns_) / (sample_ns > round_trip_ns_ ? 8 : 2);
 }
 
 void ServerDirectory::on_reply(std::uint32_t host_index, std::uint64_t cookie) noexcept {

@@ -18,7 +18,7 @@ class ServerDirectory {
   // Host indexes.
   [[nodiscard]] const std::vector<std::uint32_t>& get_servers() const noexcept { return servers_; }
   [[nodiscard]] std::optional<std::uint32_t> get_root() const noexcept { return root_; }
-  void set_root(std::optional<std::uint32_t> host_index) noexcept;
+  void set_root(std::uint32_t host_index, std::int64_t now_ns) noexcept;
 
   // The most preferred server that has not failed recently. There must be a server.
   [[nodiscard]] std::uint32_t select_server(std::int64_t now_ns) const noexcept;

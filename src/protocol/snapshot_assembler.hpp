@@ -1,8 +1,8 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
+#include "core/huge_page_allocator.hpp"
 #include "protocol/wire.hpp"
 
 namespace furlong {
@@ -49,7 +49,7 @@ class SnapshotAssembler {
 
  private:
   std::optional<StreamPosition> position_;
-  std::vector<InstrumentState> entries_;
+  HugePageVector<InstrumentState> entries_;
   RangeSet received_{4096};
   std::uint32_t server_index_ = 0;
 };

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <span>
-#include <vector>
 
+#include "core/huge_page_allocator.hpp"
 #include "segment/segment_view.hpp"
 
 namespace furlong {
@@ -38,7 +38,7 @@ class StateTable {
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
 
   StreamState state_;
-  std::vector<InstrumentState> entries_;
+  HugePageVector<InstrumentState> entries_;
 };
 
 }  // namespace furlong

@@ -8,6 +8,7 @@
 
 #include "furlong/clock.hpp"
 #include "furlong/instrument_state.hpp"
+#include "segment/clock_identity.hpp"
 #include "segment/seqlock.hpp"
 #include "segment/stream_state.hpp"
 
@@ -31,6 +32,7 @@ struct SegmentGeometry {
   std::uint64_t stream_id = 0;
   std::uint64_t ring_slots = 0;
   std::int64_t max_age_ns = 0;
+  ClockIdentity clock;  // Of the times in the segment.
   friend bool operator==(const SegmentGeometry&, const SegmentGeometry&) = default;
 };
 

@@ -135,7 +135,8 @@ SegmentFile SegmentFile::open_for_writer(const WriterOptions& options) {
   const SegmentGeometry geometry{.max_instruments = options.max_instruments,
                                  .stream_id = get_stream_id(options.stream),
                                  .ring_slots = options.ring_slots,
-                                 .max_age_ns = options.max_age_ns};
+                                 .max_age_ns = options.max_age_ns,
+                                 .clock = read_clock_identity()};
   validate_geometry(geometry);
   const gid_t group_id = find_group_id(options.group);
   std::filesystem::create_directories(options.directory);

@@ -25,7 +25,7 @@ class FileSegmentProvider final : public SegmentProvider {
   std::optional<SegmentView> find_new_segment() override {
     if (file_ && file_->is_current()) return std::nullopt;
     std::optional<SegmentFile> file = SegmentFile::open_for_reader(directory_, stream_);
-    if (!file) return std::nullopt;
+    if (!file || !is_same_clock(file->get_view().get_geometry().clock, clock_)) return std::nullopt;
     file_ = std::move(file);
     return file_->get_view();
   }
@@ -33,6 +33,7 @@ class FileSegmentProvider final : public SegmentProvider {
  private:
   std::string directory_;
   std::string stream_;
+  ClockIdentity clock_ = read_clock_identity();
   std::optional<SegmentFile> file_;
 };
 

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "simulation/world.hpp"
+
+namespace furlong::simulation {
+
+// Starts a random fault that ends by latest_end_ns, and describes it. Unless world.truth.allows_feed_gaps, it spares
+// the publishers' processes and the feed.
+std::string start_random_fault(World& world, std::int64_t latest_end_ns);
+
+}  // namespace furlong::simulation

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "protocol/publisher_core.hpp"
+#include "protocol/recovery_server.hpp"
+#include "protocol/sender.hpp"
+#include "simulation/network.hpp"
+
+namespace furlong::simulation {
+
+struct alignas(4096) Page {
+  std::array<std::byte, 4096> bytes;
+};
+using SegmentMemory = std::vector<Page>;
+
+// When a thread runs, and what waits in its sockets.
+struct Thread {
+  std::int64_t paused_until_ns = 0;
+  std::deque<Packet> inbox;
+};
+
+// One machine: a clock, a segment and the real state machines of its daemons.
+class Host {
+ public:
+  Host(const ClusterConfig& config, std::uint32_t index, Network& network, Random& random,
+       std::uint64_t first_sequence);
+
+  [[nodiscard]] std::int64_t get_local_time_ns(std::int64_t true_ns) const {
+    return clock_offset_ns_ + true_ns + true_ns * clock_drift_ppm / 1'000'000;
+  }
+  [[nodiscard]] std::unique_ptr<SegmentProvider> make_provider() const;
+  [[nodiscard]] PublisherCore* get_publisher() const { return publisher_.get(); }
+  // Of the active publisher here, or zero.
+  [[nodiscard]] Epoch get_active_epoch() const;
+  // The epochs that the publisher here started since the last call.
+  [[nodiscard]] std::vector<Epoch> take_started_epochs() { return std::exchange(started_epochs_, {}); }
+
+  void deliver(Packet packet);
+  void deliver_feed(const FeedMessage& message);
+  void step(std::int64_t true_ns);
+
+  void crash_writer(std::int64_t restart_ns);
+  void crash_server(std::int64_t restart_ns);
+  // These need a crashed writer.
+  void wipe_segment() { segment_.reset(); }
+  void restore_saved_segment();
+  void reset_clock() { clock_offset_ns_ = random_.draw(0, 1'000'000 * kSecondNs); }
+  void save_segment();
+
+  Thread writer_thread;
+  Thread sender_thread;
+  Thread server_thread;
+  std::int64_t clock_drift_ppm = 0;
+  std::int64_t wall_offset_ms = 1'800'000'000'000;
+  bool stamps_dequeue_time = false;  // A planted bug.
+
+ private:
+  class Provider;
+  struct QueuedFeedMessage {
+    FeedMessage message;
+    std::vector<Update> updates;
+  };
+
+  [[nodiscard]] HostContext make_context(Transport& socket) {
+    return {config_, index_, socket, *counters_, random_.draw_word()};
+  }
+  void start_writer(std::int64_t now_ns);
+  void step_publisher(std::int64_t now_ns);
+  void note_epoch();
+
+  const ClusterConfig& config_;
+  std::uint32_t index_;
+  Random& random_;
+  std::uint64_t first_sequence_;
+  std::int64_t clock_offset_ns_ = 0;
+  std::int64_t true_ns_ = 0;
+  std::unique_ptr<Counters> counters_ = std::make_unique<Counters>();
+  SimulatedSocket writer_socket_;
+  SimulatedSocket sender_socket_;
+  SimulatedSocket server_socket_;
+  std::shared_ptr<SegmentMemory> segment_;
+  std::shared_ptr<SegmentMemory> saved_segment_;
+  std::deque<QueuedFeedMessage> feed_queue_;
+  Epoch last_active_epoch_;
+  std::vector<Epoch> started_epochs_;
+
+  std::int64_t writer_start_ns_ = 0;
+  std::int64_t server_start_ns_ = 0;
+  std::optional<SegmentWriter> writer_;
+  std::unique_ptr<Receiver> receiver_;
+  std::unique_ptr<PublisherCore> publisher_;
+  std::unique_ptr<Sender> sender_;
+  std::unique_ptr<SegmentProvider> server_provider_;
+  std::unique_ptr<RecoveryServer> server_;
+};
+
+}  // namespace furlong::simulation
