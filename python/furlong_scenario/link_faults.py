@@ -1,13 +1,18 @@
 """Faults of the network, as nftables rules that the kernel switches on and off by its own clock.
 
-Rules sit at the bridge's egress to each host, and a map from time to chain selects those in force. So an outage has
-its exact length on every host at once, however late the runner is scheduled. Loss is decided in the kernel. Delay,
-reordering and duplication divert the matching packets through a furlong_impairment process.
+A map from time to chain selects the rules in force. So an outage has its exact length on every host at once, however
+late the runner is scheduled. Loss is decided in the kernel. Delay, reordering and duplication divert the matching
+packets through a furlong_impairment process.
+
+The bridge floods on the sender's core, so per-host work limits the rate. Loss that every host shares is therefore
+decided once, where a packet enters the bridge. Other rules sit at the egress to the hosts that they name, and are
+consulted only for packets that were given a serial number, which happens only while some fault is in force.
 """
 
 import json
 import os
 import re
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
@@ -15,9 +20,10 @@ from .hosts import Host, run_ip_commands
 from .scenario import FaultSeries
 from .schedule import Fault
 from .system import run_command
-from .time_map import add_intervals
+from .time_map import FAMILY_NUMBERS, add_intervals
+from .topology import FEED_HOST
 
-FORWARDED_MARK = 0xFFFF_FFFF  # Other packets carry their serial number as their mark.
+FORWARDED_MARK = 0xFFFF_FFFF  # Other packets have mark 0 or their serial number.
 PROBABILITY_SCALE = 1_000_000
 ETHERNET_HEADER_BYTES = 14  # Counters at an egress hook include it.
 RECOVERY_PORT_OFFSET = 3
@@ -118,16 +124,22 @@ class LinkFaults:
             run_ip_commands(commands)
         return argument_lists
 
+    def is_shared_loss(self, rule: LinkRule) -> bool:
+        is_correlated = rule.series.correlated or rule.series.probability == 1
+        return rule.is_loss and is_correlated and self.hosts.keys() - {FEED_HOST} <= set(rule.destinations)
+
     def format_match(self, rule: LinkRule, destinations: Sequence[str]) -> str:
         ports = {
             "live": f"{self.base_port}",
             "recovery": f"{self.base_port + 1}-{self.base_port + 4}",
             "feed": ", ".join(str(self.base_port + offset) for offset in FEED_PORT_OFFSETS),
         }
-        match = f"oif {{ {', '.join(self.hosts[name].port_name for name in destinations)} }}"
+        match = f"udp dport {{ {', '.join(ports[kind] for kind in set(rule.series.traffic))} }}"
         if rule.sources:
             match += f" ip saddr {{ {', '.join(self.hosts[name].address for name in rule.sources)} }}"
-        return f"{match} udp dport {{ {', '.join(ports[kind] for kind in set(rule.series.traffic))} }}"
+        if not self.is_shared_loss(rule):
+            match = f"oif {{ {', '.join(self.hosts[name].port_name for name in destinations)} }} {match}"
+        return match
 
     def format_rule(self, rule: LinkRule) -> str:
         counter = f"counter name series{rule.series_index}"
@@ -139,37 +151,48 @@ class LinkFaults:
         match = self.format_match(rule, rule.destinations)
         if rule.series.probability < 1:
             key = "meta mark" if rule.series.correlated else "meta mark . meta oif"
-            threshold = round(rule.series.probability * PROBABILITY_SCALE)
-            match += (
-                f" jhash {key} mod {PROBABILITY_SCALE} seed {(self.seed + rule.series_index) % 2**32} < {threshold}"
-            )
+            seed = (self.seed + rule.series_index) % 2**32
+            threshold = max(round(rule.series.probability * PROBABILITY_SCALE), 1)
+            match += f" jhash {key} mod {PROBABILITY_SCALE} seed {seed} < {threshold}"
         return f"{match} {counter} goto lose"
 
-    def format_ruleset(self) -> str:
-        ports = sorted({self.hosts[name].port_name for rule in self.rules for name in rule.destinations})
+    def format_table(self, family: str, rule_indexes: set[int], first_statement: str, hooks: Sequence[str]) -> str:
+        """Each interval's chain runs `first_statement` and then those of `rule_indexes` that are in force."""
         lines = [
-            "table bridge furlong {",
-            "counter recovery_sent {}",
-            "chain number { type filter hook prerouting priority 0;",
-            f"meta mark set numgen inc mod {2**31 - 1}",
-            f"udp sport {self.base_port + RECOVERY_PORT_OFFSET} counter name recovery_sent; }}",
-            "}",
-            "table netdev furlong {",
+            f"table {family} furlong {{",
             "map schedule { typeof meta time : verdict; flags interval; }",
             # The copies of a multicast packet share a serial number, so it counts once however many hosts lose it.
             "set lost_packets { typeof meta mark; flags dynamic, timeout; timeout 1s; size 4000000; }",
             "counter distinct_lost {}",
+            "counter recovery_sent {}",
             *(f"counter series{index} {{}}" for index in {rule.series_index for rule in self.rules}),
-            f"chain lose {{ udp dport {self.base_port} meta mark != @lost_packets",
+            f"chain lose {{ udp dport {self.base_port} meta mark != @lost_packets "
+            "add @lost_packets { meta mark } counter name distinct_lost; drop; }",
+            f"chain first {{ {first_statement}; }}",
+            *(f"chain rule{index} {{ {self.format_rule(self.rules[index])}; }}" for index in rule_indexes),
         ]
-        lines[-1] += " add @lost_packets { meta mark } counter name distinct_lost; drop; }"
-        lines += [f"chain rule{index} {{ {self.format_rule(rule)}; }}" for index, rule in enumerate(self.rules)]
         for indexes, chain in self.chains.items():
-            lines.append(f"chain {chain} {{ {' '.join(f'jump rule{index};' for index in indexes)} }}")
-        for port in ports:
-            lines.append(f'chain {port} {{ type filter hook egress device "{port}" priority 0;')
-            lines.append(f"meta mark != {FORWARDED_MARK} meta time vmap @schedule; }}")
-        return "\n".join([*lines, "}\n"])
+            jumps = " ".join(f"jump rule{index};" for index in indexes if index in rule_indexes)
+            lines.append(f"chain {chain} {{ jump first; {jumps} }}")
+        return "\n".join([*lines, *hooks, "}\n"])
+
+    def format_ruleset(self) -> str:
+        shared_indexes = {index for index, rule in enumerate(self.rules) if self.is_shared_loss(rule)}
+        egress_indexes = set(range(len(self.rules))) - shared_indexes
+        ingress_hook = (
+            "chain ingress_hook { type filter hook prerouting priority 0; "
+            f"udp sport {self.base_port + RECOVERY_PORT_OFFSET} counter name recovery_sent; meta time vmap @schedule; }}"
+        )
+        egress_hooks = [
+            f'chain {port} {{ type filter hook egress device "{port}" priority 0; '
+            f"meta mark != 0 meta mark != {FORWARDED_MARK} meta time vmap @schedule; }}"
+            for port in {
+                self.hosts[name].port_name for index in egress_indexes for name in self.rules[index].destinations
+            }
+        ]
+        numbering = f"meta mark set numgen inc mod {2**30} offset 1"
+        ingress_table = self.format_table("bridge", shared_indexes, numbering, [ingress_hook])
+        return ingress_table + self.format_table("netdev", egress_indexes, "continue", egress_hooks)
 
     def load_ruleset(self) -> None:
         """Start counting. No fault is in force until start_schedule."""
@@ -181,15 +204,14 @@ class LinkFaults:
             (start_wall_time_ns + start_ns, start_wall_time_ns + end_ns, self.chains[indexes])
             for start_ns, end_ns, indexes in self.intervals
         ]
-        add_intervals("furlong", "schedule", intervals)
+        for family in FAMILY_NUMBERS:
+            add_intervals(family, "furlong", "schedule", intervals)
 
     def read_byte_counts(self) -> dict[str, int]:
         """Return the IP bytes of distinct_lost, recovery_sent and seriesINDEX. A batch counts its headers once."""
-        if not self.rules:
-            return {}
-        items = json.loads(run_command(["nft", "--json", "list", "counters"]))["nftables"]
-        return {
-            counter["name"]: counter["bytes"]
-            - counter["packets"] * ETHERNET_HEADER_BYTES * (counter["family"] == "netdev")
-            for counter in (item["counter"] for item in items if "counter" in item)
-        }
+        byte_counts: Counter[str] = Counter()
+        for item in json.loads(run_command(["nft", "--json", "list", "counters"]))["nftables"] if self.rules else ():
+            if counter := item.get("counter"):
+                header_bytes = ETHERNET_HEADER_BYTES if counter["family"] == "netdev" else 0
+                byte_counts[counter["name"]] += counter["bytes"] - counter["packets"] * header_bytes
+        return dict(byte_counts)

@@ -47,8 +47,10 @@ def measure_processes(cluster: Cluster, first: UsageSample, last: UsageSample) -
             "last_max_descriptor_count": max(new.descriptor_count for _, new in usages),
         }
     report: Report = {"resources": resources}
-    if "receiver" in resources:
-        report["receiver_max_resident_bytes"] = resources["receiver"]["last_max_resident_bytes"]
+    # A recovery host has a larger ring.
+    plain_names = [name for name in names_by_role["receiver"] if not cluster.topology.hosts[name.split("/")[0]].roles]
+    if plain_names:
+        report["receiver_max_resident_bytes"] = max(last.usage_by_process[name].resident_bytes for name in plain_names)
     return report
 
 

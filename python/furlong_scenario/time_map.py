@@ -15,7 +15,7 @@ NETLINK_NETFILTER = 12
 NFNL_SUBSYS_NFTABLES = 10
 NFNL_MSG_BATCH_BEGIN, NFNL_MSG_BATCH_END = 16, 17
 NFT_MSG_NEWSETELEM = NFNL_SUBSYS_NFTABLES << 8 | 12
-NFPROTO_NETDEV = 5
+FAMILY_NUMBERS = {"netdev": 5, "bridge": 7}
 NLM_F_REQUEST, NLM_F_ACK, NLM_F_CREATE = 1, 4, 0x400
 NLA_F_NESTED = 0x8000
 NFTA_SET_ELEM_LIST_TABLE, NFTA_SET_ELEM_LIST_SET, NFTA_SET_ELEM_LIST_ELEMENTS = 1, 2, 3
@@ -59,8 +59,8 @@ def pack_interval(start_ns: int, end_ns: int, chain: str) -> bytes:
     return pack_element(start_ns, verdict) + pack_element(end_ns, end_flag)
 
 
-def add_intervals(table: str, map_name: str, intervals: Sequence[tuple[int, int, str]]) -> None:
-    """Make each disjoint [start_ns, end_ns) of CLOCK_REALTIME jump to its chain. The table's family is netdev."""
+def add_intervals(family: str, table: str, map_name: str, intervals: Sequence[tuple[int, int, str]]) -> None:
+    """Make each disjoint [start_ns, end_ns) of CLOCK_REALTIME jump to its chain."""
     with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, NETLINK_NETFILTER) as netlink:
         for first_index in range(0, len(intervals), MAX_INTERVALS_PER_MESSAGE):
             end_index = first_index + MAX_INTERVALS_PER_MESSAGE
@@ -73,7 +73,7 @@ def add_intervals(table: str, map_name: str, intervals: Sequence[tuple[int, int,
             )
             netlink.send(
                 pack_message(NFNL_MSG_BATCH_BEGIN, 0, 0, NFNL_SUBSYS_NFTABLES)
-                + pack_message(NFT_MSG_NEWSETELEM, NLM_F_ACK | NLM_F_CREATE, NFPROTO_NETDEV, 0, payload)
+                + pack_message(NFT_MSG_NEWSETELEM, NLM_F_ACK | NLM_F_CREATE, FAMILY_NUMBERS[family], 0, payload)
                 + pack_message(NFNL_MSG_BATCH_END, 0, 0, NFNL_SUBSYS_NFTABLES)
             )
             (error_number,) = struct.unpack_from("i", netlink.recv(1 << 17), 16)

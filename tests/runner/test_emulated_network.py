@@ -126,9 +126,9 @@ def test_duplication(multicast):
     assert sorted(list_indexes(received["b"])) == sorted(2 * list(range(20)))
 
 
-@pytest.mark.parametrize("is_correlated", [False, True])
-def test_loss_counts_each_packet_once(multicast, is_correlated):
-    table = {"kind": "drop", "hosts": ["b", "c"], "probability": 0.25, "correlated": is_correlated}
+@pytest.mark.parametrize("host_names, is_correlated", [("bc", False), ("bc", True), ("abc", False), ("abc", True)])
+def test_loss_counts_each_packet_once(multicast, host_names, is_correlated):
+    table = {"kind": "drop", "hosts": list(host_names), "probability": 0.25, "correlated": is_correlated}
     _, received, byte_counts = multicast(table, 1000, 1)
     lost_b, lost_c = (set(range(1000)) - set(list_indexes(received[name])) for name in "bc")
     assert 180 < len(lost_b) < 320
@@ -136,11 +136,11 @@ def test_loss_counts_each_packet_once(multicast, is_correlated):
     assert byte_counts["distinct_lost"] == len(lost_b | lost_c) * (DATAGRAM_SIZE + HEADER_SIZE)
 
 
-def send_through_outage(directory):
+def send_through_outage(directory, host_names):
     """Return (before send, after send, arrived at b, arrived at c) for each datagram, in ns from the outage's start."""
     hosts = create_hosts(directory)
     sockets = {name: open_socket(host) for name, host in hosts.items()}
-    link_faults = start_fault(hosts, {"kind": "drop", "hosts": ["b", "c"], "duration": "2ms"}, None)
+    link_faults = start_fault(hosts, {"kind": "drop", "hosts": list(host_names), "duration": "2ms"}, None)
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while time.monotonic() < deadline:  # On a busy machine this process can miss an outage entirely.
         start_ns = time.time_ns() + 20 * MILLISECOND_NS
@@ -156,8 +156,9 @@ def send_through_outage(directory):
             return samples
 
 
-def test_outage_has_its_exact_length_on_every_host(sandbox, tmp_path):
-    for before_ns, after_ns, *has_arrived in call_in_sandbox(send_through_outage, tmp_path):
+@pytest.mark.parametrize("host_names", ["bc", "abc"])
+def test_outage_has_its_exact_length_on_every_host(sandbox, tmp_path, host_names):
+    for before_ns, after_ns, *has_arrived in call_in_sandbox(send_through_outage, tmp_path, host_names):
         if 0 < before_ns and after_ns < 2 * MILLISECOND_NS:
             assert has_arrived == [False, False]
         elif after_ns < 0 or before_ns > 2 * MILLISECOND_NS:
