@@ -71,7 +71,7 @@ class TimingCheck {
     return blind_ns;
   }
 
-  // One value for each fault that ended during an outage, unless another fault prolonged that outage.
+  // One value for each fault that ended during an outage, unless another fault began or ended during the recovery.
   [[nodiscard]] std::vector<std::int64_t> measure_recoveries() const {
     std::vector<std::int64_t> times_ns;
     for (const Fault* const fault : faults_) {
@@ -79,7 +79,10 @@ class TimingCheck {
       // A reader notices a short fault up to max_age later.
       if (outage == outages_.end() || outage->begin_ns > fault->end_ns + run_.max_age_ns) continue;
       const bool is_prolonged = std::ranges::any_of(faults_, [&](const Fault* other) {
-        return other->start_ns < outage->end_ns && other->end_ns > fault->end_ns;
+        const auto is_during_recovery = [&](std::int64_t time_ns) {
+          return fault->end_ns < time_ns && time_ns < outage->end_ns;
+        };
+        return is_during_recovery(other->start_ns) || is_during_recovery(other->end_ns);
       });
       if (outage->end_ns != kNoEndNs && !is_prolonged) times_ns.push_back(outage->end_ns - fault->end_ns);
     }
