@@ -33,12 +33,10 @@ class Result:
     def check_batch(self, batch: furlong.Batch) -> None:
         now_ns = furlong.get_time_ns()
         updates = batch.updates
-        # Only quotes have a size. Filtering the array would copy it.
-        is_quote = updates["bid_size"] != 0
-        self.wrong_count += np.count_nonzero(is_quote & (updates["bid_price"] != updates["sequence"].view(np.int64)))
-        sample_times_ns = updates["source_time_ns"][is_quote][-self.update_count % SAMPLE_INTERVAL :: SAMPLE_INTERVAL]
+        self.wrong_count += np.count_nonzero(updates["bid_price"] != updates["sequence"].view(np.int64))
+        sample_times_ns = updates["source_time_ns"][-self.update_count % SAMPLE_INTERVAL :: SAMPLE_INTERVAL]
         self.latencies_ns += (now_ns - sample_times_ns).tolist()
-        self.update_count += np.count_nonzero(is_quote)
+        self.update_count += len(updates)
         if isinstance(batch.event, furlong.Gap):
             self.count_gap(batch.event)
 
@@ -60,7 +58,7 @@ def main() -> None:
         else:
             subscriber.wait()
             subscriber.poll(on_update=result.check_update, on_gap=result.count_gap)
-    print(result.update_count, result.wrong_count, result.gap_count, *result.latencies_ns)
+    print(" ".join(map(str, [result.update_count, result.wrong_count, result.gap_count, *result.latencies_ns])))
 
 
 if __name__ == "__main__":

@@ -20,7 +20,6 @@ typedef struct Result {
 
 static void check_update(void* context, const FurlongUpdate* update, const FurlongDelivery* delivery) {
   Result* result = context;
-  if (update->kind != FURLONG_KIND_QUOTE) return;
   result->wrong_count += (uint64_t)update->quote.bid_price != delivery->sequence;
   if (result->update_count++ % SAMPLE_INTERVAL == 0 && result->sample_count < MAX_SAMPLE_COUNT) {
     result->latencies_ns[result->sample_count++] = furlong_get_time_ns() - update->source_time_ns;

@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
+from typing import IO
 
 import numpy as np
 
@@ -44,6 +45,12 @@ def select_symbols(symbol_count: int) -> list[str]:
     return [str((9 + index * INSTRUMENT_COUNT // symbol_count) % INSTRUMENT_COUNT) for index in range(symbol_count)]
 
 
+def read_until(process: subprocess.Popen[bytes], expected_line: bytes) -> IO[bytes]:
+    if process.stdout is None or not any(line == expected_line for line in process.stdout):
+        sys.exit(f"process {process.pid} exited before printing {expected_line!r}")
+    return process.stdout
+
+
 def run_processes(reader_name: str, symbols: list[str], rate: float, seconds: float) -> tuple[int, list[int]]:
     """Returns the number of updates that the reader should get, and the numbers that it printed."""
     update_count = int(rate * seconds)
@@ -55,15 +62,12 @@ def run_processes(reader_name: str, symbols: list[str], rate: float, seconds: fl
         writer_arguments = [BUILD_DIRECTORY / "bin/clients_writer", config_path, rate, update_count, *symbols]
         reader_arguments = [*READER_COMMANDS[reader_name], directory, INSTRUMENT_COUNT + update_count, *symbols]
         pipe = subprocess.PIPE
-        with (
-            subprocess.Popen([*timeout, *map(str, writer_arguments)], stdin=pipe, stdout=pipe) as writer,
-            subprocess.Popen([*timeout, *map(str, reader_arguments)], stdout=pipe, env=environment) as reader,
-        ):
-            if reader.stdout is None or reader.stdout.readline() != b"live\n":
-                writer.terminate()
-                sys.exit(f"reader {reader_name} did not become live")
-            expected_count = int(re.findall(rb"subscribed_count=(\d+)", writer.communicate()[0])[0])
-            return expected_count, [int(word) for word in reader.stdout.read().split()]
+        with subprocess.Popen([*timeout, *map(str, writer_arguments)], stdin=pipe, stdout=pipe) as writer:
+            read_until(writer, b"defined\n")
+            with subprocess.Popen([*timeout, *map(str, reader_arguments)], stdout=pipe, env=environment) as reader:
+                reader_output = read_until(reader, b"live\n")
+                expected_count = int(re.findall(rb"subscribed_count=(\d+)", writer.communicate()[0])[0])
+                return expected_count, [int(word) for word in reader_output.read().split()]
 
 
 def measure_reader(reader_name: str, symbol_count: int, rate: float, seconds: float) -> bool:

@@ -1,7 +1,8 @@
 // Publishes paced quotes with Zipf-distributed instruments for run.py. A quote's source time is its scheduled time, and
 // its bid price is its sequence. A feed gap marks the end.
 // Usage: clients_writer CONFIG RATE UPDATE_COUNT SYMBOL...
-// Starts when standard input closes, and then prints how many quotes the symbols had (no symbol: all instruments).
+// Prints "defined", starts when standard input closes, and then prints how many quotes the symbols had (no symbol: all
+// instruments).
 
 #include <poll.h>
 #include <unistd.h>
@@ -76,6 +77,7 @@ int main(int argc, char** argv) try {
   const std::vector<std::uint32_t> ids = draw_instrument_ids();
   Publisher publisher({.config_path = argv[1]});
   define_instruments(publisher);
+  std::cout << "defined\n" << std::flush;
   for (pollfd input{STDIN_FILENO, POLLIN, 0}; poll(&input, 1, 0) == 0;) publisher.publish_heartbeat();
   publish_quotes(publisher, ids, std::stod(argv[2]), update_count);
 
