@@ -8,7 +8,7 @@
 
 #include "feed/file_io.hpp"
 
-struct csv_parser;
+struct csv_parser;  // NOLINT(readability-identifier-naming): libcsv fixes the name.
 
 namespace furlong {
 

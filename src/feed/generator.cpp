@@ -33,7 +33,7 @@ std::uint64_t find_stride(std::uint32_t count) noexcept {
   return stride;
 }
 
-const GeneratorConfig& get_validated(const GeneratorConfig& config) {
+GeneratorConfig get_validated(const GeneratorConfig& config) {
   validate_generator_config(config);
   return config;
 }

@@ -29,7 +29,7 @@ TEST(Decimal, IsExact) {
 }
 
 TEST(Decimal, InvertsFormatPrice) {
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed): the test must be reproducible.
   for (int count = 0; count < 100'000; ++count) {
     const Price price = static_cast<Price>(random()) >> (random() % 64);
     ASSERT_EQ(parse_decimal(format_price(price), 9), price);

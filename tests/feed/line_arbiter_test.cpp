@@ -17,6 +17,7 @@ constexpr std::int64_t kHoldNs = 1000;
 Result add_range(LineArbiter& arbiter, std::uint64_t session_id, std::uint64_t first_sequence, std::uint64_t count,
                  std::int64_t arrival_bound_ns, std::int64_t now_ns) {
   std::vector<Update> updates;
+  updates.reserve(count);
   for (std::uint64_t index = 0; index < count; ++index)
     updates.push_back(make_trade(0, static_cast<std::int64_t>(first_sequence + index), {}));
   return arbiter.add_datagram({session_id, first_sequence, std::as_bytes(std::span(updates))}, arrival_bound_ns,

@@ -101,7 +101,7 @@ INSTANTIATE_TEST_SUITE_P(Each, Parser, testing::Values("csv", "binary", "dbn", "
 
 TEST_P(Parser, KeepsItsContractUnderMutation) {
   spdlog::set_level(spdlog::level::err);
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed): the test must be reproducible.
   for (const std::string& sample : make_samples(GetParam())) {
     save_seed(GetParam(), sample);
     ASSERT_TRUE(check_parser_contract(GetParam(), sample).is_accepted);
