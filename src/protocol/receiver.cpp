@@ -29,6 +29,7 @@ void Receiver::follow(const Epoch& epoch) noexcept {
   if (epoch <= epoch_) return;
   epoch_ = epoch;
   highest_sequence_ = 0;
+  highest_live_sequence_ = 0;
   publisher_address_ = 0;
   heartbeat_sequence_ = 0;
   heartbeat_origin_ns_ = kNoTimeNs;
@@ -95,20 +96,22 @@ void Receiver::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
   if (data.get_range().is_empty()) {
     observe_heartbeat(header.first_sequence, header.origin_time_ns);
   } else {
+    observe_live_range(data.get_range());
     static_cast<void>(store_updates(data, now_ns));
   }
 }
 
-void Receiver::observe_range(const Range& range) noexcept {
-  if (range.begin > highest_sequence_ && highest_sequence_ != 0) [[unlikely]] {
+void Receiver::observe_live_range(const Range& range) noexcept {
+  if (range.begin > highest_live_sequence_ && highest_live_sequence_ != 0) [[unlikely]] {
     context_.counters[Counter::kLossEvents].add();
-    context_.counters[Counter::kUpdatesMissed].add(range.begin - highest_sequence_);
+    context_.counters[Counter::kUpdatesMissed].add(range.begin - highest_live_sequence_);
   }
+  highest_live_sequence_ = std::max(highest_live_sequence_, range.end);
   highest_sequence_ = std::max(highest_sequence_, range.end);
 }
 
 void Receiver::observe_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept {
-  observe_range({next_sequence, next_sequence});
+  observe_live_range({next_sequence, next_sequence});
   if (origin_time_ns <= heartbeat_origin_ns_) return;
   heartbeat_sequence_ = next_sequence;
   heartbeat_origin_ns_ = origin_time_ns;
@@ -117,7 +120,7 @@ void Receiver::observe_heartbeat(std::uint64_t next_sequence, std::int64_t origi
 // Returns whether the message had any update that the host lacked.
 bool Receiver::store_updates(const DataMessage& data, std::int64_t now_ns) noexcept {
   Range range = data.get_range();
-  observe_range(range);
+  highest_sequence_ = std::max(highest_sequence_, range.end);
   if (!is_synchronized_) return window_.insert(data, range);
   const std::uint64_t next_sequence = writer_.get_state().next_sequence;
   if (range.begin > next_sequence) return window_.insert(data, range);
@@ -227,7 +230,9 @@ void Receiver::write_in_order(std::int64_t now_ns) noexcept {
 
 void Receiver::poll(std::int64_t now_ns) noexcept {
   if (is_synchronized_) {
-    requester_.poll_repairs(epoch_, window_.get_held(), {writer_.get_state().next_sequence, highest_sequence_}, now_ns);
+    const std::uint64_t next_sequence = writer_.get_state().next_sequence;
+    const Range expected{next_sequence, std::max(next_sequence, highest_live_sequence_)};
+    requester_.poll_repairs(epoch_, window_.get_held(), expected, now_ns);
   } else if (epoch_ != Epoch{}) {
     requester_.poll_snapshot(epoch_, assembler_, get_minimum_snapshot_sequence(), now_ns);
   }

@@ -62,7 +62,7 @@ class Receiver {
   void on_refusal(const StatusMessage& status) noexcept;
   void finish_batch(const DatagramBatch& batch, std::int64_t now_ns) noexcept;
 
-  void observe_range(const Range& range) noexcept;
+  void observe_live_range(const Range& range) noexcept;
   void observe_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept;
   void start_snapshot() noexcept;
   [[nodiscard]] std::uint64_t get_minimum_snapshot_sequence() const noexcept;
@@ -85,6 +85,9 @@ class Receiver {
   bool is_clock_bound_changed_ = false;
   bool has_live_data_ = false;          // In the current batch.
   std::uint64_t highest_sequence_ = 0;  // Every sequence below it is known to exist. 0 if none was seen.
+  // The same, without repairs. Only holes below it are requested: another host's repair can overtake live datagrams
+  // that still wait in this host's socket.
+  std::uint64_t highest_live_sequence_ = 0;
   std::uint32_t publisher_address_ = 0;
   // The newest heartbeat, which counts once everything before its sequence is written.
   std::uint64_t heartbeat_sequence_ = 0;
