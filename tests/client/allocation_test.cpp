@@ -32,7 +32,7 @@ void operator delete(void* address, std::size_t) noexcept { operator delete(addr
 void operator delete(void* address, std::align_val_t) noexcept { operator delete(address); }
 void operator delete(void* address, std::size_t, std::align_val_t) noexcept { operator delete(address); }
 
-namespace furlong::testing {
+namespace furlong::test_support {
 namespace {
 
 constexpr std::uint32_t kInstrumentCount = 3000;
@@ -49,7 +49,7 @@ struct EventCounter {
   std::uint64_t status_count = 0;
 };
 
-class Allocation : public ::testing::TestWithParam<std::vector<std::string>> {};
+class Allocation : public testing::TestWithParam<std::vector<std::string>> {};
 
 TEST_P(Allocation, DataPathDoesNotAllocate) {
   TestHost host({.max_instruments = kInstrumentCount, .ring_slots = 1024, .max_age_ns = kMillisecondNs});
@@ -102,8 +102,7 @@ TEST_P(Allocation, DataPathDoesNotAllocate) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, Allocation,
-                         ::testing::Values(std::vector<std::string>{},
-                                           std::vector<std::string>{"S1", "S900", "S2999"}));
+                         testing::Values(std::vector<std::string>{}, std::vector<std::string>{"S1", "S900", "S2999"}));
 
 }  // namespace
-}  // namespace furlong::testing
+}  // namespace furlong::test_support

@@ -9,7 +9,7 @@
 #include "furlong/subscriber.hpp"
 #include "segment/test_host.hpp"
 
-namespace furlong::testing {
+namespace furlong::test_support {
 
 // A real Subscriber whose every event and answer is compared with a StreamModel.
 class CheckingReader {
@@ -212,4 +212,4 @@ class CheckingReader {
   std::array<std::uint64_t, 8> gap_counts_{};
 };
 
-}  // namespace furlong::testing
+}  // namespace furlong::test_support

@@ -16,6 +16,7 @@
 #include "feed/generator.hpp"
 #include "furlong/detail/apply_update.hpp"
 #include "net/udp_socket.hpp"
+#include "segment/temporary_directory.hpp"
 
 namespace furlong {
 
@@ -91,25 +92,6 @@ inline std::string read_file(const std::string& path) {
   contents << std::ifstream(path, std::ios::binary).rdbuf();
   return contents.str();
 }
-
-class TemporaryDirectory {
- public:
-  TemporaryDirectory() : path_(testing::TempDir() + "furlong-feed-XXXXXX") {
-    EXPECT_NE(mkdtemp(path_.data()), nullptr);
-  }
-  TemporaryDirectory(const TemporaryDirectory&) = delete;
-  TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
-  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
-
-  [[nodiscard]] std::string get_path(const std::string& name = "") const { return path_ + "/" + name; }
-  [[nodiscard]] std::string write_file(const std::string& name, std::string_view contents) const {
-    std::ofstream(get_path(name), std::ios::binary) << contents;
-    return get_path(name);
-  }
-
- private:
-  std::string path_;
-};
 
 // The file that write(trace, output) produces for `block`.
 template <typename Writer>

@@ -6,7 +6,7 @@
 
 #include "model/race.hpp"
 
-namespace furlong::testing {
+namespace furlong::test_support {
 namespace {
 
 // Each word of these differs from the same word of the others.
@@ -188,7 +188,7 @@ std::string find_violation(const Race& description, bool skips_validation) {
   return violation;
 }
 
-class Interleaving : public ::testing::TestWithParam<Race> {};
+class Interleaving : public testing::TestWithParam<Race> {};
 
 TEST_P(Interleaving, ReaderStoppedAtEachWordIsExact) { EXPECT_EQ(find_violation(GetParam(), false), ""); }
 
@@ -260,7 +260,7 @@ TEST_P(Interleaving, ReaderRecoversFromWriterThatDiesAfterEachWord) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(, Interleaving, ::testing::ValuesIn(list_races()), ::testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, Interleaving, testing::ValuesIn(list_races()), testing::PrintToStringParamName());
 
 TEST(InterleavingChecker, DetectsMissingSecondVersionCheck) {
   for (const Race& race : list_races()) {
@@ -270,4 +270,4 @@ TEST(InterleavingChecker, DetectsMissingSecondVersionCheck) {
 }
 
 }  // namespace
-}  // namespace furlong::testing
+}  // namespace furlong::test_support

@@ -8,7 +8,7 @@
 #include "client/checking_reader.hpp"
 #include "model/writer_trace.hpp"
 
-namespace furlong::testing {
+namespace furlong::test_support {
 
 // A writer's actions that race with one subscriber.
 struct Race {
@@ -72,4 +72,4 @@ class RecordedRace {
   std::int64_t time_ns_ = 0;
 };
 
-}  // namespace furlong::testing
+}  // namespace furlong::test_support

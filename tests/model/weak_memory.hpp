@@ -16,7 +16,7 @@
 // happens before the load. A store releases the prefix that ends at itself (release) or at the last release fence
 // (relaxed). An acquire load adds that prefix to the view at once, and a relaxed load at the next acquire fence.
 // A non-temporal store is ordered by fence_streamed alone, so a view has a second prefix for those.
-namespace furlong::testing {
+namespace furlong::test_support {
 
 // A line of the product with a fence, an acquire load or a release store.
 struct OrderingSite {
@@ -179,4 +179,4 @@ class WeakMemory {
   bool is_writer_visible_ = false;
 };
 
-}  // namespace furlong::testing
+}  // namespace furlong::test_support

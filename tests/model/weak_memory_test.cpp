@@ -11,7 +11,7 @@
 
 #include "model/race.hpp"
 
-namespace furlong::testing {
+namespace furlong::test_support {
 namespace {
 
 constexpr std::size_t kExhaustive = SIZE_MAX;
@@ -148,7 +148,7 @@ std::vector<OrderingSite> find_ordering_sites() {
   return sites;
 }
 
-class WeakMemoryRace : public ::testing::TestWithParam<WeakRace> {};
+class WeakMemoryRace : public testing::TestWithParam<WeakRace> {};
 
 TEST_P(WeakMemoryRace, ReaderIsExactInEveryExecution) {
   const Exploration exploration = explore_race(GetParam(), std::nullopt);
@@ -157,7 +157,7 @@ TEST_P(WeakMemoryRace, ReaderIsExactInEveryExecution) {
   std::cout << "execution_count=" << exploration.execution_count << '\n';
 }
 
-INSTANTIATE_TEST_SUITE_P(, WeakMemoryRace, ::testing::ValuesIn(list_races()), ::testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, WeakMemoryRace, testing::ValuesIn(list_races()), testing::PrintToStringParamName());
 
 TEST(WeakMemory, CheckpointNumberNeverPrecedesItsCheckpoint) {
   const Exploration exploration = explore_checkpoint_number(std::nullopt);
@@ -191,4 +191,4 @@ TEST(WeakMemory, FailsWhenAnyOneOrderingIsWeakened) {
 }
 
 }  // namespace
-}  // namespace furlong::testing
+}  // namespace furlong::test_support

@@ -6,7 +6,7 @@
 
 #include "segment/shared_access.hpp"
 
-namespace furlong::testing {
+namespace furlong::test_support {
 
 // The stores and fences of a real writer, in program order. A writer reads nothing that a reader writes, so one
 // recording holds for every schedule, and seek() shows the segment as it was after any step.
@@ -59,4 +59,4 @@ class WriterTrace {
   std::size_t position_ = 0;
 };
 
-}  // namespace furlong::testing
+}  // namespace furlong::test_support

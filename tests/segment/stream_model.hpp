@@ -12,7 +12,7 @@
 
 // A reference model of a stream. It shares no logic with the product: it keeps every state that an instrument has had,
 // and invalidates eagerly at a feed gap.
-namespace furlong::testing {
+namespace furlong::test_support {
 
 class EpochModel {
  public:
@@ -174,4 +174,4 @@ class StreamModel {
   return update;
 }
 
-}  // namespace furlong::testing
+}  // namespace furlong::test_support

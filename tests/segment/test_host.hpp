@@ -12,7 +12,7 @@
 #include "segment/segment_writer.hpp"
 #include "segment/stream_model.hpp"
 
-namespace furlong::testing {
+namespace furlong::test_support {
 
 // The clock of subscribers under test. Only the test advances it.
 inline std::int64_t test_time_ns = 0;
@@ -160,4 +160,4 @@ class TestHost {
   std::optional<ModelWriter> writer_;
 };
 
-}  // namespace furlong::testing
+}  // namespace furlong::test_support

@@ -6,7 +6,7 @@
 
 // Replaces src/segment/shared_access.hpp, by include path, so that a test controls every shared access of the real
 // writer and the real subscriber.
-namespace furlong::testing {
+namespace furlong::test_support {
 
 struct Access {
   std::memory_order order;
@@ -47,7 +47,7 @@ inline void intercept_fence(const Access& access) {
   if (AccessInterceptor::current != nullptr) AccessInterceptor::current->on_fence(access);
 }
 
-}  // namespace furlong::testing
+}  // namespace furlong::test_support
 
 namespace furlong {
 
@@ -55,7 +55,7 @@ template <typename Word>
 [[nodiscard]] Word load_shared(const Word& word, std::memory_order order, const char* file = __builtin_FILE(),
                                int line = __builtin_LINE()) noexcept {
   const Word value = __atomic_load_n(&word, __ATOMIC_RELAXED);
-  testing::AccessInterceptor* const interceptor = testing::AccessInterceptor::current;
+  test_support::AccessInterceptor* const interceptor = test_support::AccessInterceptor::current;
   if (interceptor == nullptr) return value;
   return static_cast<Word>(interceptor->on_load(&word, sizeof(Word), value, {order, false, file, line}));
 }
@@ -63,21 +63,21 @@ template <typename Word>
 template <typename Word>
 void store_shared(Word& word, Word value, std::memory_order order, const char* file = __builtin_FILE(),
                   int line = __builtin_LINE()) noexcept {
-  testing::intercept_store(word, value, {order, false, file, line});
+  test_support::intercept_store(word, value, {order, false, file, line});
 }
 
 inline void fence_shared(std::memory_order order, const char* file = __builtin_FILE(),
                          int line = __builtin_LINE()) noexcept {
-  testing::intercept_fence({order, false, file, line});
+  test_support::intercept_fence({order, false, file, line});
 }
 
 template <typename Word>
 void stream_shared(Word& word, Word value, const char* file = __builtin_FILE(), int line = __builtin_LINE()) noexcept {
-  testing::intercept_store(word, value, {std::memory_order_relaxed, true, file, line});
+  test_support::intercept_store(word, value, {std::memory_order_relaxed, true, file, line});
 }
 
 inline void fence_streamed(const char* file = __builtin_FILE(), int line = __builtin_LINE()) noexcept {
-  testing::intercept_fence({std::memory_order_release, true, file, line});
+  test_support::intercept_fence({std::memory_order_release, true, file, line});
 }
 
 }  // namespace furlong

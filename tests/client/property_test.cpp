@@ -1,0 +1,163 @@
+// Random histories of a host with a tiny ring. CheckingReader compares every event and answer with the model.
+
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "client/checking_reader.hpp"
+#include "segment/random_feed.hpp"
+
+namespace furlong::test_support {
+namespace {
+
+class RandomHistory {
+ public:
+  explicit RandomHistory(std::uint64_t seed)
+      : random_(seed), feed_(~seed, seed % 2 == 0 ? 40 : 2000), host_(generate_geometry()) {
+    readers_.emplace_back(host_, std::vector<std::string>{});
+    add_filtered_reader();
+  }
+
+  void run() {
+    for (int step = 0; step < 300; ++step) {
+      const std::uint64_t action = random_() % 100;
+      if (action < 45) {
+        poll_reader();
+      } else if (action < 80) {
+        publish_updates();
+      } else if (action < 87) {
+        host_.publish_heartbeat();
+      } else if (action < 96) {
+        test_time_ns += std::int64_t{1} << (10 + random_() % 18);
+      } else if (action < 97) {
+        add_filtered_reader();
+      } else {
+        recover_host();
+      }
+    }
+    for (CheckingReader& reader : readers_) {
+      for (int round = 0; round < 3; ++round) {
+        test_time_ns += 20 * kMillisecondNs;
+        host_.publish_heartbeat();
+        reader.poll();
+      }
+      for (int poll_count = 0; poll_count < 300; ++poll_count, test_time_ns += 100 * kMicrosecondNs) {
+        if (poll_count % 8 == 0) host_.publish_heartbeat();
+        reader.poll();
+      }
+      host_.publish_heartbeat();
+      reader.catch_up(host_.get_epoch());
+    }
+  }
+
+  [[nodiscard]] const std::list<CheckingReader>& get_readers() const { return readers_; }
+
+ private:
+  SegmentGeometry generate_geometry() {
+    return {.max_instruments = RandomFeed::kInstrumentCount + static_cast<std::uint32_t>(random_() % 2),
+            .ring_slots = kMinRingSlots << (random_() % 6),
+            .max_age_ns = kMillisecondNs};
+  }
+
+  void add_filtered_reader() {
+    std::vector<std::string> symbols = {"S0"};
+    for (std::uint32_t index = 1; index < RandomFeed::kSymbolCount; ++index) {
+      if (random_() % 4 == 0) symbols.push_back("S" + std::to_string(index));
+    }
+    readers_.emplace_back(host_, symbols);
+  }
+
+  void poll_reader() {
+    CheckingReader& reader = *std::next(readers_.begin(), static_cast<int>(random_() % readers_.size()));
+    for (std::uint64_t count = 1 + random_() % 8; count != 0; --count) reader.poll();
+  }
+
+  void publish_updates() {
+    for (std::uint64_t count = 1 + random_() % (random_() % 8 == 0 ? 200 : 6); count != 0; --count) {
+      host_.append(feed_.generate_update(host_.get_epoch()));
+    }
+    if (random_() % 8 != 0) host_.get_writer().commit();
+  }
+
+  // Any mix of a restart, a wiped segment, lost updates and a failover that loses updates and renumbers the ids.
+  void recover_host() {
+    if (random_() % 2 == 0) {
+      host_.restart_writer();
+    } else if (random_() % 2 == 0) {
+      host_.replace_segment(generate_geometry());
+    }
+    poll_reader();
+    EpochModel& epoch = host_.get_epoch();
+    for (std::uint64_t count = random_() % 4; count != 0; --count)
+      host_.publish_elsewhere(feed_.generate_update(epoch));
+    if (random_() % 2 == 0) {
+      host_.install_current_state();
+      return;
+    }
+    const std::uint64_t sequence = epoch.get_last_sequence() - std::min(epoch.get_last_sequence(), random_() % 8);
+    std::vector<InstrumentState> table = epoch.get_table(sequence);
+    std::shuffle(table.begin(), table.end(), random_);
+    host_.begin_epoch(table, epoch.has_had_feed_gap(sequence));
+  }
+
+  std::mt19937_64 random_;
+  RandomFeed feed_;
+  TestHost host_;
+  std::list<CheckingReader> readers_;
+};
+
+TEST(SubscriberProperty, AgreesWithModelInRandomHistories) {
+  const char* const seed_count_text = std::getenv("FURLONG_PROPERTY_SEEDS");
+  const std::uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 300;
+  std::array<std::uint64_t, 6> gap_counts{};
+  for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
+    RandomHistory history(seed);
+    history.run();
+    for (const CheckingReader& reader : history.get_readers()) {
+      ASSERT_EQ(reader.get_violation(), "") << "seed=" << seed;
+      for (std::size_t cause = 0; cause < gap_counts.size(); ++cause) {
+        gap_counts[cause] += reader.get_gap_count(static_cast<GapCause>(cause));
+      }
+    }
+  }
+  for (std::size_t cause = 0; cause < gap_counts.size(); ++cause) {
+    EXPECT_GT(gap_counts[cause], 0U) << "no history had a gap of cause " << get_name(static_cast<GapCause>(cause));
+  }
+}
+
+TEST(SubscriberProperty, CheckerDetectsPlantedBugs) {
+  const auto find_violation = [](const auto& write_wrongly) {
+    TestHost host({.max_instruments = 1, .ring_slots = 16, .max_age_ns = kMillisecondNs});
+    host.publish(define_symbol(0, "IBM"));
+    CheckingReader reader(host, {});
+    reader.poll();
+    host.publish_elsewhere(make_distinct_trade(0, 1));
+    test_time_ns += 2 * kMillisecondNs;
+    write_wrongly(host.get_writer(), host.get_epoch().get_event(2));
+    host.get_writer().commit();
+    for (int poll_count = 0; poll_count < 3; ++poll_count) reader.poll();
+    return reader.get_violation();
+  };
+  using Event = EpochModel::Event;
+  EXPECT_EQ(find_violation([](SegmentWriter& writer, const Event& event) {
+              writer.append_update(event.update, event.origin_time_ns);
+            }),
+            "");
+  EXPECT_NE(find_violation([](SegmentWriter& writer, const Event& event) {
+              writer.append_update(make_distinct_trade(0, 2), event.origin_time_ns);
+            }),
+            "");
+  EXPECT_NE(find_violation(
+                [](SegmentWriter& writer, const Event& event) { writer.append_update(event.update, test_time_ns); }),
+            "");
+  EXPECT_NE(find_violation([](SegmentWriter& writer, const Event&) { writer.append_heartbeat(test_time_ns); }), "");
+  EXPECT_NE(find_violation([](SegmentWriter& writer, const Event&) {
+              StreamPosition position = writer.get_state();
+              ++position.next_sequence;
+              writer.install(position, std::array{writer.get_entry(0)}, {}, 0);
+            }),
+            "");
+}
+
+}  // namespace
+}  // namespace furlong::test_support

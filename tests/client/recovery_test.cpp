@@ -1,0 +1,195 @@
+#include "client/checking_reader.hpp"
+#include "client/subscriber_fixture.hpp"
+
+namespace furlong::test_support {
+namespace {
+
+using Recovery = SubscriberFixture;
+
+TEST_F(Recovery, LappedSubscriberGetsExactRangeAndChangedInstruments) {
+  subscribe();
+  host.publish_quotes(2, 1);
+  drain();
+  host.publish_quotes(1, 100);
+  EXPECT_THAT(drain(), ElementsAre("stale", "gap lapped 5..104", "snapshot 1:104 BAC", "live"));
+  host.publish_quotes(0, 1);
+  EXPECT_THAT(drain(), ElementsAre("update 105 IBM"));
+}
+
+TEST_F(Recovery, SubscriberStoppedPastEveryTimeoutRecoversInOnePoll) {
+  subscribe();
+  test_time_ns += 3600 * kSecondNs;
+  host.publish_quotes(1, 100);
+  subscriber->poll(log);
+  EXPECT_THAT(log.lines, ElementsAre("stale", "gap lapped 4..103", "snapshot 1:103 BAC", "live"));
+}
+
+TEST_F(Recovery, SubscriberOneRingBehindLosesNothing) {
+  subscribe();
+  host.publish_quotes(1, geometry.ring_slots);
+  const std::vector<std::string> events = drain();
+  EXPECT_EQ(events.size(), geometry.ring_slots);
+  EXPECT_EQ(events.front(), "update 4 BAC");
+}
+
+// Short lap tags repeat at these distances.
+TEST_F(Recovery, FilteredSubscriberDetectsAnyWholeNumberOfLaps) {
+  for (const std::uint64_t lap_count : {1, 2, 3, 255, 256, 257, 512}) {
+    CheckingReader reader(host, {"IBM"});
+    host.publish_heartbeat();
+    reader.catch_up(host.get_epoch());
+    host.publish_quotes(0, 1);
+    host.publish_quotes(1, (lap_count + 1) * geometry.ring_slots - 2);
+    reader.catch_up(host.get_epoch());
+    EXPECT_EQ(reader.get_violation(), "") << "lap_count=" << lap_count;
+    EXPECT_EQ(reader.get_gap_count(GapCause::kLapped), 1U) << "lap_count=" << lap_count;
+  }
+}
+
+TEST_F(Recovery, FeedGapInsideGapChangesEveryInstrument) {
+  subscribe();
+  host.publish(make_feed_gap(4, 9));
+  host.publish_quotes(1, 100);
+  EXPECT_THAT(drain(), ElementsAre("stale", "gap lapped 4..104", "snapshot 1:104 IBM BAC XOM", "live"));
+  EXPECT_EQ(subscriber->get_fresh_volume(kFirstHandle), std::nullopt);
+}
+
+TEST_F(Recovery, WriterRestartIsStaleUntilItsFirstInstall) {
+  host.publish_quotes(0, 1);
+  subscribe();
+  host.restart_writer();
+  EXPECT_THAT(drain(), ElementsAre("stale"));
+  EXPECT_EQ(subscriber->get_fresh_quote(kFirstHandle), std::nullopt);
+  EXPECT_THAT(subscriber->describe_staleness(), HasSubstr("snapshot"));
+  test_time_ns += kMaxAgeNs;
+  host.publish_elsewhere(make_distinct_quote(2, 0));
+  host.install_current_state();
+  EXPECT_THAT(drain(), ElementsAre("gap host_recovery 5..5", "snapshot 1:5 XOM", "live"));
+}
+
+TEST_F(Recovery, SnapshotThatSkipsNoSequenceHasNoGap) {
+  subscribe();
+  host.restart_writer();
+  host.install_current_state();
+  EXPECT_THAT(drain(), ElementsAre("stale", "snapshot 1:3", "live"));
+}
+
+TEST_F(Recovery, FindsReplacedSegmentOfAnotherGeometry) {
+  subscribe();
+  host.replace_segment({.max_instruments = 100, .ring_slots = 16, .max_age_ns = 2 * kMaxAgeNs});
+  test_time_ns += 20 * kMillisecondNs;
+  host.publish_elsewhere(define_symbol(99, "IPO"));
+  host.install_current_state();
+  EXPECT_THAT(drain(), ElementsAre("stale", "gap host_recovery 4..4", "snapshot 1:4 IPO", "live"));
+  EXPECT_EQ(subscriber->get_max_age_ns(), 2 * kMaxAgeNs);
+}
+
+TEST_F(Recovery, WaitsForWipedHostThatIsBehindIt) {
+  host.publish_quotes(0, 2);
+  subscribe();
+  host.replace_segment(geometry);
+  host.get_model_writer().install(host.get_epoch(), 4);
+  EXPECT_THAT(drain_after(20 * kMillisecondNs), ElementsAre("stale"));
+  EXPECT_EQ(subscriber->get_sequence(), 5U);
+  test_time_ns += kMillisecondNs;
+  host.publish_quotes(1, 1);
+  EXPECT_THAT(drain(), ElementsAre("gap host_recovery 6..6", testing::StartsWith("snapshot 1:6"), "live"));
+}
+
+TEST_F(Recovery, AcceptsLowerEpochOfWipedHostOnlyAfterHalfASecond) {
+  const EpochModel& lower_epoch = host.get_epoch();
+  host.begin_epoch();
+  subscribe({.symbols = {"IBM"}});
+  host.replace_segment(geometry);
+  host.get_model_writer().install(lower_epoch, 3);
+  EXPECT_THAT(drain_after(20 * kMillisecondNs), ElementsAre("stale"));
+  EXPECT_THAT(drain_after(450 * kMillisecondNs), IsEmpty());
+  EXPECT_THAT(drain_after(100 * kMillisecondNs), ElementsAre("gap epoch_change 1..", "snapshot 1:3 IBM"));
+}
+
+TEST_F(Recovery, PollContinuesAfterAnyCallbackThrows) {
+  subscribe();
+  log.after_event = [](const std::string&) { throw std::runtime_error("from a callback"); };
+  const auto drain_despite_exceptions = [&] {
+    for (int poll_count = 0; poll_count < 20; ++poll_count) {
+      try {
+        subscriber->poll(log);
+      } catch (const std::runtime_error&) {
+        continue;
+      }
+    }
+    return std::exchange(log.lines, {});
+  };
+  host.publish(make_trade(0, 0, {1, 10}));
+  host.publish(make_trade(0, 0, {1, 10}));
+  EXPECT_THAT(drain_despite_exceptions(), ElementsAre("update 4 IBM", "update 5 IBM"));
+  EXPECT_EQ(subscriber->get_fresh_volume(kFirstHandle), 20U);
+  host.publish_quotes(1, 100);
+  EXPECT_THAT(drain_despite_exceptions(), ElementsAre("stale", "gap lapped 6..105", "snapshot 1:105 BAC", "live"));
+  host.publish(make_feed_gap(106, 200));
+  host.publish_quotes(1, 1);
+  EXPECT_THAT(drain_despite_exceptions(), ElementsAre("gap feed_gap 106..106", "update 107 BAC not_fresh"));
+}
+
+// The ring is large enough that lateness, not lapping, decides.
+class Lateness : public SubscriberFixture {
+ protected:
+  Lateness() : SubscriberFixture(1U << 15U) {}
+
+  void publish_over(std::uint64_t update_count, std::int64_t duration_ns) {
+    for (std::uint64_t index = 0; index < update_count; ++index) {
+      test_time_ns += duration_ns / static_cast<std::int64_t>(update_count);
+      host.publish_quotes(0, 1);
+    }
+  }
+};
+
+TEST_F(Lateness, SubscriberFarBehindTakesSnapshot) {
+  subscribe();
+  publish_over(20'000, 100 * kMillisecondNs);
+  EXPECT_THAT(drain(), ElementsAre("stale", "gap late 4..20003", "snapshot 1:20003 IBM", "live"));
+}
+
+TEST_F(Lateness, SubscriberWithinMaxLagReplays) {
+  subscribe({.max_lag_ns = 200 * kMillisecondNs});
+  publish_over(20'000, 100 * kMillisecondNs);
+  EXPECT_THAT(drain(), testing::SizeIs(20'002));
+}
+
+TEST_F(Lateness, ShortBacklogIsReplayedHoweverOld) {
+  subscribe();
+  publish_over(3, 30 * kSecondNs);
+  EXPECT_THAT(drain(),
+              ElementsAre("stale", "update 4 IBM not_fresh", "update 5 IBM not_fresh", "update 6 IBM", "live"));
+}
+
+TEST_F(Lateness, RecorderReplaysUntilLapped) {
+  subscribe({.replay_until_lapped = true});
+  publish_over(20'000, 10 * kSecondNs);
+  EXPECT_THAT(drain(), testing::SizeIs(20'002));
+  publish_over(40'000, kSecondNs);
+  EXPECT_THAT(drain(), ElementsAre("stale", "gap lapped 20004..60003", "snapshot 1:60003 IBM", "live"));
+}
+
+TEST_F(Lateness, PermanentlySlowSubscriberGetsRepeatedSnapshots) {
+  subscribe();
+  publish_over(1, 0);
+  std::uint64_t snapshot_count = 0;
+  std::int64_t max_lag_ns = 0;
+  // The feed sends five updates during each callback.
+  log.after_event = [&](const std::string& line) {
+    snapshot_count += line.starts_with("snapshot");
+    const std::int64_t origin_time_ns = host.get_epoch().get_event(subscriber->get_sequence()).origin_time_ns;
+    max_lag_ns = std::max(max_lag_ns, test_time_ns - origin_time_ns);
+    publish_over(5, 200 * kMicrosecondNs);
+  };
+  for (const std::int64_t end_ns = test_time_ns + 3 * kSecondNs; test_time_ns < end_ns; test_time_ns += 1000) {
+    subscriber->poll(log);
+  }
+  EXPECT_GE(snapshot_count, 10U);
+  EXPECT_LT(max_lag_ns, 200 * kMillisecondNs);
+  EXPECT_THAT(log.lines, testing::Not(testing::Contains("blind")));
+}
+
+}  // namespace
+}  // namespace furlong::test_support

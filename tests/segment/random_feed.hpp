@@ -1,0 +1,62 @@
+#pragma once
+
+#include <random>
+#include <string>
+
+#include "segment/stream_model.hpp"
+
+namespace furlong::test_support {
+
+// Updates of every kind for a few ids. Symbols "S0" to "S11" come and go, and no two ids have the same one at once.
+class RandomFeed {
+ public:
+  static constexpr std::uint32_t kInstrumentCount = 6;
+  static constexpr std::uint32_t kSymbolCount = 12;
+
+  // One update in `disruption_interval` is a symbol change, and as many are feed gaps.
+  RandomFeed(std::uint64_t seed, std::uint32_t disruption_interval)
+      : random_(seed), disruption_interval_(disruption_interval) {}
+
+  // An update that can follow the last one of `epoch`.
+  Update generate_update(const EpochModel& epoch) {
+    const std::uint64_t sequence = epoch.get_last_sequence();
+    const auto instrument_id = static_cast<std::uint32_t>(random_() % kInstrumentCount);
+    const InstrumentState state = epoch.get_state(instrument_id, sequence);
+    const std::uint64_t disruption = random_() % disruption_interval_;
+    if (disruption == 0) {
+      const std::uint64_t feed_sequence = epoch.get_event(sequence).next_feed_sequence;
+      return make_feed_gap(feed_sequence, feed_sequence + 1 + random_() % 100);
+    }
+    if (disruption == 1 || (state.is_defined == 0 && random_() % 4 == 0)) {
+      std::string symbol;
+      do {
+        symbol = "S" + std::to_string(random_() % kSymbolCount);
+      } while (epoch.find_state(symbol, sequence).is_defined != 0);
+      return define_symbol(instrument_id, symbol);
+    }
+    const auto time_ns = static_cast<std::int64_t>(random_());
+    const Trade trade{static_cast<Price>(random_()), random_()};
+    switch (random_() % 16) {
+      case 0:
+        if (state.is_defined != 0) return make_definition(instrument_id, time_ns, state.symbol);
+        [[fallthrough]];
+      case 1:
+        return make_status(instrument_id, time_ns, static_cast<TradingStatus>(random_() % 6));
+      case 2:
+        return make_trade_summary(instrument_id, time_ns,
+                                  {trade.size % 4 == 0 ? Trade{kNoPrice, 0} : trade, random_()});
+      case 3:
+      case 4:
+        return make_trade(instrument_id, time_ns, trade);
+      default:
+        return make_quote(instrument_id, time_ns,
+                          {trade.price, ~trade.price, static_cast<std::uint32_t>(trade.size), ~0U});
+    }
+  }
+
+ private:
+  std::mt19937_64 random_;
+  std::uint32_t disruption_interval_;
+};
+
+}  // namespace furlong::test_support
