@@ -33,6 +33,9 @@ class WriterHost {
     const std::int64_t start_ns = get_time_ns();
     const ReceiveResult live = receive_once(*live_socket_, machine);
     bool has_received = !live.batches.empty();
+    if constexpr (std::is_same_v<Machine, Receiver>) {  // A publisher is never a relay.
+      if (live.is_drained) machine.on_live_socket_drained(start_ns);
+    }
     // Control work costs least directly after a live batch, when the next one is furthest away.
     const bool is_control_due = start_ns >= next_control_ns_ + (has_received ? 0 : kControlIntervalNs);
     if (is_control_due || receiver.is_recovering()) {

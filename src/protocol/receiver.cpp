@@ -76,6 +76,7 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
 void Receiver::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
   const DataHeader& header = data.get_header();
   has_live_data_ = true;
+  if (relay_) relay_->on_live(data, now_ns);
   if (header.publisher_address != publisher_address_) [[unlikely]] {
     publisher_address_ = header.publisher_address;
     const auto& hosts = context_.config.hosts;
@@ -198,12 +199,11 @@ void Receiver::on_refusal(const StatusMessage& status) noexcept {
   if (is_repair_refused || is_snapshot_refused) start_snapshot();
 }
 
-void Receiver::finish_batch(const DatagramBatch& batch, std::int64_t now_ns) noexcept {
+void Receiver::finish_batch(std::int64_t now_ns) noexcept {
   if (is_synchronized_) write_in_order(now_ns);
   if (!std::exchange(has_live_data_, false)) return;
   last_live_ns_ = now_ns;
   relay_lease_.on_live_data(now_ns);
-  if (relay_) relay_->forward(batch, now_ns);
 }
 
 void Receiver::renew_clock_bound(std::int64_t now_ns) noexcept {
@@ -237,6 +237,7 @@ void Receiver::poll(std::int64_t now_ns) noexcept {
     requester_.poll_snapshot(epoch_, assembler_, get_minimum_snapshot_sequence(), now_ns);
   }
   prober_.poll(epoch_, is_synchronized_, now_ns);
+  if (relay_) relay_->poll(now_ns);
   relay_lease_.poll(servers_.get_timeout_ns(), now_ns);
 }
 

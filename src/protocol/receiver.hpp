@@ -35,7 +35,11 @@ class Receiver {
       handle_message(message, now_ns);
       on_message(message);
     });
-    finish_batch(batch, now_ns);
+    finish_batch(now_ns);
+  }
+  // Call it when no more live data is waiting. A relay then forwards without waiting for poll.
+  void on_live_socket_drained(std::int64_t now_ns) noexcept {
+    if (relay_) relay_->flush(now_ns);
   }
   void poll(std::int64_t now_ns) noexcept;
 
@@ -60,7 +64,7 @@ class Receiver {
   void on_chunk(const Message& message, std::int64_t now_ns) noexcept;
   void on_status(const Message& message, std::int64_t now_ns) noexcept;
   void on_refusal(const StatusMessage& status) noexcept;
-  void finish_batch(const DatagramBatch& batch, std::int64_t now_ns) noexcept;
+  void finish_batch(std::int64_t now_ns) noexcept;
 
   void observe_live_range(const Range& range) noexcept;
   void observe_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept;

@@ -7,6 +7,8 @@ constexpr std::int64_t kLeaseNs = 250 * kMillisecondNs;
 constexpr std::int64_t kRenewalIntervalNs = 50 * kMillisecondNs;
 // Four times the interval at which a sender repeats its heartbeat.
 constexpr std::int64_t kMinSilenceNs = 20 * kMillisecondNs;
+// Bounds the delay if the socket is never found empty.
+constexpr std::int64_t kMaxBatchingNs = 100 * kMicrosecondNs;
 
 }  // namespace
 
@@ -21,13 +23,44 @@ void Relay::on_probe(const Message& message, std::int64_t now_ns) noexcept {
   }
 }
 
-void Relay::forward(const DatagramBatch& batch, std::int64_t now_ns) noexcept {
+void Relay::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
+  const DataHeader& header = data.get_header();
+  const Range range = data.get_range();
+  if (encoder_.is_empty() && !heartbeat_) batch_begin_ns_ = now_ns;
+  heartbeat_ = range.is_empty() ? std::optional(header) : std::nullopt;
+  if (range.is_empty()) return;
+  if (!encoder_.is_empty() && (header.header.epoch != epoch_ || range.begin != next_sequence_)) send_batch(now_ns);
+  epoch_ = header.header.epoch;
+  next_sequence_ = range.end;
+  for (std::uint64_t sequence = range.begin; sequence < range.end; ++sequence) {
+    if (encoder_.is_empty()) encoder_.begin_data(MessageType::kLive, epoch_, header.publisher_address);
+    encoder_.add_update(data.get_record(sequence));
+    if (encoder_.is_full()) send_batch(now_ns);
+  }
+}
+
+void Relay::poll(std::int64_t now_ns) noexcept {
+  if (now_ns - batch_begin_ns_ >= kMaxBatchingNs) flush(now_ns);
+}
+
+void Relay::flush(std::int64_t now_ns) noexcept {
+  if (!encoder_.is_empty()) send_batch(now_ns);
+  if (!heartbeat_) return;
+  encoder_.begin_data(MessageType::kLive, heartbeat_->header.epoch, heartbeat_->publisher_address);
+  encoder_.add_heartbeat(heartbeat_->first_sequence, heartbeat_->origin_time_ns);
+  heartbeat_.reset();
+  send_batch(now_ns);
+}
+
+void Relay::send_batch(std::int64_t now_ns) noexcept {
+  const DatagramBatch batch = encoder_.finish_data();
   for (std::uint32_t index = 0; index < lease_ends_ns_.size(); ++index) {
     if (now_ns >= lease_ends_ns_[index]) continue;
     // What a full buffer refuses is loss, which that host repairs. Waiting would delay all the others.
     context_.counters[Counter::kRelayBytesSent].add(
         context_.transport.send(context_.get_endpoint(index, Port::kLive), batch));
   }
+  encoder_.begin_data(MessageType::kLive, epoch_);  // Empties it.
 }
 
 RelayLease::RelayLease(const HostContext& context) : context_(context) {

@@ -1,0 +1,74 @@
+#include "protocol/relay.hpp"
+
+#include <gtest/gtest.h>
+
+#include <tuple>
+
+namespace furlong {
+namespace {
+
+// The epoch counter, first sequence and end sequence of one send call.
+using Send = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;
+
+class RelayTest : public testing::Test, public Transport {
+ protected:
+  RelayTest() {
+    const ProbeMessage probe{.cookie = context.get_cookie(1), .purpose = ProbePurpose::kSubscribe};
+    relay.on_probe({.host_index = 1, .bytes = std::as_bytes(std::span(&probe, 1))}, 0);
+  }
+
+  std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
+    const DataMessage first(batch.bytes.first(std::min(batch.datagram_size, batch.bytes.size())));
+    const DataMessage last(batch.bytes.subspan((batch.bytes.size() - 1) / batch.datagram_size * batch.datagram_size));
+    sends.emplace_back(first.get_header().header.epoch.counter, first.get_range().begin, last.get_range().end);
+    return batch.bytes.size();
+  }
+
+  // An empty range is a heartbeat.
+  void receive(std::uint64_t epoch_counter, const Range& range) {
+    encoder.begin_data(MessageType::kLive, {epoch_counter, 1});
+    if (range.is_empty()) encoder.add_heartbeat(range.begin, 0);
+    for (std::uint64_t sequence = range.begin; sequence < range.end; ++sequence) {
+      encoder.add_update({make_trade(0, 0, {1, sequence}), sequence});
+    }
+    relay.on_live(DataMessage(encoder.finish_data().bytes), 0);
+  }
+
+  ClusterConfig config{.stream = "relay", .hosts = {{.address = 1, .is_relay = true}, {.address = 2}}};
+  Counters counters{};
+  HostContext context{config, 0, *this, counters, 1};
+  BatchEncoder encoder{config};
+  Relay relay{context};
+  std::vector<Send> sends;
+};
+
+TEST_F(RelayTest, JoinsWaitingDatagramsIntoFullSends) {
+  const std::uint64_t full_count = encoder.get_max_update_count();
+  for (std::uint64_t sequence = 0; sequence < full_count + 100; ++sequence) {
+    receive(1, {sequence, sequence});
+    receive(1, {sequence, sequence + 1});
+  }
+  relay.flush(0);
+  EXPECT_EQ(sends, (std::vector<Send>{{1, 0, full_count}, {1, full_count, full_count + 100}}));
+}
+
+TEST_F(RelayTest, KeepsSequencesAcrossLossAndEpochChange) {
+  receive(1, {1, 3});
+  receive(1, {5, 6});
+  receive(2, {6, 8});
+  receive(2, {8, 8});
+  relay.flush(0);
+  EXPECT_EQ(sends, (std::vector<Send>{{1, 1, 3}, {1, 5, 6}, {2, 6, 8}, {2, 8, 8}}));
+}
+
+TEST_F(RelayTest, ForwardsWithoutFlushAfterTimeout) {
+  receive(1, {1, 3});
+  relay.poll(kMicrosecondNs);
+  EXPECT_TRUE(sends.empty());
+  relay.poll(kMillisecondNs);
+  relay.poll(2 * kMillisecondNs);
+  EXPECT_EQ(sends, (std::vector<Send>{{1, 1, 3}}));
+}
+
+}  // namespace
+}  // namespace furlong
