@@ -1,7 +1,8 @@
 if(NOT FURLONG_BUILD_TESTS)
   return()
 endif()
-add_library(furlong_simulation STATIC feed_model.cpp network.cpp host.cpp reader_checker.cpp faults.cpp simulation.cpp)
+add_library(furlong_simulation STATIC feed_model.cpp network.cpp host.cpp reader_checker.cpp world.cpp
+                                      faults.cpp simulation.cpp)
 target_include_directories(furlong_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(furlong_simulation PUBLIC furlong::protocol furlong::client fmt::fmt)
 find_package(fmt REQUIRED)

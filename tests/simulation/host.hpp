@@ -35,6 +35,7 @@ class Host {
   [[nodiscard]] PublisherCore* get_publisher() const { return publisher_.get(); }
   // Of the active publisher here, or zero.
   [[nodiscard]] Epoch get_active_epoch() const;
+  [[nodiscard]] const Counters& get_counters() const { return *counters_; }  // Of all its daemons.
   // The epochs that the publisher here started since the last call.
   [[nodiscard]] std::vector<Epoch> take_started_epochs() { return std::exchange(started_epochs_, {}); }
 

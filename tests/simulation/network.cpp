@@ -70,7 +70,10 @@ void Network::transmit(std::uint32_t source_index, Packet packet) {
 void Network::advance(std::int64_t now_ns, const std::function<void(Packet)>& deliver) {
   now_ns_ = now_ns;
   std::erase_if(impairments_, [&](const Impairment& impairment) { return impairment.end_ns <= now_ns; });
-  for (; !packets_.empty() && packets_.top().delivery_ns <= now_ns; packets_.pop()) deliver(packets_.top());
+  for (; !packets_.empty() && packets_.top().delivery_ns <= now_ns; packets_.pop()) {
+    if (on_delivery) on_delivery(packets_.top());
+    deliver(packets_.top());
+  }
 }
 
 }  // namespace furlong::simulation

@@ -50,6 +50,8 @@ class Network {
   // Moves the true time to now_ns and hands over the packets that are due.
   void advance(std::int64_t now_ns, const std::function<void(Packet)>& deliver);
 
+  std::function<void(const Packet&)> on_delivery;  // Optional.
+
  private:
   void transmit(std::uint32_t source_index, Packet packet);
 

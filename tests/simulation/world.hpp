@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "simulation/reader_checker.hpp"
@@ -21,13 +23,23 @@ struct FeedLine {
   std::int64_t delay_end_ns = 0;
   std::int64_t loss_percent = 0;
   std::int64_t loss_end_ns = 0;
+  bool alters_trades = false;  // A planted bug, which acts while the publisher is a standby.
 };
 
-// Everything that a fault can act on.
+// A cluster with its feed and its checked readers. Any function that advances time throws on a violation.
 struct World {
   static constexpr std::uint32_t kReadersPerHost = 2;
+  static constexpr std::int64_t kMeanStepNs = 250 * kMicrosecondNs;
 
-  explicit World(std::uint64_t seed);
+  // The publisher hosts must come first in `cluster`.
+  World(const Random& generator, ClusterConfig cluster, bool allows_feed_gaps);
+
+  void step();
+  void run_for(std::int64_t duration_ns);
+  // The epoch of the only active publisher, if every reader is live in it.
+  [[nodiscard]] std::optional<Epoch> find_settled_epoch() const;
+  [[nodiscard]] std::string describe_readers() const;
+  void write_log(const std::string& text);
 
   Random random;
   ClusterConfig config;
@@ -35,12 +47,19 @@ struct World {
   Truth truth;
   Network network;
   std::vector<std::unique_ptr<Host>> hosts;
-  std::vector<FeedLine> feed_lines;                     // By host index; publisher hosts come first.
+  std::vector<FeedLine> feed_lines;                     // By host index.
   std::vector<std::unique_ptr<ReaderChecker>> readers;  // kReadersPerHost for each host in turn.
   std::int64_t now_ns = 0;
   std::int64_t feed_silence_end_ns = 0;
   std::int64_t burst_end_ns = 0;
   std::int64_t burst_size = 0;
+  std::string log;
+
+ private:
+  void generate_feed();
+  void deliver_feed(std::uint32_t host_index);
+
+  std::uint64_t feed_step_count_ = 0;
 };
 
 }  // namespace furlong::simulation
