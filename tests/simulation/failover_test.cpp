@@ -15,9 +15,8 @@ TEST_F(Failover, CrashWhoseLastDatagramsReachedOnlySomeHosts) {
 
 TEST_F(Failover, LateDatagramsOfTheOldEpochAreDropped) {
   // They arrive after the new epoch's low sequences.
-  world_.network.impair({.end_ns = world_.now_ns + 20 * kMillisecondNs,
-                         .source_mask = 1U << kPrimary,
-                         .delay_ns = 150 * kMillisecondNs});
+  world_.network.impair(
+      {.end_ns = world_.now_ns + 20 * kMillisecondNs, .source_mask = 1U << kPrimary, .delay_ns = 150 * kMillisecondNs});
   world_.run_for(20 * kMillisecondNs);
   world_.hosts[kPrimary]->crash_writer(world_.now_ns);
   world_.hosts[kPrimary]->crash_server(world_.now_ns + 100 * kMillisecondNs);

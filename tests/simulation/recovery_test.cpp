@@ -77,7 +77,8 @@ class RepeatedRequests : public ClusterFixture {
       if (packet.host_index != kRequester || packet.port != Port::kWriter) return;
       received_size_ += packet.bytes->size();
       const auto type = read_unaligned<WireHeader>(*packet.bytes).type;
-      if (type == MessageType::kStatus) cookies_[packet.source.address] = read_unaligned<StatusMessage>(*packet.bytes).cookie;
+      if (type == MessageType::kStatus)
+        cookies_[packet.source.address] = read_unaligned<StatusMessage>(*packet.bytes).cookie;
     };
     world_.run_for(300 * kMillisecondNs);
   }

@@ -65,7 +65,8 @@ class CrashSchedule {
     const std::optional<Epoch> epoch = world.find_settled_epoch();
     if (crashed_epoch_) {
       outcome.max_failover_ns = std::max(outcome.max_failover_ns, world.now_ns - crash_ns_);
-      if (outcome.max_failover_ns > kMaxFailoverNs) throw std::runtime_error("P5: no takeover" + world.describe_readers());
+      if (outcome.max_failover_ns > kMaxFailoverNs)
+        throw std::runtime_error("P5: no takeover" + world.describe_readers());
       if (epoch > crashed_epoch_) crashed_epoch_.reset();
     } else if (epoch && world.now_ns - crash_ns_ > kCrashIntervalNs) {
       const std::uint32_t host_index = world.truth.epoch_hosts.at(*epoch);
@@ -88,7 +89,8 @@ void wait_until_stable(World& world, Outcome& outcome) {
     const std::optional<Epoch> epoch = world.find_settled_epoch();
     if (!epoch || epoch != settled_epoch) outcome.recovery_ns = world.now_ns - kFaultsEndNs;
     settled_epoch = epoch;
-    if (outcome.recovery_ns > kSecondNs) throw std::runtime_error("P4: not live 1 s after the faults" + world.describe_readers());
+    if (outcome.recovery_ns > kSecondNs)
+      throw std::runtime_error("P4: not live 1 s after the faults" + world.describe_readers());
   }
 }
 

@@ -38,8 +38,7 @@ TEST(Simulation, CatchesDequeueTimeAsArrivalTime) {
 }
 
 TEST(Simulation, CatchesDriftBeyondTheLimit) {
-  EXPECT_THAT(find_violation(PlantedBug::kExcessiveDrift, 1),
-              testing::AnyOf(testing::StartsWith("P6"), testing::StartsWith("P4: not live")));
+  EXPECT_THAT(find_violation(PlantedBug::kExcessiveDrift, 1), testing::StartsWith("P6"));
 }
 
 TEST(Simulation, CatchesWrongStateOfStandby) {

@@ -1,0 +1,48 @@
+# Freshness without synchronized clocks
+
+**Problem.** P6 bounds the age of anything presented as fresh, whatever delayed it. Hosts' clocks have unknown offsets,
+and a reader can be paused between any two instructions.
+
+## Which clock
+
+| Option | Verdict |
+|---|---|
+| `CLOCK_REALTIME` with PTP | A step makes old prices fresh, and safety would depend on another system being right. |
+| `CLOCK_MONOTONIC` or `BOOTTIME` | Never stepped, but slewed: 500 ppm by ntpd, and far more by chrony after a large error. No fixed drift bound holds. |
+| `CLOCK_MONOTONIC_RAW` | Chosen. Only oscillator tolerance separates two hosts, so 200 ppm is a bound. It is in the vDSO, and time namespaces shift it, so tests can skew it. |
+
+Its weakness is that it stops in a suspend. A receiver therefore discards its bound when a datagram's origin time would be
+in the future. That is the upper end of the offset interval, and the only use that we found for it.
+
+## One-sided bound
+
+The starting design kept an offset interval. Only its lower end is ever used, and that needs only the request leg of a
+probe: sent at local t, answered with publisher time p, so offset ≥ t − p. A slow reply costs nothing.
+
+Where to keep it: a header field would need an epoch tag and a seqlock, and each reader would compute the drift for each
+update. Instead the receiver writes a control record with a bound that already includes 20 ms of drift (4 µs), and
+renews it before any record that it would not cover. The reader adds one constant. Drift during `max_age` itself is
+covered by shortening `max_age` by 1/1024, which is why `clock_drift_ppm` is limited to 900.
+
+The chain of bounds had one root, the recovery server on the publisher's host. With that one process down, every bound
+decays at 200 µs a second, and all hosts are blind after 5 s although no datagram is lost. So the sender thread also
+answers probes, and receivers ask it only when their bound's source is older than 250 ms.
+
+## `is_fresh` is a function
+
+A flag computed once per batch is wrong after one slow callback. A clock read for each update costs about 20 ns, more than
+the whole 15 ns budget at 64M updates/s. `Delivery::is_fresh()` reads the clock when called, so only programs that ask
+pay, and the answer is right at the moment of asking.
+
+## Arrival time
+
+Kernel receive timestamps are on the wall clock, and a backward step would make a queued datagram look new. The start of
+the last receive call that drained the socket is a lower bound that needs no timestamp. It is about a microsecond early
+when spinning, and after a pause it makes the whole backlog stale, which is right.
+
+## Two clocks on one host
+
+Found by review: a segment in a directory on disk survives a reboot, with times from the old boot that lie in the new
+clock's future. A reader that attached before the writer restarted would have shown them as fresh. A container with its own
+time namespace has the same effect. The header now carries the boot id and the namespace's offset. Another boot counts as no
+segment, and another namespace is an error.

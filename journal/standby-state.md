@@ -1,0 +1,31 @@
+# What a standby starts its epoch from
+
+**Problem.** P7: a failover loses no state. The starting design retained the recent feed, and applied it to the table received from
+the stream.
+
+Cases that this alone does not cover:
+
+- A linked feed handler without sequence numbers has no position in the stream. Its definitions left the retention long ago.
+- A standby that is cut off from the stream for longer than the retention has a feed gap, although it received the whole feed.
+- A primary that steps down for an epoch whose publisher is already dead installs that epoch's older snapshot. It then cannot cover the
+  interval, and invalidates state that it had a moment earlier.
+
+| Option | Verdict |
+|---|---|
+| Retention only | Fails the three cases. Copies 40 bytes for each update forever, and replays 500,000 updates at takeover. |
+| A private table only | A standby that starts mid-session never becomes whole. Merging it with the stream's table field by field fails for the volume, which needs the trades in between. |
+| Chosen: a private table, with retention only while it has a gap of its own | Once the stream has passed the gap, table plus retention replace the private table, and retention stops. Takeover is one install. |
+
+## When to take over
+
+The stream counts as healthy when some view of it has a newer origin time and has reached the feed position that the standby had at the
+previous such moment. That one test covers a dead, a hung and a lagging publisher, and needs no clock comparison. Stall time is summed
+from the standby's own polls, at most a fifth of the timeout each, so that a paused standby does not take over on waking.
+
+A standby that can send but not receive takes over, deposes a healthy primary, and then cannot answer a single snapshot request. Its
+announcements would keep the old primary from returning. So a second detector ignores evidence from the active publisher's own host, and
+fires after 8 timeouts. It is held back while a snapshot is making progress, and while this host's own recovery server is down, when a
+new epoch would blind hosts that are still live.
+
+A lapped sender sends no jump message. It resumes at the newest update, and the hole takes the ordinary path: a request, "unavailable",
+a snapshot.
