@@ -62,6 +62,9 @@ bool supervise_cluster(const Config& config, const std::vector<HostConfig>& host
       start_daemon(supervisor, config, host, get_writer_role(host));
     } else {
       spdlog::info("there is no [feed] table, so host {} waits for a linked feed handler", host.name);
+      if (config.metrics.base_port != 0) {
+        supervisor.start_service({"metrics " + host.name, {"metrics", "--host", host.name, "--", config.path}, false});
+      }
     }
     if (host.is_recovery) start_daemon(supervisor, config, host, Role::kRecovery);
   }

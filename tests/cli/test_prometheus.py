@@ -80,9 +80,13 @@ def test_prometheus_scrapes_every_daemon_and_alerts_on_failover(cluster, source_
 def test_separate_exporter_reports_writer_in_another_process(cluster):
     url = f"http://127.0.0.1:{cluster.base_port}/metrics"
     sample = 'furlong_process_id{stream="demo",host="alpha",role="publisher"} '
-    cluster.start_daemon("metrics", "alpha")
+    original_text = cluster.config_path.read_text()
+    cluster.replace_feed_table("")
+    cluster.start_command("up", cluster.config_path)
     wait_until(lambda: sample + "0\n" in fetch_text(url), "the exporter reports no publisher")
-    publisher = cluster.start_daemon("publisher", "alpha")
+    publisher_config_path = cluster.directory / "publisher.toml"
+    publisher_config_path.write_text(original_text + "[metrics]\nbase_port = 0\n")
+    publisher = cluster.start_command("publisher", publisher_config_path, "--host", "alpha")
     wait_until(lambda: f"{sample}{publisher.pid}\n" in fetch_text(url), "the exporter reports the publisher")
 
 

@@ -25,6 +25,11 @@ clock_drift_ppm = 100
 [failover]
 takeover_timeout = "20ms"
 retained_feed_updates = 65536
+[feed]
+source = "udp"
+line_a = "239.1.1.3:5000"
+sender_addresses = ["10.0.0.9"]
+rate = 1000
 [metrics]
 base_port = 9000
 [[hosts]]

@@ -72,6 +72,25 @@ recovery_cpu = 3)")
   EXPECT_EQ(std::tie(host.writer_cpu, host.sender_cpu, host.recovery_cpu), std::tuple(1, 2, 3));
 }
 
+TEST(Config, ReadsFeedKeys) {
+  const FeedConfig feed = parse_settings(R"([feed]
+source = "udp"
+line_a = "239.1.0.1:15000"
+line_b = "0.0.0.0:15001"
+sender_addresses = ["10.0.0.250"]
+path = "ticks.csv"
+speed = 2
+refresh_cycle = "0s"
+burst_rate = 1e7)")
+                              .feed;
+  EXPECT_EQ(std::tie(feed.source, feed.line_a, feed.line_b),
+            std::tuple(FeedSourceKind::kUdp, Endpoint{0xEF010001, 15'000}, Endpoint{0, 15'001}));
+  EXPECT_THAT(feed.sender_addresses, testing::ElementsAre(0x0A0000FA));
+  EXPECT_EQ(std::tie(feed.path, feed.speed, feed.refresh_cycle_ns, feed.generator.burst_rate),
+            std::tuple("etc/ticks.csv", 2.0, 0, 1e7));
+  EXPECT_FALSE(parse_settings("max_instruments = 10").has_feed_table);
+}
+
 TEST(Config, ErrorNamesFileLineKeyAndValue) {
   const std::vector<std::pair<std::string_view, std::string_view>> cases{
       {"max_ag = '1ms'", R"(:2: max_ag = "1ms": unknown key; expected one of stream, max_instruments, max_age)"},
@@ -93,6 +112,13 @@ TEST(Config, ErrorNamesFileLineKeyAndValue) {
       {"recovery.reorder_window_updates = 5000", ":2: recovery.reorder_window_updates = 5000: expected a power of two"},
       {"failover.takeover_timeout = '4ms'", R"(:2: failover.takeover_timeout = "4ms": expected a duration from "5ms")"},
       {R"(segment_group = "\u001b[2J")", R"(:2: segment_group = "\x1b[2J": expected)"},
+      {"[feed]\nseed = 1\nburstiness = 2", ":4: feed.burstiness = 2 is out of range"},
+      {"[feed]\nsource = 'udp'", ":2: feed.line_a is missing"},
+      {"feed.line_a = '239.1.1.1'", R"(:2: feed.line_a = "239.1.1.1": expected "ADDRESS:PORT")"},
+      {"feed.line_a = '239.1.1.1:65536'", R"(:2: feed.line_a = "239.1.1.1:65536": expected "ADDRESS:PORT")"},
+      {"feed.line_a = '239.1.1.1:1'", R"(:2: feed.line_a = "239.1.1.1:1": requires source = "udp")"},
+      {"feed.sender_addresses = ['x']", R"(:2: feed.sender_addresses = ["x"]: "x" is not an IPv4)"},
+      {"feed.rate = nan", ":2: feed.rate = nan: expected a number"},
       {"max_age = ", ":2:11: "},
   };
   for (const auto& test_case : cases) {
