@@ -108,7 +108,9 @@ TEST(RefreshingTrace, DoesNotRestateWhatAFeedGapInvalidated) {
   block.append(0, make_quote(0, 0, {1, 2, 3, 4}));
   block.append(1, make_feed_gap(0));
   RefreshingTrace trace(std::make_unique<BufferedTrace>(block), kSecondNs, 1, true);
-  EXPECT_EQ(read_all(trace).updates, block.updates);
+  TraceBlock actual(16);
+  actual.updates.resize(trace.read(actual.get_buffer()));
+  EXPECT_EQ(actual.updates, block.updates);
 }
 
 }  // namespace
