@@ -29,9 +29,7 @@ Recorder::Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, 
       late_limit_ns_(header_.is_remote != 0 ? kRemoteLateLimitNs : kLocalLateLimitNs),
       clock_offset_ns_(load_word(header_.clock_offset_ns)),
       last_poll_end_ns_(read_clock_ns()),
-      previous_poll_ns_(last_poll_end_ns_) {
-  on_status(Status::kStale);
-}
+      previous_poll_ns_(last_poll_end_ns_) {}
 
 void Recorder::poll(std::uint32_t min_query_count) {
   clock_offset_ns_ = load_word(header_.clock_offset_ns);
@@ -49,6 +47,8 @@ void Recorder::poll(std::uint32_t min_query_count) {
   const std::uint32_t instrument_count = subscriber_.get_instrument_count();
   has_state_event_ = false;
   const std::size_t update_count = subscriber_.poll(*this);
+  // A subscriber starts stale without a callback, and its time to blind counts from its first poll.
+  if (!has_status_) on_status(Status::kStale);
   const EventTime time = time_pending_deliveries();
   if (update_count > 0 && !has_state_event_ && instrument_count == subscriber_.get_instrument_count()) {
     header_.data_path_allocation_count += get_allocation_count() - allocation_count;
@@ -90,6 +90,7 @@ void Recorder::on_snapshot(const Snapshot& snapshot) {
 }
 
 void Recorder::on_status(Status status) {
+  has_status_ = true;
   records_.append(StatusRecord{time_pending_deliveries(), status});
   store_word(header_.status, static_cast<std::int64_t>(status));
 }

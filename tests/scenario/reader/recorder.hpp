@@ -87,6 +87,7 @@ class Recorder {
   std::int64_t next_memory_sample_ns_ = 0;
   std::uint32_t order_error_count_ = 0;
   std::uint32_t recorded_symbol_count_ = 0;
+  bool has_status_ = false;
   bool has_state_event_ = false;  // The current poll had a gap or a snapshot.
   std::vector<std::uint8_t> state_tail_;
 };
