@@ -1,0 +1,1 @@
+"""A run on separate machines, with the feeder, readers and checker of the scenarios."""

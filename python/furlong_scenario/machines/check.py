@@ -1,0 +1,70 @@
+"""Checks the output directories of all machines, copied under one directory."""
+
+import argparse
+import json
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from ..checker import Report, add_violation
+from ..system import SECOND_NS, ScenarioError
+
+
+def convert_fault(fault: dict[str, Any], readers: list[Report], wall_clock_offset_ns: int) -> Report:
+    def list_readers(is_on_hosts: bool) -> list[str]:
+        return [reader["name"] for reader in readers if (reader["host"] in fault["hosts"]) == is_on_hosts]
+
+    result: Report = {"name": fault["name"]}
+    for key in ("start", "end"):
+        result[f"{key}_ns"] = round(fault[key] * SECOND_NS) - wall_clock_offset_ns
+    if fault.get("failover"):
+        return result | {"failover": "required", "failover_readers": list_readers(False)}
+    return result | ({"readers": list_readers(True)} if "hosts" in fault else {})
+
+
+def check_run(arguments: argparse.Namespace) -> int:
+    directory: Path = arguments.directory.resolve()
+    feeder_paths = list(directory.rglob("feeder.json"))
+    if len(feeder_paths) != 1:
+        raise ScenarioError(f"expected one feeder.json under directory={directory}, found {len(feeder_paths)}")
+    feeder = json.loads(feeder_paths[0].read_text())
+    boots = {path.parent: json.loads(path.read_text()) for path in sorted(directory.rglob("host.json"))}
+    readers = [
+        {
+            "name": f"{boot_directory.name}/{path.stem}",
+            "host": boot["host"],
+            "record": str(path),
+            "is_killed": not boot.get("is_finished"),
+        }
+        for boot_directory, boot in boots.items()
+        for path in sorted(boot_directory.glob("*.record"))
+    ]
+    faults = json.loads(arguments.faults.read_text()) if arguments.faults else []
+    run = {
+        "feed": str(arguments.feed.resolve()),
+        "feeders": [str(path) for path in feeder_paths[0].parent.glob("feeder*.record")],
+        "max_age_ns": feeder["max_age_ns"],
+        "clock_error_ns": max(boot["clock_error_ns"] for boot in boots.values()),
+        "feed_delay_ns": arguments.feed_delay_ns,
+        "readers": readers,
+        "faults": [convert_fault(fault, readers, feeder["wall_clock_offset_ns"]) for fault in faults],
+    }
+    run_path, report_path = directory / "run.json", directory / "report.json"
+    run_path.write_text(json.dumps(run, indent=1))
+    checker = [str(arguments.binary_directory / "furlong_scenario_checker"), str(run_path), f"--output={report_path}"]
+    if subprocess.run(checker).returncode not in (0, 1):
+        raise ScenarioError("the checker failed")
+
+    report: Report = json.loads(report_path.read_text()) | {"clock_error_ns": run["clock_error_ns"]}
+    for boot in boots.values():
+        for crash in boot["crashes"]:
+            add_violation(report, "process_crash", f"{boot['host']}: {crash}")
+    for host in {boot["host"] for boot in boots.values()} - {b["host"] for b in boots.values() if b.get("is_finished")}:
+        add_violation(report, "host_unfinished", f"host={host} did not run to the end")
+    report_path.write_text(json.dumps(report))
+    for key, value in report.items():
+        if isinstance(value, int | float):
+            print(f"{key}={value}")
+    for violation in report["violations"][:20]:
+        print(violation)
+    return int(report["violation_count"] > 0)
