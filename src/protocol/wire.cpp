@@ -1,7 +1,9 @@
 #include "protocol/wire.hpp"
 
-#define XXH_INLINE_ALL
 #include <xxhash.h>
+#ifdef FURLONG_HAS_XXHASH_DISPATCH
+#include <xxh_x86dispatch.h>  // Makes XXH3_64bits select the widest vector instructions at run time.
+#endif
 
 namespace furlong {
 
