@@ -17,11 +17,9 @@ class BatchEncoder {
   // Updates must have consecutive sequences, and there must be room.
   void add_update(const Record& record) noexcept {
     if (size_ == datagram_end_) begin_datagram(record.sequence, record.origin_time_ns);
-    Update update = record.update;
-    update.reserved = static_cast<std::uint16_t>(std::clamp<std::int64_t>(
-        (record.origin_time_ns - data_header_.origin_time_ns) >> DataHeader::kOriginUnitBits, 0, 0xFFFF));
-    std::memcpy(buffer_.data() + size_, &update, sizeof(update));
-    size_ += sizeof(update);
+    const std::size_t size = size_;
+    encode_update(record.update, record.origin_time_ns - data_header_.origin_time_ns, buffer_.data() + size);
+    size_ = size + sizeof(Update);
   }
   // Instead of any update.
   void add_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept {

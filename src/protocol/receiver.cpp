@@ -131,10 +131,9 @@ bool Receiver::store_updates(const DataMessage& data, std::int64_t now_ns) noexc
     if (range.is_empty()) return false;
   }
   renew_clock_bound(now_ns);
-  for (std::uint64_t sequence = range.begin; sequence < range.end; ++sequence) {
-    const Record record = data.get_record(sequence);
-    writer_.append_update(record.update, record.origin_time_ns);
-  }
+  data.visit_updates(range.begin, [&writer = writer_](const Update& update, std::int64_t origin_time_ns) {
+    writer.append_update(update, origin_time_ns);
+  });
   return true;
 }
 

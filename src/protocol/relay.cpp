@@ -32,11 +32,12 @@ void Relay::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
   if (!encoder_.is_empty() && (header.header.epoch != epoch_ || range.begin != next_sequence_)) send_batch(now_ns);
   epoch_ = header.header.epoch;
   next_sequence_ = range.end;
-  for (std::uint64_t sequence = range.begin; sequence < range.end; ++sequence) {
+  std::uint64_t sequence = range.begin;
+  data.visit_updates(range.begin, [&](const Update& update, std::int64_t origin_time_ns) {
     if (encoder_.is_empty()) encoder_.begin_data(MessageType::kLive, epoch_, header.publisher_address);
-    encoder_.add_update(data.get_record(sequence));
+    encoder_.add_update({update, sequence++, origin_time_ns});
     if (encoder_.is_full()) send_batch(now_ns);
-  }
+  });
 }
 
 void Relay::poll(std::int64_t now_ns) noexcept {

@@ -23,11 +23,13 @@ class ReorderWindow {
     end_ = std::max(end_, range.end);
     const std::uint64_t oldest = end_ - std::min(end_, get_capacity());
     range.begin = std::max(range.begin, oldest);
-    if (held_.contains(range)) return false;
-    for (std::uint64_t sequence = range.begin; sequence < range.end; ++sequence) {
-      const Record record = data.get_record(sequence);
-      get_entry(sequence) = {record.update, record.origin_time_ns};
-    }
+    if (range.is_empty() || held_.contains(range)) return false;
+    std::uint64_t sequence = range.begin;
+    data.visit_updates(range.begin, [&](const Update& update, std::int64_t origin_time_ns) {
+      Entry& entry = get_entry(sequence++);
+      entry.update = update;
+      entry.origin_time_ns = origin_time_ns;
+    });
     held_.remove({0, oldest});
     held_.add(range);
     return true;

@@ -7,6 +7,7 @@
 
 #include "furlong/instrument_state.hpp"
 #include "protocol/range_set.hpp"
+#include "protocol/update_codec.hpp"
 #include "segment/stream_state.hpp"
 
 // The datagrams, as little-endian structs without padding. docs/wire-format.md is the contract.
@@ -41,8 +42,6 @@ struct WireHeader {
 // kLive and kRepair. Updates with consecutive sequences follow; without any it is a heartbeat. The `reserved` field of
 // each update holds its origin time after origin_time_ns, rounded down, which can only make it older.
 struct DataHeader {
-  static constexpr unsigned kOriginUnitBits = 6;
-
   WireHeader header;
   std::uint64_t first_sequence = 0;
   std::int64_t origin_time_ns = 0;
@@ -156,13 +155,18 @@ class DataMessage {
   [[nodiscard]] Range get_range() const noexcept {
     return {header_.first_sequence, header_.first_sequence + (bytes_.size() - sizeof(DataHeader)) / sizeof(Update)};
   }
-  // `sequence` is in get_range().
-  [[nodiscard]] Record get_record(std::uint64_t sequence) const noexcept {
-    auto update =
-        read_unaligned<Update>(bytes_, sizeof(DataHeader) + (sequence - header_.first_sequence) * sizeof(Update));
-    const std::int64_t delay_ns = std::int64_t{update.reserved} << DataHeader::kOriginUnitBits;
-    update.reserved = 0;
-    return {update, sequence, header_.origin_time_ns + delay_ns};
+  // Calls on_update(update, origin_time_ns) for each update from first_sequence on, which is in get_range().
+  template <typename OnUpdate>
+  void visit_updates(std::uint64_t first_sequence, OnUpdate&& on_update) const noexcept {
+    const std::byte* const end = bytes_.data() + bytes_.size();
+    const std::int64_t base_time_ns = header_.origin_time_ns;
+    for (const std::byte* record =
+             bytes_.data() + sizeof(DataHeader) + (first_sequence - header_.first_sequence) * sizeof(Update);
+         record != end; record += sizeof(Update)) {
+      Update update;
+      const std::int64_t delay_ns = decode_update(record, update);
+      on_update(update, base_time_ns + delay_ns);
+    }
   }
 
  private:
