@@ -59,6 +59,11 @@ FeedDropReason decode_feed_datagram(std::span<const std::byte> bytes, std::uint6
     return FeedDropReason::kMalformed;
   }
   for (std::size_t offset = sizeof(header); offset != bytes.size(); offset += sizeof(Update)) {
+    // Prices are checked in place: copying each update for validate_update costs more than the checksum.
+    const auto kind = load_value<UpdateKind>(bytes, offset + offsetof(Update, kind));
+    const bool is_price = kind == UpdateKind::kQuote || kind == UpdateKind::kTrade;
+    if (is_price && load_value<std::uint32_t>(bytes, offset + offsetof(Update, instrument_id)) < max_instruments)
+      continue;
     if (validate_update(load_value<Update>(bytes, offset), max_instruments) != PublishResult::kAccepted) {
       return FeedDropReason::kInvalidUpdate;
     }

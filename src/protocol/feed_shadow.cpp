@@ -16,9 +16,9 @@ void FeedShadow::start_session(std::uint64_t session_id) noexcept {
 
 void FeedShadow::apply(std::span<const Update> updates) noexcept {
   std::uint64_t offset = get_feed_position().next_sequence - retained_begin_;
+  table_.apply(updates);
+  if (!has_own_gap_) return;
   for (const Update& update : updates) {
-    table_.apply(update);
-    if (!has_own_gap_) continue;
     const std::uint64_t index = offset++ & (retained_capacity_ - 1);
     if (index == retained_.size()) retained_.emplace_back();
     retained_[index] = update;
@@ -26,7 +26,7 @@ void FeedShadow::apply(std::span<const Update> updates) noexcept {
 }
 
 void FeedShadow::apply_gap(const Update& feed_gap) noexcept {
-  table_.apply(feed_gap);
+  table_.apply({&feed_gap, 1});
   has_own_gap_ = true;
   retained_begin_ = feed_gap.feed_gap.next_sequence;
 }
@@ -43,8 +43,10 @@ bool FeedShadow::can_improve_from(const SegmentWriter& writer) const noexcept {
 void FeedShadow::improve_from(const SegmentWriter& writer) noexcept {
   const std::uint64_t end = get_feed_position().next_sequence;
   copy_table(writer);
-  for (std::uint64_t sequence = get_feed_position().next_sequence; sequence < end; ++sequence) {
-    table_.apply(retained_[(sequence - retained_begin_) & (retained_capacity_ - 1)]);
+  while (get_feed_position().next_sequence < end) {
+    const std::uint64_t sequence = get_feed_position().next_sequence;
+    const std::uint64_t index = (sequence - retained_begin_) & (retained_capacity_ - 1);
+    table_.apply(std::span(retained_).subspan(index, std::min(end - sequence, retained_capacity_ - index)));
   }
   has_own_gap_ = false;
 }

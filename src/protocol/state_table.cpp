@@ -31,10 +31,24 @@ bool StateTable::on_update(const Record& record, const detail::FeedGapMark& feed
   return true;
 }
 
-void StateTable::apply(const Update& update) noexcept {
-  const Record record{update, state_.next_sequence, kNoTimeNs};
-  if (update.kind != UpdateKind::kFeedGap) on_update(record, state_.feed_gap);
-  state_.advance(record);
+// A standby does this for the whole feed, on the thread that also receives the whole stream.
+void StateTable::apply(std::span<const Update> updates) noexcept {
+  constexpr std::size_t kPrefetchDistance = 16;
+  for (std::size_t index = 0; index < updates.size(); ++index) {
+    if (index + kPrefetchDistance < updates.size()) {
+      const InstrumentState& entry = entries_[updates[index + kPrefetchDistance].instrument_id];
+      __builtin_prefetch(&entry, 1);
+      __builtin_prefetch(&entry.volume, 1);
+    }
+    const Update& update = updates[index];
+    if (is_plain(update.kind) && update.instrument_id < state_.instrument_count) [[likely]] {
+      detail::apply_update(entries_[update.instrument_id], update, state_.next_sequence++, state_.feed_gap);
+      continue;
+    }
+    const Record record{update, state_.next_sequence, kNoTimeNs};
+    if (update.kind != UpdateKind::kFeedGap) on_update(record, state_.feed_gap);
+    state_.advance(record);
+  }
 }
 
 void StateTable::rebase(const Epoch& epoch, std::uint64_t first_sequence) noexcept {

@@ -25,8 +25,8 @@ class StateTable {
   void reset(std::uint64_t feed_session_id) noexcept;
   // False if the segment has no table or the copy raced with its writer. The content is then garbage.
   [[nodiscard]] bool copy_from(const SegmentView& view) noexcept;
-  // Gives `update` the next sequence.
-  void apply(const Update& update) noexcept;
+  // Gives `updates` the next sequences.
+  void apply(std::span<const Update> updates) noexcept;
   // Keeps the content and the feed position, as the state before the first update of `epoch`.
   void rebase(const Epoch& epoch, std::uint64_t first_sequence) noexcept;
 
