@@ -50,7 +50,8 @@ struct Options {
   // Host 0 publishes. Without namespaces the readers are on it; with them, on the others.
   [[nodiscard]] int get_host_count() const { return std::max(1, static_cast<int>(network_namespaces.size())); }
   [[nodiscard]] int get_reader_host(int reader) const {
-    return get_host_count() == 1 ? 0 : 1 + reader % (get_host_count() - 1);
+    const int remote_host_count = get_host_count() - 1;
+    return remote_host_count == 0 ? 0 : 1 + reader % remote_host_count;
   }
   [[nodiscard]] static std::string get_host_address(int host) { return "10.77.0." + std::to_string(host + 1); }
 

@@ -59,9 +59,7 @@ class Pipeline {
 
   void run_round(const TraceBlock& block) {
     const std::int64_t start_ns = get_time_ns();
-    for (std::size_t index = 0; index < block.updates.size(); ++index) {
-      source_.writer.append_update(block.updates[index], origin_time_ns_ += 100);
-    }
+    for (const Update& update : block.updates) source_.writer.append_update(update, origin_time_ns_ += 100);
     source_.writer.commit();
     const std::int64_t writer_ns = get_time_ns() - start_ns;
 
@@ -90,6 +88,7 @@ class Pipeline {
     for (std::size_t index = block.updates.size(); index-- > 0;) {
       Record record{.update = {.kind = kHeartbeatRecord}};
       while (is_control(record.update.kind) && target_.writer.read_record(--position, record)) continue;
+      // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison): the trace zeroes unused bytes.
       if (std::memcmp(&record.update, &block.updates[index], sizeof(Update)) != 0) {
         throw std::runtime_error(fmt::format("the receiver wrote a different update: index={}", index));
       }

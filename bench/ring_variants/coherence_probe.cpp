@@ -57,6 +57,7 @@ void print_broadcast_latency(const TscClock& clock, int reader_count, std::int64
   Line line;
   std::vector<Histogram> histograms(reader_count);
   std::vector<std::jthread> readers;
+  readers.reserve(reader_count);
   for (int reader = 0; reader < reader_count; ++reader) {
     readers.emplace_back([&, reader] {
       pin_thread(2 + reader);
@@ -75,6 +76,7 @@ void print_broadcast_latency(const TscClock& clock, int reader_count, std::int64
   line.value.store(-1);
   readers.clear();
   std::vector<std::int64_t> medians;
+  medians.reserve(histograms.size());
   for (const Histogram& histogram : histograms) medians.push_back(histogram.get_quantile(0.5));
   std::ranges::sort(medians);
   std::printf("broadcast readers=%2d interval_ns=%5ld p50_ns: best=%ld median=%ld worst=%ld\n", reader_count,

@@ -333,6 +333,7 @@ std::string run_variant(const Variant& variant, const TscClock& clock) {
   const auto ring = std::make_unique<Ring>(variant);
   std::vector<Reader> readers(variant.readers);
   std::vector<std::jthread> threads;
+  threads.reserve(variant.readers);
   for (int index = 0; index < variant.readers; ++index) {
     threads.emplace_back([&, index] {
       pin_thread(4 + index);

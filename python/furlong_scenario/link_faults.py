@@ -181,7 +181,8 @@ class LinkFaults:
         egress_indexes = set(range(len(self.rules))) - shared_indexes
         ingress_hook = (
             "chain ingress_hook { type filter hook prerouting priority 0; "
-            f"udp sport {self.base_port + RECOVERY_PORT_OFFSET} counter name recovery_sent; meta time vmap @schedule; }}"
+            f"udp sport {self.base_port + RECOVERY_PORT_OFFSET} counter name recovery_sent; "
+            "meta time vmap @schedule; }"
         )
         egress_hooks = [
             f'chain {port} {{ type filter hook egress device "{port}" priority 0; '

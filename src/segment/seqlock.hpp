@@ -30,6 +30,7 @@ struct SharedStore {
       static_assert(kIsWordSized<Value>);
 #pragma GCC unroll 16
       for (std::size_t index = 0; index < sizeof(Value) / 8; ++index) {
+        // NOLINTNEXTLINE(clang-analyzer-core.CallAndMessage): the analyzer does not model the word-wise read.
         store_shared<std::uint64_t>(reinterpret_cast<PayloadWord*>(&target)[index],
                                     reinterpret_cast<const PayloadWord*>(&value)[index], std::memory_order_relaxed);
       }

@@ -12,6 +12,10 @@
 #include "feed/parser_contract.hpp"
 #include "feed/recording.hpp"
 
+#ifndef FURLONG_FUZZED_FORMAT
+#define FURLONG_FUZZED_FORMAT "csv"
+#endif
+
 namespace furlong {
 namespace {
 

@@ -90,6 +90,7 @@ std::vector<Datagram> receive_datagrams(UdpSocket& socket, std::size_t expected_
 }
 
 void run_shell(const std::string& command) {
+  // NOLINTNEXTLINE(bugprone-command-processor): the commands are this file's literals.
   ASSERT_EQ(std::system(("PATH=$PATH:/usr/sbin:/sbin; " + command).c_str()), 0) << command;
 }
 

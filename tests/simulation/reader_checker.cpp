@@ -80,6 +80,7 @@ void ReaderChecker::on_update(const Update& update, const Delivery& delivery) {
   skip_unsubscribed(delivery.sequence);
   const std::uint64_t index = truth_.feed.get_index(feed_position_);
   require(
+      // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison): the feed zeroes unused bytes.
       index < truth_.feed.get_size() && std::memcmp(&update, &truth_.feed.get_updates()[index], sizeof(update)) == 0,
       "P1: an update differs from the feed");
   const std::uint32_t symbol_index = truth_.feed.get_symbol_index(index);
