@@ -91,7 +91,7 @@ class CheckingReader {
               "an epoch change was not reported");
       require(snapshot.epoch > epoch_->get_epoch(), "the epoch went back");
     }
-    // NOLINTNEXTLINE(clang-analyzer-core.CallAndMessage): require has thrown if epoch is null.
+    // NOLINTNEXTLINE(clang-analyzer-core.CallAndMessage): the first require returned false if epoch is null.
     const FeedPosition feed_position{snapshot.epoch.counter, epoch->get_event(snapshot.sequence).next_feed_sequence};
     require(snapshot.feed_position == feed_position, "a snapshot has the wrong feed position");
     check_changed_instruments(snapshot, *epoch);
