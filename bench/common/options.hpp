@@ -53,7 +53,7 @@ struct Options {
     const int remote_host_count = get_host_count() - 1;
     return remote_host_count == 0 ? 0 : 1 + reader % remote_host_count;
   }
-  [[nodiscard]] static std::string get_host_address(int host) { return "10.77.0." + std::to_string(host + 1); }
+  [[nodiscard]] static std::string get_host_address(int host) { return "10.201.0." + std::to_string(host + 1); }
 
   // The publisher, each host's network thread, then the readers.
   [[nodiscard]] int get_publisher_cpu() const { return first_cpu; }

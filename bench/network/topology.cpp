@@ -16,7 +16,7 @@
 namespace furlong::bench {
 namespace {
 
-constexpr std::uint32_t kSubnet = 0x0A4D'0000;  // 10.77.0.0/16
+constexpr std::uint32_t kSubnet = 0x0AC9'0000;  // 10.201.0.0/16
 
 void check_call(int result, const char* description) {
   if (result < 0) throw std::system_error(errno, std::generic_category(), description);

@@ -11,7 +11,7 @@ import os
 import sys
 from pathlib import Path
 
-from .checker import Report, add_violation
+from .report import Report, add_violation
 from .cluster import RunOptions
 from .html_report import format_html_report
 from .run import run_scenario

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from xml.etree.ElementTree import Element, SubElement
 
-from .checker import Report
+from .report import Report
 from .summary import format_duration, list_percentiles
 
 WIDTH = 1000

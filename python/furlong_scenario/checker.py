@@ -3,19 +3,12 @@
 import json
 import subprocess
 from collections.abc import Iterable, Sequence
-from typing import Any
 
 from .cluster import Cluster
 from .injector import FAILOVER_LIMIT_NS, FaultEvent
+from .report import Report, add_violation
 from .system import ScenarioError, get_time_ns
 from .topology import get_max_age_ns
-
-Report = dict[str, Any]
-
-
-def add_violation(report: Report, rule: str, message: str) -> None:
-    report["violation_count"] += 1
-    report["violations"].append({"promise": "scenario", "rule": rule, "reader": "", "message": message})
 
 
 def list_incarnations(cluster: Cluster, reader_names: Iterable[str]) -> list[str]:

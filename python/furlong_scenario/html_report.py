@@ -5,7 +5,7 @@ from pathlib import Path
 from xml.etree.ElementTree import Element, tostring
 
 from .charts import add_element, draw_percentile_curves, draw_timeline
-from .checker import Report
+from .report import Report
 from .summary import HISTOGRAM_TITLES, format_limits, format_value, list_histograms, list_summary_rows
 
 PERCENTILE_KEYS = {"p50": "p50_ns", "p90": "p90_ns", "p99": "p99_ns", "p99.9": "p999_ns", "max": "max_ns"}

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 
-from .checker import Report
+from .report import Report
 from .cluster import Cluster
 from .hosts import get_receive_buffer_drop_count
 from .processes import ResourceUsage, read_resource_usage

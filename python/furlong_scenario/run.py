@@ -6,7 +6,8 @@ import shutil
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from .checker import Report, run_checker
+from .checker import run_checker
+from .report import Report
 from .cluster import Cluster, RunOptions
 from .hosts import raise_descriptor_limit
 from .injector import Injector, sleep_until

@@ -7,7 +7,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from .checker import Report
+from .report import Report
 
 SUMMARY_KEYS = """
     host_count reader_count published_count published_rate burst_rate max_rate fault_count gap_count snapshot_count

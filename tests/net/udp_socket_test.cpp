@@ -43,8 +43,8 @@ using Datagram = std::vector<std::byte>;
 constexpr std::uint32_t kLoopbackA = 0x7F00'0001;
 constexpr std::uint32_t kLoopbackB = 0x7F00'0002;
 constexpr std::uint32_t kLoopbackC = 0x7F00'0003;
-constexpr std::uint32_t kVethA = 0x0A4D'0001;  // 10.77.0.1
-constexpr std::uint32_t kVethB = 0x0A4D'0002;  // The other end of kVethA's pair.
+constexpr std::uint32_t kVethA = 0x0AC9'0001;  // 10.201.0.1
+constexpr std::uint32_t kVethB = 0x0AC9'0002;  // The other end of kVethA's pair.
 constexpr std::uint32_t kGroup = 0xEFFF'4D01;
 constexpr std::uint32_t kOtherGroup = 0xEFFF'4D02;
 constexpr int kTimeoutMs = 10'000;
@@ -105,7 +105,7 @@ void run_in_namespace(const std::function<void()>& body) {
     if (!(std::ofstream("/proc/self/uid_map") << user_map << std::flush)) _exit(kSkippedStatus);
     run_shell(
         "ip link set lo up && ip link add veth-a type veth peer name veth-b && for end in a:1 b:2; do "
-        "name=veth-${end%:*} && ip address add 10.77.0.${end#*:}/24 dev $name && ip link set $name up && "
+        "name=veth-${end%:*} && ip address add 10.201.0.${end#*:}/24 dev $name && ip link set $name up && "
         "echo 1 > /proc/sys/net/ipv4/conf/$name/accept_local && echo 0 > /proc/sys/net/ipv4/conf/$name/rp_filter; "
         "done && echo 0 > /proc/sys/net/ipv4/conf/all/rp_filter && "
         "while ip -brief link show type veth | grep -qv ' UP '; do sleep 0.01; done");
@@ -220,8 +220,8 @@ TEST(UdpSocket, RefusesAUnicastPortInUse) {
 
 TEST(UdpSocket, RefusesAnAddressOfAnotherMachine) {
   run_in_namespace([] {
-    EXPECT_THAT([] { UdpSocket(make_options(0x0A4D'0009)); },
-                ThrowsMessage<std::runtime_error>(HasSubstr("no interface of this machine has address=10.77.0.9")));
+    EXPECT_THAT([] { UdpSocket(make_options(0x0AC9'0009)); },
+                ThrowsMessage<std::runtime_error>(HasSubstr("no interface of this machine has address=10.201.0.9")));
   });
 }
 

@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
-from ..checker import Report, add_violation
+from ..report import Report, add_violation
 from ..system import SECOND_NS, ScenarioError
 
 

@@ -100,7 +100,7 @@ class HostRun:
         return Process(name, self.directory, make_command, self.handle_crash)
 
     def handle_crash(self, process: Process, exit_status: int) -> None:
-        self.summary["crashes"].append(f"{process.name} ended with exit_status={exit_status}: {process.read_log_tail()}")
+        self.summary["crashes"].append(f"{process.name}: exit_status={exit_status}: {process.read_log_tail()}")
         if process in self.daemons:
             asyncio.get_running_loop().call_later(0.1, process.start)
 
