@@ -80,8 +80,17 @@ class Cluster:
         connect_hosts(list(self.hosts.values()))
         self.config_path = directory / "cluster.toml"
         self.config_path.write_text(tomli_w.dumps(self.make_config()))
+        # A real host's daemons have cores of their own, so they take precedence over readers that share cores.
         self.processes = {
-            name: Process(name, directory, partial(self.make_command, plan), self.record_crash)
+            name: Process(
+                name,
+                directory,
+                partial(self.make_command, plan),
+                self.record_crash,
+                has_low_priority=plan.role == "reader"
+                and not plan.spinning_thread_count
+                and not options.is_scaled_down,
+            )
             for name, plan in topology.processes.items()
         }
         self.readers = [self.processes[plan.name] for plan in topology.list_processes("reader")]

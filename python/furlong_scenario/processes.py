@@ -13,6 +13,7 @@ from pathlib import Path
 from .system import get_time_ns
 
 CONTROL_BYTES = 128
+LOW_PRIORITY_INCREMENT = 10
 
 
 class Word(IntEnum):
@@ -48,11 +49,13 @@ class Process:
         directory: Path,
         make_command: Callable[[Incarnation], list[str]],
         on_crash: Callable[["Process", int], None],
+        has_low_priority: bool = False,
     ) -> None:
         self.name = name
         self.log_path = directory / f"{name.replace('/', '.')}.log"
         self.make_command = make_command
         self.on_crash = on_crash
+        self.has_low_priority = has_low_priority
         self.incarnations: list[Incarnation] = []
         self.pause_count = 0
         self.hold_count = 0  # Faults that keep it from starting.
@@ -78,8 +81,17 @@ class Process:
         )
         self.incarnations.append(incarnation)
         with self.log_path.open("ab") as log:
+            # With autogroup scheduling a session is one unit of CPU share, and nice values count only within it.
             self._child = subprocess.Popen(
-                self.make_command(incarnation), stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                self.make_command(incarnation),
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=not self.has_low_priority,
+            )
+        if self.has_low_priority:
+            os.setpriority(
+                os.PRIO_PROCESS, self._child.pid, os.getpriority(os.PRIO_PROCESS, 0) + LOW_PRIORITY_INCREMENT
             )
         self._is_stopping = False
         self._exit_event = asyncio.Event()
