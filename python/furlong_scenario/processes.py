@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from enum import IntEnum
 from pathlib import Path
@@ -38,6 +39,15 @@ class Incarnation:
     record_path: Path
     end_ns: int | None = None
     is_killed: bool = False
+
+
+def set_priority(process_id: int, is_low: bool) -> None:
+    nice_value = os.getpriority(os.PRIO_PROCESS, 0)
+    if is_low:
+        os.setpriority(os.PRIO_PROCESS, process_id, nice_value + LOW_PRIORITY_INCREMENT)
+    elif nice_value < 0:  # A new session would otherwise lose the precedence that `nice` gave this run.
+        with suppress(OSError):  # The kernel has no autogroups.
+            Path(f"/proc/{process_id}/autogroup").write_text(str(nice_value))
 
 
 class Process:
@@ -89,10 +99,7 @@ class Process:
                 stderr=log,
                 start_new_session=not self.has_low_priority,
             )
-        if self.has_low_priority:
-            os.setpriority(
-                os.PRIO_PROCESS, self._child.pid, os.getpriority(os.PRIO_PROCESS, 0) + LOW_PRIORITY_INCREMENT
-            )
+        set_priority(self._child.pid, self.has_low_priority)
         self._is_stopping = False
         self._exit_event = asyncio.Event()
         descriptor = os.pidfd_open(self._child.pid)

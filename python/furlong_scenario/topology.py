@@ -107,7 +107,6 @@ def scale_down(scenario: Scenario, core_count: int) -> tuple[Scenario, str]:
     scaled.cluster["max_age"] = f"{max_age_ns}ns"
     scaled.cluster.setdefault("network", {})["idle_sleep"] = "1ms"
     scaled.cluster.setdefault("recovery", {})["request_timeout"] = "20ms"
-    scaled.cluster.setdefault("failover", {})["takeover_timeout"] = "200ms"
     topology = plan_topology(scaled)
     return scaled, (
         f"scaled down, because the scenario needs {count_required_cores(scenario)} cores and has {core_count}: "

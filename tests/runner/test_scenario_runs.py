@@ -1,0 +1,107 @@
+"""Runs scenarios through scripts/run-scenario, scaled down to two cores so that any machine can run them."""
+
+import csv
+import json
+import os
+import subprocess
+import sys
+from decimal import Decimal
+
+import pytest
+
+TIMEOUT_SECONDS = 300
+
+
+@pytest.fixture
+def run_scenario(sandbox, source_directory, build_directory, tmp_path):
+    def run_and_read_report(*arguments, expected_status=0, script="run-scenario"):
+        report_path = tmp_path / "report.json"
+        result = subprocess.run(
+            [source_directory / "scripts" / script, *arguments, "--cores=2", f"--report={report_path}"],
+            env=os.environ | {"FURLONG_BUILD_DIRECTORY": str(build_directory)},
+            capture_output=True,
+            text=True,
+            timeout=TIMEOUT_SECONDS,
+        )
+        output = result.stdout + result.stderr
+        assert result.returncode == expected_status, output
+        return json.loads(report_path.read_text()) if expected_status < 2 else None, output
+
+    return run_and_read_report
+
+
+def read_state(path):
+    with path.open() as file:
+        return {row.pop("symbol"): {key: Decimal(text) for key, text in row.items()} for row in csv.DictReader(file)}
+
+
+def test_demo_prints_recoveries_and_writes_every_format(run_scenario, tmp_path):
+    report, output = run_scenario(f"--html={tmp_path}/report.html", f"--histograms={tmp_path}", script="demo")
+    assert report["violation_count"] == 0
+    assert report["gap_count"] > 0
+    assert "scaled down" in output
+    assert "Latency on other hosts" in output
+    assert "End of a fault to live" in output
+    assert "edge0/reader1" in (tmp_path / "report.html").read_text()
+    assert f"{report['histograms']['remote']['count']}]" in (tmp_path / "remote.hgrm").read_text()
+
+
+def test_replay_of_real_ticks_ends_in_the_expected_state(run_scenario, source_directory, tmp_path):
+    shared_directory = source_directory.parent / "shared"
+    if not (shared_directory / "data/lean").is_dir():
+        pytest.skip("../shared/data/lean is absent")
+    feed_path, expected_path, state_path = (tmp_path / name for name in ("feed.csv", "expected.csv", "state.csv"))
+    converter = shared_directory / "tools/convert_lean.py"
+    subprocess.run([sys.executable, converter, shared_directory / "data/lean", feed_path, expected_path], check=True)
+    report, _ = run_scenario("replay", f"--feed={feed_path}", f"--final-state={state_path}")
+    assert report["published_count"] >= 698_387
+    assert read_state(state_path) == read_state(expected_path)
+
+
+def test_replay_of_one_row(run_scenario, tmp_path):
+    (tmp_path / "feed.csv").write_text("time_ns,symbol,kind,price,size\n5,IBM,trade,1.25,7\n")
+    run_scenario("replay", f"--feed={tmp_path}/feed.csv", f"--final-state={tmp_path}/state.csv")
+    assert (tmp_path / "state.csv").read_text().splitlines()[1].endswith(",1.25,7,7")
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "bad-network",
+        "both-publishers-down",
+        "failover",
+        "freshness-dead-feed",
+        "freshness-paused-receiver",
+        "freshness-tail-loss",
+        "recovery-servers-down",
+        "restart-memory",
+        "unicast-relays",
+    ],
+)
+def test_fault_scenario_has_no_violation(run_scenario, name):
+    report, _ = run_scenario(name)
+    assert report["violation_count"] == 0
+    assert report["fault_count"] > 0
+    assert 0 < report["max_fresh_age_ns"] <= report["max_age_ns"]
+
+
+def test_violation_sets_the_exit_status(run_scenario):
+    report, output = run_scenario(
+        "same-host", "--set=workload.duration=200ms", "--set=requirements.host_count.min=2", expected_status=1
+    )
+    assert report["violation_count"] == 1
+    assert "host_count = 1" in output
+
+
+@pytest.mark.parametrize(
+    "arguments, expected_message",
+    [
+        (["no-such-scenario"], "is neither a file nor one of"),
+        (["replay", "--feed=/no/such/feed.csv"], "/no/such/feed.csv: No such file"),
+        (["replay", "--set=cluster.max_instrument=5"], "max_instrument"),
+    ],
+)
+def test_bad_input_is_an_error_and_not_a_violation(run_scenario, arguments, expected_message):
+    _, output = run_scenario(*arguments, expected_status=2)
+    assert expected_message in output
+    assert "Traceback" not in output
