@@ -73,10 +73,12 @@ void run_convert(const ConvertOptions& options) {
 }
 
 void add_generator_options(CLI::App& command, GeneratorConfig& config) {
+  // CLI11 would convert a negative number to a large unsigned one.
+  const auto reject_negative = [](const std::string& text) {
+    return text.starts_with('-') ? escape_text(text) + " must not be negative" : "";
+  };
   const auto add_number = [&](const std::string& name, auto& value, const std::string& help) {
-    command.add_option(name, value, help)
-        ->default_str(fmt::to_string(value))
-        ->check(CLI::NonNegativeNumber.description(""));
+    command.add_option(name, value, help)->default_str(fmt::to_string(value))->check(reject_negative);
   };
   add_number("--seed", config.seed, "The same seed and options give the same feed");
   add_number("--instrument-count", config.instrument_count, "Instruments defined at the opening");

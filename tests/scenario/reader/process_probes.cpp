@@ -23,8 +23,16 @@ void* allocate_counted(std::size_t size, std::size_t alignment) {
 
 }  // namespace
 
-// The array and nothrow forms call these.
+// The array forms call these. The nothrow form is replaced too, because ASan has its own, which free() must not
+// release.
 void* operator new(std::size_t size) { return allocate_counted(size, alignof(std::max_align_t)); }
+void* operator new(std::size_t size, const std::nothrow_t& /*tag*/) noexcept {
+  try {
+    return allocate_counted(size, alignof(std::max_align_t));
+  } catch (const std::bad_alloc&) {
+    return nullptr;
+  }
+}
 void* operator new(std::size_t size, std::align_val_t alignment) {
   return allocate_counted(size, static_cast<std::size_t>(alignment));
 }
