@@ -30,7 +30,6 @@ def parse_arguments() -> argparse.Namespace:
     host.add_argument("--host", required=True)
     host.add_argument("--readers", type=int, default=20)
     check.add_argument("--faults", type=Path, help="JSON; see docs/scenarios.md")
-    check.add_argument("--feed-delay-ns", type=int, default=0, help="the longest path from the feeder to a publisher")
     parser.set_defaults(binary_directory=Path(os.environ["FURLONG_BUILD_DIRECTORY"]) / "bin")
     return parser.parse_args()
 

@@ -45,7 +45,7 @@ def check_run(arguments: argparse.Namespace) -> int:
         "feeders": [str(path) for path in feeder_paths[0].parent.glob("feeder*.record")],
         "max_age_ns": feeder["max_age_ns"],
         "clock_error_ns": max(boot["clock_error_ns"] for boot in boots.values()),
-        "feed_delay_ns": arguments.feed_delay_ns,
+        "feed_delay_ns": max(boot["feed_delay_ns"] for boot in boots.values()),
         "readers": readers,
         "faults": [convert_fault(fault, readers, feeder["wall_clock_offset_ns"]) for fault in faults],
     }
@@ -55,7 +55,8 @@ def check_run(arguments: argparse.Namespace) -> int:
     if subprocess.run(checker).returncode not in (0, 1):
         raise ScenarioError("the checker failed")
 
-    report: Report = json.loads(report_path.read_text()) | {"clock_error_ns": run["clock_error_ns"]}
+    report: Report = json.loads(report_path.read_text())
+    report |= {key: run[key] for key in ("clock_error_ns", "feed_delay_ns")}
     for boot in boots.values():
         for crash in boot["crashes"]:
             add_violation(report, "process_crash", f"{boot['host']}: {crash}")

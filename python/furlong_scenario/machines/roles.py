@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import json
 import random
+import threading
 import time
 import tomllib
 from collections.abc import Callable
@@ -13,7 +14,7 @@ from typing import Any
 
 from ..processes import FEEDER_FINISHED, Incarnation, Process, Word
 from ..system import SECOND_NS, ScenarioError, get_time_ns, get_wall_clock_offset_ns, run_command
-from .shared_clock import ClockReading, read_clock, serve_clock
+from .shared_clock import ClockReading, sample_clock, select_best, serve_clock
 
 SETTLE_NS = 4 * SECOND_NS  # After the last update.
 MAX_SYMBOL_COUNT = 4000
@@ -46,9 +47,9 @@ async def stop_processes(processes: list[Process]) -> None:
 
 async def run_feeder(arguments: argparse.Namespace) -> None:
     config = load_config(arguments)
-    start_ns = get_time_ns() + arguments.start_delay * SECOND_NS
-    end_ns = start_ns + arguments.duration * SECOND_NS + SETTLE_NS
-    server = asyncio.create_task(serve_clock(get_clock_address(arguments), end_ns))
+    start_ns: int = get_time_ns() + arguments.start_delay * SECOND_NS
+    end_ns: int = start_ns + arguments.duration * SECOND_NS + SETTLE_NS
+    threading.Thread(target=serve_clock, args=(get_clock_address(arguments), end_ns), daemon=True).start()
     command = make_feeder_command(arguments) + [
         f"--duration-ns={arguments.duration * SECOND_NS}",
         f"--start-time-ns={start_ns}",
@@ -68,7 +69,6 @@ async def run_feeder(arguments: argparse.Namespace) -> None:
     await wait_until(lambda: feeder.read_word(Word.STATE) == FEEDER_FINISHED or not feeder.is_running)
     await wait_until(lambda: get_time_ns() > end_ns + SETTLE_NS)  # The readers stop while the feed is still alive.
     await stop_processes([feeder])
-    server.cancel()
 
 
 class HostRun:
@@ -85,10 +85,12 @@ class HostRun:
         self.directory: Path = arguments.output / f"{arguments.host}-{time.time_ns()}"
         self.directory.mkdir()
         self.summary: dict[str, Any] = {"host": arguments.host, "clock_error_ns": clock.error_ns, "crashes": []}
+        self.summary["feed_delay_ns"] = 0
         self.symbols = json.loads(run_command([*make_feeder_command(arguments), "--describe"]))["symbols"]
 
         roles = hosts[0].get("roles", [])
-        daemon_roles = ["publisher" if "publisher" in roles else "receiver"]
+        self.is_publisher = "publisher" in roles
+        daemon_roles = ["publisher" if self.is_publisher else "receiver"]
         daemon_roles += ["recovery"] * bool({"publisher", "recovery"} & set(roles))
         self.daemons = [self.make_process(role, partial(self.make_daemon_command, role)) for role in daemon_roles]
         self.readers = [
@@ -128,9 +130,15 @@ class HostRun:
     async def follow_clock(self) -> None:
         while True:
             self.save_summary()
-            await asyncio.sleep(2)
-            reading = await asyncio.to_thread(read_clock, get_clock_address(self.arguments))
-            if reading is None or reading.error_ns > max(MAX_CLOCK_ERROR_NS, self.clock.error_ns):
+            # On a publisher's host, frequent probes also bound the delay of the feed, which takes the same path.
+            count = 100 if self.is_publisher else 8
+            readings = await asyncio.to_thread(list, sample_clock(get_clock_address(self.arguments), count, 1 / count))
+            if not readings:
+                continue
+            if self.is_publisher:
+                self.summary["feed_delay_ns"] = max(self.summary["feed_delay_ns"], *(2 * r.error_ns for r in readings))
+            reading = select_best(readings)
+            if reading.error_ns > max(MAX_CLOCK_ERROR_NS, self.clock.error_ns):
                 continue
             self.clock = reading
             self.summary["clock_error_ns"] = max(self.summary["clock_error_ns"], reading.error_ns)
@@ -155,7 +163,7 @@ class HostRun:
 async def run_host(arguments: argparse.Namespace) -> None:
     address = get_clock_address(arguments)
     for _ in range(60):
-        if clock := read_clock(address):
-            await HostRun(arguments, clock).execute()
+        if readings := list(sample_clock(address, 8, 0)):
+            await HostRun(arguments, select_best(readings)).execute()
             return
     raise ScenarioError(f"the feeder's machine does not answer: clock_address={address}")
