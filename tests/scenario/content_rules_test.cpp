@@ -165,6 +165,15 @@ TEST_F(ContentRules, RejectsValidAndWrongFieldAfterFeedGap) {
   EXPECT_EQ(finish_and_check_run(), Rules{"state"});
 }
 
+TEST_F(ContentRules, RejectsFieldThatStaysInvalidAfterItsRefresh) {
+  run.allows_feed_gaps = true;
+  SyntheticReader& reader = add_live_reader();
+  reader.report_feed_gap(7);
+  reader.deliver_until(kUpdateCount);
+  reader.states[1].valid_fields &= ~kVolumeValid;
+  EXPECT_EQ(finish_and_check_run(), Rules{"validity"});
+}
+
 TEST_F(ContentRules, CountsUpdatesLostAtTakeover) {
   run.allows_feed_gaps = true;
   SyntheticReader& reader = add_live_reader();

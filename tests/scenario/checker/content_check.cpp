@@ -79,6 +79,22 @@ class ReaderContentCheck {
     }
   }
 
+  // No feed gap follows the state before the final one, so each field that the feed has restated since must be valid.
+  void check_final_validity(std::size_t claim_index) {
+    const StateClaim& claim = reader_.states[claim_index];
+    if (claim.record->reason != StateReason::kFinal || claim.flags.empty()) return;
+    const StateClaim& previous = reader_.states[claim_index - 1];
+    std::uint32_t invalid_count = 0;
+    for (std::uint32_t handle_index = 0; handle_index < previous.record->handle_count; ++handle_index) {
+      if (!previous.flags.empty() && (previous.flags[handle_index] & kIsDefinedFlag) == 0) continue;
+      const std::uint8_t required = get_instrument(handle_index).get_fields_restated_after(previous.feed_count);
+      if (handle_index >= claim.flags.size() || (required & ~claim.flags[handle_index]) != 0) ++invalid_count;
+    }
+    if (invalid_count == 0) return;
+    reader_.violations.add(
+        kValidityRule, fmt::format("{} instruments end with an invalid field that the feed restated", invalid_count));
+  }
+
   void check_fresh_value(std::size_t claim_index) {
     const FreshClaim& claim = reader_.fresh_answers[claim_index];
     const FreshAnswerRecord& answer = *claim.record;
@@ -184,6 +200,7 @@ void check_content(std::span<ReaderHistory* const> readers, const FeedHistory& f
     };
     add_probes(reader->deliveries, &ReaderContentCheck::sum_deliveries);
     add_probes(reader->states, &ReaderContentCheck::check_state);
+    add_probes(reader->states, &ReaderContentCheck::check_final_validity);
     add_probes(reader->fresh_answers, &ReaderContentCheck::check_fresh_value);
   }
   std::ranges::sort(probes, {}, &Probe::feed_count);

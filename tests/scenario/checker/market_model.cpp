@@ -1,10 +1,27 @@
 #include "scenario/checker/market_model.hpp"
 
+#include <bit>
 #include <utility>
 
 #include "scenario/records/digest.hpp"
 
 namespace furlong::scenario {
+
+namespace {
+
+// Indexed by UpdateKind. A trade adds to the volume, so it cannot make an invalid volume valid.
+constexpr std::array<std::uint8_t, 6> kRestatedFields{
+    0, kQuoteValid, kTradeValid, kStatusValid, kDefinitionValid, kTradeValid | kVolumeValid};
+
+}  // namespace
+
+std::uint8_t MarketModel::Instrument::get_fields_restated_after(std::uint64_t feed_count) const noexcept {
+  std::uint8_t fields = 0;
+  for (std::size_t index = 0; index < restatement_feed_counts.size(); ++index) {
+    if (restatement_feed_counts[index] > feed_count) fields |= 1U << index;
+  }
+  return fields & state.valid_fields;
+}
 
 void MarketModel::advance_to(std::uint64_t feed_count) noexcept {
   for (; cursor_.get_index() < feed_count; cursor_.advance()) {
@@ -14,6 +31,9 @@ void MarketModel::advance_to(std::uint64_t feed_count) noexcept {
     if (instrument.state.is_defined == 0 && update.kind != UpdateKind::kDefinition) continue;
     const std::uint64_t feed_sequence = cursor_.get_index() + 1;
     if (apply(update, instrument.state)) instrument.change_feed_count = feed_sequence;
+    for (unsigned fields = kRestatedFields[static_cast<std::size_t>(update.kind)]; fields != 0; fields &= fields - 1) {
+      instrument.restatement_feed_counts[std::countr_zero(fields)] = feed_sequence;
+    }
     const std::uint64_t hash = hash_update(feed_sequence, update);
     for (DeliveryTotals* const totals : {&instrument.totals, &totals_}) {
       ++totals->update_count;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -17,6 +18,11 @@ class MarketModel {
     DeliveryTotals totals;                // Over the updates that a subscriber of it receives.
     std::uint64_t change_feed_count = 0;  // The last update that changed its state.
     InstrumentState state;
+    // By the index of a validity bit: the last update that gave that field an absolute value.
+    std::array<std::uint64_t, 5> restatement_feed_counts{};
+
+    // The fields that have a value and were restated after feed_count, which are valid whatever was lost before.
+    [[nodiscard]] std::uint8_t get_fields_restated_after(std::uint64_t feed_count) const noexcept;
   };
 
   MarketModel(const FeedSchedule& schedule, std::int64_t start_time_ns)

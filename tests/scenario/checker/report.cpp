@@ -161,6 +161,7 @@ Json describe_reader(const CheckedRun& checked, const CheckedReader& reader) {
   const ReaderHistory& history = *reader.history;
   const ReaderHeader& header = history.get_header();
   const std::int64_t start_time_ns = checked.feed.get_header().start_time_ns;
+  const bool has_final_state = !history.states.empty() && history.states.back().record->reason == StateReason::kFinal;
   const bool includes_buckets = checked.readers.size() <= kMaxReadersWithBuckets;
   const std::size_t timeline_length = std::min(kMaxTimelineLength, kMaxTotalTimelineLength / checked.readers.size());
   return {{"name", history.description.name},
@@ -174,7 +175,7 @@ Json describe_reader(const CheckedRun& checked, const CheckedReader& reader) {
           {"stale_count", count_events(history, EventKind::kStale)},
           {"fresh_query_count", header.fresh_query_count},
           {"checked_fresh_answer_count", history.fresh_answers.size()},
-          {"final_missing_field_count", history.states.empty() ? 0 : history.states.back().missing_field_count},
+          {"final_missing_field_count", has_final_state ? history.states.back().missing_field_count : 0},
           {"latency", describe_histogram(reader.timing.get_total_latency(), includes_buckets)},
           {"burst_latency", describe_histogram(reader.timing.latencies[kBurstBit], includes_buckets)},
           {"noise_floor_p999_ns", header.noise_floor.get_percentile_ns(0.999)},
@@ -193,7 +194,8 @@ void add_reader_totals(const Json& readers, Json& report) {
   }
   report["host_count"] = hosts.size();
   report["reader_count"] = readers.size();
-  for (const char* const key : {"gap_count", "snapshot_count", "data_path_allocation_count"}) {
+  for (const char* const key :
+       {"gap_count", "snapshot_count", "data_path_allocation_count", "final_missing_field_count"}) {
     std::uint64_t count = 0;
     for (const Json& reader : readers) count += reader[key].get<std::uint64_t>();
     report[key] = count;

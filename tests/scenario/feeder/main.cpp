@@ -82,7 +82,8 @@ void run_feeder(const FeedSchedule& schedule, CommandOptions& options) {
   const std::unique_ptr<FeedSink> sink =
       is_udp ? make_udp_sink(options.udp, options.max_age_ns) : make_publisher_sink(options.config_path, options.host);
   pin_to_cpu(options.cpu);  // After the publisher has started its sender thread, which would inherit the CPU.
-  options.feeder.send_time_resolution_ns = options.max_age_ns / 50;
+  const bool is_long_run = options.trace.duration_ns > 120 * kSecondNs;  // The finer log grows by up to 1.2 MB/s.
+  options.feeder.send_time_resolution_ns = options.max_age_ns / (is_long_run ? 10 : 50);
   Feeder(schedule, *sink, records, options.feeder).run(is_stop_requested);
 }
 
