@@ -37,8 +37,9 @@ class RecoveryNode final : public Node {
 
   bool poll() override {
     const std::int64_t start_ns = get_time_ns();
-    drain_socket(repair_socket_.get(), server_);
     drain_socket(socket_.get(), server_);
+    // Last, because the ring gains what another server multicasts, and the poll must know that it was already sent.
+    drain_socket(repair_socket_.get(), server_);
     const bool has_sent = server_.poll(get_time_ns());
     record_duty_cycle(get_counters(), start_ns, get_time_ns());
     return has_sent;
