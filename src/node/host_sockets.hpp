@@ -37,4 +37,22 @@ bool drain_socket(UdpSocket* socket, Machine& machine) noexcept {
   return has_received;
 }
 
+// Defers a state machine's timers while its view of the repair traffic is old, as after a long batch or a preemption.
+// It would otherwise ask for, or send, what is already queued on a socket.
+class PollGate {
+ public:
+  // drain_start_ns is when the caller began to drain its sockets. Opens after a few refusals, so that a flood does not
+  // stop the timers.
+  [[nodiscard]] bool is_open(std::int64_t drain_start_ns, std::int64_t now_ns) noexcept {
+    if (now_ns - drain_start_ns > kMaxViewAgeNs && ++refusal_count_ <= kMaxRefusalCount) return false;
+    refusal_count_ = 0;
+    return true;
+  }
+
+ private:
+  static constexpr std::int64_t kMaxViewAgeNs = 200 * kMicrosecondNs;
+  static constexpr int kMaxRefusalCount = 8;
+  int refusal_count_ = 0;
+};
+
 }  // namespace furlong

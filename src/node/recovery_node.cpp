@@ -39,10 +39,12 @@ class RecoveryNode final : public Node {
     const std::int64_t start_ns = get_time_ns();
     drain_socket(socket_.get(), server_);
     // Last, because the ring gains what another server multicasts, and the poll must know that it was already sent.
+    const std::int64_t drain_start_ns = get_time_ns();
     drain_socket(repair_socket_.get(), server_);
-    const bool has_sent = server_.poll(get_time_ns());
+    const std::int64_t now_ns = get_time_ns();
+    const bool has_work = !poll_gate_.is_open(drain_start_ns, now_ns) || server_.poll(now_ns);
     record_duty_cycle(get_counters(), start_ns, get_time_ns());
-    return has_sent;
+    return has_work;
   }
 
   // Blocks whatever the host's idle strategy, so that an idle server costs no core.
@@ -62,6 +64,7 @@ class RecoveryNode final : public Node {
   StatisticsFile statistics_file_;
   FileSegmentProvider provider_;
   RecoveryServer server_;
+  PollGate poll_gate_;
   NodeMonitor monitor_;
 };
 

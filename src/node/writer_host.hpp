@@ -40,10 +40,7 @@ class WriterHost {
     const bool is_control_due = start_ns >= next_control_ns_ + (has_received ? 0 : kControlIntervalNs);
     if (is_control_due || receiver.is_recovering()) {
       if (!live.is_drained && receiver.is_recovering()) drain_socket(live_socket_.get(), machine);
-      has_received = drain_socket(repair_socket_.get(), machine) || has_received;
-      has_received = drain_socket(writer_socket_.get(), machine) || has_received;
-      machine.poll(get_time_ns());
-      next_control_ns_ = start_ns + kControlIntervalNs;
+      has_received = poll_control(machine) || has_received;
     } else if (!has_received) {
       return false;
     }
@@ -54,6 +51,19 @@ class WriterHost {
  private:
   static constexpr std::int64_t kControlIntervalNs = 40 * kMicrosecondNs;
 
+  // Returns whether the next pass should follow at once.
+  template <typename Machine>
+  bool poll_control(Machine& machine) noexcept {
+    const std::int64_t start_ns = get_time_ns();
+    const bool has_repairs = drain_socket(repair_socket_.get(), machine);
+    const bool has_replies = drain_socket(writer_socket_.get(), machine);
+    const std::int64_t now_ns = get_time_ns();
+    if (!poll_gate_.is_open(start_ns, now_ns)) return true;
+    machine.poll(now_ns);
+    next_control_ns_ = start_ns + kControlIntervalNs;
+    return has_repairs || has_replies;
+  }
+
   ClusterConfig config_;
   SegmentFile segment_file_;  // Before the sockets, so that a second writer is told about the lock, not about a port.
   std::unique_ptr<UdpSocket> writer_socket_;
@@ -62,6 +72,7 @@ class WriterHost {
   SegmentWriter writer_;
   StatisticsFile statistics_file_;
   HostContext context_;
+  PollGate poll_gate_;
   std::int64_t next_control_ns_ = kNoTimeNs;
 };
 
