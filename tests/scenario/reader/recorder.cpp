@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "scenario/reader/process_probes.hpp"
+#include "scenario/records/digest.hpp"
 
 namespace furlong::scenario {
 namespace {
@@ -96,7 +97,7 @@ void Recorder::on_status(Status status) {
 }
 
 void Recorder::end_batch(const Delivery& delivery) {
-  const std::int64_t scheduled_time_ns = pending_[pending_count_ - 1].scheduled_time_ns;
+  const std::int64_t scheduled_time_ns = pending_[pending_count_ - 1].update.source_time_ns;
   std::int64_t now_ns = time_pending_deliveries().time_ns;
   if (delay_per_update_ns_ <= 0) return;
   for (const std::int64_t end_ns = now_ns + delay_per_update_ns_; now_ns < end_ns;) now_ns = read_clock_ns();
@@ -110,15 +111,16 @@ EventTime Recorder::time_pending_deliveries() {
   const std::int64_t now_ns = read_clock_ns();
   if (pending_count_ == 0) return {now_ns, previous_poll_ns_};
   const std::span pending = std::span(pending_).first(pending_count_);
-  update_count_ += pending_count_;
   pending_count_ = 0;
-  freshness_.observe_next_update(pending.front().scheduled_time_ns);
+  add_to_digest(pending);
+  freshness_.observe_next_update(pending.front().update.source_time_ns);
   sample_freshness(pending.front(), now_ns);
   // Scheduled times do not decrease. A reader with a backlog has one bucket for a whole batch, so the cost of the
   // histogram does not limit the highest rate.
   const auto get_bucket_key = [&](const PendingDelivery& delivery) {
-    return std::tuple(Histogram::get_bucket_index(now_ns - delivery.scheduled_time_ns),
-                      delivery.scheduled_time_ns & kBurstBit, now_ns - delivery.scheduled_time_ns > late_limit_ns_,
+    return std::tuple(Histogram::get_bucket_index(now_ns - delivery.update.source_time_ns),
+                      delivery.update.source_time_ns & kBurstBit,
+                      now_ns - delivery.update.source_time_ns > late_limit_ns_,
                       now_ns + clock_offset_ns_ <= delivery.fresh_until_ns);
   };
   if (pending.size() == kMaxPendingCount && get_bucket_key(pending.front()) == get_bucket_key(pending.back())) {
@@ -131,8 +133,8 @@ EventTime Recorder::time_pending_deliveries() {
 
 inline void Recorder::record_latency(const PendingDelivery& delivery, std::int64_t now_ns,
                                      std::uint64_t count) noexcept {
-  const std::int64_t latency_ns = now_ns - delivery.scheduled_time_ns;
-  header_.latencies[static_cast<std::size_t>(delivery.scheduled_time_ns & kBurstBit)].record(latency_ns, count);
+  const std::int64_t latency_ns = now_ns - delivery.update.source_time_ns;
+  header_.latencies[static_cast<std::size_t>(delivery.update.source_time_ns & kBurstBit)].record(latency_ns, count);
   if (latency_ns <= late_limit_ns_) return;
   if (now_ns + clock_offset_ns_ <= delivery.fresh_until_ns) header_.late_fresh_count += count;
   sample_freshness(delivery, now_ns);
@@ -142,7 +144,7 @@ void Recorder::sample_freshness(const PendingDelivery& delivery, std::int64_t no
   // The callback ran between the end of the previous poll and now_ns.
   if (delivery.fresh_until_ns < last_poll_end_ns_ + clock_offset_ns_) return;
   const std::int64_t fresh_until_ns = delivery.fresh_until_ns - clock_offset_ns_;
-  freshness_.observe_delivery(delivery.sequence, delivery.scheduled_time_ns, std::min(now_ns, fresh_until_ns),
+  freshness_.observe_delivery(delivery.sequence, delivery.update.source_time_ns, std::min(now_ns, fresh_until_ns),
                               fresh_until_ns);
 }
 
@@ -164,9 +166,20 @@ void Recorder::append_periodic_records(std::int64_t now_ns) {
   records_.append(MemoryRecord{now_ns, read_own_memory_bytes()});
 }
 
-void Recorder::append_order_error(const Delivery& delivery) {
-  if (++order_error_count_ > kMaxOrderErrorCount) return;
-  records_.append(OrderErrorRecord{delivery.epoch, delivery.sequence, last_sequence_});
+void Recorder::add_to_digest(std::span<const PendingDelivery> deliveries) {
+  std::uint64_t digest = 0;
+  std::uint64_t last_sequence = last_sequence_;
+  for (const PendingDelivery& delivery : deliveries) {
+    if (delivery.sequence <= last_sequence || delivery.epoch_counter != epoch_.counter) [[unlikely]] {
+      const OrderErrorRecord error{{delivery.epoch_counter}, delivery.sequence, last_sequence};
+      if (++order_error_count_ <= kMaxOrderErrorCount) records_.append(error);
+    }
+    last_sequence = delivery.sequence;
+    digest += hash_update(delivery.sequence + feed_offset_, delivery.update);
+  }
+  last_sequence_ = last_sequence;
+  digest_ += digest;
+  update_count_ += deliveries.size();
 }
 
 void Recorder::append_new_symbols() {

@@ -7,13 +7,12 @@
 
 #include "furlong/subscriber.hpp"
 #include "scenario/reader/freshness_sampler.hpp"
-#include "scenario/records/digest.hpp"
 #include "scenario/records/record_file.hpp"
 
 namespace furlong::scenario {
 
-// The handler of a scenario's reader. For each update it adds a hash to a digest and keeps the scheduled time. One
-// clock reading after at most kMaxPendingCount callbacks then times them all, so a latency is never understated.
+// The handler of a scenario's reader. Its callback only copies the update. One clock reading after at most
+// kMaxPendingCount callbacks times them all, so a latency is never understated; the hashing comes after that.
 class Recorder {
  public:
   Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, std::int64_t checkpoint_interval_ns);
@@ -24,12 +23,11 @@ class Recorder {
   void finish();
 
   void on_update(const Update& update, const Delivery& delivery) {
-    if (delivery.sequence <= last_sequence_ || delivery.epoch.counter != epoch_.counter) [[unlikely]] {
-      append_order_error(delivery);
-    }
-    last_sequence_ = delivery.sequence;
-    digest_ += hash_update(delivery.sequence + feed_offset_, update);
-    pending_[pending_count_] = {update.source_time_ns, delivery.fresh_until_ns, delivery.sequence};
+    PendingDelivery& pending = pending_[pending_count_];
+    pending.update = update;
+    pending.fresh_until_ns = delivery.fresh_until_ns;
+    pending.sequence = delivery.sequence;
+    pending.epoch_counter = delivery.epoch.counter;
     if (++pending_count_ == pending_limit_) [[unlikely]] {
       end_batch(delivery);
     }
@@ -41,10 +39,11 @@ class Recorder {
  private:
   static constexpr std::uint32_t kMaxPendingCount = 64;
 
-  struct PendingDelivery {
-    std::int64_t scheduled_time_ns;
+  struct alignas(64) PendingDelivery {
+    Update update;                // source_time_ns is the scheduled time.
     std::int64_t fresh_until_ns;  // On this process's clock.
     std::uint64_t sequence;
+    std::uint64_t epoch_counter;
   };
 
   [[nodiscard]] std::int64_t read_clock_ns() const noexcept { return get_time_ns() - clock_offset_ns_; }
@@ -57,7 +56,7 @@ class Recorder {
   void sample_freshness(const PendingDelivery& delivery, std::int64_t now_ns) noexcept;
   void store_open_checkpoint(const EventTime& time);
   void append_periodic_records(std::int64_t now_ns);
-  void append_order_error(const Delivery& delivery);
+  void add_to_digest(std::span<const PendingDelivery> deliveries);
   void append_new_symbols();
   void append_state(StateRecord record, std::span<const InstrumentHandle> changed_instruments);
 

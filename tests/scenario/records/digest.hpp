@@ -3,6 +3,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <cstring>
 
 #include "furlong/instrument_state.hpp"
 #include "furlong/update.hpp"
@@ -25,9 +26,14 @@ template <std::size_t kPairIndex, typename Left, typename Right>
 
 // Every word is multiplied with feed_sequence, so exchanging words between two updates changes the sum.
 [[nodiscard]] inline std::uint64_t hash_update(std::uint64_t feed_sequence, const Update& update) noexcept {
-  const auto words = std::bit_cast<std::array<std::uint64_t, 5>>(update);
+  // Loading each word by itself avoids a copy of the update on the stack.
+  const auto get_word = [&](std::size_t index) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, reinterpret_cast<const std::byte*>(&update) + 8 * index, sizeof(word));
+    return word;
+  };
   const std::uint64_t key = kHashKeys[0] + 2 * feed_sequence;  // Odd, so that multiplying by it loses no bit.
-  return mix_words<1>(words[0], words[1], key) + mix_words<2>(words[2], words[3], key) + words[4] * key;
+  return mix_words<1>(get_word(0), get_word(1), key) + mix_words<2>(get_word(2), get_word(3), key) + get_word(4) * key;
 }
 
 [[nodiscard]] inline std::uint64_t hash_value(const Quote& quote) noexcept {
