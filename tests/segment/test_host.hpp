@@ -44,6 +44,15 @@ class MemorySegment {
   std::span<std::byte> bytes_;
 };
 
+class FixedSegmentProvider final : public SegmentProvider {
+ public:
+  explicit FixedSegmentProvider(std::span<std::byte> memory) : view_(std::in_place, memory) {}
+  std::optional<SegmentView> find_new_segment() override { return std::exchange(view_, std::nullopt); }
+
+ private:
+  std::optional<SegmentView> view_;
+};
+
 // Writes a model's stream into a segment, as a host's publisher or receiver does.
 class ModelWriter {
  public:
