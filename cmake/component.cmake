@@ -17,6 +17,8 @@ add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -fno-
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 if(FURLONG_SANITIZERS)
   add_compile_options(-fsanitize=${FURLONG_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  # Sanitizers make GCC report -Wmaybe-uninitialized falsely in libstdc++; the release build keeps the warning.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
   add_link_options(-fsanitize=${FURLONG_SANITIZERS})
 endif()
 
@@ -46,5 +48,5 @@ function(furlong_add_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${test_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES ${test_PROPERTIES})
+                       NO_PRETTY_VALUES PROPERTIES ${test_PROPERTIES})
 endfunction()

@@ -1,0 +1,31 @@
+import subprocess
+import sys
+
+
+def test_summary_counts_what_ctest_and_pytest_report(source_directory, tmp_path):
+    (tmp_path / "CTestTestfile.cmake").write_text("""
+        add_test(passes /bin/true)
+        add_test(fails /bin/false)
+        add_test(has_no_program /nonexistent)
+        add_test(skips /bin/sh -c "echo 'a.cpp:1: Skipped'; echo needs root; exit 77")
+        set_tests_properties(skips PROPERTIES SKIP_RETURN_CODE 77)
+        """)
+    (tmp_path / "test_sample.py").write_text(
+        "import pytest\n"
+        "def test_passes(): pass\n"
+        "def test_skips(): pytest.skip('needs data')\n"
+        "def test_has_no_fixture(unknown_fixture): pass\n"
+    )
+    options = {"cwd": tmp_path, "capture_output": True, "text": True}
+    subprocess.run(["ctest", "--output-junit", "cpp.xml"], **options)
+    subprocess.run([sys.executable, "-m", "pytest", "--junitxml", "python.xml"], **options)
+    result = subprocess.run([source_directory / "scripts/summarize-tests", "cpp.xml", "python.xml"], **options)
+    assert result.returncode == 1
+    assert result.stdout.splitlines() == [
+        "FAILED [cpp] fails",
+        "FAILED [cpp] has_no_program",
+        "SKIPPED [cpp] skips: needs root",
+        "SKIPPED [python] test_skips: needs data",
+        "FAILED [python] test_has_no_fixture",
+        "2 passed, 3 failed, 2 skipped",
+    ]
