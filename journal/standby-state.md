@@ -29,3 +29,20 @@ new epoch would blind hosts that are still live.
 
 A lapped sender sends no jump message. It resumes at the newest update, and the hole takes the ordinary path: a request, "unavailable",
 a snapshot.
+
+## The private table must keep up with the feed
+
+A standby's one thread receives two feed lines and the stream, and applies every update twice. Fourteen crashes at a constant 10M
+updates/s gave 16 `failover_time` violations, of up to 693 ms, and feed gaps at takeovers. Bursts of 200 ms had hidden it. The thread was
+saturated, so it lagged the feed until its sockets overflowed, and a standby whose feed is old does not take over.
+
+| Change | Share of the thread before | After |
+|---|---|---|
+| `StateTable::apply` takes a span, prefetches, and builds no `Record` for a price | 21% | 9% |
+| The feed decoder checks prices in place, without a copy for `validate_update` | 8% | 4% |
+
+With these and the receiver's faster decoding, which landed at the same time, the same run had no violation and lost no update. Readers
+on the other hosts were live after 52 to 64 ms, and those on the crashed publisher's host after 61 to 163 ms.
+
+Preferring the feed to the stream under overload was considered and not built: the standby would then see a stalled stream, which is
+its signal to take over.

@@ -98,7 +98,7 @@ class ReaderContentCheck {
   void check_fresh_value(std::size_t claim_index) {
     const FreshClaim& claim = reader_.fresh_answers[claim_index];
     const FreshAnswerRecord& answer = *claim.record;
-    // A reader that was killed may not have recorded its newest symbols.
+    // A reader that was killed may not have recorded all of its symbols.
     if (answer.source >= FreshSource::kLiveStatus || answer.handle_index >= reader_.instrument_ids.size()) return;
     const InstrumentState& truth = get_instrument(answer.handle_index).state;
     const std::array<std::pair<std::uint8_t, std::uint64_t>, 4> true_values{

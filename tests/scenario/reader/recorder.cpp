@@ -159,7 +159,7 @@ void Recorder::store_open_checkpoint(const EventTime& time) {
 void Recorder::append_periodic_records(std::int64_t now_ns) {
   next_checkpoint_ns_ = now_ns + checkpoint_interval_ns_;
   freshness_.flush();
-  append_new_symbols();
+  append_some_symbols();
   records_.append(header_.open_checkpoints[static_cast<std::size_t>(header_.open_checkpoint_index)]);
   if (now_ns < next_memory_sample_ns_) return;
   next_memory_sample_ns_ = now_ns + kSecondNs;
@@ -182,21 +182,21 @@ void Recorder::add_to_digest(std::span<const PendingDelivery> deliveries) {
   update_count_ += deliveries.size();
 }
 
-void Recorder::append_new_symbols() {
-  std::array<Symbol, 1024> symbols;  // NOLINT(cppcoreguidelines-pro-type-member-init): filled up to `count`.
-  while (recorded_symbol_count_ < subscriber_.get_instrument_count()) {
-    const SymbolsRecord record{recorded_symbol_count_};
-    std::size_t count = 0;
-    while (count < symbols.size() && recorded_symbol_count_ < subscriber_.get_instrument_count()) {
-      symbols[count++] = Symbol::parse(subscriber_.get_symbol({recorded_symbol_count_++})).value_or(Symbol{});
-    }
-    records_.append(record, std::span<const Symbol>(symbols).first(count));
+bool Recorder::append_some_symbols() {
+  std::array<Symbol, 256> symbols{};
+  const SymbolsRecord record{recorded_symbol_count_};
+  std::size_t count = 0;
+  while (count < symbols.size() && recorded_symbol_count_ < subscriber_.get_instrument_count()) {
+    symbols[count++] = Symbol::parse(subscriber_.get_symbol({recorded_symbol_count_++})).value_or(Symbol{});
   }
+  if (count != 0) records_.append(record, std::span<const Symbol>(symbols).first(count));
+  return count != 0;
 }
 
 void Recorder::append_state(StateRecord record, std::span<const InstrumentHandle> changed_instruments) {
   has_state_event_ = true;
-  append_new_symbols();
+  while (append_some_symbols()) {
+  }
   record.totals = get_totals();
   record.handle_count = subscriber_.get_instrument_count();
   const std::size_t bitmap_size = record.get_bitmap_size();

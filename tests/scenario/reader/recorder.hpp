@@ -57,7 +57,8 @@ class Recorder {
   void store_open_checkpoint(const EventTime& time);
   void append_periodic_records(std::int64_t now_ns);
   void add_to_digest(std::span<const PendingDelivery> deliveries);
-  void append_new_symbols();
+  // False if every symbol was already recorded. All 40,000 at once would delay the reader by a millisecond.
+  bool append_some_symbols();
   void append_state(StateRecord record, std::span<const InstrumentHandle> changed_instruments);
 
   Subscriber& subscriber_;
