@@ -226,7 +226,7 @@ class HostUnderTest {
 
   // Returns how many processes read it.
   std::uint64_t deliver(const Bytes& bytes, const Endpoint& source) {
-    const Bytes exact_copy(bytes);  // Its allocation ends with the datagram, for AddressSanitizer.
+    const Bytes exact_copy(bytes.begin(), bytes.end());  // Its allocation ends with the datagram, for AddressSanitizer.
     const DatagramBatch batch{exact_copy, exact_copy.size()};
     std::uint64_t delivery_count = 0;
     const auto deliver_to = [&](auto& process) {

@@ -59,6 +59,15 @@ void publish_feed_gap(TestHost& host) {
   host.publish(make_distinct_quote(0, 108));
 }
 
+// Between the two definitions of the refresh, both ids have the second symbol.
+void swap_ids_in_feed_gap(TestHost& host) {
+  host.publish(make_feed_gap(5, 50));
+  host.publish(define_symbol(0, kSecond));
+  host.publish(make_distinct_quote(0, 113));
+  host.publish(define_symbol(1, kFirst));
+  host.publish(make_distinct_quote(1, 114));
+}
+
 void install_later_state(TestHost& host) {
   host.publish_elsewhere(make_distinct_quote(0, 109));
   host.publish_elsewhere(make_distinct_trade(0, 110));
@@ -89,6 +98,8 @@ std::vector<Race> list_races() {
       {"instrument_defined", {}, 16, nullptr, define_two, define_third},
       {"symbols_changed", {}, 16, nullptr, define_two, change_symbols},
       {"feed_gap", {}, 16, nullptr, define_two, publish_feed_gap},
+      {"ids_swapped_in_feed_gap", {}, 16, nullptr, define_two, swap_ids_in_feed_gap},
+      {"ids_swapped_while_live", {}, 16, define_two, nullptr, swap_ids_in_feed_gap},
       {"same_epoch_installed", {}, 16, nullptr, define_two, install_later_state},
       {"new_epoch_installed", {}, 16, nullptr, define_two, install_swapped_ids},
       {"writer_restarted_while_lapped", {}, 16, define_two, publish_batches<20>, restart_in_new_epoch},
@@ -101,6 +112,7 @@ std::vector<Race> list_races() {
     races.push_back(race);
   }
   races.push_back({"id_index_overwritten", {kFirst}, 128, define_two, publish_batches<100>, publish_batches<130>, 97});
+  races.push_back({"id_index_written", {kFirst}, 128, define_two, publish_batches<105>, publish_batches<4>, 3});
   return races;
 }
 

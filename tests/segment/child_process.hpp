@@ -20,7 +20,7 @@ class ChildProcess {
   static constexpr int kSkippedStatus = 77;
 
   template <typename Run>
-  explicit ChildProcess(Run&& run) {
+  explicit ChildProcess(const Run& run) {
     std::fflush(nullptr);
     process_id_ = fork();
     if (process_id_ < 0) throw_errno("fork failed");

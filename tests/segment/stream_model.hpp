@@ -68,13 +68,15 @@ class EpochModel {
     const auto& history = histories_[instrument_id];
     return std::prev(std::ranges::upper_bound(history, sequence, {}, &Version::sequence))->state;
   }
-  // The default state if no id has `symbol`.
+  // The default state if no id has `symbol`. Of several, the highest id wins, and a valid definition before that.
   [[nodiscard]] InstrumentState find_state(std::string_view symbol, std::uint64_t sequence) const {
-    for (std::uint32_t instrument_id = histories_.size(); instrument_id-- > 0;) {
+    InstrumentState match;
+    for (std::uint32_t instrument_id = 0; instrument_id < histories_.size(); ++instrument_id) {
       const InstrumentState state = get_state(instrument_id, sequence);
-      if (state.is_defined != 0 && state.symbol.get_text() == symbol) return state;
+      if (state.is_defined == 0 || state.symbol.get_text() != symbol) continue;
+      if (state.has_valid(kDefinitionValid) || !match.has_valid(kDefinitionValid)) match = state;
     }
-    return {};
+    return match;
   }
   // Up to the highest defined id.
   [[nodiscard]] std::vector<InstrumentState> get_table(std::uint64_t sequence) const {
