@@ -145,7 +145,7 @@ typedef struct FurlongSubscriberOptions {
   int64_t max_age_ns;
   int64_t max_lag_ns;
   bool replay_until_lapped;
-  FurlongWaitStrategy wait_strategy;
+  int wait_strategy;  // FurlongWaitStrategy.
   int64_t sleep_interval_ns;
 } FurlongSubscriberOptions;
 

@@ -21,8 +21,7 @@ SubscriberOptions convert_options(const FurlongSubscriberOptions* options) {
   if (options->symbols != nullptr && options->symbol_count == 0) {
     throw std::invalid_argument("symbols is set, but symbol_count=0; leave symbols NULL to subscribe to everything");
   }
-  // C allows any int in an enum field; C++ does not allow loading it as the enum.
-  const auto wait_strategy = std::bit_cast<int>(options->wait_strategy);
+  const int wait_strategy = options->wait_strategy;
   if (wait_strategy != FURLONG_WAIT_SPIN && wait_strategy != FURLONG_WAIT_SLEEP) {
     throw std::invalid_argument("wait_strategy=" + std::to_string(wait_strategy) + " is not a FurlongWaitStrategy");
   }

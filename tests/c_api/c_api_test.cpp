@@ -284,9 +284,7 @@ TEST(SubscriberOpen, ReportsBadOptions) {
   EXPECT_THAT(get_open_error({.stream = "c", .symbols = symbols.data()}), HasSubstr("symbol_count=0"));
   EXPECT_EQ(get_open_error({.stream = "c", .symbols = symbols.data(), .symbol_count = 2}), "symbols[1] is NULL");
   EXPECT_THAT(get_open_error({.stream = "c", .max_age_ns = -1}), HasSubstr("max_age_ns=-1"));
-  FurlongSubscriberOptions options{.stream = "c"};
-  std::memset(&options.wait_strategy, 0xFF, sizeof(options.wait_strategy));
-  EXPECT_THAT(get_open_error(options), HasSubstr("wait_strategy=-1"));
+  EXPECT_THAT(get_open_error({.stream = "c", .wait_strategy = -1}), HasSubstr("wait_strategy=-1"));
 }
 
 TEST(FormatPrice, FitsTheLongestPrice) {
