@@ -78,6 +78,7 @@ def describe_run(cluster: Cluster, events: Sequence[FaultEvent]) -> Report:
                 "record": incarnation.record_path.name,
                 "is_targeted": is_everyone_targeted or reader.name in targeted_readers,
                 "is_killed": incarnation.is_killed,
+                "start_ns": incarnation.start_ns,
             }
             for reader in cluster.readers
             for incarnation in reader.incarnations

@@ -45,7 +45,7 @@ class Host:
     def wipe_directory(self) -> None:
         """Replace the shared memory with an empty one. The host's processes must have ended."""
         call_libc("umount2", bytes(self.directory), 2)  # MNT_DETACH
-        mount_tmpfs(self.directory)
+        mount_tmpfs(self.directory, uses_huge_pages=True)
 
 
 def hold_namespace(name: str) -> str:
@@ -64,7 +64,7 @@ def create_host(name: str, index: int, is_server: bool, clock_offset_ns: int, di
         namespaces = hold_namespace("net"), hold_namespace("time_for_children")
         call_libc("setns", own_network.fileno(), CLONE_NEWNET)
         call_libc("setns", own_time.fileno(), CLONE_NEWTIME)
-    mount_tmpfs(directory)
+    mount_tmpfs(directory, uses_huge_pages=True)
     return Host(name, index, is_server, clock_offset_ns, directory, *namespaces)
 
 

@@ -125,6 +125,10 @@ class Injector:
         return event
 
     async def inject_process_fault(self, fault: Fault) -> None:
+        if fault.series.kind == "overload":
+            start_ns, end_ns = (self.cluster.start_time_ns + time_ns for time_ns in (fault.start_ns, fault.end_ns))
+            self.log_event(FaultEvent("overload", (), start_ns, end_ns))
+            return
         processes, active_host = await self.resolve_processes(fault)
         await sleep_until(self.cluster.start_time_ns + fault.start_ns)
         if not processes:
@@ -171,7 +175,7 @@ def release_processes(processes: Sequence[Process]) -> int:
     time_ns = get_time_ns()
     for process in processes:
         process.hold_count -= 1
-        process.start()
+        process.start(time_ns)
     return time_ns
 
 

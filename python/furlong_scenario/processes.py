@@ -37,6 +37,7 @@ FEEDER_READY, FEEDER_FINISHED = 1, 3
 class Incarnation:
     name: str
     record_path: Path
+    start_ns: int
     end_ns: int | None = None
     is_killed: bool = False
 
@@ -82,12 +83,13 @@ class Process:
     def is_running(self) -> bool:
         return self._child is not None and not self._is_stopping and self.pause_count == 0
 
-    def start(self) -> None:
+    def start(self, start_ns: int = 0) -> None:
+        """`start_ns` is when the start was decided, or 0 during set-up."""
         if self._child is not None or self.hold_count > 0:
             return
         number = len(self.incarnations)
         incarnation = Incarnation(
-            f"{self.name}#{number}" if number else self.name, self.log_path.with_suffix(f".{number}.record")
+            f"{self.name}#{number}" if number else self.name, self.log_path.with_suffix(f".{number}.record"), start_ns
         )
         self.incarnations.append(incarnation)
         with self.log_path.open("ab") as log:

@@ -31,6 +31,7 @@ KEYS_BY_FAULT_KIND: dict[str, set[str]] = {
     "start_late": {"processes"},
     "wipe": {"hosts"},
     "feed_gap": set(),
+    "overload": set(),
     "partition": LINK_KEYS,
     "drop": LINK_KEYS | {"probability", "correlated"},
     "delay": LINK_KEYS | {"delay"},

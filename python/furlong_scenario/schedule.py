@@ -89,7 +89,7 @@ def schedule_faults(
         first_ns = series.at_ns if series.at_update is None else update_times_ns[series.at_update]
         names = match_names(series.processes or series.hosts, list_candidates(series, topology))
         peers = tuple(match_names(series.peers, topology.hosts))
-        if (series.kind != "feed_gap" and not names) or (series.peers and not peers):
+        if ((series.processes or series.hosts) and not names) or (series.peers and not peers):
             continue  # Scaling down removed them.
         for start_ns in generate_start_times(
             series, first_ns, min(series.until_ns or duration_ns, duration_ns), generator

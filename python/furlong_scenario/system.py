@@ -44,6 +44,9 @@ def run_command(command: Sequence[str], input_text: str = "") -> str:
     return result.stdout
 
 
-def mount_tmpfs(directory: Path) -> None:
+def mount_tmpfs(directory: Path, uses_huge_pages: bool = False) -> None:
     directory.mkdir(parents=True, exist_ok=True)
-    call_libc("mount", b"tmpfs", bytes(directory), b"tmpfs", 0, b"size=90%,mode=0755")
+    options = b"size=90%,mode=0755"
+    if uses_huge_pages and Path("/sys/kernel/mm/transparent_hugepage").exists():
+        options += b",huge=within_size"
+    call_libc("mount", b"tmpfs", bytes(directory), b"tmpfs", 0, options)

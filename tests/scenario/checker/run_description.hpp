@@ -17,6 +17,8 @@ struct ReaderDescription {
   std::string record_path;
   bool is_targeted = false;  // By a fault. It is left out of the latency figures.
   bool is_killed = false;
+  // When its start was issued, for a process that a fault started. Its recovery includes its start-up.
+  std::optional<std::int64_t> start_ns;
 };
 
 struct ReaderSelection {

@@ -126,6 +126,7 @@ class TimingCheck {
       if (event.kind <= EventKind::kBlind) is_live = event.kind == EventKind::kLive;
       if (is_live) outages_.back() = {{outages_.back().begin_ns, event.time.time_ns}, event.epoch};
     }
+    if (!outages_.empty() && reader_.description.start_ns) outages_.front().begin_ns = *reader_.description.start_ns;
   }
 
   [[nodiscard]] std::vector<Outage>::const_iterator find_outage_ending_after(std::int64_t time_ns) const {
