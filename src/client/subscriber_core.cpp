@@ -124,6 +124,9 @@ PollStep SubscriberCore::read_batch() noexcept {
   if (stale_since_ns_ == kNoTimeNs) stale_since_ns_ = now_ns_;
   if (batch_.status != Status::kLive && now_ns_ >= next_segment_check_ns_) check_segment();
   if (!reader_.has_backlog()) replay_since_ns_ = now_ns_;
+  if (snapshot_start_ns_ != kNoTimeNs) [[unlikely]] {
+    snapshot_cost_ns_ = now_ns_ - std::exchange(snapshot_start_ns_, kNoTimeNs);
+  }
   if (!gap_cause_ && is_too_late()) gap_cause_ = GapCause::kLate;
 
   std::int64_t fresh_until_ns = kNeverFreshNs;
@@ -148,7 +151,8 @@ bool SubscriberCore::is_too_late() const noexcept {
   if (options_.replay_until_lapped || reader_.get_fresh_until_ns() >= now_ns_ + max_age_ns_ - max_lag_ns_) return false;
   const BatchReader::Lag lag = reader_.measure_lag();
   const bool is_replay_slow = now_ns_ - replay_since_ns_ > max_lag_ns_;
-  return lag.duration_ns > max_lag_ns_ && (lag.record_count > kShortBacklog || is_replay_slow);
+  // Another snapshot would leave this subscriber as far behind as the last one did, so that lag does not count.
+  return lag.duration_ns > max_lag_ns_ + snapshot_cost_ns_ && (lag.record_count > kShortBacklog || is_replay_slow);
 }
 
 PollStep SubscriberCore::finish_batch() noexcept {
@@ -185,6 +189,7 @@ PollStep SubscriberCore::recover() noexcept {
                    : Gap{GapCause::kEpochChange, previous.epoch, previous.next_sequence, kUnknownSequence};
   batch_.snapshot = {state->epoch, sequence, state->get_feed_position(), snapshot_.get_changed_instruments()};
   gap_cause_.reset();
+  snapshot_start_ns_ = start_ns;
   reader_.start(*view_, *state, max_age_ns_);
   publish_position();
   (*counters_)[Counter::kEpochCounter].set(state->epoch.counter);
@@ -222,6 +227,9 @@ PollStep SubscriberCore::change_status(Status status) noexcept {
     (*counters_)[Counter::kStaleTransitions].add();
   } else if (status == Status::kBlind) {
     (*counters_)[Counter::kBlindTransitions].add();
+  } else {
+    snapshot_start_ns_ = kNoTimeNs;
+    snapshot_cost_ns_ = 0;
   }
   (*counters_)[Counter::kReaderStatus].set(static_cast<std::uint64_t>(status));
   batch_.status = status;

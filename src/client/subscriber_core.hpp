@@ -61,6 +61,9 @@ class SubscriberCore {
   std::int64_t max_lag_ns_ = 0;
   std::int64_t stale_since_ns_ = kNoTimeNs;   // When a poll first found the subscriber not live.
   std::int64_t replay_since_ns_ = kNoTimeNs;  // The last poll that started without a known backlog.
+  // From the start of the last snapshot to the next poll, callbacks included. It counts until the subscriber is live.
+  std::int64_t snapshot_start_ns_ = kNoTimeNs;
+  std::int64_t snapshot_cost_ns_ = 0;
   std::int64_t next_snapshot_ns_ = kNoTimeNs;
   std::int64_t next_segment_check_ns_ = kNoTimeNs;
   std::string attach_error_;

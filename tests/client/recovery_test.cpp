@@ -171,6 +171,19 @@ TEST_F(Lateness, RecorderReplaysUntilLapped) {
   EXPECT_THAT(drain(), ElementsAre("stale", "gap lapped 20004..60003", "snapshot 1:60003 IBM", "live"));
 }
 
+TEST_F(Lateness, SnapshotThatTakesLongerThanMaxLagIsFollowedByReplay) {
+  subscribe();
+  publish_over(20'000, 100 * kMillisecondNs);
+  log.after_event = [&](const std::string& line) {
+    if (line.starts_with("snapshot")) publish_over(20'000, 300 * kMillisecondNs);
+  };
+  for (int poll_count = 0; poll_count < 1000 && subscriber->get_sequence() < 40'003; ++poll_count) {
+    subscriber->poll(log);
+  }
+  EXPECT_THAT(log.lines, testing::Contains(testing::StartsWith("snapshot")).Times(1));
+  EXPECT_EQ(log.lines.back(), "live");
+}
+
 TEST_F(Lateness, PermanentlySlowSubscriberGetsRepeatedSnapshots) {
   subscribe();
   publish_over(1, 0);
