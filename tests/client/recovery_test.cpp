@@ -181,7 +181,7 @@ TEST_F(Lateness, SnapshotThatTakesLongerThanMaxLagIsFollowedByReplay) {
     subscriber->poll(log);
   }
   EXPECT_THAT(log.lines, testing::Contains(testing::StartsWith("snapshot")).Times(1));
-  EXPECT_EQ(log.lines.back(), "live");
+  EXPECT_THAT(log.lines, testing::IsSupersetOf({"update 20004 IBM not_fresh", "live", "update 40003 IBM"}));
 }
 
 TEST_F(Lateness, PermanentlySlowSubscriberGetsRepeatedSnapshots) {
