@@ -56,8 +56,7 @@ def list_publisher_intervals(cluster: Cluster) -> list[Report]:
 
 
 def describe_run(cluster: Cluster, events: Sequence[FaultEvent]) -> Report:
-    is_everyone_targeted = any(event.readers is None for event in events)
-    targeted_readers = {name for event in events for name in event.readers or ()}
+    targeted_readers = {name for event in events for name in event.targeted_readers}
     feed_series = [series for series in cluster.scenario.faults if "feed" in series.traffic]
     run: Report = {
         "feed": cluster.trace.path.name,
@@ -76,7 +75,7 @@ def describe_run(cluster: Cluster, events: Sequence[FaultEvent]) -> Report:
                 "name": incarnation.name,
                 "host": cluster.topology.processes[reader.name].host_name,
                 "record": incarnation.record_path.name,
-                "is_targeted": is_everyone_targeted or reader.name in targeted_readers,
+                "is_targeted": reader.name in targeted_readers,
                 "is_killed": incarnation.is_killed,
                 "start_ns": incarnation.start_ns,
             }

@@ -24,6 +24,7 @@ class FaultEvent:
     start_ns: int
     end_ns: int | None = None  # None: it lasts until the run ends.
     readers: set[str] | None = None  # Who may be stale because of it. None: everyone.
+    targeted_readers: set[str] = field(default_factory=set)  # It singles out them or their host.
     disturbs_publisher: bool = False  # So a new epoch is no false failover.
     stops_active_publisher: bool = False  # While a standby is running.
     frozen_readers: set[str] = field(default_factory=set)  # Their own host has no running writer for a while.
@@ -76,6 +77,8 @@ class Injector:
         is_source_affected = event.disturbs_publisher or "relay" in target_roles
         destinations = fault.targets if get_direction(series) == "in" else (*fault.targets, *fault.peers)
         event.readers = None if is_source_affected else self.list_readers(destinations)
+        if len(fault.targets) < len(self.topology.hosts):
+            event.targeted_readers = self.list_readers(fault.targets)
         await sleep_until(start_ns)
         self.log_event(event)
 
@@ -103,7 +106,7 @@ class Injector:
         targets = sorted({plan.host_name for plan in plans}) if series.kind == "wipe" else [plan.name for plan in plans]
         event = FaultEvent(series.kind, targets, get_time_ns())
         writer_hosts = [plan.host_name for plan in plans if plan.role in ("publisher", "receiver")]
-        event.readers = {plan.name for plan in plans if plan.role == "reader"} | self.list_readers(writer_hosts)
+        event.targeted_readers = {plan.name for plan in plans if plan.reader} | self.list_readers(writer_hosts)
         event.disturbs_publisher = any(plan.role in ("publisher", "feeder") for plan in plans)
         has_server, has_standby = (
             any(self.cluster.processes[plan.name].is_running and plan not in plans for plan in candidates)
@@ -114,8 +117,7 @@ class Injector:
             or (event.disturbs_publisher and (active_host is None or active_host in writer_hosts))
             or any("relay" in self.topology.hosts[name].roles for name in writer_hosts)
         )
-        if is_source_affected or not has_server:
-            event.readers = None
+        event.readers = None if is_source_affected or not has_server else event.targeted_readers
         is_stopped = series.kind in ("kill", "restart", "wipe") or (
             series.kind == "pause" and series.duration_ns >= FAILOVER_LIMIT_NS
         )
