@@ -52,8 +52,7 @@ class Pipeline {
     source_.writer.install({.epoch = kEpoch}, {}, {}, kOriginFlag);
     sender_.poll(0);
     BatchEncoder encoder(config_);
-    const std::array<InstrumentState, 1> empty_table{};
-    receiver_.on_datagrams(encoder.encode_chunks({.epoch = kEpoch}, empty_table, {0, 1}),
+    receiver_.on_datagrams(encoder.encode_chunks({.epoch = kEpoch}, {}, {0, 1}),
                            source_.context.get_endpoint(0, Port::kRecovery), 0);
   }
 

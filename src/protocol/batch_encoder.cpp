@@ -1,5 +1,7 @@
 #include "protocol/batch_encoder.hpp"
 
+#include <utility>
+
 #include "core/stream_name.hpp"
 
 namespace furlong {
@@ -13,19 +15,15 @@ std::size_t get_max_datagram_count(std::size_t datagram_size) noexcept {
 
 BatchEncoder::BatchEncoder(const ClusterConfig& config)
     : updates_per_datagram_((config.get_max_datagram_size() - sizeof(DataHeader)) / sizeof(Update)),
-      entries_per_datagram_((config.get_max_datagram_size() - sizeof(ChunkHeader)) / sizeof(InstrumentState)),
       data_datagram_size_(sizeof(DataHeader) + updates_per_datagram_ * sizeof(Update)),
-      chunk_datagram_size_(sizeof(ChunkHeader) + entries_per_datagram_ * sizeof(InstrumentState)),
+      chunk_datagram_size_(config.get_max_datagram_size() -
+                           (config.get_max_datagram_size() - sizeof(ChunkHeader)) % sizeof(InstrumentState)),
       max_data_batch_size_(get_max_datagram_count(data_datagram_size_) * data_datagram_size_),
       data_header_{{.stream_id = get_stream_id(config.stream)}},
       buffer_(kMaxBytesPerSend) {}
 
 std::size_t BatchEncoder::get_max_update_count() const noexcept {
   return get_max_datagram_count(data_datagram_size_) * updates_per_datagram_;
-}
-
-std::size_t BatchEncoder::get_max_entry_count() const noexcept {
-  return get_max_datagram_count(chunk_datagram_size_) * entries_per_datagram_;
 }
 
 void BatchEncoder::begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address) noexcept {
@@ -49,15 +47,28 @@ void BatchEncoder::append_bytes(std::span<const std::byte> bytes) noexcept {
 }
 
 DatagramBatch BatchEncoder::encode_chunks(const StreamPosition& position, std::span<const InstrumentState> entries,
-                                          const Range& ids) noexcept {
+                                          const Range& ids, std::uint64_t base_sequence,
+                                          std::uint64_t table_checksum) noexcept {
   size_ = 0;
   ChunkHeader chunk{
       {.type = MessageType::kSnapshotChunk, .stream_id = data_header_.header.stream_id, .epoch = position.epoch},
       position};
-  for (std::uint64_t first_id = ids.begin; first_id < ids.end; first_id += entries_per_datagram_) {
-    chunk.first_instrument_id = first_id;
-    append_bytes(std::as_bytes(std::span(&chunk, 1)));
-    append_bytes(std::as_bytes(entries.subspan(first_id, std::min(entries_per_datagram_, ids.end - first_id))));
+  chunk.base_sequence = base_sequence;
+  chunk.table_checksum = table_checksum;
+  const auto end_id = static_cast<std::uint32_t>(ids.end);
+  const std::size_t max_size = get_max_datagram_count(chunk_datagram_size_) * chunk_datagram_size_;
+  for (auto instrument_id = static_cast<std::uint32_t>(ids.begin); instrument_id < end_id && size_ < max_size;) {
+    const std::size_t chunk_offset = std::exchange(size_, size_ + sizeof(chunk));
+    chunk.first_instrument_id = instrument_id;
+    for (; instrument_id < end_id; ++instrument_id) {
+      if (instrument_id >= entries.size() || entries[instrument_id].sequence < base_sequence) continue;
+      if (size_ == chunk_offset + chunk_datagram_size_) break;
+      std::byte* const entry_bytes = buffer_.data() + size_;
+      append_bytes(std::as_bytes(entries.subspan(instrument_id, 1)));
+      std::memcpy(entry_bytes + ChunkHeader::kEntryIdOffset, &instrument_id, sizeof(instrument_id));
+    }
+    chunk.end_instrument_id = instrument_id;
+    std::memcpy(buffer_.data() + chunk_offset, &chunk, sizeof(chunk));
   }
   return finish(chunk_datagram_size_);
 }

@@ -29,14 +29,12 @@ class BatchEncoder {
   [[nodiscard]] bool is_full() const noexcept { return size_ == max_data_batch_size_; }
   [[nodiscard]] DatagramBatch finish_data() noexcept { return finish(data_datagram_size_); }
 
-  // `ids` has at most get_max_entry_count() ids, all below entries.size().
+  // Settles as many of `ids` as fit, from the first on, with the entries whose sequence is at least base_sequence.
   [[nodiscard]] DatagramBatch encode_chunks(const StreamPosition& position, std::span<const InstrumentState> entries,
-                                            const Range& ids) noexcept;
+                                            const Range& ids, std::uint64_t base_sequence = 0,
+                                            std::uint64_t table_checksum = 0) noexcept;
 
-  [[nodiscard]] std::size_t get_updates_per_datagram() const noexcept { return updates_per_datagram_; }
-  [[nodiscard]] std::size_t get_entries_per_datagram() const noexcept { return entries_per_datagram_; }
   [[nodiscard]] std::size_t get_max_update_count() const noexcept;
-  [[nodiscard]] std::size_t get_max_entry_count() const noexcept;
 
  private:
   void begin_datagram(std::uint64_t first_sequence, std::int64_t origin_time_ns) noexcept;
@@ -44,7 +42,6 @@ class BatchEncoder {
   [[nodiscard]] DatagramBatch finish(std::size_t datagram_size) noexcept;
 
   std::size_t updates_per_datagram_;
-  std::size_t entries_per_datagram_;
   std::size_t data_datagram_size_;
   std::size_t chunk_datagram_size_;
   std::size_t max_data_batch_size_;

@@ -4,13 +4,15 @@
 
 namespace furlong {
 
-FeedShadow::FeedShadow(const ClusterConfig& config)
-    : table_(config.max_instruments), retained_capacity_(config.retained_feed_updates) {
+FeedShadow::FeedShadow(const ClusterConfig& config, std::uint64_t first_sequence)
+    : table_(config.max_instruments),
+      first_sequence_(first_sequence),
+      retained_capacity_(config.retained_feed_updates) {
   retained_.reserve(retained_capacity_);  // Its pages stay untouched unless there is a gap.
 }
 
 void FeedShadow::start_session(std::uint64_t session_id) noexcept {
-  table_.reset(session_id);
+  table_.reset(session_id, first_sequence_);
   has_own_gap_ = false;
 }
 
@@ -63,9 +65,9 @@ void FeedShadow::copy_table(const SegmentWriter& writer) noexcept {
   if (!table_.copy_from(writer)) std::terminate();
 }
 
-void FeedShadow::install(SegmentWriter& writer, const Epoch& epoch, std::uint64_t first_sequence) noexcept {
+void FeedShadow::install(SegmentWriter& writer, const Epoch& epoch) noexcept {
   constexpr ClockBound kOwnClock{0, kMaxTimeNs, kMaxTimeNs};
-  table_.rebase(epoch, first_sequence);
+  table_.rebase(epoch, first_sequence_);
   writer.install(table_.get_position(), table_.get_entries(), kOwnClock, kOriginFlag);
 }
 

@@ -16,7 +16,7 @@ namespace furlong {
 // stream it follows has passed the missed part, the stream's table plus those updates make its state whole again.
 class FeedShadow {
  public:
-  explicit FeedShadow(const ClusterConfig& config);
+  FeedShadow(const ClusterConfig& config, std::uint64_t first_sequence);
 
   [[nodiscard]] FeedPosition get_feed_position() const noexcept { return table_.get_position().get_feed_position(); }
   [[nodiscard]] bool has_own_gap() const noexcept { return has_own_gap_; }
@@ -32,12 +32,13 @@ class FeedShadow {
   void restart_from(const SegmentWriter& writer) noexcept;
 
   // Installs this state as the start of `epoch`. It is not usable afterwards, until restart_from or start_session.
-  void install(SegmentWriter& writer, const Epoch& epoch, std::uint64_t first_sequence) noexcept;
+  void install(SegmentWriter& writer, const Epoch& epoch) noexcept;
 
  private:
   void copy_table(const SegmentWriter& writer) noexcept;
 
   StateTable table_;
+  std::uint64_t first_sequence_;
   bool has_own_gap_ = false;
   std::uint64_t retained_begin_ = 1;  // With an own gap: the first feed sequence after it.
   std::uint64_t retained_capacity_;

@@ -123,23 +123,28 @@ bool MessageDecoder::is_valid_data(std::span<const std::byte> datagram) const no
 }
 
 bool MessageDecoder::is_valid_chunk(std::span<const std::byte> datagram) const noexcept {
-  if (datagram.size() <= sizeof(ChunkHeader) ||
-      (datagram.size() - sizeof(ChunkHeader)) % sizeof(InstrumentState) != 0) {
+  if (datagram.size() < sizeof(ChunkHeader) || (datagram.size() - sizeof(ChunkHeader)) % sizeof(InstrumentState) != 0) {
     return false;
   }
   const auto chunk = read_unaligned<ChunkHeader>(datagram);
   const StreamPosition& position = chunk.position;
   if (position.epoch != chunk.header.epoch || !is_valid_sequence(position.next_sequence) ||
       !is_valid_time(position.origin_time_ns) || position.feed_gap.sequence >= position.next_sequence ||
-      position.instrument_count > config_.max_instruments || chunk.first_instrument_id >= config_.max_instruments ||
+      position.instrument_count > config_.max_instruments || get_chunk_range(datagram).is_empty() ||
       get_chunk_range(datagram).end > get_entry_range(position).end) {
     return false;
   }
-  for (std::size_t offset = sizeof(ChunkHeader); offset < datagram.size(); offset += sizeof(InstrumentState)) {
-    const auto entry = read_unaligned<InstrumentState>(datagram, offset);
-    if (entry.sequence >= position.next_sequence || entry.status > TradingStatus::kClosed) return false;
-  }
-  return true;
+  // Ids ascend, and without a base none is left out.
+  const std::uint64_t end_id = std::min<std::uint64_t>(chunk.end_instrument_id, position.instrument_count);
+  std::uint64_t next_id = chunk.first_instrument_id;
+  bool is_valid = true;
+  visit_entries(datagram, [&](std::uint32_t instrument_id, const InstrumentState& entry) {
+    is_valid = is_valid && (chunk.base_sequence == 0 ? instrument_id == next_id : instrument_id >= next_id) &&
+               instrument_id < end_id && entry.sequence < position.next_sequence &&
+               entry.status <= TradingStatus::kClosed;
+    next_id = instrument_id + std::uint64_t{1};
+  });
+  return is_valid && (chunk.base_sequence != 0 || next_id == end_id);
 }
 
 }  // namespace furlong

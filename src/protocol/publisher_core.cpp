@@ -21,7 +21,7 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
       decoder_(context.config, context.counters),
       receiver_(context, writer),
       policy_(context, receiver_, writer),
-      shadow_(context.config),
+      shadow_(context.config, options_.first_sequence),
       heartbeat_interval_ns_(std::min(context.config.max_age_ns / 8, kMillisecondNs)) {
   if (is_sole() && std::ranges::count_if(context.config.hosts, &HostConfig::is_recovery) > 1) {
     listening_end_ns_ = now_ns + context.config.takeover_timeout_ns;
@@ -161,7 +161,7 @@ void PublisherCore::start_epoch() noexcept {
   const std::uint64_t highest_counter = std::max(highest_epoch_.counter, receiver_.get_epoch().counter);
   const std::uint64_t counter = std::max(highest_counter + 1, options_.get_wall_time_ms());
   highest_epoch_ = {counter, derive_secret(~context_.random_seed, counter)};
-  shadow_.install(writer_, highest_epoch_, options_.first_sequence);
+  shadow_.install(writer_, highest_epoch_);
   context_.counters[Counter::kTakeovers].add();
   context_.counters[Counter::kEpochCounter].set(counter);
 }

@@ -19,7 +19,7 @@ Receiver::Receiver(const HostContext& context, SegmentWriter& writer)
       prober_(context, servers_),
       requester_(context, servers_),
       window_(context.config.get_reorder_window_size()),
-      assembler_(context.config.max_instruments),
+      assembler_(writer),
       relay_lease_(context),
       epoch_(writer.get_state().epoch) {
   if (context.get_host().is_relay) relay_.emplace(context);
@@ -156,8 +156,12 @@ void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
     if (get_chunk_range(message.bytes).end == get_entry_range(position).end) requester_.repeat_now();
     return;
   }
+  if (!assembler_.verify()) {
+    start_snapshot();
+    return;
+  }
   highest_sequence_ = std::max(highest_sequence_, position.next_sequence);
-  writer_.install(position, assembler_.get_entries().first(position.instrument_count), {}, kInLossFlag);
+  writer_.install(position, assembler_.get_entries(), {}, kInLossFlag);
   is_synchronized_ = true;
   is_clock_bound_changed_ = true;
   requester_.reset();

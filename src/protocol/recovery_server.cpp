@@ -97,15 +97,24 @@ void RecoveryServer::on_repair_request(std::uint32_t host_index, const RequestMe
 void RecoveryServer::on_snapshot_request(std::uint32_t host_index, const RequestMessage& request,
                                          std::int64_t now_ns) noexcept {
   const bool is_continuation = request.snapshot_sequence != 0;
+  // A snapshot that is not behind the host's own table can be sent as a difference.
+  const std::uint64_t minimum_sequence =
+      std::max(request.minimum_sequence, request.base.precedes(*head_) ? request.base.next_sequence : 0);
   SharedSnapshot* const snapshot =
-      is_continuation ? find_snapshot(request.snapshot_sequence) : provide_snapshot(request.minimum_sequence, now_ns);
+      is_continuation ? find_snapshot(request.snapshot_sequence) : provide_snapshot(minimum_sequence, now_ns);
   if (snapshot == nullptr) {
     reply(host_index, is_continuation ? StatusReason::kSnapshotUnavailable : StatusReason::kPending,
           request.snapshot_sequence);
     return;
   }
-  schedule(snapshot->scheduler, host_index, request, get_entry_range(snapshot->table.get_position()),
-           sizeof(InstrumentState), now_ns);
+  const StreamPosition& position = snapshot->table.get_position();
+  const std::uint64_t base_sequence = request.base.precedes(position) ? request.base.next_sequence : 0;
+  snapshot->base_sequences[host_index] = base_sequence;
+  if (base_sequence < snapshot->shared_base_sequence) {
+    snapshot->shared_base_sequence = base_sequence;
+    snapshot->scheduler.forget_multicasts();  // They left out entries that this host needs.
+  }
+  schedule(snapshot->scheduler, host_index, request, get_entry_range(position), sizeof(InstrumentState), now_ns);
 }
 
 void RecoveryServer::schedule(SendScheduler& scheduler, std::uint32_t host_index, const RequestMessage& request,
@@ -164,8 +173,10 @@ RecoveryServer::SharedSnapshot* RecoveryServer::provide_snapshot(std::uint64_t m
   }
   target->scheduler.clear();
   target->build_time_ns.reset();
+  target->shared_base_sequence = kMaxSequence;
   if (!target->table.copy_from(*view_) || target->table.get_position().epoch != served_epoch_) return nullptr;
   target->build_time_ns = now_ns;
+  target->checksum = compute_table_checksum(target->table.get_entries());
   context_.counters[Counter::kSnapshotsBuilt].add();
   return target;
 }
@@ -240,36 +251,40 @@ bool RecoveryServer::send_repair(std::int64_t now_ns) noexcept {
     });
     return true;
   }
-  job->range.end = sequence;
   const Counter counter =
       job->destination == SendScheduler::kRepairGroup ? Counter::kRepairMulticastBytes : Counter::kRepairUnicastBytes;
-  return send_job(repairs_, *job, encoder_.finish_data(), encoder_.get_updates_per_datagram(), counter, now_ns);
+  return send_job(repairs_, *job, encoder_.finish_data(), counter, now_ns);
 }
 
 bool RecoveryServer::send_chunks(SharedSnapshot& snapshot, std::int64_t now_ns) noexcept {
-  const std::optional<SendScheduler::Job> job =
-      find_job(snapshot.scheduler, kMaxSequence, encoder_.get_max_entry_count(), now_ns);
+  const std::optional<SendScheduler::Job> job = find_job(snapshot.scheduler, kMaxSequence, kMaxSequence, now_ns);
   if (!job) return false;
-  const DatagramBatch batch =
-      encoder_.encode_chunks(snapshot.table.get_position(), snapshot.table.get_wire_entries(), job->range);
-  return send_job(snapshot.scheduler, *job, batch, encoder_.get_entries_per_datagram(), Counter::kSnapshotBytes,
-                  now_ns);
+  const std::uint64_t base_sequence = job->destination == SendScheduler::kRepairGroup
+                                          ? snapshot.shared_base_sequence
+                                          : snapshot.base_sequences[job->destination];
+  const DatagramBatch batch = encoder_.encode_chunks(snapshot.table.get_position(), snapshot.table.get_entries(),
+                                                     job->range, base_sequence, snapshot.checksum);
+  return send_job(snapshot.scheduler, *job, batch, Counter::kSnapshotBytes, now_ns);
 }
 
 bool RecoveryServer::send_job(SendScheduler& scheduler, SendScheduler::Job job, const DatagramBatch& batch,
-                              std::size_t items_per_datagram, Counter counter, std::int64_t now_ns) noexcept {
+                              Counter counter, std::int64_t now_ns) noexcept {
   const ClusterConfig& config = context_.config;
   const bool is_multicast = job.destination == SendScheduler::kRepairGroup;
   const std::size_t size =
       context_.transport.send(is_multicast ? config.get_endpoint(config.repair_group, Port::kRepair)
                                            : context_.get_endpoint(job.destination, Port::kWriter),
                               batch);
-  if (size < batch.bytes.size()) job.range.end = job.range.begin + size / batch.datagram_size * items_per_datagram;
+  if (size == 0) return false;
+  const auto last_datagram = batch.bytes.first(size).subspan((size - 1) / batch.datagram_size * batch.datagram_size);
+  job.range.end =
+      (counter == Counter::kSnapshotBytes ? get_chunk_range(last_datagram) : DataMessage(last_datagram).get_range())
+          .end;
   scheduler.complete(job, now_ns);
   context_.counters[counter].add(size);
   if (total_budget_.charge(size, now_ns)) context_.counters[Counter::kBudgetExhaustions].add();
   if (!is_multicast) charge_host(job.destination, size, now_ns);
-  return size != 0;
+  return true;
 }
 
 void RecoveryServer::charge_host(std::uint32_t host_index, std::uint64_t size, std::int64_t now_ns) noexcept {

@@ -34,6 +34,10 @@ class RecoveryServer {
     StateTable table;
     SendScheduler scheduler;
     std::optional<std::int64_t> build_time_ns;  // Empty if the table is not valid.
+    std::uint64_t checksum = 0;
+    // Which entries a host needs: by host index, and the lowest of all, for multicast.
+    std::array<std::uint64_t, ClusterConfig::kMaxHostCount> base_sequences{};
+    std::uint64_t shared_base_sequence = kMaxSequence;
 
     [[nodiscard]] std::uint64_t get_sequence() const noexcept { return table.get_position().next_sequence; }
   };
@@ -55,8 +59,8 @@ class RecoveryServer {
                                                            std::uint64_t max_size, std::int64_t now_ns) noexcept;
   bool send_repair(std::int64_t now_ns) noexcept;
   bool send_chunks(SharedSnapshot& snapshot, std::int64_t now_ns) noexcept;
-  bool send_job(SendScheduler& scheduler, SendScheduler::Job job, const DatagramBatch& batch,
-                std::size_t items_per_datagram, Counter counter, std::int64_t now_ns) noexcept;
+  bool send_job(SendScheduler& scheduler, SendScheduler::Job job, const DatagramBatch& batch, Counter counter,
+                std::int64_t now_ns) noexcept;
   void charge_host(std::uint32_t host_index, std::uint64_t size, std::int64_t now_ns) noexcept;
 
   HostContext context_;

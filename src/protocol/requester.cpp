@@ -106,6 +106,7 @@ void Requester::poll_snapshot(const Epoch& epoch, SnapshotAssembler& assembler, 
 
   RequestMessage request{.header = {.type = MessageType::kSnapshotRequest, .epoch = epoch},
                          .minimum_sequence = minimum_sequence,
+                         .base = assembler.get_base(),
                          .attempt = attempt_};
   Range range{0, context_.config.max_instruments};
   if (const std::optional<StreamPosition>& position = assembler.get_position()) {

@@ -32,6 +32,7 @@ class SendScheduler {
   SendScheduler(std::size_t host_count, bool can_multicast);
 
   void clear() noexcept;
+  void forget_multicasts() noexcept { multicasts_ = {}; }
   void add_request(const Request& request, std::int64_t now_ns) noexcept;
 
   // The next items below available_end, for the group or else for the next host in turn that is_allowed(host_index).

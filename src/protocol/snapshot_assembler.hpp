@@ -4,22 +4,35 @@
 
 #include "core/huge_page_allocator.hpp"
 #include "protocol/wire.hpp"
+#include "segment/segment_writer.hpp"
 
 namespace furlong {
 
-// Collects the chunks of one snapshot: the first acceptable one that it sees, whoever asked for it.
+// Collects the chunks of one snapshot: the first acceptable one that it sees, whoever asked for it. Entries that the
+// chunks leave out come from the table in `writer`, which does not change meanwhile.
 class SnapshotAssembler {
  public:
-  explicit SnapshotAssembler(std::uint32_t max_instruments) { entries_.reserve(max_instruments); }
+  explicit SnapshotAssembler(const SegmentWriter& writer) : writer_(writer) {
+    entries_.reserve(writer.get_geometry().max_instruments);
+  }
+
+  [[nodiscard]] TableVersion get_base() const noexcept {
+    if (!writer_.has_table() || is_base_refuted_) return {};
+    return {get_lineage(writer_.get_state()), writer_.get_state().next_sequence};
+  }
 
   void reset() noexcept {
     position_.reset();
     received_.clear();
+    expected_checksum_.reset();
   }
 
   // `chunk` is of the followed epoch. False if it added nothing.
   bool add_chunk(const Message& chunk, std::uint64_t minimum_sequence) noexcept {
-    const StreamPosition position = chunk.read<ChunkHeader>().position;
+    const auto header = chunk.read<ChunkHeader>();
+    const StreamPosition& position = header.position;
+    const bool is_delta = header.base_sequence != 0;
+    if (is_delta && (get_base().next_sequence < header.base_sequence || !get_base().precedes(position))) return false;
     if (!position_) {
       if (position.next_sequence < minimum_sequence) return false;
       position_ = position;
@@ -31,11 +44,24 @@ class SnapshotAssembler {
         received_.contains(range)) {
       return false;
     }
-    std::memcpy(&entries_[range.begin], chunk.bytes.data() + sizeof(ChunkHeader),
-                chunk.bytes.size() - sizeof(ChunkHeader));
+    for (auto instrument_id = static_cast<std::uint32_t>(range.begin); is_delta && instrument_id < range.end;
+         ++instrument_id) {
+      const bool is_known = instrument_id < writer_.get_state().instrument_count;
+      entries_[instrument_id] = is_known ? writer_.get_entry(instrument_id) : InstrumentState{};
+    }
+    visit_entries(chunk.bytes,
+                  [&](std::uint32_t instrument_id, const InstrumentState& entry) { entries_[instrument_id] = entry; });
+    if (is_delta) expected_checksum_ = header.table_checksum;
     received_.add(range);
     server_index_ = chunk.host_index;
     return true;
+  }
+
+  // For a complete snapshot. False if the host's table was not what its lineage claims, as when a feed reuses a session
+  // id. The next snapshot is then a full one.
+  [[nodiscard]] bool verify() noexcept {
+    is_base_refuted_ = expected_checksum_ && compute_table_checksum(get_entries()) != expected_checksum_;
+    return !is_base_refuted_;
   }
 
   // Empty before the first chunk.
@@ -45,11 +71,16 @@ class SnapshotAssembler {
   }
   [[nodiscard]] const RangeSet& get_received() const noexcept { return received_; }
   [[nodiscard]] std::uint32_t get_server_index() const noexcept { return server_index_; }
-  [[nodiscard]] std::span<const InstrumentState> get_entries() const noexcept { return entries_; }
+  [[nodiscard]] std::span<const InstrumentState> get_entries() const noexcept {
+    return std::span(entries_).first(position_ ? position_->instrument_count : 0);
+  }
 
  private:
+  const SegmentWriter& writer_;
   std::optional<StreamPosition> position_;
   HugePageVector<InstrumentState> entries_;
+  std::optional<std::uint64_t> expected_checksum_;  // Set if any entry came from the host's own table.
+  bool is_base_refuted_ = false;
   RangeSet received_{4096};
   std::uint32_t server_index_ = 0;
 };

@@ -2,9 +2,10 @@
 
 namespace furlong {
 
-void StateTable::reset(std::uint64_t feed_session_id) noexcept {
-  state_ = {{.feed_session_id = feed_session_id}};
-  entries_.front() = {};
+void StateTable::reset(std::uint64_t feed_session_id, std::uint64_t first_sequence) noexcept {
+  state_ = {{.next_sequence = first_sequence,
+             .feed_session_id = feed_session_id,
+             .feed_sequence_offset = 1 - first_sequence}};
 }
 
 bool StateTable::copy_from(const SegmentView& view) noexcept {
@@ -16,7 +17,6 @@ bool StateTable::copy_from(const SegmentView& view) noexcept {
 
 bool StateTable::begin(const StreamState& checkpoint) noexcept {
   state_ = checkpoint;
-  entries_.front() = {};
   return true;
 }
 
@@ -52,14 +52,15 @@ void StateTable::apply(std::span<const Update> updates) noexcept {
 }
 
 void StateTable::rebase(const Epoch& epoch, std::uint64_t first_sequence) noexcept {
+  state_.epoch = epoch;
+  state_.origin_time_ns = kNoTimeNs;  // The content has no known age until the feed speaks again.
+  if (state_.feed_gap.has_occurred == 0) return;
   for (InstrumentState& entry : std::span(entries_).first(state_.instrument_count)) {
     entry.valid_fields = detail::get_valid_fields(entry, state_.feed_gap);
     entry.sequence = 0;
   }
   state_.feed_sequence_offset = state_.get_feed_position().next_sequence - first_sequence;
-  state_.epoch = epoch;
   state_.next_sequence = first_sequence;
-  state_.origin_time_ns = kNoTimeNs;  // The content has no known age until the feed speaks again.
   state_.feed_gap.sequence = 0;
 }
 

@@ -16,18 +16,15 @@ class StateTable {
   [[nodiscard]] std::span<const InstrumentState> get_entries() const noexcept {
     return std::span(entries_).first(state_.instrument_count);
   }
-  // With one undefined entry if the table is empty.
-  [[nodiscard]] std::span<const InstrumentState> get_wire_entries() const noexcept {
-    return std::span(entries_).first(std::max<std::uint64_t>(state_.instrument_count, 1));
-  }
 
   // The start of a feed session.
-  void reset(std::uint64_t feed_session_id) noexcept;
+  void reset(std::uint64_t feed_session_id, std::uint64_t first_sequence = 1) noexcept;
   // False if the segment has no table or the copy raced with its writer. The content is then garbage.
   [[nodiscard]] bool copy_from(const SegmentView& view) noexcept;
   // Gives `updates` the next sequences.
   void apply(std::span<const Update> updates) noexcept;
-  // Keeps the content and the feed position, as the state before the first update of `epoch`.
+  // Keeps the content and the feed position, as the state before the first update of `epoch`. The numbering continues,
+  // and with it the lineage, unless the session has had a feed gap; it then restarts at first_sequence.
   void rebase(const Epoch& epoch, std::uint64_t first_sequence) noexcept;
 
  private:

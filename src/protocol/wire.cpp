@@ -17,6 +17,15 @@ void write_checksum(std::span<std::byte> datagram) noexcept {
   std::memcpy(datagram.data() + offsetof(WireHeader, checksum), &checksum, sizeof(checksum));
 }
 
+std::uint64_t compute_table_checksum(std::span<const InstrumentState> entries) noexcept {
+  return XXH3_64bits(entries.data(), entries.size_bytes());
+}
+
+std::uint64_t get_lineage(const StreamPosition& position) noexcept {
+  return position.feed_gap.has_occurred != 0 ? ~derive_secret(position.epoch.incarnation, position.epoch.counter)
+                                             : derive_secret(position.feed_session_id, position.feed_sequence_offset);
+}
+
 std::uint64_t derive_secret(std::uint64_t seed, std::uint64_t index) noexcept {
   const std::array<std::uint64_t, 3> input{seed, index, ~seed};
   return XXH3_64bits(input.data(), sizeof(input));

@@ -49,13 +49,37 @@ struct DataHeader {
   std::uint32_t reserved = 0;
 };
 
-// kSnapshotChunk. At least one InstrumentState follows, so an empty table is sent as one undefined entry.
+// kSnapshotChunk. It settles the ids [first_instrument_id, end_instrument_id). Of those, the entries whose sequence is
+// at least base_sequence follow, each with its id in its last four reserved bytes. A host has the others already if its
+// own table is of the same lineage and has reached base_sequence.
 struct ChunkHeader {
+  static constexpr std::size_t kEntryIdOffset = offsetof(InstrumentState, quote) - sizeof(std::uint32_t);
+
   WireHeader header;
   StreamPosition position;
-  std::uint64_t first_instrument_id = 0;
+  std::uint32_t first_instrument_id = 0;
+  std::uint32_t end_instrument_id = 0;
+  std::uint64_t base_sequence = 0;
+  std::uint64_t table_checksum = 0;  // Of all entries, for a host that combines the chunks with its own table.
 };
 
+[[nodiscard]] std::uint64_t compute_table_checksum(std::span<const InstrumentState> entries) noexcept;
+
+// Tables of one lineage are states of one sequence of updates, numbered alike. That holds within an epoch, and across
+// epochs until the feed session's first gap.
+[[nodiscard]] std::uint64_t get_lineage(const StreamPosition& position) noexcept;
+
+// The table that a host already has.
+struct TableVersion {
+  std::uint64_t lineage = 0;
+  std::uint64_t next_sequence = 0;  // 0 if it has none.
+
+  [[nodiscard]] bool precedes(const StreamPosition& position) const noexcept {
+    return lineage == get_lineage(position) && next_sequence <= position.next_sequence;
+  }
+};
+
+// The ids that a snapshot's chunks settle. An empty table has one, so that it has a chunk.
 [[nodiscard]] inline Range get_entry_range(const StreamPosition& position) noexcept {
   return {0, std::max<std::uint64_t>(position.instrument_count, 1)};
 }
@@ -103,18 +127,19 @@ struct StatusMessage {
 
 // kRepairRequest names sequences, and kSnapshotRequest instrument ids.
 struct RequestMessage {
-  static constexpr std::uint32_t kMaxRangeCount = 30;
+  static constexpr std::uint32_t kMaxRangeCount = 29;
 
   WireHeader header;
   std::uint64_t cookie = 0;
   std::uint64_t snapshot_sequence = 0;  // The next_sequence of the snapshot being assembled, or 0 for any snapshot...
   std::uint64_t minimum_sequence = 0;   // ...whose next_sequence is at least this.
+  TableVersion base;                    // For a snapshot.
   std::uint32_t attempt = 0;            // 0 unless an earlier request for these ranges timed out.
   std::uint32_t range_count = 0;
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
-static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 56 && sizeof(ChunkHeader) == 112);
+static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 56 && sizeof(ChunkHeader) == 128);
 static_assert(sizeof(ProbeMessage) == 144 && sizeof(StatusMessage) == 144 && sizeof(RequestMessage) == 544);
 
 // `datagram` has at least a WireHeader.
@@ -175,8 +200,18 @@ class DataMessage {
 };
 
 [[nodiscard]] inline Range get_chunk_range(std::span<const std::byte> bytes) noexcept {
-  const std::uint64_t begin = read_unaligned<ChunkHeader>(bytes).first_instrument_id;
-  return {begin, begin + (bytes.size() - sizeof(ChunkHeader)) / sizeof(InstrumentState)};
+  const auto chunk = read_unaligned<ChunkHeader>(bytes);
+  return {chunk.first_instrument_id, chunk.end_instrument_id};
+}
+
+// Calls on_entry(instrument_id, entry) for each entry of a chunk.
+template <typename OnEntry>
+void visit_entries(std::span<const std::byte> bytes, OnEntry&& on_entry) noexcept {
+  for (std::size_t offset = sizeof(ChunkHeader); offset < bytes.size(); offset += sizeof(InstrumentState)) {
+    auto entry = read_unaligned<InstrumentState>(bytes, offset);
+    entry.reserved = {};
+    on_entry(read_unaligned<std::uint32_t>(bytes, offset + ChunkHeader::kEntryIdOffset), entry);
+  }
 }
 
 }  // namespace furlong

@@ -76,12 +76,14 @@ class DatagramBuilder {
   void append_chunk() {
     StreamPosition position{header_.epoch, read_sequence(), read_time_ns(), 1};
     position.instrument_count = input_.read_below(kFuzzMaxInstruments / 2);
-    const std::uint64_t end = get_entry_range(position).end;
-    const std::uint64_t begin = input_.read_one_in(2) ? input_.read_below(end) : 0;
-    append_value(bytes_, ChunkHeader{header_, position, begin});
-    for (std::uint64_t index = begin; index < std::min(end, begin + 4); ++index) {
+    const std::uint64_t count = get_entry_range(position).end;
+    const auto begin = static_cast<std::uint32_t>(input_.read_one_in(2) ? input_.read_below(count) : 0);
+    const auto end = static_cast<std::uint32_t>(std::min<std::uint64_t>(count, begin + 4));
+    append_value(bytes_, ChunkHeader{header_, position, begin, end, input_.read_one_in(4) ? read_sequence() : 0});
+    for (std::uint32_t index = begin; index < std::min<std::uint64_t>(end, position.instrument_count); ++index) {
       append_value(bytes_, InstrumentState{.valid_fields = 31,
                                            .is_defined = 1,
+                                           .reserved = {0, static_cast<std::uint8_t>(index)},
                                            .symbol = {{static_cast<char>('A' + input_.read_below(8))}}});
     }
   }

@@ -11,7 +11,7 @@ namespace {
 
 struct Source {
   StreamPosition position;
-  std::vector<InstrumentState> entries;  // With one undefined entry for an empty table.
+  std::vector<InstrumentState> entries;
 };
 
 // States of one feed at up to four points, in one or more epochs.
@@ -25,7 +25,7 @@ std::vector<Source> read_sources(FuzzInput& input) {
     for (std::uint32_t count = input.read_below(24); count != 0; --count) {
       table.apply(std::array{input.read_update(kFuzzMaxInstruments)});
     }
-    const std::span entries = table.get_wire_entries();
+    const std::span entries = table.get_entries();
     source = {table.get_position(), {entries.begin(), entries.end()}};
   }
   return sources;
@@ -58,9 +58,12 @@ bool run_snapshot_input(FuzzInput input) {
   bool is_patched = false;  // With a right checksum, so the content can be anything, but nothing may crash.
   while (!input.is_exhausted()) {
     const Source& source = sources[input.read_below(sources.size())];
-    const std::uint64_t begin = input.read_below(source.entries.size());
-    const Range ids{begin, begin + 1 + input.read_below(source.entries.size() - begin)};
-    const DatagramBatch batch = encoder.encode_chunks(source.position, source.entries, ids);
+    const std::uint64_t end = get_entry_range(source.position).end;
+    const std::uint64_t begin = input.read_below(end);
+    const Range ids{begin, begin + 1 + input.read_below(end - begin)};
+    const std::uint64_t base_sequence = input.read_one_in(3) ? input.read_below(source.position.next_sequence) : 0;
+    const DatagramBatch batch = encoder.encode_chunks(source.position, source.entries, ids, base_sequence,
+                                                      compute_table_checksum(source.entries));
     std::vector<std::byte> bytes(batch.bytes.begin(), batch.bytes.end());
     while (input.read_one_in(32)) {
       const std::span datagram = std::span(bytes).first(std::min(batch.datagram_size, bytes.size()));

@@ -18,6 +18,7 @@ TEST_F(Failover, LateDatagramsOfTheOldEpochAreDropped) {
   world_.network.impair(
       {.end_ns = world_.now_ns + 20 * kMillisecondNs, .source_mask = 1U << kPrimary, .delay_ns = 150 * kMillisecondNs});
   world_.run_for(20 * kMillisecondNs);
+  world_.feed.start_session();
   world_.hosts[kPrimary]->crash_writer(world_.now_ns);
   world_.hosts[kPrimary]->crash_server(world_.now_ns + 100 * kMillisecondNs);
   EXPECT_LT(wait_until_settled(get_successor(first_epoch_)), 100 * kMillisecondNs);
@@ -100,6 +101,46 @@ TEST_F(Failover, HandoverNeedsNoTimeout) {
   primary.get_publisher()->request_handover(primary.get_local_time_ns(world_.now_ns));
   EXPECT_LT(wait_until_settled(get_successor(first_epoch_)), 15 * kMillisecondNs);
   EXPECT_FALSE(primary.get_publisher()->is_active());
+}
+
+TEST(DeltaSnapshot, TableThatIsNotWhatItsLineageClaimsIsRefused) {
+  // Two feeds with one session id: the host has the first one's trade, and the snapshot is of the second.
+  const ClusterConfig config{.stream = "simulation", .max_instruments = 8};
+  const auto make_table = [&](std::uint64_t trade_size) {
+    StateTable table(config.max_instruments);
+    table.reset(1);
+    table.apply(std::array{make_definition(0, 0, {{'A'}}), make_trade(0, 0, {1, trade_size})});
+    return table;
+  };
+  const SegmentGeometry geometry{.max_instruments = config.max_instruments, .ring_slots = 16, .max_age_ns = 1};
+  SegmentMemory memory(get_segment_size(geometry) / sizeof(Page) + 1);
+  initialize_segment(std::as_writable_bytes(std::span(memory)), geometry);
+  SegmentWriter writer(std::as_writable_bytes(std::span(memory)));
+  writer.install(make_table(100).get_position(), make_table(100).get_entries(), {}, 0);
+
+  BatchEncoder encoder(config);
+  SnapshotAssembler assembler(writer);
+  for (const std::uint64_t trade_size : {100, 200}) {
+    const StateTable table = make_table(trade_size);
+    const DatagramBatch chunk =
+        encoder.encode_chunks(table.get_position(), table.get_entries(), {0, 1}, assembler.get_base().next_sequence,
+                              compute_table_checksum(table.get_entries()));
+    ASSERT_EQ(chunk.bytes.size(), sizeof(ChunkHeader));
+    assembler.reset();
+    ASSERT_TRUE(assembler.add_chunk({.bytes = chunk.bytes}, 0) && assembler.is_complete());
+    EXPECT_EQ(assembler.verify(), trade_size == 100);
+  }
+  EXPECT_EQ(assembler.get_base().next_sequence, 0U);
+}
+
+TEST_F(Failover, HostsGetOnlyTheEntriesThatChanged) {
+  const std::uint64_t sent_size = get_total(Counter::kSnapshotBytes);
+  Host& primary = *world_.hosts[kPrimary];
+  primary.get_publisher()->request_handover(primary.get_local_time_ns(world_.now_ns));
+  wait_until_settled(get_successor(first_epoch_));
+  EXPECT_GT(world_.find_settled_epoch(), first_epoch_);
+  EXPECT_LT(get_total(Counter::kSnapshotBytes) - sent_size,
+            world_.config.max_instruments * sizeof(InstrumentState) / 2);
 }
 
 }  // namespace
