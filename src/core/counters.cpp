@@ -75,6 +75,8 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
      kRecovery},
     {kFeedLineADatagrams, "feed_line_a_datagrams", "Valid upstream datagrams on line A", kTotal, kPublisher},
     {kFeedLineBDatagrams, "feed_line_b_datagrams", "Valid upstream datagrams on line B", kTotal, kPublisher},
+    {kSnapshotsRefused, "snapshots_refused", "Partial snapshots that did not fit the host's own table", kTotal,
+     kWriters},
 });
 static_assert(kDescriptions.size() <= Counters::kCapacity);
 

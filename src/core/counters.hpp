@@ -75,6 +75,7 @@ enum class Counter : std::uint8_t {
   // Publisher with a live feed
   kFeedLineADatagrams,
   kFeedLineBDatagrams,
+  kSnapshotsRefused,
 };
 
 struct CounterDescription {

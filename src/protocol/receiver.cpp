@@ -157,6 +157,7 @@ void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
     return;
   }
   if (!assembler_.verify()) {
+    context_.counters[Counter::kSnapshotsRefused].add();
     start_snapshot();
     return;
   }

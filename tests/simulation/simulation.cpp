@@ -109,6 +109,10 @@ void run_faults(World& world, Outcome& outcome) {
   world.feed.stop_defining();
   world.run_for(kRefreshCycleNs);
   for (const auto& reader : world.readers) reader->check_all_states(true);
+  // The fallback to a full snapshot would otherwise hide a wrong difference.
+  for (const auto& host : world.hosts) {
+    if (host->get_counters()[Counter::kSnapshotsRefused].get() != 0) throw std::runtime_error("a snapshot was refused");
+  }
 }
 
 }  // namespace
