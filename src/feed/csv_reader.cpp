@@ -7,6 +7,7 @@
 #include "feed/csv_file.hpp"
 #include "feed/csv_rows.hpp"
 #include "feed/decimal.hpp"
+#include "feed/escaped_literal.hpp"
 #include "feed/symbol_index.hpp"
 
 namespace furlong {
@@ -24,7 +25,7 @@ bool is_name(std::string_view text, std::string_view name) {
 }
 
 std::string quote_text(std::string_view text) {
-  return fmt::format("{:?}{}", text.substr(0, kMaxQuotedSize), text.size() > kMaxQuotedSize ? "..." : "");
+  return format_escaped_literal(text.substr(0, kMaxQuotedSize)) + (text.size() > kMaxQuotedSize ? "..." : "");
 }
 
 class CsvTrace final : public BufferedTrace {

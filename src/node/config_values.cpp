@@ -7,6 +7,7 @@
 #include <cmath>
 #include <utility>
 
+#include "feed/escaped_literal.hpp"
 #include "furlong/clock.hpp"
 
 namespace furlong {
@@ -42,7 +43,7 @@ std::string format_duration(std::int64_t duration_ns) {
 }
 
 std::string escape_text(std::string_view text) {
-  const std::string quoted = fmt::format("{:?}", text);
+  const std::string quoted = format_escaped_literal(text);
   return quoted.substr(1, quoted.size() - 2);
 }
 
