@@ -79,7 +79,7 @@ class RandomHistory {
     if (random_() % 8 != 0) host_.get_writer().commit();
   }
 
-  // Any mix of a restart, a wiped segment, lost updates and a failover that loses updates and renumbers the ids.
+  // Any mix of a restart, a wiped segment, lost updates and a failover that loses updates and may renumber the ids.
   void recover_host() {
     if (random_() % 2 == 0) {
       host_.restart_writer();
@@ -95,6 +95,11 @@ class RandomHistory {
       return;
     }
     const std::uint64_t sequence = epoch.get_last_sequence() - std::min(epoch.get_last_sequence(), random_() % 8);
+    if (random_() % 2 == 0) {
+      host_.get_model().continue_in_new_epoch(sequence);
+      host_.install_current_state();
+      return;
+    }
     std::vector<InstrumentState> table = epoch.get_table(sequence);
     std::shuffle(table.begin(), table.end(), random_);
     host_.begin_epoch(table, epoch.has_had_feed_gap(sequence));

@@ -82,6 +82,13 @@ void install_swapped_ids(TestHost& host) {
   host.publish(make_distinct_trade(1, 112));
 }
 
+// The new epoch gives the last sequence of the old one other content, so an entry's version repeats.
+void continue_numbering(TestHost& host) {
+  host.get_model().continue_in_new_epoch(host.get_epoch().get_last_sequence() - 1);
+  host.install_current_state();
+  host.publish(make_distinct_trade(1, 115));
+}
+
 void restart_in_new_epoch(TestHost& host) {
   host.restart_writer();
   install_swapped_ids(host);
@@ -102,6 +109,7 @@ std::vector<Race> list_races() {
       {"ids_swapped_while_live", {}, 16, define_two, nullptr, swap_ids_in_feed_gap},
       {"same_epoch_installed", {}, 16, nullptr, define_two, install_later_state},
       {"new_epoch_installed", {}, 16, nullptr, define_two, install_swapped_ids},
+      {"numbering_continued", {}, 16, nullptr, define_two, continue_numbering},
       {"writer_restarted_while_lapped", {}, 16, define_two, publish_batches<20>, restart_in_new_epoch},
       {"writer_restarted_while_live", {}, 16, define_two, publish_two, restart_in_new_epoch},
   };

@@ -34,6 +34,16 @@ class EpochModel {
     }
   }
 
+  // Continues the content and the numbering of `predecessor` after `sequence`, and forgets its later updates.
+  EpochModel(Epoch epoch, EpochModel predecessor, std::uint64_t sequence) : EpochModel(std::move(predecessor)) {
+    epoch_ = epoch;
+    events_.resize(sequence + 1);
+    newest_time_ns_ = events_.back().origin_time_ns;
+    for (auto& history : histories_) {
+      std::erase_if(history, [&](const Version& version) { return version.sequence > sequence; });
+    }
+  }
+
   void publish(const Update& update, std::int64_t origin_time_ns) {
     const std::uint64_t sequence = events_.size();
     Event event{update, origin_time_ns, events_.back().next_feed_sequence + 1, events_.back().last_feed_gap};
@@ -141,8 +151,10 @@ class StreamModel {
  public:
   EpochModel& begin_epoch(std::int64_t start_time_ns, std::vector<InstrumentState> initial_states = {},
                           bool inherits_feed_gap = false) {
-    const Epoch epoch{epochs_.size() + 1, ~std::uint64_t{epochs_.size()}};
-    return epochs_.emplace_back(epoch, std::move(initial_states), inherits_feed_gap, start_time_ns);
+    return epochs_.emplace_back(get_next_epoch(), std::move(initial_states), inherits_feed_gap, start_time_ns);
+  }
+  void continue_in_new_epoch(std::uint64_t sequence) {
+    epochs_.emplace_back(get_next_epoch(), epochs_.back(), sequence);
   }
 
   [[nodiscard]] EpochModel& get_current() { return epochs_.back(); }
@@ -153,6 +165,8 @@ class StreamModel {
   }
 
  private:
+  [[nodiscard]] Epoch get_next_epoch() const { return {epochs_.size() + 1, ~std::uint64_t{epochs_.size()}}; }
+
   std::deque<EpochModel> epochs_;
 };
 
