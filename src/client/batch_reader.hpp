@@ -15,17 +15,18 @@ class BatchReader {
 
   void start(const SegmentView& view, const StreamState& state, std::int64_t max_age_ns) noexcept;
 
-  // Fills batch.updates. A result says why the batch ended at a gap. After kFeedGap, whose record is consumed and
-  // described in batch.gap, reading can continue; after any other cause the caller needs a snapshot.
-  [[nodiscard]] std::optional<GapCause> read(detail::PollBatch& batch) noexcept;
+  // Fills batch.updates with at most max_count updates, and often fewer than are available. A result says why the batch
+  // ended at a gap. After kFeedGap, whose record is consumed and described in batch.gap, reading can continue; after
+  // any other cause the caller needs a snapshot.
+  [[nodiscard]] std::optional<GapCause> read(detail::PollBatch& batch, std::uint64_t max_count) noexcept;
 
   // After the last record that read() consumed.
   [[nodiscard]] const StreamState& get_state() const noexcept { return state_; }
   [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept { return get_deadline(state_.origin_time_ns); }
 
-  // Whether the last read() left committed records.
-  [[nodiscard]] bool has_backlog() const noexcept { return state_.ring_position < cursor_; }
-  [[nodiscard]] bool has_new_records() const noexcept { return state_.ring_position < view_.load_cursor(); }
+  // False if the last read() stopped at a slot that was not written yet.
+  [[nodiscard]] bool may_have_backlog() const noexcept { return last_slot_count_ != 0; }
+  [[nodiscard]] bool has_new_records() const noexcept { return view_.is_reached(state_.ring_position); }
 
   struct Lag {
     std::uint64_t record_count = 0;
@@ -39,14 +40,19 @@ class BatchReader {
     return static_cast<std::int64_t>(static_cast<std::uint64_t>(origin_time_ns) + deadline_offset_ns_);
   }
   void update_deadline_offset() noexcept;
-  [[nodiscard]] std::uint64_t skip_unsubscribed(std::uint64_t position, std::uint64_t end) const noexcept;
+  [[nodiscard]] std::uint64_t choose_slot_count() const noexcept;
+  [[nodiscard]] std::optional<GapCause> read_indexed(detail::PollBatch& batch, std::uint64_t max_count) noexcept;
+  template <typename OnMatch>
+  [[nodiscard]] std::uint64_t scan_index(OnMatch on_match) const noexcept;
+  template <typename GetPosition>
+  [[nodiscard]] std::optional<GapCause> read_slots(std::uint64_t count, GetPosition get_position,
+                                                   detail::PollBatch& batch) noexcept;
   [[nodiscard]] std::optional<GapCause> consume_special(const Record& record, detail::PollBatch& batch) noexcept;
-  void enqueue(const Record& record, detail::PollBatch& batch) noexcept;
 
   InstrumentTable& table_;
   SegmentView view_;
   StreamState state_;
-  std::uint64_t cursor_ = 0;
+  std::uint64_t last_slot_count_ = 0;
   std::int64_t max_age_ns_ = 0;
   std::uint64_t deadline_offset_ns_ = 0;
   bool can_be_fresh_ = false;

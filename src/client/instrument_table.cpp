@@ -15,6 +15,11 @@ std::uint64_t hash_symbol(const Symbol& symbol) noexcept {
   return hash;
 }
 
+void set_bit(std::vector<std::uint64_t>& words, std::uint32_t index, bool value) noexcept {
+  const std::uint64_t bit = std::uint64_t{1} << (index % 64);
+  words[index / 64] = value ? words[index / 64] | bit : words[index / 64] & ~bit;
+}
+
 }  // namespace
 
 InstrumentTable::InstrumentTable(const std::vector<std::string>& symbols) : is_filtered_(!symbols.empty()) {
@@ -31,6 +36,10 @@ void InstrumentTable::reserve_ids(std::uint32_t max_instruments) {
   if (!is_filtered_ && max_instruments > instruments_.capacity()) reserve_handles(max_instruments);
   unbind_all();
   handles_.resize(max_instruments, kNone);
+  if (!is_filtered_) return;
+  needed_keys_.assign((max_instruments + 1) / 64 + 1, 0);
+  set_bit(needed_keys_, 0, true);
+  set_bit(needed_keys_, max_instruments + 1, true);
 }
 
 void InstrumentTable::reserve_handles(std::size_t capacity) {
@@ -70,15 +79,20 @@ std::uint32_t InstrumentTable::resolve_symbol(const Symbol& symbol) noexcept {
   return handle != kNone || is_filtered_ ? handle : add_handle(symbol);
 }
 
-void InstrumentTable::bind(std::uint32_t handle, std::uint32_t instrument_id) noexcept {
-  if (ids_[handle] != kNone) handles_[ids_[handle]] = kNone;
-  ids_[handle] = instrument_id;
+void InstrumentTable::set_handle(std::uint32_t instrument_id, std::uint32_t handle) noexcept {
   handles_[instrument_id] = handle;
+  if (is_filtered_) set_bit(needed_keys_, instrument_id + 1, handle != kNone);
+}
+
+void InstrumentTable::bind(std::uint32_t handle, std::uint32_t instrument_id) noexcept {
+  if (ids_[handle] != kNone) set_handle(ids_[handle], kNone);
+  ids_[handle] = instrument_id;
+  set_handle(instrument_id, handle);
 }
 
 void InstrumentTable::unbind_all() noexcept {
   for (std::uint32_t& instrument_id : ids_) {
-    if (instrument_id != kNone) handles_[instrument_id] = kNone;
+    if (instrument_id != kNone) set_handle(instrument_id, kNone);
     instrument_id = kNone;
   }
 }

@@ -23,11 +23,15 @@ class InstrumentTable {
   [[nodiscard]] bool is_filtered() const noexcept { return is_filtered_; }
   [[nodiscard]] std::span<detail::SubscribedInstrument> get_instruments() noexcept { return instruments_; }
 
+  // With a filter: one bit for each id index key up to max_instruments + 1, set if the slot must be read.
+  [[nodiscard]] std::span<const std::uint64_t> get_needed_keys() const noexcept { return needed_keys_; }
+
   // These return a handle's index, or kNone.
   [[nodiscard]] std::uint32_t find_symbol(const Symbol& symbol) const noexcept;
   // Without a filter, a new symbol gets the next handle.
   [[nodiscard]] std::uint32_t resolve_symbol(const Symbol& symbol) noexcept;
   [[nodiscard]] std::uint32_t get_handle(std::uint32_t instrument_id) const noexcept { return handles_[instrument_id]; }
+  [[nodiscard]] std::span<const std::uint32_t> get_handles() const noexcept { return handles_; }
 
   [[nodiscard]] std::uint32_t get_id(std::uint32_t handle) const noexcept { return ids_[handle]; }
   // Takes `handle` away from the id that it had, if any. `instrument_id` must be unbound.
@@ -41,12 +45,14 @@ class InstrumentTable {
  private:
   [[nodiscard]] std::size_t find_bucket(const Symbol& symbol) const noexcept;
   void reserve_handles(std::size_t capacity);
+  void set_handle(std::uint32_t instrument_id, std::uint32_t handle) noexcept;
   std::uint32_t add_handle(const Symbol& symbol);
 
   bool is_filtered_;
   std::vector<detail::SubscribedInstrument> instruments_;
   std::vector<std::uint32_t> ids_;      // By handle.
   std::vector<std::uint32_t> handles_;  // By id.
+  std::vector<std::uint64_t> needed_keys_;
   // Handles by symbol, with linear probing. A node-based map would allocate when a symbol is defined mid-day.
   std::vector<std::uint32_t> buckets_;
 };

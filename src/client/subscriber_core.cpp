@@ -92,10 +92,16 @@ PollStep SubscriberCore::advance_poll() noexcept {
     switch (stage_) {
       case Stage::kRead:
         stage_ = Stage::kDeliver;
+        begin_poll();
         step = read_batch();
         break;
       case Stage::kDeliver:
         if (batch_.next_update_index < batch_.update_count) return PollStep::kUpdates;
+        poll_update_count_ += std::exchange(batch_.update_count, 0);
+        if (can_read_more()) {
+          step = read_batch();
+          break;
+        }
         stage_ = Stage::kRecover;
         step = finish_batch();
         break;
@@ -118,25 +124,35 @@ PollStep SubscriberCore::advance_poll() noexcept {
   return step;
 }
 
-PollStep SubscriberCore::read_batch() noexcept {
+void SubscriberCore::begin_poll() noexcept {
   now_ns_ = batch_.clock();
   (*counters_)[Counter::kLastPollTimeNs].set(now_ns_);
   if (stale_since_ns_ == kNoTimeNs) stale_since_ns_ = now_ns_;
   if (batch_.status != Status::kLive && now_ns_ >= next_segment_check_ns_) check_segment();
-  if (!reader_.has_backlog()) replay_since_ns_ = now_ns_;
+  if (!reader_.may_have_backlog()) replay_since_ns_ = now_ns_;
   if (snapshot_start_ns_ != kNoTimeNs) [[unlikely]] {
     snapshot_cost_ns_ = now_ns_ - std::exchange(snapshot_start_ns_, kNoTimeNs);
   }
   if (!gap_cause_ && is_too_late()) gap_cause_ = GapCause::kLate;
+  poll_end_position_ = reader_.get_state().ring_position + detail::PollBatch::kMaxUpdateCount;
+  poll_update_count_ = 0;
+}
 
+inline bool SubscriberCore::can_read_more() const noexcept {
+  return !gap_cause_ && !has_feed_gap_ && reader_.may_have_backlog() &&
+         reader_.get_state().ring_position < poll_end_position_;
+}
+
+inline PollStep SubscriberCore::read_batch() noexcept {
   std::int64_t fresh_until_ns = kNeverFreshNs;
   if (!gap_cause_) {
-    gap_cause_ = reader_.read(batch_);
+    gap_cause_ = reader_.read(batch_, detail::PollBatch::kMaxUpdateCount - poll_update_count_);
     has_feed_gap_ = gap_cause_ == GapCause::kFeedGap;
     if (has_feed_gap_) gap_cause_.reset();
     publish_instruments();
     if (batch_.update_count != 0) {
       fresh_until_ns = batch_.updates[0].fresh_until_ns;
+      if (poll_update_count_ == 0) first_deadline_ns_ = fresh_until_ns;
     } else if (!gap_cause_) {
       fresh_until_ns = reader_.get_fresh_until_ns();
     }
@@ -156,12 +172,12 @@ bool SubscriberCore::is_too_late() const noexcept {
 }
 
 PollStep SubscriberCore::finish_batch() noexcept {
-  if (batch_.update_count != 0) {
-    (*counters_)[Counter::kUpdatesDelivered].add(batch_.update_count);
-    if (const std::int64_t deadline_ns = batch_.updates[0].fresh_until_ns; deadline_ns > kNoTimeNs / 2) {
-      counters_->record_latency(std::max<std::int64_t>(0, now_ns_ + max_age_ns_ - max_age_ns_ / 1024 - deadline_ns));
+  if (poll_update_count_ != 0) {
+    (*counters_)[Counter::kUpdatesDelivered].add(poll_update_count_);
+    if (first_deadline_ns_ > kNoTimeNs / 2) {
+      counters_->record_latency(
+          std::max<std::int64_t>(0, now_ns_ + max_age_ns_ - max_age_ns_ / 1024 - first_deadline_ns_));
     }
-    batch_.update_count = 0;
   }
   publish_position();
   if (!std::exchange(has_feed_gap_, false)) return PollStep::kDone;
@@ -249,7 +265,7 @@ bool SubscriberCore::has_work(std::int64_t now_ns) const noexcept {
 }
 
 void SubscriberCore::wait(std::int64_t timeout_ns) noexcept {
-  if (stage_ != Stage::kRead || (!gap_cause_ && reader_.has_backlog())) return;
+  if (stage_ != Stage::kRead || (!gap_cause_ && reader_.may_have_backlog() && reader_.has_new_records())) return;
   const std::int64_t sleep_interval_ns = options_.sleep_interval_ns != 0
                                              ? options_.sleep_interval_ns
                                              : std::clamp(max_age_ns_ / 4, 10 * kMicrosecondNs, 10 * kMillisecondNs);

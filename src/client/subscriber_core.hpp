@@ -32,6 +32,8 @@ class SubscriberCore {
  private:
   enum class Stage : std::uint8_t { kRead, kDeliver, kRecover, kReportSnapshot, kReportStatus, kFinish };
 
+  void begin_poll() noexcept;
+  [[nodiscard]] bool can_read_more() const noexcept;
   [[nodiscard]] detail::PollStep read_batch() noexcept;
   [[nodiscard]] detail::PollStep finish_batch() noexcept;
   [[nodiscard]] detail::PollStep recover() noexcept;
@@ -54,6 +56,10 @@ class SubscriberCore {
 
   Stage stage_ = Stage::kRead;
   std::int64_t now_ns_ = 0;
+  // A poll reads and delivers batches until it passes poll_end_position_.
+  std::uint64_t poll_end_position_ = 0;
+  std::uint64_t poll_update_count_ = 0;
+  std::int64_t first_deadline_ns_ = kNeverFreshNs;
   std::optional<SegmentView> view_;
   std::optional<GapCause> gap_cause_ = GapCause::kHostRecovery;  // Set from a gap until its snapshot.
   bool has_feed_gap_ = false;

@@ -59,7 +59,7 @@ SegmentLayout::SegmentLayout(std::span<std::byte> memory) {
   lap_shift_ = std::countr_zero(geometry_.ring_slots);
   header_ = reinterpret_cast<SegmentHeader*>(memory.data());
   slots_ = reinterpret_cast<Slot*>(memory.data() + kSegmentHeaderSize);
-  index_ = reinterpret_cast<std::uint32_t*>(memory.data() + get_index_offset(geometry_));
+  index_ = reinterpret_cast<std::uint64_t*>(memory.data() + get_index_offset(geometry_));
   table_ = reinterpret_cast<TableEntry*>(memory.data() + get_table_offset(geometry_));
 }
 

@@ -10,6 +10,7 @@
 #include "furlong/instrument_state.hpp"
 #include "segment/clock_identity.hpp"
 #include "segment/seqlock.hpp"
+#include "segment/slot.hpp"
 #include "segment/stream_state.hpp"
 
 // The bytes of a segment: header, ring, id index, state table. docs/segment-format.md is the contract.
@@ -18,7 +19,7 @@ namespace furlong {
 static_assert(std::endian::native == std::endian::little);
 
 inline constexpr std::uint64_t kSegmentMagic = 0x4745'5347'4C52'5546;  // "FURLGSEG"
-inline constexpr std::uint32_t kSegmentFormatVersion = 1;
+inline constexpr std::uint32_t kSegmentFormatVersion = 2;
 inline constexpr std::uint64_t kMinRingSlots = 16;
 inline constexpr std::uint64_t kMaxRingSlots = std::uint64_t{1} << 28U;
 inline constexpr std::uint32_t kMaxInstrumentLimit = (1U << 24U) - 2;
@@ -36,7 +37,7 @@ struct SegmentGeometry {
   friend bool operator==(const SegmentGeometry&, const SegmentGeometry&) = default;
 };
 
-// Groups are 128 bytes apart because processors fetch cache lines in pairs, and readers spin on the cursor.
+// Groups are 128 bytes apart because processors fetch cache lines in pairs.
 struct SegmentHeader {
   SegmentGeometry geometry;
   alignas(128) std::uint64_t cursor;      // Every position below it is committed.
@@ -47,19 +48,17 @@ struct SegmentHeader {
   alignas(128) std::array<Versioned<StreamState>, 2> checkpoints;
 };
 
-// The version of the slot at ring position p is p + 1.
-struct alignas(64) Slot : Versioned<Record> {};
-static_assert(sizeof(Slot) == 64);
-
 // state.sequence is the version.
 struct alignas(128) TableEntry {
   InstrumentState state;
 };
 static_assert(sizeof(TableEntry) == 128);
 
-// An id index entry is (lap << 24) | key. The key is instrument_id + 1 for a plain update, and 0 for a record that
-// every reader must see.
+// An id index entry is 32 bits, two to a word: (lap << 24) | key. The key is instrument_id + 1 for a plain update, and
+// 0 for a record that every reader must see.
 inline constexpr unsigned kIndexKeyBits = 24;
+inline constexpr std::uint64_t kKeysPerIndexLine = 16;
+static_assert(kMinRingSlots % kKeysPerIndexLine == 0);
 
 inline constexpr std::size_t kSegmentHeaderSize = 4096;
 static_assert(sizeof(SegmentHeader) <= kSegmentHeaderSize);
@@ -80,20 +79,29 @@ class SegmentLayout {
   explicit SegmentLayout(std::span<std::byte> memory);
 
   [[nodiscard]] const SegmentGeometry& get_geometry() const noexcept { return geometry_; }
-  [[nodiscard]] std::uint32_t get_index_lap(std::uint64_t position) const noexcept {
-    return static_cast<std::uint32_t>(position >> lap_shift_) << kIndexKeyBits;
-  }
 
  protected:
   [[nodiscard]] std::uint64_t get_offset(std::uint64_t position) const noexcept {
     return position & (geometry_.ring_slots - 1);
   }
 
+  [[nodiscard]] std::uint64_t* get_index_words(std::uint64_t position) const noexcept {
+    return &index_[get_offset(position) / 2];
+  }
+  // The lap bits of both entries of a word. The first lap has number 1, so zeroed memory holds no key.
+  [[nodiscard]] std::uint64_t get_index_laps(std::uint64_t position) const noexcept {
+    return (((position >> lap_shift_) + 1) & 0xFFU) * 0x1'0000'0001 << kIndexKeyBits;
+  }
+  // Set in even laps, so that zeroed memory looks like the lap before the first.
+  [[nodiscard]] std::uint64_t get_lap_tag(std::uint64_t position) const noexcept {
+    return (~position >> lap_shift_) << 63U;
+  }
+
   SegmentGeometry geometry_;
   unsigned lap_shift_ = 0;
   SegmentHeader* header_ = nullptr;
   Slot* slots_ = nullptr;
-  std::uint32_t* index_ = nullptr;
+  std::uint64_t* index_ = nullptr;
   TableEntry* table_ = nullptr;
 };
 

@@ -21,6 +21,15 @@ bool SegmentView::read_entry(std::uint32_t instrument_id, InstrumentState& state
   return false;
 }
 
+bool SegmentView::wait_for_record(std::uint64_t position, Record& record) const noexcept {
+  for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
+    const SlotStatus status = poll_record(position, record);
+    if (status != SlotStatus::kPending) return status == SlotStatus::kValid;
+    pause_cpu();
+  }
+  return false;
+}
+
 std::optional<StreamState> SegmentView::read_checkpoint() const noexcept {
   StreamState state;
   for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {

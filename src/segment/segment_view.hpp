@@ -12,21 +12,42 @@ class SegmentView : public SegmentLayout {
  public:
   using SegmentLayout::SegmentLayout;
 
+  // Orders nothing: each slot validates itself. A load costs the writer a cache miss, so nobody should spin on it.
   [[nodiscard]] std::uint64_t load_cursor() const noexcept {
-    return load_shared(header_->cursor, std::memory_order_acquire);  // Pairs with the store in SegmentWriter::commit.
+    return load_shared(header_->cursor, std::memory_order_relaxed);
+  }
+
+  // For a reader that follows the ring without the cursor, which would cost it a second cache miss and stall the
+  // writer.
+  template <typename Target>
+  [[nodiscard]] SlotStatus poll_record(std::uint64_t position, Target& record) const noexcept {
+    return slots_[get_offset(position)].read(position, get_lap_tag(position), record);
+  }
+  // Whether the writer has reached `position`.
+  [[nodiscard]] bool is_reached(std::uint64_t position) const noexcept {
+    return slots_[get_offset(position)].is_reached(position);
   }
 
   // `position` must be below a cursor that the caller loaded. False if the slot was overwritten.
   [[nodiscard]] bool read_record(std::uint64_t position, Record& record) const noexcept {
-    return slots_[get_offset(position)].read(position + 1, record);
+    return poll_record(position, record) == SlotStatus::kValid || wait_for_record(position, record);
   }
   void prefetch_record(std::uint64_t position) const noexcept { __builtin_prefetch(&slots_[get_offset(position)]); }
 
-  // The key of `position`, or a value of at least 2^24 if a later lap overwrote it. The lap tag repeats after 256
-  // laps, so a run of keys counts only once read_record has succeeded for a position after it.
-  [[nodiscard]] std::uint32_t load_index_key(std::uint64_t position) const noexcept {
-    return load_shared(index_[get_offset(position)], std::memory_order_relaxed) ^ get_index_lap(position);
+  // The keys of the cache line that starts at `position`. A key of another lap is at least 2^24. The line appears once
+  // its last slot is written. The lap number repeats after 256 laps, so a run of keys counts only once its last slot,
+  // or a later one, has been read successfully.
+  [[nodiscard]] std::array<std::uint32_t, kKeysPerIndexLine> load_index_line(std::uint64_t position) const noexcept {
+    const std::uint64_t* const words = get_index_words(position);
+    const std::uint64_t laps = get_index_laps(position);
+    std::array<std::uint32_t, kKeysPerIndexLine> keys;
+    for (std::size_t index = 0; index < kKeysPerIndexLine / 4; ++index) {
+      const WordPair pair = load_shared_pair(words + 2 * index) ^ laps;
+      std::memcpy(&keys[4 * index], &pair, sizeof(pair));
+    }
+    return keys;
   }
+  void prefetch_index_line(std::uint64_t position) const noexcept { __builtin_prefetch(get_index_words(position)); }
 
   // False if the writer stayed inside the entry for the whole bounded wait.
   [[nodiscard]] bool read_entry(std::uint32_t instrument_id, InstrumentState& state) const noexcept;
@@ -54,6 +75,9 @@ class SegmentView : public SegmentLayout {
   [[nodiscard]] std::optional<StreamState> copy_table(Sink& sink) const noexcept;
 
  protected:
+  // The cursor can overtake the non-temporal stores of its slots, by about a microsecond.
+  [[nodiscard]] bool wait_for_record(std::uint64_t position, Record& record) const noexcept;
+
   // Advances `state` to the cursor, and passes each record to `on_record` first. False if the replay was lapped or
   // on_record returned false.
   template <typename OnRecord>

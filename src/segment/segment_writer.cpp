@@ -6,18 +6,26 @@ namespace furlong {
 
 SegmentWriter::SegmentWriter(std::span<std::byte> memory)
     : SegmentView(memory),
-      cursor_(load_cursor()),
       // A checkpoint is never lapped: it trails the newest slot by less than these two together.
-      max_batch_size_(std::min<std::uint64_t>(128, geometry_.ring_slots / 4)),
-      checkpoint_interval_(std::min<std::uint64_t>(512, geometry_.ring_slots / 4)) {
+      max_batch_size_(std::min(kMaxBatchSize, geometry_.ring_slots / 4)),
+      checkpoint_interval_(std::min<std::uint64_t>(512, geometry_.ring_slots / 4)),
+      table_lag_(std::min(kMaxTableLag, geometry_.ring_slots / 32)) {
+  recover_state();
+  interrupt_readers();
+  write_checkpoint();
+}
+
+void SegmentWriter::recover_state() noexcept {
+  const std::uint64_t old_cursor = load_cursor();
   state_ = read_checkpoint().value_or(StreamState{});
   // A failed replay means foreign damage. The checkpoint is then the best available fence.
   static_cast<void>(replay_to_cursor(state_, [](const Record&) { return true; }));
-  // Positions from the cursor on may hold the dead writer's uncommitted records, which no reader has looked at.
-  state_.ring_position = cursor_;
+  state_.ring_position = old_cursor;
+  // Readers can have delivered the complete slots of a commit that the dead writer did not finish.
+  for (Record record; poll_record(state_.ring_position, record) == SlotStatus::kValid;) state_.advance(record);
   state_.flags = 0;
-  interrupt_readers();
-  write_checkpoint();
+  cursor_ = table_position_ = state_.ring_position;
+  write_index_lines(old_cursor, cursor_);
 }
 
 void SegmentWriter::interrupt_readers() noexcept {
@@ -25,7 +33,9 @@ void SegmentWriter::interrupt_readers() noexcept {
   has_table_ = false;
   begin_write(header_->generation, header_->generation | 1U);
   append_control(kInterruptRecord, {});
-  commit();
+  slots_[get_offset(cursor_)].prepare_rewrite(get_lap_tag(cursor_), get_staged(cursor_));
+  write_slots();
+  table_position_ = cursor_;
 }
 
 void SegmentWriter::install(const StreamPosition& position, std::span<const InstrumentState> entries,
@@ -42,8 +52,19 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
   has_table_ = true;
 }
 
+InstrumentState SegmentWriter::get_entry(std::uint32_t instrument_id) const noexcept {
+  InstrumentState entry = table_[instrument_id].state;
+  // Only plain updates, which have keys, can still be missing from the table.
+  for (std::uint64_t position = table_position_; position < cursor_; ++position) {
+    if (staged_keys_[position % kStagedCount] != instrument_id + 1) continue;
+    const Record& record = staged_[position % kStagedCount];
+    detail::apply_update(entry, record.update, record.sequence, table_feed_gap_);
+  }
+  return entry;
+}
+
 void SegmentWriter::append_heartbeat(std::int64_t origin_time_ns) noexcept {
-  append_record({Update{.kind = kHeartbeatRecord}, state_.next_sequence, origin_time_ns});
+  append_record(Update{.kind = kHeartbeatRecord}, origin_time_ns);
 }
 
 void SegmentWriter::set_clock_bound(const ClockBound& clock_bound) noexcept {
@@ -57,20 +78,54 @@ void SegmentWriter::set_flags(std::uint64_t flags) noexcept {
 void SegmentWriter::append_control(UpdateKind kind, const std::array<std::uint64_t, 3>& payload_words) noexcept {
   Update update{.kind = kind};
   update.payload_words = payload_words;
-  append_record({update, state_.next_sequence, state_.origin_time_ns});
+  append_record(update, state_.origin_time_ns);
 }
 
 void SegmentWriter::commit() noexcept {
-  const std::uint64_t begin = cursor_;
-  const std::uint64_t end = state_.ring_position;
-  if (begin == end) return;
-  cursor_ = end;
-  store_shared(header_->cursor, end, std::memory_order_release);  // Pairs with the load in load_cursor.
-  for (std::uint64_t position = begin; position != end; ++position) apply_to_table(slots_[get_offset(position)].value);
-  if (end >= next_checkpoint_position_) write_checkpoint();
+  if (cursor_ == state_.ring_position) return;
+  write_slots();
+  if (cursor_ >= next_checkpoint_position_) [[unlikely]] {
+    advance_table(cursor_);
+    write_checkpoint();
+  } else if (cursor_ > table_lag_) {
+    advance_table(cursor_ - table_lag_);
+  }
 }
 
-void SegmentWriter::apply_to_table(const Record& record) noexcept {
+inline void SegmentWriter::write_slots() noexcept {
+  const std::uint64_t begin = cursor_;
+  const std::uint64_t end = state_.ring_position;
+  for (std::uint64_t position = begin; position != end;) {
+    const std::uint64_t offset = get_offset(position);
+    if (offset == 0) fence_streamed();  // Pairs with the first load and with the fence in Slot::read.
+    const std::uint64_t lap_tag = get_lap_tag(position);
+    const std::uint64_t lap_end = position + std::min(end - position, geometry_.ring_slots - offset);
+    for (Slot* slot = &slots_[offset]; position != lap_end; ++position, ++slot)
+      slot->write(position, lap_tag, get_staged(position));
+  }
+  write_index_lines(begin, end);
+  cursor_ = end;
+  store_shared(header_->cursor, end, std::memory_order_relaxed);
+}
+
+// Writes the lines that the positions [begin, end) complete.
+inline void SegmentWriter::write_index_lines(std::uint64_t begin, std::uint64_t end) noexcept {
+  for (std::uint64_t line = begin / kKeysPerIndexLine; line < end / kKeysPerIndexLine; ++line) {
+    const std::uint64_t position = line * kKeysPerIndexLine;
+    const auto* const keys = reinterpret_cast<const WordPair*>(&staged_keys_[position % kStagedCount]);
+    std::uint64_t* const words = get_index_words(position);
+    const std::uint64_t laps = get_index_laps(position);
+    for (std::size_t index = 0; index < kKeysPerIndexLine / 4; ++index)
+      stream_shared_pair(words + 2 * index, keys[index] | laps);
+  }
+}
+
+void SegmentWriter::advance_table(std::uint64_t end) noexcept {
+  for (std::uint64_t position = table_position_; position < end; ++position) apply_to_table(get_staged(position));
+  table_position_ = std::max(table_position_, end);
+}
+
+inline void SegmentWriter::apply_to_table(const Record& record) noexcept {
   const Update& update = record.update;
   if (!is_plain(update.kind)) [[unlikely]] {
     if (update.kind == UpdateKind::kFeedGap) table_feed_gap_ = {record.sequence, 1};
@@ -79,8 +134,6 @@ void SegmentWriter::apply_to_table(const Record& record) noexcept {
     while (table_instrument_count_ <= update.instrument_id) {
       SharedStore{}(table_[table_instrument_count_++].state, InstrumentState{});
     }
-    // A reader cannot replay across a change of symbol, so its next snapshot must start after it.
-    next_checkpoint_position_ = 0;
   }
   if (update.instrument_id >= table_instrument_count_) [[unlikely]]
     return;

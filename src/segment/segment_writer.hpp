@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 
+#include "core/spin.hpp"
 #include "segment/segment_view.hpp"
 
 namespace furlong {
@@ -18,9 +20,7 @@ class SegmentWriter : public SegmentView {
   [[nodiscard]] const StreamState& get_state() const noexcept { return state_; }
   [[nodiscard]] bool has_table() const noexcept { return has_table_; }
   // As of the last commit. `instrument_id` must be below get_state().instrument_count.
-  [[nodiscard]] const InstrumentState& get_entry(std::uint32_t instrument_id) const noexcept {
-    return table_[instrument_id].state;
-  }
+  [[nodiscard]] InstrumentState get_entry(std::uint32_t instrument_id) const noexcept;
 
   // Replaces the table and the stream position. Readers see a gap. entries.size() is position.instrument_count.
   void install(const StreamPosition& position, std::span<const InstrumentState> entries, const ClockBound& clock_bound,
@@ -30,40 +30,70 @@ class SegmentWriter : public SegmentView {
 
   // Gives `update`, which the caller has validated, the next sequence.
   void append_update(const Update& update, std::int64_t origin_time_ns) noexcept {
-    append_record({update, state_.next_sequence, origin_time_ns});
+    append_record(update, origin_time_ns);
   }
   void append_heartbeat(std::int64_t origin_time_ns) noexcept;
   void set_clock_bound(const ClockBound& clock_bound) noexcept;
   void set_flags(std::uint64_t flags) noexcept;
 
-  // Publishes the appended records, then applies them to the table.
+  // Publishes the appended records.
   void commit() noexcept;
 
  private:
-  static constexpr std::uint64_t kPrefetchDistance = 64;
+  static constexpr std::uint64_t kMaxBatchSize = 128;
+  // The table trails the cursor by up to this many records, so that its cache misses are over before it is written. A
+  // store that misses would hold up the stores of the next slots.
+  static constexpr std::uint64_t kMaxTableLag = 16;
+  static constexpr std::uint64_t kStagedCount = 256;
+  static_assert(kStagedCount >= kMaxBatchSize + std::max(kMaxTableLag, kKeysPerIndexLine));
 
-  void append_record(const Record& record) noexcept {
+  [[nodiscard]] AlignedRecord& get_staged(std::uint64_t position) noexcept { return staged_[position % kStagedCount]; }
+
+  // Builds the record where it stays. A load that spans two recent stores, as in a copy of a temporary, waits until
+  // every earlier store has left the store buffer, those of the slots included.
+  void append_record(const Update& update, std::int64_t origin_time_ns) noexcept {
     const std::uint64_t position = state_.ring_position;
-    __builtin_prefetch(&slots_[get_offset(position + kPrefetchDistance)], 1);
-    slots_[get_offset(position)].write(position + 1, record);
-    const std::uint32_t key = is_plain(record.update.kind) ? record.update.instrument_id + 1 : 0;
-    store_shared(index_[get_offset(position)], get_index_lap(position) | key, std::memory_order_relaxed);
-    __builtin_prefetch(&table_[record.update.instrument_id], 1);
-    state_.advance(record);
-    if (state_.ring_position - cursor_ >= max_batch_size_) [[unlikely]]
+    const std::uint64_t sequence = state_.next_sequence;
+    Record& record = get_staged(position);
+    record.update = update;
+    record.sequence = sequence;
+    record.origin_time_ns = origin_time_ns;
+    const InstrumentState& entry = table_[update.instrument_id].state;
+    prefetch_for_write(&entry);
+    prefetch_for_write(update.kind == UpdateKind::kQuote ? &entry.sequence : &entry.volume);
+    if (is_plain(update.kind)) [[likely]] {
+      staged_keys_[position % kStagedCount] = update.instrument_id + 1;
+      state_.skip_plain(position, sequence, origin_time_ns);
+    } else {
+      staged_keys_[position % kStagedCount] = 0;
+      state_.advance(record);
+      // A reader cannot replay across a change of symbol, so its next snapshot must start after it.
+      // get_entry relies on the same checkpoint after a feed gap.
+      if (!is_control(update.kind)) next_checkpoint_position_ = 0;
+    }
+    if (position + 1 - cursor_ >= max_batch_size_) [[unlikely]]
       commit();
   }
   void append_control(UpdateKind kind, const std::array<std::uint64_t, 3>& payload_words) noexcept;
+  void recover_state() noexcept;
   void interrupt_readers() noexcept;
+  void write_slots() noexcept;
+  void write_index_lines(std::uint64_t begin, std::uint64_t end) noexcept;
+  void advance_table(std::uint64_t end) noexcept;
   void apply_to_table(const Record& record) noexcept;
   void write_checkpoint() noexcept;
 
+  // The newest records. Slots bypass the cache, so reading them back would be a cache miss each.
+  std::array<AlignedRecord, kStagedCount> staged_{};
+  alignas(64) std::array<std::uint32_t, kStagedCount> staged_keys_{};
   StreamState state_;
   std::uint64_t cursor_ = 0;
   std::uint64_t max_batch_size_;
   std::uint64_t checkpoint_interval_;
+  std::uint64_t table_lag_;
   std::uint64_t next_checkpoint_position_ = 0;
-  // The table's own view, which trails state_ until a commit.
+  // The table's own view, which trails state_.
+  std::uint64_t table_position_ = 0;
   detail::FeedGapMark table_feed_gap_;
   std::uint64_t table_instrument_count_ = 0;
   bool has_table_ = false;

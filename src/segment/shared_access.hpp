@@ -1,8 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <cstdint>
 
-// Every access to the mutable part of a segment goes through these three functions, except the writer's reads of what
+// Every access to the mutable part of a segment goes through these functions, except the writer's reads of what
 // it wrote itself. The memory-model tests compile the segment against another version of this file.
 namespace furlong {
 
@@ -17,5 +18,34 @@ inline void store_shared(Word& word, Word value, std::memory_order order) noexce
 }
 
 inline void fence_shared(std::memory_order order) noexcept { std::atomic_thread_fence(order); }
+
+// Two words that move in one instruction. Each is a relaxed atomic; nothing relies on the pair being one.
+using WordPair [[gnu::vector_size(16), gnu::may_alias]] = std::uint64_t;
+
+[[nodiscard]] inline WordPair load_shared_pair(const std::uint64_t* words) noexcept {
+#if defined(__x86_64__)
+  return *reinterpret_cast<const volatile WordPair*>(words);
+#else
+  return WordPair{load_shared(words[0], std::memory_order_relaxed), load_shared(words[1], std::memory_order_relaxed)};
+#endif
+}
+
+// Bypasses the cache. Only fence_streamed orders it: a release store or fence_shared does not.
+inline void stream_shared_pair(std::uint64_t* words, WordPair value) noexcept {
+#if defined(__x86_64__)
+  asm volatile("movntdq %1, %0" : "=m"(*reinterpret_cast<WordPair*>(words)) : "x"(value));
+#else
+  store_shared(words[0], value[0], std::memory_order_relaxed);
+  store_shared(words[1], value[1], std::memory_order_relaxed);
+#endif
+}
+
+// A release fence that also covers stream_shared_pair.
+inline void fence_streamed() noexcept {
+#if defined(__x86_64__)
+  asm volatile("sfence" ::: "memory");
+#endif
+  fence_shared(std::memory_order_release);
+}
 
 }  // namespace furlong

@@ -69,6 +69,13 @@ struct StreamState : StreamPosition {
   ClockBound clock_bound;
   std::uint64_t flags = 0;
 
+  // Accounts for a plain record at `position`, and for the plain records before it.
+  void skip_plain(std::uint64_t position, std::uint64_t sequence, std::int64_t record_origin_time_ns) noexcept {
+    ring_position = position + 1;
+    next_sequence = sequence + 1;
+    origin_time_ns = record_origin_time_ns;
+  }
+
   // Accounts for the record at ring_position. Plain records may be skipped, by increasing ring_position alone, if a
   // later record is then passed here.
   void advance(const Record& record) noexcept {

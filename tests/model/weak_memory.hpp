@@ -69,6 +69,9 @@ class WeakMemory {
  private:
   // Two attempts to read a table entry. Later attempts add no behaviour, so they see the writer's final values.
   static constexpr std::size_t kMaxLoadsPerLocation = 6;
+  // One attempt to read a slot, in an exhaustive search. A failed attempt has no effect, and each further one would
+  // multiply the executions by every order in which the slot's words can appear.
+  static constexpr std::size_t kMaxLoadsPerSlotVersion = 2;
 
   struct View {
     std::size_t end = 0;
@@ -133,7 +136,9 @@ class WeakMemory {
     const auto entry = locations_.find(address);
     if (entry == locations_.end()) return std::nullopt;
     Location& location = entry->second;
-    is_writer_visible_ = is_writer_visible_ || ++location.load_count > kMaxLoadsPerLocation;
+    const bool is_limited = location.stores.back().is_streamed && options_.max_deviation_count == SIZE_MAX;
+    const std::size_t max_load_count = is_limited ? kMaxLoadsPerSlotVersion : kMaxLoadsPerLocation;
+    is_writer_visible_ = is_writer_visible_ || ++location.load_count > max_load_count;
     if (is_writer_visible_) return location.stores.back().value;
 
     for (std::size_t index = location.oldest_index + 1; index < location.stores.size(); ++index) {

@@ -71,6 +71,18 @@ void restart_in_new_epoch(TestHost& host) {
   host.begin_epoch({state});
 }
 
+// Stores a quote in the next slot of the first lap without its version, as a writer that dies there does.
+void write_partial_slot(TestHost& host) {
+  const StreamState state = host.get_writer().get_state();
+  const Record record{make_distinct_quote(0, 101), state.next_sequence, state.origin_time_ns};
+  const auto words = std::bit_cast<std::array<std::uint64_t, 7>>(record);
+  auto* const slot =
+      reinterpret_cast<std::uint64_t*>(&host.get_bytes()[kSegmentHeaderSize + state.ring_position * sizeof(Slot)]);
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    store_shared(slot[index], words[index] | std::uint64_t{1} << 63U, std::memory_order_relaxed);
+  }
+}
+
 std::vector<WeakRace> list_races() {
   const std::vector<std::string> filter = {"AAAAAAAA1"};
   return {
@@ -84,6 +96,7 @@ std::vector<WeakRace> list_races() {
       {{"checkpoint_overwritten", {}, 16, nullptr, define_one, refresh_twice}},
       {{"state_installed", {}, 16, nullptr, define_one, install_later_state}},
       {{"writer_restarted", {}, 16, nullptr, define_one, restart_in_new_epoch}, 4},
+      {{"partial_slot_rewritten", {}, 16, define_one, write_partial_slot, restart_in_new_epoch}, 3},
       {{"slot_overwritten", {}, 16, define_two, publish_trade, publish_batch<16>}, 3, true},
       {{"slot_overwritten_twice", {}, 16, define_two, publish_trade, publish_batch<32>}, 2, true},
       {{"slot_written_in_second_lap", {}, 16, define_two, nullptr, publish_batch<15>}, 3},

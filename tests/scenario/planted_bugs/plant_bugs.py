@@ -14,13 +14,17 @@ class Patch:
 
 
 SEQLOCK = "src/segment/seqlock.hpp"
+SLOT = "src/segment/slot.hpp"
 SUBSCRIBER = "include/furlong/subscriber.hpp"
 PATCHES = (
     # Not a bug: it is the effect of a reader that is descheduled inside a slot, made frequent.
-    Patch("slow_slot_copy", SEQLOCK, "load_payload(value, copy);",
+    Patch("slow_slot_copy", SLOT, "const WordPair pairs[]",
           "if ({is_active}) spin_for_planted_bug(); {original}"),
     Patch("no_second_version_check", SEQLOCK, "fence_shared(std::memory_order_acquire);",
           "if ({is_active}) return true; {original}"),
+    # The lap tags are the other half of a slot's check after the copy.
+    Patch("no_second_version_check", SLOT, "const WordPair pairs[]",
+          "if ({is_active}) lap_tag = words_[0] & kTopBit; {original}"),
     Patch("skipped_update", SUBSCRIBER, "handler.on_update(",
           "if (!{is_active} || delivery.sequence % 10007 != 0) {original}"),
     Patch("snapshot_one_off", SUBSCRIBER, "case detail::PollStep::kGap:",

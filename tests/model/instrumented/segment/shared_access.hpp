@@ -71,9 +71,18 @@ inline void fence_shared(std::memory_order order, const char* file = __builtin_F
   test_support::intercept_fence({order, false, file, line});
 }
 
-template <typename Word>
-void stream_shared(Word& word, Word value, const char* file = __builtin_FILE(), int line = __builtin_LINE()) noexcept {
-  test_support::intercept_store(word, value, {std::memory_order_relaxed, true, file, line});
+using WordPair [[gnu::vector_size(16), gnu::may_alias]] = std::uint64_t;
+
+[[nodiscard]] inline WordPair load_shared_pair(const std::uint64_t* words, const char* file = __builtin_FILE(),
+                                               int line = __builtin_LINE()) noexcept {
+  const std::uint64_t first = load_shared(words[0], std::memory_order_relaxed, file, line);
+  return WordPair{first, load_shared(words[1], std::memory_order_relaxed, file, line)};
+}
+
+inline void stream_shared_pair(std::uint64_t* words, WordPair value, const char* file = __builtin_FILE(),
+                               int line = __builtin_LINE()) noexcept {
+  test_support::intercept_store<std::uint64_t>(words[0], value[0], {std::memory_order_relaxed, true, file, line});
+  test_support::intercept_store<std::uint64_t>(words[1], value[1], {std::memory_order_relaxed, true, file, line});
 }
 
 inline void fence_streamed(const char* file = __builtin_FILE(), int line = __builtin_LINE()) noexcept {
