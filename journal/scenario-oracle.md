@@ -85,13 +85,15 @@ starting at once, the first poll came over 20 ms later.
 
 | Run | Time |
 |---|---|
-| 50M updates, 20 readers, one thread | 1.3 s |
-| The same, 8 threads, at a load average of 48 | 2.0 s |
+| 50M updates, 20 readers, always 8 threads (5509a7e) | 1.4 to 1.8 s, and 8 to 9 s of CPU |
+| The same on one thread | 0.65 to 1.45 s |
+| The same, with the model's entries prefetched | 0.63 to 0.66 s |
 | 10M updates, 1,200 overloaded readers, 46,000 snapshots, 8 threads | 4.5 s |
 
-Each thread makes its own pass, so threads help only with many snapshots or subscriptions. The pass is about 25 ns an
-update, which extrapolates to two minutes for 30 minutes of trace. The feed file is looped, so memory does not grow with
-the trace. That is a valid feed, because definitions and refresh updates set absolute values.
+Each thread makes its own pass, so with few readers more threads only competed for the cache. Their number now follows
+the cost of the readers' claims. The pass is about 11 ns an update, which extrapolates to one minute for 30 minutes of
+trace. The feed file is looped, so memory does not grow with the trace.
+That is a valid feed, because definitions and refresh updates set absolute values.
 
 ## Planted bugs
 

@@ -7,27 +7,49 @@
 
 namespace furlong::scenario {
 
+namespace {
+
+// Calls run_share(share_index) for each share, on a thread of its own, and rethrows the first exception.
+template <typename Function>
+void run_shares(std::size_t share_count, const Function& run_share) {
+  std::vector<std::future<void>> results(share_count);
+  for (std::size_t index = 0; index < share_count; ++index) {
+    results[index] = std::async(std::launch::async, run_share, index);
+  }
+  for (std::future<void>& result : results) result.get();
+}
+
+// Each share makes its own pass over the trace, so another one pays only if the readers' claims cost more than that.
+std::size_t count_content_shares(std::span<ReaderHistory* const> readers, const FeedHistory& feed,
+                                 std::size_t max_count) {
+  std::uint64_t lookup_count = 0;
+  for (const ReaderHistory* const reader : readers) {
+    const std::size_t claim_count = reader->states.size() + (reader->is_filtered() ? reader->deliveries.size() : 0);
+    lookup_count += claim_count * reader->instrument_ids.size();
+  }
+  return std::min<std::uint64_t>(1 + lookup_count / (1 + feed.get_published_count()), max_count);
+}
+
+}  // namespace
+
 CheckedRun::CheckedRun(RunDescription description, unsigned thread_count)
     : run(std::move(description)), feed(run), readers(run.readers.size()) {
-  // Each thread has its own model and makes its own pass over the trace, so the threads share nothing that changes.
-  const std::size_t stride = std::min<std::size_t>(std::max(thread_count, 1U), readers.size());
-  const auto check_share = [&](std::size_t first_index) {
-    std::vector<ReaderHistory*> share;
-    for (std::size_t index = first_index; index < readers.size(); index += stride) {
+  const std::size_t max_share_count = std::min<std::size_t>(std::max(thread_count, 1U), readers.size());
+  std::vector<ReaderHistory*> histories(readers.size());
+  run_shares(max_share_count, [&](std::size_t first_index) {
+    for (std::size_t index = first_index; index < readers.size(); index += max_share_count) {
       CheckedReader& reader = readers[index];
       reader.history = std::make_unique<ReaderHistory>(run.readers[index], feed);
       reader.timing = check_timing(*reader.history, run, feed);
-      share.push_back(reader.history.get());
+      histories[index] = reader.history.get();
     }
-    check_content(share, feed);
-  };
-  std::vector<std::future<void>> results(stride);
-  for (std::size_t index = 0; index < stride; ++index)
-    results[index] = std::async(std::launch::async, check_share, index);
-  for (std::future<void>& result : results) result.get();
-
-  std::vector<ReaderHistory*> histories(readers.size());
-  std::ranges::transform(readers, histories.begin(), [](const CheckedReader& reader) { return reader.history.get(); });
+  });
+  const std::size_t share_count = count_content_shares(histories, feed, max_share_count);
+  run_shares(share_count, [&](std::size_t share_index) {
+    const std::size_t begin = histories.size() * share_index / share_count;
+    const std::size_t end = histories.size() * (share_index + 1) / share_count;
+    check_content(std::span(histories).subspan(begin, end - begin), feed);
+  });
   epochs = check_epochs(histories, run, feed, run_violations);
 }
 

@@ -26,6 +26,10 @@ std::uint8_t MarketModel::Instrument::get_fields_restated_after(std::uint64_t fe
 void MarketModel::advance_to(std::uint64_t feed_count) noexcept {
   for (; cursor_.get_index() < feed_count; cursor_.advance()) {
     cursor_.prefetch();
+    const Instrument& later_instrument = instruments_[cursor_.peek_instrument_id(12)];
+    __builtin_prefetch(&later_instrument.totals);
+    __builtin_prefetch(&later_instrument.state.quote_time_ns);
+    __builtin_prefetch(&later_instrument.restatement_feed_counts);
     const Update update = cursor_.get_update();
     Instrument& instrument = instruments_[update.instrument_id];
     if (instrument.state.is_defined == 0 && update.kind != UpdateKind::kDefinition) continue;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -45,6 +46,11 @@ class FeedSchedule {
 
     [[nodiscard]] std::uint64_t get_index() const noexcept { return lap_begin_index_ + record_index_; }
     [[nodiscard]] std::uint32_t get_instrument_id() const noexcept { return get_record().update.instrument_id; }
+    // For prefetching. At the end of the file it is the id of the last record.
+    [[nodiscard]] std::uint32_t peek_instrument_id(std::uint64_t distance) const noexcept {
+      const std::span records = schedule_->records_;
+      return records[std::min<std::uint64_t>(record_index_ + distance, records.size() - 1)].update.instrument_id;
+    }
     // The scheduled time, with its lowest bit replaced by kBurstBit.
     [[nodiscard]] std::int64_t get_time_ns() const noexcept {
       return ((lap_time_ns_ + schedule_->scale_time_ns(get_record())) & ~kBurstBit) | burst_bit_;
