@@ -14,6 +14,7 @@
 #include <thread>
 #include <vector>
 
+#include "core/spin.hpp"
 #include "furlong/clock.hpp"
 #include "net/udp_socket.hpp"
 #include "topology.hpp"
@@ -39,6 +40,7 @@ struct Options {
   std::int64_t min_send_interval_ns = 0;
   int first_cpu = -1;
   int cpu_stride = 1;
+  std::size_t spinning_thread_count = 0;
   std::string sender_membership = "none";
   bool is_unicast = false;
   bool is_connected = false;
@@ -243,11 +245,17 @@ void run_benchmark(const Options& options) {
   const std::int64_t start_ns = get_time_ns() + 200 * kMillisecondNs;
   std::atomic<bool> is_running = true;
   {
-    std::vector<std::jthread> receivers;
+    std::vector<std::jthread> threads;
     for (std::size_t index = 1; index < hosts.size(); ++index) {
-      receivers.emplace_back([&, index] {
+      threads.emplace_back([&, index] {
         pin_to_cpu(options, index);
         run_receiver(options, hosts[index], start_ns, is_running);
+      });
+    }
+    for (std::size_t index = 0; index < options.spinning_thread_count; ++index) {
+      threads.emplace_back([&, index] {
+        pin_to_cpu(options, hosts.size() + index);
+        while (is_running.load(std::memory_order_relaxed)) pause_cpu();
       });
     }
     pin_to_cpu(options, 0);
@@ -268,6 +276,8 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--min-send-interval-ns", options.min_send_interval_ns);
   app.add_option("--first-cpu", options.first_cpu, "The sender's CPU; receivers follow. -1: not pinned");
   app.add_option("--cpu-stride", options.cpu_stride, "The distance between consecutive threads' CPUs");
+  app.add_option("--spinning-threads", options.spinning_thread_count, "Idle threads that occupy CPUs, as readers do")
+      ->check(CLI::Range(0, 1000));
   app.add_option("--link", options.topology.link)->check(CLI::IsMember({"bridge", "macvlan", "veth"}));
   app.add_flag("--bridge-netfilter", options.topology.has_bridge_netfilter, "The kernel's default");
   app.add_flag("--igmp-snooping", options.topology.has_igmp_snooping, "The kernel's default");

@@ -12,6 +12,8 @@ namespace furlong {
 namespace {
 
 constexpr std::size_t kReceiveBufferSize = 1U << 16U;  // Above the largest IPv4 packet, coalesced or not.
+// A backlog is read in pieces of about this size, because a megabyte at a time would flush the L2 cache.
+constexpr unsigned kTargetReceiveSize = 1U << 16U;
 
 struct alignas(cmsghdr) ControlBuffer {
   std::array<std::byte, CMSG_SPACE(sizeof(int))> bytes{};
@@ -129,13 +131,12 @@ int UdpSocket::receive_messages(unsigned message_limit) noexcept {
 }
 
 ReceiveResult UdpSocket::receive() noexcept {
-  // The first arrival at an empty queue returns at once, without the kernel's failed attempt to read a second.
-  const unsigned message_limit = was_drained_ ? 1 : kMaxBatchesPerReceive;
-  const int result = receive_messages(message_limit);
-  was_drained_ = result < 0 ? errno == EAGAIN : static_cast<unsigned>(result) < message_limit;
+  const int result = receive_messages(message_limit_);
+  const bool is_drained = result < 0 ? errno == EAGAIN : static_cast<unsigned>(result) < message_limit_;
 
   const auto message_count = static_cast<std::size_t>(std::max(result, 0));
   std::size_t batch_count = 0;
+  unsigned largest_size = 1;
   for (std::size_t index = 0; index < message_count; ++index) {
     const mmsghdr& message = buffers_->messages[index];
     const std::size_t datagram_size = get_datagram_size(message);
@@ -145,9 +146,12 @@ ReceiveResult UdpSocket::receive() noexcept {
       batches_[batch_count++] = {{std::span(buffers_->payloads[index]).first(message.msg_len), datagram_size},
                                  to_endpoint(buffers_->sources[index])};
     }
+    largest_size = std::max(largest_size, message.msg_len);
     buffers_->reset_message(index);
   }
-  return {std::span(batches_).first(batch_count), was_drained_};
+  // The first arrival at an empty queue returns at once, without the kernel's failed attempt to read a second.
+  message_limit_ = is_drained ? 1 : std::clamp<unsigned>(kTargetReceiveSize / largest_size, 2, kMaxBatchesPerReceive);
+  return {std::span(batches_).first(batch_count), is_drained};
 }
 
 }  // namespace furlong

@@ -86,7 +86,7 @@ class UdpSocket final : public Transport {
   FileDescriptor descriptor_;
   Endpoint local_endpoint_;
   bool is_segmentation_supported_ = true;
-  bool was_drained_ = true;
+  unsigned message_limit_ = 1;  // Of the next receive call.
   SocketStatistics statistics_;
   std::unique_ptr<ReceiveBuffers> buffers_;
   std::array<ReceivedBatch, kMaxBatchesPerReceive> batches_;

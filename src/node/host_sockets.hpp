@@ -27,7 +27,7 @@ ReceiveResult receive_once(UdpSocket& socket, Machine& machine) noexcept {
 // socket does not starve the others. Returns whether anything arrived.
 template <typename Machine>
 bool drain_socket(UdpSocket* socket, Machine& machine) noexcept {
-  constexpr int kMaxCallCount = 16;
+  constexpr int kMaxCallCount = 64;
   bool has_received = false;
   for (int call_count = 0; socket != nullptr && call_count < kMaxCallCount; ++call_count) {
     const ReceiveResult result = receive_once(*socket, machine);
