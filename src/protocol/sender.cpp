@@ -9,7 +9,7 @@ namespace {
 // reveals tail loss and tells new hosts the epoch.
 constexpr std::int64_t kRepeatIntervalNs = 5 * kMillisecondNs;
 constexpr std::int64_t kHeadCheckIntervalNs = 200 * kMicrosecondNs;
-constexpr std::uint64_t kPrefetchDistance = 24;
+constexpr std::uint64_t kPrefetchDistance = 64;
 
 std::vector<Endpoint> get_destinations(const HostContext& context) {
   const ClusterConfig& config = context.config;
@@ -79,22 +79,26 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
   next_repeat_ns_ = now_ns + kRepeatIntervalNs;
 }
 
-// False if the ring no longer continues this publisher's stream.
+// False if the ring no longer continues this publisher's stream. It polls slots, because each load of the cursor would
+// stall the publishing thread.
 bool Sender::read_ring() noexcept {
+  const SegmentView view = view_;  // A local copy stays in registers across the encoder's stores.
   StreamState& state = *state_;
-  const std::uint64_t cursor = view_.load_cursor();
-  for (std::uint64_t position = state.ring_position;
-       position < std::min(cursor, state.ring_position + kPrefetchDistance); ++position) {
-    view_.prefetch_record(position);
-  }
-  Record record;
-  while (state.ring_position < cursor && !encoder_.is_full()) {
-    if (state.ring_position + kPrefetchDistance < cursor)
-      view_.prefetch_record(state.ring_position + kPrefetchDistance);
-    if (!view_.read_record(state.ring_position, record)) {
+  const std::uint64_t begin = state.ring_position;
+  // The slots that were written during the last send call miss the cache in parallel.
+  const std::uint64_t prefetch_count = std::min(2 * last_slot_count_ + 2, kPrefetchDistance);
+  for (std::uint64_t index = 0; index < prefetch_count; ++index) view.prefetch_record(begin + index);
+
+  for (std::uint64_t position = begin; !encoder_.is_full(); ++position) {
+    Record record;
+    const SlotStatus status = view.poll_record(position, record);
+    if (status == SlotStatus::kPending) break;
+    if (status == SlotStatus::kOverwritten) [[unlikely]] {
       context_.counters[Counter::kSenderJumps].add();
       return false;
     }
+    view.prefetch_record(position + prefetch_count);
+    if (prefetch_count != kPrefetchDistance) view.prefetch_record(position + kPrefetchDistance);
     state.advance(record);
     has_new_heartbeat_ = is_control(record.update.kind);
     if (!has_new_heartbeat_) [[likely]] {
@@ -105,6 +109,7 @@ bool Sender::read_ring() noexcept {
       next_announcement_ns_ = kNoTimeNs;
     }
   }
+  last_slot_count_ = state.ring_position - begin;
   return true;
 }
 

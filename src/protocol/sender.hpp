@@ -28,7 +28,7 @@ class Sender {
   [[nodiscard]] bool is_active() const noexcept { return state_.has_value(); }
   // True if everything committed was handed to the transport.
   [[nodiscard]] bool is_drained() const noexcept {
-    return !state_ || (batch_.bytes.empty() && state_->ring_position == view_.load_cursor());
+    return !state_ || (batch_.bytes.empty() && state_->ring_position >= view_.load_cursor());
   }
 
  private:
@@ -48,6 +48,7 @@ class Sender {
   std::size_t destination_index_ = 0;
   std::size_t sent_size_ = 0;
 
+  std::uint64_t last_slot_count_ = 0;  // Of the last read_ring.
   bool has_new_heartbeat_ = false;
   std::int64_t next_head_check_ns_ = kNoTimeNs;
   std::int64_t next_repeat_ns_ = kNoTimeNs;
