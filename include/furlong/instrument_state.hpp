@@ -17,7 +17,7 @@ inline constexpr std::uint8_t kVolumeValid = 16;
 // The result of all of one instrument's updates. A field whose validity bit is clear holds the last known value.
 // A quote changes only the first 64 bytes.
 struct InstrumentState {
-  std::uint64_t sequence = 0;  // The last update applied; 0 if it precedes the current numbering.
+  std::uint64_t sequence = 0;  // The last update applied, or 0.
   std::uint8_t valid_fields = 0;
   TradingStatus status = TradingStatus::kUnspecified;
   std::uint8_t is_defined = 0;

@@ -67,7 +67,7 @@ void FeedShadow::copy_table(const SegmentWriter& writer) noexcept {
 
 void FeedShadow::install(SegmentWriter& writer, const Epoch& epoch) noexcept {
   constexpr ClockBound kOwnClock{0, kMaxTimeNs, kMaxTimeNs};
-  table_.rebase(epoch, first_sequence_);
+  table_.set_epoch(epoch);
   writer.install(table_.get_position(), table_.get_entries(), kOwnClock, kOriginFlag);
 }
 

@@ -19,7 +19,7 @@ class PublisherCore {
  public:
   struct Options {
     std::function<std::uint64_t()> get_wall_time_ms;  // A floor for epoch counters, which survives a total restart.
-    std::uint64_t first_sequence = 1;                 // Of each new numbering.
+    std::uint64_t first_sequence = 1;                 // Of each feed session.
   };
 
   PublisherCore(const HostContext& context, SegmentWriter& writer, Options options, std::int64_t now_ns);

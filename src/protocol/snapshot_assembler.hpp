@@ -12,9 +12,8 @@ namespace furlong {
 // chunks leave out come from the table in `writer`, which does not change meanwhile.
 class SnapshotAssembler {
  public:
-  explicit SnapshotAssembler(const SegmentWriter& writer) : writer_(writer) {
-    entries_.reserve(writer.get_geometry().max_instruments);
-  }
+  explicit SnapshotAssembler(const SegmentWriter& writer)
+      : writer_(writer), entries_(writer.get_geometry().max_instruments) {}
 
   [[nodiscard]] TableVersion get_base() const noexcept {
     if (!writer_.has_table() || is_base_refuted_) return {};
@@ -36,11 +35,10 @@ class SnapshotAssembler {
     if (!position_) {
       if (position.next_sequence < minimum_sequence) return false;
       position_ = position;
-      entries_.resize(get_entry_range(position).end);
     }
     // Snapshots of one sequence are identical, so their chunks mix, even from different servers.
     const Range range = get_chunk_range(chunk.bytes);
-    if (position.next_sequence != position_->next_sequence || range.end > entries_.size() ||
+    if (position.next_sequence != position_->next_sequence || range.end > get_entry_range(*position_).end ||
         received_.contains(range)) {
       return false;
     }

@@ -51,17 +51,9 @@ void StateTable::apply(std::span<const Update> updates) noexcept {
   }
 }
 
-void StateTable::rebase(const Epoch& epoch, std::uint64_t first_sequence) noexcept {
+void StateTable::set_epoch(const Epoch& epoch) noexcept {
   state_.epoch = epoch;
   state_.origin_time_ns = kNoTimeNs;  // The content has no known age until the feed speaks again.
-  if (state_.feed_gap.has_occurred == 0) return;
-  for (InstrumentState& entry : std::span(entries_).first(state_.instrument_count)) {
-    entry.valid_fields = detail::get_valid_fields(entry, state_.feed_gap);
-    entry.sequence = 0;
-  }
-  state_.feed_sequence_offset = state_.get_feed_position().next_sequence - first_sequence;
-  state_.next_sequence = first_sequence;
-  state_.feed_gap.sequence = 0;
 }
 
 }  // namespace furlong

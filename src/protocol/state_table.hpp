@@ -23,9 +23,8 @@ class StateTable {
   [[nodiscard]] bool copy_from(const SegmentView& view) noexcept;
   // Gives `updates` the next sequences.
   void apply(std::span<const Update> updates) noexcept;
-  // Keeps the content and the feed position, as the state before the first update of `epoch`. The numbering continues,
-  // and with it the lineage, unless the session has had a feed gap; it then restarts at first_sequence.
-  void rebase(const Epoch& epoch, std::uint64_t first_sequence) noexcept;
+  // Makes this the state before the first update of `epoch`. The numbering continues, and with it the lineage.
+  void set_epoch(const Epoch& epoch) noexcept;
 
  private:
   friend class SegmentView;  // The sink of SegmentView::copy_table:

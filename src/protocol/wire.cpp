@@ -22,8 +22,8 @@ std::uint64_t compute_table_checksum(std::span<const InstrumentState> entries) n
 }
 
 std::uint64_t get_lineage(const StreamPosition& position) noexcept {
-  return position.feed_gap.has_occurred != 0 ? ~derive_secret(position.epoch.incarnation, position.epoch.counter)
-                                             : derive_secret(position.feed_session_id, position.feed_sequence_offset);
+  return derive_secret(derive_secret(position.feed_session_id, position.feed_sequence_offset),
+                       position.feed_gap.sequence);
 }
 
 std::uint64_t derive_secret(std::uint64_t seed, std::uint64_t index) noexcept {

@@ -65,8 +65,7 @@ struct ChunkHeader {
 
 [[nodiscard]] std::uint64_t compute_table_checksum(std::span<const InstrumentState> entries) noexcept;
 
-// Tables of one lineage are states of one sequence of updates, numbered alike. That holds within an epoch, and across
-// epochs until the feed session's first gap.
+// Tables of one lineage are states of one feed session, numbered alike and with the same last feed gap, in any epoch.
 [[nodiscard]] std::uint64_t get_lineage(const StreamPosition& position) noexcept;
 
 // The table that a host already has.

@@ -9,7 +9,7 @@ namespace furlong::detail {
 // What a table needs to know about feed gaps. Invalidation is lazy, so that a gap costs O(1): the validity bits of an
 // entry count only if the entry was written after the gap.
 struct FeedGapMark {
-  std::uint64_t sequence = 0;      // The last feed gap of this epoch, or 0.
+  std::uint64_t sequence = 0;      // The last feed gap, or 0.
   std::uint64_t has_occurred = 0;  // Nonzero if the feed session has had a gap, in any epoch.
 };
 
