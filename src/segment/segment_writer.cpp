@@ -75,6 +75,13 @@ void SegmentWriter::set_flags(std::uint64_t flags) noexcept {
   if (flags != state_.flags) append_control(kFlagsRecord, {flags, 0, 0});
 }
 
+bool SegmentWriter::is_restatement(const Update& update) const noexcept {
+  if (update.kind != UpdateKind::kDefinition || update.instrument_id >= table_instrument_count_) return false;
+  if (next_checkpoint_position_ == 0) return false;  // The table lacks a definition or a feed gap of this batch.
+  const InstrumentState& entry = table_[update.instrument_id].state;
+  return entry.symbol == update.symbol && (detail::get_valid_fields(entry, table_feed_gap_) & kDefinitionValid) != 0;
+}
+
 void SegmentWriter::append_control(UpdateKind kind, const std::array<std::uint64_t, 3>& payload_words) noexcept {
   Update update{.kind = kind};
   update.payload_words = payload_words;

@@ -61,7 +61,7 @@ class SegmentWriter : public SegmentView {
     const InstrumentState& entry = table_[update.instrument_id].state;
     prefetch_for_write(&entry);
     prefetch_for_write(update.kind == UpdateKind::kQuote ? &entry.sequence : &entry.volume);
-    if (is_plain(update.kind)) [[likely]] {
+    if (is_plain(update.kind) || is_restatement(update)) [[likely]] {
       staged_keys_[position % kStagedCount] = update.instrument_id + 1;
       state_.skip_plain(position, sequence, origin_time_ns);
     } else {
@@ -74,6 +74,9 @@ class SegmentWriter : public SegmentView {
     if (position + 1 - cursor_ >= max_batch_size_) [[unlikely]]
       commit();
   }
+  // True for a definition that repeats its instrument's valid symbol, as every one of a refresh cycle does. Only that
+  // instrument's subscribers need it, so it is indexed like a quote.
+  [[nodiscard]] bool is_restatement(const Update& update) const noexcept;
   void append_control(UpdateKind kind, const std::array<std::uint64_t, 3>& payload_words) noexcept;
   void recover_state() noexcept;
   void interrupt_readers() noexcept;

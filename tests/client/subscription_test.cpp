@@ -70,6 +70,20 @@ TEST_F(Subscription, IgnoresSymbolChangeOfUnsubscribedInstrument) {
   EXPECT_THAT(drain(), IsEmpty());
 }
 
+TEST_F(Subscription, IndexShowsEveryReaderOnlyDefinitionsThatChangeSomething) {
+  host.publish(define_symbol(1, "BAC"));  // Repeated.
+  host.publish(define_symbol(1, "NEW"));
+  host.append(define_symbol(1, "BAC"));
+  host.publish(define_symbol(1, "NEW"));  // Equal to the table's entry, which trails the batch.
+  host.publish(make_feed_gap(8, 50));
+  host.publish(define_symbol(1, "NEW"));  // Valid again.
+  host.publish(define_symbol(1, "NEW"));  // Repeated.
+  const std::uint64_t end = host.get_writer().get_state().ring_position;
+  host.publish_quotes(0, kKeysPerIndexLine);
+  const auto keys = host.get_writer().load_index_line(0);
+  EXPECT_THAT(std::span(keys).subspan(end - 7, 7), ElementsAre(2, 0, 0, 0, 0, 0, 2));
+}
+
 TEST_F(Subscription, KeepsHandlesWhenIdsDifferBetweenEpochs) {
   host.publish(make_quote(0, 0, {1, 2, 3, 4}));
   subscribe({.symbols = {"IBM", "BAC", "XOM"}});
