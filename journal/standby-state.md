@@ -46,3 +46,14 @@ on the other hosts were live after 52 to 64 ms, and those on the crashed publish
 
 Preferring the feed to the stream under overload was considered and not built: the standby would then see a stalled stream, which is
 its signal to take over.
+
+Two later runs of `failover-50` on the shared machine, at load averages of 30 to 50, lost no update:
+
+| Commit | Median | Under 100 ms | Worst | Violations |
+|---|---|---|---|---|
+| a09b2e2 | 68 ms | 39 of 50 | 677 ms | 2, from one crash |
+| 97a0351 | 66 ms | 42 of 50 | 268 ms | 0 |
+
+During the 677 ms failover, the late host's receiver and a reader on another host each stopped for about 110 ms at a time. A reader never
+blocks, so that points to the scheduler, but the cause was not established. In the second run every failover above 140 ms was that of the
+crashed publisher's own host, which waits for a new process.
