@@ -132,7 +132,8 @@ class HostRun:
             self.save_summary()
             # On a publisher's host, frequent probes also bound the delay of the feed, which takes the same path.
             count = 100 if self.is_publisher else 8
-            readings = await asyncio.to_thread(list, sample_clock(get_clock_address(self.arguments), count, 1 / count))
+            samples = sample_clock(get_clock_address(self.arguments), count, 1 / count)
+            readings = await asyncio.to_thread(lambda: list(samples))
             if not readings:
                 continue
             if self.is_publisher:
