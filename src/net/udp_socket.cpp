@@ -67,6 +67,7 @@ struct UdpSocket::ReceiveBuffers {
 UdpSocket::UdpSocket(const SocketOptions& options)
     : descriptor_(open_descriptor()),
       local_endpoint_(configure_socket(descriptor_.get(), options)),
+      queue_guard_(descriptor_.get(), options.host_address),
       buffers_(std::make_unique<ReceiveBuffers>()) {}
 
 UdpSocket::~UdpSocket() = default;
@@ -75,12 +76,17 @@ std::size_t UdpSocket::send(const Endpoint& destination, const DatagramBatch& ba
   const std::size_t datagram_size = batch.datagram_size == 0 ? batch.bytes.size() : batch.datagram_size;
   std::size_t consumed_size = 0;
   while (consumed_size < batch.bytes.size()) {
+    const SendQueueGuard::Verdict verdict = queue_guard_.check_destination(destination.address);
+    const bool is_single =
+        !is_segmentation_supported_ || (verdict == SendQueueGuard::Verdict::kSendFirstDatagram && consumed_size == 0);
     const std::size_t datagram_limit =
-        is_segmentation_supported_ ? std::clamp<std::size_t>(kMaxBytesPerSend / datagram_size, 1, kMaxDatagramsPerSend)
-                                   : 1;
+        is_single ? 1 : std::clamp<std::size_t>(kMaxBytesPerSend / datagram_size, 1, kMaxDatagramsPerSend);
     const std::size_t size = std::min(batch.bytes.size() - consumed_size, datagram_limit * datagram_size);
     const int error =
-        send_once(to_socket_address(destination), batch.bytes.subspan(consumed_size, size), datagram_size);
+        verdict == SendQueueGuard::Verdict::kDrop
+            ? EHOSTUNREACH
+            : send_once(to_socket_address(destination), batch.bytes.subspan(consumed_size, size), datagram_size);
+    queue_guard_.record_send(size);
     if (error == EAGAIN) {
       statistics_.sends_blocked.add();
       break;

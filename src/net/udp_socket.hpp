@@ -10,6 +10,7 @@
 
 #include "core/counters.hpp"
 #include "net/address.hpp"
+#include "net/send_queue_guard.hpp"
 #include "protocol/transport.hpp"
 #include "segment/mapping.hpp"
 
@@ -70,6 +71,8 @@ class UdpSocket final : public Transport {
   std::size_t send(const Endpoint& destination, const DatagramBatch& batch) noexcept override;
   [[nodiscard]] ReceiveResult receive() noexcept;
 
+  void set_close_on_fork() { descriptor_.set_close_on_fork(); }
+
   [[nodiscard]] int get_descriptor() const noexcept { return descriptor_.get(); }
   [[nodiscard]] Endpoint get_local_endpoint() const noexcept { return local_endpoint_; }
   [[nodiscard]] const SocketStatistics& get_statistics() const noexcept { return statistics_; }
@@ -85,6 +88,7 @@ class UdpSocket final : public Transport {
 
   FileDescriptor descriptor_;
   Endpoint local_endpoint_;
+  SendQueueGuard queue_guard_;
   bool is_segmentation_supported_ = true;
   unsigned message_limit_ = 1;  // Of the next receive call.
   SocketStatistics statistics_;

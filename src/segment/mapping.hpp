@@ -15,18 +15,25 @@ class FileDescriptor {
  public:
   FileDescriptor() = default;
   explicit FileDescriptor(int descriptor) noexcept : descriptor_(descriptor) {}
-  FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  FileDescriptor(FileDescriptor&& other) noexcept
+      : descriptor_(std::exchange(other.descriptor_, -1)),
+        is_closed_on_fork_(std::exchange(other.is_closed_on_fork_, false)) {}
   FileDescriptor& operator=(FileDescriptor&& other) noexcept {
     std::swap(descriptor_, other.descriptor_);
+    std::swap(is_closed_on_fork_, other.is_closed_on_fork_);
     return *this;
   }
   ~FileDescriptor();
+
+  // A child of fork then shares neither the locks nor the port of this descriptor.
+  void set_close_on_fork();
 
   [[nodiscard]] int get() const noexcept { return descriptor_; }
   [[nodiscard]] bool is_open() const noexcept { return descriptor_ >= 0; }
 
  private:
   int descriptor_ = -1;
+  bool is_closed_on_fork_ = false;
 };
 
 // Owns a shared mapping of a file, with its pages already faulted in.

@@ -328,6 +328,42 @@ TEST(UdpSocket, StopsAtADatagramBoundaryWhenTheSendBufferIsFull) {
   });
 }
 
+// What waits for an ARP reply counts against the send buffer, for 3 s at a time.
+TEST(UdpSocket, KeepsSendingWhileOtherDestinationsAreDead) {
+  run_in_namespace([] {
+    for (const int send_buffer_bytes : {0, 212'992}) {
+      for (const std::size_t size : {144, 44 * 1472}) {
+        run_shell("ip neighbour flush all");
+        SocketOptions options = make_options(kVethA);
+        options.send_buffer_bytes = send_buffer_bytes;
+        UdpSocket sender(options);
+        UdpSocket receiver(make_options(kVethB));
+        const Datagram bytes = make_bytes(size);
+        for (std::uint32_t index = 0; index < 2000; ++index) {
+          ASSERT_EQ(sender.send({kVethB + 1 + index % 20, 9}, {bytes, 1472}), size) << index;
+        }
+        const Datagram datagram = make_bytes(100);
+        send_datagram(sender, receiver.get_local_endpoint(), datagram);
+        EXPECT_THAT(receive_datagrams(receiver, 1, sender), ElementsAre(datagram));
+        EXPECT_EQ(sender.get_statistics().last_send_errno.get(), EHOSTUNREACH);
+      }
+    }
+  });
+}
+
+TEST(UdpSocket, IsUnaffectedByIcmpErrorsOfAnotherDestination) {
+  UdpSocket sender(make_options(kLoopbackA));
+  UdpSocket receiver(make_options(kLoopbackB));
+  const Endpoint closed_endpoint = UdpSocket(make_options(kLoopbackC)).get_local_endpoint();
+  const Datagram datagram = make_bytes(100);
+  send_datagram(sender, closed_endpoint, datagram);
+  EXPECT_TRUE(sender.receive().is_drained);
+  send_datagram(sender, closed_endpoint, datagram);
+  send_datagram(sender, receiver.get_local_endpoint(), datagram);
+  EXPECT_THAT(receive_datagrams(receiver, 1, sender), ElementsAre(datagram));
+  EXPECT_EQ(sender.get_statistics().send_errors.get(), 0);
+}
+
 // UDP_SEGMENT fails with EIO on an IPsec route and, on older kernels, on a device without checksum offload.
 TEST(UdpSocket, SendsSingleDatagramsWhereSegmentationFails) {
   UdpSocket sender(make_options(kLoopbackA));
