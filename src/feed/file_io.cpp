@@ -8,8 +8,10 @@
 
 #include <bit>
 #include <cstdio>
+#include <filesystem>
 #include <stdexcept>
 #include <system_error>
+#include "segment/mapping.hpp"
 
 namespace furlong {
 namespace {
@@ -109,10 +111,21 @@ void OutputFile::release_page_cache() noexcept {
 void OutputFile::commit() {
   flush();
   if (fsync(descriptor_) != 0) throw_errno("fsync");
-  if (temporary_path_.empty()) return;
-  if (!should_overwrite_ && access(path_.c_str(), F_OK) == 0) throw_exists(path_);
-  if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0) throw_errno("rename");
-  temporary_path_.clear();
+  if (!temporary_path_.empty()) {
+    if (!should_overwrite_ && access(path_.c_str(), F_OK) == 0) throw_exists(path_);
+    if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0) throw_errno("rename");
+    temporary_path_.clear();
+  }
+  synchronize_directory();
+}
+
+// The fsync of a file does not cover its name. A directory without read permission cannot be synchronized, nor can one
+// on a filesystem that answers EINVAL.
+void OutputFile::synchronize_directory() const {
+  const std::filesystem::path directory = std::filesystem::absolute(path_).parent_path();
+  const FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const bool has_failed = descriptor.is_open() ? fsync(descriptor.get()) != 0 && errno != EINVAL : errno != EACCES;
+  if (has_failed) throw_errno("fsync its directory");
 }
 
 void OutputFile::throw_errno(std::string_view operation) const {

@@ -69,6 +69,7 @@ class OutputFile {
   void append_large(std::span<const std::byte> bytes);
   void write_bytes(std::span<const std::byte> bytes);
   void release_page_cache() noexcept;
+  void synchronize_directory() const;
   [[noreturn]] void throw_errno(std::string_view operation) const;
 
   std::string path_;

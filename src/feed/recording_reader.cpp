@@ -15,11 +15,19 @@ constexpr std::size_t kStateEntrySize = sizeof(EntryHeader) + sizeof(InstrumentS
 // What a definition makes valid in a session that has had no feed gap.
 constexpr std::uint8_t kInitialFields = kDefinitionValid | kStatusValid | kVolumeValid;
 
+// After a power loss, the last sectors of a file can read as zeros. Returns the offset at which they begin.
+std::size_t find_written_size(std::span<const std::byte> bytes) {
+  constexpr std::size_t kSectorSize = 512;
+  const auto last = std::find_if(bytes.rbegin(), bytes.rend(), [](std::byte value) { return value != std::byte{}; });
+  const auto nonzero_size = static_cast<std::size_t>(bytes.rend() - last);
+  return std::min(bytes.size(), (nonzero_size + kSectorSize - 1) / kSectorSize * kSectorSize);
+}
+
 // Instrument ids are the recorder's handle indexes, which stay the same across epochs.
 class RecordingTrace final : public BufferedTrace {
  public:
   RecordingTrace(InputFile file, std::uint32_t max_instruments)
-      : file_(std::move(file)), max_instruments_(max_instruments) {
+      : file_(std::move(file)), max_instruments_(max_instruments), written_size_(find_written_size(file_.bytes)) {
     if (file_.bytes.size() < sizeof(RecordingHeader)) file_.throw_error("the recording is truncated inside its header");
     const auto version = load_value<RecordingHeader>(file_.bytes, 0).version;
     if (version != kRecordingVersion) {
@@ -36,7 +44,7 @@ class RecordingTrace final : public BufferedTrace {
 
   bool decode_next() override {
     const std::size_t size = measure_entry();
-    if (size == 0) {
+    if (size == 0 || is_partly_unwritten(offset_ + size)) {
       if (offset_ != file_.bytes.size()) {
         spdlog::warn("{}: the recorder did not finish; ignoring the incomplete last {} bytes", file_.name,
                      file_.bytes.size() - offset_);
@@ -50,6 +58,12 @@ class RecordingTrace final : public BufferedTrace {
     if (entry_.type == EntryType::kSnapshot) replay_snapshot(load_body<SnapshotBody>());
     offset_ += size;
     return true;
+  }
+
+  // The last entry of a complete file may also end in zeros, though in fewer than a state entry has bytes.
+  bool is_partly_unwritten(std::size_t entry_end) const {
+    return entry_end > written_size_ &&
+           (entry_end < file_.bytes.size() || entry_end - written_size_ >= kStateEntrySize);
   }
 
   // The size of the next entry, with a snapshot's states. 0 if it is incomplete, or if only zeros remain, as after a
@@ -180,6 +194,7 @@ class RecordingTrace final : public BufferedTrace {
 
   InputFile file_;
   std::uint32_t max_instruments_;
+  std::size_t written_size_;
   std::size_t offset_ = sizeof(RecordingHeader);
   EntryHeader entry_;
   std::vector<Instrument> instruments_;

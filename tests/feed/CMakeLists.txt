@@ -2,6 +2,7 @@ if(NOT FURLONG_BUILD_TESTS)
   return()
 endif()
 furlong_add_test(feed furlong::feed furlong_scenario_reader_library ${FURLONG_ZSTD_LIBRARY})
+target_link_options(feed_test PRIVATE LINKER:--wrap=fsync)
 target_compile_definitions(feed_test PRIVATE XXH_INLINE_ALL FURLONG_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 
 # FURLONG_CORPUS_DIRECTORY=build/fuzz/corpus build/release/bin/feed_test --gtest_filter='*Parser*'

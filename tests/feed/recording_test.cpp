@@ -83,6 +83,22 @@ TEST(Recording, EveryPrefixReplaysAsAPrefix) {
   EXPECT_EQ(decode_bytes(recording + std::string(4096, '\0')).updates, complete);
 }
 
+// After a power loss, a file can have its full size while its last sectors read as zeros.
+TEST(Recording, UnwrittenSectorsReplayAsAPrefix) {
+  RecordedStream stream(1);
+  for (const std::size_t count : {20, 200, 3000, 200}) {
+    stream.publish_updates(count);
+    stream.record_all();
+  }
+  const std::string recording = stream.record_all();
+  spdlog::set_level(spdlog::level::err);
+  for (std::size_t size = 512; size + 512 < recording.size(); size += 512) {
+    const std::string written = recording.substr(0, size);
+    const std::string unwritten(recording.size() - size, '\0');
+    ASSERT_EQ(decode_bytes(written + unwritten).updates, decode_bytes(written).updates) << size;
+  }
+}
+
 TEST(Recording, RejectsDamageAndOtherVersions) {
   RecordedStream stream(1);
   stream.publish_updates(20);
