@@ -32,16 +32,19 @@ void run_sending_thread(Thread& thread, Machine& machine, std::int64_t now_ns) {
 
 class Host::Provider final : public SegmentProvider {
  public:
-  explicit Provider(const Host& host) : host_(host) {}
+  Provider(const Host& host, std::function<void()> on_new_segment)
+      : host_(host), on_new_segment_(std::move(on_new_segment)) {}
 
   std::optional<SegmentView> find_new_segment() override {
     if (!host_.segment_ || host_.segment_ == mapped_) return std::nullopt;
     mapped_ = host_.segment_;
+    on_new_segment_();
     return SegmentView(get_bytes(*mapped_));
   }
 
  private:
   const Host& host_;
+  std::function<void()> on_new_segment_;
   std::shared_ptr<SegmentMemory> mapped_;
 };
 
@@ -57,7 +60,9 @@ Host::Host(const ClusterConfig& config, std::uint32_t index, Network& network, R
   reset_clock();
 }
 
-std::unique_ptr<SegmentProvider> Host::make_provider() const { return std::make_unique<Provider>(*this); }
+std::unique_ptr<SegmentProvider> Host::make_provider(std::function<void()> on_new_segment) const {
+  return std::make_unique<Provider>(*this, std::move(on_new_segment));
+}
 
 Epoch Host::get_active_epoch() const {
   return writer_ && publisher_ && publisher_->is_active() ? writer_->get_state().epoch : Epoch{};

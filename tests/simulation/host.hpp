@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include <functional>
 #include "protocol/publisher_core.hpp"
 #include "protocol/recovery_server.hpp"
 #include "protocol/sender.hpp"
@@ -31,7 +32,8 @@ class Host {
   [[nodiscard]] std::int64_t get_local_time_ns(std::int64_t true_ns) const {
     return clock_offset_ns_ + true_ns + true_ns * clock_drift_ppm / 1'000'000;
   }
-  [[nodiscard]] std::unique_ptr<SegmentProvider> make_provider() const;
+  // `on_new_segment` is called for the first segment, and for each one that replaces it after a wipe or a restore.
+  [[nodiscard]] std::unique_ptr<SegmentProvider> make_provider(std::function<void()> on_new_segment = [] {}) const;
   [[nodiscard]] PublisherCore* get_publisher() const { return publisher_.get(); }
   // Of the active publisher here, or zero.
   [[nodiscard]] Epoch get_active_epoch() const;

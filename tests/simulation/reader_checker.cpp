@@ -24,7 +24,10 @@ bool is_equal(const TrueState& left, const TrueState& right) {
 }  // namespace
 
 ReaderChecker::ReaderChecker(Truth& truth, const Host& host, Random& random)
-    : truth_(truth), host_(host), random_(random), subscriber_(draw_options(), host.make_provider()) {}
+    : truth_(truth),
+      host_(host),
+      random_(random),
+      subscriber_(draw_options(), host.make_provider([this] { has_new_segment_ = true; })) {}
 
 SubscriberOptions ReaderChecker::draw_options() {
   SubscriberOptions options{.stream = "simulation", .clock = &get_reader_time_ns};
@@ -91,6 +94,7 @@ void ReaderChecker::on_update(const Update& update, const Delivery& delivery) {
   ++feed_position_.next_sequence;
   if (next_sequence_ % 8 == 0) check_numbering();
   check_state(symbol_index, !truth_.allows_feed_gaps);
+  check_restated_field(update, delivery.instrument);
   if (delivery.is_fresh()) check_age();
 }
 
@@ -114,19 +118,40 @@ void ReaderChecker::on_snapshot(const Snapshot& snapshot) {
     require(snapshot.sequence == (open_gap_ ? open_gap_->last_sequence : next_sequence_ - 1) &&
                 snapshot.sequence + 1 >= next_sequence_,
             "P2: the gap does not end at the snapshot");
+    check_feed_position(snapshot);
   } else if (epoch_ != Epoch{}) {
     require(open_gap_ && open_gap_->cause == GapCause::kEpochChange, "P2: an epoch change without a gap");
     const bool has_waited =
         status_ == Status::kBlind || true_ns_ - stale_since_ns_.value_or(true_ns_) > 499 * kMillisecondNs;
-    require(snapshot.epoch > epoch_ || has_waited, "P2: the epoch went back");
+    require(snapshot.epoch > epoch_ || (has_waited && has_new_segment_), "P2: the epoch went back");
   }
   check_changes(snapshot);
   open_gap_.reset();
   epoch_ = snapshot.epoch;
+  has_new_segment_ = false;
   next_sequence_ = snapshot.sequence + 1;
   feed_position_ = snapshot.feed_position;
   check_numbering();
   check_all_states(!truth_.allows_feed_gaps);
+}
+
+// Within an epoch both sequences advance together, except at a feed gap, which only a reported gap may hide.
+void ReaderChecker::check_feed_position(const Snapshot& snapshot) const {
+  const std::uint64_t expected_sequence = feed_position_.next_sequence + (snapshot.sequence + 1 - next_sequence_);
+  const std::uint64_t sequence = snapshot.feed_position.next_sequence;
+  require(snapshot.feed_position.session_id == feed_position_.session_id &&
+              (sequence == expected_sequence || (open_gap_ && truth_.allows_feed_gaps && sequence > expected_sequence)),
+          "P2: the snapshot's feed position does not match its sequence");
+}
+
+// However much was lost before, the update that states a field makes it valid at once.
+void ReaderChecker::check_restated_field(const Update& update, InstrumentHandle instrument) const {
+  std::uint8_t field = kDefinitionValid;
+  if (update.kind == UpdateKind::kQuote) field = kQuoteValid;
+  if (update.kind == UpdateKind::kTrade) field = kTradeValid;
+  if (update.kind == UpdateKind::kStatus) field = kStatusValid;
+  if (update.kind == UpdateKind::kTradeSummary) field = kVolumeValid;
+  require(subscriber_.get_last_state(instrument).has_valid(field), "P7: a restated field is not valid");
 }
 
 void ReaderChecker::check_changes(const Snapshot& snapshot) const {

@@ -49,6 +49,8 @@ class ReaderChecker {
   void check_numbering();
   void check_state(std::uint32_t symbol_index, bool requires_validity) const;
   void check_changes(const Snapshot& snapshot) const;
+  void check_feed_position(const Snapshot& snapshot) const;
+  void check_restated_field(const Update& update, InstrumentHandle instrument) const;
   void check_age();
   void check_fresh_query();
 
@@ -56,6 +58,7 @@ class ReaderChecker {
   const Host& host_;
   Random& random_;
   std::vector<bool> is_subscribed_;  // By symbol index.
+  bool has_new_segment_ = false;     // Since the last snapshot.
   Subscriber subscriber_;
 
   std::int64_t true_ns_ = 0;

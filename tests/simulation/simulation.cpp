@@ -107,7 +107,12 @@ void run_faults(World& world, Outcome& outcome) {
   wait_until_stable(world, outcome);
   // After a feed gap, even a new instrument needs a refresh, so the last definitions get one more cycle.
   world.feed.stop_defining();
-  world.run_for(kRefreshCycleNs);
+  const std::optional<Epoch> epoch = world.find_settled_epoch();
+  for (const std::int64_t end_ns = world.now_ns + kRefreshCycleNs; world.now_ns < end_ns;) {
+    world.step();
+    if (world.find_settled_epoch() != epoch)
+      throw std::runtime_error("P4: not live without a fault" + world.describe_readers());
+  }
   for (const auto& reader : world.readers) reader->check_all_states(true);
   // The fallback to a full snapshot would otherwise hide a wrong difference.
   for (const auto& host : world.hosts) {
