@@ -14,7 +14,7 @@ namespace furlong {
 DaemonMonitor::DaemonMonitor(const Config& config, const HostConfig& host, Role role,
                              std::function<void()> periodic_task)
     : config_(config), host_(host), role_(role), periodic_task_(std::move(periodic_task)) {
-  configure_logging(fmt::format("{} {}", get_name(role), host.name));
+  configure_daemon_logging(fmt::format("{} {}", get_name(role), host.name));
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run_thread(stop_token); });
 }
 

@@ -77,6 +77,8 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
     {kFeedLineBDatagrams, "feed_line_b_datagrams", "Valid upstream datagrams on line B", kTotal, kPublisher},
     {kSnapshotsRefused, "snapshots_refused", "Partial snapshots that did not fit the host's own table", kTotal,
      kWriters},
+    {kInstrumentIdsOverLimit, "instrument_ids_over_limit", "Datagrams dropped for an id beyond max_instruments", kTotal,
+     kDaemons},
 });
 static_assert(kDescriptions.size() <= Counters::kCapacity);
 

@@ -76,6 +76,8 @@ enum class Counter : std::uint8_t {
   kFeedLineADatagrams,
   kFeedLineBDatagrams,
   kSnapshotsRefused,
+  // Any process with a socket
+  kInstrumentIdsOverLimit,
 };
 
 struct CounterDescription {

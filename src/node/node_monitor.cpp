@@ -8,12 +8,16 @@
 #include <string_view>
 #include <system_error>
 
+#include <fmt/format.h>
+#include "core/blocked_signals.hpp"
 #include "furlong/clock.hpp"
 
 namespace furlong {
 namespace {
 
 constexpr std::chrono::milliseconds kCheckInterval(100);
+constexpr std::uint64_t kFirstStaleLogCheckCount = 10;
+constexpr std::uint64_t kStaleLogIntervalCheckCount = 600;
 
 struct LogRule {
   Counter counter;
@@ -42,6 +46,8 @@ constexpr auto kLogRules = std::to_array<LogRule>({
     {kUpdatesRejected, kWarning, kErrorIntervalNs, "refused invalid updates"},
     {kSenderJumps, kWarning, kErrorIntervalNs, "the sender thread was lapped, so every host needs a snapshot"},
     {kDatagramsMalformed, kWarning, kErrorIntervalNs, "dropped corrupt datagrams"},
+    {kInstrumentIdsOverLimit, spdlog::level::err, kErrorIntervalNs,
+     "the stream has higher instrument ids than this host allows; raise max_instruments to the publisher's value"},
     {kDatagramsForeign, kWarning, kErrorIntervalNs, "dropped datagrams of another stream or format version"},
     {kDatagramsUnconfigured, kWarning, kErrorIntervalNs, "dropped datagrams from an unconfigured source"},
     {kSendErrors, kWarning, kErrorIntervalNs, "send calls failed"},
@@ -52,14 +58,30 @@ std::string_view get_counter_name(Counter counter) {
   return get_counter_descriptions()[static_cast<std::size_t>(counter)].name;
 }
 
+// Empty if a reader that has processed the whole ring is live.
+std::string describe_staleness(const SegmentView& view) {
+  const std::int64_t now_ns = get_time_ns();
+  const std::optional<StreamState> head = view.read_head();
+  if (!head) {
+    return "no snapshot has arrived; check that a publisher has a feed, and that all hosts have the same [network] "
+           "and [[hosts]] settings";
+  }
+  if ((head->flags & kInLossFlag) != 0) return "lost updates are not recovered; check the recovery servers and the MTU";
+  if (!head->clock_bound.is_known()) return "no recovery server answers clock probes";
+  const std::int64_t max_age_ns = view.get_geometry().max_age_ns;
+  if (now_ns - head->origin_time_ns - head->clock_bound.offset_ns <= max_age_ns) return {};
+  return fmt::format(
+      "no update or heartbeat within max_age_ns={}; check the feed, the publisher and the path of live data",
+      max_age_ns);
+}
+
 }  // namespace
 
 NodeMonitor::NodeMonitor(Counters& counters, std::vector<const UdpSocket*> sockets, const SegmentFile* segment_file)
-    : counters_(counters),
-      sockets_(std::move(sockets)),
-      segment_file_(segment_file),
-      log_states_(kLogRules.size()),
-      thread_([this](const std::stop_token& stop_token) { run_checks(stop_token); }) {}
+    : counters_(counters), sockets_(std::move(sockets)), segment_file_(segment_file), log_states_(kLogRules.size()) {
+  const BlockedSignals blocked_signals;
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { run_checks(stop_token); });
+}
 
 void NodeMonitor::run_checks(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "furlong-monitor");
@@ -71,10 +93,23 @@ void NodeMonitor::run_checks(const std::stop_token& stop_token) {
     total_socket_statistics();
     log_changes();
     if (stop_token.stop_requested()) return;
+    if (segment_file_ != nullptr) check_freshness();
     if (segment_file_ != nullptr && !is_segment_removed() && !segment_file_->is_current()) {
       spdlog::error("the segment file was removed or replaced; restart this process to create it again");
       is_segment_removed_.store(true, std::memory_order_relaxed);
     }
+  }
+}
+
+// Some faults, such as a wrong port or group, change no counter.
+void NodeMonitor::check_freshness() {
+  const std::string reason = describe_staleness(segment_file_->get_view());
+  if (reason.empty()) {
+    if (std::exchange(is_staleness_logged_, false)) spdlog::info("this host's readers are live again");
+    stale_check_count_ = 0;
+  } else if (++stale_check_count_ % kStaleLogIntervalCheckCount == kFirstStaleLogCheckCount) {
+    spdlog::warn("this host's readers are not live: {}", reason);
+    is_staleness_logged_ = true;
   }
 }
 

@@ -15,7 +15,7 @@ namespace furlong {
 
 // A thread that does a node's slow work ten times a second, so that the polling threads neither log nor touch the
 // filesystem. It logs changes of the counters, a bounded number of lines a second, totals the sockets' statistics, and
-// checks that the segment file still exists.
+// checks that the segment file still exists and is fresh.
 class NodeMonitor {
  public:
   // The arguments outlive the monitor. `segment_file` is null for a node that is not the writer.
@@ -32,12 +32,15 @@ class NodeMonitor {
   void run_checks(const std::stop_token& stop_token);
   void total_socket_statistics();
   void log_changes();
+  void check_freshness();
 
   Counters& counters_;
   std::vector<const UdpSocket*> sockets_;
   const SegmentFile* segment_file_;
   std::vector<LogState> log_states_;
   int last_send_errno_ = 0;
+  std::uint64_t stale_check_count_ = 0;  // Consecutive.
+  bool is_staleness_logged_ = false;
   alignas(64) std::atomic<bool> is_segment_removed_ = false;
   std::jthread thread_;  // Last, so that it is joined first.
 };

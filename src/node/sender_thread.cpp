@@ -4,6 +4,9 @@
 
 #include <chrono>
 
+#include <sched.h>
+#include <spdlog/spdlog.h>
+#include "core/blocked_signals.hpp"
 #include "node/host_sockets.hpp"
 #include "node/idle.hpp"
 #include "node/node_context.hpp"
@@ -17,6 +20,17 @@ constexpr std::chrono::microseconds kStandbySleep(200);
 constexpr std::int64_t kMinShutdownNs = kMillisecondNs;
 constexpr std::int64_t kMaxShutdownNs = kSecondNs;
 
+// A new thread inherits the affinity of its creator, which may already be pinned.
+void check_affinity(const HostConfig& host) {
+  cpu_set_t cpus;
+  if (host.sender_cpu >= 0 || host.idle_strategy != IdleStrategy::kSpin ||
+      sched_getaffinity(0, sizeof cpus, &cpus) != 0 || CPU_COUNT(&cpus) != 1) {
+    return;
+  }
+  spdlog::warn(
+      "the sender thread shares the only CPU of the publishing thread, so prices will be late; set sender_cpu");
+}
+
 }  // namespace
 
 SenderThread::SenderThread(const HostContext& publisher_context, const SegmentView& view)
@@ -25,6 +39,8 @@ SenderThread::SenderThread(const HostContext& publisher_context, const SegmentVi
                                  publisher_context.counters)),
       sender_(context_, view) {
   if (context_.config.hosts.size() == 1) return;  // There is nobody to send to.
+  check_affinity(context_.get_host());
+  const BlockedSignals blocked_signals;
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run_sender(stop_token); });
   pin_thread(context_.get_host().sender_cpu, "sender_cpu", thread_.native_handle());
 }

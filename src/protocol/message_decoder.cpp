@@ -103,6 +103,14 @@ bool MessageDecoder::is_well_formed(const WireHeader& header, std::span<const st
   return false;
 }
 
+// With a correct checksum, an id over the limit means that the sender has another configuration.
+inline bool MessageDecoder::check_instrument_id(std::uint64_t instrument_id) const noexcept {
+  if (instrument_id < config_.max_instruments) [[likely]]
+    return true;
+  counters_[Counter::kInstrumentIdsOverLimit].add();
+  return false;
+}
+
 bool MessageDecoder::is_valid_data(std::span<const std::byte> datagram) const noexcept {
   if (datagram.size() < sizeof(DataHeader) || (datagram.size() - sizeof(DataHeader)) % sizeof(Update) != 0) {
     return false;
@@ -111,7 +119,7 @@ bool MessageDecoder::is_valid_data(std::span<const std::byte> datagram) const no
   if (!is_valid_sequence(header.first_sequence) || !is_valid_time(header.origin_time_ns)) return false;
   for (std::size_t offset = sizeof(DataHeader); offset < datagram.size(); offset += sizeof(Update)) {
     const auto update = read_unaligned<Update>(datagram, offset);
-    if (update.instrument_id >= config_.max_instruments) return false;
+    if (!check_instrument_id(update.instrument_id)) return false;
     if (update.kind == UpdateKind::kQuote || update.kind == UpdateKind::kTrade) [[likely]]
       continue;
     if (update.kind != UpdateKind::kFeedGap &&
@@ -130,7 +138,7 @@ bool MessageDecoder::is_valid_chunk(std::span<const std::byte> datagram) const n
   const StreamPosition& position = chunk.position;
   if (position.epoch != chunk.header.epoch || !is_valid_sequence(position.next_sequence) ||
       !is_valid_time(position.origin_time_ns) || position.feed_gap.sequence >= position.next_sequence ||
-      position.instrument_count > config_.max_instruments || get_chunk_range(datagram).is_empty() ||
+      !check_instrument_id(get_entry_range(position).end - 1) || get_chunk_range(datagram).is_empty() ||
       get_chunk_range(datagram).end > get_entry_range(position).end) {
     return false;
   }

@@ -35,6 +35,7 @@ class MessageDecoder {
 
   [[nodiscard]] bool is_permitted(MessageType type, const HostConfig& host, const Endpoint& source) const noexcept;
   [[nodiscard]] bool is_well_formed(const WireHeader& header, std::span<const std::byte> datagram) const noexcept;
+  [[nodiscard]] bool check_instrument_id(std::uint64_t instrument_id) const noexcept;
   [[nodiscard]] bool is_valid_data(std::span<const std::byte> datagram) const noexcept;
   [[nodiscard]] bool is_valid_chunk(std::span<const std::byte> datagram) const noexcept;
 

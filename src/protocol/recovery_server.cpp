@@ -1,5 +1,7 @@
 #include "protocol/recovery_server.hpp"
 
+#include <stdexcept>
+#include <string>
 #include "protocol/status_message.hpp"
 
 namespace furlong {
@@ -14,6 +16,15 @@ constexpr std::int64_t kMinSnapshotLifetimeNs = 500 * kMillisecondNs;
 
 SendScheduler make_scheduler(const ClusterConfig& config) {
   return {config.hosts.size(), config.transport == TransportKind::kMulticast};
+}
+
+// No snapshot of such a segment could be built, and hosts would wait for one forever.
+void validate_segment(const SegmentView& view, const ClusterConfig& config) {
+  const std::uint32_t segment_max_instruments = view.get_geometry().max_instruments;
+  if (segment_max_instruments <= config.max_instruments) return;
+  throw std::runtime_error("the host's writer has another configuration: segment_max_instruments=" +
+                           std::to_string(segment_max_instruments) + " max_instruments=" +
+                           std::to_string(config.max_instruments) + "; restart both with the same file");
 }
 
 }  // namespace
@@ -184,7 +195,10 @@ RecoveryServer::SharedSnapshot* RecoveryServer::provide_snapshot(std::uint64_t m
 bool RecoveryServer::poll(std::int64_t now_ns) {
   if (now_ns >= next_announcement_ns_) {
     next_announcement_ns_ = now_ns + get_announcement_interval_ns(context_.config);
-    if (const std::optional<SegmentView> view = provider_.find_new_segment()) view_ = view;
+    if (const std::optional<SegmentView> view = provider_.find_new_segment()) {
+      view_ = view;
+      validate_segment(*view, context_.config);
+    }
     refresh_head();
     announce_to_publishers(context_, describe_segment(head_, highest_epoch_), false);
   }
