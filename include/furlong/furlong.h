@@ -269,7 +269,7 @@ void furlong_publisher_close(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 // For a sequenced feed that every publisher receives.
 FurlongPublishResult furlong_publisher_publish_message(FurlongPublisher* publisher,
                                                        const FurlongFeedMessage* message) FURLONG_NOEXCEPT;
-// These three are for a feed without sequence numbers. Do not mix them with furlong_publisher_publish_message.
+// For a feed without sequence numbers. After furlong_publisher_publish_message, it is refused.
 FurlongPublishResult furlong_publisher_publish(FurlongPublisher* publisher, const FurlongUpdate* updates,
                                                size_t update_count, int64_t arrival_time_ns) FURLONG_NOEXCEPT;
 void furlong_publisher_publish_heartbeat(FurlongPublisher* publisher, int64_t arrival_time_ns) FURLONG_NOEXCEPT;
@@ -280,6 +280,8 @@ bool furlong_publisher_poll(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 void furlong_publisher_request_handover(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 bool furlong_publisher_is_active(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 bool furlong_publisher_is_ready(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
+// True once the segment file was removed or replaced. This host's readers then need a new publisher.
+bool furlong_publisher_is_segment_removed(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 FurlongEpoch furlong_publisher_get_epoch(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 uint64_t furlong_publisher_get_sequence(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 

@@ -24,6 +24,7 @@ struct PublisherOptions {
 //
 // Call it from one thread. That thread must call publish, publish_heartbeat or poll continuously, because a standby
 // serves its own host's readers from inside these calls. One internal thread sends to the network.
+// A child of fork must not use or destroy it, and holds neither its lock nor its ports.
 class Publisher {
  public:
   // Listens for a running publisher first, for at most the takeover timeout. Throws std::runtime_error for a bad
@@ -37,8 +38,8 @@ class Publisher {
   // For a sequenced feed that every publisher receives. Failover then loses no state.
   PublishResult publish(const FeedMessage& message) noexcept;
 
-  // For a feed without sequence numbers: this object is then its own feed session. Do not mix with the overload above.
-  // arrival_time_ns is as in FeedMessage.
+  // For a feed without sequence numbers: this object is then its own feed session. After the overload above, it
+  // returns kInvalidSequence. arrival_time_ns is as in FeedMessage.
   PublishResult publish(std::span<const Update> updates, std::int64_t arrival_time_ns = get_time_ns()) noexcept;
   PublishResult publish(const Update& update, std::int64_t arrival_time_ns = get_time_ns()) noexcept {
     return publish(std::span(&update, 1), arrival_time_ns);
@@ -46,7 +47,8 @@ class Publisher {
   // States that the feed was alive and fully published at arrival_time_ns. Without an update or a heartbeat for
   // max_age, every reader is stale. It is cheap enough to call in a spin loop.
   void publish_heartbeat(std::int64_t arrival_time_ns = get_time_ns()) noexcept;
-  // States that a feed without sequence numbers lost updates.
+  // States that the feed lost updates. In a sequenced feed, heartbeats are then ignored until a message has advanced
+  // the sequence, as they are after a refused message.
   void publish_feed_gap() noexcept;
 
   // Does the periodic work without vouching for the feed. Returns whether there was any.

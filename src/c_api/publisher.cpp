@@ -67,6 +67,10 @@ bool furlong_publisher_is_active(const FurlongPublisher* publisher) noexcept { r
 
 bool furlong_publisher_is_ready(const FurlongPublisher* publisher) noexcept { return publisher->instance.is_ready(); }
 
+bool furlong_publisher_is_segment_removed(const FurlongPublisher* publisher) noexcept {
+  return publisher->instance.is_segment_removed();
+}
+
 FurlongEpoch furlong_publisher_get_epoch(const FurlongPublisher* publisher) noexcept {
   return std::bit_cast<FurlongEpoch>(publisher->instance.get_epoch());
 }

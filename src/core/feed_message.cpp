@@ -15,7 +15,7 @@ std::string_view describe_result(PublishResult result) noexcept {
     case PublishResult::kInvalidStatus:
       return "status must be a TradingStatus value";
     case PublishResult::kInvalidSequence:
-      return "first_sequence must be at least 1 and below 2^62";
+      return "first_sequence must be at least 1 and below 2^62, and a sequenced feed must number every update";
     case PublishResult::kInvalidArrivalTime:
       return "arrival_time_ns must be a past time on furlong::get_time_ns()";
   }

@@ -35,6 +35,7 @@ std::unique_ptr<UdpSocket> open_host_socket(const ClusterConfig& config, const H
       .receive_buffer_bytes = port == Port::kSender ? 0 : config.socket_buffer_bytes,
       .send_buffer_bytes = sends_bulk_data ? config.socket_buffer_bytes : 0,
   });
+  socket->set_close_on_fork();
   if (is_multicast && port == Port::kSender) check_multicast_route(host, config.live_group);
   if (is_multicast && port == Port::kRecovery) check_multicast_route(host, config.repair_group);
   return socket;

@@ -47,13 +47,40 @@ class Publisher::Implementation {
     return result;
   }
 
-  // Publishes in this object's own feed session, after skipping skipped_count of its sequences.
-  PublishResult publish_own(std::span<const Update> updates, std::int64_t arrival_time_ns,
-                            std::uint64_t skipped_count = 0) noexcept {
-    next_own_position_.next_sequence += skipped_count;
+  PublishResult publish_sequenced(const FeedMessage& message) noexcept {
+    const PublishResult result = publish(message);
+    const FeedPosition end{message.session_id, message.first_sequence + message.updates.size()};
+    if (result != PublishResult::kAccepted) {
+      has_unpublished_loss_ = true;
+    } else if (!is_sequenced_ || end.session_id != next_position_.session_id ||
+               end.next_sequence > next_position_.next_sequence) {
+      next_position_ = end;
+      has_unpublished_loss_ = false;
+    }
+    is_sequenced_ = is_sequenced_ || result == PublishResult::kAccepted;
+    return result;
+  }
+
+  void publish_heartbeat(std::int64_t arrival_time_ns) noexcept {
+    if (is_sequenced_ && has_unpublished_loss_) {
+      poll();
+    } else {
+      static_cast<void>(publish({next_position_.session_id, next_position_.next_sequence, arrival_time_ns, {}}));
+    }
+  }
+
+  // A sequenced feed's next message shows the extent of the loss.
+  void publish_feed_gap() noexcept {
+    has_unpublished_loss_ = is_sequenced_;
+    if (!is_sequenced_) ++next_position_.next_sequence;
+    publish_heartbeat(get_time_ns());
+  }
+
+  PublishResult publish_unsequenced(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
+    if (is_sequenced_) return PublishResult::kInvalidSequence;
     const PublishResult result =
-        publish({next_own_position_.session_id, next_own_position_.next_sequence, arrival_time_ns, updates});
-    if (result == PublishResult::kAccepted) next_own_position_.next_sequence += updates.size();
+        publish({next_position_.session_id, next_position_.next_sequence, arrival_time_ns, updates});
+    if (result == PublishResult::kAccepted) next_position_.next_sequence += updates.size();
     return result;
   }
 
@@ -93,7 +120,10 @@ class Publisher::Implementation {
 
   WriterHost host_;
   PublisherCore core_;
-  FeedPosition next_own_position_{.session_id = generate_random_seed()};
+  // In a session of this object's own, until the first FeedMessage makes the feed a sequenced one.
+  FeedPosition next_position_{.session_id = generate_random_seed()};
+  bool is_sequenced_ = false;
+  bool has_unpublished_loss_ = false;  // A heartbeat at next_position_ would then keep wrong prices fresh.
   std::int64_t next_poll_ns_ = kNoTimeNs;
   std::int64_t clock_reading_ns_ = kNoTimeNs;
   std::uint32_t estimate_count_ = 0;
@@ -111,17 +141,19 @@ Publisher::Publisher(Publisher&&) noexcept = default;
 Publisher& Publisher::operator=(Publisher&&) noexcept = default;
 Publisher::~Publisher() = default;
 
-PublishResult Publisher::publish(const FeedMessage& message) noexcept { return implementation_->publish(message); }
+PublishResult Publisher::publish(const FeedMessage& message) noexcept {
+  return implementation_->publish_sequenced(message);
+}
 
 PublishResult Publisher::publish(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
-  return implementation_->publish_own(updates, arrival_time_ns);
+  return implementation_->publish_unsequenced(updates, arrival_time_ns);
 }
 
 void Publisher::publish_heartbeat(std::int64_t arrival_time_ns) noexcept {
-  static_cast<void>(implementation_->publish_own({}, arrival_time_ns));
+  implementation_->publish_heartbeat(arrival_time_ns);
 }
 
-void Publisher::publish_feed_gap() noexcept { static_cast<void>(implementation_->publish_own({}, get_time_ns(), 1)); }
+void Publisher::publish_feed_gap() noexcept { implementation_->publish_feed_gap(); }
 
 bool Publisher::poll() noexcept { return implementation_->poll(); }
 

@@ -59,6 +59,7 @@ FileDescriptor take_writer_lock(const std::string& path) {
   FileDescriptor lock(open(path.c_str(), O_RDWR | O_CREAT | kOpenFlags, 0600));
   if (!lock.is_open()) throw_errno("cannot open the writer lock: path=" + path);
   require_ownership(lock, path);
+  lock.set_close_on_fork();
   if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
   if (errno != EWOULDBLOCK) throw_errno("flock failed: path=" + path);
   throw std::runtime_error("the segment already has a writer: lock_path=" + path +

@@ -64,7 +64,11 @@ StatisticsFile::StatisticsFile(const std::string& directory, const std::string& 
     throw_errno("cannot create the statistics file: path=" + temporary_path);
   }
   allocate_file(descriptor_, sizeof(StatisticsPage), temporary_path);
-  mapping_ = Mapping(descriptor_, sizeof(StatisticsPage), Mapping::Access::kReadWrite, temporary_path);
+  // A reader may move to a child of fork; a daemon's threads cannot. A mapping of descriptor_ would hold its lock too.
+  if (role != Role::kReader) descriptor_.set_close_on_fork();
+  const FileDescriptor unlocked_descriptor(open(temporary_path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+  if (!unlocked_descriptor.is_open()) throw_errno("cannot open the statistics file: path=" + temporary_path);
+  mapping_ = Mapping(unlocked_descriptor, sizeof(StatisticsPage), Mapping::Access::kReadWrite, temporary_path);
   auto* const page = new (mapping_.get_bytes().data()) StatisticsPage{{.process_id = getpid(), .role = role}};
   name.copy(page->header.name.data(), page->header.name.size());
   path_ = stem + ".counters";

@@ -240,6 +240,13 @@ TEST_F(StreamTest, SequenceJumpIsAFeedGap) {
   EXPECT_FALSE(furlong_delivery_is_fresh(&events_.deliveries.back()));
 }
 
+TEST_F(StreamTest, PublisherReportsARemovedSegment) {
+  start_stream();
+  EXPECT_FALSE(furlong_publisher_is_segment_removed(publisher_));
+  std::filesystem::remove_all(directory_);
+  poll_until([&] { return furlong_publisher_is_segment_removed(publisher_); });
+}
+
 TEST_F(StreamTest, PollsWithoutAHandler) {
   start_stream();
   publish_updates({make_quote(0)});

@@ -2,11 +2,13 @@
 
 #include "node/node.hpp"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
 #include <chrono>
+#include <csignal>
 #include <filesystem>
 #include <functional>
 #include <optional>
@@ -14,7 +16,9 @@
 
 #include "furlong/publisher.hpp"
 #include "furlong/subscriber.hpp"
+#include "segment/child_process.hpp"
 #include "segment/segment_file.hpp"
+#include "segment/statistics_file.hpp"
 
 namespace furlong {
 namespace {
@@ -56,6 +60,8 @@ class NodeTest : public ::testing::TestWithParam<TransportKind> {
     ASSERT_EQ(publisher_->publish(make_definition(0, 0, Symbol::parse("IBM").value_or(Symbol{}))),
               PublishResult::kAccepted);
     ASSERT_TRUE(poll_until([&] { return subscriber_->get_status() == Status::kLive; }));
+    // The recovery server alone can make the host live, before the sender thread has noticed the epoch.
+    ASSERT_TRUE(poll_until([&] { return publisher_->get_counters()[Counter::kLiveBytesSent].get() != 0; }));
   }
 
   bool poll_until(const std::function<bool()>& is_done) {
@@ -83,6 +89,16 @@ class NodeTest : public ::testing::TestWithParam<TransportKind> {
   }
   bool poll_until_volume(std::uint64_t expected_volume) {
     return poll_until([&] { return subscriber_->get_last_state(get_instrument()).volume == expected_volume; });
+  }
+
+  // What a new reader on the publisher's host sees.
+  [[nodiscard]] std::optional<std::uint64_t> read_fresh_volume() const {
+    struct Handler {
+      void on_status(Status /*status*/) {}
+    };
+    Subscriber subscriber({.stream = config_.stream, .symbols = {"IBM"}, .directory = config_.hosts[0].directory});
+    subscriber.poll(Handler{});
+    return subscriber.get_fresh_volume({0});
   }
 
   std::filesystem::path directory_;
@@ -135,6 +151,86 @@ TEST_P(NodeTest, ReportsARemovedSegmentFile) {
 TEST_P(NodeTest, RefusesACpuThatDoesNotExist) {
   config_.hosts[0].sender_cpu = 100'000;
   EXPECT_THAT([&] { Publisher(config_, "alpha"); }, ThrowsMessage<std::runtime_error>(HasSubstr("sender_cpu=100000")));
+}
+
+TEST_P(NodeTest, RecoveryServerRefusesASegmentWithMoreInstruments) {
+  ClusterConfig old_config = config_;
+  old_config.max_instruments = 8;
+  const auto server = make_recovery_node(old_config, old_config.hosts[0]);
+  const Publisher publisher(config_, "alpha");
+  EXPECT_THAT([&] { server->poll(); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("segment_max_instruments=16 max_instruments=8")));
+}
+
+TEST_P(NodeTest, HeartbeatContinuesASequencedFeed) {
+  Publisher publisher(config_, "alpha");
+  const std::array updates{make_definition(0, 0, Symbol::parse("IBM").value_or(Symbol{})),
+                           make_trade(0, 0, {kPriceScale, 5})};
+  ASSERT_EQ(publisher.publish(FeedMessage{7, 1, get_time_ns() - 10 * kSecondNs, updates}), PublishResult::kAccepted);
+  const Epoch epoch = publisher.get_epoch();
+  publisher.publish_heartbeat();
+  EXPECT_EQ(publisher.publish(updates[1]), PublishResult::kInvalidSequence);
+  EXPECT_EQ(publisher.get_epoch(), epoch);
+  EXPECT_EQ(read_fresh_volume(), 5);
+}
+
+TEST_P(NodeTest, HeartbeatDoesNotFollowALossInASequencedFeed) {
+  for (const bool is_refusal : {false, true}) {
+    Publisher publisher(config_, "alpha");
+    const std::array updates{make_definition(0, 0, Symbol::parse("IBM").value_or(Symbol{})),
+                             make_trade(config_.max_instruments, 0, {kPriceScale, 5})};
+    const auto publish_old_update = [&](std::size_t index) {
+      return publisher.publish(FeedMessage{is_refusal ? 7U : 8U, index + 1, get_time_ns() - 10 * kSecondNs,
+                                           std::span(updates).subspan(index, 1)});
+    };
+    ASSERT_EQ(publish_old_update(0), PublishResult::kAccepted);
+    const Epoch epoch = publisher.get_epoch();
+    if (is_refusal) {
+      ASSERT_EQ(publish_old_update(1), PublishResult::kInvalidInstrumentId);
+    } else {
+      publisher.publish_feed_gap();
+    }
+    publisher.publish_heartbeat();
+    EXPECT_EQ(publisher.get_epoch(), epoch);
+    EXPECT_EQ(read_fresh_volume(), std::nullopt);
+  }
+}
+
+// The child would otherwise hold the writer lock, the ports and the statistics file.
+TEST_P(NodeTest, PublisherRestartsWhileAForkOfItsPredecessorRuns) {
+  const std::filesystem::path started_path = directory_ / "child-started";
+  std::array<int, 2> pipe_ends{};
+  ASSERT_EQ(pipe(pipe_ends.data()), 0);
+  const FileDescriptor read_end(pipe_ends[0]);
+  const FileDescriptor write_end(pipe_ends[1]);
+  test_support::ChildProcess feed_handler([&] {
+    close(write_end.get());
+    const Publisher publisher(config_, "alpha");
+    if (fork() == 0) {
+      close(creat(started_path.c_str(), 0600));
+      char byte = 0;
+      _exit(static_cast<int>(read(read_end.get(), &byte, 1)));  // Returns when the test ends.
+    }
+    while (!std::filesystem::exists(started_path)) std::this_thread::yield();
+    raise(SIGKILL);
+  });
+  ASSERT_EQ(feed_handler.wait_for_exit(), 128 + SIGKILL);
+  EXPECT_TRUE(read_statistics(config_.hosts[0].directory, config_.stream).empty());
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+}
+
+// A program that uses sigwait or signalfd blocks the signal in its own threads only.
+TEST_P(NodeTest, PublisherThreadsReceiveNoSignalOfTheProgram) {
+  test_support::ChildProcess feed_handler([&] {
+    const Publisher publisher(config_, "alpha");
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    kill(getpid(), SIGTERM);
+    EXPECT_EQ(sigwaitinfo(&signals, nullptr), SIGTERM);
+  });
+  EXPECT_EQ(feed_handler.wait_for_exit(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Transports, NodeTest, ::testing::Values(TransportKind::kMulticast, TransportKind::kUnicast),
