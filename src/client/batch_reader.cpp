@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/key_filter.hpp"
+
 namespace furlong {
 namespace {
 
@@ -83,19 +85,14 @@ std::optional<GapCause> BatchReader::read_indexed(PollBatch& batch, std::uint64_
 // where on_match returned false, where the index ends, or at a record that can change the subscription.
 template <typename OnMatch>
 std::uint64_t BatchReader::scan_index(OnMatch on_match) const noexcept {
-  const std::uint64_t* const needed_keys = table_.get_needed_keys().data();
   const std::uint32_t max_key = view_.get_geometry().max_instruments + 1;
+  const KeyFilter filter(table_.get_needed_keys().data(), max_key);
   const std::uint64_t begin = state_.ring_position;
   std::uint64_t line = begin - begin % kKeysPerIndexLine;
   for (; line < begin + kMaxKeysPerBatch; line += kKeysPerIndexLine) {
     view_.prefetch_index_line(line + kKeyPrefetchDistance);
     const auto keys = view_.load_index_line(line);
-    std::uint64_t matches = 0;
-#pragma GCC unroll 16
-    for (unsigned index = 0; index < kKeysPerIndexLine; ++index) {
-      const std::uint32_t key = std::min(keys[index], max_key);
-      matches |= (needed_keys[key / 64] >> (key % 64) & 1U) << index;
-    }
+    std::uint64_t matches = filter.match_keys(keys);
     if (line < begin) matches &= ~std::uint64_t{0} << (begin - line);
     for (; matches != 0; matches &= matches - 1) {
       const int index = std::countr_zero(matches);
