@@ -173,6 +173,8 @@ class Cluster:
             command += [f"--cpu={cpu}", f"--noise-floor-ns={NOISE_FLOOR_DURATION_NS}"]
         if plan.host_name != self.topology.list_hosts("publisher")[0]:
             command.append("--remote")
+        if plan.reader.sleep_interval_ns:
+            command.append(f"--sleep-interval-ns={plan.reader.sleep_interval_ns}")
         if plan.reader.replay_until_lapped:
             command.append("--replay-until-lapped")
         if self.trace.duration_ns > 30 * SECOND_NS or len(self.readers) > 100:

@@ -95,6 +95,7 @@ class Workload(Model):
 class ReaderGroup(Model):
     count: int = Field(1, ge=1, le=1000)
     wait: Literal["spin", "sleep"] = "spin"
+    sleep_interval_ns: int = 0
     symbols: list[StrictStr] = []
     min_symbols: int = Field(0, ge=0)
     max_symbols: int = Field(0, ge=0)
