@@ -212,9 +212,12 @@ class HostUnderTest {
     require(get_effects() == effects, "an invalid datagram has no effect");
   }
 
-  // Makes it corrupt, truncated, of another stream or format version, or from an unconfigured address or port.
+  // Makes it corrupt, truncated, of another stream or format version, from an unconfigured address or port, or
+  // about an instrument that cannot exist.
   void damage_datagram(Bytes& bytes, Endpoint& source) {
-    const std::uint32_t kind = input_.read_below(6);
+    const bool has_update =
+        read_unaligned<WireHeader>(bytes).type <= MessageType::kRepair && bytes.size() > sizeof(DataHeader);
+    const std::uint32_t kind = input_.read_below(has_update ? 7 : 6);
     const std::size_t offset = input_.read_below(bytes.size());
     if (kind == 0) bytes[offset] ^= std::byte{1} << input_.read_below(8);
     if (kind == 1) bytes.resize(offset);
@@ -222,8 +225,12 @@ class HostUnderTest {
       bytes[kind == 2 ? offsetof(WireHeader, stream_id) : offsetof(WireHeader, format_version)] ^= std::byte{0x40};
       write_checksum(bytes);
     }
-    if (kind == 4) source.address += 256;
+    if (kind == 4) source.address ^= 1U << (8 + offset % 24);
     if (kind == 5) source.port += 256;
+    if (kind == 6) {
+      bytes[bytes.size() - sizeof(Update)] = std::byte{kFuzzMaxInstruments};
+      write_checksum(bytes);
+    }
   }
 
   // Returns how many processes read it.

@@ -1,7 +1,7 @@
-# The real segment and client, compiled against instrumented/segment/shared_access.hpp.
+# The real segment, client and server's table, compiled against instrumented/segment/shared_access.hpp.
 file(GLOB product_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/segment/*.cpp
      ${PROJECT_SOURCE_DIR}/src/client/*.cpp)
-add_library(instrumented_client STATIC ${product_sources})
+add_library(instrumented_client STATIC ${product_sources} ${PROJECT_SOURCE_DIR}/src/protocol/state_table.cpp)
 set_target_properties(instrumented_client PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 target_include_directories(instrumented_client BEFORE PUBLIC instrumented)
 target_link_libraries(instrumented_client PUBLIC furlong::core)

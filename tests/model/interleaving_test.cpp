@@ -5,6 +5,7 @@
 #include <random>
 
 #include "model/race.hpp"
+#include "protocol/state_table.hpp"
 
 namespace furlong::test_support {
 namespace {
@@ -94,8 +95,8 @@ void restart_in_new_epoch(TestHost& host) {
   install_swapped_ids(host);
 }
 
-std::vector<Race> list_races() {
-  const std::vector<Race> unfiltered_races = {
+std::vector<Race> list_unfiltered_races() {
+  return {
       {"slot_overwritten", {}, 16, define_two, publish_two, publish_batches<18>},
       {"slot_overwritten_twice", {}, 16, define_two, publish_two, publish_batches<36>, 3},
       {"slot_written", {}, 16, define_two, nullptr, publish_two},
@@ -113,8 +114,11 @@ std::vector<Race> list_races() {
       {"writer_restarted_while_lapped", {}, 16, define_two, publish_batches<20>, restart_in_new_epoch},
       {"writer_restarted_while_live", {}, 16, define_two, publish_two, restart_in_new_epoch},
   };
-  std::vector<Race> races = unfiltered_races;
-  for (Race race : unfiltered_races) {
+}
+
+std::vector<Race> list_races() {
+  std::vector<Race> races = list_unfiltered_races();
+  for (Race race : list_unfiltered_races()) {
     race.name += "_filtered";
     race.symbols = {kFirst, kThird};
     races.push_back(race);
@@ -232,6 +236,56 @@ TEST_P(Interleaving, ReaderIsExactUnderRandomSchedules) {
   }
 }
 
+bool is_published(const StreamModel& model, const StreamPosition& position) {
+  const EpochModel* const epoch = model.find_epoch(position.epoch);
+  const std::uint64_t sequence = position.next_sequence - 1;
+  return epoch != nullptr && sequence <= epoch->get_last_sequence() &&
+         position.origin_time_ns == epoch->get_event(sequence).origin_time_ns &&
+         position.get_feed_position().next_sequence == epoch->get_event(sequence).next_feed_sequence &&
+         position.instrument_count == epoch->get_table(sequence).size();
+}
+
+bool is_exact(const StreamModel& model, const StateTable& table) {
+  const StreamPosition& position = table.get_position();
+  if (!is_published(model, position)) return false;
+  const auto is_same_state = [&](InstrumentState entry, const InstrumentState& expected) {
+    entry.valid_fields = detail::get_valid_fields(entry, position.feed_gap);
+    return entry == expected;
+  };
+  return std::ranges::equal(table.get_entries(),
+                            model.find_epoch(position.epoch)->get_table(position.next_sequence - 1), is_same_state);
+}
+
+// A recovery server's view: what it copies goes to other hosts as a snapshot.
+class ServerInterleaving : public Interleaving {};
+
+TEST_P(ServerInterleaving, ServerStoppedAtEachWordIsExact) {
+  RecordedRace race(GetParam());
+  const StreamModel& model = race.get_host().get_model();
+  const SegmentView view(race.get_host().get_bytes());
+  StateTable table(view.get_geometry().max_instruments);
+  std::size_t copy_count = 0;
+  for (std::size_t step = race.get_begin(); step <= race.get_end(); step += GetParam().step_stride) {
+    for (std::size_t stop_index = 0; stop_index < 100; ++stop_index) {
+      const auto run_race = [&](const auto& read) {
+        race.get_trace().seek(race.get_begin());
+        const LoadScheduler scheduler(
+            [&](std::size_t load_index) {
+              if (load_index == stop_index) race.get_trace().seek(step);
+            },
+            false);
+        return read();
+      };
+      const std::optional<StreamState> head = run_race([&] { return view.read_head(); });
+      ASSERT_TRUE(!head || is_published(model, *head)) << "step=" << step << " load_index=" << stop_index;
+      if (!run_race([&] { return table.copy_from(view); })) continue;
+      ASSERT_TRUE(is_exact(model, table)) << "step=" << step << " load_index=" << stop_index;
+      ++copy_count;
+    }
+  }
+  EXPECT_GT(copy_count, 0U);
+}
+
 // Runs a successor on the segment of a writer that died. As a receiver it continues the epoch, and as a publisher it
 // starts another one.
 std::string run_successor(const Race& description, std::size_t last_step, bool starts_epoch) {
@@ -281,6 +335,8 @@ TEST_P(Interleaving, ReaderRecoversFromWriterThatDiesAfterEachWord) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, Interleaving, testing::ValuesIn(list_races()), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, ServerInterleaving, testing::ValuesIn(list_unfiltered_races()),
+                         testing::PrintToStringParamName());
 
 TEST(InterleavingChecker, DetectsMissingSecondVersionCheck) {
   for (const Race& race : list_races()) {

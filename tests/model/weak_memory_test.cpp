@@ -54,9 +54,10 @@ void define_another(TestHost& host) { host.publish(define_symbol(1, "BBBBBBBB2")
 
 void change_symbol(TestHost& host) { host.publish(define_symbol(0, "BBBBBBBB2")); }
 
-// Each definition forces a checkpoint, so the second overwrites the one that a reader may be copying.
-void refresh_twice(TestHost& host) {
-  for (int count = 0; count < 2; ++count) host.publish(define_symbol(0, "AAAAAAAA1"));
+// Each new definition forces a checkpoint, so the second overwrites the one that a reader may be copying.
+void define_two_more(TestHost& host) {
+  define_another(host);
+  host.publish(define_symbol(2, "CCCCCCCC3"));
 }
 
 void install_later_state(TestHost& host) {
@@ -93,7 +94,7 @@ std::vector<WeakRace> list_races() {
       {{"symbol_changed", {}, 16, nullptr, define_one, change_symbol}, 4},
       {{"symbol_changed_filtered", filter, 16, nullptr, define_one, change_symbol}},
       {{"symbol_gained_filtered", {"BBBBBBBB2"}, 16, nullptr, define_one, change_symbol}, 4},
-      {{"checkpoint_overwritten", {}, 16, nullptr, define_one, refresh_twice}},
+      {{"checkpoint_overwritten", {}, 16, nullptr, define_one, define_two_more}, 4},
       {{"state_installed", {}, 16, nullptr, define_one, install_later_state}},
       {{"writer_restarted", {}, 16, nullptr, define_one, restart_in_new_epoch}, 4},
       {{"partial_slot_rewritten", {}, 16, define_one, write_partial_slot, restart_in_new_epoch}, 3},
