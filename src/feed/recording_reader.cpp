@@ -103,7 +103,7 @@ class RecordingTrace final : public BufferedTrace {
 
   void replay_gap(const GapBody& body) {
     const bool is_feed_gap = entry_.detail == static_cast<std::uint8_t>(GapCause::kFeedGap);
-    if (is_feed_gap) feed_gap_ = {++sequence_, 1};
+    if (is_feed_gap) feed_gap_ = {++sequence_};
     is_awaiting_snapshot_ = !is_feed_gap;
     const std::uint64_t missing_count = is_feed_gap ? body.feed_gap.next_sequence - body.feed_gap.first_missing_sequence
                                                     : body.last_sequence - entry_.sequence + 1;

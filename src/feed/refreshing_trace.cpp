@@ -74,7 +74,7 @@ void RefreshingTrace::apply_input(const Update& update) noexcept {
   ++sequence_;
   is_inside_event_ = (update.flags & kEndOfEventFlag) == 0;
   if (update.kind == UpdateKind::kFeedGap) {
-    feed_gap_ = {sequence_, 1};
+    feed_gap_ = {sequence_};
     return;
   }
   InstrumentState& state = states_[update.instrument_id];

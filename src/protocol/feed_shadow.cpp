@@ -55,7 +55,7 @@ void FeedShadow::improve_from(const SegmentWriter& writer) noexcept {
 
 void FeedShadow::restart_from(const SegmentWriter& writer) noexcept {
   copy_table(writer);
-  has_own_gap_ = table_.get_position().feed_gap.has_occurred != 0;
+  has_own_gap_ = table_.get_position().feed_gap.sequence != 0;
   retained_begin_ = get_feed_position().next_sequence;
 }
 

@@ -64,6 +64,7 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
     follow(message.epoch);
   }
   if (message.type == MessageType::kLive) [[likely]] {
+    relay_lease_.on_live_data(message.host_index, now_ns);
     on_live(DataMessage(message.bytes), now_ns);
   } else if (message.type == MessageType::kSnapshotChunk) {
     on_chunk(message, now_ns);
@@ -207,7 +208,6 @@ void Receiver::finish_batch(std::int64_t now_ns) noexcept {
   if (is_synchronized_) write_in_order(now_ns);
   if (!std::exchange(has_live_data_, false)) return;
   last_live_ns_ = now_ns;
-  relay_lease_.on_live_data(now_ns);
 }
 
 void Receiver::renew_clock_bound(std::int64_t now_ns) noexcept {

@@ -7,6 +7,8 @@ constexpr std::int64_t kLeaseNs = 250 * kMillisecondNs;
 constexpr std::int64_t kRenewalIntervalNs = 50 * kMillisecondNs;
 // Four times the interval at which a sender repeats its heartbeat.
 constexpr std::int64_t kMinSilenceNs = 20 * kMillisecondNs;
+// Time for a relay that was paused to forward its backlog, before a host relies on it alone.
+constexpr std::int64_t kReturnDelayNs = 50 * kMillisecondNs;
 // Bounds the delay if the socket is never found empty.
 constexpr std::int64_t kMaxBatchingNs = 100 * kMicrosecondNs;
 
@@ -69,7 +71,24 @@ RelayLease::RelayLease(const HostContext& context) : context_(context) {
   for (std::uint32_t index = 0; index < context.config.hosts.size(); ++index) {
     if (context.config.hosts[index].is_relay) relays_.push_back({index});
   }
-  if (!relays_.empty()) current_index_ = context.host_index % relays_.size();
+  if (relays_.empty()) return;
+  // Own relays are dealt out evenly. The rest differs for each host, so that a dead relay's hosts spread out.
+  std::swap(relays_.front(), relays_[context.host_index % relays_.size()]);
+  std::ranges::sort(relays_.begin() + 1, relays_.end(), {},
+                    [&](const Candidate& relay) { return derive_secret(context.host_index, relay.host_index); });
+}
+
+// Without the return, a silence of the publisher would leave hosts on arbitrary relays, and overload some.
+void RelayLease::on_live_data(std::uint32_t host_index, std::int64_t now_ns) noexcept {
+  last_activity_ns_ = now_ns;
+  if (current_index_ == 0 || host_index != relays_.front().host_index) return;
+  if (now_ns - std::exchange(own_relay_until_ns_, now_ns) > kMinSilenceNs) own_relay_since_ns_ = now_ns;
+  if (now_ns - own_relay_since_ns_ >= kReturnDelayNs) select_relay(0);
+}
+
+void RelayLease::select_relay(std::size_t index) noexcept {
+  if (current_index_ != 0) send(current_index_, ProbePurpose::kUnsubscribe);
+  current_index_ = index;
 }
 
 void RelayLease::on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept {
@@ -82,8 +101,7 @@ void RelayLease::poll(std::int64_t request_timeout_ns, std::int64_t now_ns) noex
   if (last_activity_ns_ == kNoTimeNs) last_activity_ns_ = now_ns;
   if (now_ns - last_activity_ns_ > std::max(kMinSilenceNs, 4 * request_timeout_ns)) {
     if (relays_.size() > 1) {
-      send(ProbePurpose::kUnsubscribe);
-      current_index_ = (current_index_ + 1) % relays_.size();
+      select_relay(current_index_ % (relays_.size() - 1) + 1);
       context_.counters[Counter::kRelayFailovers].add();
     }
     last_activity_ns_ = now_ns;
@@ -91,11 +109,12 @@ void RelayLease::poll(std::int64_t request_timeout_ns, std::int64_t now_ns) noex
   }
   if (now_ns < next_renewal_ns_) return;
   next_renewal_ns_ = now_ns + kRenewalIntervalNs;
-  send(ProbePurpose::kSubscribe);
+  send(0, ProbePurpose::kSubscribe);
+  if (current_index_ != 0) send(current_index_, ProbePurpose::kSubscribe);
 }
 
-void RelayLease::send(ProbePurpose purpose) noexcept {
-  const Candidate& relay = relays_[current_index_];
+void RelayLease::send(std::size_t index, ProbePurpose purpose) noexcept {
+  const Candidate& relay = relays_[index];
   context_.send_message(relay.host_index, Port::kWriter, ProbeMessage{.cookie = relay.cookie, .purpose = purpose});
 }
 

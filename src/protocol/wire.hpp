@@ -138,7 +138,7 @@ struct RequestMessage {
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
-static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 56 && sizeof(ChunkHeader) == 128);
+static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 56 && sizeof(ChunkHeader) == 120);
 static_assert(sizeof(ProbeMessage) == 144 && sizeof(StatusMessage) == 144 && sizeof(RequestMessage) == 544);
 
 // `datagram` has at least a WireHeader.

@@ -135,7 +135,7 @@ void SegmentWriter::advance_table(std::uint64_t end) noexcept {
 inline void SegmentWriter::apply_to_table(const Record& record) noexcept {
   const Update& update = record.update;
   if (!is_plain(update.kind)) [[unlikely]] {
-    if (update.kind == UpdateKind::kFeedGap) table_feed_gap_ = {record.sequence, 1};
+    if (update.kind == UpdateKind::kFeedGap) table_feed_gap_ = {record.sequence};
     if (update.kind != UpdateKind::kDefinition) return;
     // Entries past the count hold leftovers of earlier installs. Readers ignore them until a checkpoint covers them.
     while (table_instrument_count_ <= update.instrument_id) {

@@ -88,7 +88,7 @@ struct StreamState : StreamPosition {
     if (update.kind == UpdateKind::kDefinition) {
       instrument_count = std::max<std::uint64_t>(instrument_count, update.instrument_id + std::uint64_t{1});
     } else if (update.kind == UpdateKind::kFeedGap) {
-      feed_gap = {record.sequence, 1};
+      feed_gap = {record.sequence};
       feed_sequence_offset = update.feed_gap.next_sequence - next_sequence;
     } else if (update.kind == kClockBoundRecord) {
       clock_bound = std::bit_cast<ClockBound>(update.payload_words);

@@ -9,8 +9,7 @@ namespace furlong::detail {
 // What a table needs to know about feed gaps. Invalidation is lazy, so that a gap costs O(1): the validity bits of an
 // entry count only if the entry was written after the gap.
 struct FeedGapMark {
-  std::uint64_t sequence = 0;      // The last feed gap, or 0.
-  std::uint64_t has_occurred = 0;  // Nonzero if the feed session has had a gap, in any epoch.
+  std::uint64_t sequence = 0;  // The last feed gap, or 0.
 };
 
 [[nodiscard]] inline std::uint8_t get_valid_fields(const InstrumentState& state, const FeedGapMark& gap) noexcept {
@@ -65,7 +64,7 @@ inline void apply_fields(InstrumentState& state, const Update& update, std::uint
       store(state.volume, kEmpty.volume);
       store(state.symbol, update.symbol);
       // After a feed gap this may be the refresh of an instrument whose halt and trades were missed.
-      valid_fields = gap.has_occurred != 0 ? 0 : kStatusValid | kVolumeValid;
+      valid_fields = gap.sequence != 0 ? 0 : kStatusValid | kVolumeValid;
     }
     valid_fields |= kDefinitionValid;
   }

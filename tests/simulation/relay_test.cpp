@@ -1,0 +1,64 @@
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "simulation/world.hpp"
+
+namespace furlong::simulation {
+namespace {
+
+constexpr std::uint32_t kRelayCount = 3;
+constexpr std::uint32_t kHostCount = 1 + kRelayCount + 12;
+
+ClusterConfig make_config() {
+  ClusterConfig config{.stream = "simulation", .max_instruments = 24, .max_age_ns = 5 * kMillisecondNs};
+  config.transport = TransportKind::kUnicast;
+  config.reorder_window_updates = 4096;
+  config.retained_feed_updates = 16;
+  for (std::uint32_t index = 0; index < kHostCount; ++index) {
+    config.hosts.push_back({.address = 0x0A00'0001 + index,
+                            .is_publisher = index == 0,
+                            .is_recovery = index <= kRelayCount,
+                            .is_relay = index != 0 && index <= kRelayCount,
+                            .ring_slots = 2048});
+  }
+  return config;
+}
+
+// How many hosts each relay serves, from the bytes that it forwards in 100 ms.
+std::vector<std::int64_t> measure_loads(World& world) {
+  const auto get_size = [&](std::uint32_t index) {
+    const Counter counter = index == 0 ? Counter::kLiveBytesSent : Counter::kRelayBytesSent;
+    return static_cast<double>(world.hosts[index]->get_counters()[counter].get());
+  };
+  std::vector<double> sizes;
+  for (std::uint32_t index = 0; index <= kRelayCount; ++index) sizes.push_back(get_size(index));
+  world.run_for(100 * kMillisecondNs);
+  const double stream_size = (get_size(0) - sizes[0]) / kRelayCount;
+  std::vector<std::int64_t> loads;
+  for (std::uint32_t index = 1; index <= kRelayCount; ++index) {
+    loads.push_back(std::lround((get_size(index) - sizes[index]) / stream_size));
+  }
+  return loads;
+}
+
+TEST(Relays, ShareTheHostsEvenlyAgainAfterAFailure) {
+  World world(Random(1), make_config(), false);
+  world.run_for(300 * kMillisecondNs);
+  EXPECT_EQ(measure_loads(world), (std::vector<std::int64_t>{4, 4, 4}));
+
+  world.hosts[1]->crash_writer(world.now_ns + 400 * kMillisecondNs);
+  world.run_for(100 * kMillisecondNs);
+  const std::vector<std::int64_t> loads = measure_loads(world);
+  EXPECT_EQ(loads[1] + loads[2], 12);
+  EXPECT_EQ(world.readers.back()->get_status(), Status::kLive);
+
+  // Every host loses the stream, and tries the relays in turn.
+  world.hosts[0]->sender_thread.paused_until_ns = world.now_ns + 330 * kMillisecondNs;
+  world.run_for(600 * kMillisecondNs);
+  EXPECT_EQ(measure_loads(world), (std::vector<std::int64_t>{4, 4, 4}));
+  EXPECT_TRUE(world.find_settled_epoch());
+}
+
+}  // namespace
+}  // namespace furlong::simulation
