@@ -1,0 +1,1 @@
+"""An audit of the documented promises, through the public API and commands only. See docs/guarantees.md."""

@@ -1,0 +1,88 @@
+"""Records what a feed sent and what each reader got under random faults, and checks it against the promises.
+
+The exit status is 0 without a violation and 1 with one. docs/guarantees.md lists the rules.
+"""
+
+import argparse
+import os
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from .cluster import SANDBOX_COMMAND, Cluster
+from .driver import Driver
+from .faults import FAULT_KINDS
+from .machines import run_machine
+from .plan import PROFILES, Plan, make_hosts
+from .rules import check_directory, print_findings
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+BINARY_DIRECTORY = Path(os.environ.get("FURLONG_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build/release")).resolve() / "bin"
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="scripts/run-audit", description=__doc__)
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: a new one")
+    parser.add_argument("--duration", type=float, metavar="SECONDS",
+                        help="draw faults for this long (default: run each of --faults once, in order)")
+    parser.add_argument("--faults", nargs="+", choices=sorted(set(FAULT_KINDS)), default=FAULT_KINDS, metavar="KIND",
+                        help="default: all of %(choices)s")
+    parser.add_argument("--profile", choices=PROFILES, default="full",
+                        help="full needs 24 cores, sleeping 8 and small 2 (default: full)")
+    parser.add_argument("--transport", choices=["multicast", "unicast"], default="multicast")
+    parser.add_argument("--output", type=Path, metavar="DIRECTORY",
+                        help="keep the records here (default: a temporary directory, kept only after a violation)")
+    parser.add_argument("--step", choices=["record", "check"], help="only write, or only check, the output directory")
+    machines = parser.add_argument_group("separate machines", "Run it on each with the same --seed and --addresses, "
+                                         "cause faults, stop it, merge the directories and use --step check.")
+    machines.add_argument("--machine", metavar="HOST", help="feed, pub0, pub1, server0, server1, edge0, edge1...")
+    machines.add_argument("--addresses", nargs="+", metavar="ADDRESS", help="of those machines, in that order",
+                          default=[f"10.9.0.{number}" for number in (250, *range(1, 7))])
+    machines.add_argument("--mtu", type=int, default=1500)
+    parser.add_argument("--in-sandbox", action="store_true", help=argparse.SUPPRESS)
+    arguments = parser.parse_args()
+    if (arguments.step or arguments.machine) and not arguments.output:
+        parser.error("--step and --machine need --output")
+    starts_run = not (arguments.step == "check" or arguments.machine or arguments.in_sandbox)
+    if starts_run and arguments.output and any(arguments.output.glob("*")):
+        parser.error(f"--output {arguments.output} is not empty")
+    return arguments
+
+
+def save_plan(arguments: argparse.Namespace, directory: Path) -> None:
+    segment_directory = "/dev/shm/furlong-audit" if arguments.machine else str(directory / "segments")
+    Plan(arguments.seed, PROFILES[arguments.profile], arguments.transport, arguments.addresses[0],
+         make_hosts(arguments.addresses[1:], arguments.transport), segment_directory, arguments.mtu).save(directory)
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    directory = (arguments.output or Path(tempfile.mkdtemp(prefix="furlong-audit-"))).resolve()
+    if arguments.in_sandbox:
+        cluster = Cluster(Plan.load(directory), BINARY_DIRECTORY, directory)
+        Driver(cluster).run_audit(arguments.faults, arguments.duration)
+        return 0
+    if arguments.step != "check":
+        save_plan(arguments, directory)
+        print(f"seed={arguments.seed} profile={arguments.profile} output={directory}", flush=True)
+        if arguments.machine:
+            run_machine(arguments.machine, BINARY_DIRECTORY, directory)
+            return 0
+        command = [sys.executable, "-P", "-m", __package__, *sys.argv[1:], "--in-sandbox", "--output", directory]
+        if subprocess.run([*SANDBOX_COMMAND, *command], check=False).returncode != 0:
+            return 2
+    if arguments.step == "record":
+        return 0
+    findings, episodes = check_directory(BINARY_DIRECTORY, directory)
+    print("feed:", (directory / "feed.feeder.log").read_text().strip())
+    print_findings(findings, episodes)
+    if not findings.violations and not arguments.output:
+        shutil.rmtree(directory)
+    return 1 if findings.violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

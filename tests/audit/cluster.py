@@ -1,0 +1,117 @@
+"""Runs a plan's processes on hosts that are network and time namespaces on one bridge."""
+
+import json
+import os
+import random
+import re
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from .plan import SECOND_NS, Plan, get_time_ns
+
+# The driver runs in these namespaces, so that it uses no interface of the machine and nothing outlives it.
+SANDBOX_COMMAND = ["setpriv", "--pdeathsig=KILL", "unshare", *([] if os.geteuid() == 0 else ["--map-root-user"]),
+                   "--net", "--pid", "--mount-proc", "--kill-child"]
+EXIT_TIMEOUT_S = 30
+
+
+def run_command(*arguments: str, input_text: str | None = None) -> str:
+    return subprocess.run(arguments, input=input_text, text=True, check=True, stdout=subprocess.PIPE).stdout
+
+
+class Cluster:
+    def __init__(self, plan: Plan, binary_directory: Path, output_directory: Path) -> None:
+        self.plan = plan
+        self.binary_directory = binary_directory
+        self.output_directory = output_directory
+        self.processes: dict[str, subprocess.Popen] = {}
+        self.prefixes: dict[str, list[str]] = {}  # By host: the command prefix that enters its namespaces.
+        self.holders: list[subprocess.Popen] = []
+
+    def create_hosts(self) -> None:
+        Path(self.plan.segment_directory).mkdir()
+        run_command("mount", "-t", "tmpfs", "-o", "huge=within_size", "audit", self.plan.segment_directory)
+        run_command("ip", "link", "add", "switch", "up", "type", "bridge", "mcast_snooping", "0")
+        # A link with a long queue, through which a fault can divert packets.
+        run_command("ip", "-batch", "-", input_text="link add slow_in type veth peer name slow_out\n"
+                                                    "link set slow_in up\nlink set slow_out up\n")
+        run_command("tc", "qdisc", "add", "dev", "slow_in", "root", "tbf", "rate", str(self.plan.profile.rate * 50),
+                    "burst", "128k", "latency", "200ms")
+        offsets = random.Random(self.plan.seed)
+        self.create_host("feed", self.plan.feed_address, 0)
+        for host in self.plan.hosts:
+            self.create_host(host.name, host.address, offsets.randrange(100_000))
+
+    def create_host(self, name: str, address: str, clock_offset_s: int) -> None:
+        # The holder keeps the namespaces. Its child reports its own process id once both exist.
+        holder = subprocess.Popen(["unshare", "--net", "--time", f"--monotonic={clock_offset_s}", "--fork",
+                                   "sh", "-c", "echo $$; exec sleep infinity"], stdout=subprocess.PIPE, text=True)
+        self.holders.append(holder)
+        process_id = holder.stdout.readline().strip()
+        self.prefixes[name] = ["nsenter", f"--target={process_id}", "--net", "--time", "--no-fork"]
+        run_command("ip", "link", "add", name, "up", "master", "switch", "type", "veth", "peer", "name", "eth0",
+                    "netns", process_id)
+        run_command(*self.prefixes[name], "ip", "-batch", "-", input_text=(
+            f"link set lo up\naddress add {address}/24 dev eth0\nlink set eth0 up\nroute add 224.0.0.0/4 dev eth0\n"))
+        (self.output_directory / f"{name}.clock").write_text(f"0 {clock_offset_s * SECOND_NS}\n")
+
+    def start_process(self, name: str) -> None:
+        command = self.plan.make_command(name, self.binary_directory, self.output_directory)
+        is_sleeping_reader = "read" in command and "--sleep" in command
+        priority = ["nice", "-n", str(self.plan.profile.reader_niceness)] if is_sleeping_reader else []
+        with (self.output_directory / f"{name}.log").open("a") as log:
+            self.processes[name] = subprocess.Popen([*priority, *self.prefixes[name.split(".")[0]], *command],
+                                                    stdout=log, stderr=log)
+
+    def send_signal(self, name: str, signal_number: int) -> None:
+        self.processes[name].send_signal(signal_number)
+
+    def end_processes(self, names: list[str], signal_number: int) -> list[str]:
+        """Returns a description of each process that ended in another way than the signal asks for."""
+        processes = {name: self.processes.pop(name) for name in names}
+        for process in processes.values():
+            process.send_signal(signal_number)
+        expected_status = -signal.SIGKILL if signal_number == signal.SIGKILL else 0
+        return [f"{name} exit_status={process.returncode}" for name, process in processes.items()
+                if process.wait(EXIT_TIMEOUT_S) != expected_status]
+
+    def list_exited_processes(self) -> list[str]:
+        return [name for name, process in self.processes.items() if process.poll() is not None]
+
+    def run_furlong(self, host_name: str, *arguments: str) -> subprocess.CompletedProcess:
+        return subprocess.run([*self.prefixes[host_name], self.binary_directory / "furlong", *arguments,
+                               self.output_directory / "cluster.toml", "--host", host_name],
+                              capture_output=True, text=True, check=False)
+
+    def get_publisher_roles(self) -> dict[str, str]:
+        """By host: "active", "standby", "standby, not ready" or "", as `furlong top` shows it."""
+        reports = {host.name: self.run_furlong(host.name, "top", "--once", "--interval=10ms", "--config").stdout
+                   for host in self.plan.list_hosts("publisher")}
+        matches = {name: re.search(r"\b(active|standby, not ready|standby)\b", text) for name, text in reports.items()}
+        return {name: match[0] if match else "" for name, match in matches.items()}
+
+    def wait_for_publishers(self, timeout_ns: int) -> list[str]:
+        """Returns the active publisher's host and the standby's, or nothing if there is no such pair in time."""
+        deadline_ns = get_time_ns() + timeout_ns
+        while get_time_ns() < deadline_ns:
+            roles = self.get_publisher_roles()
+            if sorted(roles.values()) == ["active", "standby"]:
+                return sorted(roles, key=roles.get)
+            time.sleep(0.05)
+        return []
+
+    def record_resources(self) -> None:
+        with (self.output_directory / "resources.jsonl").open("a") as file:
+            for name, process in self.processes.items():
+                directory = Path(f"/proc/{process.pid}")
+                sizes = re.findall(r"(VmSize|RssAnon):\s+(\d+)", (directory / "status").read_text())
+                sample = {"name": name, "process_id": process.pid, "time_ns": get_time_ns(),
+                          "descriptor_count": len(os.listdir(directory / "fd")),
+                          **{f"{key}_kib": int(value) for key, value in sizes}}
+                print(json.dumps(sample), file=file)
+            usage = os.statvfs(self.plan.segment_directory)
+            sample = {"name": "tmpfs", "process_id": 0, "time_ns": get_time_ns(),
+                      "file_count": usage.f_files - usage.f_ffree}
+            print(json.dumps(sample), file=file)

@@ -1,0 +1,41 @@
+// The three subcommands of furlong-audit. Each throws std::exception on a failure of its own.
+
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "feed_model.hpp"
+
+namespace audit {
+
+struct Options {
+  Workload workload;
+  std::string record_path;  // The feeder's or the reader's output; the checker's reader input.
+  std::string stream = "audit";
+  std::int64_t max_age_ns = 1'000'000;
+  bool is_sleeping = false;
+  // Feeder.
+  std::string source_address;
+  std::vector<std::string> destinations;  // ADDRESS:PORT
+  // Reader.
+  std::string directory;
+  std::uint32_t stride = 1;
+  bool replay_until_lapped = false;
+  // Checker.
+  std::string feed_record_path;
+  std::string clock_path;  // Lines of "reader time, reader time minus feeder time", in ascending order.
+  std::int64_t age_allowance_ns = 0;
+};
+
+// Sends the live feed until SIGTERM. SIGUSR1 omits updates on every line, and SIGUSR2 starts a new session.
+void run_feeder(const Options& options);
+
+// Records a Subscriber's events until SIGTERM. SIGUSR1 makes each callback slow, and SIGUSR2 fast again.
+void run_reader(const Options& options);
+
+// Checks one reader's record, and prints its violations and its timeline, one event a line, on the feeder's clock.
+void run_checker(const Options& options);
+
+}  // namespace audit

@@ -1,0 +1,82 @@
+"""Starts a cluster in namespaces, runs random episodes on it, and leaves the records in the output directory."""
+
+import json
+import signal
+import time
+from collections.abc import Iterator
+from dataclasses import asdict
+
+from .cluster import Cluster
+from .faults import FAULT_KINDS, NON_LETHAL_KINDS, Episode, FaultFactory
+from .plan import FEEDER_NAME, SECOND_NS, get_time_ns
+from .rules import MIN_RESOURCE_SPAN_NS, Violation, get_settle_time_ns
+
+PUBLISHER_TIMEOUT_NS = 10 * SECOND_NS
+SETTLE_MARGIN_NS = SECOND_NS // 10
+
+
+class Driver:
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.plan = cluster.plan
+        self.factory = FaultFactory(cluster)
+
+    def append_json(self, file_name: str, fields: dict) -> None:
+        with (self.cluster.output_directory / file_name).open("a") as file:
+            print(json.dumps(fields), file=file)
+
+    def report_violation(self, rule: str, subject: str) -> None:
+        self.append_json("violations.jsonl", Violation(get_time_ns(), rule, subject, "")._asdict())
+
+    def finish_episode(self, episode: Episode) -> None:
+        """Waits until the episode's deadlines have passed, and finds out which publisher is active."""
+        self.append_json("episodes.jsonl", asdict(episode))
+        time.sleep((get_settle_time_ns(episode, self.plan.profile) + SETTLE_MARGIN_NS) / SECOND_NS)
+        for name in self.cluster.list_exited_processes():
+            self.report_violation("process_exit", f"{name} exit_status={self.cluster.processes[name].returncode}")
+            self.cluster.start_process(name)
+        if host_names := self.cluster.wait_for_publishers(PUBLISHER_TIMEOUT_NS):
+            self.factory.active, self.factory.standby = map(self.plan.find_host, host_names)
+        else:
+            self.report_violation("publisher_roles", str(self.cluster.get_publisher_roles()))
+        self.cluster.record_resources()
+
+    def start_cluster(self) -> None:
+        self.cluster.create_hosts()
+        episode = self.factory.describe_outage("start")
+        episode.start_ns = get_time_ns()
+        names = [name for host in self.plan.hosts for name in host.list_daemon_names() + host.list_reader_names()]
+        for name in self.factory.random.sample([*names, FEEDER_NAME], len(names) + 1):
+            self.cluster.start_process(name)
+        self.cluster.wait_for_publishers(PUBLISHER_TIMEOUT_NS)
+        episode.end_ns = get_time_ns() + SECOND_NS  # The feeder starts with a second of heartbeats.
+        time.sleep(1)
+        self.finish_episode(episode)
+
+    def draw_kinds(self, kinds: list[str], duration_ns: int) -> Iterator[tuple[str, list[str]]]:
+        """Yields each kind once in random order, repeatedly, and with it the kinds that an overlap may use."""
+        end_ns = get_time_ns() + duration_ns
+        while True:
+            for kind in self.factory.random.sample(kinds, len(kinds)):
+                if get_time_ns() >= end_ns:
+                    return
+                yield kind, [name for name in kinds if name != "overlap"] or FAULT_KINDS
+
+    def run_audit(self, kinds: list[str], duration_s: float | None) -> None:
+        """Without duration_s, it runs each of `kinds` once, in order."""
+        self.start_cluster()
+        if duration_s is None:
+            phases = [((kind, FAULT_KINDS) for kind in kinds)]
+        elif (duration_ns := int(duration_s * SECOND_NS)) < 3 * MIN_RESOURCE_SPAN_NS:
+            phases = [self.draw_kinds(kinds, duration_ns)]
+        else:
+            phases = [self.draw_kinds(kinds, duration_ns * 3 // 5),
+                      self.draw_kinds([kind for kind in kinds if kind in NON_LETHAL_KINDS], duration_ns * 2 // 5)]
+        for phase in phases:
+            for kind, allowed_kinds in phase:
+                self.finish_episode(self.factory.run_episode(kind, allowed_kinds))
+        reader_names = [name for host in self.plan.hosts for name in host.list_reader_names()]
+        exits = self.factory.unexpected_exits + self.cluster.end_processes(reader_names, signal.SIGTERM)
+        exits += self.cluster.end_processes([FEEDER_NAME], signal.SIGTERM)
+        for description in exits + self.cluster.end_processes(list(self.cluster.processes), signal.SIGINT):
+            self.report_violation("process_exit", description)

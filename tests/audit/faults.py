@@ -1,0 +1,301 @@
+"""The faults. An episode is one fault or several overlapping ones, followed by a period without any."""
+
+import itertools
+import random
+import signal
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from .cluster import Cluster, run_command
+from .plan import BASE_PORT, FEED_PORTS, FEEDER_NAME, SECOND_NS, Host, get_time_ns
+
+STREAM_PORTS = f"udp dport {BASE_PORT}-{BASE_PORT + 4}"
+
+
+@dataclass
+class Episode:
+    """What happened, and which of the stricter rules of rules.py apply."""
+    description: str
+    start_ns: int = 0
+    end_ns: int = 0
+    targets: list[str] = field(default_factory=list)  # Hosts and readers that may be blind during it; "*" is all.
+    may_change_epoch: bool = False
+    may_lose_feed: bool = False  # No running publisher has the complete feed.
+    is_failover: bool = False  # The active publisher stopped, and nothing else happened.
+
+
+@dataclass
+class Fault:
+    episode: Episode
+    resources: list[str]  # Two faults with a common resource do not overlap.
+    start: Callable[[], object]
+    end: Callable[[], object] = lambda: None
+    duration_s: float | None = None  # None: random.
+
+
+class FaultFactory:
+    """Each make_KIND method returns a fault. `active` and `standby` are the publishers' hosts before the episode."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.plan = cluster.plan
+        self.random = random.Random(self.plan.seed)
+        self.table_numbers = itertools.count()
+        self.receivers = [host for host in self.plan.hosts if "publisher" not in host.roles]
+        self.active, self.standby = self.plan.list_hosts("publisher")
+        self.unexpected_exits: list[str] = []
+
+    def stop_processes(self, episode: Episode, names: list[str], signal_number: int = signal.SIGKILL,
+                       change_files: Callable[[], object] = lambda: None) -> Fault:
+        def start() -> None:
+            self.unexpected_exits += self.cluster.end_processes(names, signal_number)
+            change_files()
+        order = self.random.sample(names, len(names))
+        return Fault(episode, names, start, lambda: [self.cluster.start_process(name) for name in order])
+
+    def signal_processes(self, episode: Episode, names: list[str], first_signal: int = signal.SIGSTOP,
+                         second_signal: int = signal.SIGCONT) -> Fault:
+        return Fault(episode, names, lambda: [self.cluster.send_signal(name, first_signal) for name in names],
+                     lambda: [self.cluster.send_signal(name, second_signal) for name in names])
+
+    def filter_packets(self, episode: Episode, family: str, rules_by_hook: dict[str, list[str]]) -> Fault:
+        table = f"table {family} fault{next(self.table_numbers)}"
+        chains = [f"chain chain{index} {{ type filter hook {hook} priority 0; {'; '.join(rules)}; }};"
+                  for index, (hook, rules) in enumerate(rules_by_hook.items())]
+        episode.description += f" [{'; '.join(itertools.chain(*rules_by_hook.values()))}]"
+        return Fault(episode, [], lambda: run_command("nft", f"{table} {{ {' '.join(chains)} }}"),
+                     lambda: run_command("nft", f"delete {table}"))
+
+    def drop_packets(self, episode: Episode, *matches: str, hook: str = "forward") -> Fault:
+        return self.filter_packets(episode, "bridge", {hook: [f"{match} drop" for match in matches]})
+
+    def cut_off_host(self, episode: Episode, host: Host, match: str) -> Fault:
+        directions = self.random.choice([["iifname", "oifname"], ["iifname"], ["oifname"]])
+        return self.drop_packets(episode, *(f'{direction} "{host.name}" {match}' for direction in directions))
+
+    def wipe_host(self, episode: Episode, host: Host) -> Fault:
+        """Leaves the host without a segment, or with the one that its previous wipe removed."""
+        segment_path = Path(self.plan.segment_directory, host.name, "furlong-audit.segment")
+        old_path = Path(self.plan.segment_directory, f"{host.name}.old")
+        restores_old_segment, kills_readers = self.random.random() < 0.6, self.random.random() < 0.4
+
+        def change_files() -> None:
+            if old_path.exists() and restores_old_segment:
+                old_path.replace(segment_path)
+            else:
+                segment_path.replace(old_path)
+        episode.description += f" {restores_old_segment=} {kills_readers=}"
+        # The first reader is never killed, so that its memory and descriptors show a leak.
+        names = host.list_daemon_names() + (host.list_reader_names()[1:] if kills_readers else [])
+        return self.stop_processes(episode, names, change_files=change_files)
+
+    def choose_readers(self, first_index: int = 0) -> Episode:
+        names = [name for host in self.plan.hosts for name in host.list_reader_names()[first_index:]]
+        chosen_names = self.random.sample(names, self.random.randint(1, len(names) - 1))
+        return Episode(",".join(chosen_names), targets=chosen_names)
+
+    def choose_receiver(self) -> tuple[Episode, Host]:
+        host = self.random.choice(self.receivers)
+        return Episode(host.name, targets=[host.name]), host
+
+    def describe_failover(self) -> Episode:
+        return Episode(self.active.name, targets=[self.active.name], may_change_epoch=True, is_failover=True)
+
+    @staticmethod
+    def describe_outage(description: str = "") -> Episode:
+        return Episode(description, targets=["*"], may_change_epoch=True, may_lose_feed=True)
+
+    def make_pause_readers(self) -> Fault:
+        episode = self.choose_readers()
+        return self.signal_processes(episode, episode.targets)
+
+    def make_slow_readers(self) -> Fault:
+        episode = Episode("", targets=[f"{host.name}.reader0" for host in self.random.sample(self.plan.hosts, 2)])
+        return self.signal_processes(episode, episode.targets, signal.SIGUSR1, signal.SIGUSR2)
+
+    def make_kill_readers(self) -> Fault:
+        episode = self.choose_readers(first_index=1)
+        return self.stop_processes(episode, episode.targets)
+
+    def make_kill_receiver(self) -> Fault:
+        episode, host = self.choose_receiver()
+        return self.stop_processes(episode, [host.get_writer_name()])
+
+    def make_pause_receiver(self) -> Fault:
+        episode, host = self.choose_receiver()
+        return self.signal_processes(episode, [host.get_writer_name()])
+
+    def make_wipe_receiver(self) -> Fault:
+        return self.wipe_host(*self.choose_receiver())
+
+    def make_cut_off_receiver(self) -> Fault:
+        return self.cut_off_host(*self.choose_receiver(), STREAM_PORTS)
+
+    def make_congest_link(self) -> Fault:
+        """The link is slower than the bursts, or than the whole stream, so that its queue delays and then drops."""
+        episode, host = self.choose_receiver()
+        bit_rate = int(self.plan.profile.rate * 40 * 8 * self.random.choice([0.5, 1.3]))
+        parameters = f"rate {bit_rate} burst 128k latency {self.random.choice([5, 150])}ms"
+        episode.description += f" {parameters}"
+        return Fault(episode, [host.name],
+                     lambda: run_command("tc", "qdisc", "add", "dev", host.name, "root", "tbf", *parameters.split()),
+                     lambda: run_command("tc", "qdisc", "del", "dev", host.name, "root"))
+
+    def make_reorder_packets(self) -> Fault:
+        """Some of a publisher's or server's packets reach one host late: instead of the originals, or again."""
+        episode, host = self.choose_receiver()
+        source = self.random.choice([self.active, self.active, *self.plan.list_hosts("recovery")])
+        episode.description += f" from {source.name}"
+        episode.targets = [receiver.name for receiver in [*self.receivers, self.standby]]
+        fault = self.filter_packets(episode, "netdev", {
+            f'ingress device "{source.name}"':
+                [f'{STREAM_PORTS} numgen random mod 100 < 20 {self.random.choice(["fwd", "dup"])} to "slow_in"'],
+            'ingress device "slow_out"': [f'fwd to "{host.name}"']})
+        fault.resources = ["slow link"]
+        return fault
+
+    def make_corrupt_packets(self) -> Fault:
+        episode, host = self.choose_receiver()
+        bit_offset = 8 * self.random.randrange(8, 110)
+        rule = f'oifname "{host.name}" {STREAM_PORTS} numgen random mod 100 < 3 @th,{bit_offset},8 set 0x55'
+        return self.filter_packets(episode, "bridge", {"forward": [rule]})
+
+    def make_random_loss(self) -> Fault:
+        names = ", ".join(f'"{host.name}"' for host in self.receivers)
+        percentage = self.random.choice([1, 5, 20])
+        return self.drop_packets(Episode("", targets=[host.name for host in self.receivers]),
+                                 f"oifname {{ {names} }} {STREAM_PORTS} numgen random mod 100 < {percentage}")
+
+    def make_shared_outage(self) -> Fault:
+        """F2: every host loses the same live data, as much as 2 ms of a burst."""
+        byte_count = self.plan.profile.burst_rate * 40 // 500
+        match = f'iifname "{self.active.name}" udp dport {BASE_PORT} quota until {byte_count} bytes'
+        return self.drop_packets(Episode(""), match, hook="prerouting")
+
+    def choose_servers(self) -> Episode:
+        hosts = [host for host in self.plan.hosts if len(host.list_daemon_names()) > 1]
+        names = [host.list_daemon_names()[1] for host in self.random.sample(hosts, self.random.randint(1, len(hosts)))]
+        return Episode(",".join(names), targets=["*"] if f"{self.active.name}.recovery" in names else [])
+
+    def make_kill_servers(self) -> Fault:
+        episode = self.choose_servers()
+        return self.stop_processes(episode, episode.description.split(","))
+
+    def make_pause_servers(self) -> Fault:
+        episode = self.choose_servers()
+        return self.signal_processes(episode, episode.description.split(","))
+
+    def make_kill_active(self) -> Fault:
+        return self.stop_processes(self.describe_failover(), [self.active.get_writer_name()])
+
+    def make_terminate_active(self) -> Fault:
+        return self.stop_processes(self.describe_failover(), [self.active.get_writer_name()], signal.SIGTERM)
+
+    def make_wipe_active(self) -> Fault:
+        return self.wipe_host(self.describe_failover(), self.active)
+
+    def make_pause_active(self) -> Fault:
+        names = self.active.list_daemon_names()[:self.random.randint(1, 2)]
+        return self.signal_processes(self.describe_failover(), names)
+
+    def make_restart_active(self) -> Fault:
+        """The supervisor restarts it at once, so that it may compete with the standby."""
+        fault = self.make_kill_active()
+        fault.duration_s = self.random.uniform(0, 0.06)
+        return fault
+
+    def make_hand_over(self) -> Fault:
+        host_name = self.active.name
+        return Fault(self.describe_failover(), [self.active.get_writer_name()],
+                     lambda: self.cluster.run_furlong(host_name, "handover"), duration_s=0)
+
+    def make_cut_off_active(self) -> Fault:
+        episode = Episode(self.active.name, targets=["*"], may_change_epoch=True)
+        return self.cut_off_host(episode, self.active, STREAM_PORTS)
+
+    def make_split_cluster(self) -> Fault:
+        sides = [[self.active], [self.standby]]
+        for host in self.receivers:
+            self.random.choice(sides).append(host)
+        first, second = ("{ " + ", ".join(f'"{host.name}"' for host in side) + " }" for side in sides)
+        return self.drop_packets(Episode("", targets=["*"], may_change_epoch=True),
+                                 f"iifname {first} oifname {second}", f"iifname {second} oifname {first}")
+
+    def make_cut_active_feed(self) -> Fault:
+        return self.drop_packets(self.describe_failover(), f'iifname "feed" oifname "{self.active.name}"')
+
+    def make_kill_standby(self) -> Fault:
+        episode = Episode(self.standby.name, targets=[self.standby.name])
+        return self.stop_processes(episode, [self.standby.get_writer_name()])
+
+    def make_pause_standby(self) -> Fault:
+        episode = Episode(self.standby.name, targets=[self.standby.name])
+        return self.signal_processes(episode, [self.standby.get_writer_name()])
+
+    def make_cut_off_standby(self) -> Fault:
+        episode = Episode(self.standby.name, targets=[self.standby.name], may_change_epoch=True)
+        return self.cut_off_host(episode, self.standby, self.random.choice([STREAM_PORTS, ""]))
+
+    def make_kill_both_publishers(self) -> Fault:
+        return self.stop_processes(self.describe_outage(), [self.active.get_writer_name(),
+                                                            self.standby.get_writer_name()])
+
+    def make_lose_feed_line(self) -> Fault:
+        match = f"udp dport {self.random.choice(FEED_PORTS)} numgen random mod 100 < {self.random.choice([10, 99])}"
+        fault = self.drop_packets(Episode(""), match)
+        fault.resources = ["feed lines"]
+        return fault
+
+    def make_pause_feed(self) -> Fault:
+        return self.signal_processes(Episode("", targets=["*"]), [FEEDER_NAME])
+
+    def make_feed_gap(self) -> Fault:
+        return Fault(self.describe_outage(), [FEEDER_NAME],
+                     lambda: self.cluster.send_signal(FEEDER_NAME, signal.SIGUSR1), duration_s=0)
+
+    def make_new_session(self) -> Fault:
+        return Fault(self.describe_outage(), [FEEDER_NAME],
+                     lambda: self.cluster.send_signal(FEEDER_NAME, signal.SIGUSR2), duration_s=0)
+
+    def make_fault(self, kind: str) -> Fault:
+        fault = getattr(self, f"make_{kind}")()
+        fault.episode.description = f"{kind} {fault.episode.description}".strip()
+        return fault
+
+    def run_episode(self, kind: str, allowed_kinds: list[str]) -> Episode:
+        """Runs one fault of `kind`, or for "overlap" up to six of allowed_kinds within a second of each other."""
+        faults = [] if kind == "overlap" else [self.make_fault(kind)]
+        for _ in range(self.random.randint(2, 6) if kind == "overlap" else 0):
+            fault = self.make_fault(self.random.choice([name for name in allowed_kinds if name != "overlap"]))
+            if not any(set(fault.resources) & set(other.resources) for other in faults):
+                faults.append(fault)
+        events = []
+        for fault in faults:
+            start_s = self.random.uniform(0, 1)  # Also a random phase of the bursts, if it is the only fault.
+            duration_s = self.random.choice([0.003, 0.04, 0.07, 0.3, 1.3]) * self.random.uniform(0.8, 1.2)
+            if fault.episode.is_failover and kind != "overlap":
+                duration_s = 1.2 * self.plan.profile.failover_deadline_ns / SECOND_NS
+            duration_s = duration_s if fault.duration_s is None else fault.duration_s
+            fault.episode.description += f" for {duration_s:.3f}s"
+            if kind == "overlap":
+                fault.episode.description += f" at {start_s:.3f}s"
+            events += [(start_s, fault.start), (start_s + duration_s, fault.end)]
+        episode = faults[0].episode
+        if kind == "overlap":
+            episode = self.describe_outage("overlap: " + " + ".join(fault.episode.description for fault in faults))
+        first_time_s = time.monotonic()
+        for time_s, action in sorted(events, key=lambda event: event[0]):
+            time.sleep(max(0.0, first_time_s + time_s - time.monotonic()))
+            episode.start_ns = episode.start_ns or get_time_ns()
+            action()
+        episode.end_ns = get_time_ns()
+        return episode
+
+
+FAULT_KINDS = [name.removeprefix("make_") for name in vars(FaultFactory)
+               if name.startswith("make_") and name != "make_fault"] + ["overlap"] * 8
+# These end no daemon. A soak finishes with them, so that every daemon runs long enough to show a leak.
+NON_LETHAL_KINDS = [kind for kind in FAULT_KINDS
+                    if kind == "kill_readers" or not kind.startswith(("kill", "wipe", "terminate", "restart"))]

@@ -1,0 +1,77 @@
+// The audit's market: the update at any feed sequence, and any instrument's true state there, as pure functions.
+
+#pragma once
+
+#include <furlong/instrument_state.hpp>
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace audit {
+
+struct Workload {
+  std::uint64_t seed = 1;
+  std::uint32_t instrument_count = 40'000;
+  double rate = 2e6;         // Updates/s in the first 900 ms of each second.
+  double burst_rate = 10e6;  // Updates/s in the last 100 ms.
+};
+
+[[nodiscard]] inline std::uint64_t mix_hash(std::uint64_t hash, std::uint64_t word) noexcept {
+  hash = (hash ^ word) * 0x9E3779B97F4A7C15ULL;
+  return hash ^ (hash >> 29);
+}
+
+[[nodiscard]] std::string make_symbol(std::uint32_t symbol_index);
+
+// Each reader subscribes to the symbol indexes that are multiples of its stride.
+[[nodiscard]] inline std::uint32_t count_subscribed(const Workload& workload, std::uint32_t stride) noexcept {
+  return (workload.instrument_count + stride - 1) / stride;
+}
+
+// A session opens with a definition, a status, a quote and a trade for each symbol. A seeded cycle of (symbol, kind)
+// then repeats, with new prices each time and one refresh of every symbol. Each session has other instrument ids.
+class FeedModel {
+ public:
+  explicit FeedModel(const Workload& workload);
+
+  [[nodiscard]] std::uint32_t get_symbol_index(std::uint64_t sequence) const noexcept {
+    return find_slot(sequence).symbol_index;
+  }
+  [[nodiscard]] furlong::Update make_update(std::uint64_t session_id, std::uint64_t sequence) const noexcept;
+  // The state after every update below next_sequence. valid_fields has the fields that the feed has stated.
+  [[nodiscard]] furlong::InstrumentState get_state(std::uint64_t session_id, std::uint32_t symbol_index,
+                                                   std::uint64_t next_sequence) const noexcept;
+  // From the start of the session.
+  [[nodiscard]] std::int64_t get_scheduled_time_ns(std::uint64_t sequence) const noexcept;
+
+ private:
+  struct Slot {
+    std::uint32_t symbol_index;
+    furlong::UpdateKind kind;
+    bool is_refresh;
+    std::uint16_t trade_size;
+  };
+  struct History {
+    std::array<std::vector<std::uint32_t>, 3> offsets_by_kind;  // Cycle offsets of quotes, trades and statuses.
+    std::vector<std::uint64_t> volume_prefix{0};                // Volume of the first n trades of a cycle.
+  };
+
+  [[nodiscard]] Slot find_slot(std::uint64_t sequence) const noexcept;
+  // 0 if the symbol has no such update below next_sequence.
+  [[nodiscard]] std::uint64_t find_last_sequence(std::uint32_t symbol_index, furlong::UpdateKind kind,
+                                                 std::uint64_t next_sequence) const noexcept;
+  [[nodiscard]] std::uint64_t get_volume(std::uint32_t symbol_index, std::uint64_t next_sequence) const noexcept;
+  [[nodiscard]] furlong::Update make_event(std::uint64_t session_id, std::uint64_t sequence) const noexcept;
+
+  Workload workload_;
+  std::uint64_t first_cycle_sequence_;
+  std::uint64_t base_count_;  // Updates of a second outside its burst.
+  std::uint64_t count_per_second_;
+  std::vector<Slot> cycle_;
+  std::vector<History> histories_;
+  std::vector<furlong::Symbol> symbols_;
+};
+
+}  // namespace audit

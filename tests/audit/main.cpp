@@ -1,0 +1,39 @@
+#include <CLI/CLI.hpp>
+
+#include <exception>
+#include <iostream>
+
+#include "commands.hpp"
+
+int main(int argc, char** argv) try {
+  audit::Options options;
+  CLI::App app("The feeder, reader and checker that scripts/run-audit starts");
+  app.require_subcommand(1)->fallthrough();
+  app.add_option("--seed", options.workload.seed);
+  app.add_option("--instrument-count", options.workload.instrument_count)->check(CLI::PositiveNumber);
+  app.add_option("--rate", options.workload.rate)->check(CLI::Range(1e3, 1e8));
+  app.add_option("--burst-rate", options.workload.burst_rate)->check(CLI::Range(1e3, 1e8));
+  app.add_option("--record", options.record_path)->required();
+  app.add_option("--max-age-ns", options.max_age_ns)->check(CLI::PositiveNumber);
+  app.add_option("--stride", options.stride)->check(CLI::PositiveNumber);
+  app.add_flag("--sleep", options.is_sleeping);
+
+  CLI::App& feed = *app.add_subcommand("feed")->callback([&] { audit::run_feeder(options); });
+  feed.add_option("--source", options.source_address)->required();
+  feed.add_option("--destination", options.destinations)->required();
+
+  CLI::App& read = *app.add_subcommand("read")->callback([&] { audit::run_reader(options); });
+  read.add_option("--directory", options.directory)->required();
+  read.add_flag("--replay-until-lapped", options.replay_until_lapped);
+
+  CLI::App& check = *app.add_subcommand("check")->callback([&] { audit::run_checker(options); });
+  check.add_option("--feed-record", options.feed_record_path)->required();
+  check.add_option("--clock", options.clock_path)->required();
+  check.add_option("--age-allowance-ns", options.age_allowance_ns);
+
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+} catch (const std::exception& error) {
+  std::cerr << "furlong-audit: " << error.what() << '\n';
+  return 2;
+}

@@ -1,0 +1,200 @@
+"""Runs the record checker on every reader, and checks the promises about faults, deadlines or several readers."""
+
+import json
+import os
+import subprocess
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+
+from .faults import Episode
+from .plan import MILLISECOND_NS, SECOND_NS, Plan, Profile, get_stride
+
+MIN_RESOURCE_SPAN_NS = 300 * SECOND_NS
+# What a maximum in the last third of a process's life may exceed the earlier one by.
+RESOURCE_TOLERANCES = {"descriptor_count": 0, "VmSize_kib": 2048, "RssAnon_kib": 2048, "file_count": 0}
+
+
+class Violation(NamedTuple):
+    time_ns: int
+    rule: str
+    subject: str
+    detail: str
+
+
+class Event(NamedTuple):
+    """`kind` is live, snapshot or state, with the count of instruments that lack a field; or blind or feed_gap."""
+    time_ns: int
+    kind: str
+    epoch: tuple[int, ...] = ()
+    invalid_count: int = 0
+
+
+class Span(NamedTuple):
+    """A reader took the sequences from first_sequence to end_sequence as this part of this feed session."""
+    first_sequence: int
+    end_sequence: int
+    session_id: int
+    feed_offset: int
+    time_ns: int
+
+
+@dataclass
+class Findings:
+    violations: list[Violation] = field(default_factory=list)
+    timelines: dict[str, list[Event]] = field(default_factory=lambda: defaultdict(list))  # By reader.
+    spans: dict[str, list[Span]] = field(default_factory=lambda: defaultdict(list))  # By epoch.
+    counts: Counter = field(default_factory=Counter)
+    maxima_ns: dict[str, int] = field(default_factory=dict)
+
+    def add_maximum(self, key: str, value_ns: int) -> None:
+        self.maxima_ns[key] = max(value_ns, self.maxima_ns.get(key, value_ns))
+
+    def add_checker_output(self, reader_name: str, output: str) -> None:
+        for line in output.splitlines():
+            kind, time_text, *words = line.split()
+            time_ns = int(time_text)
+            self.counts[f"gap_{words[0]}" if kind == "gap" else kind] += 1
+            if kind == "violation":
+                self.violations.append(Violation(time_ns, words[0], reader_name, " ".join(words[1:])))
+            elif kind in ("live", "snapshot", "state"):
+                epoch = tuple(map(int, words[0].split(":")))
+                self.timelines[reader_name].append(Event(time_ns, kind, epoch, int(words[1])))
+            elif kind == "blind" or (kind, *words) == ("gap", "feed_gap"):
+                self.timelines[reader_name].append(Event(time_ns, "blind" if kind == "blind" else "feed_gap"))
+            elif kind == "span":
+                self.spans[words[0]].append(Span(*map(int, words[1:]), time_ns))
+            elif kind == "totals":
+                self.counts.update(updates=int(words[0]), fresh_queries=int(words[1]))
+                self.add_maximum("fresh_age", int(words[3]))
+
+
+def run_record_checker(plan: Plan, binary_directory: Path, directory: Path, record_path: Path) -> str:
+    host_name = record_path.name.split(".")[0]
+    command = [*plan.make_tool_command(binary_directory, "check", record_path),
+               f"--stride={get_stride(record_path.name)}", f"--feed-record={directory}/feed.sent",
+               f"--clock={directory}/{host_name}.clock", f"--age-allowance-ns={plan.profile.age_allowance_ns}"]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def check_spans(findings: Findings) -> None:
+    """P1: all readers that got a sequence of an epoch got the same feed update for it."""
+    for epoch, spans in findings.spans.items():
+        furthest = min(spans)
+        for span in sorted(spans):
+            overlaps = span.first_sequence <= furthest.end_sequence
+            if span.session_id != furthest.session_id or (overlaps and span.feed_offset != furthest.feed_offset):
+                findings.violations.append(Violation(span.time_ns, "sequence_reused", epoch, f"{span} {furthest}"))
+            furthest = max(furthest, span, key=lambda candidate: candidate.end_sequence)
+
+
+def get_settle_time_ns(episode: Episode, profile: Profile) -> int:
+    return profile.recovery_deadline_ns + (profile.get_refresh_cycle_ns() if episode.may_lose_feed else 0)
+
+
+def check_episode(findings: Findings, profile: Profile, episode: Episode, reader_name: str, last_epoch: tuple,
+                  events: list[Event]) -> None:
+    """`events` are the reader's from the episode's start to the next one's, and last_epoch its epoch before them."""
+    def report_violation(rule: str, detail: str, time_ns: int = episode.start_ns) -> None:
+        findings.violations.append(Violation(time_ns, rule, reader_name, detail))
+
+    def check_deadline(rule: str, matches: list[Event], from_ns: int, limit_ns: int) -> None:
+        delay_ns = next((event.time_ns - from_ns for event in matches if event.time_ns >= from_ns), None)
+        if delay_ns is None or delay_ns > limit_ns:
+            report_violation(f"{rule}_deadline", f"{delay_ns=} {limit_ns=}")
+        findings.add_maximum(rule, delay_ns or 0)
+
+    live_events = [event for event in events if event.kind == "live"]
+    is_named = reader_name in episode.targets or reader_name.split(".")[0] in episode.targets
+    check_deadline("recovery", live_events, episode.end_ns, profile.recovery_deadline_ns)  # P4
+    check_deadline("complete_state", [event for event in live_events if event.invalid_count == 0], episode.end_ns,
+                   get_settle_time_ns(episode, profile))
+    if episode.is_failover and not is_named:  # P5
+        check_deadline("failover", [event for event in live_events if event.epoch > last_epoch], episode.start_ns,
+                       profile.failover_deadline_ns)
+    # A failed publisher that resumes may tell its own host's readers of the feed that it missed.
+    may_lose_state = episode.may_lose_feed or (episode.may_change_epoch and is_named)
+    first_events = {
+        "state_lost": (event for event in events  # P7
+                       if not may_lose_state and (event.kind == "feed_gap" or event.invalid_count > 0)),
+        "false_failover": (event for event in events  # P3
+                           if not episode.may_change_epoch and event.epoch > last_epoch),
+        "bystander_blind": (event for event in events  # P3
+                            if event.kind == "blind" and not is_named and "*" not in episode.targets),
+    }
+    for rule, matches in first_events.items():
+        if event := next(matches, None):
+            report_violation(rule, str(event), event.time_ns)
+
+
+def check_timeline(findings: Findings, profile: Profile, episodes: list[Episode], reader_name: str) -> None:
+    timeline = findings.timelines[reader_name]
+    index = 0
+    last_epoch: tuple = ()
+    for episode, next_start_ns in zip(episodes, [*(episode.start_ns for episode in episodes[1:]), 2**63]):
+        while index < len(timeline) and timeline[index].time_ns < episode.start_ns:
+            last_epoch = timeline[index].epoch or last_epoch
+            index += 1
+        end_index = index
+        while end_index < len(timeline) and timeline[end_index].time_ns < next_start_ns:
+            end_index += 1
+        check_episode(findings, profile, episode, reader_name, last_epoch, timeline[index:end_index])
+    last_state = next((event for event in reversed(timeline) if event.kind == "state"), Event(0, "none"))
+    if last_state.time_ns < episodes[-1].end_ns or last_state.invalid_count > 0:
+        findings.violations.append(Violation(episodes[-1].end_ns, "final_state", reader_name, str(last_state)))
+
+
+def check_resources(findings: Findings, samples: list[dict]) -> None:
+    series = defaultdict(list)
+    for sample in samples:
+        series[sample["name"], sample["process_id"]].append(sample)
+    for (name, _), values in series.items():
+        if values[-1]["time_ns"] - values[0]["time_ns"] < MIN_RESOURCE_SPAN_NS:
+            continue
+        findings.counts["resource_series"] += 1
+        split_index = len(values) * 2 // 3
+        for key in RESOURCE_TOLERANCES.keys() & values[0].keys():
+            early, late = (max(sample[key] for sample in part) for part in (values[:split_index], values[split_index:]))
+            if late > early + RESOURCE_TOLERANCES[key]:
+                findings.violations.append(Violation(values[-1]["time_ns"], "resource_growth", name,
+                                                     f"{key} {early=} {late=}"))
+
+
+def read_json_lines(path: Path) -> list[dict]:
+    return [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
+
+
+def check_directory(binary_directory: Path, directory: Path) -> tuple[Findings, list[Episode]]:
+    plan = Plan.load(directory)
+    episodes = [Episode(**fields) for fields in read_json_lines(directory / "episodes.jsonl")]
+    findings = Findings([Violation(**fields) for fields in read_json_lines(directory / "violations.jsonl")])
+    record_paths = sorted(directory.glob("*.record"))
+    with ThreadPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as executor:
+        outputs = executor.map(lambda path: run_record_checker(plan, binary_directory, directory, path), record_paths)
+        for path, output in zip(record_paths, outputs):
+            findings.add_checker_output(path.name.rsplit(".", 2)[0], output)
+    check_spans(findings)
+    for reader_name in (name for host in plan.hosts for name in host.list_reader_names()):
+        check_timeline(findings, plan.profile, episodes, reader_name)
+    check_resources(findings, read_json_lines(directory / "resources.jsonl"))
+    return findings, episodes
+
+
+def print_findings(findings: Findings, episodes: list[Episode]) -> None:
+    """Prints the first violation of each rule in each episode, and what the audit covered."""
+    groups = defaultdict(list)
+    for violation in sorted(findings.violations):
+        index = max(0, sum(episode.start_ns <= violation.time_ns for episode in episodes) - 1)
+        groups[index, violation.rule].append(violation)
+    for (index, rule), violations in groups.items():
+        delay_ms = (violations[0].time_ns - episodes[index].start_ns) / MILLISECOND_NS
+        subjects = sorted({violation.subject for violation in violations})
+        print(f"VIOLATION {rule}, {delay_ms:.1f} ms into episode {index} ({episodes[index].description}): "
+              f"{violations[0].subject} {violations[0].detail}; subjects: {' '.join(subjects)}")
+    print(f"episodes={len(episodes)} epochs={len(findings.spans)}",
+          *(f"{key}={count}" for key, count in sorted(findings.counts.items())
+            if key not in ("live", "span", "totals", "violation")))
+    print(*(f"max_{key}_ms={value_ns / MILLISECOND_NS:.3f}" for key, value_ns in sorted(findings.maxima_ns.items())))
+    print(f"violation_count={len(findings.violations)}")

@@ -1,0 +1,201 @@
+"""Runs a short audit, then corrupts its records to show that each rule can fail."""
+
+import copy
+import os
+import struct
+import subprocess
+from collections import namedtuple
+
+import pytest
+
+from audit import rules
+from audit.cluster import SANDBOX_COMMAND
+from audit.plan import SECOND_NS, Plan
+
+FAULTS = ["kill_active", "shared_outage", "feed_gap"]
+FAILOVER_EPISODE, OUTAGE_EPISODE = 1, 2
+READER = "edge0.reader0"
+SAMPLE, GAP, SNAPSHOT, STATE, STATUS = range(1, 6)
+LIVE, STALE = 0, 1
+FEED_GAP = 4
+RECORD_FORMAT = struct.Struct("Qq7Qq10Q")
+Record = namedtuple("Record", """type time_ns epoch_counter incarnation sequence update_count update_digest
+    disorder_count claim_sequence claim_fresh_until_ns code symbol_index fresh_fields value_digest last_sequence
+    feed_session_id feed_first_missing_sequence feed_next_sequence unreported_change_count validity_size validity""")
+
+
+@pytest.fixture(scope="module")
+def audit_directory(tmp_path_factory, source_directory, build_directory):
+    probe = subprocess.run([*SANDBOX_COMMAND, "unshare", "--time", "nft", "add table bridge test"], capture_output=True)
+    if probe.returncode != 0:
+        pytest.skip(f"the audit needs namespaces and nftables: {probe.stderr.decode()}")
+    directory = tmp_path_factory.mktemp("audit")
+    subprocess.run([source_directory / "scripts/run-audit", "--profile=small", "--seed=1", "--step=record",
+                    f"--output={directory}", "--faults", *FAULTS],
+                   env={**os.environ, "FURLONG_BUILD_DIRECTORY": str(build_directory)}, check=True, timeout=300)
+    return directory
+
+
+@pytest.fixture(scope="module")
+def audit_result(audit_directory, build_directory):
+    return rules.check_directory(build_directory / "bin", audit_directory)
+
+
+def test_promises_hold(audit_result):
+    findings, episodes = audit_result
+    assert findings.violations == []
+    assert len(episodes) == len(FAULTS) + 1
+    assert findings.counts["gap_epoch_change"] >= 18 and findings.counts["gap_feed_gap"] >= 18
+    assert findings.counts["updates"] > 10**6 and findings.counts["fresh_queries"] > 500
+
+
+def read_records(path):
+    records = []
+    with path.open("rb") as file:
+        while data := file.read(RECORD_FORMAT.size):
+            fields = RECORD_FORMAT.unpack(data)
+            records.append(Record(*fields, validity=file.read(fields[-1])))
+    return records
+
+
+def find_index(records, predicate, start_index=0):
+    return next(index for index in range(start_index, len(records)) if predicate(records[index]))
+
+
+def is_fresh_sample(record):
+    return record.type == SAMPLE and record.fresh_fields != 0 and record.claim_fresh_until_ns > 0
+
+
+def is_gap(record):
+    return record.type == GAP and record.code != FEED_GAP
+
+
+def is_feed_gap(record):
+    return record.type == GAP and record.code == FEED_GAP
+
+
+def add_to_field(predicate, field_name, amount, is_after_gap=False):
+    def plant_bug(records):
+        index = find_index(records, predicate, find_index(records, is_gap) if is_after_gap else 0)
+        value = getattr(records[index], field_name) + amount
+        records[index] = records[index]._replace(**{field_name: value % 2**64})
+    return plant_bug
+
+
+def omit_gap(records):
+    del records[find_index(records, is_gap)]
+
+
+def omit_snapshot(records):
+    del records[find_index(records, is_gap) + 1]
+
+
+def omit_feed_gap(records):
+    del records[find_index(records, is_feed_gap)]
+
+
+def stamp_snapshot_one_off(records):
+    # The same position in the feed, so that only the sequences of later updates are wrong.
+    add_to_field(lambda record: record.type == SNAPSHOT, "sequence", 1, is_after_gap=True)(records)
+
+
+def keep_fresh_after_feed_gap(records):
+    index = find_index(records, is_feed_gap)
+    records.insert(index + 1, records[index]._replace(type=SAMPLE, code=LIVE, fresh_fields=4))
+
+
+def keep_valid_after_feed_gap(records):
+    index = find_index(records, is_feed_gap)
+    records.insert(index + 1, records[index]._replace(type=STATE))
+
+
+def stay_stale_without_blind(records):
+    index = find_index(records, is_fresh_sample)
+    stale_sample = records[index]._replace(code=STALE, fresh_fields=0)
+    records[index:index] = [stale_sample._replace(type=STATUS),
+                            stale_sample._replace(time_ns=stale_sample.time_ns + SECOND_NS + 1)]
+
+
+RECORD_BUGS = [
+    ("update_content", add_to_field(is_fresh_sample, "update_digest", 1)),
+    ("update_content", stamp_snapshot_one_off),
+    ("update_count", add_to_field(is_fresh_sample, "update_count", -1)),
+    ("update_count", add_to_field(is_gap, "sequence", 1)),
+    ("update_content", omit_feed_gap),
+    ("order", add_to_field(is_fresh_sample, "disorder_count", 1)),
+    ("position", omit_gap),
+    ("gap_without_snapshot", omit_snapshot),
+    ("gap_range", add_to_field(is_gap, "last_sequence", -1)),
+    ("feed_gap_range", add_to_field(is_feed_gap, "feed_first_missing_sequence", 1)),
+    ("epoch_order", add_to_field(lambda record: record.type == SNAPSHOT, "epoch_counter", -10**9, is_after_gap=True)),
+    ("snapshot_content", add_to_field(lambda record: record.type == SNAPSHOT, "feed_next_sequence", -20,
+                                      is_after_gap=True)),
+    ("state_content", add_to_field(lambda record: record.type == STATE, "value_digest", 1, is_after_gap=True)),
+    ("changed_instruments", add_to_field(lambda record: record.type == SNAPSHOT, "unreported_change_count", 1)),
+    ("fresh_value", add_to_field(is_fresh_sample, "value_digest", 1)),
+    ("fresh_age", add_to_field(is_fresh_sample, "time_ns", SECOND_NS // 5)),
+    ("delivery_age", add_to_field(is_fresh_sample, "claim_fresh_until_ns", SECOND_NS // 5)),
+    ("fresh_but_not_live", add_to_field(is_fresh_sample, "code", STALE)),
+    ("fresh_but_invalid", keep_fresh_after_feed_gap),
+    ("valid_without_update", keep_valid_after_feed_gap),
+    ("blind_deadline", stay_stale_without_blind),
+]
+
+
+@pytest.mark.parametrize(("rule", "plant_bug"), RECORD_BUGS, ids=[rule for rule, _ in RECORD_BUGS])
+def test_corrupt_record_violates_rule(audit_directory, build_directory, tmp_path, rule, plant_bug):
+    record_name = f"{READER}.0000.record"
+    records = read_records(audit_directory / record_name)
+    plant_bug(records)
+    (tmp_path / record_name).write_bytes(b"".join(RECORD_FORMAT.pack(*item[:-1]) + item.validity for item in records))
+    findings = rules.Findings()
+    findings.add_checker_output(READER, rules.run_record_checker(
+        Plan.load(audit_directory), build_directory / "bin", audit_directory, tmp_path / record_name))
+    assert rule in {violation.rule for violation in findings.violations}
+
+
+def drop_events(predicate):
+    return lambda timeline, episodes: [event for event in timeline if not predicate(event, episodes)]
+
+
+def add_event(episode_index, kind, **fields):
+    return lambda timeline, episodes: sorted([*timeline, rules.Event(episodes[episode_index].end_ns, kind, **fields)])
+
+
+TIMELINE_BUGS = {
+    "recovery_deadline": drop_events(
+        lambda event, episodes: 0 <= event.time_ns - episodes[OUTAGE_EPISODE].end_ns <= 3 * SECOND_NS),
+    "failover_deadline": drop_events(
+        lambda event, episodes: 0 <= event.time_ns - episodes[FAILOVER_EPISODE].start_ns <= 2 * SECOND_NS),
+    "complete_state_deadline": lambda timeline, _: [event._replace(invalid_count=1) for event in timeline],
+    "state_lost": add_event(FAILOVER_EPISODE, "snapshot", invalid_count=1),
+    "false_failover": add_event(OUTAGE_EPISODE, "snapshot", epoch=(2**63, 0)),
+    "bystander_blind": add_event(OUTAGE_EPISODE, "blind"),
+    "final_state": lambda timeline, _: [*timeline, rules.Event(2**62, "state", (), 1)],
+}
+
+
+@pytest.mark.parametrize("rule", TIMELINE_BUGS)
+def test_corrupt_timeline_violates_rule(audit_directory, audit_result, rule):
+    original, episodes = audit_result
+    findings = rules.Findings(timelines={READER: TIMELINE_BUGS[rule](original.timelines[READER], episodes)})
+    rules.check_timeline(findings, Plan.load(audit_directory).profile, episodes, READER)
+    assert rule in {violation.rule for violation in findings.violations}
+
+
+@pytest.mark.parametrize("field_name", ["session_id", "feed_offset"])
+def test_sequence_with_two_meanings_is_a_violation(audit_result, field_name):
+    findings = rules.Findings(spans=copy.deepcopy(audit_result[0].spans))
+    spans = next(iter(findings.spans.values()))
+    spans.append(spans[0]._replace(**{field_name: getattr(spans[0], field_name) + 1}))
+    rules.check_spans(findings)
+    assert {violation.rule for violation in findings.violations} == {"sequence_reused"}
+
+
+@pytest.mark.parametrize(("key", "step", "expected_count"),
+                         [("descriptor_count", 1, 1), ("RssAnon_kib", 100, 1), ("RssAnon_kib", 0, 0)])
+def test_resource_growth_is_a_violation(key, step, expected_count):
+    findings = rules.Findings()
+    rules.check_resources(findings, [{"name": "daemon", "process_id": 2, "time_ns": index * 4 * SECOND_NS,
+                                      key: 50 + index * step} for index in range(100)])
+    assert len(findings.violations) == expected_count
