@@ -102,7 +102,7 @@ class RandomHistory {
     }
     std::vector<InstrumentState> table = epoch.get_table(sequence);
     std::shuffle(table.begin(), table.end(), random_);
-    host_.begin_epoch(table, epoch.has_had_feed_gap(sequence));
+    host_.begin_epoch(table);
   }
 
   std::mt19937_64 random_;

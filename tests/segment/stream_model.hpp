@@ -24,9 +24,8 @@ class EpochModel {
   };
 
   // `initial_states` are indexed by id. Sequence 0 denotes them.
-  EpochModel(Epoch epoch, std::vector<InstrumentState> initial_states, bool inherits_feed_gap,
-             std::int64_t start_time_ns)
-      : epoch_(epoch), inherits_feed_gap_(inherits_feed_gap), newest_time_ns_(start_time_ns) {
+  EpochModel(Epoch epoch, std::vector<InstrumentState> initial_states, std::int64_t start_time_ns)
+      : epoch_(epoch), newest_time_ns_(start_time_ns) {
     events_.push_back({.origin_time_ns = start_time_ns});
     for (InstrumentState& state : initial_states) {
       state.sequence = 0;
@@ -65,9 +64,6 @@ class EpochModel {
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   [[nodiscard]] std::uint64_t get_last_sequence() const { return events_.size() - 1; }
   [[nodiscard]] const Event& get_event(std::uint64_t sequence) const { return events_.at(sequence); }
-  [[nodiscard]] bool has_had_feed_gap(std::uint64_t sequence) const {
-    return inherits_feed_gap_ || get_event(sequence).last_feed_gap != 0;
-  }
   // The latest time at which the state after `sequence` is known to have been the publisher's.
   [[nodiscard]] std::int64_t get_exact_until_ns(std::uint64_t sequence) const {
     return sequence < get_last_sequence() ? get_event(sequence + 1).origin_time_ns : newest_time_ns_;
@@ -109,7 +105,7 @@ class EpochModel {
       case UpdateKind::kDefinition:
         if (state.symbol != update.symbol) {
           state = {.is_defined = 1, .symbol = update.symbol};
-          if (!has_had_feed_gap(sequence - 1)) state.valid_fields = kStatusValid | kVolumeValid;
+          if (events_.back().last_feed_gap == 0) state.valid_fields = kStatusValid | kVolumeValid;
         }
         state.valid_fields |= kDefinitionValid;
         break;
@@ -141,7 +137,6 @@ class EpochModel {
   }
 
   Epoch epoch_;
-  bool inherits_feed_gap_;
   std::int64_t newest_time_ns_;
   std::vector<Event> events_;                    // By sequence.
   std::vector<std::vector<Version>> histories_;  // By id.
@@ -149,9 +144,8 @@ class EpochModel {
 
 class StreamModel {
  public:
-  EpochModel& begin_epoch(std::int64_t start_time_ns, std::vector<InstrumentState> initial_states = {},
-                          bool inherits_feed_gap = false) {
-    return epochs_.emplace_back(get_next_epoch(), std::move(initial_states), inherits_feed_gap, start_time_ns);
+  EpochModel& begin_epoch(std::int64_t start_time_ns, std::vector<InstrumentState> initial_states = {}) {
+    return epochs_.emplace_back(get_next_epoch(), std::move(initial_states), start_time_ns);
   }
   void continue_in_new_epoch(std::uint64_t sequence) {
     epochs_.emplace_back(get_next_epoch(), epochs_.back(), sequence);

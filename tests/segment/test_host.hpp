@@ -69,7 +69,7 @@ class ModelWriter {
                                   .origin_time_ns = event.origin_time_ns,
                                   .feed_session_id = epoch.get_epoch().counter,
                                   .feed_sequence_offset = event.next_feed_sequence - (sequence + 1),
-                                  .feed_gap = {event.last_feed_gap, epoch.has_had_feed_gap(sequence) ? 1U : 0U},
+                                  .feed_gap = {event.last_feed_gap},
                                   .instrument_count = table.size()};
     writer_.install(position, table, {0, -kNoTimeNs, 0}, 0);
   }
@@ -114,8 +114,8 @@ class TestHost {
   }
   void restart_writer() { writer_.emplace(segment_->get_bytes()); }
   void install_current_state() { writer_->install(get_epoch(), get_epoch().get_last_sequence()); }
-  void begin_epoch(std::vector<InstrumentState> initial_states = {}, bool inherits_feed_gap = false) {
-    model_.begin_epoch(++test_time_ns, std::move(initial_states), inherits_feed_gap);
+  void begin_epoch(std::vector<InstrumentState> initial_states = {}) {
+    model_.begin_epoch(++test_time_ns, std::move(initial_states));
     install_current_state();
   }
 
