@@ -6,5 +6,6 @@ set_target_properties(instrumented_client PROPERTIES EXPORT_COMPILE_COMMANDS OFF
 target_include_directories(instrumented_client BEFORE PUBLIC instrumented)
 target_link_libraries(instrumented_client PUBLIC furlong::core)
 
-furlong_add_test(model instrumented_client)
+# Under sanitizers it takes four times as long, and the client and fuzz tests cover the same code there.
+furlong_add_test(model instrumented_client PROPERTIES LABELS release_only)
 target_compile_definitions(model_test PRIVATE FURLONG_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
