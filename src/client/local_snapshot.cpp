@@ -108,7 +108,8 @@ void LocalSnapshot::collect_changes(const StreamState& state) noexcept {
     InstrumentState& entry = instruments[handle].state;
     bool is_changed = std::exchange(is_changed_[handle], 0) != 0;
     if (table_.get_id(handle) != kNone) {
-      is_changed = is_changed || is_all_changed || (is_same_epoch_ && entry.sequence >= previous_.next_sequence);
+      // Also in another epoch, which continues the numbering: a halt that ended in the gap leaves no other trace.
+      is_changed = is_changed || is_all_changed || entry.sequence >= previous_.next_sequence;
     } else if (entry.is_defined != 0) {
       entry = {};
       is_changed = true;

@@ -65,7 +65,7 @@ inline MarketState compute_state(std::span<const Update> updates) {
   std::uint64_t sequence = 0;
   for (const Update& update : updates) {
     if (update.kind == UpdateKind::kFeedGap) {
-      gap = {++sequence, 1};
+      gap = {++sequence};
     } else {
       detail::apply_update(states[update.instrument_id], update, ++sequence, gap);
     }

@@ -177,7 +177,7 @@ TEST_F(ContentRules, RejectsFieldThatStaysInvalidAfterItsRefresh) {
 TEST_F(ContentRules, CountsUpdatesLostAtTakeover) {
   run.allows_feed_gaps = true;
   SyntheticReader& reader = add_live_reader();
-  reader.feed_gap = {1, 1};
+  reader.feed_gap = {1};
   reader.fail_over(80);
   EXPECT_EQ(finish_and_check_run(), Rules{});
   EXPECT_EQ(report["feed_updates_lost"], 30);

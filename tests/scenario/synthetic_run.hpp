@@ -80,7 +80,7 @@ class SyntheticReader {
     const FeedGap missing{feed_count + 1, feed_count + 1 + missing_count};
     records.append(GapRecord{get_time(), {GapCause::kFeedGap, epoch, sequence, sequence, missing}, totals});
     feed_count += missing_count;
-    if (invalidates_at_feed_gap) feed_gap = {sequence, 1};
+    if (invalidates_at_feed_gap) feed_gap = {sequence};
     append_state(StateReason::kFeedGap);
   }
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
-#include <cmath>
+#include <map>
+#include <set>
 
 #include "simulation/world.hpp"
 
@@ -25,19 +26,17 @@ ClusterConfig make_config() {
   return config;
 }
 
-// How many hosts each relay serves, from the bytes that it forwards in 100 ms.
+// To how many hosts each relay forwards in the next 100 ms.
 std::vector<std::int64_t> measure_loads(World& world) {
-  const auto get_size = [&](std::uint32_t index) {
-    const Counter counter = index == 0 ? Counter::kLiveBytesSent : Counter::kRelayBytesSent;
-    return static_cast<double>(world.hosts[index]->get_counters()[counter].get());
+  std::map<std::uint32_t, std::set<std::uint32_t>> destinations;
+  world.network.on_delivery = [&](const Packet& packet) {
+    if (packet.port == Port::kLive) destinations[packet.source.address].insert(packet.host_index);
   };
-  std::vector<double> sizes;
-  for (std::uint32_t index = 0; index <= kRelayCount; ++index) sizes.push_back(get_size(index));
   world.run_for(100 * kMillisecondNs);
-  const double stream_size = (get_size(0) - sizes[0]) / kRelayCount;
+  world.network.on_delivery = nullptr;
   std::vector<std::int64_t> loads;
   for (std::uint32_t index = 1; index <= kRelayCount; ++index) {
-    loads.push_back(std::lround((get_size(index) - sizes[index]) / stream_size));
+    loads.push_back(std::ssize(destinations[world.config.hosts[index].address]));
   }
   return loads;
 }
