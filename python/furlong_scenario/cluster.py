@@ -80,16 +80,9 @@ class Cluster:
         connect_hosts(list(self.hosts.values()))
         self.config_path = directory / "cluster.toml"
         self.config_path.write_text(tomli_w.dumps(self.make_config()))
-        # A real host's daemons have cores of their own, so they take precedence over readers that share cores.
         self.processes = {
             name: Process(
-                name,
-                directory,
-                partial(self.make_command, plan),
-                self.record_crash,
-                has_low_priority=plan.role == "reader"
-                and not plan.spinning_thread_count
-                and not options.is_scaled_down,
+                name, directory, partial(self.make_command, plan), self.record_crash, self.choose_nice_increment(plan)
             )
             for name, plan in topology.processes.items()
         }
@@ -97,6 +90,12 @@ class Cluster:
         self.feeders = [
             self.processes[plan.name] for plan in topology.list_processes("feeder" if self.is_udp_feed else "publisher")
         ]
+
+    def choose_nice_increment(self, plan: ProcessPlan) -> int:
+        """On real hosts each process has the cores that it needs. Here daemons go first, then the busiest readers."""
+        if plan.reader is None or plan.spinning_thread_count or self.options.is_scaled_down:
+            return 0
+        return 15 if plan.reader.is_filtered else 5
 
     def get_program(self, name: str) -> str:
         return str(self.options.binary_directory / name)
@@ -173,8 +172,7 @@ class Cluster:
             command += [f"--cpu={cpu}", f"--noise-floor-ns={NOISE_FLOOR_DURATION_NS}"]
         if plan.host_name != self.topology.list_hosts("publisher")[0]:
             command.append("--remote")
-        if plan.reader.sleep_interval_ns:
-            command.append(f"--sleep-interval-ns={plan.reader.sleep_interval_ns}")
+        command += [f"--sleep-interval-ns={plan.reader.sleep_interval_ns}", f"--max-lag-ns={plan.reader.max_lag_ns}"]
         if plan.reader.replay_until_lapped:
             command.append("--replay-until-lapped")
         if self.trace.duration_ns > 30 * SECOND_NS or len(self.readers) > 100:
@@ -189,7 +187,7 @@ class Cluster:
         return min(
             self.topology.list_processes("reader"),
             key=lambda plan: (
-                bool(plan.reader and (plan.reader.symbols or plan.reader.max_symbols)),
+                bool(plan.reader and plan.reader.is_filtered),
                 plan.host_name in publisher_hosts,
             ),
         )

@@ -14,7 +14,6 @@ from pathlib import Path
 from .system import get_time_ns
 
 CONTROL_BYTES = 128
-LOW_PRIORITY_INCREMENT = 10
 
 
 class Word(IntEnum):
@@ -42,10 +41,10 @@ class Incarnation:
     is_killed: bool = False
 
 
-def set_priority(process_id: int, is_low: bool) -> None:
+def set_priority(process_id: int, nice_increment: int) -> None:
     nice_value = os.getpriority(os.PRIO_PROCESS, 0)
-    if is_low:
-        os.setpriority(os.PRIO_PROCESS, process_id, nice_value + LOW_PRIORITY_INCREMENT)
+    if nice_increment:
+        os.setpriority(os.PRIO_PROCESS, process_id, nice_value + nice_increment)
     elif nice_value < 0:  # A new session would otherwise lose the precedence that `nice` gave this run.
         with suppress(OSError):  # The kernel has no autogroups.
             Path(f"/proc/{process_id}/autogroup").write_text(str(nice_value))
@@ -60,13 +59,13 @@ class Process:
         directory: Path,
         make_command: Callable[[Incarnation], list[str]],
         on_crash: Callable[["Process", int], None],
-        has_low_priority: bool = False,
+        nice_increment: int = 0,
     ) -> None:
         self.name = name
         self.log_path = directory / f"{name.replace('/', '.')}.log"
         self.make_command = make_command
         self.on_crash = on_crash
-        self.has_low_priority = has_low_priority
+        self.nice_increment = nice_increment
         self.incarnations: list[Incarnation] = []
         self.pause_count = 0
         self.hold_count = 0  # Faults that keep it from starting.
@@ -99,9 +98,9 @@ class Process:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                start_new_session=not self.has_low_priority,
+                start_new_session=self.nice_increment == 0,
             )
-        set_priority(self._child.pid, self.has_low_priority)
+        set_priority(self._child.pid, self.nice_increment)
         self._is_stopping = False
         self._exit_event = asyncio.Event()
         descriptor = os.pidfd_open(self._child.pid)

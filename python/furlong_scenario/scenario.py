@@ -96,6 +96,7 @@ class ReaderGroup(Model):
     count: int = Field(1, ge=1, le=1000)
     wait: Literal["spin", "sleep"] = "spin"
     sleep_interval_ns: int = 0
+    max_lag_ns: int = 0
     symbols: list[StrictStr] = []
     min_symbols: int = Field(0, ge=0)
     max_symbols: int = Field(0, ge=0)
@@ -110,6 +111,10 @@ class ReaderGroup(Model):
                 "and no key symbols"
             )
         return fields
+
+    @property
+    def is_filtered(self) -> bool:
+        return bool(self.symbols or self.max_symbols)
 
 
 class HostGroup(Model):

@@ -27,6 +27,7 @@ int run_command(int argument_count, char** arguments) {
   app.add_option("--symbols-file", symbols_path, "One symbol a line; default: all")->check(CLI::ExistingFile);
   app.add_option("--wait", wait_strategy, "The wait strategy")->check(CLI::IsMember({"spin", "sleep"}));
   app.add_option("--sleep-interval-ns", options.subscriber.sleep_interval_ns, "For --wait sleep; 0 is the default");
+  app.add_option("--max-lag-ns", options.subscriber.max_lag_ns, "The lag that causes a snapshot; 0 is the default");
   app.add_option("--cpu", options.cpu, "The CPU to run on");
   app.add_option("--clock-offset-ns", options.clock_offset_ns, "This process's clock minus the oracle's");
   app.add_flag("--remote", options.is_remote, "The publisher is on another host");
