@@ -2,8 +2,8 @@
 
 import copy
 import json
-import os
 import random
+from collections import defaultdict
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -13,6 +13,7 @@ import tomli_w
 
 from .hosts import connect_hosts, create_host
 from .link_faults import FEED_PORT_OFFSETS
+from .placement import Placement, place_processes
 from .processes import Incarnation, Process, Word
 from .scenario import ReaderGroup, Scenario
 from .system import MILLISECOND_NS, SECOND_NS, ScenarioError, run_command
@@ -35,16 +36,6 @@ class RunOptions:
     artifact_directory: Path | None = None
 
 
-def assign_cpus(topology: Topology) -> dict[str, list[int]]:
-    """Give each spinning thread a core, and confine this process and its unpinned children to the remaining ones."""
-    free_cpus = sorted(os.sched_getaffinity(0))
-    cpus = {
-        name: [free_cpus.pop() for _ in range(plan.spinning_thread_count)] for name, plan in topology.processes.items()
-    }
-    os.sched_setaffinity(0, free_cpus)
-    return cpus
-
-
 def choose_symbols(reader: ReaderGroup, symbols: list[str], generator: random.Random) -> list[str]:
     """The size of a random subscription is log-uniform, so that small ones are the most common."""
     if not reader.max_symbols:
@@ -63,7 +54,7 @@ class Cluster:
         self.start_time_ns = 0
         self.crashes: list[str] = []
         self.base_port: int = scenario.cluster.get("network", {}).get("base_port", DEFAULT_BASE_PORT)
-        self.cpus = assign_cpus(topology) if options.is_pinned else {}
+        self.placements = defaultdict(Placement, place_processes(topology) if options.is_pinned else {})
         self.is_udp_feed = scenario.workload.input == "udp"
 
         generator = random.Random(f"{scenario.seed} clocks")
@@ -81,21 +72,13 @@ class Cluster:
         self.config_path = directory / "cluster.toml"
         self.config_path.write_text(tomli_w.dumps(self.make_config()))
         self.processes = {
-            name: Process(
-                name, directory, partial(self.make_command, plan), self.record_crash, self.choose_nice_increment(plan)
-            )
+            name: Process(name, directory, partial(self.make_command, plan), self.record_crash, self.placements[name])
             for name, plan in topology.processes.items()
         }
         self.readers = [self.processes[plan.name] for plan in topology.list_processes("reader")]
         self.feeders = [
             self.processes[plan.name] for plan in topology.list_processes("feeder" if self.is_udp_feed else "publisher")
         ]
-
-    def choose_nice_increment(self, plan: ProcessPlan) -> int:
-        """On real hosts each process has the cores that it needs. Here daemons go first, then the busiest readers."""
-        if plan.reader is None or plan.spinning_thread_count or self.options.is_scaled_down:
-            return 0
-        return 15 if plan.reader.is_filtered else 5
 
     def get_program(self, name: str) -> str:
         return str(self.options.binary_directory / name)
@@ -109,7 +92,7 @@ class Cluster:
         config["directory"] = str(host.directory)
         if group.ring_slots is not None:
             config["ring_slots"] = group.ring_slots
-        writer_cpus = self.cpus.get(f"{name}/publisher", []) + self.cpus.get(f"{name}/receiver", [])
+        writer_cpus = self.placements[f"{name}/publisher"].own_cpus + self.placements[f"{name}/receiver"].own_cpus
         config.update(zip(("writer_cpu", "sender_cpu"), writer_cpus))
         return config
 
@@ -148,7 +131,7 @@ class Cluster:
         if not self.is_udp_feed:
             command += [f"--config={self.config_path}", f"--host={plan.host_name}"]
             return command + ["--unpaced"] * self.scenario.workload.unpaced
-        command += [f"--stream={STREAM}", *(f"--cpu={cpu}" for cpu in self.cpus.get(plan.name, []))]
+        command += [f"--stream={STREAM}", *(f"--cpu={cpu}" for cpu in self.placements[plan.name].own_cpus)]
         command += [
             f"--source-address={self.hosts[FEED_HOST].address}",
             f"--max-age-ns={get_max_age_ns(self.scenario)}",
@@ -168,7 +151,7 @@ class Cluster:
             symbols_path = incarnation.record_path.with_suffix(".symbols")
             symbols_path.write_text("".join(f"{symbol}\n" for symbol in symbols))
             command.append(f"--symbols-file={symbols_path}")
-        for cpu in self.cpus.get(plan.name, []):
+        for cpu in self.placements[plan.name].own_cpus:
             command += [f"--cpu={cpu}", f"--noise-floor-ns={NOISE_FLOOR_DURATION_NS}"]
         if plan.host_name != self.topology.list_hosts("publisher")[0]:
             command.append("--remote")

@@ -6,11 +6,11 @@ import os
 import signal
 import subprocess
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import dataclass
 from enum import IntEnum
 from pathlib import Path
 
+from .placement import Placement
 from .system import get_time_ns
 
 CONTROL_BYTES = 128
@@ -41,15 +41,6 @@ class Incarnation:
     is_killed: bool = False
 
 
-def set_priority(process_id: int, nice_increment: int) -> None:
-    nice_value = os.getpriority(os.PRIO_PROCESS, 0)
-    if nice_increment:
-        os.setpriority(os.PRIO_PROCESS, process_id, nice_value + nice_increment)
-    elif nice_value < 0:  # A new session would otherwise lose the precedence that `nice` gave this run.
-        with suppress(OSError):  # The kernel has no autogroups.
-            Path(f"/proc/{process_id}/autogroup").write_text(str(nice_value))
-
-
 class Process:
     """`make_command` gets each new incarnation. `on_crash` is called when one ends although nothing stopped it."""
 
@@ -59,13 +50,13 @@ class Process:
         directory: Path,
         make_command: Callable[[Incarnation], list[str]],
         on_crash: Callable[["Process", int], None],
-        nice_increment: int = 0,
+        placement: Placement = Placement(),
     ) -> None:
         self.name = name
         self.log_path = directory / f"{name.replace('/', '.')}.log"
         self.make_command = make_command
         self.on_crash = on_crash
-        self.nice_increment = nice_increment
+        self.placement = placement
         self.incarnations: list[Incarnation] = []
         self.pause_count = 0
         self.hold_count = 0  # Faults that keep it from starting.
@@ -92,15 +83,14 @@ class Process:
         )
         self.incarnations.append(incarnation)
         with self.log_path.open("ab") as log:
-            # With autogroup scheduling a session is one unit of CPU share, and nice values count only within it.
             self._child = subprocess.Popen(
                 self.make_command(incarnation),
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                start_new_session=self.nice_increment == 0,
+                start_new_session=self.placement.has_own_session,
             )
-        set_priority(self._child.pid, self.nice_increment)
+        self.placement.apply_to_process(self._child.pid)
         self._is_stopping = False
         self._exit_event = asyncio.Event()
         descriptor = os.pidfd_open(self._child.pid)
