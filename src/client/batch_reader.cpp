@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/key_filter.hpp"
+#include "core/spin.hpp"
 
 namespace furlong {
 namespace {
@@ -132,9 +133,7 @@ std::optional<GapCause> BatchReader::read_slots(std::uint64_t count, GetPosition
     state_.skip_plain(position, pending->sequence, origin_time_ns);
     const std::uint32_t handle = handles[pending->update.instrument_id];
     if (handle == InstrumentTable::kNone) continue;
-    const InstrumentState& state = instruments[handle].state;
-    __builtin_prefetch(&state);
-    __builtin_prefetch(pending->update.kind == UpdateKind::kQuote ? &state.sequence : &state.volume);
+    detail::prefetch_fields(instruments[handle].state, pending->update.kind, prefetch_for_write);
     pending->fresh_until_ns = get_deadline(origin_time_ns);
     pending->instrument = {handle};
     ++pending;

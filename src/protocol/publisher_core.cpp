@@ -93,10 +93,7 @@ void PublisherCore::write_updates(std::span<const Update> updates, std::int64_t 
     if (origin_time_ns - writer_.get_state().origin_time_ns < heartbeat_interval_ns_) return;
     writer_.append_heartbeat(origin_time_ns);
   }
-  for (Update update : updates) {
-    update.reserved = 0;
-    writer_.append_update(update, origin_time_ns);
-  }
+  writer_.append_updates(updates, origin_time_ns);
   writer_.commit();
   context_.counters[Counter::kUpdatesPublished].add(updates.size());
   context_.counters[Counter::kSequence].set(writer_.get_state().next_sequence - 1);

@@ -28,7 +28,8 @@ class SegmentWriter : public SegmentView {
 
   // The functions below need a table. Readers see their records after the next commit, which a long batch forces.
 
-  // Gives `update`, which the caller has validated, the next sequence.
+  // Gives each update, which the caller has validated, the next sequence. Clears its reserved field.
+  void append_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept;
   void append_update(const Update& update, std::int64_t origin_time_ns) noexcept {
     append_record(update, origin_time_ns);
   }
@@ -51,22 +52,27 @@ class SegmentWriter : public SegmentView {
 
   // Builds the record where it stays. A load that spans two recent stores, as in a copy of a temporary, waits until
   // every earlier store has left the store buffer, those of the slots included.
+  void stage_record(std::uint64_t position, const Update& update, std::uint64_t sequence,
+                    std::int64_t origin_time_ns) noexcept {
+    static_assert(offsetof(Update, reserved) == 6);
+    const auto* const words = reinterpret_cast<const PayloadWord*>(&update);
+    auto* const pairs = reinterpret_cast<WordPair*>(&get_staged(position));
+    pairs[0] = WordPair{words[0] & 0xFFFF'FFFF'FFFF, words[1]};
+    pairs[1] = WordPair{words[2], words[3]};
+    pairs[2] = WordPair{words[4], sequence};
+    pairs[3] = WordPair{static_cast<std::uint64_t>(origin_time_ns), 0};
+    staged_keys_[position % kStagedCount] = update.instrument_id + 1;
+    detail::prefetch_fields(table_[update.instrument_id].state, update.kind, prefetch_for_write);
+  }
   void append_record(const Update& update, std::int64_t origin_time_ns) noexcept {
     const std::uint64_t position = state_.ring_position;
     const std::uint64_t sequence = state_.next_sequence;
-    Record& record = get_staged(position);
-    record.update = update;
-    record.sequence = sequence;
-    record.origin_time_ns = origin_time_ns;
-    const InstrumentState& entry = table_[update.instrument_id].state;
-    prefetch_for_write(&entry);
-    prefetch_for_write(update.kind == UpdateKind::kQuote ? &entry.sequence : &entry.volume);
+    stage_record(position, update, sequence, origin_time_ns);
     if (is_plain(update.kind) || is_restatement(update)) [[likely]] {
-      staged_keys_[position % kStagedCount] = update.instrument_id + 1;
       state_.skip_plain(position, sequence, origin_time_ns);
     } else {
       staged_keys_[position % kStagedCount] = 0;
-      state_.advance(record);
+      state_.advance(get_staged(position));
       // A reader cannot replay across a change of symbol, so its next snapshot must start after it.
       // get_entry relies on the same checkpoint after a feed gap.
       if (!is_control(update.kind)) next_checkpoint_position_ = 0;

@@ -23,6 +23,15 @@ struct PlainStore {
   }
 };
 
+// Passes the cache lines that an update of `kind` changes to `prefetch`. It has no branch, because the kind of the
+// next update is unpredictable: for a quote, both addresses are in the first line.
+template <typename Prefetch>
+inline void prefetch_fields(const InstrumentState& state, UpdateKind kind, Prefetch prefetch) noexcept {
+  const auto* const bytes = reinterpret_cast<const std::byte*>(&state);
+  prefetch(bytes);
+  prefetch(bytes + offsetof(InstrumentState, volume) * static_cast<std::size_t>(kind != UpdateKind::kQuote));
+}
+
 // The one definition of how an update changes an instrument. Every field is written through `store`, so that the
 // segment's writer can use atomic stores. `state.sequence` is left to the caller, because in a segment it is the
 // seqlock version; `valid_fields` is get_valid_fields() before the update.
