@@ -234,6 +234,12 @@ PollStep SubscriberCore::report_status() noexcept {
   // now_ns_ predates the callbacks. That can only delay a change to stale until the next poll, where it comes first.
   if (batch_.status != Status::kLive) now_ns_ = batch_.clock();
   const Status status = get_status(now_ns_);
+  // Hysteresis. A subscriber that is catching up and barely fresh would be stale again after its own on_status
+  // callback, and so on at every poll, without ever gaining on the writer.
+  if (status == Status::kLive && batch_.status != Status::kLive && batch_.fresh_until_ns - now_ns_ < max_age_ns_ / 2 &&
+      reader_.may_have_backlog() && reader_.has_new_records()) {
+    return PollStep::kDone;
+  }
   return status == batch_.status ? PollStep::kDone : change_status(status);
 }
 

@@ -45,6 +45,24 @@ TEST_F(Freshness, StaleComesBeforeLateUpdatesAndLiveAfterThem) {
   EXPECT_THAT(drain(), ElementsAre("stale", "update 4 IBM not_fresh", "update 5 BAC", "live"));
 }
 
+class FreshnessWithLongRing : public SubscriberFixture {
+ protected:
+  FreshnessWithLongRing() : SubscriberFixture(4096) {}
+};
+
+TEST_F(FreshnessWithLongRing, SlowStatusCallbackDoesNotFlapWhileCatchingUp) {
+  subscribe();
+  for (int count = 0; count < 2000; ++count, test_time_ns += kMaxAgeNs / 1000) host.publish_quotes(0, 1);
+  std::vector<std::string> statuses;
+  log.after_event = [&](const std::string& line) {
+    if (line.starts_with("update")) return;
+    statuses.push_back(line);
+    test_time_ns += kMaxAgeNs / 10;  // More than one poll gains.
+  };
+  drain();
+  EXPECT_THAT(statuses, ElementsAre("stale", "live"));
+}
+
 TEST_F(Freshness, SlowCallbackMakesLaterUpdatesAndQueriesStale) {
   subscribe();
   host.publish_quotes(0, 3);
