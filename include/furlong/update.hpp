@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <compare>
 #include <cstdint>
 #include <limits>
@@ -49,7 +50,13 @@ struct alignas(8) Symbol {
   [[nodiscard]] constexpr std::string_view get_text() const noexcept {
     return {bytes.data(), static_cast<std::size_t>(std::find(bytes.begin(), bytes.end(), '\0') - bytes.begin())};
   }
-  friend bool operator==(const Symbol&, const Symbol&) = default;
+  // By words, because the default comparison calls memcmp.
+  friend constexpr bool operator==(const Symbol& left, const Symbol& right) noexcept {
+    const auto left_words = std::bit_cast<std::array<std::uint64_t, 3>>(left.bytes);
+    const auto right_words = std::bit_cast<std::array<std::uint64_t, 3>>(right.bytes);
+    return ((left_words[0] ^ right_words[0]) | (left_words[1] ^ right_words[1]) | (left_words[2] ^ right_words[2])) ==
+           0;
+  }
 };
 
 struct Quote {

@@ -8,13 +8,27 @@ namespace {
 // About 20 us. A write takes nanoseconds, so a writer that stays longer is descheduled or dead.
 constexpr int kMaxReadAttempts = 512;
 
+// By pairs of words, because the caller's copy of `state` would stall on loads that span two stores.
+void load_entry(const TableEntry& entry, InstrumentState& state) noexcept {
+  constexpr std::size_t kLastWordIndex = sizeof(InstrumentState) / 8 - 1;
+  static_assert(kLastWordIndex % 2 == 0);
+  const auto* const source = reinterpret_cast<const PayloadWord*>(&entry);
+  auto* const copy = reinterpret_cast<PayloadWord*>(&state);
+#pragma GCC unroll 8
+  for (std::size_t index = 0; index < kLastWordIndex; index += 2) {
+    const WordPair pair = load_shared_pair(source + index);
+    std::memcpy(copy + index, &pair, sizeof(pair));
+  }
+  copy[kLastWordIndex] = load_shared<std::uint64_t>(source[kLastWordIndex], std::memory_order_relaxed);
+}
+
 }  // namespace
 
 bool SegmentView::read_entry(std::uint32_t instrument_id, InstrumentState& state) const noexcept {
   const InstrumentState& entry = table_[instrument_id].state;
   for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
     const std::uint64_t version = begin_read(entry.sequence);
-    load_payload(entry, state);
+    load_entry(table_[instrument_id], state);
     if (version != kWriteInProgress && validate_read(entry.sequence, version)) return true;
     pause_cpu();
   }
