@@ -112,6 +112,7 @@ std::optional<GapCause> BatchReader::read_slots(std::uint64_t count, GetPosition
   const SegmentView view = view_;  // Local copies stay in registers across the stores of the records.
   const std::uint32_t* const handles = table_.get_handles().data();
   const detail::SubscribedInstrument* const instruments = table_.get_instruments().data();
+  const std::uint32_t identity_count = table_.get_identity_count();
   PendingUpdate* pending = batch.updates.data();
   std::optional<GapCause> cause;
   std::uint64_t index = 0;
@@ -131,7 +132,8 @@ std::optional<GapCause> BatchReader::read_slots(std::uint64_t count, GetPosition
       return consume_special({pending->update, pending->sequence, origin_time_ns}, batch);
     }
     state_.skip_plain(position, pending->sequence, origin_time_ns);
-    const std::uint32_t handle = handles[pending->update.instrument_id];
+    const std::uint32_t instrument_id = pending->update.instrument_id;
+    const std::uint32_t handle = instrument_id < identity_count ? instrument_id : handles[instrument_id];
     if (handle == InstrumentTable::kNone) continue;
     detail::prefetch_fields(instruments[handle].state, pending->update.kind, prefetch_for_write);
     pending->fresh_until_ns = get_deadline(origin_time_ns);

@@ -81,6 +81,8 @@ std::uint32_t InstrumentTable::resolve_symbol(const Symbol& symbol) noexcept {
 
 void InstrumentTable::set_handle(std::uint32_t instrument_id, std::uint32_t handle) noexcept {
   handles_[instrument_id] = handle;
+  if (handle != instrument_id) identity_count_ = std::min(identity_count_, instrument_id);
+  while (identity_count_ < handles_.size() && handles_[identity_count_] == identity_count_) ++identity_count_;
   if (is_filtered_) set_bit(needed_keys_, instrument_id + 1, handle != kNone);
 }
 

@@ -32,6 +32,8 @@ class InstrumentTable {
   [[nodiscard]] std::uint32_t resolve_symbol(const Symbol& symbol) noexcept;
   [[nodiscard]] std::uint32_t get_handle(std::uint32_t instrument_id) const noexcept { return handles_[instrument_id]; }
   [[nodiscard]] std::span<const std::uint32_t> get_handles() const noexcept { return handles_; }
+  // Each id below this is its own handle, as is usual without a filter. That saves the cache miss of the lookup.
+  [[nodiscard]] std::uint32_t get_identity_count() const noexcept { return identity_count_; }
 
   [[nodiscard]] std::uint32_t get_id(std::uint32_t handle) const noexcept { return ids_[handle]; }
   // Takes `handle` away from the id that it had, if any. `instrument_id` must be unbound.
@@ -49,6 +51,7 @@ class InstrumentTable {
   std::uint32_t add_handle(const Symbol& symbol);
 
   bool is_filtered_;
+  std::uint32_t identity_count_ = 0;
   std::vector<detail::SubscribedInstrument> instruments_;
   std::vector<std::uint32_t> ids_;      // By handle.
   std::vector<std::uint32_t> handles_;  // By id.
