@@ -46,7 +46,7 @@ std::optional<GapCause> BatchReader::read(PollBatch& batch, std::uint64_t max_co
   last_slot_count_ = choose_slot_count();
   if (last_slot_count_ == PollBatch::kMaxUpdateCount && table_.is_filtered()) return read_indexed(batch, max_count);
   const auto get_position = [&](std::uint64_t index) {
-    view_.prefetch_record(begin + index + kSlotPrefetchDistance);
+    view_.prefetch_record_once(begin + index + kSlotPrefetchDistance);
     return begin + index;
   };
   const std::optional<GapCause> cause = read_slots(std::min(last_slot_count_, max_count), get_position, batch);

@@ -32,6 +32,10 @@ class SegmentView : public SegmentLayout {
   [[nodiscard]] bool read_record(std::uint64_t position, Record& record) const noexcept {
     return poll_record(position, record) == SlotStatus::kValid || wait_for_record(position, record);
   }
+  // Keeps the line out of the outer caches, where a stream of slots would evict the reader's own state.
+  void prefetch_record_once(std::uint64_t position) const noexcept {
+    __builtin_prefetch(&slots_[get_offset(position)], 0, 0);
+  }
   void prefetch_record(std::uint64_t position) const noexcept { __builtin_prefetch(&slots_[get_offset(position)]); }
 
   // The keys of the cache line that starts at `position`. A key of another lap is at least 2^24. The line appears once
