@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <grp.h>
 #include <mntent.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -11,6 +12,7 @@
 #include "cli/doctor_checks.hpp"
 #include "node/config_values.hpp"
 #include "node/idle.hpp"
+#include "segment/mapping.hpp"
 #include "segment/segment_file.hpp"
 #include "segment/statistics_file.hpp"
 
@@ -119,7 +121,9 @@ Finding check_huge_pages(const HostConfig& host) {
     return {kWarning, "the kernel has no transparent huge pages for shared memory",
             "echo advise > /sys/kernel/mm/transparent_hugepage/shmem_enabled, on a kernel that has this file"};
   }
-  const bool has_huge_pages = policy.find("[force]") != std::string::npos ||
+  // With MADV_COLLAPSE, which an empty range tests for, the writer needs no mount option.
+  const bool has_huge_pages = madvise(nullptr, 0, kCollapseAdvice) == 0 ||
+                              policy.find("[force]") != std::string::npos ||
                               mount.options.find("huge=always") != std::string::npos ||
                               mount.options.find("huge=within_size") != std::string::npos;
   return {has_huge_pages ? kOk : kWarning, fmt::format("{} is mounted with {}", mount.directory, mount.options),

@@ -8,12 +8,13 @@
 
 namespace furlong {
 
+inline constexpr std::size_t kHugePageSize = std::size_t{2} << 20U;
+
 // Asks for transparent huge pages for large arrays. That makes filling them at start-up several times faster, which is
 // part of a restarted writer's outage, and saves TLB misses on random access.
 template <typename Value>
 struct HugePageAllocator {
   using value_type = Value;  // NOLINT(readability-identifier-naming): the standard's name.
-  static constexpr std::size_t kHugePageSize = std::size_t{2} << 20U;
 
   HugePageAllocator() = default;
   template <typename Other>

@@ -7,6 +7,8 @@
 
 namespace furlong {
 
+inline constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE, from Linux 6.1, which older C libraries do not name.
+
 // Throws std::system_error for errno, with `message` before the error's text.
 [[noreturn]] void throw_errno(const std::string& message);
 
@@ -58,6 +60,7 @@ class Mapping {
 };
 
 // Reserves the blocks of a new file, so that a full filesystem is an error here and never SIGBUS later.
+// On tmpfs it uses huge pages where the kernel can.
 void allocate_file(const FileDescriptor& descriptor, std::size_t size, const std::string& path);
 
 }  // namespace furlong
