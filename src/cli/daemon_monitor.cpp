@@ -6,6 +6,9 @@
 #include <algorithm>
 #include <chrono>
 
+#include <net/if.h>
+#include <unistd.h>
+#include <csignal>
 #include "net/address.hpp"
 #include "node/logging.hpp"
 
@@ -43,10 +46,22 @@ void DaemonMonitor::run_thread(const std::stop_token& stop_token) {
       next_keepalive_ns = now_ns + timeout_ns / 8;
     }
     if (periodic_task_) periodic_task_();
+    check_interface();
     if (count % 16 == 0) start_exporter();
     condition_.wait_for(lock, stop_token, period, [] { return false; });
   }
   notifier_.send_state("STOPPING=1");
+}
+
+// Group memberships and the multicast interface are tied to an index, which a driver reload or a recreated bond
+// changes.
+void DaemonMonitor::check_interface() {
+  if (!interface_) return;
+  const auto index = static_cast<int>(if_nametoindex(interface_->name.c_str()));
+  if (index == 0 || index == interface_->index) return;
+  spdlog::error("interface={} was replaced; exiting, so that a restart opens new sockets", interface_->name);
+  interface_.reset();
+  kill(getpid(), SIGINT);
 }
 
 // Prices do not depend on monitoring, so a port that is in use is not fatal.

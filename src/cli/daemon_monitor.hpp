@@ -7,7 +7,9 @@
 #include <stop_token>
 #include <thread>
 
+#include <optional>
 #include "cli/service_notification.hpp"
+#include "net/address.hpp"
 #include "node/config.hpp"
 #include "node/metrics.hpp"
 
@@ -28,6 +30,7 @@ class DaemonMonitor {
  private:
   void run_thread(const std::stop_token& stop_token);
   void start_exporter();
+  void check_interface();
 
   alignas(64) std::atomic<bool> has_progress_{false};
   alignas(64) const Config& config_;
@@ -35,6 +38,7 @@ class DaemonMonitor {
   Role role_;
   std::function<void()> periodic_task_;
   ServiceNotifier notifier_;
+  std::optional<NetworkInterface> interface_ = find_interface(host_.address);
   bool is_exporting_ = false;
   bool has_exporter_failed_ = false;
   std::mutex mutex_;

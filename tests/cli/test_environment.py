@@ -198,3 +198,27 @@ def test_unprivileged_daemons_serve_only_members_of_segment_group(cluster):
         wait_for_output(start_as_user(61003, "--clear-groups", *tail_arguments), "members of segment_group")
     finally:
         shutil.rmtree(Path(binary).parent)
+
+
+def test_daemon_exits_when_its_interface_is_replaced(cluster):
+    """Group memberships end with the interface, and a new one of the same name has another index."""
+    cluster.edit_config('address = "127.0.0.1"', 'address = "10.202.0.1"')
+    cluster.edit_config('address = "127.0.0.2"', 'address = "10.202.0.2"')
+    cluster.edit_config('address = "127.0.0.3"', 'address = "10.202.0.3"')
+    cluster.replace_feed_table("")
+    script = """
+        PATH=$PATH:/usr/sbin:/sbin
+        add_interface() {
+            ip link add data type veth peer name peer && ip address add 10.202.0.3/24 dev data && ip link set data up
+        }
+        ip link set lo up && add_interface || exit 77
+        "$@" 2> receiver.log &
+        until grep -qs running receiver.log; do sleep 0.02; done
+        ip link delete data && add_interface && wait
+    """
+    receiver = ["timeout", str(TIMEOUT_SECONDS), cluster.furlong_binary, "receiver", "cluster.toml", "--host", "gamma"]
+    command = ["unshare", "--map-root-user", "--net", "sh", "-c", script, "sh", *receiver]
+    result = subprocess.run(command, cwd=cluster.directory, capture_output=True, text=True, timeout=2 * TIMEOUT_SECONDS)
+    if result.returncode == 77 or result.stderr.startswith("unshare:"):
+        pytest.skip(f"cannot set up the namespaces: {result.stderr}")
+    assert "interface=data was replaced" in (cluster.directory / "receiver.log").read_text()

@@ -69,6 +69,7 @@ def test_replay_of_one_row(run_scenario, tmp_path):
     [
         "bad-network",
         "both-publishers-down",
+        "default-socket-buffers",
         "failover",
         "freshness-dead-feed",
         "freshness-paused-receiver",
