@@ -12,6 +12,7 @@
 #include <memory>
 #include <sstream>
 #include <system_error>
+#include "segment/mapping.hpp"
 
 namespace furlong {
 namespace {
@@ -67,6 +68,23 @@ std::optional<NetworkInterface> find_interface(std::uint32_t address) {
   }
   if (loopback_match == nullptr) return std::nullopt;
   return describe_interface(*loopback_match);
+}
+
+std::optional<std::uint32_t> find_path_mtu(std::uint32_t source_address, const Endpoint& destination) {
+  const FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in source = to_socket_address({source_address, 0});
+  const sockaddr_in target = to_socket_address(destination);
+  std::uint32_t mtu = 0;
+  socklen_t length = sizeof mtu;
+  // Without IP_MULTICAST_IF, the kernel would not consult the routing table for a group.
+  if (!descriptor.is_open() ||
+      setsockopt(descriptor.get(), IPPROTO_IP, IP_MULTICAST_IF, &source.sin_addr, sizeof source.sin_addr) != 0 ||
+      bind(descriptor.get(), reinterpret_cast<const sockaddr*>(&source), sizeof source) != 0 ||
+      connect(descriptor.get(), reinterpret_cast<const sockaddr*>(&target), sizeof target) != 0 ||
+      getsockopt(descriptor.get(), IPPROTO_IP, IP_MTU, &mtu, &length) != 0) {
+    return std::nullopt;
+  }
+  return mtu;
 }
 
 bool has_multicast_route(const NetworkInterface& interface, std::uint32_t group) {

@@ -34,6 +34,9 @@ struct NetworkInterface {
 // The interface that has `address`, if this machine has it. A loopback interface has every address of its subnet.
 [[nodiscard]] std::optional<NetworkInterface> find_interface(std::uint32_t address);
 
+// The MTU of the kernel's route from `source_address` to `destination`. Empty if there is no route. It sends nothing.
+[[nodiscard]] std::optional<std::uint32_t> find_path_mtu(std::uint32_t source_address, const Endpoint& destination);
+
 // Whether the main routing table sends `group` to `interface` by a route of its own, not by the default route. Without
 // one, the kernel allocates a route entry for each send and frees them in bursts that stall the sender
 // (journal/send-cost.md).

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <fmt/format.h>
+#include <stdexcept>
+#include <vector>
 #include "net/address.hpp"
 
 namespace furlong {
@@ -12,6 +15,32 @@ void check_multicast_route(const HostConfig& host, std::uint32_t group) {
   if (!interface || interface->is_loopback || has_multicast_route(*interface, group)) return;
   spdlog::warn("group={0} has no route, which lengthens the latency tail; run `ip route add {0}/32 dev {1}`",
                format_address(group), interface->name);
+}
+
+// Refuses an MTU that reaches none of `addresses`. A few hosts behind a smaller link must not stop all the others.
+void check_path_mtu(const ClusterConfig& config, const HostConfig& host, const std::vector<std::uint32_t>& addresses) {
+  std::vector<std::string> errors;
+  for (const std::uint32_t address : addresses) {
+    const std::uint32_t path_mtu =
+        find_path_mtu(host.address, config.get_endpoint(address, Port::kLive)).value_or(config.mtu);
+    if (path_mtu >= config.mtu) continue;
+    errors.push_back(fmt::format("mtu={} exceeds path_mtu={} of the route to {}; lower network.mtu", config.mtu,
+                                 path_mtu, format_address(address)));
+  }
+  if (errors.empty()) return;
+  if (errors.size() == addresses.size()) throw std::runtime_error(errors.front());
+  spdlog::error("{} (affected_host_count={})", errors.front(), errors.size());
+}
+
+void check_path_mtus(const ClusterConfig& config, const HostConfig& host) {
+  if (config.transport == TransportKind::kMulticast) {
+    for (const std::uint32_t group : {config.live_group, config.repair_group}) check_path_mtu(config, host, {group});
+  }
+  std::vector<std::uint32_t> addresses;
+  for (const HostConfig& other : config.hosts) {
+    if (other.address != host.address) addresses.push_back(other.address);
+  }
+  check_path_mtu(config, host, addresses);
 }
 
 }  // namespace
@@ -36,6 +65,7 @@ std::unique_ptr<UdpSocket> open_host_socket(const ClusterConfig& config, const H
       .send_buffer_bytes = sends_bulk_data ? config.socket_buffer_bytes : 0,
   });
   socket->set_close_on_fork();
+  if (sends_bulk_data) check_path_mtus(config, host);
   if (is_multicast && port == Port::kSender) check_multicast_route(host, config.live_group);
   if (is_multicast && port == Port::kRecovery) check_multicast_route(host, config.repair_group);
   return socket;

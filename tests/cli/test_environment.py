@@ -200,25 +200,47 @@ def test_unprivileged_daemons_serve_only_members_of_segment_group(cluster):
         shutil.rmtree(Path(binary).parent)
 
 
-def test_daemon_exits_when_its_interface_is_replaced(cluster):
-    """Group memberships end with the interface, and a new one of the same name has another index."""
-    cluster.edit_config('address = "127.0.0.1"', 'address = "10.202.0.1"')
-    cluster.edit_config('address = "127.0.0.2"', 'address = "10.202.0.2"')
-    cluster.edit_config('address = "127.0.0.3"', 'address = "10.202.0.3"')
-    cluster.replace_feed_table("")
-    script = """
+def run_daemon_on_interface(cluster, script, role, host):
+    """Runs `script` in a network namespace that has the interface `data`, with the daemon's command as arguments."""
+    cluster.edit_config('address = "127.0.0.', 'address = "10.202.0.')
+    cluster.replace_feed_table('[feed]\nsource = "generator"\ninstrument_count = 10\nrate = 100\n')
+    setup = """
         PATH=$PATH:/usr/sbin:/sbin
-        add_interface() {
-            ip link add data type veth peer name peer && ip address add 10.202.0.3/24 dev data && ip link set data up
-        }
+        add_interface() { ip link add data type veth peer name peer && ip link set data up; }
         ip link set lo up && add_interface || exit 77
-        "$@" 2> receiver.log &
-        until grep -qs running receiver.log; do sleep 0.02; done
-        ip link delete data && add_interface && wait
     """
-    receiver = ["timeout", str(TIMEOUT_SECONDS), cluster.furlong_binary, "receiver", "cluster.toml", "--host", "gamma"]
-    command = ["unshare", "--map-root-user", "--net", "sh", "-c", script, "sh", *receiver]
+    daemon = ["timeout", str(TIMEOUT_SECONDS), cluster.furlong_binary, role, "cluster.toml", "--host", host]
+    command = ["unshare", "--map-root-user", "--net", "sh", "-c", setup + script, "sh", *daemon]
     result = subprocess.run(command, cwd=cluster.directory, capture_output=True, text=True, timeout=2 * TIMEOUT_SECONDS)
     if result.returncode == 77 or result.stderr.startswith("unshare:"):
         pytest.skip(f"cannot set up the namespaces: {result.stderr}")
-    assert "interface=data was replaced" in (cluster.directory / "receiver.log").read_text()
+    return (cluster.directory / "daemon.log").read_text()
+
+
+def test_daemon_exits_when_its_interface_is_replaced(cluster):
+    """Group memberships end with the interface, and a new one of the same name has another index."""
+    script = """
+        ip address add 10.202.0.3/24 dev data
+        "$@" 2> daemon.log &
+        until grep -qs -e running -e furlong: daemon.log; do sleep 0.02; done
+        ip link delete data && add_interface && wait
+    """
+    assert "interface=data was replaced" in run_daemon_on_interface(cluster, script, "receiver", "gamma")
+
+
+@pytest.mark.parametrize(
+    "route, expected_text",
+    [
+        ("239.255.70.1/32", "furlong: mtu=1500 exceeds path_mtu=1200 of the route to 239.255.70.1"),
+        ("10.202.0.2/31", "furlong: mtu=1500 exceeds path_mtu=1200 of the route to 10.202.0."),
+        ("10.202.0.3/32", "] mtu=1500 exceeds path_mtu=1200 of the route to 10.202.0.3"),
+    ],
+)
+def test_route_with_a_lower_mtu_is_refused_or_logged_if_other_hosts_are_unaffected(cluster, route, expected_text):
+    script = f"""
+        ip address add 10.202.0.1/24 dev data && ip route add {route} dev data mtu 1200 || exit 77
+        "$@" 2> daemon.log &
+        until grep -qs -e running -e furlong: daemon.log; do sleep 0.02; done
+        kill $! && wait
+    """
+    assert expected_text in run_daemon_on_interface(cluster, script, "publisher", "alpha")

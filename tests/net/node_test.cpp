@@ -153,6 +153,22 @@ TEST_P(NodeTest, RefusesACpuThatDoesNotExist) {
   EXPECT_THAT([&] { Publisher(config_, "alpha"); }, ThrowsMessage<std::runtime_error>(HasSubstr("sender_cpu=100000")));
 }
 
+TEST_P(NodeTest, IgnoresAnotherStreamOnTheSameGroupAndPorts) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  ClusterConfig other_config = config_;
+  other_config.stream = "other";
+  other_config.hosts[0].address += 2;
+  Publisher other_publisher(other_config, "alpha");  // Its epoch is higher.
+  const SharedValue& foreign_count = receiver_->get_counters()[Counter::kDatagramsForeign];
+  ASSERT_TRUE(poll_until([&] {
+    EXPECT_EQ(other_publisher.publish(make_trade(0, 0, {kPriceScale, 1000})), PublishResult::kAccepted);
+    return foreign_count.get() >= 10;
+  }));
+  publish_trades(3);
+  EXPECT_TRUE(poll_until([&] { return subscriber_->get_fresh_volume(get_instrument()) == 3; }));
+  EXPECT_EQ(subscriber_->get_epoch(), publisher_->get_epoch());
+}
+
 TEST_P(NodeTest, RecoveryServerRefusesASegmentWithMoreInstruments) {
   ClusterConfig old_config = config_;
   old_config.max_instruments = 8;
