@@ -50,6 +50,7 @@ void run_doctor(const DoctorOptions& options) {
       run_check("huge pages", [&] { return check_huge_pages(host); }),
       run_check("MTU", [&] { return check_mtu(cluster, host); }),
       run_check("multicast", [&] { return check_multicast(cluster, host); }),
+      run_check("multicast route", [&] { return check_multicast_route(cluster, host); }),
       run_check("clock source", check_clock_source),
       run_check("clock offset", [&] { return check_clock_offset(cluster, host); }),
       run_check("CPU isolation", [&] { return check_cpu_isolation(host); }),

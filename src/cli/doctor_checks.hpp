@@ -25,6 +25,7 @@ struct Finding {
 [[nodiscard]] Finding check_socket_buffers(const ClusterConfig& cluster);
 [[nodiscard]] Finding check_mtu(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_multicast(const ClusterConfig& cluster, const HostConfig& host);
+[[nodiscard]] Finding check_multicast_route(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_clock_offset(const ClusterConfig& cluster, const HostConfig& host);
 
 [[nodiscard]] Finding check_shared_memory(const ClusterConfig& cluster, const HostConfig& host);

@@ -102,6 +102,19 @@ Finding check_multicast(const ClusterConfig& cluster, const HostConfig& host) {
           "network.multicast_ttl; without multicast, set network.transport = \"unicast\""};
 }
 
+Finding check_multicast_route(const ClusterConfig& cluster, const HostConfig& host) {
+  const auto interface = find_interface(host.address);
+  if (cluster.transport != TransportKind::kMulticast || !host.is_recovery || !interface || interface->is_loopback) {
+    return {kSkipped, "this host sends no multicast to a network"};
+  }
+  if (has_multicast_route(*interface, cluster.live_group) && has_multicast_route(*interface, cluster.repair_group)) {
+    return {kOk, "interface=" + interface->name};
+  }
+  return {kWarning,
+          fmt::format("the groups have no route through interface={}, so each send allocates one", interface->name),
+          "ip route add 224.0.0.0/4 dev " + interface->name};
+}
+
 Finding check_clock_offset(const ClusterConfig& cluster, const HostConfig& host) {
   const std::vector<ProcessStatistics> processes = read_statistics(host.directory, cluster.stream);
   const auto writer = std::ranges::find_if(processes, [](const ProcessStatistics& process) {

@@ -23,6 +23,15 @@ constexpr std::int64_t kMinMaxLagNs = 50 * kMillisecondNs;
 // A backlog this short is replayed however old it is, unless the replay itself takes max_lag_ns.
 constexpr std::uint64_t kShortBacklog = 8192;
 
+bool is_segment_fresh(const SegmentView& view, std::int64_t max_age_ns, std::int64_t now_ns) noexcept {
+  const std::optional<StreamState> head = view.read_head();
+  if (!head || !head->clock_bound.is_known()) return false;
+  // Unsigned, because the segment's content is not trusted to stay clear of overflow.
+  const auto arrival_ns =
+      static_cast<std::uint64_t>(head->origin_time_ns) + static_cast<std::uint64_t>(head->clock_bound.offset_ns);
+  return static_cast<std::int64_t>(arrival_ns) >= now_ns - max_age_ns;
+}
+
 void validate_duration(const char* name, std::int64_t value_ns) {
   if (value_ns >= 0 && value_ns <= kMaxAgeLimitNs) return;
   throw std::invalid_argument(std::string(name) + " must be between 0 and one day: " + name + "=" +
@@ -190,7 +199,8 @@ PollStep SubscriberCore::recover() noexcept {
   const StreamPosition previous = reader_.get_state();
   const std::int64_t start_ns = batch_.clock();
   // A wiped host can come back on a lower epoch whose publisher is the only one left. Its prices are true as well.
-  const bool accepts_lower_epoch = batch_.status != Status::kLive && now_ns_ - stale_since_ns_ >= kLowerEpochDelayNs;
+  const bool accepts_lower_epoch = batch_.status != Status::kLive && now_ns_ - stale_since_ns_ >= kLowerEpochDelayNs &&
+                                   is_segment_fresh(*view_, max_age_ns_, start_ns);
   const std::optional<StreamState> state = snapshot_.take(*view_, previous, accepts_lower_epoch);
   publish_instruments();
   now_ns_ = batch_.clock();

@@ -96,15 +96,22 @@ TEST_F(Recovery, WaitsForWipedHostThatIsBehindIt) {
   EXPECT_THAT(drain(), ElementsAre("gap host_recovery 6..6", testing::StartsWith("snapshot 1:6"), "live"));
 }
 
-TEST_F(Recovery, AcceptsLowerEpochOfWipedHostOnlyAfterHalfASecond) {
+TEST_F(Recovery, AcceptsLowerEpochOfWipedHostOnlyAfterHalfASecondAndIfFresh) {
   const EpochModel& lower_epoch = host.get_epoch();
   host.begin_epoch();
   subscribe({.symbols = {"IBM"}});
   host.replace_segment(geometry);
   host.get_model_writer().install(lower_epoch, 3);
   EXPECT_THAT(drain_after(20 * kMillisecondNs), ElementsAre("stale"));
+  const auto drain_fresh_segment = [&] {
+    host.get_writer().append_heartbeat(test_time_ns + kMaxAgeNs / 2);
+    host.get_writer().commit();
+    return drain_after(kMaxAgeNs / 2);
+  };
   EXPECT_THAT(drain_after(450 * kMillisecondNs), IsEmpty());
-  EXPECT_THAT(drain_after(100 * kMillisecondNs), ElementsAre("gap epoch_change 1..", "snapshot 1:3 IBM"));
+  EXPECT_THAT(drain_fresh_segment(), IsEmpty());
+  EXPECT_THAT(drain_after(100 * kMillisecondNs), IsEmpty());
+  EXPECT_THAT(drain_fresh_segment(), ElementsAre("gap epoch_change 1..", "snapshot 1:3 IBM", "live"));
 }
 
 TEST_F(Recovery, PollContinuesAfterAnyCallbackThrows) {
