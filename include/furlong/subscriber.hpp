@@ -72,6 +72,8 @@ class Subscriber {
     return state != nullptr ? std::optional(state->status) : std::nullopt;
   }
   [[nodiscard]] Status get_status() const noexcept;
+  // The time on get_time_ns() at which the subscriber becomes stale unless it reads more; or kNeverFreshNs.
+  [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept { return batch_->fresh_until_ns; }
 
   // The last known state, of any age. Not for trading decisions.
   [[nodiscard]] InstrumentState get_last_state(InstrumentHandle instrument) const noexcept;

@@ -146,7 +146,7 @@ void declare_subscriber(py::module_& module) {
           },
           py::kw_only(), "on_update"_a = py::none(), "on_gap"_a = py::none(), "on_snapshot"_a = py::none(),
           "on_status"_a = py::none(),
-          "Delivers a bounded number of events without blocking, and returns the number of updates among them.")
+          "Delivers the pending events without blocking, and returns the number of updates among them.")
       .def("wait", &PythonSubscriber::wait, "timeout_ns"_a = kDefaultTimeoutNs,
            "Returns when poll has work or after timeout_ns. Releases the GIL.")
       .def("read_batch", &PythonSubscriber::read_batch, "timeout_ns"_a = kDefaultTimeoutNs,

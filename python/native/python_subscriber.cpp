@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::int64_t kSignalCheckIntervalNs = 20 * kMillisecondNs;
 constexpr std::int64_t kMaxBatchCount = 1 << 20;
+constexpr int kMaxPollCount = 4096;
 
 class ScopedFlag {
  public:
@@ -108,13 +109,21 @@ std::int64_t compute_deadline_ns(std::int64_t timeout_ns) {
 
 }  // namespace
 
+// One C++ poll may read a single slot, and a return to Python costs microseconds. So this reads what was pending at
+// the call. It must not read until a poll is empty: on a busy stream none is, and the first updates would age.
 template <typename Handler>
-std::size_t PythonSubscriber::poll_handler(Handler&& handler) {
-  const bool was_interrupted = std::exchange(is_poll_interrupted_, true);
-  std::size_t update_count = subscriber_->poll(handler);
-  // The remainder of an interrupted poll can be empty although updates are pending.
-  if (was_interrupted && update_count == 0) update_count = subscriber_->poll(handler);
-  is_poll_interrupted_ = false;
+std::size_t PythonSubscriber::poll_pending(Handler&& handler) {
+  Subscriber& subscriber = *subscriber_;
+  const auto get_progress = [&] { return std::pair(subscriber.get_sequence(), subscriber.get_fresh_until_ns()); };
+  const std::int64_t target_fresh_until_ns = get_time_ns() + subscriber.get_max_age_ns();
+  std::size_t update_count = 0;
+  // One poll without progress proves nothing: it may only finish a poll that an exception interrupted.
+  for (int poll_count = 0, idle_count = 0; poll_count < kMaxPollCount && idle_count < 2; ++poll_count) {
+    const auto previous_progress = get_progress();
+    update_count += subscriber.poll(handler);
+    if (subscriber.get_fresh_until_ns() >= target_fresh_until_ns) break;
+    idle_count = get_progress() == previous_progress ? idle_count + 1 : 0;
+  }
   return update_count;
 }
 
@@ -129,7 +138,7 @@ std::size_t PythonSubscriber::poll(const Callbacks& callbacks) {
   const ScopedFlag busy(is_busy_);
   const CallbackHandler handler{callbacks};
   if (std::exchange(is_live_unreported_, false)) handler.on_status(Status::kLive);
-  return poll_handler(handler);
+  return poll_pending(handler);
 }
 
 void PythonSubscriber::wait(std::int64_t timeout_ns) {
@@ -153,8 +162,9 @@ Batch PythonSubscriber::read_batch(std::int64_t timeout_ns, std::int64_t max_cou
                        .epoch = subscriber_->get_epoch()};
   try {
     // The GIL is kept while there is work: reacquiring it can take another thread's whole switch interval.
-    while (poll_handler(handler) > 0 || (rows_.empty() && !is_live_unreported_ && wait_until(deadline_ns))) {
-    }
+    do {
+      poll_pending(handler);
+    } while (rows_.empty() && !is_live_unreported_ && wait_until(deadline_ns));
   } catch (const BatchComplete&) {  // NOLINT(bugprone-empty-catch): it only ends the loop.
   }
   if (handler.event.is_none() && std::exchange(is_live_unreported_, false)) handler.event = to_python(Status::kLive);

@@ -69,17 +69,16 @@ class PythonSubscriber {
 
  private:
   template <typename Handler>
-  std::size_t poll_handler(Handler&& handler);
+  std::size_t poll_pending(Handler&& handler);
   void check_idle() const;
   // Waits until poll has work, but at most until deadline_ns. Returns false if the deadline has passed.
   bool wait_until(std::int64_t deadline_ns);
 
   std::optional<Subscriber> subscriber_;
-  std::vector<UpdateRow> rows_;       // Reused by read_batch.
-  bool is_poll_interrupted_ = false;  // An exception ended the last poll.
-  bool is_live_unreported_ = false;   // read_batch has deferred a change to kLive.
-  bool is_busy_ = false;              // poll, wait or read_batch is running.
-  bool is_waiting_ = false;           // A thread is using subscriber_ without the GIL.
+  std::vector<UpdateRow> rows_;      // Reused by read_batch.
+  bool is_live_unreported_ = false;  // read_batch has deferred a change to kLive.
+  bool is_busy_ = false;             // poll, wait or read_batch is running.
+  bool is_waiting_ = false;          // A thread is using subscriber_ without the GIL.
 };
 
 }  // namespace furlong::python

@@ -68,6 +68,9 @@ class Publisher:
         update_count = ctypes.c_size_t(len(updates))
         assert self.library.furlong_publisher_publish(self.handle, b"".join(updates), update_count, get_time()) == 0
 
+    def publish_heartbeat(self):
+        self.library.furlong_publisher_publish_heartbeat(self.handle, get_time())
+
     def publish_feed_gap(self):
         self.library.furlong_publisher_publish_feed_gap(self.handle)
 

@@ -144,6 +144,15 @@ def test_becoming_live_does_not_end_a_batch(publisher, tmp_path):
     assert (len(batch.updates), batch.event) == (3000, furlong.Status.LIVE)
 
 
+@pytest.mark.parametrize("method", ["poll", "read_batch"])
+def test_one_call_reads_past_heartbeats_and_unsubscribed_updates(publisher, subscriber, method):
+    publisher.publish(make_definition(2, b"F"))
+    for price in range(5):
+        publisher.publish(*[make_quote(2, 1, 2)] * 300, make_quote(IBM_ID, price, price))
+        publisher.publish_heartbeat()
+    assert (subscriber.poll() if method == "poll" else len(subscriber.read_batch(0).updates)) == 5
+
+
 def test_feed_gap_ends_the_batch_and_its_freshness(publisher, subscriber):
     publisher.publish(make_quote(IBM_ID, 1, 2))
     publisher.publish_feed_gap()

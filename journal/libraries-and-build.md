@@ -1,0 +1,40 @@
+# Which libraries are installed, and how long a first build takes
+
+## Libraries
+
+A trading program must be able to link the subscriber with nothing else, and a feed handler should not need the
+development packages of the third-party libraries behind the publisher.
+
+| Option | Consequence |
+|---|---|
+| Export every static library | `find_package` needs each third-party package, and its list must follow every component's |
+| One shared library for everything | Every reader loads spdlog, toml++ and the rest |
+| Static subscriber; shared C subscriber; shared publisher with an export list | Chosen. No consumer needs another package, and a C project needs no C++ link flags |
+
+The C API returns errors in a caller's struct, since a thread-local "last error" would exist once in each shared library.
+
+The Debian package was installed once under a real systemd in an emulated machine: a killed publisher restarted, a stopped
+one was killed by the watchdog and restarted, a running reader recovered from both, a bad configuration did not loop, and
+a user outside the group was refused. The tests install into a scratch root and do not start systemd. Shared settings
+first went into a `furlong-.service.d` drop-in; that would also have applied the watchdog to a user's own
+`furlong-strategy.service`, so the three units are generated from one template.
+
+## Build time
+
+On a minimal Debian 12 with 2 cores, an early `scripts/build` took 217 s, and `src/cli` was 46% of the compile time, because
+each subcommand instantiated CLI11 again.
+
+| `src/cli` | CPU seconds |
+|---|---|
+| 19 files at -O3 | About 130 |
+| One of them (`metrics.cpp`) at -O3, -O2, -O1, -O0, parsing only | 10.0, 8.3, 6.2, 4.7, 2.3 |
+| All as one translation unit at -O2 | About 30 |
+
+Lower optimization or a precompiled header could not have saved half, so that directory alone is a unity build.
+
+## What the sanitizer build found
+
+`escape_text` turned the byte 0xff into `\x7f`, only in the sanitizer build and never in a small test program. It looked
+like a read of uninitialized stack, but `LD_DEBUG=bindings` showed libfmt's `vformat_to` binding to a copy in Debian's
+libspdlog, which decodes invalid UTF-8 differently. `FMT_COMPILE` avoids that symbol. Its first use, into a `std::string`,
+truncated the result in fmt 9.1, so `format_escaped_literal` writes to a `memory_buffer`.
