@@ -34,6 +34,7 @@ SubscriberOptions ReaderChecker::draw_options() {
   options.replay_until_lapped = random_.draw_percent(20);
   const bool is_filtered = random_.draw_percent(50);
   for (std::uint32_t index = 0; index < truth_.feed.get_symbol_count(); ++index) {
+    is_defined_.push_back(false);
     is_subscribed_.push_back(!is_filtered || index == 1 || random_.draw_percent(20));
     if (is_filtered && is_subscribed_.back()) options.symbols.push_back(FeedModel::get_symbol(index));
   }
@@ -63,10 +64,8 @@ void ReaderChecker::skip_unsubscribed(std::uint64_t sequence) {
     // After a feed gap, a subscriber cannot know the symbol of an id whose definition was missed.
     const std::uint32_t symbol_index = truth_.feed.get_symbol_index(index);
     if (!is_subscribed_[symbol_index]) continue;
-    const auto instrument = subscriber_.find_instrument(FeedModel::get_symbol(symbol_index));
-    const InstrumentState state = instrument ? subscriber_.get_last_state(*instrument) : InstrumentState{};
     require(truth_.allows_feed_gaps && truth_.feed.get_updates()[index].kind != UpdateKind::kDefinition &&
-                (state.is_defined == 0 || state.sequence > next_sequence_),
+                !is_defined_[symbol_index],
             "P2: a subscribed update was skipped silently");
   }
 }
@@ -90,6 +89,7 @@ void ReaderChecker::on_update(const Update& update, const Delivery& delivery) {
   require(is_subscribed_[symbol_index] &&
               subscriber_.get_symbol(delivery.instrument) == FeedModel::get_symbol(symbol_index),
           "P1: an update under the wrong handle");
+  is_defined_[symbol_index] = true;
   ++next_sequence_;
   ++feed_position_.next_sequence;
   if (next_sequence_ % 8 == 0) check_numbering();
@@ -129,6 +129,10 @@ void ReaderChecker::on_snapshot(const Snapshot& snapshot) {
   open_gap_.reset();
   epoch_ = snapshot.epoch;
   has_new_segment_ = false;
+  for (std::uint32_t index = 0; index < is_defined_.size(); ++index) {
+    const auto instrument = subscriber_.find_instrument(FeedModel::get_symbol(index));
+    is_defined_[index] = instrument && subscriber_.get_last_state(*instrument).is_defined != 0;
+  }
   next_sequence_ = snapshot.sequence + 1;
   feed_position_ = snapshot.feed_position;
   check_numbering();

@@ -59,6 +59,7 @@ class ReaderChecker {
   Random& random_;
   std::vector<bool> is_subscribed_;  // By symbol index.
   bool has_new_segment_ = false;     // Since the last snapshot.
+  std::vector<bool> is_defined_;     // By symbol index, as of the last update or snapshot delivered.
   Subscriber subscriber_;
 
   std::int64_t true_ns_ = 0;
