@@ -117,11 +117,14 @@ bool MessageDecoder::is_valid_data(std::span<const std::byte> datagram) const no
   }
   const auto header = read_unaligned<DataHeader>(datagram);
   if (!is_valid_sequence(header.first_sequence) || !is_valid_time(header.origin_time_ns)) return false;
+  const std::uint32_t max_instruments = config_.max_instruments;
   for (std::size_t offset = sizeof(DataHeader); offset < datagram.size(); offset += sizeof(Update)) {
+    const auto kind = read_unaligned<UpdateKind>(datagram, offset + offsetof(Update, kind));
+    const bool is_price = kind == UpdateKind::kQuote || kind == UpdateKind::kTrade;
+    if (is_price && read_unaligned<std::uint32_t>(datagram, offset) < max_instruments) [[likely]]
+      continue;
     const auto update = read_unaligned<Update>(datagram, offset);
     if (!check_instrument_id(update.instrument_id)) return false;
-    if (update.kind == UpdateKind::kQuote || update.kind == UpdateKind::kTrade) [[likely]]
-      continue;
     if (update.kind != UpdateKind::kFeedGap &&
         validate_update(update, config_.max_instruments) != PublishResult::kAccepted) {
       return false;
