@@ -14,7 +14,7 @@ from pathlib import Path
 
 from .cluster import SANDBOX_COMMAND, Cluster
 from .driver import Driver
-from .faults import FAULT_KINDS
+from .episodes import EPISODE_KINDS
 from .machines import run_machine
 from .plan import PROFILES, Plan, make_hosts
 from .rules import check_directory, print_findings
@@ -28,8 +28,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: a new one")
     parser.add_argument("--duration", type=float, metavar="SECONDS",
                         help="draw faults for this long (default: run each of --faults once, in order)")
-    parser.add_argument("--faults", nargs="+", choices=sorted(set(FAULT_KINDS)), default=FAULT_KINDS, metavar="KIND",
-                        help="default: all of %(choices)s")
+    parser.add_argument("--faults", nargs="+", choices=sorted(set(EPISODE_KINDS)), default=EPISODE_KINDS,
+                        metavar="KIND", help="default: all of %(choices)s")
     parser.add_argument("--profile", choices=PROFILES, default="full",
                         help="full needs 24 cores, sleeping 8 and small 2 (default: full)")
     parser.add_argument("--transport", choices=["multicast", "unicast"], default="multicast")

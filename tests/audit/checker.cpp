@@ -17,6 +17,7 @@ using furlong::UpdateKind;
 
 constexpr std::int64_t kTimelineIntervalNs = 20 * furlong::kMillisecondNs;
 constexpr std::int64_t kBlindTimeoutNs = furlong::kSecondNs;
+constexpr std::int64_t kLowerEpochDelayNs = 500 * furlong::kMillisecondNs;
 constexpr std::uint64_t kMaxPrintedViolations = 5;  // For each rule.
 
 std::ifstream open_input(const std::string& path) {
@@ -209,7 +210,7 @@ class Checker {
       report_violation("gap_range", "gap=[", gap_->sequence, ", ", gap_->last_sequence,
                        "] snapshot.sequence=", record.sequence, " snapshot.epoch=", record.epoch);
     }
-    if (record.epoch < epoch_) report_violation("epoch_order", "snapshot.epoch=", record.epoch);
+    check_epoch_order(record);
     start_span(record.sequence + 1, record.feed_next_sequence);
     epoch_ = record.epoch;
     session_id_ = record.feed_session_id;
@@ -221,6 +222,16 @@ class Checker {
       check_fresh_values(*gap_);
     }
     gap_.reset();
+  }
+
+  // A lower epoch is allowed only after half a second without being live, and no epoch is ever replayed.
+  void check_epoch_order(const ReaderRecord& record) {
+    end_sequences_[epoch_] = next_sequence_;
+    const bool is_early = time_ns_ - last_live_ns_ < kLowerEpochDelayNs - options_.age_allowance_ns;
+    if ((record.epoch < epoch_ && is_early) || record.sequence + 1 < end_sequences_[record.epoch]) {
+      report_violation("epoch_order", "snapshot.epoch=", record.epoch, " snapshot.sequence=", record.sequence,
+                       " earlier_end_sequence=", end_sequences_[record.epoch]);
+    }
   }
 
   void start_span(std::uint64_t next_sequence, std::uint64_t feed_next_sequence) {
@@ -281,6 +292,7 @@ class Checker {
     }
     if (!has_snapshot()) return report_violation("fresh_but_invalid", "live before the first snapshot");
     stale_since_ns_.reset();
+    last_live_ns_ = time_ns_;
     check_age("fresh_age", time_ns_, next_sequence_);
     if (record.fresh_fields != 0) check_fresh_values(record);
     if (time_ns_ >= next_timeline_ns_ || previous_.type != RecordType::kSample) {
@@ -317,6 +329,8 @@ class Checker {
   std::vector<std::uint8_t> validity_;  // What the snapshot and the later updates allow to be valid.
   std::uint64_t incomplete_count_ = 0;
   std::optional<std::int64_t> stale_since_ns_;
+  std::int64_t last_live_ns_ = 0;
+  std::map<furlong::Epoch, std::uint64_t> end_sequences_;
   std::int64_t next_timeline_ns_ = 0;
   std::int64_t max_fresh_age_ns_ = 0;
   std::uint64_t fresh_count_ = 0;

@@ -7,11 +7,11 @@ from collections.abc import Iterator
 from dataclasses import asdict
 
 from .cluster import Cluster
-from .faults import FAULT_KINDS, NON_LETHAL_KINDS, Episode, FaultFactory
+from .episodes import NON_LETHAL_KINDS, PUBLISHER_TIMEOUT_NS, EpisodeRunner
+from .faults import Episode, FaultFactory
 from .plan import FEEDER_NAME, SECOND_NS, get_time_ns
 from .rules import MIN_RESOURCE_SPAN_NS, Violation, get_settle_time_ns
 
-PUBLISHER_TIMEOUT_NS = 10 * SECOND_NS
 SETTLE_MARGIN_NS = SECOND_NS // 10
 
 
@@ -20,6 +20,7 @@ class Driver:
         self.cluster = cluster
         self.plan = cluster.plan
         self.factory = FaultFactory(cluster)
+        self.runner = EpisodeRunner(self.factory)
 
     def append_json(self, file_name: str, fields: dict) -> None:
         with (self.cluster.output_directory / file_name).open("a") as file:
@@ -31,13 +32,12 @@ class Driver:
     def finish_episode(self, episode: Episode) -> None:
         """Waits until the episode's deadlines have passed, and finds out which publisher is active."""
         self.append_json("episodes.jsonl", asdict(episode))
-        time.sleep((get_settle_time_ns(episode, self.plan.profile) + SETTLE_MARGIN_NS) / SECOND_NS)
+        remaining_ns = episode.end_ns + get_settle_time_ns(episode, self.plan.profile) - get_time_ns()
+        time.sleep((max(remaining_ns, 0) + SETTLE_MARGIN_NS) / SECOND_NS)
         for name in self.cluster.list_exited_processes():
             self.report_violation("process_exit", f"{name} exit_status={self.cluster.processes[name].returncode}")
             self.cluster.start_process(name)
-        if host_names := self.cluster.wait_for_publishers(PUBLISHER_TIMEOUT_NS):
-            self.factory.active, self.factory.standby = map(self.plan.find_host, host_names)
-        else:
+        if not self.runner.find_publishers():
             self.report_violation("publisher_roles", str(self.cluster.get_publisher_roles()))
         self.cluster.record_resources()
 
@@ -50,7 +50,6 @@ class Driver:
             self.cluster.start_process(name)
         self.cluster.wait_for_publishers(PUBLISHER_TIMEOUT_NS)
         episode.end_ns = get_time_ns() + SECOND_NS  # The feeder starts with a second of heartbeats.
-        time.sleep(1)
         self.finish_episode(episode)
 
     def draw_kinds(self, kinds: list[str], duration_ns: int) -> Iterator[tuple[str, list[str]]]:
@@ -60,13 +59,13 @@ class Driver:
             for kind in self.factory.random.sample(kinds, len(kinds)):
                 if get_time_ns() >= end_ns:
                     return
-                yield kind, [name for name in kinds if name != "overlap"] or FAULT_KINDS
+                yield kind, kinds
 
     def run_audit(self, kinds: list[str], duration_s: float | None) -> None:
         """Without duration_s, it runs each of `kinds` once, in order."""
         self.start_cluster()
         if duration_s is None:
-            phases = [((kind, FAULT_KINDS) for kind in kinds)]
+            phases = [((kind, []) for kind in kinds)]
         elif (duration_ns := int(duration_s * SECOND_NS)) < 3 * MIN_RESOURCE_SPAN_NS:
             phases = [self.draw_kinds(kinds, duration_ns)]
         else:
@@ -74,7 +73,7 @@ class Driver:
                       self.draw_kinds([kind for kind in kinds if kind in NON_LETHAL_KINDS], duration_ns * 2 // 5)]
         for phase in phases:
             for kind, allowed_kinds in phase:
-                self.finish_episode(self.factory.run_episode(kind, allowed_kinds))
+                self.finish_episode(self.runner.run_episode(kind, allowed_kinds))
         reader_names = [name for host in self.plan.hosts for name in host.list_reader_names()]
         exits = self.factory.unexpected_exits + self.cluster.end_processes(reader_names, signal.SIGTERM)
         exits += self.cluster.end_processes([FEEDER_NAME], signal.SIGTERM)

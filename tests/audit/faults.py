@@ -1,22 +1,21 @@
-"""The faults. An episode is one fault or several overlapping ones, followed by a period without any."""
+"""The faults, each with what the promises allow readers to notice of it."""
 
 import itertools
 import random
 import signal
-import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from .cluster import Cluster, run_command
-from .plan import BASE_PORT, FEED_PORTS, FEEDER_NAME, SECOND_NS, Host, get_time_ns
+from .plan import BASE_PORT, FEED_PORTS, FEEDER_NAME, Host
 
 STREAM_PORTS = f"udp dport {BASE_PORT}-{BASE_PORT + 4}"
 
 
 @dataclass
 class Episode:
-    """What happened, and which of the stricter rules of rules.py apply."""
+    """One fault or several overlapping ones, and which of the stricter rules of rules.py apply to it."""
     description: str
     start_ns: int = 0
     end_ns: int = 0
@@ -162,9 +161,9 @@ class FaultFactory:
         rule = f'oifname "{host.name}" {STREAM_PORTS} numgen random mod 100 < 3 @th,{bit_offset},8 set 0x55'
         return self.filter_packets(episode, "bridge", {"forward": [rule]})
 
-    def make_random_loss(self) -> Fault:
+    def make_random_loss(self, percentages: tuple[int, ...] = (1, 5, 20)) -> Fault:
         names = ", ".join(f'"{host.name}"' for host in self.receivers)
-        percentage = self.random.choice([1, 5, 20])
+        percentage = self.random.choice(percentages)
         return self.drop_packets(Episode("", targets=[host.name for host in self.receivers]),
                                  f"oifname {{ {names} }} {STREAM_PORTS} numgen random mod 100 < {percentage}")
 
@@ -259,43 +258,18 @@ class FaultFactory:
         return Fault(self.describe_outage(), [FEEDER_NAME],
                      lambda: self.cluster.send_signal(FEEDER_NAME, signal.SIGUSR2), duration_s=0)
 
+    def choose_tolerated_fault(self) -> Fault:
+        """A fault in spite of which every deadline must be met."""
+        names = [host.list_daemon_names()[1] for host in self.plan.list_hosts("recovery")]
+        return self.random.choice([self.make_random_loss((1, 3)), self.make_lose_feed_line(),
+                                   self.stop_processes(Episode(f"killed {names}"), names),
+                                   self.signal_processes(Episode(f"paused {names}"), names)])
+
     def make_fault(self, kind: str) -> Fault:
         fault = getattr(self, f"make_{kind}")()
         fault.episode.description = f"{kind} {fault.episode.description}".strip()
         return fault
 
-    def run_episode(self, kind: str, allowed_kinds: list[str]) -> Episode:
-        """Runs one fault of `kind`, or for "overlap" up to six of allowed_kinds within a second of each other."""
-        faults = [] if kind == "overlap" else [self.make_fault(kind)]
-        for _ in range(self.random.randint(2, 6) if kind == "overlap" else 0):
-            fault = self.make_fault(self.random.choice([name for name in allowed_kinds if name != "overlap"]))
-            if not any(set(fault.resources) & set(other.resources) for other in faults):
-                faults.append(fault)
-        events = []
-        for fault in faults:
-            start_s = self.random.uniform(0, 1)  # Also a random phase of the bursts, if it is the only fault.
-            duration_s = self.random.choice([0.003, 0.04, 0.07, 0.3, 1.3]) * self.random.uniform(0.8, 1.2)
-            if fault.episode.is_failover and kind != "overlap":
-                duration_s = 1.2 * self.plan.profile.failover_deadline_ns / SECOND_NS
-            duration_s = duration_s if fault.duration_s is None else fault.duration_s
-            fault.episode.description += f" for {duration_s:.3f}s"
-            if kind == "overlap":
-                fault.episode.description += f" at {start_s:.3f}s"
-            events += [(start_s, fault.start), (start_s + duration_s, fault.end)]
-        episode = faults[0].episode
-        if kind == "overlap":
-            episode = self.describe_outage("overlap: " + " + ".join(fault.episode.description for fault in faults))
-        first_time_s = time.monotonic()
-        for time_s, action in sorted(events, key=lambda event: event[0]):
-            time.sleep(max(0.0, first_time_s + time_s - time.monotonic()))
-            episode.start_ns = episode.start_ns or get_time_ns()
-            action()
-        episode.end_ns = get_time_ns()
-        return episode
-
 
 FAULT_KINDS = [name.removeprefix("make_") for name in vars(FaultFactory)
-               if name.startswith("make_") and name != "make_fault"] + ["overlap"] * 8
-# These end no daemon. A soak finishes with them, so that every daemon runs long enough to show a leak.
-NON_LETHAL_KINDS = [kind for kind in FAULT_KINDS
-                    if kind == "kill_readers" or not kind.startswith(("kill", "wipe", "terminate", "restart"))]
+               if name.startswith("make_") and name != "make_fault"]

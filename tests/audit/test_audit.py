@@ -99,6 +99,12 @@ def stamp_snapshot_one_off(records):
     add_to_field(lambda record: record.type == SNAPSHOT, "sequence", 1, is_after_gap=True)(records)
 
 
+def enter_lower_epoch(records):
+    index = find_index(records, is_fresh_sample)
+    snapshot = records[find_index(records, lambda record: record.type == SNAPSHOT)]
+    records.insert(index + 1, snapshot._replace(time_ns=records[index].time_ns, epoch_counter=1))
+
+
 def keep_fresh_after_feed_gap(records):
     index = find_index(records, is_feed_gap)
     records.insert(index + 1, records[index]._replace(type=SAMPLE, code=LIVE, fresh_fields=4))
@@ -127,7 +133,7 @@ RECORD_BUGS = [
     ("gap_without_snapshot", omit_snapshot),
     ("gap_range", add_to_field(is_gap, "last_sequence", -1)),
     ("feed_gap_range", add_to_field(is_feed_gap, "feed_first_missing_sequence", 1)),
-    ("epoch_order", add_to_field(lambda record: record.type == SNAPSHOT, "epoch_counter", -10**9, is_after_gap=True)),
+    ("epoch_order", enter_lower_epoch),
     ("snapshot_content", add_to_field(lambda record: record.type == SNAPSHOT, "feed_next_sequence", -20,
                                       is_after_gap=True)),
     ("state_content", add_to_field(lambda record: record.type == STATE, "value_digest", 1, is_after_gap=True)),
