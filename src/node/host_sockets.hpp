@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <type_traits>
 
 #include "furlong/clock.hpp"
 #include "net/udp_socket.hpp"
@@ -23,13 +24,13 @@ ReceiveResult receive_once(UdpSocket& socket, Machine& machine) noexcept {
   return result;
 }
 
-// Receives until `socket`, which may be null, is drained, or for a bounded number of calls, so that a flood on one
-// socket does not starve the others. Returns whether anything arrived.
-template <typename Machine>
-bool drain_socket(UdpSocket* socket, Machine& machine) noexcept {
+// Receives while should_receive() holds, until `socket`, which may be null, is drained. The number of calls is bounded,
+// so that a flood on one socket does not starve the others. Returns whether anything arrived.
+template <typename Machine, typename ShouldReceive = std::true_type>
+bool drain_socket(UdpSocket* socket, Machine& machine, ShouldReceive should_receive = {}) noexcept {
   constexpr int kMaxCallCount = 64;
   bool has_received = false;
-  for (int call_count = 0; socket != nullptr && call_count < kMaxCallCount; ++call_count) {
+  for (int call_count = 0; socket != nullptr && call_count < kMaxCallCount && should_receive(); ++call_count) {
     const ReceiveResult result = receive_once(*socket, machine);
     has_received = has_received || !result.batches.empty();
     if (result.is_drained) break;

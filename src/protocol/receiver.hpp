@@ -14,8 +14,8 @@ namespace furlong {
 // Follows the highest epoch from the network and writes it, in order, to the host's segment.
 //
 // Its transport is the Port::kWriter socket. Its input is that socket, Port::kLive and, with multicast, the repair
-// group. While is_recovering(), drain all three before each poll, so that it asks for nothing that it already has.
-// Otherwise the last two need a look only every few tens of microseconds.
+// group. While is_recovering(), drain its own socket and the repair group before each poll, so that it asks for nothing
+// that it already has. Otherwise those two need a read only every few tens of microseconds.
 class Receiver {
  public:
   // Never goes below the (epoch, sequence) that `writer` found in the segment.
@@ -51,6 +51,10 @@ class Receiver {
   [[nodiscard]] bool is_synchronized() const noexcept { return is_synchronized_; }
   [[nodiscard]] bool is_recovering() const noexcept {
     return is_synchronized_ ? writer_.get_state().next_sequence < highest_sequence_ : epoch_ != Epoch{};
+  }
+  // Whether live data cannot be written until a repair or a snapshot arrives.
+  [[nodiscard]] bool has_hole() const noexcept {
+    return !is_synchronized_ || writer_.get_state().next_sequence < highest_live_sequence_;
   }
   // The host of the publisher that was last known to be active.
   [[nodiscard]] std::optional<std::uint32_t> get_root() const noexcept { return servers_.get_root(); }

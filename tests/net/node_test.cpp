@@ -13,9 +13,12 @@
 #include <functional>
 #include <optional>
 #include <thread>
+#include <vector>
 
 #include "furlong/publisher.hpp"
 #include "furlong/subscriber.hpp"
+#include "node/host_sockets.hpp"
+#include "protocol/batch_encoder.hpp"
 #include "segment/child_process.hpp"
 #include "segment/segment_file.hpp"
 #include "segment/statistics_file.hpp"
@@ -120,6 +123,29 @@ TEST_P(NodeTest, DeliversEveryUpdateAfterTheReceiveBufferOverflows) {
   publish_trades(4000);
   EXPECT_TRUE(poll_until_volume(8000));
   EXPECT_GT(receiver_->get_counters()[Counter::kUpdatesMissed].get(), 0);
+}
+
+TEST_P(NodeTest, RepairForAnotherHostForcesNoSnapshotBehindALiveBacklog) {
+  if (GetParam() != TransportKind::kMulticast) GTEST_SKIP() << "only multicast has a repair group";
+  constexpr std::uint64_t kTradeCount = 2500;  // More than one receive call and the reorder window hold.
+  config_.reorder_window_updates = 256;
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  const Update trade = make_trade(0, 0, {kPriceScale, 1});
+  ASSERT_EQ(publisher_->publish(std::vector(kTradeCount, trade), get_time_ns()), PublishResult::kAccepted);
+  BatchEncoder encoder(config_);
+  encoder.begin_data(MessageType::kRepair, publisher_->get_epoch());
+  encoder.add_update({trade, publisher_->get_sequence(), get_time_ns()});
+  publisher_.reset();  // Returns when everything is sent.
+  recovery_.reset();
+  open_host_socket(config_, config_.hosts[0], Port::kRecovery)
+      ->send(config_.get_endpoint(config_.repair_group, Port::kRepair), encoder.finish_data());
+  recovery_ = make_recovery_node(config_, config_.hosts[0]);
+  std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  const SharedValue& duplicate_count = receiver_->get_counters()[Counter::kDuplicateUpdates];
+  const std::uint64_t snapshot_count = receiver_->get_counters()[Counter::kSnapshotsInstalled].get();
+  EXPECT_TRUE(poll_until_volume(kTradeCount));
+  EXPECT_TRUE(poll_until([&] { return duplicate_count.get() != 0; }));
+  EXPECT_EQ(receiver_->get_counters()[Counter::kSnapshotsInstalled].get(), snapshot_count);
 }
 
 TEST_P(NodeTest, SendsPublishedUpdatesBeforeThePublisherIsDestroyed) {
