@@ -55,9 +55,16 @@ bool TakeoverPolicy::is_takeover_due(const Situation& situation, std::int64_t no
   // Time during which this process did not run says nothing about the stream.
   const std::int64_t elapsed_ns = std::min(now_ns - std::exchange(last_check_ns_, now_ns), timeout_ns / 5);
   track_epoch(situation.own_feed);
+  const bool has_feed_advanced =
+      std::exchange(feed_arrival_ns_, situation.feed_arrival_ns) != situation.feed_arrival_ns;
+  feed_silence_ns_ = has_feed_advanced ? 0 : feed_silence_ns_ + elapsed_ns;
   if (now_ns - situation.feed_arrival_ns > timeout_ns / 2) {
-    published_.restart(situation.own_feed);
-    delivered_.restart(situation.own_feed);
+    // A pause of this process also makes the feed look old. It only suspends the measurement, because a standby that
+    // is paused often would otherwise never take over.
+    if (feed_silence_ns_ > timeout_ns / 2) {
+      published_.restart(situation.own_feed);
+      delivered_.restart(situation.own_feed);
+    }
     return false;
   }
   published_.add_time(elapsed_ns);

@@ -39,6 +39,8 @@ class TakeoverPolicy {
   // Does not believe the active publisher's host, which may be publishing to hosts that it cannot give a snapshot.
   StallDetector delivered_;
   std::int64_t last_check_ns_ = kNoTimeNs;
+  std::int64_t feed_arrival_ns_ = kNoTimeNs;
+  std::int64_t feed_silence_ns_ = 0;  // Time that this process has run since feed_arrival_ns_ last changed.
   std::int64_t own_server_heard_ns_ = kNoTimeNs;
   std::int64_t handover_request_ns_ = kNoTimeNs;
   std::int64_t step_down_ns_ = kNoTimeNs;

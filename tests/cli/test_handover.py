@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 
@@ -39,3 +40,24 @@ def test_publisher_stays_active_without_standby(cluster):
     publisher.terminate()
     assert publisher.wait(TIMEOUT_SECONDS) == 0
     assert "stopping without a handover" in publisher.log_path.read_text()
+
+
+def test_standby_that_is_paused_repeatedly_takes_over(cluster):
+    """Each pause exceeds half of takeover_timeout (200 ms), and each run between two pauses is shorter than it."""
+    publishers = {host: cluster.start_daemon("publisher", host) for host in ("alpha", "beta")}
+    for role, host in (("recovery", "alpha"), ("recovery", "beta"), ("receiver", "gamma")):
+        cluster.start_daemon(role, host)
+    cluster.start_command("feed", cluster.config_path, "--sleep")
+    active_host, standby_host = cluster.wait_for_standby()
+    standby = publishers[standby_host]
+    standby.send_signal(signal.SIGSTOP)
+    publishers[active_host].kill()
+
+    def run_standby_briefly():
+        time.sleep(0.12)
+        standby.send_signal(signal.SIGCONT)
+        time.sleep(0.06)
+        standby.send_signal(signal.SIGSTOP)
+        return cluster.get_counter(standby_host, "publisher", "is_active")
+
+    wait_until(run_standby_briefly, "the standby takes over")
