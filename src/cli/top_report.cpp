@@ -50,9 +50,7 @@ std::string format_lag(const Counters& counters, const std::optional<StreamState
 }
 
 std::string format_reader(const ProcessStatistics& reader, const HostSample& previous, const HostSample& current) {
-  const auto match = std::ranges::find_if(previous.processes, [&](const ProcessStatistics& process) {
-    return process.role == Role::kReader && process.process_id == reader.process_id && process.name == reader.name;
-  });
+  const auto match = std::ranges::find(previous.processes, reader.id, &ProcessStatistics::id);
   const Counters& after = *reader.counters;
   const Counters& before = match != previous.processes.end() ? *match->counters : after;
   const std::uint64_t update_count = after[Counter::kUpdatesDelivered].get() - before[Counter::kUpdatesDelivered].get();

@@ -131,6 +131,7 @@ class StatisticsCollector final : public prometheus::Collectable {
       // Prometheus rejects a whole scrape for one label that is not UTF-8.
       labels.push_back({"reader", escape_text(process.name)});
       labels.push_back({"process_id", std::to_string(process.process_id)});
+      labels.push_back({"reader_id", escape_text(process.id)});
       add_latency_histogram(samples, *process.counters, labels);
     }
     for (const CounterDescription& description : get_counter_descriptions()) {

@@ -45,7 +45,7 @@ void visit_live_files(const std::string& directory_path, OnFile&& on_file) {
   for (std::filesystem::directory_iterator entry(directory_path, error), end; !error && entry != end;
        entry.increment(error)) {
     if (entry->path().extension() != ".counters") continue;
-    if (const auto descriptor = open_live_file(entry->path())) on_file(*descriptor);
+    if (const auto descriptor = open_live_file(entry->path())) on_file(*descriptor, entry->path());
   }
 }
 
@@ -54,7 +54,7 @@ void visit_live_files(const std::string& directory_path, OnFile&& on_file) {
 StatisticsFile::StatisticsFile(const std::string& directory, const std::string& stream, Role role,
                                const std::string& name) {
   const std::string directory_path = get_stream_path(directory, stream, ".statistics");
-  visit_live_files(directory_path, [](const FileDescriptor&) {});  // Bounds the files that killed processes leave.
+  visit_live_files(directory_path, [](const auto&...) {});  // Bounds the files that killed processes leave.
   const std::string stem =
       directory_path + "/" + std::to_string(getpid()) + "-" + std::to_string(std::random_device{}());
   const std::string temporary_path = stem + ".new";
@@ -83,7 +83,8 @@ Counters& StatisticsFile::get_counters() noexcept {
 
 std::vector<ProcessStatistics> read_statistics(const std::string& directory, const std::string& stream) {
   std::vector<ProcessStatistics> processes;
-  visit_live_files(get_stream_path(directory, stream, ".statistics"), [&](const FileDescriptor& descriptor) {
+  const std::string directory_path = get_stream_path(directory, stream, ".statistics");
+  visit_live_files(directory_path, [&](const FileDescriptor& descriptor, const std::filesystem::path& path) {
     // pread instead of mmap: the file's owner could truncate it, which would be SIGBUS in this process.
     StatisticsHeader header;
     auto counters = std::make_unique<Counters>();
@@ -94,7 +95,7 @@ std::vector<ProcessStatistics> read_statistics(const std::string& directory, con
       return;
     }
     std::string name(header.name.begin(), std::find(header.name.begin(), header.name.end(), '\0'));
-    processes.push_back({header.role, header.process_id, std::move(name), std::move(counters)});
+    processes.push_back({header.role, header.process_id, std::move(name), std::move(counters), path.stem()});
   });
   std::ranges::sort(processes, {}, &ProcessStatistics::process_id);
   return processes;

@@ -33,6 +33,7 @@ struct ProcessStatistics {
   int process_id = 0;
   std::string name;
   std::unique_ptr<Counters> counters;  // A copy.
+  std::string id;                      // Tells apart the readers of one process, and those of different PID namespaces.
 };
 
 // Reads the files of the live processes, and removes those of dead ones where permitted.

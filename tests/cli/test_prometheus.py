@@ -90,6 +90,21 @@ def test_separate_exporter_reports_writer_in_another_process(cluster):
     wait_until(lambda: f"{sample}{publisher.pid}\n" in fetch_text(url), "the exporter reports the publisher")
 
 
+def test_readers_with_one_name_in_one_process_have_separate_series(cluster):
+    import furlong  # The sanitizer build has no Python module, and it also collects this file.
+
+    cluster.start_cluster()
+    options = {"directory": cluster.directory / "gamma", "name": '<b>"\n\x1b[2J'}
+    with furlong.Subscriber("demo", **options) as first, furlong.Subscriber("demo", **options) as second:
+        first.poll()
+        second.poll()
+        text = fetch_text(f"http://127.0.0.3:{cluster.base_port}/metrics")
+    series = [line.rpartition(" ")[0] for line in text.splitlines() if line.startswith("furlong_")]
+    assert len(series) == len(set(series))
+    assert sum(name.startswith("furlong_reader_status{") for name in series) == 2
+    assert r'reader="<b>\\\"\\n\\x1b[2J"' in text
+
+
 def test_daemon_runs_while_metrics_port_is_in_use(cluster):
     with socket.create_server(("127.0.0.3", cluster.base_port)):
         daemon = cluster.start_daemon("receiver", "gamma")
