@@ -33,6 +33,8 @@ class CsvTrace final : public BufferedTrace {
   CsvTrace(const InputFile& file, std::uint32_t max_instruments) : rows_(file), symbols_(max_instruments) {
     if (file.starts_with("\xFF\xFE") || file.starts_with("\xFE\xFF"))
       file.throw_error("the file is UTF-16; save it as UTF-8");
+    if (file.starts_with("\x1F\x8B") || file.starts_with("PK\x03\x04"))
+      file.throw_error("the file is a gzip or ZIP archive; decompress it, or save the spreadsheet as CSV");
     if (!rows_.read_row()) file.throw_error("the file has no header row");
     read_header();
   }

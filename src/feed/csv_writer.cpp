@@ -13,7 +13,7 @@ namespace {
 std::string format_symbol(const Symbol& symbol) {
   std::string text(symbol.get_text());
   if (kCsvGuardedCharacters.find(text.front()) != std::string_view::npos) text.insert(0, "'");
-  if (text.find_first_of(",\"\r\n \t") == std::string::npos) return text;
+  if (text.find_first_of(",;|\"\r\n \t") == std::string::npos) return text;
   std::string quoted(2 * text.size() + 2, '\0');
   quoted.resize(csv_write(quoted.data(), quoted.size(), text.data(), text.size()));
   return quoted;

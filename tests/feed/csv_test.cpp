@@ -95,6 +95,7 @@ TEST(Csv, RejectsABadHeader) {
   EXPECT_THAT([] { decode_bytes("Ticks of Monday\ntime_ns,symbol,kind\n"); }, throws_error("no title above it"));
   EXPECT_THAT([] { decode_bytes("time_ns,symbol,kind,Symbol\n"); },
               throws_error("column 4: the header names symbol twice"));
+  EXPECT_THAT([] { decode_bytes("\x1F\x8B\x08"); }, throws_error("gzip or ZIP"));
   EXPECT_THAT([] { decode_bytes("\n\n"); }, throws_error("no header row"));
   EXPECT_THAT(
       [] { decode_bytes("time_ns,symbol,kind,bid,bid_size\n1,A,quote,2,3\n"); },
@@ -126,6 +127,7 @@ TEST(Csv, SymbolsStayText) {
   }
   const std::string text = encode_trace(block, write_csv_feed);
   EXPECT_THAT(text, testing::HasSubstr("\n0,'=1+1,trade"));
+  EXPECT_THAT(text, testing::HasSubstr("\n0,\"a;b;"));
   EXPECT_EQ(decode_bytes(text).updates, block.updates);
 }
 
