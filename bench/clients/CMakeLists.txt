@@ -3,3 +3,6 @@ target_link_libraries(clients_writer PRIVATE furlong::publisher)
 
 add_executable(clients_c_reader reader.c)
 target_link_libraries(clients_c_reader PRIVATE furlong::c)
+
+add_executable(clients_publish_bench publish_bench.cpp)
+target_link_libraries(clients_publish_bench PRIVATE furlong::publisher furlong::client furlong::c)

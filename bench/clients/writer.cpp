@@ -7,31 +7,20 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <iostream>
-#include <random>
 #include <stdexcept>
 #include <string>
 #include <vector>
 
 #include "furlong/publisher.hpp"
+#include "instruments.hpp"
 
 namespace {
 
 using namespace furlong;
 
-constexpr std::uint32_t kInstrumentCount = 40'000;  // The symbols are the decimal ids.
 constexpr std::size_t kIdCycleLength = 1 << 22;
 constexpr std::size_t kMaxBatchSize = 256;
-
-std::vector<std::uint32_t> draw_instrument_ids() {
-  std::discrete_distribution<std::uint32_t> zipf(kInstrumentCount, 0.5, kInstrumentCount + 0.5,
-                                                 [](double rank) { return 1 / rank; });
-  std::mt19937 engine(std::random_device{}());
-  std::vector<std::uint32_t> ids(kIdCycleLength);
-  std::ranges::generate(ids, [&] { return zipf(engine); });
-  return ids;
-}
 
 void publish_or_throw(Publisher& publisher, std::span<const Update> updates, std::int64_t arrival_time_ns) {
   const PublishResult result = publisher.publish(updates, arrival_time_ns);
@@ -39,12 +28,8 @@ void publish_or_throw(Publisher& publisher, std::span<const Update> updates, std
 }
 
 void define_instruments(Publisher& publisher) {
-  std::vector<Update> definitions(kInstrumentCount);
-  for (std::uint32_t id = 0; id < kInstrumentCount; ++id) {
-    definitions[id] = make_definition(id, 0, Symbol::parse(std::to_string(id)).value());
-  }
   while (!publisher.is_active()) publisher.publish_heartbeat();
-  publish_or_throw(publisher, definitions, get_time_ns());
+  publish_or_throw(publisher, make_definitions(), get_time_ns());
 }
 
 void publish_quotes(Publisher& publisher, const std::vector<std::uint32_t>& ids, double rate, std::uint64_t count) {
@@ -74,7 +59,7 @@ void publish_quotes(Publisher& publisher, const std::vector<std::uint32_t>& ids,
 int main(int argc, char** argv) try {
   if (argc < 4) throw std::invalid_argument("usage: clients_writer CONFIG RATE UPDATE_COUNT SYMBOL...");
   const std::uint64_t update_count = std::stoull(argv[3]);
-  const std::vector<std::uint32_t> ids = draw_instrument_ids();
+  const std::vector<std::uint32_t> ids = draw_instrument_ids(kIdCycleLength);
   Publisher publisher({.config_path = argv[1]});
   define_instruments(publisher);
   std::cout << "defined\n" << std::flush;
