@@ -7,6 +7,7 @@
 
 #include "cli/commands.hpp"
 #include "node/config.hpp"
+#include "node/config_values.hpp"
 #include "node/logging.hpp"
 
 namespace furlong {
@@ -41,6 +42,10 @@ int run_command(int argc, char** argv) {
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
+    // CLI11 reports an unknown command as a missing one.
+    if (argv[1][0] != '-' && app.get_subcommands().empty()) {
+      return app.exit(CLI::ParseError("Unknown command: " + escape_text(argv[1]), EX_USAGE));
+    }
     return app.exit(error);
   }
   return EXIT_SUCCESS;

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "cli/commands.hpp"
+#include "cli/daemon_command.hpp"
 #include "cli/daemon_monitor.hpp"
 #include "cli/handover_pipe.hpp"
 #include "cli/host_selection.hpp"
@@ -95,12 +96,10 @@ class PublisherDaemon {
   bool is_source_started_ = false;
 };
 
-void run_publisher(const HostArguments& arguments) {
-  const std::atomic<bool>& is_stop_requested = install_stop_handler();
-  const Config config = load_config(arguments.config_path);
-  const bool needs_selection = has_standby_host(config.cluster) && arguments.host_name.empty();
+void run_publisher(const Config& config, const std::string& host_name, const std::atomic<bool>& is_stop_requested) {
+  const bool needs_selection = has_standby_host(config.cluster) && host_name.empty();
   const HostConfig& host =
-      find_publisher_host(config.cluster, needs_selection ? select_host(config.cluster, "").name : arguments.host_name);
+      find_publisher_host(config.cluster, needs_selection ? select_host(config.cluster, "").name : host_name);
   if (!config.has_feed_table) {
     throw ConfigError(config.path +
                       R"(: `furlong publisher` needs a [feed] table with source = "udp", "file" or "generator")");
@@ -116,10 +115,7 @@ void run_publisher(const HostArguments& arguments) {
 }  // namespace
 
 void add_publisher_command(CLI::App& app) {
-  const auto arguments = std::make_shared<HostArguments>();
-  CLI::App& command = *app.add_subcommand("publisher", "Publish the configured feed, or stand by to take over");
-  add_host_arguments(command, *arguments);
-  command.callback([arguments] { run_publisher(*arguments); });
+  add_daemon_command(app, "publisher", "Publish the configured feed, or stand by to take over", run_publisher);
 }
 
 }  // namespace furlong

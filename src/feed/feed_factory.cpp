@@ -45,6 +45,14 @@ MeasuredTrace load_file(const InputFile& file, std::uint32_t max_instruments, Tr
   return result;
 }
 
+// A conversion takes its path from the command line, and a replay from the key feed.path or its override.
+InputFile map_feed_file(const std::string& path, TraceUse use) try {
+  return map_input_file(path);
+} catch (const std::runtime_error& error) {
+  if (use == TraceUse::kConversion) throw;
+  throw std::runtime_error(fmt::format("feed.path = {}", error.what()));
+}
+
 MeasuredTrace make_generator(GeneratorConfig config, std::uint32_t max_instruments) {
   if (config.instrument_count > max_instruments) {
     throw std::invalid_argument(fmt::format("feed.instrument_count = {} exceeds max_instruments = {}",
@@ -69,7 +77,7 @@ std::unique_ptr<Trace> make_trace(const FeedConfig& config, std::uint32_t max_in
   const bool needs_measures = cycle_ns != 0 || config.replay_duration_ns != 0;
   MeasuredTrace input = config.path.empty()
                             ? make_generator(config.generator, max_instruments)
-                            : load_file(map_input_file(config.path), max_instruments, use, needs_measures);
+                            : load_file(map_feed_file(config.path, use), max_instruments, use, needs_measures);
   double speed = config.speed;
   if (config.replay_duration_ns != 0 && input.duration_ns != 0) {
     speed = static_cast<double>(input.duration_ns) / static_cast<double>(config.replay_duration_ns);

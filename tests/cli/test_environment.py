@@ -231,8 +231,8 @@ def test_daemon_exits_when_its_interface_is_replaced(cluster):
 @pytest.mark.parametrize(
     "route, expected_text",
     [
-        ("239.255.70.1/32", "furlong: mtu=1500 exceeds path_mtu=1200 of the route to 239.255.70.1"),
-        ("10.202.0.2/31", "furlong: mtu=1500 exceeds path_mtu=1200 of the route to 10.202.0."),
+        ("239.255.70.1/32", "cluster.toml: mtu=1500 exceeds path_mtu=1200 of the route to 239.255.70.1"),
+        ("10.202.0.2/31", "cluster.toml: mtu=1500 exceeds path_mtu=1200 of the route to 10.202.0."),
         ("10.202.0.3/32", "] mtu=1500 exceeds path_mtu=1200 of the route to 10.202.0.3"),
     ],
 )

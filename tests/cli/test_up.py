@@ -133,6 +133,26 @@ def test_daemon_refuses_wrong_host(cluster, command, host, expected_message):
     assert expected_message in result.stderr
 
 
+@pytest.mark.parametrize(
+    "old_text, new_text, expected_pattern",
+    [
+        ('stream = "demo"', 'stream = "demo"\nsegment_group = "absent"', "segment_group=absent"),
+        ('name = "alpha"', 'name = "alpha"\nwriter_cpu = 1023', "writer_cpu=1023"),
+        ('source = "generator"', 'source = "file"\npath = "absent.csv"', r"feed.path = \S*absent.csv: No such file"),
+    ],
+)
+def test_value_that_the_machine_refuses_names_file_and_key(cluster, old_text, new_text, expected_pattern):
+    cluster.remove_standby()
+    cluster.replace_feed_table('[feed]\nsource = "generator"\ninstrument_count = 10\n')
+    cluster.edit_config(old_text, new_text)
+    result = cluster.run_command("publisher", cluster.config_path, expected_status=1)
+    assert re.search(f"furlong: {cluster.config_path}: .*{expected_pattern}", result.stderr)
+
+
+def test_unknown_command_is_named(cluster):
+    assert "Unknown command: tial" in cluster.run_command("tial", expected_status=os.EX_USAGE).stderr
+
+
 def test_publisher_has_no_default_feed(cluster):
     cluster.replace_feed_table("")
     result = cluster.run_command("publisher", cluster.config_path, "--host", "alpha", expected_status=os.EX_CONFIG)
