@@ -19,6 +19,7 @@ namespace {
 
 constexpr std::uint64_t kRingSlots = 1U << 21U;
 constexpr std::size_t kUpdatesPerRound = kRingSlots / 2;
+constexpr std::size_t kUpdatesPerCall = 16;
 constexpr Epoch kEpoch{1, 1};
 
 // Keeps the last live batch, which is valid until the sender polls again.
@@ -58,7 +59,11 @@ class Pipeline {
 
   void run_round(const TraceBlock& block) {
     const std::int64_t start_ns = get_time_ns();
-    for (const Update& update : block.updates) source_.writer.append_update(update, origin_time_ns_ += 100);
+    for (std::span<const Update> updates = block.updates; !updates.empty();) {
+      const std::size_t count = std::min(updates.size(), kUpdatesPerCall);
+      source_.writer.append_updates(updates.first(count), origin_time_ns_ += 100 * kUpdatesPerCall);
+      updates = updates.subspan(count);
+    }
     source_.writer.commit();
     const std::int64_t writer_ns = get_time_ns() - start_ns;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "protocol/cluster_config.hpp"
@@ -14,12 +15,32 @@ class BatchEncoder {
   explicit BatchEncoder(const ClusterConfig& config);
 
   void begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address = 0) noexcept;
-  // Updates must have consecutive sequences, and there must be room.
+  // Adds updates, which must have consecutive sequences, until the batch is full or read_record(record) returns false.
+  // The offsets stay in registers: as members, each store to the buffer would force them to be loaded again.
+  template <typename ReadRecord>
+  void add_updates(ReadRecord&& read_record) noexcept {
+    std::byte* const buffer = buffer_.data();
+    const std::byte* const batch_end = buffer + max_data_batch_size_;
+    const std::byte* datagram_end = buffer + datagram_end_;
+    std::int64_t base_time_ns = data_header_.origin_time_ns;
+    std::byte* target = buffer + size_;
+    for (Record record; target != batch_end && read_record(record); target += sizeof(Update)) {
+      if (target == datagram_end) [[unlikely]] {
+        size_ = static_cast<std::size_t>(target - buffer);
+        begin_datagram(record.sequence, base_time_ns = record.origin_time_ns);
+        datagram_end = buffer + datagram_end_;
+        target += sizeof(DataHeader);
+      }
+      encode_update(record.update, record.origin_time_ns - base_time_ns, target);
+    }
+    size_ = static_cast<std::size_t>(target - buffer);
+  }
+  // There must be room.
   void add_update(const Record& record) noexcept {
-    if (size_ == datagram_end_) begin_datagram(record.sequence, record.origin_time_ns);
-    const std::size_t size = size_;
-    encode_update(record.update, record.origin_time_ns - data_header_.origin_time_ns, buffer_.data() + size);
-    size_ = size + sizeof(Update);
+    add_updates([&, is_first = true](Record& target) mutable {
+      target = record;
+      return std::exchange(is_first, false);
+    });
   }
   // Instead of any update.
   void add_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept {

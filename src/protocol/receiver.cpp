@@ -132,9 +132,7 @@ bool Receiver::store_updates(const DataMessage& data, std::int64_t now_ns) noexc
     if (range.is_empty()) return false;
   }
   renew_clock_bound(now_ns);
-  data.visit_updates(range.begin, [&writer = writer_](const Update& update, std::int64_t origin_time_ns) {
-    writer.append_update(update, origin_time_ns);
-  });
+  writer_.append_updates(range.get_size(), data.make_reader(range.begin));
   return true;
 }
 
@@ -220,9 +218,7 @@ void Receiver::renew_clock_bound(std::int64_t now_ns) noexcept {
 void Receiver::write_in_order(std::int64_t now_ns) noexcept {
   const StreamState& state = writer_.get_state();
   renew_clock_bound(now_ns);
-  window_.release(state.next_sequence, [&](const Update& update, std::int64_t origin_time_ns) {
-    writer_.append_update(update, origin_time_ns);
-  });
+  window_.release(writer_);
   if (heartbeat_sequence_ <= state.next_sequence && heartbeat_origin_ns_ > state.origin_time_ns) {
     writer_.append_heartbeat(heartbeat_origin_ns_);
   }

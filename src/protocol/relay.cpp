@@ -34,12 +34,13 @@ void Relay::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
   if (!encoder_.is_empty() && (header.header.epoch != epoch_ || range.begin != next_sequence_)) send_batch(now_ns);
   epoch_ = header.header.epoch;
   next_sequence_ = range.end;
-  std::uint64_t sequence = range.begin;
-  data.visit_updates(range.begin, [&](const Update& update, std::int64_t origin_time_ns) {
+  const auto read_update = data.make_reader(range.begin);
+  for (std::uint64_t index = 0; index < range.get_size(); ++index) {
     if (encoder_.is_empty()) encoder_.begin_data(MessageType::kLive, epoch_, header.publisher_address);
-    encoder_.add_update({update, sequence++, origin_time_ns});
+    const auto [update, origin_time_ns] = read_update(index);
+    encoder_.add_update({update, range.begin + index, origin_time_ns});
     if (encoder_.is_full()) send_batch(now_ns);
-  });
+  }
 }
 
 void Relay::poll(std::int64_t now_ns) noexcept {

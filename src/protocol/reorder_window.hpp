@@ -2,6 +2,7 @@
 
 #include "core/huge_page_allocator.hpp"
 #include "protocol/wire.hpp"
+#include "segment/segment_writer.hpp"
 
 namespace furlong {
 
@@ -24,40 +25,31 @@ class ReorderWindow {
     const std::uint64_t oldest = end_ - std::min(end_, get_capacity());
     range.begin = std::max(range.begin, oldest);
     if (range.is_empty() || held_.contains(range)) return false;
-    std::uint64_t sequence = range.begin;
-    data.visit_updates(range.begin, [&](const Update& update, std::int64_t origin_time_ns) {
-      Entry& entry = get_entry(sequence++);
-      entry.update = update;
-      entry.origin_time_ns = origin_time_ns;
-    });
+    const auto read_update = data.make_reader(range.begin);
+    for (std::uint64_t index = 0; index < range.get_size(); ++index) get_entry(range.begin + index) = read_update(index);
     held_.remove({0, oldest});
     held_.add(range);
     return true;
   }
 
-  // Calls on_update(update, origin_time_ns) for the held run that starts at next_sequence, and forgets it and all
-  // before it.
-  template <typename OnUpdate>
-  void release(std::uint64_t next_sequence, OnUpdate&& on_update) noexcept {
+  // Appends the held run that continues `writer`, and forgets it and all before it.
+  void release(SegmentWriter& writer) noexcept {
+    const std::uint64_t next_sequence = writer.get_state().next_sequence;
     if (held_.is_empty() || held_.get_ranges().front().begin > next_sequence) return;
     held_.remove({0, next_sequence});
     if (held_.is_empty() || held_.get_ranges().front().begin != next_sequence) return;
     const Range run = held_.get_ranges().front();
-    for (std::uint64_t sequence = run.begin; sequence < run.end; ++sequence) {
-      on_update(get_entry(sequence).update, get_entry(sequence).origin_time_ns);
-    }
+    writer.append_updates(run.get_size(),
+                          [&](std::uint64_t index) -> const TimedUpdate& { return get_entry(run.begin + index); });
     held_.remove(run);
   }
 
  private:
-  struct Entry {
-    Update update;
-    std::int64_t origin_time_ns = 0;
-  };
+  [[nodiscard]] TimedUpdate& get_entry(std::uint64_t sequence) noexcept {
+    return entries_[sequence & (entries_.size() - 1)];
+  }
 
-  [[nodiscard]] Entry& get_entry(std::uint64_t sequence) noexcept { return entries_[sequence & (entries_.size() - 1)]; }
-
-  HugePageVector<Entry> entries_;
+  HugePageVector<TimedUpdate> entries_;
   RangeSet held_{4096};
   std::uint64_t end_ = 0;
 };

@@ -82,26 +82,25 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
 // False if the ring no longer continues this publisher's stream. It polls slots, because each load of the cursor would
 // stall the publishing thread.
 bool Sender::read_ring() noexcept {
-  const SegmentView view = view_;  // A local copy stays in registers across the encoder's stores.
   StreamState& state = *state_;
   const std::uint64_t begin = state.ring_position;
   // The slots that were written during the last send call miss the cache in parallel.
   const std::uint64_t prefetch_count = std::min(2 * last_slot_count_ + 2, kPrefetchDistance);
-  for (std::uint64_t index = 0; index < prefetch_count; ++index) view.prefetch_record(begin + index);
+  for (std::uint64_t index = 0; index < prefetch_count; ++index) view_.prefetch_record(begin + index);
 
-  for (std::uint64_t position = begin; !encoder_.is_full(); ++position) {
+  while (!encoder_.is_full()) {
+    add_plain_updates(prefetch_count);
+    if (encoder_.is_full()) break;
     Record record;
-    const SlotStatus status = view.poll_record(position, record);
+    const SlotStatus status = view_.poll_record(state.ring_position, record);
     if (status == SlotStatus::kPending) break;
     if (status == SlotStatus::kOverwritten) [[unlikely]] {
       context_.counters[Counter::kSenderJumps].add();
       return false;
     }
-    view.prefetch_record(position + prefetch_count);
-    if (prefetch_count != kPrefetchDistance) view.prefetch_record(position + kPrefetchDistance);
     state.advance(record);
     has_new_heartbeat_ = is_control(record.update.kind);
-    if (!has_new_heartbeat_) [[likely]] {
+    if (!has_new_heartbeat_) {
       encoder_.add_update(record);
     } else if (record.update.kind == kInterruptRecord || (state.flags & kOriginFlag) == 0) {
       return false;
@@ -111,6 +110,25 @@ bool Sender::read_ring() noexcept {
   }
   last_slot_count_ = state.ring_position - begin;
   return true;
+}
+
+// Stops at the first slot that is not a valid plain update.
+inline void Sender::add_plain_updates(std::uint64_t prefetch_count) noexcept {
+  const SegmentView view = view_;  // Local copies stay in registers across the encoder's stores.
+  const std::uint64_t begin = state_->ring_position;
+  std::uint64_t position = begin;
+  std::int64_t origin_time_ns = 0;
+  encoder_.add_updates([&](Record& record) {
+    if (view.poll_record(position, record) != SlotStatus::kValid || !is_plain(record.update.kind)) return false;
+    view.prefetch_record(position + prefetch_count);
+    if (prefetch_count != kPrefetchDistance) view.prefetch_record(position + kPrefetchDistance);
+    ++position;
+    origin_time_ns = record.origin_time_ns;
+    return true;
+  });
+  if (position == begin) return;
+  state_->skip_plain(position - 1, state_->next_sequence + (position - 1 - begin), origin_time_ns);
+  has_new_heartbeat_ = false;
 }
 
 void Sender::send_batch() noexcept {

@@ -35,6 +35,7 @@ class Sender {
   void follow_head() noexcept;
   void encode_batch(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool read_ring() noexcept;
+  void add_plain_updates(std::uint64_t prefetch_count) noexcept;
   void send_batch() noexcept;
 
   HostContext context_;

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <cstring>
 
-#include "furlong/update.hpp"
+#include "segment/stream_state.hpp"
 
 namespace furlong {
 
@@ -17,16 +17,12 @@ inline void encode_update(const Update& update, std::int64_t delay_ns, std::byte
   std::memcpy(record + offsetof(Update, reserved), &delay, sizeof(delay));
 }
 
-// Returns the delay. The caller copies `update` 16 bytes at a time, and a load that spans two stores stalls.
-inline std::int64_t decode_update(const std::byte* record, Update& update) noexcept {
-  using Pair [[gnu::vector_size(16)]] = std::uint64_t;
-  Pair head;
-  std::memcpy(&head, record, sizeof(head));
-  const auto delay_ns = static_cast<std::int64_t>(head[0] >> 48U << kOriginUnitBits);
-  head &= Pair{0xFFFF'FFFF'FFFF, ~std::uint64_t{0}};
-  std::memcpy(static_cast<void*>(&update), &head, sizeof(head));
-  std::memcpy(&update.payload_words, record + sizeof(head), sizeof(update.payload_words));
-  return delay_ns;
+// The result keeps the delay in its reserved field, which every consumer clears or replaces.
+inline TimedUpdate decode_update(const std::byte* record, std::int64_t base_time_ns) noexcept {
+  TimedUpdate timed;
+  std::memcpy(&timed.update, record, sizeof(Update));
+  timed.origin_time_ns = base_time_ns + (std::int64_t{timed.update.reserved} << kOriginUnitBits);
+  return timed;
 }
 
 }  // namespace furlong

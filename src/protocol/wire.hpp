@@ -179,18 +179,13 @@ class DataMessage {
   [[nodiscard]] Range get_range() const noexcept {
     return {header_.first_sequence, header_.first_sequence + (bytes_.size() - sizeof(DataHeader)) / sizeof(Update)};
   }
-  // Calls on_update(update, origin_time_ns) for each update from first_sequence on, which is in get_range().
-  template <typename OnUpdate>
-  void visit_updates(std::uint64_t first_sequence, OnUpdate&& on_update) const noexcept {
-    const std::byte* const end = bytes_.data() + bytes_.size();
-    const std::int64_t base_time_ns = header_.origin_time_ns;
-    for (const std::byte* record =
-             bytes_.data() + sizeof(DataHeader) + (first_sequence - header_.first_sequence) * sizeof(Update);
-         record != end; record += sizeof(Update)) {
-      Update update;
-      const std::int64_t delay_ns = decode_update(record, update);
-      on_update(update, base_time_ns + delay_ns);
-    }
+  // Returns a function from an index to the TimedUpdate at first_sequence + index, which is in get_range().
+  [[nodiscard]] auto make_reader(std::uint64_t first_sequence) const noexcept {
+    const std::byte* const records =
+        bytes_.data() + sizeof(DataHeader) + (first_sequence - header_.first_sequence) * sizeof(Update);
+    return [records, base_time_ns = header_.origin_time_ns](std::uint64_t index) {
+      return decode_update(records + index * sizeof(Update), base_time_ns);
+    };
   }
 
  private:

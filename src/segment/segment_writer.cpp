@@ -64,20 +64,11 @@ InstrumentState SegmentWriter::get_entry(std::uint32_t instrument_id) const noex
 }
 
 void SegmentWriter::append_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept {
-  while (!updates.empty()) {
-    // A run of plain updates changes state_ once. The update that fills the batch is left to append_record.
-    const std::uint64_t position = state_.ring_position;
-    const std::uint64_t sequence = state_.next_sequence;
-    const std::uint64_t max_count = std::min(updates.size(), cursor_ + max_batch_size_ - position) - 1;
-    std::uint64_t count = 0;
-    for (; count < max_count && is_plain(updates[count].kind); ++count) {
-      stage_record(position + count, updates[count], sequence + count, origin_time_ns);
-    }
-    state_.ring_position += count;
-    state_.next_sequence += count;
-    append_record(updates[count], origin_time_ns);
-    updates = updates.subspan(count + 1);
-  }
+  struct TimedUpdateView {
+    const Update& update;  // NOLINT(cppcoreguidelines-avoid-const-or-ref-data-members)
+    std::int64_t origin_time_ns;
+  };
+  append_updates(updates.size(), [=](std::uint64_t index) { return TimedUpdateView{updates[index], origin_time_ns}; });
 }
 
 void SegmentWriter::append_heartbeat(std::int64_t origin_time_ns) noexcept {

@@ -30,6 +30,26 @@ class SegmentWriter : public SegmentView {
 
   // Gives each update, which the caller has validated, the next sequence. Clears its reserved field.
   void append_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept;
+  // The same for updates with an origin time each. get_update(index) returns a struct like TimedUpdate.
+  template <typename GetUpdate>
+  void append_updates(std::uint64_t update_count, GetUpdate get_update) noexcept {
+    for (std::uint64_t index = 0; index != update_count;) {
+      // A run of plain updates changes state_ once. The update that fills the batch is left to append_record.
+      std::uint64_t position = state_.ring_position;
+      std::uint64_t sequence = state_.next_sequence;
+      const std::uint64_t last_index = std::min(update_count, index + cursor_ + max_batch_size_ - position) - 1;
+      for (; index != last_index; ++index) {
+        const auto& timed = get_update(index);
+        if (!is_plain(timed.update.kind)) [[unlikely]]
+          break;
+        stage_record(position++, timed.update, sequence++, timed.origin_time_ns);
+      }
+      state_.ring_position = position;
+      state_.next_sequence = sequence;
+      const auto& timed = get_update(index++);
+      append_record(timed.update, timed.origin_time_ns);
+    }
+  }
   void append_update(const Update& update, std::int64_t origin_time_ns) noexcept {
     append_record(update, origin_time_ns);
   }

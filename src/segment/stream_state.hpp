@@ -62,6 +62,11 @@ struct StreamPosition {
   }
 };
 
+struct TimedUpdate {
+  Update update;
+  std::int64_t origin_time_ns = 0;
+};
+
 // Everything that the records before ring_position determine, apart from the table.
 struct StreamState : StreamPosition {
   std::uint64_t ring_position = 0;
