@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/huge_page_allocator.hpp"
+#include "core/page_population.hpp"
 #include "protocol/wire.hpp"
 #include "segment/segment_writer.hpp"
 
@@ -9,7 +9,7 @@ namespace furlong {
 // Holds updates that arrived after a hole. It keeps the newest `capacity` sequences.
 class ReorderWindow {
  public:
-  explicit ReorderWindow(std::uint64_t capacity) : entries_(capacity) {}
+  explicit ReorderWindow(std::uint64_t capacity) : entries_(make_populated_vector<TimedUpdate>(capacity)) {}
 
   [[nodiscard]] std::uint64_t get_capacity() const noexcept { return entries_.size(); }
   [[nodiscard]] const RangeSet& get_held() const noexcept { return held_; }

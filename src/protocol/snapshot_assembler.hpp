@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "core/huge_page_allocator.hpp"
+#include "core/page_population.hpp"
 #include "protocol/wire.hpp"
 #include "segment/segment_writer.hpp"
 
@@ -13,7 +13,7 @@ namespace furlong {
 class SnapshotAssembler {
  public:
   explicit SnapshotAssembler(const SegmentWriter& writer)
-      : writer_(writer), entries_(writer.get_geometry().max_instruments) {}
+      : writer_(writer), entries_(make_populated_vector<InstrumentState>(writer.get_geometry().max_instruments)) {}
 
   [[nodiscard]] TableVersion get_base() const noexcept {
     if (!writer_.has_table() || is_base_refuted_) return {};

@@ -9,7 +9,7 @@
 #include <system_error>
 
 #include "core/blocked_signals.hpp"
-#include "core/huge_page_allocator.hpp"
+#include "core/page_population.hpp"
 #include "segment/close_on_fork.hpp"
 
 namespace furlong {
@@ -38,11 +38,11 @@ void allocate_huge_pages(const FileDescriptor& descriptor, std::size_t size) {
   if (size < kHugePageSize || ftruncate(descriptor.get(), static_cast<off_t>(size)) != 0) return;
   const std::span<std::byte> bytes = map_aligned(descriptor, size, PROT_READ | PROT_WRITE, 0);
   if (bytes.empty()) return;
-  for (std::size_t offset = 0; offset + kHugePageSize <= size; offset += kHugePageSize) {
+  visit_huge_pages(size, [&](std::size_t offset) {
     // The kernel collapses only a range that has a page.
-    if (pwrite(descriptor.get(), "", 1, static_cast<off_t>(offset)) != 1) break;
-    if (madvise(&bytes[offset], kHugePageSize, kCollapseAdvice) != 0) break;
-  }
+    return madvise(&bytes[offset], 1, kPopulateWriteAdvice) == 0 &&
+           madvise(&bytes[offset], kHugePageSize, kCollapseAdvice) == 0;
+  });
   munmap(bytes.data(), size);
 }
 
