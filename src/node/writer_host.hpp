@@ -33,10 +33,7 @@ class WriterHost {
     const std::int64_t start_ns = get_time_ns();
     const ReceiveResult live = receive_once(*live_socket_, machine);
     bool has_received = !live.batches.empty();
-    if (live.is_drained) live_drained_ns_ = start_ns;
-    if constexpr (std::is_same_v<Machine, Receiver>) {  // A publisher is never a relay.
-      if (live.is_drained) machine.on_live_socket_drained(start_ns);
-    }
+    if (live.is_drained) machine.on_live_socket_drained(start_ns);
     // Control work costs least directly after a live batch, when the next one is furthest away.
     const bool is_control_due = start_ns >= next_control_ns_ + (has_received ? 0 : kControlIntervalNs);
     if (is_control_due || receiver.is_recovering()) {
@@ -50,17 +47,13 @@ class WriterHost {
 
  private:
   static constexpr std::int64_t kControlIntervalNs = 40 * kMicrosecondNs;
-  static constexpr std::int64_t kMinBacklogAgeNs = kMillisecondNs;
 
   // Returns whether the next pass should follow at once.
   template <typename Machine>
   bool poll_control(Machine& machine, const Receiver& receiver) noexcept {
     const std::int64_t start_ns = get_time_ns();
-    // Behind a backlog of live data, repairs stay in their socket until the receiver reaches the hole that they fill.
-    // They could otherwise be further ahead than the reorder window, which would force a snapshot.
-    const bool has_backlog = start_ns - live_drained_ns_ > kMinBacklogAgeNs;
     const bool has_repairs =
-        drain_socket(repair_socket_.get(), machine, [&] { return !has_backlog || receiver.has_hole(); });
+        drain_socket(repair_socket_.get(), machine, [&] { return receiver.should_read_repair_group(start_ns); });
     const bool has_replies = drain_socket(writer_socket_.get(), machine);
     const std::int64_t now_ns = get_time_ns();
     if (!poll_gate_.is_open(start_ns, now_ns)) return true;
@@ -79,7 +72,6 @@ class WriterHost {
   HostContext context_;
   PollGate poll_gate_;
   std::int64_t next_control_ns_ = kNoTimeNs;
-  std::int64_t live_drained_ns_ = kNoTimeNs;
 };
 
 }  // namespace furlong

@@ -5,8 +5,8 @@ namespace {
 
 // How long a clock bound in the ring holds. At the default drift rate it costs 4 us of max_age.
 constexpr std::int64_t kClockBoundHorizonNs = 20 * kMillisecondNs;
-// After this long without live data, a server's status counts as a heartbeat. Earlier, a status that overtook live
-// datagrams would look like a loss.
+// Once the live socket is found empty this long after its last datagram, a server's status counts as a heartbeat.
+// Earlier, a status that overtook live datagrams would look like a loss.
 constexpr std::int64_t kLiveSilenceNs = 15 * kMillisecondNs;
 
 }  // namespace
@@ -181,13 +181,13 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   }
   follow(message.epoch);
   if (status.reason == StatusReason::kUnverified) requester_.on_unverified(status.cookie);
-  if (status.reason == StatusReason::kPending) requester_.on_pending();
+  if (status.reason == StatusReason::kPending) requester_.on_pending(status.subject);
   if (status.reason == StatusReason::kProbeReply && prober_.on_reply(status, epoch_, now_ns)) {
     is_clock_bound_changed_ = true;
   }
   if (message.epoch != epoch_ || epoch_ == Epoch{}) return;
   if ((status.flags & kOriginFlag) != 0) servers_.set_root(message.host_index, now_ns);
-  if (now_ns - last_live_ns_ > kLiveSilenceNs && !has_live_data_) {
+  if (live_drained_ns_ - last_live_ns_ > kLiveSilenceNs && !has_live_data_) {
     observe_heartbeat(status.next_sequence, status.origin_time_ns);
   }
   on_refusal(status);

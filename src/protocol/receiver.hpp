@@ -37,8 +37,10 @@ class Receiver {
     });
     finish_batch(now_ns);
   }
-  // Call it when no more live data is waiting. A relay then forwards without waiting for poll.
+  // Call it when no more live data is waiting, with a time from before the receive call that showed it. A relay then
+  // forwards without waiting for poll.
   void on_live_socket_drained(std::int64_t now_ns) noexcept {
+    live_drained_ns_ = now_ns;
     if (relay_) relay_->flush(now_ns);
   }
   void poll(std::int64_t now_ns) noexcept;
@@ -52,9 +54,11 @@ class Receiver {
   [[nodiscard]] bool is_recovering() const noexcept {
     return is_synchronized_ ? writer_.get_state().next_sequence < highest_sequence_ : epoch_ != Epoch{};
   }
-  // Whether live data cannot be written until a repair or a snapshot arrives.
-  [[nodiscard]] bool has_hole() const noexcept {
-    return !is_synchronized_ || writer_.get_state().next_sequence < highest_live_sequence_;
+  // Behind a backlog of live data, repairs stay in their socket until the receiver reaches the hole that they fill.
+  // They could otherwise be further ahead than the reorder window, which would force a snapshot.
+  [[nodiscard]] bool should_read_repair_group(std::int64_t now_ns) const noexcept {
+    return now_ns - live_drained_ns_ <= kMinBacklogAgeNs || !is_synchronized_ ||
+           writer_.get_state().next_sequence < highest_live_sequence_;
   }
   // The host of the publisher that was last known to be active.
   [[nodiscard]] std::optional<std::uint32_t> get_root() const noexcept { return servers_.get_root(); }
@@ -62,6 +66,8 @@ class Receiver {
   [[nodiscard]] std::int64_t get_last_recovery_ns() const noexcept { return last_recovery_ns_; }
 
  private:
+  static constexpr std::int64_t kMinBacklogAgeNs = kMillisecondNs;
+
   void handle_message(const Message& message, std::int64_t now_ns) noexcept;
   void on_live(const DataMessage& data, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool store_updates(const DataMessage& data, std::int64_t now_ns) noexcept;
@@ -101,6 +107,7 @@ class Receiver {
   std::uint64_t heartbeat_sequence_ = 0;
   std::int64_t heartbeat_origin_ns_ = kNoTimeNs;
   std::int64_t last_live_ns_ = kNoTimeNs;
+  std::int64_t live_drained_ns_ = kNoTimeNs;
   std::int64_t last_recovery_ns_ = kNoTimeNs;
 };
 

@@ -13,6 +13,8 @@ constexpr std::int64_t kPendingPollIntervalNs = 100 * kMicrosecondNs;
 constexpr std::int64_t kFirstRequestLingerNs = 20 * kMillisecondNs;
 // A snapshot in transfer is replaced only after this time, so that two old transfers cannot block all new ones.
 constexpr std::int64_t kMinSnapshotLifetimeNs = 500 * kMillisecondNs;
+// Copying a smaller table takes less than a request timeout.
+constexpr std::uint64_t kMinAnnouncedEntryCount = 50'000;
 
 SendScheduler make_scheduler(const ClusterConfig& config) {
   return {config.hosts.size(), config.transport == TransportKind::kMulticast};
@@ -111,8 +113,8 @@ void RecoveryServer::on_snapshot_request(std::uint32_t host_index, const Request
   // A snapshot that is not behind the host's own table can be sent as a difference.
   const std::uint64_t minimum_sequence =
       std::max(request.minimum_sequence, request.base.precedes(*head_) ? request.base.next_sequence : 0);
-  SharedSnapshot* const snapshot =
-      is_continuation ? find_snapshot(request.snapshot_sequence) : provide_snapshot(minimum_sequence, now_ns);
+  SharedSnapshot* const snapshot = is_continuation ? find_snapshot(request.snapshot_sequence)
+                                                   : provide_snapshot(host_index, minimum_sequence, now_ns);
   if (snapshot == nullptr) {
     reply(host_index, is_continuation ? StatusReason::kSnapshotUnavailable : StatusReason::kPending,
           request.snapshot_sequence);
@@ -161,7 +163,8 @@ RecoveryServer::SharedSnapshot* RecoveryServer::find_snapshot(std::uint64_t next
   return nullptr;
 }
 
-RecoveryServer::SharedSnapshot* RecoveryServer::provide_snapshot(std::uint64_t minimum_sequence,
+RecoveryServer::SharedSnapshot* RecoveryServer::provide_snapshot(std::uint32_t host_index,
+                                                                 std::uint64_t minimum_sequence,
                                                                  std::int64_t now_ns) noexcept {
   if (head_->next_sequence < minimum_sequence) return nullptr;
   if (snapshots_[0].build_time_ns < snapshots_[1].build_time_ns) std::swap(snapshots_[0], snapshots_[1]);
@@ -182,6 +185,9 @@ RecoveryServer::SharedSnapshot* RecoveryServer::provide_snapshot(std::uint64_t m
       return nullptr;
     }
   }
+  // The host would otherwise take the silence for a failure, and a second server would send the table too.
+  if (head_->instrument_count >= kMinAnnouncedEntryCount)
+    reply(host_index, StatusReason::kPending, head_->instrument_count);
   target->scheduler.clear();
   target->build_time_ns.reset();
   target->shared_base_sequence = kMaxSequence;

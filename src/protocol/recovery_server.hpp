@@ -52,7 +52,8 @@ class RecoveryServer {
   void reply(std::uint32_t host_index, StatusReason reason, std::uint64_t subject = 0) noexcept;
 
   [[nodiscard]] SharedSnapshot* find_snapshot(std::uint64_t next_sequence) noexcept;
-  [[nodiscard]] SharedSnapshot* provide_snapshot(std::uint64_t minimum_sequence, std::int64_t now_ns) noexcept;
+  [[nodiscard]] SharedSnapshot* provide_snapshot(std::uint32_t host_index, std::uint64_t minimum_sequence,
+                                                 std::int64_t now_ns) noexcept;
 
   [[nodiscard]] std::optional<std::uint64_t> find_ring_position(std::uint64_t sequence) const noexcept;
   [[nodiscard]] std::optional<SendScheduler::Job> find_job(SendScheduler& scheduler, std::uint64_t available_end,

@@ -26,7 +26,8 @@ class ReorderWindow {
     range.begin = std::max(range.begin, oldest);
     if (range.is_empty() || held_.contains(range)) return false;
     const auto read_update = data.make_reader(range.begin);
-    for (std::uint64_t index = 0; index < range.get_size(); ++index) get_entry(range.begin + index) = read_update(index);
+    for (std::uint64_t index = 0; index < range.get_size(); ++index)
+      get_entry(range.begin + index) = read_update(index);
     held_.remove({0, oldest});
     held_.add(range);
     return true;

@@ -15,6 +15,7 @@ constexpr std::uint32_t kMaxBackoffShift = 3;
 // These two keep the search for a working server well within one second, whatever the round trip is.
 constexpr std::int64_t kMaxBackoffNs = 50 * kMillisecondNs;
 constexpr std::int64_t kMaxPendingNs = 250 * kMillisecondNs;
+constexpr std::int64_t kMaxEntryCopyNs = 60;  // Three times the measured time.
 constexpr std::uint32_t kMaxRequestsPerPoll = 8;
 
 }  // namespace
@@ -28,6 +29,13 @@ void Requester::reset() noexcept {
   is_repeat_due_ = false;
   requested_end_ = 0;
   timed_end_ = kMaxSequence;
+}
+
+void Requester::on_pending(std::uint64_t entry_count) noexcept {
+  is_pending_ = true;
+  if (!deadline_ns_) return;
+  const auto count = static_cast<std::int64_t>(std::min<std::uint64_t>(entry_count, context_.config.max_instruments));
+  *deadline_ns_ = std::max(*deadline_ns_, last_progress_ns_ + std::min(count * kMaxEntryCopyNs, kMaxPendingNs));
 }
 
 void Requester::on_progress(std::uint64_t first_item, std::int64_t now_ns) noexcept {

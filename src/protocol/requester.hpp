@@ -18,7 +18,8 @@ class Requester {
   // Makes the next poll repeat the outstanding requests, without counting a timeout.
   void repeat_now() noexcept { is_repeat_due_ = true; }
   void on_unverified(std::uint64_t cookie) noexcept { is_repeat_due_ = is_repeat_due_ || cookie != sent_cookie_; }
-  void on_pending() noexcept { is_pending_ = true; }
+  // `entry_count` is not 0 if the server is silent until it has copied that many entries into a snapshot.
+  void on_pending(std::uint64_t entry_count) noexcept;
   // Requested data arrived, from item `first_item` on.
   void on_progress(std::uint64_t first_item, std::int64_t now_ns) noexcept;
 

@@ -99,7 +99,7 @@ enum class StatusReason : std::uint8_t {
   kAnnouncement,
   kProbeReply,
   kUnverified,           // The request lacked the cookie that this message carries.
-  kPending,              // The server does not have the data yet.
+  kPending,              // The server lacks the data, or is building a snapshot of `subject` entries.
   kRepairUnavailable,    // Some requested sequence below `subject` is gone.
   kSnapshotUnavailable,  // The snapshot whose next_sequence is `subject` is gone.
 };

@@ -116,6 +116,7 @@ void Host::step(std::int64_t true_ns) {
     if (publisher_) step_publisher(now_ns);
     if (receiver_) {
       drain(writer_thread, *receiver_, now_ns);
+      receiver_->on_live_socket_drained(now_ns);
       receiver_->poll(now_ns);
     }
   }
@@ -133,6 +134,7 @@ void Host::step_publisher(std::int64_t now_ns) {
     note_epoch();
   }
   drain(writer_thread, *publisher_, now_ns);
+  publisher_->on_live_socket_drained(now_ns);
   publisher_->poll(now_ns);
   note_epoch();
 }

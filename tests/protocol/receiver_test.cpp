@@ -1,0 +1,81 @@
+#include "protocol/receiver.hpp"
+
+#include <gtest/gtest.h>
+
+#include "protocol/batch_encoder.hpp"
+#include "segment/test_host.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr Epoch kEpoch{1, 1};
+
+// A plain host that follows kEpoch. Hosts 0 and 1 are recovery servers that only send what a test tells them to.
+class ReceiverTest : public testing::Test, public Transport {
+ protected:
+  ReceiverTest() { receiver.follow(kEpoch); }
+
+  std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
+    return batch.bytes.size();
+  }
+
+  void receive_status(StatusMessage status, std::int64_t now_ns) {
+    struct Link final : Transport {
+      std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
+        bytes.assign(batch.bytes.begin(), batch.bytes.end());
+        return bytes.size();
+      }
+      std::vector<std::byte> bytes;
+    } link;
+    status.header.epoch = kEpoch;
+    HostContext{config, 1, link, counters, 1}.send_message(2, Port::kWriter, status);
+    receiver.on_datagrams({link.bytes, link.bytes.size()}, context.get_endpoint(1, Port::kRecovery), now_ns);
+  }
+
+  void synchronize() {
+    receiver.on_datagrams(encoder.encode_chunks({.epoch = kEpoch}, {}, {0, 1}),
+                          context.get_endpoint(1, Port::kRecovery), 0);
+    encoder.begin_data(MessageType::kLive, kEpoch);
+    encoder.add_heartbeat(1, 0);
+    receiver.on_datagrams(encoder.finish_data(), context.get_endpoint(0, Port::kSender), 0);
+  }
+
+  void poll_until(std::int64_t end_ns) {
+    for (; poll_time_ns < end_ns; poll_time_ns += kMillisecondNs) receiver.poll(poll_time_ns);
+  }
+
+  ClusterConfig config{.stream = "test",
+                       .max_instruments = 500'000,
+                       .hosts = {{.address = 1, .is_publisher = true, .is_recovery = true},
+                                 {.address = 2, .is_recovery = true},
+                                 {.address = 3}}};
+  Counters counters{};
+  HostContext context{config, 2, *this, counters, 1};
+  BatchEncoder encoder{config};
+  test_support::MemorySegment segment{{.max_instruments = 16, .ring_slots = 64, .max_age_ns = kSecondNs}};
+  SegmentWriter writer{segment.get_bytes()};
+  Receiver receiver{context, writer};
+  std::int64_t poll_time_ns = 0;
+};
+
+TEST_F(ReceiverTest, StatusRevealsALossOnlyAfterTheLiveSocketWasFoundEmpty) {
+  synchronize();
+  ASSERT_TRUE(receiver.is_synchronized());
+  receive_status({.next_sequence = 1000}, 50 * kMillisecondNs);  // As after a preemption, with live data queued.
+  EXPECT_FALSE(receiver.is_recovering());
+  receiver.on_live_socket_drained(51 * kMillisecondNs);
+  receive_status({.next_sequence = 1000}, 51 * kMillisecondNs);
+  EXPECT_TRUE(receiver.is_recovering());
+}
+
+TEST_F(ReceiverTest, WaitsForAnAnnouncedSnapshotBuildBeforeItFailsOver) {
+  poll_until(kMillisecondNs);
+  receive_status({.subject = config.max_instruments, .reason = StatusReason::kPending}, poll_time_ns);
+  poll_until(30 * kMillisecondNs);
+  EXPECT_EQ(counters[Counter::kSnapshotRequestsSent].get(), 1U);
+  poll_until(42 * kMillisecondNs);
+  EXPECT_EQ(counters[Counter::kServerFailovers].get(), 1U);
+}
+
+}  // namespace
+}  // namespace furlong
