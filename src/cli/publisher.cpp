@@ -13,12 +13,20 @@
 #include "cli/host_selection.hpp"
 #include "cli/stop_signal.hpp"
 #include "feed/feed_factory.hpp"
+#include "node/feed_prefetcher.hpp"
 #include "node/idle.hpp"
 
 namespace furlong {
 namespace {
 
 constexpr std::int64_t kHandoverTimeoutNs = kSecondNs;
+
+// A standby's sender is idle, so its core is free for the feed. A sleeping host has no such core.
+std::unique_ptr<FeedPrefetcher> make_prefetcher(const Config& config, const HostConfig& host) {
+  const bool is_useful = config.feed.source == FeedSourceKind::kUdp && has_standby_host(config.cluster) &&
+                         host.idle_strategy == IdleStrategy::kSpin;
+  return is_useful ? std::make_unique<FeedPrefetcher>(host.sender_cpu) : nullptr;
+}
 
 // Passes the feed source's messages to the Publisher.
 class PublisherDaemon {
@@ -28,6 +36,7 @@ class PublisherDaemon {
         // A file is checked and loaded first, so that neither its errors nor its loading time affect the stream.
         source_(config.feed.source == FeedSourceKind::kUdp ? nullptr
                                                            : make_feed_source(config.feed, config.cluster, host)),
+        prefetcher_(make_prefetcher(config, host)),
         publisher_(config.cluster, host.name),
         idler_(host.idle_strategy, config.cluster.idle_sleep_ns) {
     if (!source_) source_ = make_feed_source(config.feed, config.cluster, host, &publisher_.get_counters());
@@ -37,7 +46,10 @@ class PublisherDaemon {
 
   PublisherDaemon(const PublisherDaemon&) = delete;
   PublisherDaemon& operator=(const PublisherDaemon&) = delete;
-  ~PublisherDaemon() { source_.reset(); }  // It may refer to the publisher's counters.
+  ~PublisherDaemon() {
+    prefetcher_.reset();
+    source_.reset();  // It may refer to the publisher's counters.
+  }
 
   // The critical path: it neither allocates nor logs.
   void poll_feed() {
@@ -47,7 +59,9 @@ class PublisherDaemon {
       is_source_started_ = true;
     }
     // publish does the periodic work itself, so poll and its clock read are left to the iterations without a message.
-    if (const FeedMessage* message = source_->poll(now_ns)) {
+    const FeedMessage* const message =
+        prefetcher_ ? prefetcher_->poll(*source_, now_ns, !publisher_.is_active()) : source_->poll(now_ns);
+    if (message != nullptr) {
       const PublishResult result = publisher_.publish(*message);
       if (result != PublishResult::kAccepted) last_rejection_.store(result, std::memory_order_relaxed);
     } else if (!publisher_.poll()) {
@@ -91,6 +105,7 @@ class PublisherDaemon {
   PublishResult logged_rejection_ = PublishResult::kAccepted;
   DaemonMonitor monitor_;
   std::unique_ptr<FeedSource> source_;
+  std::unique_ptr<FeedPrefetcher> prefetcher_;  // Its thread starts before the Publisher pins this one.
   Publisher publisher_;
   Idler idler_;
   bool is_source_started_ = false;

@@ -15,6 +15,7 @@ namespace furlong {
 class LineArbiter {
  public:
   static constexpr std::size_t kDefaultWindowSize = 1U << 17U;
+  static constexpr std::size_t kMaxMessageSize = 1024;  // In updates.
   // A lower session id is adopted once it alone has been heard for this long, as after a step of the sender's clock.
   static constexpr std::int64_t kLowerSessionTimeoutNs = kSecondNs;
 
@@ -38,7 +39,6 @@ class LineArbiter {
 
  private:
   static constexpr std::size_t kMaxMarkCount = 4096;
-  static constexpr std::size_t kMaxMessageSize = 1024;
   // A silence of this length restarts kLowerSessionTimeoutNs, so that isolated late datagrams never add up to it.
   static constexpr std::int64_t kLowerSessionSilenceNs = 100 * kMillisecondNs;
 

@@ -1,21 +1,18 @@
 #include "feed/live_format.hpp"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <algorithm>
 #include <cstring>
 
 #include "core/enum_name.hpp"
 #include "feed/file_io.hpp"
 #include "feed/trace.hpp"
+#include "protocol/wire.hpp"
 
 namespace furlong {
 namespace {
 
-std::uint32_t compute_checksum(std::span<const std::byte> datagram) noexcept {
-  const auto covered = datagram.subspan(offsetof(FeedDatagramHeader, version));
-  return static_cast<std::uint32_t>(XXH3_64bits(covered.data(), covered.size()));
+std::uint32_t compute_feed_checksum(std::span<const std::byte> datagram) noexcept {
+  return static_cast<std::uint32_t>(hash_bytes(datagram.subspan(offsetof(FeedDatagramHeader, version))));
 }
 
 }  // namespace
@@ -38,7 +35,7 @@ std::size_t encode_feed_datagram(const FeedMessage& message, std::uint64_t strea
   const auto datagram = bytes.first(get_feed_datagram_size(message.updates.size()));
   std::memcpy(datagram.data(), &header, sizeof(header));
   std::ranges::copy(std::as_bytes(message.updates), datagram.begin() + sizeof(header));
-  const std::uint32_t checksum = compute_checksum(datagram);
+  const std::uint32_t checksum = compute_feed_checksum(datagram);
   std::memcpy(&datagram[offsetof(FeedDatagramHeader, checksum)], &checksum, sizeof(checksum));
   return datagram.size();
 }
@@ -52,7 +49,7 @@ FeedDropReason decode_feed_datagram(std::span<const std::byte> bytes, std::uint6
   if (header.update_count > kMaxFeedDatagramUpdates || bytes.size() != get_feed_datagram_size(header.update_count)) {
     return FeedDropReason::kMalformed;
   }
-  if (header.checksum != compute_checksum(bytes)) return FeedDropReason::kChecksum;
+  if (header.checksum != compute_feed_checksum(bytes)) return FeedDropReason::kChecksum;
   if (header.stream_id != static_cast<std::uint32_t>(stream_id)) return FeedDropReason::kStream;
   if (header.session_id == 0 || header.first_sequence == 0 ||
       header.first_sequence >= kMaxFeedSequence - header.update_count) {

@@ -34,9 +34,10 @@ bool StateTable::on_update(const Record& record, const detail::FeedGapMark& feed
 // A standby does this for the whole feed, on the thread that also receives the whole stream.
 void StateTable::apply(std::span<const Update> updates) noexcept {
   constexpr std::size_t kPrefetchDistance = 16;
+  std::size_t prefetch_count = 0;
   for (std::size_t index = 0; index < updates.size(); ++index) {
-    if (index + kPrefetchDistance < updates.size()) {
-      const InstrumentState& entry = entries_[updates[index + kPrefetchDistance].instrument_id];
+    for (; prefetch_count < std::min(index + kPrefetchDistance, updates.size()); ++prefetch_count) {
+      const InstrumentState& entry = entries_[updates[prefetch_count].instrument_id];
       __builtin_prefetch(&entry, 1);
       __builtin_prefetch(&entry.volume, 1);
     }

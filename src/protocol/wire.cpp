@@ -7,9 +7,11 @@
 
 namespace furlong {
 
+std::uint64_t hash_bytes(std::span<const std::byte> bytes) noexcept { return XXH3_64bits(bytes.data(), bytes.size()); }
+
 std::uint32_t compute_checksum(std::span<const std::byte> datagram) noexcept {
   const std::span<const std::byte> body = datagram.subspan(offsetof(WireHeader, stream_id));
-  return static_cast<std::uint32_t>(XXH3_64bits(body.data(), body.size())) ^ read_unaligned<std::uint32_t>(datagram);
+  return static_cast<std::uint32_t>(hash_bytes(body)) ^ read_unaligned<std::uint32_t>(datagram);
 }
 
 void write_checksum(std::span<std::byte> datagram) noexcept {
@@ -18,7 +20,7 @@ void write_checksum(std::span<std::byte> datagram) noexcept {
 }
 
 std::uint64_t compute_table_checksum(std::span<const InstrumentState> entries) noexcept {
-  return XXH3_64bits(entries.data(), entries.size_bytes());
+  return hash_bytes(std::as_bytes(entries));
 }
 
 std::uint64_t get_lineage(const StreamPosition& position) noexcept {

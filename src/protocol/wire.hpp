@@ -142,6 +142,8 @@ static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 56 && sizeof(Chu
 static_assert(sizeof(ProbeMessage) == 144 && sizeof(StatusMessage) == 144 && sizeof(RequestMessage) == 544);
 
 // `datagram` has at least a WireHeader.
+// XXH3-64.
+[[nodiscard]] std::uint64_t hash_bytes(std::span<const std::byte> bytes) noexcept;
 [[nodiscard]] std::uint32_t compute_checksum(std::span<const std::byte> datagram) noexcept;
 void write_checksum(std::span<std::byte> datagram) noexcept;
 
