@@ -48,7 +48,7 @@ At 10M updates/s most instruments change during the takeover timeout, so a crash
 
 A host moved to the next relay after any 20 ms of silence, including the publisher's own silence at start-up or in a failover. Hosts
 ended up on arbitrary relays. Now a host keeps its lease on its own relay, and drops the other once its own has delivered for 50 ms.
-The seven relays then forwarded 2.2 to 3.3 GB each; the lowest is the one that was partitioned.
+The seven relays then forwarded 2.2 to 3.3 GB each, in a run in which one lost power and one was partitioned.
 
 ## Changed and changed back
 

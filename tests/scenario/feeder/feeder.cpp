@@ -100,7 +100,15 @@ void Feeder::send_due_updates() {
 void Feeder::record_batch(std::span<const Update> updates, std::int64_t previous_update_time_ns) noexcept {
   window_.update_count += updates.size();
   if (!is_paced_) return;
-  for (const Update& update : updates) window_latency_.record(now_ns_ - update.source_time_ns);
+  // Scheduled times do not decrease. A feeder with a backlog has one bucket for a whole batch, so the cost of the
+  // histogram does not limit the highest rate.
+  const std::int64_t max_latency_ns = now_ns_ - updates.front().source_time_ns;
+  if (Histogram::get_bucket_index(max_latency_ns) ==
+      Histogram::get_bucket_index(now_ns_ - updates.back().source_time_ns)) {
+    window_latency_.record(max_latency_ns, updates.size());
+  } else {
+    for (const Update& update : updates) window_latency_.record(now_ns_ - update.source_time_ns);
+  }
   if ((updates.back().source_time_ns & kBurstBit) == 0) return;
   // A burst has updates in each of its windows, so a longer idle time precedes the burst and is not part of it.
   const std::int64_t first_time_ns = updates.front().source_time_ns;
