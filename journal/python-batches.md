@@ -2,7 +2,7 @@
 
 ## Problem
 
-A Python callback costs about a microsecond, so it carries 0.8 to 1.4M updates/s and the stream has 10M/s. NumPy batches
+A Python callback cost about a microsecond ([now less](python-callbacks.md)), and the stream has 10M updates/s. NumPy batches
 remove the cost for each update, but a batch is a stretch of time: it must say truthfully how fresh it is and how it is
 ordered against gaps and snapshots, and its first update ages while it fills.
 

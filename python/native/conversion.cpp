@@ -1,5 +1,7 @@
 #include "conversion.hpp"
 
+#include <array>
+
 namespace furlong::python {
 namespace {
 
@@ -9,10 +11,17 @@ class CachedType {
  public:
   explicit CachedType(const char* name) noexcept : name_(name) {}
 
-  template <typename... Arguments>
-  py::object operator()(Arguments&&... arguments) {
+  py::handle get_class() {
     if (!type_) type_ = get_type(name_).release();
-    return type_(std::forward<Arguments>(arguments)...);
+    return type_;
+  }
+
+  // Makes an instance of a NamedTuple class with tuple.__new__, because its own __new__ is a Python function.
+  template <typename... Fields>
+  py::object make_tuple(Fields&&... fields) {
+    const py::tuple arguments = py::make_tuple(py::make_tuple(std::forward<Fields>(fields)...));
+    auto* const type = reinterpret_cast<PyTypeObject*>(get_class().ptr());
+    return check_result(PyTuple_Type.tp_new(type, arguments.ptr(), nullptr));
   }
 
  private:
@@ -20,14 +29,32 @@ class CachedType {
   py::handle type_;
 };
 
+// An enum class and its members, each of which is looked up at its first use and never released.
+class CachedEnum {
+ public:
+  explicit CachedEnum(const char* name) noexcept : name_(name) {}
+
+  template <typename Value>
+  py::object get_member(Value value) {
+    static_assert(sizeof(Value) == 1);
+    const auto index = static_cast<std::uint8_t>(value);
+    if (!members_[index]) members_[index] = get_type(name_)(index).release();
+    return py::reinterpret_borrow<py::object>(members_[index]);
+  }
+
+ private:
+  const char* name_;
+  std::array<py::handle, 256> members_;
+};
+
 py::object convert_price(Price price) { return price == kNoPrice ? py::object(py::none()) : py::int_(price); }
+
+}  // namespace
 
 py::object check_result(PyObject* result) {
   if (result == nullptr) throw py::error_already_set();
   return py::reinterpret_steal<py::object>(result);
 }
-
-}  // namespace
 
 py::object get_type(const char* name) { return py::module_::import("furlong._types").attr(name); }
 
@@ -40,40 +67,47 @@ std::string encode_text(const py::str& text) {
 }
 
 py::object to_python(Status status) {
-  static CachedType type("Status");
-  return type(static_cast<int>(status));
+  static CachedEnum type("Status");
+  return type.get_member(status);
 }
 
 py::object to_python(TradingStatus status) {
-  static CachedType type("TradingStatus");
-  return type(static_cast<int>(status));
+  static CachedEnum type("TradingStatus");
+  return type.get_member(status);
 }
 
 py::object to_python(UpdateKind kind) {
-  static CachedType type("UpdateKind");
-  return type(static_cast<int>(kind));
+  static CachedEnum type("UpdateKind");
+  return type.get_member(kind);
+}
+
+py::object convert_update_flags(std::uint8_t flags) {
+  static CachedEnum type("UpdateFlag");
+  return type.get_member(flags);
 }
 
 py::object to_python(const Epoch& epoch) {
   static CachedType type("Epoch");
-  return type(epoch.counter, epoch.incarnation);
+  return type.make_tuple(epoch.counter, epoch.incarnation);
 }
 
 py::object to_python(const Quote& quote) {
   static CachedType type("Quote");
-  return type(convert_price(quote.bid_price), convert_price(quote.ask_price), quote.bid_size, quote.ask_size);
+  return type.make_tuple(convert_price(quote.bid_price), convert_price(quote.ask_price), quote.bid_size,
+                         quote.ask_size);
 }
 
 py::object to_python(const Trade& trade) {
   static CachedType type("Trade");
-  return type(convert_price(trade.price), trade.size);
+  return type.make_tuple(convert_price(trade.price), trade.size);
 }
 
 py::object to_python(const InstrumentState& state) {
   static CachedType type("InstrumentState");
-  static CachedType valid_field_type("ValidField");
-  return type(state.sequence, valid_field_type(state.valid_fields), to_python(state.status), to_python(state.quote),
-              state.quote_time_ns, to_python(state.last_trade), state.trade_time_ns, state.volume);
+  static CachedEnum valid_field_type("ValidField");
+  return type.get_class()(state.sequence, valid_field_type.get_member(state.valid_fields), to_python(state.status),
+                          to_python(state.quote), state.quote_time_ns, to_python(state.last_trade), state.trade_time_ns,
+                          state.volume);
 }
 
 py::object to_python(const Gap& gap) {

@@ -15,6 +15,9 @@ namespace furlong::python {
 
 namespace py = pybind11;
 
+// Owns the new reference that a function of the C API returned, or throws its error.
+py::object check_result(PyObject* result);
+
 // The class `name` of furlong._types.
 py::object get_type(const char* name);
 
@@ -27,6 +30,7 @@ inline py::object to_python(InstrumentHandle instrument) { return py::int_(instr
 py::object to_python(Status status);
 py::object to_python(TradingStatus status);
 py::object to_python(UpdateKind kind);
+py::object convert_update_flags(std::uint8_t flags);
 py::object to_python(const Epoch& epoch);
 py::object to_python(const Quote& quote);
 py::object to_python(const Trade& trade);

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "python_subscriber.hpp"
+#include "update_type.hpp"
 
 namespace furlong::python {
 namespace {
@@ -49,45 +50,6 @@ py::object query_subscriber(const PythonSubscriber& self) {
 template <auto kQuery>
 py::object query_instrument(const PythonSubscriber& self, std::int64_t instrument) {
   return to_python((self.get_subscriber().*kQuery)(self.check_instrument(instrument)));
-}
-
-py::object get_trade(const DeliveredUpdate& self) {
-  if (self.update.kind == UpdateKind::kTradeSummary) return to_python(self.update.trade_summary.last_trade);
-  return self.update.kind == UpdateKind::kTrade ? to_python(self.update.trade) : py::none();
-}
-
-void declare_update(py::module_& module) {
-  using Self = const DeliveredUpdate&;
-  py::class_<DeliveredUpdate>(module, "Update", "One update. quote, trade, status and volume are None for other kinds.")
-      .def_property_readonly("epoch", [](Self self) { return to_python(self.delivery.epoch); })
-      .def_property_readonly("sequence", [](Self self) { return self.delivery.sequence; })
-      .def_property_readonly("instrument", [](Self self) { return self.delivery.instrument.index; })
-      .def_property_readonly("kind", [](Self self) { return to_python(self.update.kind); })
-      .def_property_readonly("flags", [](Self self) { return get_type("UpdateFlag")(self.update.flags); })
-      .def_property_readonly("source_time_ns", [](Self self) { return self.update.source_time_ns; })
-      .def_property_readonly(
-          "quote",
-          [](Self self) { return self.update.kind == UpdateKind::kQuote ? to_python(self.update.quote) : py::none(); })
-      .def_property_readonly("trade", &get_trade, "A TRADE, or the last trade that a TRADE_SUMMARY restates.")
-      .def_property_readonly("status",
-                             [](Self self) {
-                               return self.update.kind == UpdateKind::kStatus ? to_python(self.update.status)
-                                                                              : py::none();
-                             })
-      .def_property_readonly("volume",
-                             [](Self self) {
-                               const bool is_summary = self.update.kind == UpdateKind::kTradeSummary;
-                               return is_summary ? to_python(self.update.trade_summary.volume) : py::none();
-                             })
-      .def_property_readonly("fresh_until_ns", [](Self self) { return self.delivery.fresh_until_ns; })
-      .def(
-          "is_fresh", [](Self self) { return self.delivery.is_fresh(); }, "Reads the clock.")
-      .def("__repr__", [](const py::object& self) {
-        return py::str(
-                   "Update(sequence={0.sequence}, instrument={0.instrument}, kind={0.kind.name}, "
-                   "quote={0.quote}, trade={0.trade}, status={0.status!r})")
-            .format(self);
-      });
 }
 
 void declare_batch(py::module_& module) {

@@ -6,6 +6,8 @@
 #include <string>
 #include <utility>
 
+#include "update_type.hpp"
+
 namespace furlong::python {
 namespace {
 
@@ -28,7 +30,8 @@ struct CallbackHandler {
   const Callbacks& callbacks;
 
   void on_update(const Update& update, const Delivery& delivery) const {
-    if (!callbacks.on_update.is_none()) callbacks.on_update(DeliveredUpdate{update, delivery});
+    if (callbacks.on_update.is_none()) return;
+    check_result(PyObject_CallOneArg(callbacks.on_update.ptr(), make_update(update, delivery).ptr()));
   }
   void on_gap(const Gap& gap) const { invoke_callback(callbacks.on_gap, gap); }
   void on_snapshot(const Snapshot& snapshot) const { invoke_callback(callbacks.on_snapshot, snapshot); }

@@ -11,12 +11,6 @@
 
 namespace furlong::python {
 
-// The argument of an on_update callback. It is a copy, so the program may keep it.
-struct DeliveredUpdate {
-  Update update;
-  Delivery delivery;
-};
-
 // One element of a batch's array. Fields that do not belong to `kind` are kNoPrice or 0.
 struct UpdateRow {
   std::uint64_t sequence;

@@ -2,6 +2,7 @@ import ast
 import os
 import re
 import signal
+import sys
 import threading
 import time
 
@@ -63,6 +64,26 @@ def test_callbacks_deliver_each_kind(publisher, subscriber):
     assert all(update.is_fresh() and update.epoch == subscriber.get_epoch() for update in updates)
     assert furlong.UpdateFlag.REFRESH in updates[3].flags
     assert "kind=QUOTE" in repr(updates[0])
+
+
+def test_updates_are_typed_and_leak_no_reference(publisher, subscriber):
+    def read_updates():
+        publish_each_kind(publisher)
+        updates = []
+        poll_until_current(subscriber, publisher, on_update=updates.append)
+        assert type(updates[0]) is furlong.Update and updates[0].kind is furlong.UpdateKind.QUOTE
+        assert type(updates[0].quote) is furlong.Quote and updates[0].quote.bid_size == 7
+        assert hash(updates[1].trade) == hash(furlong.Trade(9, 300))
+
+    def get_reference_counts():
+        return [sys.getrefcount(value) for value in (furlong.Update, furlong.Quote, furlong.UpdateKind.QUOTE)]
+
+    read_updates()
+    reference_counts = get_reference_counts()
+    read_updates()
+    assert get_reference_counts() == reference_counts
+    with pytest.raises(TypeError):
+        furlong.Update()
 
 
 def test_batch_delivers_each_kind(publisher, subscriber):
