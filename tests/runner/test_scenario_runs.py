@@ -64,6 +64,13 @@ def test_replay_of_one_row(run_scenario, tmp_path):
     assert (tmp_path / "state.csv").read_text().splitlines()[1].endswith(",1.25,7,7")
 
 
+def test_final_state_keeps_a_formula_as_text(run_scenario, tmp_path):
+    (tmp_path / "feed.csv").write_text('time_ns,symbol,kind,price,size\n5,=1+1,trade,1,7\n6,"@a,""b",trade,1,7\n')
+    run_scenario("replay", f"--feed={tmp_path / 'feed.csv'}", f"--final-state={tmp_path / 'state.csv'}")
+    with (tmp_path / "state.csv").open() as file:
+        assert [row["symbol"] for row in csv.DictReader(file)] == ["'=1+1", "'@a,\"b"]
+
+
 @pytest.mark.parametrize(
     "name",
     [

@@ -7,6 +7,7 @@
 #include <map>
 #include <thread>
 
+#include "feed/csv_file.hpp"
 #include "scenario/reader/process_probes.hpp"
 #include "scenario/reader/recorder.hpp"
 #include "scenario/records/process.hpp"
@@ -17,9 +18,11 @@ namespace {
 // Set by SIGCONT. A query between a pause and the next poll is the hardest case for freshness.
 std::atomic<bool> was_resumed = false;
 
+// Adds the apostrophe of the feed CSV, which keeps a spreadsheet from evaluating a symbol.
 std::string quote_csv_field(std::string_view text) {
-  if (text.find_first_of(",\"\r\n") == std::string_view::npos) return std::string(text);
-  std::string field = "\"";
+  std::string field = text.find_first_of(kCsvGuardedCharacters) == 0 ? "'" : "";
+  if (text.find_first_of(",;|\t\"\r\n") == std::string_view::npos) return field.append(text);
+  field.insert(0, "\"");
   for (const char character : text) field.append(character == '"' ? 2 : 1, character);
   return field + '"';
 }
