@@ -2,11 +2,11 @@
 
 ## Checking before publishing
 
-A bad row must stop the publisher before anything wrong is published, and CSV decodes at 1.4M rows/s, far below a 10M/s
+A bad row must stop the publisher before anything wrong is published, and CSV decodes at 2 to 4M rows/s, far below a 10M/s
 burst. So a replay decodes the whole file into memory first, and only `convert` streams. The binary file is checked at
 open as well, which also faults its pages in, so that no page fault lands inside a measured burst.
 
-One core of a shared 32-vCPU machine, single runs:
+The first version, on one core of a shared 32-vCPU machine, single runs:
 
 | Input | Updates | Open for replay | `convert` to binary |
 |---|---|---|---|
@@ -18,8 +18,30 @@ One core of a shared 32-vCPU machine, single runs:
 | Binary, 4.8 GB | 100M | 0.66 s | |
 | Generator | 100M | | 10.3 s, of which 7.4 s in the kernel |
 
-CSV time is spread out: about 30% in the symbol table's lookup, 29% in libcsv and its callback, 14% in decimals. No
-single fix would double it, and it is off the data path, so it stays.
+## Faster CSV
+
+CSV was the slowest input, and its time was spread out: about 30% in the symbol table's lookup, 29% in libcsv and its
+callback, 14% in decimals. Each change was built alone on the first version. Times are of `feed_bench` opening a file
+for replay, as the median and range of 5 alternating runs on a busy machine; instructions are from callgrind, on 200,000
+generated rows.
+
+| Change | 2M rows, 40,000 symbols, ms | 698,387 real ticks, 2 symbols, ms | Instructions |
+|---|---|---|---|
+| None | 1,094 (1,029-1,908) | 268 (235-367) | 1,013M |
+| A flat symbol table in huge pages, not `unordered_map` | 902 (791-1,222) | 245 (234-379) | 1,000M |
+| A row without quotes is split in place, not by libcsv | 932 (764-1,143) | 265 (186-282) | 608M |
+| Decimals in one pass, not three | 1,528 (975-2,165) | 228 (219-305) | 928M |
+| The decoded file in a deque, not in growing vectors | 1,637 (969-2,320) | 294 (251-404) | 1,021M |
+| All four | 738 (503-962) | 170 (136-239) | 518M |
+
+The noise exceeds most single steps, so only the instruction counts and the last row are firm. The deque saves no
+instructions. It was kept for memory: with 5M rows the peak fell from 606 to 501 MB, of which 255 MB is the mapped file,
+and the time in the kernel from 0.50-0.69 to 0.23-0.32 s. The flat table alone still missed the cache once a row, 32% of
+the profile, which is why it is in huge pages. libcsv still parses every row that has a quote, and a test compares the two
+on random rows. Decoding on several threads was not tried: a quoted field may hold a line break, so a split point is not
+known without parsing.
+
+## Unusual CSV files
 
 Of 66 ways in which people and spreadsheets save the same CSV, 30 gave the same result, 34 a message with the line, column
 and value, and 2 the different result that their change implies (an emptied price; no rows). Two inputs that parse as

@@ -1,7 +1,7 @@
 #include "feed/decimal.hpp"
 
-#include <algorithm>
 #include <charconv>
+#include <limits>
 
 namespace furlong {
 namespace {
@@ -21,33 +21,62 @@ std::optional<int> parse_exponent(std::string_view text) noexcept {
   return is_negative ? -magnitude : magnitude;
 }
 
-bool append_digit(std::int64_t& value, int digit) noexcept {
-  return !__builtin_mul_overflow(value, 10, &value) && !__builtin_add_overflow(value, digit, &value);
+// The value is significand * 10^exponent.
+struct Decimal {
+  std::uint64_t significand = 0;
+  std::int64_t exponent = 0;
+};
+
+// Removes the leading digits and returns their count. It stops at a nonzero digit that the significand cannot hold.
+std::size_t remove_digits(std::string_view& text, Decimal& decimal) noexcept {
+  constexpr std::uint64_t kSignificandLimit = 1'000'000'000'000'000'000;  // A result has at most 19 digits.
+  std::size_t count = 0;
+  for (; count < text.size(); ++count) {
+    const auto digit = static_cast<unsigned>(text[count] - '0');
+    if (digit > 9) break;
+    if (decimal.significand < kSignificandLimit) {
+      decimal.significand = 10 * decimal.significand + digit;
+    } else if (digit == 0) {
+      ++decimal.exponent;
+    } else {
+      break;
+    }
+  }
+  text.remove_prefix(count);
+  return count;
+}
+
+std::optional<std::int64_t> convert_exactly(Decimal decimal, bool is_negative) noexcept {
+  for (; decimal.exponent < 0; ++decimal.exponent, decimal.significand /= 10) {
+    if (decimal.significand % 10 != 0) return std::nullopt;
+  }
+  for (; decimal.exponent > 0; --decimal.exponent) {
+    if (__builtin_mul_overflow(decimal.significand, 10, &decimal.significand)) return std::nullopt;
+  }
+  if (decimal.significand > std::numeric_limits<std::int64_t>::max()) return std::nullopt;
+  const auto magnitude = static_cast<std::int64_t>(decimal.significand);
+  return is_negative ? -magnitude : magnitude;
 }
 
 }  // namespace
 
 std::optional<std::int64_t> parse_decimal(std::string_view text, int scale_digits) noexcept {
   const bool is_negative = remove_sign(text);
-  const auto* const exponent_begin =
-      std::ranges::find_if(text, [](char value) { return value == 'e' || value == 'E'; });
-  const std::string_view mantissa(text.begin(), exponent_begin);
-  const auto exponent = exponent_begin == text.end() ? 0 : parse_exponent({exponent_begin + 1, text.end()});
-  if (!exponent || mantissa.empty() || mantissa == ".") return std::nullopt;
-
-  const auto point_index = std::ranges::find(mantissa, '.') - mantissa.begin();
-  std::int64_t integer_digit_count = point_index + *exponent + scale_digits;
-  std::int64_t value = 0;
-  for (std::ptrdiff_t index = 0; index < std::ssize(mantissa); ++index) {
-    if (index == point_index) continue;
-    const int digit = mantissa[static_cast<std::size_t>(index)] - '0';
-    if (digit < 0 || digit > 9) return std::nullopt;
-    if (integer_digit_count-- > 0 ? !append_digit(value, digit) : digit != 0) return std::nullopt;
+  Decimal decimal{.exponent = scale_digits};
+  std::size_t digit_count = remove_digits(text, decimal);
+  if (text.starts_with('.')) {
+    text.remove_prefix(1);
+    const std::size_t fraction_digit_count = remove_digits(text, decimal);
+    decimal.exponent -= static_cast<std::int64_t>(fraction_digit_count);
+    digit_count += fraction_digit_count;
   }
-  for (; integer_digit_count > 0; --integer_digit_count) {
-    if (!append_digit(value, 0)) return std::nullopt;
+  if (digit_count == 0) return std::nullopt;
+  if (!text.empty()) {
+    const auto exponent = text.front() == 'e' || text.front() == 'E' ? parse_exponent(text.substr(1)) : std::nullopt;
+    if (!exponent) return std::nullopt;
+    decimal.exponent += *exponent;
   }
-  return is_negative ? -value : value;
+  return convert_exactly(decimal, is_negative);
 }
 
 }  // namespace furlong

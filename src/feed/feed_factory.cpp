@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
 #include <stdexcept>
+#include <tuple>
 
 #include "feed/binary_file.hpp"
 #include "feed/byte_stream.hpp"
@@ -16,6 +18,26 @@
 
 namespace furlong {
 namespace {
+
+// A decoded file. A deque never copies its elements to grow, which would double the memory and the loading time.
+class LoadedTrace final : public Trace {
+ public:
+  void append(std::int64_t time_ns, const Update& update) { records_.emplace_back(time_ns, update); }
+
+  std::size_t read(const TraceBuffer& buffer) override {
+    const std::size_t count = std::min(buffer.size(), records_.size() - read_count_);
+    auto record = records_.cbegin() + static_cast<std::ptrdiff_t>(read_count_);
+    for (std::size_t index = 0; index < count; ++index) {
+      std::tie(buffer.times_ns[index], buffer.updates[index]) = *record++;
+    }
+    read_count_ += count;
+    return count;
+  }
+
+ private:
+  std::deque<std::pair<std::int64_t, Update>> records_;
+  std::size_t read_count_ = 0;
+};
 
 struct MeasuredTrace {
   std::unique_ptr<Trace> trace;
@@ -33,15 +55,15 @@ MeasuredTrace load_file(const InputFile& file, std::uint32_t max_instruments, Tr
   }
   const bool is_replay = use != TraceUse::kConversion;
   MeasuredTrace result;
-  TraceBlock block;
+  auto loaded_trace = std::make_unique<LoadedTrace>();
   if (is_replay || needs_measures) {
     visit_trace(*open_trace(file, max_instruments), [&](std::int64_t time_ns, const Update& update) {
       result.duration_ns = time_ns;
       result.instrument_count = std::max(result.instrument_count, update.instrument_id + 1);
-      if (is_replay) block.append(time_ns, update);
+      if (is_replay) loaded_trace->append(time_ns, update);
     });
   }
-  result.trace = is_replay ? std::make_unique<BufferedTrace>(std::move(block)) : open_trace(file, max_instruments);
+  result.trace = is_replay ? std::move(loaded_trace) : open_trace(file, max_instruments);
   return result;
 }
 

@@ -1,12 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <optional>
-#include <string_view>
-#include <unordered_map>
-#include <utility>
 
+#include "core/huge_page_allocator.hpp"
 #include "furlong/update.hpp"
 
 namespace furlong {
@@ -22,30 +19,26 @@ class SymbolIndex {
   explicit SymbolIndex(std::uint32_t max_instruments) : max_instruments_(max_instruments) {}
 
   // Empty if the id would reach max_instruments.
-  [[nodiscard]] std::optional<Entry> find_or_add(const Symbol& symbol) {
-    Use& use = uses_.try_emplace(symbol, Use{static_cast<std::uint32_t>(uses_.size()), 0}).first->second;
-    if (use.instrument_id >= max_instruments_) return std::nullopt;
-    return Entry{use.instrument_id, std::exchange(use.generation, generation_) != generation_};
-  }
+  [[nodiscard]] std::optional<Entry> find_or_add(const Symbol& symbol);
   // For a feed gap.
   void invalidate_definitions() noexcept { ++generation_; }
   [[nodiscard]] std::uint32_t get_max_instruments() const noexcept { return max_instruments_; }
 
  private:
-  struct Hash {
-    std::size_t operator()(const Symbol& symbol) const noexcept {
-      return std::hash<std::string_view>()({symbol.bytes.data(), symbol.bytes.size()});
-    }
+  struct alignas(32) Bucket {
+    Symbol symbol;  // All zero if the bucket is empty.
+    std::uint32_t instrument_id;
+    std::uint32_t generation;
   };
 
-  struct Use {
-    std::uint32_t instrument_id;
-    std::uint64_t generation;
-  };
+  [[nodiscard]] Bucket& find_bucket(const Symbol& symbol) noexcept;
+  void grow_table();
 
   std::uint32_t max_instruments_;
-  std::uint64_t generation_ = 1;
-  std::unordered_map<Symbol, Use, Hash> uses_;
+  std::uint32_t generation_ = 1;
+  std::uint32_t symbol_count_ = 0;
+  // With linear probing, because a node-based map takes three cache misses for each row.
+  HugePageVector<Bucket> buckets_ = HugePageVector<Bucket>(16);
 };
 
 }  // namespace furlong

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "feed/csv_file.hpp"
+#include "feed/csv_rows.hpp"
 #include "feed/decimal.hpp"
 #include "feed/trace_helpers.hpp"
 
@@ -19,11 +20,15 @@ TEST(Decimal, IsExact) {
                                                                      {"3.", 3'000'000'000},
                                                                      {"0.1000000000000", 100'000'000},
                                                                      {"1E-7", 100},
+                                                                     {"1.0000000000000000000000000", kPriceScale},
+                                                                     {"0000000000000000000000002", 2 * kPriceScale},
+                                                                     {"3000000000000000000000e-21", 3 * kPriceScale},
                                                                      {"1.25e+2", 125'000'000'000},
                                                                      {"9223372036.854775806", kNoPrice - 1}};
   for (const auto& [text, expected] : cases) EXPECT_EQ(parse_decimal(text, 9), expected) << text;
-  for (const char* text : {"", "-", ".", "1.2.3", "1,5", "1e", "e5", "1e-10", "0.0000000001", "9223372036.854775808",
-                           "1e300", "nan", "0x10", "--1", "1 2"}) {
+  for (const char* text :
+       {"", "-", ".", "1.2.3", "1,5", "1e", "e5", "1e-10", "0.0000000001", "9223372036.854775808", "1e300", "nan",
+        "0x10", "--1", "1 2", "1.0000000000000000000000001", "18446744073.709551616", "20000000000"}) {
     EXPECT_EQ(parse_decimal(text, 9), std::nullopt) << text;
   }
 }
@@ -33,6 +38,24 @@ TEST(Decimal, InvertsFormatPrice) {
   for (int count = 0; count < 100'000; ++count) {
     const Price price = static_cast<Price>(random()) >> (random() % 64);
     ASSERT_EQ(parse_decimal(format_price(price), 9), price);
+  }
+}
+
+TEST(CsvRows, SplitsAnUnquotedRowAsLibcsvDoes) {
+  std::mt19937_64 random(1);
+  for (int count = 0; count < 10'000; ++count) {
+    const char separator = ",\t"[count % 2];
+    std::string row = "x";
+    for (std::uint64_t length = random() % 12; length > 0; --length) row += "ab  \t,;\0"[random() % 8];
+    const std::string text = fmt::format("a{0}b\n{1}{0}z\n{1}{0}\"z\"\n", separator, row);
+    CsvRows rows(InputFile{.name = "input", .bytes = std::as_bytes(std::span(text))});
+    std::array<std::vector<std::string>, 3> fields;
+    for (auto& row_fields : fields) {
+      ASSERT_TRUE(rows.read_row());
+      for (std::size_t index = 0; index < rows.get_field_count(); ++index)
+        row_fields.emplace_back(rows.get_field(index));
+    }
+    ASSERT_EQ(fields[1], fields[2]);
   }
 }
 
