@@ -133,6 +133,27 @@ class FanOutRun {
     result.busy_ns += clock_.read_ordered_ns() - due_ns;
   }
 
+  [[nodiscard]] static std::vector<std::int64_t> sort_quantiles(std::span<const ReaderResult> results,
+                                                                Histogram ReaderResult::*member, double fraction) {
+    std::vector<std::int64_t> values;
+    for (const ReaderResult& result : results) values.push_back((result.*member).get_quantile(fraction));
+    std::ranges::sort(values);
+    return values;
+  }
+
+  // The median reader's latency and the median core's floor, in ten steps for each nine from p20.6 to p99.999.
+  [[nodiscard]] static nlohmann::ordered_json list_percentiles(std::span<const ReaderResult> results) {
+    nlohmann::ordered_json rows;
+    for (int step = 1; step <= 50; ++step) {
+      const double fraction = 1 - std::pow(10, -step / 10.0);
+      const std::size_t median = results.size() / 2;
+      rows.push_back({{"fraction", fraction},
+                      {"latency_ns", sort_quantiles(results, &ReaderResult::latency, fraction)[median]},
+                      {"floor_ns", sort_quantiles(results, &ReaderResult::noise_floor, fraction)[median]}});
+    }
+    return rows;
+  }
+
   [[nodiscard]] nlohmann::ordered_json make_report() const {
     nlohmann::ordered_json report{
         {"published_rate", std::llround(static_cast<double>(measured_count_) / options_.seconds)},
@@ -142,10 +163,8 @@ class FanOutRun {
     const auto healthy = results_.subspan(stalled.size());
     const auto add_quantile = [&](const std::string& name, std::span<ReaderResult> results,
                                   Histogram ReaderResult::*member, double fraction) {
-      std::vector<std::int64_t> values;
-      for (const ReaderResult& result : results) values.push_back((result.*member).get_quantile(fraction));
-      if (values.empty()) return;
-      std::ranges::sort(values);
+      if (results.empty()) return;
+      const std::vector<std::int64_t> values = sort_quantiles(results, member, fraction);
       report[name] = values[values.size() / 2];
       report["worst_" + name] = values.back();
     };
@@ -155,6 +174,12 @@ class FanOutRun {
     add_quantile("p999_ns", healthy, &ReaderResult::latency, 0.999);
     add_quantile("floor_p999_ns", healthy, &ReaderResult::noise_floor, 0.999);
     add_quantile("recovery_p50_ns", stalled, &ReaderResult::recovery, 0.5);
+    if (!healthy.empty()) {
+      const auto get_tail_ns = [](const ReaderResult& result) { return result.latency.get_quantile(0.999); };
+      report["worst_reader_floor_p999_ns"] =
+          std::ranges::max_element(healthy, {}, get_tail_ns)->noise_floor.get_quantile(0.999);
+      if (options_.reports_percentiles) report["percentiles"] = list_percentiles(healthy);
+    }
     std::uint64_t gap_count = 0;
     std::uint64_t error_count = 0;
     double busy_ns = 0;

@@ -23,6 +23,7 @@ struct Options {
   int stalled_reader_count = 0;
   std::int64_t stall_ms = 300;
   double noise_floor_seconds = 0.3;
+  bool reports_percentiles = false;
   int first_cpu = 2;
   std::vector<std::string> network_namespaces;
 
@@ -41,6 +42,7 @@ struct Options {
     app.add_option("--stalled-readers", stalled_reader_count, "Readers that sleep repeatedly");
     app.add_option("--stall-ms", stall_ms, "Duration of each sleep");
     app.add_option("--noise-floor-seconds", noise_floor_seconds, "Empty spin loop after the run");
+    app.add_flag("--percentiles", reports_percentiles, "Adds the percentile curves to the report");
     app.add_option("--first-cpu", first_cpu, "Threads are pinned from this CPU upwards. -1: not pinned");
     app.add_option("--namespaces", network_namespaces, "Paths of the hosts' network namespaces; see with-hosts")
         ->delimiter(',')
