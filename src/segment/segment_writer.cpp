@@ -32,9 +32,11 @@ void SegmentWriter::interrupt_readers() noexcept {
   commit();
   has_table_ = false;
   begin_write(header_->generation, header_->generation | 1U);
-  append_control(kInterruptRecord, {});
-  slots_[get_offset(cursor_)].prepare_rewrite(get_lap_tag(cursor_), get_staged(cursor_));
-  write_slots();
+  const Update interrupt{.kind = kInterruptRecord};
+  open_slot().prepare_rewrite(get_lap_tag(cursor_),
+                              pack_record(interrupt, state_.next_sequence, state_.origin_time_ns));
+  append_record(interrupt, state_.origin_time_ns);
+  advance_cursor();
   table_position_ = cursor_;
 }
 
@@ -98,7 +100,7 @@ void SegmentWriter::append_control(UpdateKind kind, const std::array<std::uint64
 
 void SegmentWriter::commit() noexcept {
   if (cursor_ == state_.ring_position) return;
-  write_slots();
+  advance_cursor();
   if (cursor_ >= next_checkpoint_position_) [[unlikely]] {
     advance_table(cursor_);
     write_checkpoint();
@@ -107,18 +109,9 @@ void SegmentWriter::commit() noexcept {
   }
 }
 
-inline void SegmentWriter::write_slots() noexcept {
-  const std::uint64_t begin = cursor_;
+inline void SegmentWriter::advance_cursor() noexcept {
   const std::uint64_t end = state_.ring_position;
-  for (std::uint64_t position = begin; position != end;) {
-    const std::uint64_t offset = get_offset(position);
-    if (offset == 0) fence_streamed();  // Pairs with the first load and with the fence in Slot::read.
-    const std::uint64_t lap_tag = get_lap_tag(position);
-    const std::uint64_t lap_end = position + std::min(end - position, geometry_.ring_slots - offset);
-    for (Slot* slot = &slots_[offset]; position != lap_end; ++position, ++slot)
-      slot->write(position, lap_tag, get_staged(position));
-  }
-  write_index_lines(begin, end);
+  write_index_lines(cursor_, end);
   cursor_ = end;
   store_shared(header_->cursor, end, std::memory_order_relaxed);
 }

@@ -26,7 +26,7 @@ class SegmentWriter : public SegmentView {
   void install(const StreamPosition& position, std::span<const InstrumentState> entries, const ClockBound& clock_bound,
                std::uint64_t flags) noexcept;
 
-  // The functions below need a table. Readers see their records after the next commit, which a long batch forces.
+  // The functions below need a table. Readers that follow the ring see a record at once.
 
   // Gives each update, which the caller has validated, the next sequence. Clears its reserved field.
   void append_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept;
@@ -34,15 +34,18 @@ class SegmentWriter : public SegmentView {
   template <typename GetUpdate>
   void append_updates(std::uint64_t update_count, GetUpdate get_update) noexcept {
     for (std::uint64_t index = 0; index != update_count;) {
-      // A run of plain updates changes state_ once. The update that fills the batch is left to append_record.
+      // A run of plain updates changes state_ once. The last update of the batch or lap is left to append_record.
       std::uint64_t position = state_.ring_position;
       std::uint64_t sequence = state_.next_sequence;
-      const std::uint64_t last_index = std::min(update_count, index + cursor_ + max_batch_size_ - position) - 1;
-      for (; index != last_index; ++index) {
+      const std::uint64_t max_count =
+          std::min(cursor_ + max_batch_size_ - position, geometry_.ring_slots - get_offset(position));
+      const std::uint64_t last_index = std::min(update_count, index + max_count) - 1;
+      const std::uint64_t lap_tag = get_lap_tag(position);
+      for (Slot* slot = &open_slot(); index != last_index; ++index) {
         const auto& timed = get_update(index);
         if (!is_plain(timed.update.kind)) [[unlikely]]
           break;
-        stage_record(position++, timed.update, sequence++, timed.origin_time_ns);
+        write_record(*slot++, position++, lap_tag, timed.update, sequence++, timed.origin_time_ns);
       }
       state_.ring_position = position;
       state_.next_sequence = sequence;
@@ -57,7 +60,7 @@ class SegmentWriter : public SegmentView {
   void set_clock_bound(const ClockBound& clock_bound) noexcept;
   void set_flags(std::uint64_t flags) noexcept;
 
-  // Publishes the appended records.
+  // Adds the appended records to the cursor, the id index and the table. A long batch forces a commit.
   void commit() noexcept;
 
  private:
@@ -68,26 +71,44 @@ class SegmentWriter : public SegmentView {
   static constexpr std::uint64_t kStagedCount = 256;
   static_assert(kStagedCount >= kMaxBatchSize + std::max(kMaxTableLag, kKeysPerIndexLine));
 
+  struct alignas(64) AlignedRecord : Record {};
+
   [[nodiscard]] AlignedRecord& get_staged(std::uint64_t position) noexcept { return staged_[position % kStagedCount]; }
 
-  // Builds the record where it stays. A load that spans two recent stores, as in a copy of a temporary, waits until
+  // Builds the record in registers. A load that spans two recent stores, as in a copy of a temporary, waits until
   // every earlier store has left the store buffer, those of the slots included.
-  void stage_record(std::uint64_t position, const Update& update, std::uint64_t sequence,
-                    std::int64_t origin_time_ns) noexcept {
+  [[nodiscard]] static RecordPairs pack_record(const Update& update, std::uint64_t sequence,
+                                               std::int64_t origin_time_ns) noexcept {
     static_assert(offsetof(Update, reserved) == 6);
     const auto* const words = reinterpret_cast<const PayloadWord*>(&update);
-    auto* const pairs = reinterpret_cast<WordPair*>(&get_staged(position));
-    pairs[0] = WordPair{words[0] & 0xFFFF'FFFF'FFFF, words[1]};
-    pairs[1] = WordPair{words[2], words[3]};
-    pairs[2] = WordPair{words[4], sequence};
-    pairs[3] = WordPair{static_cast<std::uint64_t>(origin_time_ns), 0};
-    staged_keys_[position % kStagedCount] = update.instrument_id + 1;
-    detail::prefetch_fields(table_[update.instrument_id].state, update.kind, prefetch_for_write);
+    return {WordPair{words[0] & 0xFFFF'FFFF'FFFF, words[1]}, WordPair{words[2], words[3]}, WordPair{words[4], sequence},
+            WordPair{static_cast<std::uint64_t>(origin_time_ns), 0}};
+  }
+  void write_record(Slot& slot, std::uint64_t position, std::uint64_t lap_tag, const Update& update,
+                    std::uint64_t sequence, std::int64_t origin_time_ns) noexcept {
+    const std::uint32_t instrument_id = update.instrument_id;
+    const UpdateKind kind = update.kind;
+    const RecordPairs record = pack_record(update, sequence, origin_time_ns);
+    slot.write(position, lap_tag, record);
+    auto* const staged_pairs = reinterpret_cast<WordPair*>(&get_staged(position));
+    staged_pairs[0] = record.first;
+    staged_pairs[1] = record.second;
+    staged_pairs[2] = record.third;
+    staged_pairs[3] = record.fourth;
+    staged_keys_[position % kStagedCount] = instrument_id + 1;
+    detail::prefetch_fields(table_[instrument_id].state, kind, prefetch_for_write);
+  }
+  // The slot for the next record. Every store to it must follow this call.
+  [[nodiscard]] Slot& open_slot() noexcept {
+    const std::uint64_t offset = get_offset(state_.ring_position);
+    if (offset == 0) [[unlikely]]
+      fence_streamed();  // Pairs with the first load and with the fence in Slot::read.
+    return slots_[offset];
   }
   void append_record(const Update& update, std::int64_t origin_time_ns) noexcept {
     const std::uint64_t position = state_.ring_position;
     const std::uint64_t sequence = state_.next_sequence;
-    stage_record(position, update, sequence, origin_time_ns);
+    write_record(open_slot(), position, get_lap_tag(position), update, sequence, origin_time_ns);
     if (is_plain(update.kind) || is_restatement(update)) [[likely]] {
       state_.skip_plain(position, sequence, origin_time_ns);
     } else {
@@ -106,7 +127,7 @@ class SegmentWriter : public SegmentView {
   void append_control(UpdateKind kind, const std::array<std::uint64_t, 3>& payload_words) noexcept;
   void recover_state() noexcept;
   void interrupt_readers() noexcept;
-  void write_slots() noexcept;
+  void advance_cursor() noexcept;
   void write_index_lines(std::uint64_t begin, std::uint64_t end) noexcept;
   void advance_table(std::uint64_t end) noexcept;
   void apply_to_table(const Record& record) noexcept;

@@ -3,6 +3,10 @@
 #include <array>
 #include <cstdint>
 
+#if defined(__x86_64__)
+#include <emmintrin.h>
+#endif
+
 #include "segment/seqlock.hpp"
 #include "segment/stream_state.hpp"
 
@@ -10,7 +14,10 @@ namespace furlong {
 
 enum class SlotStatus : std::uint8_t { kValid, kPending, kOverwritten };
 
-struct alignas(64) AlignedRecord : Record {};
+// A Record and a zero word, as vector registers hold them.
+struct RecordPairs {
+  WordPair first, second, third, fourth;  // The compiler would keep an array in memory.
+};
 
 // One cache line of the ring: a seqlock whose writer needs no ordering between the words of a slot, so it can use
 // non-temporal stores, which never wait for the readers that poll the line (journal/ring-polling.md).
@@ -21,18 +28,17 @@ struct alignas(64) AlignedRecord : Record {};
 class alignas(64) Slot {
  public:
   // `lap_tag` is 0 or 2^63.
-  void write(std::uint64_t position, std::uint64_t lap_tag, const AlignedRecord& record) noexcept {
-    const auto* const source = reinterpret_cast<const WordPair*>(&record);
+  void write(std::uint64_t position, std::uint64_t lap_tag, const RecordPairs& record) noexcept {
     const std::uint64_t version = get_base_version(position);
-    if (has_top_bit(source[0] | source[1] | source[2] | WordPair{get_words(record)[6], 0})) [[unlikely]] {
-      return store_words(record, lap_tag, version | collect_top_bits(record));
+    if (has_top_bit(record.first | record.second | record.third | record.fourth)) [[unlikely]] {
+      return store_words(clear_top_bits(record), lap_tag, version | collect_top_bits(record));
     }
     store_words(record, lap_tag, version);
   }
 
   // Precedes write() in a slot that a dead writer may have begun, whose words can have the current lap tag already.
-  void prepare_rewrite(std::uint64_t lap_tag, const AlignedRecord& record) noexcept {
-    store_words(record, lap_tag, words_[kVersionIndex]);
+  void prepare_rewrite(std::uint64_t lap_tag, const RecordPairs& record) noexcept {
+    store_words(clear_top_bits(record), lap_tag, words_[kVersionIndex]);
     fence_streamed();  // Pairs with the first load in read.
   }
 
@@ -74,22 +80,28 @@ class alignas(64) Slot {
   [[nodiscard]] static std::uint64_t get_base_version(std::uint64_t position) noexcept {
     return (position + 1) << kPositionShift;
   }
-  [[nodiscard]] static const PayloadWord* get_words(const Record& record) noexcept {
-    return reinterpret_cast<const PayloadWord*>(&record);
+  [[nodiscard]] static bool has_top_bit(WordPair pair) noexcept {
+#if defined(__x86_64__)
+    return _mm_movemask_pd(reinterpret_cast<__m128d>(pair)) != 0;
+#else
+    return (pair[0] | pair[1]) >= kTopBit;
+#endif
   }
-  [[nodiscard]] static bool has_top_bit(WordPair pair) noexcept { return (pair[0] | pair[1]) >= kTopBit; }
-  [[nodiscard]] static std::uint64_t collect_top_bits(const Record& record) noexcept {
-    std::uint64_t bits = 0;
-    for (unsigned index = 0; index < kVersionIndex; ++index) bits |= (get_words(record)[index] >> 63U) << index;
-    return bits;
+  [[nodiscard]] static RecordPairs clear_top_bits(const RecordPairs& record) noexcept {
+    return {record.first & ~kTopBit, record.second & ~kTopBit, record.third & ~kTopBit, record.fourth & ~kTopBit};
+  }
+  [[nodiscard]] static std::uint64_t collect_top_bits(const RecordPairs& record) noexcept {
+    const WordPair bits =
+        record.first >> 63U | record.second >> 63U << 2U | record.third >> 63U << 4U | record.fourth >> 63U << 6U;
+    return bits[0] | bits[1] << 1U;
   }
 
   // The version is last in program order, so a dead writer's slot is complete if it has its version.
-  void store_words(const AlignedRecord& record, std::uint64_t lap_tag, std::uint64_t version) noexcept {
-    const auto* const source = reinterpret_cast<const WordPair*>(&record);
-    for (std::size_t index = 0; index < 3; ++index)
-      stream_shared_pair(&words_[2 * index], (source[index] & ~kTopBit) | lap_tag);
-    stream_shared_pair(&words_[6], WordPair{(get_words(record)[6] & ~kTopBit) | lap_tag, version});
+  void store_words(const RecordPairs& record, std::uint64_t lap_tag, std::uint64_t version) noexcept {
+    stream_shared_pair(&words_[0], record.first | lap_tag);
+    stream_shared_pair(&words_[2], record.second | lap_tag);
+    stream_shared_pair(&words_[4], record.third | lap_tag);
+    stream_shared_pair(&words_[6], record.fourth | WordPair{lap_tag, version});
   }
 
   // The record, then the version: (position + 1) << kPositionShift, with the top bit of the record's word i in bit i.
