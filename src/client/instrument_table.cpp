@@ -1,18 +1,23 @@
 #include "client/instrument_table.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <stdexcept>
 
 namespace furlong {
 namespace {
 
-std::uint64_t hash_symbol(const Symbol& symbol) noexcept {
+// Page faults would put a subscriber milliseconds behind the definitions that open a session. The limit keeps a
+// subscriber of a default segment under 16 MB.
+constexpr std::size_t kMaxPrefaultedCount = 65'536;
+
+std::uint32_t hash_symbol(const Symbol& symbol) noexcept {
   std::uint64_t hash = 0;
   for (const std::uint64_t word : std::bit_cast<std::array<std::uint64_t, 3>>(symbol)) {
     hash = (hash ^ word) * 0x9E37'79B9'7F4A'7C15;
     hash ^= hash >> 32U;
   }
-  return hash;
+  return static_cast<std::uint32_t>(hash);
 }
 
 void set_bit(std::vector<std::uint64_t>& words, std::uint32_t index, bool value) noexcept {
@@ -43,35 +48,47 @@ void InstrumentTable::reserve_ids(std::uint32_t max_instruments) {
 }
 
 void InstrumentTable::reserve_handles(std::size_t capacity) {
+  const std::size_t count = instruments_.size();
   instruments_.reserve(capacity);
+  instruments_.resize(std::max(count, std::min(capacity, kMaxPrefaultedCount)));
+  instruments_.resize(count);
   ids_.reserve(capacity);
   // A filtered snapshot looks up mostly absent symbols, which a sparser table rejects without a comparison.
   const std::size_t buckets_per_handle = is_filtered_ ? 8 : 2;
-  buckets_.assign(std::bit_ceil(buckets_per_handle * instruments_.capacity() + 1), kNone);
-  for (std::uint32_t handle = 0; handle < instruments_.size(); ++handle) {
-    buckets_[find_bucket(instruments_[handle].symbol)] = handle;
-  }
+  buckets_.assign(std::bit_ceil(buckets_per_handle * instruments_.capacity()), kNone);
+  for (std::uint32_t handle = 0; handle < count; ++handle) index_symbol(handle, instruments_[handle].symbol);
 }
 
 std::uint32_t InstrumentTable::add_handle(const Symbol& symbol) {
   // Only a subscriber that outlives feed sessions with different symbols can exceed max_instruments handles.
   if (instruments_.size() == instruments_.capacity()) reserve_handles(2 * instruments_.size() + 1);
   const auto handle = static_cast<std::uint32_t>(instruments_.size());
-  buckets_[find_bucket(symbol)] = handle;
+  index_symbol(handle, symbol);
   instruments_.push_back({.symbol = symbol});
   ids_.push_back(kNone);
   return handle;
 }
 
-std::size_t InstrumentTable::find_bucket(const Symbol& symbol) const noexcept {
-  const std::size_t mask = buckets_.size() - 1;
-  std::size_t bucket = hash_symbol(symbol) & mask;
-  while (buckets_[bucket] != kNone && instruments_[buckets_[bucket]].symbol != symbol) bucket = (bucket + 1) & mask;
-  return bucket;
+std::uint32_t InstrumentTable::find_bucket(const Symbol& symbol) const noexcept {
+  const std::uint32_t hash = hash_symbol(symbol);
+  const std::uint32_t mask = get_bucket_mask();
+  for (std::uint32_t bucket = hash & mask;; bucket = (bucket + 1) & mask) {
+    const std::uint32_t value = buckets_[bucket];
+    if (value == kNone || ((value ^ hash) <= mask && instruments_[value & mask].symbol == symbol)) return bucket;
+  }
+}
+
+void InstrumentTable::index_symbol(std::uint32_t handle, const Symbol& symbol) noexcept {
+  buckets_[find_bucket(symbol)] = (hash_symbol(symbol) & ~get_bucket_mask()) | handle;
 }
 
 std::uint32_t InstrumentTable::find_symbol(const Symbol& symbol) const noexcept {
-  return buckets_[find_bucket(symbol)];
+  const std::uint32_t value = buckets_[find_bucket(symbol)];
+  return value == kNone ? kNone : value & get_bucket_mask();
+}
+
+void InstrumentTable::prefetch_symbol(const Symbol& symbol) const noexcept {
+  __builtin_prefetch(&buckets_[hash_symbol(symbol) & get_bucket_mask()]);
 }
 
 std::uint32_t InstrumentTable::resolve_symbol(const Symbol& symbol) noexcept {

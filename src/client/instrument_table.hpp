@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "core/huge_page_allocator.hpp"
 #include "furlong/detail/poll_batch.hpp"
 
 namespace furlong {
@@ -30,6 +31,8 @@ class InstrumentTable {
   [[nodiscard]] std::uint32_t find_symbol(const Symbol& symbol) const noexcept;
   // Without a filter, a new symbol gets the next handle.
   [[nodiscard]] std::uint32_t resolve_symbol(const Symbol& symbol) noexcept;
+  // Starts the cache miss of a later lookup of `symbol`.
+  void prefetch_symbol(const Symbol& symbol) const noexcept;
   [[nodiscard]] std::uint32_t get_handle(std::uint32_t instrument_id) const noexcept { return handles_[instrument_id]; }
   [[nodiscard]] std::span<const std::uint32_t> get_handles() const noexcept { return handles_; }
   // Each id below this is its own handle, as is usual without a filter. That saves the cache miss of the lookup.
@@ -45,19 +48,22 @@ class InstrumentTable {
   [[nodiscard]] bool accept_definition(const Update& definition) noexcept;
 
  private:
-  [[nodiscard]] std::size_t find_bucket(const Symbol& symbol) const noexcept;
+  [[nodiscard]] std::uint32_t get_bucket_mask() const noexcept { return buckets_.size() - 1; }
+  [[nodiscard]] std::uint32_t find_bucket(const Symbol& symbol) const noexcept;
+  void index_symbol(std::uint32_t handle, const Symbol& symbol) noexcept;
   void reserve_handles(std::size_t capacity);
   void set_handle(std::uint32_t instrument_id, std::uint32_t handle) noexcept;
   std::uint32_t add_handle(const Symbol& symbol);
 
   bool is_filtered_;
   std::uint32_t identity_count_ = 0;
-  std::vector<detail::SubscribedInstrument> instruments_;
-  std::vector<std::uint32_t> ids_;      // By handle.
-  std::vector<std::uint32_t> handles_;  // By id.
+  HugePageVector<detail::SubscribedInstrument> instruments_;
+  HugePageVector<std::uint32_t> ids_;      // By handle.
+  HugePageVector<std::uint32_t> handles_;  // By id.
   std::vector<std::uint64_t> needed_keys_;
   // Handles by symbol, with linear probing. A node-based map would allocate when a symbol is defined mid-day.
-  std::vector<std::uint32_t> buckets_;
+  // The bits above get_bucket_mask() are those of the hash, so that a collision rarely loads another symbol.
+  HugePageVector<std::uint32_t> buckets_;
 };
 
 }  // namespace furlong
