@@ -17,6 +17,7 @@ constexpr std::uint64_t kKeyPrefetchDistance = 32 * kKeysPerIndexLine;
 // Far enough for the slot that choose_slot_count tests.
 constexpr std::uint64_t kSlotPrefetchDistance = PollBatch::kMaxUpdateCount + 16;
 constexpr std::uint64_t kSlotCountFactor = 4;
+constexpr std::uint64_t kSymbolPrefetchDistance = 8;
 
 // A slot is copied straight into a PendingUpdate, with the origin time in the position of the deadline.
 static_assert(offsetof(PendingUpdate, update) == offsetof(Record, update) &&
@@ -34,26 +35,30 @@ void BatchReader::start(const SegmentView& view, const StreamState& state, std::
 }
 
 void BatchReader::update_deadline_offset() noexcept {
-  can_be_fresh_ = state_.clock_bound.is_known() && (state_.flags & kInLossFlag) == 0;
+  const bool can_be_fresh = state_.clock_bound.is_known() && (state_.flags & kInLossFlag) == 0;
+  origin_mask_ = can_be_fresh ? ~std::uint64_t{0} : 0;
   // The clocks also drift during max_age itself, by less than one part in 1024.
-  deadline_offset_ns_ = static_cast<std::uint64_t>(state_.clock_bound.offset_ns) +
-                        static_cast<std::uint64_t>(max_age_ns_ - max_age_ns_ / 1024);
+  const auto allowed_age_ns = static_cast<std::uint64_t>(max_age_ns_ - max_age_ns_ / 1024);
+  deadline_offset_ns_ = can_be_fresh ? static_cast<std::uint64_t>(state_.clock_bound.offset_ns) + allowed_age_ns
+                                     : static_cast<std::uint64_t>(kNeverFreshNs);
 }
 
 std::optional<GapCause> BatchReader::read(PollBatch& batch, std::uint64_t max_count) noexcept {
   batch.next_update_index = 0;
-  const std::uint64_t begin = state_.ring_position;
   last_slot_count_ = choose_slot_count();
   if (last_slot_count_ == PollBatch::kMaxUpdateCount && table_.is_filtered()) return read_indexed(batch, max_count);
-  const auto get_position = [&](std::uint64_t index) {
-    view_.prefetch_record_once(begin + index + kSlotPrefetchDistance);
-    return begin + index;
+  const LapView lap = view_.get_lap(state_.ring_position);
+  const std::uint64_t count = std::min({last_slot_count_, max_count, lap.get_slot_count()});
+  const std::uint64_t distance = last_slot_count_ > kSlotCountFactor ? kSlotPrefetchDistance : kSlotCountFactor;
+  const auto get_index = [=](std::uint64_t index) {
+    lap.prefetch_record(index + distance);
+    return index;
   };
-  const std::optional<GapCause> cause = read_slots(std::min(last_slot_count_, max_count), get_position, batch);
+  const std::optional<GapCause> cause = read_slots(lap, count, get_index, batch);
+  full_read_count_ = may_have_backlog() ? full_read_count_ + 1 : 0;
   if (may_have_backlog()) {
     // Near the writer, these lines were invalidated after their first prefetch.
-    for (std::uint64_t index = 0; index < kSlotCountFactor; ++index)
-      view_.prefetch_record(state_.ring_position + index);
+    for (std::uint64_t index = 0; index < kSlotCountFactor; ++index) lap.prefetch_record(count + index);
   }
   return cause;
 }
@@ -61,36 +66,40 @@ std::optional<GapCause> BatchReader::read(PollBatch& batch, std::uint64_t max_co
 // Near the writer each slot is a cache miss, for which the updates before it must not wait, so the reader takes one
 // slot at a time. Further behind it takes more, which overlaps the misses on its own state.
 std::uint64_t BatchReader::choose_slot_count() const noexcept {
-  if (last_slot_count_ == 0) return 1;
+  if (last_slot_count_ == 0 || full_read_count_ < kSlotCountFactor) return 1;
   std::uint64_t count = std::min<std::uint64_t>(kSlotCountFactor * last_slot_count_, PollBatch::kMaxUpdateCount);
   while (count > 1 && !view_.is_reached(state_.ring_position + count - 1)) count /= kSlotCountFactor;
   return count;
 }
 
 std::optional<GapCause> BatchReader::read_indexed(PollBatch& batch, std::uint64_t max_count) noexcept {
-  std::array<std::uint64_t, PollBatch::kMaxUpdateCount> positions;
+  const std::uint64_t begin = state_.ring_position;
+  const LapView lap = view_.get_lap(begin);
+  std::array<std::uint64_t, PollBatch::kMaxUpdateCount> indexes;
   std::uint64_t count = 0;
-  const std::uint64_t last_position = scan_index([&](std::uint64_t position) {
+  const auto on_match = [&](std::uint64_t position) {
     if (count + 1 == max_count) return false;
-    view_.prefetch_record(position);
-    positions[count++] = position;
+    lap.prefetch_record(position - begin);
+    indexes[count++] = position - begin;
     return true;
-  });
+  };
+  const std::uint64_t last_index =
+      scan_index(begin + std::min(kMaxKeysPerBatch, lap.get_slot_count()), on_match) - begin;
   // The last slot is always read: it validates the skipped keys, and has the newest origin time.
-  if (count == 0 || positions[count - 1] != last_position) positions[count++] = last_position;
+  if (count == 0 || indexes[count - 1] != last_index) indexes[count++] = last_index;
   return read_slots(
-      count, [&](std::uint64_t index) { return positions[index]; }, batch);
+      lap, count, [&](std::uint64_t index) { return indexes[index]; }, batch);
 }
 
 // Passes the position of each subscribed update to `on_match`, and returns the position at which the scan stopped:
 // where on_match returned false, where the index ends, or at a record that can change the subscription.
 template <typename OnMatch>
-std::uint64_t BatchReader::scan_index(OnMatch on_match) const noexcept {
+std::uint64_t BatchReader::scan_index(std::uint64_t end, OnMatch on_match) const noexcept {
   const std::uint32_t max_key = view_.get_geometry().max_instruments + 1;
   const KeyFilter filter(table_.get_needed_keys().data(), max_key);
   const std::uint64_t begin = state_.ring_position;
   std::uint64_t line = begin - begin % kKeysPerIndexLine;
-  for (; line < begin + kMaxKeysPerBatch; line += kKeysPerIndexLine) {
+  for (; line < end; line += kKeysPerIndexLine) {
     view_.prefetch_index_line(line + kKeyPrefetchDistance);
     const auto keys = view_.load_index_line(line);
     std::uint64_t matches = filter.match_keys(keys);
@@ -106,49 +115,62 @@ std::uint64_t BatchReader::scan_index(OnMatch on_match) const noexcept {
 }
 
 // Stops early at a slot that is not written yet, and after a record that is not plain.
-template <typename GetPosition>
-std::optional<GapCause> BatchReader::read_slots(std::uint64_t count, GetPosition get_position,
+template <typename GetIndex>
+std::optional<GapCause> BatchReader::read_slots(LapView lap, std::uint64_t count, GetIndex get_index,
                                                 PollBatch& batch) noexcept {
-  const SegmentView view = view_;  // Local copies stay in registers across the stores of the records.
-  const std::uint32_t* const handles = table_.get_handles().data();
+  // Local copies stay in registers across the stores of the records.
   const detail::SubscribedInstrument* const instruments = table_.get_instruments().data();
   const std::uint32_t identity_count = table_.get_identity_count();
+  const std::uint64_t begin = state_.ring_position;
   PendingUpdate* pending = batch.updates.data();
-  std::optional<GapCause> cause;
-  std::uint64_t index = 0;
-  for (; index < count; ++index) {
-    const std::uint64_t position = get_position(index);
-    const SlotStatus status = view.poll_record(position, *pending);
-    if (status == SlotStatus::kPending) break;
-    if (status == SlotStatus::kOverwritten || pending->update.instrument_id >= view.get_geometry().max_instruments)
-        [[unlikely]] {
-      cause = GapCause::kLapped;
+  SlotStatus status = SlotStatus::kValid;
+  std::uint64_t step = 0;
+  for (; step < count; ++step) {
+    const std::uint64_t index = get_index(step);
+    status = lap.poll_record(index, *pending);
+    if (status != SlotStatus::kValid) [[unlikely]]
       break;
+    std::uint32_t handle = pending->update.instrument_id;
+    if (handle >= identity_count) {
+      if (handle >= view_.get_geometry().max_instruments) [[unlikely]] {
+        status = SlotStatus::kOverwritten;
+        break;
+      }
+      handle = table_.get_handle(handle);
     }
+    const UpdateKind kind = pending->update.kind;
     const std::int64_t origin_time_ns = pending->fresh_until_ns;
-    if (!is_plain(pending->update.kind)) [[unlikely]] {
-      state_.ring_position = position;
+    if (!is_plain(kind)) [[unlikely]] {
+      state_.ring_position = begin + index;
       batch.update_count = static_cast<std::uint32_t>(pending - batch.updates.data());
       return consume_special({pending->update, pending->sequence, origin_time_ns}, batch);
     }
-    state_.skip_plain(position, pending->sequence, origin_time_ns);
-    const std::uint32_t instrument_id = pending->update.instrument_id;
-    const std::uint32_t handle = instrument_id < identity_count ? instrument_id : handles[instrument_id];
+    state_.skip_plain(begin + index, pending->sequence, origin_time_ns);
     if (handle == InstrumentTable::kNone) continue;
-    detail::prefetch_fields(instruments[handle].state, pending->update.kind, prefetch_for_write);
+    detail::prefetch_fields(instruments[handle].state, kind, prefetch_for_write);
     pending->fresh_until_ns = get_deadline(origin_time_ns);
     pending->instrument = {handle};
     ++pending;
   }
   batch.update_count = static_cast<std::uint32_t>(pending - batch.updates.data());
-  if (index != count) last_slot_count_ = 0;
-  return cause;
+  if (step != count) last_slot_count_ = 0;
+  return status == SlotStatus::kOverwritten ? std::optional(GapCause::kLapped) : std::nullopt;
+}
+
+// A session opens with a run of definitions, and the lookup of each new symbol is a cache miss.
+void BatchReader::prefetch_later_symbol() const noexcept {
+  Record record;
+  if (view_.poll_record(state_.ring_position + kSymbolPrefetchDistance, record) == SlotStatus::kValid &&
+      record.update.kind == UpdateKind::kDefinition) {
+    table_.prefetch_symbol(record.update.symbol);
+  }
 }
 
 std::optional<GapCause> BatchReader::consume_special(const Record& record, PollBatch& batch) noexcept {
   const UpdateKind kind = record.update.kind;
   state_.next_sequence = record.sequence;  // Accounts for skipped slots, also if this record is not consumed.
   if (kind == kInterruptRecord) return GapCause::kHostRecovery;
+  if (kind == UpdateKind::kDefinition && last_slot_count_ > kSymbolPrefetchDistance) prefetch_later_symbol();
   if (kind == UpdateKind::kDefinition && !table_.accept_definition(record.update)) return GapCause::kSymbolChange;
   state_.advance(record);
   if (kind == UpdateKind::kFeedGap) {

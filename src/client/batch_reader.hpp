@@ -36,26 +36,28 @@ class BatchReader {
 
  private:
   [[nodiscard]] std::int64_t get_deadline(std::int64_t origin_time_ns) const noexcept {
-    if (!can_be_fresh_) return kNeverFreshNs;
-    return static_cast<std::int64_t>(static_cast<std::uint64_t>(origin_time_ns) + deadline_offset_ns_);
+    return static_cast<std::int64_t>((static_cast<std::uint64_t>(origin_time_ns) & origin_mask_) + deadline_offset_ns_);
   }
   void update_deadline_offset() noexcept;
   [[nodiscard]] std::uint64_t choose_slot_count() const noexcept;
   [[nodiscard]] std::optional<GapCause> read_indexed(detail::PollBatch& batch, std::uint64_t max_count) noexcept;
   template <typename OnMatch>
-  [[nodiscard]] std::uint64_t scan_index(OnMatch on_match) const noexcept;
-  template <typename GetPosition>
-  [[nodiscard]] std::optional<GapCause> read_slots(std::uint64_t count, GetPosition get_position,
+  [[nodiscard]] std::uint64_t scan_index(std::uint64_t end, OnMatch on_match) const noexcept;
+  template <typename GetIndex>
+  [[nodiscard]] std::optional<GapCause> read_slots(LapView lap, std::uint64_t count, GetIndex get_index,
                                                    detail::PollBatch& batch) noexcept;
+  void prefetch_later_symbol() const noexcept;
   [[nodiscard]] std::optional<GapCause> consume_special(const Record& record, detail::PollBatch& batch) noexcept;
 
   InstrumentTable& table_;
   SegmentView view_;
   StreamState state_;
   std::uint64_t last_slot_count_ = 0;
+  std::uint64_t full_read_count_ = 0;  // Consecutive reads that found all their slots written.
   std::int64_t max_age_ns_ = 0;
-  std::uint64_t deadline_offset_ns_ = 0;
-  bool can_be_fresh_ = false;
+  // While nothing can be fresh, the mask is 0 and the offset is kNeverFreshNs.
+  std::uint64_t deadline_offset_ns_ = kNeverFreshNs;
+  std::uint64_t origin_mask_ = 0;
 };
 
 }  // namespace furlong

@@ -1,9 +1,12 @@
 #include "client/local_snapshot.hpp"
 
+#include "core/spin.hpp"
+
 namespace furlong {
 namespace {
 
 constexpr std::uint32_t kNone = InstrumentTable::kNone;
+constexpr std::uint32_t kPrefetchDistance = 16;
 
 bool has_same_content(InstrumentState left, const InstrumentState& right) noexcept {
   left.sequence = right.sequence;
@@ -40,8 +43,18 @@ bool LocalSnapshot::begin(const StreamState& checkpoint) noexcept {
 }
 
 bool LocalSnapshot::needs_entry(std::uint32_t instrument_id) const noexcept {
+  const std::uint32_t later_id = instrument_id + kPrefetchDistance;
+  if (!table_.is_filtered()) {
+    const auto instruments = table_.get_instruments();
+    if (later_id < instruments.size()) {
+      detail::prefetch_fields(instruments[later_id].state, UpdateKind::kDefinition, prefetch_for_write);
+    } else if (later_id < entry_count_) {
+      table_.prefetch_symbol(view_->peek_symbol(later_id));
+    }
+    return true;
+  }
   // A torn symbol is harmless: the definition that is being written is part of the replay.
-  return !table_.is_filtered() || table_.find_symbol(view_->peek_symbol(instrument_id)) != kNone;
+  return table_.find_symbol(view_->peek_symbol(instrument_id)) != kNone;
 }
 
 void LocalSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept {

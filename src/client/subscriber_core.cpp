@@ -20,6 +20,7 @@ constexpr std::int64_t kLowerEpochDelayNs = 500 * kMillisecondNs;
 constexpr std::int64_t kSegmentCheckIntervalNs = 10 * kMillisecondNs;
 constexpr std::int64_t kSnapshotRetryNs = 100 * kMicrosecondNs;
 constexpr std::int64_t kMinMaxLagNs = 50 * kMillisecondNs;
+constexpr int kSpinsPerClockReading = 16;
 // A backlog this short is replayed however old it is, unless the replay itself takes max_lag_ns.
 constexpr std::uint64_t kShortBacklog = 8192;
 
@@ -293,7 +294,10 @@ void SubscriberCore::wait(std::int64_t timeout_ns) noexcept {
       const std::int64_t interval_ns = view_ ? sleep_interval_ns : kSegmentCheckIntervalNs;
       std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(interval_ns, deadline_ns - now_ns)));
     } else {
-      pause_cpu();
+      for (int spin = 0; spin < kSpinsPerClockReading; ++spin) {
+        if (!gap_cause_ && reader_.has_new_records()) return;
+        pause_cpu();
+      }
     }
     now_ns = batch_.clock();
     if (has_work(now_ns)) return;

@@ -7,6 +7,31 @@
 
 namespace furlong {
 
+// The slots from one position to the end of its lap, with what a loop over them needs in registers.
+class LapView {
+ public:
+  LapView(const Slot* first_slot, std::uint64_t first_position, std::uint64_t slot_count,
+          std::uint64_t lap_tag) noexcept
+      : first_slot_(first_slot), first_position_(first_position), slot_count_(slot_count), lap_tag_(lap_tag) {}
+
+  [[nodiscard]] std::uint64_t get_slot_count() const noexcept { return slot_count_; }
+  template <typename Target>
+  [[nodiscard]] SlotStatus poll_record(std::uint64_t index, Target& record) const noexcept {
+    return first_slot_[index].read(first_position_ + index, lap_tag_, record);
+  }
+  // `index` may be past the end of the lap.
+  void prefetch_record(std::uint64_t index) const noexcept {
+    __builtin_prefetch(
+        reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(first_slot_) + index * sizeof(Slot)));
+  }
+
+ private:
+  const Slot* first_slot_;
+  std::uint64_t first_position_;
+  std::uint64_t slot_count_;
+  std::uint64_t lap_tag_;
+};
+
 // Read-only access to a segment. No function waits without bound, since the writer may be dead.
 class SegmentView : public SegmentLayout {
  public:
@@ -23,6 +48,10 @@ class SegmentView : public SegmentLayout {
   [[nodiscard]] SlotStatus poll_record(std::uint64_t position, Target& record) const noexcept {
     return slots_[get_offset(position)].read(position, get_lap_tag(position), record);
   }
+  [[nodiscard]] LapView get_lap(std::uint64_t position) const noexcept {
+    const std::uint64_t offset = get_offset(position);
+    return {&slots_[offset], position, geometry_.ring_slots - offset, get_lap_tag(position)};
+  }
   // Whether the writer has reached `position`.
   [[nodiscard]] bool is_reached(std::uint64_t position) const noexcept {
     return slots_[get_offset(position)].is_reached(position);
@@ -31,10 +60,6 @@ class SegmentView : public SegmentLayout {
   // `position` must be below a cursor that the caller loaded. False if the slot was overwritten.
   [[nodiscard]] bool read_record(std::uint64_t position, Record& record) const noexcept {
     return poll_record(position, record) == SlotStatus::kValid || wait_for_record(position, record);
-  }
-  // Keeps the line out of the outer caches, where a stream of slots would evict the reader's own state.
-  void prefetch_record_once(std::uint64_t position) const noexcept {
-    __builtin_prefetch(&slots_[get_offset(position)], 0, 0);
   }
   void prefetch_record(std::uint64_t position) const noexcept { __builtin_prefetch(&slots_[get_offset(position)]); }
 
@@ -79,6 +104,8 @@ class SegmentView : public SegmentLayout {
   [[nodiscard]] std::optional<StreamState> copy_table(Sink& sink) const noexcept;
 
  protected:
+  static constexpr std::uint64_t kPrefetchDistance = 16;  // In slots or entries.
+
   // The cursor can overtake the non-temporal stores of its slots, by about a microsecond.
   [[nodiscard]] bool wait_for_record(std::uint64_t position, Record& record) const noexcept;
 
@@ -86,7 +113,6 @@ class SegmentView : public SegmentLayout {
   // on_record returned false.
   template <typename OnRecord>
   [[nodiscard]] bool replay_to_cursor(StreamState& state, OnRecord&& on_record) const noexcept {
-    constexpr std::uint64_t kPrefetchDistance = 16;
     const std::uint64_t cursor = load_cursor();
     for (Record record; state.ring_position < cursor; state.advance(record)) {
       if (state.ring_position + kPrefetchDistance < cursor) prefetch_record(state.ring_position + kPrefetchDistance);
@@ -105,6 +131,11 @@ std::optional<StreamState> SegmentView::copy_table(Sink& sink) const noexcept {
   InstrumentState entry;
   for (std::uint32_t instrument_id = 0; instrument_id < state->instrument_count; ++instrument_id) {
     if (!sink.needs_entry(instrument_id)) continue;
+    if (instrument_id + kPrefetchDistance < state->instrument_count) {
+      const InstrumentState& later_entry = table_[instrument_id + kPrefetchDistance].state;
+      __builtin_prefetch(&later_entry.sequence);
+      __builtin_prefetch(&later_entry.symbol);
+    }
     // Only the generation guards an install's stores, and a sink must never see a torn symbol or price.
     if (!read_entry(instrument_id, entry) || !validate_read(header_->generation, generation)) return std::nullopt;
     sink.on_entry(instrument_id, entry);
