@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -73,7 +74,7 @@ class Subscriber {
   }
   [[nodiscard]] Status get_status() const noexcept;
   // The time on get_time_ns() at which the subscriber becomes stale unless it reads more; or kNeverFreshNs.
-  [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept { return batch_->fresh_until_ns; }
+  [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept { return get_batch().fresh_until_ns; }
 
   // The last known state, of any age. Not for trading decisions.
   [[nodiscard]] InstrumentState get_last_state(InstrumentHandle instrument) const noexcept;
@@ -86,7 +87,7 @@ class Subscriber {
 
   // The state includes every subscribed update up to this sequence of this epoch. Zero before the first snapshot.
   [[nodiscard]] Epoch get_epoch() const noexcept { return batch_->epoch; }
-  [[nodiscard]] std::uint64_t get_sequence() const noexcept { return batch_->sequence; }
+  [[nodiscard]] std::uint64_t get_sequence() const noexcept { return get_batch().sequence; }
   [[nodiscard]] std::int64_t get_max_age_ns() const noexcept;
   // Why the subscriber is not live, for logs. Empty if it is live.
   [[nodiscard]] std::string describe_staleness() const;
@@ -98,11 +99,17 @@ class Subscriber {
   template <typename Handler>
   std::size_t deliver_updates(Handler& handler);
 
+  // Every query of what an update changes goes through this.
+  [[nodiscard]] const detail::PollBatch& get_batch() const noexcept {
+    batch_->apply_current_update();
+    return *batch_;
+  }
+
   [[nodiscard]] const InstrumentState* find_fresh_state(InstrumentHandle instrument,
                                                         std::uint8_t field) const noexcept {
     if (instrument.index >= batch_->instrument_count) return nullptr;
-    const InstrumentState& state = batch_->instruments[instrument.index].state;
-    const std::uint8_t required = field | kDefinitionValid | kStatusValid;
+    const InstrumentState& state = get_batch().instruments[instrument.index].state;
+    const std::uint8_t required = field | detail::kRequiredFields;
     if ((detail::get_valid_fields(state, batch_->feed_gap) & required) != required) return nullptr;
     return batch_->clock() <= batch_->fresh_until_ns ? &state : nullptr;
   }
@@ -136,30 +143,34 @@ std::size_t Subscriber::poll(Handler&& handler) {
   }
 }
 
+// An update is applied after its callback, or at the callback's first query, so that a callback that needs only the
+// update does not wait for a cache miss on the instrument's state.
 template <typename Handler>
 std::size_t Subscriber::deliver_updates(Handler& handler) {
-  constexpr std::uint8_t kRequired = kDefinitionValid | kStatusValid;
   detail::PollBatch& batch = *batch_;
-  const std::uint32_t begin = batch.next_update_index;
-  const std::uint32_t end = batch.update_count;
-  const detail::FeedGapMark feed_gap = batch.feed_gap;
+  const auto apply_after_exception = [](detail::PollBatch* owner) { owner->apply_current_update(); };
+  const std::unique_ptr<detail::PollBatch, decltype(apply_after_exception)> guard(&batch, apply_after_exception);
+  const detail::PendingUpdate* const begin = batch.updates.data() + batch.next_update_index;
+  const detail::PendingUpdate* const end = batch.updates.data() + batch.update_count;
+  const bool is_all_valid = batch.is_all_valid;
   detail::SubscribedInstrument* const instruments = batch.instruments;
   Delivery delivery{.epoch = batch.epoch, .clock = batch.clock};
-  for (std::uint32_t index = begin; index < end; ++index) {
-    const detail::PendingUpdate& pending = batch.updates[index];
+  for (const detail::PendingUpdate& pending : std::span(begin, end)) {
     InstrumentState& state = instruments[pending.instrument.index].state;
-    detail::apply_update(state, pending.update, pending.sequence, feed_gap);
-    batch.next_update_index = index + 1;
-    batch.sequence = pending.sequence;
-    batch.fresh_until_ns = pending.fresh_until_ns;
-    if constexpr (detail::HandlesUpdates<Handler>) {
-      delivery.sequence = pending.sequence;
-      delivery.instrument = pending.instrument;
-      delivery.fresh_until_ns = state.has_valid(kRequired) ? pending.fresh_until_ns : kNeverFreshNs;
-      handler.on_update(pending.update, std::as_const(delivery));
+    batch.unapplied_update = &pending;
+    delivery.sequence = pending.sequence;
+    delivery.instrument = pending.instrument;
+    delivery.fresh_until_ns = pending.fresh_until_ns;
+    if (!is_all_valid) [[unlikely]] {
+      batch.apply_and_advance(pending);
+      if (!state.has_valid(detail::kRequiredFields)) delivery.fresh_until_ns = kNeverFreshNs;
     }
+    if constexpr (detail::HandlesUpdates<Handler>) handler.on_update(pending.update, std::as_const(delivery));
+    if (batch.unapplied_update != nullptr) [[likely]]
+      detail::apply_update(state, pending.update, pending.sequence, detail::FeedGapMark{});
   }
-  return end - begin;
+  batch.advance_past(end[-1]);
+  return static_cast<std::size_t>(end - begin);
 }
 
 }  // namespace furlong

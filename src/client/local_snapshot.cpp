@@ -117,18 +117,21 @@ void LocalSnapshot::collect_changes(const StreamState& state) noexcept {
   const auto instruments = table_.get_instruments();
   is_changed_.resize(std::max(instruments.size(), is_changed_.size()));
   changed_.clear();
+  std::uint8_t common_fields = detail::kRequiredFields;
   for (std::uint32_t handle = 0; handle < instruments.size(); ++handle) {
     InstrumentState& entry = instruments[handle].state;
     bool is_changed = std::exchange(is_changed_[handle], 0) != 0;
     if (table_.get_id(handle) != kNone) {
       // Also in another epoch, which continues the numbering: a halt that ended in the gap leaves no other trace.
       is_changed = is_changed || is_all_changed || entry.sequence >= previous_.next_sequence;
+      common_fields &= entry.valid_fields;
     } else if (entry.is_defined != 0) {
       entry = {};
       is_changed = true;
     }
     if (is_changed) changed_.push_back({handle});
   }
+  is_all_valid_ = common_fields == detail::kRequiredFields;
 }
 
 }  // namespace furlong

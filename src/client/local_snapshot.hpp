@@ -24,6 +24,8 @@ class LocalSnapshot {
 
   // Those of the last successful take().
   [[nodiscard]] std::span<const InstrumentHandle> get_changed_instruments() const noexcept { return changed_; }
+  // Whether that take() left every defined instrument with detail::kRequiredFields.
+  [[nodiscard]] bool is_all_valid() const noexcept { return is_all_valid_; }
 
  private:
   friend class SegmentView;  // The sink of SegmentView::copy_table:
@@ -41,6 +43,7 @@ class LocalSnapshot {
   StreamPosition previous_;
   bool accepts_lower_epoch_ = false;
   bool is_same_epoch_ = false;
+  bool is_all_valid_ = false;
   detail::FeedGapMark feed_gap_;
   std::uint64_t entry_count_ = 0;
   std::uint32_t next_handle_ = 0;

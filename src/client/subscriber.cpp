@@ -17,11 +17,11 @@ detail::PollStep Subscriber::advance_poll() noexcept { return core_->advance_pol
 
 void Subscriber::wait(std::int64_t timeout_ns) noexcept { core_->wait(timeout_ns); }
 
-Status Subscriber::get_status() const noexcept { return core_->get_status(batch_->clock()); }
+Status Subscriber::get_status() const noexcept { return core_->get_status(get_batch().clock()); }
 
 InstrumentState Subscriber::get_last_state(InstrumentHandle instrument) const noexcept {
   if (instrument.index >= batch_->instrument_count) return {};
-  InstrumentState state = batch_->instruments[instrument.index].state;
+  InstrumentState state = get_batch().instruments[instrument.index].state;
   state.valid_fields = detail::get_valid_fields(state, batch_->feed_gap);
   return state;
 }
@@ -39,6 +39,9 @@ std::string_view Subscriber::get_symbol(InstrumentHandle instrument) const noexc
 
 std::int64_t Subscriber::get_max_age_ns() const noexcept { return core_->get_max_age_ns(); }
 
-std::string Subscriber::describe_staleness() const { return core_->describe_staleness(); }
+std::string Subscriber::describe_staleness() const {
+  batch_->apply_current_update();
+  return core_->describe_staleness();
+}
 
 }  // namespace furlong

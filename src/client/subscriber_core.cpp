@@ -231,6 +231,7 @@ void SubscriberCore::publish_position() noexcept {
   batch_.epoch = state.epoch;
   batch_.sequence = state.next_sequence - 1;
   batch_.feed_gap = state.feed_gap;
+  batch_.is_all_valid = state.feed_gap.sequence == 0 && snapshot_.is_all_valid();
   batch_.fresh_until_ns = gap_cause_ ? kNeverFreshNs : reader_.get_fresh_until_ns();
   (*counters_)[Counter::kSequence].set(batch_.sequence);
   (*counters_)[Counter::kRingPosition].set(state.ring_position);

@@ -138,6 +138,29 @@ TEST_F(Recovery, PollContinuesAfterAnyCallbackThrows) {
   EXPECT_THAT(drain_despite_exceptions(), ElementsAre("gap feed_gap 106..106", "update 107 BAC not_fresh"));
 }
 
+TEST_F(Recovery, UpdateIsAppliedOnceWhicheverQueryItsCallbackMakesFirst) {
+  subscribe();
+  std::uint64_t trade_count = 0;
+  const std::vector<std::function<void()>> queries{
+      [] {},
+      [&] { EXPECT_EQ(subscriber->get_fresh_volume(kFirstHandle), 10 * trade_count); },
+      [&] { EXPECT_EQ(subscriber->get_last_state(kFirstHandle).volume, 10 * trade_count); },
+      [&] { EXPECT_EQ(subscriber->get_sequence(), 3 + trade_count); },
+      [&] { EXPECT_GT(subscriber->get_fresh_until_ns(), test_time_ns); },
+      [&] { EXPECT_EQ(subscriber->get_status(), Status::kLive); },
+      [&] { EXPECT_THAT(subscriber->describe_staleness(), IsEmpty()); }};
+  for (const std::function<void()>& query : queries) {
+    log.after_event = [&](const std::string&) {
+      ++trade_count;
+      query();
+    };
+    test_time_ns += 2 * kMaxAgeNs;  // Only the new trades make the subscriber fresh.
+    for (int index = 0; index < 12; ++index) host.publish(make_trade(0, 0, {1, 10}));
+    EXPECT_THAT(drain(), testing::SizeIs(12));
+    EXPECT_EQ(subscriber->get_fresh_volume(kFirstHandle), 10 * trade_count);
+  }
+}
+
 // The ring is large enough that lateness, not lapping, decides.
 class Lateness : public SubscriberFixture {
  protected:

@@ -14,6 +14,9 @@ namespace furlong::detail {
 
 enum class PollStep : std::uint8_t { kDone, kUpdates, kGap, kSnapshot, kStatus };
 
+// Without these, nothing of an instrument is fresh.
+inline constexpr std::uint8_t kRequiredFields = kDefinitionValid | kStatusValid;
+
 // A validated private copy of a slot.
 struct alignas(64) PendingUpdate {
   Update update;
@@ -41,9 +44,27 @@ struct PollBatch {
   std::int64_t fresh_until_ns = kNeverFreshNs;
   FeedGapMark feed_gap;
   ClockFunction clock = &get_time_ns;
+  bool is_all_valid = false;  // There was no feed gap, and every defined instrument has kRequiredFields.
+  // During a callback, its update, until the instrument's state and the fields above include it.
+  const PendingUpdate* unapplied_update = nullptr;
   Gap gap;
   Snapshot snapshot;
   std::array<PendingUpdate, kMaxUpdateCount> updates{};
+
+  void advance_past(const PendingUpdate& pending) noexcept {
+    unapplied_update = nullptr;
+    next_update_index = static_cast<std::uint32_t>(&pending - updates.data()) + 1;
+    sequence = pending.sequence;
+    fresh_until_ns = pending.fresh_until_ns;
+  }
+  // Precedes every query.
+  void apply_current_update() noexcept {
+    if (unapplied_update != nullptr) apply_and_advance(*unapplied_update);
+  }
+  [[gnu::noinline]] void apply_and_advance(const PendingUpdate& pending) noexcept {
+    apply_update(instruments[pending.instrument.index].state, pending.update, pending.sequence, feed_gap);
+    advance_past(pending);
+  }
 };
 
 template <typename Handler>
