@@ -1,9 +1,15 @@
 // Checks one reader's record against the feed: content, order, gaps, snapshots, validity, freshness and status.
 
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <filesystem>
 #include <fstream>
 #include <iostream>
 #include <map>
 #include <optional>
+#include <span>
 
 #include "commands.hpp"
 #include "records.hpp"
@@ -18,6 +24,9 @@ using furlong::UpdateKind;
 constexpr std::int64_t kTimelineIntervalNs = 20 * furlong::kMillisecondNs;
 constexpr std::int64_t kBlindTimeoutNs = furlong::kSecondNs;
 constexpr std::int64_t kLowerEpochDelayNs = 500 * furlong::kMillisecondNs;
+// So many equal samples include a whole poll, and so long a time excludes a status that expired after each poll.
+constexpr std::uint64_t kCallbackSampleCount = 4;
+constexpr std::int64_t kCallbackTimeoutNs = 50 * furlong::kMillisecondNs;
 constexpr std::uint64_t kMaxPrintedViolations = 5;  // For each rule.
 
 std::ifstream open_input(const std::string& path) {
@@ -26,8 +35,17 @@ std::ifstream open_input(const std::string& path) {
   return file;
 }
 
-template <typename Record>
-bool read_record(std::istream& file, Record& record) {
+// The mapping lasts until the process exits. A soak's record has a gigabyte, of which most checkers need little.
+std::span<const FeedRecord> map_feed_records(const std::string& path) {
+  const std::size_t size = std::filesystem::file_size(path);
+  const int descriptor = open(path.c_str(), O_RDONLY);
+  const void* address = mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor, 0);
+  close(descriptor);
+  if (address == MAP_FAILED) throw std::runtime_error("cannot map " + path);
+  return {static_cast<const FeedRecord*>(address), size / sizeof(FeedRecord)};
+}
+
+bool read_record(std::istream& file, ReaderRecord& record) {
   return static_cast<bool>(file.read(reinterpret_cast<char*>(&record), sizeof record));
 }
 
@@ -54,9 +72,10 @@ std::uint8_t get_stated_fields(const furlong::Update& update) {
 class Checker {
  public:
   explicit Checker(const Options& options)
-      : options_(options), model_(options.workload), validity_(count_subscribed(options.workload, options.stride)) {
-    std::ifstream feed_file = open_input(options.feed_record_path);
-    for (FeedRecord entry{}; read_record(feed_file, entry);) feed_records_.push_back(entry);
+      : options_(options),
+        model_(options.workload),
+        feed_records_(map_feed_records(options.feed_record_path)),
+        validity_(count_subscribed(options.workload, options.stride)) {
     std::ifstream clock_file = open_input(options.clock_path);
     for (std::int64_t time_ns = 0, offset_ns = 0; clock_file >> time_ns >> offset_ns;) offsets_[time_ns] = offset_ns;
     if (offsets_.empty() || feed_records_.empty()) throw std::runtime_error("the clock or feed record is empty");
@@ -181,6 +200,10 @@ class Checker {
     const auto cause = static_cast<GapCause>(record.code);
     std::cout << "gap " << time_ns_ << ' ' << furlong::get_name(cause) << '\n';
     if (!has_snapshot()) report_violation("gap_range", "a gap precedes the first snapshot");
+    // Within a session, the audit's feed never changes a symbol.
+    if (cause == GapCause::kSymbolChange || (cause == GapCause::kLate && options_.replay_until_lapped)) {
+      report_violation("gap_cause", furlong::get_name(cause));
+    }
     check_position(record, record.sequence);
     if (cause != GapCause::kFeedGap) {
       gap_ = record;
@@ -274,13 +297,29 @@ class Checker {
   }
 
   void track_status(Status status) {
+    if (status == reported_status_) report_violation("status_callback", "repeated ", furlong::get_name(status));
+    reported_status_ = status;
+    unreported_sample_count_ = 0;
     if (status == Status::kBlind) std::cout << "blind " << time_ns_ << '\n';
     if (status == Status::kLive) stale_since_ns_.reset();
     if (status == Status::kStale) stale_since_ns_ = time_ns_;
   }
 
+  // on_status must follow when get_status changes for the worse.
+  void check_status_callback(Status status) {
+    if (status <= reported_status_) {
+      unreported_sample_count_ = 0;
+    } else if (++unreported_sample_count_ == 1) {
+      unreported_since_ns_ = time_ns_;
+    } else if (unreported_sample_count_ >= kCallbackSampleCount &&
+               time_ns_ - unreported_since_ns_ > kCallbackTimeoutNs) {
+      report_violation("status_callback", "missing ", furlong::get_name(status));
+    }
+  }
+
   void check_sample(const ReaderRecord& record) {
     const auto status = static_cast<Status>(record.code);
+    check_status_callback(status);
     if (status != Status::kLive) {
       if (record.fresh_fields != 0) report_violation("fresh_but_not_live", "status=", furlong::get_name(status));
       if (status == Status::kStale && stale_since_ns_ &&
@@ -315,7 +354,7 @@ class Checker {
 
   const Options& options_;
   const FeedModel model_;
-  std::vector<FeedRecord> feed_records_;
+  std::span<const FeedRecord> feed_records_;
   std::map<std::int64_t, std::int64_t> offsets_;
   std::map<std::string, std::uint64_t> violation_counts_;
   std::int64_t time_ns_ = 0;  // Of the current record.
@@ -329,6 +368,9 @@ class Checker {
   std::vector<std::uint8_t> validity_;  // What the snapshot and the later updates allow to be valid.
   std::uint64_t incomplete_count_ = 0;
   std::optional<std::int64_t> stale_since_ns_;
+  Status reported_status_ = Status::kStale;
+  std::uint64_t unreported_sample_count_ = 0;
+  std::int64_t unreported_since_ns_ = 0;
   std::int64_t last_live_ns_ = 0;
   std::map<furlong::Epoch, std::uint64_t> end_sequences_;
   std::int64_t next_timeline_ns_ = 0;

@@ -19,7 +19,7 @@ struct Options {
   // Feeder.
   std::string source_address;
   std::vector<std::string> destinations;  // ADDRESS:PORT
-  // Reader.
+  // Reader; the last two also apply to the checker.
   std::string directory;
   std::uint32_t stride = 1;
   bool replay_until_lapped = false;

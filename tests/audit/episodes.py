@@ -11,9 +11,9 @@ from .rules import get_settle_time_ns
 EPISODE_KINDS = [*FAULT_KINDS, "repeat_failover", "rolling_restart", *["overlap", "degraded"] * 7]
 # These end no publisher or receiver. A soak finishes with them, so that each runs long enough to show a leak.
 NON_LETHAL_KINDS = [kind for kind in EPISODE_KINDS if kind == "kill_readers" or not kind.startswith(
-    ("kill", "wipe", "terminate", "restart", "repeat", "rolling", "degraded"))]
-DEGRADED_KINDS = ["kill_active", "wipe_active", "pause_active", "hand_over", "kill_receiver", "wipe_receiver",
-                  "cut_off_receiver", "shared_outage", "kill_standby", "kill_both_publishers"]
+    ("kill", "wipe", "reboot", "terminate", "restart", "repeat", "rolling", "degraded"))]
+DEGRADED_KINDS = ["kill_active", "wipe_active", "reboot_active", "pause_active", "hand_over", "kill_receiver",
+                  "wipe_receiver", "cut_off_receiver", "shared_outage", "kill_standby", "kill_both_publishers"]
 PUBLISHER_TIMEOUT_NS = 10 * SECOND_NS
 
 
@@ -63,7 +63,8 @@ class EpisodeRunner:
                 faults.append(fault)
         start_ns, end_ns = self.run_faults(faults)
         description = "overlap: " + " + ".join(fault.episode.description for fault in faults)
-        return replace(self.factory.describe_outage(description), start_ns=start_ns, end_ns=end_ns)
+        return replace(self.factory.describe_outage(description), start_ns=start_ns, end_ns=end_ns,
+                       wiped_hosts=[name for fault in faults for name in fault.episode.wiped_hosts])
 
     def run_degraded(self) -> Episode:
         """One fault, while a tolerated one lasts until after the deadlines."""

@@ -4,11 +4,11 @@ import itertools
 import random
 import signal
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from .cluster import Cluster, run_command
-from .plan import BASE_PORT, FEED_PORTS, FEEDER_NAME, Host
+from .plan import BASE_PORT, FEED_PORTS, FEEDER_NAME, UNLISTED_HOST_NAME, Host
 
 STREAM_PORTS = f"udp dport {BASE_PORT}-{BASE_PORT + 4}"
 
@@ -23,6 +23,7 @@ class Episode:
     may_change_epoch: bool = False
     may_lose_feed: bool = False  # No running publisher has the complete feed.
     is_failover: bool = False  # The active publisher stopped, and nothing else happened.
+    wiped_hosts: list[str] = field(default_factory=list)  # They lost their segment.
 
 
 @dataclass
@@ -85,10 +86,24 @@ class FaultFactory:
                 old_path.replace(segment_path)
             else:
                 segment_path.replace(old_path)
+        episode.wiped_hosts = [host.name]
         episode.description += f" {restores_old_segment=} {kills_readers=}"
-        # The first reader is never killed, so that its memory and descriptors show a leak.
+        # The first reader is not killed, so that its memory and descriptors show a leak.
         names = host.list_daemon_names() + (host.list_reader_names()[1:] if kills_readers else [])
         return self.stop_processes(episode, names, change_files=change_files)
+
+    def reboot_host(self, episode: Episode, host: Host) -> Fault:
+        """The host comes back with another monotonic clock, and with or without the segment of the old one."""
+        keeps_segment = self.random.random() < 0.5
+
+        def change_files() -> None:
+            self.cluster.replace_clock(host.name)
+            if not keeps_segment:
+                Path(self.plan.segment_directory, host.name, "furlong-audit.segment").unlink()
+        episode.wiped_hosts = [host.name]
+        episode.description += f" {keeps_segment=}"
+        return self.stop_processes(episode, host.list_daemon_names() + host.list_reader_names(),
+                                   change_files=change_files)
 
     def choose_readers(self, first_index: int = 0) -> Episode:
         names = [name for host in self.plan.hosts for name in host.list_reader_names()[first_index:]]
@@ -128,6 +143,11 @@ class FaultFactory:
 
     def make_wipe_receiver(self) -> Fault:
         return self.wipe_host(*self.choose_receiver())
+
+    def make_reboot_receiver(self) -> Fault:
+        """Spares the other receivers, whose first readers then run for the whole audit."""
+        host = self.random.choice(self.receivers[1::2])
+        return self.reboot_host(Episode(host.name, targets=[host.name]), host)
 
     def make_cut_off_receiver(self) -> Fault:
         return self.cut_off_host(*self.choose_receiver(), STREAM_PORTS)
@@ -195,6 +215,9 @@ class FaultFactory:
     def make_wipe_active(self) -> Fault:
         return self.wipe_host(self.describe_failover(), self.active)
 
+    def make_reboot_active(self) -> Fault:
+        return self.reboot_host(self.describe_failover(), self.active)
+
     def make_pause_active(self) -> Fault:
         names = self.active.list_daemon_names()[:self.random.randint(1, 2)]
         return self.signal_processes(self.describe_failover(), names)
@@ -203,11 +226,12 @@ class FaultFactory:
         """The supervisor restarts it at once, so that it may compete with the standby."""
         fault = self.make_kill_active()
         fault.duration_s = self.random.uniform(0, 0.06)
+        fault.episode.targets = []  # Its own host's readers fail over too.
         return fault
 
     def make_hand_over(self) -> Fault:
         host_name = self.active.name
-        return Fault(self.describe_failover(), [self.active.get_writer_name()],
+        return Fault(replace(self.describe_failover(), targets=[]), [self.active.get_writer_name()],
                      lambda: self.cluster.run_furlong(host_name, "handover"), duration_s=0)
 
     def make_cut_off_active(self) -> Fault:
@@ -246,6 +270,24 @@ class FaultFactory:
         fault = self.drop_packets(Episode(""), match)
         fault.resources = ["feed lines"]
         return fault
+
+    def make_corrupt_feed_line(self) -> Fault:
+        rule = (f"udp dport {self.random.choice(FEED_PORTS)} numgen random mod 100 < 10 "
+                f"@th,{8 * self.random.randrange(8, 80)},8 set 0x55")
+        fault = self.filter_packets(Episode(""), "bridge", {"forward": [rule]})
+        fault.resources = ["feed lines"]
+        return fault
+
+    def make_lose_both_feed_lines(self) -> Fault:
+        """At one publisher. Readers may notice it only if that is the active one."""
+        episode, host = self.random.choice([(self.describe_outage(), self.active), (Episode(""), self.standby)])
+        return self.drop_packets(episode, f'iifname "feed" oifname "{host.name}" numgen random mod 100 < 10')
+
+    def make_unlisted_sender(self) -> Fault:
+        """A host that is not in the configuration sends a higher feed session and a higher epoch of this stream."""
+        names = [f"{UNLISTED_HOST_NAME}.feed", f"{UNLISTED_HOST_NAME}.publisher"]
+        fault = self.stop_processes(Episode(""), names)
+        return replace(fault, start=fault.end, end=fault.start, duration_s=1.3)
 
     def make_pause_feed(self) -> Fault:
         return self.signal_processes(Episode("", targets=["*"]), [FEEDER_NAME])

@@ -17,6 +17,7 @@ int main(int argc, char** argv) try {
   app.add_option("--max-age-ns", options.max_age_ns)->check(CLI::PositiveNumber);
   app.add_option("--stride", options.stride)->check(CLI::PositiveNumber);
   app.add_flag("--sleep", options.is_sleeping);
+  app.add_flag("--replay-until-lapped", options.replay_until_lapped);
 
   CLI::App& feed = *app.add_subcommand("feed")->callback([&] { audit::run_feeder(options); });
   feed.add_option("--source", options.source_address)->required();
@@ -24,7 +25,6 @@ int main(int argc, char** argv) try {
 
   CLI::App& read = *app.add_subcommand("read")->callback([&] { audit::run_reader(options); });
   read.add_option("--directory", options.directory)->required();
-  read.add_flag("--replay-until-lapped", options.replay_until_lapped);
 
   CLI::App& check = *app.add_subcommand("check")->callback([&] { audit::run_checker(options); });
   check.add_option("--feed-record", options.feed_record_path)->required();

@@ -2,13 +2,15 @@
 
 import json
 import time
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
 BASE_PORT = 14600
+BOOT_ID_PATH = "/proc/sys/kernel/random/boot_id"
 FEED_PORTS = (15000, 15001)
 FEED_GROUPS = ("239.1.0.1", "239.1.0.2")
 FEEDER_NAME = "feed.feeder"
+UNLISTED_HOST_NAME, UNLISTED_ADDRESS = "unlisted", "10.9.0.251"  # Absent from cluster.toml.
 READER_STRIDES = (1, 7, 997)  # With 40,000 instruments: all of them, 5,715 and 41.
 SECOND_NS = 10**9
 MILLISECOND_NS = 10**6
@@ -73,10 +75,6 @@ def make_hosts(addresses: list[str], transport: str) -> list[Host]:
     return [Host(f"{kind}{index}", address, roles[kind]) for (kind, index), address in zip(names, addresses)]
 
 
-def get_stride(reader_name: str) -> int:
-    return READER_STRIDES[int(reader_name.split(".")[1].removeprefix("reader"))]
-
-
 @dataclass(frozen=True)
 class Plan:
     seed: int
@@ -91,6 +89,14 @@ class Plan:
         directory.mkdir(parents=True, exist_ok=True)
         (directory / "plan.json").write_text(json.dumps(asdict(self), indent=1))
         (directory / "cluster.toml").write_text(self.format_config())
+        unlisted_hosts = [Host(UNLISTED_HOST_NAME, UNLISTED_ADDRESS, ["publisher"]),
+                          *(host for host in self.hosts if "publisher" not in host.roles)]
+        generator_keys = "rate = 2e4\ninstrument_count = 1000"
+        (directory / "unlisted.feed.toml").write_text(
+            replace(self, feed_address=UNLISTED_ADDRESS).format_config(generator_keys))
+        (directory / "unlisted.publisher.toml").write_text(
+            replace(self, hosts=unlisted_hosts, profile=replace(self.profile, is_sleeping=True)).format_config(
+                generator_keys, has_live_feed=False))
 
     @staticmethod
     def load(directory: Path) -> "Plan":
@@ -104,12 +110,15 @@ class Plan:
     def list_hosts(self, role: str) -> list[Host]:
         return [host for host in self.hosts if role in host.roles]
 
-    def format_config(self) -> str:
+    def format_config(self, generator_keys: str = "", has_live_feed: bool = True) -> str:
         line_addresses = FEED_GROUPS if self.transport == "multicast" else ("0.0.0.0", "0.0.0.0")
         lines = ['stream = "audit"', f'max_age = "{self.profile.max_age_ns}ns"', self.profile.extra_config,
                  f'[network]\ntransport = "{self.transport}"\nmtu = {self.mtu}',
-                 f'[feed]\nsource = "udp"\nsender_addresses = ["{self.feed_address}"]',
-                 f'line_a = "{line_addresses[0]}:{FEED_PORTS[0]}"\nline_b = "{line_addresses[1]}:{FEED_PORTS[1]}"']
+                 "[feed]", generator_keys]
+        if has_live_feed:
+            lines += [f'source = "udp"\nsender_addresses = ["{self.feed_address}"]',
+                      f'line_a = "{line_addresses[0]}:{FEED_PORTS[0]}"',
+                      f'line_b = "{line_addresses[1]}:{FEED_PORTS[1]}"']
         for host in self.hosts:
             lines += [f'[[hosts]]\nname = "{host.name}"\naddress = "{host.address}"\nroles = {json.dumps(host.roles)}',
                       f'directory = "{self.segment_directory}/{host.name}"',
@@ -122,21 +131,33 @@ class Plan:
                 f"--instrument-count={profile.instrument_count}", f"--rate={profile.rate}",
                 f"--burst-rate={profile.burst_rate}", f"--max-age-ns={profile.max_age_ns}"]
 
-    def make_command(self, name: str, binary_directory: Path, output_directory: Path) -> list[str]:
-        """The command line of the process `name`, which is HOST.ROLE. Each start of a reader has its own record."""
+    def make_reader_options(self, name: str) -> list[str]:
+        """Those that the reader `name` and its checker share."""
+        host_name, role = name.split(".")
+        is_recorder = self.hosts.index(self.find_host(host_name)) % 2 == 1 and role == "reader1"
+        return [f"--stride={READER_STRIDES[int(role.removeprefix('reader'))]}",
+                *(["--replay-until-lapped"] if is_recorder else [])]
+
+    def make_command(self, name: str, binary_directory: Path, output_directory: Path, boot_id: str) -> list[str]:
+        """The command line of the process `name`, which is HOST.ROLE.
+
+        Each start of a reader has its own record, whose times HOST.BOOT_ID.clock converts to the feeder's clock.
+        """
         host_name, role = name.split(".")
         if name == FEEDER_NAME:
             return self.make_feeder_command(binary_directory, output_directory)
+        if host_name == UNLISTED_HOST_NAME:
+            options = ["--sleep", "--start-delay=1ms"] if role == "feed" else ["--host", host_name]
+            return [f"{binary_directory}/furlong", role, f"{output_directory}/{name}.toml", *options]
         if not role.startswith("reader"):
             return [f"{binary_directory}/furlong", role, f"{output_directory}/cluster.toml", "--host", host_name]
         start_count = len(list(output_directory.glob(f"{name}.*.record")))
-        record_path = output_directory / f"{name}.{start_count:04}.record"
+        record_path = output_directory / f"{name}.{boot_id}.{start_count:04}.record"
         record_path.touch()
         host_index = self.hosts.index(self.find_host(host_name))
         is_spinning = not self.profile.is_sleeping and role == f"reader{host_index % len(READER_STRIDES)}"
-        return [*self.make_tool_command(binary_directory, "read", record_path), f"--stride={get_stride(name)}",
-                f"--directory={self.segment_directory}/{host_name}", *([] if is_spinning else ["--sleep"]),
-                *(["--replay-until-lapped"] if host_index % 2 == 1 and role == "reader1" else [])]
+        return [*self.make_tool_command(binary_directory, "read", record_path), *self.make_reader_options(name),
+                f"--directory={self.segment_directory}/{host_name}", *([] if is_spinning else ["--sleep"])]
 
     def make_feeder_command(self, binary_directory: Path, output_directory: Path) -> list[str]:
         lines = list(zip(FEED_GROUPS, FEED_PORTS))

@@ -5,16 +5,20 @@ import os
 import subprocess
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import NamedTuple
 
 from .faults import Episode
-from .plan import MILLISECOND_NS, SECOND_NS, Plan, Profile, get_stride
+from .machines import write_arrival_record
+from .plan import MILLISECOND_NS, SECOND_NS, Plan, Profile
 
 MIN_RESOURCE_SPAN_NS = 300 * SECOND_NS
 # What a maximum in the last third of a process's life may exceed the earlier one by.
 RESOURCE_TOLERANCES = {"descriptor_count": 0, "VmSize_kib": 2048, "RssAnon_kib": 2048, "file_count": 0}
+# By the role in a process's name: the values that each of its samples must have.
+ISOLATION_LIMITS = {"reader": {"writable_segment_count": 0, "thread_count": 1, "socket_count": 0},
+                    "recovery": {"writable_segment_count": 0}, "tmpfs": {"world_accessible_count": 0}}
 
 
 class Violation(NamedTuple):
@@ -72,10 +76,12 @@ class Findings:
 
 
 def run_record_checker(plan: Plan, binary_directory: Path, directory: Path, record_path: Path) -> str:
-    host_name = record_path.name.split(".")[0]
+    host_name, role, boot_id = record_path.name.split(".")[:3]
+    feed_path = directory / ("feed.arrived" if (directory / "feed.delays").exists() else "feed.sent")
     command = [*plan.make_tool_command(binary_directory, "check", record_path),
-               f"--stride={get_stride(record_path.name)}", f"--feed-record={directory}/feed.sent",
-               f"--clock={directory}/{host_name}.clock", f"--age-allowance-ns={plan.profile.age_allowance_ns}"]
+               *plan.make_reader_options(f"{host_name}.{role}"), f"--feed-record={feed_path}",
+               f"--clock={directory}/{host_name}.{boot_id}.clock",
+               f"--age-allowance-ns={plan.profile.age_allowance_ns}"]
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
@@ -114,6 +120,16 @@ def check_episode(findings: Findings, profile: Profile, episode: Episode, reader
     if episode.is_failover and not is_named:  # P5
         check_deadline("failover", [event for event in live_events if event.epoch > last_epoch], episode.start_ns,
                        profile.failover_deadline_ns)
+    if episode.targets and all(".reader" in target for target in episode.targets) and not is_named:  # P3
+        times_ns = [episode.start_ns, *(event.time_ns for event in live_events if event.time_ns < episode.end_ns),
+                    episode.end_ns]
+        interval_ns = max(later - earlier for earlier, later in zip(times_ns, times_ns[1:]))
+        findings.add_maximum("bystander_interval", interval_ns)
+        if interval_ns > profile.recovery_deadline_ns // 2:
+            report_violation("bystander_stalled", f"not live for {interval_ns=}")
+    epochs = [last_epoch, *(event.epoch for event in events if event.kind == "snapshot")]
+    if epochs != sorted(epochs) and reader_name.split(".")[0] not in episode.wiped_hosts:  # P1
+        report_violation("lower_epoch_without_wipe", f"{epochs=}")
     # A failed publisher that resumes may tell its own host's readers of the feed that it missed.
     may_lose_state = episode.may_lose_feed or (episode.may_change_epoch and is_named)
     first_events = {
@@ -130,7 +146,7 @@ def check_episode(findings: Findings, profile: Profile, episode: Episode, reader
 
 
 def check_timeline(findings: Findings, profile: Profile, episodes: list[Episode], reader_name: str) -> None:
-    timeline = findings.timelines[reader_name]
+    timeline = sorted(findings.timelines[reader_name], key=lambda event: event.time_ns)
     index = 0
     last_epoch: tuple = ()
     for episode, next_start_ns in zip(episodes, [*(episode.start_ns for episode in episodes[1:]), 2**63]):
@@ -162,23 +178,44 @@ def check_resources(findings: Findings, samples: list[dict]) -> None:
                                                      f"{key} {early=} {late=}"))
 
 
+def check_isolation(findings: Findings, samples: list[dict]) -> None:
+    """P3: only the writer can write a segment, and the client library has no thread or socket."""
+    for sample in samples:
+        limits = ISOLATION_LIMITS.get(sample["name"].split(".")[-1].rstrip("0123456789"), {})
+        findings.violations += [Violation(sample["time_ns"], "isolation", sample["name"], f"{key}={sample[key]}")
+                                for key, expected in limits.items() if sample[key] != expected]
+
+
 def read_json_lines(path: Path) -> list[dict]:
     return [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
 
 
+def read_episodes(directory: Path) -> list[Episode]:
+    """On the feeder's clock. The file has Unix times if the faults came from outside."""
+    offset_path = directory / "feed.wall_clock_offset"
+    offset_ns = int(offset_path.read_text()) if offset_path.exists() else 0
+    episodes = [Episode(**fields) for fields in read_json_lines(directory / "episodes.jsonl")]
+    return [replace(episode, start_ns=episode.start_ns - offset_ns, end_ns=episode.end_ns - offset_ns)
+            for episode in episodes]
+
+
 def check_directory(binary_directory: Path, directory: Path) -> tuple[Findings, list[Episode]]:
     plan = Plan.load(directory)
-    episodes = [Episode(**fields) for fields in read_json_lines(directory / "episodes.jsonl")]
+    episodes = read_episodes(directory)
+    if (directory / "feed.delays").exists():
+        write_arrival_record(directory)
     findings = Findings([Violation(**fields) for fields in read_json_lines(directory / "violations.jsonl")])
-    record_paths = sorted(directory.glob("*.record"))
-    with ThreadPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as executor:
+    record_paths = sorted(directory.glob("*.record"), key=lambda path: -path.stat().st_size)
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         outputs = executor.map(lambda path: run_record_checker(plan, binary_directory, directory, path), record_paths)
         for path, output in zip(record_paths, outputs):
-            findings.add_checker_output(path.name.rsplit(".", 2)[0], output)
+            findings.add_checker_output(path.name.rsplit(".", 3)[0], output)
     check_spans(findings)
     for reader_name in (name for host in plan.hosts for name in host.list_reader_names()):
         check_timeline(findings, plan.profile, episodes, reader_name)
-    check_resources(findings, read_json_lines(directory / "resources.jsonl"))
+    samples = read_json_lines(directory / "resources.jsonl")
+    check_resources(findings, samples)
+    check_isolation(findings, samples)
     return findings, episodes
 
 

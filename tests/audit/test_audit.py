@@ -8,16 +8,17 @@ from collections import namedtuple
 
 import pytest
 
-from audit import rules
+from audit import machines, rules
 from audit.cluster import SANDBOX_COMMAND
+from audit.faults import Episode
 from audit.plan import SECOND_NS, Plan
 
-FAULTS = ["kill_active", "shared_outage", "feed_gap"]
+FAULTS = ["kill_active", "shared_outage", "feed_gap", "unlisted_sender", "reboot_active"]
 FAILOVER_EPISODE, OUTAGE_EPISODE = 1, 2
 READER = "edge0.reader0"
 SAMPLE, GAP, SNAPSHOT, STATE, STATUS = range(1, 6)
 LIVE, STALE = 0, 1
-FEED_GAP = 4
+FEED_GAP, SYMBOL_CHANGE = 4, 5
 RECORD_FORMAT = struct.Struct("Qq7Qq10Q")
 Record = namedtuple("Record", """type time_ns epoch_counter incarnation sequence update_count update_digest
     disorder_count claim_sequence claim_fresh_until_ns code symbol_index fresh_fields value_digest last_sequence
@@ -122,6 +123,23 @@ def stay_stale_without_blind(records):
                             stale_sample._replace(time_ns=stale_sample.time_ns + SECOND_NS + 1)]
 
 
+def omit_stale_callback(records):
+    index = find_index(records, is_fresh_sample, find_index(records, lambda record: record.type == STATUS))
+    stale_sample = records[index]._replace(code=STALE, fresh_fields=0)
+    records[index:index] = [stale_sample._replace(time_ns=stale_sample.time_ns + step * SECOND_NS // 10)
+                            for step in range(4)]
+
+
+def repeat_status_callback(records):
+    index = find_index(records, lambda record: record.type == STATUS)
+    records.insert(index, records[index])
+
+
+def report_symbol_change(records):
+    index = find_index(records, is_gap)
+    records[index] = records[index]._replace(code=SYMBOL_CHANGE)
+
+
 RECORD_BUGS = [
     ("update_content", add_to_field(is_fresh_sample, "update_digest", 1)),
     ("update_content", stamp_snapshot_one_off),
@@ -145,12 +163,15 @@ RECORD_BUGS = [
     ("fresh_but_invalid", keep_fresh_after_feed_gap),
     ("valid_without_update", keep_valid_after_feed_gap),
     ("blind_deadline", stay_stale_without_blind),
+    ("status_callback", omit_stale_callback),
+    ("status_callback", repeat_status_callback),
+    ("gap_cause", report_symbol_change),
 ]
 
 
 @pytest.mark.parametrize(("rule", "plant_bug"), RECORD_BUGS, ids=[rule for rule, _ in RECORD_BUGS])
 def test_corrupt_record_violates_rule(audit_directory, build_directory, tmp_path, rule, plant_bug):
-    record_name = f"{READER}.0000.record"
+    record_name = next(audit_directory.glob(f"{READER}.*.record")).name
     records = read_records(audit_directory / record_name)
     plant_bug(records)
     (tmp_path / record_name).write_bytes(b"".join(RECORD_FORMAT.pack(*item[:-1]) + item.validity for item in records))
@@ -177,6 +198,7 @@ TIMELINE_BUGS = {
     "state_lost": add_event(FAILOVER_EPISODE, "snapshot", invalid_count=1),
     "false_failover": add_event(OUTAGE_EPISODE, "snapshot", epoch=(2**63, 0)),
     "bystander_blind": add_event(OUTAGE_EPISODE, "blind"),
+    "lower_epoch_without_wipe": add_event(FAILOVER_EPISODE, "snapshot", epoch=(1, 0)),
     "final_state": lambda timeline, _: [*timeline, rules.Event(2**62, "state", (), 1)],
 }
 
@@ -187,6 +209,33 @@ def test_corrupt_timeline_violates_rule(audit_directory, audit_result, rule):
     findings = rules.Findings(timelines={READER: TIMELINE_BUGS[rule](original.timelines[READER], episodes)})
     rules.check_timeline(findings, Plan.load(audit_directory).profile, episodes, READER)
     assert rule in {violation.rule for violation in findings.violations}
+
+
+def test_reader_that_waits_for_another_is_a_violation(audit_directory):
+    profile = Plan.load(audit_directory).profile
+    episode = Episode("pause_readers", 0, 2 * SECOND_NS, ["edge1.reader0"])
+    findings = rules.Findings()
+    rules.check_episode(findings, profile, episode, READER, (1, 0), [rules.Event(episode.end_ns, "live", (1, 0))])
+    assert [violation.rule for violation in findings.violations] == ["bystander_stalled"]
+
+
+@pytest.mark.parametrize(("name", "key"), [
+    (READER, "writable_segment_count"), (READER, "thread_count"), (READER, "socket_count"),
+    ("server0.recovery", "writable_segment_count"), ("tmpfs", "world_accessible_count")])
+def test_missing_isolation_is_a_violation(audit_directory, name, key):
+    samples = {sample["name"]: sample for sample in rules.read_json_lines(audit_directory / "resources.jsonl")}
+    findings = rules.Findings()
+    # The values are those of a real writer, which also shows that the driver can observe them.
+    rules.check_isolation(findings, [{**samples[name], key: samples["edge0.receiver"].get(key, 1)}])
+    assert [violation.rule for violation in findings.violations] == ["isolation"]
+
+
+def test_path_delay_applies_only_to_the_messages_that_it_covers(tmp_path):
+    record_format = machines.FEED_RECORD_FORMAT
+    (tmp_path / "feed.sent").write_bytes(b"".join(record_format.pack(1, 1, time_ns) for time_ns in (10, 20, 30)))
+    (tmp_path / "feed.delays").write_text(f"15 25 {machines.ALLOWED_PATH_DELAY_NS + 99}\n")
+    machines.write_arrival_record(tmp_path)
+    assert [entry[2] for entry in record_format.iter_unpack((tmp_path / "feed.arrived").read_bytes())] == [10, 99, 30]
 
 
 @pytest.mark.parametrize("field_name", ["session_id", "feed_offset"])

@@ -1,0 +1,101 @@
+# The audit
+
+## Problem
+
+The scenarios, the simulation and the product share one author's reading of the promises, so they can agree on a mistake. The audit
+was written from the promises and the user documentation alone, with its own feed, readers, faults and checker.
+[docs/guarantees.md](../docs/guarantees.md) maps promises to its rules.
+
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| What did the feed send? | A log of every update is 110 MB/s, and 200 GB for the soak. A repeated trace lets an old update pass for a new one. | The update at a sequence, and any instrument's state there, are pure functions of the seed. Only send times are logged. |
+| What did a reader get? | Judging inside the reader slows it, and ties the verdict to a process that gets killed. | Readers write digests, events and sampled queries, 4 MB/s for 18 readers. The checker runs afterwards, so records can be checked again. |
+| When must a reader be live? | With faults at independent random times, almost any delay has an excuse. | Episodes: one fault or a group, then quiet until the deadline. Each fault states what readers may notice. |
+| How does a leak show? | A daemon that is killed every minute never shows one. | The last 40% of a soak kills no writer, and some readers are never killed. |
+
+A second pass through the documents added what the first version did not check: reboots with another monotonic clock, unconfigured
+senders, corrupt and lossy feed lines, failover and P7 for the failed publisher's own readers, the status callbacks, gap causes, the
+condition for a lower epoch, stalls of bystanders, and the isolation of readers (mappings, threads, sockets, file modes).
+
+## Does the checker find bugs?
+
+`test_audit.py` corrupts real records, for every rule but `process_exit` and `publisher_roles`. That does not test the recording, so
+these bugs were also planted once in a copy of the product (profile `small`, seed 9). The same copy without a bug had no violation.
+
+| Planted bug | Rules violated |
+|---|---|
+| One bit changed in one update of 100,003 | `update_content`, `state_content` |
+| One callback of 100,003 skipped | `update_count` |
+| No `on_gap`; no `on_status`; empty `changed_instruments` | `position`; `status_callback`; `changed_instruments` |
+| Snapshot stamped one too low | `snapshot_content`, `update_count` |
+| Queries do not read the clock | `fresh_but_not_live` |
+| Fresh for 10% too long | `fresh_age`, `delivery_age` |
+| Blind after 2 s | `blind_deadline` |
+| A feed gap leaves fields valid | `fresh_value`, `fresh_but_invalid`, `valid_without_update`, `state_content` |
+| The standby omits one batch of 50 | `state_lost`, `bystander_blind` |
+| Takeover timeout five times too long | `failover_deadline`, `bystander_blind` |
+| The feed is accepted from any address | `false_failover`, `update_count`, `state_lost`, `process_exit` and two deadlines |
+
+## Runs in namespaces
+
+The full rate and default settings, on 24 vCPUs of a virtual machine that was also compiling. Times are the worst of any reader, in ms.
+Recovery counts from the end of the fault, which for a killed daemon is its launch.
+
+| Seed | Commit | Run | Episodes | Updates checked | Failover | Recovery | Fresh age | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 101 to 105 | before c4f5885 | | | | | | | Finding 1 |
+| 201 | 635bcdb | 80 s | 34 | 1.5G | 274 | 644 | 0.998 | 0 |
+| 202 | 635bcdb | 93 s, the added faults | 41 | 1.9G | 188 | 1,132 | 0.997 | 6, the audit's error A |
+| 203 | 635bcdb | 93 s, unicast | 43 | 1.8G | 221 | 682 | 0.992 | 0 |
+| 204 | 677c9ff | 94 s, mostly overlaps, wipes and reboots | 35 | 1.7G | 208 | 980 | 0.996 | 0 |
+
+## Runs on separate machines
+
+Eight virtual machines of 2 vCPUs, joined by tunnels with a 2 ms round trip and MTU 1500; unicast, 24,000 updates/s, `max_age` 100 ms,
+other settings default. A power loss kills the processes and keeps `/dev/shm`, so about half were followed by a wipe. Fault times are
+known to 0.1 s, and a failover counts from 50 ms before the stated time.
+
+| Seed | Commit | Faults | Episodes | Failover | Recovery | Violations |
+|---|---|---|---|---|---|---|
+| 301 | 635bcdb | Power loss of the active publisher (5 times), both publishers, a relay and all receivers; the active one paused, isolated, and destroyed and replaced; a split; a one-way partition; 5% loss, reordering and duplication; wall clocks 1 h back and 2 h forward | 21 | 186 | 1,113 | 51, the audit's errors B and C |
+| 302 | 677c9ff | Power loss under 3% loss, at a 20 ms round trip, inside a split, and of all publishers and servers after the clock went back a day; delays of 60 to 150 ms; a capped link; both publishers paused; 10% feed loss | 18 | 134 | 549 | 0 |
+
+## Findings
+
+1. **A wiped host followed a lower epoch whose publisher was dead.** Fixed in c4f5885.
+2. **A wiped host's start-up can use most of P4's second on a virtual machine.** In seed 204, 0.9 s of the 0.98 s passed before the
+   receiver's first log line, while it populated its new segment. The first guess, huge page compaction, was wrong: the kernel counted no
+   stall. The hypervisor takes free pages back after 2 s. In a program that does nothing else, populating 200 MB took 8 to 18 ms right
+   after freeing them and 116 to 1,741 ms some seconds later; four threads took 119 to 1,068 ms. Keeping the memory warm would hide a
+   cost that users of such machines pay, so the audit does not.
+
+## Errors of the audit itself
+
+- **A. A reboot that kept the boot id.** Readers that start before their writer saw a segment of this boot with another clock offset,
+  and refused it as a misconfigured time namespace, which is right. An emulated reboot now changes the boot id too.
+- **B. Ages of 110 and 112 ms against a limit of 110,** for all readers at once, those on the publisher's host included. The audit counted
+  from the send and assumed a path delay below 5 ms, but P6 counts from the arrival. Instead of a wider allowance, the feeder's machine
+  now sends each publisher an ICMP echo every 2 ms, and a message counts as arrived when the next echo has returned. In seed 302 that
+  bound exceeded 15 ms 194 times and reached 47 ms. Seed 301 has no such record, so its cause is inferred.
+- **C. A recovery of 1,113 ms on a replaced machine** counted from a command that launched the daemons 0.39 s later. From their launch it
+  was 0.72 s, nearly all of it finding 2.
+
+## Review: "Track defined instruments in the simulation's checker" (6fec1c7)
+
+The rule excuses a skipped update after a feed gap if the instrument's definition was missed. Verdict: the old rule was wrong, and the new
+one is at least as strict.
+
+In seeds 103087, 104141 and 110479 the old rule ran inside `on_gap`, when the subscriber already had the next epoch's state. It compared a
+stamp of that epoch (3, in the last seed) with a sequence of the previous one (63). No definition of the instrument had been delivered, so
+the skip was the documented behaviour. Skips were then planted in the client, only in runs with feed gaps, where the two rules differ:
+
+| Planted in 200 seeds | Old rule | New rule | Only the old one |
+|---|---|---|---|
+| Nothing | 0 | 0 | 0 |
+| One callback of 1,009 omitted, with the state applied | 149 | 150 | 0 |
+| One update of 1,009 dropped | 149 | 150 | 0 |
+| One first definition of 7 dropped | 98 | 98 | 0 |
+
+Both rules believe a snapshot that calls an instrument undefined in such a run.
