@@ -5,12 +5,15 @@ Build first with scripts/build --tests --benchmarks. Exits with 1 if an update i
 """
 
 import argparse
+import contextlib
 import itertools
 import os
 import re
 import subprocess
 import sys
 import tempfile
+import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import IO
 
@@ -18,7 +21,8 @@ import numpy as np
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 BUILD_DIRECTORY = Path(os.environ.get("FURLONG_BUILD_DIRECTORY", SCRIPT_DIRECTORY.parent.parent / "build/release"))
-INSTRUMENT_COUNT = 40_000  # As in writer.cpp.
+INSTRUMENT_COUNT = 40_000  # As in instruments.hpp.
+TOP_CPU = max(os.sched_getaffinity(0))  # The others do not use it, so that top never preempts them.
 PYTHON_READER = [sys.executable, str(SCRIPT_DIRECTORY / "python_reader.py")]
 READER_COMMANDS = {
     "c": [str(BUILD_DIRECTORY / "bin/clients_c_reader")],
@@ -51,7 +55,23 @@ def read_until(process: subprocess.Popen[bytes], expected_line: bytes) -> IO[byt
     return process.stdout
 
 
-def run_processes(reader_name: str, symbols: list[str], rate: float, seconds: float) -> tuple[int, list[int]]:
+@contextlib.contextmanager
+def run_top(directory: str) -> Iterator[None]:
+    """Runs `furlong top` at its shortest interval."""
+    command = [str(BUILD_DIRECTORY / "bin/furlong"), "top", "--directory", directory, "--interval", "10ms"]
+    with subprocess.Popen(["taskset", "--cpu-list", str(TOP_CPU), *command], stdout=subprocess.DEVNULL) as top:
+        try:
+            time.sleep(0.2)  # Its start is not part of the measurement.
+            yield
+            if top.poll() is not None:
+                sys.exit(f"furlong top exited with status {top.returncode}")
+        finally:
+            top.terminate()
+
+
+def run_processes(
+    reader_name: str, symbols: list[str], rate: float, seconds: float, has_top: bool
+) -> tuple[int, list[int]]:
     """Returns the number of updates that the reader should get, and the numbers that it printed."""
     update_count = int(rate * seconds)
     environment = {**os.environ, "PYTHONPATH": str(BUILD_DIRECTORY / "python")}
@@ -66,12 +86,13 @@ def run_processes(reader_name: str, symbols: list[str], rate: float, seconds: fl
             read_until(writer, b"defined\n")
             with subprocess.Popen([*timeout, *map(str, reader_arguments)], stdout=pipe, env=environment) as reader:
                 reader_output = read_until(reader, b"live\n")
-                expected_count = int(re.findall(rb"subscribed_count=(\d+)", writer.communicate()[0])[0])
+                with run_top(directory) if has_top else contextlib.nullcontext():
+                    expected_count = int(re.findall(rb"subscribed_count=(\d+)", writer.communicate()[0])[0])
                 return expected_count, [int(word) for word in reader_output.read().split()]
 
 
-def measure_reader(reader_name: str, symbol_count: int, rate: float, seconds: float) -> bool:
-    expected_count, numbers = run_processes(reader_name, select_symbols(symbol_count), rate, seconds)
+def measure_reader(reader_name: str, symbol_count: int, rate: float, seconds: float, has_top: bool) -> bool:
+    expected_count, numbers = run_processes(reader_name, select_symbols(symbol_count), rate, seconds, has_top)
     update_count, wrong_count, gap_count, *latencies_ns = numbers
     percentiles = " ".join(f"{value / 1000:9.1f}" for value in np.percentile(latencies_ns or [0], [50, 90, 99]))
     print(
@@ -88,10 +109,12 @@ def main() -> int:
     parser.add_argument("--symbol-counts", nargs="+", type=int, default=[10, 1000, INSTRUMENT_COUNT])
     parser.add_argument("--rates", nargs="+", type=float, default=[10e6], help="published updates per second")
     parser.add_argument("--seconds", type=float, default=2)
+    parser.add_argument("--top", action="store_true", help="run `furlong top` beside the reader")
     arguments = parser.parse_args()
+    os.sched_setaffinity(0, os.sched_getaffinity(0) - {TOP_CPU} or {TOP_CPU})
     print("reader             symbols published/s delivered/s   missing gaps wrong    p50_us    p90_us    p99_us")
     cases = itertools.product(arguments.readers, arguments.symbol_counts, arguments.rates)
-    results = [measure_reader(name, symbol_count, rate, arguments.seconds) for name, symbol_count, rate in cases]
+    results = [measure_reader(*case, arguments.seconds, arguments.top) for case in cases]
     return 0 if all(results) else 1
 
 
