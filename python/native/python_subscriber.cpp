@@ -104,6 +104,13 @@ struct BatchHandler {
   }
 };
 
+// The constructor that takes a pointer would have NumPy copy the rows, which it does one field at a time.
+py::array_t<UpdateRow> make_array(const std::vector<UpdateRow>& rows) {
+  py::array_t<UpdateRow> array(static_cast<py::ssize_t>(rows.size()));
+  std::ranges::copy(rows, array.mutable_data());
+  return array;
+}
+
 std::int64_t compute_deadline_ns(std::int64_t timeout_ns) {
   if (timeout_ns < 0) throw py::value_error("timeout_ns=" + std::to_string(timeout_ns) + " must not be negative");
   const std::int64_t now_ns = get_time_ns();
@@ -171,7 +178,7 @@ Batch PythonSubscriber::read_batch(std::int64_t timeout_ns, std::int64_t max_cou
   } catch (const BatchComplete&) {  // NOLINT(bugprone-empty-catch): it only ends the loop.
   }
   if (handler.event.is_none() && std::exchange(is_live_unreported_, false)) handler.event = to_python(Status::kLive);
-  return {.updates = py::array_t<UpdateRow>(static_cast<py::ssize_t>(rows_.size()), rows_.data()),
+  return {.updates = make_array(rows_),
           .epoch = handler.epoch,
           .event = std::move(handler.event),
           .fresh_until_ns = rows_.empty() ? kNeverFreshNs : handler.fresh_until_ns};
