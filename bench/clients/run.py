@@ -114,7 +114,7 @@ def main() -> int:
     os.sched_setaffinity(0, os.sched_getaffinity(0) - {TOP_CPU} or {TOP_CPU})
     print("reader             symbols published/s delivered/s   missing gaps wrong    p50_us    p90_us    p99_us")
     cases = itertools.product(arguments.readers, arguments.symbol_counts, arguments.rates)
-    results = [measure_reader(*case, arguments.seconds, arguments.top) for case in cases]
+    results = [measure_reader(name, count, rate, arguments.seconds, arguments.top) for name, count, rate in cases]
     return 0 if all(results) else 1
 
 
