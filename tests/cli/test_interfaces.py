@@ -1,0 +1,70 @@
+"""Real daemons in a network namespace with its own interfaces and routes."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from cli.loopback_cluster import TIMEOUT_SECONDS
+
+
+def run_daemon_on_interface(cluster, script, role, host):
+    """Runs `script` in a network namespace that has the interface `data`, with the daemon's command as arguments."""
+    cluster.edit_config('address = "127.0.0.', 'address = "10.202.0.')
+    cluster.replace_feed_table('[feed]\nsource = "generator"\ninstrument_count = 10\nrate = 100\n')
+    setup = """
+        PATH=$PATH:/usr/sbin:/sbin
+        add_interface() { ip link add data type veth peer name peer && ip link set data up; }
+        ip link set lo up && add_interface || exit 77
+    """
+    daemon = ["timeout", str(TIMEOUT_SECONDS), cluster.furlong_binary, role, "cluster.toml", "--host", host]
+    command = ["unshare", "--map-root-user", "--net", "sh", "-c", setup + script, "sh", *daemon]
+    result = subprocess.run(command, cwd=cluster.directory, capture_output=True, text=True, timeout=2 * TIMEOUT_SECONDS)
+    if result.returncode == 77 or result.stderr.startswith("unshare:"):
+        pytest.skip(f"cannot set up the namespaces: {result.stderr}")
+    return (cluster.directory / "daemon.log").read_text()
+
+
+def test_daemon_exits_when_its_interface_is_replaced(cluster):
+    """Group memberships end with the interface, and a new one of the same name has another index."""
+    script = """
+        ip address add 10.202.0.3/24 dev data
+        "$@" 2> daemon.log &
+        until grep -qs -e running -e furlong: daemon.log; do sleep 0.02; done
+        ip link delete data && add_interface && wait
+    """
+    assert "interface=data was replaced" in run_daemon_on_interface(cluster, script, "receiver", "gamma")
+
+
+@pytest.mark.parametrize(
+    "route, expected_text",
+    [
+        ("239.255.70.1/32", "cluster.toml: mtu=1500 exceeds path_mtu=1200 of the route to 239.255.70.1"),
+        ("10.202.0.2/31", "cluster.toml: mtu=1500 exceeds path_mtu=1200 of the route to 10.202.0."),
+        ("10.202.0.3/32", "] mtu=1500 exceeds path_mtu=1200 of the route to 10.202.0.3"),
+    ],
+)
+def test_route_with_a_lower_mtu_is_refused_or_logged_if_other_hosts_are_unaffected(cluster, route, expected_text):
+    script = f"""
+        ip address add 10.202.0.1/24 dev data && ip route add {route} dev data mtu 1200 || exit 77
+        "$@" 2> daemon.log &
+        until grep -qs -e running -e furlong: daemon.log; do sleep 0.02; done
+        kill $! && wait
+    """
+    assert expected_text in run_daemon_on_interface(cluster, script, "publisher", "alpha")
+
+
+def test_daemons_send_only_on_the_configured_interface_and_with_the_configured_ttl(cluster):
+    """The default route and the multicast route both lead to another interface."""
+    cluster.remove_standby()
+    cluster.edit_config("[network]\n", "[network]\nmulticast_ttl = 7\n")
+    script = f"""
+        ip address add 10.202.0.1/24 dev data && ip link set peer up || exit 77
+        ip link add other type veth peer name other-peer && ip link set other up && ip link set other-peer up
+        ip address add 10.203.0.1/24 dev other && ip route add default dev other && ip route add 224.0.0.0/4 dev other
+        {sys.executable} {Path(__file__).with_name("capture_multicast.py")} "$@" > daemon.log
+    """
+    packets = set(run_daemon_on_interface(cluster, script, "up", "alpha").splitlines())
+    assert {"data igmp", "data udp 239.255.70.1 ttl=7"} <= packets
+    assert packets <= {"data igmp", "data udp 239.255.70.1 ttl=7", "data udp 239.255.70.2 ttl=7"}
