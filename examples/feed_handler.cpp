@@ -1,4 +1,4 @@
-// A feed handler that publishes invented quotes for IBM and BAC, ten a second for each.
+// A feed handler that publishes synthetic quotes for IBM and BAC, ten a second for each.
 // Usage: feed_handler CONFIG [HOST]
 
 #include <furlong/publisher.hpp>
@@ -20,7 +20,7 @@ void publish_or_throw(furlong::Publisher& publisher, const furlong::Update& upda
   if (result != furlong::PublishResult::kAccepted) throw std::runtime_error(std::string(describe_result(result)));
 }
 
-furlong::Update invent_quote(std::int64_t quote_index) {
+furlong::Update generate_quote(std::int64_t quote_index) {
   constexpr furlong::Price kCent = furlong::kPriceScale / 100;
   const furlong::Price bid_price = (10'000 + quote_index % 7) * kCent;
   return furlong::make_quote(
@@ -41,7 +41,7 @@ int main(int argc, char** argv) try {
     publish_or_throw(publisher, furlong::make_definition(id, 0, furlong::Symbol::parse(kSymbols[id]).value()));
   }
   for (std::int64_t quote_index = 0;; ++quote_index) {
-    publish_or_throw(publisher, invent_quote(quote_index));
+    publish_or_throw(publisher, generate_quote(quote_index));
     // Heartbeats keep the readers fresh between updates. Send them only while the upstream feed is known to be alive.
     const std::int64_t next_quote_time_ns = furlong::get_time_ns() + kQuoteIntervalNs;
     while (furlong::get_time_ns() < next_quote_time_ns) publisher.publish_heartbeat();

@@ -49,7 +49,7 @@ class Strategy {
     for (std::uint32_t index = 0; index < resting_prices_.size(); ++index) update_orders({index});
   }
 
-  // Prints in place of an order gateway.
+  // Prints instead of calling an order gateway.
   void send_orders(furlong::InstrumentHandle instrument, const Prices& prices) {
     if (std::exchange(resting_prices_[instrument.index], prices) == prices) return;
     std::cout << (prices ? "quote " : "pull ") << subscriber_.get_symbol(instrument);

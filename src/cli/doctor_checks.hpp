@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <fstream>
 #include <string>
 
 #include "protocol/cluster_config.hpp"
@@ -35,5 +36,13 @@ struct Finding {
 // Spins for duration_ns on `cpu`. With -1, it uses the host's writer_cpu, unless the host's daemons are running.
 [[nodiscard]] Finding check_noise_floor(const ClusterConfig& cluster, const HostConfig& host, int cpu,
                                         std::int64_t duration_ns);
+
+// Empty if the file cannot be read.
+[[nodiscard]] inline std::string read_first_line(const std::string& path) {
+  std::ifstream file(path);
+  std::string line;
+  std::getline(file, line);
+  return line;
+}
 
 }  // namespace furlong

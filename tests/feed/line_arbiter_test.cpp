@@ -131,7 +131,7 @@ std::vector<Arrival> simulate_lines(std::mt19937_64& random) {
   return arrivals;
 }
 
-TEST(LineArbiter, DeliversWhatEitherLineCarriedAndNeverVouchesForAHeldUpdate) {
+TEST(LineArbiter, DeliversWhatEitherLineCarriedAndNoArrivalTimeIsLaterThanAHeldUpdate) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     std::mt19937_64 random(seed);
     LineArbiter arbiter(kHoldNs, 256);
