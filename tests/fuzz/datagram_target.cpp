@@ -106,8 +106,12 @@ class DatagramBuilder {
   }
 
   void append_request() {
-    RequestMessage request{header_,         read_cookie(),        input_.read_one_in(2) ? read_sequence() : 0,
-                           read_sequence(), input_.read_below(2), 1 + input_.read_below(3)};
+    RequestMessage request{.header = header_,
+                           .cookie = read_cookie(),
+                           .snapshot_sequence = input_.read_one_in(2) ? read_sequence() : 0,
+                           .minimum_sequence = read_sequence(),
+                           .attempt = input_.read_below(2),
+                           .range_count = 1 + input_.read_below(3)};
     for (Range& range : std::span(request.ranges).first(request.range_count)) {
       range.begin = header_.type == MessageType::kRepairRequest ? read_sequence() : input_.read_below(4);
       range.end = range.begin + 1 + input_.read_below(64);
