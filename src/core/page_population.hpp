@@ -5,14 +5,16 @@
 #include <algorithm>
 #include <atomic>
 #include <cstddef>
+#include <memory>
 #include <system_error>
 #include <thread>
+#include <type_traits>
 #include <vector>
 
 #include "core/blocked_signals.hpp"
 #include "core/huge_page_allocator.hpp"
 
-// Allocating and zeroing pages is most of a writer's start-up, which is part of its host's outage, so several threads
+// Allocating and zeroing pages is most of a writer's start-up, which is part of its host's outage, so other threads
 // share it (journal/new-host.md).
 namespace furlong {
 
@@ -38,16 +40,37 @@ void visit_huge_pages(std::size_t size, OnPage on_page) {
   visit_pages();
 }
 
+// An array whose elements are indeterminate until they are assigned. It is usable at once: a thread allocates the pages
+// of a large one in the background, so that later accesses cause no page fault.
 template <typename Value>
-[[nodiscard]] HugePageVector<Value> make_populated_vector(std::size_t count) {
-  HugePageVector<Value> values;
-  values.reserve(count);
-  auto* const bytes = reinterpret_cast<std::byte*>(values.data());
-  visit_huge_pages(count * sizeof(Value), [&](std::size_t offset) {
-    return madvise(bytes + offset, kHugePageSize, kPopulateWriteAdvice) == 0;
-  });
-  values.resize(count);
-  return values;
-}
+class UninitializedArray {
+ public:
+  static_assert(std::is_trivially_copyable_v<Value>);
+
+  explicit UninitializedArray(std::size_t size) : values_(HugePageAllocator<Value>::allocate(size), Deleter{size}) {
+    const std::size_t size_bytes = size * sizeof(Value);
+    if (size_bytes < kHugePageSize) return;
+    const BlockedSignals blocked_signals;
+    thread_ = std::jthread([bytes = reinterpret_cast<std::byte*>(values_.get()), size_bytes] {
+      // One call would hold the process's memory map lock throughout.
+      for (std::size_t offset = 0; offset < size_bytes; offset += kHugePageSize) {
+        madvise(bytes + offset, std::min(kHugePageSize, size_bytes - offset), kPopulateWriteAdvice);
+      }
+    });
+  }
+
+  [[nodiscard]] std::size_t get_size() const noexcept { return values_.get_deleter().size; }
+  [[nodiscard]] const Value* get_data() const noexcept { return values_.get(); }
+  [[nodiscard]] Value& operator[](std::size_t index) noexcept { return values_.get()[index]; }
+
+ private:
+  struct Deleter {
+    std::size_t size;
+    void operator()(Value* values) const noexcept { HugePageAllocator<Value>::deallocate(values, size); }
+  };
+
+  std::unique_ptr<Value, Deleter> values_;
+  std::jthread thread_;  // Joined before the memory is freed.
+};
 
 }  // namespace furlong

@@ -9,9 +9,9 @@ namespace furlong {
 // Holds updates that arrived after a hole. It keeps the newest `capacity` sequences.
 class ReorderWindow {
  public:
-  explicit ReorderWindow(std::uint64_t capacity) : entries_(make_populated_vector<TimedUpdate>(capacity)) {}
+  explicit ReorderWindow(std::uint64_t capacity) : entries_(capacity) {}
 
-  [[nodiscard]] std::uint64_t get_capacity() const noexcept { return entries_.size(); }
+  [[nodiscard]] std::uint64_t get_capacity() const noexcept { return entries_.get_size(); }
   [[nodiscard]] const RangeSet& get_held() const noexcept { return held_; }
 
   void clear() noexcept {
@@ -47,10 +47,10 @@ class ReorderWindow {
 
  private:
   [[nodiscard]] TimedUpdate& get_entry(std::uint64_t sequence) noexcept {
-    return entries_[sequence & (entries_.size() - 1)];
+    return entries_[sequence & (entries_.get_size() - 1)];
   }
 
-  HugePageVector<TimedUpdate> entries_;
+  UninitializedArray<TimedUpdate> entries_;
   RangeSet held_{4096};
   std::uint64_t end_ = 0;
 };

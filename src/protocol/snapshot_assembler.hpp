@@ -13,7 +13,7 @@ namespace furlong {
 class SnapshotAssembler {
  public:
   explicit SnapshotAssembler(const SegmentWriter& writer)
-      : writer_(writer), entries_(make_populated_vector<InstrumentState>(writer.get_geometry().max_instruments)) {}
+      : writer_(writer), entries_(writer.get_geometry().max_instruments) {}
 
   [[nodiscard]] TableVersion get_base() const noexcept {
     if (!writer_.has_table() || is_base_refuted_) return {};
@@ -70,13 +70,13 @@ class SnapshotAssembler {
   [[nodiscard]] const RangeSet& get_received() const noexcept { return received_; }
   [[nodiscard]] std::uint32_t get_server_index() const noexcept { return server_index_; }
   [[nodiscard]] std::span<const InstrumentState> get_entries() const noexcept {
-    return std::span(entries_).first(position_ ? position_->instrument_count : 0);
+    return {entries_.get_data(), position_ ? position_->instrument_count : 0};
   }
 
  private:
   const SegmentWriter& writer_;
   std::optional<StreamPosition> position_;
-  HugePageVector<InstrumentState> entries_;
+  UninitializedArray<InstrumentState> entries_;
   std::optional<std::uint64_t> expected_checksum_;  // Set if any entry came from the host's own table.
   bool is_base_refuted_ = false;
   RangeSet received_{4096};
