@@ -28,3 +28,41 @@ take 270 ms at the total budget; one multicast takes 5 ms.
 
 **Wrong guess.** Hosts preferred any server but the root. After a failover in a cluster with two publishers, that is the dead
 publisher's host, which has no writer and answers "pending". It cost 15 to 50 ms of the outage. The old root is now avoided for 500 ms.
+
+## Multicast against unicast, with real processes
+
+Commit 5b9d178 sends every repair by unicast. `nak-storm-20-hosts`, median and range of three alternating runs on a quiet 32-vCPU
+machine, with no violation in any:
+
+| | Multicast | Unicast |
+|---|---|---|
+| `repair_amplification` | 1.09 (1.08-1.09) | 19.0 (18.9-19.9) |
+| Outage's end to live, p50 | 3.0 ms (2.8-3.1) | 13.9 ms (12.7-15.5) |
+| The same, worst | 6.8 ms (5.6-7.5) | 29.9 ms (27.7-54.3) |
+
+Unicast is bound by the servers' byte budgets, and grows with the host count. The 0.09 is mostly replies to clock probes.
+
+## Hosts that are behind
+
+With 60 hosts on 32 cores, receivers fall 20 to 130 ms behind in a burst, and `nak-storm` had an amplification of 3.5 to 5 on a
+busy machine. The simulation never showed it, because it drains every queue in each step. The suspects were late first requests,
+which miss the 20 ms, and full socket buffers. Both were wrong: one run had 5.0 with only 4 buffer drops. The counters showed two
+other causes, and in both a message overtook live data that still waited in the host's socket.
+
+| Evidence | Cause | Fix | Amplification after it, busy machine |
+|---|---|---|---|
+| 107 more snapshots than hosts | A multicast repair was further ahead of the host than its reorder window, 52 ms. The host took that for a loss that it could not hold, and asked for a snapshot | A host whose live socket has not been empty for 1 ms reads the repair group only while it has a hole | 1.19, 2.71, 1.78, 2.82 |
+| 843,000 more missed updates than the outages explain, no buffer drop, 29 MB of unicast that arrived as duplicates | After a preemption of 15 ms, a server's status counted as a heartbeat, and the host requested its whole backlog | The 15 ms of silence end when the live socket was last found empty, not at the present | |
+
+The first fix also stopped draining the live socket before each request, which probably made the second cause more frequent. On a quiet
+machine the two together took 1.17 (1.08-2.02) to 1.08 (1.07-1.10). A run that overlapped several compilers had 13,850 buffer drops and
+5.4: that loss is real, differs by host, and is not in the ratio's denominator.
+
+The outage's end to live is 95 ms (90-110) with 60 hosts, because the emulation is already 24 ms behind in the median of a burst, and
+catches up only after it. The publisher's latency ratio there is 1.02 to 1.46. It is set by a p90 of about 300 ns on cores and memory that
+all 60 hosts share; the publishing thread takes no part in a repair.
+
+## A large snapshot was sent twice
+
+Copying 1.5M entries takes a server 17 to 30 ms, which exceeds two request timeouts. The host moved on to the root, and both sent
+170 MB. Before it copies 50,000 entries or more, a server now answers "pending" with the count, and the host waits 60 ns for each.

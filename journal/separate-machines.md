@@ -1,4 +1,4 @@
-# Separate machines: partial snapshots and relay balance
+# Separate machines
 
 Setting: virtual machines joined by tunnels, with a 2.2 ms round trip, no multicast and MTU 8000. Unicast transport, sleeping
 waits, `max_age` 100 ms, `takeover_timeout` 100 ms, `request_timeout` 15 ms, 40,000 instruments, a 10 s refresh cycle, 20 readers a
@@ -19,30 +19,13 @@ publisher's machine, a partition, and 1% loss on all relays. A failover is timed
 
 Between runs 7 and 8 the listing bug was fixed, and the servers' byte budgets were raised from 40 and 80 MB/s to 100 and 150 MB/s.
 The lower values came from a wrong guess of what this network carries, and were what limited the snapshots.
+Run 2 led to [partial snapshots](partial-snapshots.md).
 
 ## The checker needs the feed's path delay
 
 P6 counts from an update's arrival at the publisher's host, and the checker knew only when the feeder sent it. In bursts the tunnel
 queued the feed for up to 85 ms. Publisher hosts now probe the feeder's machine every 10 ms, and the longest round trip (50 to 230 ms)
 is the checker's allowance. That makes these runs a weak test of P6; the namespace scenarios test it to microseconds.
-
-## Partial snapshots
-
-In run 2 the standby took over after 175 ms. The other 360 ms were a 4.2 MB snapshot crossing two hops to each host, although a few
-thousand instruments had changed. With 60 hosts it would have been 250 MB.
-
-| Option | Verdict |
-|---|---|
-| Compress snapshots | Perhaps 3 times smaller; not enough, and it costs the servers CPU at the worst moment |
-| The new epoch replays the old one's tail as updates | Hosts stop at different sequences, so it needs repairs from a dead epoch, and old prices would be delivered as new |
-| Chosen: a new epoch continues the numbering, and a snapshot leaves out the entries whose stamp is below the host's position | The cost follows what changed. In run 5 the root sent 5.7 MB in all, including one full table for a rebooted host. |
-
-The first version renumbered after a feed gap, so one gap would have disabled it for the day. Making the last gap part of the lineage
-removed the renumbering altogether. A feed that reuses a session id with other content would make a host combine two different
-tables, so the chunks carry a checksum of the whole table, and a mismatch falls back to a full snapshot. The simulation requires that
-this never happens, since the fallback would hide a wrong difference.
-
-At 10M updates/s most instruments change during the takeover timeout, so a crash gains little there. A handover gains most.
 
 ## Relay balance
 

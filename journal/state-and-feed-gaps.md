@@ -5,7 +5,8 @@
 The starting design stamped an entry with a host-local ring position. A snapshot would then have to be restamped on each
 host. The sequence is the same everywhere, it tells a reader which instruments changed in a gap without comparing them, and
 it serves as the entry's seqlock version, since it increases with each write. That saved a word, so a quote changes only the
-entry's first cache line. Stamps are zeroed when an epoch starts, under the table's generation.
+entry's first cache line. Stamps were at first zeroed when an epoch started. They are now kept, because a new epoch continues
+the numbering, which [partial snapshots](partial-snapshots.md) rely on.
 
 ## A feed gap is O(1)
 
