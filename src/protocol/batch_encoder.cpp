@@ -20,10 +20,10 @@ BatchEncoder::BatchEncoder(const ClusterConfig& config)
                            (config.get_max_datagram_size() - sizeof(ChunkHeader)) % sizeof(InstrumentState)),
       max_data_batch_size_(get_max_datagram_count(data_datagram_size_) * data_datagram_size_),
       data_header_{{.stream_id = get_stream_id(config.stream)}},
-      buffer_(kMaxBytesPerSend) {}
+      buffer_(kMaxBytesPerSend + kMaxDeltaRecordSize) {}
 
 std::size_t BatchEncoder::get_max_update_count() const noexcept {
-  return get_max_datagram_count(data_datagram_size_) * updates_per_datagram_;
+  return get_max_datagram_count(data_datagram_size_) * updates_per_datagram_ * 4;
 }
 
 void BatchEncoder::begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address) noexcept {

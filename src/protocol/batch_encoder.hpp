@@ -24,15 +24,24 @@ class BatchEncoder {
     const std::byte* datagram_end = buffer + datagram_end_;
     std::int64_t base_time_ns = data_header_.origin_time_ns;
     std::byte* target = buffer + size_;
-    for (Record record; target != batch_end && read_record(record); target += sizeof(Update)) {
+    DeltaState delta = delta_;
+    std::uint32_t count = update_count_;
+    for (Record record; target != batch_end && read_record(record);) {
       if (target == datagram_end) [[unlikely]] {
         size_ = static_cast<std::size_t>(target - buffer);
         begin_datagram(record.sequence, base_time_ns = record.origin_time_ns);
         datagram_end = buffer + datagram_end_;
         target += sizeof(DataHeader);
+        delta = {};
+        count = 0;
       }
-      encode_update(record.update, record.origin_time_ns - base_time_ns, target);
+      target = encode_delta(record.update, record.origin_time_ns - base_time_ns, delta, target);
+      std::memcpy(buffer + (datagram_end - buffer) - data_datagram_size_ + offsetof(DataHeader, update_count), &++count, sizeof(count));
+      // Segmentation needs datagrams of one size, so the rest is padding.
+      if (target + kMaxDeltaRecordSize > datagram_end) target = buffer + (datagram_end - buffer);
     }
+    delta_ = delta;
+    update_count_ = count;
     size_ = static_cast<std::size_t>(target - buffer);
   }
   // There must be room.
@@ -66,6 +75,8 @@ class BatchEncoder {
   std::size_t data_datagram_size_;
   std::size_t chunk_datagram_size_;
   std::size_t max_data_batch_size_;
+  DeltaState delta_;
+  std::uint32_t update_count_ = 0;
   DataHeader data_header_;
   std::vector<std::byte> buffer_;
   std::size_t size_ = 0;

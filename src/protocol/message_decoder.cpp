@@ -46,9 +46,9 @@ std::optional<Message> MessageDecoder::decode(std::span<const std::byte> datagra
   if (header.magic != kWireMagic || header.format_version != kWireFormatVersion || header.stream_id != stream_id_) {
     return drop(Counter::kDatagramsForeign);
   }
-  if (header.checksum != compute_checksum(datagram) || !is_well_formed(header, datagram)) {
-    return drop(Counter::kDatagramsMalformed);
-  }
+  if (header.checksum != compute_checksum(datagram)) return drop(Counter::kDatagramsMalformed);
+  if (header.type == MessageType::kLive || header.type == MessageType::kRepair) datagram = expand_records(datagram);
+  if (!is_well_formed(header, datagram)) return drop(Counter::kDatagramsMalformed);
   const auto host = std::ranges::lower_bound(addresses_, source.address, {}, &HostAddress::address);
   if (host == addresses_.end() || host->address != source.address ||
       !is_permitted(header.type, config_.hosts[host->host_index], source)) {
@@ -56,6 +56,22 @@ std::optional<Message> MessageDecoder::decode(std::span<const std::byte> datagra
   }
   return Message{header.type, header.epoch, host->host_index,
                  source == config_.get_endpoint(source.address, Port::kRecovery), datagram};
+}
+
+// Returns the datagram with fixed records, or nothing if it is malformed. It reads up to 64 bytes past `datagram`.
+std::span<const std::byte> MessageDecoder::expand_records(std::span<const std::byte> datagram) noexcept {
+  if (datagram.size() < sizeof(DataHeader)) return {};
+  const std::size_t size = sizeof(DataHeader) + read_unaligned<DataHeader>(datagram).update_count * sizeof(Update);
+  if (size > expanded_.size()) return {};
+  std::byte* const expanded = expanded_.data();
+  std::memcpy(expanded, datagram.data(), sizeof(DataHeader));
+  const std::byte* record = datagram.data() + sizeof(DataHeader);
+  DeltaState delta;
+  for (std::size_t offset = sizeof(DataHeader); offset < size; offset += sizeof(Update)) {
+    record = decode_delta(record, delta, expanded + offset);
+    if (record > datagram.data() + datagram.size()) return {};
+  }
+  return {expanded, size};
 }
 
 bool MessageDecoder::is_permitted(MessageType type, const HostConfig& host, const Endpoint& source) const noexcept {

@@ -33,6 +33,7 @@ class MessageDecoder {
     std::uint32_t host_index;
   };
 
+  [[nodiscard]] std::span<const std::byte> expand_records(std::span<const std::byte> datagram) noexcept;
   [[nodiscard]] bool is_permitted(MessageType type, const HostConfig& host, const Endpoint& source) const noexcept;
   [[nodiscard]] bool is_well_formed(const WireHeader& header, std::span<const std::byte> datagram) const noexcept;
   [[nodiscard]] bool check_instrument_id(std::uint64_t instrument_id) const noexcept;
@@ -42,6 +43,7 @@ class MessageDecoder {
   const ClusterConfig& config_;
   Counters& counters_;
   std::uint64_t stream_id_;
+  std::vector<std::byte> expanded_ = std::vector<std::byte>(1U << 16U);
   std::vector<HostAddress> addresses_;  // Sorted.
 };
 

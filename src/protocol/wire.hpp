@@ -46,7 +46,7 @@ struct DataHeader {
   std::uint64_t first_sequence = 0;
   std::int64_t origin_time_ns = 0;
   std::uint32_t publisher_address = 0;  // In kLive.
-  std::uint32_t reserved = 0;
+  std::uint32_t update_count = 0;
 };
 
 // kSnapshotChunk. It settles the ids [first_instrument_id, end_instrument_id). Of those, the entries whose sequence is
@@ -177,7 +177,7 @@ class DataMessage {
 
   [[nodiscard]] const DataHeader& get_header() const noexcept { return header_; }
   [[nodiscard]] Range get_range() const noexcept {
-    return {header_.first_sequence, header_.first_sequence + (bytes_.size() - sizeof(DataHeader)) / sizeof(Update)};
+    return {header_.first_sequence, header_.first_sequence + header_.update_count};
   }
   // Returns a function from an index to the TimedUpdate at first_sequence + index, which is in get_range().
   [[nodiscard]] auto make_reader(std::uint64_t first_sequence) const noexcept {
