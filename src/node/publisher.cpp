@@ -42,6 +42,7 @@ class Publisher::Implementation {
   PublishResult publish(const FeedMessage& message) noexcept {
     const std::int64_t now_ns = estimate_time_ns(message.arrival_time_ns);
     const PublishResult result = core_.publish(message, now_ns);
+    sender_thread_.poll(now_ns);
     if (now_ns >= next_poll_ns_) [[unlikely]]
       poll();
     return result;

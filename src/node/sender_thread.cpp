@@ -15,21 +15,9 @@ namespace furlong {
 namespace {
 
 constexpr std::int64_t kReceiveIntervalNs = 200 * kMicrosecondNs;
-constexpr std::chrono::microseconds kStandbySleep(200);
 // Long enough for the sender to notice a takeover that has just happened.
 constexpr std::int64_t kMinShutdownNs = kMillisecondNs;
 constexpr std::int64_t kMaxShutdownNs = kSecondNs;
-
-// A new thread inherits the affinity of its creator, which may already be pinned.
-void check_affinity(const HostConfig& host) {
-  cpu_set_t cpus;
-  if (host.sender_cpu >= 0 || host.idle_strategy != IdleStrategy::kSpin ||
-      sched_getaffinity(0, sizeof cpus, &cpus) != 0 || CPU_COUNT(&cpus) != 1) {
-    return;
-  }
-  spdlog::warn(
-      "the sender thread shares the only CPU of the publishing thread, so prices will be late; set sender_cpu");
-}
 
 }  // namespace
 
@@ -37,35 +25,13 @@ SenderThread::SenderThread(const HostContext& publisher_context, const SegmentVi
     : socket_(open_host_socket(publisher_context.config, publisher_context.get_host(), Port::kSender)),
       context_(make_host_context(publisher_context.config, publisher_context.get_host(), *socket_,
                                  publisher_context.counters)),
-      sender_(context_, view) {
-  if (context_.config.hosts.size() == 1) return;  // There is nobody to send to.
-  check_affinity(context_.get_host());
-  const BlockedSignals blocked_signals;
-  thread_ = std::jthread([this](const std::stop_token& stop_token) { run_sender(stop_token); });
-  pin_thread(context_.get_host().sender_cpu, "sender_cpu", thread_.native_handle());
-}
+      sender_(context_, view) {}
 
-void SenderThread::run_sender(const std::stop_token& stop_token) noexcept {
-  pthread_setname_np(pthread_self(), "furlong-sender");
-  const Idler idler(context_.get_host().idle_strategy, context_.config.idle_sleep_ns);
-  std::int64_t next_receive_ns = kNoTimeNs;
-  std::int64_t now_ns = get_time_ns();
-  while (!stop_token.stop_requested()) {
-    const std::int64_t start_ns = now_ns;
-    const bool has_sent = sender_.poll(now_ns);
-    if (now_ns >= next_receive_ns) {
-      next_receive_ns = now_ns + kReceiveIntervalNs;
-      receive_once(*socket_, sender_);
-    }
-    if (!sender_.is_active()) {
-      std::this_thread::sleep_for(kStandbySleep);
-    } else if (!has_sent) {
-      idler.wait();
-    }
-    now_ns = get_time_ns();
-    if (has_sent) context_.counters[Counter::kSenderMaxDutyCycleNs].raise_to(now_ns - start_ns);
-  }
-  send_remainder();
+void SenderThread::poll(std::int64_t now_ns) noexcept {
+  while (sender_.poll(now_ns)) continue;
+  if (now_ns < next_receive_ns_) return;
+  next_receive_ns_ = now_ns + kReceiveIntervalNs;
+  receive_once(*socket_, sender_);
 }
 
 void SenderThread::send_remainder() noexcept {

@@ -15,15 +15,16 @@ class SenderThread {
   SenderThread(const HostContext& publisher_context, const SegmentView& view);
 
   [[nodiscard]] const UdpSocket& get_socket() const noexcept { return *socket_; }
+  void poll(std::int64_t now_ns) noexcept;
+  ~SenderThread() { send_remainder(); }
 
  private:
-  void run_sender(const std::stop_token& stop_token) noexcept;
   void send_remainder() noexcept;
 
   std::unique_ptr<UdpSocket> socket_;
   HostContext context_;
   alignas(128) Sender sender_;  // Shares no cache line with the publishing thread's state.
-  std::jthread thread_;
+  std::int64_t next_receive_ns_ = kNoTimeNs;
 };
 
 }  // namespace furlong
