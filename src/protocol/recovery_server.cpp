@@ -17,7 +17,7 @@ constexpr std::int64_t kMinSnapshotLifetimeNs = 500 * kMillisecondNs;
 constexpr std::uint64_t kMinAnnouncedEntryCount = 50'000;
 
 SendScheduler make_scheduler(const ClusterConfig& config) {
-  return {config.hosts.size(), config.transport == TransportKind::kMulticast};
+  return {config.hosts.size(), false};
 }
 
 // No snapshot of such a segment could be built, and hosts would wait for one forever.
@@ -131,16 +131,11 @@ void RecoveryServer::on_snapshot_request(std::uint32_t host_index, const Request
 }
 
 void RecoveryServer::schedule(SendScheduler& scheduler, std::uint32_t host_index, const RequestMessage& request,
-                              const Range& limits, std::size_t item_size, std::int64_t now_ns) noexcept {
-  // What a recovery host lost, its own clients usually lost as well, and wait for. One multicast serves them all.
-  const bool presumes_sharing =
-      context_.config.transport == TransportKind::kMulticast && context_.config.hosts[host_index].is_recovery;
+                              const Range& limits, std::size_t /*item_size*/, std::int64_t now_ns) noexcept {
   const std::int64_t linger_ns = request.attempt == 0 ? kFirstRequestLingerNs : context_.config.request_timeout_ns / 2;
   for (const Range& requested : std::span(request.ranges).first(request.range_count)) {
     const Range range = requested.intersect(limits);
-    const bool is_shared = presumes_sharing && host_budgets_[host_index].is_available(now_ns);
-    if (is_shared) charge_host(host_index, range.get_size() * item_size, now_ns);
-    scheduler.add_request({host_index, range, linger_ns, is_shared}, now_ns);
+    scheduler.add_request({host_index, range, linger_ns, false}, now_ns);
   }
 }
 
