@@ -38,6 +38,8 @@ bool LocalSnapshot::begin(const StreamState& checkpoint) noexcept {
   feed_gap_ = checkpoint.feed_gap;
   entry_count_ = checkpoint.instrument_count;
   next_handle_ = 0;
+  common_fields_ = detail::kRequiredFields;
+  position_offset_ = checkpoint.ring_position - checkpoint.next_sequence;
   table_.unbind_all();
   return true;
 }
@@ -76,13 +78,17 @@ void LocalSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState&
     mark_changed(handle);
   }
   table_.bind(handle, instrument_id);
-  // This attempt can fail after it has overwritten `state`, and the next one can find another epoch.
-  if (is_same_epoch_ ? state.sequence != entry.sequence : !has_same_content(state, entry)) mark_changed(handle);
+  // This attempt can fail after it has overwritten `state`, and the next one can find another epoch. That one continues
+  // the numbering, and a halt that ended in the gap leaves no other trace than the sequence.
+  mark_changed(handle, entry.sequence >= previous_.next_sequence);
+  mark_changed(handle, is_same_epoch_ ? state.sequence != entry.sequence : !has_same_content(state, entry));
+  common_fields_ &= entry.valid_fields;
   state = entry;
 }
 
 bool LocalSnapshot::on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept {
   const Update& update = record.update;
+  prefetch_later_state(record.sequence);
   std::uint32_t handle = table_.get_handle(update.instrument_id);
   if (handle != kNone && table_.get_instruments()[handle].state.sequence >= record.sequence) return true;
   if (update.kind == UpdateKind::kDefinition) {
@@ -95,6 +101,14 @@ bool LocalSnapshot::on_update(const Record& record, const detail::FeedGapMark& f
   return true;
 }
 
+void LocalSnapshot::prefetch_later_state(std::uint64_t sequence) const noexcept {
+  Record later;
+  if (view_->poll_record(sequence + position_offset_ + kPrefetchDistance / 2, later) == SlotStatus::kValid &&
+      later.update.instrument_id < table_.get_identity_count()) {
+    prefetch_for_write(&table_.get_instruments()[later.update.instrument_id]);
+  }
+}
+
 // True for the definition of a subscribed symbol whose entry has since been given another one. It may be a refresh, and
 // binding it would replace the symbol's last known state with an empty one.
 bool LocalSnapshot::is_superseded(const Record& definition) const noexcept {
@@ -105,9 +119,9 @@ bool LocalSnapshot::is_superseded(const Record& definition) const noexcept {
          (entry.sequence > definition.sequence && entry.symbol != update.symbol);
 }
 
-void LocalSnapshot::mark_changed(std::uint32_t handle) noexcept {
+void LocalSnapshot::mark_changed(std::uint32_t handle, bool is_changed) noexcept {
   if (handle >= is_changed_.size()) is_changed_.resize(2 * std::size_t{handle} + 1);
-  is_changed_[handle] = 1;
+  is_changed_[handle] |= static_cast<std::uint8_t>(is_changed);
 }
 
 void LocalSnapshot::collect_changes(const StreamState& state) noexcept {
@@ -116,22 +130,20 @@ void LocalSnapshot::collect_changes(const StreamState& state) noexcept {
                                              : state.feed_gap.sequence != 0 || previous_.feed_gap.sequence != 0;
   const auto instruments = table_.get_instruments();
   is_changed_.resize(std::max(instruments.size(), is_changed_.size()));
-  changed_.clear();
-  std::uint8_t common_fields = detail::kRequiredFields;
+  changed_.resize(instruments.size());
+  std::size_t changed_count = 0;
   for (std::uint32_t handle = 0; handle < instruments.size(); ++handle) {
-    InstrumentState& entry = instruments[handle].state;
-    bool is_changed = std::exchange(is_changed_[handle], 0) != 0;
+    std::size_t is_changed = std::exchange(is_changed_[handle], 0);
     if (table_.get_id(handle) != kNone) {
-      // Also in another epoch, which continues the numbering: a halt that ended in the gap leaves no other trace.
-      is_changed = is_changed || is_all_changed || entry.sequence >= previous_.next_sequence;
-      common_fields &= entry.valid_fields;
-    } else if (entry.is_defined != 0) {
-      entry = {};
-      is_changed = true;
+      is_changed |= static_cast<std::size_t>(is_all_changed);
+    } else if (instruments[handle].state.is_defined != 0) {
+      instruments[handle].state = {};
+      is_changed = 1;
     }
-    if (is_changed) changed_.push_back({handle});
+    changed_[changed_count] = {handle};  // Without a branch, which would be unpredictable.
+    changed_count += is_changed;
   }
-  is_all_valid_ = common_fields == detail::kRequiredFields;
+  changed_.resize(changed_count);
 }
 
 }  // namespace furlong

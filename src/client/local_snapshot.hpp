@@ -24,8 +24,8 @@ class LocalSnapshot {
 
   // Those of the last successful take().
   [[nodiscard]] std::span<const InstrumentHandle> get_changed_instruments() const noexcept { return changed_; }
-  // Whether that take() left every defined instrument with detail::kRequiredFields.
-  [[nodiscard]] bool is_all_valid() const noexcept { return is_all_valid_; }
+  // Whether every entry that it copied has detail::kRequiredFields.
+  [[nodiscard]] bool is_all_valid() const noexcept { return common_fields_ == detail::kRequiredFields; }
 
  private:
   friend class SegmentView;  // The sink of SegmentView::copy_table:
@@ -35,7 +35,8 @@ class LocalSnapshot {
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
 
   [[nodiscard]] bool is_superseded(const Record& definition) const noexcept;
-  void mark_changed(std::uint32_t handle) noexcept;
+  void prefetch_later_state(std::uint64_t sequence) const noexcept;
+  void mark_changed(std::uint32_t handle, bool is_changed = true) noexcept;
   void collect_changes(const StreamState& state) noexcept;
 
   InstrumentTable& table_;
@@ -43,7 +44,8 @@ class LocalSnapshot {
   StreamPosition previous_;
   bool accepts_lower_epoch_ = false;
   bool is_same_epoch_ = false;
-  bool is_all_valid_ = false;
+  std::uint8_t common_fields_ = 0;
+  std::uint64_t position_offset_ = 0;  // Ring position minus sequence, unless the replay has control records.
   detail::FeedGapMark feed_gap_;
   std::uint64_t entry_count_ = 0;
   std::uint32_t next_handle_ = 0;
