@@ -7,6 +7,9 @@
 #include <optional>
 
 #include "common/fan_out.hpp"
+#include "core/huge_page_allocator.hpp"
+#include "core/spin.hpp"
+#include "furlong/detail/poll_batch.hpp"
 
 namespace furlong::bench {
 namespace {
@@ -26,6 +29,7 @@ class AeronSystem {
     std::int64_t backoff_ns = 0;
     std::size_t mtu = 0;
     std::size_t term_length = 16 << 20;
+    bool keeps_state = false;
     std::string directory = "/dev/shm";
 
     void add_to(CLI::App& app) {
@@ -34,6 +38,8 @@ class AeronSystem {
       app.add_option("--backoff-ns", backoff_ns, "A reader's delay after an empty poll");
       app.add_option("--mtu", mtu, "Largest frame. 0: 8192 for IPC, 1472 for UDP");
       app.add_option("--term-length", term_length, "Bytes in each of a log's three terms");
+      app.add_flag("--keep-state", keeps_state,
+                   "A reader applies each update to a table, as a Furlong subscriber does");
       app.add_option("--directory", directory, "A tmpfs for the drivers' files");
     }
   };
@@ -162,13 +168,14 @@ class AeronSystem::Sink {
   std::vector<Update> pending_;
 };
 
-// It keeps no instrument state and checks no freshness, so it does less work than a Furlong subscriber.
+// It checks no freshness and by default keeps no instrument state, so it does less work than a Furlong subscriber.
 class AeronSystem::Source {
  public:
   Source(const AeronSystem& system, int reader, UpdateChecker& checker)
       : client_(system, system.options_.get_reader_host(reader)),
         checker_(checker),
-        backoff_ns_(system.settings_.backoff_ns) {
+        backoff_ns_(system.settings_.backoff_ns),
+        instruments_(system.settings_.keeps_state ? system.options_.instrument_count : 0, {{.is_defined = 1}}) {
     aeron_async_add_subscription_t* request = nullptr;
     const std::string channel = system.get_channel(system.options_.get_reader_host(reader));
     check_aeron_call(aeron_async_add_subscription(&request, client_.handle, channel.c_str(), kStreamId, nullptr,
@@ -186,7 +193,7 @@ class AeronSystem::Source {
 
   bool poll() {
     constexpr std::size_t kFragmentLimit = 16;
-    is_caught_up_ = aeron_image_poll(image_, &on_fragment, &checker_, kFragmentLimit) == 0;
+    is_caught_up_ = aeron_image_poll(image_, &on_fragment, this, kFragmentLimit) == 0;
     return !is_caught_up_;
   }
   void wait() const {
@@ -195,20 +202,42 @@ class AeronSystem::Source {
   }
   [[nodiscard]] bool is_live() const { return is_caught_up_; }
   [[nodiscard]] std::uint64_t get_next_index() const { return checker_.get_next_index(); }
-  [[nodiscard]] static std::optional<std::uint64_t> get_total_volume() { return std::nullopt; }
+  [[nodiscard]] std::optional<std::uint64_t> get_total_volume() const {
+    if (instruments_.empty()) return std::nullopt;
+    std::uint64_t volume = 0;
+    for (const detail::SubscribedInstrument& instrument : instruments_) volume += instrument.state.volume;
+    return volume;
+  }
 
  private:
-  static void on_fragment(void* checker, const std::uint8_t* buffer, std::size_t length, aeron_header_t* /*header*/) {
+  static void on_fragment(void* source, const std::uint8_t* buffer, std::size_t length, aeron_header_t* /*header*/) {
     // Overlaps the message's cache misses, as Furlong's subscriber does for a batch.
     for (std::size_t offset = kFrameHeaderSize; offset < length; offset += 64) __builtin_prefetch(buffer + offset);
-    for (const Update& update : std::span(reinterpret_cast<const Update*>(buffer), length / sizeof(Update))) {
-      static_cast<UpdateChecker*>(checker)->check_update(update);
+    static_cast<Source*>(source)->deliver_updates({reinterpret_cast<const Update*>(buffer), length / sizeof(Update)});
+  }
+
+  void deliver_updates(std::span<const Update> updates) noexcept {
+    if (instruments_.empty()) {
+      for (const Update& update : updates) checker_.check_update(update);
+      return;
+    }
+    // In the order and with the prefetches of a Furlong subscriber.
+    while (!updates.empty()) {
+      const auto batch = updates.first(std::min<std::size_t>(updates.size(), detail::PollBatch::kMaxUpdateCount));
+      for (const Update& update : batch)
+        detail::prefetch_fields(instruments_[update.instrument_id].state, update.kind, prefetch_for_write);
+      for (const Update& update : batch) {
+        checker_.check_update(update);
+        detail::apply_update(instruments_[update.instrument_id].state, update, checker_.get_next_index(), {});
+      }
+      updates = updates.subspan(batch.size());
     }
   }
 
   Client client_;
   UpdateChecker& checker_;
   std::int64_t backoff_ns_;
+  HugePageVector<detail::SubscribedInstrument> instruments_;
   aeron_image_t* image_ = nullptr;
   bool is_caught_up_ = false;
 };

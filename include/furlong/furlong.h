@@ -275,7 +275,7 @@ FurlongPublishResult furlong_publisher_publish(FurlongPublisher* publisher, cons
 void furlong_publisher_publish_heartbeat(FurlongPublisher* publisher, int64_t arrival_time_ns) FURLONG_NOEXCEPT;
 void furlong_publisher_publish_feed_gap(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 
-// Does the periodic work without vouching for the feed. Returns whether there was any.
+// Does the periodic work without a heartbeat. Returns whether there was any.
 bool furlong_publisher_poll(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 void furlong_publisher_request_handover(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 bool furlong_publisher_is_active(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;

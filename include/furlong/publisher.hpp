@@ -51,7 +51,7 @@ class Publisher {
   // the sequence, as they are after a refused message.
   void publish_feed_gap() noexcept;
 
-  // Does the periodic work without vouching for the feed. Returns whether there was any.
+  // Does the periodic work without a heartbeat. Returns whether there was any.
   bool poll() noexcept;
 
   // Asks a standby to take over now. Keep publishing until is_active() is false.

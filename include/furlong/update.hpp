@@ -21,7 +21,7 @@ inline constexpr Price kNoPrice = std::numeric_limits<Price>::max();  // An abse
 // The shortest exact decimal form of `price`; empty for kNoPrice.
 [[nodiscard]] std::string format_price(Price price);
 
-// One publisher's term of office. A higher epoch supersedes a lower one; the zero epoch means none.
+// The period in which one publisher is active. A higher epoch supersedes a lower one; the zero epoch means none.
 struct Epoch {
   std::uint64_t counter = 0;
   std::uint64_t incarnation = 0;
