@@ -7,9 +7,12 @@
 namespace furlong {
 namespace {
 
-// Page faults would put a subscriber milliseconds behind the definitions that open a session. The limit keeps a
-// subscriber of a default segment under 16 MB.
-constexpr std::size_t kMaxPrefaultedCount = 65'536;
+// Page faults would put a subscriber milliseconds behind the definitions that open a session, and lengthen its first
+// snapshot. Up to the default max_instruments, a limit keeps it under 16 MB; a larger setting is expected to be used.
+std::size_t choose_prefaulted_count(std::size_t capacity) noexcept {
+  constexpr std::size_t kDefaultCapacity = 131'072;
+  return capacity > kDefaultCapacity ? capacity : std::min(capacity, kDefaultCapacity / 2);
+}
 
 std::uint32_t hash_symbol(const Symbol& symbol) noexcept {
   std::uint64_t hash = 0;
@@ -38,7 +41,12 @@ InstrumentTable::InstrumentTable(const std::vector<std::string>& symbols) : is_f
 }
 
 void InstrumentTable::reserve_ids(std::uint32_t max_instruments) {
-  if (!is_filtered_ && max_instruments > instruments_.capacity()) reserve_handles(max_instruments);
+  if (!is_filtered_ && max_instruments > instruments_.capacity()) {
+    reserve_handles(max_instruments);
+    const std::size_t count = instruments_.size();
+    instruments_.resize(std::max(count, choose_prefaulted_count(max_instruments)));
+    instruments_.resize(count);
+  }
   unbind_all();
   handles_.resize(max_instruments, kNone);
   if (!is_filtered_) return;
@@ -48,15 +56,13 @@ void InstrumentTable::reserve_ids(std::uint32_t max_instruments) {
 }
 
 void InstrumentTable::reserve_handles(std::size_t capacity) {
-  const std::size_t count = instruments_.size();
   instruments_.reserve(capacity);
-  instruments_.resize(std::max(count, std::min(capacity, kMaxPrefaultedCount)));
-  instruments_.resize(count);
   ids_.reserve(capacity);
   // A filtered snapshot looks up mostly absent symbols, which a sparser table rejects without a comparison.
   const std::size_t buckets_per_handle = is_filtered_ ? 8 : 2;
   buckets_.assign(std::bit_ceil(buckets_per_handle * instruments_.capacity()), kNone);
-  for (std::uint32_t handle = 0; handle < count; ++handle) index_symbol(handle, instruments_[handle].symbol);
+  for (std::uint32_t handle = 0; handle < instruments_.size(); ++handle)
+    index_symbol(handle, instruments_[handle].symbol);
 }
 
 std::uint32_t InstrumentTable::add_handle(const Symbol& symbol) {
