@@ -55,7 +55,8 @@ std::optional<GapCause> BatchReader::read(PollBatch& batch, std::uint64_t max_co
     return index;
   };
   const std::optional<GapCause> cause = read_slots(lap, count, get_index, batch);
-  full_read_count_ = may_have_backlog() ? full_read_count_ + 1 : 0;
+  const bool has_no_larger_batch = last_slot_count_ == 1 && full_read_count_ >= kSlotCountFactor;
+  full_read_count_ = may_have_backlog() && !has_no_larger_batch ? full_read_count_ + 1 : 0;
   if (may_have_backlog()) {
     // Near the writer, these lines were invalidated after their first prefetch.
     for (std::uint64_t index = 0; index < kSlotCountFactor; ++index) lap.prefetch_record(count + index);

@@ -26,6 +26,8 @@ class BatchReader {
 
   // False if the last read() stopped at a slot that was not written yet.
   [[nodiscard]] bool may_have_backlog() const noexcept { return last_slot_count_ != 0; }
+  // True if the last read() found the writer at most a few slots ahead.
+  [[nodiscard]] bool is_near_writer() const noexcept { return full_read_count_ == 0; }
   [[nodiscard]] bool has_new_records() const noexcept { return view_.is_reached(state_.ring_position); }
 
   struct Lag {
@@ -53,7 +55,7 @@ class BatchReader {
   SegmentView view_;
   StreamState state_;
   std::uint64_t last_slot_count_ = 0;
-  std::uint64_t full_read_count_ = 0;  // Consecutive reads that found all their slots written.
+  std::uint64_t full_read_count_ = 0;  // Reads since the reader was last found to be near the writer.
   std::int64_t max_age_ns_ = 0;
   // While nothing can be fresh, the mask is 0 and the offset is kNeverFreshNs.
   std::uint64_t deadline_offset_ns_ = kNeverFreshNs;

@@ -20,6 +20,7 @@ constexpr std::int64_t kLowerEpochDelayNs = 500 * kMillisecondNs;
 constexpr std::int64_t kSegmentCheckIntervalNs = 10 * kMillisecondNs;
 constexpr std::int64_t kSnapshotRetryNs = 100 * kMicrosecondNs;
 constexpr std::int64_t kMinMaxLagNs = 50 * kMillisecondNs;
+constexpr std::int64_t kRecentNs = 5 * kMicrosecondNs;
 constexpr int kSpinsPerClockReading = 16;
 // A backlog this short is replayed however old it is, unless the replay itself takes max_lag_ns.
 constexpr std::uint64_t kShortBacklog = 8192;
@@ -149,6 +150,9 @@ void SubscriberCore::begin_poll() noexcept {
 }
 
 inline bool SubscriberCore::can_read_more() const noexcept {
+  // A poll that followed a busy writer slot by slot would withhold its first updates from a program that acts after it.
+  if (reader_.is_near_writer() && reader_.get_fresh_until_ns() > now_ns_ + max_age_ns_ - max_age_ns_ / 1024 - kRecentNs)
+    return false;
   return !gap_cause_ && !has_feed_gap_ && reader_.may_have_backlog() &&
          reader_.get_state().ring_position < poll_end_position_;
 }
