@@ -16,8 +16,9 @@ was written from the promises and the user documentation alone, with its own fee
 | How does a leak show? | A daemon that is killed every minute never shows one. | The last 40% of a soak kills no writer, and some readers are never killed. |
 
 A second pass through the documents added what the first version did not check: reboots with another monotonic clock, unconfigured
-senders, corrupt and lossy feed lines, failover and P7 for the failed publisher's own readers, the status callbacks, gap causes, the
-condition for a lower epoch, stalls of bystanders, and the isolation of readers (mappings, threads, sockets, file modes).
+senders, corrupt and lossy feed lines, failover and P7 for the failed publisher's own readers, the status callbacks, queries and
+exceptions inside callbacks, gap causes, the condition for a lower epoch, stalls of bystanders, and the isolation of readers (mappings,
+threads, sockets, file modes).
 
 ## Does the checker find bugs?
 
@@ -36,6 +37,8 @@ these bugs were also planted once in a copy of the product (profile `small`, see
 | A feed gap leaves fields valid | `fresh_value`, `fresh_but_invalid`, `valid_without_update`, `state_content` |
 | The standby omits one batch of 50 | `state_lost`, `bystander_blind` |
 | Takeover timeout five times too long | `failover_deadline`, `bystander_blind` |
+| A descriptor leaked at each snapshot | `resource_growth` |
+| A publisher never steps down | `publisher_roles` |
 | The feed is accepted from any address | `false_failover`, `update_count`, `state_lost`, `process_exit` and two deadlines |
 
 ## Runs in namespaces
@@ -50,6 +53,7 @@ Recovery counts from the end of the fault, which for a killed daemon is its laun
 | 202 | 635bcdb | 93 s, the added faults | 41 | 1.9G | 188 | 1,132 | 0.997 | 6, the audit's error A |
 | 203 | 635bcdb | 93 s, unicast | 43 | 1.8G | 221 | 682 | 0.992 | 0 |
 | 204 | 677c9ff | 94 s, mostly overlaps, wipes and reboots | 35 | 1.7G | 208 | 980 | 0.996 | 0 |
+| 205 | cb6047c | 94 s | 41 | 1.8G | 184 | 1,262 | 0.998 | 5, finding 3 |
 
 ## Runs on separate machines
 
@@ -70,6 +74,10 @@ known to 0.1 s, and a failover counts from 50 ms before the stated time.
    stall. The hypervisor takes free pages back after 2 s. In a program that does nothing else, populating 200 MB took 8 to 18 ms right
    after freeing them and 116 to 1,741 ms some seconds later; four threads took 119 to 1,068 ms. Keeping the memory warm would hide a
    cost that users of such machines pay, so the audit does not.
+3. **Readers go blind when the hypervisor withholds the CPUs.** In seed 205 three sleeping readers of everything were blind, one for 0.7 s,
+   in a slowdown that began 0.25 s before a harmless fault. Every host was stale, the publisher's too; the feeder, which runs no
+   product code, lost 180 ms in half a second; the machine showed 13% steal time a minute later. No answer was wrong. The audit now
+   prints each episode's steal time beside a violation, and still counts it.
 
 ## Errors of the audit itself
 

@@ -22,6 +22,13 @@ def run_command(*arguments: str, input_text: str | None = None) -> str:
     return subprocess.run(arguments, input=input_text, text=True, check=True, stdout=subprocess.PIPE).stdout
 
 
+def read_steal_time_ns() -> int:
+    """The mean time for which the hypervisor has withheld each CPU that this process may use."""
+    names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
+    rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+    return sum(int(row[8]) for row in rows if row[0] in names) * SECOND_NS // os.sysconf("SC_CLK_TCK") // len(names)
+
+
 class Cluster:
     def __init__(self, plan: Plan, binary_directory: Path, output_directory: Path) -> None:
         self.plan = plan
@@ -137,7 +144,7 @@ class Cluster:
                 print(json.dumps(sample), file=file)
             usage = os.statvfs(self.plan.segment_directory)
             sample = {"name": "tmpfs", "process_id": 0, "time_ns": get_time_ns(),
-                      "file_count": usage.f_files - usage.f_ffree,
+                      "steal_time_ns": read_steal_time_ns(), "file_count": usage.f_files - usage.f_ffree,
                       "world_accessible_count": sum(path.stat().st_mode & 0o7 != 0 for path in
                                                     Path(self.plan.segment_directory).glob("*/*.segment"))}
             print(json.dumps(sample), file=file)

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <optional>
 #include <random>
 
 #include "commands.hpp"
@@ -15,6 +16,11 @@ namespace {
 constexpr std::int64_t kStateIntervalNs = 2 * furlong::kSecondNs;
 constexpr std::int64_t kFlushIntervalNs = 50 * furlong::kMillisecondNs;
 constexpr std::int64_t kSlowCallbackNs = 20 * furlong::kMicrosecondNs;
+// In updates. A callback may query the subscriber, whose state then includes the update, and it may throw.
+constexpr std::uint64_t kCallbackQueryInterval = 16'381;
+constexpr std::uint64_t kCallbackExceptionInterval = 100'003;
+
+struct CallbackException : std::exception {};
 
 volatile std::sig_atomic_t is_stopping = 0;
 volatile std::sig_atomic_t is_slow = 0;
@@ -49,7 +55,11 @@ class Reader {
     while (is_stopping == 0) {
       subscriber_.wait(options_.max_age_ns / 10);
       take_sample();  // Before the poll too: after a pause, the old state must not be fresh.
-      subscriber_.poll(*this);
+      try {
+        subscriber_.poll(*this);
+      } catch (const CallbackException&) {
+        continue;
+      }
       take_sample();
       if (sample_.time_ns >= next_state_ns) {
         write_current_state();
@@ -79,6 +89,12 @@ class Reader {
       for (const std::int64_t end_ns = furlong::get_time_ns() + kSlowCallbackNs; furlong::get_time_ns() < end_ns;) {
       }
     }
+    if (totals_.update_count % kCallbackQueryInterval == 0) {
+      if (subscriber_.get_sequence() < delivery.sequence) ++totals_.disorder_count;
+      next_sample_ns_ = 0;
+      take_sample(delivery.instrument);
+    }
+    if (totals_.update_count % kCallbackExceptionInterval == 0) throw CallbackException();
   }
 
   void on_gap(const furlong::Gap& gap) {
@@ -144,12 +160,12 @@ class Reader {
     return record;
   }
 
-  void query_fresh_values(ReaderRecord& record) {
+  void query_fresh_values(ReaderRecord& record, std::optional<furlong::InstrumentHandle> instrument = {}) {
     const std::uint32_t count = subscriber_.get_instrument_count();
     if (count == 0) return;
     // Half of the queries are for the first handles, which are the most active symbols of a subscription.
-    const furlong::InstrumentHandle handle{
-        static_cast<std::uint32_t>(random_() % (random_() % 2 == 0 ? count : std::min(count, 16U)))};
+    const furlong::InstrumentHandle handle = instrument.value_or(furlong::InstrumentHandle{
+        static_cast<std::uint32_t>(random_() % (random_() % 2 == 0 ? count : std::min(count, 16U)))});
     furlong::InstrumentState values;
     const auto store_value = [&](const auto& result, auto& value, std::uint8_t field) {
       if (!result) return;
@@ -165,10 +181,10 @@ class Reader {
   }
 
   // Writes one sample for each max_age, and those on both sides of a status change: the last live one is the oldest.
-  void take_sample() {
+  void take_sample(std::optional<furlong::InstrumentHandle> instrument = {}) {
     ReaderRecord record = make_record(RecordType::kSample, subscriber_.get_epoch(), subscriber_.get_sequence());
     record.code = static_cast<std::uint64_t>(subscriber_.get_status());
-    query_fresh_values(record);
+    query_fresh_values(record, instrument);
     const bool is_contradictory = record.code != 0 && record.fresh_fields != 0;
     if (record.code != sample_.code || is_contradictory || record.time_ns >= next_sample_ns_) {
       if (record.code != sample_.code) write_pending_sample();

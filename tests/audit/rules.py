@@ -52,6 +52,7 @@ class Findings:
     spans: dict[str, list[Span]] = field(default_factory=lambda: defaultdict(list))  # By epoch.
     counts: Counter = field(default_factory=Counter)
     maxima_ns: dict[str, int] = field(default_factory=dict)
+    steal_fractions: dict[int, float] = field(default_factory=dict)  # By episode index. They excuse nothing.
 
     def add_maximum(self, key: str, value_ns: int) -> None:
         self.maxima_ns[key] = max(value_ns, self.maxima_ns.get(key, value_ns))
@@ -216,6 +217,9 @@ def check_directory(binary_directory: Path, directory: Path) -> tuple[Findings, 
     samples = read_json_lines(directory / "resources.jsonl")
     check_resources(findings, samples)
     check_isolation(findings, samples)
+    times_ns = [(sample["time_ns"], sample["steal_time_ns"]) for sample in samples if "steal_time_ns" in sample]
+    findings.steal_fractions = {index: (end[1] - start[1]) / (end[0] - start[0])
+                                for index, (start, end) in enumerate(zip(times_ns, times_ns[1:]), start=1)}
     return findings, episodes
 
 
@@ -228,8 +232,9 @@ def print_findings(findings: Findings, episodes: list[Episode]) -> None:
     for (index, rule), violations in groups.items():
         delay_ms = (violations[0].time_ns - episodes[index].start_ns) / MILLISECOND_NS
         subjects = sorted({violation.subject for violation in violations})
+        steal_text = f"; steal time {findings.steal_fractions[index]:.0%}" if index in findings.steal_fractions else ""
         print(f"VIOLATION {rule}, {delay_ms:.1f} ms into episode {index} ({episodes[index].description}): "
-              f"{violations[0].subject} {violations[0].detail}; subjects: {' '.join(subjects)}")
+              f"{violations[0].subject} {violations[0].detail}; subjects: {' '.join(subjects)}{steal_text}")
     print(f"episodes={len(episodes)} epochs={len(findings.spans)}",
           *(f"{key}={count}" for key, count in sorted(findings.counts.items())
             if key not in ("live", "span", "totals", "violation")))
