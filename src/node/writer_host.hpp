@@ -27,22 +27,22 @@ class WriterHost {
   [[nodiscard]] const SegmentWriter& get_writer() const noexcept { return writer_; }
   [[nodiscard]] UdpSocket& get_writer_socket() const noexcept { return *writer_socket_; }
 
-  // One pass of `machine`, which is or contains `receiver`. Returns whether anything arrived.
+  // One pass of `machine`, which is or contains `receiver`. Returns whether it did any work.
   template <typename Machine>
   bool poll_receiver(Machine& machine, const Receiver& receiver) noexcept {
     const std::int64_t start_ns = get_time_ns();
     const ReceiveResult live = receive_once(*live_socket_, machine);
-    bool has_received = !live.batches.empty();
-    if (live.is_drained) machine.on_live_socket_drained(start_ns);
+    bool has_work = !live.batches.empty();
+    if (live.is_drained && machine.on_live_socket_drained(start_ns)) has_work = true;
     // Control work costs least directly after a live batch, when the next one is furthest away.
-    const bool is_control_due = start_ns >= next_control_ns_ + (has_received ? 0 : kControlIntervalNs);
+    const bool is_control_due = start_ns >= next_control_ns_ + (has_work ? 0 : kControlIntervalNs);
     if (is_control_due || receiver.is_recovering()) {
-      has_received = poll_control(machine, receiver) || has_received;
-    } else if (!has_received) {
+      has_work = poll_control(machine, receiver) || has_work;
+    } else if (!has_work) {
       return false;
     }
     record_duty_cycle(context_.counters, start_ns, get_time_ns());
-    return has_received;
+    return has_work;
   }
 
  private:

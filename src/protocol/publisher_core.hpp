@@ -27,7 +27,9 @@ class PublisherCore {
   // now_ns may be up to a millisecond old. A later arrival time is lowered to it, which makes prices look older.
   PublishResult publish(const FeedMessage& message, std::int64_t now_ns) noexcept;
   void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept;
-  void on_live_socket_drained(std::int64_t now_ns) noexcept { receiver_.on_live_socket_drained(now_ns); }
+  bool on_live_socket_drained(std::int64_t now_ns) noexcept {
+    return !is_active_ && receiver_.on_live_socket_drained(now_ns);
+  }
   void poll(std::int64_t now_ns) noexcept;
   void request_handover(std::int64_t now_ns) noexcept;
 

@@ -8,6 +8,9 @@ constexpr std::int64_t kClockBoundHorizonNs = 20 * kMillisecondNs;
 // Once the live socket is found empty this long after its last datagram, a server's status counts as a heartbeat.
 // Earlier, a status that overtook live datagrams would look like a loss.
 constexpr std::int64_t kLiveSilenceNs = 15 * kMillisecondNs;
+// A full window takes 7 ms to write, in which the live socket could overflow and cause the next hole. This is more than
+// a batch holds, so the window shrinks even behind a backlog.
+constexpr std::uint64_t kMaxReleaseCount = 2048;
 
 }  // namespace
 
@@ -195,7 +198,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
 
 void Receiver::on_refusal(const StatusMessage& status) noexcept {
   const bool is_repair_refused = status.reason == StatusReason::kRepairUnavailable && is_synchronized_ &&
-                                 writer_.get_state().next_sequence < status.subject && is_recovering();
+                                 find_hole() < status.subject && is_recovering();
   const std::optional<StreamPosition>& position = assembler_.get_position();
   const bool is_snapshot_refused = status.reason == StatusReason::kSnapshotUnavailable && !is_synchronized_ &&
                                    position && position->next_sequence == status.subject;
@@ -208,6 +211,14 @@ void Receiver::finish_batch(std::int64_t now_ns) noexcept {
   last_live_ns_ = now_ns;
 }
 
+bool Receiver::on_live_socket_drained(std::int64_t now_ns) noexcept {
+  live_drained_ns_ = now_ns;
+  if (relay_) relay_->flush(now_ns);
+  if (!is_synchronized_ || find_hole() == writer_.get_state().next_sequence) return false;
+  write_in_order(now_ns);
+  return true;
+}
+
 void Receiver::renew_clock_bound(std::int64_t now_ns) noexcept {
   const ClockBound& written = writer_.get_state().clock_bound;
   if (!std::exchange(is_clock_bound_changed_, false) && (now_ns <= written.valid_until_ns || !written.is_known()))
@@ -218,7 +229,7 @@ void Receiver::renew_clock_bound(std::int64_t now_ns) noexcept {
 void Receiver::write_in_order(std::int64_t now_ns) noexcept {
   const StreamState& state = writer_.get_state();
   renew_clock_bound(now_ns);
-  window_.release(writer_);
+  window_.release(writer_, kMaxReleaseCount);
   if (heartbeat_sequence_ <= state.next_sequence && heartbeat_origin_ns_ > state.origin_time_ns) {
     writer_.append_heartbeat(heartbeat_origin_ns_);
   }
@@ -230,7 +241,7 @@ void Receiver::write_in_order(std::int64_t now_ns) noexcept {
 
 void Receiver::poll(std::int64_t now_ns) noexcept {
   if (is_synchronized_) {
-    const std::uint64_t next_sequence = writer_.get_state().next_sequence;
+    const std::uint64_t next_sequence = find_hole();
     const Range expected{next_sequence, std::max(next_sequence, highest_live_sequence_)};
     requester_.poll_repairs(epoch_, window_.get_held(), expected, now_ns);
   } else if (epoch_ != Epoch{}) {

@@ -38,11 +38,8 @@ class Receiver {
     finish_batch(now_ns);
   }
   // Call it when no more live data is waiting, with a time from before the receive call that showed it. A relay then
-  // forwards without waiting for poll.
-  void on_live_socket_drained(std::int64_t now_ns) noexcept {
-    live_drained_ns_ = now_ns;
-    if (relay_) relay_->flush(now_ns);
-  }
+  // forwards without waiting for poll. Returns whether it wrote held updates, in which case more may remain.
+  bool on_live_socket_drained(std::int64_t now_ns) noexcept;
   void poll(std::int64_t now_ns) noexcept;
 
   // Leaves the current epoch for a higher one, or just fences the lower ones out until that one shows itself.
@@ -57,8 +54,7 @@ class Receiver {
   // Behind a backlog of live data, repairs stay in their socket until the receiver reaches the hole that they fill.
   // They could otherwise be further ahead than the reorder window, which would force a snapshot.
   [[nodiscard]] bool should_read_repair_group(std::int64_t now_ns) const noexcept {
-    return now_ns - live_drained_ns_ <= kMinBacklogAgeNs || !is_synchronized_ ||
-           writer_.get_state().next_sequence < highest_live_sequence_;
+    return now_ns - live_drained_ns_ <= kMinBacklogAgeNs || !is_synchronized_ || find_hole() < highest_live_sequence_;
   }
   // The host of the publisher that was last known to be active.
   [[nodiscard]] std::optional<std::uint32_t> get_root() const noexcept { return servers_.get_root(); }
@@ -68,6 +64,10 @@ class Receiver {
  private:
   static constexpr std::int64_t kMinBacklogAgeNs = kMillisecondNs;
 
+  // The first sequence that is neither written nor held.
+  [[nodiscard]] std::uint64_t find_hole() const noexcept {
+    return window_.find_hole(writer_.get_state().next_sequence);
+  }
   void handle_message(const Message& message, std::int64_t now_ns) noexcept;
   void on_live(const DataMessage& data, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool store_updates(const DataMessage& data, std::int64_t now_ns) noexcept;

@@ -33,16 +33,21 @@ class ReorderWindow {
     return true;
   }
 
-  // Appends the held run that continues `writer`, and forgets it and all before it.
-  void release(SegmentWriter& writer) noexcept {
-    const std::uint64_t next_sequence = writer.get_state().next_sequence;
-    if (held_.is_empty() || held_.get_ranges().front().begin > next_sequence) return;
-    held_.remove({0, next_sequence});
-    if (held_.is_empty() || held_.get_ranges().front().begin != next_sequence) return;
-    const Range run = held_.get_ranges().front();
-    writer.append_updates(run.get_size(),
-                          [&](std::uint64_t index) -> const TimedUpdate& { return get_entry(run.begin + index); });
-    held_.remove(run);
+  // The first sequence from next_sequence on that it does not hold.
+  [[nodiscard]] std::uint64_t find_hole(std::uint64_t next_sequence) const noexcept {
+    for (const Range& range : held_.get_ranges()) {
+      if (range.end > next_sequence) return range.begin <= next_sequence ? range.end : next_sequence;
+    }
+    return next_sequence;
+  }
+
+  // Appends up to max_count held updates that continue `writer`, and forgets them and all before them.
+  void release(SegmentWriter& writer, std::uint64_t max_count) noexcept {
+    if (held_.is_empty()) return;
+    const std::uint64_t begin = writer.get_state().next_sequence;
+    const std::uint64_t count = std::min(find_hole(begin) - begin, max_count);
+    writer.append_updates(count, [&](std::uint64_t index) -> const TimedUpdate& { return get_entry(begin + index); });
+    held_.remove({0, begin + count});
   }
 
  private:

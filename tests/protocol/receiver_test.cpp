@@ -40,6 +40,12 @@ class ReceiverTest : public testing::Test, public Transport {
     receiver.on_datagrams(encoder.finish_data(), context.get_endpoint(0, Port::kSender), 0);
   }
 
+  void receive_live_update(std::uint64_t sequence) {
+    encoder.begin_data(MessageType::kLive, kEpoch);
+    encoder.add_update({make_trade(0, 0, {1, 1}), sequence});
+    receiver.on_datagrams(encoder.finish_data(), context.get_endpoint(0, Port::kSender), 0);
+  }
+
   void poll_until(std::int64_t end_ns) {
     for (; poll_time_ns < end_ns; poll_time_ns += kMillisecondNs) receiver.poll(poll_time_ns);
   }
@@ -66,6 +72,20 @@ TEST_F(ReceiverTest, StatusRevealsALossOnlyAfterTheLiveSocketWasFoundEmpty) {
   receiver.on_live_socket_drained(51 * kMillisecondNs);
   receive_status({.next_sequence = 1000}, 51 * kMillisecondNs);
   EXPECT_TRUE(receiver.is_recovering());
+}
+
+TEST_F(ReceiverTest, WritesALongHeldRunInPartsAndRequestsNoneOfIt) {
+  constexpr std::uint64_t kEndSequence = 10'000;
+  synchronize();
+  for (std::uint64_t sequence = 2; sequence < kEndSequence; ++sequence) receive_live_update(sequence);
+  receive_live_update(1);
+  EXPECT_LT(writer.get_state().next_sequence, kEndSequence / 2);
+  poll_until(20 * kMillisecondNs);
+  EXPECT_EQ(counters[Counter::kRepairRequestsSent].get(), 0U);
+  EXPECT_EQ(counters[Counter::kServerFailovers].get(), 0U);
+  while (receiver.on_live_socket_drained(poll_time_ns)) continue;
+  EXPECT_EQ(writer.get_state().next_sequence, kEndSequence);
+  EXPECT_FALSE(receiver.is_recovering());
 }
 
 TEST_F(ReceiverTest, WaitsForAnAnnouncedSnapshotBuildBeforeItFailsOver) {
