@@ -86,9 +86,11 @@ def search_max_rate(scenario: Scenario, options: RunOptions) -> Report:
         rate = math.sqrt(low_rate * high_rate)
         trial = scenario.copy(deep=True)
         trial.workload.speed = rate / trial.workload.rate
-        report = call_in_sandbox(run_scenario, trial, options)
+        report = call_in_sandbox(run_scenario, trial, dataclasses.replace(options, may_overload=True))
         is_held = (
-            report["gap_count"] == 0 and report["published_rate"] >= MIN_SUSTAINED_RATE_RATIO * report["offered_rate"]
+            report["gap_count"] == 0
+            and report["blind_reader_seconds"] == 0
+            and report["published_rate"] >= MIN_SUSTAINED_RATE_RATIO * report["offered_rate"]
         )
         trials.append(
             {key: report[key] for key in ("offered_rate", "published_rate", "gap_count")} | {"is_held": is_held}
@@ -109,9 +111,8 @@ def search_max_rate(scenario: Scenario, options: RunOptions) -> Report:
 def add_unpaced_ratio(report: Report, scenario: Scenario, options: RunOptions) -> None:
     unpaced = scenario.copy(deep=True)
     unpaced.workload.unpaced = True
-    result = call_in_sandbox(
-        run_scenario, unpaced, dataclasses.replace(options, final_state_path=None, artifact_directory=None)
-    )
+    options = dataclasses.replace(options, may_overload=True, final_state_path=None, artifact_directory=None)
+    result = call_in_sandbox(run_scenario, unpaced, options)
     report["publisher_unpaced_rate_ratio"] = result["publisher_unpaced_rate_ratio"]
     report["unpaced_rate"] = result["published_rate"]
     report["violation_count"] += result["violation_count"]

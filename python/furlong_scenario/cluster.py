@@ -32,6 +32,7 @@ class RunOptions:
     is_pinned: bool
     is_scaled_down: bool
     is_verbose: bool = False
+    may_overload: bool = False  # Declares an overload from the start until the feed has ended.
     final_state_path: Path | None = None
     artifact_directory: Path | None = None
 

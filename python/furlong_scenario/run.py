@@ -10,7 +10,7 @@ from .checker import run_checker
 from .report import Report
 from .cluster import Cluster, RunOptions
 from .hosts import raise_descriptor_limit
-from .injector import Injector, sleep_until
+from .injector import FaultEvent, Injector, sleep_until
 from .link_faults import LinkFaults
 from .measurements import measure_network, measure_processes, sample_resource_usage
 from .processes import FEEDER_FINISHED, FEEDER_READY, READER_LIVE, Process, Word
@@ -74,12 +74,15 @@ async def start_processes(cluster: Cluster, faults: Sequence[Fault]) -> None:
         )
 
 
-async def wait_for_completion(cluster: Cluster) -> None:
-    """Wait until the feed has ended and the readers have caught up. The checker reports those that have not."""
+async def wait_for_feed_end(cluster: Cluster) -> None:
     await sleep_until(cluster.start_time_ns + cluster.trace.duration_ns)
     await wait_until_each(
         cluster, cluster.feeders, lambda feeder: feeder.read_word(Word.STATE) == FEEDER_FINISHED, START_TIMEOUT_NS
     )
+
+
+async def wait_for_readers(cluster: Cluster) -> None:
+    """Wait until the readers have caught up with a feed that has ended. The checker reports those that have not."""
     update_count = max(feeder.read_word(Word.UPDATE_COUNT) or 0 for feeder in cluster.feeders)
     await wait_until_each(
         cluster,
@@ -119,7 +122,10 @@ async def run_workload(cluster: Cluster, faults: Sequence[Fault]) -> tuple[Injec
     link_faults.start_schedule(cluster.start_time_ns + injector.wall_clock_offset_ns)
     await injector.inject_faults(faults)
     await sleep_until(cluster.start_time_ns + max((fault.end_ns for fault in faults), default=0))
-    await wait_for_completion(cluster)
+    await wait_for_feed_end(cluster)
+    if cluster.options.may_overload:
+        injector.log_event(FaultEvent("overload", (), cluster.start_time_ns, get_time_ns()))
+    await wait_for_readers(cluster)
 
     last_usage = sample_resource_usage(cluster)
     byte_counts = link_faults.read_byte_counts()
