@@ -65,7 +65,9 @@ def add_readers(body: Element, report: Report) -> None:
     add_element(body, "h2", "Readers")
     if len(readers) > MAX_READER_ROW_COUNT:
         add_element(body, "p", f"The first {MAX_READER_ROW_COUNT} of {len(readers)}: unfaulted ones, by falling p99.9.")
-    keys = {"updates": "update_count", "gaps": "gap_count", "noise floor p99.9": "noise_floor_p999_ns"}
+    keys = {"updates": "update_count", "gaps": "gap_count"}
+    if any(reader.get("noise_floor_p999_ns") for reader in readers):  # Only a pinned reader measures it.
+        keys["noise floor p99.9"] = "noise_floor_p999_ns"
     rows = (
         [
             reader["name"] + " (faulted)" * reader["is_targeted"],

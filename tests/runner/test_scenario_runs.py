@@ -93,6 +93,14 @@ def test_fault_scenario_has_no_violation(run_scenario, name):
     assert 0 < report["max_fresh_age_ns"] <= report["max_age_ns"]
 
 
+def test_paused_reader_is_stale_in_the_timeline_during_its_pause(run_scenario):
+    report, _ = run_scenario("lapped-reader", "--set=faults.0.count=1", "--set=faults.0.duration=600ms",
+                             "--set=workload.duration=1500ms", "--set=requirements.gap_count.min=0")
+    (pause,) = report["faults"]
+    timeline = next(reader["timeline"] for reader in report["readers"] if reader["is_targeted"])
+    assert [event for time_ns, event in timeline if time_ns < pause["end_ns"] - 100_000_000][-1] == "stale"
+
+
 def test_violation_sets_the_exit_status(run_scenario):
     report, output = run_scenario(
         "same-host", "--set=workload.duration=200ms", "--set=requirements.host_count.min=2", expected_status=1

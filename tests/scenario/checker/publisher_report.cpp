@@ -69,6 +69,10 @@ double get_latency_ratio(const PublisherSample& left, const PublisherSample& rig
   return get_latency_ns(left) / get_latency_ns(right);
 }
 
+double get_worse_latency_ratio(const PublisherSample& left, const PublisherSample& right) {
+  return std::max(get_latency_ratio(left, right, 0.5), get_latency_ratio(left, right, 0.9));
+}
+
 // True if the percentile is within kMaxDegradation of the baseline, or within the ratio between the two controls.
 bool is_tail_within_limit(const PublisherSamples& samples, double fraction) {
   double limit = 1 + kMaxDegradation;
@@ -88,8 +92,12 @@ void add_comparison(const PublisherSamples& samples, bool is_paced, Json& report
   report[is_paced ? "publisher_rate_ratio" : "publisher_unpaced_rate_ratio"] = rate_ratio;
   bool is_within_limits = rate_ratio >= 1 - kMaxDegradation;
   if (is_paced) {
-    const double ratio = std::max(get_latency_ratio(faulted, baseline, 0.5), get_latency_ratio(faulted, baseline, 0.9));
+    const double ratio = get_worse_latency_ratio(faulted, baseline);
     report["publisher_latency_ratio"] = ratio;
+    if (const auto& [first, second] = samples.controls; first.update_count != 0 && second.update_count != 0) {
+      report["publisher_control_latency_ratio"] =
+          std::max(get_worse_latency_ratio(first, second), get_worse_latency_ratio(second, first));
+    }
     is_within_limits = is_within_limits && ratio <= 1 + kMaxDegradation && is_tail_within_limit(samples, 0.99) &&
                        is_tail_within_limit(samples, 0.999);
   }

@@ -125,7 +125,8 @@ Json describe_memory(const ReaderHistory& reader, std::int64_t start_time_ns) {
 }
 
 // Over `max_length`, it keeps the events of the longest stale periods, and every blind one.
-Json describe_timeline(const ReaderHistory& reader, std::int64_t start_time_ns, std::size_t max_length) {
+Json describe_timeline(const ReaderHistory& reader, std::int64_t start_time_ns, std::int64_t max_age_ns,
+                       std::size_t max_length) {
   constexpr std::array kNames{"live", "stale", "blind", "gap", "snapshot"};
   struct Period {
     std::span<const ReaderEvent> events;  // Up to and including the next kLive.
@@ -151,8 +152,13 @@ Json describe_timeline(const ReaderHistory& reader, std::int64_t start_time_ns, 
   }
   std::ranges::sort(events);
   Json timeline = Json::array();
+  std::int64_t time_ns = INT64_MIN;
   for (const ReaderEvent* const event : events) {
-    timeline.push_back({event->time.time_ns - start_time_ns, kNames.at(static_cast<std::size_t>(event->kind))});
+    // A paused reader reports stale only when it resumes, but its prices expired max_age after its last poll.
+    const bool is_expiry = event->kind == EventKind::kStale && !timeline.empty();
+    const std::int64_t latest_ns = is_expiry ? event->time.previous_poll_ns + max_age_ns : INT64_MAX;
+    time_ns = std::max(time_ns, std::min(event->time.time_ns, latest_ns));
+    timeline.push_back({time_ns - start_time_ns, kNames.at(static_cast<std::size_t>(event->kind))});
   }
   return timeline;
 }
@@ -182,7 +188,7 @@ Json describe_reader(const CheckedRun& checked, const CheckedReader& reader) {
           {"max_fresh_age_ns", reader.timing.max_fresh_age_ns},
           {"own_memory_bytes", describe_memory(history, start_time_ns)},
           {"data_path_allocation_count", header.data_path_allocation_count},
-          {"timeline", describe_timeline(history, start_time_ns, timeline_length)}};
+          {"timeline", describe_timeline(history, start_time_ns, checked.run.max_age_ns, timeline_length)}};
 }
 
 void add_reader_totals(const Json& readers, Json& report) {
