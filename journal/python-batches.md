@@ -52,3 +52,15 @@ progress by sequence and origin time. It also took 1,000 symbols from 18-28 to 9
 No run had a wrong update, or a missing one without a gap. The benchmark's own NumPy code matters: a boolean mask over a
 field of the structured array showed as one `memmove` an element in the profile. The GIL is kept while there is work,
 because getting it back from a busy thread takes 5 ms.
+
+## Copying a batch
+
+On a busy machine, one run of three at 10M/s fell to 6.4M/s and took snapshots, so the margin above was too small. The
+`memmove` for each element had been blamed on the benchmark, and that was at least partly wrong: pybind11's array
+constructor with a pointer has NumPy copy the rows, which for a structured type goes field by field. The binding now
+allocates the array and copies one block. Three alternating runs of 1 s, subscribed to everything:
+
+| Copy | p50 at 10M/s, µs | p99 at 10M/s, µs | Delivered of 40M/s |
+|---|---|---|---|
+| By NumPy | 13, 17, 73 | 70, 85, 4,011 | 23.1M, 25.2M, 23.1M, with gaps |
+| One block | 4.1, 4.3, 4.9 | 42, 42, 59 | All, with no gap, but at a p90 lag of 23 to 65 ms |
