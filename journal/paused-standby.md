@@ -1,4 +1,4 @@
-# A standby that is paused often
+# A standby that is paused often, or sleeps
 
 ## Problem
 
@@ -20,3 +20,23 @@ of measurement (150 ms if it had a feed gap) never took over. No seed of the sim
 
 The test stops a real standby for over 120 ms in every 200 ms, with a timeout of 200 ms. Before the change it had not
 taken over after 30 s.
+
+## The diagnosis was incomplete
+
+That defect was real, but the scenario still failed in 4 of 5 runs on two busy cores, once with the same 1.4 s takeover.
+So the pauses were probably not the cause of the first failure either. The counters pointed elsewhere: publishers used
+0.13 of a core while they lost half of the feed.
+
+With `idle = "sleep"`, the publisher slept whenever a poll of the feed returned no message. A poll reads at most 16
+datagrams of each line, and it returns nothing while updates are held behind a loss. So after one loss on both lines the
+publisher read 16 datagrams in each 1 ms sleep, fewer than arrived, and its sockets were never drained. Both
+`hold_timeout` and the feed's arrival time advance only when they are. The hold lasted until the arbiter's window was
+full, and a standby took its feed for old all that time. A spinning publisher was not affected.
+
+The source now reports a backlog, and the publisher does not sleep on one. Draining the sockets inside one poll was the
+alternative, but a poll would then be unbounded, and a standby serves its readers between polls.
+
+| `default-socket-buffers --cores=2` on two busy cores | Runs without a violation | Feed updates lost, of 919,320 |
+|---|---|---|
+| Before | 1 of 5 | 0 to 568,542 |
+| After | 8 of 8 | 0 to 27,686 |

@@ -64,7 +64,7 @@ class PublisherDaemon {
     if (message != nullptr) {
       const PublishResult result = publisher_.publish(*message);
       if (result != PublishResult::kAccepted) last_rejection_.store(result, std::memory_order_relaxed);
-    } else if (!publisher_.poll()) {
+    } else if (!publisher_.poll() && (prefetcher_ || !source_->has_backlog())) {
       idler_.wait();
     }
     monitor_.report_progress();

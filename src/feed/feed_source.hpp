@@ -24,6 +24,9 @@ class FeedSource {
   // value read before the call. Never blocks or allocates.
   [[nodiscard]] virtual const FeedMessage* poll(std::int64_t now_ns) = 0;
 
+  // True if a poll that returned null left input unread. The caller must then poll again instead of sleeping.
+  [[nodiscard]] virtual bool has_backlog() const noexcept { return false; }
+
   // True once a finite source has yielded its last update. It keeps yielding heartbeats.
   [[nodiscard]] virtual bool is_finished() const noexcept { return false; }
 };

@@ -37,10 +37,13 @@ const FeedMessage* UdpSource::poll(std::int64_t now_ns) noexcept {
   return message;
 }
 
+bool UdpSource::has_backlog() const noexcept { return !std::ranges::all_of(lines_, &Line::is_drained); }
+
 void UdpSource::read_line(Line& line, std::int64_t now_ns) noexcept {
   if (line.batches.empty()) {
     const ReceiveResult result = line.socket->receive();
     line.batches = result.batches;
+    line.is_drained = result.is_drained;
     if (result.is_drained) line.next_arrival_bound_ns = std::max(line.next_arrival_bound_ns, now_ns);
   }
   for (; !line.batches.empty(); line.batches = line.batches.subspan(1), line.batch_offset = 0) {

@@ -24,6 +24,7 @@ class UdpSource final : public FeedSource {
   UdpSource(const FeedConfig& config, const ClusterConfig& cluster, const HostConfig& host, Counters* counters);
 
   [[nodiscard]] const FeedMessage* poll(std::int64_t now_ns) noexcept override;
+  [[nodiscard]] bool has_backlog() const noexcept override;
 
   [[nodiscard]] Endpoint get_local_endpoint(std::size_t line_index) const {
     return lines_.at(line_index).socket->get_local_endpoint();
@@ -40,6 +41,7 @@ class UdpSource final : public FeedSource {
     std::span<const ReceivedBatch> batches;  // Not empty between polls only while the arbiter has no space.
     std::size_t batch_offset = 0;
     std::int64_t next_arrival_bound_ns = 0;  // Applies once `batches` is consumed.
+    bool is_drained = true;                  // As of the last receive call.
   };
 
   void read_line(Line& line, std::int64_t now_ns) noexcept;

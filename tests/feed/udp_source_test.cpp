@@ -74,6 +74,16 @@ TEST_P(UdpSourceTest, APauseNeitherLosesWhatOneLineHoldsNorMakesItLookNew) {
   EXPECT_LE(last_message_.arrival_time_ns, arrival_time_ns);
 }
 
+TEST_P(UdpSourceTest, ReportsABacklogWhileItHoldsUpdatesAndASocketIsNotDrained) {
+  FeedSender sender = make_line_sender(1);
+  for (std::size_t index = 1; index <= 100; ++index) sender.send(get_range(index, index + 1));
+  const SharedValue& datagram_count = (*counters_)[Counter::kFeedLineBDatagrams];
+  poll_until([&] { return datagram_count.get() != 0; });
+  EXPECT_THAT(received_, testing::IsEmpty());
+  EXPECT_TRUE(source_->has_backlog());
+  poll_until([&] { return received_.size() == 100 && !source_->has_backlog(); });
+}
+
 TEST_P(UdpSourceTest, ArrivalTimeFollowsTheLastDrainedReceive) {
   const std::int64_t drained_time_ns = get_time_ns();
   EXPECT_EQ(source_->poll(drained_time_ns), nullptr);
