@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::int64_t kLocalLateLimitNs = 50 * kMicrosecondNs;
 constexpr std::int64_t kRemoteLateLimitNs = 200 * kMicrosecondNs;
+constexpr std::int64_t kMaxLagForTimingEachNs = 3 * kMicrosecondNs;
 constexpr std::int64_t kQueriesPerMaxAge = 50;
 constexpr std::uint32_t kMaxOrderErrorCount = 100;
 
@@ -123,11 +124,15 @@ EventTime Recorder::time_pending_deliveries() {
                       now_ns - delivery.update.source_time_ns > late_limit_ns_,
                       now_ns + clock_offset_ns_ <= delivery.fresh_until_ns);
   };
-  if (pending.size() == kMaxPendingCount && get_bucket_key(pending.front()) == get_bucket_key(pending.back())) {
+  if (is_timing_each_) {
+    for (std::size_t index = 0; index < pending.size(); ++index)
+      record_latency(pending[index], callback_times_ns_[index], 1);
+  } else if (pending.size() == kMaxPendingCount && get_bucket_key(pending.front()) == get_bucket_key(pending.back())) {
     record_latency(pending.front(), now_ns, pending.size());
   } else {
     for (const PendingDelivery& delivery : pending) record_latency(delivery, now_ns, 1);
   }
+  is_timing_each_ = now_ns - pending.back().update.source_time_ns < kMaxLagForTimingEachNs;
   return {now_ns, previous_poll_ns_};
 }
 

@@ -11,8 +11,8 @@
 
 namespace furlong::scenario {
 
-// The handler of a scenario's reader. Its callback only copies the update. One clock reading after at most
-// kMaxPendingCount callbacks times them all, so a latency is never understated; the hashing comes after that.
+// The handler of a scenario's reader. Its callback reads the clock and copies the update; the hashing comes later.
+// With a backlog, one clock reading after at most kMaxPendingCount callbacks times them all, which overstates latency.
 class Recorder {
  public:
   Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, std::int64_t checkpoint_interval_ns);
@@ -23,6 +23,7 @@ class Recorder {
   void finish();
 
   void on_update(const Update& update, const Delivery& delivery) {
+    if (is_timing_each_) callback_times_ns_[pending_count_] = read_clock_ns();
     PendingDelivery& pending = pending_[pending_count_];
     pending.update = update;
     pending.fresh_until_ns = delivery.fresh_until_ns;
@@ -73,6 +74,8 @@ class Recorder {
   std::uint64_t feed_offset_ = 0;  // Feed sequence minus stream sequence, modulo 2^64.
   std::uint64_t digest_ = 0;
   std::uint64_t update_count_ = 0;  // Without the pending deliveries.
+  std::array<std::int64_t, kMaxPendingCount> callback_times_ns_{};
+  bool is_timing_each_ = false;
   std::uint32_t pending_count_ = 0;
   std::uint32_t pending_limit_ = kMaxPendingCount;  // 1 while the reader is slowed.
   std::array<PendingDelivery, kMaxPendingCount> pending_{};
