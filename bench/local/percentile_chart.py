@@ -3,11 +3,14 @@
 import itertools
 import math
 import statistics
+import sys
 from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
 from xml.etree.ElementTree import Element, tostring
 
-from furlong_scenario.charts import add_element
-from furlong_scenario.summary import format_duration
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "python"))
+from furlong_scenario.charts import add_element  # noqa: E402
+from furlong_scenario.summary import format_duration  # noqa: E402
 
 Curve = Sequence[Mapping[str, float]]  # The "percentiles" of one run.
 
@@ -61,7 +64,8 @@ def draw_chart(title: str, variants: Mapping[str, Sequence[Curve]]) -> str:
         add_element(grid, "line", x1=x, x2=x, y1=TOP, y2=BOTTOM)
         add_element(labels, "text", f"p{100 * fraction:g}", x=x, y=BOTTOM + 18, text_anchor="middle")
 
-    series = [(name, runs, "latency_ns", color) for (name, runs), color in zip(variants.items(), itertools.cycle(COLORS))]
+    colors = itertools.cycle(COLORS)
+    series = [(name, runs, "latency_ns", next(colors)) for name, runs in variants.items()]
     legend_x = LEFT
     for name, runs, key, color in (*series, ("empty spin loop", all_runs, "floor_ns", FLOOR_COLOR)):
         stroke = {"stroke": color, "stroke_dasharray": "5 3" if key == "floor_ns" else "none"}
