@@ -77,7 +77,12 @@ class Subscriber {
   [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept { return get_batch().fresh_until_ns; }
 
   // The last known state, of any age. Not for trading decisions.
-  [[nodiscard]] InstrumentState get_last_state(InstrumentHandle instrument) const noexcept;
+  [[nodiscard]] InstrumentState get_last_state(InstrumentHandle instrument) const noexcept {
+    if (instrument.index >= batch_->instrument_count) return {};
+    InstrumentState state = get_batch().instruments[instrument.index].state;
+    state.valid_fields = detail::get_valid_fields(state, batch_->feed_gap);
+    return state;
+  }
 
   // Empty if `symbol` is not subscribed or, with a subscription to everything, not yet defined.
   [[nodiscard]] std::optional<InstrumentHandle> find_instrument(std::string_view symbol) const noexcept;

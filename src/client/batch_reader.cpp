@@ -17,7 +17,7 @@ constexpr std::uint64_t kKeyPrefetchDistance = 32 * kKeysPerIndexLine;
 // Far enough for the slot that choose_slot_count tests.
 constexpr std::uint64_t kSlotPrefetchDistance = PollBatch::kMaxUpdateCount + 16;
 constexpr std::uint64_t kSlotCountFactor = 4;
-constexpr std::uint64_t kSymbolPrefetchDistance = 8;
+constexpr std::uint64_t kSymbolPrefetchDistance = 16;
 
 // A slot is copied straight into a PendingUpdate, with the origin time in the position of the deadline.
 static_assert(offsetof(PendingUpdate, update) == offsetof(Record, update) &&
@@ -29,7 +29,7 @@ static_assert(offsetof(PendingUpdate, update) == offsetof(Record, update) &&
 void BatchReader::start(const SegmentView& view, const StreamState& state, std::int64_t max_age_ns) noexcept {
   view_ = view;
   state_ = state;
-  last_slot_count_ = 0;
+  last_slot_count_ = symbol_prefetch_position_ = 0;
   max_age_ns_ = max_age_ns;
   update_deadline_offset();
 }
@@ -159,11 +159,12 @@ std::optional<GapCause> BatchReader::read_slots(LapView lap, std::uint64_t count
 }
 
 // A session opens with a run of definitions, and the lookup of each new symbol is a cache miss.
-void BatchReader::prefetch_later_symbol() const noexcept {
-  Record record;
-  if (view_.poll_record(state_.ring_position + kSymbolPrefetchDistance, record) == SlotStatus::kValid &&
-      record.update.kind == UpdateKind::kDefinition) {
-    table_.prefetch_symbol(record.update.symbol);
+void BatchReader::prefetch_later_symbols() noexcept {
+  const std::uint64_t end = state_.ring_position + kSymbolPrefetchDistance;
+  symbol_prefetch_position_ = std::max(symbol_prefetch_position_, state_.ring_position + 1);
+  for (Record record; symbol_prefetch_position_ < end; ++symbol_prefetch_position_) {
+    if (view_.poll_record(symbol_prefetch_position_, record) != SlotStatus::kValid) return;
+    if (record.update.kind == UpdateKind::kDefinition) table_.prefetch_symbol(record.update.symbol);
   }
 }
 
@@ -171,7 +172,10 @@ std::optional<GapCause> BatchReader::consume_special(const Record& record, PollB
   const UpdateKind kind = record.update.kind;
   state_.next_sequence = record.sequence;  // Accounts for skipped slots, also if this record is not consumed.
   if (kind == kInterruptRecord) return GapCause::kHostRecovery;
-  if (kind == UpdateKind::kDefinition && last_slot_count_ > kSymbolPrefetchDistance) prefetch_later_symbol();
+  if (kind == UpdateKind::kDefinition && last_slot_count_ >= kSymbolPrefetchDistance && !table_.is_filtered() &&
+      table_.get_handle(record.update.instrument_id) == InstrumentTable::kNone) {
+    prefetch_later_symbols();
+  }
   if (kind == UpdateKind::kDefinition && !table_.accept_definition(record.update)) return GapCause::kSymbolChange;
   state_.advance(record);
   if (kind == UpdateKind::kFeedGap) {

@@ -48,7 +48,7 @@ class BatchReader {
   template <typename GetIndex>
   [[nodiscard]] std::optional<GapCause> read_slots(LapView lap, std::uint64_t count, GetIndex get_index,
                                                    detail::PollBatch& batch) noexcept;
-  void prefetch_later_symbol() const noexcept;
+  void prefetch_later_symbols() noexcept;
   [[nodiscard]] std::optional<GapCause> consume_special(const Record& record, detail::PollBatch& batch) noexcept;
 
   InstrumentTable& table_;
@@ -56,6 +56,7 @@ class BatchReader {
   StreamState state_;
   std::uint64_t last_slot_count_ = 0;
   std::uint64_t full_read_count_ = 0;  // Reads since the reader was last found to be near the writer.
+  std::uint64_t symbol_prefetch_position_ = 0;
   std::int64_t max_age_ns_ = 0;
   // While nothing can be fresh, the mask is 0 and the offset is kNeverFreshNs.
   std::uint64_t deadline_offset_ns_ = kNeverFreshNs;

@@ -6,7 +6,8 @@ namespace furlong {
 namespace {
 
 constexpr std::uint32_t kNone = InstrumentTable::kNone;
-constexpr std::uint32_t kPrefetchDistance = 16;
+constexpr std::uint32_t kPrefetchDistance = 48;  // More than a page, which also hides the TLB miss.
+constexpr std::uint32_t kReplayPrefetchDistance = 8;
 
 bool has_same_content(InstrumentState left, const InstrumentState& right) noexcept {
   left.sequence = right.sequence;
@@ -103,7 +104,7 @@ bool LocalSnapshot::on_update(const Record& record, const detail::FeedGapMark& f
 
 void LocalSnapshot::prefetch_later_state(std::uint64_t sequence) const noexcept {
   Record later;
-  if (view_->poll_record(sequence + position_offset_ + kPrefetchDistance / 2, later) == SlotStatus::kValid &&
+  if (view_->poll_record(sequence + position_offset_ + kReplayPrefetchDistance, later) == SlotStatus::kValid &&
       later.update.instrument_id < table_.get_identity_count()) {
     prefetch_for_write(&table_.get_instruments()[later.update.instrument_id]);
   }

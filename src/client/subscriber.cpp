@@ -19,13 +19,6 @@ void Subscriber::wait(std::int64_t timeout_ns) noexcept { core_->wait(timeout_ns
 
 Status Subscriber::get_status() const noexcept { return core_->get_status(get_batch().clock()); }
 
-InstrumentState Subscriber::get_last_state(InstrumentHandle instrument) const noexcept {
-  if (instrument.index >= batch_->instrument_count) return {};
-  InstrumentState state = get_batch().instruments[instrument.index].state;
-  state.valid_fields = detail::get_valid_fields(state, batch_->feed_gap);
-  return state;
-}
-
 std::optional<InstrumentHandle> Subscriber::find_instrument(std::string_view symbol) const noexcept {
   const std::optional<Symbol> parsed = Symbol::parse(symbol);
   const std::uint32_t handle = parsed ? core_->get_table().find_symbol(*parsed) : InstrumentTable::kNone;

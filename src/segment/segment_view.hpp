@@ -104,7 +104,7 @@ class SegmentView : public SegmentLayout {
   [[nodiscard]] std::optional<StreamState> copy_table(Sink& sink) const noexcept;
 
  protected:
-  static constexpr std::uint64_t kPrefetchDistance = 16;  // In slots or entries.
+  static constexpr std::uint64_t kPrefetchDistance = 48;  // In slots or entries.
 
   // The cursor can overtake the non-temporal stores of its slots, by about a microsecond.
   [[nodiscard]] bool wait_for_record(std::uint64_t position, Record& record) const noexcept;

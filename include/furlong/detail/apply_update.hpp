@@ -63,7 +63,7 @@ inline void apply_fields(InstrumentState& state, const Update& update, std::uint
     if (update.trade_summary.last_trade.price != kNoPrice) valid_fields |= kTradeValid;
   } else if (update.kind == UpdateKind::kDefinition) {
     if (state.symbol != update.symbol) {
-      constexpr InstrumentState kEmpty;
+      static constexpr InstrumentState kEmpty;
       store(state.status, kEmpty.status);
       store(state.is_defined, std::uint8_t{1});
       store(state.quote, kEmpty.quote);
