@@ -54,6 +54,8 @@ Recovery counts from the end of the fault, which for a killed daemon is its laun
 | 203 | 635bcdb | 93 s, unicast | 43 | 1.8G | 221 | 682 | 0.992 | 0 |
 | 204 | 677c9ff | 94 s, mostly overlaps, wipes and reboots | 35 | 1.7G | 208 | 980 | 0.996 | 0 |
 | 205 | cb6047c | 94 s | 41 | 1.8G | 184 | 1,262 | 0.998 | 5, finding 3 |
+| 206 | cb6047c | 968 s of profile `small`, whose limits are 2 s, 3 s and 100 ms | 203 | 0.45G | 568 | 2,413 | 99.9 | 0 |
+| 207 | 0257d95 | 93 s | 39 | 1.8G | 116 | 373 | 0.997 | 0 |
 
 ## Runs on separate machines
 
@@ -107,3 +109,17 @@ the skip was the documented behaviour. Skips were then planted in the client, on
 | One first definition of 7 dropped | 98 | 98 | 0 |
 
 Both rules believe a snapshot that calls an instrument undefined in such a run.
+
+## Review: "Declare the overload of a rate search and of an unpaced run" (fe4cd69)
+
+Verdict: the old rule was wrong, and the replacement is right, but it checks less in one respect. Blind is the promised status of a reader
+that cannot keep up, and these two kinds of run exceed the capacity on purpose. One trial of 260M updates/s for three sleeping readers:
+
+| Runner | Client | Result |
+|---|---|---|
+| Old | Unchanged | 3 `unjustified_blind`, and no other violation |
+| New | Unchanged | No violation; the trial is not held |
+| New | Planted: never leaves blind | `unjustified_blind` and `final_position` for all three |
+
+The declared fault enters only the timing rules. A reader that goes blind without cause and recovers before the feed ends now lowers
+`max_rate` instead of failing the search, and passes the unpaced run. The paced run of `slow-readers` still applies the full rule.
