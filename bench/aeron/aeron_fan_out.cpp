@@ -30,6 +30,7 @@ class AeronSystem {
     std::size_t mtu = 0;
     std::size_t term_length = 16 << 20;
     bool keeps_state = false;
+    bool spins_driver = false;
     std::string directory = "/dev/shm";
 
     void add_to(CLI::App& app) {
@@ -40,6 +41,7 @@ class AeronSystem {
       app.add_option("--term-length", term_length, "Bytes in each of a log's three terms");
       app.add_flag("--keep-state", keeps_state,
                    "A reader applies each update to a table, as a Furlong subscriber does");
+      app.add_flag("--spin-driver", spins_driver, "For IPC, the driver spins on a core of its own");
       app.add_option("--directory", directory, "A tmpfs for the drivers' files");
     }
   };
@@ -66,12 +68,17 @@ class AeronSystem {
            parameters;
   }
 
-  // IPC does not pass through the driver, so its threads sleep. For UDP, the one on the data path spins.
+  // For IPC the driver only cleans the log and raises the publisher's limit. For UDP, the thread on the data path
+  // spins.
   void run_driver(int host) const {
     enter_host_namespace(options_, host);
     std::map<std::string, std::string> variables{{"AERON_DIR", directory_.get_host_path(host)},
                                                  {"AERON_TERM_BUFFER_SPARSE_FILE", "false"},
                                                  {"AERON_THREADING_MODE", is_ipc() ? "SHARED" : "DEDICATED"}};
+    if (is_ipc() && settings_.spins_driver) {
+      variables.insert({"AERON_SHARED_IDLE_STRATEGY", "spin"});
+      pin_thread(options_.get_network_cpu(host));
+    }
     if (!is_ipc()) {
       const std::string agent = host == 0 ? "AERON_SENDER" : "AERON_RECEIVER";
       variables.insert({{agent + "_IDLE_STRATEGY", "spin"},

@@ -158,7 +158,8 @@ class FanOutRun {
     nlohmann::ordered_json report{
         {"published_rate", std::llround(static_cast<double>(measured_count_) / options_.seconds)},
         {"publish_p50_ns", publish_latency_.get_quantile(0.5)},
-        {"publish_p90_ns", publish_latency_.get_quantile(0.9)}};
+        {"publish_p90_ns", publish_latency_.get_quantile(0.9)},
+        {"publish_p999_ns", publish_latency_.get_quantile(0.999)}};
     const auto stalled = results_.first(std::min(options_.stalled_reader_count, options_.reader_count));
     const auto healthy = results_.subspan(stalled.size());
     const auto add_quantile = [&](const std::string& name, std::span<ReaderResult> results,

@@ -15,7 +15,7 @@ from furlong_scenario.summary import format_duration  # noqa: E402
 Curve = Sequence[Mapping[str, float]]  # The "percentiles" of one run.
 
 WIDTH, HEIGHT = 720, 400
-LEFT, RIGHT, TOP, BOTTOM = 64, 690, 60, 350
+LEFT, RIGHT, TOP, BOTTOM = 64, 680, 60, 350
 MAX_NINES = 4
 MIN_LATENCY_NS = 100
 COLORS = ("#1b62b7", "#c4560a", "#1f8a70", "#8345b5")
