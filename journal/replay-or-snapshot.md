@@ -4,23 +4,23 @@ A reader that is behind but not lapped can replay the ring, or report a gap and 
 takes time in proportion to the lag. A snapshot takes constant time and loses the individual updates.
 
 One reader of 40,000 instruments at 10M/s sleeps repeatedly. The time is from waking to live, in ms, as the median and range
-of three runs' p50, at 635bcdb on a quiet 32-vCPU AMD EPYC guest. The callback reads the clock for each update, so
-replay costs about 45 ns an update.
+of three runs' p50, at 85e7faa on a quiet 32-vCPU AMD EPYC guest.
 
-    bench/local/compare --columns recovery_p50_ns "furlong --replay-until-lapped" "furlong --max-lag-us 1000" \
-        -- --readers 1 --stalled-readers 1 --stall-ms LAG --seconds 0.4
+    bench/local/compare --columns recovery_p50_ns "furlong --replay-until-lapped" "furlong --max-lag-us 500" \
+        -- --readers 1 --stalled-readers 1 --stall-ms LAG --sample 1000
 
 | Lag, ms | Replay | Snapshot |
 |---|---|---|
-| 2 | 1.6 (1.6-1.6) | 1.9 (1.3-2.0) |
-| 5 | 4.1 (4.0-4.1) | 1.5 (1.3-1.6) |
-| 20 | 13.5 (11.9-15.5) | 1.9 (1.9-2.0) |
-| 45 | 15 (12-24) | 1.7 (1.6-1.7) |
+| 2 | 0.41 (0.41-0.41) | 1.6 (1.5-1.6) |
+| 5 | 1.1 (0.9-1.2) | 1.5 (1.5-1.8) |
+| 20 | 3.7 (3.5-4.7) | 1.7 (1.7-2.1) |
+| 45 | 8.1 (7.7-10.4) | 2.1 (1.7-2.2) |
 
-On time alone the snapshot wins from about 2 ms of lag, or 20,000 updates: half the number of instruments. The default
+On time alone the snapshot wins from about 8 ms of lag: two updates for each instrument. With a callback that reads the clock, replay
+took 1.6 ms for a lag of 2 and 4.1 ms for 5 (at 635bcdb), so there it wins from 2 ms. The default
 `max_lag_ns` is nevertheless 50 ms. Virtual machines deschedule a healthy reader for up to 13 ms, and a limit below that would
 turn each such stall into lost trades for a program that did nothing wrong. It is told that it is stale during the replay,
-so the cost is time and never a wrong price. A program that needs only the latest state should set 2 ms.
+so the cost is time and never a wrong price. A program that needs only the latest state should set 2-10 ms.
 
 Three rules keep the choice from going wrong:
 
@@ -38,3 +38,5 @@ A lapped reader, from waking to live (`--stall-ms 120 --ring-slots 1048576`):
 |---|---|---|
 | Entries copied by word pairs, symbols compared inline (6b41881) | 2.82 (1.84-3.21) | 1.82 (1.80-1.98) |
 | The segment in [huge pages](huge-pages.md) (3721bb2) | 2.16 (2.03-2.75) | 1.90 (1.74-2.03) |
+| Prefetches, huge pages for the state, and no second pass to list the changes (fff108a to 85e7faa) | 1.92 (1.43-2.16) | 1.57 (1.52-2.13) |
+| A prefetch distance of 48 entries instead of 16 (e0e249c; on a busy host) | 1.87 (1.61-1.90) | 1.56 (1.47-1.80) |

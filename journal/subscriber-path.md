@@ -1,0 +1,65 @@
+# From slot to callback
+
+After [the ring's redesign](ring-polling.md), 20 readers at 10M/s had a p50 of 0.95 µs against a roofline of 0.6. Three other
+figures were worse. At 2,000 updates/s Furlong took 1.31 µs and Aeron 0.81. The `same-host` scenario reported a p50 of 4.1 µs
+and a p99.9 of 4 ms. And `many-instruments` failed, because a reader's first snapshot took too long.
+
+## Each change
+
+A quiet 32-vCPU AMD EPYC guest, 20 readers, median and range of three alternating runs. Each row adds to the one above.
+
+| Change | 10M/s, p50, µs | p90 | 10,000/s, p50, µs | Backlog, ns an update |
+|---|---|---|---|---|
+| None (fff108a) | 0.97 (0.91-1.07) | 1.61 | 1.00 (0.95-1.28) | 26.5 (25.9-26.5) |
+| The writer stores each slot as it appends (e988f72) | 0.95 (0.93-0.96) | 1.50 | 1.01 (0.93-1.04) | 25.4 (25.2-26.3) |
+| [Huge pages](huge-pages.md) for the state (10f59b0) | 0.93 (0.92-0.94) | 1.33 | 0.86 (0.85-0.92) | 20.8 (20.7-22.0) |
+| Lap tag and address outside the loop; no distant prefetch near the writer (54c1ef8) | 0.94 (0.94-1.01) | 1.33 | 0.76 (0.72-0.97) | 19.2 (19.2-20.3) |
+| The update is applied after its callback (40cc21d) | 0.94 (0.94-0.95) | 1.38 | 0.73 (0.72-0.81) | 19.8 (19.4-21.0) |
+| A poll ends near the writer (85e7faa) | 0.92 (0.90-1.02) | 1.34 | 0.80 (0.75-0.87) | 18.9 (18.3-19.7) |
+
+Two earlier changes did not hold up when they were measured again. Skipping the handle lookup (2419064) gave 18.9 ns
+(16.7-19.2) against 19.8 (19.1-22.5) for one reader, and stays. `PREFETCHNTA` for slots (f614eae) gave a p90 of 1.42 µs
+against 1.41, and was removed.
+
+## Comparing within one run
+
+On a busy host, separate runs of one build differed by a factor of two, which hides any gain under 20%. So a temporary build
+switched the variant every 2 ms and kept a histogram for each. That resolves about 2%. The median reader's p50, in ns:
+
+| Variant | 10,000/s | 2M/s |
+|---|---|---|
+| The state is updated before the callback | 1,375 | 1,055 |
+| The same, prefetched as soon as `wait` sees the slot | 1,343 | 1,039 |
+| **Prefetched before the callback and updated after it** | **1,199** | **959** |
+| Not prefetched, and updated after it | 1,183 | 975 |
+| No state at all: the limit | 1,103 | 943 |
+
+An instrument that trades rarely is in no cache, and the callback waited for that miss. Now a callback's first query applies
+the update, or else its return does, so queries see what they saw before. The callback must be told whether the update is fresh,
+which depends on the state only after a feed gap; from then on the old order applies. The gain is 10% on a busy host, and within the noise
+on the quiet one. Without the prefetch, readers could not keep up with 10M/s.
+
+These gained 4% or less, and all but the first two were dropped:
+
+- Four single slots before a reader probes for a larger batch. Sixteen cost 5-10% at 256 updates an instant.
+- No clock reading between the spins of `wait`.
+- Spinning without `PAUSE`; prefetching 2 to 16 slots ahead in `wait`, before a batch or after it. The hardware prefetcher seems to have
+  requested those lines already.
+- A bitset that lets a quote be stored without loading the state.
+- A state of 64 or 192 bytes instead of 128, to use every cache set: 4.6 and 4.9 ns against 5.6 in a loop that does nothing else.
+
+Reading up to 64 slots without first probing the last one tripled p50, to 4.4 µs: the reader follows the writer slot by slot
+and delivers nothing until the batch is full.
+
+## The scenario
+
+That last effect was also the scenario's 4.1 µs. A poll kept reading and delivering for 64 updates, which at 10M/s is 6.4 µs,
+and the scenario's reader read the clock only after the poll. A program that acts after `poll` would wait as long, so a poll now
+ends when the writer is less than four slots ahead. That and the changes above gave 2.4-2.9 µs. The rest was measurement: the
+reader now times each callback unless it has a backlog (8b4c121).
+
+The p99.9 was the session's opening, in which 40,000 definitions are a third of the updates. It lasts 12 ms, or 0.24% of the run,
+and readers were up to 2 ms behind throughout. A definition cost page faults, a cache miss on the symbol's bucket, a comparison of
+symbols for each collision, and an empty state built on the stack. Buckets now hold the upper bits of the hash, and are
+prefetched 16 slots ahead. The first attempt prefetched for the slot 8 ahead only, which in this feed is never a definition. With that
+corrected and the empty state static (e0e249c), p50 during the opening fell from 330-840 µs to 3-9 µs.
