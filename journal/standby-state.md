@@ -57,3 +57,35 @@ Two later runs of `failover-50` on the shared machine, at load averages of 30 to
 During the 677 ms failover, the late host's receiver and a reader on another host each stopped for about 110 ms at a time. A reader never
 blocks, so that points to the scheduler, but the cause was not established. In the second run every failover above 140 ms was that of the
 crashed publisher's own host, which waits for a new process.
+
+## One thread was still too little
+
+Blaming the scheduler was at best half right. On a quiet machine, each run of 50 crashes still had some above 100 ms. On a busy one, where a vCPU
+shares its core, 20 crashes gave failovers of up to 2.5 s and 21.7M lost feed updates, with no wrong price. A healthy run at 10M/s then
+left the standby's own readers blind. Its thread had no idle time, at about 100 ns an update:
+
+| Share | Work |
+|---|---|
+| 13 to 23% | The kernel's copies, from three sockets |
+| 9 to 14% | Checksums of both feed lines, with SSE2 only |
+| 9 to 19% | The private table |
+| 20 to 25% | Writing the stream to the segment |
+
+A standby that falls behind also gets slower, because a gap starts the retention and a table copy every 100 ms.
+
+| Option | Verdict |
+|---|---|
+| Drop line B's duplicates before their checksum | Not built: 6% at most, and a corrupt line would count as healthy |
+| Share the wire checksum, which selects the vector width at run time | Taken. It no longer shows among the 16 largest functions |
+| Receive the stream on the sender thread | Not built: both threads would need the takeover state, which the simulation runs on one |
+| One lock around that state | Not built: a linked handler that publishes single updates would wait for a receive pass in each call |
+| Read the feed on the sender's idle core while standing by (`FeedPrefetcher`) | Taken. The protocol stays on one thread, and the active publisher still reads directly |
+
+The two changes were measured together. With a busy machine at 10M/s, the standby's readers had a p50 of 42 ms, 69 µs and 32 ms before,
+and 57, 62 and 147 µs after, in alternating runs. The main thread now takes about 57 ns an update there, and 16M/s is again too much.
+`failover-50` on a quiet machine, alternating, 95e3ccb against a1c1b6d, which also has a faster receiver and start-up:
+
+| | Median | Worst of 50 | Feed updates lost |
+|---|---|---|---|
+| Before | 68, 69, 71 ms | 107, 150, 185 ms | 0 |
+| After | 67, 67, 66 ms | 71, 74, 72 ms | 0 |
