@@ -40,3 +40,6 @@ A lapped reader, from waking to live (`--stall-ms 120 --ring-slots 1048576`):
 | The segment in [huge pages](huge-pages.md) (3721bb2) | 2.16 (2.03-2.75) | 1.90 (1.74-2.03) |
 | Prefetches, huge pages for the state, and no second pass to list the changes (fff108a to 85e7faa) | 1.92 (1.43-2.16) | 1.57 (1.52-2.13) |
 | A prefetch distance of 48 entries instead of 16 (e0e249c; on a busy host) | 1.87 (1.61-1.90) | 1.56 (1.47-1.80) |
+| The last two together, on another machine | 1.44 (1.38-1.98) | 1.72 (1.57-1.90) |
+
+So only the first change is certain. The others are within the range between runs.

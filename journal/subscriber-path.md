@@ -63,3 +63,5 @@ and readers were up to 2 ms behind throughout. A definition cost page faults, a 
 symbols for each collision, and an empty state built on the stack. Buckets now hold the upper bits of the hash, and are
 prefetched 16 slots ahead. The first attempt prefetched for the slot 8 ahead only, which in this feed is never a definition. With that
 corrected and the empty state static (e0e249c), p50 during the opening fell from 330-840 µs to 3-9 µs.
+
+The scenario then had a p50 of 1.02-1.04 µs and a p99.9 of 69-99 µs in three runs, over a floor of 36-66 µs.
