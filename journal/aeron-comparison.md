@@ -49,12 +49,13 @@ load, and Furlong its defaults. `--keep-state` makes Aeron's readers maintain th
 | Furlong's writer | 84 (42-85) |
 
 In a later set, 64 KB frames gave 68 (63-83), and 76 (64-80) with `--keep-state`, at a p50 of 17-22 µs. Furlong's writer gave 80
-(62-84), but its readers fell behind and reported gaps; Aeron's rate is one that its slowest reader holds.
+(62-84), but its readers fell behind and reported gaps; Aeron's rate is one that its slowest reader holds. In a third set, Furlong
+held 40M/s at a p50 of 3.4 µs and 50M/s at 30 µs without a gap, and not 64M/s; Aeron held 65M/s (60-67) at 19 µs.
 
 ## Conclusion
 
 Furlong has about half of Aeron's p50 and p90 where many readers and a high rate meet, and needs no setting for it. At low rates
-both are at [the machine's limit](rooflines.md), so nobody can be twice as fast. Both have the same p99.9, which is the machine's.
+both are at [the machine's limit](rooflines.md), so nobody can be twice as fast. The p99.9 of both is mostly the machine's; Furlong's was the higher in most sets (92 against 71 µs, 111 against 103).
 
 Twice Aeron's rate is not reached, and the 24-32M/s from which that target came was a badly packed Aeron. With 1,600
 updates to a frame its cost is a copy of 40 bytes. Furlong moves 68, validates each slot because the writer never waits, and
