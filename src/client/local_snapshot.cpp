@@ -6,6 +6,8 @@ namespace furlong {
 namespace {
 
 constexpr std::uint32_t kNone = InstrumentTable::kNone;
+// Rejecting a symbol takes a few nanoseconds, so a filtered snapshot prefetches further ahead than a copy.
+constexpr std::uint32_t kSymbolScanDistance = 64;
 constexpr std::uint32_t kPrefetchDistance = 48;  // More than a page, which also hides the TLB miss.
 constexpr std::uint32_t kReplayPrefetchDistance = 8;
 
@@ -56,6 +58,7 @@ bool LocalSnapshot::needs_entry(std::uint32_t instrument_id) const noexcept {
     }
     return true;
   }
+  if (instrument_id + kSymbolScanDistance < entry_count_) view_->prefetch_symbol(instrument_id + kSymbolScanDistance);
   // A torn symbol is harmless: the definition that is being written is part of the replay.
   return table_.find_symbol(view_->peek_symbol(instrument_id)) != kNone;
 }

@@ -80,6 +80,9 @@ class SegmentView : public SegmentLayout {
 
   // False if the writer stayed inside the entry for the whole bounded wait.
   [[nodiscard]] bool read_entry(std::uint32_t instrument_id, InstrumentState& state) const noexcept;
+  void prefetch_symbol(std::uint32_t instrument_id) const noexcept {
+    __builtin_prefetch(&table_[instrument_id].state.symbol);
+  }
   // Not validated: torn if the instrument is being defined.
   [[nodiscard]] Symbol peek_symbol(std::uint32_t instrument_id) const noexcept {
     Symbol symbol;
@@ -132,9 +135,8 @@ std::optional<StreamState> SegmentView::copy_table(Sink& sink) const noexcept {
   for (std::uint32_t instrument_id = 0; instrument_id < state->instrument_count; ++instrument_id) {
     if (!sink.needs_entry(instrument_id)) continue;
     if (instrument_id + kPrefetchDistance < state->instrument_count) {
-      const InstrumentState& later_entry = table_[instrument_id + kPrefetchDistance].state;
-      __builtin_prefetch(&later_entry.sequence);
-      __builtin_prefetch(&later_entry.symbol);
+      __builtin_prefetch(&table_[instrument_id + kPrefetchDistance]);
+      prefetch_symbol(instrument_id + kPrefetchDistance);
     }
     // Only the generation guards an install's stores, and a sink must never see a torn symbol or price.
     if (!read_entry(instrument_id, entry) || !validate_read(header_->generation, generation)) return std::nullopt;
