@@ -13,7 +13,7 @@ using detail::PollBatch;
 
 // Bounds the time of one poll for a subscriber that skips most slots.
 constexpr std::uint64_t kMaxKeysPerBatch = 8192;
-constexpr std::uint64_t kKeyPrefetchDistance = 32 * kKeysPerIndexLine;
+constexpr std::uint64_t kKeyPrefetchDistance = 8 * kKeysPerIndexBlock;
 // Far enough for the slot that choose_slot_count tests.
 constexpr std::uint64_t kSlotPrefetchDistance = PollBatch::kMaxUpdateCount + 16;
 constexpr std::uint64_t kSlotCountFactor = 4;
@@ -46,7 +46,10 @@ void BatchReader::update_deadline_offset() noexcept {
 std::optional<GapCause> BatchReader::read(PollBatch& batch, std::uint64_t max_count) noexcept {
   batch.next_update_index = 0;
   last_slot_count_ = choose_slot_count();
-  if (last_slot_count_ == PollBatch::kMaxUpdateCount && table_.is_filtered()) return read_indexed(batch, max_count);
+  if (last_slot_count_ == PollBatch::kMaxUpdateCount && table_.is_filtered() &&
+      view_.get_geometry().ring_slots >= kKeysPerIndexBlock) {
+    return read_indexed(batch, max_count);
+  }
   const LapView lap = view_.get_lap(state_.ring_position);
   const std::uint64_t count = std::min({last_slot_count_, max_count, lap.get_slot_count()});
   const std::uint64_t distance = last_slot_count_ > kSlotCountFactor ? kSlotPrefetchDistance : kSlotCountFactor;
@@ -99,20 +102,20 @@ std::uint64_t BatchReader::scan_index(std::uint64_t end, OnMatch on_match) const
   const std::uint32_t max_key = view_.get_geometry().max_instruments + 1;
   const KeyFilter filter(table_.get_needed_keys().data(), max_key);
   const std::uint64_t begin = state_.ring_position;
-  std::uint64_t line = begin - begin % kKeysPerIndexLine;
-  for (; line < end; line += kKeysPerIndexLine) {
-    view_.prefetch_index_line(line + kKeyPrefetchDistance);
-    const auto keys = view_.load_index_line(line);
+  std::uint64_t block = begin - begin % kKeysPerIndexBlock;
+  for (; block < end; block += kKeysPerIndexBlock) {
+    view_.prefetch_index_block(block + kKeyPrefetchDistance);
+    const auto keys = view_.load_index_block(block);
     std::uint64_t matches = filter.match_keys(keys);
-    if (line < begin) matches &= ~std::uint64_t{0} << (begin - line);
+    if (block < begin) matches &= ~std::uint64_t{0} << (begin - block);
     for (; matches != 0; matches &= matches - 1) {
       const int index = std::countr_zero(matches);
-      const std::uint64_t position = line + index;
+      const std::uint64_t position = block + index;
       if (keys[index] >= max_key) return std::max(position, begin + 1) - 1;
       if (keys[index] == 0 || !on_match(position)) return position;
     }
   }
-  return line - 1;
+  return block - 1;
 }
 
 // Stops early at a slot that is not written yet, and after a record that is not plain.

@@ -7,11 +7,11 @@
 namespace furlong {
 
 // NOLINTBEGIN(portability-simd-intrinsics): match_keys_portably is the portable version.
-std::uint64_t KeyFilter::match_keys_with_avx2(const IndexLine& keys) const noexcept {
+std::uint64_t KeyFilter::match_keys_with_avx2(const IndexBlock& keys) const noexcept {
   const __m256i max_key = _mm256_set1_epi32(static_cast<int>(max_key_));
   std::uint64_t matches = 0;
-#pragma GCC unroll 2
-  for (unsigned index = 0; index < kKeysPerIndexLine; index += 8) {
+#pragma GCC unroll 8
+  for (unsigned index = 0; index < kKeysPerIndexBlock; index += 8) {
     // Two halves, because the caller has just stored them separately, and a wider load could not be forwarded.
     const auto* const halves = reinterpret_cast<const __m128i*>(&keys[index]);
     const __m256i key = _mm256_min_epu32(_mm256_loadu2_m128i(halves + 1, halves), max_key);

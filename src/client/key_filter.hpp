@@ -4,29 +4,27 @@
 #include <array>
 #include <cstdint>
 
-#include "segment/layout.hpp"
+#include "segment/segment_view.hpp"
 
 namespace furlong {
 
-using IndexLine = std::array<std::uint32_t, kKeysPerIndexLine>;
-
-// Tests the keys of an index line against a bitmap. A key above max_key counts as max_key.
+// Tests the keys of an index block against a bitmap. A key above max_key counts as max_key.
 class KeyFilter {
  public:
   KeyFilter(const std::uint64_t* bitmap, std::uint32_t max_key) noexcept : bitmap_(bitmap), max_key_(max_key) {}
 
   // Bit i of the result is the bitmap's bit keys[i].
-  [[nodiscard]] std::uint64_t match_keys(const IndexLine& keys) const noexcept {
+  [[nodiscard]] std::uint64_t match_keys(const IndexBlock& keys) const noexcept {
 #if defined(__x86_64__)
     if (has_avx2_) return match_keys_with_avx2(keys);
 #endif
     return match_keys_portably(keys);
   }
 
-  [[nodiscard]] std::uint64_t match_keys_portably(const IndexLine& keys) const noexcept {
+  [[nodiscard]] std::uint64_t match_keys_portably(const IndexBlock& keys) const noexcept {
     std::uint64_t matches = 0;
 #pragma GCC unroll 16
-    for (unsigned index = 0; index < kKeysPerIndexLine; ++index) {
+    for (unsigned index = 0; index < kKeysPerIndexBlock; ++index) {
       const std::uint32_t key = std::min(keys[index], max_key_);
       matches |= (bitmap_[key / 64] >> (key % 64) & 1U) << index;
     }
@@ -37,7 +35,7 @@ class KeyFilter {
   const std::uint64_t* bitmap_;
   std::uint32_t max_key_;
 #if defined(__x86_64__)
-  [[nodiscard, gnu::target("avx2")]] std::uint64_t match_keys_with_avx2(const IndexLine& keys) const noexcept;
+  [[nodiscard, gnu::target("avx2")]] std::uint64_t match_keys_with_avx2(const IndexBlock& keys) const noexcept;
 
   bool has_avx2_ = __builtin_cpu_supports("avx2") != 0;
 #endif

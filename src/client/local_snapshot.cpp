@@ -43,6 +43,7 @@ bool LocalSnapshot::begin(const StreamState& checkpoint) noexcept {
   next_handle_ = 0;
   common_fields_ = detail::kRequiredFields;
   position_offset_ = checkpoint.ring_position - checkpoint.next_sequence;
+  is_replay_start_ = true;
   table_.unbind_all();
   return true;
 }
@@ -91,6 +92,7 @@ void LocalSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState&
 }
 
 bool LocalSnapshot::on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept {
+  if (std::exchange(is_replay_start_, false) && should_copy_again(record)) return false;
   const Update& update = record.update;
   prefetch_later_state(record.sequence);
   std::uint32_t handle = table_.get_handle(update.instrument_id);
@@ -111,6 +113,15 @@ void LocalSnapshot::prefetch_later_state(std::uint64_t sequence) const noexcept 
       later.update.instrument_id < table_.get_identity_count()) {
     prefetch_for_write(&table_.get_instruments()[later.update.instrument_id]);
   }
+}
+
+// A subscriber that was descheduled during the copy would replay far more records than a new copy has entries. Only
+// every second attempt is abandoned, so that no rate of updates can prevent a snapshot.
+bool LocalSnapshot::should_copy_again(const Record& first_record) noexcept {
+  constexpr std::uint64_t kMinRecordCount = 65'536;
+  const std::uint64_t record_count = view_->load_cursor() - (first_record.sequence + position_offset_);
+  was_abandoned_ = !was_abandoned_ && record_count > kMinRecordCount + 4 * std::uint64_t{entry_count_};
+  return was_abandoned_;
 }
 
 // True for the definition of a subscribed symbol whose entry has since been given another one. It may be a refresh, and

@@ -34,6 +34,7 @@ class LocalSnapshot {
   void on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept;
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
 
+  [[nodiscard]] bool should_copy_again(const Record& first_record) noexcept;
   [[nodiscard]] bool is_superseded(const Record& definition) const noexcept;
   void prefetch_later_state(std::uint64_t sequence) const noexcept;
   void mark_changed(std::uint32_t handle, bool is_changed = true) noexcept;
@@ -43,6 +44,8 @@ class LocalSnapshot {
   const SegmentView* view_ = nullptr;
   StreamPosition previous_;
   bool accepts_lower_epoch_ = false;
+  bool is_replay_start_ = false;
+  bool was_abandoned_ = false;
   bool is_same_epoch_ = false;
   std::uint8_t common_fields_ = 0;
   std::uint64_t position_offset_ = 0;  // Ring position minus sequence, unless the replay has control records.

@@ -19,6 +19,7 @@ constexpr std::int64_t kBlindTimeoutNs = 980 * kMillisecondNs;
 constexpr std::int64_t kLowerEpochDelayNs = 500 * kMillisecondNs;
 constexpr std::int64_t kSegmentCheckIntervalNs = 10 * kMillisecondNs;
 constexpr std::int64_t kSnapshotRetryNs = 100 * kMicrosecondNs;
+constexpr std::int64_t kEntryCopyNs = 50;
 constexpr std::int64_t kMinMaxLagNs = 50 * kMillisecondNs;
 constexpr std::int64_t kRecentNs = 5 * kMicrosecondNs;
 constexpr int kSpinsPerClockReading = 16;
@@ -209,8 +210,10 @@ PollStep SubscriberCore::recover() noexcept {
   const std::optional<StreamState> state = snapshot_.take(*view_, previous, accepts_lower_epoch);
   publish_instruments();
   now_ns_ = batch_.clock();
-  // Copying takes cache lines from the writer, so it gets at most a third of this subscriber's time.
-  next_snapshot_ns_ = now_ns_ + std::clamp(2 * (now_ns_ - start_ns), kSnapshotRetryNs, 100 * kMillisecondNs);
+  // Copying takes cache lines from the writer, so it gets at most a third of this subscriber's time. Any time beyond
+  // what a full table takes was spent descheduled.
+  const std::int64_t copy_ns = std::min(now_ns_ - start_ns, kEntryCopyNs * view_->get_geometry().max_instruments);
+  next_snapshot_ns_ = now_ns_ + std::clamp(2 * copy_ns, kSnapshotRetryNs, 100 * kMillisecondNs);
   (*counters_)[state ? Counter::kLocalSnapshots : Counter::kLocalSnapshotRetries].add();
   if (!state) return PollStep::kDone;
 

@@ -7,6 +7,10 @@
 
 namespace furlong {
 
+// What a reader scans at a time: one key for each bit of a word.
+inline constexpr std::uint64_t kKeysPerIndexBlock = 64;
+using IndexBlock = std::array<std::uint32_t, kKeysPerIndexBlock>;
+
 // The slots from one position to the end of its lap, with what a loop over them needs in registers.
 class LapView {
  public:
@@ -63,20 +67,26 @@ class SegmentView : public SegmentLayout {
   }
   void prefetch_record(std::uint64_t position) const noexcept { __builtin_prefetch(&slots_[get_offset(position)]); }
 
-  // The keys of the cache line that starts at `position`. A key of another lap is at least 2^24. The line appears once
-  // its last slot is written. The lap number repeats after 256 laps, so a run of keys counts only once its last slot,
-  // or a later one, has been read successfully.
-  [[nodiscard]] std::array<std::uint32_t, kKeysPerIndexLine> load_index_line(std::uint64_t position) const noexcept {
+  // The keys of the block that starts at `position`, for a ring of at least one block. A key of another lap is at least
+  // 2^24. A cache line of keys appears once its last slot is written. The lap number repeats after 256 laps, so a run
+  // of keys counts only once its last slot, or a later one, has been read successfully.
+  [[nodiscard]] IndexBlock load_index_block(std::uint64_t position) const noexcept {
     const std::uint64_t* const words = get_index_words(position);
     const std::uint64_t laps = get_index_laps(position);
-    std::array<std::uint32_t, kKeysPerIndexLine> keys;
-    for (std::size_t index = 0; index < kKeysPerIndexLine / 4; ++index) {
+    IndexBlock keys;
+#pragma GCC unroll 16
+    for (std::size_t index = 0; index < kKeysPerIndexBlock / 4; ++index) {
       const WordPair pair = load_shared_pair(words + 2 * index) ^ laps;
       std::memcpy(&keys[4 * index], &pair, sizeof(pair));
     }
     return keys;
   }
-  void prefetch_index_line(std::uint64_t position) const noexcept { __builtin_prefetch(get_index_words(position)); }
+  void prefetch_index_block(std::uint64_t position) const noexcept {
+    const std::uint64_t* const words = get_index_words(position);
+    for (std::size_t index = 0; index < kKeysPerIndexBlock; index += kKeysPerIndexLine) {
+      __builtin_prefetch(words + index / 2);
+    }
+  }
 
   // False if the writer stayed inside the entry for the whole bounded wait.
   [[nodiscard]] bool read_entry(std::uint32_t instrument_id, InstrumentState& state) const noexcept;

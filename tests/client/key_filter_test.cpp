@@ -14,8 +14,8 @@ TEST(KeyFilter, EveryImplementationReturnsTheBitsOfTheClampedKeys) {
     std::vector<std::uint64_t> bitmap(max_key / 64 + 1);
     std::ranges::generate(bitmap, std::ref(random));
     const KeyFilter filter(bitmap.data(), max_key);
-    for (int line_count = 0; line_count < 1000; ++line_count) {
-      IndexLine keys{};
+    for (int block_count = 0; block_count < 1000; ++block_count) {
+      IndexBlock keys{};
       std::uint64_t expected = 0;
       for (std::size_t index = 0; index < keys.size(); ++index) {
         keys[index] = static_cast<std::uint32_t>(random() % 8 == 0 ? random() : random() % (max_key + 2));

@@ -80,7 +80,7 @@ TEST_F(Subscription, IndexShowsEveryReaderOnlyDefinitionsThatChangeSomething) {
   host.publish(define_symbol(1, "NEW"));  // Repeated.
   const std::uint64_t end = host.get_writer().get_state().ring_position;
   host.publish_quotes(0, kKeysPerIndexLine);
-  const auto keys = host.get_writer().load_index_line(0);
+  const auto keys = host.get_writer().load_index_block(0);
   EXPECT_THAT(std::span(keys).subspan(end - 7, 7), ElementsAre(2, 0, 0, 0, 0, 0, 2));
 }
 
