@@ -43,7 +43,7 @@ these bugs were also planted once in a copy of the product (profile `small`, see
 
 ## Runs in namespaces
 
-The full rate and default settings, on 24 vCPUs of a virtual machine that was also compiling. Times are the worst of any reader, in ms.
+The full rate and default settings, on 24 vCPUs of a virtual machine, which up to seed 207 was also compiling. Times are the worst of any reader, in ms.
 Recovery counts from the end of the fault, which for a killed daemon is its launch.
 
 | Seed | Commit | Run | Episodes | Updates checked | Failover | Recovery | Fresh age | Violations |
@@ -56,6 +56,7 @@ Recovery counts from the end of the fault, which for a killed daemon is its laun
 | 205 | cb6047c | 94 s | 41 | 1.8G | 184 | 1,262 | 0.998 | 5, finding 3 |
 | 206 | cb6047c | 968 s of profile `small`, whose limits are 2 s, 3 s and 100 ms | 203 | 0.45G | 568 | 2,413 | 99.9 | 0 |
 | 207 | 0257d95 | 93 s | 39 | 1.8G | 116 | 373 | 0.997 | 0 |
+| 402 | caeee92 | 79 s, unicast | 35 | 1.5G | 95 | 243 | 0.998 | 0 |
 
 ## Runs on separate machines
 
@@ -67,6 +68,7 @@ known to 0.1 s, and a failover counts from 50 ms before the stated time.
 |---|---|---|---|---|---|---|
 | 301 | 635bcdb | Power loss of the active publisher (5 times), both publishers, a relay and all receivers; the active one paused, isolated, and destroyed and replaced; a split; a one-way partition; 5% loss, reordering and duplication; wall clocks 1 h back and 2 h forward | 21 | 186 | 1,113 | 51, the audit's errors B and C |
 | 302 | 677c9ff | Power loss under 3% loss, at a 20 ms round trip, inside a split, and of all publishers and servers after the clock went back a day; delays of 60 to 150 ms; a capped link; both publishers paused; 10% feed loss | 18 | 134 | 549 | 0 |
+| 403 | caeee92 | Power loss of the active publisher (4 times, once under 5% loss), inside a split, and of a relay, all receivers and both publishers; the active one paused, isolated and terminated; wall clocks 3 h back and a day forward; delays; a one-way partition; 10% feed loss | 19 | 241 | 544 | 0 |
 
 ## Findings
 
