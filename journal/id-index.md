@@ -42,3 +42,15 @@ Prefetching 128 lines ahead instead of 32 (1.29 against 1.33) and a scalar test 
 The ring is 6% larger, and the writer stores one more line for 16 slots. A line is written whole, because a partial
 non-temporal store is slow, so the index trails the ring by up to 15 slots. A reader less than 64 slots behind therefore
 reads slots, which is also the lowest latency.
+
+## 64 keys at a time
+
+The scan called the AVX2 function, and tested for matches, once for each line of 16 keys. It now does so for four lines. Alternating
+runs on the development machine:
+
+| Build | 10 subscribed | 400 | 4,000 |
+|---|---|---|---|
+| 16 keys | 1.29 (1.22-1.38) | 2.07 (1.89-2.14) | 7.5 (7.1-8.4) |
+| 64 keys | 1.23 (1.19-1.50) | 1.76 (1.52-1.79) | 6.8 (6.6-7.8) |
+
+Only the middle column is outside the range between runs. The same build gave 0.95 (0.91-0.97) with 10 subscribed when the machine was idle.

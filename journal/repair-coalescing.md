@@ -62,6 +62,22 @@ The outage's end to live is 95 ms (90-110) with 60 hosts, because the emulation 
 catches up only after it. The publisher's latency ratio there is 1.02 to 1.46. It is set by a p90 of about 300 ns on cores and memory that
 all 60 hosts share; the publishing thread takes no part in a repair.
 
+## Does the storm reach the publisher?
+
+The ratio was first called noise. Runs three times as long, on a quiet machine, show that it is not only that:
+
+| `nak-storm`, `publisher_latency_ratio` | Runs |
+|---|---|
+| No outage after the first (a control) | 1.03, 0.95, 0.95 |
+| All outages | 1.79, 1.56, 1.01 |
+
+The p50 moved by 0 to 29 ns. The p90 went from 340-440 ns to 345-780 ns, and the p99 from 22-26 µs to 29-31 µs. Delays of that size are
+interruptions of the vCPU and not cache misses, and the p90 lies just below the share of updates that an interruption hits. The root gets
+12 requests in a run of `bench/scale/sweep hosts` whether there are 4 hosts or 250, so its work is the same with 20 hosts, where the ratio
+is 0.90 to 1.21 in undisturbed runs. Both point to the 57 emulated hosts that catch up on the same physical cores. One result does not
+fit: with outages on the plain hosts only, which load the machine alike but never reach the root, two runs gave 1.00 and 0.99, and a third,
+during which the hypervisor took much CPU time, 10.4. So the cause is not established, and the 5% is not shown for 60 hosts.
+
 ## A large snapshot was sent twice
 
 Copying 1.5M entries takes a server 17 to 30 ms, which exceeds two request timeouts. The host moved on to the root, and both sent

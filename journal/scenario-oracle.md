@@ -44,6 +44,9 @@ One thread wrote 4,096 updates and then polled them. The handler's cost, over on
 | The same with a cheaper hash, and one histogram increment when a full batch falls in one bucket (372d719) | +5 to +7 |
 | The callback only copies; hashing follows the clock reading (61ff1b4). Chosen | +2 to +8, and up to +13 in the noisiest run |
 
+Since 8b4c121 a reader that is less than 3 µs behind reads the clock in each callback. One reading for a whole poll had charged every
+update for those after it, which was about half of a p50 of 2 µs.
+
 The last three are equal within the noise. The guess that the hash dominated was wrong: it is under 2 ns. Half of the
 loop is the cache miss on the instrument's state, and any longer loop body overlaps fewer of those misses. The last form
 was kept because it moves the hashing out of the measured latency. A poll also costs about 45 ns more.

@@ -21,6 +21,11 @@ epoch within 1 s, and stay so for 300 ms and one refresh cycle.
 A seed takes about 35 ms. Four planted bugs (a dequeue time used as the arrival time, drift beyond the limit, an altered trade in the
 standby's feed, dead servers) are tests of the checker.
 
+## The long run
+
+`furlong-simulate --seed 1000001 --count 100000` at caeee92: no violation in 362,196 epochs and 18.7 billion fresh answers. The slowest
+failover took 219 ms, and the slowest recovery after the last fault 515 ms. The bugs below came from the 32,000 seeds before it.
+
 ## Bugs found in the product
 
 | Seed | Symptom | Cause and fix |
