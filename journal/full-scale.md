@@ -39,9 +39,12 @@ Both are right for a real reader that is preempted, and each has a test. Two run
 | Reference, 29 CPUs | 401 |
 | Scheduler slices of 30 ms, so that a snapshot is not preempted | 474; with `SCHED_BATCH` and other priorities 442, 362 and 392 |
 | Six cores for each host instead of three, and filtered readers first; on the second machine | 613, 310 and 538 against 831, 343 and 379 |
+| Priorities in proportion to the subscription's size, on 28 CPUs | 558 and 590 against 657 and 572 |
 
 Excusing a reader's run-queue delay in the checker would make the scenario pass on any machine, and a lighter workload would too. Both
-would weaken a fault test, so neither was done. The scenario passes when all 32 vCPUs really run, and fails its deadlines when they do not.
+would weaken a fault test, so neither was done. At caeee92, on the second machine, the last reader took 379, 447, 486 and 578 ms in runs with
+little or moderate stolen time, and two runs with much of it also had blind readers. So the scenario still has too little slack. The next
+step is less CPU for each filtered reader, or for each receiver.
 
 ## Wrong guesses
 
