@@ -57,6 +57,13 @@ Recovery counts from the end of the fault, which for a killed daemon is its laun
 | 206 | cb6047c | 968 s of profile `small`, whose limits are 2 s, 3 s and 100 ms | 203 | 0.45G | 568 | 2,413 | 99.9 | 0 |
 | 207 | 0257d95 | 93 s | 39 | 1.8G | 116 | 373 | 0.997 | 0 |
 | 402 | caeee92 | 79 s, unicast | 35 | 1.5G | 95 | 243 | 0.998 | 0 |
+| 401 | caeee92 | The soak: 1,806 s, 320 epochs, 7,217 snapshots | 740 | 35.9G | 164 | 494 | 0.998 | 0 |
+
+The soak ran once, on an otherwise idle machine with 1.5% steal time. Its 6.5 GB of records took 4.7 minutes to check on 8 vCPUs, and all
+18 readers ended exact. No process changed its descriptor count between the compared samples. Anonymous memory grows at first and then
+levels off: over its last 12 minutes a receiver gained 1.5 to 1.7 MB and the publishers 2.9 and 9.3 MB, of which at most 140 kB fell in
+the last third. Each publisher's address space varied by one step of 64 MB, and that of the other daemons not at all. First touches of
+preallocated buffers and a malloc arena would explain this; it was not traced.
 
 ## Runs on separate machines
 
@@ -77,7 +84,8 @@ known to 0.1 s, and a failover counts from 50 ms before the stated time.
    receiver's first log line, while it populated its new segment. The first guess, huge page compaction, was wrong: the kernel counted no
    stall. The hypervisor takes free pages back after 2 s. In a program that does nothing else, populating 200 MB took 8 to 18 ms right
    after freeing them and 116 to 1,741 ms some seconds later; four threads took 119 to 1,068 ms. Keeping the memory warm would hide a
-   cost that users of such machines pay, so the audit does not.
+   cost that users of such machines pay, so the audit does not. The expectation that the soak would therefore miss some deadlines was
+   wrong: with the machine idle, none of its 66 episodes with a wipe or reboot took over 494 ms.
 3. **Readers go blind when the hypervisor withholds the CPUs.** In seed 205 three sleeping readers of everything were blind, one for 0.7 s,
    in a slowdown that began 0.25 s before a harmless fault. Every host was stale, the publisher's too; the feeder, which runs no
    product code, lost 180 ms in half a second; the machine showed 13% steal time a minute later. No answer was wrong. The audit now
