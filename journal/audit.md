@@ -133,3 +133,11 @@ that cannot keep up, and these two kinds of run exceed the capacity on purpose. 
 
 The declared fault enters only the timing rules. A reader that goes blind without cause and recovers before the feed ends now lowers
 `max_rate` instead of failing the search, and passes the unpaced run. The paced run of `slow-readers` still applies the full rule.
+
+## Review: the feed's measured path delay
+
+Read separately from its author, without a new run. Counting from the send was wrong, because P6 counts from the arrival. The new rule moves
+an update's arrival only where an ICMP echo of the same 2 ms was late too. The kernel answers those, so a paused or slow publisher earns
+no excuse, and an echo later than 80 ms earns none. It is generous in two ways: a round trip stands for the one-way delay, and a late
+echo from either publisher counts for both. So P6 is checked on separate machines only to within the round trip of that moment. Runs in
+namespaces write no delay file and are unchanged. Accepted.

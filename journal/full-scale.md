@@ -43,7 +43,8 @@ Both are right for a real reader that is preempted, and each has a test. Two run
 
 Excusing a reader's run-queue delay in the checker would make the scenario pass on any machine, and a lighter workload would too. Both
 would weaken a fault test, so neither was done. At caeee92, on the second machine, the last reader took 379, 447, 486 and 578 ms in runs with
-little or moderate stolen time, and two runs with much of it also had blind readers. So the scenario still has too little slack. The next
+little or moderate stolen time, and two runs with much of it also had blind readers. On the idle development machine, seeds 1, 11, 51 and 52 gave 327, 358, 384 and
+505 ms. So the scenario still has too little slack. The next
 step is less CPU for each filtered reader, or for each receiver.
 
 ## Wrong guesses
