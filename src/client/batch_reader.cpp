@@ -37,8 +37,7 @@ void BatchReader::start(const SegmentView& view, const StreamState& state, std::
 void BatchReader::update_deadline_offset() noexcept {
   const bool can_be_fresh = state_.clock_bound.is_known() && (state_.flags & kInLossFlag) == 0;
   origin_mask_ = can_be_fresh ? ~std::uint64_t{0} : 0;
-  // The clocks also drift during max_age itself, by less than one part in 1024.
-  const auto allowed_age_ns = static_cast<std::uint64_t>(max_age_ns_ - max_age_ns_ / 1024);
+  const auto allowed_age_ns = static_cast<std::uint64_t>(get_allowed_age_ns(max_age_ns_));
   deadline_offset_ns_ = can_be_fresh ? static_cast<std::uint64_t>(state_.clock_bound.offset_ns) + allowed_age_ns
                                      : static_cast<std::uint64_t>(kNeverFreshNs);
 }

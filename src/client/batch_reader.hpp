@@ -8,6 +8,11 @@
 
 namespace furlong {
 
+// The part of max_age_ns that a deadline grants. The clocks also drift during it, by less than one part in 1024.
+[[nodiscard]] constexpr std::int64_t get_allowed_age_ns(std::int64_t max_age_ns) noexcept {
+  return max_age_ns - max_age_ns / 1024;
+}
+
 // Follows the ring from an exact state, and turns subscribed slots into validated private copies.
 class BatchReader {
  public:

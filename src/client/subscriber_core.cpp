@@ -152,7 +152,7 @@ void SubscriberCore::begin_poll() noexcept {
 
 inline bool SubscriberCore::can_read_more() const noexcept {
   // A poll that followed a busy writer slot by slot would withhold its first updates from a program that acts after it.
-  if (reader_.is_near_writer() && reader_.get_fresh_until_ns() > now_ns_ + max_age_ns_ - max_age_ns_ / 1024 - kRecentNs)
+  if (reader_.is_near_writer() && reader_.get_fresh_until_ns() > now_ns_ + get_allowed_age_ns(max_age_ns_) - kRecentNs)
     return false;
   return !gap_cause_ && !has_feed_gap_ && reader_.may_have_backlog() &&
          reader_.get_state().ring_position < poll_end_position_;
@@ -191,7 +191,7 @@ PollStep SubscriberCore::finish_batch() noexcept {
     (*counters_)[Counter::kUpdatesDelivered].add(poll_update_count_);
     if (first_deadline_ns_ > kNoTimeNs / 2) {
       counters_->record_latency(
-          std::max<std::int64_t>(0, now_ns_ + max_age_ns_ - max_age_ns_ / 1024 - first_deadline_ns_));
+          std::max<std::int64_t>(0, now_ns_ + get_allowed_age_ns(max_age_ns_) - first_deadline_ns_));
     }
   }
   publish_position();
