@@ -20,7 +20,9 @@ their timelines showed a snapshot that took 400 ms, then another exactly 100 ms 
 
 ## Changes
 
-The scenario's limits, workload, timing and checker are unchanged. To make the failure repeatable, these ran on 26 CPUs, with seeds 11 and 12:
+Before its first pass, the scenario had been made lighter to fit 32 cores: a burst every 2 s instead of every second, a `max_age` of 250 ms
+instead of 50, and longer sleeps for readers and receivers. That was not an equally strict replacement, and it had no independent review.
+Since that pass, its limits, workload, timing and checker are unchanged. To make the failure repeatable, these ran on 26 CPUs, with seeds 11 and 12:
 
 | Build | Readers later than 500 ms | Last reader, ms |
 |---|---|---|
