@@ -141,3 +141,28 @@ an update's arrival only where an ICMP echo of the same 2 ms was late too. The k
 no excuse, and an echo later than 80 ms earns none. It is generous in two ways: a round trip stands for the one-way delay, and a late
 echo from either publisher counts for both. So P6 is checked on separate machines only to within the round trip of that moment. Runs in
 namespaces write no delay file and are unchanged. Accepted.
+
+## Review: the changes to `full-scale` before its first pass (ff9728b, 325d6ef)
+
+Read separately from their author, without a run: e5c309d against e5fe2ad. Verdict: **rejected. The replacement is less strict, and its
+passes do not count.** Nothing shows that the first version was wrong, only that the product needed too much CPU for it. A change may stay if
+it reduces neither the offered load, the fault combinations, the checker's limits nor what the checker observes.
+
+| Parameter | First | Changed to | Effect | Verdict |
+|---|---|---|---|---|
+| `burst_period` | 1 s | 2 s | 7 bursts instead of 14, and 2.4M/s on average instead of 2.8M/s. The slow readers, the dead recovery server and two of five 2% losses no longer meet a burst, and none follows a fault in a burst within P4's second | Restore |
+| `max_age` | 50 ms | 250 ms | It defines live, so a reader 250 ms behind meets the deadlines of P4 and P5. P6's limit and the oracle's resolution (`max_age` / 50) are five times wider, and no stall below 250 ms tests P6 | Restore |
+| `max_lag` | 200 ms, the default | 150 ms | Readers discard a backlog sooner, so P1 is checked on fewer updates. Below `max_age`, it mostly removes replay while stale | Restore |
+| `sleep_interval` | 10 ms, the default | 25 ms | Up to 2.5 times fewer wake-ups, each of which makes a query for P6 | Restore |
+| `request_timeout` | 10 ms | 20 ms | Halves the highest retry rate at the recovery servers (F2) | Restore |
+| Publisher's crash | 10.95 s | 11.95 s | No longer during the 2% loss. That holds 60 more readers to P5, but removes the only failover with repairs in progress | Restore |
+| `idle_sleep` | 500 µs | 2 ms | Saves CPU and adds delay under the same limits. It spreads the NAKs of an outage; `nak-storm` keeps 500 µs | May stay |
+| Outage of all hosts; wipe | 2.95 s; 6.95 s | 1.95 s; 7.95 s | Still inside bursts. Three outages instead of two, one of them during the wipe | May stay |
+| `duration`; `trace_duration` | 14 s; 1 s | 15 s; 2 s | Longer, with less repetition | May stay |
+| Readers' nice increment (db5dbbc, 325d6ef, 3c627bd) | 0 | 7; filtered 13 | Stands for the daemons' own cores and excuses no reader. Daemons starved by readers are not tested | May stay |
+| Three cores for each host (3c627bd), none reserved for a recovery server (b382aeb), huge pages (4f33174) | | | Properties of the emulated machine. They must be stated with the result | May stay |
+
+The checker's deadlines did not change. A reader's first stale period now counts from its first poll (b85d12b), which is right, since only a poll
+can report; its other changes add a rule or concern reported figures. Neither version checks P3 or limits the number of epochs. A run counts
+only if it is not scaled down, which waives P5's deadline, and if it meets the targets `burst_rate` and `recovery_max_ns`, which are not part of
+the exit status.
