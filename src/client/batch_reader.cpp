@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/key_filter.hpp"
+#include "client/index_scan.hpp"
 #include "core/spin.hpp"
 
 namespace furlong {
@@ -11,9 +11,6 @@ namespace {
 using detail::PendingUpdate;
 using detail::PollBatch;
 
-// Bounds the time of one poll for a subscriber that skips most slots.
-constexpr std::uint64_t kMaxKeysPerBatch = 8192;
-constexpr std::uint64_t kKeyPrefetchDistance = 8 * kKeysPerIndexBlock;
 // Far enough for the slot that choose_slot_count tests.
 constexpr std::uint64_t kSlotPrefetchDistance = PollBatch::kMaxUpdateCount + 16;
 constexpr std::uint64_t kSlotCountFactor = 4;
@@ -76,45 +73,10 @@ std::uint64_t BatchReader::choose_slot_count() const noexcept {
 }
 
 std::optional<GapCause> BatchReader::read_indexed(PollBatch& batch, std::uint64_t max_count) noexcept {
-  const std::uint64_t begin = state_.ring_position;
-  const LapView lap = view_.get_lap(begin);
   std::array<std::uint64_t, PollBatch::kMaxUpdateCount> indexes;
-  std::uint64_t count = 0;
-  const auto on_match = [&](std::uint64_t position) {
-    if (count + 1 == max_count) return false;
-    lap.prefetch_record(position - begin);
-    indexes[count++] = position - begin;
-    return true;
-  };
-  const std::uint64_t last_index =
-      scan_index(begin + std::min(kMaxKeysPerBatch, lap.get_slot_count()), on_match) - begin;
-  // The last slot is always read: it validates the skipped keys, and has the newest origin time.
-  if (count == 0 || indexes[count - 1] != last_index) indexes[count++] = last_index;
+  const std::uint64_t count = scan_index(view_, table_, state_.ring_position, std::span(indexes).first(max_count));
   return read_slots(
-      lap, count, [&](std::uint64_t index) { return indexes[index]; }, batch);
-}
-
-// Passes the position of each subscribed update to `on_match`, and returns the position at which the scan stopped:
-// where on_match returned false, where the index ends, or at a record that can change the subscription.
-template <typename OnMatch>
-std::uint64_t BatchReader::scan_index(std::uint64_t end, OnMatch on_match) const noexcept {
-  const std::uint32_t max_key = view_.get_geometry().max_instruments + 1;
-  const KeyFilter filter(table_.get_needed_keys().data(), max_key);
-  const std::uint64_t begin = state_.ring_position;
-  std::uint64_t block = begin - begin % kKeysPerIndexBlock;
-  for (; block < end; block += kKeysPerIndexBlock) {
-    view_.prefetch_index_block(block + kKeyPrefetchDistance);
-    const auto keys = view_.load_index_block(block);
-    std::uint64_t matches = filter.match_keys(keys);
-    if (block < begin) matches &= ~std::uint64_t{0} << (begin - block);
-    for (; matches != 0; matches &= matches - 1) {
-      const int index = std::countr_zero(matches);
-      const std::uint64_t position = block + index;
-      if (keys[index] >= max_key) return std::max(position, begin + 1) - 1;
-      if (keys[index] == 0 || !on_match(position)) return position;
-    }
-  }
-  return block - 1;
+      view_.get_lap(state_.ring_position), count, [&](std::uint64_t index) { return indexes[index]; }, batch);
 }
 
 // Stops early at a slot that is not written yet, and after a record that is not plain.

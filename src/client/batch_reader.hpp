@@ -48,8 +48,6 @@ class BatchReader {
   void update_deadline_offset() noexcept;
   [[nodiscard]] std::uint64_t choose_slot_count() const noexcept;
   [[nodiscard]] std::optional<GapCause> read_indexed(detail::PollBatch& batch, std::uint64_t max_count) noexcept;
-  template <typename OnMatch>
-  [[nodiscard]] std::uint64_t scan_index(std::uint64_t end, OnMatch on_match) const noexcept;
   template <typename GetIndex>
   [[nodiscard]] std::optional<GapCause> read_slots(LapView lap, std::uint64_t count, GetIndex get_index,
                                                    detail::PollBatch& batch) noexcept;
