@@ -23,6 +23,7 @@ class InstrumentTable {
 
   [[nodiscard]] bool is_filtered() const noexcept { return is_filtered_; }
   [[nodiscard]] std::span<detail::SubscribedInstrument> get_instruments() noexcept { return instruments_; }
+  [[nodiscard]] std::size_t get_instrument_count() const noexcept { return instruments_.size(); }
 
   // With a filter: one bit for each id index key up to max_instruments + 1, set if the slot must be read.
   [[nodiscard]] std::span<const std::uint64_t> get_needed_keys() const noexcept { return needed_keys_; }

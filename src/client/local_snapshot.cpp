@@ -6,8 +6,6 @@ namespace furlong {
 namespace {
 
 constexpr std::uint32_t kNone = InstrumentTable::kNone;
-// Rejecting a symbol takes a few nanoseconds, so a filtered snapshot prefetches further ahead than a copy.
-constexpr std::uint32_t kSymbolScanDistance = 64;
 constexpr std::uint32_t kPrefetchDistance = 48;  // More than a page, which also hides the TLB miss.
 constexpr std::uint32_t kReplayPrefetchDistance = 8;
 
@@ -22,6 +20,7 @@ void LocalSnapshot::reserve(std::uint32_t max_instruments) {
   const std::size_t capacity = table_.is_filtered() ? table_.get_instruments().size() : max_instruments;
   is_changed_.resize(std::max(capacity, is_changed_.size()));
   changed_.reserve(capacity);
+  subscribed_ids_.reset();
 }
 
 std::optional<StreamState> LocalSnapshot::take(const SegmentView& view, const StreamPosition& previous,
@@ -31,6 +30,7 @@ std::optional<StreamState> LocalSnapshot::take(const SegmentView& view, const St
   accepts_lower_epoch_ = accepts_lower_epoch;
   const std::optional<StreamState> state = view.copy_table(*this);
   if (!state || (is_same_epoch_ && state->next_sequence < previous.next_sequence)) return std::nullopt;
+  subscribed_ids_.finish_copy();
   collect_changes(*state);
   return state;
 }
@@ -45,23 +45,20 @@ bool LocalSnapshot::begin(const StreamState& checkpoint) noexcept {
   position_offset_ = checkpoint.ring_position - checkpoint.next_sequence;
   is_replay_start_ = true;
   table_.unbind_all();
+  if (table_.is_filtered()) subscribed_ids_.begin_copy(*view_, checkpoint);
   return true;
 }
 
-bool LocalSnapshot::needs_entry(std::uint32_t instrument_id) const noexcept {
+inline bool LocalSnapshot::needs_entry(std::uint32_t instrument_id) noexcept {
+  if (table_.is_filtered()) return subscribed_ids_.is_subscribed(instrument_id);
   const std::uint32_t later_id = instrument_id + kPrefetchDistance;
-  if (!table_.is_filtered()) {
-    const auto instruments = table_.get_instruments();
-    if (later_id < instruments.size()) {
-      detail::prefetch_fields(instruments[later_id].state, UpdateKind::kDefinition, prefetch_for_write);
-    } else if (later_id < entry_count_) {
-      table_.prefetch_symbol(view_->peek_symbol(later_id));
-    }
-    return true;
+  const auto instruments = table_.get_instruments();
+  if (later_id < instruments.size()) {
+    detail::prefetch_fields(instruments[later_id].state, UpdateKind::kDefinition, prefetch_for_write);
+  } else if (later_id < entry_count_) {
+    table_.prefetch_symbol(view_->peek_symbol(later_id));
   }
-  if (instrument_id + kSymbolScanDistance < entry_count_) view_->prefetch_symbol(instrument_id + kSymbolScanDistance);
-  // A torn symbol is harmless: the definition that is being written is part of the replay.
-  return table_.find_symbol(view_->peek_symbol(instrument_id)) != kNone;
+  return true;
 }
 
 void LocalSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/instrument_table.hpp"
+#include "client/subscribed_ids.hpp"
 #include "segment/segment_view.hpp"
 
 namespace furlong {
@@ -15,6 +16,7 @@ class LocalSnapshot {
  public:
   explicit LocalSnapshot(InstrumentTable& table) : table_(table) {}
 
+  // Precedes the first take() from a segment.
   void reserve(std::uint32_t max_instruments);
 
   // `previous` is where the table was last exact. Fails for a segment that is behind it, except that with
@@ -30,7 +32,8 @@ class LocalSnapshot {
  private:
   friend class SegmentView;  // The sink of SegmentView::copy_table:
   bool begin(const StreamState& checkpoint) noexcept;
-  bool needs_entry(std::uint32_t instrument_id) const noexcept;
+  bool needs_all_entries() const noexcept { return !table_.is_filtered(); }
+  bool needs_entry(std::uint32_t instrument_id) noexcept;
   void on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept;
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
 
@@ -52,6 +55,7 @@ class LocalSnapshot {
   detail::FeedGapMark feed_gap_;
   std::uint64_t entry_count_ = 0;
   std::uint32_t next_handle_ = 0;
+  SubscribedIds subscribed_ids_{table_};
   std::vector<std::uint8_t> is_changed_;  // By handle. It accumulates over failed attempts.
   std::vector<InstrumentHandle> changed_;
 };

@@ -29,6 +29,7 @@ class StateTable {
  private:
   friend class SegmentView;  // The sink of SegmentView::copy_table:
   bool begin(const StreamState& checkpoint) noexcept;
+  static bool needs_all_entries() noexcept { return true; }
   static bool needs_entry(std::uint32_t /*instrument_id*/) noexcept { return true; }
   void on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept { entries_[instrument_id] = entry; }
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;

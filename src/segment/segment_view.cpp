@@ -54,6 +54,13 @@ std::optional<StreamState> SegmentView::read_checkpoint() const noexcept {
   return std::nullopt;
 }
 
+std::optional<std::uint64_t> SegmentView::load_symbol_version(const StreamState& checkpoint) const noexcept {
+  const std::uint64_t position = load_shared(header_->symbol_change_position, std::memory_order_relaxed);
+  const bool is_maintained = load_shared(header_->symbol_generation, std::memory_order_relaxed) ==
+                             load_shared(header_->generation, std::memory_order_relaxed);
+  return is_maintained && position <= checkpoint.ring_position ? std::optional(position) : std::nullopt;
+}
+
 std::optional<StreamState> SegmentView::read_head() const noexcept {
   const std::uint64_t generation = begin_read(header_->generation);
   if (generation % 2 != 0) return std::nullopt;

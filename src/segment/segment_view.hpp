@@ -93,6 +93,10 @@ class SegmentView : public SegmentLayout {
   void prefetch_symbol(std::uint32_t instrument_id) const noexcept {
     __builtin_prefetch(&table_[instrument_id].state.symbol);
   }
+  void prefetch_entry(std::uint32_t instrument_id) const noexcept {
+    __builtin_prefetch(&table_[instrument_id]);
+    prefetch_symbol(instrument_id);
+  }
   // Not validated: torn if the instrument is being defined.
   [[nodiscard]] Symbol peek_symbol(std::uint32_t instrument_id) const noexcept {
     Symbol symbol;
@@ -104,12 +108,17 @@ class SegmentView : public SegmentLayout {
 
   [[nodiscard]] std::optional<StreamState> read_checkpoint() const noexcept;
 
+  // For a sink's begin(). Checkpoints with the same result have the same symbol for each id. Empty if a symbol has
+  // changed since `checkpoint`, or if the writer does not say.
+  [[nodiscard]] std::optional<std::uint64_t> load_symbol_version(const StreamState& checkpoint) const noexcept;
+
   // The state at the cursor. Empty if the segment has no usable table, or if the attempt raced with the writer.
   [[nodiscard]] std::optional<StreamState> read_head() const noexcept;
 
   // Copies the table while the writer runs, and returns the state as of which the copy is exact. After an empty
   // result the sink is not exact, and the caller tries again later. The sink defines:
   //   bool begin(const StreamState& checkpoint);   false abandons the attempt
+  //   bool needs_all_entries();   if not, the sink prefetches
   //   bool needs_entry(std::uint32_t instrument_id);
   //   void on_entry(std::uint32_t instrument_id, const InstrumentState&);
   //   bool on_update(const Record&, const detail::FeedGapMark&);   applies it unless the entry already includes it
@@ -144,9 +153,9 @@ std::optional<StreamState> SegmentView::copy_table(Sink& sink) const noexcept {
   InstrumentState entry;
   for (std::uint32_t instrument_id = 0; instrument_id < state->instrument_count; ++instrument_id) {
     if (!sink.needs_entry(instrument_id)) continue;
-    if (instrument_id + kPrefetchDistance < state->instrument_count) {
-      __builtin_prefetch(&table_[instrument_id + kPrefetchDistance]);
-      prefetch_symbol(instrument_id + kPrefetchDistance);
+    if (const std::uint32_t later_id = instrument_id + kPrefetchDistance;
+        sink.needs_all_entries() && later_id < state->instrument_count) {
+      prefetch_entry(later_id);
     }
     // Only the generation guards an install's stores, and a sink must never see a torn symbol or price.
     if (!read_entry(instrument_id, entry) || !validate_read(header_->generation, generation)) return std::nullopt;

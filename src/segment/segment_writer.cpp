@@ -43,12 +43,17 @@ void SegmentWriter::interrupt_readers() noexcept {
 void SegmentWriter::install(const StreamPosition& position, std::span<const InstrumentState> entries,
                             const ClockBound& clock_bound, std::uint64_t flags) noexcept {
   interrupt_readers();
+  // A new writer's count is 0, so it trusts nothing that its predecessor left in the table.
+  bool has_same_symbols = entries.size() == table_instrument_count_;
   for (std::uint32_t instrument_id = 0; instrument_id < entries.size(); ++instrument_id) {
+    has_same_symbols &= table_[instrument_id].state.symbol == entries[instrument_id].symbol;
     SharedStore{}(table_[instrument_id].state, entries[instrument_id]);  // The generation guards these stores.
   }
   state_ = {position, cursor_, cursor_, clock_bound, flags};
   table_feed_gap_ = position.feed_gap;
   table_instrument_count_ = position.instrument_count;
+  if (!has_same_symbols) mark_symbol_change();
+  store_shared(header_->symbol_generation, header_->generation + 1, std::memory_order_relaxed);
   write_checkpoint();
   end_write(header_->generation, header_->generation + 1);
   has_table_ = true;

@@ -117,6 +117,7 @@ class SegmentWriter : public SegmentView {
       // A reader cannot replay across a change of symbol, so its next snapshot must start after it.
       // get_entry relies on the same checkpoint after a feed gap.
       if (!is_control(update.kind)) next_checkpoint_position_ = 0;
+      if (update.kind == UpdateKind::kDefinition) mark_symbol_change();
     }
     if (position + 1 - cursor_ >= max_batch_size_) [[unlikely]]
       commit();
@@ -124,6 +125,10 @@ class SegmentWriter : public SegmentView {
   // True for a definition that repeats its instrument's valid symbol, as every one of a refresh cycle does. Only that
   // instrument's subscribers need it, so it is indexed like a quote.
   [[nodiscard]] bool is_restatement(const Update& update) const noexcept;
+  // Relaxed: a reader loads it after a checkpoint, and every checkpoint that includes the change is written later.
+  void mark_symbol_change() noexcept {
+    store_shared(header_->symbol_change_position, state_.ring_position, std::memory_order_relaxed);
+  }
   void append_control(UpdateKind kind, const std::array<std::uint64_t, 3>& payload_words) noexcept;
   void recover_state() noexcept;
   void interrupt_readers() noexcept;

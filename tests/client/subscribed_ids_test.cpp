@@ -1,0 +1,93 @@
+// A filtered subscriber's snapshots reuse the ids of its symbols only while no symbol has changed.
+
+#include "client/subscriber_fixture.hpp"
+
+namespace furlong::test_support {
+namespace {
+
+constexpr Quote kQuote{1, 2, 3, 4};
+
+class SubscribedIdsTest : public SubscriberFixture {
+ protected:
+  SubscribedIdsTest() { subscribe({.symbols = {"IBM", "NEW"}}); }
+
+  void lap_and_recover() {
+    host.publish_quotes(2, 2 * geometry.ring_slots);
+    EXPECT_THAT(drain(), testing::Contains(HasSubstr("snapshot")));
+    test_time_ns += kMaxAgeNs / 4;
+  }
+  SegmentHeader& get_header() { return *reinterpret_cast<SegmentHeader*>(host.get_bytes().data()); }
+  std::optional<std::uint64_t> load_version() {
+    return host.get_writer().load_symbol_version(host.get_writer().read_checkpoint().value());
+  }
+};
+
+TEST_F(SubscribedIdsTest, VersionSurvivesRestatementsAndAnEpochWithTheSameSymbols) {
+  const std::optional<std::uint64_t> version = load_version();
+  ASSERT_TRUE(version);
+  host.publish(define_symbol(1, "BAC"));
+  host.publish(make_quote(0, 0, kQuote));
+  host.begin_epoch(host.get_epoch().get_table(host.get_epoch().get_last_sequence()));
+  EXPECT_EQ(load_version(), version);
+  lap_and_recover();
+  EXPECT_EQ(subscriber->get_fresh_quote({0}), kQuote);
+}
+
+TEST_F(SubscribedIdsTest, VersionIsUnknownUntilACheckpointIncludesTheChange) {
+  const std::optional<std::uint64_t> version = load_version();
+  host.append(define_symbol(1, "NEW"));
+  EXPECT_EQ(load_version(), std::nullopt);
+  host.get_writer().commit();
+  EXPECT_GT(load_version(), version);
+}
+
+TEST_F(SubscribedIdsTest, FindsASymbolThatWasDefinedInTheGap) {
+  host.publish(define_symbol(1, "NEW"));
+  host.publish(make_quote(1, 0, kQuote));
+  lap_and_recover();
+  EXPECT_EQ(subscriber->get_fresh_quote({1}), kQuote);
+}
+
+TEST_F(SubscribedIdsTest, FindsASymbolThatArrivedInAnInstall) {
+  host.publish_elsewhere(define_symbol(1, "NEW"));
+  host.publish_elsewhere(make_quote(1, 0, kQuote));
+  host.install_current_state();
+  lap_and_recover();
+  EXPECT_EQ(subscriber->get_fresh_quote({1}), kQuote);
+}
+
+TEST_F(SubscribedIdsTest, FindsASymbolThatADeadWriterInstalled) {
+  const std::uint64_t position = get_header().symbol_change_position;
+  host.publish_elsewhere(define_symbol(1, "NEW"));
+  host.publish_elsewhere(make_quote(1, 0, kQuote));
+  host.install_current_state();
+  get_header().symbol_change_position = position;  // The writer died after it had stored the entries.
+  host.restart_writer();
+  host.install_current_state();
+  lap_and_recover();
+  EXPECT_EQ(subscriber->get_fresh_quote({1}), kQuote);
+}
+
+TEST_F(SubscribedIdsTest, IgnoresAVersionThatTheWriterDoesNotMaintain) {
+  const SegmentHeader header = get_header();
+  host.publish_elsewhere(define_symbol(1, "NEW"));
+  host.publish_elsewhere(make_quote(1, 0, kQuote));
+  host.install_current_state();
+  get_header().symbol_change_position = header.symbol_change_position;
+  get_header().symbol_generation = header.symbol_generation;
+  lap_and_recover();
+  EXPECT_EQ(subscriber->get_fresh_quote({1}), kQuote);
+}
+
+TEST_F(SubscribedIdsTest, FollowsTheHighestOfMoreIdsThanItCanKeep) {
+  for (std::uint32_t instrument_id = 3; instrument_id < 8; ++instrument_id) {
+    host.publish(define_symbol(instrument_id, "IBM"));
+  }
+  lap_and_recover();
+  host.publish(make_quote(7, 0, kQuote));
+  lap_and_recover();
+  EXPECT_EQ(subscriber->get_fresh_quote({0}), kQuote);
+}
+
+}  // namespace
+}  // namespace furlong::test_support
