@@ -14,16 +14,17 @@ std::size_t get_max_datagram_count(std::size_t datagram_size) noexcept {
 }  // namespace
 
 BatchEncoder::BatchEncoder(const ClusterConfig& config)
-    : updates_per_datagram_((config.get_max_datagram_size() - sizeof(DataHeader)) / sizeof(Update)),
-      data_datagram_size_(sizeof(DataHeader) + updates_per_datagram_ * sizeof(Update)),
+    : updates_per_datagram_((config.get_max_datagram_size() - sizeof(DataHeader)) / WireRecord::kSize),
+      data_datagram_size_(sizeof(DataHeader) + updates_per_datagram_ * WireRecord::kSize),
       chunk_datagram_size_(config.get_max_datagram_size() -
                            (config.get_max_datagram_size() - sizeof(ChunkHeader)) % sizeof(InstrumentState)),
       max_data_batch_size_(get_max_datagram_count(data_datagram_size_) * data_datagram_size_),
       data_header_{{.stream_id = get_stream_id(config.stream)}},
-      buffer_(kMaxBytesPerSend) {}
+      buffer_(kMaxBytesPerSend),
+      extensions_(data_datagram_size_) {}
 
 std::size_t BatchEncoder::get_max_update_count() const noexcept {
-  return get_max_datagram_count(data_datagram_size_) * updates_per_datagram_;
+  return get_max_datagram_count(data_datagram_size_) * updates_per_datagram_ - 1;
 }
 
 void BatchEncoder::begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address) noexcept {
@@ -32,11 +33,46 @@ void BatchEncoder::begin_data(MessageType type, const Epoch& epoch, std::uint32_
   data_header_.publisher_address = publisher_address;
   size_ = 0;
   datagram_end_ = 0;
+  extensions_size_ = 0;
+}
+
+void BatchEncoder::add_update(const Record& record) noexcept {
+  std::array<std::byte, WireRecord::kSize> bytes{};
+  bool is_compact = WireRecord::encode_compact(record, data_header_.base, bytes.data());
+  if (get_free_size() < (is_compact ? 1 : 2) * WireRecord::kSize) {
+    // Segmentation needs datagrams of one size, so one that ends early gets an unused extension.
+    std::fill_n(extensions_.data() + extensions_size_, get_free_size(), std::byte{0});
+    extensions_size_ += get_free_size();
+    end_datagram();
+    // A refresh carries the time of an old event, from which the next updates would be too far.
+    if ((record.update.flags & kRefreshFlag) == 0) data_header_.base.source_time_ns = record.update.source_time_ns;
+    begin_datagram(record.sequence, record.origin_time_ns);
+    is_compact = WireRecord::encode_compact(record, data_header_.base, bytes.data());
+  }
+  if (!is_compact) {
+    WireRecord::encode_extended(record, data_header_.base, extensions_size_ / WireRecord::kSize, bytes.data());
+    std::memcpy(extensions_.data() + extensions_size_, &record.update.payload_words, WireRecord::kSize);
+    extensions_size_ += WireRecord::kSize;
+  }
+  append_bytes(bytes);
+}
+
+DatagramBatch BatchEncoder::finish_data() noexcept {
+  end_datagram();
+  return finish(data_datagram_size_);
+}
+
+void BatchEncoder::end_datagram() noexcept {
+  if (datagram_end_ == 0) return;
+  const std::size_t offset = std::exchange(datagram_end_, 0) - data_datagram_size_;
+  const auto update_count = static_cast<std::uint32_t>((size_ - offset - sizeof(DataHeader)) / WireRecord::kSize);
+  std::memcpy(buffer_.data() + offset + offsetof(DataHeader, update_count), &update_count, sizeof(update_count));
+  append_bytes(std::span(extensions_).first(std::exchange(extensions_size_, 0)));
 }
 
 void BatchEncoder::begin_datagram(std::uint64_t first_sequence, std::int64_t origin_time_ns) noexcept {
   data_header_.first_sequence = first_sequence;
-  data_header_.origin_time_ns = origin_time_ns;
+  data_header_.base.origin_time_ns = origin_time_ns;
   datagram_end_ = size_ + data_datagram_size_;
   append_bytes(std::as_bytes(std::span(&data_header_, 1)));
 }

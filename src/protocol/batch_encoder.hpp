@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <utility>
 #include <vector>
 
 #include "protocol/cluster_config.hpp"
@@ -19,46 +18,49 @@ class BatchEncoder {
   // The offsets stay in registers: as members, each store to the buffer would force them to be loaded again.
   template <typename ReadRecord>
   void add_updates(ReadRecord&& read_record) noexcept {
-    std::byte* const buffer = buffer_.data();
-    const std::byte* const batch_end = buffer + max_data_batch_size_;
-    const std::byte* datagram_end = buffer + datagram_end_;
-    std::int64_t base_time_ns = data_header_.origin_time_ns;
-    std::byte* target = buffer + size_;
-    for (Record record; target != batch_end && read_record(record); target += sizeof(Update)) {
-      if (target == datagram_end) [[unlikely]] {
-        size_ = static_cast<std::size_t>(target - buffer);
-        begin_datagram(record.sequence, base_time_ns = record.origin_time_ns);
-        datagram_end = buffer + datagram_end_;
-        target += sizeof(DataHeader);
+    while (!is_full()) {
+      std::byte* const buffer = buffer_.data();
+      const std::byte* const end =
+          buffer + std::min(datagram_end_, max_data_batch_size_ - WireRecord::kSize) - extensions_size_;
+      const BaseTimes base = data_header_.base;
+      const bool is_last_datagram = datagram_end_ == max_data_batch_size_;
+      std::byte* target = buffer + size_;
+      Record record;
+      bool has_record = false;
+      for (;; target += WireRecord::kSize) {
+        has_record = (target != end || !is_last_datagram) && read_record(record);
+        if (!has_record || target == end || !WireRecord::encode_compact(record, base, target)) [[unlikely]]
+          break;
       }
-      encode_update(record.update, record.origin_time_ns - base_time_ns, target);
+      size_ = static_cast<std::size_t>(target - buffer);
+      if (!has_record) return;
+      add_update(Record(record));  // The copy lets the loop keep `record` in registers.
     }
-    size_ = static_cast<std::size_t>(target - buffer);
   }
   // There must be room.
-  void add_update(const Record& record) noexcept {
-    add_updates([&, is_first = true](Record& target) mutable {
-      target = record;
-      return std::exchange(is_first, false);
-    });
-  }
+  void add_update(const Record& record) noexcept;
   // Instead of any update.
   void add_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept {
     begin_datagram(next_sequence, origin_time_ns);
   }
   [[nodiscard]] bool is_empty() const noexcept { return size_ == 0; }
-  [[nodiscard]] bool is_full() const noexcept { return size_ == max_data_batch_size_; }
-  [[nodiscard]] DatagramBatch finish_data() noexcept { return finish(data_datagram_size_); }
+  [[nodiscard]] bool is_full() const noexcept {
+    return size_ + extensions_size_ + 2 * WireRecord::kSize > max_data_batch_size_;  // No room for an extended record.
+  }
+  [[nodiscard]] DatagramBatch finish_data() noexcept;
 
   // Settles as many of `ids` as fit, from the first on, with the entries whose sequence is at least base_sequence.
   [[nodiscard]] DatagramBatch encode_chunks(const StreamPosition& position, std::span<const InstrumentState> entries,
                                             const Range& ids, std::uint64_t base_sequence = 0,
                                             std::uint64_t table_checksum = 0) noexcept;
 
+  // Of a batch without extended records.
   [[nodiscard]] std::size_t get_max_update_count() const noexcept;
 
  private:
   void begin_datagram(std::uint64_t first_sequence, std::int64_t origin_time_ns) noexcept;
+  void end_datagram() noexcept;
+  [[nodiscard]] std::size_t get_free_size() const noexcept { return datagram_end_ - size_ - extensions_size_; }
   void append_bytes(std::span<const std::byte> bytes) noexcept;
   [[nodiscard]] DatagramBatch finish(std::size_t datagram_size) noexcept;
 
@@ -69,7 +71,9 @@ class BatchEncoder {
   DataHeader data_header_;
   std::vector<std::byte> buffer_;
   std::size_t size_ = 0;
-  std::size_t datagram_end_ = 0;
+  std::size_t datagram_end_ = 0;       // Of the open data datagram, or 0.
+  std::vector<std::byte> extensions_;  // Of the open data datagram.
+  std::size_t extensions_size_ = 0;
 };
 
 }  // namespace furlong

@@ -112,18 +112,24 @@ inline bool MessageDecoder::check_instrument_id(std::uint64_t instrument_id) con
 }
 
 bool MessageDecoder::is_valid_data(std::span<const std::byte> datagram) const noexcept {
-  if (datagram.size() < sizeof(DataHeader) || (datagram.size() - sizeof(DataHeader)) % sizeof(Update) != 0) {
+  if (datagram.size() < sizeof(DataHeader) || (datagram.size() - sizeof(DataHeader)) % WireRecord::kSize != 0) {
     return false;
   }
-  const auto header = read_unaligned<DataHeader>(datagram);
-  if (!is_valid_sequence(header.first_sequence) || !is_valid_time(header.origin_time_ns)) return false;
+  const DataMessage data(datagram);
+  const DataHeader& header = data.get_header();
+  const std::size_t unit_count = (datagram.size() - sizeof(DataHeader)) / WireRecord::kSize;
+  if (!is_valid_sequence(header.first_sequence) || !is_valid_time(header.base.origin_time_ns) ||
+      header.update_count > unit_count) {
+    return false;
+  }
   const std::uint32_t max_instruments = config_.max_instruments;
-  for (std::size_t offset = sizeof(DataHeader); offset < datagram.size(); offset += sizeof(Update)) {
-    const auto kind = read_unaligned<UpdateKind>(datagram, offset + offsetof(Update, kind));
-    const bool is_price = kind == UpdateKind::kQuote || kind == UpdateKind::kTrade;
-    if (is_price && read_unaligned<std::uint32_t>(datagram, offset) < max_instruments) [[likely]]
+  const std::byte* const extensions = data.get_extensions();
+  for (const std::byte* bytes = data.get_records(); bytes != extensions; bytes += WireRecord::kSize) {
+    const WireRecord record(bytes);
+    if (!record.is_extended() && record.get_compact_id() < max_instruments) [[likely]]
       continue;
-    const auto update = read_unaligned<Update>(datagram, offset);
+    if (record.is_extended() && record.get_extension_index() >= unit_count - header.update_count) return false;
+    const Update update = record.decode(header.base, extensions).update;
     if (!check_instrument_id(update.instrument_id)) return false;
     if (update.kind != UpdateKind::kFeedGap &&
         validate_update(update, config_.max_instruments) != PublishResult::kAccepted) {

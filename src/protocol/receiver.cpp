@@ -88,18 +88,18 @@ void Receiver::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
     if (host != hosts.end()) servers_.set_root(static_cast<std::uint32_t>(host - hosts.begin()), now_ns);
   }
   if (const ClockBound bound = prober_.get_estimator().get_bound(now_ns); bound.is_known()) {
-    const std::int64_t age_ns = now_ns - (header.origin_time_ns + bound.offset_ns);
+    const std::int64_t age_ns = now_ns - (header.base.origin_time_ns + bound.offset_ns);
     if (age_ns < 0) [[unlikely]] {
       // Data from the future: a clock stopped or ran outside the drift limit, as when a virtual machine is suspended.
       context_.counters[Counter::kClockBoundResets].add();
       prober_.reset();
       is_clock_bound_changed_ = true;
-    } else if (header.origin_time_ns != kNoTimeNs) {
+    } else if (header.base.origin_time_ns != kNoTimeNs) {
       context_.counters[Counter::kApparentAgeNs].set(age_ns);
     }
   }
   if (data.get_range().is_empty()) {
-    observe_heartbeat(header.first_sequence, header.origin_time_ns);
+    observe_heartbeat(header.first_sequence, header.base.origin_time_ns);
   } else {
     observe_live_range(data.get_range());
     static_cast<void>(store_updates(data, now_ns));
@@ -135,7 +135,13 @@ bool Receiver::store_updates(const DataMessage& data, std::int64_t now_ns) noexc
     if (range.is_empty()) return false;
   }
   renew_clock_bound(now_ns);
-  writer_.append_updates(range.get_size(), data.make_reader(range.begin));
+  // The writer's vector loads would stall on a temporary, behind its non-temporal stores.
+  for (std::array<TimedUpdate, kMaxDecodeCount>& updates = decoded_updates_; !range.is_empty();) {
+    const std::uint64_t count = std::min(range.get_size(), kMaxDecodeCount);
+    data.decode_updates(range.begin, std::span(updates).first(count));
+    writer_.append_updates(count, [&updates](std::uint64_t index) -> const TimedUpdate& { return updates[index]; });
+    range.begin += count;
+  }
   return true;
 }
 

@@ -13,6 +13,7 @@ constexpr std::int64_t kPendingPollIntervalNs = 100 * kMicrosecondNs;
 constexpr std::int64_t kFirstRequestLingerNs = 20 * kMillisecondNs;
 // A snapshot in transfer is replaced only after this time, so that two old transfers cannot block all new ones.
 constexpr std::int64_t kMinSnapshotLifetimeNs = 500 * kMillisecondNs;
+constexpr std::uint64_t kPrefetchDistance = 48;  // In slots.
 // Copying a smaller table takes less than a request timeout.
 constexpr std::uint64_t kMinAnnouncedEntryCount = 50'000;
 
@@ -104,7 +105,7 @@ void RecoveryServer::on_repair_request(std::uint32_t host_index, const RequestMe
   if (request.ranges[request.range_count - 1].end > head_->next_sequence) reply(host_index, StatusReason::kPending);
   // No host holds more than its window, so none needs more.
   const Range limits{first_sequence, first_sequence + context_.config.get_reorder_window_size()};
-  schedule(repairs_, host_index, request, limits, sizeof(Update), now_ns);
+  schedule(repairs_, host_index, request, limits, WireRecord::kSize, now_ns);
 }
 
 void RecoveryServer::on_snapshot_request(std::uint32_t host_index, const RequestMessage& request,
@@ -257,9 +258,10 @@ bool RecoveryServer::send_repair(std::int64_t now_ns) noexcept {
   std::uint64_t sequence = job->range.begin;
   Record record;
   for (std::uint64_t position = find_ring_position(sequence).value_or(head_->ring_position);
-       sequence < job->range.end && position < head_->ring_position && view_->read_record(position, record);
+       sequence < job->range.end && !encoder_.is_full() && position < head_->ring_position &&
+       view_->read_record(position, record);
        ++position) {
-    view_->prefetch_record(std::min(position + 16, head_->ring_position - 1));
+    view_->prefetch_record(std::min(position + kPrefetchDistance, head_->ring_position - 1));
     if (is_control(record.update.kind)) continue;
     encoder_.add_update(record);
     ++sequence;

@@ -51,7 +51,7 @@ void Relay::flush(std::int64_t now_ns) noexcept {
   if (!encoder_.is_empty()) send_batch(now_ns);
   if (!heartbeat_) return;
   encoder_.begin_data(MessageType::kLive, heartbeat_->header.epoch, heartbeat_->publisher_address);
-  encoder_.add_heartbeat(heartbeat_->first_sequence, heartbeat_->origin_time_ns);
+  encoder_.add_heartbeat(heartbeat_->first_sequence, heartbeat_->base.origin_time_ns);
   heartbeat_.reset();
   send_batch(now_ns);
 }

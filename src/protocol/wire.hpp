@@ -14,7 +14,7 @@
 namespace furlong {
 
 inline constexpr std::uint16_t kWireMagic = 0x4C46;  // "FL"
-inline constexpr std::uint8_t kWireFormatVersion = 1;
+inline constexpr std::uint8_t kWireFormatVersion = 2;
 
 // Sequences, epoch counters and the magnitudes of times are below this, so that their sums do not overflow.
 inline constexpr std::uint64_t kMaxSequence = std::uint64_t{1} << 62U;
@@ -39,14 +39,14 @@ struct WireHeader {
   Epoch epoch;
 };
 
-// kLive and kRepair. Updates with consecutive sequences follow; without any it is a heartbeat. The `reserved` field of
-// each update holds its origin time after origin_time_ns, rounded down, which can only make it older.
+// kLive and kRepair. The records of update_count updates with consecutive sequences follow, then their extensions.
+// Without any update it is a heartbeat.
 struct DataHeader {
   WireHeader header;
   std::uint64_t first_sequence = 0;
-  std::int64_t origin_time_ns = 0;
+  BaseTimes base;
   std::uint32_t publisher_address = 0;  // In kLive.
-  std::uint32_t reserved = 0;
+  std::uint32_t update_count = 0;
 };
 
 // kSnapshotChunk. It settles the ids [first_instrument_id, end_instrument_id). Of those, the entries whose sequence is
@@ -138,7 +138,7 @@ struct RequestMessage {
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
-static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 56 && sizeof(ChunkHeader) == 120);
+static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 120);
 static_assert(sizeof(ProbeMessage) == 144 && sizeof(StatusMessage) == 144 && sizeof(RequestMessage) == 544);
 
 // `datagram` has at least a WireHeader.
@@ -179,14 +179,19 @@ class DataMessage {
 
   [[nodiscard]] const DataHeader& get_header() const noexcept { return header_; }
   [[nodiscard]] Range get_range() const noexcept {
-    return {header_.first_sequence, header_.first_sequence + (bytes_.size() - sizeof(DataHeader)) / sizeof(Update)};
+    return {header_.first_sequence, header_.first_sequence + header_.update_count};
   }
+  [[nodiscard]] const std::byte* get_records() const noexcept { return bytes_.data() + sizeof(DataHeader); }
+  [[nodiscard]] const std::byte* get_extensions() const noexcept {
+    return get_records() + header_.update_count * WireRecord::kSize;
+  }
+  // Fills `updates` with those from first_sequence on, which must all be in get_range().
+  void decode_updates(std::uint64_t first_sequence, std::span<TimedUpdate> updates) const noexcept;
   // Returns a function from an index to the TimedUpdate at first_sequence + index, which is in get_range().
   [[nodiscard]] auto make_reader(std::uint64_t first_sequence) const noexcept {
-    const std::byte* const records =
-        bytes_.data() + sizeof(DataHeader) + (first_sequence - header_.first_sequence) * sizeof(Update);
-    return [records, base_time_ns = header_.origin_time_ns](std::uint64_t index) {
-      return decode_update(records + index * sizeof(Update), base_time_ns);
+    const std::byte* const records = get_records() + (first_sequence - header_.first_sequence) * WireRecord::kSize;
+    return [records, base = header_.base, extensions = get_extensions()](std::uint64_t index) {
+      return WireRecord(records + index * WireRecord::kSize).decode(base, extensions);
     };
   }
 

@@ -14,7 +14,7 @@ using Bytes = std::vector<std::byte>;
 template <typename Value>
 void append_value(Bytes& bytes, const Value& value) {
   const std::span source = std::as_bytes(std::span(&value, 1));
-  bytes.insert(bytes.end(), source.begin(), source.end());
+  std::ranges::copy(source, std::back_inserter(bytes));
 }
 
 // Builds a datagram that `host` would accept in its present state.
@@ -66,11 +66,19 @@ class DatagramBuilder {
   std::uint64_t read_cookie() { return input_.read_one_in(8) ? 0 : host_.context.get_cookie(source_index_); }
 
   void append_data() {
-    append_value(bytes_, DataHeader{header_, read_sequence(), read_time_ns(), 0x7F00'0001 + source_index_});
-    for (std::uint32_t count = input_.read_below(13); count != 0; --count) {
-      append_value(
-          bytes_, input_.read_one_in(32) ? make_feed_gap(1, read_sequence()) : input_.read_update(kFuzzMaxInstruments));
+    BatchEncoder encoder(host_.context.config);
+    encoder.begin_data(header_.type, header_.epoch, 0x7F00'0001 + source_index_);
+    const std::uint64_t first_sequence = read_sequence();
+    const std::int64_t origin_time_ns = read_time_ns();
+    const std::uint32_t update_count = input_.read_below(11);  // That many extended records fit the smallest MTU.
+    if (update_count == 0) encoder.add_heartbeat(first_sequence, origin_time_ns);
+    for (std::uint32_t index = 0; index < update_count; ++index) {
+      const Update update =
+          input_.read_one_in(32) ? make_feed_gap(1, read_sequence()) : input_.read_update(kFuzzMaxInstruments);
+      encoder.add_update({update, first_sequence + index, origin_time_ns + std::int64_t{index} * 1000});
     }
+    const std::span<const std::byte> bytes = encoder.finish_data().bytes;
+    bytes_.assign(bytes.begin(), bytes.end());
   }
 
   void append_chunk() {
@@ -232,7 +240,8 @@ class HostUnderTest {
     if (kind == 4) source.address ^= 1U << (8 + offset % 24);
     if (kind == 5) source.port += 256;
     if (kind == 6) {
-      bytes[bytes.size() - sizeof(Update)] = std::byte{kFuzzMaxInstruments};
+      bytes[sizeof(DataHeader) + offset % DataMessage(bytes).get_header().update_count * WireRecord::kSize] =
+          std::byte{kFuzzMaxInstruments};
       write_checksum(bytes);
     }
   }
