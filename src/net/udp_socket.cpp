@@ -1,5 +1,6 @@
 #include "net/udp_socket.hpp"
 
+#include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
 #include <algorithm>
@@ -126,6 +127,13 @@ int UdpSocket::send_once(sockaddr_in destination, std::span<const std::byte> byt
   control->cmsg_len = CMSG_LEN(sizeof segment_size);
   std::memcpy(CMSG_DATA(control), &segment_size, sizeof segment_size);
   return sendmsg(descriptor_.get(), &message, 0) < 0 ? errno : 0;
+}
+
+bool UdpSocket::has_spare_receive_buffer() const noexcept {
+  std::array<std::uint32_t, SK_MEMINFO_RCVBUF + 1> sizes{};
+  socklen_t length = sizeof sizes;
+  return getsockopt(descriptor_.get(), SOL_SOCKET, SO_MEMINFO, sizes.data(), &length) == 0 &&
+         sizes[SK_MEMINFO_RMEM_ALLOC] < sizes[SK_MEMINFO_RCVBUF] / 2;
 }
 
 int UdpSocket::receive_messages(unsigned message_limit) noexcept {

@@ -70,6 +70,8 @@ class UdpSocket final : public Transport {
   // `batch` may exceed the limits of one UDP_SEGMENT send.
   std::size_t send(const Endpoint& destination, const DatagramBatch& batch) noexcept override;
   [[nodiscard]] ReceiveResult receive() noexcept;
+  // Whether waiting datagrams take less than half of the receive buffer. It costs a system call.
+  [[nodiscard]] bool has_spare_receive_buffer() const noexcept;
 
   void set_close_on_fork() { descriptor_.set_close_on_fork(); }
 

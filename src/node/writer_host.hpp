@@ -31,9 +31,8 @@ class WriterHost {
   template <typename Machine>
   bool poll_receiver(Machine& machine, const Receiver& receiver) noexcept {
     const std::int64_t start_ns = get_time_ns();
-    const ReceiveResult live = receive_once(*live_socket_, machine);
-    bool has_work = !live.batches.empty();
-    if (live.is_drained && machine.on_live_socket_drained(start_ns)) has_work = true;
+    const bool is_deferring = receiver.should_defer_live_data() && live_socket_->has_spare_receive_buffer();
+    bool has_work = is_deferring ? machine.write_held_updates(start_ns) : receive_live_data(machine, start_ns);
     // Control work costs least directly after a live batch, when the next one is furthest away.
     const bool is_control_due = start_ns >= next_control_ns_ + (has_work ? 0 : kControlIntervalNs);
     if (is_control_due || receiver.is_recovering()) {
@@ -47,6 +46,12 @@ class WriterHost {
 
  private:
   static constexpr std::int64_t kControlIntervalNs = 40 * kMicrosecondNs;
+
+  template <typename Machine>
+  bool receive_live_data(Machine& machine, std::int64_t start_ns) noexcept {
+    const ReceiveResult live = receive_once(*live_socket_, machine);
+    return (live.is_drained && machine.on_live_socket_drained(start_ns)) || !live.batches.empty();
+  }
 
   // Returns whether the next pass should follow at once.
   template <typename Machine>

@@ -30,6 +30,7 @@ class PublisherCore {
   bool on_live_socket_drained(std::int64_t now_ns) noexcept {
     return !is_active_ && receiver_.on_live_socket_drained(now_ns);
   }
+  bool write_held_updates(std::int64_t now_ns) noexcept { return !is_active_ && receiver_.write_held_updates(now_ns); }
   void poll(std::int64_t now_ns) noexcept;
   void request_handover(std::int64_t now_ns) noexcept;
 

@@ -220,7 +220,11 @@ void Receiver::finish_batch(std::int64_t now_ns) noexcept {
 bool Receiver::on_live_socket_drained(std::int64_t now_ns) noexcept {
   live_drained_ns_ = now_ns;
   if (relay_) relay_->flush(now_ns);
-  if (!is_synchronized_ || find_hole() == writer_.get_state().next_sequence) return false;
+  return write_held_updates(now_ns);
+}
+
+bool Receiver::write_held_updates(std::int64_t now_ns) noexcept {
+  if (!has_writable_updates()) return false;
   write_in_order(now_ns);
   return true;
 }

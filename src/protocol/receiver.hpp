@@ -40,6 +40,8 @@ class Receiver {
   // Call it when no more live data is waiting, with a time from before the receive call that showed it. A relay then
   // forwards without waiting for poll. Returns whether it wrote held updates, in which case more may remain.
   bool on_live_socket_drained(std::int64_t now_ns) noexcept;
+  // Writes a part of the held updates that no hole precedes any more. Returns whether there were any.
+  bool write_held_updates(std::int64_t now_ns) noexcept;
   void poll(std::int64_t now_ns) noexcept;
 
   // Leaves the current epoch for a higher one, or just fences the lower ones out until that one shows itself.
@@ -56,6 +58,9 @@ class Receiver {
   [[nodiscard]] bool should_read_repair_group(std::int64_t now_ns) const noexcept {
     return now_ns - live_drained_ns_ <= kMinBacklogAgeNs || !is_synchronized_ || find_hole() < highest_live_sequence_;
   }
+  // Whether live data should stay in its socket, if that has room, while write_held_updates is called instead. It would
+  // otherwise be held as well, and copied twice. A relay's hosts must not wait for it.
+  [[nodiscard]] bool should_defer_live_data() const noexcept { return !relay_ && has_writable_updates(); }
   // The host of the publisher that was last known to be active.
   [[nodiscard]] std::optional<std::uint32_t> get_root() const noexcept { return servers_.get_root(); }
   // When a repair or a snapshot chunk last added something.
@@ -68,6 +73,9 @@ class Receiver {
   // The first sequence that is neither written nor held.
   [[nodiscard]] std::uint64_t find_hole() const noexcept {
     return window_.find_hole(writer_.get_state().next_sequence);
+  }
+  [[nodiscard]] bool has_writable_updates() const noexcept {
+    return is_synchronized_ && find_hole() != writer_.get_state().next_sequence;
   }
   void handle_message(const Message& message, std::int64_t now_ns) noexcept;
   void on_live(const DataMessage& data, std::int64_t now_ns) noexcept;

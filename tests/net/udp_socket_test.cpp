@@ -119,6 +119,19 @@ void run_in_namespace(const std::function<void()>& body) {
   EXPECT_EQ(status, 0);
 }
 
+TEST(UdpSocket, ReceiveBufferHasSpareRoomUntilItIsHalfFull) {
+  UdpSocket sender(make_options(kLoopbackA));
+  UdpSocket receiver(make_options(kLoopbackB));  // The kernel doubles its 200,000 bytes.
+  const Datagram datagram = make_bytes(1400);
+  std::size_t datagram_count = 0;
+  for (; datagram_count < 1000 && receiver.has_spare_receive_buffer(); ++datagram_count) {
+    send_datagram(sender, receiver.get_local_endpoint(), datagram);
+  }
+  EXPECT_GT(datagram_count, 40U);
+  EXPECT_EQ(receive_datagrams(receiver, datagram_count, sender).size(), datagram_count);
+  EXPECT_TRUE(receiver.has_spare_receive_buffer());
+}
+
 TEST(UdpSocket, PreservesDatagramBoundariesAtAndBeyondTheSegmentationLimits) {
   UdpSocket sender(make_options(kLoopbackA));
   UdpSocket receiver(make_options(kLoopbackB));

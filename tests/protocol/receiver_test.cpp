@@ -78,13 +78,16 @@ TEST_F(ReceiverTest, WritesALongHeldRunInPartsAndRequestsNoneOfIt) {
   constexpr std::uint64_t kEndSequence = 10'000;
   synchronize();
   for (std::uint64_t sequence = 2; sequence < kEndSequence; ++sequence) receive_live_update(sequence);
+  EXPECT_FALSE(receiver.should_defer_live_data());  // Later holes must be found meanwhile.
   receive_live_update(1);
+  EXPECT_TRUE(receiver.should_defer_live_data());
   EXPECT_LT(writer.get_state().next_sequence, kEndSequence / 2);
   poll_until(20 * kMillisecondNs);
   EXPECT_EQ(counters[Counter::kRepairRequestsSent].get(), 0U);
   EXPECT_EQ(counters[Counter::kServerFailovers].get(), 0U);
   while (receiver.on_live_socket_drained(poll_time_ns)) continue;
   EXPECT_EQ(writer.get_state().next_sequence, kEndSequence);
+  EXPECT_FALSE(receiver.should_defer_live_data());
   EXPECT_FALSE(receiver.is_recovering());
 }
 
