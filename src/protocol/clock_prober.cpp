@@ -7,6 +7,9 @@ namespace {
 constexpr std::int64_t kMaxProbeIntervalNs = 25 * kMillisecondNs;
 // A bound that the publisher's host has not renewed for this long comes from a server that has lost its own source.
 constexpr std::int64_t kMaxBoundAgeNs = 250 * kMillisecondNs;
+// A host with fresh data renews its bound when it is this old, or has loosened by max_age / kRenewalDriftDivisor.
+constexpr std::int64_t kRenewalAgeNs = 100 * kMillisecondNs;
+constexpr std::int64_t kRenewalDriftDivisor = 50;
 // Once the interval has grown to this without a bound, the root is asked too.
 constexpr std::int64_t kEscalationIntervalNs = 5 * kMillisecondNs;
 
@@ -23,8 +26,11 @@ void ClockProber::accelerate() noexcept {
   next_probe_ns_ = kNoTimeNs;
 }
 
-void ClockProber::poll(const Epoch& epoch, bool needs_bound, std::int64_t now_ns) noexcept {
+void ClockProber::poll(const Epoch& epoch, bool needs_bound, std::int64_t origin_time_ns,
+                       std::int64_t now_ns) noexcept {
   if (now_ns < next_probe_ns_ || servers_.get_servers().empty()) return;
+  next_probe_ns_ = now_ns + interval_ns_;
+  if (needs_bound && interval_ns_ == kMaxProbeIntervalNs && can_skip_probe(origin_time_ns, now_ns)) return;
   const bool is_recovery_host = context_.get_host().is_recovery;
   const bool is_bound_old = now_ns - estimator_.get_measured_ns() > kMaxBoundAgeNs;
   if (epoch == Epoch{} || (is_bound_old && (needs_bound || is_recovery_host))) {
@@ -36,8 +42,19 @@ void ClockProber::poll(const Epoch& epoch, bool needs_bound, std::int64_t now_ns
   } else {
     send_probe(servers_.select_server(now_ns), Port::kRecovery, epoch, now_ns);
   }
-  next_probe_ns_ = now_ns + interval_ns_;
   interval_ns_ = std::min(interval_ns_ + interval_ns_ / 3, kMaxProbeIntervalNs);
+}
+
+// A probe stalls the receiving thread for tens of microseconds (journal/tail-latency.md). It is needed to renew the
+// bound, and whenever the data looks old: the cause may be a loose bound, or an epoch that only the servers know.
+bool ClockProber::can_skip_probe(std::int64_t origin_time_ns, std::int64_t now_ns) const noexcept {
+  const ClockBound bound = estimator_.get_bound(now_ns);
+  if (!bound.is_known() || origin_time_ns == kNoTimeNs) return false;
+  const ClusterConfig& config = context_.config;
+  const std::int64_t bound_age_ns = now_ns - bound.measured_ns;
+  const std::int64_t data_age_ns = now_ns - bound.offset_ns - origin_time_ns;
+  return bound_age_ns < kRenewalAgeNs && data_age_ns < std::min(config.max_age_ns, kMaxProbeIntervalNs) / 2 &&
+         get_max_drift_ns(bound_age_ns, config.clock_drift_ppm) <= config.max_age_ns / kRenewalDriftDivisor;
 }
 
 void ClockProber::probe_all(const Epoch& epoch, bool includes_root, std::int64_t now_ns) noexcept {

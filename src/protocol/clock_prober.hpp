@@ -18,13 +18,15 @@ class ClockProber {
   void accelerate() noexcept;
 
   // needs_bound: readers are waiting for a bound, so ask every server if there is none.
-  void poll(const Epoch& epoch, bool needs_bound, std::int64_t now_ns) noexcept;
+  // origin_time_ns is the newest that they have, on the publisher's clock.
+  void poll(const Epoch& epoch, bool needs_bound, std::int64_t origin_time_ns, std::int64_t now_ns) noexcept;
   // Returns whether the reply was a sample for `epoch`.
   bool on_reply(const StatusMessage& status, const Epoch& epoch, std::int64_t now_ns) noexcept;
 
   [[nodiscard]] const ClockEstimator& get_estimator() const noexcept { return estimator_; }
 
  private:
+  [[nodiscard]] bool can_skip_probe(std::int64_t origin_time_ns, std::int64_t now_ns) const noexcept;
   void send_probe(std::uint32_t host_index, Port port, const Epoch& epoch, std::int64_t now_ns) noexcept;
   void probe_all(const Epoch& epoch, bool includes_root, std::int64_t now_ns) noexcept;
   [[nodiscard]] std::uint64_t get_nonce() const noexcept {

@@ -257,7 +257,7 @@ void Receiver::poll(std::int64_t now_ns) noexcept {
   } else if (epoch_ != Epoch{}) {
     requester_.poll_snapshot(epoch_, assembler_, get_minimum_snapshot_sequence(), now_ns);
   }
-  prober_.poll(epoch_, is_synchronized_, now_ns);
+  prober_.poll(epoch_, is_synchronized_, writer_.get_state().origin_time_ns, now_ns);
   if (relay_) relay_->poll(now_ns);
   relay_lease_.poll(servers_.get_timeout_ns(), now_ns);
 }
