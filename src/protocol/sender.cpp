@@ -67,7 +67,7 @@ void Sender::follow_head() noexcept {
 
 void Sender::encode_batch(std::int64_t now_ns) noexcept {
   encoder_.begin_data(MessageType::kLive, state_->epoch, context_.get_host().address);
-  if (!read_ring()) {
+  if (!read_ring(now_ns)) {
     state_.reset();
     next_head_check_ns_ = kNoTimeNs;
   } else if (encoder_.is_empty() && (has_new_heartbeat_ || now_ns >= next_repeat_ns_)) {
@@ -81,7 +81,10 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
 
 // False if the ring no longer continues this publisher's stream. It polls slots, because each load of the cursor would
 // stall the publishing thread.
-bool Sender::read_ring() noexcept {
+//
+// Updates that originate after end_time_ns are left to the next batch. Each would be a separate cache miss, which takes
+// as long as a burst takes to write another, so the batch would stay open until it is full (journal/tail-latency.md).
+bool Sender::read_ring(std::int64_t end_time_ns) noexcept {
   StreamState& state = *state_;
   const std::uint64_t begin = state.ring_position;
   // The slots that were written during the last send call miss the cache in parallel.
@@ -89,7 +92,7 @@ bool Sender::read_ring() noexcept {
   for (std::uint64_t index = 0; index < prefetch_count; ++index) view_.prefetch_record(begin + index);
 
   while (!encoder_.is_full()) {
-    add_plain_updates(prefetch_count);
+    add_plain_updates(prefetch_count, end_time_ns);
     if (encoder_.is_full()) break;
     Record record;
     const SlotStatus status = view_.poll_record(state.ring_position, record);
@@ -97,6 +100,10 @@ bool Sender::read_ring() noexcept {
     if (status == SlotStatus::kOverwritten) [[unlikely]] {
       context_.counters[Counter::kSenderJumps].add();
       return false;
+    }
+    if (record.origin_time_ns > end_time_ns) {
+      if (!encoder_.is_empty()) break;
+      end_time_ns = record.origin_time_ns;  // The first message is sent whole.
     }
     state.advance(record);
     has_new_heartbeat_ = is_control(record.update.kind);
@@ -112,14 +119,15 @@ bool Sender::read_ring() noexcept {
   return true;
 }
 
-// Stops at the first slot that is not a valid plain update.
-inline void Sender::add_plain_updates(std::uint64_t prefetch_count) noexcept {
+// Stops at the first slot that is not a valid plain update, or originates after end_time_ns.
+inline void Sender::add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_time_ns) noexcept {
   const SegmentView view = view_;  // Local copies stay in registers across the encoder's stores.
   const std::uint64_t begin = state_->ring_position;
   std::uint64_t position = begin;
   std::int64_t origin_time_ns = 0;
   encoder_.add_updates([&](Record& record) {
     if (view.poll_record(position, record) != SlotStatus::kValid || !is_plain(record.update.kind)) return false;
+    if (record.origin_time_ns > end_time_ns) return false;
     view.prefetch_record(position + prefetch_count);
     if (prefetch_count != kPrefetchDistance) view.prefetch_record(position + kPrefetchDistance);
     ++position;

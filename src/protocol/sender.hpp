@@ -34,8 +34,8 @@ class Sender {
  private:
   void follow_head() noexcept;
   void encode_batch(std::int64_t now_ns) noexcept;
-  [[nodiscard]] bool read_ring() noexcept;
-  void add_plain_updates(std::uint64_t prefetch_count) noexcept;
+  [[nodiscard]] bool read_ring(std::int64_t end_time_ns) noexcept;
+  void add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_time_ns) noexcept;
   void send_batch() noexcept;
 
   HostContext context_;

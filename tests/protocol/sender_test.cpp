@@ -1,0 +1,69 @@
+#include "protocol/sender.hpp"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "protocol/publisher_core.hpp"
+#include "segment/test_host.hpp"
+
+namespace furlong {
+namespace {
+
+// The sole publisher's sender, after it has sent the definition of instrument 0 at kStartNs.
+class SenderTest : public testing::Test, public Transport {
+ protected:
+  static constexpr std::int64_t kStartNs = kSecondNs;
+
+  SenderTest() {
+    publish({make_definition(0, 0, *Symbol::parse("IBM"))}, kStartNs);
+    sender.poll(kStartNs);
+    batch_sizes.clear();
+  }
+
+  std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
+    batch_sizes.push_back(DataMessage(batch.bytes).get_range().get_size());
+    return batch.bytes.size();
+  }
+
+  void publish(const std::vector<Update>& updates, std::int64_t time_ns) {
+    ASSERT_EQ(core.publish({1, next_sequence, time_ns, updates}, time_ns), PublishResult::kAccepted);
+    next_sequence += updates.size();
+  }
+
+  void publish_trades(std::size_t count, std::int64_t time_ns) {
+    publish(std::vector(count, make_trade(0, 0, {1, 1})), time_ns);
+  }
+
+  ClusterConfig config{.stream = "test",
+                       .max_instruments = 16,
+                       .hosts = {{.address = 1, .is_publisher = true, .is_recovery = true}, {.address = 2}}};
+  Counters counters{};
+  HostContext context{config, 0, *this, counters, 1};
+  test_support::MemorySegment segment{{.max_instruments = 16, .ring_slots = 64, .max_age_ns = kSecondNs}};
+  SegmentWriter writer{segment.get_bytes()};
+  PublisherCore core{context, writer, {.get_wall_time_ms = [] { return std::uint64_t{1}; }}, 0};
+  Sender sender{context, writer};
+  std::uint64_t next_sequence = 1;
+  std::vector<std::uint64_t> batch_sizes;
+};
+
+TEST_F(SenderTest, LeavesUpdatesThatOriginateDuringAPollToTheNextBatch) {
+  publish_trades(2, kStartNs + 100);
+  publish_trades(3, kStartNs + 200);
+  publish_trades(4, kStartNs + 300);
+  sender.poll(kStartNs + 200);
+  EXPECT_EQ(batch_sizes, (std::vector<std::uint64_t>{5}));
+  sender.poll(kStartNs + 400);
+  EXPECT_EQ(batch_sizes, (std::vector<std::uint64_t>{5, 4}));
+}
+
+TEST_F(SenderTest, SendsTheFirstMessageWholeEvenIfItOriginatesDuringThePoll) {
+  publish_trades(3, kStartNs + 200);
+  publish_trades(4, kStartNs + 300);
+  sender.poll(kStartNs + 100);
+  EXPECT_EQ(batch_sizes, (std::vector<std::uint64_t>{3}));
+}
+
+}  // namespace
+}  // namespace furlong
