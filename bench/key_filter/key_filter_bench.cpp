@@ -1,4 +1,4 @@
-// Ways to test an index block against a subscription of 1 in 64 instruments. The argument is the instrument count.
+// Ways to test an index block against a subscription. The arguments are the instrument count and the subscribed count.
 
 #include <benchmark/benchmark.h>
 
@@ -10,39 +10,49 @@
 namespace furlong {
 namespace {
 
-enum class Variant : std::uint8_t { kScalarBitmap, kScalarBytes, kDispatched };
+// A byte for each key instead of a bit.
+struct ByteKeyFilter {
+  static inline std::vector<std::uint8_t> bytes;
 
-template <Variant Kind>
+  static bool is_supported() { return true; }
+  static std::uint64_t match_keys(const KeySet& set, const IndexBlock& keys) {
+    std::uint64_t matches = 0;
+#pragma GCC unroll 16
+    for (unsigned index = 0; index < keys.size(); ++index) {
+      matches |= std::uint64_t{bytes[std::min(keys[index], set.get_max_key())]} << index;
+    }
+    return matches;
+  }
+};
+
+template <typename Filter>
 void match_blocks(benchmark::State& state) {
+  if (!Filter::is_supported()) return state.SkipWithError("this processor lacks the filter's instructions");
   const auto max_key = static_cast<std::uint32_t>(state.range(0));
   std::mt19937 random(1);
-  std::vector<std::uint64_t> bitmap(max_key / 64 + 1, 1);
-  std::vector<std::uint8_t> bytes(max_key + 1);
-  for (std::uint32_t key = 0; key <= max_key; key += 64) bytes[key] = 1;
-  std::vector<IndexBlock> blocks(1024);
+  KeySet set;
+  set.reset(max_key);
+  for (std::int64_t count = 0; count < state.range(1); ++count) set.insert(random() % max_key);
+  ByteKeyFilter::bytes.clear();
+  for (std::uint32_t key = 0; key <= max_key; ++key) ByteKeyFilter::bytes.push_back(set.contains(key) ? 1 : 0);
+  // More blocks than the branch predictor can learn.
+  std::vector<IndexBlock> blocks(16'384);
   for (IndexBlock& block : blocks) std::ranges::generate(block, [&] { return random() % max_key; });
 
-  const KeyFilter filter(bitmap.data(), max_key);
   for ([[maybe_unused]] auto iteration : state) {
-    for (const IndexBlock& block : blocks) {
-      std::uint64_t matches = 0;
-      if constexpr (Kind == Variant::kScalarBytes) {
-#pragma GCC unroll 16
-        for (unsigned index = 0; index < block.size(); ++index) {
-          matches |= std::uint64_t{bytes[std::min(block[index], max_key)]} << index;
-        }
-      } else {
-        matches = Kind == Variant::kDispatched ? filter.match_keys(block) : filter.match_keys_portably(block);
-      }
-      benchmark::DoNotOptimize(matches);
-    }
+    for (const IndexBlock& block : blocks) benchmark::DoNotOptimize(Filter::match_keys(set, block));
   }
   state.SetItemsProcessed(state.iterations() * std::ssize(blocks) * static_cast<std::int64_t>(kKeysPerIndexBlock));
 }
 
-BENCHMARK(match_blocks<Variant::kScalarBitmap>)->Arg(40'000)->Arg(1'500'000);
-BENCHMARK(match_blocks<Variant::kScalarBytes>)->Arg(40'000)->Arg(1'500'000);
-BENCHMARK(match_blocks<Variant::kDispatched>)->Arg(40'000)->Arg(1'500'000);
+void add_sizes(benchmark::internal::Benchmark* benchmark) { benchmark->ArgsProduct({{40'000, 1'500'000}, {10, 4000}}); }
+
+BENCHMARK(match_blocks<PortableKeyFilter>)->Apply(add_sizes);
+BENCHMARK(match_blocks<ByteKeyFilter>)->Apply(add_sizes);
+#if defined(__x86_64__)
+BENCHMARK(match_blocks<GatherKeyFilter>)->Apply(add_sizes);
+BENCHMARK(match_blocks<BloomKeyFilter>)->Apply(add_sizes);
+#endif
 
 }  // namespace
 }  // namespace furlong

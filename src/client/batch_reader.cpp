@@ -27,6 +27,7 @@ void BatchReader::start(const SegmentView& view, const StreamState& state, std::
   view_ = view;
   state_ = state;
   last_slot_count_ = symbol_prefetch_position_ = 0;
+  is_scanning_ = false;
   max_age_ns_ = max_age_ns;
   update_deadline_offset();
 }
@@ -41,11 +42,9 @@ void BatchReader::update_deadline_offset() noexcept {
 
 std::optional<GapCause> BatchReader::read(PollBatch& batch, std::uint64_t max_count) noexcept {
   batch.next_update_index = 0;
+  if (is_scanning_) return read_indexed(batch, max_count);
   last_slot_count_ = choose_slot_count();
-  if (last_slot_count_ == PollBatch::kMaxUpdateCount && table_.is_filtered() &&
-      view_.get_geometry().ring_slots >= kKeysPerIndexBlock) {
-    return read_indexed(batch, max_count);
-  }
+  if (last_slot_count_ == PollBatch::kMaxUpdateCount && can_scan()) return read_indexed(batch, max_count);
   const LapView lap = view_.get_lap(state_.ring_position);
   const std::uint64_t count = std::min({last_slot_count_, max_count, lap.get_slot_count()});
   const std::uint64_t distance = last_slot_count_ > kSlotCountFactor ? kSlotPrefetchDistance : kSlotCountFactor;
@@ -74,9 +73,18 @@ std::uint64_t BatchReader::choose_slot_count() const noexcept {
 
 std::optional<GapCause> BatchReader::read_indexed(PollBatch& batch, std::uint64_t max_count) noexcept {
   std::array<std::uint64_t, PollBatch::kMaxUpdateCount> indexes;
-  const std::uint64_t count = scan_index(view_, table_, state_.ring_position, std::span(indexes).first(max_count));
+  const IndexScan scan = scan_index(view_, table_, state_.ring_position, std::span(indexes).first(max_count));
+  is_scanning_ = !scan.is_at_end;
+  // The index trails the ring by less than a line of keys.
+  last_slot_count_ = is_scanning_ ? PollBatch::kMaxUpdateCount : kKeysPerIndexLine / kSlotCountFactor;
+  full_read_count_ = kSlotCountFactor;
   return read_slots(
-      view_.get_lap(state_.ring_position), count, [&](std::uint64_t index) { return indexes[index]; }, batch);
+      view_.get_lap(state_.ring_position), scan.slot_count, [&](std::uint64_t index) { return indexes[index]; }, batch);
+}
+
+void BatchReader::expect_backlog() noexcept {
+  is_scanning_ = can_scan();
+  if (is_scanning_) prefetch_index(view_, state_.ring_position);
 }
 
 // Stops early at a slot that is not written yet, and after a record that is not plain.

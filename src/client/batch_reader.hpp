@@ -25,6 +25,9 @@ class BatchReader {
   // any other cause the caller needs a snapshot.
   [[nodiscard]] std::optional<GapCause> read(detail::PollBatch& batch, std::uint64_t max_count) noexcept;
 
+  // Makes the next read() start with the id index, if it can, instead of single slots.
+  void expect_backlog() noexcept;
+
   // After the last record that read() consumed.
   [[nodiscard]] const StreamState& get_state() const noexcept { return state_; }
   [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept { return get_deadline(state_.origin_time_ns); }
@@ -45,6 +48,9 @@ class BatchReader {
   [[nodiscard]] std::int64_t get_deadline(std::int64_t origin_time_ns) const noexcept {
     return static_cast<std::int64_t>((static_cast<std::uint64_t>(origin_time_ns) & origin_mask_) + deadline_offset_ns_);
   }
+  [[nodiscard]] bool can_scan() const noexcept {
+    return table_.is_filtered() && view_.get_geometry().ring_slots >= kKeysPerIndexBlock;
+  }
   void update_deadline_offset() noexcept;
   [[nodiscard]] std::uint64_t choose_slot_count() const noexcept;
   [[nodiscard]] std::optional<GapCause> read_indexed(detail::PollBatch& batch, std::uint64_t max_count) noexcept;
@@ -59,6 +65,7 @@ class BatchReader {
   StreamState state_;
   std::uint64_t last_slot_count_ = 0;
   std::uint64_t full_read_count_ = 0;  // Reads since the reader was last found to be near the writer.
+  bool is_scanning_ = false;           // The id index probably continues at the next position.
   std::uint64_t symbol_prefetch_position_ = 0;
   std::int64_t max_age_ns_ = 0;
   // While nothing can be fresh, the mask is 0 and the offset is kNeverFreshNs.

@@ -10,47 +10,71 @@ namespace {
 
 // Bounds the time of one poll for a subscriber that skips most slots.
 constexpr std::uint64_t kMaxKeysPerScan = 8192;
-constexpr std::uint64_t kKeyPrefetchDistance = 8 * kKeysPerIndexBlock;
+constexpr std::uint64_t kKeyPrefetchDistance = 32 * kKeysPerIndexBlock;
 
-// Passes the position of each subscribed update to `on_match`, and returns the position at which the scan stopped:
-// where on_match returned false, where the index ends, or at a record that can change the subscription.
-template <typename OnMatch>
-std::uint64_t visit_matches(const SegmentView& view, const InstrumentTable& table, std::uint64_t begin,
-                            std::uint64_t end, OnMatch on_match) noexcept {
-  const std::uint32_t max_key = view.get_geometry().max_instruments + 1;
-  const KeyFilter filter(table.get_needed_keys().data(), max_key);
+template <typename Filter>
+IndexScan scan_with_filter(const SegmentView& view, const InstrumentTable& table, std::uint64_t begin,
+                           std::span<std::uint64_t> indexes) noexcept {
+  const KeySet& needed_keys = table.get_needed_keys();
+  const LapView lap = view.get_lap(begin);
+  std::uint64_t count = 0;
+  const auto stop_at = [&](std::uint64_t position, bool is_at_end) {
+    lap.prefetch_record(position - begin);
+    if (count == 0 || indexes[count - 1] != position - begin) indexes[count++] = position - begin;
+    return IndexScan{count, is_at_end};
+  };
+  const std::uint64_t end = begin + std::min(kMaxKeysPerScan, lap.get_slot_count());
   std::uint64_t block = begin - begin % kKeysPerIndexBlock;
   for (; block < end; block += kKeysPerIndexBlock) {
     view.prefetch_index_block(block + kKeyPrefetchDistance);
-    const auto keys = view.load_index_block(block);
-    std::uint64_t matches = filter.match_keys(keys);
+    const IndexBlock keys = view.load_index_block(block);
+    std::uint64_t matches = Filter::match_keys(needed_keys, keys);
     if (block < begin) matches &= ~std::uint64_t{0} << (begin - block);
     for (; matches != 0; matches &= matches - 1) {
       const int index = std::countr_zero(matches);
       const std::uint64_t position = block + index;
-      if (keys[index] >= max_key) return std::max(position, begin + 1) - 1;
-      if (keys[index] == 0 || !on_match(position)) return position;
+      if (keys[index] >= needed_keys.get_max_key()) return stop_at(std::max(position, begin + 1) - 1, true);
+      // A record with key 0 can change the subscription.
+      if (keys[index] == 0 || count + 1 == indexes.size()) return stop_at(position, false);
+      lap.prefetch_record(position - begin);
+      table.prefetch_handle(keys[index] - 1);
+      indexes[count++] = position - begin;
     }
   }
-  return block - 1;
+  return stop_at(block - 1, false);
 }
+
+#if defined(__x86_64__)
+[[gnu::target("avx2"), gnu::flatten]] IndexScan scan_with_gather(const SegmentView& view, const InstrumentTable& table,
+                                                                 std::uint64_t begin,
+                                                                 std::span<std::uint64_t> indexes) noexcept {
+  return scan_with_filter<GatherKeyFilter>(view, table, begin, indexes);
+}
+
+[[gnu::target("avx512vbmi"), gnu::flatten]] IndexScan scan_with_bloom_filter(
+    const SegmentView& view, const InstrumentTable& table, std::uint64_t begin,
+    std::span<std::uint64_t> indexes) noexcept {
+  return scan_with_filter<BloomKeyFilter>(view, table, begin, indexes);
+}
+#endif
 
 }  // namespace
 
-std::uint64_t scan_index(const SegmentView& view, const InstrumentTable& table, std::uint64_t begin,
-                         std::span<std::uint64_t> indexes) noexcept {
-  const LapView lap = view.get_lap(begin);
-  std::uint64_t count = 0;
-  const auto on_match = [&](std::uint64_t position) {
-    if (count + 1 == indexes.size()) return false;
-    lap.prefetch_record(position - begin);
-    indexes[count++] = position - begin;
-    return true;
-  };
-  const std::uint64_t end = begin + std::min(kMaxKeysPerScan, lap.get_slot_count());
-  const std::uint64_t last_index = visit_matches(view, table, begin, end, on_match) - begin;
-  if (count == 0 || indexes[count - 1] != last_index) indexes[count++] = last_index;
-  return count;
+IndexScan scan_index(const SegmentView& view, const InstrumentTable& table, std::uint64_t begin,
+                     std::span<std::uint64_t> indexes) noexcept {
+#if defined(__x86_64__)
+  if (BloomKeyFilter::is_supported() && table.get_instrument_count() <= BloomKeyFilter::kMaxKeyCount) {
+    return scan_with_bloom_filter(view, table, begin, indexes);
+  }
+  if (GatherKeyFilter::is_supported()) return scan_with_gather(view, table, begin, indexes);
+#endif
+  return scan_with_filter<PortableKeyFilter>(view, table, begin, indexes);
+}
+
+void prefetch_index(const SegmentView& view, std::uint64_t begin) noexcept {
+  for (std::uint64_t index = 0; index < kKeyPrefetchDistance; index += kKeysPerIndexBlock) {
+    view.prefetch_index_block(begin - begin % kKeysPerIndexBlock + index);
+  }
 }
 
 }  // namespace furlong

@@ -23,11 +23,6 @@ std::uint32_t hash_symbol(const Symbol& symbol) noexcept {
   return static_cast<std::uint32_t>(hash);
 }
 
-void set_bit(std::vector<std::uint64_t>& words, std::uint32_t index, bool value) noexcept {
-  const std::uint64_t bit = std::uint64_t{1} << (index % 64);
-  words[index / 64] = value ? words[index / 64] | bit : words[index / 64] & ~bit;
-}
-
 }  // namespace
 
 InstrumentTable::InstrumentTable(const std::vector<std::string>& symbols) : is_filtered_(!symbols.empty()) {
@@ -49,10 +44,7 @@ void InstrumentTable::reserve_ids(std::uint32_t max_instruments) {
   }
   unbind_all();
   handles_.resize(max_instruments, kNone);
-  if (!is_filtered_) return;
-  needed_keys_.assign((max_instruments + 1) / 64 + 1, 0);
-  set_bit(needed_keys_, 0, true);
-  set_bit(needed_keys_, max_instruments + 1, true);
+  if (is_filtered_) needed_keys_.reset(max_instruments + 1);
 }
 
 void InstrumentTable::reserve_handles(std::size_t capacity) {
@@ -106,7 +98,12 @@ void InstrumentTable::set_handle(std::uint32_t instrument_id, std::uint32_t hand
   handles_[instrument_id] = handle;
   if (handle != instrument_id) identity_count_ = std::min(identity_count_, instrument_id);
   while (identity_count_ < handles_.size() && handles_[identity_count_] == identity_count_) ++identity_count_;
-  if (is_filtered_) set_bit(needed_keys_, instrument_id + 1, handle != kNone);
+  if (!is_filtered_) return;
+  if (handle != kNone) {
+    needed_keys_.insert(instrument_id + 1);
+  } else {
+    needed_keys_.erase(instrument_id + 1);
+  }
 }
 
 void InstrumentTable::bind(std::uint32_t handle, std::uint32_t instrument_id) noexcept {
@@ -120,10 +117,11 @@ void InstrumentTable::unbind_all() noexcept {
     if (instrument_id != kNone) set_handle(instrument_id, kNone);
     instrument_id = kNone;
   }
+  needed_keys_.reset_bloom_filter();
 }
 
 bool InstrumentTable::accept_definition(const Update& definition) noexcept {
-  const std::uint32_t bound_handle = handles_[definition.instrument_id];
+  const std::uint32_t bound_handle = get_handle(definition.instrument_id);
   if (bound_handle != kNone) return instruments_[bound_handle].symbol == definition.symbol;
   const std::uint32_t handle = resolve_symbol(definition.symbol);
   if (handle == kNone) return true;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "client/key_set.hpp"
 #include "core/huge_page_allocator.hpp"
 #include "furlong/detail/poll_batch.hpp"
 
@@ -25,8 +26,8 @@ class InstrumentTable {
   [[nodiscard]] std::span<detail::SubscribedInstrument> get_instruments() noexcept { return instruments_; }
   [[nodiscard]] std::size_t get_instrument_count() const noexcept { return instruments_.size(); }
 
-  // With a filter: one bit for each id index key up to max_instruments + 1, set if the slot must be read.
-  [[nodiscard]] std::span<const std::uint64_t> get_needed_keys() const noexcept { return needed_keys_; }
+  // With a filter. Its max_key is max_instruments + 1.
+  [[nodiscard]] const KeySet& get_needed_keys() const noexcept { return needed_keys_; }
 
   // These return a handle's index, or kNone.
   [[nodiscard]] std::uint32_t find_symbol(const Symbol& symbol) const noexcept;
@@ -34,8 +35,14 @@ class InstrumentTable {
   [[nodiscard]] std::uint32_t resolve_symbol(const Symbol& symbol) noexcept;
   // Starts the cache miss of a later lookup of `symbol`.
   void prefetch_symbol(const Symbol& symbol) const noexcept;
-  [[nodiscard]] std::uint32_t get_handle(std::uint32_t instrument_id) const noexcept { return handles_[instrument_id]; }
-  [[nodiscard]] std::span<const std::uint32_t> get_handles() const noexcept { return handles_; }
+  [[nodiscard]] std::uint32_t get_handle(std::uint32_t instrument_id) const noexcept {
+    // The bitmap is 32 times smaller, so an unsubscribed id is rarely a cache miss.
+    return !is_filtered_ || needed_keys_.contains(instrument_id + 1) ? handles_[instrument_id] : kNone;
+  }
+  void prefetch_handle(std::uint32_t instrument_id) const noexcept {
+    __builtin_prefetch(needed_keys_.get_bitmap() + (instrument_id + 1) / 64);
+    __builtin_prefetch(&handles_[instrument_id]);
+  }
   // Each id below this is its own handle, as is usual without a filter. That saves the cache miss of the lookup.
   [[nodiscard]] std::uint32_t get_identity_count() const noexcept { return identity_count_; }
 
@@ -61,7 +68,7 @@ class InstrumentTable {
   HugePageVector<detail::SubscribedInstrument> instruments_;
   HugePageVector<std::uint32_t> ids_;      // By handle.
   HugePageVector<std::uint32_t> handles_;  // By id.
-  std::vector<std::uint64_t> needed_keys_;
+  KeySet needed_keys_;
   // Handles by symbol, with linear probing. A node-based map would allocate when a symbol is defined mid-day.
   // The bits above get_bucket_mask() are those of the hash, so that a collision rarely loads another symbol.
   HugePageVector<std::uint32_t> buckets_;

@@ -1,5 +1,8 @@
 #include "client/subscribed_ids.hpp"
 
+#include <algorithm>
+#include <utility>
+
 namespace furlong {
 namespace {
 
@@ -9,7 +12,7 @@ constexpr std::uint32_t kSymbolPrefetchDistance = 64;
 }  // namespace
 
 void SubscribedIds::reset() {
-  known_version_.reset();
+  known_count_ = 0;
   // Several ids can have one symbol.
   if (table_.is_filtered()) ids_.reserve(2 * table_.get_instrument_count());
 }
@@ -18,9 +21,9 @@ void SubscribedIds::begin_copy(const SegmentView& view, const StreamState& check
   view_ = &view;
   entry_count_ = checkpoint.instrument_count;
   next_index_ = 0;
-  copy_version_ = view.load_symbol_version(checkpoint);
-  if (copy_version_ != known_version_) known_version_.reset();
-  if (!known_version_) ids_.clear();
+  const std::optional<std::uint64_t> version = view.load_symbol_version(checkpoint);
+  if (std::exchange(version_, version) != version || !version) known_count_ = 0;
+  ids_.erase(std::ranges::lower_bound(ids_, known_count_), ids_.end());  // A failed copy can have added some.
   for (std::size_t index = 0; index < kEntryPrefetchDistance; ++index) prefetch_entry(index);
 }
 
@@ -32,7 +35,7 @@ bool SubscribedIds::look_up_symbol(std::uint32_t instrument_id) noexcept {
   if (ids_.size() < ids_.capacity()) {
     ids_.push_back(instrument_id);
   } else {
-    copy_version_.reset();  // A snapshot must not allocate.
+    version_.reset();  // A snapshot must not allocate.
   }
   return true;
 }

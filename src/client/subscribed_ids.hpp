@@ -21,13 +21,13 @@ class SubscribedIds {
   void begin_copy(const SegmentView& view, const StreamState& checkpoint) noexcept;
   // Takes each id below the checkpoint's instrument count, in increasing order.
   [[nodiscard]] bool is_subscribed(std::uint32_t instrument_id) noexcept {
-    if (!known_version_) return look_up_symbol(instrument_id);
+    if (instrument_id >= known_count_) return look_up_symbol(instrument_id);
     if (next_index_ == ids_.size() || ids_[next_index_] != instrument_id) return false;
     prefetch_entry(next_index_++ + kEntryPrefetchDistance);
     return true;
   }
   // Follows only a successful copy.
-  void finish_copy() noexcept { known_version_ = copy_version_; }
+  void finish_copy() noexcept { known_count_ = version_ ? entry_count_ : 0; }
 
  private:
   static constexpr std::size_t kEntryPrefetchDistance = 16;
@@ -40,8 +40,9 @@ class SubscribedIds {
   const InstrumentTable& table_;
   const SegmentView* view_ = nullptr;
   std::vector<std::uint32_t> ids_;
-  std::optional<std::uint64_t> known_version_;  // The symbol version for which ids_ is complete.
-  std::optional<std::uint64_t> copy_version_;
+  // While the segment has this symbol version, ids_ is complete below known_count_.
+  std::optional<std::uint64_t> version_;
+  std::uint64_t known_count_ = 0;
   std::size_t next_index_ = 0;
   std::uint64_t entry_count_ = 0;
 };

@@ -301,6 +301,7 @@ void SubscriberCore::wait(std::int64_t timeout_ns) noexcept {
       // Sleeping comes before the check: on a busy stream there is always a new record, and the core would never idle.
       const std::int64_t interval_ns = view_ ? sleep_interval_ns : kSegmentCheckIntervalNs;
       std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(interval_ns, deadline_ns - now_ns)));
+      if (!gap_cause_) reader_.expect_backlog();
     } else {
       for (int spin = 0; spin < kSpinsPerClockReading; ++spin) {
         if (!gap_cause_ && reader_.has_new_records()) return;

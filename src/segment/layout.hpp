@@ -46,7 +46,8 @@ struct SegmentHeader {
   // writer that dies in one leaves the other.
   alignas(128) std::uint64_t checkpoint_number;
   alignas(128) std::array<Versioned<StreamState>, 2> checkpoints;
-  // No entry's symbol has changed at or after this ring position. It counts only while symbol_generation == generation.
+  // From this ring position on, ids were only added, and none changed its symbol. It counts only while
+  // symbol_generation == generation.
   alignas(128) std::uint64_t symbol_change_position;
   std::uint64_t symbol_generation;
 };

@@ -44,9 +44,10 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
                             const ClockBound& clock_bound, std::uint64_t flags) noexcept {
   interrupt_readers();
   // A new writer's count is 0, so it trusts nothing that its predecessor left in the table.
-  bool has_same_symbols = entries.size() == table_instrument_count_;
+  bool has_same_symbols = table_instrument_count_ != 0 && table_instrument_count_ <= entries.size();
   for (std::uint32_t instrument_id = 0; instrument_id < entries.size(); ++instrument_id) {
-    has_same_symbols &= table_[instrument_id].state.symbol == entries[instrument_id].symbol;
+    has_same_symbols &=
+        instrument_id >= table_instrument_count_ || table_[instrument_id].state.symbol == entries[instrument_id].symbol;
     SharedStore{}(table_[instrument_id].state, entries[instrument_id]);  // The generation guards these stores.
   }
   state_ = {position, cursor_, cursor_, clock_bound, flags};

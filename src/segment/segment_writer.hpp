@@ -113,11 +113,12 @@ class SegmentWriter : public SegmentView {
       state_.skip_plain(position, sequence, origin_time_ns);
     } else {
       staged_keys_[position % kStagedCount] = 0;
+      const bool is_known_id = update.instrument_id < state_.instrument_count;
       state_.advance(get_staged(position));
       // A reader cannot replay across a change of symbol, so its next snapshot must start after it.
       // get_entry relies on the same checkpoint after a feed gap.
       if (!is_control(update.kind)) next_checkpoint_position_ = 0;
-      if (update.kind == UpdateKind::kDefinition) mark_symbol_change();
+      if (update.kind == UpdateKind::kDefinition && is_known_id) mark_symbol_change();
     }
     if (position + 1 - cursor_ >= max_batch_size_) [[unlikely]]
       commit();

@@ -162,6 +162,29 @@ TEST_P(Waiting, ReturnsAtTimeoutWithoutWork) {
   EXPECT_LT(measure_wait_ns(-1), 10 * kTickNs);
 }
 
+TEST_P(Waiting, DeliversASubscribedBacklogOfAnyLength) {
+  geometry.ring_slots = 1024;
+  host.replace_segment(geometry);
+  host.install_current_state();
+  subscriber.emplace(SubscriberOptions{.stream = "test",
+                                       .symbols = {"BAC"},
+                                       .max_age_ns = kSecondNs,
+                                       .wait_strategy = GetParam(),
+                                       .sleep_interval_ns = 1,
+                                       .clock = &get_ticking_time_ns},
+                     host.make_provider());
+  drain();
+  for (std::uint64_t skipped_count = 0; skipped_count < 200; ++skipped_count) {
+    host.publish_quotes(0, skipped_count);
+    host.publish_quotes(1, 1);
+    const std::uint64_t sequence = host.get_epoch().get_last_sequence();
+    host.publish_quotes(2, skipped_count % 19);
+    subscriber->wait(kSecondNs);
+    ASSERT_THAT(drain(), ElementsAre("update " + std::to_string(sequence) + " BAC"));
+    ASSERT_EQ(subscriber->get_sequence(), host.get_epoch().get_last_sequence());
+  }
+}
+
 TEST_P(Waiting, ReturnsForNewUpdate) {
   host.publish_quotes(0, 1);
   EXPECT_LT(measure_wait_ns(INT64_MAX), 10 * kTickNs);

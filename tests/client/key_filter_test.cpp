@@ -2,31 +2,72 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
-#include <vector>
+#include <set>
 
 namespace furlong {
 namespace {
 
-TEST(KeyFilter, EveryImplementationReturnsTheBitsOfTheClampedKeys) {
-  std::mt19937_64 random(1);
-  for (const std::uint32_t max_key : {1U, 31U, 32U, 63U, 64U, 40'001U}) {
-    std::vector<std::uint64_t> bitmap(max_key / 64 + 1);
-    std::ranges::generate(bitmap, std::ref(random));
-    const KeyFilter filter(bitmap.data(), max_key);
-    for (int block_count = 0; block_count < 1000; ++block_count) {
+template <typename Filter>
+class KeyFilterTest : public testing::Test {};
+
+#if defined(__x86_64__)
+using Filters = testing::Types<PortableKeyFilter, GatherKeyFilter, BloomKeyFilter>;
+#else
+using Filters = testing::Types<PortableKeyFilter>;
+#endif
+TYPED_TEST_SUITE(KeyFilterTest, Filters);
+
+TYPED_TEST(KeyFilterTest, MatchesTheKeysOfTheSetAndThoseAboveIt) {
+  if (!TypeParam::is_supported()) GTEST_SKIP() << "this processor lacks the filter's instructions";
+  std::mt19937 random(1);
+  for (const std::uint32_t max_key : {2U, 31U, 32U, 63U, 64U, 40'001U, kMaxInstrumentLimit + 1}) {
+    KeySet set;
+    set.reset(max_key);
+    std::set<std::uint32_t> expected_keys{0};
+    std::vector<std::uint32_t> changed_keys;
+    for (int round = 0; round < 3000; ++round) {
+      const std::uint32_t changed_key = changed_keys.emplace_back(1 + random() % (max_key - 1));
+      set.insert(changed_key);
+      expected_keys.insert(changed_key);
+      if (round % 3 == 0) {
+        set.erase(changed_key);
+        expected_keys.erase(changed_key);
+      }
       IndexBlock keys{};
+      for (std::uint32_t& key : keys) {
+        key = random() % 2 == 0 ? changed_keys[random() % changed_keys.size()] : random() % max_key;
+      }
+      keys[random() % keys.size()] = std::array<std::uint32_t, 4>{0, 1, max_key, std::uint32_t(random())}[round % 4];
       std::uint64_t expected = 0;
       for (std::size_t index = 0; index < keys.size(); ++index) {
-        keys[index] = static_cast<std::uint32_t>(random() % 8 == 0 ? random() : random() % (max_key + 2));
-        const std::uint32_t key = std::min(keys[index], max_key);
-        if ((bitmap[key / 64] & std::uint64_t{1} << key % 64) != 0) expected += std::uint64_t{1} << index;
+        if (keys[index] >= max_key || expected_keys.contains(keys[index])) expected |= std::uint64_t{1} << index;
       }
-      ASSERT_EQ(filter.match_keys(keys), expected);
-      ASSERT_EQ(filter.match_keys_portably(keys), expected);
+      const std::uint64_t mask = TypeParam::kIsExact ? ~std::uint64_t{0} : expected;
+      ASSERT_EQ(TypeParam::match_keys(set, keys) & mask, expected) << "max_key=" << max_key << " round=" << round;
     }
   }
 }
+
+#if defined(__x86_64__)
+TEST(BloomKeyFilter, RejectsMostOtherKeysWhetherTheSetIsConsecutiveOrScattered) {
+  if (!BloomKeyFilter::is_supported()) GTEST_SKIP() << "this processor lacks AVX-512 VBMI";
+  constexpr std::uint32_t kKeyCount = 40'000;
+  for (const std::uint32_t stride : {1U, 2U, 31U}) {
+    KeySet set;
+    set.reset(kKeyCount);
+    for (std::uint32_t index = 1; index < BloomKeyFilter::kMaxKeyCount; ++index) set.insert(index * stride);
+    std::size_t candidate_count = 0;
+    for (std::uint32_t first_key = 0; first_key < kKeyCount; first_key += kKeysPerIndexBlock) {
+      IndexBlock keys{};
+      std::iota(keys.begin(), keys.end(), first_key);
+      candidate_count += std::popcount(BloomKeyFilter::match_keys(set, keys));
+    }
+    EXPECT_LT(candidate_count, BloomKeyFilter::kMaxKeyCount + kKeyCount / 64) << "stride=" << stride;
+  }
+}
+#endif
 
 }  // namespace
 }  // namespace furlong

@@ -48,6 +48,28 @@ TEST_F(SubscribedIdsTest, FindsASymbolThatWasDefinedInTheGap) {
   EXPECT_EQ(subscriber->get_fresh_quote({1}), kQuote);
 }
 
+TEST_F(SubscribedIdsTest, FindsANewIdWithoutANewVersion) {
+  const std::optional<std::uint64_t> version = load_version();
+  host.publish(define_symbol(4, "NEW"));
+  host.publish_elsewhere(define_symbol(5, "IBM"));
+  host.publish_elsewhere(make_quote(4, 0, kQuote));
+  host.publish_elsewhere(make_quote(5, 0, kQuote));
+  host.install_current_state();
+  EXPECT_EQ(load_version(), version);
+  lap_and_recover();
+  EXPECT_EQ(subscriber->get_fresh_quote({0}), kQuote);
+  EXPECT_EQ(subscriber->get_fresh_quote({1}), kQuote);
+}
+
+TEST_F(SubscribedIdsTest, FindsAnIdThatWasSkippedAtFirst) {
+  host.publish(define_symbol(4, "OTHER"));
+  lap_and_recover();
+  host.publish(define_symbol(3, "NEW"));
+  host.publish(make_quote(3, 0, kQuote));
+  lap_and_recover();
+  EXPECT_EQ(subscriber->get_fresh_quote({1}), kQuote);
+}
+
 TEST_F(SubscribedIdsTest, FindsASymbolThatArrivedInAnInstall) {
   host.publish_elsewhere(define_symbol(1, "NEW"));
   host.publish_elsewhere(make_quote(1, 0, kQuote));
