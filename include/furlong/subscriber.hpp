@@ -159,13 +159,16 @@ std::size_t Subscriber::deliver_updates(Handler& handler) {
   const detail::PendingUpdate* const end = batch.updates.data() + batch.update_count;
   const bool is_all_valid = batch.is_all_valid;
   detail::SubscribedInstrument* const instruments = batch.instruments;
+  const detail::DeadlineRule deadline_rule = batch.deadline_rule;
+  const std::uintptr_t prefetch_offset = batch.prefetch_offset;
   Delivery delivery{.epoch = batch.epoch, .clock = batch.clock};
   for (const detail::PendingUpdate& pending : std::span(begin, end)) {
     InstrumentState& state = instruments[pending.instrument.index].state;
+    __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(&pending) + prefetch_offset));
     batch.unapplied_update = &pending;
     delivery.sequence = pending.sequence;
     delivery.instrument = pending.instrument;
-    delivery.fresh_until_ns = pending.fresh_until_ns;
+    delivery.fresh_until_ns = deadline_rule.get_deadline(pending.origin_time_ns);
     if (!is_all_valid) [[unlikely]] {
       batch.apply_and_advance(pending);
       if (!state.has_valid(detail::kRequiredFields)) delivery.fresh_until_ns = kNeverFreshNs;

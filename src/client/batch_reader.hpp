@@ -30,7 +30,9 @@ class BatchReader {
 
   // After the last record that read() consumed.
   [[nodiscard]] const StreamState& get_state() const noexcept { return state_; }
-  [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept { return get_deadline(state_.origin_time_ns); }
+  [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept {
+    return deadline_rule_.get_deadline(state_.origin_time_ns);
+  }
 
   // False if the last read() stopped at a slot that was not written yet.
   [[nodiscard]] bool may_have_backlog() const noexcept { return last_slot_count_ != 0; }
@@ -45,18 +47,25 @@ class BatchReader {
   [[nodiscard]] Lag measure_lag() const noexcept;
 
  private:
-  [[nodiscard]] std::int64_t get_deadline(std::int64_t origin_time_ns) const noexcept {
-    return static_cast<std::int64_t>((static_cast<std::uint64_t>(origin_time_ns) & origin_mask_) + deadline_offset_ns_);
-  }
+  enum class StatePrefetch : std::uint8_t { kWhileCopying, kDone };
+  struct Run;
+
   [[nodiscard]] bool can_scan() const noexcept {
     return table_.is_filtered() && view_.get_geometry().ring_slots >= kKeysPerIndexBlock;
   }
   void update_deadline_offset() noexcept;
   [[nodiscard]] std::uint64_t choose_slot_count() const noexcept;
   [[nodiscard]] std::optional<GapCause> read_indexed(detail::PollBatch& batch, std::uint64_t max_count) noexcept;
-  template <typename GetIndex>
-  [[nodiscard]] std::optional<GapCause> read_slots(LapView lap, std::uint64_t count, GetIndex get_index,
+  [[nodiscard]] bool detect_backlog(const LapView& lap) noexcept;
+  [[nodiscard]] std::optional<GapCause> read_backlog(const LapView& lap, std::uint64_t count,
+                                                     detail::PollBatch& batch) noexcept;
+  template <StatePrefetch Prefetch, typename GetIndex>
+  [[nodiscard]] std::optional<GapCause> read_slots(const LapView& lap, std::uint64_t count, GetIndex get_index,
                                                    detail::PollBatch& batch) noexcept;
+  template <std::size_t Width, StatePrefetch Prefetch, typename GetIndex>
+  [[nodiscard]] Run copy_slots(LapView lap, std::uint64_t count, GetIndex get_index, bool accepts_definitions,
+                               detail::PollBatch& batch) const noexcept;
+  [[nodiscard]] bool has_same_symbols(const Run& run, const detail::PollBatch& batch) const noexcept;
   void prefetch_later_symbols() noexcept;
   [[nodiscard]] std::optional<GapCause> consume_special(const Record& record, detail::PollBatch& batch) noexcept;
 
@@ -67,10 +76,10 @@ class BatchReader {
   std::uint64_t full_read_count_ = 0;  // Reads since the reader was last found to be near the writer.
   bool is_scanning_ = false;           // The id index probably continues at the next position.
   std::uint64_t symbol_prefetch_position_ = 0;
+  std::uint64_t state_prefetch_position_ = 0;
+  std::uint64_t backlog_end_ = 0;  // The writer has reached every position below it.
   std::int64_t max_age_ns_ = 0;
-  // While nothing can be fresh, the mask is 0 and the offset is kNeverFreshNs.
-  std::uint64_t deadline_offset_ns_ = kNeverFreshNs;
-  std::uint64_t origin_mask_ = 0;
+  detail::DeadlineRule deadline_rule_;
 };
 
 }  // namespace furlong

@@ -166,7 +166,7 @@ inline PollStep SubscriberCore::read_batch() noexcept {
     if (has_feed_gap_) gap_cause_.reset();
     publish_instruments();
     if (batch_.update_count != 0) {
-      fresh_until_ns = batch_.updates[0].fresh_until_ns;
+      fresh_until_ns = batch_.deadline_rule.get_deadline(batch_.updates[0].origin_time_ns);
       if (poll_update_count_ == 0) first_deadline_ns_ = fresh_until_ns;
     } else if (!gap_cause_) {
       fresh_until_ns = reader_.get_fresh_until_ns();

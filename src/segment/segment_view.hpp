@@ -19,14 +19,19 @@ class LapView {
       : first_slot_(first_slot), first_position_(first_position), slot_count_(slot_count), lap_tag_(lap_tag) {}
 
   [[nodiscard]] std::uint64_t get_slot_count() const noexcept { return slot_count_; }
-  template <typename Target>
+  template <std::size_t Width = kPortableWidth, typename Target>
   [[nodiscard]] SlotStatus poll_record(std::uint64_t index, Target& record) const noexcept {
-    return first_slot_[index].read(first_position_ + index, lap_tag_, record);
+    return first_slot_[index].read<Width>(first_position_ + index, lap_tag_, record);
   }
-  // `index` may be past the end of the lap.
+  [[nodiscard]] Slot::Header peek_header(std::uint64_t index) const noexcept {
+    return first_slot_[index].peek_header();
+  }
+  // For these two, `index` may be past the end of the lap.
+  [[nodiscard]] std::uintptr_t get_address(std::uint64_t index) const noexcept {
+    return reinterpret_cast<std::uintptr_t>(first_slot_) + index * sizeof(Slot);
+  }
   void prefetch_record(std::uint64_t index) const noexcept {
-    __builtin_prefetch(
-        reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(first_slot_) + index * sizeof(Slot)));
+    __builtin_prefetch(reinterpret_cast<const void*>(get_address(index)));
   }
 
  private:

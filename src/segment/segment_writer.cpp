@@ -3,6 +3,17 @@
 #include <algorithm>
 
 namespace furlong {
+namespace {
+
+[[gnu::always_inline]] inline void apply_to_entry(InstrumentState& entry, const Record& record,
+                                                  detail::FeedGapMark feed_gap) noexcept {
+  const std::uint8_t valid_fields = detail::get_valid_fields(entry, feed_gap);
+  begin_write(entry.sequence);
+  detail::apply_fields(entry, record.update, valid_fields, feed_gap, SharedStore{});
+  end_write(entry.sequence, record.sequence);
+}
+
+}  // namespace
 
 SegmentWriter::SegmentWriter(std::span<std::byte> memory)
     : SegmentView(memory),
@@ -91,13 +102,6 @@ void SegmentWriter::set_flags(std::uint64_t flags) noexcept {
   if (flags != state_.flags) append_control(kFlagsRecord, {flags, 0, 0});
 }
 
-bool SegmentWriter::is_restatement(const Update& update) const noexcept {
-  if (update.kind != UpdateKind::kDefinition || update.instrument_id >= table_instrument_count_) return false;
-  if (next_checkpoint_position_ == 0) return false;  // The table lacks a definition or a feed gap of this batch.
-  const InstrumentState& entry = table_[update.instrument_id].state;
-  return entry.symbol == update.symbol && (detail::get_valid_fields(entry, table_feed_gap_) & kDefinitionValid) != 0;
-}
-
 void SegmentWriter::append_control(UpdateKind kind, const std::array<std::uint64_t, 3>& payload_words) noexcept {
   Update update{.kind = kind};
   update.payload_words = payload_words;
@@ -130,18 +134,35 @@ inline void SegmentWriter::write_index_lines(std::uint64_t begin, std::uint64_t 
     std::uint64_t* const words = get_index_words(position);
     const std::uint64_t laps = get_index_laps(position);
     for (std::size_t index = 0; index < kKeysPerIndexLine / 4; ++index)
-      stream_shared_pair(words + 2 * index, keys[index] | laps);
+      stream_shared_vector(words + 2 * index, keys[index] | laps);
   }
 }
 
 void SegmentWriter::advance_table(std::uint64_t end) noexcept {
-  for (std::uint64_t position = table_position_; position < end; ++position) apply_to_table(get_staged(position));
-  table_position_ = std::max(table_position_, end);
+  while (table_position_ < end) {
+    // Local copies stay in registers across the stores.
+    TableEntry* const table = table_;
+    const std::uint64_t instrument_count = table_instrument_count_;
+    const detail::FeedGapMark feed_gap = table_feed_gap_;
+    const AlignedRecord* const first = &get_staged(table_position_);
+    const AlignedRecord* const last =
+        first + std::min(end - table_position_, kStagedCount - table_position_ % kStagedCount);
+    const AlignedRecord* record = first;
+    for (; record != last; ++record) {
+      const Update& update = record->update;
+      if (update.kind > UpdateKind::kTrade || update.instrument_id >= instrument_count) [[unlikely]]
+        break;
+      apply_to_entry(table[update.instrument_id].state, *record, feed_gap);
+    }
+    if (record != last) [[unlikely]]
+      apply_to_table(*record++);
+    table_position_ += record - first;
+  }
 }
 
-inline void SegmentWriter::apply_to_table(const Record& record) noexcept {
+void SegmentWriter::apply_to_table(const Record& record) noexcept {
   const Update& update = record.update;
-  if (!is_plain(update.kind)) [[unlikely]] {
+  if (!is_plain(update.kind)) {
     if (update.kind == UpdateKind::kFeedGap) table_feed_gap_ = {record.sequence};
     if (update.kind != UpdateKind::kDefinition) return;
     // Entries past the count hold leftovers of earlier installs. Readers ignore them until a checkpoint covers them.
@@ -149,13 +170,8 @@ inline void SegmentWriter::apply_to_table(const Record& record) noexcept {
       SharedStore{}(table_[table_instrument_count_++].state, InstrumentState{});
     }
   }
-  if (update.instrument_id >= table_instrument_count_) [[unlikely]]
-    return;
-  InstrumentState& entry = table_[update.instrument_id].state;
-  const std::uint8_t valid_fields = detail::get_valid_fields(entry, table_feed_gap_);
-  begin_write(entry.sequence);
-  detail::apply_fields(entry, update, valid_fields, table_feed_gap_, SharedStore{});
-  end_write(entry.sequence, record.sequence);
+  if (update.instrument_id < table_instrument_count_)
+    apply_to_entry(table_[update.instrument_id].state, record, table_feed_gap_);
 }
 
 void SegmentWriter::write_checkpoint() noexcept {

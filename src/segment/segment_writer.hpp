@@ -30,25 +30,21 @@ class SegmentWriter : public SegmentView {
 
   // Gives each update, which the caller has validated, the next sequence. Clears its reserved field.
   void append_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept;
-  // The same for updates with an origin time each. get_update(index) returns a struct like TimedUpdate.
+  // The same for updates with an origin time each. get_update(index) returns a struct like TimedUpdate,
+  // whose update should not be a fresh copy: see pack_record.
   template <typename GetUpdate>
   void append_updates(std::uint64_t update_count, GetUpdate get_update) noexcept {
     for (std::uint64_t index = 0; index != update_count;) {
-      // A run of plain updates changes state_ once. The last update of the batch or lap is left to append_record.
-      std::uint64_t position = state_.ring_position;
-      std::uint64_t sequence = state_.next_sequence;
+      // The last update of the batch, the lap or staged_ is left to append_record.
+      const std::uint64_t position = state_.ring_position;
       const std::uint64_t max_count =
-          std::min(cursor_ + max_batch_size_ - position, geometry_.ring_slots - get_offset(position));
-      const std::uint64_t last_index = std::min(update_count, index + max_count) - 1;
-      const std::uint64_t lap_tag = get_lap_tag(position);
-      for (Slot* slot = &open_slot(); index != last_index; ++index) {
-        const auto& timed = get_update(index);
-        if (!is_plain(timed.update.kind)) [[unlikely]]
-          break;
-        write_record(*slot++, position++, lap_tag, timed.update, sequence++, timed.origin_time_ns);
+          std::min({update_count - index, cursor_ + max_batch_size_ - position,
+                    geometry_.ring_slots - get_offset(position), kStagedCount - position % kStagedCount}) -
+          1;
+      if (max_count != 0) {
+        index += call_with_widest_vectors(
+            [&](auto width) { return append_plain_updates<width>(index, max_count, get_update); });
       }
-      state_.ring_position = position;
-      state_.next_sequence = sequence;
       const auto& timed = get_update(index++);
       append_record(timed.update, timed.origin_time_ns);
     }
@@ -67,7 +63,7 @@ class SegmentWriter : public SegmentView {
   static constexpr std::uint64_t kMaxBatchSize = 128;
   // The table trails the cursor by up to this many records, so that its cache misses are over before it is written. A
   // store that misses would hold up the stores of the next slots.
-  static constexpr std::uint64_t kMaxTableLag = 16;
+  static constexpr std::uint64_t kMaxTableLag = 64;
   static constexpr std::uint64_t kStagedCount = 256;
   static_assert(kStagedCount >= kMaxBatchSize + std::max(kMaxTableLag, kKeysPerIndexLine));
 
@@ -75,28 +71,65 @@ class SegmentWriter : public SegmentView {
 
   [[nodiscard]] AlignedRecord& get_staged(std::uint64_t position) noexcept { return staged_[position % kStagedCount]; }
 
-  // Builds the record in registers. A load that spans two recent stores, as in a copy of a temporary, waits until
-  // every earlier store has left the store buffer, those of the slots included.
-  [[nodiscard]] static RecordPairs pack_record(const Update& update, std::uint64_t sequence,
-                                               std::int64_t origin_time_ns) noexcept {
+  // `numbers` has the record's sequence and origin time, and is otherwise zero.
+  template <std::size_t Width>
+  [[nodiscard]] static WordLine<Width> pack_record(const WordLine<Width>& update,
+                                                   const WordLine<Width>& numbers) noexcept {
     static_assert(offsetof(Update, reserved) == 6);
-    const auto* const words = reinterpret_cast<const PayloadWord*>(&update);
-    return {WordPair{words[0] & 0xFFFF'FFFF'FFFF, words[1]}, WordPair{words[2], words[3]}, WordPair{words[4], sequence},
-            WordPair{static_cast<std::uint64_t>(origin_time_ns), 0}};
+    constexpr std::uint64_t kAll = ~std::uint64_t{0};
+    return (update & WordLine<Width>::make({kAll >> 16U, kAll, kAll, kAll, kAll, kAll, kAll, kAll})) | numbers;
   }
-  void write_record(Slot& slot, std::uint64_t position, std::uint64_t lap_tag, const Update& update,
-                    std::uint64_t sequence, std::int64_t origin_time_ns) noexcept {
-    const std::uint32_t instrument_id = update.instrument_id;
-    const UpdateKind kind = update.kind;
-    const RecordPairs record = pack_record(update, sequence, origin_time_ns);
-    slot.write(position, lap_tag, record);
-    auto* const staged_pairs = reinterpret_cast<WordPair*>(&get_staged(position));
-    staged_pairs[0] = record.first;
-    staged_pairs[1] = record.second;
-    staged_pairs[2] = record.third;
-    staged_pairs[3] = record.fourth;
-    staged_keys_[position % kStagedCount] = instrument_id + 1;
-    detail::prefetch_fields(table_[instrument_id].state, kind, prefetch_for_write);
+  template <std::size_t Width>
+  [[nodiscard]] static WordLine<Width> pack_numbers(std::uint64_t sequence, std::int64_t origin_time_ns) noexcept {
+    return WordLine<Width>::make({0, 0, 0, 0, 0, sequence, static_cast<std::uint64_t>(origin_time_ns), 0});
+  }
+  // Loads each word by itself. A load that spans two recent stores, as in a copy of a temporary, waits until every
+  // earlier store has left the store buffer, those of the slots included.
+  [[nodiscard]] static WordLine<kPortableWidth> pack_record(const Update& update, std::uint64_t sequence,
+                                                            std::int64_t origin_time_ns) noexcept {
+    const auto* const words = reinterpret_cast<const PayloadWord*>(&update);
+    return pack_record(WordLine<kPortableWidth>::make({words[0], words[1], words[2], words[3], words[4]}),
+                       pack_numbers<kPortableWidth>(sequence, origin_time_ns));
+  }
+
+  // Appends up to max_count updates, which must fit the lap and staged_ without wrapping, and stops at one that is
+  // neither plain nor a restatement. Returns their number. The caller must append another record, which sets the
+  // state's origin time.
+  template <std::size_t Width, typename GetUpdate>
+  std::uint64_t append_plain_updates(std::uint64_t first_index, std::uint64_t max_count,
+                                     GetUpdate get_update) noexcept {
+    // Local copies stay in registers across the stores.
+    const std::uint64_t position = state_.ring_position;
+    const TableEntry* const table = table_;
+    Slot* const slots = &open_slot();
+    AlignedRecord* const staged = &get_staged(position);
+    std::uint32_t* const keys = &staged_keys_[position % kStagedCount];
+    Slot::Stamp<Width> stamp(position, get_lap_tag(position));
+    WordLine<Width> sequence = pack_numbers<Width>(state_.next_sequence, 0);
+    std::uint64_t count = 0;
+    for (; count != max_count; ++count) {
+      const auto& timed = get_update(first_index + count);
+      const std::uint32_t instrument_id = timed.update.instrument_id;
+      const UpdateKind kind = timed.update.kind;
+      if (!is_plain(kind) && !is_restatement(timed.update)) [[unlikely]]
+        break;
+      WordLine<Width> record = pack_record(WordLine<Width>::template load<sizeof(Update) / 8>(&timed.update),
+                                           pack_numbers<Width>(0, timed.origin_time_ns) | sequence);
+      slots[count].write(stamp, record);
+      stage_record(record, instrument_id, kind, staged[count], keys[count], table);
+      stamp.advance();
+      sequence += pack_numbers<Width>(1, 0);
+    }
+    state_.ring_position += count;
+    state_.next_sequence += count;
+    return count;
+  }
+  template <std::size_t Width>
+  static void stage_record(const WordLine<Width>& record, std::uint32_t instrument_id, UpdateKind kind,
+                           AlignedRecord& staged, std::uint32_t& key, const TableEntry* table) noexcept {
+    record.template store<kWordsPerLine>(&staged);
+    key = instrument_id + 1;
+    detail::prefetch_fields(table[instrument_id].state, kind, prefetch_for_write);
   }
   // The slot for the next record. Every store to it must follow this call.
   [[nodiscard]] Slot& open_slot() noexcept {
@@ -108,7 +141,10 @@ class SegmentWriter : public SegmentView {
   void append_record(const Update& update, std::int64_t origin_time_ns) noexcept {
     const std::uint64_t position = state_.ring_position;
     const std::uint64_t sequence = state_.next_sequence;
-    write_record(open_slot(), position, get_lap_tag(position), update, sequence, origin_time_ns);
+    WordLine<kPortableWidth> record = pack_record(update, sequence, origin_time_ns);
+    open_slot().write({position, get_lap_tag(position)}, record);
+    stage_record(record, update.instrument_id, update.kind, get_staged(position), staged_keys_[position % kStagedCount],
+                 table_);
     if (is_plain(update.kind) || is_restatement(update)) [[likely]] {
       state_.skip_plain(position, sequence, origin_time_ns);
     } else {
@@ -125,7 +161,12 @@ class SegmentWriter : public SegmentView {
   }
   // True for a definition that repeats its instrument's valid symbol, as every one of a refresh cycle does. Only that
   // instrument's subscribers need it, so it is indexed like a quote.
-  [[nodiscard]] bool is_restatement(const Update& update) const noexcept;
+  [[nodiscard]] bool is_restatement(const Update& update) const noexcept {
+    if (update.kind != UpdateKind::kDefinition || update.instrument_id >= table_instrument_count_) return false;
+    if (next_checkpoint_position_ == 0) return false;  // The table lacks a definition or a feed gap of this batch.
+    const InstrumentState& entry = table_[update.instrument_id].state;
+    return entry.symbol == update.symbol && (detail::get_valid_fields(entry, table_feed_gap_) & kDefinitionValid) != 0;
+  }
   // Relaxed: a reader loads it after a checkpoint, and every checkpoint that includes the change is written later.
   void mark_symbol_change() noexcept {
     store_shared(header_->symbol_change_position, state_.ring_position, std::memory_order_relaxed);

@@ -3,6 +3,8 @@
 #include <atomic>
 #include <cstdint>
 
+#include "segment/word_line.hpp"
+
 // Every access to the mutable part of a segment goes through these functions, except the writer's reads of what
 // it wrote itself. The memory-model tests compile the segment against another version of this file.
 namespace furlong {
@@ -19,9 +21,7 @@ inline void store_shared(Word& word, Word value, std::memory_order order) noexce
 
 inline void fence_shared(std::memory_order order) noexcept { std::atomic_thread_fence(order); }
 
-// Two words that move in one instruction. Each is a relaxed atomic; nothing relies on the pair being one.
-using WordPair [[gnu::vector_size(16), gnu::may_alias]] = std::uint64_t;
-
+// Each word of a vector is a relaxed atomic; nothing relies on the vector being one.
 [[nodiscard]] inline WordPair load_shared_pair(const std::uint64_t* words) noexcept {
 #if defined(__x86_64__)
   return *reinterpret_cast<const volatile WordPair*>(words);
@@ -30,8 +30,22 @@ using WordPair [[gnu::vector_size(16), gnu::may_alias]] = std::uint64_t;
 #endif
 }
 
+// The caller must ignore the last word.
+template <std::size_t Width>
+[[nodiscard]] inline WordLine<Width> load_shared_line(const std::uint64_t* words) noexcept {
+  WordLine<Width> line;
+  line.visit_indexes([&](std::size_t index) {
+    if constexpr (Width == kPortableWidth) {
+      line.vectors[index] = load_shared_pair(words + index * Width);
+    } else {
+      line.vectors[index] = *reinterpret_cast<const volatile WordQuad*>(words + index * Width);
+    }
+  });
+  return line;
+}
+
 // Bypasses the cache. Only fence_streamed orders it: a release store or fence_shared does not.
-inline void stream_shared_pair(std::uint64_t* words, WordPair value) noexcept {
+inline void stream_shared_vector(std::uint64_t* words, WordPair value) noexcept {
 #if defined(__x86_64__)
   asm volatile("movntdq %1, %0" : "=m"(*reinterpret_cast<WordPair*>(words)) : "x"(value));
 #else
@@ -40,7 +54,19 @@ inline void stream_shared_pair(std::uint64_t* words, WordPair value) noexcept {
 #endif
 }
 
-// A release fence that also covers stream_shared_pair.
+#if defined(__x86_64__)
+[[gnu::target("avx2")]] inline void stream_shared_vector(std::uint64_t* words, const WordQuad& value) noexcept {
+  asm volatile("vmovntdq %1, %0" : "=m"(*reinterpret_cast<WordQuad*>(words)) : "x"(value));
+}
+#endif
+
+// The last word is last in program order.
+template <std::size_t Width>
+inline void stream_shared_line(std::uint64_t* words, const WordLine<Width>& line) noexcept {
+  line.visit_indexes([&](std::size_t index) { stream_shared_vector(words + index * Width, line.vectors[index]); });
+}
+
+// A release fence that also covers the streamed stores.
 inline void fence_streamed() noexcept {
 #if defined(__x86_64__)
   asm volatile("sfence" ::: "memory");

@@ -1,11 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
-
-#if defined(__x86_64__)
-#include <emmintrin.h>
-#endif
 
 #include "segment/seqlock.hpp"
 #include "segment/stream_state.hpp"
@@ -13,11 +10,6 @@
 namespace furlong {
 
 enum class SlotStatus : std::uint8_t { kValid, kPending, kOverwritten };
-
-// A Record and a zero word, as vector registers hold them.
-struct RecordPairs {
-  WordPair first, second, third, fourth;  // The compiler would keep an array in memory.
-};
 
 // One cache line of the ring: a seqlock whose writer needs no ordering between the words of a slot, so it can use
 // non-temporal stores, which never wait for the readers that poll the line (journal/ring-polling.md).
@@ -27,18 +19,36 @@ struct RecordPairs {
 // before and after the payload has words of laps L - 1, L and L + 1 only, and the tag tells L from the other two.
 class alignas(64) Slot {
  public:
-  // `lap_tag` is 0 or 2^63.
-  void write(std::uint64_t position, std::uint64_t lap_tag, const RecordPairs& record) noexcept {
-    const std::uint64_t version = get_base_version(position);
-    if (has_top_bit(record.first | record.second | record.third | record.fourth)) [[unlikely]] {
-      return store_words(clear_top_bits(record), lap_tag, version | collect_top_bits(record));
+  // What write() adds to the record at one position: the lap tags and the version.
+  template <std::size_t Width>
+  class Stamp {
+   public:
+    // `lap_tag` is 0 or 2^63.
+    Stamp(std::uint64_t position, std::uint64_t lap_tag) noexcept
+        : line_(make_line<Width>(lap_tag, get_base_version(position))) {}
+    // To the next position of the same lap.
+    void advance() noexcept { line_ += make_line<Width>(0, std::uint64_t{1} << kPositionShift); }
+
+   private:
+    friend Slot;
+    WordLine<Width> line_;
+  };
+
+  // `record` is a Record and a zero word. The version is last in program order, so a dead writer's slot is complete if
+  // it has its version.
+  template <std::size_t Width>
+  void write(const Stamp<Width>& stamp, const WordLine<Width>& record) noexcept {
+    if (record.has_top_bit()) [[unlikely]] {
+      WordLine<Width> displaced_bits = make_line<Width>(0, record.collect_top_bits());
+      return stream_shared_line(words_.data(), clear_top_bits(record) | stamp.line_ | displaced_bits);
     }
-    store_words(record, lap_tag, version);
+    stream_shared_line(words_.data(), record | stamp.line_);
   }
 
   // Precedes write() in a slot that a dead writer may have begun, whose words can have the current lap tag already.
-  void prepare_rewrite(std::uint64_t lap_tag, const RecordPairs& record) noexcept {
-    store_words(clear_top_bits(record), lap_tag, words_[kVersionIndex]);
+  void prepare_rewrite(std::uint64_t lap_tag, const WordLine<kPortableWidth>& record) noexcept {
+    stream_shared_line(words_.data(),
+                       clear_top_bits(record) | make_line<kPortableWidth>(lap_tag, words_[kVersionIndex]));
     fence_streamed();  // Pairs with the first load in read.
   }
 
@@ -46,30 +56,41 @@ class alignas(64) Slot {
     return load_shared(words_[kVersionIndex], std::memory_order_relaxed) >= get_base_version(position);
   }
 
-  // Copies the record to the start of `target`. Unless the result is kValid, that part of `target` is garbage.
-  template <typename Target>
+  struct Header {
+    std::uint32_t instrument_id;
+    UpdateKind kind;
+  };
+  // Not validated, so only a hint for prefetching.
+  [[nodiscard]] Header peek_header() const noexcept {
+    static_assert(offsetof(Update, instrument_id) == 0 && offsetof(Update, kind) == 4);
+    const std::uint64_t word = load_shared(words_[0], std::memory_order_relaxed);
+    return {static_cast<std::uint32_t>(word), static_cast<UpdateKind>(word >> 32U)};
+  }
+
+  // Copies the record to the start of `target`, and garbage to the word after it if `target` has one. Unless the result
+  // is kValid, all of that is garbage.
+  template <std::size_t Width = kPortableWidth, typename Target>
   [[nodiscard]] SlotStatus read(std::uint64_t position, std::uint64_t lap_tag, Target& target) const noexcept {
     static_assert(kIsWordSized<Target> && sizeof(Target) >= sizeof(Record));
     // Pairs with the writer's fence before this lap: no word below is older than the previous lap.
     const std::uint64_t version = begin_read(words_[kVersionIndex]);
     const std::uint64_t base_version = get_base_version(position);
-    if (version < base_version) return SlotStatus::kPending;
-    const WordPair pairs[]{load_shared_pair(&words_[0]) ^ lap_tag, load_shared_pair(&words_[2]) ^ lap_tag,
-                           load_shared_pair(&words_[4]) ^ lap_tag};
-    const std::uint64_t last_word = load_shared(words_[6], std::memory_order_relaxed) ^ lap_tag;
+    if (version < base_version) [[unlikely]]
+      return SlotStatus::kPending;
+    WordLine<Width> line = load_shared_line<Width>(words_.data()) ^ make_line<Width>(lap_tag, 0);
     // Pairs with the writer's fence before each later lap: after a word of lap L + 2, the version has changed.
     if (!validate_read(words_[kVersionIndex], version)) [[unlikely]]
       return SlotStatus::kOverwritten;
-    auto* const copy = reinterpret_cast<PayloadWord*>(&target);
-    for (std::size_t index = 0; index < 3; ++index) std::memcpy(copy + 2 * index, &pairs[index], sizeof(WordPair));
-    copy[6] = last_word;
+    line.template store<std::min(sizeof(Target) / 8, kWordsPerLine)>(&target);
     if (version != base_version) [[unlikely]] {
       if (version >> kPositionShift != position + 1) return SlotStatus::kOverwritten;
+      auto* const copy = reinterpret_cast<PayloadWord*>(&target);
       for (unsigned index = 0; index < kVersionIndex; ++index) copy[index] |= (version >> index) << 63U;
     }
-    // A word of lap L + 1 also gives kPending, until that lap's version arrives.
-    const bool is_torn = has_top_bit(pairs[0] | pairs[1] | pairs[2] | WordPair{last_word, 0});
-    return is_torn ? SlotStatus::kPending : SlotStatus::kValid;
+    // A word of lap L + 1 also gives kPending, until that lap's version arrives. No version has a top bit.
+    if (line.has_top_bit()) [[unlikely]]
+      return SlotStatus::kPending;
+    return SlotStatus::kValid;
   }
 
  private:
@@ -80,28 +101,14 @@ class alignas(64) Slot {
   [[nodiscard]] static std::uint64_t get_base_version(std::uint64_t position) noexcept {
     return (position + 1) << kPositionShift;
   }
-  [[nodiscard]] static bool has_top_bit(WordPair pair) noexcept {
-#if defined(__x86_64__)
-    return _mm_movemask_pd(reinterpret_cast<__m128d>(pair)) != 0;
-#else
-    return (pair[0] | pair[1]) >= kTopBit;
-#endif
+  // `word` in each word of the record.
+  template <std::size_t Width>
+  [[nodiscard]] static WordLine<Width> make_line(std::uint64_t word, std::uint64_t version) noexcept {
+    return WordLine<Width>::make({word, word, word, word, word, word, word, version});
   }
-  [[nodiscard]] static RecordPairs clear_top_bits(const RecordPairs& record) noexcept {
-    return {record.first & ~kTopBit, record.second & ~kTopBit, record.third & ~kTopBit, record.fourth & ~kTopBit};
-  }
-  [[nodiscard]] static std::uint64_t collect_top_bits(const RecordPairs& record) noexcept {
-    const WordPair bits =
-        record.first >> 63U | record.second >> 63U << 2U | record.third >> 63U << 4U | record.fourth >> 63U << 6U;
-    return bits[0] | bits[1] << 1U;
-  }
-
-  // The version is last in program order, so a dead writer's slot is complete if it has its version.
-  void store_words(const RecordPairs& record, std::uint64_t lap_tag, std::uint64_t version) noexcept {
-    stream_shared_pair(&words_[0], record.first | lap_tag);
-    stream_shared_pair(&words_[2], record.second | lap_tag);
-    stream_shared_pair(&words_[4], record.third | lap_tag);
-    stream_shared_pair(&words_[6], record.fourth | WordPair{lap_tag, version});
+  template <std::size_t Width>
+  [[nodiscard]] static WordLine<Width> clear_top_bits(const WordLine<Width>& record) noexcept {
+    return record & make_line<Width>(~kTopBit, 0);
   }
 
   // The record, then the version: (position + 1) << kPositionShift, with the top bit of the record's word i in bit i.

@@ -40,6 +40,11 @@ void publish_batches(TestHost& host) {
   host.get_writer().commit();
 }
 
+// The writer stores all but the last in its loop of wide vectors.
+void publish_one_batch(TestHost& host) {
+  host.publish_batch({make_distinct_quote(0, 116), define_symbol(1, kSecond), make_distinct_trade(1, 117)});
+}
+
 void define_third(TestHost& host) {
   host.append(define_symbol(3, kThird));
   host.publish(make_distinct_trade(3, 104));
@@ -100,6 +105,7 @@ std::vector<Race> list_unfiltered_races() {
       {"slot_overwritten", {}, 16, define_two, publish_two, publish_batches<18>},
       {"slot_overwritten_twice", {}, 16, define_two, publish_two, publish_batches<36>, 3},
       {"slot_written", {}, 16, define_two, nullptr, publish_two},
+      {"batch_written", {}, 16, define_two, nullptr, publish_one_batch},
       {"entry_overwritten", {}, 16, nullptr, define_two, publish_two},
       {"checkpoint_overwritten", {}, 16, nullptr, define_two, publish_batches<10>},
       {"replay_lapped", {}, 16, nullptr, define_two, publish_batches<22>, 5},

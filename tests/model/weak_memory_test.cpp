@@ -44,10 +44,11 @@ void publish_two_trades(TestHost& host) {
 // Every eighth update is of instrument 0, and the others are of instrument 1.
 template <std::uint32_t Count>
 void publish_batch(TestHost& host) {
+  std::vector<Update> updates(Count);
   for (std::uint32_t index = 0; index < Count; ++index) {
-    host.append(make_distinct_trade(index % 8 != 0, host.get_epoch().get_last_sequence()));
+    updates[index] = make_distinct_trade(index % 8 != 0, host.get_epoch().get_last_sequence() + index);
   }
-  host.get_writer().commit();
+  host.publish_batch(updates);
 }
 
 void define_another(TestHost& host) { host.publish(define_symbol(1, "BBBBBBBB2")); }
@@ -101,6 +102,8 @@ std::vector<WeakRace> list_races() {
       {{"slot_overwritten", {}, 16, define_two, publish_trade, publish_batch<16>}, 3, true},
       {{"slot_overwritten_twice", {}, 16, define_two, publish_trade, publish_batch<32>}, 2, true},
       {{"slot_written_in_second_lap", {}, 16, define_two, nullptr, publish_batch<15>}, 3},
+      {{"slots_read_as_batch", {}, 64, define_two, nullptr, publish_batch<30>}, 2},
+      {{"batch_overwritten", {}, 32, define_two, publish_batch<28>, publish_batch<20>}, 2, true},
       {{"id_index_written", filter, 256, define_two, nullptr, publish_batch<100>}, 2},
       {{"id_index_overwritten", filter, 128, define_two, publish_batch<120>, publish_batch<18>}, 2, true},
   };

@@ -76,10 +76,13 @@ class ModelWriter {
 
   // Appends the updates up to `sequence`, without a commit.
   void append_until(std::uint64_t sequence) {
-    while (sequence_ < sequence) {
-      const EpochModel::Event& event = epoch_->get_event(++sequence_);
-      writer_.append_update(event.update, event.origin_time_ns);
-    }
+    if (sequence_ >= sequence) return;
+    const std::uint64_t first_sequence = sequence_ + 1;
+    sequence_ = sequence;
+    writer_.append_updates(
+        sequence + 1 - first_sequence, [&](std::uint64_t index) -> auto& {
+          return epoch_->get_event(first_sequence + index);
+        });
   }
   void commit_until(std::uint64_t sequence) {
     append_until(sequence);
@@ -128,6 +131,11 @@ class TestHost {
   void publish(const Update& update) {
     append(update);
     get_writer().commit();
+  }
+  // Appends all of them in one call of the writer.
+  void publish_batch(const std::vector<Update>& updates) {
+    for (const Update& update : updates) publish_elsewhere(update);
+    writer_->commit_until(get_epoch().get_last_sequence());
   }
   void publish_quotes(std::uint32_t instrument_id, std::uint64_t count) {
     for (; count != 0; --count) publish(make_distinct_quote(instrument_id, get_epoch().get_last_sequence()));

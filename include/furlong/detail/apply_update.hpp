@@ -24,12 +24,18 @@ struct PlainStore {
 };
 
 // Passes the cache lines that an update of `kind` changes to `prefetch`. It has no branch, because the kind of the
-// next update is unpredictable: for a quote, both addresses are in the first line.
+// next update is unpredictable: for a quote or a status, both addresses are in the first line.
+template <typename Prefetch>
+inline void prefetch_fields(std::uintptr_t state_address, UpdateKind kind, Prefetch prefetch) noexcept {
+  constexpr auto kGetOffset = [](UpdateKind any_kind) { return static_cast<std::size_t>(any_kind) * 48 & 64U; };
+  static_assert(kGetOffset(UpdateKind::kQuote) == 0 && kGetOffset(UpdateKind::kTrade) == 64 &&
+                kGetOffset(UpdateKind::kDefinition) == 64 && kGetOffset(UpdateKind::kTradeSummary) == 64);
+  prefetch(reinterpret_cast<const void*>(state_address));
+  prefetch(reinterpret_cast<const void*>(state_address + kGetOffset(kind)));
+}
 template <typename Prefetch>
 inline void prefetch_fields(const InstrumentState& state, UpdateKind kind, Prefetch prefetch) noexcept {
-  const auto* const bytes = reinterpret_cast<const std::byte*>(&state);
-  prefetch(bytes);
-  prefetch(bytes + offsetof(InstrumentState, volume) * static_cast<std::size_t>(kind != UpdateKind::kQuote));
+  prefetch_fields(reinterpret_cast<std::uintptr_t>(&state), kind, prefetch);
 }
 
 // The one definition of how an update changes an instrument. Every field is written through `store`, so that the
@@ -39,8 +45,8 @@ inline void prefetch_fields(const InstrumentState& state, UpdateKind kind, Prefe
 // An instrument ignores everything before its definition, and a definition with another symbol starts a new
 // instrument. The state therefore depends only on updates that a subscriber of that symbol receives.
 template <typename Store = PlainStore>
-inline void apply_fields(InstrumentState& state, const Update& update, std::uint8_t valid_fields,
-                         const FeedGapMark& gap, Store store = {}) noexcept {
+[[gnu::always_inline]] inline void apply_fields(InstrumentState& state, const Update& update, std::uint8_t valid_fields,
+                                                const FeedGapMark& gap, Store store = {}) noexcept {
   if (state.is_defined == 0 && update.kind != UpdateKind::kDefinition) [[unlikely]]
     return;
   if (update.kind == UpdateKind::kQuote) [[likely]] {

@@ -17,11 +17,22 @@ enum class PollStep : std::uint8_t { kDone, kUpdates, kGap, kSnapshot, kStatus }
 // Without these, nothing of an instrument is fresh.
 inline constexpr std::uint8_t kRequiredFields = kDefinitionValid | kStatusValid;
 
+// Converts an origin time to the time until which it is fresh. While nothing can be fresh, the mask is 0 and the offset
+// is kNeverFreshNs.
+struct DeadlineRule {
+  std::uint64_t origin_mask = 0;
+  std::uint64_t offset_ns = static_cast<std::uint64_t>(kNeverFreshNs);
+
+  [[nodiscard]] std::int64_t get_deadline(std::int64_t origin_time_ns) const noexcept {
+    return static_cast<std::int64_t>((static_cast<std::uint64_t>(origin_time_ns) & origin_mask) + offset_ns);
+  }
+};
+
 // A validated private copy of a slot.
 struct alignas(64) PendingUpdate {
   Update update;
   std::uint64_t sequence;
-  std::int64_t fresh_until_ns;
+  std::int64_t origin_time_ns;
   InstrumentHandle instrument;
 };
 
@@ -47,6 +58,9 @@ struct PollBatch {
   bool is_all_valid = false;  // There was no feed gap, and every defined instrument has kRequiredFields.
   // During a callback, its update, until the instrument's state and the fields above include it.
   const PendingUpdate* unapplied_update = nullptr;
+  DeadlineRule deadline_rule;  // For `updates`.
+  // Added to the address of an update, it gives an address to prefetch during its delivery.
+  std::uintptr_t prefetch_offset = 0;
   Gap gap;
   Snapshot snapshot;
   std::array<PendingUpdate, kMaxUpdateCount> updates{};
@@ -55,7 +69,7 @@ struct PollBatch {
     unapplied_update = nullptr;
     next_update_index = static_cast<std::uint32_t>(&pending - updates.data()) + 1;
     sequence = pending.sequence;
-    fresh_until_ns = pending.fresh_until_ns;
+    fresh_until_ns = deadline_rule.get_deadline(pending.origin_time_ns);
   }
   // Precedes every query.
   void apply_current_update() noexcept {

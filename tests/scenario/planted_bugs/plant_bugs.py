@@ -18,12 +18,12 @@ SLOT = "src/segment/slot.hpp"
 SUBSCRIBER = "include/furlong/subscriber.hpp"
 PATCHES = (
     # Not a bug: it is the effect of a reader that is descheduled inside a slot, made frequent.
-    Patch("slow_slot_copy", SLOT, "const WordPair pairs[]",
+    Patch("slow_slot_copy", SLOT, "WordLine<Width> line = load",
           "if ({is_active}) spin_for_planted_bug(); {original}"),
     Patch("no_second_version_check", SEQLOCK, "fence_shared(std::memory_order_acquire);",
           "if ({is_active}) return true; {original}"),
     # The lap tags are the other half of a slot's check after the copy.
-    Patch("no_second_version_check", SLOT, "const WordPair pairs[]",
+    Patch("no_second_version_check", SLOT, "WordLine<Width> line = load",
           "if ({is_active}) lap_tag = words_[0] & kTopBit; {original}"),
     Patch("skipped_update", SUBSCRIBER, "handler.on_update(",
           "if (!{is_active} || delivery.sequence % 10007 != 0) {original}"),
@@ -33,9 +33,8 @@ PATCHES = (
           "{original} if ({is_active} && batch_->snapshot.sequence != 0) "
           "--batch_->snapshot.sequence, --batch_->snapshot.feed_position.next_sequence;"),
     Patch("query_ignores_age", SUBSCRIBER, "batch_->clock() <= batch_->fresh_until_ns", "({is_active} || {original})"),
-    Patch("late_delivery_is_fresh", SUBSCRIBER, "delivery.sequence = ",
-          "if ({is_active}) const_cast<detail::PendingUpdate&>(pending).fresh_until_ns = get_time_ns() + 1000; "
-          "{original}"),
+    Patch("late_delivery_is_fresh", SUBSCRIBER, "deadline_rule.get_deadline(pending.origin_time_ns)",
+          "{is_active} ? get_time_ns() + 1000 : {original}"),
 )
 
 

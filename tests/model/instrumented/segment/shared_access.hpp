@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "segment/word_line.hpp"
+
 // Replaces src/segment/shared_access.hpp, by include path, so that a test controls every shared access of the real
 // writer and the real subscriber.
 namespace furlong::test_support {
@@ -71,18 +73,37 @@ inline void fence_shared(std::memory_order order, const char* file = __builtin_F
   test_support::intercept_fence({order, false, file, line});
 }
 
-using WordPair [[gnu::vector_size(16), gnu::may_alias]] = std::uint64_t;
-
 [[nodiscard]] inline WordPair load_shared_pair(const std::uint64_t* words, const char* file = __builtin_FILE(),
                                                int line = __builtin_LINE()) noexcept {
   const std::uint64_t first = load_shared(words[0], std::memory_order_relaxed, file, line);
   return WordPair{first, load_shared(words[1], std::memory_order_relaxed, file, line)};
 }
 
-inline void stream_shared_pair(std::uint64_t* words, WordPair value, const char* file = __builtin_FILE(),
-                               int line = __builtin_LINE()) noexcept {
+inline void stream_shared_vector(std::uint64_t* words, WordPair value, const char* file = __builtin_FILE(),
+                                 int line = __builtin_LINE()) noexcept {
   test_support::intercept_store<std::uint64_t>(words[0], value[0], {std::memory_order_relaxed, true, file, line});
   test_support::intercept_store<std::uint64_t>(words[1], value[1], {std::memory_order_relaxed, true, file, line});
+}
+
+// The caller ignores the last word, so exploring its values would only repeat executions.
+template <std::size_t Width>
+[[nodiscard]] WordLine<Width> load_shared_line(const std::uint64_t* words, const char* file = __builtin_FILE(),
+                                               int line = __builtin_LINE()) noexcept {
+  typename WordLine<Width>::Words copy{};
+  for (std::size_t index = 0; index + 1 < kWordsPerLine; ++index) {
+    copy[index] = load_shared(words[index], std::memory_order_relaxed, file, line);
+  }
+  copy.back() = words[kWordsPerLine - 1];
+  return WordLine<Width>::make(copy);
+}
+
+template <std::size_t Width>
+void stream_shared_line(std::uint64_t* words, const WordLine<Width>& value, const char* file = __builtin_FILE(),
+                        int line = __builtin_LINE()) noexcept {
+  for (std::size_t index = 0; index < kWordsPerLine; ++index) {
+    test_support::intercept_store<std::uint64_t>(words[index], value.vectors[index / Width][index % Width],
+                                                 {std::memory_order_relaxed, true, file, line});
+  }
 }
 
 inline void fence_streamed(const char* file = __builtin_FILE(), int line = __builtin_LINE()) noexcept {

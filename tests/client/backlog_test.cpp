@@ -1,0 +1,71 @@
+// Long batches, which the writer stores and the reader copies in vector loops, for each vector width.
+
+#include <gtest/gtest.h>
+
+#include "client/checking_reader.hpp"
+#include "segment/random_feed.hpp"
+
+namespace furlong::test_support {
+namespace {
+
+class Backlog : public testing::TestWithParam<bool> {
+ protected:
+  void SetUp() override {
+    if (GetParam() && !was_avx2_enabled_) GTEST_SKIP() << "the processor has no AVX2";
+    is_avx2_enabled = GetParam();
+  }
+  void TearDown() override { is_avx2_enabled = was_avx2_enabled_; }
+
+  TestHost host{{.max_instruments = 8, .ring_slots = 4096, .max_age_ns = 3600 * kSecondNs}};
+
+ private:
+  bool was_avx2_enabled_ = is_avx2_enabled;
+};
+
+TEST_P(Backlog, RandomBatchesAreExactOverManyLaps) {
+  CheckingReader unfiltered(host, {});
+  CheckingReader filtered(host, {"S1", "S4", "S7"});
+  RandomFeed feed(1, 3000);
+  std::uint64_t published_count = 0;
+  for (std::uint64_t batch_size = 1; batch_size < 4000; batch_size += 331) {
+    unfiltered.catch_up(host.get_epoch());
+    filtered.catch_up(host.get_epoch());
+    for (std::uint64_t index = 0; index < batch_size; ++index) {
+      host.publish_elsewhere(feed.generate_update(host.get_epoch()));
+    }
+    host.get_model_writer().commit_until(host.get_epoch().get_last_sequence());
+    published_count += batch_size;
+  }
+  CheckingReader from_table(host, {});
+  for (CheckingReader* const reader : {&unfiltered, &filtered, &from_table}) {
+    reader->catch_up(host.get_epoch());
+    EXPECT_EQ(reader->get_violation(), "");
+    EXPECT_EQ(reader->get_gap_count(GapCause::kLapped), 0U);
+  }
+  EXPECT_GT(unfiltered.get_update_count(), published_count / 2);
+}
+
+TEST_P(Backlog, SymbolChangeAmongRestatementsEndsDeliveryBeforeIt) {
+  for (std::uint32_t change_index = 700; change_index < 700 + detail::PollBatch::kMaxUpdateCount; ++change_index) {
+    host.begin_epoch();
+    host.publish(define_symbol(0, "IBM"));
+    CheckingReader reader(host, {});
+    reader.catch_up(host.get_epoch());
+    std::vector<Update> updates(2500);
+    for (std::uint32_t index = 0; index < updates.size(); ++index) {
+      const bool is_definition = index % 5 == 0 || index == change_index;
+      updates[index] =
+          is_definition ? define_symbol(0, index < change_index ? "IBM" : "BAC") : make_distinct_trade(0, index);
+    }
+    host.publish_batch(updates);
+    reader.catch_up(host.get_epoch());
+    EXPECT_EQ(reader.get_violation(), "");
+    EXPECT_EQ(reader.get_update_count(), change_index);
+    EXPECT_EQ(reader.get_gap_count(GapCause::kSymbolChange), 1U);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, Backlog, testing::Bool(), [](const auto& test) { return test.param ? "avx2" : "portable"; });
+
+}  // namespace
+}  // namespace furlong::test_support
