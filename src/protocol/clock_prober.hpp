@@ -40,6 +40,9 @@ class ClockProber {
   std::uint64_t probe_count_ = 0;
   std::int64_t interval_ns_ = kMillisecondNs;
   std::int64_t next_probe_ns_ = kNoTimeNs;
+  std::int64_t last_sample_ns_ = kNoTimeNs;  // The send time of the newest probe that gave a sample.
+  std::int64_t next_pair_ns_ = kNoTimeNs;
+  bool is_second_probe_due_ = false;
 };
 
 }  // namespace furlong

@@ -9,7 +9,7 @@
 namespace furlong {
 namespace {
 
-// The only server is on the publisher's host. It has the same clock, and answers without delay.
+// The only server has the same clock as the publisher and this host, and answers without delay.
 class ClockProberTest : public testing::Test, public Transport {
  protected:
   std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
@@ -34,6 +34,7 @@ class ClockProberTest : public testing::Test, public Transport {
     status.header.epoch = epoch;
     status.nonce = probe.nonce;
     status.probe_time_ns = status.publisher_time_ns = probe.send_time_ns;
+    status.bound_age_ns = server_bound_age_ns;
     EXPECT_TRUE(prober.on_reply(status, epoch, now_ns));
   }
 
@@ -46,13 +47,27 @@ class ClockProberTest : public testing::Test, public Transport {
   ClockProber prober{context, servers};
   Epoch epoch{1, 1};
   std::int64_t now_ns = kSecondNs;
+  std::int64_t server_bound_age_ns = 0;
   std::optional<ProbeMessage> last_probe;
 };
 
-TEST_F(ClockProberTest, ProbesEvery100MsWhileDataIsFresh) { EXPECT_EQ(count_probes(kSecondNs, 0), 10); }
+TEST_F(ClockProberTest, SendsAPairEvery100MsWhileDataIsFresh) { EXPECT_EQ(count_probes(kSecondNs, 0), 20); }
+
+TEST_F(ClockProberTest, SendsNoPairsIfMaxAgeIsLarge) {
+  config.max_age_ns = 50 * kMillisecondNs;
+  count_probes(kSecondNs, 0);
+  EXPECT_EQ(count_probes(kSecondNs, 0), 10);
+}
+
+TEST_F(ClockProberTest, ProbesEvery25MsWhileTheServersOwnBoundIsOld) {
+  config.max_age_ns = 50 * kMillisecondNs;
+  server_bound_age_ns = 200 * kMillisecondNs;
+  count_probes(kSecondNs, 0);
+  EXPECT_EQ(count_probes(kSecondNs, 0), 40);
+}
 
 TEST_F(ClockProberTest, ProbesEvery25MsWhileDataLooksHalfOfMaxAgeOld) {
-  EXPECT_EQ(count_probes(kSecondNs, config.max_age_ns / 2), 40);
+  EXPECT_EQ(count_probes(kSecondNs, config.max_age_ns / 2), 40 + 10);
 }
 
 TEST_F(ClockProberTest, ProbesEvery25MsAfterSilenceThatIsShorterThanMaxAge) {
@@ -62,12 +77,12 @@ TEST_F(ClockProberTest, ProbesEvery25MsAfterSilenceThatIsShorterThanMaxAge) {
 
 TEST_F(ClockProberTest, ProbesEvery25MsIfDriftIsLargeAgainstMaxAge) {
   config.max_age_ns = 200 * kMicrosecondNs;
-  EXPECT_EQ(count_probes(kSecondNs, 0), 40);
+  EXPECT_EQ(count_probes(kSecondNs, 0), 40 + 10);
 }
 
 TEST_F(ClockProberTest, RepeatsAnUnansweredProbeAfter25Ms) {
-  while (count_probes(kMillisecondNs, 0, false) == 0) {
-  }
+  while (count_probes(kMillisecondNs, 0, false) == 0) continue;
+  EXPECT_EQ(count_probes(kMillisecondNs, 0, false), 1);
   EXPECT_EQ(count_probes(25 * kMillisecondNs, 0), 1);
 }
 
