@@ -72,7 +72,7 @@ class Pipeline {
     std::size_t byte_count = 0;
     while (!sender_.is_drained()) {
       const std::int64_t poll_ns = get_time_ns();
-      sender_.poll(0);
+      sender_.poll(origin_time_ns_);
       const std::int64_t receive_ns = get_time_ns();
       receiver_.on_datagrams(source_.transport.last_batch, source_.context.get_endpoint(0, Port::kSender), 0);
       receiver_ns += get_time_ns() - receive_ns;

@@ -14,13 +14,13 @@ std::size_t get_max_datagram_count(std::size_t datagram_size) noexcept {
 }  // namespace
 
 BatchEncoder::BatchEncoder(const ClusterConfig& config)
-    : updates_per_datagram_((config.get_max_datagram_size() - sizeof(DataHeader)) / WireRecord::kSize),
-      data_datagram_size_(sizeof(DataHeader) + updates_per_datagram_ * WireRecord::kSize),
+    : updates_per_datagram_((config.get_max_datagram_size() - sizeof(DataHeader)) / kWireRecordSize),
+      data_datagram_size_(sizeof(DataHeader) + updates_per_datagram_ * kWireRecordSize),
       chunk_datagram_size_(config.get_max_datagram_size() -
                            (config.get_max_datagram_size() - sizeof(ChunkHeader)) % sizeof(InstrumentState)),
       max_data_batch_size_(get_max_datagram_count(data_datagram_size_) * data_datagram_size_),
       data_header_{{.stream_id = get_stream_id(config.stream)}},
-      buffer_(kMaxBytesPerSend),
+      buffer_(kMaxBytesPerSend + kCodecSlackCount * kWireRecordSize),
       extensions_(data_datagram_size_) {}
 
 std::size_t BatchEncoder::get_max_update_count() const noexcept {
@@ -36,25 +36,37 @@ void BatchEncoder::begin_data(MessageType type, const Epoch& epoch, std::uint32_
   extensions_size_ = 0;
 }
 
-void BatchEncoder::add_update(const Record& record) noexcept {
-  std::array<std::byte, WireRecord::kSize> bytes{};
-  bool is_compact = WireRecord::encode_compact(record, data_header_.base, bytes.data());
-  if (get_free_size() < (is_compact ? 1 : 2) * WireRecord::kSize) {
-    // Segmentation needs datagrams of one size, so one that ends early gets an unused extension.
-    std::fill_n(extensions_.data() + extensions_size_, get_free_size(), std::byte{0});
-    extensions_size_ += get_free_size();
-    end_datagram();
-    // A refresh carries the time of an old event, from which the next updates would be too far.
-    if ((record.update.flags & kRefreshFlag) == 0) data_header_.base.source_time_ns = record.update.source_time_ns;
-    begin_datagram(record.sequence, record.origin_time_ns);
-    is_compact = WireRecord::encode_compact(record, data_header_.base, bytes.data());
+std::size_t BatchEncoder::add_updates(std::span<const Record> updates) noexcept {
+  std::size_t index = 0;
+  while (index != updates.size() && !is_full()) {
+    if (get_free_size() == 0) {
+      end_datagram();
+      const auto& [update, sequence, origin_time_ns] = updates[index];
+      // A refresh carries the time of an old event, from which the next updates would be too far.
+      if ((update.flags & kRefreshFlag) == 0) data_header_.base.source_time_ns = update.source_time_ns;
+      begin_datagram(sequence, origin_time_ns);
+    }
+    // The last record of a batch is never used, so an extended one fits whenever the batch is not full.
+    const std::size_t free_count = get_free_size() / kWireRecordSize - (datagram_end_ == max_data_batch_size_ ? 1 : 0);
+    const std::size_t max_count = std::min(free_count, updates.size() - index);
+    const std::size_t count = encode_compact(updates.subspan(index, max_count), data_header_.base, &buffer_[size_]);
+    size_ += count * kWireRecordSize;
+    index += count;
+    if (count == max_count) continue;
+    if (get_free_size() == kWireRecordSize) {
+      add_extension({});  // Segmentation needs datagrams of one size.
+      continue;
+    }
+    encode_extended(updates[index], data_header_.base, extensions_size_ / kWireRecordSize, &buffer_[size_]);
+    size_ += kWireRecordSize;
+    add_extension(updates[index++].update.payload_words);
   }
-  if (!is_compact) {
-    WireRecord::encode_extended(record, data_header_.base, extensions_size_ / WireRecord::kSize, bytes.data());
-    std::memcpy(extensions_.data() + extensions_size_, &record.update.payload_words, WireRecord::kSize);
-    extensions_size_ += WireRecord::kSize;
-  }
-  append_bytes(bytes);
+  return index;
+}
+
+void BatchEncoder::add_extension(const std::array<std::uint64_t, 3>& payload_words) noexcept {
+  std::memcpy(&extensions_[extensions_size_], payload_words.data(), kWireRecordSize);
+  extensions_size_ += kWireRecordSize;
 }
 
 DatagramBatch BatchEncoder::finish_data() noexcept {
@@ -65,7 +77,7 @@ DatagramBatch BatchEncoder::finish_data() noexcept {
 void BatchEncoder::end_datagram() noexcept {
   if (datagram_end_ == 0) return;
   const std::size_t offset = std::exchange(datagram_end_, 0) - data_datagram_size_;
-  const auto update_count = static_cast<std::uint32_t>((size_ - offset - sizeof(DataHeader)) / WireRecord::kSize);
+  const auto update_count = static_cast<std::uint32_t>((size_ - offset - sizeof(DataHeader)) / kWireRecordSize);
   std::memcpy(buffer_.data() + offset + offsetof(DataHeader, update_count), &update_count, sizeof(update_count));
   append_bytes(std::span(extensions_).first(std::exchange(extensions_size_, 0)));
 }

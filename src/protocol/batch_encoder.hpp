@@ -14,38 +14,17 @@ class BatchEncoder {
   explicit BatchEncoder(const ClusterConfig& config);
 
   void begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address = 0) noexcept;
-  // Adds updates, which must have consecutive sequences, until the batch is full or read_record(record) returns false.
-  // The offsets stay in registers: as members, each store to the buffer would force them to be loaded again.
-  template <typename ReadRecord>
-  void add_updates(ReadRecord&& read_record) noexcept {
-    while (!is_full()) {
-      std::byte* const buffer = buffer_.data();
-      const std::byte* const end =
-          buffer + std::min(datagram_end_, max_data_batch_size_ - WireRecord::kSize) - extensions_size_;
-      const BaseTimes base = data_header_.base;
-      const bool is_last_datagram = datagram_end_ == max_data_batch_size_;
-      std::byte* target = buffer + size_;
-      Record record;
-      bool has_record = false;
-      for (;; target += WireRecord::kSize) {
-        has_record = (target != end || !is_last_datagram) && read_record(record);
-        if (!has_record || target == end || !WireRecord::encode_compact(record, base, target)) [[unlikely]]
-          break;
-      }
-      size_ = static_cast<std::size_t>(target - buffer);
-      if (!has_record) return;
-      add_update(Record(record));  // The copy lets the loop keep `record` in registers.
-    }
-  }
+  // Adds updates, which must have consecutive sequences, until the batch is full. Returns their number.
+  [[nodiscard]] std::size_t add_updates(std::span<const Record> updates) noexcept;
   // There must be room.
-  void add_update(const Record& record) noexcept;
+  void add_update(const Record& record) noexcept { static_cast<void>(add_updates({&record, 1})); }
   // Instead of any update.
   void add_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept {
     begin_datagram(next_sequence, origin_time_ns);
   }
   [[nodiscard]] bool is_empty() const noexcept { return size_ == 0; }
   [[nodiscard]] bool is_full() const noexcept {
-    return size_ + extensions_size_ + 2 * WireRecord::kSize > max_data_batch_size_;  // No room for an extended record.
+    return size_ + extensions_size_ + 2 * kWireRecordSize > max_data_batch_size_;  // No room for an extended record.
   }
   [[nodiscard]] DatagramBatch finish_data() noexcept;
 
@@ -59,6 +38,7 @@ class BatchEncoder {
 
  private:
   void begin_datagram(std::uint64_t first_sequence, std::int64_t origin_time_ns) noexcept;
+  void add_extension(const std::array<std::uint64_t, 3>& payload_words) noexcept;
   void end_datagram() noexcept;
   [[nodiscard]] std::size_t get_free_size() const noexcept { return datagram_end_ - size_ - extensions_size_; }
   void append_bytes(std::span<const std::byte> bytes) noexcept;

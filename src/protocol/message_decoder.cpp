@@ -46,7 +46,7 @@ std::optional<Message> MessageDecoder::decode(std::span<const std::byte> datagra
   if (header.magic != kWireMagic || header.format_version != kWireFormatVersion || header.stream_id != stream_id_) {
     return drop(Counter::kDatagramsForeign);
   }
-  if (header.checksum != compute_checksum(datagram) || !is_well_formed(header, datagram)) {
+  if (header.checksum != compute_checksum(datagram) || !parse_body(header, datagram)) {
     return drop(Counter::kDatagramsMalformed);
   }
   const auto host = std::ranges::lower_bound(addresses_, source.address, {}, &HostAddress::address);
@@ -54,8 +54,9 @@ std::optional<Message> MessageDecoder::decode(std::span<const std::byte> datagra
       !is_permitted(header.type, config_.hosts[host->host_index], source)) {
     return drop(Counter::kDatagramsUnconfigured);
   }
-  return Message{header.type, header.epoch, host->host_index,
-                 source == config_.get_endpoint(source.address, Port::kRecovery), datagram};
+  return Message{header.type,      header.epoch,
+                 host->host_index, source == config_.get_endpoint(source.address, Port::kRecovery),
+                 datagram,         {updates_.get_data(), update_count_}};
 }
 
 bool MessageDecoder::is_permitted(MessageType type, const HostConfig& host, const Endpoint& source) const noexcept {
@@ -79,14 +80,15 @@ bool MessageDecoder::is_permitted(MessageType type, const HostConfig& host, cons
   return false;
 }
 
-bool MessageDecoder::is_well_formed(const WireHeader& header, std::span<const std::byte> datagram) const noexcept {
+bool MessageDecoder::parse_body(const WireHeader& header, std::span<const std::byte> datagram) noexcept {
+  update_count_ = 0;
   if (header.epoch.counter >= kMaxSequence) return false;
   const bool has_epoch = header.epoch.counter != 0;
   if (!has_epoch && header.epoch.incarnation != 0) return false;
   switch (header.type) {
     case MessageType::kLive:
     case MessageType::kRepair:
-      return has_epoch && is_valid_data(datagram);
+      return has_epoch && decode_data(datagram);
     case MessageType::kSnapshotChunk:
       return has_epoch && is_valid_chunk(datagram);
     case MessageType::kProbe:
@@ -111,31 +113,34 @@ inline bool MessageDecoder::check_instrument_id(std::uint64_t instrument_id) con
   return false;
 }
 
-bool MessageDecoder::is_valid_data(std::span<const std::byte> datagram) const noexcept {
-  if (datagram.size() < sizeof(DataHeader) || (datagram.size() - sizeof(DataHeader)) % WireRecord::kSize != 0) {
+bool MessageDecoder::decode_data(std::span<const std::byte> datagram) noexcept {
+  if (datagram.size() < sizeof(DataHeader) || (datagram.size() - sizeof(DataHeader)) % kWireRecordSize != 0) {
     return false;
   }
-  const DataMessage data(datagram);
-  const DataHeader& header = data.get_header();
-  const std::size_t unit_count = (datagram.size() - sizeof(DataHeader)) / WireRecord::kSize;
+  const auto header = read_unaligned<DataHeader>(datagram);
+  const std::span<const std::byte> body = datagram.subspan(sizeof(DataHeader));
   if (!is_valid_sequence(header.first_sequence) || !is_valid_time(header.base.origin_time_ns) ||
-      header.update_count > unit_count) {
+      header.update_count > std::min(body.size() / kWireRecordSize, kMaxUpdateCount)) {
     return false;
   }
-  const std::uint32_t max_instruments = config_.max_instruments;
-  const std::byte* const extensions = data.get_extensions();
-  for (const std::byte* bytes = data.get_records(); bytes != extensions; bytes += WireRecord::kSize) {
-    const WireRecord record(bytes);
-    if (!record.is_extended() && record.get_compact_id() < max_instruments) [[likely]]
-      continue;
-    if (record.is_extended() && record.get_extension_index() >= unit_count - header.update_count) return false;
-    const Update update = record.decode(header.base, extensions).update;
-    if (!check_instrument_id(update.instrument_id)) return false;
-    if (update.kind != UpdateKind::kFeedGap &&
-        validate_update(update, config_.max_instruments) != PublishResult::kAccepted) {
-      return false;
+  const std::span<const std::byte> extensions = body.subspan(header.update_count * kWireRecordSize);
+  for (std::size_t first = 0; first < header.update_count; first += kMaxDecodeCount) {
+    const std::size_t count = std::min(header.update_count - first, kMaxDecodeCount);
+    const auto summary = decode_compact(body.subspan(first * kWireRecordSize, count * kWireRecordSize), header.base,
+                                        config_.max_instruments, &updates_[first]);
+    if (summary.has_id_over_limit) return check_instrument_id(config_.max_instruments);
+    for (std::uint64_t bits = summary.extended_bits; bits != 0; bits &= bits - 1) {
+      const std::size_t index = first + std::countr_zero(bits);
+      Update& update = updates_[index].update;
+      if (!decode_extended(&body[index * kWireRecordSize], extensions, update) ||
+          !check_instrument_id(update.instrument_id) ||
+          (update.kind != UpdateKind::kFeedGap &&
+           validate_update(update, config_.max_instruments) != PublishResult::kAccepted)) {
+        return false;
+      }
     }
   }
+  update_count_ = header.update_count;
   return true;
 }
 

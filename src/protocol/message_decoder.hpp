@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/counters.hpp"
+#include "core/page_population.hpp"
 #include "protocol/cluster_config.hpp"
 #include "protocol/wire.hpp"
 
@@ -28,21 +29,26 @@ class MessageDecoder {
   }
 
  private:
+  static constexpr std::size_t kMaxUpdateCount = kMaxBytesPerSend / kWireRecordSize;
+
   struct HostAddress {
     std::uint32_t address;
     std::uint32_t host_index;
   };
 
   [[nodiscard]] bool is_permitted(MessageType type, const HostConfig& host, const Endpoint& source) const noexcept;
-  [[nodiscard]] bool is_well_formed(const WireHeader& header, std::span<const std::byte> datagram) const noexcept;
+  // False if it is malformed.
+  [[nodiscard]] bool parse_body(const WireHeader& header, std::span<const std::byte> datagram) noexcept;
   [[nodiscard]] bool check_instrument_id(std::uint64_t instrument_id) const noexcept;
-  [[nodiscard]] bool is_valid_data(std::span<const std::byte> datagram) const noexcept;
+  [[nodiscard]] bool decode_data(std::span<const std::byte> datagram) noexcept;
   [[nodiscard]] bool is_valid_chunk(std::span<const std::byte> datagram) const noexcept;
 
   const ClusterConfig& config_;
   Counters& counters_;
   std::uint64_t stream_id_;
-  std::vector<HostAddress> addresses_;  // Sorted.
+  std::vector<HostAddress> addresses_;                                           // Sorted.
+  UninitializedArray<TimedUpdate> updates_{kMaxUpdateCount + kCodecSlackCount};  // Of the last datagram.
+  std::size_t update_count_ = 0;
 };
 
 }  // namespace furlong

@@ -68,10 +68,10 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
   }
   if (message.type == MessageType::kLive) [[likely]] {
     relay_lease_.on_live_data(message.host_index, now_ns);
-    on_live(DataMessage(message.bytes), now_ns);
+    on_live(DataMessage(message), now_ns);
   } else if (message.type == MessageType::kSnapshotChunk) {
     on_chunk(message, now_ns);
-  } else if (const DataMessage data(message.bytes); store_updates(data, now_ns) && is_synchronized_) {
+  } else if (const DataMessage data(message); store_updates(data, now_ns) && is_synchronized_) {
     last_recovery_ns_ = now_ns;
     requester_.on_progress(data.get_range().begin, now_ns);
   }
@@ -135,13 +135,9 @@ bool Receiver::store_updates(const DataMessage& data, std::int64_t now_ns) noexc
     if (range.is_empty()) return false;
   }
   renew_clock_bound(now_ns);
-  // The writer's vector loads would stall on a temporary, behind its non-temporal stores.
-  for (std::array<TimedUpdate, kMaxDecodeCount>& updates = decoded_updates_; !range.is_empty();) {
-    const std::uint64_t count = std::min(range.get_size(), kMaxDecodeCount);
-    data.decode_updates(range.begin, std::span(updates).first(count));
-    writer_.append_updates(count, [&updates](std::uint64_t index) -> const TimedUpdate& { return updates[index]; });
-    range.begin += count;
-  }
+  const std::span<const TimedUpdate> updates = data.get_updates(range.begin);
+  writer_.append_updates(updates.size(),
+                         [updates](std::uint64_t index) -> const TimedUpdate& { return updates[index]; });
   return true;
 }
 

@@ -68,7 +68,6 @@ class Receiver {
 
  private:
   static constexpr std::int64_t kMinBacklogAgeNs = kMillisecondNs;
-  static constexpr std::uint64_t kMaxDecodeCount = 64;
 
   // The first sequence that is neither written nor held.
   [[nodiscard]] std::uint64_t find_hole() const noexcept {
@@ -102,7 +101,6 @@ class Receiver {
   SnapshotAssembler assembler_;
   RelayLease relay_lease_;
   std::optional<Relay> relay_;
-  std::array<TimedUpdate, kMaxDecodeCount> decoded_updates_;  // Scratch space of store_updates.
 
   Epoch epoch_;
   bool is_synchronized_ = false;

@@ -75,7 +75,7 @@ void RecoveryServer::on_message(const Message& message, std::int64_t now_ns) noe
   } else if (message.type == MessageType::kRepairRequest || message.type == MessageType::kSnapshotRequest) {
     on_request(message, now_ns);
   } else if (message.type == MessageType::kRepair && message.epoch == served_epoch_) {
-    repairs_.complete({SendScheduler::kRepairGroup, DataMessage(message.bytes).get_range()}, now_ns);
+    repairs_.complete({SendScheduler::kRepairGroup, get_data_range(message.bytes)}, now_ns);
   }
 }
 
@@ -105,7 +105,7 @@ void RecoveryServer::on_repair_request(std::uint32_t host_index, const RequestMe
   if (request.ranges[request.range_count - 1].end > head_->next_sequence) reply(host_index, StatusReason::kPending);
   // No host holds more than its window, so none needs more.
   const Range limits{first_sequence, first_sequence + context_.config.get_reorder_window_size()};
-  schedule(repairs_, host_index, request, limits, WireRecord::kSize, now_ns);
+  schedule(repairs_, host_index, request, limits, kWireRecordSize, now_ns);
 }
 
 void RecoveryServer::on_snapshot_request(std::uint32_t host_index, const RequestMessage& request,
@@ -256,15 +256,17 @@ bool RecoveryServer::send_repair(std::int64_t now_ns) noexcept {
 
   encoder_.begin_data(MessageType::kRepair, served_epoch_);
   std::uint64_t sequence = job->range.begin;
-  Record record;
-  for (std::uint64_t position = find_ring_position(sequence).value_or(head_->ring_position);
-       sequence < job->range.end && !encoder_.is_full() && position < head_->ring_position &&
-       view_->read_record(position, record);
-       ++position) {
-    view_->prefetch_record(std::min(position + kPrefetchDistance, head_->ring_position - 1));
-    if (is_control(record.update.kind)) continue;
-    encoder_.add_update(record);
-    ++sequence;
+  std::uint64_t position = find_ring_position(sequence).value_or(head_->ring_position);
+  std::array<Record, 32> records;
+  for (std::size_t count = records.size(); count == records.size(); sequence += count) {
+    const std::size_t max_count = std::min<std::uint64_t>(records.size(), job->range.end - sequence);
+    count = 0;
+    for (; count != max_count && position < head_->ring_position && view_->read_record(position, records[count]);
+         ++position) {
+      view_->prefetch_record(std::min(position + kPrefetchDistance, head_->ring_position - 1));
+      if (!is_control(records[count].update.kind)) ++count;
+    }
+    count = encoder_.add_updates(std::span(records).first(count));
   }
   if (encoder_.is_empty()) {
     // The ring was overwritten while the request waited.
@@ -300,8 +302,7 @@ bool RecoveryServer::send_job(SendScheduler& scheduler, SendScheduler::Job job, 
   if (size == 0) return false;
   const auto last_datagram = batch.bytes.first(size).subspan((size - 1) / batch.datagram_size * batch.datagram_size);
   job.range.end =
-      (counter == Counter::kSnapshotBytes ? get_chunk_range(last_datagram) : DataMessage(last_datagram).get_range())
-          .end;
+      (counter == Counter::kSnapshotBytes ? get_chunk_range(last_datagram) : get_data_range(last_datagram)).end;
   scheduler.complete(job, now_ns);
   context_.counters[counter].add(size);
   if (total_budget_.charge(size, now_ns)) context_.counters[Counter::kBudgetExhaustions].add();

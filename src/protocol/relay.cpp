@@ -34,11 +34,14 @@ void Relay::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
   if (!encoder_.is_empty() && (header.header.epoch != epoch_ || range.begin != next_sequence_)) send_batch(now_ns);
   epoch_ = header.header.epoch;
   next_sequence_ = range.end;
-  const auto read_update = data.make_reader(range.begin);
-  for (std::uint64_t index = 0; index < range.get_size(); ++index) {
+  for (std::uint64_t sequence = range.begin; sequence != range.end;) {
     if (encoder_.is_empty()) encoder_.begin_data(MessageType::kLive, epoch_, header.publisher_address);
-    const auto [update, origin_time_ns] = read_update(index);
-    encoder_.add_update({update, range.begin + index, origin_time_ns});
+    const std::span<const TimedUpdate> updates = data.get_updates(sequence);
+    const std::size_t count = std::min(updates.size(), records_.size());
+    for (std::size_t index = 0; index < count; ++index) {
+      records_[index] = {updates[index].update, sequence + index, updates[index].origin_time_ns};
+    }
+    sequence += encoder_.add_updates(std::span(records_).first(count));
     if (encoder_.is_full()) send_batch(now_ns);
   }
 }

@@ -25,9 +25,8 @@ class ReorderWindow {
     const std::uint64_t oldest = end_ - std::min(end_, get_capacity());
     range.begin = std::max(range.begin, oldest);
     if (range.is_empty() || held_.contains(range)) return false;
-    const auto read_update = data.make_reader(range.begin);
-    for (std::uint64_t index = 0; index < range.get_size(); ++index)
-      get_entry(range.begin + index) = read_update(index);
+    std::uint64_t sequence = range.begin;
+    for (const TimedUpdate& timed : data.get_updates(range.begin)) get_entry(sequence++) = timed;
     held_.remove({0, oldest});
     held_.add(range);
     return true;

@@ -120,23 +120,25 @@ bool Sender::read_ring(std::int64_t end_time_ns) noexcept {
 }
 
 // Stops at the first slot that is not a valid plain update, or originates after end_time_ns.
-inline void Sender::add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_time_ns) noexcept {
-  const SegmentView view = view_;  // Local copies stay in registers across the encoder's stores.
-  const std::uint64_t begin = state_->ring_position;
-  std::uint64_t position = begin;
-  std::int64_t origin_time_ns = 0;
-  encoder_.add_updates([&](Record& record) {
-    if (view.poll_record(position, record) != SlotStatus::kValid || !is_plain(record.update.kind)) return false;
-    if (record.origin_time_ns > end_time_ns) return false;
-    view.prefetch_record(position + prefetch_count);
-    if (prefetch_count != kPrefetchDistance) view.prefetch_record(position + kPrefetchDistance);
-    ++position;
-    origin_time_ns = record.origin_time_ns;
-    return true;
-  });
-  if (position == begin) return;
-  state_->skip_plain(position - 1, state_->next_sequence + (position - 1 - begin), origin_time_ns);
-  has_new_heartbeat_ = false;
+void Sender::add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_time_ns) noexcept {
+  for (std::size_t count = records_.size(); count == records_.size();) {
+    const LapView lap = view_.get_lap(state_->ring_position);
+    const std::size_t max_count = std::min<std::uint64_t>(records_.size(), lap.get_slot_count());
+    for (count = 0; count != max_count; ++count) {
+      Record& record = records_[count];
+      if (lap.poll_record(count, record) != SlotStatus::kValid || !is_plain(record.update.kind) ||
+          record.origin_time_ns > end_time_ns) {
+        break;
+      }
+      lap.prefetch_record(count + prefetch_count);
+      if (prefetch_count != kPrefetchDistance) lap.prefetch_record(count + kPrefetchDistance);
+    }
+    count = encoder_.add_updates(std::span(records_).first(count));
+    if (count == 0) return;
+    const Record& last = records_[count - 1];
+    state_->skip_plain(state_->ring_position + count - 1, last.sequence, last.origin_time_ns);
+    has_new_heartbeat_ = false;
+  }
 }
 
 void Sender::send_batch() noexcept {

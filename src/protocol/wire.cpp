@@ -19,11 +19,6 @@ void write_checksum(std::span<std::byte> datagram) noexcept {
   std::memcpy(datagram.data() + offsetof(WireHeader, checksum), &checksum, sizeof(checksum));
 }
 
-void DataMessage::decode_updates(std::uint64_t first_sequence, std::span<TimedUpdate> updates) const noexcept {
-  const auto read_update = make_reader(first_sequence);
-  for (std::size_t index = 0; index < updates.size(); ++index) updates[index] = read_update(index);
-}
-
 std::uint64_t compute_table_checksum(std::span<const InstrumentState> entries) noexcept {
   return hash_bytes(std::as_bytes(entries));
 }

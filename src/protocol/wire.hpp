@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <cstring>
@@ -165,6 +166,7 @@ struct Message {
   std::uint32_t host_index = 0;
   bool is_from_server = false;  // As opposed to a publisher's sender, a relay or a receiver.
   std::span<const std::byte> bytes;
+  std::span<const TimedUpdate> updates;  // Of kLive and kRepair. Valid until the decoder's next call.
 
   template <typename Body>
   [[nodiscard]] Body read() const noexcept {
@@ -172,32 +174,29 @@ struct Message {
   }
 };
 
+[[nodiscard]] inline Range get_data_range(std::span<const std::byte> bytes) noexcept {
+  const auto header = read_unaligned<DataHeader>(bytes);
+  return {header.first_sequence, header.first_sequence + header.update_count};
+}
+
+// A kLive or kRepair message.
 class DataMessage {
  public:
-  explicit DataMessage(std::span<const std::byte> bytes) noexcept
-      : bytes_(bytes), header_(read_unaligned<DataHeader>(bytes)) {}
+  explicit DataMessage(const Message& message) noexcept
+      : header_(message.read<DataHeader>()), updates_(message.updates) {}
 
   [[nodiscard]] const DataHeader& get_header() const noexcept { return header_; }
   [[nodiscard]] Range get_range() const noexcept {
-    return {header_.first_sequence, header_.first_sequence + header_.update_count};
+    return {header_.first_sequence, header_.first_sequence + updates_.size()};
   }
-  [[nodiscard]] const std::byte* get_records() const noexcept { return bytes_.data() + sizeof(DataHeader); }
-  [[nodiscard]] const std::byte* get_extensions() const noexcept {
-    return get_records() + header_.update_count * WireRecord::kSize;
-  }
-  // Fills `updates` with those from first_sequence on, which must all be in get_range().
-  void decode_updates(std::uint64_t first_sequence, std::span<TimedUpdate> updates) const noexcept;
-  // Returns a function from an index to the TimedUpdate at first_sequence + index, which is in get_range().
-  [[nodiscard]] auto make_reader(std::uint64_t first_sequence) const noexcept {
-    const std::byte* const records = get_records() + (first_sequence - header_.first_sequence) * WireRecord::kSize;
-    return [records, base = header_.base, extensions = get_extensions()](std::uint64_t index) {
-      return WireRecord(records + index * WireRecord::kSize).decode(base, extensions);
-    };
+  // Those from first_sequence on, which is in get_range(). Every consumer clears or replaces their reserved field.
+  [[nodiscard]] std::span<const TimedUpdate> get_updates(std::uint64_t first_sequence) const noexcept {
+    return updates_.subspan(first_sequence - header_.first_sequence);
   }
 
  private:
-  std::span<const std::byte> bytes_;
   DataHeader header_;
+  std::span<const TimedUpdate> updates_;
 };
 
 [[nodiscard]] inline Range get_chunk_range(std::span<const std::byte> bytes) noexcept {

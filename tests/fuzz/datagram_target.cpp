@@ -240,7 +240,7 @@ class HostUnderTest {
     if (kind == 4) source.address ^= 1U << (8 + offset % 24);
     if (kind == 5) source.port += 256;
     if (kind == 6) {
-      bytes[sizeof(DataHeader) + offset % DataMessage(bytes).get_header().update_count * WireRecord::kSize] =
+      bytes[sizeof(DataHeader) + offset % get_data_range(bytes).get_size() * kWireRecordSize] =
           std::byte{kFuzzMaxInstruments};
       write_checksum(bytes);
     }

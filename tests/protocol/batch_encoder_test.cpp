@@ -5,6 +5,7 @@
 #include <random>
 
 #include "protocol/message_decoder.hpp"
+#include "segment/word_line.hpp"
 
 namespace furlong {
 namespace {
@@ -15,18 +16,22 @@ using Bytes = std::vector<std::byte>;
 constexpr std::int64_t kTimeNs = 1'800'000'000 * kSecondNs;
 constexpr Quote kQuote{100 * kPriceScale, 101 * kPriceScale, 300, 400};
 
-class BatchEncoderTest : public testing::Test {
+class BatchEncoderTest : public testing::TestWithParam<bool> {
  protected:
+#if defined(__x86_64__)
+  void SetUp() override { is_avx2_enabled = was_avx2_enabled && GetParam(); }
+  void TearDown() override { is_avx2_enabled = was_avx2_enabled; }
+  bool was_avx2_enabled = is_avx2_enabled;
+#endif
+
   // Encodes a prefix of `updates`, with origin times 64 ns apart, and returns its length.
   std::size_t encode_batch(std::span<const Update> updates) {
     encoder.begin_data(MessageType::kLive, {1, 1});
-    std::size_t count = 0;
-    encoder.add_updates([&](Record& record) {
-      if (count == updates.size()) return false;
-      record = {updates[count], count + 1, static_cast<std::int64_t>(count) * 64};
-      ++count;
-      return true;
-    });
+    std::vector<Record> records(std::min<std::size_t>(updates.size(), 3000));
+    for (std::size_t index = 0; index < records.size(); ++index) {
+      records[index] = {updates[index], index + 1, static_cast<std::int64_t>(index) * 64};
+    }
+    const std::size_t count = encoder.add_updates(records);
     batch = encoder.finish_data();
     return count;
   }
@@ -37,10 +42,10 @@ class BatchEncoderTest : public testing::Test {
       ASSERT_LE(batch.bytes.size(), kMaxBytesPerSend);
       std::size_t index = 0;
       decoder.visit_messages(batch, source, [&](const Message& message) {
-        const DataMessage data(message.bytes);
+        const DataMessage data(message);
         ASSERT_EQ(data.get_range().begin, index + 1);
         for (; index + 1 < data.get_range().end; ++index) {
-          const TimedUpdate timed = data.make_reader(index + 1)(0);
+          const TimedUpdate timed = data.get_updates(index + 1)[0];
           ASSERT_EQ(std::bit_cast<Words>(timed.update), std::bit_cast<Words>(updates[index]));
           ASSERT_EQ(timed.origin_time_ns, index * 64);
         }
@@ -53,7 +58,7 @@ class BatchEncoderTest : public testing::Test {
   // The bytes that `update` takes after an ordinary quote.
   std::size_t measure_size(const Update& update) {
     expect_round_trip(std::array{make_quote(1, kTimeNs, kQuote), update});
-    return batch.bytes.size() - sizeof(DataHeader) - WireRecord::kSize;
+    return batch.bytes.size() - sizeof(DataHeader) - kWireRecordSize;
   }
 
   bool is_accepted_with(std::size_t offset, std::uint8_t value) {
@@ -71,7 +76,7 @@ class BatchEncoderTest : public testing::Test {
   DatagramBatch batch;
 };
 
-TEST_F(BatchEncoderTest, RecordIsCompactUpToTheLimitOfEachField) {
+TEST_P(BatchEncoderTest, RecordIsCompactUpToTheLimitOfEachField) {
   constexpr Price kMaxPrice = (Price{1} << 47U) - 1;
   constexpr Price kMaxSpread = 0xFFFF'FFFF;
   constexpr std::uint32_t kMaxSize = (1U << 20U) - 1;
@@ -92,12 +97,12 @@ TEST_F(BatchEncoderTest, RecordIsCompactUpToTheLimitOfEachField) {
              make_quote(1, kTimeNs, {5, 6, 1, kMaxSize + excess}),
              make_trade(1, kTimeNs, {5, std::uint64_t{0xFFFF'FFFF} + excess}),
          }) {
-      EXPECT_EQ(measure_size(update), (1 + excess) * WireRecord::kSize);
+      EXPECT_EQ(measure_size(update), (1 + excess) * kWireRecordSize);
     }
   }
 }
 
-TEST_F(BatchEncoderTest, AnyMixOfRecordsSurvivesEveryDatagramBoundary) {
+TEST_P(BatchEncoderTest, AnyMixOfRecordsSurvivesEveryDatagramBoundary) {
   std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   const auto draw_word = [&] { return random() >> random() % 64; };
   for (const unsigned extended_percent : {0, 2, 50, 100}) {
@@ -113,15 +118,33 @@ TEST_F(BatchEncoderTest, AnyMixOfRecordsSurvivesEveryDatagramBoundary) {
   }
 }
 
-TEST_F(BatchEncoderTest, DecoderRefusesARecordOrExtensionOutsideTheDatagram) {
+TEST_P(BatchEncoderTest, DecoderRefusesARecordOrExtensionOutsideTheDatagram) {
   encode_batch(std::array{make_status(1, kTimeNs, TradingStatus::kHalted)});
   constexpr std::size_t kExtensionIndexOffset = sizeof(DataHeader) + 8;
   EXPECT_TRUE(is_accepted_with(kExtensionIndexOffset, 0));
   EXPECT_FALSE(is_accepted_with(kExtensionIndexOffset, 1));
   EXPECT_FALSE(is_accepted_with(offsetof(DataHeader, update_count), 2));
   EXPECT_FALSE(is_accepted_with(offsetof(DataHeader, update_count), 3));
-  EXPECT_FALSE(is_accepted_with(sizeof(DataHeader) + WireRecord::kSize, 99));  // Not a TradingStatus.
+  EXPECT_FALSE(is_accepted_with(sizeof(DataHeader) + kWireRecordSize, 99));  // Not a TradingStatus.
 }
+
+TEST_P(BatchEncoderTest, OriginTimeIsRoundedDownAndSaturates) {
+  constexpr std::int64_t kMaxDelayNs = std::int64_t{0xFFFF} * 64;
+  const Update quote = make_quote(1, kTimeNs, kQuote);
+  encoder.begin_data(MessageType::kLive, {1, 1});
+  std::uint64_t sequence = 1;
+  for (const std::int64_t delay_ns :
+       std::array<std::int64_t, 5>{0, 127, kMaxDelayNs + 63, kMaxDelayNs + 64, kSecondNs}) {
+    encoder.add_update({quote, sequence++, 5 + delay_ns});
+  }
+  std::vector<std::int64_t> delays_ns;
+  decoder.visit_messages(encoder.finish_data(), source, [&](const Message& message) {
+    for (const TimedUpdate& timed : message.updates) delays_ns.push_back(timed.origin_time_ns - 5);
+  });
+  EXPECT_EQ(delays_ns, (std::vector<std::int64_t>{0, 64, kMaxDelayNs, kMaxDelayNs, kMaxDelayNs}));
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutAvx2, BatchEncoderTest, testing::Bool());
 
 }  // namespace
 }  // namespace furlong

@@ -4,6 +4,8 @@
 
 #include <tuple>
 
+#include "protocol/message_decoder.hpp"
+
 namespace furlong {
 namespace {
 
@@ -18,9 +20,10 @@ class RelayTest : public testing::Test, public Transport {
   }
 
   std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
-    const DataMessage first(batch.bytes.first(std::min(batch.datagram_size, batch.bytes.size())));
-    const DataMessage last(batch.bytes.subspan((batch.bytes.size() - 1) / batch.datagram_size * batch.datagram_size));
-    sends.emplace_back(first.get_header().header.epoch.counter, first.get_range().begin, last.get_range().end);
+    const auto last_datagram =
+        batch.bytes.subspan((batch.bytes.size() - 1) / batch.datagram_size * batch.datagram_size);
+    sends.emplace_back(read_unaligned<WireHeader>(batch.bytes).epoch.counter, get_data_range(batch.bytes).begin,
+                       get_data_range(last_datagram).end);
     return batch.bytes.size();
   }
 
@@ -31,25 +34,27 @@ class RelayTest : public testing::Test, public Transport {
     for (std::uint64_t sequence = range.begin; sequence < range.end; ++sequence) {
       encoder.add_update({make_trade(0, 0, {1, sequence}), sequence});
     }
-    relay.on_live(DataMessage(encoder.finish_data().bytes), 0);
+    decoder.visit_messages(encoder.finish_data(), context.get_endpoint(0, Port::kWriter),
+                           [&](const Message& message) { relay.on_live(DataMessage(message), 0); });
   }
 
   ClusterConfig config{.stream = "relay", .hosts = {{.address = 1, .is_relay = true}, {.address = 2}}};
   Counters counters{};
   HostContext context{config, 0, *this, counters, 1};
   BatchEncoder encoder{config};
+  MessageDecoder decoder{config, counters};
   Relay relay{context};
   std::vector<Send> sends;
 };
 
 TEST_F(RelayTest, JoinsWaitingDatagramsIntoFullSends) {
   const std::uint64_t full_count = encoder.get_max_update_count();
-  for (std::uint64_t sequence = 0; sequence < full_count + 100; ++sequence) {
+  for (std::uint64_t sequence = 1; sequence < full_count + 100; ++sequence) {
     receive(1, {sequence, sequence});
     receive(1, {sequence, sequence + 1});
   }
   relay.flush(0);
-  EXPECT_EQ(sends, (std::vector<Send>{{1, 0, full_count}, {1, full_count, full_count + 100}}));
+  EXPECT_EQ(sends, (std::vector<Send>{{1, 1, full_count + 1}, {1, full_count + 1, full_count + 100}}));
 }
 
 TEST_F(RelayTest, KeepsSequencesAcrossLossAndEpochChange) {

@@ -22,7 +22,7 @@ class SenderTest : public testing::Test, public Transport {
   }
 
   std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
-    batch_sizes.push_back(DataMessage(batch.bytes).get_range().get_size());
+    batch_sizes.push_back(get_data_range(batch.bytes).get_size());
     return batch.bytes.size();
   }
 
