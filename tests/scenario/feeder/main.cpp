@@ -8,6 +8,8 @@
 namespace furlong::scenario {
 namespace {
 
+constexpr std::size_t kReservedRecordSize = 4U << 20U;  // Enough for the windows of a short latency run.
+
 struct CommandOptions {
   std::string feed_path;
   std::string record_path;
@@ -76,9 +78,11 @@ void run_feeder(const FeedSchedule& schedule, CommandOptions& options) {
   }
   const FeederMode api_mode = options.is_unpaced ? FeederMode::kApiUnpaced : FeederMode::kApi;
   const std::atomic<bool>& is_stop_requested = install_stop_flag();
-  RecordWriter<FeederHeader> records(options.record_path, {.clock_offset_ns = options.clock_offset_ns,
-                                                           .mode = is_udp ? FeederMode::kUdp : api_mode,
-                                                           .trace_options = options.trace});
+  RecordWriter<FeederHeader> records(options.record_path,
+                                     {.clock_offset_ns = options.clock_offset_ns,
+                                      .mode = is_udp ? FeederMode::kUdp : api_mode,
+                                      .trace_options = options.trace},
+                                     kReservedRecordSize);
   const std::unique_ptr<FeedSink> sink =
       is_udp ? make_udp_sink(options.udp, options.max_age_ns) : make_publisher_sink(options.config_path, options.host);
   pin_to_cpu(options.cpu);  // After the publisher has started its sender thread, which would inherit the CPU.

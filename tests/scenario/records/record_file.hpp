@@ -16,12 +16,14 @@ namespace furlong::scenario {
 class RecordAppender {
  public:
   // The file appears at `path` with its header complete.
-  RecordAppender(std::string path, std::span<const std::byte> header);
+  // The first reserved_size bytes of records are stored through a mapping, since a write call stalls for 30 us or more.
+  // They survive a kill, but not a power loss.
+  RecordAppender(std::string path, std::span<const std::byte> header, std::size_t reserved_size);
   RecordAppender(const RecordAppender&) = delete;
   RecordAppender& operator=(const RecordAppender&) = delete;
   ~RecordAppender();
 
-  // One system call and no allocation. Throws std::system_error if the file system is full.
+  // At most one system call and no allocation. Throws std::system_error if the file system is full.
   template <typename Record, typename Element = std::byte>
   void append(const Record& record, std::span<const Element> tail = {}) {
     append_bytes(Record::kType, std::as_bytes(std::span(&record, 1)), std::as_bytes(tail));
@@ -35,14 +37,15 @@ class RecordAppender {
 
   std::string path_;
   int descriptor_ = -1;
+  std::size_t end_offset_;
   std::optional<MappedFile> mapping_;
 };
 
 template <typename Header>
 class RecordWriter : public RecordAppender {
  public:
-  RecordWriter(const std::string& path, const Header& header)
-      : RecordAppender(path, std::as_bytes(std::span(&header, 1))) {}
+  RecordWriter(const std::string& path, const Header& header, std::size_t reserved_size = 0)
+      : RecordAppender(path, std::as_bytes(std::span(&header, 1)), reserved_size) {}
 
   [[nodiscard]] Header& get_header() const noexcept { return *reinterpret_cast<Header*>(get_header_bytes()); }
 };
