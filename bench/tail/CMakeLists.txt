@@ -1,0 +1,2 @@
+add_executable(pipeline_floor pipeline_floor.cpp)
+target_link_libraries(pipeline_floor PRIVATE furlong_bench_common)
