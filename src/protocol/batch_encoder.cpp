@@ -36,15 +36,15 @@ void BatchEncoder::begin_data(MessageType type, const Epoch& epoch, std::uint32_
   extensions_size_ = 0;
 }
 
-std::size_t BatchEncoder::add_updates(std::span<const Record> updates) noexcept {
+std::size_t BatchEncoder::add_updates(std::span<const RecordLine> updates) noexcept {
   std::size_t index = 0;
   while (index != updates.size() && !is_full()) {
     if (get_free_size() == 0) {
       end_datagram();
-      const auto& [update, sequence, origin_time_ns] = updates[index];
+      const Record& first = updates[index];
       // A refresh carries the time of an old event, from which the next updates would be too far.
-      if ((update.flags & kRefreshFlag) == 0) data_header_.base.source_time_ns = update.source_time_ns;
-      begin_datagram(sequence, origin_time_ns);
+      if ((first.update.flags & kRefreshFlag) == 0) data_header_.base.source_time_ns = first.update.source_time_ns;
+      begin_datagram(first.sequence, first.origin_time_ns);
     }
     // The last record of a batch is never used, so an extended one fits whenever the batch is not full.
     const std::size_t free_count = get_free_size() / kWireRecordSize - (datagram_end_ == max_data_batch_size_ ? 1 : 0);

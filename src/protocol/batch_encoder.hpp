@@ -15,9 +15,12 @@ class BatchEncoder {
 
   void begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address = 0) noexcept;
   // Adds updates, which must have consecutive sequences, until the batch is full. Returns their number.
-  [[nodiscard]] std::size_t add_updates(std::span<const Record> updates) noexcept;
+  [[nodiscard]] std::size_t add_updates(std::span<const RecordLine> updates) noexcept;
   // There must be room.
-  void add_update(const Record& record) noexcept { static_cast<void>(add_updates({&record, 1})); }
+  void add_update(const Record& record) noexcept {
+    const RecordLine line{record};
+    static_cast<void>(add_updates({&line, 1}));
+  }
   // Instead of any update.
   void add_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept {
     begin_datagram(next_sequence, origin_time_ns);

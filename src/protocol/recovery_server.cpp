@@ -257,7 +257,7 @@ bool RecoveryServer::send_repair(std::int64_t now_ns) noexcept {
   encoder_.begin_data(MessageType::kRepair, served_epoch_);
   std::uint64_t sequence = job->range.begin;
   std::uint64_t position = find_ring_position(sequence).value_or(head_->ring_position);
-  std::array<Record, 32> records;
+  std::array<RecordLine, 32> records;
   for (std::size_t count = records.size(); count == records.size(); sequence += count) {
     const std::size_t max_count = std::min<std::uint64_t>(records.size(), job->range.end - sequence);
     count = 0;

@@ -39,7 +39,7 @@ void Relay::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
     const std::span<const TimedUpdate> updates = data.get_updates(sequence);
     const std::size_t count = std::min(updates.size(), records_.size());
     for (std::size_t index = 0; index < count; ++index) {
-      records_[index] = {updates[index].update, sequence + index, updates[index].origin_time_ns};
+      records_[index] = {{updates[index].update, sequence + index, updates[index].origin_time_ns}};
     }
     sequence += encoder_.add_updates(std::span(records_).first(count));
     if (encoder_.is_full()) send_batch(now_ns);

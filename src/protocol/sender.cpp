@@ -25,6 +25,23 @@ std::vector<Endpoint> get_destinations(const HostContext& context) {
   return destinations;
 }
 
+// Returns the number of leading slots that are valid plain updates from up to end_time_ns.
+template <std::size_t Width>
+std::size_t copy_plain_updates(const LapView lap, std::uint64_t prefetch_count, std::int64_t end_time_ns,
+                               std::span<RecordLine> records) noexcept {
+  const std::size_t max_count = std::min<std::uint64_t>(records.size(), lap.get_slot_count());
+  for (std::size_t index = 0; index != max_count; ++index) {
+    RecordLine& record = records[index];
+    if (lap.poll_record<Width>(index, record) != SlotStatus::kValid || !is_plain(record.update.kind) ||
+        record.origin_time_ns > end_time_ns) [[unlikely]] {
+      return index;
+    }
+    if (prefetch_count != kPrefetchDistance) lap.prefetch_record(index + prefetch_count);
+    lap.prefetch_record(index + kPrefetchDistance);
+  }
+  return max_count;
+}
+
 }  // namespace
 
 Sender::Sender(const HostContext& context, const SegmentView& view)
@@ -123,16 +140,8 @@ bool Sender::read_ring(std::int64_t end_time_ns) noexcept {
 void Sender::add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_time_ns) noexcept {
   for (std::size_t count = records_.size(); count == records_.size();) {
     const LapView lap = view_.get_lap(state_->ring_position);
-    const std::size_t max_count = std::min<std::uint64_t>(records_.size(), lap.get_slot_count());
-    for (count = 0; count != max_count; ++count) {
-      Record& record = records_[count];
-      if (lap.poll_record(count, record) != SlotStatus::kValid || !is_plain(record.update.kind) ||
-          record.origin_time_ns > end_time_ns) {
-        break;
-      }
-      lap.prefetch_record(count + prefetch_count);
-      if (prefetch_count != kPrefetchDistance) lap.prefetch_record(count + kPrefetchDistance);
-    }
+    count = call_with_widest_vectors(
+        [&](auto width) { return copy_plain_updates<width>(lap, prefetch_count, end_time_ns, records_); });
     count = encoder_.add_updates(std::span(records_).first(count));
     if (count == 0) return;
     const Record& last = records_[count - 1];

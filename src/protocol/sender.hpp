@@ -44,7 +44,7 @@ class Sender {
   BatchEncoder encoder_;
   std::vector<Endpoint> destinations_;
   std::optional<StreamState> state_;
-  std::array<Record, 32> records_;  // Scratch space of add_plain_updates.
+  std::array<RecordLine, 32> records_;  // Scratch space of add_plain_updates.
 
   DatagramBatch batch_;  // Not empty while a full socket buffer holds it up.
   std::size_t destination_index_ = 0;

@@ -77,16 +77,16 @@ inline void store_columns(std::byte* bytes, const Vector& first, const Vector& s
 
 // Encodes the updates 0 to last_lane. Bit i of the result is set if update i does not fit.
 template <std::size_t Width>
-inline unsigned encode_group(const Record* updates, std::size_t last_lane, BaseTimes base,
+inline unsigned encode_group(const RecordLine* updates, std::size_t last_lane, BaseTimes base,
                              std::byte* records) noexcept {
   using Vector = typename VectorTypes<Width>::Aligned;
   const auto* const bytes = reinterpret_cast<const std::byte*>(updates);
-  Vector header, source_time_ns, price, second_word, sizes, sequence,
-      origin_time_ns;  // NOLINT(readability-isolate-declaration)
-  load_columns<sizeof(Record)>(bytes, last_lane, header, source_time_ns);
-  load_columns<sizeof(Record)>(bytes + 16, last_lane, price, second_word);
-  load_columns<sizeof(Record)>(bytes + 32, last_lane, sizes, sequence);
-  load_columns<sizeof(Record)>(bytes + 40, last_lane, sequence, origin_time_ns);
+  // NOLINTNEXTLINE(readability-isolate-declaration)
+  Vector header, source_time_ns, price, second_word, sizes, origin_time_ns, unused;
+  load_columns<sizeof(RecordLine)>(bytes, last_lane, header, source_time_ns);
+  load_columns<sizeof(RecordLine)>(bytes + 16, last_lane, price, second_word);
+  load_columns<sizeof(RecordLine)>(bytes + 32, last_lane, sizes, unused);
+  load_columns<sizeof(RecordLine)>(bytes + 48, last_lane, origin_time_ns, unused);
   header = (header - (kQuoteKind << kUpdateKindShift)) & kUpdateHeaderMask;
   const Vector trade_bit = header >> kUpdateKindShift & 1U;
   const Vector difference = second_word - (price & (trade_bit - 1));  // An ask minus its bid, or a trade's size.
@@ -131,7 +131,7 @@ inline unsigned decode_group(const std::byte* records, std::size_t last_lane, Ba
 }
 
 template <std::size_t Width>
-std::size_t encode_groups(std::span<const Record> updates, BaseTimes base, std::byte* records) noexcept {
+std::size_t encode_groups(std::span<const RecordLine> updates, BaseTimes base, std::byte* records) noexcept {
   std::size_t index = 0;
   for (; index + Width <= updates.size(); index += Width) {
     const unsigned bits = encode_group<Width>(&updates[index], Width - 1, base, records + index * kWireRecordSize);
@@ -166,7 +166,7 @@ DecodeSummary decode_groups(std::span<const std::byte> records, BaseTimes base, 
 
 }  // namespace
 
-std::size_t encode_compact(std::span<const Record> updates, const BaseTimes& base, std::byte* records) noexcept {
+std::size_t encode_compact(std::span<const RecordLine> updates, const BaseTimes& base, std::byte* records) noexcept {
   return call_with_widest_vectors([&](auto width) { return encode_groups<width>(updates, base, records); });
 }
 

@@ -27,9 +27,9 @@ class BatchEncoderTest : public testing::TestWithParam<bool> {
   // Encodes a prefix of `updates`, with origin times 64 ns apart, and returns its length.
   std::size_t encode_batch(std::span<const Update> updates) {
     encoder.begin_data(MessageType::kLive, {1, 1});
-    std::vector<Record> records(std::min<std::size_t>(updates.size(), 3000));
+    std::vector<RecordLine> records(std::min<std::size_t>(updates.size(), 3000));
     for (std::size_t index = 0; index < records.size(); ++index) {
-      records[index] = {updates[index], index + 1, static_cast<std::int64_t>(index) * 64};
+      records[index] = {{updates[index], index + 1, static_cast<std::int64_t>(index) * 64}};
     }
     const std::size_t count = encoder.add_updates(records);
     batch = encoder.finish_data();
