@@ -33,9 +33,8 @@ class WriterHost {
     const std::int64_t start_ns = get_time_ns();
     const bool is_deferring = receiver.should_defer_live_data() && live_socket_->has_spare_receive_buffer();
     bool has_work = is_deferring ? machine.write_held_updates(start_ns) : receive_live_data(machine, start_ns);
-    // Control work costs least directly after a live batch, when the next one is furthest away.
-    const bool is_control_due = start_ns >= next_control_ns_ + (has_work ? 0 : kControlIntervalNs);
-    if (is_control_due || receiver.is_recovering()) {
+    if (start_ns >= next_control_ns_ + get_control_delay_ns(has_work, start_ns) ||
+        (receiver.is_recovering() && !is_deferring)) {
       has_work = poll_control(machine, receiver) || has_work;
     } else if (!has_work) {
       return false;
@@ -46,10 +45,19 @@ class WriterHost {
 
  private:
   static constexpr std::int64_t kControlIntervalNs = 40 * kMicrosecondNs;
+  static constexpr std::int64_t kBacklogControlDelayNs = 200 * kMicrosecondNs;
+
+  // Control work costs least directly after a live batch, when the next one is furthest away. Behind a backlog, its
+  // two system calls would follow every batch.
+  [[nodiscard]] std::int64_t get_control_delay_ns(bool has_work, std::int64_t now_ns) const noexcept {
+    if (!has_work) return kControlIntervalNs;
+    return now_ns - live_drained_ns_ > kControlIntervalNs ? kBacklogControlDelayNs : 0;
+  }
 
   template <typename Machine>
   bool receive_live_data(Machine& machine, std::int64_t start_ns) noexcept {
     const ReceiveResult live = receive_once(*live_socket_, machine);
+    if (live.is_drained) live_drained_ns_ = start_ns;
     return (live.is_drained && machine.on_live_socket_drained(start_ns)) || !live.batches.empty();
   }
 
@@ -77,6 +85,7 @@ class WriterHost {
   HostContext context_;
   PollGate poll_gate_;
   std::int64_t next_control_ns_ = kNoTimeNs;
+  std::int64_t live_drained_ns_ = kNoTimeNs;
 };
 
 }  // namespace furlong

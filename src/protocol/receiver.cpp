@@ -48,7 +48,7 @@ void Receiver::start_snapshot() noexcept {
   requester_.reset();
   if (!writer_.has_table()) return;
   writer_.set_flags(kInLossFlag);
-  writer_.commit();
+  writer_.flush_table();
 }
 
 void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexcept {

@@ -31,7 +31,7 @@ class Relay {
   BatchEncoder encoder_;
   Epoch epoch_;                          // Of the pending updates.
   std::uint64_t next_sequence_ = 0;      // After the pending updates.
-  std::array<RecordLine, 64> records_;       // Scratch space of on_live.
+  std::array<RecordLine, 64> records_;   // Scratch space of on_live.
   std::optional<DataHeader> heartbeat_;  // It follows the pending updates.
   std::int64_t batch_begin_ns_ = kNoTimeNs;
   std::vector<std::int64_t> lease_ends_ns_;  // By host index.

@@ -58,6 +58,11 @@ class SegmentWriter : public SegmentView {
 
   // Adds the appended records to the cursor, the id index and the table. A long batch forces a commit.
   void commit() noexcept;
+  // Also ends the table's lag, which makes get_entry several times faster.
+  void flush_table() noexcept {
+    commit();
+    advance_table(cursor_);
+  }
 
  private:
   static constexpr std::uint64_t kMaxBatchSize = 128;
