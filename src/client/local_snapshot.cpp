@@ -23,14 +23,14 @@ void LocalSnapshot::reserve(std::uint32_t max_instruments) {
   subscribed_ids_.reset();
 }
 
-std::optional<StreamState> LocalSnapshot::take(const SegmentView& view, const StreamPosition& previous,
+std::optional<StreamState> LocalSnapshot::take(const SegmentView& view, const StreamState& previous,
                                                bool accepts_lower_epoch) noexcept {
   view_ = &view;
   previous_ = previous;
   accepts_lower_epoch_ = accepts_lower_epoch;
   const std::optional<StreamState> state = view.copy_table(*this);
   if (!state || (is_same_epoch_ && state->next_sequence < previous.next_sequence)) return std::nullopt;
-  subscribed_ids_.finish_copy();
+  subscribed_ids_.finish_copy(has_duplicates_);
   collect_changes(*state);
   return state;
 }
@@ -44,12 +44,13 @@ bool LocalSnapshot::begin(const StreamState& checkpoint) noexcept {
   common_fields_ = detail::kRequiredFields;
   position_offset_ = checkpoint.ring_position - checkpoint.next_sequence;
   is_replay_start_ = true;
+  has_duplicates_ = false;
+  if (table_.is_filtered()) subscribed_ids_.begin_copy(*view_, checkpoint, previous_);
   table_.unbind_all();
-  if (table_.is_filtered()) subscribed_ids_.begin_copy(*view_, checkpoint);
   return true;
 }
 
-inline bool LocalSnapshot::needs_entry(std::uint32_t instrument_id) noexcept {
+inline bool LocalSnapshot::needs_entry(std::uint32_t instrument_id) const noexcept {
   if (table_.is_filtered()) return subscribed_ids_.is_subscribed(instrument_id);
   const std::uint32_t later_id = instrument_id + kPrefetchDistance;
   const auto instruments = table_.get_instruments();
@@ -73,6 +74,7 @@ void LocalSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState&
   InstrumentState& state = table_.get_instruments()[handle].state;
   if (table_.get_id(handle) != kNone) {
     // Two ids have this symbol. The higher one wins, unless only the lower one was restated after a feed gap.
+    has_duplicates_ = true;
     const auto is_valid = [&](const InstrumentState& candidate) {
       return (detail::get_valid_fields(candidate, feed_gap_) & kDefinitionValid) != 0;
     };

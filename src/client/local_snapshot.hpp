@@ -21,7 +21,7 @@ class LocalSnapshot {
 
   // `previous` is where the table was last exact. Fails for a segment that is behind it, except that with
   // accepts_lower_epoch any other epoch will do. After a failure the table is not exact.
-  [[nodiscard]] std::optional<StreamState> take(const SegmentView& view, const StreamPosition& previous,
+  [[nodiscard]] std::optional<StreamState> take(const SegmentView& view, const StreamState& previous,
                                                 bool accepts_lower_epoch) noexcept;
 
   // Those of the last successful take().
@@ -33,7 +33,7 @@ class LocalSnapshot {
   friend class SegmentView;  // The sink of SegmentView::copy_table:
   bool begin(const StreamState& checkpoint) noexcept;
   bool needs_all_entries() const noexcept { return !table_.is_filtered(); }
-  bool needs_entry(std::uint32_t instrument_id) noexcept;
+  bool needs_entry(std::uint32_t instrument_id) const noexcept;
   void on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept;
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
 
@@ -45,11 +45,12 @@ class LocalSnapshot {
 
   InstrumentTable& table_;
   const SegmentView* view_ = nullptr;
-  StreamPosition previous_;
+  StreamState previous_;
   bool accepts_lower_epoch_ = false;
   bool is_replay_start_ = false;
   bool was_abandoned_ = false;
   bool is_same_epoch_ = false;
+  bool has_duplicates_ = false;
   std::uint8_t common_fields_ = 0;
   std::uint64_t position_offset_ = 0;  // Ring position minus sequence, unless the replay has control records.
   detail::FeedGapMark feed_gap_;

@@ -1,7 +1,6 @@
 #include "client/subscribed_ids.hpp"
 
 #include <algorithm>
-#include <utility>
 
 namespace furlong {
 namespace {
@@ -12,32 +11,31 @@ constexpr std::uint32_t kSymbolPrefetchDistance = 64;
 }  // namespace
 
 void SubscribedIds::reset() {
-  known_count_ = 0;
-  // Several ids can have one symbol.
-  if (table_.is_filtered()) ids_.reserve(2 * table_.get_instrument_count());
+  source_ = Source::kNone;
+  bound_keys_ = table_.get_needed_keys();  // So that begin_copy does not allocate.
 }
 
-void SubscribedIds::begin_copy(const SegmentView& view, const StreamState& checkpoint) noexcept {
+void SubscribedIds::begin_copy(const SegmentView& view, const StreamState& checkpoint,
+                               const StreamState& previous) noexcept {
   view_ = &view;
   entry_count_ = checkpoint.instrument_count;
-  next_index_ = 0;
-  const std::optional<std::uint64_t> version = view.load_symbol_version(checkpoint);
-  if (std::exchange(version_, version) != version || !version) known_count_ = 0;
-  ids_.erase(std::ranges::lower_bound(ids_, known_count_), ids_.end());  // A failed copy can have added some.
-  for (std::size_t index = 0; index < kEntryPrefetchDistance; ++index) prefetch_entry(index);
+  if (source_ == Source::kTable) {
+    bound_keys_ = table_.get_needed_keys();
+    source_ = Source::kBoundKeys;
+  }
+  const bool is_known = source_ == Source::kBoundKeys &&
+                        view.has_same_symbols_since(std::min(previous.ring_position, checkpoint.ring_position));
+  known_count_ = is_known ? std::min(previous.instrument_count, entry_count_) : 0;
+  for (std::uint32_t instrument_id = 0; instrument_id < kEntryPrefetchDistance; ++instrument_id) {
+    prefetch_entry(instrument_id);
+  }
 }
 
-bool SubscribedIds::look_up_symbol(std::uint32_t instrument_id) noexcept {
+bool SubscribedIds::look_up_symbol(std::uint32_t instrument_id) const noexcept {
   const std::uint32_t later_id = instrument_id + kSymbolPrefetchDistance;
   if (later_id < entry_count_) view_->prefetch_symbol(later_id);
-  // A torn symbol is harmless: the definition that is being written is part of the replay, and changes the version.
-  if (table_.find_symbol(view_->peek_symbol(instrument_id)) == InstrumentTable::kNone) return false;
-  if (ids_.size() < ids_.capacity()) {
-    ids_.push_back(instrument_id);
-  } else {
-    version_.reset();  // A snapshot must not allocate.
-  }
-  return true;
+  // A torn symbol is harmless: the definition that is being written is part of the replay.
+  return table_.find_symbol(view_->peek_symbol(instrument_id)) != InstrumentTable::kNone;
 }
 
 }  // namespace furlong

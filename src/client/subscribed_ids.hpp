@@ -1,16 +1,14 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
-#include <vector>
 
 #include "client/instrument_table.hpp"
 #include "segment/segment_view.hpp"
 
 namespace furlong {
 
-// Which entries of a segment's table have a filtered subscriber's symbols. Finding them takes a lookup of every symbol,
-// so the result is kept for later snapshots until a symbol changes.
+// Which entries of a segment's table have a filtered subscriber's symbols. Unless a symbol changed in the gap, the
+// bindings from before it say so, and only the symbols of new ids need a lookup.
 class SubscribedIds {
  public:
   explicit SubscribedIds(const InstrumentTable& table) noexcept : table_(table) {}
@@ -18,32 +16,33 @@ class SubscribedIds {
   // Precedes the first copy from a segment.
   void reset();
 
-  void begin_copy(const SegmentView& view, const StreamState& checkpoint) noexcept;
+  // `previous` is where the table was last exact. Its bindings must not have changed since, except by failed copies.
+  void begin_copy(const SegmentView& view, const StreamState& checkpoint, const StreamState& previous) noexcept;
   // Takes each id below the checkpoint's instrument count, in increasing order.
-  [[nodiscard]] bool is_subscribed(std::uint32_t instrument_id) noexcept {
+  [[nodiscard]] bool is_subscribed(std::uint32_t instrument_id) const noexcept {
     if (instrument_id >= known_count_) return look_up_symbol(instrument_id);
-    if (next_index_ == ids_.size() || ids_[next_index_] != instrument_id) return false;
-    prefetch_entry(next_index_++ + kEntryPrefetchDistance);
-    return true;
+    prefetch_entry(instrument_id + kEntryPrefetchDistance);
+    return bound_keys_.contains(instrument_id + 1);
   }
-  // Follows only a successful copy.
-  void finish_copy() noexcept { known_count_ = version_ ? entry_count_ : 0; }
+  // Follows a successful copy. With has_duplicates, a subscribed symbol has an id that is not bound.
+  void finish_copy(bool has_duplicates) noexcept { source_ = has_duplicates ? Source::kNone : Source::kTable; }
 
  private:
-  static constexpr std::size_t kEntryPrefetchDistance = 16;
+  // What has every subscribed id as of `previous`.
+  enum class Source : std::uint8_t { kNone, kTable, kBoundKeys };
 
-  [[nodiscard]] bool look_up_symbol(std::uint32_t instrument_id) noexcept;
-  void prefetch_entry(std::size_t index) const noexcept {
-    if (index < ids_.size()) view_->prefetch_entry(ids_[index]);
+  static constexpr std::uint32_t kEntryPrefetchDistance = 256;
+
+  [[nodiscard]] bool look_up_symbol(std::uint32_t instrument_id) const noexcept;
+  void prefetch_entry(std::uint32_t instrument_id) const noexcept {
+    if (instrument_id < known_count_ && bound_keys_.contains(instrument_id + 1)) view_->prefetch_entry(instrument_id);
   }
 
   const InstrumentTable& table_;
   const SegmentView* view_ = nullptr;
-  std::vector<std::uint32_t> ids_;
-  // While the segment has this symbol version, ids_ is complete below known_count_.
-  std::optional<std::uint64_t> version_;
-  std::uint64_t known_count_ = 0;
-  std::size_t next_index_ = 0;
+  Source source_ = Source::kNone;
+  KeySet bound_keys_;
+  std::uint64_t known_count_ = 0;  // The current copy takes the ids below it from bound_keys_.
   std::uint64_t entry_count_ = 0;
 };
 

@@ -202,7 +202,7 @@ PollStep SubscriberCore::finish_batch() noexcept {
 
 PollStep SubscriberCore::recover() noexcept {
   if (!gap_cause_ || !view_ || now_ns_ < next_snapshot_ns_) return PollStep::kDone;
-  const StreamPosition previous = reader_.get_state();
+  const StreamState previous = reader_.get_state();
   const std::int64_t start_ns = batch_.clock();
   // A wiped host can come back on a lower epoch whose publisher is the only one left. Its prices are true as well.
   const bool accepts_lower_epoch = batch_.status != Status::kLive && now_ns_ - stale_since_ns_ >= kLowerEpochDelayNs &&

@@ -54,11 +54,10 @@ std::optional<StreamState> SegmentView::read_checkpoint() const noexcept {
   return std::nullopt;
 }
 
-std::optional<std::uint64_t> SegmentView::load_symbol_version(const StreamState& checkpoint) const noexcept {
-  const std::uint64_t position = load_shared(header_->symbol_change_position, std::memory_order_relaxed);
+bool SegmentView::has_same_symbols_since(std::uint64_t position) const noexcept {
   const bool is_maintained = load_shared(header_->symbol_generation, std::memory_order_relaxed) ==
                              load_shared(header_->generation, std::memory_order_relaxed);
-  return is_maintained && position <= checkpoint.ring_position ? std::optional(position) : std::nullopt;
+  return is_maintained && load_shared(header_->symbol_change_position, std::memory_order_relaxed) <= position;
 }
 
 std::optional<StreamState> SegmentView::read_head() const noexcept {

@@ -113,9 +113,9 @@ class SegmentView : public SegmentLayout {
 
   [[nodiscard]] std::optional<StreamState> read_checkpoint() const noexcept;
 
-  // For a sink's begin(). Checkpoints with the same result have the same symbol for each id that both have. Empty if a
-  // symbol has changed since `checkpoint`, or if the writer does not say.
-  [[nodiscard]] std::optional<std::uint64_t> load_symbol_version(const StreamState& checkpoint) const noexcept;
+  // For a sink's begin(). True only if, from `position` to the checkpoint, ids were only added and none changed its
+  // symbol.
+  [[nodiscard]] bool has_same_symbols_since(std::uint64_t position) const noexcept;
 
   // The state at the cursor. Empty if the segment has no usable table, or if the attempt raced with the writer.
   [[nodiscard]] std::optional<StreamState> read_head() const noexcept;

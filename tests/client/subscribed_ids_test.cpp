@@ -17,28 +17,27 @@ class SubscribedIdsTest : public SubscriberFixture {
     test_time_ns += kMaxAgeNs / 4;
   }
   SegmentHeader& get_header() { return *reinterpret_cast<SegmentHeader*>(host.get_bytes().data()); }
-  std::optional<std::uint64_t> load_version() {
-    return host.get_writer().load_symbol_version(host.get_writer().read_checkpoint().value());
-  }
+  bool has_same_symbols() { return host.get_writer().has_same_symbols_since(start_position); }
+
+  std::uint64_t start_position = host.get_writer().get_state().ring_position;
 };
 
-TEST_F(SubscribedIdsTest, VersionSurvivesRestatementsAndAnEpochWithTheSameSymbols) {
-  const std::optional<std::uint64_t> version = load_version();
-  ASSERT_TRUE(version);
+TEST_F(SubscribedIdsTest, SymbolsStayTheSameAcrossRestatementsAndAnEpochWithTheSameSymbols) {
   host.publish(define_symbol(1, "BAC"));
   host.publish(make_quote(0, 0, kQuote));
   host.begin_epoch(host.get_epoch().get_table(host.get_epoch().get_last_sequence()));
-  EXPECT_EQ(load_version(), version);
+  EXPECT_TRUE(has_same_symbols());
   lap_and_recover();
   EXPECT_EQ(subscriber->get_fresh_quote({0}), kQuote);
 }
 
-TEST_F(SubscribedIdsTest, VersionIsUnknownUntilACheckpointIncludesTheChange) {
-  const std::optional<std::uint64_t> version = load_version();
-  host.append(define_symbol(1, "NEW"));
-  EXPECT_EQ(load_version(), std::nullopt);
-  host.get_writer().commit();
-  EXPECT_GT(load_version(), version);
+TEST_F(SubscribedIdsTest, KeepsAnIdThatWasBoundBetweenSnapshots) {
+  host.publish(define_symbol(3, "NEW"));
+  EXPECT_THAT(drain(), ElementsAre("update 4 NEW"));
+  host.publish(make_quote(3, 0, kQuote));
+  EXPECT_TRUE(has_same_symbols());
+  lap_and_recover();
+  EXPECT_EQ(subscriber->get_fresh_quote({1}), kQuote);
 }
 
 TEST_F(SubscribedIdsTest, FindsASymbolThatWasDefinedInTheGap) {
@@ -48,14 +47,13 @@ TEST_F(SubscribedIdsTest, FindsASymbolThatWasDefinedInTheGap) {
   EXPECT_EQ(subscriber->get_fresh_quote({1}), kQuote);
 }
 
-TEST_F(SubscribedIdsTest, FindsANewIdWithoutANewVersion) {
-  const std::optional<std::uint64_t> version = load_version();
+TEST_F(SubscribedIdsTest, FindsANewIdAmongTheSameSymbols) {
   host.publish(define_symbol(4, "NEW"));
   host.publish_elsewhere(define_symbol(5, "IBM"));
   host.publish_elsewhere(make_quote(4, 0, kQuote));
   host.publish_elsewhere(make_quote(5, 0, kQuote));
   host.install_current_state();
-  EXPECT_EQ(load_version(), version);
+  EXPECT_TRUE(has_same_symbols());
   lap_and_recover();
   EXPECT_EQ(subscriber->get_fresh_quote({0}), kQuote);
   EXPECT_EQ(subscriber->get_fresh_quote({1}), kQuote);
@@ -90,7 +88,7 @@ TEST_F(SubscribedIdsTest, FindsASymbolThatADeadWriterInstalled) {
   EXPECT_EQ(subscriber->get_fresh_quote({1}), kQuote);
 }
 
-TEST_F(SubscribedIdsTest, IgnoresAVersionThatTheWriterDoesNotMaintain) {
+TEST_F(SubscribedIdsTest, IgnoresAPositionThatTheWriterDoesNotMaintain) {
   const SegmentHeader header = get_header();
   host.publish_elsewhere(define_symbol(1, "NEW"));
   host.publish_elsewhere(make_quote(1, 0, kQuote));
@@ -101,7 +99,7 @@ TEST_F(SubscribedIdsTest, IgnoresAVersionThatTheWriterDoesNotMaintain) {
   EXPECT_EQ(subscriber->get_fresh_quote({1}), kQuote);
 }
 
-TEST_F(SubscribedIdsTest, FollowsTheHighestOfMoreIdsThanItCanKeep) {
+TEST_F(SubscribedIdsTest, FollowsTheHighestOfSeveralIds) {
   for (std::uint32_t instrument_id = 3; instrument_id < 8; ++instrument_id) {
     host.publish(define_symbol(instrument_id, "IBM"));
   }
