@@ -78,9 +78,12 @@ class Subscriber {
 
   // The last known state, of any age. Not for trading decisions.
   [[nodiscard]] InstrumentState get_last_state(InstrumentHandle instrument) const noexcept {
-    if (instrument.index >= batch_->instrument_count) return {};
-    InstrumentState state = get_batch().instruments[instrument.index].state;
-    state.valid_fields = detail::get_valid_fields(state, batch_->feed_gap);
+    // One copy and one return statement: a second copy would wait for the store of valid_fields.
+    static constexpr InstrumentState kEmpty;
+    const InstrumentState& source =
+        instrument.index < batch_->instrument_count ? get_batch().instruments[instrument.index].state : kEmpty;
+    InstrumentState state = source;
+    state.valid_fields = detail::get_valid_fields(source, batch_->feed_gap);
     return state;
   }
 

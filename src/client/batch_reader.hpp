@@ -36,6 +36,8 @@ class BatchReader {
 
   // False if the last read() stopped at a slot that was not written yet.
   [[nodiscard]] bool may_have_backlog() const noexcept { return last_slot_count_ != 0; }
+  // True if the writer is known to be several batches ahead.
+  [[nodiscard]] bool has_long_backlog() const noexcept { return backlog_end_ > state_.ring_position; }
   // True if the last read() found the writer at most a few slots ahead.
   [[nodiscard]] bool is_near_writer() const noexcept { return full_read_count_ == 0; }
   [[nodiscard]] bool has_new_records() const noexcept { return view_.is_reached(state_.ring_position); }

@@ -23,6 +23,11 @@ constexpr std::int64_t kEntryCopyNs = 50;
 constexpr std::int64_t kMinMaxLagNs = 50 * kMillisecondNs;
 constexpr std::int64_t kRecentNs = 5 * kMicrosecondNs;
 constexpr int kSpinsPerClockReading = 16;
+// With a backlog, and callbacks fast enough to finish the previous poll in kFastPollNs, a poll delivers several
+// batches. That spreads its clock readings over more updates.
+constexpr std::uint64_t kBacklogBatchesPerPoll = 4;
+constexpr std::int64_t kFastPollNs = 20 * kMicrosecondNs;
+constexpr std::int64_t kLagChecksPerMaxLag = 256;
 // A backlog this short is replayed however old it is, unless the replay itself takes max_lag_ns.
 constexpr std::uint64_t kShortBacklog = 8192;
 
@@ -145,8 +150,10 @@ void SubscriberCore::begin_poll() noexcept {
   if (snapshot_start_ns_ != kNoTimeNs) [[unlikely]] {
     snapshot_cost_ns_ = now_ns_ - std::exchange(snapshot_start_ns_, kNoTimeNs);
   }
-  if (!gap_cause_ && is_too_late()) gap_cause_ = GapCause::kLate;
-  poll_end_position_ = reader_.get_state().ring_position + detail::PollBatch::kMaxUpdateCount;
+  if (!gap_cause_ && check_lateness()) gap_cause_ = GapCause::kLate;
+  const bool is_long = now_ns_ - std::exchange(poll_start_ns_, now_ns_) < kFastPollNs && reader_.has_long_backlog();
+  poll_update_limit_ = detail::PollBatch::kMaxUpdateCount * (is_long ? kBacklogBatchesPerPoll : 1);
+  poll_end_position_ = reader_.get_state().ring_position + poll_update_limit_;
   poll_update_count_ = 0;
 }
 
@@ -161,7 +168,8 @@ inline bool SubscriberCore::can_read_more() const noexcept {
 inline PollStep SubscriberCore::read_batch() noexcept {
   std::int64_t fresh_until_ns = kNeverFreshNs;
   if (!gap_cause_) {
-    gap_cause_ = reader_.read(batch_, detail::PollBatch::kMaxUpdateCount - poll_update_count_);
+    gap_cause_ = reader_.read(
+        batch_, std::min<std::uint64_t>(detail::PollBatch::kMaxUpdateCount, poll_update_limit_ - poll_update_count_));
     has_feed_gap_ = gap_cause_ == GapCause::kFeedGap;
     if (has_feed_gap_) gap_cause_.reset();
     publish_instruments();
@@ -178,8 +186,12 @@ inline PollStep SubscriberCore::read_batch() noexcept {
   return change_status(Status::kStale);
 }
 
-bool SubscriberCore::is_too_late() const noexcept {
+// True if a snapshot should replace the replay.
+bool SubscriberCore::check_lateness() noexcept {
   if (options_.replay_until_lapped || reader_.get_fresh_until_ns() >= now_ns_ + max_age_ns_ - max_lag_ns_) return false;
+  // Every update is old when the publisher itself is late, and loading the cursor at each poll would slow it further.
+  if (now_ns_ < next_lag_check_ns_) return false;
+  next_lag_check_ns_ = now_ns_ + max_lag_ns_ / kLagChecksPerMaxLag;
   const BatchReader::Lag lag = reader_.measure_lag();
   const bool is_replay_slow = now_ns_ - replay_since_ns_ > max_lag_ns_;
   // Another snapshot would leave this subscriber as far behind as the last one did, so that lag does not count.

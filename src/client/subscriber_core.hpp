@@ -39,7 +39,7 @@ class SubscriberCore {
   [[nodiscard]] detail::PollStep recover() noexcept;
   [[nodiscard]] detail::PollStep report_status() noexcept;
   [[nodiscard]] detail::PollStep change_status(Status status) noexcept;
-  [[nodiscard]] bool is_too_late() const noexcept;
+  [[nodiscard]] bool check_lateness() noexcept;
   [[nodiscard]] bool has_work(std::int64_t now_ns) const noexcept;
   void publish_position() noexcept;
   void publish_instruments() noexcept;
@@ -59,6 +59,8 @@ class SubscriberCore {
   // A poll reads and delivers batches until it passes poll_end_position_.
   std::uint64_t poll_end_position_ = 0;
   std::uint64_t poll_update_count_ = 0;
+  std::uint64_t poll_update_limit_ = 0;
+  std::int64_t poll_start_ns_ = kNoTimeNs;
   std::int64_t first_deadline_ns_ = kNeverFreshNs;
   std::optional<SegmentView> view_;
   std::optional<GapCause> gap_cause_ = GapCause::kHostRecovery;  // Set from a gap until its snapshot.
@@ -70,6 +72,7 @@ class SubscriberCore {
   // From the start of the last snapshot to the next poll, callbacks included. It counts until the subscriber is live.
   std::int64_t snapshot_start_ns_ = kNoTimeNs;
   std::int64_t snapshot_cost_ns_ = 0;
+  std::int64_t next_lag_check_ns_ = kNoTimeNs;
   std::int64_t next_snapshot_ns_ = kNoTimeNs;
   std::int64_t next_segment_check_ns_ = kNoTimeNs;
   std::string attach_error_;

@@ -186,6 +186,21 @@ TEST_F(Lateness, SubscriberWithinMaxLagReplays) {
   EXPECT_THAT(drain(), testing::SizeIs(20'002));
 }
 
+TEST_F(Lateness, PollsOfBacklogAreLongOnlyWhileCallbacksAreFast) {
+  subscribe();
+  publish_over(20'000, 0);
+  log.subscriber = &*subscriber;
+  const auto get_max_poll_size = [&] {
+    std::size_t max_size = 0;
+    for (int poll_count = 0; poll_count < 30; ++poll_count) max_size = std::max(max_size, subscriber->poll(log));
+    return max_size;
+  };
+  EXPECT_EQ(get_max_poll_size(), 256U);
+  log.after_event = [](const std::string&) { test_time_ns += kMicrosecondNs; };
+  subscriber->poll(log);
+  EXPECT_EQ(get_max_poll_size(), 64U);
+}
+
 TEST_F(Lateness, ShortBacklogIsReplayedHoweverOld) {
   subscribe();
   publish_over(3, 30 * kSecondNs);
