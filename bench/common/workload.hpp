@@ -37,6 +37,8 @@ class Workload {
 
   void write_update(std::uint64_t index, std::int64_t scheduled_ns, Update& update) const noexcept {
     const Entry entry = entries_[index % kEntryCount];
+    // The table is larger than the cache, and hardware prefetching stops at each page boundary.
+    __builtin_prefetch(&entries_[(index + kPrefetchDistance) % kEntryCount]);
     update.instrument_id = entry.instrument_id;
     update.kind = static_cast<UpdateKind>(static_cast<unsigned>(UpdateKind::kQuote) + entry.is_trade);
     update.flags = kEndOfEventFlag;
@@ -70,6 +72,7 @@ class Workload {
 
  private:
   static constexpr std::size_t kEntryCount = 1U << 20U;
+  static constexpr std::size_t kPrefetchDistance = 128;
   struct Entry {
     std::uint64_t instrument_id : 24;
     std::uint64_t is_trade : 1;

@@ -79,7 +79,7 @@ void Feeder::send_due_updates() {
   std::size_t count = 0;
   for (; count < max_count && cursor.get_time_ns() <= due_time_ns; cursor.advance()) {
     cursor.prefetch();
-    batch[count++] = cursor.get_update();
+    cursor.write_update(batch[count++]);
   }
   cursor_ = cursor;
 

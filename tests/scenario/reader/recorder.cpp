@@ -3,7 +3,6 @@
 #include <tuple>
 
 #include "scenario/reader/process_probes.hpp"
-#include "scenario/records/digest.hpp"
 
 namespace furlong::scenario {
 namespace {
@@ -13,6 +12,7 @@ constexpr std::int64_t kRemoteLateLimitNs = 200 * kMicrosecondNs;
 constexpr std::int64_t kMaxLagForTimingEachNs = 3 * kMicrosecondNs;
 constexpr std::int64_t kQueriesPerMaxAge = 50;
 constexpr std::uint32_t kMaxOrderErrorCount = 100;
+constexpr std::uint32_t kStatePassCount = 8;
 
 // The validity of a defined instrument that no feed gap has affected.
 std::uint8_t get_complete_fields(const InstrumentState& state) {
@@ -97,13 +97,13 @@ void Recorder::on_status(Status status) {
   store_word(header_.status, static_cast<std::int64_t>(status));
 }
 
-void Recorder::end_batch(const Delivery& delivery) {
-  const std::int64_t scheduled_time_ns = pending_[pending_count_ - 1].update.source_time_ns;
+void Recorder::end_batch() {
+  const PendingDelivery delivery = pending_[pending_count_ - 1];
   std::int64_t now_ns = time_pending_deliveries().time_ns;
   if (delay_per_update_ns_ <= 0) return;
   for (const std::int64_t end_ns = now_ns + delay_per_update_ns_; now_ns < end_ns;) now_ns = read_clock_ns();
-  if (delivery.is_fresh()) {
-    freshness_.observe_delivery(delivery.sequence, scheduled_time_ns, now_ns,
+  if (Delivery{.fresh_until_ns = delivery.fresh_until_ns}.is_fresh()) {
+    freshness_.observe_delivery(delivery.sequence, delivery.scheduled_time_ns, now_ns,
                                 delivery.fresh_until_ns - clock_offset_ns_);
   }
 }
@@ -113,15 +113,14 @@ EventTime Recorder::time_pending_deliveries() {
   if (pending_count_ == 0) return {now_ns, previous_poll_ns_};
   const std::span pending = std::span(pending_).first(pending_count_);
   pending_count_ = 0;
-  add_to_digest(pending);
-  freshness_.observe_next_update(pending.front().update.source_time_ns);
+  update_count_ += pending.size();
+  freshness_.observe_next_update(pending.front().scheduled_time_ns);
   sample_freshness(pending.front(), now_ns);
   // Scheduled times do not decrease. A reader with a backlog has one bucket for a whole batch, so the cost of the
   // histogram does not limit the highest rate.
   const auto get_bucket_key = [&](const PendingDelivery& delivery) {
-    return std::tuple(Histogram::get_bucket_index(now_ns - delivery.update.source_time_ns),
-                      delivery.update.source_time_ns & kBurstBit,
-                      now_ns - delivery.update.source_time_ns > late_limit_ns_,
+    return std::tuple(Histogram::get_bucket_index(now_ns - delivery.scheduled_time_ns),
+                      delivery.scheduled_time_ns & kBurstBit, now_ns - delivery.scheduled_time_ns > late_limit_ns_,
                       now_ns + clock_offset_ns_ <= delivery.fresh_until_ns);
   };
   if (is_timing_each_) {
@@ -132,14 +131,14 @@ EventTime Recorder::time_pending_deliveries() {
   } else {
     for (const PendingDelivery& delivery : pending) record_latency(delivery, now_ns, 1);
   }
-  is_timing_each_ = now_ns - pending.back().update.source_time_ns < kMaxLagForTimingEachNs;
+  is_timing_each_ = now_ns - pending.back().scheduled_time_ns < kMaxLagForTimingEachNs;
   return {now_ns, previous_poll_ns_};
 }
 
 inline void Recorder::record_latency(const PendingDelivery& delivery, std::int64_t now_ns,
                                      std::uint64_t count) noexcept {
-  const std::int64_t latency_ns = now_ns - delivery.update.source_time_ns;
-  header_.latencies[static_cast<std::size_t>(delivery.update.source_time_ns & kBurstBit)].record(latency_ns, count);
+  const std::int64_t latency_ns = now_ns - delivery.scheduled_time_ns;
+  header_.latencies[static_cast<std::size_t>(delivery.scheduled_time_ns & kBurstBit)].record(latency_ns, count);
   if (latency_ns <= late_limit_ns_) return;
   if (now_ns + clock_offset_ns_ <= delivery.fresh_until_ns) header_.late_fresh_count += count;
   sample_freshness(delivery, now_ns);
@@ -149,7 +148,7 @@ void Recorder::sample_freshness(const PendingDelivery& delivery, std::int64_t no
   // The callback ran between the end of the previous poll and now_ns.
   if (delivery.fresh_until_ns < last_poll_end_ns_ + clock_offset_ns_) return;
   const std::int64_t fresh_until_ns = delivery.fresh_until_ns - clock_offset_ns_;
-  freshness_.observe_delivery(delivery.sequence, delivery.update.source_time_ns, std::min(now_ns, fresh_until_ns),
+  freshness_.observe_delivery(delivery.sequence, delivery.scheduled_time_ns, std::min(now_ns, fresh_until_ns),
                               fresh_until_ns);
 }
 
@@ -171,20 +170,8 @@ void Recorder::append_periodic_records(std::int64_t now_ns) {
   records_.append(MemoryRecord{now_ns, read_own_memory_bytes()});
 }
 
-void Recorder::add_to_digest(std::span<const PendingDelivery> deliveries) {
-  std::uint64_t digest = 0;
-  std::uint64_t last_sequence = last_sequence_;
-  for (const PendingDelivery& delivery : deliveries) {
-    if (delivery.sequence <= last_sequence || delivery.epoch_counter != epoch_.counter) [[unlikely]] {
-      const OrderErrorRecord error{{delivery.epoch_counter}, delivery.sequence, last_sequence};
-      if (++order_error_count_ <= kMaxOrderErrorCount) records_.append(error);
-    }
-    last_sequence = delivery.sequence;
-    digest += hash_update(delivery.sequence + feed_offset_, delivery.update);
-  }
-  last_sequence_ = last_sequence;
-  digest_ += digest;
-  update_count_ += deliveries.size();
+void Recorder::append_order_error(const OrderErrorRecord& error) {
+  if (++order_error_count_ <= kMaxOrderErrorCount) records_.append(error);
 }
 
 bool Recorder::append_some_symbols() {
@@ -210,11 +197,16 @@ void Recorder::append_state(StateRecord record, std::span<const InstrumentHandle
   std::uint8_t* const flags = state_tail_.data() + bitmap_size;
   std::uint64_t digest = 0;
   std::uint32_t incomplete_fields = 0;
-  for (std::uint32_t index = 0; index < record.handle_count; ++index) {
-    const InstrumentState state = subscriber_.get_last_state({index});
-    digest += hash_state(index, state, state.valid_fields);
-    flags[index] = state.valid_fields | (state.is_defined != 0 ? kIsDefinedFlag : 0);
-    incomplete_fields |= state.valid_fields ^ get_complete_fields(state);
+  // Several interleaved passes keep more cache misses in flight than one, which stalls at each page.
+  const std::uint32_t handle_count = record.handle_count;
+  const std::uint32_t pass_length = (handle_count + kStatePassCount - 1) / kStatePassCount;
+  for (std::uint32_t first_index = 0; first_index < pass_length; ++first_index) {
+    for (std::uint32_t index = first_index; index < handle_count; index += pass_length) {
+      const InstrumentState state = subscriber_.get_last_state({index});
+      digest += hash_state(index, state, state.valid_fields);
+      flags[index] = state.valid_fields | (state.is_defined != 0 ? kIsDefinedFlag : 0);
+      incomplete_fields |= state.valid_fields ^ get_complete_fields(state);
+    }
   }
   record.state_digest = digest;
   record.has_flag_list = incomplete_fields != 0 ? 1 : 0;

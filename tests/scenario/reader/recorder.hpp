@@ -7,11 +7,12 @@
 
 #include "furlong/subscriber.hpp"
 #include "scenario/reader/freshness_sampler.hpp"
+#include "scenario/records/digest.hpp"
 #include "scenario/records/record_file.hpp"
 
 namespace furlong::scenario {
 
-// The handler of a scenario's reader. Its callback reads the clock and copies the update; the hashing comes later.
+// The handler of a scenario's reader. Its callback reads the clock and hashes the update; the histograms come later.
 // With a backlog, one clock reading after at most kMaxPendingCount callbacks times them all, which overstates latency.
 class Recorder {
  public:
@@ -24,13 +25,17 @@ class Recorder {
 
   void on_update(const Update& update, const Delivery& delivery) {
     if (is_timing_each_) callback_times_ns_[pending_count_] = read_clock_ns();
-    PendingDelivery& pending = pending_[pending_count_];
-    pending.update = update;
-    pending.fresh_until_ns = delivery.fresh_until_ns;
-    pending.sequence = delivery.sequence;
-    pending.epoch_counter = delivery.epoch.counter;
-    if (++pending_count_ == pending_limit_) [[unlikely]] {
-      end_batch(delivery);
+    const std::uint64_t sequence = delivery.sequence;
+    const std::uint32_t index = pending_count_;
+    if (sequence <= last_sequence_ || delivery.epoch.counter != epoch_.counter) [[unlikely]] {
+      append_order_error({{delivery.epoch.counter}, sequence, last_sequence_});
+    }
+    last_sequence_ = sequence;
+    digest_ += hash_update(sequence + feed_offset_, update);
+    pending_[index] = {update.source_time_ns, delivery.fresh_until_ns, sequence};
+    pending_count_ = index + 1;
+    if (index + 1 == pending_limit_) [[unlikely]] {
+      end_batch();
     }
   }
   void on_gap(const Gap& gap);
@@ -40,24 +45,23 @@ class Recorder {
  private:
   static constexpr std::uint32_t kMaxPendingCount = 64;
 
-  struct alignas(64) PendingDelivery {
-    Update update;                // source_time_ns is the scheduled time.
+  struct PendingDelivery {
+    std::int64_t scheduled_time_ns;
     std::int64_t fresh_until_ns;  // On this process's clock.
     std::uint64_t sequence;
-    std::uint64_t epoch_counter;
   };
 
   [[nodiscard]] std::int64_t read_clock_ns() const noexcept { return get_time_ns() - clock_offset_ns_; }
   [[nodiscard]] DeliveryTotals get_totals() const noexcept { return {update_count_, digest_}; }
 
-  void end_batch(const Delivery& delivery);
+  void end_batch();
   // Reads the clock and records the latency of the pending deliveries.
   EventTime time_pending_deliveries();
   void record_latency(const PendingDelivery& delivery, std::int64_t now_ns, std::uint64_t count) noexcept;
   void sample_freshness(const PendingDelivery& delivery, std::int64_t now_ns) noexcept;
   void store_open_checkpoint(const EventTime& time);
   void append_periodic_records(std::int64_t now_ns);
-  void add_to_digest(std::span<const PendingDelivery> deliveries);
+  void append_order_error(const OrderErrorRecord& error);
   // False if every symbol was already recorded. All 40,000 at once would delay the reader by a millisecond.
   bool append_some_symbols();
   void append_state(StateRecord record, std::span<const InstrumentHandle> changed_instruments);

@@ -126,6 +126,8 @@ std::vector<IndexRange> FeedSchedule::list_bursts() const {
 
 FeedSchedule::Cursor::Cursor(const FeedSchedule& schedule, std::int64_t start_time_ns, std::uint64_t index) noexcept
     : schedule_(&schedule),
+      records_(schedule.records_.data()),
+      time_scale_(schedule.time_scale_),
       record_index_(index % schedule.records_.size()),
       lap_begin_index_(index - record_index_),
       lap_time_ns_(start_time_ns +

@@ -53,30 +53,42 @@ class FeedSchedule {
     }
     // The scheduled time, with its lowest bit replaced by kBurstBit.
     [[nodiscard]] std::int64_t get_time_ns() const noexcept {
-      return ((lap_time_ns_ + schedule_->scale_time_ns(get_record())) & ~kBurstBit) | burst_bit_;
+      return ((lap_time_ns_ + scale_time_ns(get_record(), time_scale_)) & ~kBurstBit) | burst_bit_;
     }
     // The update as the feeder publishes it.
     [[nodiscard]] Update get_update() const noexcept {
-      Update update = get_record().update;
-      update.source_time_ns = get_time_ns();
+      Update update;
+      write_update(update);
       return update;
+    }
+    // The same in place: a copy of get_update's result would wait for its stores.
+    void write_update(Update& update) const noexcept {
+      const std::int64_t time_ns = get_time_ns();
+      update = get_record().update;
+      update.source_time_ns = time_ns;
     }
     void advance() noexcept {
       if (++record_index_ == boundary_index_) [[unlikely]] {
-        find_boundary();
+        Cursor next = *this;  // Passing `this` would keep every member in memory.
+        next.find_boundary();
+        *this = next;
       }
     }
     // Hardware prefetching stops at each page boundary.
     void prefetch() const noexcept {
-      constexpr std::uint64_t kDistance = 48;
-      if (record_index_ + kDistance < schedule_->records_.size()) __builtin_prefetch(&get_record() + kDistance);
+      constexpr std::uint64_t kDistance = 128;
+      __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(&get_record()) +
+                                                       kDistance * sizeof(FeedRecord)));
     }
 
    private:
-    [[nodiscard]] const FeedRecord& get_record() const noexcept { return schedule_->records_[record_index_]; }
+    [[nodiscard]] const FeedRecord& get_record() const noexcept { return records_[record_index_]; }
     void find_boundary() noexcept;
 
     const FeedSchedule* schedule_;
+    // Copies from the schedule, which stay in registers across stores of updates.
+    const FeedRecord* records_;
+    double time_scale_;
     std::uint64_t record_index_;
     std::uint64_t lap_begin_index_;
     std::int64_t lap_time_ns_;
@@ -94,8 +106,11 @@ class FeedSchedule {
   [[nodiscard]] std::vector<IndexRange> list_bursts() const;
 
  private:
+  [[nodiscard]] static std::int64_t scale_time_ns(const FeedRecord& record, double time_scale) noexcept {
+    return static_cast<std::int64_t>(static_cast<double>(record.time_ns) * time_scale);
+  }
   [[nodiscard]] std::int64_t scale_time_ns(const FeedRecord& record) const noexcept {
-    return static_cast<std::int64_t>(static_cast<double>(record.time_ns) * time_scale_);
+    return scale_time_ns(record, time_scale_);
   }
   void scan_records(double burst_min_rate);
   void add_instrument(std::uint64_t index);
