@@ -36,7 +36,7 @@ struct Options {
   std::size_t host_count = 1;
   double rate = 2e6;  // 0: unpaced.
   double seconds = 2;
-  std::size_t record_size = 40;
+  std::size_t record_size = 24;
   std::int64_t min_send_interval_ns = 0;
   int first_cpu = -1;
   int cpu_stride = 1;

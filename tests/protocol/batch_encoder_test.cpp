@@ -5,7 +5,7 @@
 #include <random>
 
 #include "protocol/message_decoder.hpp"
-#include "segment/word_line.hpp"
+#include "protocol/word_columns.hpp"
 
 namespace furlong {
 namespace {
@@ -16,12 +16,17 @@ using Bytes = std::vector<std::byte>;
 constexpr std::int64_t kTimeNs = 1'800'000'000 * kSecondNs;
 constexpr Quote kQuote{100 * kPriceScale, 101 * kPriceScale, 300, 400};
 
-class BatchEncoderTest : public testing::TestWithParam<bool> {
+class BatchEncoderTest : public testing::TestWithParam<std::size_t> {
  protected:
 #if defined(__x86_64__)
-  void SetUp() override { is_avx2_enabled = was_avx2_enabled && GetParam(); }
-  void TearDown() override { is_avx2_enabled = was_avx2_enabled; }
-  bool was_avx2_enabled = is_avx2_enabled;
+  void SetUp() override { limit_width(GetParam()); }
+  void TearDown() override { limit_width(kAvx512Width); }
+  void limit_width(std::size_t width) const {
+    is_avx2_enabled = has_avx2 && width >= kAvx2Width;
+    is_avx512_enabled = has_avx512 && width >= kAvx512Width;
+  }
+  bool has_avx2 = is_avx2_enabled;
+  bool has_avx512 = is_avx512_enabled;
 #endif
 
   // Encodes a prefix of `updates`, with origin times 64 ns apart, and returns its length.
@@ -128,6 +133,21 @@ TEST_P(BatchEncoderTest, DecoderRefusesARecordOrExtensionOutsideTheDatagram) {
   EXPECT_FALSE(is_accepted_with(sizeof(DataHeader) + kWireRecordSize, 99));  // Not a TradingStatus.
 }
 
+TEST_P(BatchEncoderTest, EveryLaneKeepsItsOwnFieldsAndChecksItsId) {
+  config.max_instruments = 100;
+  std::vector<Update> updates;
+  for (std::uint32_t index = 0; index < 23; ++index) {
+    updates.push_back(index % 3 == 0
+                          ? make_trade(index, kTimeNs + index, {1000 + index, 2000 + index})
+                          : make_quote(index, kTimeNs - index, {index, 500 + 2 * index, 7 * index, 9 * index}));
+    expect_round_trip(updates);
+    for (std::size_t offset = sizeof(DataHeader); offset < batch.bytes.size(); offset += kWireRecordSize) {
+      EXPECT_TRUE(is_accepted_with(offset, 99));
+      EXPECT_FALSE(is_accepted_with(offset, 100));
+    }
+  }
+}
+
 TEST_P(BatchEncoderTest, OriginTimeIsRoundedDownAndSaturates) {
   constexpr std::int64_t kMaxDelayNs = std::int64_t{0xFFFF} * 64;
   const Update quote = make_quote(1, kTimeNs, kQuote);
@@ -144,7 +164,7 @@ TEST_P(BatchEncoderTest, OriginTimeIsRoundedDownAndSaturates) {
   EXPECT_EQ(delays_ns, (std::vector<std::int64_t>{0, 64, kMaxDelayNs, kMaxDelayNs, kMaxDelayNs}));
 }
 
-INSTANTIATE_TEST_SUITE_P(WithAndWithoutAvx2, BatchEncoderTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(EachWidth, BatchEncoderTest, testing::Values(kPortableWidth, kAvx2Width, kAvx512Width));
 
 }  // namespace
 }  // namespace furlong
