@@ -10,7 +10,7 @@ from .processes import Process, Word
 from .schedule import ACTIVE_HOST, STANDBY_HOST, Fault
 from .system import MILLISECOND_NS, SECOND_NS, get_time_ns, get_wall_clock_offset_ns
 
-RESOLVE_LEAD_NS = 30 * MILLISECOND_NS  # Time to ask the publishers which one is active.
+RESOLVE_LEAD_NS = 100 * MILLISECOND_NS  # Time to ask the publishers which one is active, on a busy machine.
 SLOW_PERIOD_NS = 20 * MILLISECOND_NS
 FAILOVER_LIMIT_NS = 500 * MILLISECOND_NS
 
