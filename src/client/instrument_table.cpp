@@ -39,8 +39,10 @@ void InstrumentTable::reserve_ids(std::uint32_t max_instruments) {
   if (!is_filtered_ && max_instruments > instruments_.capacity()) {
     reserve_handles(max_instruments);
     const std::size_t count = instruments_.size();
-    instruments_.resize(std::max(count, choose_prefaulted_count(max_instruments)));
-    instruments_.resize(count);
+    for (const std::size_t size : {std::max(count, choose_prefaulted_count(max_instruments)), count}) {
+      instruments_.resize(size);
+      ids_.resize(size);
+    }
   }
   unbind_all();
   handles_.resize(max_instruments, kNone);

@@ -1,0 +1,36 @@
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <string>
+#include <vector>
+
+#include "client/instrument_table.hpp"
+
+namespace furlong {
+namespace {
+
+std::int64_t get_page_fault_count() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_minflt;
+}
+
+TEST(InstrumentTable, AcceptsTheDefinitionsOfASessionWithoutPageFaults) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "AddressSanitizer's shadow memory causes page faults";
+#endif
+  std::vector<Update> definitions(40'000);
+  for (std::uint32_t id = 0; id < definitions.size(); ++id) {
+    definitions[id] = make_definition(id, 0, Symbol::parse("S" + std::to_string(id)).value_or(Symbol{}));
+  }
+  InstrumentTable table({});
+  table.reserve_ids(131'072);
+
+  const std::int64_t first_count = get_page_fault_count();
+  for (const Update& definition : definitions) ASSERT_TRUE(table.accept_definition(definition));
+  // The limit allows for code pages. An untouched array of ids would add 39.
+  EXPECT_LT(get_page_fault_count() - first_count, 20);
+}
+
+}  // namespace
+}  // namespace furlong
