@@ -109,7 +109,7 @@ class Subscriber {
 
   // Every query of what an update changes goes through this.
   [[nodiscard]] const detail::PollBatch& get_batch() const noexcept {
-    batch_->apply_current_update();
+    batch_->apply_delivered_updates();
     return *batch_;
   }
 
@@ -151,36 +151,32 @@ std::size_t Subscriber::poll(Handler&& handler) {
   }
 }
 
-// An update is applied after its callback, or at the callback's first query, so that a callback that needs only the
-// update does not wait for a cache miss on the instrument's state.
+// Updates are applied after the last callback of their batch, or at a callback's first query, so that a callback that
+// needs only its update does not wait for cache misses on the instruments' states.
 template <typename Handler>
 std::size_t Subscriber::deliver_updates(Handler& handler) {
   detail::PollBatch& batch = *batch_;
-  const auto apply_after_exception = [](detail::PollBatch* owner) { owner->apply_current_update(); };
-  const std::unique_ptr<detail::PollBatch, decltype(apply_after_exception)> guard(&batch, apply_after_exception);
+  const auto apply_updates = [](detail::PollBatch* owner) { owner->apply_delivered_updates(); };
+  const std::unique_ptr<detail::PollBatch, decltype(apply_updates)> applies_on_exit(&batch, apply_updates);
   const detail::PendingUpdate* const begin = batch.updates.data() + batch.next_update_index;
   const detail::PendingUpdate* const end = batch.updates.data() + batch.update_count;
   const bool is_all_valid = batch.is_all_valid;
-  detail::SubscribedInstrument* const instruments = batch.instruments;
   const detail::DeadlineRule deadline_rule = batch.deadline_rule;
   const std::uintptr_t prefetch_offset = batch.prefetch_offset;
   Delivery delivery{.epoch = batch.epoch, .clock = batch.clock};
   for (const detail::PendingUpdate& pending : std::span(begin, end)) {
-    InstrumentState& state = instruments[pending.instrument.index].state;
     __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(&pending) + prefetch_offset));
     batch.unapplied_update = &pending;
     delivery.sequence = pending.sequence;
     delivery.instrument = pending.instrument;
     delivery.fresh_until_ns = deadline_rule.get_deadline(pending.origin_time_ns);
     if (!is_all_valid) [[unlikely]] {
-      batch.apply_and_advance(pending);
+      batch.apply_through(pending);
+      const InstrumentState& state = batch.instruments[pending.instrument.index].state;
       if (!state.has_valid(detail::kRequiredFields)) delivery.fresh_until_ns = kNeverFreshNs;
     }
     if constexpr (detail::HandlesUpdates<Handler>) handler.on_update(pending.update, std::as_const(delivery));
-    if (batch.unapplied_update != nullptr) [[likely]]
-      detail::apply_update(state, pending.update, pending.sequence, detail::FeedGapMark{});
   }
-  batch.advance_past(end[-1]);
   return static_cast<std::size_t>(end - begin);
 }
 

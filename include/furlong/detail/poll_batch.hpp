@@ -56,7 +56,7 @@ struct PollBatch {
   FeedGapMark feed_gap;
   ClockFunction clock = &get_time_ns;
   bool is_all_valid = false;  // There was no feed gap, and every defined instrument has kRequiredFields.
-  // During a callback, its update, until the instrument's state and the fields above include it.
+  // During a callback, its update, until the instruments' states and the fields above include it and those before it.
   const PendingUpdate* unapplied_update = nullptr;
   DeadlineRule deadline_rule;  // For `updates`.
   // Added to the address of an update, it gives an address to prefetch during its delivery.
@@ -65,19 +65,22 @@ struct PollBatch {
   Snapshot snapshot;
   std::array<PendingUpdate, kMaxUpdateCount> updates{};
 
-  void advance_past(const PendingUpdate& pending) noexcept {
-    unapplied_update = nullptr;
-    next_update_index = static_cast<std::uint32_t>(&pending - updates.data()) + 1;
-    sequence = pending.sequence;
-    fresh_until_ns = deadline_rule.get_deadline(pending.origin_time_ns);
-  }
   // Precedes every query.
-  void apply_current_update() noexcept {
-    if (unapplied_update != nullptr) apply_and_advance(*unapplied_update);
+  void apply_delivered_updates() noexcept {
+    if (unapplied_update != nullptr) apply_through(*unapplied_update);
   }
-  [[gnu::noinline]] void apply_and_advance(const PendingUpdate& pending) noexcept {
-    apply_update(instruments[pending.instrument.index].state, pending.update, pending.sequence, feed_gap);
-    advance_past(pending);
+  // Applies the updates from next_update_index to `last`.
+  [[gnu::noinline]] void apply_through(const PendingUpdate& last) noexcept {
+    // Local copies stay in registers across the stores.
+    SubscribedInstrument* const table = instruments;
+    const FeedGapMark gap_mark = feed_gap;
+    for (const PendingUpdate* pending = &updates[next_update_index]; pending <= &last; ++pending) {
+      apply_update(table[pending->instrument.index].state, pending->update, pending->sequence, gap_mark);
+    }
+    unapplied_update = nullptr;
+    next_update_index = static_cast<std::uint32_t>(&last - updates.data()) + 1;
+    sequence = last.sequence;
+    fresh_until_ns = deadline_rule.get_deadline(last.origin_time_ns);
   }
 };
 
