@@ -15,7 +15,9 @@ using detail::PollBatch;
 
 // Far enough for the slot that choose_slot_count tests.
 constexpr std::uint64_t kSlotPrefetchDistance = PollBatch::kMaxUpdateCount + 16;
-constexpr std::uint64_t kSlotCountFactor = 4;
+constexpr std::uint64_t kSlotCountFactor = 8;
+// A reader takes this many single slots before it probes for a larger batch.
+constexpr std::uint64_t kSingleReadCount = 4;
 constexpr std::uint64_t kSymbolPrefetchDistance = 16;
 
 // With a backlog, a batch's slots are prefetched three batches ahead, and its instruments one batch ahead.
@@ -58,17 +60,18 @@ std::optional<GapCause> BatchReader::read(PollBatch& batch, std::uint64_t max_co
   const LapView lap = view_.get_lap(state_.ring_position);
   const std::uint64_t count = std::min({last_slot_count_, max_count, lap.get_slot_count()});
   if (last_slot_count_ == PollBatch::kMaxUpdateCount && detect_backlog(lap)) return read_backlog(lap, count, batch);
-  const std::uint64_t distance = last_slot_count_ > kSlotCountFactor ? kSlotPrefetchDistance : kSlotCountFactor;
+  const std::uint64_t distance = last_slot_count_ > kSingleReadCount ? kSlotPrefetchDistance : kSingleReadCount;
   const auto get_index = [=](std::uint64_t index) {
     lap.prefetch_record(index + distance);
     return index;
   };
   const std::optional<GapCause> cause = read_slots<StatePrefetch::kWhileCopying>(lap, count, get_index, batch);
-  const bool has_no_larger_batch = last_slot_count_ == 1 && full_read_count_ >= kSlotCountFactor;
+  const bool has_no_larger_batch = last_slot_count_ == 1 && full_read_count_ >= kSingleReadCount;
   full_read_count_ = may_have_backlog() && !has_no_larger_batch ? full_read_count_ + 1 : 0;
   if (may_have_backlog()) {
     // Near the writer, these lines were invalidated after their first prefetch.
-    for (std::uint64_t index = 0; index < kSlotCountFactor; ++index) lap.prefetch_record(count + index);
+    const std::uint64_t prefetch_count = last_slot_count_ == 1 ? kSlotCountFactor : 2 * kSlotCountFactor;
+    for (std::uint64_t index = 0; index < prefetch_count; ++index) lap.prefetch_record(count + index);
   }
   return cause;
 }
@@ -76,10 +79,10 @@ std::optional<GapCause> BatchReader::read(PollBatch& batch, std::uint64_t max_co
 // Near the writer each slot is a cache miss, for which the updates before it must not wait, so the reader takes one
 // slot at a time. Further behind it takes more, which overlaps the misses on its own state.
 std::uint64_t BatchReader::choose_slot_count() const noexcept {
-  if (last_slot_count_ == 0 || full_read_count_ < kSlotCountFactor) return 1;
+  if (last_slot_count_ == 0 || full_read_count_ < kSingleReadCount) return 1;
   std::uint64_t count = std::min<std::uint64_t>(kSlotCountFactor * last_slot_count_, PollBatch::kMaxUpdateCount);
   while (count > 1 && !view_.is_reached(state_.ring_position + count - 1)) count /= kSlotCountFactor;
-  return count;
+  return std::max<std::uint64_t>(count, 1);
 }
 
 std::optional<GapCause> BatchReader::read_indexed(PollBatch& batch, std::uint64_t max_count) noexcept {
@@ -88,7 +91,7 @@ std::optional<GapCause> BatchReader::read_indexed(PollBatch& batch, std::uint64_
   is_scanning_ = !scan.is_at_end;
   // The index trails the ring by less than a line of keys.
   last_slot_count_ = is_scanning_ ? PollBatch::kMaxUpdateCount : kKeysPerIndexLine / kSlotCountFactor;
-  full_read_count_ = kSlotCountFactor;
+  full_read_count_ = kSingleReadCount;
   return read_slots<StatePrefetch::kWhileCopying>(
       view_.get_lap(state_.ring_position), scan.slot_count, [&](std::uint64_t index) { return indexes[index]; }, batch);
 }
@@ -206,8 +209,8 @@ std::optional<GapCause> BatchReader::read_slots(const LapView& lap, std::uint64_
   const auto copy_with_definitions = [&](auto width) {
     return copy_slots<width, Prefetch>(lap, count, get_index, true, batch);
   };
-  Run run = count > kSlotCountFactor ? call_with_widest_vectors(copy_with_definitions) : Run{};
-  if (count <= kSlotCountFactor || !has_same_symbols(run, batch)) {
+  Run run = count >= kSlotCountFactor ? call_with_widest_vectors(copy_with_definitions) : Run{};
+  if (count < kSlotCountFactor || !has_same_symbols(run, batch)) {
     run = copy_slots<kPortableWidth, Prefetch>(lap, count, get_index, false, batch);
   }
   batch.update_count = run.update_count;
