@@ -65,6 +65,45 @@ TEST_P(Backlog, SymbolChangeAmongRestatementsEndsDeliveryBeforeIt) {
   }
 }
 
+// CheckingReader queries in every callback, which leaves no update unapplied.
+struct OccasionalQuerier {
+  void on_update(const Update& update, const Delivery& delivery) {
+    EXPECT_EQ(delivery.sequence, ++sequence);
+    volume += update.trade.size;
+    if (sequence % 37 == 0) {
+      EXPECT_EQ(subscriber->get_last_state(delivery.instrument).volume, volume);
+      EXPECT_EQ(subscriber->get_sequence(), sequence);
+    }
+    if (sequence % 301 == 0) throw std::runtime_error("from a callback");
+  }
+
+  const Subscriber* subscriber = nullptr;
+  std::uint64_t sequence = 1;
+  std::uint64_t volume = 0;
+};
+
+TEST_P(Backlog, StateIncludesEveryEarlierCallbackAtQueryAndAfterException) {
+  host.publish(define_symbol(0, "IBM"));
+  Subscriber subscriber({.stream = "test", .clock = &get_test_time_ns}, host.make_provider());
+  OccasionalQuerier handler{&subscriber};
+  subscriber.poll(handler);
+  std::vector<Update> updates(3000);
+  for (std::uint32_t index = 0; index < updates.size(); ++index) updates[index] = make_distinct_trade(0, index);
+  host.publish_batch(updates);
+  int exception_count = 0;
+  for (int poll_count = 0; poll_count < 200; ++poll_count) {
+    try {
+      subscriber.poll(handler);
+    } catch (const std::runtime_error&) {
+      ++exception_count;
+    }
+    ASSERT_EQ(subscriber.get_sequence(), handler.sequence);
+    ASSERT_EQ(subscriber.get_last_state({0}).volume, handler.volume);
+  }
+  EXPECT_EQ(handler.sequence, 3001U);
+  EXPECT_EQ(exception_count, 9);
+}
+
 INSTANTIATE_TEST_SUITE_P(, Backlog, testing::Bool(), [](const auto& test) { return test.param ? "avx2" : "portable"; });
 
 }  // namespace
