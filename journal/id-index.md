@@ -54,3 +54,44 @@ runs on the development machine:
 | 64 keys | 1.23 (1.19-1.50) | 1.76 (1.52-1.79) | 6.8 (6.6-7.8) |
 
 Only the middle column is outside the range between runs. The same build gave 0.95 (0.91-0.97) with 10 subscribed when the machine was idle.
+
+## With cold caches
+
+In [`full-scale`](full-scale.md), 44 processes share each core, so a subscriber wakes with nothing of its own in a cache. A profile gave the
+filtered subscribers' scan and slot copies 6.8 of 27 cores. The guest's huge pages are backed by 4 KB pages of the host (a chase through 256
+lines takes 1.6 ns a step when they are adjacent and 4.9 ns when they are 4 KB apart), so every matched slot is also a TLB miss.
+
+The command above with one reader, alternately, on a machine that was also compiling. Each row adds to the one above:
+
+| Build | 10 subscribed | 400 | 4,000 |
+|---|---|---|---|
+| e5fe2ad | 2.92 (2.85-3.51) | 4.47 (3.71-6.52) | 9.7 (9.1-10.0) |
+| The scan prefetches each match's handle, and the bitmap rejects an id before the table of handles is read | 2.11 (1.88-2.37) | 2.80 (2.49-3.10) | 5.7 (4.4-5.7) |
+| The gather is inlined into the scan | 2.03 (1.81-2.43) | 2.96 (2.42-3.00) | 5.2 (5.1-6.1) |
+| A Bloom filter in registers; keys are prefetched 8 KB ahead instead of 2 | 1.53 (1.50-1.63) | 2.58 (2.11-2.85) | 5.9 (5.6-6.3) |
+| No exact test after the Bloom filter; no probe of a slot between scans (d879253) | 1.08 (1.03-1.87) | 2.66 (2.37-3.09) | 6.3 (5.8-6.8) |
+
+The handle was the largest step: its load had been two thirds of the time in the slot loop. With 16 readers, the longer prefetch alone took 1.50 to 1.35 ns.
+
+### The filter
+
+A loop over 64 keys, in ns a key. From memory, the keys are prefetched 8 KB ahead, and loading them with no test takes 0.29.
+
+| Test | From the cache | From memory |
+|---|---|---|
+| Scalar, a bit for each id | 0.46 | |
+| Scalar, a byte for each id | 0.36 | 0.57 |
+| AVX2 gather | 0.41 | 0.59 |
+| AVX-512 gather | 0.38 | 0.62 |
+| Byte permutations over the whole bitmap of 40,000 bits | 0.44 | |
+| Byte permutations over 8,192 bits | 0.10 | 0.27 |
+
+Only a set that fits a few registers reaches the memory's rate, and that needs false positives. `KeySet` therefore keeps a Bloom filter of eight
+rows of 1,024 bits, in which one `VPERMI2B` looks up 64 keys. `key_filter_bench` gives it 0.13 to 0.19 ns a key against the gather's 0.62 to 0.67.
+A false positive costs one slot, which the reader then skips. They are 1.6% at 800 symbols, twice the textbook figure, because all rows derive from 17 bits of
+hash. Above 700 symbols, and without AVX-512 VBMI, the gather remains.
+
+- The first version tested each candidate against the bitmap. With cold caches that was a blocking miss for each, and a sixth of the scan's time.
+- Whole huge pages for a filtered subscriber's small arrays saved about 0.25 of 27 cores, for up to 4 MB a process. Not taken.
+- A chain through each instrument's updates would make the cost independent of the stream's rate. It was not built: readers would load
+  the heads of the chains, which are lines that the writer changes, and so slow it (P3).

@@ -91,6 +91,18 @@ void InstrumentTable::prefetch_symbol(const Symbol& symbol) const noexcept {
   __builtin_prefetch(&buckets_[hash_symbol(symbol) & get_bucket_mask()]);
 }
 
+void InstrumentTable::prefetch_instruments() const noexcept {
+  constexpr std::size_t kMaxInstrumentCount = 8192;
+  constexpr std::size_t kBucketsPerLine = 16;
+  if (instruments_.size() > kMaxInstrumentCount) return;
+  for (std::size_t bucket = 0; bucket < buckets_.size(); bucket += kBucketsPerLine)
+    __builtin_prefetch(&buckets_[bucket]);
+  for (const detail::SubscribedInstrument& instrument : instruments_) {
+    __builtin_prefetch(&instrument.state);
+    __builtin_prefetch(&instrument.symbol);
+  }
+}
+
 std::uint32_t InstrumentTable::resolve_symbol(const Symbol& symbol) noexcept {
   const std::uint32_t handle = find_symbol(symbol);
   return handle != kNone || is_filtered_ ? handle : add_handle(symbol);

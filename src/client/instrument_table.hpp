@@ -35,6 +35,8 @@ class InstrumentTable {
   [[nodiscard]] std::uint32_t resolve_symbol(const Symbol& symbol) noexcept;
   // Starts the cache miss of a later lookup of `symbol`.
   void prefetch_symbol(const Symbol& symbol) const noexcept;
+  // Starts the cache misses of looking up and overwriting every instrument, if they fit a core's cache.
+  void prefetch_instruments() const noexcept;
   [[nodiscard]] std::uint32_t get_handle(std::uint32_t instrument_id) const noexcept {
     // The bitmap is 32 times smaller, so an unsubscribed id is rarely a cache miss.
     return !is_filtered_ || needed_keys_.contains(instrument_id + 1) ? handles_[instrument_id] : kNone;

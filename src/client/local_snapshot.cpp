@@ -45,7 +45,10 @@ bool LocalSnapshot::begin(const StreamState& checkpoint) noexcept {
   position_offset_ = checkpoint.ring_position - checkpoint.next_sequence;
   is_replay_start_ = true;
   has_duplicates_ = false;
-  if (table_.is_filtered()) subscribed_ids_.begin_copy(*view_, checkpoint, previous_);
+  if (table_.is_filtered()) {
+    table_.prefetch_instruments();
+    subscribed_ids_.begin_copy(*view_, checkpoint, previous_);
+  }
   table_.unbind_all();
   return true;
 }

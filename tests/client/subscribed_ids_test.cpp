@@ -109,5 +109,17 @@ TEST_F(SubscribedIdsTest, FollowsTheHighestOfSeveralIds) {
   EXPECT_EQ(subscriber->get_fresh_quote({0}), kQuote);
 }
 
+TEST_F(SubscribedIdsTest, ChoosesAgainAmongSeveralIdsAfterAFeedGap) {
+  host.publish(define_symbol(3, "IBM"));
+  host.publish(make_quote(3, 0, kQuote));
+  host.publish(make_feed_gap(6, 50));
+  host.publish(define_symbol(0, "IBM"));  // Now only the lower id is valid.
+  lap_and_recover();
+  EXPECT_NE(subscriber->get_last_state({0}).quote, kQuote);
+  host.publish(make_feed_gap(500, 600));
+  lap_and_recover();
+  EXPECT_EQ(subscriber->get_last_state({0}).quote, kQuote);
+}
+
 }  // namespace
 }  // namespace furlong::test_support
