@@ -12,7 +12,7 @@ constexpr std::int64_t kRemoteLateLimitNs = 200 * kMicrosecondNs;
 constexpr std::int64_t kMaxLagForTimingEachNs = 3 * kMicrosecondNs;
 constexpr std::int64_t kQueriesPerMaxAge = 50;
 constexpr std::uint32_t kMaxOrderErrorCount = 100;
-constexpr std::uint32_t kStatePassCount = 8;
+constexpr std::size_t kStatePrefetchDistance = 48;
 
 // The validity of a defined instrument that no feed gap has affected.
 std::uint8_t get_complete_fields(const InstrumentState& state) {
@@ -197,16 +197,18 @@ void Recorder::append_state(StateRecord record, std::span<const InstrumentHandle
   std::uint8_t* const flags = state_tail_.data() + bitmap_size;
   std::uint64_t digest = 0;
   std::uint32_t incomplete_fields = 0;
-  // Several interleaved passes keep more cache misses in flight than one, which stalls at each page.
   const std::uint32_t handle_count = record.handle_count;
-  const std::uint32_t pass_length = (handle_count + kStatePassCount - 1) / kStatePassCount;
-  for (std::uint32_t first_index = 0; first_index < pass_length; ++first_index) {
-    for (std::uint32_t index = first_index; index < handle_count; index += pass_length) {
-      const InstrumentState state = subscriber_.get_last_state({index});
-      digest += hash_state(index, state, state.valid_fields);
-      flags[index] = state.valid_fields | (state.is_defined != 0 ? kIsDefinedFlag : 0);
-      incomplete_fields |= state.valid_fields ^ get_complete_fields(state);
-    }
+  // A symbol is stored in the second cache line of its instrument. Only the prefetches rely on that.
+  const auto first_symbol_address = reinterpret_cast<std::uintptr_t>(subscriber_.get_symbol({0}).data());
+  for (std::uint32_t index = 0; index < handle_count; ++index) {
+    const std::uintptr_t later_address =
+        first_symbol_address + (index + kStatePrefetchDistance) * sizeof(detail::SubscribedInstrument);
+    __builtin_prefetch(reinterpret_cast<const void*>(later_address - 64));
+    __builtin_prefetch(reinterpret_cast<const void*>(later_address));
+    const InstrumentState state = subscriber_.get_last_state({index});
+    digest += hash_state(index, state, state.valid_fields);
+    flags[index] = state.valid_fields | (state.is_defined != 0 ? kIsDefinedFlag : 0);
+    incomplete_fields |= state.valid_fields ^ get_complete_fields(state);
   }
   record.state_digest = digest;
   record.has_flag_list = incomplete_fields != 0 ? 1 : 0;
