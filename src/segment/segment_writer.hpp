@@ -46,7 +46,7 @@ class SegmentWriter : public SegmentView {
             [&](auto width) { return append_plain_updates<width>(index, max_count, get_update); });
       }
       const auto& timed = get_update(index++);
-      append_record(timed.update, timed.origin_time_ns, update_count == 1 && is_after_idle_time(timed.origin_time_ns));
+      append_record(timed.update, timed.origin_time_ns);
     }
   }
   void append_update(const Update& update, std::int64_t origin_time_ns) noexcept {
@@ -143,17 +143,11 @@ class SegmentWriter : public SegmentView {
       fence_streamed();  // Pairs with the first load and with the fence in Slot::read.
     return slots_[offset];
   }
-  [[nodiscard]] bool is_after_idle_time(std::int64_t origin_time_ns) const noexcept {
-    constexpr std::int64_t kMinIdleNs = 2 * kMicrosecondNs;
-    return origin_time_ns - state_.origin_time_ns >= kMinIdleNs;
-  }
-  void append_record(const Update& update, std::int64_t origin_time_ns, bool is_isolated = false) noexcept {
+  void append_record(const Update& update, std::int64_t origin_time_ns) noexcept {
     const std::uint64_t position = state_.ring_position;
     const std::uint64_t sequence = state_.next_sequence;
     WordLine<kPortableWidth> record = pack_record(update, sequence, origin_time_ns);
-    Slot::Stamp<kPortableWidth> stamp(position, get_lap_tag(position));
-    Slot& slot = open_slot();
-    is_isolated ? slot.write_through_cache(stamp, record) : slot.write(stamp, record);
+    open_slot().write({position, get_lap_tag(position)}, record);
     stage_record(record, update.instrument_id, update.kind, get_staged(position), staged_keys_[position % kStagedCount],
                  table_);
     if (is_plain(update.kind) || is_restatement(update)) [[likely]] {

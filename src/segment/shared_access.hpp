@@ -66,17 +66,6 @@ inline void stream_shared_line(std::uint64_t* words, const WordLine<Width>& line
   line.visit_indexes([&](std::size_t index) { stream_shared_vector(words + index * Width, line.vectors[index]); });
 }
 
-// Like stream_shared_line, but through the cache.
-inline void store_shared_line(std::uint64_t* words, const WordLine<kPortableWidth>& line) noexcept {
-  line.visit_indexes([&](std::size_t index) {
-#if defined(__x86_64__)
-    reinterpret_cast<volatile WordPair*>(words)[index] = line.vectors[index];
-#else
-    stream_shared_vector(words + index * kPortableWidth, line.vectors[index]);
-#endif
-  });
-}
-
 // A release fence that also covers the streamed stores.
 inline void fence_streamed() noexcept {
 #if defined(__x86_64__)

@@ -38,12 +38,11 @@ class alignas(64) Slot {
   // it has its version.
   template <std::size_t Width>
   void write(const Stamp<Width>& stamp, const WordLine<Width>& record) noexcept {
-    stream_shared_line(words_.data(), encode_record(stamp, record));
-  }
-  // The same with ordinary stores. A reader gets the record sooner, but later stores of the writer wait until every
-  // reader that polls the slot has given it up.
-  void write_through_cache(const Stamp<kPortableWidth>& stamp, const WordLine<kPortableWidth>& record) noexcept {
-    store_shared_line(words_.data(), encode_record(stamp, record));
+    if (record.has_top_bit()) [[unlikely]] {
+      WordLine<Width> displaced_bits = make_line<Width>(0, record.collect_top_bits());
+      return stream_shared_line(words_.data(), clear_top_bits(record) | stamp.line_ | displaced_bits);
+    }
+    stream_shared_line(words_.data(), record | stamp.line_);
   }
 
   // Precedes write() in a slot that a dead writer may have begun, whose words can have the current lap tag already.
@@ -101,13 +100,6 @@ class alignas(64) Slot {
 
   [[nodiscard]] static std::uint64_t get_base_version(std::uint64_t position) noexcept {
     return (position + 1) << kPositionShift;
-  }
-  template <std::size_t Width>
-  [[nodiscard]] static WordLine<Width> encode_record(const Stamp<Width>& stamp,
-                                                     const WordLine<Width>& record) noexcept {
-    if (record.has_top_bit()) [[unlikely]]
-      return clear_top_bits(record) | stamp.line_ | make_line<Width>(0, record.collect_top_bits());
-    return record | stamp.line_;
   }
   // `word` in each word of the record.
   template <std::size_t Width>

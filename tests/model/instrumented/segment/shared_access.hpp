@@ -106,12 +106,6 @@ void stream_shared_line(std::uint64_t* words, const WordLine<Width>& value, cons
   }
 }
 
-inline void store_shared_line(std::uint64_t* words, const WordLine<kPortableWidth>& value) noexcept {
-  for (std::size_t index = 0; index < kWordsPerLine; ++index) {
-    store_shared<std::uint64_t>(words[index], value.vectors[index / 2][index % 2], std::memory_order_relaxed);
-  }
-}
-
 inline void fence_streamed(const char* file = __builtin_FILE(), int line = __builtin_LINE()) noexcept {
   test_support::intercept_fence({std::memory_order_release, true, file, line});
 }
