@@ -49,17 +49,15 @@ template <typename Store = PlainStore>
                                                 const FeedGapMark& gap, Store store = {}) noexcept {
   if (state.is_defined == 0 && update.kind != UpdateKind::kDefinition) [[unlikely]]
     return;
-  if (const auto kind_number = static_cast<std::size_t>(update.kind); kind_number - 1 < 2) [[likely]] {
-    // A quote and a trade each change four consecutive words. Both get three payload words and a sum, and the time then
-    // replaces the word that does not apply.
-    std::uint64_t* const words = reinterpret_cast<std::uint64_t*>(&state) + (4 * kind_number - 2);
-    const std::uint64_t size = update.payload_words[1];
-    store(words[0], update.payload_words[0]);
-    store(words[1], size);
-    store(words[2], update.payload_words[2]);
-    store(words[3], words[3] + size);
-    store(words[4 - kind_number], static_cast<std::uint64_t>(update.source_time_ns));
-    valid_fields |= kQuoteValid * kind_number;
+  if (update.kind == UpdateKind::kQuote) [[likely]] {
+    store(state.quote, update.quote);
+    store(state.quote_time_ns, update.source_time_ns);
+    valid_fields |= kQuoteValid;
+  } else if (update.kind == UpdateKind::kTrade) {
+    store(state.last_trade, update.trade);
+    store(state.trade_time_ns, update.source_time_ns);
+    store(state.volume, state.volume + update.trade.size);
+    valid_fields |= kTradeValid;
   } else if (update.kind == UpdateKind::kStatus) {
     store(state.status, update.status);
     valid_fields |= kStatusValid;
