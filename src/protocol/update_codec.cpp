@@ -85,24 +85,21 @@ inline DecodeSummary decode_group(const std::byte* records, std::size_t last_lan
   return {get_top_bits(price_word << (63 - kExtendedShift)), get_top_bits(max_id - instrument_id) != 0};
 }
 
-// Calls on_group(width, index, last_lane) for consecutive groups of `count` elements, while it returns true.
+// Calls on_group(index, last_lane) for consecutive groups of `count` elements, while it returns true.
 template <std::size_t Width, typename OnGroup>
-inline void visit_groups(std::size_t index, std::size_t count, OnGroup on_group) noexcept {
+inline void visit_groups(std::size_t count, OnGroup on_group) noexcept {
+  std::size_t index = 0;
   for (; index + Width <= count; index += Width) {
-    if (!on_group(WidthConstant<Width>{}, index, Width - 1)) return;
+    if (!on_group(index, Width - 1)) return;
   }
-  if constexpr (Width == kAvx512Width) {
-    visit_groups<kAvx2Width>(index, count, on_group);
-  } else if (index != count) {
-    on_group(WidthConstant<Width>{}, index, count - 1 - index);
-  }
+  if (index != count) on_group(index, count - 1 - index);
 }
 
 template <std::size_t Width>
 std::size_t encode_groups(std::span<const RecordLine> updates, BaseTimes base, std::byte* records) noexcept {
   std::size_t count = updates.size();
-  visit_groups<Width>(0, count, [&](auto width, std::size_t index, std::size_t last_lane) {
-    const unsigned bits = encode_group<width>(&updates[index], last_lane, base, records + index * kWireRecordSize);
+  visit_groups<Width>(count, [&](std::size_t index, std::size_t last_lane) {
+    const unsigned bits = encode_group<Width>(&updates[index], last_lane, base, records + index * kWireRecordSize);
     if (bits != 0) count = index + std::countr_zero(bits);
     return bits == 0;
   });
@@ -113,8 +110,8 @@ template <std::size_t Width>
 DecodeSummary decode_groups(std::span<const std::byte> records, BaseTimes base, std::uint64_t max_id,
                             TimedUpdate* updates) noexcept {
   DecodeSummary summary;
-  visit_groups<Width>(0, records.size() / kWireRecordSize, [&](auto width, std::size_t index, std::size_t last_lane) {
-    const auto group = decode_group<width>(&records[index * kWireRecordSize], last_lane, base, max_id, updates + index);
+  visit_groups<Width>(records.size() / kWireRecordSize, [&](std::size_t index, std::size_t last_lane) {
+    const auto group = decode_group<Width>(&records[index * kWireRecordSize], last_lane, base, max_id, updates + index);
     summary.extended_bits |= (group.extended_bits & ((2U << last_lane) - 1)) << index;
     summary.has_id_over_limit |= group.has_id_over_limit;
     return true;
@@ -125,7 +122,7 @@ DecodeSummary decode_groups(std::span<const std::byte> records, BaseTimes base, 
 }  // namespace
 
 std::size_t encode_compact(std::span<const RecordLine> updates, const BaseTimes& base, std::byte* records) noexcept {
-  return call_with_widest_columns([&](auto width) { return encode_groups<width>(updates, base, records); });
+  return call_with_widest_vectors([&](auto width) { return encode_groups<width>(updates, base, records); });
 }
 
 void encode_extended(const Record& source, const BaseTimes& base, std::uint64_t extension_index,
@@ -141,7 +138,7 @@ void encode_extended(const Record& source, const BaseTimes& base, std::uint64_t 
 
 DecodeSummary decode_compact(std::span<const std::byte> records, const BaseTimes& base, std::uint32_t max_instruments,
                              TimedUpdate* updates) noexcept {
-  return call_with_widest_columns(
+  return call_with_widest_vectors(
       [&](auto width) { return decode_groups<width>(records, base, max_instruments - std::uint64_t{1}, updates); });
 }
 

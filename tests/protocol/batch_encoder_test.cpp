@@ -5,7 +5,7 @@
 #include <random>
 
 #include "protocol/message_decoder.hpp"
-#include "protocol/word_columns.hpp"
+#include "segment/word_line.hpp"
 
 namespace furlong {
 namespace {
@@ -16,17 +16,12 @@ using Bytes = std::vector<std::byte>;
 constexpr std::int64_t kTimeNs = 1'800'000'000 * kSecondNs;
 constexpr Quote kQuote{100 * kPriceScale, 101 * kPriceScale, 300, 400};
 
-class BatchEncoderTest : public testing::TestWithParam<std::size_t> {
+class BatchEncoderTest : public testing::TestWithParam<bool> {
  protected:
 #if defined(__x86_64__)
-  void SetUp() override { limit_width(GetParam()); }
-  void TearDown() override { limit_width(kAvx512Width); }
-  void limit_width(std::size_t width) const {
-    is_avx2_enabled = has_avx2 && width >= kAvx2Width;
-    is_avx512_enabled = has_avx512 && width >= kAvx512Width;
-  }
+  void SetUp() override { is_avx2_enabled = has_avx2 && GetParam(); }
+  void TearDown() override { is_avx2_enabled = has_avx2; }
   bool has_avx2 = is_avx2_enabled;
-  bool has_avx512 = is_avx512_enabled;
 #endif
 
   // Encodes a prefix of `updates`, with origin times 64 ns apart, and returns its length.
@@ -164,7 +159,7 @@ TEST_P(BatchEncoderTest, OriginTimeIsRoundedDownAndSaturates) {
   EXPECT_EQ(delays_ns, (std::vector<std::int64_t>{0, 64, kMaxDelayNs, kMaxDelayNs, kMaxDelayNs}));
 }
 
-INSTANTIATE_TEST_SUITE_P(EachWidth, BatchEncoderTest, testing::Values(kPortableWidth, kAvx2Width, kAvx512Width));
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutAvx2, BatchEncoderTest, testing::Bool());
 
 }  // namespace
 }  // namespace furlong
