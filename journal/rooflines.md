@@ -49,6 +49,8 @@ So the target of 64M/s is missed, in both the writer and the reader, by instruct
 register, which should halve the instructions that store and validate it. It was not built: it would be a second implementation of the code that the
 [memory-model tests](checking-shared-memory.md) check.
 
+[Later work](highest-rate.md) found that cache misses mattered as much, and that the store roofline is nearer 2 ns.
+
 ## Local snapshot
 
 40,000 entries are 80,000 cache lines, the recently changed ones in the writer's cache. At 225 ns each and an assumed 24 in flight, that is

@@ -1,0 +1,89 @@
+# The highest rate on one host
+
+Twenty readers of everything held 50M/s against a target of 64M/s. [The rooflines](rooflines.md) blamed instructions, about 135 an
+update in the writer and 110 in a reader, and proposed a slot in one AVX-512 register. That was half right.
+
+## What the machine allows
+
+Small loops on one core of the development machine, a 32-vCPU AMD EPYC guest at 3.1 GHz on a busy host:
+
+| Loop | ns |
+|---|---|
+| Non-temporal stores of one slot, 16, 32 or 64 bytes at a time | 1.8-2.4, whatever the width |
+| Reading one slot from memory, prefetched | 2.7-3.1 |
+| A dependent load in 0.5 MB; in 2.5 MB; in 128 MB | 7; 200; 232 |
+| Changing a Zipf-distributed entry: 64 prefetches, then 64 changes | 5.5, and 7.4 while also reading slots |
+| The same, each prefetch 64 changes ahead | 3.8, and 5.0 |
+
+So the store roofline is 2 ns, not the 5.6 that `ring_probe` had shown, and the width of a store does not matter to it. The L3 was of no
+use at the time: a miss in L2 cost as much as memory. That is longer than copying a batch takes, so a prefetch within the batch is too late.
+
+## Method
+
+Separate runs of one build differed by a factor of two. So each variant was built as a shared library, and one process ran them in
+turn, 61 times: write 262,144 updates in calls of 64, then read them with the benchmark's checks. The figures are medians of the ratio to
+d879253, which took 11 to 16 ns for each half. They repeat within about 0.03. The writer's include the generator.
+
+| Change, each added to those above | Writer | Reader |
+|---|---|---|
+| Loops that keep the stream state in registers, in AVX2 | 0.89-0.92 | 0.94-0.97 |
+| The table trails the ring by 64 records instead of 16 | 0.77-0.82 | |
+| With a backlog, instruments are prefetched one batch ahead | | 0.87 |
+| Slots are prefetched during the callbacks, which have no other misses | | 0.78-0.82 |
+| All of these (c7c7914) with SSE2 instead of AVX2 | 0.89-0.93 | 0.80-0.87 |
+| Four batches in one poll (99f1c4a) | | 0.75-0.80 |
+| A batch is applied after its last callback (b08de4c) | | 0.76-0.81 |
+| The same with a query in each callback, against d879253 with one | | 0.83 |
+
+AVX2 gains the reader 2% when the core's other thread seems idle and 7% when it is busy. With 100 instruments instead of 40,000 the reader
+took about 1 ns less, so the misses are now mostly hidden and instructions are the limit again.
+
+`WordLine<Width>` is a cache line in registers of either width, and the slot's logic is one template over it, which the
+[memory-model tests](checking-shared-memory.md) run. A run of slots is dispatched at run time; single slots always take the portable
+code. GCC 12 needed two things for that: no `const` local of the type, and a constructor compiled for AVX2. Without either it kept vectors on the stack.
+
+A reader looks ahead only if the writer is 1,024 slots ahead. With a threshold of 128, readers at 52M/s spent 18% of their time on slots that they had
+prefetched before the writer stored them.
+
+Two more changes came from the profile of `max-rate-local`:
+
+- When the publisher itself was late, every update looked old, and each reader measured its lag at each poll. That was 10% of all
+  samples, and each load of the cursor stalled the writer further. A reader now measures at most 256 times in `max_lag`.
+- A repeated definition ended the batch in both writer and reader. It now stays in the run; the reader compares the symbols afterwards, so
+  their misses overlap. This was not measured by itself.
+
+## What gained nothing
+
+| Tried | Result |
+|---|---|
+| Quote and trade without a branch (9d73294) | Writer 0.79 against 0.82, reader 0.82 against 0.80. A first version was 3% slower in the writer |
+| Entries of 192 bytes, to use every cache set | 0.80 and 0.78, against 0.80 and 0.78 |
+| `PREFETCHNTA` for slots; `PREFETCHT0` for instruments; no second prefetch for a quote | Within 0.03 |
+| Instruments 32 ahead; slots 256 ahead | 0.82; 0.81, against 0.78 |
+| No look-ahead, since the callbacks now precede the changes | 0.85 against 0.76 |
+| `PREFETCHT1` for instruments | Three times slower |
+| Ordinary stores for an update after 2 µs of idle time (036a5c4) | p50 at 2,000/s 1.39 µs (1.15-1.49) against 1.38 (1.23-1.47) |
+
+AVX-512 was not built. It would save about five more instructions of 85, and its stores are no faster.
+
+## Near the writer
+
+A temporary build switched the variant every 2 ms in one run with 20 readers. The host was busy: the ring alone had a p50 of 1.4 µs at 10M/s, and has
+0.62 on a quiet one. The median reader's p50 in µs, for two runs:
+
+| Variant | 10M/s | 256 updates at one instant |
+|---|---|---|
+| Each update is applied after its callback; reads of 1, 4, 16 or 64 slots | 2.56, 2.46 | 10.8, 10.4 |
+| A batch is applied after its last callback | 2.50, 2.40 | 10.4, 10.2 |
+| Also 8 or 16 slots prefetched after a read, instead of 4 | 2.50, 2.40 | 10.1, 9.9 |
+| **Also reads of 1, 8 or 64** (d204fd8; the second run only) | **2.14** | **10.0** |
+| Single slots only | 3.20 | 23.0 |
+
+Two later runs gave 2.14 against 2.53 and 2.03 against 2.27 for the last choice against the first. Reads of 1, 16 or 64 had a p90 of 5.6 µs against 3.2.
+A batch of four had been too short to pay for the cache miss of its probe.
+
+## The scenario's own cost
+
+The feeder copied each update through a temporary and the state digest copied each state twice, and both waited for store forwarding
+every time. The reader now hashes an update in its callback instead of copying it first. No digest or check changed. The digest of 40,000
+states took 1.3 ms; eight interleaved passes, meant to overlap its misses, took 2.3; one pass with prefetches takes 0.75.
