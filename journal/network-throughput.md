@@ -1,9 +1,9 @@
 # The highest multicast rate
 
-The target is 50M updates/s to four hosts at MTU 1500. It is missed: about 30M/s holds. Figures are from a quiet 32-vCPU machine unless
+The target is 50M updates/s to four hosts at MTU 1500. It is missed: about 42M/s holds. Figures are from a quiet 32-vCPU machine unless
 they say otherwise.
 
-## Roofline
+## Roofline with 40-byte records
 
 | Stage | Time for an update | Limit |
 |---|---|---|
@@ -45,7 +45,34 @@ runs of 1 s:
 | 32M/s | 15, 53, 26 | 3, 0, 119 | 20 ms, 35 ms, 84 µs | 73 µs, 68 µs, 40 ms |
 | 40M/s | 32, 135, 128 | 35, 156, 189 | 34-39 ms | 38-50 ms |
 
-The cliff moved, and it remains. Held updates are copied twice, so a host that is within a quarter of its limit cannot catch up.
+The cliff moved, and it remained. Each pass read 1,540 live updates into the window and wrote 2,048 out of it, so the whole stream was
+copied twice for as long as the window was not empty. A host within a quarter of its limit never caught up.
+
+Now live data stays in its socket until the window is empty, unless the socket is half full (`SO_MEMINFO`) or the host is a relay. It is
+still read while a hole is open, so that later holes are found at once. Four hosts at 35M/s for 2 s, where two lose 2 ms five times and
+two have their receivers paused for 100 ms three times, which costs six gaps at least. Three alternating runs on the development machine,
+before and after this change and those below:
+
+| | Gaps | Fault's end to live, p50 | The same, worst |
+|---|---|---|---|
+| Before | 28, 34, 24 | 94, 404, 435 ms | 441, 405, 435 ms |
+| After | 6, 7, 6 | 30, 13, 47 ms | 101, 350, 215 ms |
+
+## From 28 to 42M/s
+
+[Records of 24 bytes](wire-records.md) and a faster segment writer took `max-rate-multicast` to 41.6M/s (36.5-45.4, six searches between
+35 and 70M/s). Nanoseconds for each update at 48 to 50M/s, from timer samples on the development machine:
+
+| Thread | Work |
+|---|---|
+| Publisher | Ring and table 9, the call 1, and 9 in the scenario's feeder, which was made cheaper later |
+| Sender | Kernel 10.8, of which zeroing new pages is 1.8; copying slots 3.8; encoding 4.0; checksum 0.8 |
+| The slowest receiver | Ring and table 9; the kernel's copy 2.7 and its other work 2.2; decoding 2.5; checksum 1.0; for each datagram, 1.5 |
+
+All three are near the 20 ns that 50M/s allows. The same receiver code took twice as long or more on one vCPU as on another in the same
+run, presumably because the guest's vCPUs share cores and span core complexes, which it cannot see. So a search ends at the first
+run in which some thread has a slow vCPU for long enough to overflow a buffer. Behind a backlog the control sockets are now polled every 240 µs
+instead of after each batch, and the table is flushed before a snapshot's difference is applied. Neither was measured by itself.
 
 ## Latency at 2M/s, and Aeron
 

@@ -58,25 +58,43 @@ The first fix also stopped draining the live socket before each request, which p
 machine the two together took 1.17 (1.08-2.02) to 1.08 (1.07-1.10). A run that overlapped several compilers had 13,850 buffer drops and
 5.4: that loss is real, differs by host, and is not in the ratio's denominator.
 
-The outage's end to live is 95 ms (90-110) with 60 hosts, because the emulation is already 24 ms behind in the median of a burst, and
-catches up only after it. The publisher's latency ratio there is 1.02 to 1.46. It is set by a p90 of about 300 ns on cores and memory that
-all 60 hosts share; the publishing thread takes no part in a repair.
+## 60 hosts on 32 cores
 
-## Does the storm reach the publisher?
+The outage's end to live was 95 ms (90-110) with 60 hosts. The repair was not slow: the emulation was 24 ms behind in the median of a burst,
+and caught up only after it. First the sender was saturated by the bridge. With smaller records, the receivers were: after an outage they
+passed the rest of the burst through their reorder windows, on 24 cores. Half-length runs of `nak-storm`, three alternating rounds on the
+development machine:
 
-The ratio was first called noise. Runs three times as long, on a quiet machine, show that it is not only that:
+| Build, each including those above | Outage's end to live, p50, ms | Worst, ms | Readers' gaps |
+|---|---|---|---|
+| Before | 81 (28-96) | 146 (96-160) | 118 (55-140) |
+| [24-byte records](wire-records.md) (8f7eae4) | 22 (13-27) | 133 (87-141) | 42 (32-56) |
+| [Held updates first](network-throughput.md#one-stall-endless-snapshots) (2f48a84) | 9.8 (9.5-11.3) | 57 (48-77) | 6 (2-35) |
+| Vector codec and a faster segment writer (0cadb11) | 7.8 (7.3-9.5) | 29 (25-35) | 0 |
 
-| `nak-storm`, `publisher_latency_ratio` | Runs |
+The whole scenario on a second, quiet machine gives 11 ms (8.6-13.2, six runs). Memory bandwidth was suspected, wrongly: 28 threads stream
+143 GB/s, and 59 rings take 40. In a traced run with a p50 of 6.7 ms, the median host saw the hole 0.3 ms after the first recovery host, had
+the first repair at 1.2 ms and the last at 3.5, and had written its held updates at 4.5. The repair is nine sends through the bridge. The rest
+is the backlog in the socket, and readers that wait for a CPU.
+
+The publisher's latency ratio there is 0.98 to 1.35 in those six runs. It compares a p90 of a few hundred nanoseconds, and the same ratio
+between two sets of intervals without a fault is 1.08 to 1.24. The publishing thread takes no part in a repair, so two controls without any
+network fault were run, four half-length runs each:
+
+| In the compared intervals | Ratio |
 |---|---|
-| No outage after the first (a control) | 1.03, 0.95, 0.95 |
-| All outages | 1.79, 1.56, 1.01 |
+| Nothing | 0.92, 0.93, 1.00, 1.05 |
+| The other hosts' readers spin for 20 µs in each callback, which only occupies other vCPUs | 1.00, 1.07, 1.16, 1.17 |
 
-The p50 moved by 0 to 29 ns. The p90 went from 340-440 ns to 345-780 ns, and the p99 from 22-26 µs to 29-31 µs. Delays of that size are
-interruptions of the vCPU and not cache misses, and the p90 lies just below the share of updates that an interruption hits. The root gets
-12 requests in a run of `bench/scale/sweep hosts` whether there are 4 hosts or 250, so its work is the same with 20 hosts, where the ratio
-is 0.90 to 1.21 in undisturbed runs. Both point to the 57 emulated hosts that catch up on the same physical cores. One result does not
-fit: with outages on the plain hosts only, which load the machine alike but never reach the root, two runs gave 1.00 and 0.99, and a third,
-during which the hypervisor took much CPU time, 10.4. So the cause is not established, and the 5% is not shown for 60 hosts.
+So load on other vCPUs alone can exceed 1.05, and catching up after an outage is such load. The ranges overlap, so this does not
+exclude a smaller effect of the repair itself. Only a publisher with a machine of its own could.
+
+## A failover's snapshot, when CPUs are short
+
+A shortened `full-scale` was traced once. After the takeover, the median host followed the new epoch at 4 ms, and the snapshot was built at 5. But the
+host had it only at 74 ms, had installed it at 80 (the last host at 134), and had caught up at 112 (145). A host spent about 14 ms of CPU time on all that.
+The transfer is 70 sends through the bridge, by an unpinned server that competes with 1,260 processes. Making the build or the install cheaper would
+therefore gain little. A difference would not be much smaller either: the restarted publisher needs every entry, and shares the multicast.
 
 ## A large snapshot was sent twice
 

@@ -1,31 +1,53 @@
-# Fixed against delta-coded wire records
+# Wire records: 40 bytes, delta-coded, or 24 bytes
 
-**Problem.** A send call carries at most 64 kB, which is 1,540 fixed 40-byte records, and costs 21 µs to four hosts whatever
-its record size: `raw_socket_bench --hosts 4 --rate 0` gives 78M records/s with 40 bytes and 149M/s with 20. Smaller records
-should therefore raise the sender's limit, and they halve the link's load and the time that a socket buffer covers.
+**Problem.** A send call carries at most 64 kB, and costs 17 to 26 µs to four hosts whatever is in it. To 59 emulated hosts it takes
+about 160 µs, so 1,540 records of 40 bytes in a call could not quite carry 10M/s: the outages of `nak-storm` dropped 2.9 MB each instead of
+0.8, because the sender had a backlog. Smaller records also lower the link's load and lengthen the time that a socket buffer covers.
 
-**The delta-coded variant** is commit db1a941. A record is a u32 with the kind, the flags and seven length codes, then seven fields
-without their leading zero bytes. Times are differences from the previous record, and the ask is a difference from the bid. It has
-no data-dependent branch. It keeps no state between datagrams, because a lost datagram must not make later ones undecodable, and a
-repair must serve any host. That rules out the larger gain, a difference from the instrument's previous quote. Datagrams are padded
-to one size, which `UDP_SEGMENT` requires.
+No format may keep state between datagrams, because a lost one must not make later ones undecodable, and a repair must serve any host.
+That rules out the largest gain, a difference from the instrument's previous quote.
 
-Median and range of three alternating runs on a quiet 32-vCPU machine; the real ticks were run once on a busy one.
+## Delta-coded, commit db1a941
 
-| Measure | Fixed | Delta-coded |
+A record is a u32 with the kind, the flags and seven length codes, then seven fields without their leading zero bytes. Times are
+differences from the previous record. Median and range of three alternating runs on a quiet 32-vCPU machine:
+
+| Measure | 40 bytes | Delta-coded |
 |---|---|---|
 | UDP payload of an update: generated feed; 698,387 real ticks | 41.6 B; 41.6 B | 22.9 B; 21.8 B |
 | Sender's time for an update, without the kernel (`stage_bench`) | 6.1 ns (6.0-6.1) | 21.9 ns (21.3-35.8) |
 | Receiver's time, likewise | 17.2 ns (17.0-17.3) | 24.0 ns (23.6-39.0) |
 | p50, 1 host x 16 readers, 2M/s | 12.9 µs (12.5-16.1) | 13.7 µs (13.3-15.1) |
 | p50, 4 hosts, 10M/s | 28.2 µs (26.1-28.9) | 33.8 µs (30.5-34.8) |
-| `nak-storm`, 60 hosts: p50 latency in bursts | 24 ms (19-33) | 16 ms (12-17) |
 | `nak-storm`: outage's end to live, p50 | 95 ms (90-110) | 54 ms (27-56) |
 
-**Chosen: fixed.** To four hosts, halving the bytes saves the sender 6 ns of kernel time an update, and the coding costs it 16 ns.
-It also adds 7 ns to the receiver, which is the slowest stage. Delta coding wins only where bytes are the limit: with the emulated
-switch, which copies each packet to 59 hosts on the sender's core, and presumably on a link below 5 Gbit/s, since 10M/s takes
-3.4 Gbit/s with fixed records. Fixed records also let a receiver validate a datagram and skip its duplicate part without decoding.
+It was expected to take about 5 ns each way, having no branch. But seven variable-length stores form one chain of address
+dependencies. It saved the sender 6 ns of kernel time and cost it 16, so the 40 bytes stayed at first.
 
-**Wrong guess.** A branch-free codec was expected to take about 5 ns each way. Seven variable-length stores form one chain of
-address dependencies. A vector encoder (`vpcompressb`) was not tried, because the binary must run on any x86-64.
+## Chosen: 24 bytes, with extensions
+
+The cost was in the variable length, not in the packing. An ordinary quote or trade fits 192 bits of fixed fields: an id below 2M, a
+price below 140,737, a spread below 4.29, sizes below 1M and a time within 2.1 s of the datagram's. Anything else keeps its 24-byte
+slot and puts its payload at the end of the datagram. So every record is at a known offset and decodes by itself, and a send carries 2,551.
+
+The payload of an update is 25.1 B for the generated feed and 27.5 B for the real ticks, which have one-sided books and pauses of seconds.
+A feed in which nothing fits takes 50 B, a fifth more than before.
+
+Nanoseconds in `stage_bench` on a machine that was also compiling. Each cell is the median of three alternating runs' best rounds. Rows
+were measured at different times, so only the two sides of one arrow compare.
+
+| Step | Sender | Receiver |
+|---|---|---|
+| Scalar, decoded inside the writer's loop | 6.8 → 7.7 | 14.1 → 13.2 |
+| Decoded into an array first (8f7eae4), which the writer's vector loads need: on a temporary they would stall | | Not compared; 16.2 in a later series |
+| Four records at a time with AVX2, validated in the same pass (3c06434). The receiver's figure includes a faster segment writer | 11.8 → 8.1 | 19.5 → 12.5 |
+| The sender also copies slots with AVX2 (09b3342) | 6.9 → 6.1 | |
+| The sender's blocks have 16 slots instead of 32; it prefetches 128 ahead instead of 64. Not taken | 8.1 → 8.4; 7.9 | |
+| Eight at a time with AVX-512 (d1bc866), alternating in one process. Not taken | 6.2 → 5.9 | 10.0 → 9.7 |
+| SSE2 instead of AVX2 everywhere, the writer included, likewise | 6.2 → 12.9 | 10.0 → 18.6 |
+
+AVX-512 was expected to gain 2 ns at each end, since it has far fewer instructions. On a quiet machine `max-rate-multicast` was 39.9M/s
+(36.5-45.4) with it and 41.6 (41.6-43.5) without, so it was removed. Without AVX2 the sender's own time is twice that of the 40-byte format.
+
+[The highest multicast rate](network-throughput.md) and [repairing a shared loss](repair-coalescing.md#60-hosts-on-32-cores) have the
+effect on whole scenarios.
