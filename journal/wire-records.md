@@ -1,7 +1,7 @@
 # Wire records: 40 bytes, delta-coded, or 24 bytes
 
-**Problem.** A send call carries at most 64 kB, and costs 17 to 26 µs to four hosts whatever is in it. To 59 emulated hosts it takes
-about 160 µs, so 1,540 records of 40 bytes in a call could not quite carry 10M/s: the outages of `nak-storm` dropped 2.9 MB each instead of
+**Problem.** A send call carries at most 64 kB, and costs 21 to 30 µs to four hosts whatever is in it. To 59 emulated hosts it takes
+170 µs or more, so 1,540 records of 40 bytes in a call could not quite carry 10M/s: the outages of `nak-storm` dropped 2.9 MB each instead of
 0.8, because the sender had a backlog. Smaller records also lower the link's load and lengthen the time that a socket buffer covers.
 
 No format may keep state between datagrams, because a lost one must not make later ones undecodable, and a repair must serve any host.
