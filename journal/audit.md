@@ -166,3 +166,39 @@ The checker's deadlines did not change. A reader's first stale period now counts
 can report; its other changes add a rule or concern reported figures. Neither version checks P3 or limits the number of epochs. A run counts
 only if it is not scaled down, which waives P5's deadline, and if it meets the targets `burst_rate` and `recovery_max_ns`, which are not part of
 the exit status.
+
+The replacement followed in 01add89. Against e5c309d, `full-scale.toml` now differs only in what may stay: `idle_sleep`, the times of the outage
+and the wipe, and the two durations. All six restorations are there. Accepted.
+
+## Review: the speed work after e5fe2ad
+
+### The product
+
+The whole difference of `src` and `include` was read for wrong, torn, skipped or too-old answers, crashes and stalls. No bug was found.
+
+| Suspicion | Why it does not hold |
+|---|---|
+| A filtered snapshot reuses an id whose symbol changed | Every definition of a known id that is no restatement, every install that changes or removes a symbol, and a new writer's first install move the change position. Duplicate symbols and a new segment disable the reuse, and failed copies keep the earlier set. |
+| The Bloom scan misses a key | Scalar and vector indexes agree modulo 128, key 0 is inserted again after each reset, and keys of another lap are compared separately. A false match is read and skipped. |
+| A vector run crosses a lap without the fence | A run ends before the last slot of the lap, the batch and the staging array. |
+| A query inside a callback, or an exception, sees unapplied updates | Every query applies them first, and so does leaving the batch. A record that changes the deadline rule ends its batch. |
+| An origin time below its datagram's base is rounded up | As in format 1. An arrival time must bound all later arrivals, so the base is a valid bound too. |
+| Deferring live data stalls a host or hides a new epoch | It lasts only while held updates can be written and the socket is under half full. Relays and the active publisher never defer. |
+| Skipped probes make data look younger | The bound decays with its age whether or not a probe is sent. |
+
+Three runs at 2620391 and ebb8207 back the reading. A separate program encoded 16M updates with values around every power of two, at each MTU
+from 576 to 9000 and in both vector widths, under ASan and UBSan: all decoded exactly, none younger, and 677,000 damaged datagrams with a valid
+checksum gave no crash and no id or kind out of range. `SubscriberProperty` passed 20,000 seeds, and the simulation 3,000 new ones (from 7100000).
+
+### Fault tests and their harness
+
+| Change | Effect | Verdict |
+|---|---|---|
+| The injector finds the active publisher 100 ms before a fault, not 30 ms (1f6cdcd) | Faults keep their scheduled times, and are late less often, so they still hit their bursts. The closest two faults of a publisher in any scenario are 500 ms apart, and the first of those pauses the standby. | As strict |
+| The recorder hashes and checks the order inside the callback (d7f5f22) | Every delivery is still hashed with the same function, and compared with the previous sequence and the epoch. Queries and samples are unchanged. | As strict |
+| The state digest prefetches (6f06517) | Every handle is still read through `get_last_state`. | As strict |
+| The feeder writes updates in place and its records through a mapping (d7f5f22, 39aacc4) | The same updates and times. A prefix is stored after its payload, and type 0 is no record's. | As strict |
+| The planted bugs follow the new source lines | The same bugs. | As strict |
+| The simulation's repair volumes count 24 bytes an update | The ratio of 5/4 and the minimum of 200 updates remain, so the upper limit in bytes is lower. | As strict |
+| The model checks publish whole batches, and do not vary the line's last word | That word is the version, which is loaded separately before and after; only its top bit is used, and no version has one. Single appends remain at the end of each run, and three races are new. | Stricter |
+| The datagram fuzzer builds data with the encoder, up to 10 updates instead of 12 | Ten extended records fill the smallest MTU. Patches with a valid checksum still reach every byte. | As strict |
