@@ -43,3 +43,11 @@ A lapped reader, from waking to live (`--stall-ms 120 --ring-slots 1048576`):
 | The last two together, on another machine | 1.44 (1.38-1.98) | 1.72 (1.57-1.90) |
 
 So only the first change is certain. The others are within the range between runs.
+
+Two later changes, on a busy machine, in sets of five and of seven alternating runs. Both sets have the same order, but their ranges overlap:
+
+| Build | First set, ms | Second set, ms |
+|---|---|---|
+| Before | 2.42 (1.82-2.49) | 2.33 (1.82-3.70) |
+| One inlined mark of a changed instrument for each entry | 2.26 (1.98-2.46) | 2.05 (1.49-3.87) |
+| The replay prefetches 16 records ahead from a slot's first word, and skips the lookup of an id that is its own handle | 1.79 (1.65-2.79) | 1.70 (1.44-2.95) |

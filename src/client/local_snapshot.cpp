@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::uint32_t kNone = InstrumentTable::kNone;
 constexpr std::uint32_t kPrefetchDistance = 48;  // More than a page, which also hides the TLB miss.
-constexpr std::uint32_t kReplayPrefetchDistance = 8;
+constexpr std::uint32_t kReplayPrefetchDistance = 16;
 
 bool has_same_content(InstrumentState left, const InstrumentState& right) noexcept {
   left.sequence = right.sequence;
@@ -87,8 +87,8 @@ void LocalSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState&
   table_.bind(handle, instrument_id);
   // This attempt can fail after it has overwritten `state`, and the next one can find another epoch. That one continues
   // the numbering, and a halt that ended in the gap leaves no other trace than the sequence.
-  mark_changed(handle, entry.sequence >= previous_.next_sequence);
-  mark_changed(handle, is_same_epoch_ ? state.sequence != entry.sequence : !has_same_content(state, entry));
+  const bool is_different = is_same_epoch_ ? state.sequence != entry.sequence : !has_same_content(state, entry);
+  mark_changed(handle, std::max(is_different, entry.sequence >= previous_.next_sequence));  // Without a branch.
   common_fields_ &= entry.valid_fields;
   state = entry;
 }
@@ -97,7 +97,8 @@ bool LocalSnapshot::on_update(const Record& record, const detail::FeedGapMark& f
   if (std::exchange(is_replay_start_, false) && should_copy_again(record)) return false;
   const Update& update = record.update;
   prefetch_later_state(record.sequence);
-  std::uint32_t handle = table_.get_handle(update.instrument_id);
+  const bool is_identity = update.instrument_id < table_.get_identity_count();
+  std::uint32_t handle = is_identity ? update.instrument_id : table_.get_handle(update.instrument_id);
   if (handle != kNone && table_.get_instruments()[handle].state.sequence >= record.sequence) return true;
   if (update.kind == UpdateKind::kDefinition) {
     if ((handle == kNone && is_superseded(record)) || !table_.accept_definition(update)) return false;
@@ -109,11 +110,10 @@ bool LocalSnapshot::on_update(const Record& record, const detail::FeedGapMark& f
   return true;
 }
 
-void LocalSnapshot::prefetch_later_state(std::uint64_t sequence) const noexcept {
-  Record later;
-  if (view_->poll_record(sequence + position_offset_ + kReplayPrefetchDistance, later) == SlotStatus::kValid &&
-      later.update.instrument_id < table_.get_identity_count()) {
-    prefetch_for_write(&table_.get_instruments()[later.update.instrument_id]);
+inline void LocalSnapshot::prefetch_later_state(std::uint64_t sequence) const noexcept {
+  const Slot::Header later = view_->get_lap(sequence + position_offset_ + kReplayPrefetchDistance).peek_header(0);
+  if (later.instrument_id < table_.get_identity_count()) {
+    detail::prefetch_fields(table_.get_instruments()[later.instrument_id].state, later.kind, prefetch_for_write);
   }
 }
 
@@ -136,8 +136,9 @@ bool LocalSnapshot::is_superseded(const Record& definition) const noexcept {
          (entry.sequence > definition.sequence && entry.symbol != update.symbol);
 }
 
-void LocalSnapshot::mark_changed(std::uint32_t handle, bool is_changed) noexcept {
-  if (handle >= is_changed_.size()) is_changed_.resize(2 * std::size_t{handle} + 1);
+inline void LocalSnapshot::mark_changed(std::uint32_t handle, bool is_changed) noexcept {
+  if (handle >= is_changed_.size()) [[unlikely]]
+    is_changed_.resize(2 * std::size_t{handle} + 1);
   is_changed_[handle] |= static_cast<std::uint8_t>(is_changed);
 }
 
