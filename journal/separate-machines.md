@@ -27,6 +27,9 @@ P6 counts from an update's arrival at the publisher's host, and the checker knew
 queued the feed for up to 85 ms. Publisher hosts now probe the feeder's machine every 10 ms, and the longest round trip (50 to 230 ms)
 is the checker's allowance. That makes these runs a weak test of P6; the namespace scenarios test it to microseconds.
 
+A later run had 38 P6 reports within 14 ms, each at most 5.1 ms over the limit, when the path stalled for about 74 ms and the longest round trip
+was 69 ms: a probe sees only the rest of a stall. The rule is unchanged, and the pause between probes is now 1 ms.
+
 ## Relay balance
 
 A host moved to the next relay after any 20 ms of silence, including the publisher's own silence at start-up or in a failover. Hosts

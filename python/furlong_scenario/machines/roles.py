@@ -131,8 +131,9 @@ class HostRun:
         while True:
             self.save_summary()
             # On a publisher's host, frequent probes also bound the delay of the feed, which takes the same path.
-            count = 100 if self.is_publisher else 8
-            samples = sample_clock(get_clock_address(self.arguments), count, 1 / count)
+            # A stall of that path is understated by as much of it as precedes the next probe.
+            count, interval_seconds = (300, 0.001) if self.is_publisher else (8, 0.125)
+            samples = sample_clock(get_clock_address(self.arguments), count, interval_seconds)
             readings = await asyncio.to_thread(lambda: list(samples))
             if not readings:
                 continue
