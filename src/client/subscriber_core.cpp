@@ -266,8 +266,10 @@ PollStep SubscriberCore::report_status() noexcept {
   if (batch_.status != Status::kLive) now_ns_ = batch_.clock();
   const Status status = get_status(now_ns_);
   // Hysteresis. A subscriber that is catching up and barely fresh would be stale again after its own on_status
-  // callback, and so on at every poll, without ever gaining on the writer.
-  if (status == Status::kLive && batch_.status != Status::kLive && batch_.fresh_until_ns - now_ns_ < max_age_ns_ / 2 &&
+  // callback, and so on at every poll, without ever gaining on the writer. It ends where stale would become blind.
+  const bool can_withhold_live = batch_.status == Status::kBlind ||
+                                 (batch_.status == Status::kStale && now_ns_ - stale_since_ns_ < kBlindTimeoutNs);
+  if (status == Status::kLive && can_withhold_live && batch_.fresh_until_ns - now_ns_ < max_age_ns_ / 2 &&
       reader_.may_have_backlog() && reader_.has_new_records()) {
     return PollStep::kDone;
   }

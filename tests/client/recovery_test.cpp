@@ -201,6 +201,25 @@ TEST_F(Lateness, PollsOfBacklogAreLongOnlyWhileCallbacksAreFast) {
   EXPECT_EQ(get_max_poll_size(), 64U);
 }
 
+TEST_F(Lateness, BarelyFreshSubscriberWithBacklogIsNotStaleBeyondBlindDeadline) {
+  subscribe();
+  ASSERT_THAT(drain_after(2 * kMaxAgeNs), ElementsAre("stale"));
+  const std::int64_t stale_time_ns = test_time_ns;
+  // Each poll reads the updates of the round before the last, which are then 0.8 max_age old.
+  const auto publish_round = [&] {
+    host.publish_quotes(0, detail::PollBatch::kMaxUpdateCount);
+    test_time_ns += kMaxAgeNs * 2 / 5;
+  };
+  publish_round();
+  while (!std::ranges::count(log.lines, "live") && test_time_ns < stale_time_ns + 2 * kSecondNs) {
+    log.lines.clear();
+    publish_round();
+    subscriber->poll(log);
+  }
+  EXPECT_GT(test_time_ns - stale_time_ns, kSecondNs / 2);
+  EXPECT_LE(test_time_ns - stale_time_ns, kSecondNs);
+}
+
 TEST_F(Lateness, ShortBacklogIsReplayedHoweverOld) {
   subscribe();
   publish_over(3, 30 * kSecondNs);
