@@ -15,7 +15,7 @@ using detail::PollBatch;
 
 // Far enough for the slot that choose_slot_count tests.
 constexpr std::uint64_t kSlotPrefetchDistance = PollBatch::kMaxUpdateCount + 16;
-constexpr std::uint64_t kSlotCountFactor = 8;
+constexpr std::uint64_t kSlotCountFactor = 4;
 // A reader takes this many single slots before it probes for a larger batch.
 constexpr std::uint64_t kSingleReadCount = 4;
 constexpr std::uint64_t kSymbolPrefetchDistance = 16;
@@ -70,7 +70,7 @@ std::optional<GapCause> BatchReader::read(PollBatch& batch, std::uint64_t max_co
   full_read_count_ = may_have_backlog() && !has_no_larger_batch ? full_read_count_ + 1 : 0;
   if (may_have_backlog()) {
     // Near the writer, these lines were invalidated after their first prefetch.
-    const std::uint64_t prefetch_count = last_slot_count_ == 1 ? kSlotCountFactor : 2 * kSlotCountFactor;
+    const std::uint64_t prefetch_count = (last_slot_count_ == 1 ? 2 : 4) * kSlotCountFactor;
     for (std::uint64_t index = 0; index < prefetch_count; ++index) lap.prefetch_record(count + index);
   }
   return cause;
@@ -82,7 +82,7 @@ std::uint64_t BatchReader::choose_slot_count() const noexcept {
   if (last_slot_count_ == 0 || full_read_count_ < kSingleReadCount) return 1;
   std::uint64_t count = std::min<std::uint64_t>(kSlotCountFactor * last_slot_count_, PollBatch::kMaxUpdateCount);
   while (count > 1 && !view_.is_reached(state_.ring_position + count - 1)) count /= kSlotCountFactor;
-  return std::max<std::uint64_t>(count, 1);
+  return count;
 }
 
 std::optional<GapCause> BatchReader::read_indexed(PollBatch& batch, std::uint64_t max_count) noexcept {
@@ -209,8 +209,8 @@ std::optional<GapCause> BatchReader::read_slots(const LapView& lap, std::uint64_
   const auto copy_with_definitions = [&](auto width) {
     return copy_slots<width, Prefetch>(lap, count, get_index, true, batch);
   };
-  Run run = count >= kSlotCountFactor ? call_with_widest_vectors(copy_with_definitions) : Run{};
-  if (count < kSlotCountFactor || !has_same_symbols(run, batch)) {
+  Run run = count > kSlotCountFactor ? call_with_widest_vectors(copy_with_definitions) : Run{};
+  if (count <= kSlotCountFactor || !has_same_symbols(run, batch)) {
     run = copy_slots<kPortableWidth, Prefetch>(lap, count, get_index, false, batch);
   }
   batch.update_count = run.update_count;
