@@ -75,15 +75,49 @@ A temporary build switched the variant every 2 ms in one run with 20 readers. Th
 |---|---|---|
 | Each update is applied after its callback; reads of 1, 4, 16 or 64 slots | 2.56, 2.46 | 10.8, 10.4 |
 | A batch is applied after its last callback | 2.50, 2.40 | 10.4, 10.2 |
-| Also 8 or 16 slots prefetched after a read, instead of 4 | 2.50, 2.40 | 10.1, 9.9 |
-| **Also reads of 1, 8 or 64** (d204fd8; the second run only) | **2.14** | **10.0** |
-| Single slots only | 3.20 | 23.0 |
+| **Also 8 or 16 slots prefetched after a read, instead of 4** | 2.50, 2.40 | 10.1, 9.9 |
+| Also reads of 1, 8 or 64 (d204fd8; the second run only) | 2.14 | 10.0 |
+| Single slots only (the second run) | 3.20 | 23.0 |
 
-Two later runs gave 2.14 against 2.53 and 2.03 against 2.27 for the last choice against the first. Reads of 1, 16 or 64 had a p90 of 5.6 µs against 3.2.
-A batch of four had been too short to pay for the cache miss of its probe.
+Two later runs gave 2.14 against 2.53 and 2.03 against 2.27 for steps of eight against the first row, so they were taken. That was wrong
+for a quiet machine, where nine alternating runs gave:
+
+| 10M/s | p50, µs |
+|---|---|
+| Before this work (d879253) | 0.87 (0.82-0.93) |
+| Steps of four, 4 slots prefetched | 0.96 (0.85-0.98) |
+| **Steps of four, 8 or 16 prefetched** | 0.95 (0.81-1.00) |
+| Steps of eight | 1.04 (0.98-1.07) |
+
+The best step depends on what a cache miss costs. Four was restored (a24d7a7). The remaining 0.08 µs was lost somewhere between
+d879253 and 6d364e6, and was not traced.
 
 ## The scenario's own cost
 
 The feeder copied each update through a temporary and the state digest copied each state twice, and both waited for store forwarding
 every time. The reader now hashes an update in its callback instead of copying it first. No digest or check changed. The digest of 40,000
 states took 1.3 ms; eight interleaved passes, meant to overlap its misses, took 2.3; one pass with prefetches takes 0.75.
+
+## Result
+
+A quiet 32-vCPU machine, three alternating runs. The later commit still had steps of eight.
+
+| | d879253 | ae699e4 |
+|---|---|---|
+| Unpaced writer without readers, M/s | 74 (73-76) | 86 (85-88) |
+| One reader's backlog, ns an update | 12.3 (11.8-12.6) | 11.5 (11.1-11.5) |
+| 64M/s offered to 20 readers for 1 s: published, M/s | 52 (49-57) | 64 (54-65) |
+| The same: gaps | 20 (1-46) | 113 (5-113) |
+| 256 updates at one instant, p50, µs | 9.2 (8.7-9.2) | 8.6 (8.6-8.7) |
+| 2,000/s, p50, µs | 0.79 (0.74-0.86) | 0.81 (0.78-0.94) |
+| `max-rate-local`, searched from 24 to 80M/s in four steps | 25.9 in one run; none held in two | 30.1 (27.9-30.1) |
+| `lapped-reader`, p50, ms | 2.94 (2.82-2.95) | 2.41 (2.28-2.65) |
+
+The target is missed. At 43.8M/s the scenario's publisher now keeps up, but its readers had 0, 2 and 9 gaps, and the run without one had blind readers.
+
+One reader alone takes 11.5 ns, which would be 87M/s, and yet twenty fall behind at 64M/s. So the next limit is something that they
+share. Memory bandwidth is the likely one: readers that have drifted apart each fetch every slot, which is 82 GB/s at 64M/s, before their own
+states. That was not measured. If it is right, the next step is a smaller slot and not fewer instructions.
+
+The search also found a bug. The hysteresis that delays `kLive` had no end, so a reader that stayed barely fresh with a backlog was stale for
+1.07 s without becoming blind. It now reports `kLive` at that deadline (8eff478).
