@@ -76,6 +76,7 @@ known to 0.1 s, and a failover counts from 50 ms before the stated time.
 | 301 | 635bcdb | Power loss of the active publisher (5 times), both publishers, a relay and all receivers; the active one paused, isolated, and destroyed and replaced; a split; a one-way partition; 5% loss, reordering and duplication; wall clocks 1 h back and 2 h forward | 21 | 186 | 1,113 | 51, the audit's errors B and C |
 | 302 | 677c9ff | Power loss under 3% loss, at a 20 ms round trip, inside a split, and of all publishers and servers after the clock went back a day; delays of 60 to 150 ms; a capped link; both publishers paused; 10% feed loss | 18 | 134 | 549 | 0 |
 | 403 | caeee92 | Power loss of the active publisher (4 times, once under 5% loss), inside a split, and of a relay, all receivers and both publishers; the active one paused, isolated and terminated; wall clocks 3 h back and a day forward; delays; a one-way partition; 10% feed loss | 19 | 241 | 544 | 0 |
+| 503 | d82c5ca | Those of seed 403 | 19 | 185 | 1,093 | 3, the audit's error C again |
 
 ## Findings
 
@@ -90,6 +91,9 @@ known to 0.1 s, and a failover counts from 50 ms before the stated time.
    in a slowdown that began 0.25 s before a harmless fault. Every host was stale, the publisher's too; the feeder, which runs no
    product code, lost 180 ms in half a second; the machine showed 13% steal time a minute later. No answer was wrong. The audit now
    prints each episode's steal time beside a violation, and still counts it.
+4. **The audit missed a late blind status.** A reader that stayed barely fresh with a backlog was held stale beyond 1 s by the hysteresis of
+   `report_status`. An overloaded scenario found it, and 8eff478 fixed it. The audit has the rule, but no run of it reached that state, and the
+   review below read only what had changed.
 
 ## Errors of the audit itself
 
@@ -100,7 +104,8 @@ known to 0.1 s, and a failover counts from 50 ms before the stated time.
   now sends each publisher an ICMP echo every 2 ms, and a message counts as arrived when the next echo has returned. In seed 302 that
   bound exceeded 15 ms 194 times and reached 47 ms. Seed 301 has no such record, so its cause is inferred.
 - **C. A recovery of 1,113 ms on a replaced machine** counted from a command that launched the daemons 0.39 s later. From their launch it
-  was 0.72 s, nearly all of it finding 2.
+  was 0.72 s, nearly all of it finding 2. Seed 503 repeated this at the cold start of the standby: 1,093 ms from the command's return, and
+  0.75 s from its readers' first record. Its publisher's first log line came about 20 ms before they were live. The three reports stand as recorded.
 
 ## Review: "Track defined instruments in the simulation's checker" (6fec1c7)
 
@@ -190,6 +195,9 @@ Three runs at 2620391 and ebb8207 back the reading. A separate program encoded 1
 from 576 to 9000 and in both vector widths, under ASan and UBSan: all decoded exactly, none younger, and 677,000 damaged datagrams with a valid
 checksum gave no crash and no id or kind out of range. `SubscriberProperty` passed 20,000 seeds, and the simulation 3,000 new ones (from 7100000).
 
+The later changes up to d82c5ca, the fix of finding 4 among them, were read too. Withholding live now ends at the blind deadline, and live still
+requires a fresh deadline, so P6 is not affected.
+
 ### Fault tests and their harness
 
 | Change | Effect | Verdict |
@@ -202,3 +210,4 @@ checksum gave no crash and no id or kind out of range. `SubscriberProperty` pass
 | The simulation's repair volumes count 24 bytes an update | The ratio of 5/4 and the minimum of 200 updates remain, so the upper limit in bytes is lower. | As strict |
 | The model checks publish whole batches, and do not vary the line's last word | That word is the version, which is loaded separately before and after; only its top bit is used, and no version has one. Single appends remain at the end of each run, and three races are new. | Stricter |
 | The datagram fuzzer builds data with the encoder, up to 10 updates instead of 12 | Ten extended records fill the smallest MTU. Patches with a valid checksum still reach every byte. | As strict |
+| Separate machines probe the feed's path after 1 ms instead of 10 (46864cf) | The allowance is still the longest measured round trip, with nothing added. The old probes understated a stall by up to 10 ms, which caused [38 false reports](separate-machines.md#the-checker-needs-the-feeds-path-delay). | A correction; the rule is unchanged |

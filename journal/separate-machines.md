@@ -21,13 +21,46 @@ Between runs 7 and 8 the listing bug was fixed, and the servers' byte budgets we
 The lower values came from a wrong guess of what this network carries, and were what limited the snapshots.
 Run 2 led to [partial snapshots](partial-snapshots.md).
 
+## After the speed work
+
+Wire format 2, at d82c5ca (run 9: ebb8207). Two publishers, seven relays and three recovery hosts have 4 vCPUs each, and the 48 other hosts 2.
+Run 9 has two of each role, one other host and 2 vCPUs throughout. The feed lasts 66 s, with a burst of 100 ms in each second. Its opening is
+slowed to the base rate, because the earlier one overflowed the feed's path. The faults are those above, with a relay and four hosts in the
+partition, and then a power loss of the second publisher. A machine restarts with an empty segment directory. Fault times are known to 50 ms.
+
+| Run | Hosts | Rate, mean / burst | Failovers, ms | Latency p50 / p99, ms | P6 allowance, ms | Result |
+|---|---|---|---|---|---|---|
+| 9 | 7 | 214k / 450k | 286, 222 | 10 / 22 | 69 | 38 P6 reports, the checker's: see below |
+| 10 | 60 | 214k / 450k | 360, 420 | 9 / 31 | 120 | 1,180 P5 reports for a failover that was not due; none with the faults as they happened |
+| 11 | 60 | 214k / 450k | 268, 333 | 10 / 19 | 20 | No violation |
+| 12 | 60 | 343k / 750k | 385, 400 | 11 / 56 | 115 | No violation |
+| 13 | 60 | 343k / 750k | 307, 341 | 10 / 40 | 63 | No violation |
+| 14 | 60 | 596k / 1.3M | 633, 2,994 | 13 / 269 | 138 | **P5 violated 1,443 times, and P4 811 times** (200 readers blind). 156,775 feed updates were reported as feed gaps. No wrong answer |
+
+Runs 9 to 13 lost no feed update. In run 10 the active publisher's machine stopped for about 200 ms by itself: ICMP echoes to it were late too,
+and those to the standby were not. The standby took over, which is the 420 ms, so the second power loss hit a standby.
+
+### Where a failover's time goes
+
+In ms from the last poll of a reader on the machine that lost power, which does not depend on the command's time.
+
+| Readers are live in the new epoch | Runs 10 to 13, seven power losses | Run 14 | What the step waits for |
+|---|---|---|---|
+| On the standby's host, median | 104 to 111 | 114, 109 | `takeover_timeout`, 100 ms |
+| On the recovery hosts, median | 125 to 136 | 168, 202 | A partial snapshot from the new root |
+| On the other hosts, median | 234 to 301 | 390, 1,052 | Three servers each send a partial snapshot to 18 hosts, by unicast |
+| The last reader | 300 to 371 | 554, 2,934 | |
+
+So more than half is the second hop. From the servers' byte counters, a partial snapshot is roughly 0.5 MB at 214k updates/s and 0.9 MB at 343k, or
+9 and 17 MB for each server, through the tunnels. No byte budget was exhausted in runs 11 and 13. More recovery hosts should shorten it; that was not tried.
+
 ## The checker needs the feed's path delay
 
 P6 counts from an update's arrival at the publisher's host, and the checker knew only when the feeder sent it. In bursts the tunnel
 queued the feed for up to 85 ms. Publisher hosts now probe the feeder's machine every 10 ms, and the longest round trip (50 to 230 ms)
 is the checker's allowance. That makes these runs a weak test of P6; the namespace scenarios test it to microseconds.
 
-A later run had 38 P6 reports within 14 ms, each at most 5.1 ms over the limit, when the path stalled for about 74 ms and the longest round trip
+Run 9 had 38 P6 reports within 14 ms, each at most 5.1 ms over the limit, when the path stalled for about 74 ms and the longest round trip
 was 69 ms: a probe sees only the rest of a stall. The rule is unchanged, and the pause between probes is now 1 ms.
 
 ## Relay balance
@@ -43,5 +76,10 @@ across epochs too.
 
 ## What limits the rate
 
-The tunnels. A burst of 450k updates/s is 19 MB/s for each destination, and so 130 to 150 MB/s from the publisher and from each relay.
-That already queues for 100 to 300 ms, and the 120,000 updates of the opening overflow the feed's path. Nodes used a third of their CPU.
+The tunnels, which carry about 140 MB/s from one machine. With 40-byte records, a burst of 450k updates/s was 19 MB/s for each destination, and so
+130 to 150 MB/s from the publisher and from each relay. That queued for 100 to 300 ms, and the 120,000 updates of the opening overflowed the feed's
+path. With 24-byte records, the same bytes are a burst of 750k updates/s, which runs 12 and 13 carried.
+
+Run 14 asks for 220 to 250 MB/s. Hosts missed up to 6M of 39M live updates, although no socket buffer overflowed and no send failed, and the feed
+itself had gaps. The median machine used a quarter of its CPU. The hosts that went blind were those of two relays, whose machines had 48% and 11% steal time.
+That shows a limit of the product too: a host leaves a relay that is silent, but stays with one that loses much of the stream, and repairs the rest.
