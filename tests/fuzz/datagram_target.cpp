@@ -228,7 +228,7 @@ class HostUnderTest {
   // about an instrument that cannot exist.
   void damage_datagram(Bytes& bytes, Endpoint& source) {
     const bool has_update =
-        read_unaligned<WireHeader>(bytes).type <= MessageType::kRepair && bytes.size() > sizeof(DataHeader);
+        read_unaligned<WireHeader>(bytes).type <= MessageType::kRepair && !get_data_range(bytes).is_empty();
     const std::uint32_t kind = input_.read_below(has_update ? 7 : 6);
     const std::size_t offset = input_.read_below(bytes.size());
     if (kind == 0) bytes[offset] ^= std::byte{1} << input_.read_below(8);
