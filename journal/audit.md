@@ -58,12 +58,19 @@ Recovery counts from the end of the fault, which for a killed daemon is its laun
 | 207 | 0257d95 | 93 s | 39 | 1.8G | 116 | 373 | 0.997 | 0 |
 | 402 | caeee92 | 79 s, unicast | 35 | 1.5G | 95 | 243 | 0.998 | 0 |
 | 401 | caeee92 | The soak: 1,806 s, 320 epochs, 7,217 snapshots | 740 | 35.9G | 164 | 494 | 0.998 | 0 |
+| 502 | d82c5ca | 80 s, unicast, on 32 vCPUs | 31 | 1.6G | 173 | 306 | 0.991 | 0 |
+| 501 | d82c5ca | The soak, on 32 vCPUs: 1,808 s, 337 epochs, 7,905 snapshots | 739 | 35.7G | 300 | 528 | 0.998 | 0 |
 
-The soak ran once, on an otherwise idle machine with 1.5% steal time. Its 6.5 GB of records took 4.7 minutes to check on 8 vCPUs, and all
+The soak of seed 401 ran once, on an otherwise idle machine with 1.5% steal time. Its 6.5 GB of records took 4.7 minutes to check on 8 vCPUs, and all
 18 readers ended exact. No process changed its descriptor count between the compared samples. Anonymous memory grows at first and then
 levels off: over its last 12 minutes a receiver gained 1.5 to 1.7 MB and the publishers 2.9 and 9.3 MB, of which at most 140 kB fell in
 the last third. Each publisher's address space varied by one step of 64 MB, and that of the other daemons not at all. First touches of
 preallocated buffers and a malloc arena would explain this; it was not traced.
+
+The soak of seed 501 also ran once. Its worst failover is nearly twice that of seed 401; one run of each does not say whether the seed or the
+product is the cause. Descriptor counts stayed constant, and over their last 12 minutes the receivers gained 1.5 to 2.2 MB. The publishers gained
+18 and 83 MB, in a few steps of whole huge pages, and at most 350 kB in the last third. That fits the standby's retained feed, whose 80 MiB are
+reserved at start and touched only after a feed gap. No publisher of the run had more than 144 MB of anonymous memory.
 
 ## Runs on separate machines
 

@@ -76,7 +76,7 @@ across epochs too.
 
 ## What limits the rate
 
-The tunnels, which carry about 140 MB/s from one machine. With 40-byte records, a burst of 450k updates/s was 19 MB/s for each destination, and so
+The tunnels, which carry 140 MB/s from one machine, but not 220. With 40-byte records, a burst of 450k updates/s was 19 MB/s for each destination, and so
 130 to 150 MB/s from the publisher and from each relay. That queued for 100 to 300 ms, and the 120,000 updates of the opening overflowed the feed's
 path. With 24-byte records, the same bytes are a burst of 750k updates/s, which runs 12 and 13 carried.
 
