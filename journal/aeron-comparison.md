@@ -60,3 +60,17 @@ both are at [the machine's limit](rooflines.md), so nobody can be twice as fast.
 Twice Aeron's rate is not reached, and the 24-32M/s from which that target came was a badly packed Aeron. With 1,600
 updates to a frame its cost is a copy of 40 bytes. Furlong moves 68, validates each slot because the writer never waits, and
 maintains the table that makes recovery possible. The same costs show in a group of 256 updates.
+
+## On a busy machine
+
+The p50 at 10M/s depends on what a cache miss costs, and Aeron's more than Furlong's. Alternating runs, in µs:
+
+| Set | Floor | Furlong | Aeron | Ratio |
+|---|---|---|---|---|
+| caeee92, five runs | About 40 | 1.46 (1.33-1.55) | 2.30 (1.84-3.04) | 1.6 |
+| d82c5ca, nine short runs | Not recorded; busy | 2.62 (1.74-2.81) | 4.74 (2.62-7.04) | 1.8 |
+| d82c5ca, seven runs | About 85 | 2.85 (2.46-3.07) | 5.95 (5.31-8.19) | 2.1 |
+| The same, three minutes later | About 85 | 2.78 (2.37-2.98) | 6.01 (5.25-6.46) | 2.2 |
+
+Five commits from d879253 to d82c5ca could not be told apart in the second set. So the higher ratio is the machine's doing and no gain of the product,
+and the first row is the better estimate for a quiet machine.

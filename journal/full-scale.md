@@ -21,8 +21,8 @@ their timelines showed a snapshot that took 400 ms, then another exactly 100 ms 
 ## Changes
 
 Before its first pass, the scenario had been made lighter to fit 32 cores: a burst every 2 s instead of every second, a `max_age` of 250 ms
-instead of 50, and longer sleeps for readers and receivers. That was not an equally strict replacement, and it had no independent review.
-Since that pass, its limits, workload, timing and checker are unchanged. To make the failure repeatable, these ran on 26 CPUs, with seeds 11 and 12:
+instead of 50, and longer sleeps for readers and receivers. That was not an equally strict replacement. This section's runs
+are of that lighter version. To make the failure repeatable, these ran on 26 CPUs, with seeds 11 and 12:
 
 | Build | Readers later than 500 ms | Last reader, ms |
 |---|---|---|
@@ -46,10 +46,41 @@ Both are right for a real reader that is preempted, and each has a test. Two run
 Excusing a reader's run-queue delay in the checker would make the scenario pass on any machine, and a lighter workload would too. Both
 would weaken a fault test, so neither was done. At caeee92, on the second machine, the last reader took 379, 447, 486 and 578 ms in runs with
 little or moderate stolen time, and two runs with much of it also had blind readers. On the idle development machine, seeds 1, 11, 51 and 52 gave 327, 358, 384 and
-505 ms. So the scenario still has too little slack. The next
-step is less CPU for each filtered reader, or for each receiver.
+505 ms. So even the lighter scenario had too little slack.
+
+## The original scenario
+
+A [review](audit.md) rejected the lighter version, and its six parameters were restored: `max_age` 50 ms, a burst every second, the default `max_lag` and
+sleep interval, a request timeout of 10 ms, and the crash during a 2% loss. The product then had to use less CPU. One run of seed 11 after each step, with a
+profile; the first three shared three CPUs with compilers, as did the fifth:
+
+| Build | Last reader, ms | Violations | Gaps |
+|---|---|---|---|
+| 8b1e07f | 532 | 6 | 7,975 |
+| [A cheaper scan](id-index.md#with-cold-caches), first version | 449 | 32, blind readers | 8,419 |
+| Its second version, and [24-byte records](wire-records.md) | 714 | 51 | 6,461 |
+| d879253, twice | 374, 458 | 0, 0 | 5,428, 6,081 |
+| [Vector loops and earlier prefetches](highest-rate.md) | 564 | 8 | 4,533 |
+| [Snapshots from known ids](filtered-snapshots.md), and a vector wire codec | 294 | 0 | 2,853 |
+
+Single runs do not separate these steps; the linked entries measure each by itself. The last reader's time is far from linear in the load. While the machine is
+saturated, a reader with a large subscription gets one time slice in 200 to 400 ms, so it is live in time only if saturation ends soon after the burst. It now ends about 250 ms after the
+burst, and between bursts a quarter of the shared cores is idle.
+
+The runner also killed the publisher up to 120 ms late, after the burst, because it asked which one was active only 30 ms before. It now asks 100 ms before, and
+the kill came within 4 ms of its time in the eight runs below.
+
+At d82c5ca, with seeds fixed beforehand, and 5 to 56 CPU-seconds stolen by the hypervisor in each run:
+
+| Seed | 1 | 11 | 12 | 51 | 52 | 101 | 102 | 103 |
+|---|---|---|---|---|---|---|---|---|
+| Last reader live after the crash, ms | 267 | 338 | 271 | 410 | 258 | 244 | 279 | 275 |
+| Longest recovery, ms | 347 | 359 | 448 | 397 | 360 | 393 | 377 | 301 |
+
+None had a violation or a blind reader, and bursts reached 10.1M/s. Three random seeds on a second machine gave 274, 233 and 338 ms and no violation; there
+the bursts reached 9.7, 10.1 and 9.35M/s, so two were under the target of 9.9. The results of three earlier runs on that machine were lost with their output.
 
 ## Wrong guesses
 
 - The standby's new feed thread was suspected, since the failure appeared after it. The commit before it failed worse.
-- The gather was expected to be a small part of the scan. It is 0.56 ns a key from L1, so no loop around it can halve the cost.
+- The gather was expected to be a small part of the scan. It is 0.56 ns a key from L1, so no loop around it can halve the cost. A Bloom filter in registers does.

@@ -34,7 +34,7 @@ SIMD was expected to be the large step and is the small one. In the probe a gath
 0.3-0.5 ns in the product, which also clamps each key, because a key of another lap must stop the scan. The scalar loop
 remains for other processors.
 
-The target is missed by a quarter. A backlog of 20 ms instead of 1 ms gives 1.21 ns (1.10-1.44), so the fixed cost of a poll is not the cause.
+That missed the target by a quarter. A backlog of 20 ms instead of 1 ms gives 1.21 ns (1.10-1.44), so the fixed cost of a poll is not the cause.
 Prefetching 128 lines ahead instead of 32 (1.29 against 1.33) and a scalar test of a whole line without the clamp (1.30) changed nothing.
 
 ## What it costs

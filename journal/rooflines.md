@@ -1,7 +1,7 @@
 # Rooflines on one host
 
 What the hardware allows for each stage, and how far the product is from it. The machine is a 32-vCPU AMD EPYC guest with 1 MB of L2 a
-core and no performance counters. Pairs of vCPUs 35 ns apart suggest that some share a core. Product figures are at e0e249c, the
+core and no performance counters. Pairs of vCPUs 35 ns apart suggest that some share a core. [A later entry](highest-rate.md) corrects the store's roofline. Product figures are at e0e249c, the
 median of three runs on a quiet machine unless stated.
 
 ## Ring to reader

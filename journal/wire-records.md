@@ -51,3 +51,13 @@ AVX-512 was expected to gain 2 ns at each end, since it has far fewer instructio
 
 [The highest multicast rate](network-throughput.md) and [repairing a shared loss](repair-coalescing.md#60-hosts-on-32-cores) have the
 effect on whole scenarios.
+
+## What a feed that never fits loses
+
+The fan-out benchmark's payloads are checksums, so every record is extended. With four hosts on a busy machine, format 1 held 24M/s with a p50 of 137 µs
+and had gaps at 32. Format 2 held 14M/s, fell behind at 18, and had 12 to 20 gaps at 24. At 10 and 14M/s it still had the lower p50: 40 against 56 µs, and 50
+against 90, which includes the sender's [shorter batches](tail-latency.md). This was found only in the final comparison, since `stage_bench` and the
+scenarios use prices that fit.
+
+Each extended record first pays for a failed compact encoding. Trying only one update in 32 after 32 failures took the gaps at 24M/s from 16 (5-16) to 12 (5-12),
+and was not taken. The rest of the cost was not profiled; a loop over runs of extended records in both codecs is the next thing to try.
