@@ -22,9 +22,6 @@ struct BaseTimes {
   std::int64_t source_time_ns = 0;
 };
 
-// A Record that a vector copy of its slot can fill.
-struct alignas(64) RecordLine : Record {};
-
 // Stops at the first update that needs an extended record. Returns the number before it.
 [[nodiscard]] std::size_t encode_compact(std::span<const RecordLine> updates, const BaseTimes& base,
                                          std::byte* records) noexcept;

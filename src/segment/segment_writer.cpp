@@ -144,10 +144,10 @@ void SegmentWriter::advance_table(std::uint64_t end) noexcept {
     TableEntry* const table = table_;
     const std::uint64_t instrument_count = table_instrument_count_;
     const detail::FeedGapMark feed_gap = table_feed_gap_;
-    const AlignedRecord* const first = &get_staged(table_position_);
-    const AlignedRecord* const last =
+    const RecordLine* const first = &get_staged(table_position_);
+    const RecordLine* const last =
         first + std::min(end - table_position_, kStagedCount - table_position_ % kStagedCount);
-    const AlignedRecord* record = first;
+    const RecordLine* record = first;
     for (; record != last; ++record) {
       const Update& update = record->update;
       if (update.kind > UpdateKind::kTrade || update.instrument_id >= instrument_count) [[unlikely]]

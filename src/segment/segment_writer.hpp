@@ -72,9 +72,7 @@ class SegmentWriter : public SegmentView {
   static constexpr std::uint64_t kStagedCount = 256;
   static_assert(kStagedCount >= kMaxBatchSize + std::max(kMaxTableLag, kKeysPerIndexLine));
 
-  struct alignas(64) AlignedRecord : Record {};
-
-  [[nodiscard]] AlignedRecord& get_staged(std::uint64_t position) noexcept { return staged_[position % kStagedCount]; }
+  [[nodiscard]] RecordLine& get_staged(std::uint64_t position) noexcept { return staged_[position % kStagedCount]; }
 
   // `numbers` has the record's sequence and origin time, and is otherwise zero.
   template <std::size_t Width>
@@ -107,7 +105,7 @@ class SegmentWriter : public SegmentView {
     const std::uint64_t position = state_.ring_position;
     const TableEntry* const table = table_;
     Slot* const slots = &open_slot();
-    AlignedRecord* const staged = &get_staged(position);
+    RecordLine* const staged = &get_staged(position);
     std::uint32_t* const keys = &staged_keys_[position % kStagedCount];
     Slot::Stamp<Width> stamp(position, get_lap_tag(position));
     WordLine<Width> sequence = pack_numbers<Width>(state_.next_sequence, 0);
@@ -131,7 +129,7 @@ class SegmentWriter : public SegmentView {
   }
   template <std::size_t Width>
   static void stage_record(const WordLine<Width>& record, std::uint32_t instrument_id, UpdateKind kind,
-                           AlignedRecord& staged, std::uint32_t& key, const TableEntry* table) noexcept {
+                           RecordLine& staged, std::uint32_t& key, const TableEntry* table) noexcept {
     record.template store<kWordsPerLine>(&staged);
     key = instrument_id + 1;
     detail::prefetch_fields(table[instrument_id].state, kind, prefetch_for_write);
@@ -186,7 +184,7 @@ class SegmentWriter : public SegmentView {
   void write_checkpoint() noexcept;
 
   // The newest records. Slots bypass the cache, so reading them back would be a cache miss each.
-  std::array<AlignedRecord, kStagedCount> staged_{};
+  std::array<RecordLine, kStagedCount> staged_{};
   alignas(64) std::array<std::uint32_t, kStagedCount> staged_keys_{};
   StreamState state_;
   std::uint64_t cursor_ = 0;

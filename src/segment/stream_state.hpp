@@ -19,6 +19,9 @@ struct Record {
   std::int64_t origin_time_ns = 0;  // On the publisher's clock. A control record repeats the newest one.
 };
 
+// A Record that a vector copy of its slot can fill.
+struct alignas(64) RecordLine : Record {};
+
 // Kinds of host-local records, which take a ring position but no sequence.
 inline constexpr UpdateKind kHeartbeatRecord{128};   // Only advances the origin time.
 inline constexpr UpdateKind kClockBoundRecord{129};  // The payload is a ClockBound.
