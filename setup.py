@@ -5,7 +5,7 @@ from pathlib import Path
 from pybind11.setup_helpers import ParallelCompile, Pybind11Extension
 from setuptools import setup
 
-SOURCE_DIRECTORIES = ["python/native", "src/core", "src/segment", "src/client"]
+SOURCE_DIRECTORIES = ["python/native", "src/core", "src/os", "src/metrics", "src/segment", "src/client"]
 
 
 def list_files(directories: list[str], pattern: str) -> list[str]:

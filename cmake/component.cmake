@@ -22,10 +22,10 @@ if(FURLONG_SANITIZERS)
   add_link_options(-fsanitize=${FURLONG_SANITIZERS})
 endif()
 
-# Declares the static library furlong_<name> (alias furlong::<name>) from the current directory's .cpp files.
+# Declares the static library furlong_<name> (alias furlong::<name>) from the .cpp files under the current directory.
 # Further arguments are its dependencies.
 function(furlong_add_component name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_library(furlong_${name} STATIC ${sources})
   add_library(furlong::${name} ALIAS furlong_${name})
   set_target_properties(furlong_${name} PROPERTIES EXPORT_NAME ${name})

@@ -7,9 +7,9 @@
 #include <optional>
 
 #include "common/fan_out.hpp"
-#include "core/huge_page_allocator.hpp"
 #include "core/spin.hpp"
 #include "furlong/detail/poll_batch.hpp"
+#include "os/huge_page_allocator.hpp"
 
 namespace furlong::bench {
 namespace {

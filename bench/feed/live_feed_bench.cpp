@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "feed/feed_factory.hpp"
-#include "feed/feed_sender.hpp"
+#include "feed/live/feed_sender.hpp"
 
 namespace furlong {
 namespace {

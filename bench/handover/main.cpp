@@ -14,9 +14,9 @@
 #include <thread>
 
 #include "cli/handover_pipe.hpp"
+#include "config/config.hpp"
 #include "furlong/subscriber.hpp"
-#include "node/config.hpp"
-#include "segment/statistics_file.hpp"
+#include "metrics/statistics_file.hpp"
 
 namespace furlong {
 namespace {

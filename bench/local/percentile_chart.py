@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from xml.etree.ElementTree import Element, tostring
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "python"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools/scenario"))
 from furlong_scenario.charts import add_element  # noqa: E402
 from furlong_scenario.summary import format_duration  # noqa: E402
 

@@ -16,8 +16,8 @@
 
 #include "core/spin.hpp"
 #include "furlong/clock.hpp"
-#include "net/udp_socket.hpp"
 #include "topology.hpp"
+#include "transport/udp/udp_socket.hpp"
 
 namespace furlong::bench {
 namespace {

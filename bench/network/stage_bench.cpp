@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "feed/feed_factory.hpp"
-#include "protocol/receiver.hpp"
-#include "protocol/sender.hpp"
+#include "protocol/publisher/sender.hpp"
+#include "protocol/receiver/receiver.hpp"
 #include "segment/segment_file.hpp"
 
 namespace furlong::bench {

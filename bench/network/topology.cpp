@@ -11,7 +11,7 @@
 #include <stdexcept>
 #include <system_error>
 
-#include "net/address.hpp"
+#include "transport/udp/address.hpp"
 
 namespace furlong::bench {
 namespace {

@@ -9,8 +9,8 @@
 #include <random>
 #include <vector>
 
-#include "core/huge_page_allocator.hpp"
 #include "furlong/clock.hpp"
+#include "os/huge_page_allocator.hpp"
 
 namespace furlong::bench {
 namespace {

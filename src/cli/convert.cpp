@@ -9,9 +9,9 @@
 #include "cli/commands.hpp"
 #include "cli/duration_option.hpp"
 #include "cli/stop_signal.hpp"
-#include "feed/binary_file.hpp"
-#include "feed/csv_file.hpp"
 #include "feed/feed_factory.hpp"
+#include "feed/files/binary_file.hpp"
+#include "feed/files/csv_file.hpp"
 
 namespace furlong {
 namespace {

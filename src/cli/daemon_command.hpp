@@ -5,7 +5,7 @@
 #include <functional>
 #include <string>
 
-#include "node/config.hpp"
+#include "config/config.hpp"
 
 namespace furlong {
 

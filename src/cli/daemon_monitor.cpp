@@ -9,8 +9,8 @@
 #include <net/if.h>
 #include <unistd.h>
 #include <csignal>
-#include "net/address.hpp"
 #include "node/logging.hpp"
+#include "transport/udp/address.hpp"
 
 namespace furlong {
 

@@ -9,9 +9,9 @@
 
 #include <optional>
 #include "cli/service_notification.hpp"
-#include "net/address.hpp"
-#include "node/config.hpp"
+#include "config/config.hpp"
 #include "node/metrics.hpp"
+#include "transport/udp/address.hpp"
 
 namespace furlong {
 

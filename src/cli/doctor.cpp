@@ -8,7 +8,7 @@
 #include "cli/doctor_checks.hpp"
 #include "cli/duration_option.hpp"
 #include "cli/host_selection.hpp"
-#include "node/config.hpp"
+#include "config/config.hpp"
 
 namespace furlong {
 namespace {

@@ -4,9 +4,9 @@
 #include <sstream>
 
 #include "cli/doctor_checks.hpp"
-#include "node/config_values.hpp"
+#include "config/config_values.hpp"
+#include "metrics/statistics_file.hpp"
 #include "node/idle.hpp"
-#include "segment/statistics_file.hpp"
 
 namespace furlong {
 namespace {

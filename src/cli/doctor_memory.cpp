@@ -7,7 +7,7 @@
 #include <memory>
 
 #include "cli/doctor_checks.hpp"
-#include "segment/mapping.hpp"
+#include "os/mapping.hpp"
 #include "segment/segment_file.hpp"
 
 namespace furlong {

@@ -6,11 +6,11 @@
 
 #include "cli/doctor_checks.hpp"
 #include "cli/top_report.hpp"
-#include "net/udp_socket.hpp"
-#include "node/config.hpp"
-#include "node/config_values.hpp"
+#include "config/config.hpp"
+#include "config/config_values.hpp"
+#include "metrics/statistics_file.hpp"
 #include "segment/segment_file.hpp"
-#include "segment/statistics_file.hpp"
+#include "transport/udp/udp_socket.hpp"
 
 namespace furlong {
 namespace {

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <string>
 
-#include "node/config_values.hpp"
+#include "config/config_values.hpp"
 
 namespace furlong {
 

@@ -9,9 +9,9 @@
 #include "cli/commands.hpp"
 #include "cli/duration_option.hpp"
 #include "cli/stop_signal.hpp"
+#include "config/config.hpp"
 #include "feed/feed_factory.hpp"
-#include "feed/feed_sender.hpp"
-#include "node/config.hpp"
+#include "feed/live/feed_sender.hpp"
 #include "node/idle.hpp"
 
 namespace furlong {

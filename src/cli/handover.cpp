@@ -9,9 +9,9 @@
 #include "cli/duration_option.hpp"
 #include "cli/handover_pipe.hpp"
 #include "cli/host_selection.hpp"
-#include "net/address.hpp"
-#include "node/config.hpp"
-#include "segment/statistics_file.hpp"
+#include "config/config.hpp"
+#include "metrics/statistics_file.hpp"
+#include "transport/udp/address.hpp"
 
 namespace furlong {
 namespace {

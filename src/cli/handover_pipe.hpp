@@ -2,8 +2,8 @@
 
 #include <string>
 
+#include "os/mapping.hpp"
 #include "protocol/cluster_config.hpp"
-#include "segment/mapping.hpp"
 
 namespace furlong {
 

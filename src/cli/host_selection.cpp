@@ -6,10 +6,10 @@
 #include <filesystem>
 #include <vector>
 
-#include "net/address.hpp"
-#include "node/config.hpp"
-#include "node/config_values.hpp"
+#include "config/config.hpp"
+#include "config/config_values.hpp"
 #include "segment/segment_file.hpp"
+#include "transport/udp/address.hpp"
 
 namespace furlong {
 namespace {

@@ -6,8 +6,8 @@
 #include <exception>
 
 #include "cli/commands.hpp"
-#include "node/config.hpp"
-#include "node/config_values.hpp"
+#include "config/config.hpp"
+#include "config/config_values.hpp"
 #include "node/logging.hpp"
 
 namespace furlong {

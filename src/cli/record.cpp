@@ -10,7 +10,7 @@
 #include "cli/duration_option.hpp"
 #include "cli/host_selection.hpp"
 #include "cli/stop_signal.hpp"
-#include "feed/recorder.hpp"
+#include "feed/files/recorder.hpp"
 
 namespace furlong {
 namespace {

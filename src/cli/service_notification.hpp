@@ -9,7 +9,7 @@
 #include <string>
 #include <string_view>
 
-#include "segment/mapping.hpp"
+#include "os/mapping.hpp"
 
 namespace furlong {
 

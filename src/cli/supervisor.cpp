@@ -14,8 +14,8 @@
 #include <cstring>
 #include <filesystem>
 
+#include "config/config_values.hpp"
 #include "furlong/clock.hpp"
-#include "node/config_values.hpp"
 
 namespace furlong {
 namespace {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cli/service_notification.hpp"
-#include "segment/mapping.hpp"
+#include "os/mapping.hpp"
 
 namespace furlong {
 

@@ -10,7 +10,7 @@
 #include "cli/host_selection.hpp"
 #include "cli/stop_signal.hpp"
 #include "furlong/subscriber.hpp"
-#include "segment/mapping.hpp"
+#include "os/mapping.hpp"
 
 namespace furlong {
 namespace {

@@ -6,10 +6,10 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "config/config.hpp"
+#include "config/config_values.hpp"
 #include "furlong/events.hpp"
-#include "net/address.hpp"
-#include "node/config.hpp"
-#include "node/config_values.hpp"
+#include "transport/udp/address.hpp"
 
 namespace furlong {
 namespace {

@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
+#include "metrics/statistics_file.hpp"
 #include "protocol/cluster_config.hpp"
 #include "segment/segment_view.hpp"
-#include "segment/statistics_file.hpp"
 
 namespace furlong {
 

@@ -7,11 +7,11 @@
 #include "cli/commands.hpp"
 #include "cli/duration_option.hpp"
 #include "cli/supervisor.hpp"
-#include "net/address.hpp"
-#include "node/config.hpp"
+#include "config/config.hpp"
 #include "node/logging.hpp"
 #include "node/metrics.hpp"
 #include "segment/segment_file.hpp"
+#include "transport/udp/address.hpp"
 
 namespace furlong {
 namespace {

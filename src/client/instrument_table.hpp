@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "client/key_set.hpp"
-#include "core/huge_page_allocator.hpp"
 #include "furlong/detail/poll_batch.hpp"
+#include "os/huge_page_allocator.hpp"
 
 namespace furlong {
 

@@ -9,8 +9,8 @@
 #include "client/instrument_table.hpp"
 #include "client/local_snapshot.hpp"
 #include "furlong/subscriber.hpp"
+#include "metrics/statistics_file.hpp"
 #include "segment/segment_provider.hpp"
-#include "segment/statistics_file.hpp"
 
 namespace furlong {
 

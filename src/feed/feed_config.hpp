@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "furlong/clock.hpp"
-#include "protocol/transport.hpp"
+#include "transport/transport.hpp"
 
 namespace furlong {
 

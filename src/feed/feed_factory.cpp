@@ -7,14 +7,14 @@
 #include <stdexcept>
 #include <tuple>
 
-#include "feed/binary_file.hpp"
-#include "feed/byte_stream.hpp"
-#include "feed/csv_file.hpp"
-#include "feed/dbn_file.hpp"
-#include "feed/generator.hpp"
-#include "feed/recording.hpp"
+#include "feed/files/binary_file.hpp"
+#include "feed/files/byte_stream.hpp"
+#include "feed/files/csv_file.hpp"
+#include "feed/files/dbn_file.hpp"
+#include "feed/files/recording.hpp"
+#include "feed/generator/generator.hpp"
+#include "feed/live/udp_source.hpp"
 #include "feed/refreshing_trace.hpp"
-#include "feed/udp_source.hpp"
 
 namespace furlong {
 namespace {

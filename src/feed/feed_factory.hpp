@@ -4,11 +4,11 @@
 #include <memory>
 #include <string>
 
-#include "core/counters.hpp"
 #include "feed/feed_config.hpp"
 #include "feed/feed_source.hpp"
-#include "feed/file_io.hpp"
+#include "feed/files/file_io.hpp"
 #include "feed/paced_source.hpp"
+#include "metrics/counters.hpp"
 #include "protocol/cluster_config.hpp"
 
 namespace furlong {

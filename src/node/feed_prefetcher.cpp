@@ -2,10 +2,10 @@
 
 #include <pthread.h>
 
-#include "core/blocked_signals.hpp"
 #include "core/spin.hpp"
-#include "feed/line_arbiter.hpp"
+#include "feed/live/line_arbiter.hpp"
 #include "node/idle.hpp"
+#include "os/blocked_signals.hpp"
 
 namespace furlong {
 

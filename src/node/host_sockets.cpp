@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 #include <stdexcept>
 #include <vector>
-#include "net/address.hpp"
+#include "transport/udp/address.hpp"
 
 namespace furlong {
 namespace {

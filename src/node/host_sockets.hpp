@@ -5,8 +5,8 @@
 #include <type_traits>
 
 #include "furlong/clock.hpp"
-#include "net/udp_socket.hpp"
 #include "protocol/cluster_config.hpp"
+#include "transport/udp/udp_socket.hpp"
 
 namespace furlong {
 

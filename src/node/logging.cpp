@@ -7,7 +7,7 @@
 #include <spdlog/async.h>
 #include <cstdlib>
 #include <memory>
-#include "core/blocked_signals.hpp"
+#include "os/blocked_signals.hpp"
 
 namespace furlong {
 namespace {

@@ -12,9 +12,9 @@
 #include <map>
 #include <memory>
 
-#include "net/address.hpp"
-#include "node/config_values.hpp"
-#include "segment/statistics_file.hpp"
+#include "config/config_values.hpp"
+#include "metrics/statistics_file.hpp"
+#include "transport/udp/address.hpp"
 
 namespace furlong {
 namespace {

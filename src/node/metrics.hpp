@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "core/counters.hpp"
-#include "node/config.hpp"
+#include "config/config.hpp"
+#include "metrics/counters.hpp"
 
 namespace furlong {
 

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "core/counters.hpp"
+#include "metrics/counters.hpp"
 #include "protocol/cluster_config.hpp"
 
 namespace furlong {

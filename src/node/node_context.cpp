@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "node/config.hpp"
+#include "config/config.hpp"
 
 namespace furlong {
 

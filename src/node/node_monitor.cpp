@@ -9,8 +9,8 @@
 #include <system_error>
 
 #include <fmt/format.h>
-#include "core/blocked_signals.hpp"
 #include "furlong/clock.hpp"
+#include "os/blocked_signals.hpp"
 
 namespace furlong {
 namespace {

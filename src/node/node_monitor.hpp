@@ -7,9 +7,9 @@
 #include <thread>
 #include <vector>
 
-#include "core/counters.hpp"
-#include "net/udp_socket.hpp"
+#include "metrics/counters.hpp"
 #include "segment/segment_file.hpp"
+#include "transport/udp/udp_socket.hpp"
 
 namespace furlong {
 

@@ -4,12 +4,12 @@
 #include <stdexcept>
 #include <thread>
 
-#include "node/config.hpp"
+#include "config/config.hpp"
 #include "node/idle.hpp"
 #include "node/node_monitor.hpp"
 #include "node/sender_thread.hpp"
 #include "node/writer_host.hpp"
-#include "protocol/publisher_core.hpp"
+#include "protocol/publisher/publisher_core.hpp"
 
 namespace furlong {
 namespace {

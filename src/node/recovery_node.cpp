@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <array>
 
+#include "metrics/statistics_file.hpp"
 #include "node/host_sockets.hpp"
 #include "node/idle.hpp"
 #include "node/node.hpp"
 #include "node/node_context.hpp"
 #include "node/node_monitor.hpp"
-#include "protocol/recovery_server.hpp"
-#include "segment/statistics_file.hpp"
+#include "protocol/recovery/recovery_server.hpp"
 
 namespace furlong {
 namespace {

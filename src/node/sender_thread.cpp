@@ -6,10 +6,10 @@
 
 #include <sched.h>
 #include <spdlog/spdlog.h>
-#include "core/blocked_signals.hpp"
 #include "node/host_sockets.hpp"
 #include "node/idle.hpp"
 #include "node/node_context.hpp"
+#include "os/blocked_signals.hpp"
 
 namespace furlong {
 namespace {

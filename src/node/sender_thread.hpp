@@ -3,8 +3,8 @@
 #include <memory>
 #include <thread>
 
-#include "net/udp_socket.hpp"
-#include "protocol/sender.hpp"
+#include "protocol/publisher/sender.hpp"
+#include "transport/udp/udp_socket.hpp"
 
 namespace furlong {
 

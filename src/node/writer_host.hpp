@@ -3,12 +3,12 @@
 #include <memory>
 #include <vector>
 
+#include "metrics/statistics_file.hpp"
 #include "node/host_sockets.hpp"
 #include "node/node_context.hpp"
-#include "protocol/receiver.hpp"
+#include "protocol/receiver/receiver.hpp"
 #include "segment/segment_file.hpp"
 #include "segment/segment_writer.hpp"
-#include "segment/statistics_file.hpp"
 
 namespace furlong {
 

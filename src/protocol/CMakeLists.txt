@@ -1,11 +1,1 @@
-find_path(XXHASH_INCLUDE_DIRECTORY xxhash.h REQUIRED)
-find_library(XXHASH_LIBRARY xxhash REQUIRED)
-furlong_add_component(protocol furlong::segment)
-target_include_directories(furlong_protocol SYSTEM PRIVATE ${XXHASH_INCLUDE_DIRECTORY})
-target_link_libraries(furlong_protocol PRIVATE ${XXHASH_LIBRARY})
-
-include(CheckLibraryExists)
-check_library_exists(${XXHASH_LIBRARY} XXH3_64bits_dispatch "" FURLONG_HAS_XXHASH_DISPATCH)
-if(FURLONG_HAS_XXHASH_DISPATCH AND EXISTS ${XXHASH_INCLUDE_DIRECTORY}/xxh_x86dispatch.h)
-  target_compile_definitions(furlong_protocol PRIVATE FURLONG_HAS_XXHASH_DISPATCH)
-endif()
+furlong_add_component(protocol furlong::wire)

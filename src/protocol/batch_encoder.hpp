@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "protocol/cluster_config.hpp"
-#include "protocol/wire.hpp"
+#include "wire/wire.hpp"
 
 namespace furlong {
 

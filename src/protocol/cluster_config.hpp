@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "furlong/clock.hpp"
-#include "protocol/transport.hpp"
+#include "transport/transport.hpp"
 
 namespace furlong {
 

@@ -3,10 +3,10 @@
 #include <cstdint>
 #include <utility>
 
-#include "core/counters.hpp"
 #include "core/stream_name.hpp"
+#include "metrics/counters.hpp"
 #include "protocol/cluster_config.hpp"
-#include "protocol/wire.hpp"
+#include "wire/wire.hpp"
 
 namespace furlong {
 

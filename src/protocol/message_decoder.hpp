@@ -3,10 +3,10 @@
 #include <optional>
 #include <vector>
 
-#include "core/counters.hpp"
-#include "core/page_population.hpp"
+#include "metrics/counters.hpp"
+#include "os/page_population.hpp"
 #include "protocol/cluster_config.hpp"
-#include "protocol/wire.hpp"
+#include "wire/wire.hpp"
 
 namespace furlong {
 

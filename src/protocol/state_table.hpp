@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "core/huge_page_allocator.hpp"
+#include "os/huge_page_allocator.hpp"
 #include "segment/segment_view.hpp"
 
 namespace furlong {

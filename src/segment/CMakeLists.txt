@@ -1,1 +1,1 @@
-furlong_add_component(segment furlong::core)
+furlong_add_component(segment furlong::metrics)

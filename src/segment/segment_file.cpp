@@ -7,7 +7,6 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <cstdlib>
 #include <filesystem>
 #include <stdexcept>
 #include <vector>
@@ -82,17 +81,6 @@ FileDescriptor create_segment(const std::string& path, const SegmentGeometry& ge
 }
 
 }  // namespace
-
-std::string resolve_segment_directory(const std::string& directory) {
-  if (!directory.empty()) return directory;
-  const char* const value = secure_getenv("FURLONG_DIRECTORY");
-  return value != nullptr && *value != '\0' ? value : "/dev/shm";
-}
-
-std::string get_stream_path(const std::string& directory, const std::string& stream, const std::string& suffix) {
-  validate_stream_name(stream);
-  return directory + "/furlong-" + stream + suffix;
-}
 
 SegmentFile::SegmentFile(std::string path, const FileDescriptor& descriptor, Mapping::Access access)
     : path_(std::move(path)) {

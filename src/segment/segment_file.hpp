@@ -6,17 +6,11 @@
 #include <optional>
 #include <string>
 
-#include "segment/mapping.hpp"
+#include "os/mapping.hpp"
+#include "os/stream_path.hpp"
 #include "segment/segment_view.hpp"
 
 namespace furlong {
-
-// `directory` if it is not empty, or else $FURLONG_DIRECTORY, or else /dev/shm.
-[[nodiscard]] std::string resolve_segment_directory(const std::string& directory);
-
-// <directory>/furlong-<stream><suffix>. Throws std::invalid_argument for a bad stream name.
-[[nodiscard]] std::string get_stream_path(const std::string& directory, const std::string& stream,
-                                          const std::string& suffix);
 
 // Creates `directory` and the stream's statistics directory in it. An empty `group` means the process's own.
 void create_statistics_directory(const std::string& directory, const std::string& stream, const std::string& group);

@@ -1,7 +1,7 @@
-#include "feed/csv_file.hpp"
-#include "feed/feed_sender.hpp"
+#include "feed/files/csv_file.hpp"
+#include "feed/live/feed_sender.hpp"
+#include "feed/live/udp_source.hpp"
 #include "feed/trace_helpers.hpp"
-#include "feed/udp_source.hpp"
 #include "scenario/reader/process_probes.hpp"
 
 namespace furlong {

@@ -1,4 +1,4 @@
-#include "feed/binary_file.hpp"
+#include "feed/files/binary_file.hpp"
 
 #include "feed/trace_helpers.hpp"
 

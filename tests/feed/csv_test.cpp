@@ -2,9 +2,9 @@
 
 #include <random>
 
-#include "feed/csv_file.hpp"
-#include "feed/csv_rows.hpp"
-#include "feed/decimal.hpp"
+#include "feed/files/csv_file.hpp"
+#include "feed/files/csv_rows.hpp"
+#include "feed/files/decimal.hpp"
 #include "feed/trace_helpers.hpp"
 
 namespace furlong {

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
-#include "feed/csv_rows.hpp"
 #include "feed/dbn_builder.hpp"
+#include "feed/files/csv_rows.hpp"
 #include "feed/trace_helpers.hpp"
 
 namespace furlong {

@@ -1,4 +1,4 @@
-#include "feed/file_io.hpp"
+#include "feed/files/file_io.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "feed/line_arbiter.hpp"
+#include "feed/live/line_arbiter.hpp"
 
 #include <fmt/format.h>
 

@@ -1,4 +1,4 @@
-#include "feed/live_format.hpp"
+#include "feed/live/live_format.hpp"
 
 #include "feed/trace_helpers.hpp"
 

@@ -3,9 +3,9 @@
 #include <cstdlib>
 #include <random>
 
-#include "feed/binary_file.hpp"
-#include "feed/csv_file.hpp"
 #include "feed/dbn_builder.hpp"
+#include "feed/files/binary_file.hpp"
+#include "feed/files/csv_file.hpp"
 #include "feed/parser_contract.hpp"
 #include "feed/recorded_stream.hpp"
 

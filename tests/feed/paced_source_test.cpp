@@ -1,6 +1,6 @@
 #include <random>
 
-#include "feed/binary_file.hpp"
+#include "feed/files/binary_file.hpp"
 #include "feed/refreshing_trace.hpp"
 #include "feed/trace_helpers.hpp"
 

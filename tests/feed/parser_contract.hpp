@@ -9,7 +9,7 @@
 #include <string_view>
 
 #include "feed/feed_factory.hpp"
-#include "feed/line_arbiter.hpp"
+#include "feed/live/line_arbiter.hpp"
 #include "feed/refreshing_trace.hpp"
 
 namespace furlong {

@@ -6,11 +6,11 @@
 #include <cstdlib>
 #include <iostream>
 
-#include "feed/binary_file.hpp"
-#include "feed/byte_stream.hpp"
-#include "feed/dbn_file.hpp"
+#include "feed/files/binary_file.hpp"
+#include "feed/files/byte_stream.hpp"
+#include "feed/files/dbn_file.hpp"
+#include "feed/files/recording.hpp"
 #include "feed/parser_contract.hpp"
-#include "feed/recording.hpp"
 
 #ifndef FURLONG_FUZZED_FORMAT
 #define FURLONG_FUZZED_FORMAT "csv"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "feed/recorder.hpp"
+#include "feed/files/recorder.hpp"
 #include "feed/refreshing_trace.hpp"
 #include "feed/trace_helpers.hpp"
 #include "segment/segment_file.hpp"

@@ -13,10 +13,10 @@
 #include <vector>
 
 #include "feed/feed_factory.hpp"
-#include "feed/generator.hpp"
+#include "feed/generator/generator.hpp"
 #include "furlong/detail/apply_update.hpp"
-#include "net/udp_socket.hpp"
 #include "segment/temporary_directory.hpp"
+#include "transport/udp/udp_socket.hpp"
 
 namespace furlong {
 

@@ -1,8 +1,8 @@
-#include "feed/udp_source.hpp"
+#include "feed/live/udp_source.hpp"
 
 #include <thread>
 
-#include "feed/feed_sender.hpp"
+#include "feed/live/feed_sender.hpp"
 #include "feed/trace_helpers.hpp"
 
 namespace furlong {

@@ -2,9 +2,9 @@
 
 #include "fuzz/protocol_host.hpp"
 #include "fuzz/querying_reader.hpp"
-#include "protocol/publisher_core.hpp"
-#include "protocol/recovery_server.hpp"
-#include "protocol/sender.hpp"
+#include "protocol/publisher/publisher_core.hpp"
+#include "protocol/publisher/sender.hpp"
+#include "protocol/recovery/recovery_server.hpp"
 
 namespace furlong::test_support {
 namespace {

@@ -3,7 +3,7 @@
 #include "fuzz/protocol_host.hpp"
 #include "fuzz/querying_reader.hpp"
 #include "protocol/batch_encoder.hpp"
-#include "protocol/receiver.hpp"
+#include "protocol/receiver/receiver.hpp"
 #include "protocol/state_table.hpp"
 
 namespace furlong::test_support {

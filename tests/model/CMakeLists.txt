@@ -4,7 +4,7 @@ file(GLOB product_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/segment/*.
 add_library(instrumented_client STATIC ${product_sources} ${PROJECT_SOURCE_DIR}/src/protocol/state_table.cpp)
 set_target_properties(instrumented_client PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 target_include_directories(instrumented_client BEFORE PUBLIC instrumented)
-target_link_libraries(instrumented_client PUBLIC furlong::core)
+target_link_libraries(instrumented_client PUBLIC furlong::metrics)
 
 # Under sanitizers it takes four times as long, and the client and fuzz tests cover the same code there.
 furlong_add_test(model instrumented_client PROPERTIES LABELS release_only)

@@ -1,4 +1,4 @@
-#include "protocol/clock_prober.hpp"
+#include "protocol/receiver/clock_prober.hpp"
 
 #include <gtest/gtest.h>
 

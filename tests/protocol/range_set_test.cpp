@@ -1,4 +1,4 @@
-#include "protocol/range_set.hpp"
+#include "wire/range_set.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "protocol/receiver.hpp"
+#include "protocol/receiver/receiver.hpp"
 
 #include <gtest/gtest.h>
 

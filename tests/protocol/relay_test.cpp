@@ -1,4 +1,4 @@
-#include "protocol/relay.hpp"
+#include "protocol/receiver/relay.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,10 +1,10 @@
-#include "protocol/sender.hpp"
+#include "protocol/publisher/sender.hpp"
 
 #include <gtest/gtest.h>
 
 #include <vector>
 
-#include "protocol/publisher_core.hpp"
+#include "protocol/publisher/publisher_core.hpp"
 #include "segment/test_host.hpp"
 
 namespace furlong {

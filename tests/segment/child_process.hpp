@@ -10,7 +10,7 @@
 #include <exception>
 #include <utility>
 
-#include "segment/mapping.hpp"
+#include "os/mapping.hpp"
 
 namespace furlong::test_support {
 

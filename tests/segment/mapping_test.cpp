@@ -1,4 +1,4 @@
-#include "segment/mapping.hpp"
+#include "os/mapping.hpp"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

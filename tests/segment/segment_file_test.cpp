@@ -8,8 +8,8 @@
 #include <sys/stat.h>
 
 #include "furlong/subscriber.hpp"
+#include "metrics/statistics_file.hpp"
 #include "segment/child_process.hpp"
-#include "segment/statistics_file.hpp"
 #include "segment/temporary_directory.hpp"
 #include "segment/test_host.hpp"
 

@@ -5,9 +5,9 @@
 #include <optional>
 
 #include <functional>
-#include "protocol/publisher_core.hpp"
-#include "protocol/recovery_server.hpp"
-#include "protocol/sender.hpp"
+#include "protocol/publisher/publisher_core.hpp"
+#include "protocol/publisher/sender.hpp"
+#include "protocol/recovery/recovery_server.hpp"
 #include "simulation/network.hpp"
 
 namespace furlong::simulation {

@@ -1,0 +1,157 @@
+#include "config/config.hpp"
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <memory>
+#include <system_error>
+
+#include "config/config_feed.hpp"
+#include "config/config_hosts.hpp"
+#include "config/config_table.hpp"
+#include "config/config_values.hpp"
+#include "transport/udp/address.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::int64_t kMaxPort = 65'535;
+
+void read_network(ConfigTable table, ClusterConfig& cluster) {
+  table.read_choice("transport", cluster.transport,
+                    {{"multicast", TransportKind::kMulticast}, {"unicast", TransportKind::kUnicast}});
+  table.read_address("live_group", cluster.live_group, AddressKind::kMulticast);
+  table.read_address("repair_group", cluster.repair_group, AddressKind::kMulticast);
+  table.read_integer("base_port", cluster.base_port, {1024, kMaxPort - static_cast<int>(Port::kSender)});
+  table.read_integer("mtu", cluster.mtu, {576, 9000});
+  table.read_integer("multicast_ttl", cluster.multicast_ttl, {0, 255});
+  table.read_integer("socket_buffer_bytes", cluster.socket_buffer_bytes, {1 << 16, (1 << 30) - 1});
+  table.read_duration("idle_sleep", cluster.idle_sleep_ns, {kMicrosecondNs, 10 * kMillisecondNs});
+  table.reject_unknown_keys();
+  if (cluster.live_group == cluster.repair_group) {
+    table.reject_value(table.has_key("repair_group") ? "repair_group" : "live_group",
+                       "live_group and repair_group must differ");
+  }
+}
+
+void read_recovery(ConfigTable table, ClusterConfig& cluster) {
+  constexpr IntegerRange kBudgetRange{100'000, 100'000'000'000};
+  table.read_power_of_two("reorder_window_updates", cluster.reorder_window_updates, {1 << 10, 1 << 26});
+  table.read_duration("request_timeout", cluster.request_timeout_ns, {100 * kMicrosecondNs, kSecondNs});
+  table.read_integer("host_bytes_per_second", cluster.host_repair_bytes_per_second, kBudgetRange);
+  table.read_integer("total_bytes_per_second", cluster.total_repair_bytes_per_second, kBudgetRange);
+  table.read_integer("clock_drift_ppm", cluster.clock_drift_ppm, {0, 900});
+  table.reject_unknown_keys();
+}
+
+void read_failover(ConfigTable table, ClusterConfig& cluster) {
+  table.read_duration("takeover_timeout", cluster.takeover_timeout_ns, {5 * kMillisecondNs, 60 * kSecondNs});
+  table.read_power_of_two("retained_feed_updates", cluster.retained_feed_updates, {1 << 10, 1 << 28});
+  table.reject_unknown_keys();
+}
+
+MetricsConfig read_metrics(ConfigTable table, const ClusterConfig& cluster) {
+  MetricsConfig metrics{.base_port = cluster.base_port};
+  std::string address;
+  table.read_string("address", address);
+  metrics.uses_host_address = address == "host";
+  if (!metrics.uses_host_address) table.read_address("address", metrics.address, AddressKind::kAny);
+  table.read_integer("base_port", metrics.base_port, {0, kMaxPort - 1});
+  table.reject_unknown_keys();
+  return metrics;
+}
+
+toml::table parse_toml(std::string_view text, const std::string& path) {
+  // The TOML library recurses once for each component of a dotted key, with no limit of its own.
+  constexpr std::ptrdiff_t kMaxDotCount = 16'384;
+  if (text.size() > kMaxConfigBytes) {
+    throw ConfigError(fmt::format("{}: a configuration file has at most {} bytes", path, kMaxConfigBytes));
+  }
+  if (std::ranges::count(text, '.') > kMaxDotCount) {
+    throw ConfigError(fmt::format("{}: a configuration file has at most {} '.' characters", path, kMaxDotCount));
+  }
+  try {
+    return toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    throw ConfigError(fmt::format("{}:{}:{}: {}", path, error.source().begin.line, error.source().begin.column,
+                                  escape_text(error.description())));
+  }
+}
+
+std::string list_host_names(const ClusterConfig& cluster, bool is_publisher_required) {
+  std::vector<std::string_view> names;
+  for (const HostConfig& host : cluster.hosts) {
+    if (host.is_publisher || !is_publisher_required) names.emplace_back(host.name);
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+}  // namespace
+
+Config parse_config(std::string_view text, const std::string& path) {
+  const toml::table document = parse_toml(text, path);
+  ConfigTable root(document, path, "");
+  Config config{.path = path};
+  ClusterConfig& cluster = config.cluster;
+  root.read_name("stream", cluster.stream);
+  root.read_integer("max_instruments", cluster.max_instruments, {1, (1 << 24) - 2});
+  root.read_duration("max_age", cluster.max_age_ns, {10 * kMicrosecondNs, 60 * kSecondNs});
+  root.read_string("segment_group", cluster.segment_group);
+  read_network(root.get_table("network"), cluster);
+  read_recovery(root.get_table("recovery"), cluster);
+  read_failover(root.get_table("failover"), cluster);
+  ConfigTable feed_table = root.get_table("feed");
+  config.has_feed_table = root.has_key("feed");
+  if (config.has_feed_table) config.feed = read_feed(std::move(feed_table), cluster.max_instruments);
+  config.metrics = read_metrics(root.get_table("metrics"), cluster);
+  std::vector<ConfigTable> host_tables = root.get_tables("hosts");
+  root.reject_unknown_keys();
+  root.require_key("stream", R"(name the stream, as in stream = "equities")");
+  if (host_tables.size() > ClusterConfig::kMaxHostCount) {
+    root.reject_value(
+        "hosts", fmt::format("expected at most {} hosts, found {}", ClusterConfig::kMaxHostCount, host_tables.size()));
+  }
+  read_hosts(host_tables, cluster);
+  if (std::ranges::none_of(cluster.hosts, &HostConfig::is_publisher)) {
+    root.reject_value("hosts", R"(at least one [[hosts]] table needs roles = ["publisher"])");
+  }
+  return config;
+}
+
+Config load_config(const std::string& path) {
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "rbe"), &std::fclose);
+  const auto buffer = std::make_unique_for_overwrite<char[]>(kMaxConfigBytes + 1);  // NOLINT(*-avoid-c-arrays)
+  const std::size_t size = file ? std::fread(buffer.get(), 1, kMaxConfigBytes + 1, file.get()) : 0;
+  if (!file || std::ferror(file.get()) != 0) {
+    throw ConfigError(
+        fmt::format("{}: cannot read the configuration file: {}", path, std::generic_category().message(errno)));
+  }
+  return parse_config({buffer.get(), size}, path);
+}
+
+const HostConfig& find_host(const ClusterConfig& cluster, const std::string& name) {
+  const auto host = std::ranges::find(cluster.hosts, name, &HostConfig::name);
+  if (host != cluster.hosts.end()) return *host;
+  throw ConfigError(fmt::format(R"(stream "{}" has no host "{}"; expected one of {})", cluster.stream,
+                                escape_text(name), list_host_names(cluster, false)));
+}
+
+const HostConfig& find_publisher_host(const ClusterConfig& cluster, const std::string& name) {
+  if (name.empty() && std::ranges::count_if(cluster.hosts, &HostConfig::is_publisher) == 1) {
+    return *std::ranges::find_if(cluster.hosts, &HostConfig::is_publisher);
+  }
+  if (!name.empty() && find_host(cluster, name).is_publisher) return find_host(cluster, name);
+  throw ConfigError(fmt::format(R"(host "{}" is not a publisher of stream "{}"; expected one of {})", escape_text(name),
+                                cluster.stream, list_host_names(cluster, true)));
+}
+
+bool has_standby_host(const ClusterConfig& cluster) {
+  return std::ranges::count_if(cluster.hosts, &HostConfig::is_publisher) > 1;
+}
+
+std::string describe_host_address(const ClusterConfig& cluster, std::uint32_t address) {
+  const auto host = std::ranges::find(cluster.hosts, address, &HostConfig::address);
+  return host != cluster.hosts.end() ? host->name : format_address(address);
+}
+
+}  // namespace furlong

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <cstdint>
+#include <initializer_list>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "transport/transport.hpp"
+
+namespace furlong {
+
+template <typename Value>
+struct Range {
+  Value min;
+  Value max;
+};
+using IntegerRange = Range<std::int64_t>;
+
+enum class AddressKind : std::uint8_t { kUnicast, kMulticast, kAny };
+
+// Typed access to one TOML table. A read_ function leaves `value` unchanged if the key is absent, and throws
+// ConfigError if its value has another type or is out of range.
+class ConfigTable {
+ public:
+  // key_prefix is the table's name and a dot, or empty for the root. `table` must outlive this object.
+  ConfigTable(const toml::table& table, std::string path, std::string key_prefix);
+
+  // An absent table reads as an empty one.
+  [[nodiscard]] ConfigTable get_table(std::string_view key);
+  [[nodiscard]] std::vector<ConfigTable> get_tables(std::string_view key);
+
+  template <typename Integer>
+  void read_integer(std::string_view key, Integer& value, IntegerRange range) {
+    if (const auto integer = find_integer(key, range, false)) value = static_cast<Integer>(*integer);
+  }
+  void read_power_of_two(std::string_view key, std::uint64_t& value, IntegerRange range);
+  void read_number(std::string_view key, double& value, Range<double> range);
+  void read_duration(std::string_view key, std::int64_t& value_ns, IntegerRange range_ns);
+  // Not empty, and without control characters.
+  void read_string(std::string_view key, std::string& value);
+  void read_strings(std::string_view key, std::vector<std::string>& values);
+  // Safe in a file name, a command line and a metric label.
+  void read_name(std::string_view key, std::string& value);
+  // A relative path is resolved against the directory of the configuration file.
+  void read_path(std::string_view key, std::string& value);
+  void read_address(std::string_view key, std::uint32_t& value, AddressKind kind);
+  void read_addresses(std::string_view key, std::vector<std::uint32_t>& values);
+  // "ADDRESS:PORT".
+  void read_endpoint(std::string_view key, Endpoint& value);
+
+  template <typename Enum>
+  void read_choice(std::string_view key, Enum& value,
+                   std::initializer_list<std::pair<std::string_view, Enum>> choices) {
+    const toml::node* node = find_node(key);
+    if (node == nullptr) return;
+    std::vector<std::string_view> names;
+    for (const auto& [name, choice] : choices) {
+      if (node->value_exact<std::string_view>() == name) {
+        value = choice;
+        return;
+      }
+      names.push_back(name);
+    }
+    reject_value(key, fmt::format("expected one of \"{}\"", fmt::join(names, "\", \"")));
+  }
+
+  [[nodiscard]] bool has_key(std::string_view key) const { return table_->contains(key); }
+  void require_key(std::string_view key, std::string_view rule) const;
+  // Throws for the first key that no read_ or get_ function has asked for.
+  void reject_unknown_keys() const;
+  // "PATH:LINE" of the key, or of the table if the key is absent.
+  [[nodiscard]] std::string get_location(std::string_view key) const;
+  // Throws "PATH:LINE: KEY = VALUE: RULE".
+  [[noreturn]] void reject_value(std::string_view key, std::string_view rule) const;
+
+ private:
+  [[nodiscard]] const toml::node* find_node(std::string_view key);
+  [[nodiscard]] std::optional<std::int64_t> find_integer(std::string_view key, IntegerRange range,
+                                                         bool requires_power_of_two);
+
+  const toml::table* table_;
+  std::string path_;
+  std::string key_prefix_;
+  std::vector<std::string> known_keys_;
+};
+
+}  // namespace furlong

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "feed/files/file_io.hpp"
+
+struct csv_parser;  // NOLINT(readability-identifier-naming): libcsv fixes the name.
+
+namespace furlong {
+
+// The rows of a CSV file. The separator is the comma, semicolon, tab or bar that is most frequent in the first line
+// that has one. Rows without any value are skipped. A row with quotes is parsed by libcsv; any other needs no copy.
+class CsvRows {
+ public:
+  explicit CsvRows(InputFile file);
+
+  // Returns false at the end of the file. Throws std::runtime_error for bad quoting.
+  bool read_row();
+
+  [[nodiscard]] std::size_t get_field_count() const noexcept { return fields_.size(); }
+  [[nodiscard]] std::string_view get_field(std::size_t index) const noexcept { return fields_[index]; }
+  // Throws std::runtime_error with the file, the line and column field_index + 1.
+  [[noreturn]] void throw_error(std::size_t field_index, std::string_view message) const;
+
+ private:
+  static constexpr std::size_t kMaxRowSize = 1U << 16U;
+
+  static void add_field(void* bytes, std::size_t size, void* self) noexcept;
+  static void end_row(int terminator, void* self) noexcept;
+  [[nodiscard]] std::string_view take_line() noexcept;
+  void consume_line(std::size_t size) noexcept;
+  [[nodiscard]] bool split_unquoted_row();
+  void parse_quoted_row();
+
+  InputFile file_;
+  std::string_view rest_;
+  std::unique_ptr<csv_parser, void (*)(csv_parser*)> parser_;
+  std::size_t next_line_number_ = 1;
+  std::size_t row_line_number_ = 1;
+  char separator_ = ',';
+  std::vector<std::string_view> fields_;
+  std::string row_text_;  // The fields of a quoted row. Its capacity is never exceeded, so fields_ stays valid.
+  bool is_row_complete_ = false;
+};
+
+}  // namespace furlong

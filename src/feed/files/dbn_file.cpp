@@ -1,0 +1,263 @@
+#include "feed/files/dbn_file.hpp"
+
+#include <fmt/format.h>
+
+#include <limits>
+#include <optional>
+#include <unordered_map>
+
+#include "feed/files/dbn_metadata.hpp"
+#include "feed/files/symbol_index.hpp"
+#include "furlong/clock.hpp"
+
+namespace furlong {
+namespace {
+
+using Bytes = std::span<const std::byte>;
+
+constexpr std::int64_t kDayNs = 86'400 * kSecondNs;
+
+enum class RecordType : std::uint8_t {
+  kTrade = 0x00,
+  kMbp1 = 0x01,  // Also TBBO.
+  kMbp10 = 0x0A,
+  kStatus = 0x12,
+  kDefinition = 0x13,
+  kSymbolMapping = 0x16,
+  kConsolidatedMbp1 = 0xB1,
+  kConsolidatedBboSecond = 0xC0,
+  kConsolidatedBboMinute = 0xC1,
+  kConsolidatedTbbo = 0xC2,
+  kBboSecond = 0xC3,
+  kBboMinute = 0xC4,
+};
+
+struct RecordHeader {
+  std::uint8_t word_count;
+  RecordType type;
+  std::uint16_t publisher_id;
+  std::uint32_t instrument_id;
+  std::int64_t event_time_ns;  // Negative if undefined.
+};
+static_assert(sizeof(RecordHeader) == 16);
+
+// A trade record, and the start of each book record.
+struct TickRecord {
+  static constexpr std::uint8_t kLastFlag = 0x80;
+  static constexpr std::uint8_t kBadBookFlag = 0x04;
+
+  RecordHeader header;
+  Price price;
+  std::uint32_t size;
+  char action;
+  char side;
+  std::uint8_t flags;
+  std::uint8_t depth;
+  std::int64_t receive_time_ns;
+  std::array<std::uint32_t, 2> unused;
+};
+static_assert(sizeof(TickRecord) == 48);
+constexpr std::size_t kBookRecordSize = 80;
+
+struct StatusRecord {
+  RecordHeader header;
+  std::int64_t receive_time_ns;
+  std::uint16_t action;
+  std::array<std::uint16_t, 2> unused;
+  char is_trading;
+};
+static_assert(sizeof(StatusRecord) == 32);
+
+// Empty if the record does not state the trading status.
+std::optional<TradingStatus> convert_status(const StatusRecord& record) {
+  switch (record.action) {
+    case 1:  // Pre-open
+    case 3:  // Quoting
+      return TradingStatus::kPreOpen;
+    case 2:  // Pre-cross
+    case 4:  // Cross
+    case 5:  // Rotation
+      return TradingStatus::kAuction;
+    case 7:
+      return TradingStatus::kTrading;
+    case 8:   // Halt
+    case 9:   // Pause
+    case 10:  // Suspend
+      return TradingStatus::kHalted;
+    case 11:  // Pre-close
+      return record.is_trading == 'N' ? TradingStatus::kAuction : TradingStatus::kTrading;
+    case 12:  // Close
+    case 13:  // Post-close
+    case 15:  // Not available
+      return TradingStatus::kClosed;
+    default:
+      return record.is_trading == 'Y' ? std::optional(TradingStatus::kTrading) : std::nullopt;
+  }
+}
+
+std::uint32_t convert_size(std::uint32_t size) { return size == std::numeric_limits<std::uint32_t>::max() ? 0 : size; }
+
+class DbnTrace final : public BufferedTrace {
+ public:
+  DbnTrace(const InputFile& file, std::uint32_t max_instruments)
+      : stream_(file), metadata_(read_dbn_metadata(stream_)), symbols_(max_instruments) {}
+
+ private:
+  struct Binding {
+    std::uint32_t dense_id = 0;
+    // dense_id is resolved again when either has changed.
+    std::int64_t day = -1;
+    std::uint64_t naming_count = 0;
+  };
+
+  bool decode_next() override {
+    if (stream_.is_at_end()) {
+      if (!bindings_.empty() || !skipped_type_) return false;
+      stream_.throw_error(
+          fmt::format("the file has no quote, trade, status or definition record (it has rtype {:#04x}); use the "
+                      "schema mbp-1, tbbo, trades, status or definition",
+                      *skipped_type_));
+    }
+    header_ = load_value<RecordHeader>(stream_.peek_bytes(sizeof(RecordHeader)), 0);
+    require_size(sizeof(RecordHeader));
+    const Bytes record = stream_.peek_bytes(get_record_size());
+    decode_record(record);
+    stream_.read_bytes(record.size());
+    return true;
+  }
+
+  void decode_record(Bytes record) {
+    using enum RecordType;
+    switch (header_.type) {
+      case kTrade:
+        return decode_tick(record, false, true);
+      case kMbp1:
+      case kMbp10:
+      case kConsolidatedMbp1:
+      case kConsolidatedTbbo:
+        return decode_tick(record, true, true);
+      case kConsolidatedBboSecond:
+      case kConsolidatedBboMinute:
+      case kBboSecond:
+      case kBboMinute:
+        return decode_tick(record, true, false);
+      case kStatus:
+        return decode_status(record);
+      case kDefinition:
+        name_instrument(record, metadata_.version == 3 ? 238 : 200);
+        set_times(load_value<std::int64_t>(record, sizeof(RecordHeader)));
+        resolve_id();
+        return;
+      case kSymbolMapping:
+        return name_instrument(record, metadata_.version == 1 ? 38 : 89);
+    }
+    skipped_type_ = static_cast<std::uint8_t>(header_.type);
+  }
+
+  // A record's book precedes its trade. A book that the source marks as unreliable becomes an empty quote.
+  void decode_tick(Bytes record, bool has_book, bool may_trade) {
+    require_size(has_book ? kBookRecordSize : sizeof(TickRecord));
+    const auto tick = load_value<TickRecord>(record, 0);
+    set_times(tick.receive_time_ns);
+    const bool is_trade = may_trade && tick.action == 'T' && tick.price != kNoPrice;
+    const std::uint8_t last_flags =
+        (tick.flags & TickRecord::kLastFlag) != 0 || !has_book || !may_trade ? kEndOfEventFlag : 0;
+    const std::uint32_t id = resolve_id();
+    if (has_book) {
+      auto quote = load_value<Quote>(record, sizeof(TickRecord));  // The layouts are equal.
+      quote = {quote.bid_price, quote.ask_price, convert_size(quote.bid_size), convert_size(quote.ask_size)};
+      if ((tick.flags & TickRecord::kBadBookFlag) != 0) quote = {kNoPrice, kNoPrice, 0, 0};
+      Update update = make_quote(id, header_.event_time_ns, quote);
+      update.flags = is_trade ? 0 : last_flags;
+      emit_update(receive_time_ns_, update);
+    }
+    if (is_trade) {
+      Update update = make_trade(id, header_.event_time_ns, {tick.price, convert_size(tick.size)});
+      update.flags = last_flags;
+      emit_update(receive_time_ns_, update);
+    }
+  }
+
+  void decode_status(Bytes record) {
+    require_size(sizeof(StatusRecord));
+    const auto status_record = load_value<StatusRecord>(record, 0);
+    set_times(status_record.receive_time_ns);
+    const std::uint32_t id = resolve_id();
+    if (const auto status = convert_status(status_record))
+      emit_update(receive_time_ns_, make_status(id, header_.event_time_ns, *status));
+  }
+
+  // Either time stands in for the other if that is undefined.
+  void set_times(std::int64_t receive_time_ns) {
+    if (receive_time_ns < 0) receive_time_ns = header_.event_time_ns;
+    if (receive_time_ns >= 0) receive_time_ns_ = receive_time_ns;
+    if (header_.event_time_ns < 0) header_.event_time_ns = receive_time_ns_;
+  }
+
+  void name_instrument(Bytes record, std::size_t symbol_offset) {
+    require_size(symbol_offset + metadata_.symbol_width);
+    const auto symbol = parse_dbn_symbol(record.subspan(symbol_offset, metadata_.symbol_width));
+    if (!symbol) return;
+    record_symbols_[header_.instrument_id] = *symbol;
+    ++naming_count_;
+  }
+
+  // The dense id of the current record's instrument, which is defined at its first use.
+  std::uint32_t resolve_id() {
+    const std::int64_t day = receive_time_ns_ / kDayNs;
+    Binding& binding = bindings_[std::uint64_t{header_.publisher_id} << 32U | header_.instrument_id];
+    if (binding.day == day && binding.naming_count == naming_count_) return binding.dense_id;
+    const Symbol symbol = choose_symbol(day);
+    const auto entry = symbols_.find_or_add(symbol);
+    if (!entry)
+      stream_.throw_error(
+          fmt::format("the file has more symbols than max_instruments={}", symbols_.get_max_instruments()));
+    if (entry->needs_definition)
+      emit_update(receive_time_ns_, make_definition(entry->instrument_id, header_.event_time_ns, symbol));
+    binding = {entry->instrument_id, day, naming_count_};
+    return binding.dense_id;
+  }
+
+  // Unless the book is consolidated, each publisher has its own, so a symbol's second and later publishers get the
+  // suffix @PUBLISHER_ID.
+  Symbol choose_symbol(std::int64_t day) {
+    const std::uint32_t id = header_.instrument_id;
+    const auto named = record_symbols_.find(id);
+    const std::optional<Symbol> symbol =
+        named != record_symbols_.end() ? named->second : metadata_.find_symbol(id, day);
+    const std::string text = symbol ? std::string(symbol->get_text()) : std::to_string(id);
+    const bool is_first_publisher =
+        first_publishers_.try_emplace(text, header_.publisher_id).first->second == header_.publisher_id;
+    const bool is_consolidated =
+        header_.type >= RecordType::kConsolidatedMbp1 && header_.type <= RecordType::kConsolidatedTbbo;
+    const std::string suffix = is_first_publisher || is_consolidated ? "" : fmt::format("@{}", header_.publisher_id);
+    return Symbol::parse(text + suffix).value_or(Symbol::parse(std::to_string(id) + suffix).value_or(Symbol{}));
+  }
+
+  void require_size(std::size_t size) const {
+    if (get_record_size() >= size) return;
+    stream_.throw_error(fmt::format("a record of rtype {:#04x} has {} bytes, but needs at least {}",
+                                    static_cast<int>(header_.type), get_record_size(), size));
+  }
+
+  std::size_t get_record_size() const { return std::size_t{4} * header_.word_count; }
+
+  ByteStream stream_;
+  DbnMetadata metadata_;
+  SymbolIndex symbols_;
+  std::unordered_map<std::uint32_t, Symbol> record_symbols_;  // From definition and symbol mapping records.
+  std::uint64_t naming_count_ = 0;
+  std::unordered_map<std::string, std::uint16_t> first_publishers_;
+  std::unordered_map<std::uint64_t, Binding> bindings_;
+  std::optional<std::uint8_t> skipped_type_;
+  RecordHeader header_{};  // Of the current record.
+  std::int64_t receive_time_ns_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Trace> open_dbn_trace(const InputFile& file, std::uint32_t max_instruments) {
+  return std::make_unique<DbnTrace>(file, max_instruments);
+}
+
+}  // namespace furlong

@@ -1,0 +1,90 @@
+#include "feed/files/dbn_metadata.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <limits>
+
+#include "feed/files/decimal.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::size_t kPreludeSize = 8;
+constexpr std::size_t kFixedSize = 112;
+constexpr std::uint8_t kInstrumentIdSymbology = 0;
+constexpr std::uint8_t kParentSymbology = 4;  // One symbol stands for many instruments.
+
+std::uint32_t read_count(ByteStream& stream) { return load_value<std::uint32_t>(stream.read_bytes(4), 0); }
+
+// Reads a date written as the number YYYYMMDD.
+std::int64_t read_day(ByteStream& stream) {
+  const std::uint32_t date = read_count(stream);
+  const auto calendar_date = std::chrono::year(static_cast<int>(date / 10'000 % 10'000)) /
+                             std::chrono::month(date / 100 % 100) / std::chrono::day(date % 100);
+  return calendar_date.ok() ? std::chrono::sys_days(calendar_date).time_since_epoch().count() : 0;
+}
+
+// A mapping relates the requested symbol to the returned one. It names an instrument if exactly one is an id.
+void read_mapping(ByteStream& stream, std::uint8_t input_symbology, std::uint8_t output_symbology,
+                  DbnMetadata& metadata) {
+  const bool is_input_id = input_symbology == kInstrumentIdSymbology;
+  const bool is_usable =
+      is_input_id != (output_symbology == kInstrumentIdSymbology) && input_symbology != kParentSymbology;
+  const auto input = parse_dbn_symbol(stream.read_bytes(metadata.symbol_width));
+  for (std::uint32_t count = read_count(stream); count != 0; --count) {
+    const std::int64_t begin_day = read_day(stream);
+    const std::int64_t end_day = read_day(stream);
+    const auto output = parse_dbn_symbol(stream.read_bytes(metadata.symbol_width));
+    if (!is_usable || !input || !output) continue;
+    const std::int64_t id = parse_decimal((is_input_id ? *input : *output).get_text(), 0).value_or(-1);
+    if (id < 0 || id > std::numeric_limits<std::uint32_t>::max()) continue;
+    metadata.symbols[static_cast<std::uint32_t>(id)].push_back({begin_day, end_day, is_input_id ? *output : *input});
+  }
+}
+
+}  // namespace
+
+// A session can begin before midnight UTC of its first mapped date, so the nearest interval is the fallback.
+std::optional<Symbol> DbnMetadata::find_symbol(std::uint32_t instrument_id, std::int64_t day) const {
+  const auto entry = symbols.find(instrument_id);
+  if (entry == symbols.end()) return std::nullopt;
+  const auto get_distance = [day](const DbnSymbolInterval& interval) {
+    return std::max(interval.begin_day - day, day + 1 - interval.end_day);
+  };
+  return std::ranges::min(entry->second, {}, get_distance).symbol;
+}
+
+DbnMetadata read_dbn_metadata(ByteStream& stream) {
+  const auto prelude = stream.peek_bytes(kPreludeSize);
+  if (std::memcmp(prelude.data(), "DBN", 3) != 0)
+    stream.throw_error("not a DBN file; decompress any other format first");
+  DbnMetadata metadata{.version = load_value<std::uint8_t>(prelude, 3)};
+  if (metadata.version < 1 || metadata.version > 3) {
+    stream.throw_error(fmt::format("DBN version {} is not supported; versions 1 to 3 are", metadata.version));
+  }
+  const std::uint64_t end_offset = kPreludeSize + load_value<std::uint32_t>(prelude, 4);
+
+  const auto fixed = stream.read_bytes(kFixedSize);
+  const std::size_t symbology_offset = metadata.version == 1 ? 58 : 50;
+  const auto input_symbology = load_value<std::uint8_t>(fixed, symbology_offset);
+  const auto output_symbology = load_value<std::uint8_t>(fixed, symbology_offset + 1);
+  metadata.symbol_width = metadata.version == 1 ? 22 : load_value<std::uint16_t>(fixed, 53);
+  stream.skip_bytes(load_value<std::uint32_t>(fixed, 108));  // The schema definition.
+  for (int list = 0; list < 3; ++list) stream.skip_bytes(read_count(stream) * metadata.symbol_width);
+  for (std::uint32_t count = read_count(stream); count != 0; --count) {
+    read_mapping(stream, input_symbology, output_symbology, metadata);
+  }
+  if (stream.get_offset() > end_offset)
+    stream.throw_error(fmt::format("the metadata overruns its stated end, byte {}", end_offset));
+  stream.skip_bytes(end_offset - stream.get_offset());
+  return metadata;
+}
+
+std::optional<Symbol> parse_dbn_symbol(std::span<const std::byte> field) {
+  const std::string_view text(reinterpret_cast<const char*>(field.data()), field.size());
+  return Symbol::parse(text.substr(0, text.find('\0')));
+}
+
+}  // namespace furlong

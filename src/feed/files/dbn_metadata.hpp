@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "feed/files/byte_stream.hpp"
+#include "furlong/update.hpp"
+
+namespace furlong {
+
+// The symbol of an instrument id on the days [begin_day, end_day), counted from 1970-01-01.
+struct DbnSymbolInterval {
+  std::int64_t begin_day;
+  std::int64_t end_day;
+  Symbol symbol;
+};
+
+struct DbnMetadata {
+  std::uint8_t version = 0;
+  std::size_t symbol_width = 0;
+  std::unordered_map<std::uint32_t, std::vector<DbnSymbolInterval>> symbols;  // By the file's instrument id.
+
+  [[nodiscard]] std::optional<Symbol> find_symbol(std::uint32_t instrument_id, std::int64_t day) const;
+};
+
+// Leaves `stream` at the first record. Throws std::runtime_error.
+[[nodiscard]] DbnMetadata read_dbn_metadata(ByteStream& stream);
+
+// A NUL-padded field. Empty if its text is empty or too long for a Symbol.
+[[nodiscard]] std::optional<Symbol> parse_dbn_symbol(std::span<const std::byte> field);
+
+}  // namespace furlong

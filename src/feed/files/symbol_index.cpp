@@ -1,0 +1,33 @@
+#include "feed/files/symbol_index.hpp"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <utility>
+
+namespace furlong {
+
+std::optional<SymbolIndex::Entry> SymbolIndex::find_or_add(const Symbol& symbol) {
+  if (2 * std::size_t{symbol_count_} >= buckets_.size()) grow_table();
+  Bucket& bucket = find_bucket(symbol);
+  if (bucket.symbol != symbol) {
+    if (symbol_count_ == max_instruments_) return std::nullopt;
+    bucket = {symbol, symbol_count_++, 0};
+  }
+  return Entry{bucket.instrument_id, std::exchange(bucket.generation, generation_) != generation_};
+}
+
+SymbolIndex::Bucket& SymbolIndex::find_bucket(const Symbol& symbol) noexcept {
+  for (std::size_t index = XXH3_64bits(&symbol, sizeof(symbol));; ++index) {
+    Bucket& bucket = buckets_[index & (buckets_.size() - 1)];
+    if (bucket.symbol == symbol || bucket.symbol == Symbol{}) return bucket;
+  }
+}
+
+void SymbolIndex::grow_table() {
+  for (const Bucket& bucket : std::exchange(buckets_, HugePageVector<Bucket>(2 * buckets_.size()))) {
+    if (bucket.symbol != Symbol{}) find_bucket(bucket.symbol) = bucket;
+  }
+}
+
+}  // namespace furlong

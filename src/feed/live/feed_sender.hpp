@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "feed/feed_config.hpp"
+#include "furlong/feed_message.hpp"
+#include "protocol/cluster_config.hpp"
+#include "transport/udp/udp_socket.hpp"
+
+namespace furlong {
+
+struct FeedSenderOptions {
+  std::string stream;
+  std::uint32_t source_address = 0;    // It also selects the interface.
+  std::vector<Endpoint> destinations;  // Each gets every datagram.
+  std::uint32_t mtu = 1500;
+  int multicast_ttl = 1;
+  int send_buffer_bytes = 0;
+};
+
+// Both lines of `feed`, from its first sender address.
+[[nodiscard]] FeedSenderOptions make_sender_options(const FeedConfig& feed, const ClusterConfig& cluster);
+
+// Sends messages as the live feed. Like an exchange it never waits: what meets a full send buffer is lost on that line.
+class FeedSender {
+ public:
+  // Throws std::invalid_argument or std::runtime_error.
+  explicit FeedSender(const FeedSenderOptions& options);
+
+  // A message of any size; without updates, a heartbeat. Its arrival time is not sent.
+  void send(const FeedMessage& message) noexcept;
+
+  // The most updates that one system call carries. Messages of this size give the highest rate.
+  [[nodiscard]] std::size_t get_batch_size() const noexcept { return batch_size_; }
+  [[nodiscard]] const SocketStatistics& get_statistics() const noexcept { return socket_.get_statistics(); }
+
+ private:
+  std::uint64_t stream_id_;
+  std::vector<Endpoint> destinations_;
+  std::size_t datagram_update_count_;
+  std::size_t batch_size_;
+  std::vector<std::byte> buffer_;
+  UdpSocket socket_;
+};
+
+}  // namespace furlong

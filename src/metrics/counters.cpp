@@ -1,0 +1,93 @@
+#include "metrics/counters.hpp"
+
+#include "core/enum_name.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::uint8_t kReader = 1U << static_cast<unsigned>(Role::kReader);
+constexpr std::uint8_t kReceiver = 1U << static_cast<unsigned>(Role::kReceiver);
+constexpr std::uint8_t kPublisher = 1U << static_cast<unsigned>(Role::kPublisher);
+constexpr std::uint8_t kRecovery = 1U << static_cast<unsigned>(Role::kRecovery);
+constexpr std::uint8_t kWriters = kReceiver | kPublisher;
+constexpr std::uint8_t kDaemons = kWriters | kRecovery;
+constexpr std::uint8_t kAll = kDaemons | kReader;
+constexpr bool kGauge = true;
+constexpr bool kTotal = false;
+
+using enum Counter;
+constexpr auto kDescriptions = std::to_array<CounterDescription>({
+    {kEpochCounter, "epoch_counter", "Counter of the current epoch", kGauge, kAll},
+    {kSequence, "sequence", "Last sequence applied", kGauge, kAll},
+    {kMaxDutyCycleNs, "max_duty_cycle_ns", "Longest pass of the main loop", kGauge, kDaemons},
+    {kLastPollTimeNs, "last_poll_time_ns", "Time of the last poll, on the host's raw monotonic clock", kGauge, kAll},
+    {kReaderStatus, "reader_status", "0 live, 1 stale, 2 blind, as of the last poll", kGauge, kReader},
+    {kRingPosition, "ring_position", "Next ring position to read", kGauge, kReader},
+    {kUpdatesDelivered, "updates_delivered", "Updates delivered", kTotal, kReader},
+    {kGaps, "gaps", "Gaps reported", kTotal, kReader},
+    {kStaleTransitions, "stale_transitions", "Changes from live to stale", kTotal, kReader},
+    {kBlindTransitions, "blind_transitions", "Changes from stale to blind", kTotal, kReader},
+    {kLocalSnapshots, "local_snapshots", "Snapshots taken from the segment", kTotal, kReader},
+    {kLocalSnapshotRetries, "local_snapshot_retries", "Snapshot attempts that failed", kTotal, kReader},
+    {kDatagramsReceived, "datagrams_received", "Datagrams received", kTotal, kDaemons},
+    {kDatagramsMalformed, "datagrams_malformed", "Datagrams dropped as corrupt or truncated", kTotal, kDaemons},
+    {kDatagramsForeign, "datagrams_foreign", "Datagrams of another stream or format version", kTotal, kDaemons},
+    {kDatagramsUnconfigured, "datagrams_unconfigured", "Datagrams from a source not allowed to send them", kTotal,
+     kDaemons},
+    {kDatagramsOldEpoch, "datagrams_old_epoch", "Datagrams of a superseded epoch", kTotal, kWriters},
+    {kSendErrors, "send_errors", "Send calls that failed", kTotal, kDaemons},
+    {kSendsBlocked, "sends_blocked", "Send calls that met a full buffer", kTotal, kDaemons},
+    {kDuplicateUpdates, "duplicate_updates", "Updates received again after they were applied", kTotal, kWriters},
+    {kLossEvents, "loss_events", "Holes detected in the live stream", kTotal, kWriters},
+    {kUpdatesMissed, "updates_missed", "Updates in those holes", kTotal, kWriters},
+    {kRepairRequestsSent, "repair_requests_sent", "Repair requests sent", kTotal, kWriters},
+    {kSnapshotRequestsSent, "snapshot_requests_sent", "Snapshot requests sent", kTotal, kWriters},
+    {kSnapshotsInstalled, "snapshots_installed", "Network snapshots installed", kTotal, kWriters},
+    {kServerFailovers, "server_failovers", "Changes to another recovery server", kTotal, kWriters},
+    {kRelayFailovers, "relay_failovers", "Changes to another relay", kTotal, kReceiver},
+    {kRelayBytesSent, "relay_bytes_sent", "Live bytes forwarded", kTotal, kReceiver},
+    {kEpochChanges, "epoch_changes", "Higher epochs followed", kTotal, kWriters},
+    {kClockBoundResets, "clock_bound_resets", "Clock bounds discarded because data contradicted them", kTotal,
+     kWriters},
+    {kApparentAgeNs, "apparent_age_ns", "Age that readers assign to the last live datagram on arrival", kGauge,
+     kWriters},
+    {kIsActive, "is_active", "1 while this publisher numbers the stream", kGauge, kPublisher},
+    {kIsStandbyReady, "is_standby_ready", "1 while this standby could take over without a feed gap", kGauge,
+     kPublisher},
+    {kUpdatesPublished, "updates_published", "Updates published", kTotal, kPublisher},
+    {kUpdatesRejected, "updates_rejected", "Updates in publish calls that were refused", kTotal, kPublisher},
+    {kFeedGaps, "feed_gaps", "Gaps in this publisher's upstream feed", kTotal, kPublisher},
+    {kFeedDatagramsDropped, "feed_datagrams_dropped", "Upstream datagrams dropped as invalid", kTotal, kPublisher},
+    {kTakeovers, "takeovers", "Epochs started", kTotal, kPublisher},
+    {kStepDowns, "step_downs", "Changes from active to standby", kTotal, kPublisher},
+    {kLiveBytesSent, "live_bytes_sent", "Live bytes sent", kTotal, kPublisher},
+    {kSenderJumps, "sender_jumps", "Times that the sender thread was lapped", kTotal, kPublisher},
+    {kSenderMaxDutyCycleNs, "sender_max_duty_cycle_ns", "Longest pass of the sender's loop", kGauge, kPublisher},
+    {kRequestsReceived, "requests_received", "Repair and snapshot requests received", kTotal, kRecovery},
+    {kRequestsPending, "requests_pending", "Requests for data that this server did not have yet", kTotal, kRecovery},
+    {kRequestsUnavailable, "requests_unavailable", "Requests for data that is gone", kTotal, kRecovery},
+    {kRequestsUnverified, "requests_unverified", "Requests without the host's cookie", kTotal, kRecovery},
+    {kRepairUnicastBytes, "repair_unicast_bytes", "Repair bytes sent to one host", kTotal, kRecovery},
+    {kRepairMulticastBytes, "repair_multicast_bytes", "Repair bytes sent to the repair group", kTotal, kRecovery},
+    {kSnapshotBytes, "snapshot_bytes", "Snapshot bytes sent", kTotal, kRecovery},
+    {kSnapshotsBuilt, "snapshots_built", "Snapshots built", kTotal, kRecovery},
+    {kBudgetExhaustions, "budget_exhaustions", "Times that a byte budget delayed sending for over 100 ms", kTotal,
+     kRecovery},
+    {kFeedLineADatagrams, "feed_line_a_datagrams", "Valid upstream datagrams on line A", kTotal, kPublisher},
+    {kFeedLineBDatagrams, "feed_line_b_datagrams", "Valid upstream datagrams on line B", kTotal, kPublisher},
+    {kSnapshotsRefused, "snapshots_refused", "Partial snapshots that did not fit the host's own table", kTotal,
+     kWriters},
+    {kInstrumentIdsOverLimit, "instrument_ids_over_limit", "Datagrams dropped for an id beyond max_instruments", kTotal,
+     kDaemons},
+});
+static_assert(kDescriptions.size() <= Counters::kCapacity);
+
+}  // namespace
+
+std::string_view get_name(Role role) noexcept {
+  return select_name(role, {"reader", "receiver", "publisher", "recovery"});
+}
+
+std::span<const CounterDescription> get_counter_descriptions() noexcept { return kDescriptions; }
+
+}  // namespace furlong

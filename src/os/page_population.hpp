@@ -1,0 +1,76 @@
+#pragma once
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cstddef>
+#include <memory>
+#include <system_error>
+#include <thread>
+#include <type_traits>
+#include <vector>
+
+#include "os/blocked_signals.hpp"
+#include "os/huge_page_allocator.hpp"
+
+// Allocating and zeroing pages is most of a writer's start-up, which is part of its host's outage, so other threads
+// share it (journal/new-host.md).
+namespace furlong {
+
+inline constexpr int kPopulateWriteAdvice = 23;  // MADV_POPULATE_WRITE, since Linux 5.14.
+
+// Calls on_page(offset) for each whole huge page of `size` bytes, concurrently, until one call returns false.
+template <typename OnPage>
+void visit_huge_pages(std::size_t size, OnPage on_page) {
+  constexpr std::size_t kMaxThreadCount = 4;
+  constexpr std::size_t kMinSizePerThread = 2 * kHugePageSize;
+  std::atomic<std::size_t> next_offset = 0;
+  const auto visit_pages = [&] {
+    for (std::size_t offset = 0; (offset = next_offset.fetch_add(kHugePageSize)) + kHugePageSize <= size;) {
+      if (!on_page(offset)) next_offset = size;
+    }
+  };
+  const BlockedSignals blocked_signals;
+  std::vector<std::jthread> threads;
+  try {
+    while (threads.size() + 1 < std::min(kMaxThreadCount, size / kMinSizePerThread)) threads.emplace_back(visit_pages);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the existing threads visit every page.
+  }
+  visit_pages();
+}
+
+// An array whose elements are indeterminate until they are assigned. It is usable at once: a thread allocates the pages
+// of a large one in the background, so that later accesses cause no page fault.
+template <typename Value>
+class UninitializedArray {
+ public:
+  static_assert(std::is_trivially_copyable_v<Value>);
+
+  explicit UninitializedArray(std::size_t size) : values_(HugePageAllocator<Value>::allocate(size), Deleter{size}) {
+    const std::size_t size_bytes = size * sizeof(Value);
+    if (size_bytes < kHugePageSize) return;
+    const BlockedSignals blocked_signals;
+    thread_ = std::jthread([bytes = reinterpret_cast<std::byte*>(values_.get()), size_bytes] {
+      // One call would hold the process's memory map lock throughout.
+      for (std::size_t offset = 0; offset < size_bytes; offset += kHugePageSize) {
+        madvise(bytes + offset, std::min(kHugePageSize, size_bytes - offset), kPopulateWriteAdvice);
+      }
+    });
+  }
+
+  [[nodiscard]] std::size_t get_size() const noexcept { return values_.get_deleter().size; }
+  [[nodiscard]] const Value* get_data() const noexcept { return values_.get(); }
+  [[nodiscard]] Value& operator[](std::size_t index) noexcept { return values_.get()[index]; }
+
+ private:
+  struct Deleter {
+    std::size_t size;
+    void operator()(Value* values) const noexcept { HugePageAllocator<Value>::deallocate(values, size); }
+  };
+
+  std::unique_ptr<Value, Deleter> values_;
+  std::jthread thread_;  // Joined before the memory is freed.
+};
+
+}  // namespace furlong

@@ -1,0 +1,166 @@
+#include "protocol/publisher/sender.hpp"
+
+#include "protocol/status_message.hpp"
+
+namespace furlong {
+namespace {
+
+// While the feed is silent, the last heartbeat is repeated with its old origin time. That makes nothing fresh, but
+// reveals tail loss and tells new hosts the epoch.
+constexpr std::int64_t kRepeatIntervalNs = 5 * kMillisecondNs;
+constexpr std::int64_t kHeadCheckIntervalNs = 200 * kMicrosecondNs;
+constexpr std::uint64_t kPrefetchDistance = 64;
+
+std::vector<Endpoint> get_destinations(const HostContext& context) {
+  const ClusterConfig& config = context.config;
+  if (config.hosts.size() == 1) return {};
+  if (config.transport == TransportKind::kMulticast) return {config.get_endpoint(config.live_group, Port::kLive)};
+  const bool has_relays = std::ranges::any_of(config.hosts, &HostConfig::is_relay);
+  std::vector<Endpoint> destinations;
+  for (std::uint32_t index = 0; index < config.hosts.size(); ++index) {
+    if (has_relays ? config.hosts[index].is_relay : index != context.host_index) {
+      destinations.push_back(context.get_endpoint(index, Port::kLive));
+    }
+  }
+  return destinations;
+}
+
+// Returns the number of leading slots that are valid plain updates from up to end_time_ns.
+template <std::size_t Width>
+std::size_t copy_plain_updates(const LapView lap, std::uint64_t prefetch_count, std::int64_t end_time_ns,
+                               std::span<RecordLine> records) noexcept {
+  const std::size_t max_count = std::min<std::uint64_t>(records.size(), lap.get_slot_count());
+  for (std::size_t index = 0; index != max_count; ++index) {
+    RecordLine& record = records[index];
+    if (lap.poll_record<Width>(index, record) != SlotStatus::kValid || !is_plain(record.update.kind) ||
+        record.origin_time_ns > end_time_ns) [[unlikely]] {
+      return index;
+    }
+    if (prefetch_count != kPrefetchDistance) lap.prefetch_record(index + prefetch_count);
+    lap.prefetch_record(index + kPrefetchDistance);
+  }
+  return max_count;
+}
+
+}  // namespace
+
+Sender::Sender(const HostContext& context, const SegmentView& view)
+    : context_(context),
+      view_(view),
+      decoder_(context.config, context.counters),
+      encoder_(context.config),
+      destinations_(get_destinations(context)) {}
+
+void Sender::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
+  decoder_.visit_messages(batch, source, [&](const Message& message) {
+    if (message.type == MessageType::kProbe)
+      answer_probe(context_, message, state_, describe_segment(state_, {}), now_ns);
+  });
+}
+
+bool Sender::poll(std::int64_t now_ns) noexcept {
+  if (destinations_.empty()) return false;  // A cluster of one host.
+  if (!state_ && now_ns >= next_head_check_ns_) {
+    next_head_check_ns_ = now_ns + kHeadCheckIntervalNs;
+    follow_head();
+  }
+  if (state_ && batch_.bytes.empty()) encode_batch(now_ns);
+  const bool has_batch = !batch_.bytes.empty();
+  if (has_batch) send_batch();
+  if (state_ && now_ns >= next_announcement_ns_) {
+    next_announcement_ns_ = now_ns + get_announcement_interval_ns(context_.config);
+    announce_to_publishers(context_, describe_segment(state_, {}), true);
+  }
+  return has_batch;
+}
+
+// Receivers see the skipped sequences as a hole, and repair it or take a snapshot.
+void Sender::follow_head() noexcept {
+  state_ = view_.read_head();
+  if (state_ && (state_->flags & kOriginFlag) == 0) state_.reset();
+  has_new_heartbeat_ = true;
+  next_announcement_ns_ = kNoTimeNs;
+}
+
+void Sender::encode_batch(std::int64_t now_ns) noexcept {
+  encoder_.begin_data(MessageType::kLive, state_->epoch, context_.get_host().address);
+  if (!read_ring(now_ns)) {
+    state_.reset();
+    next_head_check_ns_ = kNoTimeNs;
+  } else if (encoder_.is_empty() && (has_new_heartbeat_ || now_ns >= next_repeat_ns_)) {
+    encoder_.add_heartbeat(state_->next_sequence, state_->origin_time_ns);
+    has_new_heartbeat_ = false;
+  }
+  if (encoder_.is_empty()) return;
+  batch_ = encoder_.finish_data();
+  next_repeat_ns_ = now_ns + kRepeatIntervalNs;
+}
+
+// False if the ring no longer continues this publisher's stream. It polls slots, because each load of the cursor would
+// stall the publishing thread.
+//
+// Updates that originate after end_time_ns are left to the next batch. Each would be a separate cache miss, which takes
+// as long as a burst takes to write another, so the batch would stay open until it is full (journal/tail-latency.md).
+bool Sender::read_ring(std::int64_t end_time_ns) noexcept {
+  StreamState& state = *state_;
+  const std::uint64_t begin = state.ring_position;
+  // The slots that were written during the last send call miss the cache in parallel.
+  const std::uint64_t prefetch_count = std::min(2 * last_slot_count_ + 2, kPrefetchDistance);
+  for (std::uint64_t index = 0; index < prefetch_count; ++index) view_.prefetch_record(begin + index);
+
+  while (!encoder_.is_full()) {
+    add_plain_updates(prefetch_count, end_time_ns);
+    if (encoder_.is_full()) break;
+    Record record;
+    const SlotStatus status = view_.poll_record(state.ring_position, record);
+    if (status == SlotStatus::kPending) break;
+    if (status == SlotStatus::kOverwritten) [[unlikely]] {
+      context_.counters[Counter::kSenderJumps].add();
+      return false;
+    }
+    if (record.origin_time_ns > end_time_ns) {
+      if (!encoder_.is_empty()) break;
+      end_time_ns = record.origin_time_ns;  // The first message is sent whole.
+    }
+    state.advance(record);
+    has_new_heartbeat_ = is_control(record.update.kind);
+    if (!has_new_heartbeat_) {
+      encoder_.add_update(record);
+    } else if (record.update.kind == kInterruptRecord || (state.flags & kOriginFlag) == 0) {
+      return false;
+    } else if (record.update.kind == kFlagsRecord) {
+      next_announcement_ns_ = kNoTimeNs;
+    }
+  }
+  last_slot_count_ = state.ring_position - begin;
+  return true;
+}
+
+// Stops at the first slot that is not a valid plain update, or originates after end_time_ns.
+void Sender::add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_time_ns) noexcept {
+  for (std::size_t count = records_.size(); count == records_.size();) {
+    const LapView lap = view_.get_lap(state_->ring_position);
+    count = call_with_widest_vectors(
+        [&](auto width) { return copy_plain_updates<width>(lap, prefetch_count, end_time_ns, records_); });
+    count = encoder_.add_updates(std::span(records_).first(count));
+    if (count == 0) return;
+    const Record& last = records_[count - 1];
+    state_->skip_plain(state_->ring_position + count - 1, last.sequence, last.origin_time_ns);
+    has_new_heartbeat_ = false;
+  }
+}
+
+void Sender::send_batch() noexcept {
+  for (; destination_index_ < destinations_.size(); ++destination_index_) {
+    const std::size_t size = context_.transport.send(destinations_[destination_index_],
+                                                     {batch_.bytes.subspan(sent_size_), batch_.datagram_size});
+    context_.counters[Counter::kLiveBytesSent].add(size);
+    sent_size_ += size;
+    if (sent_size_ < batch_.bytes.size()) return;
+    sent_size_ = 0;
+  }
+  destination_index_ = 0;
+  batch_ = {};
+}
+
+}  // namespace furlong

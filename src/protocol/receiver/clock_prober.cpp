@@ -1,0 +1,101 @@
+#include "protocol/receiver/clock_prober.hpp"
+
+#include <utility>
+
+namespace furlong {
+namespace {
+
+// At the default drift rate, a bound loosens by 5 us between two probes.
+constexpr std::int64_t kMaxProbeIntervalNs = 25 * kMillisecondNs;
+// A bound that the publisher's host has not renewed for this long comes from a server that has lost its own source.
+constexpr std::int64_t kMaxBoundAgeNs = 250 * kMillisecondNs;
+// A host with fresh data probes at this interval, or once the drift has reached max_age / kRenewalDriftDivisor.
+constexpr std::int64_t kRenewalIntervalNs = 100 * kMillisecondNs;
+constexpr std::int64_t kRenewalDriftDivisor = 50;
+// A probe's delay loosens the bound, and most of it is the server's wake-up. A second probe directly after the first
+// does not wait that long. The gain is about 100 us, which does not matter to a higher max_age than this.
+constexpr std::int64_t kMaxAgeForPairsNs = 5 * kMillisecondNs;
+// Once the interval has grown to this without a bound, the root is asked too.
+constexpr std::int64_t kEscalationIntervalNs = 5 * kMillisecondNs;
+
+}  // namespace
+
+void ClockProber::reset() noexcept {
+  estimator_.reset();
+  ++reset_count_;  // Changes the nonce, which invalidates the probes in flight.
+  accelerate();
+}
+
+void ClockProber::accelerate() noexcept {
+  interval_ns_ = kMillisecondNs;
+  next_probe_ns_ = kNoTimeNs;
+}
+
+void ClockProber::poll(const Epoch& epoch, bool needs_bound, std::int64_t origin_time_ns,
+                       std::int64_t now_ns) noexcept {
+  if (std::exchange(is_second_probe_due_, false)) {
+    send_probe(servers_.select_server(now_ns), Port::kRecovery, epoch, now_ns);
+  }
+  if (now_ns < next_probe_ns_ || servers_.get_servers().empty()) return;
+  next_probe_ns_ = now_ns + interval_ns_;
+  if (needs_bound && interval_ns_ == kMaxProbeIntervalNs && can_skip_probe(origin_time_ns, now_ns)) return;
+  const bool is_recovery_host = context_.get_host().is_recovery;
+  const bool is_bound_old = now_ns - estimator_.get_measured_ns() > kMaxBoundAgeNs;
+  if (epoch == Epoch{} || (is_bound_old && (needs_bound || is_recovery_host))) {
+    const bool is_escalated = interval_ns_ >= kEscalationIntervalNs;
+    probe_all(epoch, is_recovery_host || is_escalated, now_ns);
+    if (const auto root = servers_.get_root(); root && is_escalated) send_probe(*root, Port::kSender, epoch, now_ns);
+  } else if (++probe_count_ % 8 == 0) {
+    probe_all(epoch, is_recovery_host, now_ns);
+  } else {
+    send_probe(servers_.select_server(now_ns), Port::kRecovery, epoch, now_ns);
+  }
+  if (interval_ns_ == kMaxProbeIntervalNs && now_ns >= next_pair_ns_) {
+    next_pair_ns_ = now_ns + kRenewalIntervalNs;
+    is_second_probe_due_ = context_.config.max_age_ns <= kMaxAgeForPairsNs;  // The next poll has a later now_ns.
+  }
+  interval_ns_ = std::min(interval_ns_ + interval_ns_ / 3, kMaxProbeIntervalNs);
+}
+
+// A probe stalls the receiving thread for tens of microseconds (journal/tail-latency.md). It is needed to renew the
+// bound, and whenever the data looks old: the cause may be a loose bound, or an epoch that only the servers know.
+bool ClockProber::can_skip_probe(std::int64_t origin_time_ns, std::int64_t now_ns) const noexcept {
+  const ClockBound bound = estimator_.get_bound(now_ns);
+  if (!bound.is_known() || origin_time_ns == kNoTimeNs) return false;
+  const ClusterConfig& config = context_.config;
+  if (now_ns - bound.measured_ns > kMaxBoundAgeNs - 2 * kMaxProbeIntervalNs) return false;
+  const std::int64_t sample_age_ns = now_ns - last_sample_ns_;
+  const std::int64_t data_age_ns = now_ns - bound.offset_ns - origin_time_ns;
+  // The tolerance keeps a sample from slightly after its poll from postponing the renewal by a whole interval.
+  return sample_age_ns < kRenewalIntervalNs - kMaxProbeIntervalNs / 2 &&
+         data_age_ns < std::min(config.max_age_ns, kMaxProbeIntervalNs) / 2 &&
+         get_max_drift_ns(sample_age_ns, config.clock_drift_ppm) <= config.max_age_ns / kRenewalDriftDivisor;
+}
+
+void ClockProber::probe_all(const Epoch& epoch, bool includes_root, std::int64_t now_ns) noexcept {
+  const std::uint32_t selected_index = servers_.select_server(now_ns);
+  send_probe(selected_index, Port::kRecovery, epoch, now_ns);  // First, since each send delays the next probe.
+  for (const std::uint32_t index : servers_.get_servers()) {
+    if (index != selected_index && (includes_root || index != servers_.get_root())) {
+      send_probe(index, Port::kRecovery, epoch, now_ns);
+    }
+  }
+}
+
+void ClockProber::send_probe(std::uint32_t host_index, Port port, const Epoch& epoch, std::int64_t now_ns) noexcept {
+  ProbeMessage probe{.nonce = get_nonce(), .send_time_ns = now_ns};
+  probe.header.epoch = epoch;
+  context_.send_message(host_index, port, probe);
+  if (port == Port::kRecovery) servers_.on_probe_sent(host_index, now_ns);
+}
+
+bool ClockProber::on_reply(const StatusMessage& status, const Epoch& epoch, std::int64_t now_ns) noexcept {
+  if (status.nonce != get_nonce() || status.probe_time_ns > now_ns) return false;
+  servers_.on_round_trip(now_ns - status.probe_time_ns);
+  if (status.header.epoch != epoch || status.publisher_time_ns == kNoTimeNs) return false;
+  last_sample_ns_ = status.probe_time_ns;
+  estimator_.add_sample(status.probe_time_ns, status.publisher_time_ns, status.bound_age_ns);
+  return true;
+}
+
+}  // namespace furlong

@@ -1,0 +1,261 @@
+#include "protocol/receiver/receiver.hpp"
+
+namespace furlong {
+namespace {
+
+// How long a clock bound in the ring holds. At the default drift rate it costs 4 us of max_age.
+constexpr std::int64_t kClockBoundHorizonNs = 20 * kMillisecondNs;
+// Once the live socket is found empty this long after its last datagram, a server's status counts as a heartbeat.
+// Earlier, a status that overtook live datagrams would look like a loss.
+constexpr std::int64_t kLiveSilenceNs = 15 * kMillisecondNs;
+// A full window takes 7 ms to write, in which the live socket could overflow and cause the next hole. This is more than
+// a batch holds, so the window shrinks even behind a backlog.
+constexpr std::uint64_t kMaxReleaseCount = 2048;
+
+}  // namespace
+
+Receiver::Receiver(const HostContext& context, SegmentWriter& writer)
+    : context_(context),
+      writer_(writer),
+      decoder_(context.config, context.counters),
+      servers_(context),
+      prober_(context, servers_),
+      requester_(context, servers_),
+      window_(context.config.get_reorder_window_size()),
+      assembler_(writer),
+      relay_lease_(context),
+      epoch_(writer.get_state().epoch) {
+  if (context.get_host().is_relay) relay_.emplace(context);
+}
+
+void Receiver::follow(const Epoch& epoch) noexcept {
+  if (epoch <= epoch_) return;
+  epoch_ = epoch;
+  highest_sequence_ = 0;
+  highest_live_sequence_ = 0;
+  publisher_address_ = 0;
+  heartbeat_sequence_ = 0;
+  heartbeat_origin_ns_ = kNoTimeNs;
+  window_.clear();
+  prober_.reset();
+  start_snapshot();
+  context_.counters[Counter::kEpochChanges].add();
+}
+
+void Receiver::start_snapshot() noexcept {
+  is_synchronized_ = false;
+  assembler_.reset();
+  requester_.reset();
+  if (!writer_.has_table()) return;
+  writer_.set_flags(kInLossFlag);
+  writer_.flush_table();
+}
+
+void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexcept {
+  if (message.type == MessageType::kStatus) {
+    on_status(message, now_ns);
+    return;
+  }
+  if (message.type == MessageType::kProbe && relay_) relay_->on_probe(message, now_ns);
+  if (message.type > MessageType::kSnapshotChunk) return;
+
+  if (message.epoch != epoch_) [[unlikely]] {
+    if (message.epoch < epoch_) {
+      context_.counters[Counter::kDatagramsOldEpoch].add();
+      return;
+    }
+    follow(message.epoch);
+  }
+  if (message.type == MessageType::kLive) [[likely]] {
+    relay_lease_.on_live_data(message.host_index, now_ns);
+    on_live(DataMessage(message), now_ns);
+  } else if (message.type == MessageType::kSnapshotChunk) {
+    on_chunk(message, now_ns);
+  } else if (const DataMessage data(message); store_updates(data, now_ns) && is_synchronized_) {
+    last_recovery_ns_ = now_ns;
+    requester_.on_progress(data.get_range().begin, now_ns);
+  }
+}
+
+void Receiver::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
+  const DataHeader& header = data.get_header();
+  has_live_data_ = true;
+  if (relay_) relay_->on_live(data, now_ns);
+  if (header.publisher_address != publisher_address_) [[unlikely]] {
+    publisher_address_ = header.publisher_address;
+    const auto& hosts = context_.config.hosts;
+    const auto host = std::ranges::find(hosts, publisher_address_, &HostConfig::address);
+    if (host != hosts.end()) servers_.set_root(static_cast<std::uint32_t>(host - hosts.begin()), now_ns);
+  }
+  if (const ClockBound bound = prober_.get_estimator().get_bound(now_ns); bound.is_known()) {
+    const std::int64_t age_ns = now_ns - (header.base.origin_time_ns + bound.offset_ns);
+    if (age_ns < 0) [[unlikely]] {
+      // Data from the future: a clock stopped or ran outside the drift limit, as when a virtual machine is suspended.
+      context_.counters[Counter::kClockBoundResets].add();
+      prober_.reset();
+      is_clock_bound_changed_ = true;
+    } else if (header.base.origin_time_ns != kNoTimeNs) {
+      context_.counters[Counter::kApparentAgeNs].set(age_ns);
+    }
+  }
+  if (data.get_range().is_empty()) {
+    observe_heartbeat(header.first_sequence, header.base.origin_time_ns);
+  } else {
+    observe_live_range(data.get_range());
+    static_cast<void>(store_updates(data, now_ns));
+  }
+}
+
+void Receiver::observe_live_range(const Range& range) noexcept {
+  if (range.begin > highest_live_sequence_ && highest_live_sequence_ != 0) [[unlikely]] {
+    context_.counters[Counter::kLossEvents].add();
+    context_.counters[Counter::kUpdatesMissed].add(range.begin - highest_live_sequence_);
+  }
+  highest_live_sequence_ = std::max(highest_live_sequence_, range.end);
+  highest_sequence_ = std::max(highest_sequence_, range.end);
+}
+
+void Receiver::observe_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept {
+  observe_live_range({next_sequence, next_sequence});
+  if (origin_time_ns <= heartbeat_origin_ns_) return;
+  heartbeat_sequence_ = next_sequence;
+  heartbeat_origin_ns_ = origin_time_ns;
+}
+
+// Returns whether the message had any update that the host lacked.
+bool Receiver::store_updates(const DataMessage& data, std::int64_t now_ns) noexcept {
+  Range range = data.get_range();
+  highest_sequence_ = std::max(highest_sequence_, range.end);
+  if (!is_synchronized_) return window_.insert(data, range);
+  const std::uint64_t next_sequence = writer_.get_state().next_sequence;
+  if (range.begin > next_sequence) return window_.insert(data, range);
+  if (range.begin < next_sequence) [[unlikely]] {
+    context_.counters[Counter::kDuplicateUpdates].add(std::min(range.end, next_sequence) - range.begin);
+    range.begin = next_sequence;
+    if (range.is_empty()) return false;
+  }
+  renew_clock_bound(now_ns);
+  const std::span<const TimedUpdate> updates = data.get_updates(range.begin);
+  writer_.append_updates(updates.size(),
+                         [updates](std::uint64_t index) -> const TimedUpdate& { return updates[index]; });
+  return true;
+}
+
+std::uint64_t Receiver::get_minimum_snapshot_sequence() const noexcept {
+  const StreamState& state = writer_.get_state();
+  // Half of the window is for the updates that precede the request, and half for those during the transfer.
+  const std::uint64_t reachable = highest_sequence_ - std::min(highest_sequence_, window_.get_capacity() / 2);
+  if (state.epoch != epoch_) return reachable;
+  // A snapshot at the host's own sequence would not get it past the hole that it could not repair.
+  return std::max(reachable, state.next_sequence + (writer_.has_table() ? 1 : 0));
+}
+
+void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
+  if (is_synchronized_ || !assembler_.add_chunk(message, get_minimum_snapshot_sequence())) return;
+  last_recovery_ns_ = now_ns;
+  requester_.on_progress(0, now_ns);
+  const StreamPosition position = assembler_.get_position().value_or(StreamPosition{});
+  if (!assembler_.is_complete()) {
+    // Chunks are sent in order, so after the last one the others are lost and need no timeout.
+    if (get_chunk_range(message.bytes).end == get_entry_range(position).end) requester_.repeat_now();
+    return;
+  }
+  if (!assembler_.verify()) {
+    context_.counters[Counter::kSnapshotsRefused].add();
+    start_snapshot();
+    return;
+  }
+  highest_sequence_ = std::max(highest_sequence_, position.next_sequence);
+  writer_.install(position, assembler_.get_entries(), {}, kInLossFlag);
+  is_synchronized_ = true;
+  is_clock_bound_changed_ = true;
+  requester_.reset();
+  prober_.accelerate();
+  context_.counters[Counter::kSnapshotsInstalled].add();
+  context_.counters[Counter::kEpochCounter].set(epoch_.counter);
+}
+
+void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
+  const auto status = message.read<StatusMessage>();
+  if (status.reason == StatusReason::kUnverified && !message.is_from_server) {
+    relay_lease_.on_unverified(message.host_index, status.cookie);
+    return;
+  }
+  if (message.is_from_server && status.reason != StatusReason::kAnnouncement) {
+    servers_.on_reply(message.host_index, status.cookie);
+  }
+  follow(message.epoch);
+  if (status.reason == StatusReason::kUnverified) requester_.on_unverified(status.cookie);
+  if (status.reason == StatusReason::kPending) requester_.on_pending(status.subject);
+  if (status.reason == StatusReason::kProbeReply && prober_.on_reply(status, epoch_, now_ns)) {
+    is_clock_bound_changed_ = true;
+  }
+  if (message.epoch != epoch_ || epoch_ == Epoch{}) return;
+  if ((status.flags & kOriginFlag) != 0) servers_.set_root(message.host_index, now_ns);
+  if (live_drained_ns_ - last_live_ns_ > kLiveSilenceNs && !has_live_data_) {
+    observe_heartbeat(status.next_sequence, status.origin_time_ns);
+  }
+  on_refusal(status);
+}
+
+void Receiver::on_refusal(const StatusMessage& status) noexcept {
+  const bool is_repair_refused = status.reason == StatusReason::kRepairUnavailable && is_synchronized_ &&
+                                 find_hole() < status.subject && is_recovering();
+  const std::optional<StreamPosition>& position = assembler_.get_position();
+  const bool is_snapshot_refused = status.reason == StatusReason::kSnapshotUnavailable && !is_synchronized_ &&
+                                   position && position->next_sequence == status.subject;
+  if (is_repair_refused || is_snapshot_refused) start_snapshot();
+}
+
+void Receiver::finish_batch(std::int64_t now_ns) noexcept {
+  if (is_synchronized_) write_in_order(now_ns);
+  if (!std::exchange(has_live_data_, false)) return;
+  last_live_ns_ = now_ns;
+}
+
+bool Receiver::on_live_socket_drained(std::int64_t now_ns) noexcept {
+  live_drained_ns_ = now_ns;
+  if (relay_) relay_->flush(now_ns);
+  return write_held_updates(now_ns);
+}
+
+bool Receiver::write_held_updates(std::int64_t now_ns) noexcept {
+  if (!has_writable_updates()) return false;
+  write_in_order(now_ns);
+  return true;
+}
+
+void Receiver::renew_clock_bound(std::int64_t now_ns) noexcept {
+  const ClockBound& written = writer_.get_state().clock_bound;
+  if (!std::exchange(is_clock_bound_changed_, false) && (now_ns <= written.valid_until_ns || !written.is_known()))
+    return;
+  writer_.set_clock_bound(prober_.get_estimator().get_bound(now_ns + kClockBoundHorizonNs));
+}
+
+void Receiver::write_in_order(std::int64_t now_ns) noexcept {
+  const StreamState& state = writer_.get_state();
+  renew_clock_bound(now_ns);
+  window_.release(writer_, kMaxReleaseCount);
+  if (heartbeat_sequence_ <= state.next_sequence && heartbeat_origin_ns_ > state.origin_time_ns) {
+    writer_.append_heartbeat(heartbeat_origin_ns_);
+  }
+  writer_.set_flags(is_recovering() ? kInLossFlag : 0);
+  writer_.commit();
+  context_.counters[Counter::kSequence].set(state.next_sequence - 1);
+  if (highest_sequence_ - state.next_sequence > window_.get_capacity()) start_snapshot();
+}
+
+void Receiver::poll(std::int64_t now_ns) noexcept {
+  if (is_synchronized_) {
+    const std::uint64_t next_sequence = find_hole();
+    const Range expected{next_sequence, std::max(next_sequence, highest_live_sequence_)};
+    requester_.poll_repairs(epoch_, window_.get_held(), expected, now_ns);
+  } else if (epoch_ != Epoch{}) {
+    requester_.poll_snapshot(epoch_, assembler_, get_minimum_snapshot_sequence(), now_ns);
+  }
+  prober_.poll(epoch_, is_synchronized_, writer_.get_state().origin_time_ns, now_ns);
+  if (relay_) relay_->poll(now_ns);
+  relay_lease_.poll(servers_.get_timeout_ns(), now_ns);
+}
+
+}  // namespace furlong

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/message_decoder.hpp"
+#include "protocol/receiver/clock_prober.hpp"
+#include "protocol/receiver/relay.hpp"
+#include "protocol/receiver/reorder_window.hpp"
+#include "protocol/receiver/requester.hpp"
+#include "segment/segment_writer.hpp"
+
+namespace furlong {
+
+// Follows the highest epoch from the network and writes it, in order, to the host's segment.
+//
+// Its transport is the Port::kWriter socket. Its input is that socket, Port::kLive and, with multicast, the repair
+// group. While is_recovering(), drain its own socket and the repair group before each poll, so that it asks for nothing
+// that it already has. Otherwise those two need a read only every few tens of microseconds.
+class Receiver {
+ public:
+  // Never goes below the (epoch, sequence) that `writer` found in the segment.
+  Receiver(const HostContext& context, SegmentWriter& writer);
+  Receiver(const Receiver&) = delete;
+  Receiver& operator=(const Receiver&) = delete;
+  ~Receiver() = default;
+
+  void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
+    on_datagrams(batch, source, now_ns, [](const Message&) {});
+  }
+  // Also passes each valid message to `on_message`, after handling it.
+  template <typename OnMessage>
+  void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns,
+                    OnMessage&& on_message) noexcept {
+    decoder_.visit_messages(batch, source, [&](const Message& message) {
+      handle_message(message, now_ns);
+      on_message(message);
+    });
+    finish_batch(now_ns);
+  }
+  // Call it when no more live data is waiting, with a time from before the receive call that showed it. A relay then
+  // forwards without waiting for poll. Returns whether it wrote held updates, in which case more may remain.
+  bool on_live_socket_drained(std::int64_t now_ns) noexcept;
+  // Writes a part of the held updates that no hole precedes any more. Returns whether there were any.
+  bool write_held_updates(std::int64_t now_ns) noexcept;
+  void poll(std::int64_t now_ns) noexcept;
+
+  // Leaves the current epoch for a higher one, or just fences the lower ones out until that one shows itself.
+  void follow(const Epoch& epoch) noexcept;
+
+  [[nodiscard]] const Epoch& get_epoch() const noexcept { return epoch_; }
+  // Whether the segment continues the followed epoch, as opposed to waiting for a snapshot.
+  [[nodiscard]] bool is_synchronized() const noexcept { return is_synchronized_; }
+  [[nodiscard]] bool is_recovering() const noexcept {
+    return is_synchronized_ ? writer_.get_state().next_sequence < highest_sequence_ : epoch_ != Epoch{};
+  }
+  // Behind a backlog of live data, repairs stay in their socket until the receiver reaches the hole that they fill.
+  // They could otherwise be further ahead than the reorder window, which would force a snapshot.
+  [[nodiscard]] bool should_read_repair_group(std::int64_t now_ns) const noexcept {
+    return now_ns - live_drained_ns_ <= kMinBacklogAgeNs || !is_synchronized_ || find_hole() < highest_live_sequence_;
+  }
+  // Whether live data should stay in its socket, if that has room, while write_held_updates is called instead. It would
+  // otherwise be held as well, and copied twice. A relay's hosts must not wait for it.
+  [[nodiscard]] bool should_defer_live_data() const noexcept { return !relay_ && has_writable_updates(); }
+  // The host of the publisher that was last known to be active.
+  [[nodiscard]] std::optional<std::uint32_t> get_root() const noexcept { return servers_.get_root(); }
+  // When a repair or a snapshot chunk last added something.
+  [[nodiscard]] std::int64_t get_last_recovery_ns() const noexcept { return last_recovery_ns_; }
+
+ private:
+  static constexpr std::int64_t kMinBacklogAgeNs = kMillisecondNs;
+
+  // The first sequence that is neither written nor held.
+  [[nodiscard]] std::uint64_t find_hole() const noexcept {
+    return window_.find_hole(writer_.get_state().next_sequence);
+  }
+  [[nodiscard]] bool has_writable_updates() const noexcept {
+    return is_synchronized_ && find_hole() != writer_.get_state().next_sequence;
+  }
+  void handle_message(const Message& message, std::int64_t now_ns) noexcept;
+  void on_live(const DataMessage& data, std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool store_updates(const DataMessage& data, std::int64_t now_ns) noexcept;
+  void on_chunk(const Message& message, std::int64_t now_ns) noexcept;
+  void on_status(const Message& message, std::int64_t now_ns) noexcept;
+  void on_refusal(const StatusMessage& status) noexcept;
+  void finish_batch(std::int64_t now_ns) noexcept;
+
+  void observe_live_range(const Range& range) noexcept;
+  void observe_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept;
+  void start_snapshot() noexcept;
+  [[nodiscard]] std::uint64_t get_minimum_snapshot_sequence() const noexcept;
+  void renew_clock_bound(std::int64_t now_ns) noexcept;
+  void write_in_order(std::int64_t now_ns) noexcept;
+
+  HostContext context_;
+  SegmentWriter& writer_;
+  MessageDecoder decoder_;
+  ServerDirectory servers_;
+  ClockProber prober_;
+  Requester requester_;
+  ReorderWindow window_;
+  SnapshotAssembler assembler_;
+  RelayLease relay_lease_;
+  std::optional<Relay> relay_;
+
+  Epoch epoch_;
+  bool is_synchronized_ = false;
+  bool is_clock_bound_changed_ = false;
+  bool has_live_data_ = false;          // In the current batch.
+  std::uint64_t highest_sequence_ = 0;  // Every sequence below it is known to exist. 0 if none was seen.
+  // The same, without repairs. Only holes below it are requested: another host's repair can overtake live datagrams
+  // that still wait in this host's socket.
+  std::uint64_t highest_live_sequence_ = 0;
+  std::uint32_t publisher_address_ = 0;
+  // The newest heartbeat, which counts once everything before its sequence is written.
+  std::uint64_t heartbeat_sequence_ = 0;
+  std::int64_t heartbeat_origin_ns_ = kNoTimeNs;
+  std::int64_t last_live_ns_ = kNoTimeNs;
+  std::int64_t live_drained_ns_ = kNoTimeNs;
+  std::int64_t last_recovery_ns_ = kNoTimeNs;
+};
+
+}  // namespace furlong

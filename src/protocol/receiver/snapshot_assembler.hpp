@@ -1,0 +1,86 @@
+#pragma once
+
+#include <optional>
+
+#include "os/page_population.hpp"
+#include "segment/segment_writer.hpp"
+#include "wire/wire.hpp"
+
+namespace furlong {
+
+// Collects the chunks of one snapshot: the first acceptable one that it sees, whoever asked for it. Entries that the
+// chunks leave out come from the table in `writer`, which does not change meanwhile.
+class SnapshotAssembler {
+ public:
+  explicit SnapshotAssembler(const SegmentWriter& writer)
+      : writer_(writer), entries_(writer.get_geometry().max_instruments) {}
+
+  [[nodiscard]] TableVersion get_base() const noexcept {
+    if (!writer_.has_table() || is_base_refuted_) return {};
+    return {get_lineage(writer_.get_state()), writer_.get_state().next_sequence};
+  }
+
+  void reset() noexcept {
+    position_.reset();
+    received_.clear();
+    expected_checksum_.reset();
+  }
+
+  // `chunk` is of the followed epoch. False if it added nothing.
+  bool add_chunk(const Message& chunk, std::uint64_t minimum_sequence) noexcept {
+    const auto header = chunk.read<ChunkHeader>();
+    const StreamPosition& position = header.position;
+    const bool is_delta = header.base_sequence != 0;
+    if (is_delta && (get_base().next_sequence < header.base_sequence || !get_base().precedes(position))) return false;
+    if (!position_) {
+      if (position.next_sequence < minimum_sequence) return false;
+      position_ = position;
+    }
+    // Snapshots of one sequence are identical, so their chunks mix, even from different servers.
+    const Range range = get_chunk_range(chunk.bytes);
+    if (position.next_sequence != position_->next_sequence || range.end > get_entry_range(*position_).end ||
+        received_.contains(range)) {
+      return false;
+    }
+    for (auto instrument_id = static_cast<std::uint32_t>(range.begin); is_delta && instrument_id < range.end;
+         ++instrument_id) {
+      const bool is_known = instrument_id < writer_.get_state().instrument_count;
+      entries_[instrument_id] = is_known ? writer_.get_entry(instrument_id) : InstrumentState{};
+    }
+    visit_entries(chunk.bytes,
+                  [&](std::uint32_t instrument_id, const InstrumentState& entry) { entries_[instrument_id] = entry; });
+    if (is_delta) expected_checksum_ = header.table_checksum;
+    received_.add(range);
+    server_index_ = chunk.host_index;
+    return true;
+  }
+
+  // For a complete snapshot. False if the host's table was not what its lineage claims, as when a feed reuses a session
+  // id. The next snapshot is then a full one.
+  [[nodiscard]] bool verify() noexcept {
+    is_base_refuted_ = expected_checksum_ && compute_table_checksum(get_entries()) != expected_checksum_;
+    return !is_base_refuted_;
+  }
+
+  // Empty before the first chunk.
+  [[nodiscard]] const std::optional<StreamPosition>& get_position() const noexcept { return position_; }
+  [[nodiscard]] bool is_complete() const noexcept {
+    return position_ && received_.contains(get_entry_range(*position_));
+  }
+  [[nodiscard]] const RangeSet& get_received() const noexcept { return received_; }
+  [[nodiscard]] std::uint32_t get_server_index() const noexcept { return server_index_; }
+  [[nodiscard]] std::span<const InstrumentState> get_entries() const noexcept {
+    return {entries_.get_data(), position_ ? position_->instrument_count : 0};
+  }
+
+ private:
+  const SegmentWriter& writer_;
+  std::optional<StreamPosition> position_;
+  UninitializedArray<InstrumentState> entries_;
+  std::optional<std::uint64_t> expected_checksum_;  // Set if any entry came from the host's own table.
+  bool is_base_refuted_ = false;
+  RangeSet received_{4096};
+  std::uint32_t server_index_ = 0;
+};
+
+}  // namespace furlong

@@ -1,0 +1,105 @@
+#include "transport/udp/address.hpp"
+
+#include <fmt/format.h>
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstring>
+#include <fstream>
+#include <memory>
+#include <sstream>
+#include <system_error>
+#include "os/mapping.hpp"
+
+namespace furlong {
+namespace {
+
+std::uint32_t get_ipv4_address(const sockaddr* address) {
+  sockaddr_in copy{};
+  std::memcpy(&copy, address, sizeof copy);
+  return to_endpoint(copy).address;
+}
+
+NetworkInterface describe_interface(const ifaddrs& entry) {
+  NetworkInterface interface;
+  interface.name = entry.ifa_name;
+  interface.index = static_cast<int>(if_nametoindex(entry.ifa_name));
+  interface.is_up = (entry.ifa_flags & IFF_UP) != 0;
+  interface.is_loopback = (entry.ifa_flags & IFF_LOOPBACK) != 0;
+
+  ifreq request{};
+  interface.name.copy(request.ifr_name, IFNAMSIZ - 1);
+  const int descriptor = socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  const int error = descriptor < 0 || ioctl(descriptor, SIOCGIFMTU, &request) != 0 ? errno : 0;
+  if (descriptor >= 0) close(descriptor);
+  if (error != 0) {
+    throw std::system_error(error, std::generic_category(), "cannot read the MTU of interface=" + interface.name);
+  }
+  interface.mtu = static_cast<std::uint32_t>(request.ifr_mtu);
+  return interface;
+}
+
+}  // namespace
+
+std::string format_address(std::uint32_t address) {
+  return fmt::format("{}.{}.{}.{}", address >> 24U, address >> 16U & 0xFFU, address >> 8U & 0xFFU, address & 0xFFU);
+}
+
+std::string format_endpoint(const Endpoint& endpoint) {
+  return fmt::format("{}:{}", format_address(endpoint.address), endpoint.port);
+}
+
+std::optional<NetworkInterface> find_interface(std::uint32_t address) {
+  ifaddrs* first_entry = nullptr;
+  if (getifaddrs(&first_entry) != 0) throw std::system_error(errno, std::generic_category(), "getifaddrs failed");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> entries(first_entry, freeifaddrs);
+
+  const ifaddrs* loopback_match = nullptr;
+  for (const ifaddrs* entry = entries.get(); entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
+    const std::uint32_t differing_bits = get_ipv4_address(entry->ifa_addr) ^ address;
+    if (differing_bits == 0) return describe_interface(*entry);
+    if ((entry->ifa_flags & IFF_LOOPBACK) != 0 && (differing_bits & get_ipv4_address(entry->ifa_netmask)) == 0) {
+      loopback_match = entry;
+    }
+  }
+  if (loopback_match == nullptr) return std::nullopt;
+  return describe_interface(*loopback_match);
+}
+
+std::optional<std::uint32_t> find_path_mtu(std::uint32_t source_address, const Endpoint& destination) {
+  const FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in source = to_socket_address({source_address, 0});
+  const sockaddr_in target = to_socket_address(destination);
+  std::uint32_t mtu = 0;
+  socklen_t length = sizeof mtu;
+  // Without IP_MULTICAST_IF, the kernel would not consult the routing table for a group.
+  if (!descriptor.is_open() ||
+      setsockopt(descriptor.get(), IPPROTO_IP, IP_MULTICAST_IF, &source.sin_addr, sizeof source.sin_addr) != 0 ||
+      bind(descriptor.get(), reinterpret_cast<const sockaddr*>(&source), sizeof source) != 0 ||
+      connect(descriptor.get(), reinterpret_cast<const sockaddr*>(&target), sizeof target) != 0 ||
+      getsockopt(descriptor.get(), IPPROTO_IP, IP_MTU, &mtu, &length) != 0) {
+    return std::nullopt;
+  }
+  return mtu;
+}
+
+bool has_multicast_route(const NetworkInterface& interface, std::uint32_t group) {
+  constexpr std::uint32_t kMulticastMask = 0xF000'0000;
+  std::ifstream table("/proc/thread-self/net/route");
+  for (std::string row; std::getline(table, row);) {
+    std::istringstream fields(row);
+    std::string name;
+    std::string unused;
+    std::uint32_t destination = 0;
+    std::uint32_t mask = 0;
+    fields >> name >> std::hex >> destination >> unused >> unused >> unused >> unused >> unused >> mask;
+    if (name == interface.name && ntohl(mask) >= kMulticastMask && (htonl(group) & mask) == destination) return true;
+  }
+  return false;
+}
+
+}  // namespace furlong

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "metrics/counters.hpp"
+#include "os/mapping.hpp"
+#include "transport/transport.hpp"
+#include "transport/udp/address.hpp"
+#include "transport/udp/send_queue_guard.hpp"
+
+namespace furlong {
+
+struct SocketOptions {
+  // Selects the interface. It is the source address of everything that the socket sends.
+  std::uint32_t host_address = 0;
+  // Either host_address, or a multicast group, which the socket joins on that interface alone. Any number of sockets
+  // may bind to one group and port; they only receive. Port 0 selects a free port.
+  Endpoint local_endpoint;
+  std::uint32_t mtu = 0;  // Refused if it exceeds the interface's. 0 skips the check.
+  int multicast_ttl = 1;
+  // Whether this machine's own sockets receive the multicast that this socket sends. On a loopback interface they
+  // always do.
+  bool is_multicast_looped = true;
+  // For a group socket: filter out what host_address sends. The kernel caches the route for this host's own sends to
+  // the group only while every member socket on the interface does so.
+  bool is_own_source_blocked = false;
+  int receive_buffer_bytes = 0;  // 0 keeps the kernel's default.
+  int send_buffer_bytes = 0;
+};
+
+// Written by the thread that uses the socket, and readable by any thread.
+struct SocketStatistics {
+  SharedValue send_errors;          // Send calls whose datagrams were lost.
+  SharedValue last_send_errno;      // Of the newest of those.
+  SharedValue sends_blocked;        // Send calls that met a full buffer.
+  SharedValue datagrams_discarded;  // Empty or truncated.
+};
+
+// Datagrams of one source that the kernel coalesced. Never empty, and datagram_size is never 0.
+struct ReceivedBatch {
+  DatagramBatch batch;
+  Endpoint source;
+};
+
+struct ReceiveResult {
+  std::span<const ReceivedBatch> batches;  // Valid until the socket's next receive call.
+  // The queue was empty at some instant during the call, so whatever a later call returns was queued after this call
+  // began.
+  bool is_drained = true;
+};
+
+// A non-blocking UDP socket that sends with UDP_SEGMENT and receives with UDP_GRO. It never fragments. One thread uses
+// it at a time. journal/udp-sockets.md lists the kernel behaviour that it relies on.
+class UdpSocket final : public Transport {
+ public:
+  static constexpr std::size_t kMaxBatchesPerReceive = 16;
+
+  // Throws std::runtime_error, with the offending values and the remedy. Logs a warning for a clamped buffer.
+  explicit UdpSocket(const SocketOptions& options);
+  UdpSocket(const UdpSocket&) = delete;
+  UdpSocket& operator=(const UdpSocket&) = delete;
+  ~UdpSocket() override;
+
+  // `batch` may exceed the limits of one UDP_SEGMENT send.
+  std::size_t send(const Endpoint& destination, const DatagramBatch& batch) noexcept override;
+  [[nodiscard]] ReceiveResult receive() noexcept;
+  // Whether waiting datagrams take less than half of the receive buffer. It costs a system call.
+  [[nodiscard]] bool has_spare_receive_buffer() const noexcept;
+
+  void set_close_on_fork() { descriptor_.set_close_on_fork(); }
+
+  [[nodiscard]] int get_descriptor() const noexcept { return descriptor_.get(); }
+  [[nodiscard]] Endpoint get_local_endpoint() const noexcept { return local_endpoint_; }
+  [[nodiscard]] const SocketStatistics& get_statistics() const noexcept { return statistics_; }
+
+ private:
+  struct ReceiveBuffers;
+
+  // Returns 0 or the errno.
+  [[nodiscard]] int send_once(sockaddr_in destination, std::span<const std::byte> bytes,
+                              std::size_t datagram_size) const noexcept;
+  // Returns the number of messages, or -1.
+  [[nodiscard]] int receive_messages(unsigned message_limit) noexcept;
+
+  FileDescriptor descriptor_;
+  Endpoint local_endpoint_;
+  SendQueueGuard queue_guard_;
+  bool is_segmentation_supported_ = true;
+  unsigned message_limit_ = 1;  // Of the next receive call.
+  SocketStatistics statistics_;
+  std::unique_ptr<ReceiveBuffers> buffers_;
+  std::array<ReceivedBatch, kMaxBatchesPerReceive> batches_;
+};
+
+}  // namespace furlong

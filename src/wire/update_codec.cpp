@@ -1,0 +1,156 @@
+#include "wire/update_codec.hpp"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+
+#include "wire/word_columns.hpp"
+
+namespace furlong {
+namespace {
+
+using RecordWords = std::array<std::uint64_t, 3>;
+
+// A record's first word.
+constexpr unsigned kTradeShift = 21;
+constexpr unsigned kFlagsShift = 22;
+constexpr unsigned kBidSizeShift = 24;
+constexpr unsigned kAskSizeShift = 44;
+constexpr std::uint64_t kIdMask = (1U << kTradeShift) - 1;
+constexpr std::uint64_t kFlagsMask = 3;
+constexpr std::uint64_t kSizeMask = (1U << 20U) - 1;
+// Its second word.
+constexpr unsigned kExtendedShift = 47;
+constexpr unsigned kDelayShift = 48;
+constexpr unsigned kDelayUnitBits = 6;
+constexpr std::uint64_t kPriceMask = (std::uint64_t{1} << kExtendedShift) - 1;
+constexpr std::int64_t kMaxDelay = 0xFFFF;
+// Its third word.
+constexpr std::uint64_t kTimeOffsetBias = 1U << 31U;
+// An Update's first word.
+constexpr unsigned kUpdateKindShift = 8 * offsetof(Update, kind);
+constexpr unsigned kUpdateFlagsShift = 8 * offsetof(Update, flags);
+constexpr std::uint64_t kUpdateHeaderMask = (std::uint64_t{1} << 8 * offsetof(Update, reserved)) - 1;
+constexpr std::uint64_t kQuoteKind = static_cast<std::uint64_t>(UpdateKind::kQuote);
+
+static_assert(kWireRecordSize == sizeof(RecordWords) && kWireRecordSize == sizeof(Update::payload_words));
+static_assert(offsetof(TimedUpdate, origin_time_ns) == 40 && offsetof(Record, origin_time_ns) == 48);
+static_assert(kCodecSlackCount >= kAvx2Width - 1);
+
+// Encodes the updates 0 to last_lane. Bit i of the result is set if update i does not fit.
+template <std::size_t Width>
+inline unsigned encode_group(const RecordLine* updates, std::size_t last_lane, BaseTimes base,
+                             std::byte* records) noexcept {
+  using Vector = typename VectorTypes<Width>::Aligned;
+  WordColumns<Width, sizeof(RecordLine) / 8> source;
+  source.load_rows(updates, last_lane);
+  const auto& [first_word, source_time_ns, price, second_word, sizes, sequence, origin_time_ns, unused] =
+      source.columns;
+  const Vector header = (first_word - (kQuoteKind << kUpdateKindShift)) & kUpdateHeaderMask;
+  const Vector trade_bit = header >> kUpdateKindShift & 1U;
+  const Vector difference = second_word - (price & (trade_bit - 1));  // An ask minus its bid, or a trade's size.
+  const Vector time_offset = source_time_ns + (kTimeOffsetBias - static_cast<std::uint64_t>(base.source_time_ns));
+  const Vector delay = (origin_time_ns - static_cast<std::uint64_t>(base.origin_time_ns)) >> kDelayUnitBits;
+  WordColumns<Width, 3>{{(header & kIdMask) | trade_bit << kTradeShift | header >> kUpdateFlagsShift << kFlagsShift |
+                             (sizes & kSizeMask) << kBidSizeShift | sizes >> 32U << kAskSizeShift,
+                         price | delay << kDelayShift, difference | time_offset << 32U}}
+      .store_rows(records);
+  const Vector excess = (header & ~(kIdMask | std::uint64_t{1} << kUpdateKindShift | kFlagsMask << kUpdateFlagsShift)) |
+                        (sizes & ~(kSizeMask << 32U | kSizeMask)) | price >> kExtendedShift |
+                        (difference | time_offset) >> 32U | delay >> (64 - kDelayShift);
+  return get_top_bits(excess | -excess);
+}
+
+// Decodes the records 0 to last_lane. No branch depends on the data, because trades and extended records come at
+// random.
+template <std::size_t Width>
+inline DecodeSummary decode_group(const std::byte* records, std::size_t last_lane, BaseTimes base, std::uint64_t max_id,
+                                  TimedUpdate* updates) noexcept {
+  using Vector = typename VectorTypes<Width>::Aligned;
+  WordColumns<Width, 3> source;
+  source.load_rows(records, last_lane);
+  const auto& [identity, price_word, offsets] = source.columns;
+  const Vector instrument_id = identity & kIdMask;
+  const Vector trade_bit = identity >> kTradeShift & 1U;
+  const Vector price = price_word & kPriceMask;
+  WordColumns<Width, sizeof(TimedUpdate) / 8>{
+      {instrument_id | (trade_bit + kQuoteKind) << kUpdateKindShift |
+           (identity & kFlagsMask << kFlagsShift) << (kUpdateFlagsShift - kFlagsShift),
+       (offsets >> 32U) + (static_cast<std::uint64_t>(base.source_time_ns) - kTimeOffsetBias), price,
+       (offsets & 0xFFFF'FFFFU) + (price & (trade_bit - 1)),
+       (identity >> kBidSizeShift & kSizeMask) | identity >> kAskSizeShift << 32U,
+       (price_word >> kDelayShift << kDelayUnitBits) + static_cast<std::uint64_t>(base.origin_time_ns)}}
+      .store_rows(updates);
+  return {get_top_bits(price_word << (63 - kExtendedShift)), get_top_bits(max_id - instrument_id) != 0};
+}
+
+// Calls on_group(index, last_lane) for consecutive groups of `count` elements, while it returns true.
+template <std::size_t Width, typename OnGroup>
+inline void visit_groups(std::size_t count, OnGroup on_group) noexcept {
+  std::size_t index = 0;
+  for (; index + Width <= count; index += Width) {
+    if (!on_group(index, Width - 1)) return;
+  }
+  if (index != count) on_group(index, count - 1 - index);
+}
+
+template <std::size_t Width>
+std::size_t encode_groups(std::span<const RecordLine> updates, BaseTimes base, std::byte* records) noexcept {
+  std::size_t count = updates.size();
+  visit_groups<Width>(count, [&](std::size_t index, std::size_t last_lane) {
+    const unsigned bits = encode_group<Width>(&updates[index], last_lane, base, records + index * kWireRecordSize);
+    if (bits != 0) count = index + std::countr_zero(bits);
+    return bits == 0;
+  });
+  return count;
+}
+
+template <std::size_t Width>
+DecodeSummary decode_groups(std::span<const std::byte> records, BaseTimes base, std::uint64_t max_id,
+                            TimedUpdate* updates) noexcept {
+  DecodeSummary summary;
+  visit_groups<Width>(records.size() / kWireRecordSize, [&](std::size_t index, std::size_t last_lane) {
+    const auto group = decode_group<Width>(&records[index * kWireRecordSize], last_lane, base, max_id, updates + index);
+    summary.extended_bits |= (group.extended_bits & ((2U << last_lane) - 1)) << index;
+    summary.has_id_over_limit |= group.has_id_over_limit;
+    return true;
+  });
+  return summary;
+}
+
+}  // namespace
+
+std::size_t encode_compact(std::span<const RecordLine> updates, const BaseTimes& base, std::byte* records) noexcept {
+  return call_with_widest_vectors([&](auto width) { return encode_groups<width>(updates, base, records); });
+}
+
+void encode_extended(const Record& source, const BaseTimes& base, std::uint64_t extension_index,
+                     std::byte* record) noexcept {
+  // Rounded down and saturating, which can only make the update older.
+  const auto delay = static_cast<std::uint64_t>(
+      std::clamp<std::int64_t>((source.origin_time_ns - base.origin_time_ns) >> kDelayUnitBits, 0, kMaxDelay));
+  RecordWords words{0, extension_index | std::uint64_t{1} << kExtendedShift | delay << kDelayShift,
+                    static_cast<std::uint64_t>(source.update.source_time_ns)};
+  std::memcpy(words.data(), &source.update, offsetof(Update, reserved));
+  std::memcpy(record, words.data(), kWireRecordSize);
+}
+
+DecodeSummary decode_compact(std::span<const std::byte> records, const BaseTimes& base, std::uint32_t max_instruments,
+                             TimedUpdate* updates) noexcept {
+  return call_with_widest_vectors(
+      [&](auto width) { return decode_groups<width>(records, base, max_instruments - std::uint64_t{1}, updates); });
+}
+
+bool decode_extended(const std::byte* record, std::span<const std::byte> extensions, Update& update) noexcept {
+  RecordWords words{};
+  std::memcpy(words.data(), record, kWireRecordSize);
+  const std::uint64_t offset = (words[1] & kPriceMask) * kWireRecordSize;
+  if (offset + kWireRecordSize > extensions.size()) return false;
+  std::memcpy(static_cast<void*>(&update), record, offsetof(Update, source_time_ns));
+  update.source_time_ns = static_cast<std::int64_t>(words[2]);
+  std::memcpy(&update.payload_words, &extensions[offset], kWireRecordSize);
+  return true;
+}
+
+}  // namespace furlong

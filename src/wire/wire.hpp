@@ -1,0 +1,217 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <cstring>
+#include <span>
+
+#include "furlong/instrument_state.hpp"
+#include "segment/stream_state.hpp"
+#include "wire/range_set.hpp"
+#include "wire/update_codec.hpp"
+
+// The datagrams, as little-endian structs without padding. docs/wire-format.md is the contract.
+namespace furlong {
+
+inline constexpr std::uint16_t kWireMagic = 0x4C46;  // "FL"
+inline constexpr std::uint8_t kWireFormatVersion = 3;
+
+// Sequences, epoch counters and the magnitudes of times are below this, so that their sums do not overflow.
+inline constexpr std::uint64_t kMaxSequence = std::uint64_t{1} << 62U;
+inline constexpr std::int64_t kMaxTimeNs = std::int64_t{1} << 60U;
+
+enum class MessageType : std::uint8_t {
+  kLive = 1,
+  kRepair,
+  kSnapshotChunk,
+  kProbe,
+  kStatus,
+  kRepairRequest,
+  kSnapshotRequest,
+};
+
+struct WireHeader {
+  std::uint16_t magic = kWireMagic;
+  std::uint8_t format_version = kWireFormatVersion;
+  MessageType type{};
+  std::uint32_t checksum = 0;
+  std::uint64_t stream_id = 0;
+  Epoch epoch;
+};
+
+// kLive and kRepair. The records of update_count updates with consecutive sequences follow, then their extensions.
+// Without any update it is a heartbeat.
+struct DataHeader {
+  WireHeader header;
+  std::uint64_t first_sequence = 0;
+  BaseTimes base;
+  std::uint32_t publisher_address = 0;  // In kLive.
+  std::uint32_t update_count = 0;
+};
+
+// kSnapshotChunk. It settles the ids [first_instrument_id, end_instrument_id). Of those, the entries whose sequence is
+// at least base_sequence follow, each with its id in its last four reserved bytes. A host has the others already if its
+// own table is of the same lineage and has reached base_sequence.
+struct ChunkHeader {
+  static constexpr std::size_t kEntryIdOffset = offsetof(InstrumentState, quote) - sizeof(std::uint32_t);
+
+  WireHeader header;
+  StreamPosition position;
+  std::uint32_t first_instrument_id = 0;
+  std::uint32_t end_instrument_id = 0;
+  std::uint64_t base_sequence = 0;
+  std::uint64_t table_checksum = 0;  // Of all entries, for a host that combines the chunks with its own table.
+};
+
+[[nodiscard]] std::uint64_t compute_table_checksum(std::span<const InstrumentState> entries) noexcept;
+
+// Tables of one lineage are states of one feed session, numbered alike and with the same last feed gap, in any epoch.
+[[nodiscard]] std::uint64_t get_lineage(const StreamPosition& position) noexcept;
+
+// The table that a host already has.
+struct TableVersion {
+  std::uint64_t lineage = 0;
+  std::uint64_t next_sequence = 0;  // 0 if it has none.
+
+  [[nodiscard]] bool precedes(const StreamPosition& position) const noexcept {
+    return lineage == get_lineage(position) && next_sequence <= position.next_sequence;
+  }
+};
+
+// The ids that a snapshot's chunks settle. An empty table has one, so that it has a chunk.
+[[nodiscard]] inline Range get_entry_range(const StreamPosition& position) noexcept {
+  return {0, std::max<std::uint64_t>(position.instrument_count, 1)};
+}
+
+enum class ProbePurpose : std::uint8_t { kClock, kSubscribe, kUnsubscribe };
+
+// Its epoch is the one that the host follows. It is as long as its answer, so it amplifies nothing.
+struct ProbeMessage {
+  WireHeader header{.type = MessageType::kProbe};
+  std::uint64_t nonce = 0;
+  std::int64_t send_time_ns = 0;
+  std::uint64_t cookie = 0;  // For a relay.
+  ProbePurpose purpose = ProbePurpose::kClock;
+  std::array<std::uint8_t, 87> padding{};
+};
+
+enum class StatusReason : std::uint8_t {
+  kAnnouncement,
+  kProbeReply,
+  kUnverified,           // The request lacked the cookie that this message carries.
+  kPending,              // The server lacks the data, or is building a snapshot of `subject` entries.
+  kRepairUnavailable,    // Some requested sequence below `subject` is gone.
+  kSnapshotUnavailable,  // The snapshot whose next_sequence is `subject` is gone.
+};
+
+// What the sender's segment holds. Its epoch is zero if the segment has no table.
+struct StatusMessage {
+  WireHeader header{.type = MessageType::kStatus};
+  Epoch highest_epoch;  // Heard of from any host.
+  std::uint64_t next_sequence = 1;
+  std::int64_t origin_time_ns = kNoTimeNs;
+  FeedPosition feed_position;
+  std::uint64_t flags = 0;  // StreamState::flags.
+  std::uint64_t cookie = 0;
+  std::uint64_t subject = 0;
+  // For kProbeReply: the probe's values, an upper bound of the publisher's clock when the probe was sent, and how long
+  // ago the publisher's host last contributed to that bound.
+  std::uint64_t nonce = 0;
+  std::int64_t probe_time_ns = 0;
+  std::int64_t publisher_time_ns = kNoTimeNs;
+  std::int64_t bound_age_ns = 0;
+  StatusReason reason = StatusReason::kAnnouncement;
+  std::array<std::uint8_t, 7> padding{};
+};
+
+// kRepairRequest names sequences, and kSnapshotRequest instrument ids.
+struct RequestMessage {
+  static constexpr std::uint32_t kMaxRangeCount = 29;
+
+  WireHeader header;
+  std::uint64_t cookie = 0;
+  std::uint64_t snapshot_sequence = 0;  // The next_sequence of the snapshot being assembled, or 0 for any snapshot...
+  std::uint64_t minimum_sequence = 0;   // ...whose next_sequence is at least this.
+  TableVersion base;                    // For a snapshot.
+  std::uint32_t attempt = 0;            // 0 unless an earlier request for these ranges timed out.
+  std::uint32_t range_count = 0;
+  std::array<Range, kMaxRangeCount> ranges{};
+};
+
+static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 120);
+static_assert(sizeof(ProbeMessage) == 144 && sizeof(StatusMessage) == 144 && sizeof(RequestMessage) == 544);
+
+// `datagram` has at least a WireHeader.
+// XXH3-64.
+[[nodiscard]] std::uint64_t hash_bytes(std::span<const std::byte> bytes) noexcept;
+[[nodiscard]] std::uint32_t compute_checksum(std::span<const std::byte> datagram) noexcept;
+void write_checksum(std::span<std::byte> datagram) noexcept;
+
+// A pseudorandom value for each (seed, index).
+[[nodiscard]] std::uint64_t derive_secret(std::uint64_t seed, std::uint64_t index) noexcept;
+
+// Datagrams have no alignment.
+template <typename Value>
+[[nodiscard]] inline Value read_unaligned(std::span<const std::byte> bytes, std::size_t offset = 0) noexcept {
+  Value value;
+  std::memcpy(&value, bytes.data() + offset, sizeof(value));
+  return value;
+}
+
+// A datagram that passed MessageDecoder.
+struct Message {
+  MessageType type{};
+  Epoch epoch;
+  std::uint32_t host_index = 0;
+  bool is_from_server = false;  // As opposed to a publisher's sender, a relay or a receiver.
+  std::span<const std::byte> bytes;
+  std::span<const TimedUpdate> updates;  // Of kLive and kRepair. Valid until the decoder's next call.
+
+  template <typename Body>
+  [[nodiscard]] Body read() const noexcept {
+    return read_unaligned<Body>(bytes);
+  }
+};
+
+[[nodiscard]] inline Range get_data_range(std::span<const std::byte> bytes) noexcept {
+  const auto header = read_unaligned<DataHeader>(bytes);
+  return {header.first_sequence, header.first_sequence + header.update_count};
+}
+
+// A kLive or kRepair message.
+class DataMessage {
+ public:
+  explicit DataMessage(const Message& message) noexcept
+      : header_(message.read<DataHeader>()), updates_(message.updates) {}
+
+  [[nodiscard]] const DataHeader& get_header() const noexcept { return header_; }
+  [[nodiscard]] Range get_range() const noexcept {
+    return {header_.first_sequence, header_.first_sequence + updates_.size()};
+  }
+  // Those from first_sequence on, which is in get_range(). Every consumer clears or replaces their reserved field.
+  [[nodiscard]] std::span<const TimedUpdate> get_updates(std::uint64_t first_sequence) const noexcept {
+    return updates_.subspan(first_sequence - header_.first_sequence);
+  }
+
+ private:
+  DataHeader header_;
+  std::span<const TimedUpdate> updates_;
+};
+
+[[nodiscard]] inline Range get_chunk_range(std::span<const std::byte> bytes) noexcept {
+  const auto chunk = read_unaligned<ChunkHeader>(bytes);
+  return {chunk.first_instrument_id, chunk.end_instrument_id};
+}
+
+// Calls on_entry(instrument_id, entry) for each entry of a chunk.
+template <typename OnEntry>
+void visit_entries(std::span<const std::byte> bytes, OnEntry&& on_entry) noexcept {
+  for (std::size_t offset = sizeof(ChunkHeader); offset < bytes.size(); offset += sizeof(InstrumentState)) {
+    auto entry = read_unaligned<InstrumentState>(bytes, offset);
+    entry.reserved = {};
+    on_entry(read_unaligned<std::uint32_t>(bytes, offset + ChunkHeader::kEntryIdOffset), entry);
+  }
+}
+
+}  // namespace furlong

@@ -1,0 +1,284 @@
+// The drivers, with real sockets on loopback and real segment files.
+
+#include "node/node.hpp"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <csignal>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "furlong/publisher.hpp"
+#include "furlong/subscriber.hpp"
+#include "metrics/statistics_file.hpp"
+#include "node/host_sockets.hpp"
+#include "protocol/batch_encoder.hpp"
+#include "segment/child_process.hpp"
+#include "segment/segment_file.hpp"
+
+namespace furlong {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+class NodeTest : public ::testing::TestWithParam<TransportKind> {
+ protected:
+  // The addresses and groups contain the process id, so that parallel runs share none.
+  NodeTest() : directory_(::testing::TempDir() + "furlong-node-test-" + std::to_string(getpid())) {
+    const std::uint32_t suffix = (static_cast<std::uint32_t>(getpid()) % 0xFFFFFU + 0x1000U) << 2U;
+    const auto make_host = [&](const char* name, std::uint32_t number) {
+      return HostConfig{.name = name,
+                        .address = 0x7F00'0000 + suffix + number,
+                        .is_publisher = number == 1,
+                        .is_recovery = number == 1,
+                        .directory = directory_ / name,
+                        .ring_slots = 1U << 14U,
+                        .idle_strategy = IdleStrategy::kSleep};
+    };
+    config_ = {.stream = "test",
+               .max_instruments = 16,
+               .max_age_ns = kSecondNs,
+               .hosts = {make_host("alpha", 1), make_host("beta", 2)},
+               .transport = GetParam(),
+               .live_group = 0xEF00'0000 + suffix,
+               .repair_group = 0xEF00'0001 + suffix,
+               .socket_buffer_bytes = 200'000,
+               .reorder_window_updates = 1U << 12U};
+  }
+  ~NodeTest() override { std::filesystem::remove_all(directory_); }
+
+  void start_cluster() {
+    recovery_ = make_recovery_node(config_, config_.hosts[0]);
+    receiver_ = make_receiver_node(config_, config_.hosts[1]);
+    publisher_.emplace(config_, "alpha");
+    subscriber_.emplace(SubscriberOptions{.stream = config_.stream, .directory = config_.hosts[1].directory});
+    ASSERT_EQ(publisher_->publish(make_definition(0, 0, Symbol::parse("IBM").value_or(Symbol{}))),
+              PublishResult::kAccepted);
+    ASSERT_TRUE(poll_until([&] { return subscriber_->get_status() == Status::kLive; }));
+    // The recovery server alone can make the host live, before the sender thread has noticed the epoch.
+    ASSERT_TRUE(poll_until([&] { return publisher_->get_counters()[Counter::kLiveBytesSent].get() != 0; }));
+  }
+
+  bool poll_until(const std::function<bool()>& is_done) {
+    struct Handler {
+      void on_status(Status /*status*/) {}
+    } handler;
+    for (const std::int64_t deadline_ns = get_time_ns() + 20 * kSecondNs; get_time_ns() < deadline_ns;) {
+      if (publisher_) publisher_->publish_heartbeat();
+      recovery_->poll();
+      if (!receiver_->poll()) receiver_->wait();
+      subscriber_->poll(handler);
+      if (is_done()) return true;
+    }
+    return false;
+  }
+
+  void publish_trades(int trade_count) {
+    for (int index = 0; index < trade_count; ++index) {
+      ASSERT_EQ(publisher_->publish(make_trade(0, 0, {kPriceScale, 1})), PublishResult::kAccepted);
+    }
+  }
+
+  [[nodiscard]] InstrumentHandle get_instrument() const {
+    return subscriber_->find_instrument("IBM").value_or(InstrumentHandle{});
+  }
+  bool poll_until_volume(std::uint64_t expected_volume) {
+    return poll_until([&] { return subscriber_->get_last_state(get_instrument()).volume == expected_volume; });
+  }
+
+  // What a new reader on the publisher's host sees.
+  [[nodiscard]] std::optional<std::uint64_t> read_fresh_volume() const {
+    struct Handler {
+      void on_status(Status /*status*/) {}
+    };
+    Subscriber subscriber({.stream = config_.stream, .symbols = {"IBM"}, .directory = config_.hosts[0].directory});
+    subscriber.poll(Handler{});
+    return subscriber.get_fresh_volume({0});
+  }
+
+  std::filesystem::path directory_;
+  ClusterConfig config_;
+  std::unique_ptr<Node> recovery_;
+  std::unique_ptr<Node> receiver_;
+  std::optional<Publisher> publisher_;
+  std::optional<Subscriber> subscriber_;
+};
+
+TEST_P(NodeTest, DeliversEveryUpdateAfterTheReceiveBufferOverflows) {
+  config_.socket_buffer_bytes = 4096;
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  publish_trades(4000);
+  const SharedValue& sent_bytes = publisher_->get_counters()[Counter::kLiveBytesSent];
+  for (int attempt = 0; attempt < 20'000 && sent_bytes.get() < 4000 * 24; ++attempt) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  publish_trades(4000);
+  EXPECT_TRUE(poll_until_volume(8000));
+  EXPECT_GT(receiver_->get_counters()[Counter::kUpdatesMissed].get(), 0);
+}
+
+TEST_P(NodeTest, RepairForAnotherHostForcesNoSnapshotBehindALiveBacklog) {
+  if (GetParam() != TransportKind::kMulticast) GTEST_SKIP() << "only multicast has a repair group";
+  constexpr std::uint64_t kTradeCount = 2500;  // More than one receive call and the reorder window hold.
+  config_.reorder_window_updates = 256;
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  const Update trade = make_trade(0, 0, {kPriceScale, 1});
+  ASSERT_EQ(publisher_->publish(std::vector(kTradeCount, trade), get_time_ns()), PublishResult::kAccepted);
+  BatchEncoder encoder(config_);
+  encoder.begin_data(MessageType::kRepair, publisher_->get_epoch());
+  encoder.add_update({trade, publisher_->get_sequence(), get_time_ns()});
+  publisher_.reset();  // Returns when everything is sent.
+  recovery_.reset();
+  open_host_socket(config_, config_.hosts[0], Port::kRecovery)
+      ->send(config_.get_endpoint(config_.repair_group, Port::kRepair), encoder.finish_data());
+  recovery_ = make_recovery_node(config_, config_.hosts[0]);
+  std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  const SharedValue& duplicate_count = receiver_->get_counters()[Counter::kDuplicateUpdates];
+  const std::uint64_t snapshot_count = receiver_->get_counters()[Counter::kSnapshotsInstalled].get();
+  EXPECT_TRUE(poll_until_volume(kTradeCount));
+  EXPECT_TRUE(poll_until([&] { return duplicate_count.get() != 0; }));
+  EXPECT_EQ(receiver_->get_counters()[Counter::kSnapshotsInstalled].get(), snapshot_count);
+}
+
+TEST_P(NodeTest, SendsPublishedUpdatesBeforeThePublisherIsDestroyed) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  publish_trades(100);
+  publisher_.reset();
+  EXPECT_TRUE(poll_until_volume(100));
+  EXPECT_EQ(receiver_->get_counters()[Counter::kUpdatesMissed].get(), 0);
+}
+
+TEST_P(NodeTest, InvalidatesTheStateAfterAFeedGap) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  publish_trades(1);
+  ASSERT_TRUE(poll_until([&] { return subscriber_->get_fresh_volume(get_instrument()) == 1; }));
+  publisher_->publish_feed_gap();
+  EXPECT_TRUE(poll_until([&] { return subscriber_->get_sequence() == 3; }));
+  EXPECT_EQ(subscriber_->get_fresh_volume(get_instrument()), std::nullopt);
+}
+
+TEST_P(NodeTest, ReportsARemovedSegmentFile) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  std::filesystem::remove(get_stream_path(config_.hosts[0].directory, config_.stream, ".segment"));
+  EXPECT_TRUE(poll_until([&] { return publisher_->is_segment_removed(); }));
+  const std::string path = get_stream_path(config_.hosts[1].directory, config_.stream, ".segment");
+  std::filesystem::remove(path);
+  EXPECT_THAT([&] { poll_until([] { return false; }); }, ThrowsMessage<std::runtime_error>(HasSubstr(path)));
+}
+
+TEST_P(NodeTest, RefusesACpuThatDoesNotExist) {
+  config_.hosts[0].sender_cpu = 100'000;
+  EXPECT_THAT([&] { Publisher(config_, "alpha"); }, ThrowsMessage<std::runtime_error>(HasSubstr("sender_cpu=100000")));
+}
+
+TEST_P(NodeTest, IgnoresAnotherStreamOnTheSameGroupAndPorts) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  ClusterConfig other_config = config_;
+  other_config.stream = "other";
+  other_config.hosts[0].address += 2;
+  Publisher other_publisher(other_config, "alpha");  // Its epoch is higher.
+  const SharedValue& foreign_count = receiver_->get_counters()[Counter::kDatagramsForeign];
+  ASSERT_TRUE(poll_until([&] {
+    EXPECT_EQ(other_publisher.publish(make_trade(0, 0, {kPriceScale, 1000})), PublishResult::kAccepted);
+    return foreign_count.get() >= 10;
+  }));
+  publish_trades(3);
+  EXPECT_TRUE(poll_until([&] { return subscriber_->get_fresh_volume(get_instrument()) == 3; }));
+  EXPECT_EQ(subscriber_->get_epoch(), publisher_->get_epoch());
+}
+
+TEST_P(NodeTest, RecoveryServerRefusesASegmentWithMoreInstruments) {
+  ClusterConfig old_config = config_;
+  old_config.max_instruments = 8;
+  const auto server = make_recovery_node(old_config, old_config.hosts[0]);
+  const Publisher publisher(config_, "alpha");
+  EXPECT_THAT([&] { server->poll(); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("segment_max_instruments=16 max_instruments=8")));
+}
+
+TEST_P(NodeTest, HeartbeatContinuesASequencedFeed) {
+  Publisher publisher(config_, "alpha");
+  const std::array updates{make_definition(0, 0, Symbol::parse("IBM").value_or(Symbol{})),
+                           make_trade(0, 0, {kPriceScale, 5})};
+  ASSERT_EQ(publisher.publish(FeedMessage{7, 1, get_time_ns() - 10 * kSecondNs, updates}), PublishResult::kAccepted);
+  const Epoch epoch = publisher.get_epoch();
+  publisher.publish_heartbeat();
+  EXPECT_EQ(publisher.publish(updates[1]), PublishResult::kInvalidSequence);
+  EXPECT_EQ(publisher.get_epoch(), epoch);
+  EXPECT_EQ(read_fresh_volume(), 5);
+}
+
+TEST_P(NodeTest, HeartbeatDoesNotFollowALossInASequencedFeed) {
+  for (const bool is_refusal : {false, true}) {
+    Publisher publisher(config_, "alpha");
+    const std::array updates{make_definition(0, 0, Symbol::parse("IBM").value_or(Symbol{})),
+                             make_trade(config_.max_instruments, 0, {kPriceScale, 5})};
+    const auto publish_old_update = [&](std::size_t index) {
+      return publisher.publish(FeedMessage{is_refusal ? 7U : 8U, index + 1, get_time_ns() - 10 * kSecondNs,
+                                           std::span(updates).subspan(index, 1)});
+    };
+    ASSERT_EQ(publish_old_update(0), PublishResult::kAccepted);
+    const Epoch epoch = publisher.get_epoch();
+    if (is_refusal) {
+      ASSERT_EQ(publish_old_update(1), PublishResult::kInvalidInstrumentId);
+    } else {
+      publisher.publish_feed_gap();
+    }
+    publisher.publish_heartbeat();
+    EXPECT_EQ(publisher.get_epoch(), epoch);
+    EXPECT_EQ(read_fresh_volume(), std::nullopt);
+  }
+}
+
+// The child would otherwise hold the writer lock, the ports and the statistics file.
+TEST_P(NodeTest, PublisherRestartsWhileAForkOfItsPredecessorRuns) {
+  const std::filesystem::path started_path = directory_ / "child-started";
+  std::array<int, 2> pipe_ends{};
+  ASSERT_EQ(pipe(pipe_ends.data()), 0);
+  const FileDescriptor read_end(pipe_ends[0]);
+  const FileDescriptor write_end(pipe_ends[1]);
+  test_support::ChildProcess feed_handler([&] {
+    close(write_end.get());
+    const Publisher publisher(config_, "alpha");
+    if (fork() == 0) {
+      close(creat(started_path.c_str(), 0600));
+      char byte = 0;
+      _exit(static_cast<int>(read(read_end.get(), &byte, 1)));  // Returns when the test ends.
+    }
+    while (!std::filesystem::exists(started_path)) std::this_thread::yield();
+    raise(SIGKILL);
+  });
+  ASSERT_EQ(feed_handler.wait_for_exit(), 128 + SIGKILL);
+  EXPECT_TRUE(read_statistics(config_.hosts[0].directory, config_.stream).empty());
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+}
+
+// A program that uses sigwait or signalfd blocks the signal in its own threads only.
+TEST_P(NodeTest, PublisherThreadsReceiveNoSignalOfTheProgram) {
+  test_support::ChildProcess feed_handler([&] {
+    const Publisher publisher(config_, "alpha");
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    kill(getpid(), SIGTERM);
+    EXPECT_EQ(sigwaitinfo(&signals, nullptr), SIGTERM);
+  });
+  EXPECT_EQ(feed_handler.wait_for_exit(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Transports, NodeTest, ::testing::Values(TransportKind::kMulticast, TransportKind::kUnicast),
+                         [](const auto& parameter) {
+                           return parameter.param == TransportKind::kMulticast ? "multicast" : "unicast";
+                         });
+
+}  // namespace
+}  // namespace furlong

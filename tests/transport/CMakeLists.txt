@@ -1,0 +1,2 @@
+furlong_add_test(transport furlong::node)
+target_link_options(transport_test PRIVATE LINKER:--wrap=sendmsg)

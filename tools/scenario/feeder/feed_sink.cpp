@@ -1,0 +1,82 @@
+#include "scenario/feeder/feed_sink.hpp"
+
+#include <arpa/inet.h>
+
+#include <charconv>
+#include <stdexcept>
+
+#include "feed/live/feed_sender.hpp"
+#include "furlong/publisher.hpp"
+
+namespace furlong::scenario {
+namespace {
+
+class PublisherSink final : public FeedSink {
+ public:
+  explicit PublisherSink(const PublisherOptions& options) : publisher_(options) {}
+
+  void send(const FeedMessage& message) override {
+    const PublishResult result = publisher_.publish(message);
+    if (result == PublishResult::kAccepted) return;
+    throw std::runtime_error("publish failed: first_sequence=" + std::to_string(message.first_sequence) + ": " +
+                             std::string(describe_result(result)));
+  }
+  void poll() override { publisher_.poll(); }
+
+  [[nodiscard]] bool is_ready() const override { return publisher_.is_ready(); }
+  [[nodiscard]] bool is_active() const override { return publisher_.is_active(); }
+  [[nodiscard]] std::size_t get_max_batch_size() const override { return 256; }
+  [[nodiscard]] std::int64_t get_heartbeat_interval_ns() const override { return 10 * kMicrosecondNs; }
+
+ private:
+  Publisher publisher_;
+};
+
+class UdpSink final : public FeedSink {
+ public:
+  UdpSink(const FeedSenderOptions& options, std::int64_t max_age_ns) : sender_(options), max_age_ns_(max_age_ns) {}
+
+  void send(const FeedMessage& message) override { sender_.send(message); }
+
+  [[nodiscard]] std::size_t get_max_batch_size() const override { return sender_.get_batch_size(); }
+  [[nodiscard]] std::int64_t get_heartbeat_interval_ns() const override {
+    return std::min(max_age_ns_ / 8, kMillisecondNs);
+  }
+
+ private:
+  FeedSender sender_;
+  std::int64_t max_age_ns_;
+};
+
+std::uint32_t parse_address(const std::string& text) {
+  in_addr address{};
+  if (inet_pton(AF_INET, text.c_str(), &address) != 1) throw std::runtime_error("not an IPv4 address: " + text);
+  return ntohl(address.s_addr);
+}
+
+Endpoint parse_endpoint(const std::string& text) {
+  const std::size_t separator_index = text.find(':');
+  Endpoint endpoint{parse_address(text.substr(0, separator_index))};
+  const char* const end = text.data() + text.size();
+  if (std::from_chars(text.data() + (separator_index + 1), end, endpoint.port).ptr != end || endpoint.port == 0) {
+    throw std::runtime_error("--udp must be ADDRESS:PORT: udp=" + text);
+  }
+  return endpoint;
+}
+
+}  // namespace
+
+std::unique_ptr<FeedSink> make_publisher_sink(const std::string& config_path, const std::string& host) {
+  return std::make_unique<PublisherSink>(PublisherOptions{config_path, host});
+}
+
+std::unique_ptr<FeedSink> make_udp_sink(const UdpSinkOptions& options, std::int64_t max_age_ns) {
+  FeedSenderOptions sender_options{.stream = options.stream,
+                                   .source_address = parse_address(options.source_address),
+                                   .mtu = options.mtu,
+                                   .send_buffer_bytes = 16 << 20};
+  for (const std::string& text : options.destinations) sender_options.destinations.push_back(parse_endpoint(text));
+  return std::make_unique<UdpSink>(sender_options, max_age_ns);
+}
+
+}  // namespace furlong::scenario
