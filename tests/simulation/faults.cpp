@@ -81,6 +81,7 @@ std::string disturb_feed(World& world, std::uint32_t host_index, std::int64_t en
       line.delay_end_ns = end_ns;
       return fmt::format("feed delay_ns={}", line.delay_ns);
     case 2:
+      world.feed_silence_start_ns = world.now_ns;
       world.feed_silence_end_ns = end_ns;
       return "silent feed";
     case 3:
@@ -121,6 +122,35 @@ std::string disturb_others(World& world, std::uint32_t host_index, std::int64_t 
 }
 
 }  // namespace
+
+std::string start_constant_fault(World& world, std::int64_t end_ns) {
+  Random& random = world.random;
+  const std::uint32_t publisher_index = random.draw_index(world.feed_lines.size());
+  const std::uint32_t host_index = random.draw_index(random.choose({world.feed_lines.size(), world.hosts.size()}));
+  FeedLine& line = world.feed_lines[publisher_index];
+  switch (random.draw(0, 7)) {
+    case 0:
+      world.hosts[host_index]->crash_server(end_ns);
+      return fmt::format("host={} crash the recovery server", host_index);
+    case 1:
+      world.hosts[host_index]->crash_writer(end_ns);
+      return fmt::format("host={} crash the writer", host_index);
+    case 2:
+      line.delay_ns = random.draw(0, 200 * kMillisecondNs);
+      line.delay_end_ns = end_ns - line.delay_ns;
+      return fmt::format("host={} feed delay_ns={}", publisher_index, line.delay_ns);
+    default:
+      break;
+  }
+  const std::uint32_t other_mask = random.choose({1U << host_index, (1U << world.feed_lines.size()) - 1,
+                                                  Impairment::kAll, static_cast<std::uint32_t>(random.draw_word())});
+  const std::uint32_t port_mask = random.choose({Impairment::kAll, Impairment::kAll, 1U, ~1U});
+  const std::int64_t direction = random.draw(0, 3);
+  if (direction != 0) world.network.impair({end_ns, 1U << publisher_index, other_mask, port_mask, 100});
+  if (direction != 1) world.network.impair({end_ns, other_mask, 1U << publisher_index, port_mask, 100});
+  return fmt::format("host={} link failure: hosts={:x} ports={:x} outgoing={} incoming={}", publisher_index,
+                     other_mask & 0xFFU, port_mask & 0x1FU, direction != 0, direction != 1);
+}
 
 std::string start_random_fault(World& world, std::int64_t latest_end_ns) {
   Random& random = world.random;

@@ -10,4 +10,7 @@ namespace furlong::simulation {
 // the publishers' processes and the feed.
 std::string start_random_fault(World& world, std::int64_t latest_end_ns);
 
+// Starts a random fault whose effect does not vary until end_ns, and describes it.
+std::string start_constant_fault(World& world, std::int64_t end_ns);
+
 }  // namespace furlong::simulation

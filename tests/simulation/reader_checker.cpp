@@ -8,6 +8,10 @@
 namespace furlong::simulation {
 namespace {
 
+constexpr std::uint8_t kFreshnessFields = kDefinitionValid | kStatusValid;  // No field is fresh without them.
+// A publisher counts the restarts of a session in the higher bits of its id.
+constexpr std::uint64_t kSessionIdMask = (std::uint64_t{1} << 48U) - 1;
+
 thread_local std::int64_t reader_time_ns = 0;  // The clock of the reader that is running.
 
 std::int64_t get_reader_time_ns() noexcept { return reader_time_ns; }
@@ -16,9 +20,8 @@ void require(bool condition, const char* violation) {
   if (!condition) throw std::runtime_error(violation);
 }
 
-bool is_equal(const TrueState& left, const TrueState& right) {
-  return left.is_defined == right.is_defined && left.has_quote == right.has_quote && left.quote == right.quote &&
-         left.last_trade == right.last_trade && left.volume == right.volume && left.status == right.status;
+std::uint8_t get_missing_fields(const TrueState& expected, const TrueState& reported) {
+  return expected.is_defined() ? expected.existing_fields & ~expected.optional_fields & ~reported.existing_fields : 0;
 }
 
 }  // namespace
@@ -34,11 +37,57 @@ SubscriberOptions ReaderChecker::draw_options() {
   options.replay_until_lapped = random_.draw_percent(20);
   const bool is_filtered = random_.draw_percent(50);
   for (std::uint32_t index = 0; index < truth_.feed.get_symbol_count(); ++index) {
-    is_defined_.push_back(false);
+    is_bound_.push_back(false);
     is_subscribed_.push_back(!is_filtered || index == 1 || random_.draw_percent(20));
     if (is_filtered && is_subscribed_.back()) options.symbols.push_back(FeedModel::get_symbol(index));
   }
   return options;
+}
+
+TrueState ReaderChecker::get_reported_state(std::uint32_t symbol_index) const {
+  const auto instrument = subscriber_.find_instrument(FeedModel::get_symbol(symbol_index));
+  const InstrumentState state = instrument ? subscriber_.get_last_state(*instrument) : InstrumentState{};
+  return {.existing_fields = static_cast<std::uint8_t>(state.valid_fields & kAllFields),
+          .status = state.status,
+          .quote = state.quote,
+          .last_trade = state.last_trade,
+          .volume = state.volume};
+}
+
+ReaderChecker::Cursor ReaderChecker::get_cursor(std::uint32_t run_index) const {
+  const std::optional<std::uint64_t> index = truth_.feed.find_index(run_index, feed_position_.next_sequence);
+  require(index.has_value(), "P1: a feed position past the end of its session");
+  return {run_index, *index};
+}
+
+const FeedEntry& ReaderChecker::get_next_entry(const Cursor& cursor) const {
+  require(cursor.index < truth_.feed.get_end_index(cursor.run_index), "P1: a sequence beyond the feed");
+  return truth_.feed.get_entry(cursor.index);
+}
+
+void ReaderChecker::set_feed_position(const FeedPosition& position) {
+  feed_position_ = position;
+  candidate_runs_.clear();
+  for (std::uint32_t index = 0; index < truth_.feed.get_runs().size(); ++index) {
+    if (truth_.feed.get_runs()[index].session_id == (position.session_id & kSessionIdMask) &&
+        truth_.feed.find_index(index, position.next_sequence)) {
+      candidate_runs_.push_back(index);
+    }
+  }
+  require(!candidate_runs_.empty(), "P1: a feed position that never existed");
+}
+
+template <typename Check>
+void ReaderChecker::check_candidates(const Check& check) {
+  for (auto run = candidate_runs_.begin(); run != candidate_runs_.end();) {
+    try {
+      check(get_cursor(*run));
+      ++run;
+    } catch (const std::runtime_error&) {
+      if (candidate_runs_.size() == 1) throw;
+      run = candidate_runs_.erase(run);
+    }
+  }
 }
 
 void ReaderChecker::step(std::int64_t true_ns) {
@@ -49,67 +98,105 @@ void ReaderChecker::step(std::int64_t true_ns) {
   if (status_ == Status::kStale && !stale_since_ns_) stale_since_ns_ = true_ns;
   for (int count = 0; count < (true_ns < slow_until_ns ? 1 : 8) && subscriber_.poll(*this) != 0;) ++count;
   require(!open_gap_, "P4: a gap without its snapshot");
-  require(subscriber_.get_epoch() == epoch_, "P2: the epoch changed without a snapshot");
-  if (epoch_ != Epoch{}) skip_unsubscribed(subscriber_.get_sequence() + 1);
+  continue_epoch(subscriber_.get_epoch());
+  if (epoch_ != Epoch{}) {
+    skip_unsubscribed(subscriber_.get_sequence() + 1);
+    // An update can change a symbol without being delivered for it.
+    const std::uint32_t symbol_index = sampled_symbol_index_++ % truth_.feed.get_symbol_count();
+    if (is_subscribed_[symbol_index] && subscriber_.get_status() == Status::kLive) {
+      check_candidates([&](const Cursor& cursor) { check_state(symbol_index, cursor); });
+    }
+  }
   require(status_ != Status::kStale || true_ns - stale_since_ns_.value_or(true_ns) <= kSecondNs,
           "P4: stale for a second without reporting blind");
   check_fresh_query();
 }
 
+// An epoch that starts without a snapshot continues the numbering, which the checks of the content then confirm.
+void ReaderChecker::continue_epoch(const Epoch& epoch) {
+  require(epoch == epoch_ || (epoch > epoch_ && epoch_ != Epoch{}),
+          "P2: an event of an earlier epoch, or before the first snapshot");
+  epoch_ = epoch;
+}
+
 void ReaderChecker::skip_unsubscribed(std::uint64_t sequence) {
   require(sequence >= next_sequence_, "P2: a sequence went back");
   for (; next_sequence_ < sequence; ++next_sequence_, ++feed_position_.next_sequence) {
-    const std::uint64_t index = truth_.feed.get_index(feed_position_);
-    require(index < truth_.feed.get_size(), "P1: a sequence beyond the feed");
-    // After a feed gap, a subscriber cannot know the symbol of an id whose definition was missed.
-    const std::uint32_t symbol_index = truth_.feed.get_symbol_index(index);
-    if (!is_subscribed_[symbol_index]) continue;
-    require(truth_.allows_feed_gaps && truth_.feed.get_updates()[index].kind != UpdateKind::kDefinition &&
-                !is_defined_[symbol_index],
-            "P2: a subscribed update was skipped silently");
+    check_candidates([&](const Cursor& cursor) {
+      const auto& [update, symbol_index, is_applicable] = get_next_entry(cursor);
+      if (!is_applicable || !is_subscribed_[symbol_index]) return;
+      // After a feed gap, a subscriber cannot know the symbol of an id whose definition was missed.
+      require(truth_.allows_feed_gaps && update.kind != UpdateKind::kDefinition && !is_bound_[symbol_index],
+              "P2: a subscribed update was skipped silently");
+    });
+  }
+}
+
+void ReaderChecker::note_bindings() {
+  for (std::uint32_t index = 0; index < is_bound_.size(); ++index) {
+    const auto instrument = subscriber_.find_instrument(FeedModel::get_symbol(index));
+    const InstrumentState state = instrument ? subscriber_.get_last_state(*instrument) : InstrumentState{};
+    is_bound_[index] = truth_.feed.can_reassign_ids() ? state.has_valid(kDefinitionValid) : state.is_defined != 0;
   }
 }
 
 void ReaderChecker::check_numbering() {
-  const std::uint64_t index = truth_.feed.get_index(feed_position_);
-  require(truth_.numbering[epoch_].try_emplace(next_sequence_, index).first->second == index,
+  require(truth_.numbering[epoch_].try_emplace(next_sequence_, feed_position_).first->second == feed_position_,
           "P1: two readers saw different content for one number");
-  truth_.digest = (truth_.digest + index + static_cast<std::uint64_t>(true_ns_) + epoch_.incarnation) * 0x100'0000'01B3;
+  truth_.digest =
+      (truth_.digest + feed_position_.next_sequence + static_cast<std::uint64_t>(true_ns_) + epoch_.incarnation) *
+      0x100'0000'01B3;
 }
 
 void ReaderChecker::on_update(const Update& update, const Delivery& delivery) {
-  require(delivery.epoch == epoch_ && !open_gap_, "P2: an update outside the snapshot's epoch");
+  require(!open_gap_, "P2: an update between a gap and its snapshot");
+  continue_epoch(delivery.epoch);
   skip_unsubscribed(delivery.sequence);
-  const std::uint64_t index = truth_.feed.get_index(feed_position_);
-  require(
-      // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison): the feed zeroes unused bytes.
-      index < truth_.feed.get_size() && std::memcmp(&update, &truth_.feed.get_updates()[index], sizeof(update)) == 0,
-      "P1: an update differs from the feed");
-  const std::uint32_t symbol_index = truth_.feed.get_symbol_index(index);
-  require(is_subscribed_[symbol_index] &&
-              subscriber_.get_symbol(delivery.instrument) == FeedModel::get_symbol(symbol_index),
-          "P1: an update under the wrong handle");
-  is_defined_[symbol_index] = true;
+  check_candidates([&](const Cursor& cursor) { check_content(update, delivery, cursor); });
   ++next_sequence_;
   ++feed_position_.next_sequence;
   if (next_sequence_ % 8 == 0) check_numbering();
-  check_state(symbol_index, !truth_.allows_feed_gaps);
-  check_restated_field(update, delivery.instrument);
-  if (delivery.is_fresh()) check_age();
+  if (delivery.is_fresh()) check_freshness();
+}
+
+void ReaderChecker::check_content(const Update& update, const Delivery& delivery, const Cursor& cursor) {
+  const FeedEntry& entry = get_next_entry(cursor);
+  // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison): the feed zeroes unused bytes.
+  require(std::memcmp(&update, &entry.update, sizeof(update)) == 0, "P1: an update differs from the feed");
+  const InstrumentState state = subscriber_.get_last_state(delivery.instrument);
+  if (truth_.feed.can_reassign_ids() && !state.has_valid(kDefinitionValid)) {
+    require(!delivery.is_fresh(), "P7: a fresh update of an id whose symbol is unknown");
+    return;
+  }
+  require(entry.is_applicable && is_subscribed_[entry.symbol_index] &&
+              subscriber_.get_symbol(delivery.instrument) == FeedModel::get_symbol(entry.symbol_index),
+          "P1: an update under the wrong handle");
+  const Cursor next{cursor.run_index, cursor.index + 1};
+  check_state(entry.symbol_index, next);
+  is_bound_[entry.symbol_index] = true;
+  // However much was lost before, the update that states a field makes it valid at once.
+  if (!state.has_valid(get_restated_fields(update.kind) & get_true_state(entry.symbol_index, next).existing_fields)) {
+    truth_.report_liveness_violation("P7: a restated field is not valid");
+  }
 }
 
 void ReaderChecker::on_gap(const Gap& gap) {
-  require(gap.epoch == epoch_ && !open_gap_, "P2: a gap outside the snapshot's epoch");
+  require(!open_gap_, "P2: a gap between a gap and its snapshot");
+  ++gap_counts_[gap.cause];
+  continue_epoch(gap.epoch);
   skip_unsubscribed(gap.first_sequence);
   if (gap.cause != GapCause::kFeedGap) {
     open_gap_ = gap;
     return;
   }
-  require(truth_.allows_feed_gaps, "P7: a feed gap although one publisher always had the whole feed");
+  if (!std::exchange(truth_.allows_feed_gaps, true)) {
+    truth_.report_liveness_violation("P7: a feed gap although one publisher always had the whole feed");
+  }
   require(gap.feed_gap.first_missing_sequence == feed_position_.next_sequence, "P2: a feed gap with the wrong range");
   ++next_sequence_;
-  feed_position_.next_sequence = gap.feed_gap.next_sequence;
-  check_all_states(false);
+  set_feed_position({feed_position_.session_id, gap.feed_gap.next_sequence});
+  note_bindings();
+  check_all_states();
 }
 
 void ReaderChecker::on_snapshot(const Snapshot& snapshot) {
@@ -125,18 +212,16 @@ void ReaderChecker::on_snapshot(const Snapshot& snapshot) {
         status_ == Status::kBlind || true_ns_ - stale_since_ns_.value_or(true_ns_) > 499 * kMillisecondNs;
     require(snapshot.epoch > epoch_ || (has_waited && has_new_segment_), "P2: the epoch went back");
   }
-  check_changes(snapshot);
+  const auto previous = candidate_runs_.size() == 1 ? std::optional(get_cursor(candidate_runs_[0])) : std::nullopt;
   open_gap_.reset();
   epoch_ = snapshot.epoch;
   has_new_segment_ = false;
-  for (std::uint32_t index = 0; index < is_defined_.size(); ++index) {
-    const auto instrument = subscriber_.find_instrument(FeedModel::get_symbol(index));
-    is_defined_[index] = instrument && subscriber_.get_last_state(*instrument).is_defined != 0;
-  }
   next_sequence_ = snapshot.sequence + 1;
-  feed_position_ = snapshot.feed_position;
+  set_feed_position(snapshot.feed_position);
+  note_bindings();
   check_numbering();
-  check_all_states(!truth_.allows_feed_gaps);
+  check_all_states();
+  if (previous && !truth_.allows_feed_gaps) check_changes(snapshot, *previous);
 }
 
 // Within an epoch both sequences advance together, except at a feed gap, which only a reported gap may hide.
@@ -144,27 +229,21 @@ void ReaderChecker::check_feed_position(const Snapshot& snapshot) const {
   const std::uint64_t expected_sequence = feed_position_.next_sequence + (snapshot.sequence + 1 - next_sequence_);
   const std::uint64_t sequence = snapshot.feed_position.next_sequence;
   require(snapshot.feed_position.session_id == feed_position_.session_id &&
-              (sequence == expected_sequence || (open_gap_ && truth_.allows_feed_gaps && sequence > expected_sequence)),
+              (sequence == expected_sequence || (open_gap_ && sequence > expected_sequence)),
           "P2: the snapshot's feed position does not match its sequence");
+  if (sequence != expected_sequence && !std::exchange(truth_.allows_feed_gaps, true)) {
+    truth_.report_liveness_violation("P7: a feed gap although one publisher always had the whole feed");
+  }
 }
 
-// However much was lost before, the update that states a field makes it valid at once.
-void ReaderChecker::check_restated_field(const Update& update, InstrumentHandle instrument) const {
-  std::uint8_t field = kDefinitionValid;
-  if (update.kind == UpdateKind::kQuote) field = kQuoteValid;
-  if (update.kind == UpdateKind::kTrade) field = kTradeValid;
-  if (update.kind == UpdateKind::kStatus) field = kStatusValid;
-  if (update.kind == UpdateKind::kTradeSummary) field = kVolumeValid;
-  require(subscriber_.get_last_state(instrument).has_valid(field), "P7: a restated field is not valid");
-}
-
-void ReaderChecker::check_changes(const Snapshot& snapshot) const {
-  if (epoch_ == Epoch{} || truth_.allows_feed_gaps) return;
+void ReaderChecker::check_changes(const Snapshot& snapshot, const Cursor& previous) const {
+  const Cursor cursor = get_cursor(candidate_runs_.back());
   for (std::uint32_t index = 0; index < is_subscribed_.size(); ++index) {
-    if (!is_subscribed_[index] ||
-        is_equal(truth_.feed.get_state(index, feed_position_), truth_.feed.get_state(index, snapshot.feed_position))) {
-      continue;
-    }
+    const TrueState before = get_true_state(index, previous);
+    const TrueState after = get_true_state(index, cursor);
+    const unsigned changed_fields = (before.is_defined() ? before.find_different_fields(after) : 0U) |
+                                    (after.is_defined() ? after.find_different_fields(before) : 0U);
+    if (!is_subscribed_[index] || (changed_fields & ~(before.optional_fields & after.optional_fields)) == 0) continue;
     const auto instrument = subscriber_.find_instrument(FeedModel::get_symbol(index));
     require(instrument && std::ranges::count(snapshot.changed_instruments, *instrument) == 1,
             "P4: a changed instrument is not reported");
@@ -177,41 +256,81 @@ void ReaderChecker::on_status(Status status) {
   stale_since_ns_ = status == Status::kStale ? std::optional(true_ns_) : std::nullopt;
 }
 
-void ReaderChecker::check_all_states(bool requires_validity) const {
-  for (std::uint32_t index = 0; index < is_subscribed_.size(); ++index) {
-    if (is_subscribed_[index]) check_state(index, requires_validity);
+void ReaderChecker::check_all_states() {
+  check_candidates([&](const Cursor& cursor) {
+    for (std::uint32_t index = 0; index < is_subscribed_.size(); ++index) {
+      if (is_subscribed_[index]) check_state(index, cursor);
+    }
+  });
+}
+
+void ReaderChecker::check_state(std::uint32_t symbol_index, const Cursor& cursor) {
+  const TrueState expected = get_true_state(symbol_index, cursor);
+  const TrueState reported = get_reported_state(symbol_index);
+  const std::uint8_t wrong_fields = reported.find_different_fields(expected);
+  // Without a valid definition the fields are those of an id, whose symbol may have changed. None of them is fresh.
+  if (wrong_fields != 0 && (reported.is_defined() || !truth_.feed.can_reassign_ids())) {
+    throw std::runtime_error(
+        fmt::format("P4: a valid field differs from the true state: symbol={} fields={:#x} index={}",
+                    FeedModel::get_symbol(symbol_index), wrong_fields, cursor.index));
+  }
+  if (get_missing_fields(expected, reported) != 0 && !std::exchange(truth_.allows_feed_gaps, true)) {
+    truth_.report_liveness_violation(fmt::format("P7: a field was lost: symbol={} fields={:#x} index={}",
+                                                 FeedModel::get_symbol(symbol_index),
+                                                 get_missing_fields(expected, reported), cursor.index));
   }
 }
 
-void ReaderChecker::check_state(std::uint32_t symbol_index, bool requires_validity) const {
-  const TrueState expected = truth_.feed.get_state(symbol_index, feed_position_);
-  const auto instrument = subscriber_.find_instrument(FeedModel::get_symbol(symbol_index));
-  const InstrumentState state = instrument ? subscriber_.get_last_state(*instrument) : InstrumentState{};
-  const auto check_field = [&](std::uint8_t field, bool exists, bool is_same) {
-    if (state.has_valid(field)) {
-      require(exists && is_same, "P4: a valid field differs from the true state");
-    } else {
-      require(!exists || !requires_validity, "P7: a field was lost");
-    }
-  };
-  check_field(kDefinitionValid, expected.is_defined, true);
-  check_field(kStatusValid, expected.is_defined, state.status == expected.status);
-  check_field(kVolumeValid, expected.is_defined, state.volume == expected.volume);
-  check_field(kQuoteValid, expected.has_quote, state.quote == expected.quote);
-  check_field(kTradeValid, expected.last_trade.price != kNoPrice, state.last_trade == expected.last_trade);
+void ReaderChecker::check_completeness(std::uint64_t begin_index, const char* violation) {
+  if (candidate_runs_.empty() || candidate_runs_.back() != truth_.feed.get_run_index()) {
+    truth_.report_liveness_violation("P4: a reader does not follow the feed's last run");
+    return;
+  }
+  const Cursor cursor = get_cursor(candidate_runs_.back());
+  const std::vector<std::uint8_t> stated_fields = truth_.feed.get_stated_fields(begin_index, cursor.index);
+  for (std::uint32_t index = 0; index < is_subscribed_.size(); ++index) {
+    const unsigned fields =
+        stated_fields[index] & get_missing_fields(get_true_state(index, cursor), get_reported_state(index));
+    if (!is_subscribed_[index] || fields == 0) continue;
+    truth_.report_liveness_violation(
+        fmt::format("{}: symbol={} fields={:#x}", violation, FeedModel::get_symbol(index), fields));
+  }
+  if (status_ == Status::kLive) check_all_states();
 }
 
-void ReaderChecker::check_age() {
+void ReaderChecker::check_freshness() {
   ++truth_.fresh_answer_count;
+  check_candidates([&](const Cursor& cursor) {
+    check_age(cursor);
+    if (cursor < newest_fresh_cursor_) check_monotonicity(cursor);
+  });
+  newest_fresh_cursor_ = std::max(newest_fresh_cursor_, get_cursor(candidate_runs_.front()));
+}
+
+void ReaderChecker::check_age(const Cursor& cursor) const {
   const std::vector<std::int64_t>& arrivals_ns = truth_.arrivals_ns[truth_.epoch_hosts.at(epoch_)];
-  const std::uint64_t index = truth_.feed.get_index(feed_position_);
-  if (index >= arrivals_ns.size() || true_ns_ - arrivals_ns[index] <= truth_.max_age_ns) return;
-  throw std::runtime_error(fmt::format("P6: fresh at age_ns={}", true_ns_ - arrivals_ns[index]));
+  if (cursor.index >= arrivals_ns.size() || true_ns_ - arrivals_ns[cursor.index] <= truth_.max_age_ns) return;
+  // A publisher that has never heard of a later run takes this one for the feed. Monotonicity covers the others.
+  const auto superseded = truth_.superseded_arrivals_ns.find(cursor.run_index);
+  if (superseded != truth_.superseded_arrivals_ns.end() && true_ns_ - superseded->second <= truth_.max_age_ns) return;
+  throw std::runtime_error(fmt::format("P6: fresh at age_ns={}", true_ns_ - arrivals_ns[cursor.index]));
+}
+
+void ReaderChecker::check_monotonicity(const Cursor& cursor) const {
+  for (std::uint32_t index = 0; index < is_subscribed_.size(); ++index) {
+    const TrueState reported = get_reported_state(index);
+    if ((reported.existing_fields & kFreshnessFields) != kFreshnessFields ||
+        reported.find_different_fields(get_true_state(index, newest_fresh_cursor_)) == 0) {
+      continue;
+    }
+    throw std::runtime_error(fmt::format("P6: a fresh value went back in time: symbol={} index={} earlier_index={}",
+                                         FeedModel::get_symbol(index), cursor.index, newest_fresh_cursor_.index));
+  }
 }
 
 void ReaderChecker::check_fresh_query() {
   const bool is_live = subscriber_.get_status() == Status::kLive;
-  if (is_live) check_age();
+  if (is_live) check_freshness();
   require(is_live || !subscriber_.get_fresh_quote({0}), "P6: a fresh quote while not live");
 }
 

@@ -1,38 +1,27 @@
 #pragma once
 
-#include <map>
 #include <optional>
 
 #include "furlong/subscriber.hpp"
-#include "simulation/feed_model.hpp"
 #include "simulation/host.hpp"
+#include "simulation/truth.hpp"
 
 namespace furlong::simulation {
 
-// What all readers of a run are checked against.
-struct Truth {
-  const FeedModel& feed;
-  std::int64_t max_age_ns = 0;
-  bool allows_feed_gaps = true;
-  std::map<Epoch, std::uint32_t> epoch_hosts;
-  // By host index and update index: when the update reached that publisher's host, or would have if not lost.
-  std::vector<std::vector<std::int64_t>> arrivals_ns;
-  // By epoch and sequence: the feed index that follows it, as the first reader there saw it.
-  std::map<Epoch, std::map<std::uint64_t, std::uint64_t>> numbering;
-  std::uint64_t digest = 0;  // Of every event that any reader saw.
-  std::uint64_t fresh_answer_count = 0;
-};
-
-// A real Subscriber and the checks of P1, P2, P4, P6 and P7 on what it reports. A violation is a std::runtime_error.
+// A real Subscriber and the checks of P1, P2, P4, P6 and P7 on what it reports. A wrong answer is a std::runtime_error.
 class ReaderChecker {
  public:
   ReaderChecker(Truth& truth, const Host& host, Random& random);
 
   void step(std::int64_t true_ns);
-  void check_all_states(bool requires_validity) const;
+  // Requires the fields that the last run's updates from begin_index on state.
+  void check_completeness(std::uint64_t begin_index, const char* violation);
 
   [[nodiscard]] Status get_status() const { return status_; }
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+  [[nodiscard]] std::uint64_t get_gap_count(GapCause cause) const {
+    return gap_counts_.contains(cause) ? gap_counts_.at(cause) : 0;
+  }
   [[nodiscard]] std::string describe_staleness() const { return subscriber_.describe_staleness(); }
 
   void on_update(const Update& update, const Delivery& delivery);
@@ -44,14 +33,39 @@ class ReaderChecker {
   std::int64_t slow_until_ns = 0;
 
  private:
+  // A position in the FeedModel.
+  struct Cursor {
+    std::uint32_t run_index = 0;
+    std::uint64_t index = 0;
+    friend auto operator<=>(const Cursor&, const Cursor&) = default;
+  };
+
   [[nodiscard]] SubscriberOptions draw_options();
+  [[nodiscard]] TrueState get_true_state(std::uint32_t symbol_index, const Cursor& cursor) const {
+    return truth_.feed.get_state(symbol_index, cursor.run_index, cursor.index);
+  }
+  // Its existing_fields are the valid ones.
+  [[nodiscard]] TrueState get_reported_state(std::uint32_t symbol_index) const;
+  [[nodiscard]] Cursor get_cursor(std::uint32_t run_index) const;
+  [[nodiscard]] const FeedEntry& get_next_entry(const Cursor& cursor) const;
+
+  void set_feed_position(const FeedPosition& position);
+  // Calls check(cursor) for each candidate run, and drops those for which it throws, except for the last one.
+  template <typename Check>
+  void check_candidates(const Check& check);
+  void continue_epoch(const Epoch& epoch);
   void skip_unsubscribed(std::uint64_t sequence);
+  void note_bindings();
+
   void check_numbering();
-  void check_state(std::uint32_t symbol_index, bool requires_validity) const;
-  void check_changes(const Snapshot& snapshot) const;
+  void check_content(const Update& update, const Delivery& delivery, const Cursor& cursor);
+  void check_state(std::uint32_t symbol_index, const Cursor& cursor);
+  void check_all_states();
+  void check_changes(const Snapshot& snapshot, const Cursor& previous) const;
   void check_feed_position(const Snapshot& snapshot) const;
-  void check_restated_field(const Update& update, InstrumentHandle instrument) const;
-  void check_age();
+  void check_freshness();
+  void check_age(const Cursor& cursor) const;
+  void check_monotonicity(const Cursor& cursor) const;
   void check_fresh_query();
 
   Truth& truth_;
@@ -59,14 +73,19 @@ class ReaderChecker {
   Random& random_;
   std::vector<bool> is_subscribed_;  // By symbol index.
   bool has_new_segment_ = false;     // Since the last snapshot.
-  std::vector<bool> is_defined_;     // By symbol index, as of the last update or snapshot delivered.
+  std::vector<bool> is_bound_;       // By symbol index: the subscriber is known to have the symbol's id.
   Subscriber subscriber_;
 
   std::int64_t true_ns_ = 0;
   Epoch epoch_;
   std::uint64_t next_sequence_ = 0;
   FeedPosition feed_position_;
+  // The runs with feed_position_'s session id that explain every event since the last snapshot or feed gap, ascending.
+  std::vector<std::uint32_t> candidate_runs_;
+  Cursor newest_fresh_cursor_;
+  std::uint32_t sampled_symbol_index_ = 0;
   std::optional<Gap> open_gap_;
+  std::map<GapCause, std::uint64_t> gap_counts_;
   Status status_ = Status::kStale;
   std::optional<std::int64_t> stale_since_ns_;
 };

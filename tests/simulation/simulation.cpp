@@ -5,19 +5,23 @@
 #include <stdexcept>
 
 #include "simulation/faults.hpp"
+#include "simulation/feed_faults.hpp"
 
 namespace furlong::simulation {
 namespace {
 
 constexpr std::int64_t kFaultsEndNs = 1600 * kMillisecondNs;
+constexpr std::int64_t kConstantFaultHalfNs = 1500 * kMillisecondNs;
+constexpr std::int64_t kFeedFaultDrawsPerSecond = 12;
 constexpr std::int64_t kCrashIntervalNs = 320 * kMillisecondNs;
 constexpr std::int64_t kMaxFailoverNs = 500 * kMillisecondNs;
 constexpr std::int64_t kStableNs = 300 * kMillisecondNs;
 constexpr std::int64_t kRefreshCycleNs = 150 * kMillisecondNs;  // An upper bound.
 
-ClusterConfig draw_config(Random& random, bool needs_standby) {
+ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) {
   ClusterConfig config{.stream = "simulation", .max_instruments = random.choose({8U, 24U, 60U})};
   config.max_age_ns = random.choose({3, 5, 20}) * kMillisecondNs;
+  if (kinds.contains(FaultKind::kRareHeartbeats)) config.max_age_ns = 250 * kMillisecondNs;
   config.transport = random.draw_percent(65) ? TransportKind::kMulticast : TransportKind::kUnicast;
   config.mtu = random.choose({576U, 1500U});
   config.reorder_window_updates = random.choose({128U, 1024U, 8192U});
@@ -49,6 +53,13 @@ void plant_bug(World& world, PlantedBug bug) {
 
 void log_topology(World& world) {
   const ClusterConfig& config = world.config;
+  std::string kind_names;
+  for (std::size_t index = 0; index < kFaultKindNames.size(); ++index) {
+    if (world.kinds.contains(static_cast<FaultKind>(index))) kind_names += fmt::format(" {}", kFaultKindNames[index]);
+  }
+  world.write_log("fault kinds:" + kind_names);
+  for (const FeedLine& line : world.feed_lines)
+    world.write_log(fmt::format("feed base_delay_ns={}", line.base_delay_ns));
   for (const HostConfig& host : config.hosts) {
     world.write_log(fmt::format("publisher={} recovery={} relay={} ring_slots={}", host.is_publisher, host.is_recovery,
                                 host.is_relay, host.ring_slots));
@@ -65,8 +76,9 @@ class CrashSchedule {
     const std::optional<Epoch> epoch = world.find_settled_epoch();
     if (crashed_epoch_) {
       outcome.max_failover_ns = std::max(outcome.max_failover_ns, world.now_ns - crash_ns_);
-      if (outcome.max_failover_ns > kMaxFailoverNs)
-        throw std::runtime_error("P5: no takeover" + world.describe_readers());
+      if (outcome.max_failover_ns > kMaxFailoverNs && world.truth.liveness_violation.empty()) {
+        world.truth.report_liveness_violation("P5: no takeover" + world.describe_readers());
+      }
       if (epoch > crashed_epoch_) crashed_epoch_.reset();
     } else if (epoch && world.now_ns - crash_ns_ > kCrashIntervalNs) {
       const std::uint32_t host_index = world.truth.epoch_hosts.at(*epoch);
@@ -82,60 +94,121 @@ class CrashSchedule {
   std::int64_t crash_ns_ = 0;
 };
 
-void wait_until_stable(World& world, Outcome& outcome) {
-  std::optional<Epoch> settled_epoch;
-  while (world.now_ns - kFaultsEndNs - outcome.recovery_ns < kStableNs) {
-    world.step();
-    const std::optional<Epoch> epoch = world.find_settled_epoch();
-    if (!epoch || epoch != settled_epoch) outcome.recovery_ns = world.now_ns - kFaultsEndNs;
-    settled_epoch = epoch;
-    if (outcome.recovery_ns > kSecondNs)
-      throw std::runtime_error("P4: not live 1 s after the faults" + world.describe_readers());
-  }
+bool draw_event(Random& random, std::int64_t events_per_second) {
+  return random.draw(0, kSecondNs / World::kMeanStepNs) < events_per_second;
 }
 
-void run_faults(World& world, Outcome& outcome) {
+void run_random_faults(World& world, Outcome& outcome) {
   const std::int64_t faults_per_second = world.random.choose({3, 10, 40});
   CrashSchedule crashes;
   while (world.now_ns < kFaultsEndNs) {
-    if (world.random.draw(0, kSecondNs / World::kMeanStepNs) < faults_per_second) {
-      world.write_log(start_random_fault(world, kFaultsEndNs));
+    if (draw_event(world.random, faults_per_second)) world.write_log(start_random_fault(world, kFaultsEndNs));
+    if (!world.truth.allows_feed_gaps) {
+      crashes.advance(world, outcome);
+    } else if (draw_event(world.random, kFeedFaultDrawsPerSecond)) {
+      const std::string description = start_random_feed_fault(world, kFaultsEndNs);
+      if (!description.empty()) world.write_log(description);
     }
-    if (!world.truth.allows_feed_gaps) crashes.advance(world, outcome);
     world.step();
   }
-  wait_until_stable(world, outcome);
+}
+
+// The publishers have the first half of the faults' duration to agree on their roles.
+void run_constant_faults(World& world) {
+  world.run_for(world.random.draw(0, 400 * kMillisecondNs));
+  const std::int64_t end_ns = world.now_ns + 2 * kConstantFaultHalfNs;
+  for (std::int64_t count = world.random.draw(1, 3); count > 0; --count) {
+    world.write_log(fmt::format("until_ms={} {}", end_ns / kMillisecondNs, start_constant_fault(world, end_ns)));
+  }
+  world.run_for(kConstantFaultHalfNs);
+  const std::size_t earlier_epoch_count = world.truth.epoch_hosts.size();
+  world.run_for(end_ns - world.now_ns);
+  if (const std::size_t count = world.truth.epoch_hosts.size() - earlier_epoch_count; count > 1) {
+    world.truth.report_liveness_violation(
+        fmt::format("P5: epochs keep changing under constant faults: epoch_count={}", count));
+  }
+}
+
+// Returns false at the deadline.
+bool wait_until_stable(World& world, Outcome& outcome) {
+  const std::int64_t start_ns = world.now_ns;
+  std::optional<Epoch> settled_epoch;
+  while (world.now_ns - start_ns - outcome.recovery_ns < kStableNs && outcome.recovery_ns <= kSecondNs) {
+    world.step();
+    const std::optional<Epoch> epoch = world.find_settled_epoch();
+    if (!epoch || epoch != settled_epoch) outcome.recovery_ns = world.now_ns - start_ns;
+    settled_epoch = epoch;
+  }
+  return outcome.recovery_ns <= kSecondNs;
+}
+
+void check_recovery(World& world, Outcome& outcome) {
+  Truth& truth = world.truth;
+  if (!wait_until_stable(world, outcome)) {
+    truth.report_liveness_violation("P4: not live 1 s after the faults" + world.describe_readers());
+    return;
+  }
   // After a feed gap, even a new instrument needs a refresh, so the last definitions get one more cycle.
   world.feed.stop_defining();
   const std::optional<Epoch> epoch = world.find_settled_epoch();
   for (const std::int64_t end_ns = world.now_ns + kRefreshCycleNs; world.now_ns < end_ns;) {
     world.step();
-    if (world.find_settled_epoch() != epoch)
-      throw std::runtime_error("P4: not live without a fault" + world.describe_readers());
+    if (world.find_settled_epoch() == epoch || !truth.liveness_violation.empty()) continue;
+    truth.report_liveness_violation("P4: not live without a fault" + world.describe_readers());
   }
-  for (const auto& reader : world.readers) reader->check_all_states(true);
-  // The fallback to a full snapshot would otherwise hide a wrong difference.
+  for (const auto& reader : world.readers) {
+    for (const FeedLine& line : world.feed_lines) {
+      const std::optional<std::uint64_t> index = line.get_first_contiguous_index();
+      if (index) reader->check_completeness(*index, "P7: a field stays invalid although a running publisher has it");
+    }
+    if (!world.kinds.contains(FaultKind::kNoRefresh)) reader->check_completeness(0, "P7: a refreshed field is invalid");
+  }
+  // The fallback to a full snapshot would otherwise hide a wrong difference. Runs with one session id do need it.
   for (const auto& host : world.hosts) {
-    if (host->get_counters()[Counter::kSnapshotsRefused].get() != 0) throw std::runtime_error("a snapshot was refused");
+    if (host->get_counters()[Counter::kSnapshotsRefused].get() != 0 &&
+        !world.kinds.contains(FaultKind::kRestartSameId)) {
+      truth.report_liveness_violation("a snapshot was refused");
+    }
   }
 }
 
 }  // namespace
 
-Outcome run_simulation(std::uint64_t seed, PlantedBug bug) {
-  const bool is_failover_run = seed % 4 == 0;
+FaultKinds draw_fault_kinds(std::uint64_t seed, FaultKinds excluded) {
+  Random random(~seed);
+  const std::int64_t percent = random.choose({10, 25, 50});
+  FaultKinds kinds;
+  for (std::size_t index = 0; index < kFaultKindNames.size(); ++index) {
+    const auto kind = static_cast<FaultKind>(index);
+    // Constant faults replace all random ones.
+    if (random.draw_percent(kind == FaultKind::kConstantFaults ? 10 : percent) && !excluded.contains(kind))
+      kinds.insert(kind);
+  }
+  return kinds;
+}
+
+Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug) {
+  const bool has_constant_faults = kinds.contains(FaultKind::kConstantFaults);
+  const bool is_failover_run = seed % 4 == 0 && !has_constant_faults;
   Random random(seed);
-  ClusterConfig config = draw_config(random, is_failover_run);
-  World world(random, std::move(config), !is_failover_run);
+  ClusterConfig config = draw_config(random, is_failover_run, kinds);
+  World world(random, std::move(config), !is_failover_run, kinds);
+  world.truth.defers_liveness_violations = true;
+  if (kinds.contains(FaultKind::kUnequalLines)) {
+    for (FeedLine& line : world.feed_lines) line.base_delay_ns = world.random.choose({0, 0, 1, 4, 20}) * kMillisecondNs;
+  }
   log_topology(world);
   plant_bug(world, bug);
   Outcome outcome;
   try {
-    run_faults(world, outcome);
+    has_constant_faults ? run_constant_faults(world) : run_random_faults(world, outcome);
+    check_recovery(world, outcome);
+    outcome.violation = world.truth.liveness_violation;
   } catch (const std::exception& error) {
     outcome.violation = error.what();
-    world.write_log(outcome.violation);
+    outcome.is_safety_violation = true;
   }
+  if (!outcome.violation.empty()) world.write_log(outcome.violation);
   outcome.log = std::move(world.log);
   outcome.digest = world.truth.digest;
   outcome.epoch_count = world.truth.epoch_hosts.size();

@@ -6,10 +6,11 @@
 
 namespace furlong::simulation {
 
-World::World(const Random& generator, ClusterConfig cluster, bool allows_feed_gaps)
+World::World(const Random& generator, ClusterConfig cluster, bool allows_feed_gaps, FaultKinds fault_kinds)
     : random(generator),
       config(std::move(cluster)),
-      feed(random, config.max_instruments),
+      kinds(fault_kinds),
+      feed(random, config.max_instruments, kinds),
       truth{feed, config.max_age_ns, allows_feed_gaps},
       network(config, random) {
   const auto first_sequence = random.choose<std::uint64_t>({1, (std::uint64_t{1} << 32U) - 300});
@@ -20,7 +21,9 @@ World::World(const Random& generator, ClusterConfig cluster, bool allows_feed_ga
       readers.push_back(std::make_unique<ReaderChecker>(truth, host, random));
     }
     host.step(0);
-    if (config.hosts[index].is_publisher) feed_lines.emplace_back();
+    if (config.hosts[index].is_publisher) {
+      feed_lines.emplace_back(feed, config, host, random, kinds.contains(FaultKind::kUdpFeed));
+    }
   }
   truth.arrivals_ns.resize(feed_lines.size());
 }
@@ -36,48 +39,60 @@ void World::run_for(std::int64_t duration_ns) {
 void World::step() {
   now_ns += random.draw(kMeanStepNs / 2, 3 * kMeanStepNs / 2);
   generate_feed();
+  run_old_sender();
   for (std::uint32_t index = 0; index < hosts.size(); ++index) {
     network.advance(now_ns, [&](Packet packet) { hosts[packet.host_index]->deliver(std::move(packet)); });
-    if (index < feed_lines.size()) deliver_feed(index);
+    if (index < feed_lines.size()) feed_lines[index].deliver_items(now_ns);
     hosts[index]->step(now_ns);
     for (const Epoch& epoch : hosts[index]->take_started_epochs()) {
       if (!truth.epoch_hosts.emplace(epoch, index).second) throw std::runtime_error("P1: an epoch was reused");
       write_log(fmt::format("host={} starts epoch={}", index, epoch.counter));
     }
   }
-  for (const auto& reader : readers) reader->step(now_ns);
-}
-
-void World::generate_feed() {
-  if (now_ns < feed_silence_end_ns) return;
-  FeedLine::Item item{0, feed.get_position(), feed.get_size(), 0};
-  const std::int64_t event_count = now_ns < burst_end_ns ? burst_size : random.draw(-1, 2);
-  for (std::int64_t count = 0; count < event_count; ++count) feed.generate_event();
-  if (++feed_step_count_ % 8 == 0) feed.generate_refresh();
-  item.end_index = feed.get_size();
-  for (std::size_t index = 0; index < feed_lines.size(); ++index) {
-    FeedLine& line = feed_lines[index];
-    item.delivery_ns = std::max(now_ns + (now_ns < line.delay_end_ns ? line.delay_ns : 0),
-                                line.items.empty() ? 0 : line.items.back().delivery_ns);
-    truth.arrivals_ns[index].resize(item.end_index, item.delivery_ns);
-    line.items.push_back(item);
+  for (std::size_t index = 0; index < readers.size(); ++index) {
+    try {
+      readers[index]->step(now_ns);
+    } catch (const std::exception&) {
+      write_log(fmt::format("host={} reader={} epoch={} has a violation", index / kReadersPerHost, index,
+                            readers[index]->get_epoch().counter));
+      throw;
+    }
   }
 }
 
-void World::deliver_feed(std::uint32_t host_index) {
-  FeedLine& line = feed_lines[host_index];
-  Host& host = *hosts[host_index];
-  for (; !line.items.empty() && line.items.front().delivery_ns <= now_ns; line.items.pop_front()) {
-    if (now_ns < line.loss_end_ns && random.draw_percent(line.loss_percent)) continue;
-    const FeedLine::Item& item = line.items.front();
-    const auto span = std::span(feed.get_updates()).subspan(item.begin_index, item.end_index - item.begin_index);
-    std::vector<Update> updates(span.begin(), span.end());
-    if (line.alters_trades && host.get_active_epoch() == Epoch{} && !updates.empty() &&
-        updates[0].kind == UpdateKind::kTrade) {
-      ++updates[0].trade.size;
+void World::generate_feed() {
+  if ((now_ns >= feed_silence_start_ns && now_ns < feed_silence_end_ns) || now_ns < next_feed_message_ns_) return;
+  FeedItem item{feed.get_position(), feed.get_run_index(), feed.get_size()};
+  const std::int64_t event_count = now_ns < burst_end_ns ? burst_size : random.draw(-1, 2);
+  for (std::int64_t count = 0; count < event_count; ++count) feed.generate_event();
+  if (++feed_step_count_ % 8 == 0) feed.generate_refresh();
+  if (kinds.contains(FaultKind::kRareHeartbeats)) {
+    next_feed_message_ns_ = now_ns + 40 * kMillisecondNs;
+    const std::uint32_t refresh_count = feed_step_count_ % 2 == 0 ? feed.get_symbol_count() : 0;
+    for (std::uint32_t count = 0; count < refresh_count; ++count) feed.generate_refresh();
+  }
+  item.end_index = feed.get_size();
+  send_feed_item(item);
+}
+
+void World::run_old_sender() {
+  if (now_ns < old_sender.start_ns || now_ns >= old_sender.end_ns) return;
+  FeedItem item = old_sender.remainder;
+  item.end_index = std::min(item.end_index, item.begin_index + 1);
+  old_sender.remainder.position.next_sequence += item.end_index - item.begin_index;
+  old_sender.remainder.begin_index = item.end_index;
+  send_feed_item(item);
+}
+
+void World::send_feed_item(const FeedItem& item) {
+  for (std::size_t index = 0; index < feed_lines.size(); ++index) {
+    const std::int64_t arrival_ns = feed_lines[index].send_item(item, now_ns);
+    if (item.is_superseded) {
+      std::int64_t& latest_ns = truth.superseded_arrivals_ns[item.run_index];
+      latest_ns = std::max(latest_ns, arrival_ns);
+    } else {
+      truth.arrivals_ns[index].resize(item.end_index, arrival_ns);
     }
-    host.deliver_feed(
-        {item.position.session_id, item.position.next_sequence, host.get_local_time_ns(item.delivery_ns), updates});
   }
 }
 
