@@ -46,6 +46,35 @@ TEST_F(ContentRules, RejectsEpochChangeWithoutGap) {
   EXPECT_EQ(finish_and_check_run(), Rules{"silent_skip"});
 }
 
+TEST_F(ContentRules, AcceptsContinuedEpochOnlyIfItSkipsNothing) {
+  add_live_reader().continue_epoch(kSecondEpoch);
+  EXPECT_EQ(finish_and_check_run(), Rules{});
+  EXPECT_EQ(report["epoch_count"], 2);
+  EXPECT_EQ(report["undelivered_update_count"], 0);
+  SyntheticReader& reader = add_live_reader();
+  reader.continue_epoch(kSecondEpoch);
+  ++reader.feed_count;
+  ++reader.sequence;
+  reader.finish();
+  EXPECT_EQ(check_run(), Rules{"silent_skip"});
+}
+
+TEST_F(ContentRules, RejectsMissingFieldThatRunningPublisherHas) {
+  run.allows_feed_gaps = true;
+  add_live_reader(990).report_feed_gap(2);
+  run.complete_feed_since_ns = get_scheduled_time_ns(992);
+  EXPECT_EQ(finish_and_check_run(), Rules{});
+  run.complete_feed_since_ns = get_scheduled_time_ns(989);
+  EXPECT_EQ(check_run(), Rules{"lost_state"});
+}
+
+TEST_F(ContentRules, ListsWrongAnswerBeforeManyMissedDeadlines) {
+  for (int index = 0; index < 210; ++index) add_live_reader();
+  add_live_reader().records.append(OrderErrorRecord{kFirstEpoch, 49, 50});
+  EXPECT_EQ(check_run(), (Rules{"final_position", "order"}));
+  EXPECT_EQ(report["violations"][0]["rule"], "order");
+}
+
 TEST_F(ContentRules, RejectsEachInexactGapRange) {
   const std::vector<std::tuple<std::uint64_t, std::uint64_t, std::string_view>> cases{
       {52, 60, "silent_skip"}, {50, 60, "order"}, {51, 59, "gap_range"}, {51, 61, "gap_range"}};

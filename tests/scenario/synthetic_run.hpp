@@ -106,6 +106,11 @@ class SyntheticReader {
     take_snapshot(kSecondEpoch, 0, new_feed_count);
   }
 
+  void continue_epoch(Epoch new_epoch) {
+    epoch = new_epoch;
+    records.append(ContinuationRecord{get_time(), epoch, sequence, totals});
+  }
+
   void report_status(Status status) { records.append(StatusRecord{get_time(), status}); }
 
   void finish() {

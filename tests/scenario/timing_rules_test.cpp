@@ -1,3 +1,4 @@
+#include "scenario/records/time_samples.hpp"
 #include "scenario/synthetic_run.hpp"
 
 namespace furlong::scenario {
@@ -132,6 +133,43 @@ TEST_F(TimingRules, LimitsFailoverTo500Milliseconds) {
   EXPECT_EQ(check_run(), Rules{"false_failover"});
 }
 
+TEST_F(TimingRules, RejectsEpochsThatKeepChangingUnderConstantFault) {
+  Fault& fault = add_fault(10, 5000);
+  SyntheticReader& reader = add_live_reader();
+  for (std::int64_t time_ms = 3000; time_ms < 4000; time_ms += 200) {
+    reader.time_ns = kStartNs + time_ms * kMillisecondNs;
+    reader.continue_epoch({reader.epoch.counter + 1, 1});
+  }
+  EXPECT_EQ(finish_and_check_run(), Rules{"epoch_stability"});
+  fault.start_ns = kStartNs + 2900 * kMillisecondNs;
+  EXPECT_EQ(check_run(), Rules{});
+}
+
+TEST_F(TimingRules, MeasuresLiveFractionWithoutPausedTime) {
+  feeder.get_header().last_update_time_ns = kStartNs + 100 * kMillisecondNs;
+  SyntheticReader& reader = add_live_reader();
+  report_status_at(reader, 10, Status::kStale);
+  report_status_at(reader, 40, Status::kLive);
+  reader.time_ns = kStartNs + kSecondNs;
+  EXPECT_EQ(finish_and_check_run(), Rules{});
+  EXPECT_DOUBLE_EQ(report["min_live_fraction"], 0.7);
+  EXPECT_EQ(report["max_stale_count"], 1);
+  add_fault(10, 30).paused_readers = {"reader0"};
+  check_run();
+  EXPECT_DOUBLE_EQ(report["min_live_fraction"], 70.0 / 80);
+}
+
+TEST_F(TimingRules, MeasuresLatencyFromSendOfUdpFeed) {
+  TimeSamples samples(true);
+  samples.record_time(1, 200, kStartNs);
+  samples.append_to(feeder);
+  samples.record_time(1, kUpdateCount, kStartNs + 20);
+  samples.append_to(add_live_reader().records);
+  EXPECT_EQ(finish_and_check_run(), Rules{});
+  EXPECT_EQ(report["local_arrival_p999_ns"], 20);
+  EXPECT_EQ(report["histograms"]["local_arrival"]["count"], 3);
+}
+
 TEST_F(TimingRules, RejectsMissingFailover) {
   add_fault(10, 20).failover = FailoverExpectation::kRequired;
   report_status_at(add_live_reader(), 600, Status::kStale);
@@ -143,6 +181,7 @@ TEST_F(TimingRules, CountsUpdateLostToGapUntilItsSnapshot) {
   EXPECT_EQ(finish_and_check_run(), Rules{});
   const Json& latency = report["histograms"]["local"];
   EXPECT_EQ(latency["count"], 100);
+  EXPECT_EQ(report["undelivered_update_count"], 100);
   EXPECT_NEAR(latency["p50_ns"].get<double>(), 200.0 * kSpacingNs, 4.0 * kSpacingNs);
   run.readers[0].is_targeted = true;
   check_run();

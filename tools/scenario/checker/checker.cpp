@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <future>
+#include <map>
 
 #include "scenario/checker/content_check.hpp"
 
@@ -51,6 +52,7 @@ CheckedRun::CheckedRun(RunDescription description, unsigned thread_count)
     check_content(std::span(histories).subspan(begin, end - begin), feed);
   });
   epochs = check_epochs(histories, run, feed, run_violations);
+  check_lost_state(histories, run, feed);
 }
 
 std::uint64_t CheckedRun::count_violations() const noexcept {
@@ -60,13 +62,15 @@ std::uint64_t CheckedRun::count_violations() const noexcept {
 }
 
 std::vector<Violation> CheckedRun::list_violations() const {
-  constexpr std::size_t kMaxListedCount = 200;
+  constexpr std::size_t kMaxListedCountPerRule = 40;
   std::vector<Violation> violations = run_violations.listed;
+  std::map<std::string_view, std::size_t> counts;
   for (const CheckedReader& reader : readers) {
     for (const Violation& violation : reader.history->violations.listed) {
-      if (violations.size() < kMaxListedCount) violations.push_back(violation);
+      if (++counts[violation.rule.name] <= kMaxListedCountPerRule) violations.push_back(violation);
     }
   }
+  std::ranges::stable_partition(violations, [](const Violation& violation) { return !violation.rule.is_deadline; });
   return violations;
 }
 

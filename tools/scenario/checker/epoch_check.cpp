@@ -10,7 +10,7 @@ namespace {
 
 struct EpochHistory {
   std::vector<SequenceMapping> mappings;
-  const StateClaim* first_state = nullptr;  // The one with the lowest sequence.
+  const StateClaim* first_state = nullptr;  // The snapshot with the lowest sequence.
 };
 
 std::map<Epoch, EpochHistory> group_by_epoch(std::span<ReaderHistory* const> readers) {
@@ -18,6 +18,7 @@ std::map<Epoch, EpochHistory> group_by_epoch(std::span<ReaderHistory* const> rea
   for (const ReaderHistory* const reader : readers) {
     for (const SequenceMapping& mapping : reader->mappings) epochs[mapping.epoch].mappings.push_back(mapping);
     for (const StateClaim& claim : reader->states) {
+      if (claim.record->reason != StateReason::kSnapshot) continue;
       const StateClaim*& first_state = epochs[claim.record->epoch].first_state;
       if (first_state == nullptr || claim.record->sequence < first_state->record->sequence) first_state = &claim;
     }
@@ -65,7 +66,61 @@ std::uint64_t count_union(std::vector<IndexRange> ranges) {
   return count;
 }
 
+// A takeover for a stall of the machine is legitimate, but a series of them under constant faults is not.
+void check_epoch_stability(std::span<ReaderHistory* const> readers, const RunDescription& run,
+                           ViolationList& violations) {
+  constexpr std::size_t kMaxChangeCount = 4;
+  constexpr std::int64_t kWindowNs = 2 * kSecondNs;
+  std::map<Epoch, std::int64_t> start_times_ns;
+  for (const ReaderHistory* const reader : readers) {
+    for (const ReaderEvent& event : reader->events) {
+      if (event.epoch == Epoch{}) continue;
+      std::int64_t& time_ns = start_times_ns.try_emplace(event.epoch, kNoEndNs).first->second;
+      time_ns = std::min(time_ns, event.time.time_ns);
+    }
+  }
+  std::vector<std::int64_t> times_ns;
+  times_ns.reserve(start_times_ns.size());
+  for (const auto& [epoch, time_ns] : start_times_ns) times_ns.push_back(time_ns);
+  std::ranges::sort(times_ns);
+  for (std::size_t index = kMaxChangeCount; index < times_ns.size(); ++index) {
+    const std::int64_t begin_ns = times_ns[index - kMaxChangeCount];
+    const std::int64_t end_ns = times_ns[index];
+    const auto is_cause = [&](std::int64_t time_ns) { return begin_ns - kSecondNs <= time_ns && time_ns <= end_ns; };
+    const auto is_changing = [&](const Fault& fault) { return is_cause(fault.start_ns) || is_cause(fault.end_ns); };
+    if (end_ns - begin_ns > kWindowNs || std::ranges::any_of(run.faults, is_changing)) continue;
+    return violations.add(kEpochStabilityRule,
+                          fmt::format("{} epochs started within duration_ns={} while no fault changed",
+                                      kMaxChangeCount + 1, end_ns - begin_ns));
+  }
+}
+
 }  // namespace
+
+void check_lost_state(std::span<ReaderHistory* const> readers, const RunDescription& run, const FeedHistory& feed) {
+  if (!run.complete_feed_since_ns) return;
+  std::uint64_t complete_feed_count = 0;
+  for (const ReaderHistory* const reader : readers) {
+    bool is_complete = false;
+    for (const DeliveryClaim& claim : reader->deliveries) {
+      if (claim.start_state_index) is_complete = reader->states[*claim.start_state_index].missing_field_count == 0;
+      if (is_complete) complete_feed_count = std::max(complete_feed_count, claim.feed_count);
+    }
+  }
+  if (complete_feed_count == 0 ||
+      feed.make_cursor(complete_feed_count - 1).get_time_ns() < *run.complete_feed_since_ns) {
+    return;
+  }
+  for (ReaderHistory* const reader : readers) {
+    if (reader->states.empty()) continue;
+    const StateClaim& last = reader->states.back();
+    if (last.record->reason != StateReason::kFinal || last.missing_field_count == 0) continue;
+    reader->violations.add(kLostStateRule,
+                           fmt::format("the reader ended with missing_field_count={}, although a host was "
+                                       "complete at feed_sequence={} and a publisher got the rest",
+                                       last.missing_field_count, complete_feed_count));
+  }
+}
 
 EpochSummary check_epochs(std::span<ReaderHistory* const> readers, const RunDescription& run, const FeedHistory& feed,
                           ViolationList& violations) {
@@ -89,6 +144,7 @@ EpochSummary check_epochs(std::span<ReaderHistory* const> readers, const RunDesc
     violations.add(kFalseFailoverRule,
                    fmt::format("epoch_count={} exceeds max_epoch_count={}", epochs.size(), *run.max_epoch_count));
   }
+  if (run.checks_epoch_stability) check_epoch_stability(readers, run, violations);
   // A feed gap inside every reader's own gap shows only as a change of the offset.
   return {epochs.size(), std::max(count_union(lost_ranges), skipped_count)};
 }

@@ -17,4 +17,8 @@ struct EpochSummary {
 [[nodiscard]] EpochSummary check_epochs(std::span<ReaderHistory* const> readers, const RunDescription& run,
                                         const FeedHistory& feed, ViolationList& violations);
 
+// If a reader's state was complete after RunDescription::complete_feed_since_ns, that state and the publisher's feed
+// give every field, so no reader may end without one. Call it after check_content.
+void check_lost_state(std::span<ReaderHistory* const> readers, const RunDescription& run, const FeedHistory& feed);
+
 }  // namespace furlong::scenario

@@ -18,6 +18,10 @@ class HistoryParser {
         return add_symbols(view.get_tail<SymbolsRecord, Symbol>());
       case RecordType::kCheckpoint:
         return add_checkpoint(view.get_record<CheckpointRecord>());
+      case RecordType::kContinuation:
+        return add_continuation(view.get_record<ContinuationRecord>());
+      case RecordType::kTimeSamples:
+        return;
       case RecordType::kGap:
         return add_gap(view.get_record<GapRecord>());
       case RecordType::kState:
@@ -99,6 +103,15 @@ class HistoryParser {
     history_.last_time = record.time;
     require_no_open_gap();
     extend_run(record.epoch, record.sequence, record.totals);
+  }
+
+  // The numbering continues, so the content check covers the updates on both sides.
+  void add_continuation(const ContinuationRecord& record) {
+    if (!has_snapshot()) return add_violation(kOrderRule, "an epoch was continued before the first snapshot");
+    const std::uint64_t sequence = std::max(record.sequence, get_mapping().last_sequence);
+    add_checkpoint({record.time, get_epoch(), sequence, record.totals});
+    history_.mappings.push_back({record.epoch, sequence, sequence, get_mapping().feed_offset});
+    add_event(ReaderEvent::Kind::kContinuation);
   }
 
   void add_gap(const GapRecord& record) {

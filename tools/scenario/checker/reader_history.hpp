@@ -49,7 +49,7 @@ struct SequenceMapping {
 };
 
 struct ReaderEvent {
-  enum class Kind { kLive, kStale, kBlind, kGap, kSnapshot };
+  enum class Kind { kLive, kStale, kBlind, kGap, kSnapshot, kContinuation };
   Kind kind{};
   EventTime time;
   Epoch epoch;  // Of the reader's state after the event.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "scenario/records/time_samples.hpp"
+
 namespace furlong::scenario {
 namespace {
 
@@ -43,6 +45,18 @@ void add_latency_group(const std::string& name, const std::vector<Histogram>& re
   histograms[name] = describe_histogram(total);
 }
 
+// From the start of the feeder's first send, which precedes the arrival at any publisher's host.
+Histogram measure_arrival_latency(const ReaderHistory& reader, const FeedHistory& feed) {
+  const std::span delivery_times_ns = find_time_samples(reader.file.get_records());
+  const std::span send_times_ns = find_time_samples(feed.get_feeders().front().get_records());
+  Histogram histogram;
+  for (std::size_t index = 0; index < std::min(delivery_times_ns.size(), send_times_ns.size()); ++index) {
+    if (delivery_times_ns[index] == 0 || send_times_ns[index] == 0) continue;
+    histogram.record(delivery_times_ns[index] - send_times_ns[index]);
+  }
+  return histogram;
+}
+
 void add_latency_figures(const CheckedRun& checked, Json& report, Json& histograms) {
   if (checked.feed.get_header().mode == FeederMode::kApiUnpaced) return;
   std::uint64_t late_fresh_count = 0;
@@ -50,6 +64,7 @@ void add_latency_figures(const CheckedRun& checked, Json& report, Json& histogra
   for (const bool is_remote : {false, true}) {
     std::vector<Histogram> totals;
     std::vector<Histogram> bursts;
+    std::vector<Histogram> from_arrival;
     for (const auto& [history, timing] : checked.readers) {
       const ReaderHeader& header = history->get_header();
       if (history->description.is_targeted || (header.is_remote != 0) != is_remote) continue;
@@ -57,10 +72,13 @@ void add_latency_figures(const CheckedRun& checked, Json& report, Json& histogra
       delivered_count += header.latencies[0].get_count() + header.latencies[1].get_count();
       if (const Histogram total = timing.get_total_latency(); total.get_count() != 0) totals.push_back(total);
       if (timing.latencies[kBurstBit].get_count() != 0) bursts.push_back(timing.latencies[kBurstBit]);
+      const Histogram arrival = measure_arrival_latency(*history, checked.feed);
+      if (arrival.get_count() != 0) from_arrival.push_back(arrival);
     }
     const std::string name = is_remote ? "remote" : "local";
     add_latency_group(name, totals, report, histograms);
     add_latency_group(name + "_burst", bursts, report, histograms);
+    add_latency_group(name + "_arrival", from_arrival, report, histograms);
   }
   if (delivered_count == 0) return;
   report["late_fresh_fraction"] = static_cast<double>(late_fresh_count) / static_cast<double>(delivered_count);
@@ -95,6 +113,27 @@ void add_recovery_figures(const CheckedRun& checked, Json& report, Json& histogr
   histograms["recovery"] = describe_histogram(histogram);
 }
 
+void add_liveness_figures(const CheckedRun& checked, Json& report) {
+  double min_live_fraction = 1;
+  std::ptrdiff_t max_stale_count = 0;
+  std::uint64_t undelivered_update_count = 0;
+  const FeederHeader& feeder = checked.feed.get_header();
+  for (const auto& [history, timing] : checked.readers) {
+    min_live_fraction = std::min(min_live_fraction, timing.live_fraction.value_or(1));
+    undelivered_update_count = std::max(undelivered_update_count, timing.undelivered_update_count);
+    // A reader starts stale, which is no change.
+    const auto first_live = std::ranges::find(history->events, EventKind::kLive, &ReaderEvent::kind);
+    const auto is_change_to_stale = [&](const ReaderEvent& event) {
+      return event.kind == EventKind::kStale && event.time.time_ns >= feeder.start_time_ns &&
+             event.time.time_ns <= feeder.last_update_time_ns;
+    };
+    max_stale_count = std::max(max_stale_count, std::count_if(first_live, history->events.end(), is_change_to_stale));
+  }
+  report["min_live_fraction"] = min_live_fraction;
+  report["max_stale_count"] = max_stale_count;
+  report["undelivered_update_count"] = undelivered_update_count;
+}
+
 void add_failover_figures(const CheckedRun& checked, Json& report) {
   report["epoch_count"] = checked.epochs.epoch_count;
   report["feed_updates_lost"] = checked.epochs.feed_updates_lost;
@@ -127,7 +166,7 @@ Json describe_memory(const ReaderHistory& reader, std::int64_t start_time_ns) {
 // Over `max_length`, it keeps the events of the longest stale periods, and every blind one.
 Json describe_timeline(const ReaderHistory& reader, std::int64_t start_time_ns, std::int64_t max_age_ns,
                        std::size_t max_length) {
-  constexpr std::array kNames{"live", "stale", "blind", "gap", "snapshot"};
+  constexpr std::array kNames{"live", "stale", "blind", "gap", "snapshot", "continuation"};
   struct Period {
     std::span<const ReaderEvent> events;  // Up to and including the next kLive.
     [[nodiscard]] std::int64_t get_duration_ns() const {
@@ -179,6 +218,7 @@ Json describe_reader(const CheckedRun& checked, const CheckedReader& reader) {
           {"gap_count", count_events(history, EventKind::kGap)},
           {"snapshot_count", count_events(history, EventKind::kSnapshot)},
           {"stale_count", count_events(history, EventKind::kStale)},
+          {"live_fraction", reader.timing.live_fraction.value_or(1)},
           {"fresh_query_count", header.fresh_query_count},
           {"checked_fresh_answer_count", history.fresh_answers.size()},
           {"final_missing_field_count", has_final_state ? history.states.back().missing_field_count : 0},
@@ -236,6 +276,7 @@ Json make_report(const CheckedRun& checked) {
   add_latency_figures(checked, report, histograms);
   add_noise_floor(checked, report, histograms);
   add_recovery_figures(checked, report, histograms);
+  add_liveness_figures(checked, report);
   add_failover_figures(checked, report);
   report["start_time_ns"] = checked.feed.get_header().start_time_ns;
   Json& violations = report["violations"] = Json::array();

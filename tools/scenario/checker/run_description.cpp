@@ -31,7 +31,8 @@ Fault parse_fault(const json& object) {
               .start_ns = object.at("start_ns"),
               .end_ns = find_value<std::int64_t>(object, "end_ns").value_or(kNoEndNs),
               .readers = {find_value<std::set<std::string>>(object, "readers")},
-              .failover_readers = {find_value<std::set<std::string>>(object, "failover_readers")}};
+              .failover_readers = {find_value<std::set<std::string>>(object, "failover_readers")},
+              .paused_readers = object.value("paused_readers", std::set<std::string>{})};
   if (failover == "required") fault.failover = FailoverExpectation::kRequired;
   if (failover == "possible") fault.failover = FailoverExpectation::kPossible;
   return fault;
@@ -52,7 +53,9 @@ RunDescription parse_run(const json& object, const std::filesystem::path& direct
                      .clock_error_ns = find_value<std::int64_t>(object, "clock_error_ns").value_or(0),
                      .feed_delay_ns = find_value<std::int64_t>(object, "feed_delay_ns").value_or(0),
                      .allows_feed_gaps = find_value<bool>(object, "allows_feed_gaps"),
-                     .max_epoch_count = find_value<std::size_t>(object, "max_epoch_count")};
+                     .max_epoch_count = find_value<std::size_t>(object, "max_epoch_count"),
+                     .checks_epoch_stability = object.value("checks_epoch_stability", true),
+                     .complete_feed_since_ns = find_value<std::int64_t>(object, "complete_feed_since_ns")};
   for (const json& path : object.at("feeders")) run.feeder_record_paths.push_back(resolve_path(path));
   for (const json& reader : object.at("readers")) {
     run.readers.push_back({reader.at("name"), reader.value("host", ""), resolve_path(reader.at("record")),

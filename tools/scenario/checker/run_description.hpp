@@ -36,6 +36,7 @@ struct Fault {
   ReaderSelection readers;  // Those that it may make stale or blind.
   FailoverExpectation failover = FailoverExpectation::kNone;
   ReaderSelection failover_readers;
+  std::set<std::string> paused_readers;
 };
 
 struct PublisherInterval {
@@ -53,6 +54,9 @@ struct RunDescription {
   std::int64_t feed_delay_ns = 0;   // Bounds the delay from a UDP feeder to a publisher's host.
   std::optional<bool> allows_feed_gaps;
   std::optional<std::size_t> max_epoch_count;
+  bool checks_epoch_stability = true;
+  // From this time to the end, one publisher ran and got the whole feed.
+  std::optional<std::int64_t> complete_feed_since_ns;
   std::vector<ReaderDescription> readers;
   std::vector<Fault> faults;
   std::vector<PublisherInterval> publisher_intervals;

@@ -22,6 +22,15 @@ struct Outage : TimeRange {
   Epoch epoch;  // In which it ended.
 };
 
+std::int64_t sum_overlap_ns(std::span<const TimeRange> ranges, const TimeRange& other) {
+  std::int64_t total_ns = 0;
+  for (const TimeRange& range : ranges) {
+    total_ns +=
+        std::max<std::int64_t>(0, std::min(range.end_ns, other.end_ns) - std::max(range.begin_ns, other.begin_ns));
+  }
+  return total_ns;
+}
+
 class TimingCheck {
  public:
   TimingCheck(ReaderHistory& reader, const RunDescription& run, const FeedHistory& feed)
@@ -71,6 +80,27 @@ class TimingCheck {
     return blind_ns;
   }
 
+  [[nodiscard]] std::optional<double> measure_live_fraction() const {
+    const std::vector<TimeRange> running = list_running_ranges();
+    std::int64_t live_ns = 0;
+    std::optional<std::int64_t> live_since_ns;
+    const auto end_status = [&](const EventTime& end) {
+      if (!live_since_ns) return;
+      // A reader that did not poll reports stale late, but its prices expired max_age after its last poll.
+      live_ns +=
+          sum_overlap_ns(running, {*live_since_ns, std::min(end.time_ns, end.previous_poll_ns + run_.max_age_ns)});
+    };
+    for (const ReaderEvent& event : reader_.events) {
+      if (event.kind > EventKind::kBlind) continue;
+      end_status(event.time);
+      live_since_ns = event.kind == EventKind::kLive ? std::optional(event.time.time_ns) : std::nullopt;
+    }
+    end_status(reader_.last_time);
+    const std::int64_t running_ns = sum_overlap_ns(running, {get_start_time_ns()});
+    if (running_ns == 0) return std::nullopt;
+    return static_cast<double>(live_ns) / static_cast<double>(running_ns);
+  }
+
   // One value for each fault that ended during an outage, unless another fault began or ended during the recovery.
   [[nodiscard]] std::vector<std::int64_t> measure_recoveries() const {
     std::vector<std::int64_t> times_ns;
@@ -115,6 +145,23 @@ class TimingCheck {
 
   void add_violation(const Rule& rule, std::int64_t time_ns, const std::string& message) {
     reader_.violations.add(rule, fmt::format("{} (run_time_ns={})", message, time_ns - get_start_time_ns()));
+  }
+
+  // The parts of the workload in which the reader was neither paused nor dead.
+  [[nodiscard]] std::vector<TimeRange> list_running_ranges() const {
+    const ReaderDescription& description = reader_.description;
+    const std::int64_t end_ns =
+        std::min(feed_.get_header().last_update_time_ns, description.is_killed ? reader_.last_time.time_ns : kNoEndNs);
+    std::int64_t begin_ns =
+        std::max(get_start_time_ns(), reader_.events.empty() ? kNoEndNs : reader_.events.front().time.time_ns);
+    std::vector<TimeRange> ranges;
+    for (const Fault* const fault : faults_) {
+      if (!fault->paused_readers.contains(description.name)) continue;
+      ranges.push_back({begin_ns, std::min(fault->start_ns, end_ns)});
+      begin_ns = std::max(begin_ns, fault->end_ns);
+    }
+    ranges.push_back({begin_ns, end_ns});
+    return ranges;
   }
 
   // An outage begins at the last poll before its first event: a paused reader reports nothing until it resumes.
@@ -163,7 +210,7 @@ class TimingCheck {
 };
 
 // An update that was lost to a gap is as late as the snapshot that covers it.
-void add_gap_latencies(const ReaderHistory& reader, const FeedHistory& feed, std::array<Histogram, 2>& latencies) {
+void add_gap_latencies(const ReaderHistory& reader, const FeedHistory& feed, ReaderTiming& timing) {
   const std::vector<std::uint8_t> is_subscribed = reader.make_subscription_mask(feed.get_schedule());
   for (const StateClaim& claim : reader.states) {
     if (&claim == reader.states.data() || !claim.previous_feed_count) continue;
@@ -171,7 +218,8 @@ void add_gap_latencies(const ReaderHistory& reader, const FeedHistory& feed, std
          cursor.advance()) {
       if (is_subscribed[cursor.get_instrument_id()] == 0) continue;
       const std::int64_t time_ns = cursor.get_time_ns();
-      latencies[static_cast<std::size_t>(time_ns & kBurstBit)].record(claim.record->time.time_ns - time_ns);
+      ++timing.undelivered_update_count;
+      timing.latencies[static_cast<std::size_t>(time_ns & kBurstBit)].record(claim.record->time.time_ns - time_ns);
     }
   }
 }
@@ -183,9 +231,10 @@ ReaderTiming check_timing(ReaderHistory& reader, const RunDescription& run, cons
   ReaderTiming timing{.latencies = reader.get_header().latencies,
                       .max_fresh_age_ns = check.check_fresh_ages(),
                       .blind_ns = check.check_blindness(),
+                      .live_fraction = check.measure_live_fraction(),
                       .recovery_times_ns = check.measure_recoveries()};
   for (const Fault& fault : run.faults) timing.failover_times_ns.push_back(check.check_failover(fault));
-  if (!reader.description.is_targeted) add_gap_latencies(reader, feed, timing.latencies);
+  if (!reader.description.is_targeted) add_gap_latencies(reader, feed, timing);
   return timing;
 }
 

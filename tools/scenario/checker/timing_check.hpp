@@ -14,6 +14,8 @@ struct ReaderTiming {
   std::array<Histogram, 2> latencies;
   std::int64_t max_fresh_age_ns = 0;
   std::int64_t blind_ns = 0;
+  std::optional<double> live_fraction;  // Of the workload's time in which the reader was neither paused nor dead.
+  std::uint64_t undelivered_update_count = 0;  // For an untargeted reader: covered by a snapshot after its first.
   std::vector<std::int64_t> recovery_times_ns;
   // Indexed like RunDescription::faults: from the fault's start to live in a higher epoch.
   std::vector<std::optional<std::int64_t>> failover_times_ns;

@@ -12,6 +12,7 @@ namespace furlong::scenario {
 struct Rule {
   std::string_view promise;
   std::string_view name;
+  bool is_deadline = false;  // A violation means a late answer, and not a wrong one.
 };
 
 inline constexpr Rule kContentRule{"P1", "content"};
@@ -22,14 +23,16 @@ inline constexpr Rule kSilentSkipRule{"P2", "silent_skip"};
 inline constexpr Rule kGapRangeRule{"P2", "gap_range"};
 inline constexpr Rule kChangedInstrumentsRule{"P2", "changed_instruments"};
 inline constexpr Rule kStateRule{"P4", "state"};
-inline constexpr Rule kFinalStateRule{"P4", "final_position"};
-inline constexpr Rule kBlindDeadlineRule{"P4", "blind_deadline"};
-inline constexpr Rule kUnjustifiedBlindRule{"P4", "unjustified_blind"};
-inline constexpr Rule kFailoverTimeRule{"P5", "failover_time"};
-inline constexpr Rule kFalseFailoverRule{"P5", "false_failover"};
+inline constexpr Rule kFinalStateRule{"P4", "final_position", true};
+inline constexpr Rule kBlindDeadlineRule{"P4", "blind_deadline", true};
+inline constexpr Rule kUnjustifiedBlindRule{"P4", "unjustified_blind", true};
+inline constexpr Rule kFailoverTimeRule{"P5", "failover_time", true};
+inline constexpr Rule kFalseFailoverRule{"P5", "false_failover", true};
+inline constexpr Rule kEpochStabilityRule{"P5", "epoch_stability", true};
 inline constexpr Rule kFreshAgeRule{"P6", "fresh_age"};
 inline constexpr Rule kFreshValueRule{"P7", "fresh_value"};
 inline constexpr Rule kValidityRule{"P7", "validity"};
+inline constexpr Rule kLostStateRule{"P7", "lost_state"};
 
 struct Violation {
   Rule rule;

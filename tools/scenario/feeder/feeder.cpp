@@ -16,7 +16,8 @@ Feeder::Feeder(const FeedSchedule& schedule, FeedSink& sink, RecordWriter<Feeder
       is_paced_(header_.mode != FeederMode::kApiUnpaced),
       heartbeat_interval_ns_(sink.get_heartbeat_interval_ns()),
       cursor_(schedule, 0, 0),
-      batch_(sink.get_max_batch_size()) {
+      batch_(sink.get_max_batch_size()),
+      send_times_(header_.mode == FeederMode::kUdp) {
   buckets_.reserve(Histogram::kBucketCount);
   sends_.reserve(4096);
 }
@@ -41,6 +42,7 @@ void Feeder::run(const std::atomic<bool>& is_stop_requested) {
   while (should_run()) run_idle_step();
   append_window();
   append_sends(true);
+  send_times_.append_to(records_);
 }
 
 void Feeder::read_clock() noexcept {
@@ -135,6 +137,7 @@ void Feeder::send_message(std::span<const Update> updates, std::int64_t arrival_
   sink_.send({kFeedSessionId, feed_count - updates.size() + 1, arrival_time_ns + clock_offset_ns_, updates});
   read_clock();
   if (header_.mode == FeederMode::kApi) return;  // The schedule gives the arrival times.
+  send_times_.record_time(feed_count - updates.size() + 1, feed_count, begin_time_ns);
   if (sends_.empty() || now_ns_ - sends_.back().begin_time_ns > options_.send_time_resolution_ns) {
     sends_.push_back({begin_time_ns});
   }

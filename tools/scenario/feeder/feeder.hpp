@@ -6,7 +6,7 @@
 
 #include "scenario/feeder/feed_sink.hpp"
 #include "scenario/records/feed_schedule.hpp"
-#include "scenario/records/record_file.hpp"
+#include "scenario/records/time_samples.hpp"
 
 namespace furlong::scenario {
 
@@ -58,6 +58,7 @@ class Feeder {
   Histogram window_latency_;
   std::vector<BucketCount> buckets_;
   std::vector<SendGroup> sends_;
+  TimeSamples send_times_;
 };
 
 }  // namespace furlong::scenario

@@ -7,8 +7,10 @@ from collections.abc import Iterable, Sequence
 from .cluster import Cluster
 from .injector import FAILOVER_LIMIT_NS, FaultEvent
 from .report import Report, add_violation
-from .system import ScenarioError, get_time_ns
-from .topology import get_max_age_ns
+from .system import MILLISECOND_NS, SECOND_NS, ScenarioError, get_time_ns
+from .topology import FEED_HOST, get_max_age_ns
+
+RESUME_TIME_NS = 5 * MILLISECOND_NS  # After a pause, until a publisher's full socket accepts the feed again.
 
 
 def list_incarnations(cluster: Cluster, reader_names: Iterable[str]) -> list[str]:
@@ -39,7 +41,27 @@ def describe_fault(cluster: Cluster, event: FaultEvent, events: Sequence[FaultEv
         fault["end_ns"] = event.end_ns
     if event.readers is not None:
         fault["readers"] = list_incarnations(cluster, event.readers)
+    if event.kind == "pause":
+        fault["paused_readers"] = list_incarnations(cluster, event.targeted_readers.intersection(event.targets))
     return fault | (describe_failover(cluster, event, events) if event.stops_active_publisher else {})
+
+
+def find_complete_feed_time_ns(cluster: Cluster, events: Sequence[FaultEvent]) -> int | None:
+    """Return the earliest time from which one publisher ran to the end, with no fault on it or on its feed."""
+    if any("feed" in series.traffic for series in cluster.scenario.faults):
+        return None
+    times_ns = []
+    for plan in cluster.topology.list_processes("publisher"):
+        names = {plan.name, plan.host_name, f"{FEED_HOST}/feeder"}
+        own_events = [event for event in events if event.kind in ("feed_gap", "overload") or names & {*event.targets}]
+        end_times_ns = [
+            event.end_ns + (RESUME_TIME_NS if event.kind == "pause" else SECOND_NS)
+            for event in own_events
+            if event.end_ns is not None
+        ]
+        if len(end_times_ns) == len(own_events):
+            times_ns.append(max(end_times_ns, default=0))
+    return min(times_ns, default=None)
 
 
 def list_publisher_intervals(cluster: Cluster) -> list[Report]:
@@ -84,6 +106,8 @@ def describe_run(cluster: Cluster, events: Sequence[FaultEvent]) -> Report:
             if incarnation.record_path.exists()
         ],
         "faults": [describe_fault(cluster, event, events) for event in events],
+        "complete_feed_since_ns": find_complete_feed_time_ns(cluster, events),
+        "checks_epoch_stability": not cluster.options.is_scaled_down,
         "publisher_intervals": list_publisher_intervals(cluster),
     }
     # On shared cores a publisher can really stall for the takeover timeout.

@@ -53,6 +53,7 @@ class Cluster:
         self.options = options
         self.directory = directory
         self.start_time_ns = 0
+        self.local_host = topology.list_hosts("publisher")[0]  # The active publisher's, when the workload starts.
         self.crashes: list[str] = []
         self.base_port: int = scenario.cluster.get("network", {}).get("base_port", DEFAULT_BASE_PORT)
         self.placements = defaultdict(Placement, place_processes(topology) if options.is_pinned else {})
@@ -154,8 +155,10 @@ class Cluster:
             command.append(f"--symbols-file={symbols_path}")
         for cpu in self.placements[plan.name].own_cpus:
             command += [f"--cpu={cpu}", f"--noise-floor-ns={NOISE_FLOOR_DURATION_NS}"]
-        if plan.host_name != self.topology.list_hosts("publisher")[0]:
+        if plan.host_name != self.local_host:
             command.append("--remote")
+        if self.is_udp_feed and plan.reader.wait == "spin":
+            command.append("--sample-delivery-times")
         command += [f"--sleep-interval-ns={plan.reader.sleep_interval_ns}", f"--max-lag-ns={plan.reader.max_lag_ns}"]
         if plan.reader.replay_until_lapped:
             command.append("--replay-until-lapped")
@@ -184,6 +187,11 @@ class Cluster:
         except ScenarioError:
             return {}  # The host has no segment yet.
         return {entry["role"]: entry["counters"] for entry in entries if entry["role"] != "reader"}
+
+    def update_local_host(self) -> None:
+        self.local_host = self.find_active_host() or self.local_host
+        for plan in self.topology.list_processes("reader"):
+            self.processes[plan.name].write_word(Word.IS_REMOTE, int(plan.host_name != self.local_host))
 
     def find_active_host(self) -> str | None:
         names = [

@@ -26,6 +26,7 @@ class Word(IntEnum):
     START_TIME_NS = 5  # Feeder
     UPDATE_DELAY_NS = 5  # Reader
     IS_DISCARDING = 6  # Feeder
+    IS_REMOTE = 7  # Reader
 
 
 READER_LIVE = 0

@@ -112,6 +112,7 @@ async def run_workload(cluster: Cluster, faults: Sequence[Fault]) -> tuple[Injec
     )
     start_forwarders(cluster, link_faults)
     await start_processes(cluster, faults)
+    cluster.update_local_host()
     first_usage = sample_resource_usage(cluster)
     link_faults.load_ruleset()
 

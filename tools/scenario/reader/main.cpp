@@ -31,6 +31,7 @@ int run_command(int argument_count, char** arguments) {
   app.add_option("--cpu", options.cpu, "The CPU to run on");
   app.add_option("--clock-offset-ns", options.clock_offset_ns, "This process's clock minus the oracle's");
   app.add_flag("--remote", options.is_remote, "The publisher is on another host");
+  app.add_flag("--sample-delivery-times", options.samples_delivery_times, "For the latency from a UDP feed's sends");
   app.add_option("--noise-floor-ns", options.noise_floor_ns, "How long to measure the noise floor after SIGTERM");
   app.add_option("--checkpoint-interval-ns", options.checkpoint_interval_ns, "Time between checkpoints");
   app.add_flag("--replay-until-lapped", options.subscriber.replay_until_lapped, "Take no snapshot unless lapped");

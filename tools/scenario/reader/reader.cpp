@@ -54,7 +54,7 @@ void run_reader(const ReaderOptions& options) {
                                                            .is_remote = options.is_remote ? 1 : 0,
                                                            .is_filtered = options.subscriber.symbols.empty() ? 0 : 1});
   ReaderHeader& header = records.get_header();
-  Recorder recorder(subscriber, records, options.checkpoint_interval_ns);
+  Recorder recorder(subscriber, records, options.checkpoint_interval_ns, options.samples_delivery_times);
   const bool is_sleeping = options.subscriber.wait_strategy == WaitStrategy::kSleep;
   // A spinning reader returns from wait often enough to query a stalled stream just before it becomes stale.
   const std::int64_t wait_timeout_ns = is_sleeping ? 100 * kMillisecondNs : 100 * kMicrosecondNs;

@@ -13,6 +13,7 @@ struct ReaderOptions {
   std::string final_state_path;
   int cpu = -1;
   bool is_remote = false;
+  bool samples_delivery_times = false;
   std::int64_t clock_offset_ns = 0;
   std::int64_t noise_floor_ns = 0;
   std::int64_t checkpoint_interval_ns = 100 * kMillisecondNs;

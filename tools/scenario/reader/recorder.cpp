@@ -22,13 +22,14 @@ std::uint8_t get_complete_fields(const InstrumentState& state) {
 
 }  // namespace
 
-Recorder::Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, std::int64_t checkpoint_interval_ns)
+Recorder::Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, std::int64_t checkpoint_interval_ns,
+                   bool samples_delivery_times)
     : subscriber_(subscriber),
       records_(records),
       header_(records.get_header()),
       freshness_(records),
       checkpoint_interval_ns_(checkpoint_interval_ns),
-      late_limit_ns_(header_.is_remote != 0 ? kRemoteLateLimitNs : kLocalLateLimitNs),
+      delivery_times_(samples_delivery_times),
       clock_offset_ns_(load_word(header_.clock_offset_ns)),
       last_poll_end_ns_(read_clock_ns()),
       previous_poll_ns_(last_poll_end_ns_) {}
@@ -36,6 +37,7 @@ Recorder::Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, 
 void Recorder::poll(std::uint32_t min_query_count) {
   clock_offset_ns_ = load_word(header_.clock_offset_ns);
   delay_per_update_ns_ = load_word(header_.delay_per_update_ns);
+  late_limit_ns_ = load_word(header_.is_remote) != 0 ? kRemoteLateLimitNs : kLocalLateLimitNs;
   pending_limit_ = delay_per_update_ns_ > 0 ? 1 : kMaxPendingCount;
   const std::uint32_t query_count = std::max(min_query_count, last_poll_end_ns_ >= next_query_ns_ ? 1U : 0U);
   for (std::uint32_t index = 0; index < query_count; ++index) {
@@ -49,6 +51,7 @@ void Recorder::poll(std::uint32_t min_query_count) {
   const std::uint32_t instrument_count = subscriber_.get_instrument_count();
   has_state_event_ = false;
   const std::size_t update_count = subscriber_.poll(*this);
+  if (subscriber_.get_epoch() > epoch_) append_continuation(subscriber_.get_epoch());
   // A subscriber starts stale without a callback, and its time to blind counts from its first poll.
   if (!has_status_) on_status(Status::kStale);
   const EventTime time = time_pending_deliveries();
@@ -63,6 +66,7 @@ void Recorder::poll(std::uint32_t min_query_count) {
 }
 
 void Recorder::finish() {
+  delivery_times_.append_to(records_);
   freshness_.flush();
   records_.append(MemoryRecord{read_clock_ns(), read_own_memory_bytes()});
   append_state({time_pending_deliveries(), StateReason::kFinal, subscriber_.get_epoch(), subscriber_.get_sequence()},
@@ -89,6 +93,13 @@ void Recorder::on_snapshot(const Snapshot& snapshot) {
   store_word(header_.epoch_counter, static_cast<std::int64_t>(epoch_.counter));
   append_state({time, StateReason::kSnapshot, snapshot.epoch, snapshot.sequence, snapshot.feed_position},
                snapshot.changed_instruments);
+}
+
+void Recorder::append_continuation(const Epoch& epoch) {
+  const EventTime time = time_pending_deliveries();
+  records_.append(ContinuationRecord{time, epoch, last_sequence_, get_totals()});
+  epoch_ = epoch;
+  store_word(header_.epoch_counter, static_cast<std::int64_t>(epoch_.counter));
 }
 
 void Recorder::on_status(Status status) {
@@ -130,6 +141,10 @@ EventTime Recorder::time_pending_deliveries() {
     record_latency(pending.front(), now_ns, pending.size());
   } else {
     for (const PendingDelivery& delivery : pending) record_latency(delivery, now_ns, 1);
+  }
+  for (std::size_t index = 0; delivery_times_.is_enabled() && index < pending.size(); ++index) {
+    const std::uint64_t feed_count = pending[index].sequence + feed_offset_;
+    delivery_times_.record_time(feed_count, feed_count, is_timing_each_ ? callback_times_ns_[index] : now_ns);
   }
   is_timing_each_ = now_ns - pending.back().scheduled_time_ns < kMaxLagForTimingEachNs;
   return {now_ns, previous_poll_ns_};

@@ -8,7 +8,7 @@
 #include "furlong/subscriber.hpp"
 #include "scenario/reader/freshness_sampler.hpp"
 #include "scenario/records/digest.hpp"
-#include "scenario/records/record_file.hpp"
+#include "scenario/records/time_samples.hpp"
 
 namespace furlong::scenario {
 
@@ -16,7 +16,8 @@ namespace furlong::scenario {
 // With a backlog, one clock reading after at most kMaxPendingCount callbacks times them all, which overstates latency.
 class Recorder {
  public:
-  Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, std::int64_t checkpoint_interval_ns);
+  Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, std::int64_t checkpoint_interval_ns,
+           bool samples_delivery_times);
 
   // Makes min_query_count fresh queries, or one if that is due, then polls once.
   void poll(std::uint32_t min_query_count);
@@ -24,6 +25,9 @@ class Recorder {
   void finish();
 
   void on_update(const Update& update, const Delivery& delivery) {
+    if (delivery.epoch.counter > epoch_.counter) [[unlikely]] {
+      append_continuation(delivery.epoch);
+    }
     if (is_timing_each_) callback_times_ns_[pending_count_] = read_clock_ns();
     const std::uint64_t sequence = delivery.sequence;
     const std::uint32_t index = pending_count_;
@@ -55,6 +59,7 @@ class Recorder {
   [[nodiscard]] DeliveryTotals get_totals() const noexcept { return {update_count_, digest_}; }
 
   void end_batch();
+  void append_continuation(const Epoch& epoch);
   // Reads the clock and records the latency of the pending deliveries.
   EventTime time_pending_deliveries();
   void record_latency(const PendingDelivery& delivery, std::int64_t now_ns, std::uint64_t count) noexcept;
@@ -71,7 +76,7 @@ class Recorder {
   ReaderHeader& header_;
   FreshnessSampler freshness_;
   const std::int64_t checkpoint_interval_ns_;
-  const std::int64_t late_limit_ns_;
+  TimeSamples delivery_times_;
 
   Epoch epoch_;
   std::uint64_t last_sequence_ = 0;
@@ -84,6 +89,7 @@ class Recorder {
   std::uint32_t pending_limit_ = kMaxPendingCount;  // 1 while the reader is slowed.
   std::array<PendingDelivery, kMaxPendingCount> pending_{};
 
+  std::int64_t late_limit_ns_ = 0;
   std::int64_t clock_offset_ns_ = 0;
   std::int64_t delay_per_update_ns_ = 0;
   std::int64_t last_poll_end_ns_ = 0;

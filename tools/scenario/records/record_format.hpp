@@ -37,6 +37,8 @@ enum class RecordType : std::uint32_t {
   kMemory,
   kSends,
   kPublisherWindow,
+  kContinuation,
+  kTimeSamples,
 };
 
 // Running totals over every update that a reader was given.
@@ -65,6 +67,22 @@ struct CheckpointRecord {
   Epoch epoch;
   std::uint64_t sequence = 0;
   DeliveryTotals totals;
+};
+
+// The reader entered `epoch` without a gap or a snapshot, at some sequence after `sequence`.
+struct ContinuationRecord {
+  static constexpr RecordType kType = RecordType::kContinuation;
+  EventTime time;
+  Epoch epoch;
+  std::uint64_t sequence = 0;
+  DeliveryTotals totals;
+};
+
+// Followed by a time for every `stride`th feed count, from 0 on: when the feeder began to send that update, or when the
+// reader's callback got it. 0 if it did not.
+struct TimeSamplesRecord {
+  static constexpr RecordType kType = RecordType::kTimeSamples;
+  std::uint64_t stride = 0;
 };
 
 struct GapRecord {
@@ -115,7 +133,7 @@ struct FreshAnswerRecord {
   FreshSource source{};
 };
 
-// A delivery whose epoch was not that of the last snapshot, or whose sequence was not above the previous one.
+// A delivery whose epoch was below that of the previous one, or whose sequence was not above the previous one.
 struct OrderErrorRecord {
   static constexpr RecordType kType = RecordType::kOrderError;
   Epoch epoch;
@@ -137,9 +155,9 @@ struct ReaderHeader {
   std::int64_t clock_offset_ns = 0;      // Written by the runner: this process's clock minus the oracle's.
   std::int64_t delay_per_update_ns = 0;  // Written by the runner.
   std::int64_t sleep_per_poll_ns = 0;    // Written by the runner.
-  std::array<std::int64_t, 9> reserved_words{};
+  std::int64_t is_remote = 0;            // Corrected by the runner once it knows the active publisher.
+  std::array<std::int64_t, 8> reserved_words{};
 
-  std::int64_t is_remote = 0;
   std::int64_t is_filtered = 0;
   // The checkpoint after the last poll. The reader fills the other element and then stores the index, so a kill leaves
   // one complete.
