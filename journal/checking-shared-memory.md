@@ -17,7 +17,7 @@ rewritten for speed, so a check tied to its layout would have been obsolete with
 
 The writer reads nothing that a reader writes, so one recording holds for every schedule. `tests/model` compiles the
 product against another `shared_access.hpp`. A schedule then costs 5 to 25 us, and a writer's death is a prefix of the
-recording. Every event and answer is compared with a model (`tests/segment/stream_model.hpp`) that shares no logic with
+recording. Every event and answer is compared with a model (`tests/support/stream_model.hpp`) that shares no logic with
 the product.
 
 The same fact makes the C++ memory model small. With one writer, a reader's view is a prefix of the writer's program,

@@ -1,10 +1,13 @@
-"""Fixtures that locate the build under test: $FURLONG_BUILD_DIRECTORY, or else build/release."""
+"""Shared fixtures. The build under test is $FURLONG_BUILD_DIRECTORY, or else build/release."""
 
 import os
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
+
+from support.loopback_cluster import LoopbackCluster
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = Path(os.environ.get("FURLONG_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build" / "release")).resolve()
@@ -29,3 +32,11 @@ def build_directory():
 @pytest.fixture(scope="session")
 def furlong_binary():
     return BUILD_DIRECTORY / "bin" / "furlong"
+
+
+@pytest.fixture
+def cluster(furlong_binary, source_directory):
+    with tempfile.TemporaryDirectory(prefix="cli-test-", dir="/dev/shm") as directory:
+        cluster = LoopbackCluster(furlong_binary, source_directory / "examples" / "cluster.toml", Path(directory))
+        yield cluster
+        cluster.stop_processes()

@@ -9,7 +9,7 @@ from decimal import Decimal
 
 import pytest
 
-from cli.loopback_cluster import TIMEOUT_SECONDS, wait_for_output, wait_until
+from support.loopback_cluster import TIMEOUT_SECONDS, wait_for_output, wait_until
 
 pytestmark = pytest.mark.sanitize
 

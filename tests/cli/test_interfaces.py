@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from cli.loopback_cluster import TIMEOUT_SECONDS
+from support.loopback_cluster import TIMEOUT_SECONDS
 
 
 def run_daemon_on_interface(cluster, script, role, host):

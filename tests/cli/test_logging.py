@@ -7,7 +7,7 @@ import socket
 import subprocess
 import time
 
-from cli.loopback_cluster import HOST_NAMES, TIMEOUT_SECONDS, wait_for_output, wait_until
+from support.loopback_cluster import HOST_NAMES, TIMEOUT_SECONDS, wait_for_output, wait_until
 
 
 def send_invalid_datagrams(port, addresses):

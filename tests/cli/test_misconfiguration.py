@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from cli.loopback_cluster import wait_for_output
+from support.loopback_cluster import wait_for_output
 
 
 def start_sole_publisher(cluster):

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from cli.loopback_cluster import wait_for_output
+from support.loopback_cluster import wait_for_output
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs the right to change its user id")

@@ -10,7 +10,7 @@ import urllib.request
 
 import pytest
 
-from cli.loopback_cluster import wait_for_output, wait_until
+from support.loopback_cluster import wait_for_output, wait_until
 
 pytestmark = pytest.mark.skipif(not shutil.which("promtool"), reason="the Debian package prometheus is not installed")
 

@@ -3,7 +3,7 @@ import signal
 
 import pytest
 
-from cli.loopback_cluster import wait_for_output, wait_until
+from support.loopback_cluster import wait_for_output, wait_until
 
 pytestmark = pytest.mark.sanitize
 

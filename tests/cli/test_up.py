@@ -7,7 +7,7 @@ import socket
 
 import pytest
 
-from cli.loopback_cluster import HOST_NAMES, TIMEOUT_SECONDS, is_process_running, wait_for_output, wait_until
+from support.loopback_cluster import HOST_NAMES, TIMEOUT_SECONDS, is_process_running, wait_for_output, wait_until
 
 pytestmark = pytest.mark.sanitize
 

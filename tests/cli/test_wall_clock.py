@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from cli.loopback_cluster import wait_for_output, wait_until
+from support.loopback_cluster import wait_for_output, wait_until
 
 HOUR_MS = 3_600_000
 

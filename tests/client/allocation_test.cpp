@@ -6,7 +6,7 @@
 #include <new>
 
 #include "furlong/subscriber.hpp"
-#include "segment/test_host.hpp"
+#include "support/test_host.hpp"
 
 namespace {
 

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "client/checking_reader.hpp"
-#include "segment/random_feed.hpp"
+#include "support/checking_reader.hpp"
+#include "support/random_feed.hpp"
 
 namespace furlong::test_support {
 namespace {

@@ -6,10 +6,10 @@
 #include <list>
 #include <thread>
 
-#include "client/checking_reader.hpp"
-#include "segment/child_process.hpp"
-#include "segment/random_feed.hpp"
-#include "segment/temporary_directory.hpp"
+#include "support/checking_reader.hpp"
+#include "support/child_process.hpp"
+#include "support/random_feed.hpp"
+#include "support/temporary_directory.hpp"
 
 namespace furlong::test_support {
 namespace {

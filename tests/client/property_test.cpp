@@ -4,8 +4,8 @@
 
 #include <list>
 
-#include "client/checking_reader.hpp"
-#include "segment/random_feed.hpp"
+#include "support/checking_reader.hpp"
+#include "support/random_feed.hpp"
 
 namespace furlong::test_support {
 namespace {

@@ -1,5 +1,5 @@
-#include "client/checking_reader.hpp"
 #include "client/subscriber_fixture.hpp"
+#include "support/checking_reader.hpp"
 
 namespace furlong::test_support {
 namespace {

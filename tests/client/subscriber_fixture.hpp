@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "furlong/subscriber.hpp"
-#include "segment/test_host.hpp"
+#include "support/test_host.hpp"
 
 namespace furlong::test_support {
 

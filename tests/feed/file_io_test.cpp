@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "segment/temporary_directory.hpp"
+#include "support/temporary_directory.hpp"
 
 namespace {
 std::vector<std::string> synchronized_paths;

@@ -15,7 +15,7 @@
 #include "feed/feed_factory.hpp"
 #include "feed/generator/generator.hpp"
 #include "furlong/detail/apply_update.hpp"
-#include "segment/temporary_directory.hpp"
+#include "support/temporary_directory.hpp"
 #include "transport/udp/udp_socket.hpp"
 
 namespace furlong {

@@ -2,7 +2,7 @@
 
 #include "furlong/subscriber.hpp"
 #include "fuzz/fuzz_input.hpp"
-#include "segment/test_host.hpp"
+#include "support/test_host.hpp"
 
 namespace furlong::test_support {
 

@@ -4,9 +4,9 @@
 
 #include <stdexcept>
 
-#include "client/checking_reader.hpp"
 #include "fuzz/querying_reader.hpp"
 #include "protocol/state_table.hpp"
+#include "support/checking_reader.hpp"
 
 namespace furlong::test_support {
 namespace {

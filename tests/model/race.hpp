@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "client/checking_reader.hpp"
 #include "model/writer_trace.hpp"
+#include "support/checking_reader.hpp"
 
 namespace furlong::test_support {
 

@@ -7,7 +7,7 @@
 #include <csignal>
 #include <filesystem>
 
-#include "segment/temporary_directory.hpp"
+#include "support/temporary_directory.hpp"
 
 namespace {
 int interruption_count = 0;  // How many more calls a SIGPROF interrupts, if it is not blocked.

@@ -9,9 +9,9 @@
 
 #include "furlong/subscriber.hpp"
 #include "metrics/statistics_file.hpp"
-#include "segment/child_process.hpp"
-#include "segment/temporary_directory.hpp"
-#include "segment/test_host.hpp"
+#include "support/child_process.hpp"
+#include "support/temporary_directory.hpp"
+#include "support/test_host.hpp"
 
 namespace furlong::test_support {
 namespace {

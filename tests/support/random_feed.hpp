@@ -3,7 +3,7 @@
 #include <random>
 #include <string>
 
-#include "segment/stream_model.hpp"
+#include "support/stream_model.hpp"
 
 namespace furlong::test_support {
 

@@ -10,7 +10,7 @@
 
 #include "segment/segment_provider.hpp"
 #include "segment/segment_writer.hpp"
-#include "segment/stream_model.hpp"
+#include "support/stream_model.hpp"
 
 namespace furlong::test_support {
 
