@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.22)
-project(furlong VERSION 0.1.0 DESCRIPTION "Market data fan-out" LANGUAGES C CXX)
+project(furlong VERSION 0.2.0 DESCRIPTION "Market data fan-out" LANGUAGES C CXX)
 
 include(CMakeDependentOption)
 option(FURLONG_BUILD_NODE "Build the daemons and the publishing library (needs third-party libraries)"

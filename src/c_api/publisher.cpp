@@ -1,12 +1,9 @@
 #include "furlong/publisher.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <bit>
 #include <span>
 
 #include "c_api/conversion.hpp"
-#include "node/logging.hpp"
 
 struct FurlongPublisher {
   furlong::Publisher instance;
@@ -26,8 +23,6 @@ std::span<const Update> view_updates(const FurlongUpdate* updates, std::size_t u
 
 FurlongPublisher* furlong_publisher_open(const char* config_path, const char* host, FurlongError* error) noexcept {
   return create_handle<FurlongPublisher>(error, [&] {
-    // spdlog's initial logger has no name and writes to standard output, and a C program cannot replace it.
-    if (const auto logger = spdlog::default_logger(); logger && logger->name().empty()) configure_logging("furlong");
     return Publisher({.config_path = get_required_text(config_path, "config_path"), .host = get_optional_text(host)});
   });
 }

@@ -12,7 +12,7 @@ namespace {
 constexpr IntegerRange kAnyCount{0, std::numeric_limits<std::uint32_t>::max()};
 constexpr IntegerRange kAnyInteger{0, std::numeric_limits<std::int64_t>::max()};
 constexpr IntegerRange kAnyDuration{0, 1'000'000'000 * kSecondNs};
-constexpr Range<double> kAnyNumber{0, 1e12};
+constexpr ValueRange<double> kAnyNumber{0, 1e12};
 
 void read_generator(ConfigTable& table, GeneratorConfig& generator) {
   table.read_integer("seed", generator.seed, kAnyInteger);

@@ -100,7 +100,7 @@ void ConfigTable::read_power_of_two(std::string_view key, std::uint64_t& value, 
   if (const auto integer = find_integer(key, range, true)) value = static_cast<std::uint64_t>(*integer);
 }
 
-void ConfigTable::read_number(std::string_view key, double& value, Range<double> range) {
+void ConfigTable::read_number(std::string_view key, double& value, ValueRange<double> range) {
   const toml::node* node = find_node(key);
   if (node == nullptr) return;
   const auto number = node->value<double>();

@@ -16,11 +16,11 @@
 namespace furlong {
 
 template <typename Value>
-struct Range {
+struct ValueRange {
   Value min;
   Value max;
 };
-using IntegerRange = Range<std::int64_t>;
+using IntegerRange = ValueRange<std::int64_t>;
 
 enum class AddressKind : std::uint8_t { kUnicast, kMulticast, kAny };
 
@@ -40,7 +40,7 @@ class ConfigTable {
     if (const auto integer = find_integer(key, range, false)) value = static_cast<Integer>(*integer);
   }
   void read_power_of_two(std::string_view key, std::uint64_t& value, IntegerRange range);
-  void read_number(std::string_view key, double& value, Range<double> range);
+  void read_number(std::string_view key, double& value, ValueRange<double> range);
   void read_duration(std::string_view key, std::int64_t& value_ns, IntegerRange range_ns);
   // Not empty, and without control characters.
   void read_string(std::string_view key, std::string& value);

@@ -78,6 +78,19 @@ enum class Counter : std::uint8_t {
   kSnapshotsRefused,
   // Any process with a socket
   kInstrumentIdsOverLimit,
+  kDatagramsOtherWireFormat,
+  kOtherWireFormat,
+  kOtherWireFormatAddress,
+  kConfiguredHosts,
+  kHasReloadFailed,
+  // Reader
+  kStaleReason,
+  kStaleTimeNs,
+  // Publisher
+  kFeedRestarts,
+  kFeedMessagesIgnored,
+  // Writers
+  kInvalidInstruments,
 };
 
 struct CounterDescription {
@@ -118,7 +131,7 @@ struct HostCounters {
 
 // One process's counters. They live in its statistics file, or in private memory in tests.
 struct Counters {
-  static constexpr std::size_t kCapacity = 96;
+  static constexpr std::size_t kCapacity = 160;
   static constexpr std::size_t kLatencyBucketCount = 40;
   static constexpr std::size_t kMaxHostCount = 1024;
 

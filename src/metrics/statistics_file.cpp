@@ -16,7 +16,7 @@
 namespace furlong {
 namespace {
 
-constexpr std::uint64_t kStatisticsMagic = 0x3154'5347'4C52'5546;  // "FURLGST1"; the digit is the format version.
+constexpr std::uint64_t kStatisticsMagic = 0x3254'5347'4C52'5546;  // "FURLGST2"; the digit is the format version.
 
 struct StatisticsHeader {
   std::uint64_t magic = kStatisticsMagic;

@@ -1,13 +1,14 @@
 #include "node/logging.hpp"
 
-#include <spdlog/cfg/helpers.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <spdlog/async.h>
 #include <cstdlib>
 #include <memory>
+
 #include "os/blocked_signals.hpp"
+#include "os/logger.hpp"
 
 namespace furlong {
 namespace {
@@ -17,9 +18,8 @@ constexpr std::size_t kMaxQueuedLineCount = 256;
 spdlog::sink_ptr make_sink() { return std::make_shared<spdlog::sinks::stderr_color_sink_mt>(); }
 
 void install_logger(std::shared_ptr<spdlog::logger> logger) {
-  logger->set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %^%-7l%$ [%n] %v", spdlog::pattern_time_type::utc);
+  set_log_format_and_level(*logger);
   spdlog::set_default_logger(std::move(logger));
-  if (const char* level = std::getenv("FURLONG_LOG_LEVEL")) spdlog::cfg::helpers::load_levels(level);
 }
 
 }  // namespace

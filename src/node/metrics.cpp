@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <prometheus/exposer.h>
 #include <prometheus/metric_family.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cmath>
@@ -14,6 +13,7 @@
 
 #include "config/config_values.hpp"
 #include "metrics/statistics_file.hpp"
+#include "os/logger.hpp"
 #include "transport/udp/address.hpp"
 
 namespace furlong {
@@ -191,7 +191,7 @@ void start_metrics_exporter(const Config& config, const HostConfig& host, Role r
                     "metrics.base_port or metrics.address",
                     format_endpoint(*endpoint)));
   }
-  spdlog::info("serving metrics: http://{}/metrics", format_endpoint(*endpoint));
+  get_logger()->info("serving metrics: http://{}/metrics", format_endpoint(*endpoint));
 }
 
 }  // namespace furlong

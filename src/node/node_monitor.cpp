@@ -1,7 +1,6 @@
 #include "node/node_monitor.hpp"
 
 #include <pthread.h>
-#include <spdlog/spdlog.h>
 
 #include <array>
 #include <chrono>
@@ -11,6 +10,7 @@
 #include <fmt/format.h>
 #include "furlong/clock.hpp"
 #include "os/blocked_signals.hpp"
+#include "os/logger.hpp"
 
 namespace furlong {
 namespace {
@@ -95,7 +95,7 @@ void NodeMonitor::run_checks(const std::stop_token& stop_token) {
     if (stop_token.stop_requested()) return;
     if (segment_file_ != nullptr) check_freshness();
     if (segment_file_ != nullptr && !is_segment_removed() && !segment_file_->is_current()) {
-      spdlog::error("the segment file was removed or replaced; restart this process to create it again");
+      get_logger()->error("the segment file was removed or replaced; restart this process to create it again");
       is_segment_removed_.store(true, std::memory_order_relaxed);
     }
   }
@@ -105,10 +105,10 @@ void NodeMonitor::run_checks(const std::stop_token& stop_token) {
 void NodeMonitor::check_freshness() {
   const std::string reason = describe_staleness(segment_file_->get_view());
   if (reason.empty()) {
-    if (std::exchange(is_staleness_logged_, false)) spdlog::info("this host's readers are live again");
+    if (std::exchange(is_staleness_logged_, false)) get_logger()->info("this host's readers are live again");
     stale_check_count_ = 0;
   } else if (++stale_check_count_ % kStaleLogIntervalCheckCount == kFirstStaleLogCheckCount) {
-    spdlog::warn("this host's readers are not live: {}", reason);
+    get_logger()->warn("this host's readers are not live: {}", reason);
     is_staleness_logged_ = true;
   }
 }
@@ -135,7 +135,7 @@ void NodeMonitor::log_changes() {
     if (value == state.logged_value || now_ns < state.next_log_time_ns) continue;
     const std::string detail =
         rule.counter == kSendErrors ? " error=" + std::generic_category().message(last_send_errno_) : "";
-    spdlog::log(rule.level, "{}: {}={}{}", rule.message, get_counter_name(rule.counter), value, detail);
+    get_logger()->log(rule.level, "{}: {}={}{}", rule.message, get_counter_name(rule.counter), value, detail);
     state = {value, now_ns + rule.min_interval_ns};
   }
 }

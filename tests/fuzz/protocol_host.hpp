@@ -6,7 +6,7 @@
 #include "fuzz/fuzz_input.hpp"
 #include "protocol/host_context.hpp"
 #include "protocol/message_decoder.hpp"
-#include "support/test_host.hpp"
+#include "segment/test_host.hpp"
 
 namespace furlong::test_support {
 

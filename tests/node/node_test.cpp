@@ -20,8 +20,8 @@
 #include "metrics/statistics_file.hpp"
 #include "node/host_sockets.hpp"
 #include "protocol/batch_encoder.hpp"
+#include "segment/child_process.hpp"
 #include "segment/segment_file.hpp"
-#include "support/child_process.hpp"
 
 namespace furlong {
 namespace {

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/batch_encoder.hpp"
-#include "support/test_host.hpp"
+#include "segment/test_host.hpp"
 
 namespace furlong {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "protocol/publisher/publisher_core.hpp"
-#include "support/test_host.hpp"
+#include "segment/test_host.hpp"
 
 namespace furlong {
 namespace {

@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <vector>
@@ -7,6 +6,7 @@
 #include "feed/files/recording.hpp"
 #include "feed/refreshing_trace.hpp"
 #include "furlong/feed_message.hpp"
+#include "os/logger.hpp"
 
 namespace furlong {
 namespace {
@@ -46,8 +46,8 @@ class RecordingTrace final : public BufferedTrace {
     const std::size_t size = measure_entry();
     if (size == 0 || is_partly_unwritten(offset_ + size)) {
       if (offset_ != file_.bytes.size()) {
-        spdlog::warn("{}: the recorder did not finish; ignoring the incomplete last {} bytes", file_.name,
-                     file_.bytes.size() - offset_);
+        get_logger()->warn("{}: the recorder did not finish; ignoring the incomplete last {} bytes", file_.name,
+                           file_.bytes.size() - offset_);
       }
       offset_ = file_.bytes.size();
       return false;

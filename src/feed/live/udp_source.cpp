@@ -1,10 +1,9 @@
 #include "feed/live/udp_source.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "core/stream_name.hpp"
+#include "os/logger.hpp"
 
 namespace furlong {
 
@@ -77,8 +76,8 @@ bool UdpSource::offer_datagram(const Line& line, std::span<const std::byte> byte
 void UdpSource::count_drop(FeedDropReason reason, const Endpoint& source) noexcept {
   increment_counter(Counter::kFeedDatagramsDropped);
   if (drop_counts_[static_cast<std::size_t>(reason)]++ != 0) return;
-  spdlog::warn("dropped a feed datagram from {}, and will only count further ones: {}", format_endpoint(source),
-               describe_reason(reason));
+  get_logger()->warn("dropped a feed datagram from {}, and will only count further ones: {}", format_endpoint(source),
+                     describe_reason(reason));
 }
 
 // A line that waits for space in the arbiter does not hold back the timeout that makes the space.

@@ -1,0 +1,3 @@
+#pragma once
+
+#include "support/test_host.hpp"
