@@ -31,6 +31,7 @@ typedef enum FurlongUpdateKind {
   FURLONG_KIND_STATUS,
   FURLONG_KIND_DEFINITION,
   FURLONG_KIND_TRADE_SUMMARY,
+  FURLONG_KIND_INVALIDATION = 7,
 } FurlongUpdateKind;
 
 typedef enum FurlongUpdateFlag { FURLONG_FLAG_END_OF_EVENT = 1, FURLONG_FLAG_REFRESH = 2 } FurlongUpdateFlag;
@@ -69,6 +70,21 @@ typedef struct FurlongTrade {
   uint64_t size;
 } FurlongTrade;
 
+typedef enum FurlongSide { FURLONG_SIDE_UNKNOWN, FURLONG_SIDE_BUY, FURLONG_SIDE_SELL } FurlongSide;
+
+typedef struct FurlongTradeDetails {
+  uint16_t conditions;
+  uint8_t aggressor_side;  // FurlongSide.
+  uint8_t reserved_byte;
+  uint16_t venue;
+  uint16_t reserved;
+} FurlongTradeDetails;
+
+typedef struct FurlongTradeReport {
+  FurlongTrade trade;
+  FurlongTradeDetails details;
+} FurlongTradeReport;
+
 typedef struct FurlongTradeSummary {
   FurlongTrade last_trade;
   uint64_t volume;
@@ -84,9 +100,11 @@ typedef struct FurlongUpdate {
   union {
     FurlongQuote quote;
     FurlongTrade trade;
+    FurlongTradeReport trade_report;
     uint8_t status;                          // FurlongTradingStatus.
     char symbol[FURLONG_MAX_SYMBOL_LENGTH];  // Padded with NUL; not terminated at the maximum length.
     FurlongTradeSummary trade_summary;
+    uint8_t invalid_fields;  // FurlongValidField bits.
   };
 } FurlongUpdate;
 
@@ -239,7 +257,7 @@ const char* furlong_get_trading_status_name(FurlongTradingStatus status) FURLONG
 
 typedef struct FurlongPublisher FurlongPublisher;
 
-// After any result but FURLONG_PUBLISH_ACCEPTED, nothing of the call was published.
+// Never repeat a call because of its result: the valid updates beside an invalid one are published.
 typedef enum FurlongPublishResult {
   FURLONG_PUBLISH_ACCEPTED,
   FURLONG_PUBLISH_INVALID_KIND,
@@ -248,6 +266,8 @@ typedef enum FurlongPublishResult {
   FURLONG_PUBLISH_INVALID_STATUS,
   FURLONG_PUBLISH_INVALID_SEQUENCE,
   FURLONG_PUBLISH_INVALID_ARRIVAL_TIME,
+  FURLONG_PUBLISH_SUPERSEDED_SESSION,
+  FURLONG_PUBLISH_OUT_OF_SEQUENCE,
 } FurlongPublishResult;
 
 // Consecutive updates of a sequenced upstream feed, or its heartbeat if update_count is 0.

@@ -13,6 +13,7 @@ inline constexpr std::uint8_t kStatusValid = 2;
 inline constexpr std::uint8_t kQuoteValid = 4;
 inline constexpr std::uint8_t kTradeValid = 8;
 inline constexpr std::uint8_t kVolumeValid = 16;
+inline constexpr std::uint8_t kAllFieldsValid = 31;
 
 // The result of all of one instrument's updates. A field whose validity bit is clear holds the last known value.
 // A quote changes only the first 64 bytes.

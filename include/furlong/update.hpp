@@ -73,6 +73,22 @@ struct Trade {
   friend bool operator==(const Trade&, const Trade&) = default;
 };
 
+enum class Side : std::uint8_t { kUnknown, kBuy, kSell };
+
+// Zero means not given. The feed defines the values of `conditions` and `venue`; Furlong only carries them.
+struct TradeDetails {
+  std::uint16_t conditions;
+  Side aggressor_side;
+  alignas(4) std::uint16_t venue;  // At this offset, the details fit the wire format's compact record.
+  friend bool operator==(const TradeDetails&, const TradeDetails&) = default;
+};
+
+// The whole payload of a trade. The details are delivered with the update, and are no part of the instrument's state.
+struct TradeReport {
+  Trade trade;
+  TradeDetails details;
+};
+
 // Absolute values from a feed's refresh cycle. It is not a new trade.
 struct TradeSummary {
   Trade last_trade;  // price is kNoPrice if the instrument has not traded.
@@ -90,10 +106,26 @@ struct FeedGap {
   std::uint64_t next_sequence;  // The feed sequence of the next update.
 };
 
-enum class UpdateKind : std::uint8_t { kQuote = 1, kTrade, kStatus, kDefinition, kTradeSummary, kFeedGap };
+enum class UpdateKind : std::uint8_t {
+  kQuote = 1,
+  kTrade,
+  kStatus,
+  kDefinition,
+  kTradeSummary,
+  kFeedGap,
+  kInvalidation,  // Some fields of one instrument are unknown until the feed restates them.
+};
 
 inline constexpr std::uint8_t kEndOfEventFlag = 1;  // The last update of one upstream event.
 inline constexpr std::uint8_t kRefreshFlag = 2;     // Repeats a current value; nothing happened in the market.
+
+namespace detail {
+// An invalidation of all fields of whichever instrument has update.symbol. The segment's writer resolves it to an id.
+inline constexpr std::uint8_t kBySymbolFlag = 0x20;
+// The writer sets these on a definition whose instrument has an earlier status or volume that the stream lacks.
+inline constexpr std::uint8_t kUnknownStatusFlag = 0x40;
+inline constexpr std::uint8_t kUnknownVolumeFlag = 0x80;
+}  // namespace detail
 
 // One market data event. `kind` selects the union member. Build updates with the make_ functions, which zero the
 // unused bytes.
@@ -107,10 +139,12 @@ struct Update {
     std::array<std::uint64_t, 3> payload_words{};
     Quote quote;
     Trade trade;
+    TradeReport trade_report;
     TradingStatus status;
     Symbol symbol;
     TradeSummary trade_summary;
     FeedGap feed_gap;
+    std::uint8_t invalid_fields;  // Bits of InstrumentState::valid_fields.
   };
 };
 static_assert(sizeof(Update) == 40 && std::is_trivially_copyable_v<Update>);
@@ -122,10 +156,12 @@ static_assert(sizeof(Update) == 40 && std::is_trivially_copyable_v<Update>);
   return update;
 }
 
-[[nodiscard]] inline Update make_trade(std::uint32_t instrument_id, std::int64_t source_time_ns,
-                                       const Trade& trade) noexcept {
+[[nodiscard]] inline Update make_trade(std::uint32_t instrument_id, std::int64_t source_time_ns, const Trade& trade,
+                                       const TradeDetails& details = {}) noexcept {
   Update update{instrument_id, UpdateKind::kTrade, kEndOfEventFlag, 0, source_time_ns};
-  update.payload_words = {static_cast<std::uint64_t>(trade.price), trade.size, 0};
+  update.payload_words = {static_cast<std::uint64_t>(trade.price), trade.size,
+                          details.conditions | static_cast<std::uint64_t>(details.aggressor_side) << 16U |
+                              std::uint64_t{details.venue} << 32U};
   return update;
 }
 
@@ -148,6 +184,13 @@ static_assert(sizeof(Update) == 40 && std::is_trivially_copyable_v<Update>);
                                                const TradeSummary& summary) noexcept {
   Update update{instrument_id, UpdateKind::kTradeSummary, kEndOfEventFlag | kRefreshFlag, 0, last_trade_time_ns};
   update.trade_summary = summary;
+  return update;
+}
+
+[[nodiscard]] inline Update make_invalidation(std::uint32_t instrument_id, std::int64_t source_time_ns,
+                                              std::uint8_t invalid_fields) noexcept {
+  Update update{instrument_id, UpdateKind::kInvalidation, kEndOfEventFlag, 0, source_time_ns};
+  update.payload_words = {invalid_fields, 0, 0};
   return update;
 }
 

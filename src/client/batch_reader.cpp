@@ -259,7 +259,8 @@ std::optional<GapCause> BatchReader::consume_special(const Record& record, PollB
     return GapCause::kFeedGap;
   }
   const std::uint32_t handle = table_.get_handle(record.update.instrument_id);
-  if (kind == UpdateKind::kDefinition && handle != InstrumentTable::kNone) {
+  if (has_instrument(record.update) && handle != InstrumentTable::kNone) {
+    if (detail::may_invalidate_instrument(record.update)) batch.is_all_valid = false;
     batch.updates[batch.update_count++] = {record.update, record.sequence, record.origin_time_ns, {handle}};
   }
   update_deadline_offset();

@@ -105,6 +105,7 @@ bool LocalSnapshot::on_update(const Record& record, const detail::FeedGapMark& f
     handle = table_.get_handle(update.instrument_id);
   }
   if (handle == kNone) return true;
+  if (detail::may_invalidate_instrument(update)) common_fields_ = 0;
   detail::apply_update(table_.get_instruments()[handle].state, update, record.sequence, feed_gap);
   mark_changed(handle);
   return true;

@@ -237,6 +237,7 @@ PollStep SubscriberCore::recover() noexcept {
   gap_cause_.reset();
   snapshot_start_ns_ = start_ns;
   reader_.start(*view_, *state, max_age_ns_);
+  batch_.is_all_valid = snapshot_.is_all_valid();
   publish_position();
   (*counters_)[Counter::kEpochCounter].set(state->epoch.counter);
   stage_ = Stage::kReportSnapshot;
@@ -250,7 +251,7 @@ void SubscriberCore::publish_position() noexcept {
   batch_.epoch = state.epoch;
   batch_.sequence = state.next_sequence - 1;
   batch_.feed_gap = state.feed_gap;
-  batch_.is_all_valid = state.feed_gap.sequence == 0 && snapshot_.is_all_valid();
+  batch_.is_all_valid = batch_.is_all_valid && state.feed_gap.sequence == 0;
   batch_.fresh_until_ns = gap_cause_ ? kNeverFreshNs : reader_.get_fresh_until_ns();
   (*counters_)[Counter::kSequence].set(batch_.sequence);
   (*counters_)[Counter::kRingPosition].set(state.ring_position);

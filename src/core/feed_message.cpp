@@ -7,7 +7,7 @@ std::string_view describe_result(PublishResult result) noexcept {
     case PublishResult::kAccepted:
       return "accepted";
     case PublishResult::kInvalidKind:
-      return "kind must be quote, trade, status, definition or trade summary";
+      return "kind must be quote, trade, status, definition, trade summary or invalidation";
     case PublishResult::kInvalidInstrumentId:
       return "instrument_id must be below the stream's max_instruments";
     case PublishResult::kInvalidSymbol:
@@ -18,6 +18,10 @@ std::string_view describe_result(PublishResult result) noexcept {
       return "first_sequence must be at least 1 and below 2^62, and a sequenced feed must number every update";
     case PublishResult::kInvalidArrivalTime:
       return "arrival_time_ns must be a past time on furlong::get_time_ns()";
+    case PublishResult::kSupersededSession:
+      return "session_id was superseded by a later session; stop its sender, or restart that with a new session_id";
+    case PublishResult::kOutOfSequence:
+      return "session_id and first_sequence neither continue the feed nor repeat it";
   }
   return "invalid result";
 }
@@ -28,6 +32,7 @@ PublishResult validate_update(const Update& update, std::uint32_t max_instrument
     case UpdateKind::kQuote:
     case UpdateKind::kTrade:
     case UpdateKind::kTradeSummary:
+    case UpdateKind::kInvalidation:
       return PublishResult::kAccepted;
     case UpdateKind::kStatus:
       return update.status <= TradingStatus::kClosed ? PublishResult::kAccepted : PublishResult::kInvalidStatus;

@@ -48,40 +48,31 @@ class Publisher::Implementation {
   }
 
   PublishResult publish_sequenced(const FeedMessage& message) noexcept {
-    const PublishResult result = publish(message);
-    const FeedPosition end{message.session_id, message.first_sequence + message.updates.size()};
-    if (result != PublishResult::kAccepted) {
-      has_unpublished_loss_ = true;
-    } else if (!is_sequenced_ || end.session_id != next_position_.session_id ||
-               end.next_sequence > next_position_.next_sequence) {
-      next_position_ = end;
-      has_unpublished_loss_ = false;
-    }
-    is_sequenced_ = is_sequenced_ || result == PublishResult::kAccepted;
-    return result;
+    is_sequenced_ = true;
+    return publish(message);
   }
 
   void publish_heartbeat(std::int64_t arrival_time_ns) noexcept {
-    if (is_sequenced_ && has_unpublished_loss_) {
+    if (is_sequenced_) {
+      core_.get_admission().admit_heartbeat(arrival_time_ns, estimate_time_ns(arrival_time_ns));
       poll();
     } else {
-      static_cast<void>(publish({next_position_.session_id, next_position_.next_sequence, arrival_time_ns, {}}));
+      static_cast<void>(publish_unsequenced({}, arrival_time_ns));
     }
   }
 
   // A sequenced feed's next message shows the extent of the loss.
   void publish_feed_gap() noexcept {
-    has_unpublished_loss_ = is_sequenced_;
-    if (!is_sequenced_) ++next_position_.next_sequence;
+    if (is_sequenced_) return core_.get_admission().report_loss();
+    ++next_position_.next_sequence;
     publish_heartbeat(get_time_ns());
   }
 
+  // Refused updates take their sequences too, which makes them a feed gap.
   PublishResult publish_unsequenced(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
-    if (is_sequenced_) return PublishResult::kInvalidSequence;
-    const PublishResult result =
-        publish({next_position_.session_id, next_position_.next_sequence, arrival_time_ns, updates});
-    if (result == PublishResult::kAccepted) next_position_.next_sequence += updates.size();
-    return result;
+    const std::uint64_t first_sequence = is_sequenced_ ? 0 : next_position_.next_sequence;
+    next_position_.next_sequence += updates.size();
+    return publish({next_position_.session_id, first_sequence, arrival_time_ns, updates});
   }
 
   bool poll() noexcept {
@@ -123,7 +114,6 @@ class Publisher::Implementation {
   // In a session of this object's own, until the first FeedMessage makes the feed a sequenced one.
   FeedPosition next_position_{.session_id = generate_random_seed()};
   bool is_sequenced_ = false;
-  bool has_unpublished_loss_ = false;  // A heartbeat at next_position_ would then keep wrong prices fresh.
   std::int64_t next_poll_ns_ = kNoTimeNs;
   std::int64_t clock_reading_ns_ = kNoTimeNs;
   std::uint32_t estimate_count_ = 0;

@@ -47,7 +47,7 @@ void StateTable::apply(std::span<const Update> updates) noexcept {
       continue;
     }
     const Record record{update, state_.next_sequence, kNoTimeNs};
-    if (update.kind != UpdateKind::kFeedGap) on_update(record, state_.feed_gap);
+    if (has_instrument(update)) on_update(record, state_.feed_gap);
     state_.advance(record);
   }
 }

@@ -169,7 +169,7 @@ std::optional<StreamState> SegmentView::copy_table(Sink& sink) const noexcept {
   // The writer commits the cursor before it changes the table, so no copied entry is ahead of the cursor loaded here.
   const bool is_replayed = replay_to_cursor(*state, [&](const Record& record) {
     const UpdateKind kind = record.update.kind;
-    if (is_control(kind) || kind == UpdateKind::kFeedGap) return kind != kInterruptRecord;
+    if (!has_instrument(record.update)) return kind != kInterruptRecord;
     return record.update.instrument_id < geometry_.max_instruments && sink.on_update(record, state->feed_gap);
   });
   if (!is_replayed || !validate_read(header_->generation, generation)) return std::nullopt;

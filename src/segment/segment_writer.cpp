@@ -164,9 +164,9 @@ void SegmentWriter::apply_to_table(const Record& record) noexcept {
   const Update& update = record.update;
   if (!is_plain(update.kind)) {
     if (update.kind == UpdateKind::kFeedGap) table_feed_gap_ = {record.sequence};
-    if (update.kind != UpdateKind::kDefinition) return;
+    if (!has_instrument(update)) return;
     // Entries past the count hold leftovers of earlier installs. Readers ignore them until a checkpoint covers them.
-    while (table_instrument_count_ <= update.instrument_id) {
+    while (update.kind == UpdateKind::kDefinition && table_instrument_count_ <= update.instrument_id) {
       SharedStore{}(table_[table_instrument_count_++].state, InstrumentState{});
     }
   }

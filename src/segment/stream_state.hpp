@@ -35,6 +35,11 @@ inline constexpr UpdateKind kInterruptRecord{131};   // What follows does not co
   return kind < UpdateKind::kDefinition || kind == UpdateKind::kTradeSummary;
 }
 
+// True if the update is applied to the entry of its instrument_id.
+[[nodiscard]] inline bool has_instrument(const Update& update) noexcept {
+  return !is_control(update.kind) && update.kind != UpdateKind::kFeedGap && !detail::is_placeholder(update);
+}
+
 // A lower bound of (this host's clock - the publisher's clock). Adding it to an origin time gives the earliest local
 // time at which the update can have arrived. The writer renews it before it appends a record that it does not cover.
 struct ClockBound {

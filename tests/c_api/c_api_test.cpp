@@ -255,7 +255,7 @@ TEST_F(StreamTest, PollsWithoutAHandler) {
   EXPECT_EQ(furlong_subscriber_poll(subscriber_, nullptr), 1);
 }
 
-TEST_F(StreamTest, InvalidUpdateRejectsTheWholeCall) {
+TEST_F(StreamTest, InvalidUpdateIsReportedAndTheOthersArePublished) {
   start_stream();
   const std::uint64_t sequence = furlong_publisher_get_sequence(publisher_);
   const std::array updates{make_quote(0), make_quote(16)};
@@ -263,7 +263,9 @@ TEST_F(StreamTest, InvalidUpdateRejectsTheWholeCall) {
       furlong_publisher_publish(publisher_, updates.data(), updates.size(), furlong_get_time_ns());
   EXPECT_EQ(result, FURLONG_PUBLISH_INVALID_INSTRUMENT_ID);
   EXPECT_THAT(furlong_describe_publish_result(result), HasSubstr("max_instruments"));
-  EXPECT_EQ(furlong_publisher_get_sequence(publisher_), sequence);
+  EXPECT_EQ(furlong_publisher_get_sequence(publisher_), sequence + 2);
+  furlong_subscriber_wait(subscriber_, kTimeoutNs);
+  EXPECT_EQ(furlong_subscriber_poll(subscriber_, nullptr), 1);
 }
 
 TEST_F(StreamTest, PublisherOpenReportsErrors) {

@@ -38,25 +38,58 @@ inline void prefetch_fields(const InstrumentState& state, UpdateKind kind, Prefe
   prefetch_fields(reinterpret_cast<std::uintptr_t>(&state), kind, prefetch);
 }
 
+// The fields that updates before the instrument's definition have made unknown. An undefined entry has no volume, and
+// keeps them there.
+[[nodiscard]] inline std::uint8_t get_missed_fields(const InstrumentState& undefined_state) noexcept {
+  return static_cast<std::uint8_t>(undefined_state.volume);
+}
+
+// Of the fields that a definition makes valid, those that `update` changes.
+[[nodiscard]] inline std::uint8_t get_changed_defaults(const Update& update) noexcept {
+  if (update.kind == UpdateKind::kInvalidation) return update.invalid_fields & (kStatusValid | kVolumeValid);
+  if (update.kind == UpdateKind::kStatus) return kStatusValid;
+  return update.kind == UpdateKind::kTrade || update.kind == UpdateKind::kTradeSummary ? kVolumeValid : 0;
+}
+
+// True for an update that only takes a sequence. It belongs to no instrument.
+[[nodiscard]] inline bool is_placeholder(const Update& update) noexcept {
+  return update.kind == UpdateKind::kInvalidation &&
+         (update.invalid_fields == 0 || (update.flags & kBySymbolFlag) != 0);
+}
+
+// True if the instrument's definition or status can be invalid after `update`, without any feed gap.
+[[nodiscard]] inline bool may_invalidate_instrument(const Update& update) noexcept {
+  return update.kind == UpdateKind::kInvalidation || (update.flags & kUnknownStatusFlag) != 0;
+}
+
 // The one definition of how an update changes an instrument. Every field is written through `store`, so that the
 // segment's writer can use atomic stores. `state.sequence` is left to the caller, because in a segment it is the
 // seqlock version; `valid_fields` is get_valid_fields() before the update.
 //
-// An instrument ignores everything before its definition, and a definition with another symbol starts a new
-// instrument. The state therefore depends only on updates that a subscriber of that symbol receives.
+// A definition with another symbol starts a new instrument, and its flags sum up all that matters of what preceded it.
+// The state therefore depends only on updates that a subscriber of that symbol receives.
 template <typename Store = PlainStore>
 [[gnu::always_inline]] inline void apply_fields(InstrumentState& state, const Update& update, std::uint8_t valid_fields,
                                                 const FeedGapMark& gap, Store store = {}) noexcept {
-  if (state.is_defined == 0 && update.kind != UpdateKind::kDefinition) [[unlikely]]
+  if (state.is_defined == 0 && update.kind != UpdateKind::kDefinition) [[unlikely]] {
+    store(state.volume, state.volume | get_changed_defaults(update));
     return;
+  }
   if (update.kind == UpdateKind::kQuote) [[likely]] {
     store(state.quote, update.quote);
     store(state.quote_time_ns, update.source_time_ns);
     valid_fields |= kQuoteValid;
   } else if (update.kind == UpdateKind::kTrade) {
+    std::uint64_t volume = 0;
+    const bool has_overflow = __builtin_add_overflow(state.volume, update.trade.size, &volume);
+    const bool is_refresh = (update.flags & kRefreshFlag) != 0;
+    if (!has_overflow && !is_refresh) [[likely]] {
+      store(state.volume, volume);
+    } else if (!is_refresh || state.last_trade != update.trade) {
+      valid_fields &= ~kVolumeValid;  // It does not fit, or lacks the restated trade.
+    }
     store(state.last_trade, update.trade);
     store(state.trade_time_ns, update.source_time_ns);
-    store(state.volume, state.volume + update.trade.size);
     valid_fields |= kTradeValid;
   } else if (update.kind == UpdateKind::kStatus) {
     store(state.status, update.status);
@@ -80,8 +113,12 @@ template <typename Store = PlainStore>
       store(state.symbol, update.symbol);
       // After a feed gap this may be the refresh of an instrument whose halt and trades were missed.
       valid_fields = gap.sequence != 0 ? 0 : kStatusValid | kVolumeValid;
+      if ((update.flags & kUnknownStatusFlag) != 0) valid_fields &= ~kStatusValid;
+      if ((update.flags & kUnknownVolumeFlag) != 0) valid_fields &= ~kVolumeValid;
     }
     valid_fields |= kDefinitionValid;
+  } else if (update.kind == UpdateKind::kInvalidation) {
+    valid_fields &= ~update.invalid_fields;
   }
   store(state.valid_fields, valid_fields);
 }

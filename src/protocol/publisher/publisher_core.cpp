@@ -5,8 +5,6 @@
 namespace furlong {
 namespace {
 
-// An arrival time further ahead than this is on another clock, and would keep prices fresh forever.
-constexpr std::int64_t kMaxArrivalLeadNs = kSecondNs;
 // Copying the table delays the standby's own readers, so a lossy feed must not cause one copy for each gap.
 constexpr std::int64_t kImprovementIntervalNs = 100 * kMillisecondNs;
 // A request that no standby took up must not surprise one that starts later.
@@ -22,70 +20,47 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
       receiver_(context, writer),
       policy_(context, receiver_, writer),
       shadow_(context.config, options_.first_sequence),
+      admission_(context.config, context.counters, *this),
       heartbeat_interval_ns_(std::min(context.config.max_age_ns / 8, kMillisecondNs)) {
   if (is_sole() && std::ranges::count_if(context.config.hosts, &HostConfig::is_recovery) > 1) {
     listening_end_ns_ = now_ns + context.config.takeover_timeout_ns;
   }
 }
 
-PublishResult PublisherCore::validate_message(const FeedMessage& message, std::int64_t now_ns) const noexcept {
-  if (message.first_sequence == 0 || message.first_sequence >= kMaxSequence) return PublishResult::kInvalidSequence;
-  if (message.arrival_time_ns > now_ns + kMaxArrivalLeadNs || message.arrival_time_ns <= -kMaxTimeNs) {
-    return PublishResult::kInvalidArrivalTime;
-  }
-  const std::uint32_t max_instruments = context_.config.max_instruments;
-  for (const Update& update : message.updates) {
-    const bool is_price = update.kind == UpdateKind::kQuote || update.kind == UpdateKind::kTrade;
-    if (is_price && update.instrument_id < max_instruments) [[likely]]
-      continue;
-    if (const PublishResult result = validate_update(update, max_instruments); result != PublishResult::kAccepted) {
-      return result;
-    }
-  }
-  return PublishResult::kAccepted;
+void PublisherCore::start_session(std::uint64_t session_id) noexcept {
+  shadow_.start_session(session_id);
+  if (is_active_) start_epoch();
 }
 
-PublishResult PublisherCore::publish(const FeedMessage& message, std::int64_t now_ns) noexcept {
-  if (const PublishResult result = validate_message(message, now_ns); result != PublishResult::kAccepted) [[unlikely]] {
-    context_.counters[Counter::kUpdatesRejected].add(message.updates.size());
-    return result;
+// A standby's state is ahead of its own feed after it has copied the stream's.
+void PublisherCore::apply_gap(const Update& feed_gap, std::int64_t origin_time_ns) noexcept {
+  Update update = feed_gap;
+  update.feed_gap.first_missing_sequence = get_feed_position().next_sequence;
+  if (update.feed_gap.next_sequence <= update.feed_gap.first_missing_sequence) return;
+  // A standby that starts in mid-session has missed nothing that the stream lacks.
+  if (has_feed_message_ || is_sole()) context_.counters[Counter::kFeedGaps].add();
+  if (is_active_) {
+    write_updates({&update, 1}, origin_time_ns);
+  } else {
+    shadow_.apply_gap(update);
   }
-  const std::int64_t origin_time_ns = std::min(message.arrival_time_ns, now_ns);
-  if (!is_active_ || get_feed_position() != FeedPosition{message.session_id, message.first_sequence}) [[unlikely]] {
-    align_feed(message, origin_time_ns);
-  }
+}
+
+void PublisherCore::apply_updates(std::uint64_t first_sequence, std::span<const Update> updates,
+                                  std::int64_t origin_time_ns) noexcept {
+  if (!is_active_ && is_sole()) [[unlikely]]
+    take_over();
+  has_feed_message_ = true;
   feed_arrival_ns_ = std::max(feed_arrival_ns_, origin_time_ns);
 
-  // A repeat of what is already applied says nothing about the present, so it is no heartbeat either.
-  const std::uint64_t repeat_count = get_feed_position().next_sequence - message.first_sequence;
-  if (repeat_count != 0 && repeat_count >= message.updates.size()) return PublishResult::kAccepted;
+  // What the state includes already says nothing about the present, so it is no heartbeat either.
+  const std::uint64_t included_count = get_feed_position().next_sequence - first_sequence;
+  if (included_count != 0 && included_count >= updates.size()) return;
   if (is_active_) {
-    write_updates(message.updates.subspan(repeat_count), origin_time_ns);
+    write_updates(updates.subspan(included_count), origin_time_ns);
   } else {
-    shadow_.apply(message.updates.subspan(repeat_count));
+    shadow_.apply(updates.subspan(included_count));
   }
-  return PublishResult::kAccepted;
-}
-
-// Brings the feed position to message.first_sequence or beyond, in message's session.
-void PublisherCore::align_feed(const FeedMessage& message, std::int64_t origin_time_ns) noexcept {
-  // A standby that starts in mid-session has missed nothing that the stream lacks.
-  const bool is_joining = !has_session_ && !is_active_ && !is_sole();
-  if (!std::exchange(has_session_, true) || get_feed_position().session_id != message.session_id) {
-    shadow_.start_session(message.session_id);
-    if (is_active_) start_epoch();
-  }
-  if (const std::uint64_t next_sequence = get_feed_position().next_sequence; message.first_sequence > next_sequence) {
-    Update update{.kind = UpdateKind::kFeedGap};
-    update.payload_words = {next_sequence, message.first_sequence, 0};
-    if (!is_joining) context_.counters[Counter::kFeedGaps].add();
-    if (is_active_) {
-      write_updates({&update, 1}, origin_time_ns);
-    } else {
-      shadow_.apply_gap(update);
-    }
-  }
-  if (!is_active_ && is_sole()) take_over();
 }
 
 void PublisherCore::write_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept {
@@ -127,7 +102,7 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
 
 void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   receiver_.poll(now_ns);
-  if (!has_session_ || is_sole()) return;
+  if (!has_feed_message_ || is_sole()) return;
   const bool can_improve = shadow_.has_own_gap() && shadow_.can_improve_from(writer_);
   const bool can_cover = !shadow_.has_own_gap() || can_improve;
   if (can_improve && receiver_.is_synchronized() && now_ns >= next_improvement_ns_) {

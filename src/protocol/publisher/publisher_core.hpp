@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "furlong/feed_message.hpp"
+#include "protocol/publisher/feed_admission.hpp"
 #include "protocol/publisher/feed_shadow.hpp"
 #include "protocol/publisher/takeover_policy.hpp"
 #include "protocol/receiver/receiver.hpp"
@@ -15,7 +16,7 @@ namespace furlong {
 // Its transport is the Port::kWriter socket. As a standby it needs the Receiver's three sockets and regular polls, also
 // between publish calls. While active it sends nothing, and needs only the Port::kWriter socket and a poll about once
 // a millisecond; leave the groups then, and discard their queues before they are used again.
-class PublisherCore {
+class PublisherCore final : private FeedSink {
  public:
   struct Options {
     std::function<std::uint64_t()> get_wall_time_ms;  // A floor for epoch counters, which survives a total restart.
@@ -24,8 +25,10 @@ class PublisherCore {
 
   PublisherCore(const HostContext& context, SegmentWriter& writer, Options options, std::int64_t now_ns);
 
-  // now_ns may be up to a millisecond old. A later arrival time is lowered to it, which makes prices look older.
-  PublishResult publish(const FeedMessage& message, std::int64_t now_ns) noexcept;
+  PublishResult publish(const FeedMessage& message, std::int64_t now_ns) noexcept {
+    return admission_.admit_message(message, now_ns);
+  }
+  [[nodiscard]] FeedAdmission& get_admission() noexcept { return admission_; }
   void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept;
   bool on_live_socket_drained(std::int64_t now_ns) noexcept {
     return !is_active_ && receiver_.on_live_socket_drained(now_ns);
@@ -48,8 +51,10 @@ class PublisherCore {
   [[nodiscard]] FeedPosition get_feed_position() const noexcept {
     return is_active_ ? writer_.get_state().get_feed_position() : shadow_.get_feed_position();
   }
-  [[nodiscard]] PublishResult validate_message(const FeedMessage& message, std::int64_t now_ns) const noexcept;
-  void align_feed(const FeedMessage& message, std::int64_t origin_time_ns) noexcept;
+  void start_session(std::uint64_t session_id) noexcept override;
+  void apply_gap(const Update& feed_gap, std::int64_t origin_time_ns) noexcept override;
+  void apply_updates(std::uint64_t first_sequence, std::span<const Update> updates,
+                     std::int64_t origin_time_ns) noexcept override;
   void write_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept;
   void on_status(const Message& message, std::int64_t now_ns) noexcept;
   void poll_standby(std::int64_t now_ns) noexcept;
@@ -64,9 +69,10 @@ class PublisherCore {
   Receiver receiver_;
   TakeoverPolicy policy_;
   FeedShadow shadow_;
+  FeedAdmission admission_;
 
   bool is_active_ = false;
-  bool has_session_ = false;
+  bool has_feed_message_ = false;
   Epoch highest_epoch_;
   std::int64_t heartbeat_interval_ns_;
   std::int64_t listening_end_ns_ = kNoTimeNs;

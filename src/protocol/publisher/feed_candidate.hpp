@@ -1,0 +1,68 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "furlong/feed_message.hpp"
+
+namespace furlong {
+
+// Consecutive messages that do not continue the admitted feed. They are stray, or the feed has moved there; the
+// updates are retained until that is known, so that following the feed loses none of them.
+class FeedCandidate {
+ public:
+  static constexpr std::size_t kMaxUpdateCount = 1U << 20U;
+
+  FeedCandidate() { updates_.reserve(kMaxUpdateCount); }  // Its pages stay untouched until they are needed.
+
+  void clear() noexcept { has_messages_ = false; }
+  void restart_timer() noexcept { timer_start_ns_.reset(); }
+
+  // A message that does not continue the others replaces them.
+  void add_message(const FeedMessage& message) noexcept {
+    if (!has_session(message.session_id)) restart_timer();
+    if (!is_continued_by(message) || updates_.size() + message.updates.size() > kMaxUpdateCount) {
+      first_message_ = {message.session_id, message.first_sequence, message.arrival_time_ns, {}};
+      updates_.clear();
+      has_messages_ = true;
+    }
+    if (updates_.empty()) first_message_.arrival_time_ns = message.arrival_time_ns;
+    last_arrival_ns_ = message.arrival_time_ns;
+    timer_start_ns_ = timer_start_ns_.value_or(message.arrival_time_ns);
+    const std::uint64_t known_count = get_end_sequence() - message.first_sequence;
+    if (known_count >= message.updates.size() || message.updates.size() > kMaxUpdateCount) return;
+    const auto new_updates = message.updates.subspan(known_count);
+    updates_.insert(updates_.end(), new_updates.begin(), new_updates.end());
+  }
+
+  [[nodiscard]] bool has_session(std::uint64_t session_id) const noexcept {
+    return has_messages_ && first_message_.session_id == session_id;
+  }
+  [[nodiscard]] bool has_opening() const noexcept { return has_messages_ && first_message_.first_sequence == 1; }
+  [[nodiscard]] bool is_continued_by(const FeedMessage& message) const noexcept {
+    return has_session(message.session_id) && message.first_sequence >= first_message_.first_sequence &&
+           message.first_sequence <= get_end_sequence();
+  }
+  [[nodiscard]] std::int64_t get_duration_ns() const noexcept {
+    return last_arrival_ns_ - timer_start_ns_.value_or(last_arrival_ns_);
+  }
+  [[nodiscard]] std::int64_t get_last_arrival_ns() const noexcept { return last_arrival_ns_; }
+  [[nodiscard]] std::uint64_t get_end_sequence() const noexcept {
+    return first_message_.first_sequence + updates_.size();
+  }
+  // All retained updates, with the arrival time of the first.
+  [[nodiscard]] FeedMessage get_message() const noexcept {
+    return {first_message_.session_id, first_message_.first_sequence, first_message_.arrival_time_ns, updates_};
+  }
+
+ private:
+  bool has_messages_ = false;
+  FeedMessage first_message_;
+  std::optional<std::int64_t> timer_start_ns_;
+  std::int64_t last_arrival_ns_ = 0;
+  std::vector<Update> updates_;
+};
+
+}  // namespace furlong
