@@ -25,12 +25,15 @@ enum class FaultKind : std::uint8_t {
   kOutlierSequence,  // One heartbeat has a sequence that is far too high.
   kPausedStandby,    // The active publisher crashes and restarts while the standbys are paused.
   kConstantFaults,   // Faults stay unchanged for seconds.
+  kDifferentIds,     // Each publisher's handler assigns other instrument ids.
+  kDifferentTimes,   // Each publisher's handler stamps other source times.
+  kCleanFailovers,   // Only crashes and handovers with a ready standby, which must cost no update.
 };
 
 inline constexpr auto kFaultKindNames = std::to_array<std::string_view>(
     {"udp_feed", "no_refresh", "rare_heartbeats", "unequal_lines", "late_feed", "symbol_moves", "early_updates",
      "bad_updates", "repeated_trades", "restart_same_id", "lower_session_id", "old_session", "sequence_jumps",
-     "outlier_sequence", "paused_standby", "constant_faults"});
+     "outlier_sequence", "paused_standby", "constant_faults", "different_ids", "different_times", "clean_failovers"});
 
 class FaultKinds {
  public:

@@ -61,7 +61,7 @@ void FeedLine::receive_item(const FeedItem& item) {
 bool FeedLine::handle_item(const FeedItem& item, std::int64_t now_ns) {
   std::vector<Update> updates;
   for (std::uint64_t index = item.begin_index; index < item.end_index; ++index) {
-    updates.push_back(feed_.get_entry(index).update);
+    updates.push_back(feed_.normalize_update(feed_.get_entry(index).update, host_index_));
   }
   if (alters_trades && host_.get_active_epoch() == Epoch{} && !updates.empty() &&
       updates[0].kind == UpdateKind::kTrade) {

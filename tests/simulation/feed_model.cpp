@@ -155,6 +155,14 @@ FeedPosition FeedModel::get_position() const {
   return {runs_.back().session_id, first_sequence + get_size() - first_index};
 }
 
+Update FeedModel::normalize_update(Update update, std::uint32_t host_index) const {
+  if (kinds_.contains(FaultKind::kDifferentIds) && update.instrument_id < ids_.size()) {
+    update.instrument_id = (update.instrument_id + host_index) % ids_.size();
+  }
+  if (kinds_.contains(FaultKind::kDifferentTimes)) update.source_time_ns += host_index;
+  return update;
+}
+
 std::optional<std::uint64_t> FeedModel::find_index(std::uint32_t run_index, std::uint64_t sequence) const {
   const FeedRun& run = runs_[run_index];
   if (sequence == 0) return std::nullopt;

@@ -76,6 +76,8 @@ class FeedModel {
            kinds_.contains(FaultKind::kBadUpdates);
   }
 
+  // `update` as the feed handler on a publisher's host passes it on.
+  [[nodiscard]] Update normalize_update(Update update, std::uint32_t host_index) const;
   // The index of the update with `sequence`. Empty if the run never reached it.
   [[nodiscard]] std::optional<std::uint64_t> find_index(std::uint32_t run_index, std::uint64_t sequence) const;
   // The state before the update at `index`.

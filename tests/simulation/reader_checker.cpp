@@ -9,6 +9,7 @@ namespace furlong::simulation {
 namespace {
 
 constexpr std::uint8_t kFreshnessFields = kDefinitionValid | kStatusValid;  // No field is fresh without them.
+constexpr std::uint8_t kWriterFlags = detail::kUnknownStatusFlag | detail::kUnknownVolumeFlag;
 // A publisher counts the restarts of a session in the higher bits of its id.
 constexpr std::uint64_t kSessionIdMask = (std::uint64_t{1} << 48U) - 1;
 
@@ -161,8 +162,18 @@ void ReaderChecker::on_update(const Update& update, const Delivery& delivery) {
 
 void ReaderChecker::check_content(const Update& update, const Delivery& delivery, const Cursor& cursor) {
   const FeedEntry& entry = get_next_entry(cursor);
+  const Cursor next{cursor.run_index, cursor.index + 1};
+  if (update.kind == UpdateKind::kInvalidation) {
+    require(!entry.is_applicable, "P1: an invalidation replaced a valid update");
+    if (entry.symbol_index != FeedEntry::kNoSymbol && is_subscribed_[entry.symbol_index]) {
+      check_state(entry.symbol_index, next);
+    }
+    return;
+  }
+  Update expected = truth_.feed.normalize_update(entry.update, truth_.epoch_hosts.at(epoch_));
+  if (update.kind == UpdateKind::kDefinition) expected.flags |= update.flags & kWriterFlags;
   // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison): the feed zeroes unused bytes.
-  require(std::memcmp(&update, &entry.update, sizeof(update)) == 0, "P1: an update differs from the feed");
+  require(std::memcmp(&update, &expected, sizeof(update)) == 0, "P1: an update differs from the feed");
   const InstrumentState state = subscriber_.get_last_state(delivery.instrument);
   if (truth_.feed.can_reassign_ids() && !state.has_valid(kDefinitionValid)) {
     require(!delivery.is_fresh(), "P7: a fresh update of an id whose symbol is unknown");
@@ -171,7 +182,6 @@ void ReaderChecker::check_content(const Update& update, const Delivery& delivery
   require(entry.is_applicable && is_subscribed_[entry.symbol_index] &&
               subscriber_.get_symbol(delivery.instrument) == FeedModel::get_symbol(entry.symbol_index),
           "P1: an update under the wrong handle");
-  const Cursor next{cursor.run_index, cursor.index + 1};
   check_state(entry.symbol_index, next);
   is_bound_[entry.symbol_index] = true;
   // However much was lost before, the update that states a field makes it valid at once.
@@ -182,7 +192,7 @@ void ReaderChecker::check_content(const Update& update, const Delivery& delivery
 
 void ReaderChecker::on_gap(const Gap& gap) {
   require(!open_gap_, "P2: a gap between a gap and its snapshot");
-  ++gap_counts_[gap.cause];
+  ++gap_count_;
   continue_epoch(gap.epoch);
   skip_unsubscribed(gap.first_sequence);
   if (gap.cause != GapCause::kFeedGap) {

@@ -19,9 +19,7 @@ class ReaderChecker {
 
   [[nodiscard]] Status get_status() const { return status_; }
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
-  [[nodiscard]] std::uint64_t get_gap_count(GapCause cause) const {
-    return gap_counts_.contains(cause) ? gap_counts_.at(cause) : 0;
-  }
+  [[nodiscard]] std::uint64_t get_gap_count() const { return gap_count_; }
   [[nodiscard]] std::string describe_staleness() const { return subscriber_.describe_staleness(); }
 
   void on_update(const Update& update, const Delivery& delivery);
@@ -85,7 +83,7 @@ class ReaderChecker {
   Cursor newest_fresh_cursor_;
   std::uint32_t sampled_symbol_index_ = 0;
   std::optional<Gap> open_gap_;
-  std::map<GapCause, std::uint64_t> gap_counts_;
+  std::uint64_t gap_count_ = 0;
   Status status_ = Status::kStale;
   std::optional<std::int64_t> stale_since_ns_;
 };

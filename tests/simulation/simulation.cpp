@@ -4,6 +4,7 @@
 
 #include <stdexcept>
 
+#include "simulation/clean_failovers.hpp"
 #include "simulation/faults.hpp"
 #include "simulation/feed_faults.hpp"
 
@@ -25,10 +26,15 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
   config.transport = random.draw_percent(65) ? TransportKind::kMulticast : TransportKind::kUnicast;
   config.mtu = random.choose({576U, 1500U});
   config.reorder_window_updates = random.choose({128U, 1024U, 8192U});
+  // No gap may come from a small buffer.
+  const bool is_clean = kinds.contains(FaultKind::kCleanFailovers);
+  if (is_clean) config.reorder_window_updates = 8192;
   config.retained_feed_updates = needs_standby ? 1U << 14U : random.choose({16U, 1U << 14U});
   config.host_repair_bytes_per_second = random.choose({2'000'000U, 600'000'000U});
   config.clock_drift_ppm = random.choose({200, 900});
-  const std::int64_t publisher_count = needs_standby ? 2 : random.choose({1, 2, 2, 2, 3});
+  const std::int64_t publisher_count = is_clean        ? random.draw(2, 3)
+                                       : needs_standby ? 2
+                                                       : random.choose({1, 2, 2, 2, 3});
   const std::int64_t server_count = publisher_count + random.draw(0, 2);
   const std::int64_t relay_count = config.transport == TransportKind::kUnicast ? random.draw(0, 2) : 0;
   const std::int64_t host_count = server_count + random.draw(1, 3);
@@ -37,7 +43,7 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
                             .is_publisher = index < publisher_count,
                             .is_recovery = index < server_count,
                             .is_relay = index >= publisher_count && index < publisher_count + relay_count,
-                            .ring_slots = random.choose({16U, 64U, 512U, 4096U})});
+                            .ring_slots = is_clean ? 8192U : random.choose({16U, 64U, 512U, 4096U})});
   }
   return config;
 }
@@ -180,16 +186,16 @@ FaultKinds draw_fault_kinds(std::uint64_t seed, FaultKinds excluded) {
   FaultKinds kinds;
   for (std::size_t index = 0; index < kFaultKindNames.size(); ++index) {
     const auto kind = static_cast<FaultKind>(index);
-    // Constant faults replace all random ones.
-    if (random.draw_percent(kind == FaultKind::kConstantFaults ? 10 : percent) && !excluded.contains(kind))
-      kinds.insert(kind);
+    const bool replaces_random_faults = kind == FaultKind::kConstantFaults || kind == FaultKind::kCleanFailovers;
+    if (random.draw_percent(replaces_random_faults ? 10 : percent) && !excluded.contains(kind)) kinds.insert(kind);
   }
   return kinds;
 }
 
 Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug) {
   const bool has_constant_faults = kinds.contains(FaultKind::kConstantFaults);
-  const bool is_failover_run = seed % 4 == 0 && !has_constant_faults;
+  const bool has_clean_failovers = kinds.contains(FaultKind::kCleanFailovers);
+  const bool is_failover_run = (seed % 4 == 0 || has_clean_failovers) && !has_constant_faults;
   Random random(seed);
   ClusterConfig config = draw_config(random, is_failover_run, kinds);
   World world(random, std::move(config), !is_failover_run, kinds);
@@ -201,7 +207,13 @@ Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug) {
   plant_bug(world, bug);
   Outcome outcome;
   try {
-    has_constant_faults ? run_constant_faults(world) : run_random_faults(world, outcome);
+    if (has_constant_faults) {
+      run_constant_faults(world);
+    } else if (has_clean_failovers) {
+      outcome.max_failover_ns = run_clean_failovers(world, kFaultsEndNs);
+    } else {
+      run_random_faults(world, outcome);
+    }
     check_recovery(world, outcome);
     outcome.violation = world.truth.liveness_violation;
   } catch (const std::exception& error) {

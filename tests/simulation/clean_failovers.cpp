@@ -1,0 +1,105 @@
+#include "simulation/clean_failovers.hpp"
+
+#include <fmt/format.h>
+
+namespace furlong::simulation {
+namespace {
+
+constexpr std::int64_t kMaxFailoverNs = 500 * kMillisecondNs;
+constexpr std::uint32_t kLivePortMask = 1;
+
+std::size_t count_ready_standbys(const World& world) {
+  return std::ranges::count_if(world.hosts, [&](const auto& host) {
+    return host->get_publisher() != nullptr && world.now_ns >= host->writer_thread.paused_until_ns &&
+           host->get_counters()[Counter::kIsStandbyReady].get() != 0;
+  });
+}
+
+// Of the readers on hosts without a publisher.
+std::uint64_t count_gaps(const World& world) {
+  std::uint64_t gap_count = 0;
+  for (const auto& reader : std::span(world.readers).subspan(world.feed_lines.size() * World::kReadersPerHost)) {
+    gap_count += reader->get_gap_count();
+  }
+  return gap_count;
+}
+
+void lose_last_datagrams(World& world, std::uint32_t host_index) {
+  Random& random = world.random;
+  const std::int64_t end_ns = world.now_ns + random.draw(0, 2 * kMillisecondNs);
+  const auto host_mask = static_cast<std::uint32_t>(random.draw_word());
+  world.burst_end_ns = world.now_ns + random.choose({0, 4}) * kMillisecondNs;
+  world.burst_size = 40;
+  Impairment impairment{end_ns, 1U << host_index, host_mask, random.choose({kLivePortMask, Impairment::kAll})};
+  if (random.draw_percent(70)) {
+    impairment.loss_percent = 100;
+  } else {
+    impairment.delay_ns = random.draw(0, 100 * kMillisecondNs);
+  }
+  world.network.impair(impairment);
+  world.write_log(fmt::format("host={} network to={:x} loss={} delay_ns={}", host_index, host_mask & 0xFFU,
+                              impairment.loss_percent, impairment.delay_ns));
+  world.run_for(end_ns - world.now_ns);
+}
+
+void end_epoch(World& world, std::uint32_t host_index) {
+  Host& host = *world.hosts[host_index];
+  const std::int64_t end_ns = world.now_ns + world.random.draw(0, 100 * kMillisecondNs);
+  const std::int64_t choice = world.random.draw(0, 3);
+  if (choice == 0) host.get_publisher()->request_handover(host.get_local_time_ns(world.now_ns));
+  if (choice == 1) host.writer_thread.paused_until_ns = host.sender_thread.paused_until_ns = end_ns;
+  if (choice >= 2) host.crash_writer(end_ns);
+  if (choice == 3) host.crash_server(end_ns);
+  constexpr std::array kNames{"handover", "pause the publisher", "crash the publisher",
+                              "crash the publisher and the server"};
+  world.write_log(fmt::format("host={} until_ms={} {}", host_index, end_ns / kMillisecondNs, kNames[choice]));
+}
+
+std::int64_t run_failover(World& world, const Epoch& epoch) {
+  const std::uint32_t host_index = world.truth.epoch_hosts.at(epoch);
+  const std::uint64_t gap_count = count_gaps(world);
+  lose_last_datagrams(world, host_index);
+  end_epoch(world, host_index);
+  const std::int64_t start_ns = world.now_ns;
+  bool fails_again = world.feed_lines.size() > 2 && world.random.draw_percent(50);
+  // A short pause needs no takeover.
+  const auto has_ended = [&] {
+    const std::optional<Epoch> settled_epoch = world.find_settled_epoch();
+    return settled_epoch &&
+           world.hosts[world.truth.epoch_hosts.at(*settled_epoch)]->get_active_epoch() == settled_epoch &&
+           (settled_epoch > epoch || world.now_ns - start_ns > 150 * kMillisecondNs);
+  };
+  while (!has_ended() && world.now_ns - start_ns <= kMaxFailoverNs) {
+    world.step();
+    const auto [last_epoch, last_host_index] = *world.truth.epoch_hosts.rbegin();
+    if (last_epoch > epoch && std::exchange(fails_again, false)) {
+      lose_last_datagrams(world, last_host_index);
+      end_epoch(world, last_host_index);
+    }
+  }
+  if (!has_ended()) world.truth.report_liveness_violation("P5: no takeover" + world.describe_readers());
+  // Tables with other ids cannot be continued.
+  if (count_gaps(world) != gap_count && !world.kinds.contains(FaultKind::kDifferentIds)) {
+    world.write_log("a reader had a gap");
+    world.truth.report_liveness_violation("P8: a gap although a standby was ready");
+  }
+  return world.now_ns - start_ns;
+}
+
+}  // namespace
+
+std::int64_t run_clean_failovers(World& world, std::int64_t end_ns) {
+  std::int64_t max_failover_ns = 0;
+  while (world.now_ns < end_ns) {
+    world.run_for(world.random.draw(1, world.random.choose({1, 100}) * kMillisecondNs));
+    const std::optional<Epoch> epoch = world.find_settled_epoch();
+    if (!epoch || count_ready_standbys(world) + 1 != world.feed_lines.size() ||
+        world.hosts[world.truth.epoch_hosts.at(*epoch)]->get_active_epoch() != epoch) {
+      continue;
+    }
+    max_failover_ns = std::max(max_failover_ns, run_failover(world, *epoch));
+  }
+  return max_failover_ns;
+}
+
+}  // namespace furlong::simulation
