@@ -23,7 +23,7 @@ constexpr std::size_t kUpdatesPerCall = 16;
 constexpr Epoch kEpoch{1, 1};
 
 // Keeps the last live batch, which is valid until the sender polls again.
-class CapturingTransport final : public Transport {
+class CapturingTransport final : public DatagramSink {
  public:
   std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
     if (read_unaligned<WireHeader>(batch.bytes).type == MessageType::kLive) last_batch = batch;

@@ -1,10 +1,9 @@
 #include "node/host_sockets.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <fmt/format.h>
 #include <stdexcept>
 #include <vector>
+#include "os/logger.hpp"
 #include "transport/udp/address.hpp"
 
 namespace furlong {
@@ -13,8 +12,8 @@ namespace {
 void check_multicast_route(const HostConfig& host, std::uint32_t group) {
   const std::optional<NetworkInterface> interface = find_interface(host.address);
   if (!interface || interface->is_loopback || has_multicast_route(*interface, group)) return;
-  spdlog::warn("group={0} has no route, which lengthens the latency tail; run `ip route add {0}/32 dev {1}`",
-               format_address(group), interface->name);
+  get_logger()->warn("group={0} has no route, which lengthens the latency tail; run `ip route add {0}/32 dev {1}`",
+                     format_address(group), interface->name);
 }
 
 // Refuses an MTU that reaches none of `addresses`. A few hosts behind a smaller link must not stop all the others.
@@ -29,7 +28,7 @@ void check_path_mtu(const ClusterConfig& config, const HostConfig& host, const s
   }
   if (errors.empty()) return;
   if (errors.size() == addresses.size()) throw std::runtime_error(errors.front());
-  spdlog::error("{} (affected_host_count={})", errors.front(), errors.size());
+  get_logger()->error("{} (affected_host_count={})", errors.front(), errors.size());
 }
 
 void check_path_mtus(const ClusterConfig& config, const HostConfig& host) {
@@ -42,8 +41,6 @@ void check_path_mtus(const ClusterConfig& config, const HostConfig& host) {
   }
   check_path_mtu(config, host, addresses);
 }
-
-}  // namespace
 
 std::unique_ptr<UdpSocket> open_host_socket(const ClusterConfig& config, const HostConfig& host, Port port) {
   const bool is_multicast = config.transport == TransportKind::kMulticast;
@@ -69,6 +66,17 @@ std::unique_ptr<UdpSocket> open_host_socket(const ClusterConfig& config, const H
   if (is_multicast && port == Port::kSender) check_multicast_route(host, config.live_group);
   if (is_multicast && port == Port::kRecovery) check_multicast_route(host, config.repair_group);
   return socket;
+}
+
+}  // namespace
+
+std::unique_ptr<UdpTransport> open_host_transport(const ClusterConfig& config, const HostConfig& host,
+                                                  Port control_port) {
+  std::vector<std::unique_ptr<UdpSocket>> sockets;
+  sockets.push_back(open_host_socket(config, host, control_port));
+  if (control_port != Port::kSender) sockets.push_back(open_host_socket(config, host, Port::kRepair));
+  if (control_port == Port::kWriter) sockets.push_back(open_host_socket(config, host, Port::kLive));
+  return std::make_unique<UdpTransport>(std::move(sockets));
 }
 
 }  // namespace furlong

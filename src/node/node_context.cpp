@@ -6,7 +6,7 @@
 
 namespace furlong {
 
-HostContext make_host_context(const ClusterConfig& config, const HostConfig& host, Transport& transport,
+HostContext make_host_context(const ClusterConfig& config, const HostConfig& host, DatagramSink& transport,
                               Counters& counters) {
   const auto host_index = static_cast<std::uint32_t>(&find_host(config, host.name) - config.hosts.data());
   return {config, host_index, transport, counters, generate_random_seed()};

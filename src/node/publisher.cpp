@@ -9,14 +9,10 @@
 #include "node/node_monitor.hpp"
 #include "node/sender_thread.hpp"
 #include "node/writer_host.hpp"
-#include "protocol/publisher/publisher_core.hpp"
+#include "protocol/publisher/publisher_loop.hpp"
 
 namespace furlong {
 namespace {
-
-// Between two looks at the sockets from inside publish calls. Each look is a system call.
-constexpr std::int64_t kActivePollIntervalNs = kMillisecondNs;
-constexpr std::int64_t kStandbyPollIntervalNs = 2 * kMicrosecondNs;
 
 std::uint64_t get_wall_time_ms() {
   const auto time = std::chrono::system_clock::now().time_since_epoch();
@@ -30,6 +26,7 @@ class Publisher::Implementation {
   Implementation(const ClusterConfig& config, const HostConfig& host)
       : host_(config, host, Role::kPublisher),
         core_(host_.get_context(), host_.get_writer(), {.get_wall_time_ms = get_wall_time_ms}, get_time_ns()),
+        loop_(host_.get_loop_context(), core_),
         sender_thread_(host_.get_context(), host_.get_segment_file().get_view()),
         monitor_(host_.get_context().counters, {&host_.get_writer_socket(), &sender_thread_.get_socket()},
                  &host_.get_segment_file()) {
@@ -42,8 +39,7 @@ class Publisher::Implementation {
   PublishResult publish(const FeedMessage& message) noexcept {
     const std::int64_t now_ns = estimate_time_ns(message.arrival_time_ns);
     const PublishResult result = core_.publish(message, now_ns);
-    if (now_ns >= next_poll_ns_) [[unlikely]]
-      poll();
+    loop_.on_feed_message(now_ns);
     return result;
   }
 
@@ -75,21 +71,7 @@ class Publisher::Implementation {
     return publish({next_position_.session_id, first_sequence, arrival_time_ns, updates});
   }
 
-  bool poll() noexcept {
-    if (!core_.is_active()) {
-      const bool has_received = host_.poll_receiver(core_, core_.get_receiver());
-      next_poll_ns_ = get_time_ns() + kStandbyPollIntervalNs;
-      return has_received;
-    }
-    const std::int64_t start_ns = get_time_ns();
-    if (start_ns < next_poll_ns_) return false;
-    const bool has_received = drain_socket(&host_.get_writer_socket(), core_);
-    const std::int64_t now_ns = get_time_ns();
-    core_.poll(now_ns);
-    next_poll_ns_ = now_ns + (core_.is_active() ? kActivePollIntervalNs : 0);
-    record_duty_cycle(host_.get_context().counters, start_ns, now_ns);
-    return has_received;
-  }
+  bool poll() noexcept { return loop_.poll(); }
 
   [[nodiscard]] PublisherCore& get_core() noexcept { return core_; }
   [[nodiscard]] const WriterHost& get_host() const noexcept { return host_; }
@@ -111,10 +93,10 @@ class Publisher::Implementation {
 
   WriterHost host_;
   PublisherCore core_;
+  PublisherLoop loop_;
   // In a session of this object's own, until the first FeedMessage makes the feed a sequenced one.
   FeedPosition next_position_{.session_id = generate_random_seed()};
   bool is_sequenced_ = false;
-  std::int64_t next_poll_ns_ = kNoTimeNs;
   std::int64_t clock_reading_ns_ = kNoTimeNs;
   std::uint32_t estimate_count_ = 0;
   SenderThread sender_thread_;

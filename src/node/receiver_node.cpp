@@ -4,6 +4,7 @@
 #include "node/node.hpp"
 #include "node/node_monitor.hpp"
 #include "node/writer_host.hpp"
+#include "protocol/receiver/receiver_loop.hpp"
 
 namespace furlong {
 namespace {
@@ -13,6 +14,7 @@ class ReceiverNode final : public Node {
   ReceiverNode(const ClusterConfig& config, const HostConfig& host)
       : host_(config, host, Role::kReceiver),
         receiver_(host_.get_context(), host_.get_writer()),
+        loop_(host_.get_loop_context(), receiver_, receiver_),
         monitor_(host_.get_context().counters, {&host_.get_writer_socket()}, &host_.get_segment_file()),
         idler_(host.idle_strategy, config.idle_sleep_ns) {
     pin_thread(host.writer_cpu, "writer_cpu");
@@ -24,7 +26,7 @@ class ReceiverNode final : public Node {
       throw std::runtime_error("the segment file was removed or replaced: path=" +
                                get_stream_path(context.get_host().directory, context.config.stream, ".segment"));
     }
-    return host_.poll_receiver(receiver_, receiver_);
+    return loop_.poll();
   }
   void wait() noexcept override { idler_.wait(); }
   Counters& get_counters() noexcept override { return host_.get_context().counters; }
@@ -32,6 +34,7 @@ class ReceiverNode final : public Node {
  private:
   WriterHost host_;
   Receiver receiver_;
+  ReceiverLoop<Receiver> loop_;
   NodeMonitor monitor_;
   Idler idler_;
 };

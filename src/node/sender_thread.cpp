@@ -5,16 +5,15 @@
 #include <chrono>
 
 #include <sched.h>
-#include <spdlog/spdlog.h>
 #include "node/host_sockets.hpp"
 #include "node/idle.hpp"
 #include "node/node_context.hpp"
 #include "os/blocked_signals.hpp"
+#include "os/logger.hpp"
 
 namespace furlong {
 namespace {
 
-constexpr std::int64_t kReceiveIntervalNs = 200 * kMicrosecondNs;
 constexpr std::chrono::microseconds kStandbySleep(200);
 // Long enough for the sender to notice a takeover that has just happened.
 constexpr std::int64_t kMinShutdownNs = kMillisecondNs;
@@ -27,17 +26,18 @@ void check_affinity(const HostConfig& host) {
       sched_getaffinity(0, sizeof cpus, &cpus) != 0 || CPU_COUNT(&cpus) != 1) {
     return;
   }
-  spdlog::warn(
+  get_logger()->warn(
       "the sender thread shares the only CPU of the publishing thread, so prices will be late; set sender_cpu");
 }
 
 }  // namespace
 
 SenderThread::SenderThread(const HostContext& publisher_context, const SegmentView& view)
-    : socket_(open_host_socket(publisher_context.config, publisher_context.get_host(), Port::kSender)),
-      context_(make_host_context(publisher_context.config, publisher_context.get_host(), *socket_,
+    : transport_(open_host_transport(publisher_context.config, publisher_context.get_host(), Port::kSender)),
+      context_(make_host_context(publisher_context.config, publisher_context.get_host(), *transport_,
                                  publisher_context.counters)),
-      sender_(context_, view) {
+      sender_(context_, view),
+      loop_({context_.config, *transport_, clock_, context_.counters}, sender_) {
   if (context_.config.hosts.size() == 1) return;  // There is nobody to send to.
   check_affinity(context_.get_host());
   const BlockedSignals blocked_signals;
@@ -48,22 +48,13 @@ SenderThread::SenderThread(const HostContext& publisher_context, const SegmentVi
 void SenderThread::run_sender(const std::stop_token& stop_token) noexcept {
   pthread_setname_np(pthread_self(), "furlong-sender");
   const Idler idler(context_.get_host().idle_strategy, context_.config.idle_sleep_ns);
-  std::int64_t next_receive_ns = kNoTimeNs;
-  std::int64_t now_ns = get_time_ns();
   while (!stop_token.stop_requested()) {
-    const std::int64_t start_ns = now_ns;
-    const bool has_sent = sender_.poll(now_ns);
-    if (now_ns >= next_receive_ns) {
-      next_receive_ns = now_ns + kReceiveIntervalNs;
-      receive_once(*socket_, sender_);
-    }
+    const bool has_sent = loop_.poll();
     if (!sender_.is_active()) {
       std::this_thread::sleep_for(kStandbySleep);
     } else if (!has_sent) {
       idler.wait();
     }
-    now_ns = get_time_ns();
-    if (has_sent) context_.counters[Counter::kSenderMaxDutyCycleNs].raise_to(now_ns - start_ns);
   }
   send_remainder();
 }

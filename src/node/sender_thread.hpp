@@ -3,8 +3,8 @@
 #include <memory>
 #include <thread>
 
-#include "protocol/publisher/sender.hpp"
-#include "transport/udp/udp_socket.hpp"
+#include "protocol/publisher/sender_loop.hpp"
+#include "transport/udp/udp_transport.hpp"
 
 namespace furlong {
 
@@ -14,15 +14,17 @@ class SenderThread {
   // `publisher_context` is the publishing thread's. Throws std::runtime_error.
   SenderThread(const HostContext& publisher_context, const SegmentView& view);
 
-  [[nodiscard]] const UdpSocket& get_socket() const noexcept { return *socket_; }
+  [[nodiscard]] const UdpSocket& get_socket() const noexcept { return transport_->get_control_socket(); }
 
  private:
   void run_sender(const std::stop_token& stop_token) noexcept;
   void send_remainder() noexcept;
 
-  std::unique_ptr<UdpSocket> socket_;
+  std::unique_ptr<UdpTransport> transport_;
+  HostClock clock_;
   HostContext context_;
   alignas(128) Sender sender_;  // Shares no cache line with the publishing thread's state.
+  SenderLoop loop_;
   std::jthread thread_;
 };
 

@@ -10,11 +10,11 @@ WriterHost::WriterHost(const ClusterConfig& config, const HostConfig& host, Role
                                                   .max_instruments = config.max_instruments,
                                                   .max_age_ns = config.max_age_ns,
                                                   .group = config.segment_group})),
-      writer_socket_(open_host_socket(config, host, Port::kWriter)),
-      live_socket_(open_host_socket(config, host, Port::kLive)),
-      repair_socket_(open_host_socket(config, host, Port::kRepair)),
+      transport_(open_host_transport(config, host, Port::kWriter)),
       writer_(segment_file_.get_bytes()),
       statistics_file_(host.directory, config.stream, role, host.name),
-      context_(make_host_context(config_, host, *writer_socket_, statistics_file_.get_counters())) {}
+      context_(make_host_context(config_, host, *transport_, statistics_file_.get_counters())) {
+  if (role == Role::kPublisher) transport_->start_membership_thread();
+}
 
 }  // namespace furlong

@@ -68,6 +68,8 @@ struct ClusterConfig {
   [[nodiscard]] Endpoint get_endpoint(std::uint32_t address, Port port) const noexcept {
     return {address, static_cast<std::uint16_t>(base_port + static_cast<std::uint16_t>(port))};
   }
+  // One for each live path of the multicast transport.
+  [[nodiscard]] std::vector<std::uint32_t> get_live_groups() const { return {live_group}; }
   // The window also holds what arrives during a snapshot's transfer, which takes longer for a larger table.
   [[nodiscard]] std::uint64_t get_reorder_window_size() const noexcept {
     return std::max<std::uint64_t>(reorder_window_updates, 2 * std::bit_ceil<std::uint64_t>(max_instruments));

@@ -17,7 +17,7 @@ namespace furlong {
 struct HostContext {
   const ClusterConfig& config;
   std::uint32_t host_index;
-  Transport& transport;
+  DatagramSink& transport;
   Counters& counters;
   std::uint64_t random_seed;  // Different for each start of each process.
 

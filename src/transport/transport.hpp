@@ -24,13 +24,52 @@ struct DatagramBatch {
 };
 
 // The only output of the protocol state machines. Their input is on_datagrams(batch, source, now_ns).
-class Transport {
+class DatagramSink {
  public:
-  virtual ~Transport() = default;
+  virtual ~DatagramSink() = default;
 
   // Never blocks. Returns how many leading bytes were consumed, in whole datagrams; the rest met a full send buffer
   // and may be offered again. Datagrams that fail for any other reason count as consumed, like loss in the network.
   virtual std::size_t send(const Endpoint& destination, const DatagramBatch& batch) noexcept = 0;
+};
+
+// Consecutive datagrams of one source. Never empty, and datagram_size is never 0.
+struct ReceivedBatch {
+  DatagramBatch batch;
+  Endpoint source;
+};
+
+struct ReceiveResult {
+  std::span<const ReceivedBatch> batches;  // Valid until the next receive call.
+  // The queue was empty at some instant during the call, so whatever a later call returns was queued after this call
+  // began.
+  bool is_drained = true;
+};
+
+// A receive queue of a Transport.
+enum class Channel : std::uint8_t {
+  kControl,  // Unicast to the port that the transport sends from.
+  kRepair,   // The repair group.
+  kLive,     // The first live path. Further paths follow it.
+};
+
+[[nodiscard]] constexpr Channel get_live_channel(std::size_t path_index) noexcept {
+  return static_cast<Channel>(static_cast<std::size_t>(Channel::kLive) + path_index);
+}
+
+// All network I/O of one thread. It starts as a member of its groups. A channel that it lacks is always empty.
+class Transport : public DatagramSink {
+ public:
+  // Never blocks.
+  [[nodiscard]] virtual ReceiveResult receive(Channel channel) noexcept = 0;
+  // Whether waiting datagrams are known to take less than half of the channel's buffer. It may cost a system call.
+  [[nodiscard]] virtual bool has_spare_receive_buffer(Channel channel) const noexcept = 0;
+  // Discards what is queued on every channel except kControl, and joins their groups. Like leave_groups, it may take
+  // effect after it returns.
+  virtual void join_groups() noexcept = 0;
+  virtual void leave_groups() noexcept = 0;
+  // Returns when any channel has a datagram, or after timeout_ns.
+  virtual void wait_for_datagram(std::int64_t timeout_ns) noexcept = 0;
 };
 
 }  // namespace furlong

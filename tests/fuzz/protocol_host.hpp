@@ -6,7 +6,7 @@
 #include "fuzz/fuzz_input.hpp"
 #include "protocol/host_context.hpp"
 #include "protocol/message_decoder.hpp"
-#include "segment/test_host.hpp"
+#include "support/test_host.hpp"
 
 namespace furlong::test_support {
 
@@ -28,7 +28,7 @@ inline constexpr std::uint32_t kFuzzMaxInstruments = 12;
 }
 
 // The segment, counters and transport that the state machines of one host share. Nothing reaches a socket.
-class ProtocolHost final : public Transport {
+class ProtocolHost final : public DatagramSink {
  public:
   ProtocolHost(const ClusterConfig& config, std::uint32_t host_index)
       : segment({.max_instruments = config.max_instruments, .ring_slots = 32, .max_age_ns = kSecondNs}),

@@ -20,8 +20,8 @@
 #include "metrics/statistics_file.hpp"
 #include "node/host_sockets.hpp"
 #include "protocol/batch_encoder.hpp"
-#include "segment/child_process.hpp"
 #include "segment/segment_file.hpp"
+#include "support/child_process.hpp"
 
 namespace furlong {
 namespace {
@@ -137,7 +137,7 @@ TEST_P(NodeTest, RepairForAnotherHostForcesNoSnapshotBehindALiveBacklog) {
   encoder.add_update({trade, publisher_->get_sequence(), get_time_ns()});
   publisher_.reset();  // Returns when everything is sent.
   recovery_.reset();
-  open_host_socket(config_, config_.hosts[0], Port::kRecovery)
+  open_host_transport(config_, config_.hosts[0], Port::kRecovery)
       ->send(config_.get_endpoint(config_.repair_group, Port::kRepair), encoder.finish_data());
   recovery_ = make_recovery_node(config_, config_.hosts[0]);
   std::this_thread::sleep_for(std::chrono::milliseconds(2));
@@ -220,7 +220,7 @@ TEST_P(NodeTest, HeartbeatDoesNotFollowALossInASequencedFeed) {
   for (const bool is_refusal : {false, true}) {
     Publisher publisher(config_, "alpha");
     const std::array updates{make_definition(0, 0, Symbol::parse("IBM").value_or(Symbol{})),
-                             make_trade(config_.max_instruments, 0, {kPriceScale, 5})};
+                             make_trade(0, 0, {kPriceScale, 5})};
     const auto publish_old_update = [&](std::size_t index) {
       return publisher.publish(FeedMessage{is_refusal ? 7U : 8U, index + 1, get_time_ns() - 10 * kSecondNs,
                                            std::span(updates).subspan(index, 1)});
@@ -228,7 +228,8 @@ TEST_P(NodeTest, HeartbeatDoesNotFollowALossInASequencedFeed) {
     ASSERT_EQ(publish_old_update(0), PublishResult::kAccepted);
     const Epoch epoch = publisher.get_epoch();
     if (is_refusal) {
-      ASSERT_EQ(publish_old_update(1), PublishResult::kInvalidInstrumentId);
+      ASSERT_EQ(publisher.publish(FeedMessage{7, 2, get_time_ns() + 900 * kMillisecondNs, std::span(updates).last(1)}),
+                PublishResult::kInvalidArrivalTime);
     } else {
       publisher.publish_feed_gap();
     }

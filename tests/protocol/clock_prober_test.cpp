@@ -10,7 +10,7 @@ namespace furlong {
 namespace {
 
 // The only server has the same clock as the publisher and this host, and answers without delay.
-class ClockProberTest : public testing::Test, public Transport {
+class ClockProberTest : public testing::Test, public DatagramSink {
  protected:
   std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
     std::memcpy(static_cast<void*>(&last_probe.emplace()), batch.bytes.data(), sizeof(ProbeMessage));

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/batch_encoder.hpp"
-#include "segment/test_host.hpp"
+#include "support/test_host.hpp"
 
 namespace furlong {
 namespace {
@@ -11,7 +11,7 @@ namespace {
 constexpr Epoch kEpoch{1, 1};
 
 // A plain host that follows kEpoch. Hosts 0 and 1 are recovery servers that only send what a test tells them to.
-class ReceiverTest : public testing::Test, public Transport {
+class ReceiverTest : public testing::Test, public DatagramSink {
  protected:
   ReceiverTest() { receiver.follow(kEpoch); }
 

@@ -12,7 +12,7 @@ namespace {
 // The epoch counter, first sequence and end sequence of one send call.
 using Send = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;
 
-class RelayTest : public testing::Test, public Transport {
+class RelayTest : public testing::Test, public DatagramSink {
  protected:
   RelayTest() {
     const ProbeMessage probe{.cookie = context.get_cookie(1), .purpose = ProbePurpose::kSubscribe};

@@ -5,13 +5,13 @@
 #include <vector>
 
 #include "protocol/publisher/publisher_core.hpp"
-#include "segment/test_host.hpp"
+#include "support/test_host.hpp"
 
 namespace furlong {
 namespace {
 
 // The sole publisher's sender, after it has sent the definition of instrument 0 at kStartNs.
-class SenderTest : public testing::Test, public Transport {
+class SenderTest : public testing::Test, public DatagramSink {
  protected:
   static constexpr std::int64_t kStartNs = kSecondNs;
 

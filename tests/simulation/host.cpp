@@ -5,27 +5,20 @@
 namespace furlong::simulation {
 namespace {
 
-constexpr std::size_t kSocketCapacity = 400;
+// Passes in one step. A writer can drain full queues, and a sending thread gets a few send calls.
+constexpr int kMaxWriterPassCount = 64;
+constexpr int kMaxSendingPassCount = 4;
 constexpr std::size_t kFeedQueueCapacity = 1500;
 
 std::span<std::byte> get_bytes(SegmentMemory& memory) { return std::as_writable_bytes(std::span(memory)); }
 
-void enqueue(Thread& thread, Packet packet) {
-  if (thread.inbox.size() < kSocketCapacity) thread.inbox.push_back(std::move(packet));
-}
-
-template <typename Machine>
-void drain(Thread& thread, Machine& machine, std::int64_t now_ns) {
-  for (; !thread.inbox.empty(); thread.inbox.pop_front()) {
-    machine.on_datagrams(thread.inbox.front().get_batch(), thread.inbox.front().source, now_ns);
+// Returns whether the loop became idle.
+template <typename Loop>
+bool run_passes(Loop& loop, int max_pass_count) {
+  for (int count = 0; count < max_pass_count; ++count) {
+    if (!loop.poll()) return true;
   }
-}
-
-// A thread gets a few send calls in each step.
-template <typename Machine>
-void run_sending_thread(Thread& thread, Machine& machine, std::int64_t now_ns) {
-  drain(thread, machine, now_ns);
-  for (int count = 0; count < 4 && machine.poll(now_ns);) ++count;
+  return false;
 }
 
 }  // namespace
@@ -50,13 +43,7 @@ class Host::Provider final : public SegmentProvider {
 
 Host::Host(const ClusterConfig& config, std::uint32_t index, Network& network, Random& random,
            std::uint64_t first_sequence)
-    : config_(config),
-      index_(index),
-      random_(random),
-      first_sequence_(first_sequence),
-      writer_socket_(network, index, Port::kWriter),
-      sender_socket_(network, index, Port::kSender),
-      server_socket_(network, index, Port::kRecovery) {
+    : config_(config), index_(index), network_(network), random_(random), first_sequence_(first_sequence) {
   reset_clock();
 }
 
@@ -68,13 +55,21 @@ Epoch Host::get_active_epoch() const {
   return writer_ && publisher_ && publisher_->is_active() ? writer_->get_state().epoch : Epoch{};
 }
 
-void Host::deliver(Packet packet) {
-  if (server_ && (packet.port == Port::kRecovery || packet.port == Port::kRepair)) enqueue(server_thread, packet);
-  if (sender_ && packet.port == Port::kSender) enqueue(sender_thread, packet);
-  const bool is_in_groups = get_active_epoch() == Epoch{};
-  if (writer_ && (packet.port == Port::kWriter || (is_in_groups && packet.port < Port::kWriter))) {
-    enqueue(writer_thread, std::move(packet));
-  }
+void Host::deliver(const Packet& packet) {
+  const auto deliver_to = [&](const Thread& thread, Port port, Channel channel) {
+    if (thread.transport && packet.port == port) thread.transport->deliver(channel, packet);
+  };
+  deliver_to(writer_thread, Port::kLive, Channel::kLive);
+  deliver_to(writer_thread, Port::kRepair, Channel::kRepair);
+  deliver_to(writer_thread, Port::kWriter, Channel::kControl);
+  deliver_to(sender_thread, Port::kSender, Channel::kControl);
+  deliver_to(server_thread, Port::kRepair, Channel::kRepair);
+  deliver_to(server_thread, Port::kRecovery, Channel::kControl);
+}
+
+HostContext Host::start_thread(Thread& thread, Port control_port) {
+  thread.transport = std::make_unique<SimulatedTransport>(network_, *this, index_, control_port);
+  return {config_, index_, *thread.transport, *counters_, random_.draw_word()};
 }
 
 void Host::deliver_feed(const FeedMessage& message) {
@@ -93,15 +88,18 @@ void Host::start_writer(std::int64_t now_ns) {
   }
   SegmentWriter& writer = writer_.emplace(get_bytes(*segment_));
   if (!config_.hosts[index_].is_publisher) {
-    receiver_ = std::make_unique<Receiver>(make_context(writer_socket_), writer);
+    receiver_ = std::make_unique<Receiver>(start_thread(writer_thread, Port::kWriter), writer);
+    receiver_loop_ = std::make_unique<ReceiverLoop<Receiver>>(make_loop_context(writer_thread), *receiver_, *receiver_);
     return;
   }
   const auto get_wall_time_ms = [this] {
     return static_cast<std::uint64_t>(wall_offset_ms + true_ns_ / kMillisecondNs);
   };
-  publisher_ = std::make_unique<PublisherCore>(make_context(writer_socket_), writer,
+  publisher_ = std::make_unique<PublisherCore>(start_thread(writer_thread, Port::kWriter), writer,
                                                PublisherCore::Options{get_wall_time_ms, first_sequence_}, now_ns);
-  sender_ = std::make_unique<Sender>(make_context(sender_socket_), writer);
+  sender_ = std::make_unique<Sender>(start_thread(sender_thread, Port::kSender), writer);
+  publisher_loop_ = std::make_unique<PublisherLoop>(make_loop_context(writer_thread), *publisher_);
+  sender_loop_ = std::make_unique<SenderLoop>(make_loop_context(sender_thread), *sender_);
 }
 
 void Host::step(std::int64_t true_ns) {
@@ -110,32 +108,31 @@ void Host::step(std::int64_t true_ns) {
   if (!writer_ && true_ns >= writer_start_ns_) start_writer(now_ns);
   if (!server_ && config_.hosts[index_].is_recovery && true_ns >= server_start_ns_) {
     server_provider_ = make_provider();
-    server_ = std::make_unique<RecoveryServer>(make_context(server_socket_), *server_provider_);
+    server_ = std::make_unique<RecoveryServer>(start_thread(server_thread, Port::kRecovery), *server_provider_);
+    server_loop_ = std::make_unique<RecoveryLoop>(make_loop_context(server_thread), *server_);
   }
   if (true_ns >= writer_thread.paused_until_ns) {
     if (publisher_) step_publisher(now_ns);
-    if (receiver_) {
-      drain(writer_thread, *receiver_, now_ns);
-      receiver_->on_live_socket_drained(now_ns);
-      receiver_->poll(now_ns);
-    }
+    if (receiver_) run_passes(*receiver_loop_, kMaxWriterPassCount);
   }
-  if (sender_ && true_ns >= sender_thread.paused_until_ns) run_sending_thread(sender_thread, *sender_, now_ns);
-  if (server_ && true_ns >= server_thread.paused_until_ns) run_sending_thread(server_thread, *server_, now_ns);
+  if (sender_ && true_ns >= sender_thread.paused_until_ns) run_passes(*sender_loop_, kMaxSendingPassCount);
+  if (server_ && true_ns >= server_thread.paused_until_ns && !server_thread.transport->is_waiting() &&
+      run_passes(*server_loop_, kMaxSendingPassCount)) {
+    server_loop_->wait_for_work();
+  }
 }
 
 void Host::step_publisher(std::int64_t now_ns) {
-  // The feed comes first, so that a resumed publisher publishes its backlog before it hears that it was replaced.
   for (; !feed_queue_.empty() && !publisher_->is_listening(now_ns); feed_queue_.pop_front()) {
     FeedMessage message = feed_queue_.front().message;
     message.updates = feed_queue_.front().updates;
     if (stamps_dequeue_time) message.arrival_time_ns = now_ns;
     if (publisher_->publish(message, now_ns) != PublishResult::kAccepted) throw std::runtime_error("publish refused");
     note_epoch();
+    publisher_loop_->on_feed_message(now_ns);
+    note_epoch();
   }
-  drain(writer_thread, *publisher_, now_ns);
-  publisher_->on_live_socket_drained(now_ns);
-  publisher_->poll(now_ns);
+  for (int count = 0; count < kMaxWriterPassCount && publisher_loop_->poll(); ++count) note_epoch();
   note_epoch();
 }
 
@@ -145,6 +142,9 @@ void Host::note_epoch() {
 }
 
 void Host::crash_writer(std::int64_t restart_ns) {
+  sender_loop_.reset();
+  publisher_loop_.reset();
+  receiver_loop_.reset();
   sender_.reset();
   publisher_.reset();
   receiver_.reset();
@@ -156,6 +156,7 @@ void Host::crash_writer(std::int64_t restart_ns) {
 }
 
 void Host::crash_server(std::int64_t restart_ns) {
+  server_loop_.reset();
   server_.reset();
   server_thread = {};
   server_start_ns_ = restart_ns;

@@ -5,10 +5,10 @@
 #include <optional>
 
 #include <functional>
-#include "protocol/publisher/publisher_core.hpp"
-#include "protocol/publisher/sender.hpp"
-#include "protocol/recovery/recovery_server.hpp"
-#include "simulation/network.hpp"
+#include "protocol/publisher/publisher_loop.hpp"
+#include "protocol/publisher/sender_loop.hpp"
+#include "protocol/recovery/recovery_loop.hpp"
+#include "simulation/transport.hpp"
 
 namespace furlong::simulation {
 
@@ -20,11 +20,11 @@ using SegmentMemory = std::vector<Page>;
 // When a thread runs, and what waits in its sockets.
 struct Thread {
   std::int64_t paused_until_ns = 0;
-  std::deque<Packet> inbox;
+  std::unique_ptr<SimulatedTransport> transport;  // Null while its process is down.
 };
 
-// One machine: a clock, a segment and the real state machines of its daemons.
-class Host {
+// One machine: a clock, a segment and the real state machines and loops of its daemons.
+class Host final : public TimeSource {
  public:
   Host(const ClusterConfig& config, std::uint32_t index, Network& network, Random& random,
        std::uint64_t first_sequence);
@@ -32,6 +32,7 @@ class Host {
   [[nodiscard]] std::int64_t get_local_time_ns(std::int64_t true_ns) const {
     return clock_offset_ns_ + true_ns + true_ns * clock_drift_ppm / 1'000'000;
   }
+  [[nodiscard]] std::int64_t read_time_ns() const noexcept override { return get_local_time_ns(true_ns_); }
   // `on_new_segment` is called for the first segment, and for each one that replaces it after a wipe or a restore.
   [[nodiscard]] std::unique_ptr<SegmentProvider> make_provider(std::function<void()> on_new_segment = [] {}) const;
   [[nodiscard]] PublisherCore* get_publisher() const { return publisher_.get(); }
@@ -41,7 +42,7 @@ class Host {
   // The epochs that the publisher here started since the last call.
   [[nodiscard]] std::vector<Epoch> take_started_epochs() { return std::exchange(started_epochs_, {}); }
 
-  void deliver(Packet packet);
+  void deliver(const Packet& packet);
   void deliver_feed(const FeedMessage& message);
   void step(std::int64_t true_ns);
 
@@ -67,8 +68,10 @@ class Host {
     std::vector<Update> updates;
   };
 
-  [[nodiscard]] HostContext make_context(Transport& socket) {
-    return {config_, index_, socket, *counters_, random_.draw_word()};
+  // Opens the thread's transport.
+  [[nodiscard]] HostContext start_thread(Thread& thread, Port control_port);
+  [[nodiscard]] LoopContext make_loop_context(const Thread& thread) const {
+    return {config_, *thread.transport, *this, *counters_};
   }
   void start_writer(std::int64_t now_ns);
   void step_publisher(std::int64_t now_ns);
@@ -76,14 +79,12 @@ class Host {
 
   const ClusterConfig& config_;
   std::uint32_t index_;
+  Network& network_;
   Random& random_;
   std::uint64_t first_sequence_;
   std::int64_t clock_offset_ns_ = 0;
   std::int64_t true_ns_ = 0;
   std::unique_ptr<Counters> counters_ = std::make_unique<Counters>();
-  SimulatedSocket writer_socket_;
-  SimulatedSocket sender_socket_;
-  SimulatedSocket server_socket_;
   std::shared_ptr<SegmentMemory> segment_;
   std::shared_ptr<SegmentMemory> saved_segment_;
   std::deque<QueuedFeedMessage> feed_queue_;
@@ -98,6 +99,10 @@ class Host {
   std::unique_ptr<Sender> sender_;
   std::unique_ptr<SegmentProvider> server_provider_;
   std::unique_ptr<RecoveryServer> server_;
+  std::unique_ptr<ReceiverLoop<Receiver>> receiver_loop_;
+  std::unique_ptr<PublisherLoop> publisher_loop_;
+  std::unique_ptr<SenderLoop> sender_loop_;
+  std::unique_ptr<RecoveryLoop> server_loop_;
 };
 
 }  // namespace furlong::simulation

@@ -29,7 +29,8 @@ std::size_t Network::send(std::uint32_t source_index, Port source_port, const En
   const bool is_multicast = destination.address == config_.live_group || destination.address == config_.repair_group;
   Packet packet{.port = static_cast<Port>(destination.port - config_.base_port),
                 .source = config_.get_endpoint(config_.hosts[source_index].address, source_port),
-                .datagram_size = batch.datagram_size};
+                .datagram_size = batch.datagram_size,
+                .is_multicast = is_multicast};
   for (std::size_t offset = 0; offset < batch.bytes.size(); offset += packet_size) {
     const auto bytes = batch.bytes.subspan(offset, std::min(packet_size, batch.bytes.size() - offset));
     packet.bytes = std::make_shared<std::vector<std::byte>>(bytes.begin(), bytes.end());

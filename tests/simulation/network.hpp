@@ -18,6 +18,7 @@ struct Packet {
   Endpoint source;
   std::shared_ptr<const std::vector<std::byte>> bytes;
   std::size_t datagram_size = 0;
+  bool is_multicast = false;
 
   [[nodiscard]] DatagramBatch get_batch() const { return {*bytes, datagram_size}; }
   friend bool operator>(const Packet& left, const Packet& right) {
@@ -61,21 +62,6 @@ class Network {
   std::uint64_t next_serial_ = 0;
   std::vector<Impairment> impairments_;
   std::priority_queue<Packet, std::vector<Packet>, std::greater<>> packets_;
-};
-
-class SimulatedSocket final : public Transport {
- public:
-  SimulatedSocket(Network& network, std::uint32_t host_index, Port port)
-      : network_(network), host_index_(host_index), port_(port) {}
-
-  std::size_t send(const Endpoint& destination, const DatagramBatch& batch) noexcept override {
-    return network_.send(host_index_, port_, destination, batch);
-  }
-
- private:
-  Network& network_;
-  std::uint32_t host_index_;
-  Port port_;
 };
 
 }  // namespace furlong::simulation

@@ -96,7 +96,7 @@ class RepeatedRequests : public ClusterFixture {
     }
   }
 
-  SimulatedSocket socket_{world_.network, kRequester, Port::kWriter};
+  SimulatedTransport socket_{world_.network, *world_.hosts[kRequester], kRequester, Port::kWriter};
   Counters counters_;
   std::map<std::uint32_t, std::uint64_t> cookies_;
   std::uint64_t sent_size_ = 0;

@@ -2,13 +2,14 @@
 
 #include <fmt/format.h>
 #include <netinet/udp.h>
-#include <spdlog/spdlog.h>
 
 #include <cerrno>
 #include <cstring>
 #include <stdexcept>
 #include <string_view>
 #include <system_error>
+
+#include "os/logger.hpp"
 
 namespace furlong {
 namespace {
@@ -60,8 +61,8 @@ void set_buffer_size(int descriptor, const BufferOption& buffer, int requested_b
   getsockopt(descriptor, SOL_SOCKET, buffer.option, &reported_bytes, &length);
   const int granted_bytes = reported_bytes / 2;  // The kernel doubles the size to allow for its own overhead.
   if (granted_bytes < requested_bytes) {
-    spdlog::warn("{} was clamped: requested_bytes={} granted_bytes={}; raise {}", buffer.name, requested_bytes,
-                 granted_bytes, buffer.sysctl);
+    get_logger()->warn("{} was clamped: requested_bytes={} granted_bytes={}; raise {}", buffer.name, requested_bytes,
+                       granted_bytes, buffer.sysctl);
   }
 }
 
@@ -91,7 +92,7 @@ Endpoint configure_socket(int descriptor, const SocketOptions& options) {
   // By default a socket also receives what other sockets joined, on any interface.
   set_option(descriptor, IPPROTO_IP, IP_MULTICAST_ALL, 0, "IP_MULTICAST_ALL");
 
-  ip_mreqn membership{.imr_address = {htonl(options.host_address)}, .imr_ifindex = interface.index};
+  const ip_mreqn membership{.imr_address = {htonl(options.host_address)}, .imr_ifindex = interface.index};
   set_option(descriptor, IPPROTO_IP, IP_MULTICAST_IF, membership, "IP_MULTICAST_IF interface=" + interface.name);
   set_option(descriptor, IPPROTO_IP, IP_MULTICAST_TTL, options.multicast_ttl,
              fmt::format("IP_MULTICAST_TTL multicast_ttl={}", options.multicast_ttl));
@@ -103,10 +104,19 @@ Endpoint configure_socket(int descriptor, const SocketOptions& options) {
 
   set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1, "SO_REUSEADDR");
   const Endpoint bound_endpoint = bind_socket(descriptor, options.local_endpoint);
-  membership.imr_multiaddr.s_addr = htonl(local_address);
-  set_option(descriptor, IPPROTO_IP, IP_ADD_MEMBERSHIP, membership,
-             fmt::format("IP_ADD_MEMBERSHIP group={} interface={}", format_address(local_address), interface.name));
-  if (options.is_own_source_blocked) {
+  change_membership(descriptor, options, true);
+  return bound_endpoint;
+}
+
+void change_membership(int descriptor, const SocketOptions& options, bool is_member) {
+  // The interface may be down by now. The kernel then reports the membership when it comes up.
+  const NetworkInterface interface = find_interface(options.host_address).value_or(NetworkInterface{});
+  const std::uint32_t local_address = options.local_endpoint.address;
+  const ip_mreqn membership{{htonl(local_address)}, {htonl(options.host_address)}, interface.index};
+  set_option(descriptor, IPPROTO_IP, is_member ? IP_ADD_MEMBERSHIP : IP_DROP_MEMBERSHIP, membership,
+             fmt::format("IP_{}_MEMBERSHIP group={} interface={}", is_member ? "ADD" : "DROP",
+                         format_address(local_address), interface.name));
+  if (is_member && options.is_own_source_blocked) {
     group_source_req filter{.gsr_interface = static_cast<std::uint32_t>(interface.index)};
     const sockaddr_in group = to_socket_address({local_address, 0});
     const sockaddr_in source = to_socket_address({options.host_address, 0});
@@ -114,7 +124,6 @@ Endpoint configure_socket(int descriptor, const SocketOptions& options) {
     std::memcpy(&filter.gsr_source, &source, sizeof source);
     set_option(descriptor, IPPROTO_IP, MCAST_BLOCK_SOURCE, filter, "MCAST_BLOCK_SOURCE");
   }
-  return bound_endpoint;
 }
 
 }  // namespace furlong

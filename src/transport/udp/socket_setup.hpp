@@ -7,4 +7,7 @@ namespace furlong {
 // Applies `options` to a new UDP socket and binds it. Returns the bound endpoint. Throws std::runtime_error.
 Endpoint configure_socket(int descriptor, const SocketOptions& options);
 
+// Joins or leaves the group options.local_endpoint.address. Throws std::runtime_error.
+void change_membership(int descriptor, const SocketOptions& options, bool is_member);
+
 }  // namespace furlong

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "os/logger.hpp"
 #include "transport/udp/socket_setup.hpp"
 
 namespace furlong {
@@ -66,12 +67,23 @@ struct UdpSocket::ReceiveBuffers {
 };
 
 UdpSocket::UdpSocket(const SocketOptions& options)
-    : descriptor_(open_descriptor()),
+    : options_(options),
+      descriptor_(open_descriptor()),
       local_endpoint_(configure_socket(descriptor_.get(), options)),
       queue_guard_(descriptor_.get(), options.host_address),
       buffers_(std::make_unique<ReceiveBuffers>()) {}
 
 UdpSocket::~UdpSocket() = default;
+
+void UdpSocket::set_membership(bool is_member) noexcept {
+  if (is_member == is_member_ || !is_multicast_address(local_endpoint_.address)) return;
+  try {
+    change_membership(descriptor_.get(), options_, is_member);
+    is_member_ = is_member;
+  } catch (const std::exception& error) {
+    get_logger()->error(error.what());
+  }
+}
 
 std::size_t UdpSocket::send(const Endpoint& destination, const DatagramBatch& batch) noexcept {
   const std::size_t datagram_size = batch.datagram_size == 0 ? batch.bytes.size() : batch.datagram_size;

@@ -42,22 +42,9 @@ struct SocketStatistics {
   SharedValue datagrams_discarded;  // Empty or truncated.
 };
 
-// Datagrams of one source that the kernel coalesced. Never empty, and datagram_size is never 0.
-struct ReceivedBatch {
-  DatagramBatch batch;
-  Endpoint source;
-};
-
-struct ReceiveResult {
-  std::span<const ReceivedBatch> batches;  // Valid until the socket's next receive call.
-  // The queue was empty at some instant during the call, so whatever a later call returns was queued after this call
-  // began.
-  bool is_drained = true;
-};
-
 // A non-blocking UDP socket that sends with UDP_SEGMENT and receives with UDP_GRO. It never fragments. One thread uses
 // it at a time. journal/udp-sockets.md lists the kernel behaviour that it relies on.
-class UdpSocket final : public Transport {
+class UdpSocket final : public DatagramSink {
  public:
   static constexpr std::size_t kMaxBatchesPerReceive = 16;
 
@@ -73,6 +60,9 @@ class UdpSocket final : public Transport {
   // Whether waiting datagrams take less than half of the receive buffer. It costs a system call.
   [[nodiscard]] bool has_spare_receive_buffer() const noexcept;
 
+  // Joins or leaves the group of a group socket, and does nothing for any other. One other thread may call it while
+  // the socket is in use. A failure is logged.
+  void set_membership(bool is_member) noexcept;
   void set_close_on_fork() { descriptor_.set_close_on_fork(); }
 
   [[nodiscard]] int get_descriptor() const noexcept { return descriptor_.get(); }
@@ -88,9 +78,11 @@ class UdpSocket final : public Transport {
   // Returns the number of messages, or -1.
   [[nodiscard]] int receive_messages(unsigned message_limit) noexcept;
 
+  SocketOptions options_;
   FileDescriptor descriptor_;
   Endpoint local_endpoint_;
   SendQueueGuard queue_guard_;
+  bool is_member_ = true;
   bool is_segmentation_supported_ = true;
   unsigned message_limit_ = 1;  // Of the next receive call.
   SocketStatistics statistics_;

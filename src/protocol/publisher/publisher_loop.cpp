@@ -1,0 +1,47 @@
+#include "protocol/publisher/publisher_loop.hpp"
+
+#include <utility>
+
+namespace furlong {
+namespace {
+
+// From the end of one pass to the next, while feed messages arrive. Each pass makes at least one system call.
+constexpr std::int64_t kActivePassIntervalNs = kMillisecondNs;
+constexpr std::int64_t kStandbyPassIntervalNs = 4 * kMicrosecondNs;
+
+}  // namespace
+
+bool PublisherLoop::poll() noexcept {
+  // A handler that polls after each message would otherwise pay a system call for each, and fall behind its feed.
+  if (std::exchange(has_new_feed_message_, false)) return has_work_ && !core_.is_active();
+  if (core_.is_active() && context_.clock.read_time_ns() < next_pass_ns_) return false;
+  return run_pass();
+}
+
+bool PublisherLoop::run_pass() noexcept {
+  update_membership();  // PublisherCore::publish can change the role too.
+  has_work_ = core_.is_active() ? run_active_pass() : standby_loop_.poll();
+  update_membership();
+  next_pass_ns_ = context_.clock.read_time_ns() + (core_.is_active() ? kActivePassIntervalNs : kStandbyPassIntervalNs);
+  return has_work_;
+}
+
+bool PublisherLoop::run_active_pass() noexcept {
+  const std::int64_t start_ns = context_.clock.read_time_ns();
+  const bool has_received = context_.drain_channel(Channel::kControl, core_);
+  core_.poll(context_.clock.read_time_ns());
+  context_.record_duty_cycle(start_ns);
+  return has_received;
+}
+
+void PublisherLoop::update_membership() noexcept {
+  if (is_group_member_ != core_.is_active()) return;
+  is_group_member_ = !is_group_member_;
+  if (is_group_member_) {
+    context_.transport.join_groups();
+  } else {
+    context_.transport.leave_groups();
+  }
+}
+
+}  // namespace furlong

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include <poll.h>
+
+#include "transport/udp/udp_socket.hpp"
+
+namespace furlong {
+
+// A Transport with one UDP socket for each channel.
+class UdpTransport final : public Transport {
+ public:
+  // `sockets` is indexed by Channel. Only the one of Channel::kControl must not be null.
+  explicit UdpTransport(std::vector<std::unique_ptr<UdpSocket>> sockets);
+  UdpTransport(const UdpTransport&) = delete;
+  UdpTransport& operator=(const UdpTransport&) = delete;
+  ~UdpTransport() override;
+
+  // Moves the system calls of join_groups and leave_groups to a thread of their own. They take the kernel's RTNL lock,
+  // which any change to the machine's network configuration can hold for milliseconds.
+  void start_membership_thread();
+
+  std::size_t send(const Endpoint& destination, const DatagramBatch& batch) noexcept override;
+  [[nodiscard]] ReceiveResult receive(Channel channel) noexcept override;
+  [[nodiscard]] bool has_spare_receive_buffer(Channel channel) const noexcept override;
+  void join_groups() noexcept override;
+  void leave_groups() noexcept override;
+  void wait_for_datagram(std::int64_t timeout_ns) noexcept override;
+
+  [[nodiscard]] const UdpSocket& get_control_socket() const noexcept { return *sockets_.front(); }
+
+ private:
+  enum class Membership : std::uint8_t { kJoined, kLeft, kClosed };
+
+  [[nodiscard]] UdpSocket* find_socket(Channel channel) const noexcept;
+  void request_membership(Membership membership) noexcept;
+  void apply_membership(Membership membership) noexcept;
+
+  std::vector<std::unique_ptr<UdpSocket>> sockets_;
+  std::vector<pollfd> poll_requests_;
+  std::atomic<Membership> requested_membership_{Membership::kJoined};
+  std::jthread membership_thread_;
+};
+
+}  // namespace furlong
