@@ -16,7 +16,7 @@ BUILD_DIRECTORY = Path(os.environ.get("FURLONG_BUILD_DIRECTORY", SOURCE_DIRECTOR
 sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
 
 # A sanitizer build has no Python module.
-collect_ignore = ["python"] if BUILD_DIRECTORY.name == "sanitize" else []
+collect_ignore = ["python"] if BUILD_DIRECTORY.name in ("sanitize", "thread") else []
 
 
 @pytest.fixture(scope="session")

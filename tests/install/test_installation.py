@@ -8,12 +8,14 @@ import shutil
 import subprocess
 import sys
 import threading
+from pathlib import Path
 
 import pytest
 
 TIMEOUT_SECONDS = 60
 STRATEGY_QUOTE = r"^quote IBM (99\.99|100|100\.0\d) 100\.0\d$"
 C_READER_QUOTE = r"^IBM bid=100(\.0\d)? ask=100\.0\d fresh$"
+MONITOR_QUOTE = r"^live .*'(IBM|BAC)' bid=100"
 
 
 def run_command(*command, **options):
@@ -135,12 +137,12 @@ def test_find_package_rejects_an_unknown_component(prefix, tmp_path):
     assert result.returncode != 0 and "component java is not installed" in result.stderr
 
 
-def compile_example(prefix, library_directory, source, package, output_directory):
+def compile_example(prefix, library_directory, source, package, output_directory, examples_directory=None):
     environment = {**os.environ, "PKG_CONFIG_PATH": str(library_directory / "pkgconfig")}
     flags = shlex.split(run_command("pkg-config", "--cflags", "--libs", package, env=environment))
     compiler = ["cc", "-std=c11", "-pedantic"] if source.endswith(".c") else ["c++", "-std=c++20"]
     program = output_directory / source.split(".")[0]
-    source_path = prefix / "share/doc/furlong/examples" / source
+    source_path = (examples_directory or prefix / "share/doc/furlong/examples") / source
     run_command(*compiler, "-Wall", "-Werror", source_path, *flags, f"-Wl,-rpath,{library_directory}", "-o", program)
     return program
 
@@ -151,6 +153,20 @@ def test_pkg_config(prefix, tmp_path):
     reader = compile_example(prefix, prefix / "lib", "reader.c", "furlong-c", tmp_path)
     Stream(tmp_path).check_reader(feed_handler, [strategy, "example", "IBM"], STRATEGY_QUOTE)
     Stream(tmp_path).check_reader(feed_handler, [reader, "example", "IBM"], C_READER_QUOTE)
+
+
+def test_example_subscribers_of_version_0_1_compile_and_run(prefix, examples, build_directory, tmp_path):
+    """The sources are unchanged copies from that release."""
+    old_examples = Path(__file__).with_name("examples-0.1.0")
+    strategy = compile_example(prefix, prefix / "lib", "strategy.cpp", "furlong", tmp_path, old_examples)
+    reader = compile_example(prefix, prefix / "lib", "reader.c", "furlong-c", tmp_path, old_examples)
+    stream = Stream(tmp_path, PYTHONPATH=str(build_directory / "python"))
+    for command, pattern in (
+        ([strategy, "example", "IBM"], STRATEGY_QUOTE),
+        ([reader, "example", "IBM"], C_READER_QUOTE),
+        ([sys.executable, old_examples / "monitor.py", "example"], MONITOR_QUOTE),
+    ):
+        stream.check_reader(examples / "feed_handler", command, pattern)
 
 
 def test_fetch_content_needs_no_third_party_package(repository, examples, tmp_path):
@@ -179,7 +195,7 @@ def test_pip_installs_a_typed_package(repository, examples, tmp_path):
     (package_directory,) = (tmp_path / "venv").glob("lib/*/site-packages/furlong")
     assert {"py.typed", "_native.pyi"} <= {path.name for path in package_directory.iterdir()}
     reader_command = [python, repository / "examples/monitor.py", "example"]
-    Stream(tmp_path).check_reader(examples / "feed_handler", reader_command, r"^live .*'(IBM|BAC)' bid=100")
+    Stream(tmp_path).check_reader(examples / "feed_handler", reader_command, MONITOR_QUOTE)
 
 
 @pytest.fixture(scope="module")
