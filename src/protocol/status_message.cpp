@@ -12,6 +12,8 @@ StatusMessage describe_segment(const std::optional<StreamState>& head, const Epo
   status.next_sequence = head->next_sequence;
   status.origin_time_ns = head->origin_time_ns;
   status.feed_position = head->get_feed_position();
+  status.complete_from = head->get_complete_from();
+  status.epoch_start = head->epoch_start;
   status.flags = head->flags;
   return status;
 }

@@ -18,7 +18,7 @@ void answer_probe(const HostContext& context, const Message& probe, const std::o
 void announce_to_publishers(const HostContext& context, const StatusMessage& status, bool is_own_host_skipped) noexcept;
 
 [[nodiscard]] inline std::int64_t get_announcement_interval_ns(const ClusterConfig& config) noexcept {
-  return std::min(config.takeover_timeout_ns / 5, 20 * kMillisecondNs);
+  return std::clamp(config.takeover_timeout_ns / 5, 10 * kMillisecondNs, 20 * kMillisecondNs);
 }
 
 }  // namespace furlong

@@ -71,4 +71,25 @@ std::optional<StreamState> SegmentView::read_head() const noexcept {
   return state;
 }
 
+// A control record has the sequence of the update after it, so the update is the last record with its sequence.
+std::optional<std::uint64_t> SegmentView::find_ring_position(const StreamState& head,
+                                                             std::uint64_t sequence) const noexcept {
+  const std::uint64_t ring_slots = geometry_.ring_slots;
+  std::uint64_t high = head.ring_position;
+  const std::uint64_t oldest = std::max(head.install_ring_position, high - std::min(high, ring_slots));
+  std::uint64_t low = oldest;
+  Record record;
+  while (low < high) {
+    const std::uint64_t middle = low + (high - low) / 2;
+    if (read_record(middle, record) && record.sequence > sequence) {
+      high = middle;
+    } else {
+      low = middle + 1;
+    }
+  }
+  const bool is_found =
+      low > oldest && read_record(low - 1, record) && record.sequence == sequence && !is_control(record.update.kind);
+  return is_found ? std::optional(low - 1) : std::nullopt;
+}
+
 }  // namespace furlong

@@ -120,6 +120,10 @@ class SegmentView : public SegmentLayout {
   // The state at the cursor. Empty if the segment has no usable table, or if the attempt raced with the writer.
   [[nodiscard]] std::optional<StreamState> read_head() const noexcept;
 
+  // The ring position of the update with `sequence`, if the ring has it between the last install and `head`.
+  [[nodiscard]] std::optional<std::uint64_t> find_ring_position(const StreamState& head,
+                                                                std::uint64_t sequence) const noexcept;
+
   // Copies the table while the writer runs, and returns the state as of which the copy is exact. After an empty
   // result the sink is not exact, and the caller tries again later. The sink defines:
   //   bool begin(const StreamState& checkpoint);   false abandons the attempt

@@ -52,7 +52,8 @@ void SegmentWriter::interrupt_readers() noexcept {
 }
 
 void SegmentWriter::install(const StreamPosition& position, std::span<const InstrumentState> entries,
-                            const ClockBound& clock_bound, std::uint64_t flags) noexcept {
+                            const ClockBound& clock_bound, std::uint64_t flags,
+                            const EpochStart& epoch_start) noexcept {
   interrupt_readers();
   // A new writer's count is 0, so it trusts nothing that its predecessor left in the table.
   bool has_same_symbols = table_instrument_count_ != 0 && table_instrument_count_ <= entries.size();
@@ -61,7 +62,7 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
         instrument_id >= table_instrument_count_ || table_[instrument_id].state.symbol == entries[instrument_id].symbol;
     SharedStore{}(table_[instrument_id].state, entries[instrument_id]);  // The generation guards these stores.
   }
-  state_ = {position, cursor_, cursor_, clock_bound, flags};
+  state_ = {position, cursor_, cursor_, clock_bound, flags, epoch_start, cursor_};
   table_feed_gap_ = position.feed_gap;
   table_instrument_count_ = position.instrument_count;
   if (!has_same_symbols) mark_symbol_change();
@@ -92,6 +93,18 @@ void SegmentWriter::append_updates(std::span<const Update> updates, std::int64_t
 
 void SegmentWriter::append_heartbeat(std::int64_t origin_time_ns) noexcept {
   append_record(Update{.kind = kHeartbeatRecord}, origin_time_ns);
+}
+
+void SegmentWriter::continue_in_epoch(const Epoch& epoch, const EpochStart& epoch_start, const ClockBound& clock_bound,
+                                      std::int64_t origin_time_ns) noexcept {
+  commit();  // So that the cursor passes these records together.
+  Update update{.kind = kEpochRecord, .source_time_ns = clock_bound.offset_ns};
+  update.payload_words = {epoch.counter, epoch.incarnation, static_cast<std::uint64_t>(clock_bound.valid_until_ns)};
+  append_record(update, origin_time_ns);
+  append_control(kContinuationRecord, std::bit_cast<std::array<std::uint64_t, 3>>(epoch_start.continuation));
+  append_control(kEpochTimesRecord, std::bit_cast<std::array<std::uint64_t, 3>>(epoch_start.times));
+  next_checkpoint_position_ = 0;  // A reader that has passed the record refuses a checkpoint of the earlier epoch.
+  set_clock_bound(clock_bound);
 }
 
 void SegmentWriter::set_clock_bound(const ClockBound& clock_bound) noexcept {

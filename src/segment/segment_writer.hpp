@@ -24,7 +24,7 @@ class SegmentWriter : public SegmentView {
 
   // Replaces the table and the stream position. Readers see a gap. entries.size() is position.instrument_count.
   void install(const StreamPosition& position, std::span<const InstrumentState> entries, const ClockBound& clock_bound,
-               std::uint64_t flags) noexcept;
+               std::uint64_t flags, const EpochStart& epoch_start = {}) noexcept;
 
   // The functions below need a table. Readers that follow the ring see a record at once.
 
@@ -53,6 +53,9 @@ class SegmentWriter : public SegmentView {
     append_record(update, origin_time_ns);
   }
   void append_heartbeat(std::int64_t origin_time_ns) noexcept;
+  // Changes the epoch without a gap. origin_time_ns is a heartbeat, and like clock_bound of the new publisher's clock.
+  void continue_in_epoch(const Epoch& epoch, const EpochStart& epoch_start, const ClockBound& clock_bound,
+                         std::int64_t origin_time_ns) noexcept;
   void set_clock_bound(const ClockBound& clock_bound) noexcept;
   void set_flags(std::uint64_t flags) noexcept;
 

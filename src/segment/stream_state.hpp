@@ -27,6 +27,11 @@ inline constexpr UpdateKind kHeartbeatRecord{128};   // Only advances the origin
 inline constexpr UpdateKind kClockBoundRecord{129};  // The payload is a ClockBound.
 inline constexpr UpdateKind kFlagsRecord{130};       // The payload's first word is StreamState::flags.
 inline constexpr UpdateKind kInterruptRecord{131};   // What follows does not continue what precedes.
+// Starts an epoch that continues the numbering and the table. Origin times are on its publisher's clock from this
+// record on, so it has the new clock offset as its source time. The payload is the Epoch, then valid_until_ns.
+inline constexpr UpdateKind kEpochRecord{132};
+inline constexpr UpdateKind kContinuationRecord{133};  // The payload is a Continuation.
+inline constexpr UpdateKind kEpochTimesRecord{134};    // The payload is an EpochTimes.
 
 [[nodiscard]] inline bool is_control(UpdateKind kind) noexcept { return kind >= kHeartbeatRecord; }
 
@@ -55,6 +60,29 @@ inline constexpr std::uint64_t kInLossFlag = 1;    // Later updates exist that t
 inline constexpr std::uint64_t kOriginFlag = 2;    // This host's writer is the active publisher.
 inline constexpr std::uint64_t kHandoverFlag = 4;  // It asks a standby to take over.
 
+// An epoch has the table and the updates of previous_epoch below first_sequence. Its own updates from there on can
+// differ from those that previous_epoch went on to publish.
+struct Continuation {
+  Epoch previous_epoch;  // Zero if the epoch started with a table of its own.
+  std::uint64_t first_sequence = 0;
+};
+
+// On the clock of the epoch's publisher.
+struct EpochTimes {
+  std::int64_t first_origin_time_ns = kNoTimeNs;  // Of a continuation. None of its updates is older.
+  // A lower bound of (the previous epoch's clock - this one), at some time after first_origin_time_ns.
+  std::int64_t clock_shift_ns = kNoTimeNs;
+  std::int64_t session_start_ns = kNoTimeNs;  // When the feed session's first message arrived, if that is known.
+};
+
+// What a host needs to know about an epoch before it enters it. Constant.
+struct EpochStart {
+  Continuation continuation;
+  EpochTimes times;
+
+  [[nodiscard]] bool is_continuation() const noexcept { return continuation.previous_epoch != Epoch{}; }
+};
+
 // The part of a stream's state that is the same on every host, apart from the table.
 struct StreamPosition {
   Epoch epoch;
@@ -67,6 +95,11 @@ struct StreamPosition {
 
   [[nodiscard]] FeedPosition get_feed_position() const noexcept {
     return {feed_session_id, next_sequence + feed_sequence_offset};
+  }
+  // The table includes every feed update from this feed sequence on. Of two tables at one feed position, the one with
+  // the lower value has every valid field of the other.
+  [[nodiscard]] std::uint64_t get_complete_from() const noexcept {
+    return feed_gap.sequence == 0 ? 1 : feed_gap.sequence + 1 + feed_sequence_offset;
   }
 };
 
@@ -81,6 +114,8 @@ struct StreamState : StreamPosition {
   std::uint64_t install_ring_position = 0;  // The ring continues the table's last install from here.
   ClockBound clock_bound;
   std::uint64_t flags = 0;
+  EpochStart epoch_start;
+  std::uint64_t epoch_ring_position = 0;  // The records before it have the origin times of earlier epochs.
 
   // Accounts for a plain record at `position`, and for the plain records before it.
   void skip_plain(std::uint64_t position, std::uint64_t sequence, std::int64_t record_origin_time_ns) noexcept {
@@ -107,6 +142,16 @@ struct StreamState : StreamPosition {
       clock_bound = std::bit_cast<ClockBound>(update.payload_words);
     } else if (update.kind == kFlagsRecord) {
       flags = update.payload_words[0];
+    } else if (update.kind == kEpochRecord) {
+      epoch = {update.payload_words[0], update.payload_words[1]};
+      clock_bound.offset_ns = update.source_time_ns;
+      clock_bound.valid_until_ns = static_cast<std::int64_t>(update.payload_words[2]);
+      epoch_start = {};
+      epoch_ring_position = ring_position;
+    } else if (update.kind == kContinuationRecord) {
+      epoch_start.continuation = std::bit_cast<Continuation>(update.payload_words);
+    } else if (update.kind == kEpochTimesRecord) {
+      epoch_start.times = std::bit_cast<EpochTimes>(update.payload_words);
     }
   }
 };

@@ -84,7 +84,8 @@ struct TableVersion {
   return {0, std::max<std::uint64_t>(position.instrument_count, 1)};
 }
 
-enum class ProbePurpose : std::uint8_t { kClock, kSubscribe, kUnsubscribe };
+// kWitness: a standby asks a receiver how far the stream has advanced there.
+enum class ProbePurpose : std::uint8_t { kClock, kSubscribe, kUnsubscribe, kWitness };
 
 // Its epoch is the one that the host follows. It is as long as its answer, so it amplifies nothing.
 struct ProbeMessage {
@@ -93,7 +94,7 @@ struct ProbeMessage {
   std::int64_t send_time_ns = 0;
   std::uint64_t cookie = 0;  // For a relay.
   ProbePurpose purpose = ProbePurpose::kClock;
-  std::array<std::uint8_t, 87> padding{};
+  std::array<std::uint8_t, 143> padding{};
 };
 
 enum class StatusReason : std::uint8_t {
@@ -112,6 +113,8 @@ struct StatusMessage {
   std::uint64_t next_sequence = 1;
   std::int64_t origin_time_ns = kNoTimeNs;
   FeedPosition feed_position;
+  std::uint64_t complete_from = 1;  // StreamPosition::get_complete_from.
+  EpochStart epoch_start;
   std::uint64_t flags = 0;  // StreamState::flags.
   std::uint64_t cookie = 0;
   std::uint64_t subject = 0;
@@ -122,7 +125,8 @@ struct StatusMessage {
   std::int64_t publisher_time_ns = kNoTimeNs;
   std::int64_t bound_age_ns = 0;
   StatusReason reason = StatusReason::kAnnouncement;
-  std::array<std::uint8_t, 7> padding{};
+  std::uint8_t is_fresh = 0;  // In a witness's answer: 1 if its newest origin time is within max_age.
+  std::array<std::uint8_t, 6> padding{};
 };
 
 // kRepairRequest names sequences, and kSnapshotRequest instrument ids.
@@ -140,7 +144,7 @@ struct RequestMessage {
 };
 
 static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 120);
-static_assert(sizeof(ProbeMessage) == 144 && sizeof(StatusMessage) == 144 && sizeof(RequestMessage) == 544);
+static_assert(sizeof(ProbeMessage) == 200 && sizeof(StatusMessage) == 200 && sizeof(RequestMessage) == 544);
 
 // `datagram` has at least a WireHeader.
 // XXH3-64.

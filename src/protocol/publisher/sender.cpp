@@ -80,6 +80,21 @@ void Sender::follow_head() noexcept {
   if (state_ && (state_->flags & kOriginFlag) == 0) state_.reset();
   has_new_heartbeat_ = true;
   next_announcement_ns_ = kNoTimeNs;
+  if (state_ && std::exchange(started_epoch_, state_->epoch) != state_->epoch) start_epoch(*state_);
+}
+
+// The status precedes the data on the live path, so hosts know how to enter the epoch without asking.
+void Sender::start_epoch(StreamState& state) const noexcept {
+  if (state.epoch_start.is_continuation()) {
+    state.ring_position = state.epoch_ring_position;
+    state.next_sequence = state.epoch_start.continuation.first_sequence;
+    state.origin_time_ns = state.epoch_start.times.first_origin_time_ns;
+  }
+  StatusMessage status = describe_segment(state, {});
+  status.header.stream_id = get_stream_id(context_.config.stream);
+  const std::span<std::byte> bytes = std::as_writable_bytes(std::span(&status, 1));
+  write_checksum(bytes);
+  for (const Endpoint& destination : destinations_) context_.transport.send(destination, {bytes, bytes.size()});
 }
 
 void Sender::encode_batch(std::int64_t now_ns) noexcept {

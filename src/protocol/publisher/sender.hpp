@@ -33,6 +33,7 @@ class Sender {
 
  private:
   void follow_head() noexcept;
+  void start_epoch(StreamState& state) const noexcept;
   void encode_batch(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool read_ring(std::int64_t end_time_ns) noexcept;
   void add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_time_ns) noexcept;
@@ -44,6 +45,7 @@ class Sender {
   BatchEncoder encoder_;
   std::vector<Endpoint> destinations_;
   std::optional<StreamState> state_;
+  Epoch started_epoch_;
   std::array<RecordLine, 32> records_;  // Scratch space of add_plain_updates.
 
   DatagramBatch batch_;  // Not empty while a full socket buffer holds it up.

@@ -14,6 +14,11 @@ class ClockProber {
 
   // Discards the bound, for another epoch or because it was wrong.
   void reset() noexcept;
+  // Adds a known bound that was derived from the previous epoch's.
+  void add_bound(const ClockBound& bound) noexcept {
+    estimator_.add_sample(bound.valid_until_ns, bound.valid_until_ns - bound.offset_ns,
+                          bound.valid_until_ns - bound.measured_ns);
+  }
   // Probes often for a while, because a first sample is rarely a tight one.
   void accelerate() noexcept;
 

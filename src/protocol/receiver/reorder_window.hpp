@@ -40,6 +40,11 @@ class ReorderWindow {
     return next_sequence;
   }
 
+  // `sequence` must be held.
+  [[nodiscard]] const TimedUpdate& get_update(std::uint64_t sequence) const noexcept {
+    return entries_.get_data()[sequence & (entries_.get_size() - 1)];
+  }
+
   // Appends up to max_count held updates that continue `writer`, and forgets them and all before them.
   void release(SegmentWriter& writer, std::uint64_t max_count) noexcept {
     if (held_.is_empty()) return;

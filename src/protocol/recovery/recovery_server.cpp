@@ -98,7 +98,7 @@ void RecoveryServer::on_request(const Message& message, std::int64_t now_ns) noe
 void RecoveryServer::on_repair_request(std::uint32_t host_index, const RequestMessage& request,
                                        std::int64_t now_ns) noexcept {
   const std::uint64_t first_sequence = request.ranges[0].begin;
-  if (first_sequence < head_->next_sequence && !find_ring_position(first_sequence)) {
+  if (first_sequence < head_->next_sequence && !view_->find_ring_position(*head_, first_sequence)) {
     reply(host_index, StatusReason::kRepairUnavailable, first_sequence + 1);
     return;
   }
@@ -220,26 +220,6 @@ bool RecoveryServer::poll(std::int64_t now_ns) {
   return has_sent;
 }
 
-// A control record has the sequence of the update after it, so the update is the last record with its sequence.
-std::optional<std::uint64_t> RecoveryServer::find_ring_position(std::uint64_t sequence) const noexcept {
-  const std::uint64_t ring_slots = view_->get_geometry().ring_slots;
-  std::uint64_t high = head_->ring_position;
-  const std::uint64_t oldest = std::max(head_->install_ring_position, high - std::min(high, ring_slots));
-  std::uint64_t low = oldest;
-  Record record;
-  while (low < high) {
-    const std::uint64_t middle = low + (high - low) / 2;
-    if (view_->read_record(middle, record) && record.sequence > sequence) {
-      high = middle;
-    } else {
-      low = middle + 1;
-    }
-  }
-  const bool is_found = low > oldest && view_->read_record(low - 1, record) && record.sequence == sequence &&
-                        !is_control(record.update.kind);
-  return is_found ? std::optional(low - 1) : std::nullopt;
-}
-
 std::optional<SendScheduler::Job> RecoveryServer::find_job(SendScheduler& scheduler, std::uint64_t available_end,
                                                            std::uint64_t max_size, std::int64_t now_ns) noexcept {
   if (!total_budget_.is_available(now_ns)) return std::nullopt;
@@ -256,7 +236,7 @@ bool RecoveryServer::send_repair(std::int64_t now_ns) noexcept {
 
   encoder_.begin_data(MessageType::kRepair, served_epoch_);
   std::uint64_t sequence = job->range.begin;
-  std::uint64_t position = find_ring_position(sequence).value_or(head_->ring_position);
+  std::uint64_t position = view_->find_ring_position(*head_, sequence).value_or(head_->ring_position);
   std::array<RecordLine, 32> records;
   for (std::size_t count = records.size(); count == records.size(); sequence += count) {
     const std::size_t max_count = std::min<std::uint64_t>(records.size(), job->range.end - sequence);
@@ -264,6 +244,9 @@ bool RecoveryServer::send_repair(std::int64_t now_ns) noexcept {
     for (; count != max_count && position < head_->ring_position && view_->read_record(position, records[count]);
          ++position) {
       view_->prefetch_record(std::min(position + kPrefetchDistance, head_->ring_position - 1));
+      if (position < head_->epoch_ring_position) [[unlikely]] {
+        records[count].origin_time_ns = head_->epoch_start.times.first_origin_time_ns;  // Its own is on another clock.
+      }
       if (!is_control(records[count].update.kind)) ++count;
     }
     count = encoder_.add_updates(std::span(records).first(count));

@@ -55,7 +55,6 @@ class RecoveryServer {
   [[nodiscard]] SharedSnapshot* provide_snapshot(std::uint32_t host_index, std::uint64_t minimum_sequence,
                                                  std::int64_t now_ns) noexcept;
 
-  [[nodiscard]] std::optional<std::uint64_t> find_ring_position(std::uint64_t sequence) const noexcept;
   [[nodiscard]] std::optional<SendScheduler::Job> find_job(SendScheduler& scheduler, std::uint64_t available_end,
                                                            std::uint64_t max_size, std::int64_t now_ns) noexcept;
   bool send_repair(std::int64_t now_ns) noexcept;
