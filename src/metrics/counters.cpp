@@ -94,6 +94,15 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
      kPublisher},
     {kInvalidInstruments, "invalid_instruments", "Instruments with a field that the feed must restate", kGauge,
      kWriters},
+    {kHasUdpSegmentation, "has_udp_segmentation", "1 if UDP_SEGMENT works for this process", kGauge, kDaemons},
+    {kHasUdpCoalescing, "has_udp_coalescing", "1 if UDP_GRO works for this process", kGauge, kDaemons},
+    {kSegmentationFailures, "segmentation_failures", "Batches sent again as separate datagrams", kTotal, kDaemons},
+    {kSenderDatagramsReceived, "sender_datagrams_received", "Datagrams received by the sender thread", kTotal,
+     kPublisher},
+    {kIsMirroring, "is_mirroring", "1 while this standby sends the stream from its own feed", kGauge, kPublisher},
+    {kUpdatesMirrored, "updates_mirrored", "Updates that this standby had from its own feed first", kTotal, kPublisher},
+    {kDuplicateDatagrams, "duplicate_datagrams", "Second copies of live data, dropped without decoding", kTotal,
+     kWriters},
 });
 static_assert(kDescriptions.size() <= Counters::kCapacity);
 

@@ -91,6 +91,15 @@ enum class Counter : std::uint8_t {
   kFeedMessagesIgnored,
   // Writers
   kInvalidInstruments,
+  // Transport
+  kHasUdpSegmentation,
+  kHasUdpCoalescing,
+  kSegmentationFailures,
+  kSenderDatagramsReceived,
+  // Mirroring
+  kIsMirroring,
+  kUpdatesMirrored,
+  kDuplicateDatagrams,
 };
 
 struct CounterDescription {

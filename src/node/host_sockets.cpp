@@ -76,6 +76,10 @@ std::unique_ptr<UdpTransport> open_host_transport(const ClusterConfig& config, c
   sockets.push_back(open_host_socket(config, host, control_port));
   if (control_port != Port::kSender) sockets.push_back(open_host_socket(config, host, Port::kRepair));
   if (control_port == Port::kWriter) sockets.push_back(open_host_socket(config, host, Port::kLive));
+  if (control_port != Port::kSender) {
+    get_logger()->info("UDP offloads: segmentation={} coalescing={}", get_offloads().has_segmentation,
+                       get_offloads().has_coalescing);
+  }
   return std::make_unique<UdpTransport>(std::move(sockets));
 }
 

@@ -50,6 +50,8 @@ constexpr auto kLogRules = std::to_array<LogRule>({
      "the stream has higher instrument ids than this host allows; raise max_instruments to the publisher's value"},
     {kDatagramsForeign, kWarning, kErrorIntervalNs, "dropped datagrams of another stream or format version"},
     {kDatagramsUnconfigured, kWarning, kErrorIntervalNs, "dropped datagrams from an unconfigured source"},
+    {kSegmentationFailures, kWarning, kErrorIntervalNs,
+     "UDP_SEGMENT failed, so batches were sent as separate datagrams"},
     {kSendErrors, kWarning, kErrorIntervalNs, "send calls failed"},
     {kBudgetExhaustions, kWarning, kErrorIntervalNs, "a repair budget is exhausted"},
 });
@@ -116,14 +118,19 @@ void NodeMonitor::check_freshness() {
 void NodeMonitor::total_socket_statistics() {
   std::uint64_t error_count = 0;
   std::uint64_t blocked_count = 0;
+  std::uint64_t segmentation_failure_count = 0;
   for (const UdpSocket* socket : sockets_) {
     const SocketStatistics& statistics = socket->get_statistics();
     error_count += statistics.send_errors.get();
     blocked_count += statistics.sends_blocked.get();
+    segmentation_failure_count += statistics.segmentation_failures.get();
     if (statistics.send_errors.get() != 0) last_send_errno_ = static_cast<int>(statistics.last_send_errno.get());
   }
   counters_[kSendErrors].set(error_count);
   counters_[kSendsBlocked].set(blocked_count);
+  counters_[kSegmentationFailures].set(segmentation_failure_count);
+  counters_[kHasUdpSegmentation].set(get_offloads().has_segmentation ? 1 : 0);
+  counters_[kHasUdpCoalescing].set(get_offloads().has_coalescing ? 1 : 0);
 }
 
 void NodeMonitor::log_changes() {

@@ -389,6 +389,21 @@ TEST(UdpSocket, SendsSingleDatagramsWhereSegmentationFails) {
   EXPECT_EQ(sender.get_statistics().send_errors.get(), 0);
 }
 
+TEST(UdpSocket, CountsAFailureOfSegmentationAndReturnsToIt) {
+  UdpSocket sender(make_options(kLoopbackA));
+  UdpSocket receiver(make_options(kLoopbackB));
+  const Datagram bytes = make_bytes(2500);
+  for (int index = 0; index < 1000; ++index) {
+    injected_errno = index == 0 ? EIO : 0;
+    sender.send(receiver.get_local_endpoint(), {bytes, 1000});
+    ASSERT_EQ(receive_datagrams(receiver, 3, sender).size(), 3);
+  }
+  EXPECT_EQ(sender.get_statistics().segmentation_failures.get(), 1);
+  sender.send(receiver.get_local_endpoint(), {bytes, 1000});
+  ASSERT_TRUE(wait_until_readable(receiver));
+  EXPECT_EQ(receiver.receive().batches.front().batch.bytes.size(), bytes.size());
+}
+
 TEST(UdpSocket, CountsEnobufsAsLoss) {
   UdpSocket sender(make_options(kLoopbackA));
   const UdpSocket receiver(make_options(kLoopbackB));

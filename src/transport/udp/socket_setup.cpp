@@ -52,10 +52,11 @@ constexpr BufferOption kSendBuffer{SO_SNDBUF, SO_SNDBUFFORCE, "SO_SNDBUF", "net.
 
 void set_buffer_size(int descriptor, const BufferOption& buffer, int requested_bytes) {
   if (requested_bytes == 0) return;
+  // VMA and XLIO size their own queue from this option alone.
+  set_option(descriptor, SOL_SOCKET, buffer.option, requested_bytes, buffer.name);
   if (setsockopt(descriptor, SOL_SOCKET, buffer.privileged_option, &requested_bytes, sizeof requested_bytes) == 0) {
     return;
   }
-  set_option(descriptor, SOL_SOCKET, buffer.option, requested_bytes, buffer.name);
   int reported_bytes = 0;
   socklen_t length = sizeof reported_bytes;
   getsockopt(descriptor, SOL_SOCKET, buffer.option, &reported_bytes, &length);
@@ -87,7 +88,9 @@ Endpoint configure_socket(int descriptor, const SocketOptions& options) {
   const NetworkInterface interface = select_interface(options);
   set_buffer_size(descriptor, kReceiveBuffer, options.receive_buffer_bytes);
   set_buffer_size(descriptor, kSendBuffer, options.send_buffer_bytes);
-  set_option(descriptor, SOL_UDP, UDP_GRO, 1, "UDP_GRO (Linux 5.0 or later)");
+  if (options.is_coalescing_allowed && get_offloads().has_coalescing) {
+    set_option(descriptor, SOL_UDP, UDP_GRO, 1, "UDP_GRO");
+  }
   set_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO, "IP_MTU_DISCOVER");
   // By default a socket also receives what other sockets joined, on any interface.
   set_option(descriptor, IPPROTO_IP, IP_MULTICAST_ALL, 0, "IP_MULTICAST_ALL");
@@ -122,7 +125,8 @@ void change_membership(int descriptor, const SocketOptions& options, bool is_mem
     const sockaddr_in source = to_socket_address({options.host_address, 0});
     std::memcpy(&filter.gsr_group, &group, sizeof group);
     std::memcpy(&filter.gsr_source, &source, sizeof source);
-    set_option(descriptor, IPPROTO_IP, MCAST_BLOCK_SOURCE, filter, "MCAST_BLOCK_SOURCE");
+    // Socket accelerators refuse or ignore it, so UdpSocket::receive filters as well.
+    setsockopt(descriptor, IPPROTO_IP, MCAST_BLOCK_SOURCE, &filter, sizeof filter);
   }
 }
 

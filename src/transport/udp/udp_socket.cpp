@@ -1,11 +1,9 @@
 #include "transport/udp/udp_socket.hpp"
 
 #include <linux/sock_diag.h>
-#include <netinet/udp.h>
 
 #include <algorithm>
 #include <cerrno>
-#include <cstring>
 
 #include "os/logger.hpp"
 #include "transport/udp/socket_setup.hpp"
@@ -17,23 +15,13 @@ constexpr std::size_t kReceiveBufferSize = 1U << 16U;  // Above the largest IPv4
 // A backlog is read in pieces of about this size, because a megabyte at a time would flush the L2 cache.
 constexpr unsigned kTargetReceiveSize = 1U << 16U;
 
-struct alignas(cmsghdr) ControlBuffer {
-  std::array<std::byte, CMSG_SPACE(sizeof(int))> bytes{};
-};
+// After this many batches UDP_SEGMENT is tried again, since its failure may concern one route or one moment.
+constexpr unsigned kSegmentationRetrySendCount = 256;
 
 int open_descriptor() {
   const int descriptor = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (descriptor < 0) throw_errno("cannot create a UDP socket");
   return descriptor;
-}
-
-// The kernel attaches the datagram size only to a coalesced batch.
-std::size_t get_datagram_size(const mmsghdr& message) noexcept {
-  const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
-  if (control == nullptr || control->cmsg_level != SOL_UDP || control->cmsg_type != UDP_GRO) return message.msg_len;
-  int datagram_size = 0;
-  std::memcpy(&datagram_size, CMSG_DATA(control), sizeof datagram_size);
-  return static_cast<std::size_t>(datagram_size);
 }
 
 }  // namespace
@@ -90,61 +78,53 @@ std::size_t UdpSocket::send(const Endpoint& destination, const DatagramBatch& ba
   std::size_t consumed_size = 0;
   while (consumed_size < batch.bytes.size()) {
     const SendQueueGuard::Verdict verdict = queue_guard_.check_destination(destination.address);
-    const bool is_single =
-        !is_segmentation_supported_ || (verdict == SendQueueGuard::Verdict::kSendFirstDatagram && consumed_size == 0);
+    const bool is_single = verdict == SendQueueGuard::Verdict::kSendFirstDatagram && consumed_size == 0;
     const std::size_t datagram_limit =
         is_single ? 1 : std::clamp<std::size_t>(kMaxBytesPerSend / datagram_size, 1, kMaxDatagramsPerSend);
     const std::size_t size = std::min(batch.bytes.size() - consumed_size, datagram_limit * datagram_size);
-    const int error =
+    const auto [sent_size, error] =
         verdict == SendQueueGuard::Verdict::kDrop
-            ? EHOSTUNREACH
-            : send_once(to_socket_address(destination), batch.bytes.subspan(consumed_size, size), datagram_size);
+            ? SendResult{0, EHOSTUNREACH}
+            : send_once(to_socket_address(destination), {batch.bytes.subspan(consumed_size, size), datagram_size});
     queue_guard_.record_send(size);
     if (error == EAGAIN) {
       statistics_.sends_blocked.add();
       break;
     }
-    // The route uses IPsec or, on older kernels, the device has no checksum offload.
-    if (error == EIO && size > datagram_size) {
-      is_segmentation_supported_ = false;
-      continue;
-    }
     if (error != 0) {
       statistics_.send_errors.add();
       statistics_.last_send_errno.set(static_cast<std::uint64_t>(error));
     }
-    consumed_size += size;
+    consumed_size += error != 0 ? size : sent_size;
   }
   return consumed_size;
 }
 
-int UdpSocket::send_once(sockaddr_in destination, std::span<const std::byte> bytes,
-                         std::size_t datagram_size) const noexcept {
-  if (bytes.size() <= datagram_size) {
-    const auto* address = reinterpret_cast<const sockaddr*>(&destination);
-    return sendto(descriptor_.get(), bytes.data(), bytes.size(), 0, address, sizeof destination) < 0 ? errno : 0;
+SendResult UdpSocket::send_once(const sockaddr_in& destination, const DatagramBatch& batch) noexcept {
+  const int descriptor = descriptor_.get();
+  if (batch.bytes.size() <= batch.datagram_size || !offloads_.has_segmentation)
+    return send_separately(descriptor, destination, batch);
+  if (unsegmented_send_count_ != 0) {
+    --unsegmented_send_count_;
+    return send_separately(descriptor, destination, batch);
   }
-  iovec vector{const_cast<std::byte*>(bytes.data()), bytes.size()};  // NOLINT(cppcoreguidelines-pro-type-const-cast)
-  ControlBuffer control_buffer;
-  const msghdr message{.msg_name = &destination,
-                       .msg_namelen = sizeof destination,
-                       .msg_iov = &vector,
-                       .msg_iovlen = 1,
-                       .msg_control = &control_buffer,
-                       .msg_controllen = sizeof control_buffer};
-  const auto segment_size = static_cast<std::uint16_t>(datagram_size);
-  cmsghdr* control = CMSG_FIRSTHDR(&message);
-  control->cmsg_level = SOL_UDP;
-  control->cmsg_type = UDP_SEGMENT;
-  control->cmsg_len = CMSG_LEN(sizeof segment_size);
-  std::memcpy(CMSG_DATA(control), &segment_size, sizeof segment_size);
-  return sendmsg(descriptor_.get(), &message, 0) < 0 ? errno : 0;
+  SendResult result = send_segmented(descriptor, destination, batch);
+  // EIO: the route uses IPsec or, on older kernels, the device has no checksum offload. EMSGSIZE: a library ignored the
+  // control message.
+  if (result.error != EIO && result.error != EMSGSIZE) return result;
+  result = send_separately(descriptor, destination, batch);
+  if (result.error == 0) {
+    statistics_.segmentation_failures.add();
+    unsegmented_send_count_ = kSegmentationRetrySendCount;
+  }
+  return result;
 }
 
 bool UdpSocket::has_spare_receive_buffer() const noexcept {
   std::array<std::uint32_t, SK_MEMINFO_RCVBUF + 1> sizes{};
   socklen_t length = sizeof sizes;
-  return getsockopt(descriptor_.get(), SOL_SOCKET, SO_MEMINFO, sizes.data(), &length) == 0 &&
+  return offloads_.has_queue_size &&
+         getsockopt(descriptor_.get(), SOL_SOCKET, SO_MEMINFO, sizes.data(), &length) == 0 &&
          sizes[SK_MEMINFO_RMEM_ALLOC] < sizes[SK_MEMINFO_RCVBUF] / 2;
 }
 
@@ -166,11 +146,12 @@ ReceiveResult UdpSocket::receive() noexcept {
   for (std::size_t index = 0; index < message_count; ++index) {
     const mmsghdr& message = buffers_->messages[index];
     const std::size_t datagram_size = get_datagram_size(message);
+    const Endpoint source = to_endpoint(buffers_->sources[index]);
     if (datagram_size == 0 || (message.msg_hdr.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) != 0) {
       statistics_.datagrams_discarded.add();
-    } else {
-      batches_[batch_count++] = {{std::span(buffers_->payloads[index]).first(message.msg_len), datagram_size},
-                                 to_endpoint(buffers_->sources[index])};
+    } else if (!options_.is_own_source_blocked || source.address != options_.host_address ||
+               !is_multicast_address(local_endpoint_.address)) {
+      batches_[batch_count++] = {{std::span(buffers_->payloads[index]).first(message.msg_len), datagram_size}, source};
     }
     largest_size = std::max(largest_size, message.msg_len);
     buffers_->reset_message(index);

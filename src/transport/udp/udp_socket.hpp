@@ -12,7 +12,9 @@
 #include "os/mapping.hpp"
 #include "transport/transport.hpp"
 #include "transport/udp/address.hpp"
+#include "transport/udp/offloads.hpp"
 #include "transport/udp/send_queue_guard.hpp"
+#include "transport/udp/socket_calls.hpp"
 
 namespace furlong {
 
@@ -30,20 +32,23 @@ struct SocketOptions {
   // For a group socket: filter out what host_address sends. The kernel caches the route for this host's own sends to
   // the group only while every member socket on the interface does so.
   bool is_own_source_blocked = false;
-  int receive_buffer_bytes = 0;  // 0 keeps the kernel's default.
+  bool is_coalescing_allowed = true;  // Whether to use UDP_GRO where it works.
+  int receive_buffer_bytes = 0;       // 0 keeps the kernel's default.
   int send_buffer_bytes = 0;
 };
 
 // Written by the thread that uses the socket, and readable by any thread.
 struct SocketStatistics {
-  SharedValue send_errors;          // Send calls whose datagrams were lost.
-  SharedValue last_send_errno;      // Of the newest of those.
-  SharedValue sends_blocked;        // Send calls that met a full buffer.
-  SharedValue datagrams_discarded;  // Empty or truncated.
+  SharedValue send_errors;            // Send calls whose datagrams were lost.
+  SharedValue last_send_errno;        // Of the newest of those.
+  SharedValue sends_blocked;          // Send calls that met a full buffer.
+  SharedValue segmentation_failures;  // UDP_SEGMENT sends that were refused, and succeeded as separate datagrams.
+  SharedValue datagrams_discarded;    // Empty or truncated.
 };
 
-// A non-blocking UDP socket that sends with UDP_SEGMENT and receives with UDP_GRO. It never fragments. One thread uses
-// it at a time. journal/udp-sockets.md lists the kernel behaviour that it relies on.
+// A non-blocking UDP socket that sends with UDP_SEGMENT and receives with UDP_GRO where get_offloads() allows, and
+// otherwise batches with sendmmsg and recvmmsg. It never fragments. One thread uses it at a time.
+// journal/udp-sockets.md lists the kernel behaviour that it relies on.
 class UdpSocket final : public DatagramSink {
  public:
   static constexpr std::size_t kMaxBatchesPerReceive = 16;
@@ -57,7 +62,7 @@ class UdpSocket final : public DatagramSink {
   // `batch` may exceed the limits of one UDP_SEGMENT send.
   std::size_t send(const Endpoint& destination, const DatagramBatch& batch) noexcept override;
   [[nodiscard]] ReceiveResult receive() noexcept;
-  // Whether waiting datagrams take less than half of the receive buffer. It costs a system call.
+  // Whether waiting datagrams are known to take less than half of the receive buffer. It costs a system call.
   [[nodiscard]] bool has_spare_receive_buffer() const noexcept;
 
   // Joins or leaves the group of a group socket, and does nothing for any other. One other thread may call it while
@@ -72,9 +77,7 @@ class UdpSocket final : public DatagramSink {
  private:
   struct ReceiveBuffers;
 
-  // Returns 0 or the errno.
-  [[nodiscard]] int send_once(sockaddr_in destination, std::span<const std::byte> bytes,
-                              std::size_t datagram_size) const noexcept;
+  [[nodiscard]] SendResult send_once(const sockaddr_in& destination, const DatagramBatch& batch) noexcept;
   // Returns the number of messages, or -1.
   [[nodiscard]] int receive_messages(unsigned message_limit) noexcept;
 
@@ -83,8 +86,9 @@ class UdpSocket final : public DatagramSink {
   Endpoint local_endpoint_;
   SendQueueGuard queue_guard_;
   bool is_member_ = true;
-  bool is_segmentation_supported_ = true;
-  unsigned message_limit_ = 1;  // Of the next receive call.
+  Offloads offloads_ = get_offloads();
+  unsigned unsegmented_send_count_ = 0;  // Remaining, after a failure of UDP_SEGMENT.
+  unsigned message_limit_ = 1;           // Of the next receive call.
   SocketStatistics statistics_;
   std::unique_ptr<ReceiveBuffers> buffers_;
   std::array<ReceivedBatch, kMaxBatchesPerReceive> batches_;
