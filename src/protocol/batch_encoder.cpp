@@ -47,26 +47,22 @@ std::size_t BatchEncoder::add_updates(std::span<const RecordLine> updates) noexc
       begin_datagram(first.sequence, first.origin_time_ns);
     }
     // The last record of a batch is never used, so an extended one fits whenever the batch is not full.
-    const std::size_t free_count = get_free_size() / kWireRecordSize - (datagram_end_ == max_data_batch_size_ ? 1 : 0);
-    const std::size_t max_count = std::min(free_count, updates.size() - index);
-    const std::size_t count = encode_compact(updates.subspan(index, max_count), data_header_.base, &buffer_[size_]);
-    size_ += count * kWireRecordSize;
-    index += count;
-    if (count == max_count) continue;
-    if (get_free_size() == kWireRecordSize) {
-      add_extension({});  // Segmentation needs datagrams of one size.
-      continue;
+    const std::size_t free_count = get_free_size() / kWireRecordSize;
+    const std::size_t max_count =
+        std::min(updates.size() - index, free_count - (datagram_end_ == max_data_batch_size_ ? 1 : 0));
+    const EncodeSummary summary =
+        encode_records(updates.subspan(index, max_count), data_header_.base,
+                       {&buffer_[size_], extensions_.data(), extensions_size_ / kWireRecordSize, free_count});
+    size_ += summary.update_count * kWireRecordSize;
+    extensions_size_ += summary.extension_count * kWireRecordSize;
+    index += summary.update_count;
+    if (summary.update_count == 0) {
+      // An extended record does not fit, and segmentation needs datagrams of one size.
+      std::memset(&extensions_[extensions_size_], 0, kWireRecordSize);
+      extensions_size_ += kWireRecordSize;
     }
-    encode_extended(updates[index], data_header_.base, extensions_size_ / kWireRecordSize, &buffer_[size_]);
-    size_ += kWireRecordSize;
-    add_extension(updates[index++].update.payload_words);
   }
   return index;
-}
-
-void BatchEncoder::add_extension(const std::array<std::uint64_t, 3>& payload_words) noexcept {
-  std::memcpy(&extensions_[extensions_size_], payload_words.data(), kWireRecordSize);
-  extensions_size_ += kWireRecordSize;
 }
 
 DatagramBatch BatchEncoder::finish_data() noexcept {

@@ -41,7 +41,6 @@ class BatchEncoder {
 
  private:
   void begin_datagram(std::uint64_t first_sequence, std::int64_t origin_time_ns) noexcept;
-  void add_extension(const std::array<std::uint64_t, 3>& payload_words) noexcept;
   void end_datagram() noexcept;
   [[nodiscard]] std::size_t get_free_size() const noexcept { return datagram_end_ - size_ - extensions_size_; }
   void append_bytes(std::span<const std::byte> bytes) noexcept;

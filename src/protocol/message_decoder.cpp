@@ -124,8 +124,8 @@ bool MessageDecoder::decode_data(std::span<const std::byte> datagram) noexcept {
     return false;
   }
   const std::span<const std::byte> extensions = body.subspan(header.update_count * kWireRecordSize);
-  for (std::size_t first = 0; first < header.update_count; first += kMaxDecodeCount) {
-    const std::size_t count = std::min(header.update_count - first, kMaxDecodeCount);
+  for (std::size_t first = 0; first < header.update_count; first += kMaxCodecCount) {
+    const std::size_t count = std::min(header.update_count - first, kMaxCodecCount);
     const auto summary = decode_compact(body.subspan(first * kWireRecordSize, count * kWireRecordSize), header.base,
                                         config_.max_instruments, &updates_[first]);
     if (summary.has_id_over_limit) return check_instrument_id(config_.max_instruments);
@@ -134,7 +134,8 @@ bool MessageDecoder::decode_data(std::span<const std::byte> datagram) noexcept {
       Update& update = updates_[index].update;
       if (!decode_extended(&body[index * kWireRecordSize], extensions, update) ||
           !check_instrument_id(update.instrument_id) ||
-          (update.kind != UpdateKind::kFeedGap &&
+          (update.kind != UpdateKind::kQuote && update.kind != UpdateKind::kTrade &&
+           update.kind != UpdateKind::kFeedGap &&
            validate_update(update, config_.max_instruments) != PublishResult::kAccepted)) {
         return false;
       }

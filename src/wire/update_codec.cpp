@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstring>
 
+#include "segment/seqlock.hpp"
 #include "wire/word_columns.hpp"
 
 namespace furlong {
@@ -21,7 +22,6 @@ constexpr std::uint64_t kIdMask = (1U << kTradeShift) - 1;
 constexpr std::uint64_t kFlagsMask = 3;
 constexpr std::uint64_t kSizeMask = (1U << 20U) - 1;
 // Its second word.
-constexpr unsigned kExtendedShift = 47;
 constexpr unsigned kDelayShift = 48;
 constexpr unsigned kDelayUnitBits = 6;
 constexpr std::uint64_t kPriceMask = (std::uint64_t{1} << kExtendedShift) - 1;
@@ -85,25 +85,34 @@ inline DecodeSummary decode_group(const std::byte* records, std::size_t last_lan
   return {get_top_bits(price_word << (63 - kExtendedShift)), get_top_bits(max_id - instrument_id) != 0};
 }
 
-// Calls on_group(index, last_lane) for consecutive groups of `count` elements, while it returns true.
+// Calls on_group(index, last_lane) for consecutive groups of `count` elements.
 template <std::size_t Width, typename OnGroup>
 inline void visit_groups(std::size_t count, OnGroup on_group) noexcept {
   std::size_t index = 0;
-  for (; index + Width <= count; index += Width) {
-    if (!on_group(index, Width - 1)) return;
-  }
+  for (; index + Width <= count; index += Width) on_group(index, Width - 1);
   if (index != count) on_group(index, count - 1 - index);
 }
 
 template <std::size_t Width>
-std::size_t encode_groups(std::span<const RecordLine> updates, BaseTimes base, std::byte* records) noexcept {
-  std::size_t count = updates.size();
-  visit_groups<Width>(count, [&](std::size_t index, std::size_t last_lane) {
+std::uint64_t encode_groups(std::span<const RecordLine> updates, BaseTimes base, std::byte* records) noexcept {
+  std::uint64_t extended_bits = 0;
+  visit_groups<Width>(updates.size(), [&](std::size_t index, std::size_t last_lane) {
     const unsigned bits = encode_group<Width>(&updates[index], last_lane, base, records + index * kWireRecordSize);
-    if (bits != 0) count = index + std::countr_zero(bits);
-    return bits == 0;
+    extended_bits |= std::uint64_t{bits & ((2U << last_lane) - 1)} << index;
   });
-  return count;
+  return extended_bits;
+}
+
+inline void encode_extended(const Record& source, const BaseTimes& base, std::uint64_t extension_index,
+                            std::byte* record) noexcept {
+  // Rounded down and saturating, which can only make the update older.
+  const auto delay = static_cast<std::uint64_t>(
+      std::clamp<std::int64_t>((source.origin_time_ns - base.origin_time_ns) >> kDelayUnitBits, 0, kMaxDelay));
+  const RecordWords words{*reinterpret_cast<const PayloadWord*>(&source.update) & kUpdateHeaderMask,
+                          extension_index | std::uint64_t{1} << kExtendedShift | delay << kDelayShift,
+                          static_cast<std::uint64_t>(source.update.source_time_ns)};
+  // By words: one copy would load them from the stack, and wait for their stores.
+  for (std::size_t index = 0; index < words.size(); ++index) std::memcpy(record + 8 * index, &words[index], 8);
 }
 
 template <std::size_t Width>
@@ -114,43 +123,36 @@ DecodeSummary decode_groups(std::span<const std::byte> records, BaseTimes base, 
     const auto group = decode_group<Width>(&records[index * kWireRecordSize], last_lane, base, max_id, updates + index);
     summary.extended_bits |= (group.extended_bits & ((2U << last_lane) - 1)) << index;
     summary.has_id_over_limit |= group.has_id_over_limit;
-    return true;
   });
   return summary;
 }
 
 }  // namespace
 
-std::size_t encode_compact(std::span<const RecordLine> updates, const BaseTimes& base, std::byte* records) noexcept {
-  return call_with_widest_vectors([&](auto width) { return encode_groups<width>(updates, base, records); });
-}
-
-void encode_extended(const Record& source, const BaseTimes& base, std::uint64_t extension_index,
-                     std::byte* record) noexcept {
-  // Rounded down and saturating, which can only make the update older.
-  const auto delay = static_cast<std::uint64_t>(
-      std::clamp<std::int64_t>((source.origin_time_ns - base.origin_time_ns) >> kDelayUnitBits, 0, kMaxDelay));
-  RecordWords words{0, extension_index | std::uint64_t{1} << kExtendedShift | delay << kDelayShift,
-                    static_cast<std::uint64_t>(source.update.source_time_ns)};
-  std::memcpy(words.data(), &source.update, offsetof(Update, reserved));
-  std::memcpy(record, words.data(), kWireRecordSize);
+EncodeSummary encode_records(std::span<const RecordLine> updates, const BaseTimes& base,
+                             const EncodeTarget& target) noexcept {
+  updates = updates.first(std::min({updates.size(), target.free_count, kMaxCodecCount}));
+  std::uint64_t extended_bits =
+      call_with_widest_vectors([&](auto width) { return encode_groups<width>(updates, base, target.records); });
+  // Local copies stay in registers across the stores.
+  const auto [records, extensions, first_extension_index, free_count] = target;
+  const BaseTimes base_times = base;
+  std::size_t extension_count = 0;
+  for (; extended_bits != 0; extended_bits &= extended_bits - 1) {
+    const auto index = static_cast<std::size_t>(std::countr_zero(extended_bits));
+    if (index + extension_count + 2 > free_count)
+      return {std::min(index, free_count - extension_count), extension_count};
+    const std::size_t extension_index = first_extension_index + extension_count++;
+    encode_extended(updates[index], base_times, extension_index, records + index * kWireRecordSize);
+    std::memcpy(extensions + extension_index * kWireRecordSize, &updates[index].update.payload_words, kWireRecordSize);
+  }
+  return {std::min(updates.size(), free_count - extension_count), extension_count};
 }
 
 DecodeSummary decode_compact(std::span<const std::byte> records, const BaseTimes& base, std::uint32_t max_instruments,
                              TimedUpdate* updates) noexcept {
   return call_with_widest_vectors(
       [&](auto width) { return decode_groups<width>(records, base, max_instruments - std::uint64_t{1}, updates); });
-}
-
-bool decode_extended(const std::byte* record, std::span<const std::byte> extensions, Update& update) noexcept {
-  RecordWords words{};
-  std::memcpy(words.data(), record, kWireRecordSize);
-  const std::uint64_t offset = (words[1] & kPriceMask) * kWireRecordSize;
-  if (offset + kWireRecordSize > extensions.size()) return false;
-  std::memcpy(static_cast<void*>(&update), record, offsetof(Update, source_time_ns));
-  update.source_time_ns = static_cast<std::int64_t>(words[2]);
-  std::memcpy(&update.payload_words, &extensions[offset], kWireRecordSize);
-  return true;
 }
 
 }  // namespace furlong

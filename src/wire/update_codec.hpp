@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <span>
 
 #include "segment/stream_state.hpp"
@@ -12,8 +13,9 @@
 namespace furlong {
 
 inline constexpr std::size_t kWireRecordSize = 24;
-inline constexpr std::size_t kMaxDecodeCount = 64;
-// encode_compact and decode_compact write whole vectors: up to this many elements more than their input has.
+inline constexpr std::size_t kMaxCodecCount = 64;
+inline constexpr unsigned kExtendedShift = 47;  // The bit of a record's second word that marks it as extended.
+// encode_records and decode_compact write whole vectors: up to this many elements more than their input has.
 inline constexpr std::size_t kCodecSlackCount = 3;
 
 // What the times of a datagram's records are relative to.
@@ -22,23 +24,42 @@ struct BaseTimes {
   std::int64_t source_time_ns = 0;
 };
 
-// Stops at the first update that needs an extended record. Returns the number before it.
-[[nodiscard]] std::size_t encode_compact(std::span<const RecordLine> updates, const BaseTimes& base,
-                                         std::byte* records) noexcept;
-// The update's payload belongs in the extension with `extension_index`.
-void encode_extended(const Record& source, const BaseTimes& base, std::uint64_t extension_index,
-                     std::byte* record) noexcept;
+// The free part of a datagram.
+struct EncodeTarget {
+  std::byte* records;
+  std::byte* extensions;  // The datagram's first.
+  std::size_t first_extension_index;
+  std::size_t free_count;  // Of records and extensions together.
+};
+
+struct EncodeSummary {
+  std::size_t update_count = 0;
+  std::size_t extension_count = 0;
+};
+
+// Encodes as many leading updates as fit, up to kMaxCodecCount.
+[[nodiscard]] EncodeSummary encode_records(std::span<const RecordLine> updates, const BaseTimes& base,
+                                           const EncodeTarget& target) noexcept;
 
 struct DecodeSummary {
   std::uint64_t extended_bits = 0;  // Bit i is set if record i is extended.
   bool has_id_over_limit = false;   // Can miss an extended record's.
 };
 
-// Decodes up to kMaxDecodeCount records as if all were compact, which gives an extended one only its origin time.
+// Decodes up to kMaxCodecCount records as if all were compact, which gives an extended one only its origin time.
 [[nodiscard]] DecodeSummary decode_compact(std::span<const std::byte> records, const BaseTimes& base,
                                            std::uint32_t max_instruments, TimedUpdate* updates) noexcept;
 // False if the record's extension is not in `extensions`.
-[[nodiscard]] bool decode_extended(const std::byte* record, std::span<const std::byte> extensions,
-                                   Update& update) noexcept;
+[[nodiscard]] inline bool decode_extended(const std::byte* record, std::span<const std::byte> extensions,
+                                          Update& update) noexcept {
+  std::uint64_t second_word = 0;
+  std::memcpy(&second_word, record + 8, sizeof(second_word));
+  const std::uint64_t offset = second_word % (std::uint64_t{1} << kExtendedShift) * kWireRecordSize;
+  if (offset + kWireRecordSize > extensions.size()) return false;
+  std::memcpy(static_cast<void*>(&update), record, offsetof(Update, source_time_ns));
+  std::memcpy(&update.source_time_ns, record + 16, sizeof(update.source_time_ns));
+  std::memcpy(&update.payload_words, &extensions[offset], kWireRecordSize);
+  return true;
+}
 
 }  // namespace furlong
