@@ -88,12 +88,12 @@ std::size_t UdpSocket::send(const Endpoint& destination, const DatagramBatch& ba
             : send_once(to_socket_address(destination), {batch.bytes.subspan(consumed_size, size), datagram_size});
     queue_guard_.record_send(size);
     if (error == EAGAIN) {
-      statistics_.sends_blocked.add();
+      statistics_->sends_blocked.add();
       break;
     }
     if (error != 0) {
-      statistics_.send_errors.add();
-      statistics_.last_send_errno.set(static_cast<std::uint64_t>(error));
+      statistics_->send_errors.add();
+      statistics_->last_send_errno.set(static_cast<std::uint64_t>(error));
     }
     consumed_size += error != 0 ? size : sent_size;
   }
@@ -114,7 +114,7 @@ SendResult UdpSocket::send_once(const sockaddr_in& destination, const DatagramBa
   if (result.error != EIO && result.error != EMSGSIZE) return result;
   result = send_separately(descriptor, destination, batch);
   if (result.error == 0) {
-    statistics_.segmentation_failures.add();
+    statistics_->segmentation_failures.add();
     unsegmented_send_count_ = kSegmentationRetrySendCount;
   }
   return result;
@@ -148,7 +148,7 @@ ReceiveResult UdpSocket::receive() noexcept {
     const std::size_t datagram_size = get_datagram_size(message);
     const Endpoint source = to_endpoint(buffers_->sources[index]);
     if (datagram_size == 0 || (message.msg_hdr.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) != 0) {
-      statistics_.datagrams_discarded.add();
+      statistics_->datagrams_discarded.add();
     } else if (!options_.is_own_source_blocked || source.address != options_.host_address ||
                !is_multicast_address(local_endpoint_.address)) {
       batches_[batch_count++] = {{std::span(buffers_->payloads[index]).first(message.msg_len), datagram_size}, source};

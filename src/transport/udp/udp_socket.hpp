@@ -68,11 +68,13 @@ class UdpSocket final : public DatagramSink {
   // Joins or leaves the group of a group socket, and does nothing for any other. One other thread may call it while
   // the socket is in use. A failure is logged.
   void set_membership(bool is_member) noexcept;
+  // Counts in `other`'s statistics from now on. One thread must use both sockets.
+  void share_statistics(const UdpSocket& other) noexcept { statistics_ = other.statistics_; }
   void set_close_on_fork() { descriptor_.set_close_on_fork(); }
 
   [[nodiscard]] int get_descriptor() const noexcept { return descriptor_.get(); }
   [[nodiscard]] Endpoint get_local_endpoint() const noexcept { return local_endpoint_; }
-  [[nodiscard]] const SocketStatistics& get_statistics() const noexcept { return statistics_; }
+  [[nodiscard]] const SocketStatistics& get_statistics() const noexcept { return *statistics_; }
 
  private:
   struct ReceiveBuffers;
@@ -89,7 +91,7 @@ class UdpSocket final : public DatagramSink {
   Offloads offloads_ = get_offloads();
   unsigned unsegmented_send_count_ = 0;  // Remaining, after a failure of UDP_SEGMENT.
   unsigned message_limit_ = 1;           // Of the next receive call.
-  SocketStatistics statistics_;
+  std::shared_ptr<SocketStatistics> statistics_ = std::make_shared<SocketStatistics>();
   std::unique_ptr<ReceiveBuffers> buffers_;
   std::array<ReceivedBatch, kMaxBatchesPerReceive> batches_;
 };

@@ -9,7 +9,9 @@
 
 namespace furlong {
 
-UdpTransport::UdpTransport(std::vector<std::unique_ptr<UdpSocket>> sockets) : sockets_(std::move(sockets)) {
+UdpTransport::UdpTransport(std::vector<std::unique_ptr<UdpSocket>> sockets, std::vector<GroupRoute> routes)
+    : sockets_(std::move(sockets)), routes_(std::move(routes)) {
+  for (const GroupRoute& route : routes_) route.socket->share_statistics(get_control_socket());
   for (const auto& socket : sockets_) {
     if (socket) poll_requests_.push_back({socket->get_descriptor(), POLLIN});
   }
@@ -38,7 +40,8 @@ UdpSocket* UdpTransport::find_socket(Channel channel) const noexcept {
 }
 
 std::size_t UdpTransport::send(const Endpoint& destination, const DatagramBatch& batch) noexcept {
-  return sockets_.front()->send(destination, batch);
+  const auto route = std::ranges::find(routes_, destination.address, &GroupRoute::group);
+  return (route != routes_.end() ? route->socket : sockets_.front())->send(destination, batch);
 }
 
 ReceiveResult UdpTransport::receive(Channel channel) noexcept {

@@ -14,8 +14,14 @@ namespace furlong {
 // A Transport with one UDP socket for each channel.
 class UdpTransport final : public Transport {
  public:
-  // `sockets` is indexed by Channel. Only the one of Channel::kControl must not be null.
-  explicit UdpTransport(std::vector<std::unique_ptr<UdpSocket>> sockets);
+  struct GroupRoute {
+    std::uint32_t group = 0;
+    std::unique_ptr<UdpSocket> socket;
+  };
+
+  // `sockets` is indexed by Channel. Only the one of Channel::kControl must not be null. What is sent to a GroupRoute's
+  // group leaves by that route's socket, and everything else by the one of Channel::kControl.
+  explicit UdpTransport(std::vector<std::unique_ptr<UdpSocket>> sockets, std::vector<GroupRoute> routes = {});
   UdpTransport(const UdpTransport&) = delete;
   UdpTransport& operator=(const UdpTransport&) = delete;
   ~UdpTransport() override;
@@ -41,6 +47,7 @@ class UdpTransport final : public Transport {
   void apply_membership(Membership membership) noexcept;
 
   std::vector<std::unique_ptr<UdpSocket>> sockets_;
+  std::vector<GroupRoute> routes_;
   std::vector<pollfd> poll_requests_;
   std::atomic<Membership> requested_membership_{Membership::kJoined};
   std::jthread membership_thread_;
