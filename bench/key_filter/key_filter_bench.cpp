@@ -51,7 +51,6 @@ BENCHMARK(match_blocks<PortableKeyFilter>)->Apply(add_sizes);
 BENCHMARK(match_blocks<ByteKeyFilter>)->Apply(add_sizes);
 #if defined(__x86_64__)
 BENCHMARK(match_blocks<GatherKeyFilter>)->Apply(add_sizes);
-BENCHMARK(match_blocks<BloomKeyFilter>)->Apply(add_sizes);
 #endif
 
 }  // namespace

@@ -72,6 +72,7 @@ struct Snapshot {
   std::uint64_t sequence = 0;
   FeedPosition feed_position;                             // The upstream position of that state.
   std::span<const InstrumentHandle> changed_instruments;  // Valid during the callback.
+  bool follows_feed_gap = false;                          // The stream has had a feed gap, so fields may be invalid.
 };
 
 }  // namespace furlong

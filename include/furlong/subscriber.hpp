@@ -51,6 +51,15 @@ class Subscriber {
   // If a callback throws, the next poll continues with the event after it.
   template <typename Handler>
   std::size_t poll(Handler&& handler);
+  // Polls until it has delivered what was pending at the call, for a program that polls from a timer or an event loop.
+  // It stops early at a change of epoch.
+  template <typename Handler>
+  std::size_t poll_pending(Handler&& handler);
+  // Whether a poll would read or deliver anything now.
+  [[nodiscard]] bool has_work() const noexcept;
+  // How long a program that does not use wait may block before its next poll: sleep_interval_ns, or 0 if events are
+  // waiting to be delivered.
+  [[nodiscard]] std::int64_t get_poll_timeout_ns() const noexcept;
 
   // Returns when poll has work (new slots or a status change) or after timeout_ns, by the configured wait strategy.
   void wait(std::int64_t timeout_ns = 100 * kMillisecondNs) noexcept;
@@ -97,6 +106,8 @@ class Subscriber {
   [[nodiscard]] Epoch get_epoch() const noexcept { return batch_->epoch; }
   [[nodiscard]] std::uint64_t get_sequence() const noexcept { return get_batch().sequence; }
   [[nodiscard]] std::int64_t get_max_age_ns() const noexcept;
+  // The time on SubscriberOptions::clock.
+  [[nodiscard]] std::int64_t get_time_ns() const noexcept { return batch_->clock(); }
   // Why the subscriber is not live, for logs. Empty if it is live.
   [[nodiscard]] std::string describe_staleness() const;
 
@@ -151,6 +162,20 @@ std::size_t Subscriber::poll(Handler&& handler) {
   }
 }
 
+// It must not poll until a poll is empty: on a busy stream none is.
+template <typename Handler>
+std::size_t Subscriber::poll_pending(Handler&& handler) {
+  constexpr int kMaxPollCount = 4096;
+  const std::int64_t target_fresh_until_ns = get_time_ns() + get_max_age_ns();
+  const Epoch epoch = get_epoch();
+  std::size_t update_count = 0;
+  for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
+    update_count += poll(handler);
+    if (get_fresh_until_ns() >= target_fresh_until_ns || get_epoch() != epoch || !has_work()) break;
+  }
+  return update_count;
+}
+
 // Updates are applied after the last callback of their batch, or at a callback's first query, so that a callback that
 // needs only its update does not wait for cache misses on the instruments' states.
 template <typename Handler>
@@ -162,10 +187,8 @@ std::size_t Subscriber::deliver_updates(Handler& handler) {
   const detail::PendingUpdate* const end = batch.updates.data() + batch.update_count;
   const bool is_all_valid = batch.is_all_valid;
   const detail::DeadlineRule deadline_rule = batch.deadline_rule;
-  const std::uintptr_t prefetch_offset = batch.prefetch_offset;
   Delivery delivery{.epoch = batch.epoch, .clock = batch.clock};
   for (const detail::PendingUpdate& pending : std::span(begin, end)) {
-    __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(&pending) + prefetch_offset));
     batch.unapplied_update = &pending;
     delivery.sequence = pending.sequence;
     delivery.instrument = pending.instrument;

@@ -13,9 +13,11 @@ from furlong._types import (
     Snapshot,
     Status,
     Trade,
+    TradeDetails,
     TradingStatus,
     UpdateFlag,
     UpdateKind,
+    ValidField,
     WaitStrategy,
 )
 
@@ -44,6 +46,10 @@ class Update:
     def quote(self) -> Quote | None: ...
     @property
     def trade(self) -> Trade | None: ...
+    @property
+    def trade_details(self) -> TradeDetails | None: ...
+    @property
+    def invalid_fields(self) -> ValidField | None: ...
     @property
     def status(self) -> TradingStatus | None: ...
     @property

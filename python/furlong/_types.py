@@ -33,6 +33,13 @@ class UpdateKind(IntEnum):
     STATUS = 3
     DEFINITION = 4
     TRADE_SUMMARY = 5
+    INVALIDATION = 7
+
+
+class Side(IntEnum):
+    UNKNOWN = 0
+    BUY = 1
+    SELL = 2
 
 
 class UpdateFlag(IntFlag):
@@ -78,6 +85,14 @@ class Trade(NamedTuple):
 
     price: int | None
     size: int
+
+
+class TradeDetails(NamedTuple):
+    """Zero means not given. The feed defines the values of conditions and venue."""
+
+    conditions: int
+    aggressor_side: Side
+    venue: int
 
 
 @dataclass(frozen=True)

@@ -66,6 +66,14 @@ std::string encode_text(const py::str& text) {
   return check_result(PyUnicode_AsEncodedString(text.ptr(), "utf-8", "surrogateescape")).cast<std::string>();
 }
 
+std::vector<std::string> encode_symbols(const std::optional<std::vector<py::str>>& symbols) {
+  if (!symbols) return {};
+  if (symbols->empty()) throw py::value_error("symbols is empty; pass None to subscribe to every instrument");
+  std::vector<std::string> encoded_symbols;
+  for (const py::str& symbol : *symbols) encoded_symbols.push_back(encode_text(symbol));
+  return encoded_symbols;
+}
+
 py::object to_python(Status status) {
   static CachedEnum type("Status");
   return type.get_member(status);
@@ -86,6 +94,11 @@ py::object convert_update_flags(std::uint8_t flags) {
   return type.get_member(flags);
 }
 
+py::object convert_valid_fields(std::uint8_t fields) {
+  static CachedEnum type("ValidField");
+  return type.get_member(fields);
+}
+
 py::object to_python(const Epoch& epoch) {
   static CachedType type("Epoch");
   return type.make_tuple(epoch.counter, epoch.incarnation);
@@ -102,10 +115,16 @@ py::object to_python(const Trade& trade) {
   return type.make_tuple(convert_price(trade.price), trade.size);
 }
 
+py::object to_python(const TradeDetails& details) {
+  static CachedType type("TradeDetails");
+  static CachedEnum side_type("Side");
+  const Side side = details.aggressor_side <= Side::kSell ? details.aggressor_side : Side::kUnknown;
+  return type.make_tuple(details.conditions, side_type.get_member(side), details.venue);
+}
+
 py::object to_python(const InstrumentState& state) {
   static CachedType type("InstrumentState");
-  static CachedEnum valid_field_type("ValidField");
-  return type.get_class()(state.sequence, valid_field_type.get_member(state.valid_fields), to_python(state.status),
+  return type.get_class()(state.sequence, convert_valid_fields(state.valid_fields), to_python(state.status),
                           to_python(state.quote), state.quote_time_ns, to_python(state.last_trade), state.trade_time_ns,
                           state.volume);
 }

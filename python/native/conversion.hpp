@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "furlong/events.hpp"
 #include "furlong/instrument_state.hpp"
@@ -24,6 +25,8 @@ py::object get_type(const char* name);
 // Symbols are bytes. They are UTF-8 here, and other bytes survive a round trip as lone surrogates.
 py::object to_python(std::string_view text);
 std::string encode_text(const py::str& text);
+// None, which means every instrument, gives an empty result. An empty list raises ValueError.
+std::vector<std::string> encode_symbols(const std::optional<std::vector<py::str>>& symbols);
 
 inline py::object to_python(std::uint64_t value) { return py::int_(value); }
 inline py::object to_python(InstrumentHandle instrument) { return py::int_(instrument.index); }
@@ -31,9 +34,11 @@ py::object to_python(Status status);
 py::object to_python(TradingStatus status);
 py::object to_python(UpdateKind kind);
 py::object convert_update_flags(std::uint8_t flags);
+py::object convert_valid_fields(std::uint8_t fields);
 py::object to_python(const Epoch& epoch);
 py::object to_python(const Quote& quote);
 py::object to_python(const Trade& trade);
+py::object to_python(const TradeDetails& details);
 py::object to_python(const InstrumentState& state);
 py::object to_python(const Gap& gap);
 py::object to_python(const Snapshot& snapshot);

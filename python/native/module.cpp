@@ -16,14 +16,6 @@ using namespace pybind11::literals;
 constexpr std::int64_t kDefaultTimeoutNs = 100 * kMillisecondNs;
 constexpr std::int64_t kDefaultBatchCount = 16384;
 
-std::vector<std::string> encode_symbols(const std::optional<std::vector<py::str>>& symbols) {
-  if (!symbols) return {};
-  if (symbols->empty()) throw py::value_error("symbols is empty; pass None to subscribe to every instrument");
-  std::vector<std::string> encoded_symbols;
-  for (const py::str& symbol : *symbols) encoded_symbols.push_back(encode_text(symbol));
-  return encoded_symbols;
-}
-
 std::unique_ptr<PythonSubscriber> create_subscriber(const std::string& stream,
                                                     const std::optional<std::vector<py::str>>& symbols,
                                                     const std::optional<std::filesystem::path>& directory,
@@ -54,7 +46,8 @@ py::object query_instrument(const PythonSubscriber& self, std::int64_t instrumen
 
 void declare_batch(py::module_& module) {
   PYBIND11_NUMPY_DTYPE(UpdateRow, sequence, fresh_until_ns, source_time_ns, instrument, kind, flags, status, bid_price,
-                       ask_price, bid_size, ask_size, price, size, volume);
+                       ask_price, bid_size, ask_size, price, size, volume, conditions, venue, aggressor_side,
+                       invalid_fields);
   module.attr("UPDATE_DTYPE") = py::dtype::of<UpdateRow>();
   py::class_<Batch>(module, "Batch", "Consecutive updates of one epoch, and the event that followed them, if any.")
       .def_readonly("updates", &Batch::updates, "An array of UPDATE_DTYPE, which the program may keep.")
@@ -63,7 +56,10 @@ void declare_batch(py::module_& module) {
       .def_readonly("fresh_until_ns", &Batch::fresh_until_ns,
                     "The minimum over the updates. NEVER_FRESH_NS if there are none, or if event is a Gap.")
       .def(
-          "is_fresh", [](const Batch& self) { return Delivery{.fresh_until_ns = self.fresh_until_ns}.is_fresh(); },
+          "is_fresh",
+          [](const Batch& self) {
+            return Delivery{.fresh_until_ns = self.fresh_until_ns, .clock = self.clock}.is_fresh();
+          },
           "Whether every update is fresh. Reads the clock.");
 }
 

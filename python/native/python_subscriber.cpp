@@ -1,5 +1,7 @@
 #include "python_subscriber.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <limits>
 #include <stdexcept>
@@ -54,9 +56,12 @@ struct BatchHandler {
   Epoch epoch;
   std::int64_t fresh_until_ns = std::numeric_limits<std::int64_t>::max();
   py::object event = py::none();
+  ClockFunction clock = &get_time_ns;
 
   void on_update(const Update& update, const Delivery& delivery) {
     UpdateRow& row = rows.emplace_back();
+    epoch = delivery.epoch;
+    clock = delivery.clock;
     row.sequence = delivery.sequence;
     row.fresh_until_ns = delivery.fresh_until_ns;
     row.source_time_ns = update.source_time_ns;
@@ -94,6 +99,11 @@ struct BatchHandler {
     } else if (update.kind == UpdateKind::kTrade) {
       row.price = update.trade.price;
       row.size = update.trade.size;
+      row.conditions = update.trade_report.details.conditions;
+      row.venue = update.trade_report.details.venue;
+      row.aggressor_side = static_cast<std::uint16_t>(update.trade_report.details.aggressor_side);
+    } else if (update.kind == UpdateKind::kInvalidation) {
+      row.invalid_fields = update.invalid_fields;
     } else if (update.kind == UpdateKind::kStatus) {
       row.status = static_cast<std::uint16_t>(update.status);
     } else if (update.kind == UpdateKind::kTradeSummary) {
@@ -106,9 +116,20 @@ struct BatchHandler {
 
 // The constructor that takes a pointer would have NumPy copy the rows, which it does one field at a time.
 py::array_t<UpdateRow> make_array(const std::vector<UpdateRow>& rows) {
-  py::array_t<UpdateRow> array(static_cast<py::ssize_t>(rows.size()));
+  // The stride is explicit: pybind11 below 2.12 takes the default from a field of the dtype that NumPy 2 has moved.
+  py::array_t<UpdateRow> array({rows.size()}, {sizeof(UpdateRow)});
   std::ranges::copy(rows, array.mutable_data());
   return array;
+}
+
+// An interpreter that is exiting ends a daemon thread here with pthread_exit. Unwinding its stack would release Python
+// objects without the GIL, so the thread blocks until the process has exited.
+void reacquire_gil(PyThreadState* thread_state) {
+  try {
+    PyEval_RestoreThread(thread_state);
+  } catch (...) {
+    for (;;) pause();
+  }
 }
 
 std::int64_t compute_deadline_ns(std::int64_t timeout_ns) {
@@ -118,24 +139,6 @@ std::int64_t compute_deadline_ns(std::int64_t timeout_ns) {
 }
 
 }  // namespace
-
-// One C++ poll may read a single slot, and a return to Python costs microseconds. So this reads what was pending at
-// the call. It must not read until a poll is empty: on a busy stream none is, and the first updates would age.
-template <typename Handler>
-std::size_t PythonSubscriber::poll_pending(Handler&& handler) {
-  Subscriber& subscriber = *subscriber_;
-  const auto get_progress = [&] { return std::pair(subscriber.get_sequence(), subscriber.get_fresh_until_ns()); };
-  const std::int64_t target_fresh_until_ns = get_time_ns() + subscriber.get_max_age_ns();
-  std::size_t update_count = 0;
-  // One poll without progress proves nothing: it may only finish a poll that an exception interrupted.
-  for (int poll_count = 0, idle_count = 0; poll_count < kMaxPollCount && idle_count < 2; ++poll_count) {
-    const auto previous_progress = get_progress();
-    update_count += subscriber.poll(handler);
-    if (subscriber.get_fresh_until_ns() >= target_fresh_until_ns) break;
-    idle_count = get_progress() == previous_progress ? idle_count + 1 : 0;
-  }
-  return update_count;
-}
 
 std::size_t PythonSubscriber::poll(const Callbacks& callbacks) {
   // Checked first, because a TypeError from the call itself would lose the event.
@@ -148,7 +151,7 @@ std::size_t PythonSubscriber::poll(const Callbacks& callbacks) {
   const ScopedFlag busy(is_busy_);
   const CallbackHandler handler{callbacks};
   if (std::exchange(is_live_unreported_, false)) handler.on_status(Status::kLive);
-  return poll_pending(handler);
+  return subscriber_->poll_pending(handler);
 }
 
 void PythonSubscriber::wait(std::int64_t timeout_ns) {
@@ -165,7 +168,7 @@ Batch PythonSubscriber::read_batch(std::int64_t timeout_ns, std::int64_t max_cou
   const ScopedFlag busy(is_busy_);
   const std::int64_t deadline_ns = compute_deadline_ns(timeout_ns);
   rows_.clear();
-  // Only a snapshot changes the epoch, and it ends the batch.
+  // poll_pending stops at a change of epoch, so the rows have one.
   BatchHandler handler{.rows = rows_,
                        .max_count = static_cast<std::size_t>(max_count),
                        .is_live_unreported = is_live_unreported_,
@@ -173,7 +176,7 @@ Batch PythonSubscriber::read_batch(std::int64_t timeout_ns, std::int64_t max_cou
   try {
     // The GIL is kept while there is work: reacquiring it can take another thread's whole switch interval.
     do {
-      poll_pending(handler);
+      subscriber_->poll_pending(handler);
     } while (rows_.empty() && !is_live_unreported_ && wait_until(deadline_ns));
   } catch (const BatchComplete&) {  // NOLINT(bugprone-empty-catch): it only ends the loop.
   }
@@ -181,7 +184,8 @@ Batch PythonSubscriber::read_batch(std::int64_t timeout_ns, std::int64_t max_cou
   return {.updates = make_array(rows_),
           .epoch = handler.epoch,
           .event = std::move(handler.event),
-          .fresh_until_ns = rows_.empty() ? kNeverFreshNs : handler.fresh_until_ns};
+          .fresh_until_ns = rows_.empty() ? kNeverFreshNs : handler.fresh_until_ns,
+          .clock = handler.clock};
 }
 
 void PythonSubscriber::close() {
@@ -212,14 +216,16 @@ void PythonSubscriber::check_idle() const {
 }
 
 bool PythonSubscriber::wait_until(std::int64_t deadline_ns) {
+  if (!is_real_time_) return false;
   for (std::int64_t now_ns = get_time_ns(); now_ns < deadline_ns;) {
     const std::int64_t interval_end_ns = now_ns + std::min(deadline_ns - now_ns, kSignalCheckIntervalNs);
     bool has_work = false;
     {
       const ScopedFlag waiting(is_waiting_);
-      const py::gil_scoped_release release;
+      PyThreadState* const thread_state = PyEval_SaveThread();
       subscriber_->wait(interval_end_ns - now_ns);
       has_work = get_time_ns() < interval_end_ns;
+      reacquire_gil(thread_state);
     }
     if (PyErr_CheckSignals() != 0) throw py::error_already_set();
     if (has_work) return true;

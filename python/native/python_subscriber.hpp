@@ -3,7 +3,7 @@
 #include <pybind11/numpy.h>
 
 #include <cstdint>
-#include <optional>
+#include <memory>
 #include <vector>
 
 #include "conversion.hpp"
@@ -27,6 +27,10 @@ struct UpdateRow {
   Price price = kNoPrice;
   std::uint64_t size;
   std::uint64_t volume;
+  std::uint16_t conditions;
+  std::uint16_t venue;
+  std::uint16_t aggressor_side;
+  std::uint16_t invalid_fields;
 };
 
 // Consecutive updates of one epoch, and the event that followed them, if any.
@@ -35,6 +39,7 @@ struct Batch {
   Epoch epoch;
   py::object event;
   std::int64_t fresh_until_ns;  // The minimum over the updates; kNeverFreshNs without any, or before a gap.
+  ClockFunction clock;
 };
 
 // Each is a callable or None.
@@ -49,7 +54,10 @@ struct Callbacks {
 // handlers. The GIL guards every member.
 class PythonSubscriber {
  public:
-  explicit PythonSubscriber(const SubscriberOptions& options) : subscriber_(std::in_place, options) {}
+  explicit PythonSubscriber(const SubscriberOptions& options)
+      : subscriber_(std::make_shared<Subscriber>(options)), is_real_time_(true) {}
+  // For a subscriber whose segment and clock advance only between calls. wait and read_batch do not wait.
+  explicit PythonSubscriber(std::shared_ptr<Subscriber> subscriber) : subscriber_(std::move(subscriber)) {}
 
   std::size_t poll(const Callbacks& callbacks);
   void wait(std::int64_t timeout_ns);
@@ -60,15 +68,15 @@ class PythonSubscriber {
   [[nodiscard]] const Subscriber& get_subscriber() const;
   // Raises IndexError for a handle that the subscriber did not issue.
   [[nodiscard]] InstrumentHandle check_instrument(std::int64_t instrument) const;
+  // Also raises inside a callback.
+  void check_idle() const;
 
  private:
-  template <typename Handler>
-  std::size_t poll_pending(Handler&& handler);
-  void check_idle() const;
   // Waits until poll has work, but at most until deadline_ns. Returns false if the deadline has passed.
   bool wait_until(std::int64_t deadline_ns);
 
-  std::optional<Subscriber> subscriber_;
+  std::shared_ptr<Subscriber> subscriber_;
+  bool is_real_time_ = false;
   std::vector<UpdateRow> rows_;      // Reused by read_batch.
   bool is_live_unreported_ = false;  // read_batch has deferred a change to kLive.
   bool is_busy_ = false;             // poll, wait or read_batch is running.

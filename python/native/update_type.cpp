@@ -51,6 +51,14 @@ py::object get_trade(Self self) {
   return self.update.kind == UpdateKind::kTrade ? to_python(self.update.trade) : py::none();
 }
 
+py::object get_trade_details(Self self) {
+  return self.update.kind == UpdateKind::kTrade ? to_python(self.update.trade_report.details) : py::none();
+}
+
+py::object get_invalid_fields(Self self) {
+  return self.update.kind == UpdateKind::kInvalidation ? convert_valid_fields(self.update.invalid_fields) : py::none();
+}
+
 py::object get_status(Self self) {
   return self.update.kind == UpdateKind::kStatus ? to_python(self.update.status) : py::none();
 }
@@ -77,6 +85,8 @@ void declare_update(py::module_& module) {
       define_property<get_source_time_ns>("source_time_ns"),
       define_property<get_quote>("quote"),
       define_property<get_trade>("trade", "A TRADE, or the last trade that a TRADE_SUMMARY restates."),
+      define_property<get_trade_details>("trade_details"),
+      define_property<get_invalid_fields>("invalid_fields", "The fields that an INVALIDATION makes unknown."),
       define_property<get_status>("status"),
       define_property<get_volume>("volume"),
       define_property<get_fresh_until_ns>("fresh_until_ns"),

@@ -4,6 +4,8 @@
 #include <optional>
 
 #include "client/instrument_table.hpp"
+#include "client/read_planner.hpp"
+#include "client/slot_run.hpp"
 #include "segment/segment_view.hpp"
 
 namespace furlong {
@@ -34,29 +36,22 @@ class BatchReader {
     return deadline_rule_.get_deadline(state_.origin_time_ns);
   }
 
-  // False if the last read() stopped at a slot that was not written yet.
-  [[nodiscard]] bool may_have_backlog() const noexcept { return last_slot_count_ != 0; }
-  // True if the writer is known to be several batches ahead.
-  [[nodiscard]] bool has_long_backlog() const noexcept { return backlog_end_ > state_.ring_position; }
-  // True if the last read() found the writer at most a few slots ahead.
-  [[nodiscard]] bool is_near_writer() const noexcept { return full_read_count_ == 0; }
+  [[nodiscard]] bool may_have_backlog() const noexcept { return planner_.may_have_backlog(); }
+  [[nodiscard]] bool has_long_backlog() const noexcept { return planner_.has_long_backlog(state_.ring_position); }
+  [[nodiscard]] bool is_near_writer() const noexcept { return planner_.is_near_writer(); }
   [[nodiscard]] bool has_new_records() const noexcept { return view_.is_reached(state_.ring_position); }
 
   struct Lag {
     std::uint64_t record_count = 0;
-    std::int64_t duration_ns = 0;  // Between the origin times of the next and the newest record.
+    std::int64_t duration_ns = 0;  // Between the origin times of the next and the newest record. 0 if unknown.
   };
   [[nodiscard]] Lag measure_lag() const noexcept;
 
  private:
-  enum class StatePrefetch : std::uint8_t { kWhileCopying, kDone };
-  struct Run;
-
   [[nodiscard]] bool can_scan() const noexcept {
     return table_.is_filtered() && view_.get_geometry().ring_slots >= kKeysPerIndexBlock;
   }
   void update_deadline_offset() noexcept;
-  [[nodiscard]] std::uint64_t choose_slot_count() const noexcept;
   [[nodiscard]] std::optional<GapCause> read_indexed(detail::PollBatch& batch, std::uint64_t max_count) noexcept;
   [[nodiscard]] bool detect_backlog(const LapView& lap) noexcept;
   [[nodiscard]] std::optional<GapCause> read_backlog(const LapView& lap, std::uint64_t count,
@@ -64,22 +59,16 @@ class BatchReader {
   template <StatePrefetch Prefetch, typename GetIndex>
   [[nodiscard]] std::optional<GapCause> read_slots(const LapView& lap, std::uint64_t count, GetIndex get_index,
                                                    detail::PollBatch& batch) noexcept;
-  template <std::size_t Width, StatePrefetch Prefetch, typename GetIndex>
-  [[nodiscard]] Run copy_slots(LapView lap, std::uint64_t count, GetIndex get_index, bool accepts_definitions,
-                               detail::PollBatch& batch) const noexcept;
-  [[nodiscard]] bool has_same_symbols(const Run& run, const detail::PollBatch& batch) const noexcept;
   void prefetch_later_symbols() noexcept;
   [[nodiscard]] std::optional<GapCause> consume_special(const Record& record, detail::PollBatch& batch) noexcept;
 
   InstrumentTable& table_;
   SegmentView view_;
   StreamState state_;
-  std::uint64_t last_slot_count_ = 0;
-  std::uint64_t full_read_count_ = 0;  // Reads since the reader was last found to be near the writer.
-  bool is_scanning_ = false;           // The id index probably continues at the next position.
+  ReadPlanner planner_;
+  bool is_scanning_ = false;  // The id index probably continues at the next position.
   std::uint64_t symbol_prefetch_position_ = 0;
   std::uint64_t state_prefetch_position_ = 0;
-  std::uint64_t backlog_end_ = 0;  // The writer has reached every position below it.
   std::int64_t max_age_ns_ = 0;
   detail::DeadlineRule deadline_rule_;
 };

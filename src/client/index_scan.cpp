@@ -50,12 +50,6 @@ IndexScan scan_with_filter(const SegmentView& view, const InstrumentTable& table
                                                                  std::span<std::uint64_t> indexes) noexcept {
   return scan_with_filter<GatherKeyFilter>(view, table, begin, indexes);
 }
-
-[[gnu::target("avx512vbmi"), gnu::flatten]] IndexScan scan_with_bloom_filter(
-    const SegmentView& view, const InstrumentTable& table, std::uint64_t begin,
-    std::span<std::uint64_t> indexes) noexcept {
-  return scan_with_filter<BloomKeyFilter>(view, table, begin, indexes);
-}
 #endif
 
 }  // namespace
@@ -63,9 +57,6 @@ IndexScan scan_with_filter(const SegmentView& view, const InstrumentTable& table
 IndexScan scan_index(const SegmentView& view, const InstrumentTable& table, std::uint64_t begin,
                      std::span<std::uint64_t> indexes) noexcept {
 #if defined(__x86_64__)
-  if (BloomKeyFilter::is_supported() && table.get_instrument_count() <= BloomKeyFilter::kMaxKeyCount) {
-    return scan_with_bloom_filter(view, table, begin, indexes);
-  }
   if (GatherKeyFilter::is_supported()) return scan_with_gather(view, table, begin, indexes);
 #endif
   return scan_with_filter<PortableKeyFilter>(view, table, begin, indexes);

@@ -131,7 +131,6 @@ void InstrumentTable::unbind_all() noexcept {
     if (instrument_id != kNone) set_handle(instrument_id, kNone);
     instrument_id = kNone;
   }
-  needed_keys_.reset_bloom_filter();
 }
 
 bool InstrumentTable::accept_definition(const Update& definition) noexcept {

@@ -24,6 +24,8 @@ class InstrumentTable {
 
   [[nodiscard]] bool is_filtered() const noexcept { return is_filtered_; }
   [[nodiscard]] std::span<detail::SubscribedInstrument> get_instruments() noexcept { return instruments_; }
+  [[nodiscard]] std::span<const detail::SubscribedInstrument> get_instruments() const noexcept { return instruments_; }
+  [[nodiscard]] std::size_t get_id_count() const noexcept { return handles_.size(); }
   [[nodiscard]] std::size_t get_instrument_count() const noexcept { return instruments_.size(); }
 
   // With a filter. Its max_key is max_instruments + 1.

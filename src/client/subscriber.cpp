@@ -17,6 +17,10 @@ detail::PollStep Subscriber::advance_poll() noexcept { return core_->advance_pol
 
 void Subscriber::wait(std::int64_t timeout_ns) noexcept { core_->wait(timeout_ns); }
 
+bool Subscriber::has_work() const noexcept { return core_->has_work(); }
+
+std::int64_t Subscriber::get_poll_timeout_ns() const noexcept { return core_->get_poll_timeout_ns(); }
+
 Status Subscriber::get_status() const noexcept { return core_->get_status(get_batch().clock()); }
 
 std::optional<InstrumentHandle> Subscriber::find_instrument(std::string_view symbol) const noexcept {

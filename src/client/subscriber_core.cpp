@@ -1,7 +1,6 @@
 #include "client/subscriber_core.hpp"
 
 #include <algorithm>
-#include <cerrno>
 #include <chrono>
 #include <stdexcept>
 #include <thread>
@@ -17,19 +16,12 @@ using detail::PollStep;
 // Short of one second, so that a subscriber that polls every few milliseconds reports blind by that deadline.
 constexpr std::int64_t kBlindTimeoutNs = 980 * kMillisecondNs;
 constexpr std::int64_t kLowerEpochDelayNs = 500 * kMillisecondNs;
-constexpr std::int64_t kSegmentCheckIntervalNs = 10 * kMillisecondNs;
-constexpr std::int64_t kSnapshotRetryNs = 100 * kMicrosecondNs;
-constexpr std::int64_t kEntryCopyNs = 50;
-constexpr std::int64_t kMinMaxLagNs = 50 * kMillisecondNs;
 constexpr std::int64_t kRecentNs = 5 * kMicrosecondNs;
 constexpr int kSpinsPerClockReading = 16;
 // With a backlog, and callbacks fast enough to finish the previous poll in kFastPollNs, a poll delivers several
 // batches. That spreads its clock readings over more updates.
 constexpr std::uint64_t kBacklogBatchesPerPoll = 4;
 constexpr std::int64_t kFastPollNs = 20 * kMicrosecondNs;
-constexpr std::int64_t kLagChecksPerMaxLag = 256;
-// A backlog this short is replayed however old it is, unless the replay itself takes max_lag_ns.
-constexpr std::uint64_t kShortBacklog = 8192;
 
 bool is_segment_fresh(const SegmentView& view, std::int64_t max_age_ns, std::int64_t now_ns) noexcept {
   const std::optional<StreamState> head = view.read_head();
@@ -50,8 +42,7 @@ void validate_duration(const char* name, std::int64_t value_ns) {
 
 SubscriberCore::SubscriberCore(const SubscriberOptions& options, std::unique_ptr<SegmentProvider> provider)
     : options_(options),
-      publishes_counters_(provider == nullptr),
-      provider_(std::move(provider)),
+      segment_(options, std::move(provider)),
       table_(options.symbols),
       max_age_ns_(options.max_age_ns) {
   validate_stream_name(options.stream);
@@ -60,46 +51,32 @@ SubscriberCore::SubscriberCore(const SubscriberOptions& options, std::unique_ptr
   validate_duration("sleep_interval_ns", options.sleep_interval_ns);
   if (options.clock == nullptr) throw std::invalid_argument("clock must not be null");
   options_.symbols = {};
-  options_.directory = resolve_segment_directory(options.directory);
-  if (options_.name.empty()) options_.name = program_invocation_short_name;
-  if (!provider_) provider_ = std::make_unique<FileSegmentProvider>(options_.directory, options_.stream);
   batch_.clock = options.clock;
   publish_instruments();
-  attach();
+  if (segment_.attach()) adopt_segment();
 }
 
-void SubscriberCore::attach() {
-  const std::optional<SegmentView> view = provider_->find_new_segment();
-  if (!view) return;
-  view_.reset();
+// Follows each change of the view, also to none.
+void SubscriberCore::adopt_segment() {
   gap_cause_ = gap_cause_.value_or(GapCause::kHostRecovery);
   batch_.fresh_until_ns = kNeverFreshNs;
+  const std::optional<SegmentView>& view = segment_.get_view();
+  if (!view) return;
   const SegmentGeometry& geometry = view->get_geometry();
   table_.reserve_ids(geometry.max_instruments);
   publish_instruments();
   snapshot_.reserve(geometry.max_instruments);
   max_age_ns_ = options_.max_age_ns != 0 ? options_.max_age_ns : geometry.max_age_ns;
-  max_lag_ns_ = options_.max_lag_ns != 0 ? options_.max_lag_ns : std::max(kMinMaxLagNs, 4 * max_age_ns_);
-  view_ = view;
-  attach_error_.clear();
-  if (!publishes_counters_) return;
-  try {
-    statistics_file_ =
-        std::make_unique<StatisticsFile>(options_.directory, options_.stream, Role::kReader, options_.name);
-    counters_ = &statistics_file_->get_counters();
-    (*counters_)[Counter::kReaderStatus].set(static_cast<std::uint64_t>(batch_.status));
-  } catch (const std::runtime_error&) {
-    // Prices do not depend on monitoring: on a read-only mount, for example, the counters stay private.
-    counters_ = private_counters_.get();
-  }
+  lateness_.configure(options_, max_age_ns_, geometry.max_instruments);
+  get_counter(Counter::kEpochCounter).set(batch_.epoch.counter);
 }
 
-void SubscriberCore::check_segment() noexcept {
-  next_segment_check_ns_ = now_ns_ + kSegmentCheckIntervalNs;
+void SubscriberCore::check_segment(std::int64_t now_ns) noexcept {
   try {
-    attach();
+    if (segment_.check_segment(now_ns, batch_.status == Status::kLive)) adopt_segment();
   } catch (const std::exception& error) {
-    attach_error_ = error.what();
+    segment_.reject_segment(error);
+    publish_instruments();
   }
 }
 
@@ -143,14 +120,11 @@ PollStep SubscriberCore::advance_poll() noexcept {
 
 void SubscriberCore::begin_poll() noexcept {
   now_ns_ = batch_.clock();
-  (*counters_)[Counter::kLastPollTimeNs].set(now_ns_);
-  if (stale_since_ns_ == kNoTimeNs) stale_since_ns_ = now_ns_;
-  if (batch_.status != Status::kLive && now_ns_ >= next_segment_check_ns_) check_segment();
-  if (!reader_.may_have_backlog()) replay_since_ns_ = now_ns_;
-  if (snapshot_start_ns_ != kNoTimeNs) [[unlikely]] {
-    snapshot_cost_ns_ = now_ns_ - std::exchange(snapshot_start_ns_, kNoTimeNs);
-  }
-  if (!gap_cause_ && check_lateness()) gap_cause_ = GapCause::kLate;
+  get_counter(Counter::kLastPollTimeNs).set(now_ns_);
+  if (stale_since_ns_ == kNoTimeNs) stale_since_ns_ = stale_counted_until_ns_ = now_ns_;
+  if (segment_.is_check_due(now_ns_)) check_segment(now_ns_);
+  lateness_.record_poll(now_ns_, reader_.may_have_backlog());
+  if (!gap_cause_ && lateness_.check_lateness(reader_, now_ns_)) gap_cause_ = GapCause::kLate;
   const bool is_long = now_ns_ - std::exchange(poll_start_ns_, now_ns_) < kFastPollNs && reader_.has_long_backlog();
   poll_update_limit_ = detail::PollBatch::kMaxUpdateCount * (is_long ? kBacklogBatchesPerPoll : 1);
   poll_end_position_ = reader_.get_state().ring_position + poll_update_limit_;
@@ -161,7 +135,7 @@ inline bool SubscriberCore::can_read_more() const noexcept {
   // A poll that followed a busy writer slot by slot would withhold its first updates from a program that acts after it.
   if (reader_.is_near_writer() && reader_.get_fresh_until_ns() > now_ns_ + get_allowed_age_ns(max_age_ns_) - kRecentNs)
     return false;
-  return !gap_cause_ && !has_feed_gap_ && reader_.may_have_backlog() &&
+  return !gap_cause_ && !has_feed_gap_ && reader_.may_have_backlog() && reader_.get_state().epoch == batch_.epoch &&
          reader_.get_state().ring_position < poll_end_position_;
 }
 
@@ -186,75 +160,61 @@ inline PollStep SubscriberCore::read_batch() noexcept {
   return change_status(Status::kStale);
 }
 
-// True if a snapshot should replace the replay.
-bool SubscriberCore::check_lateness() noexcept {
-  if (options_.replay_until_lapped || reader_.get_fresh_until_ns() >= now_ns_ + max_age_ns_ - max_lag_ns_) return false;
-  // Every update is old when the publisher itself is late, and loading the cursor at each poll would slow it further.
-  if (now_ns_ < next_lag_check_ns_) return false;
-  next_lag_check_ns_ = now_ns_ + max_lag_ns_ / kLagChecksPerMaxLag;
-  const BatchReader::Lag lag = reader_.measure_lag();
-  const bool is_replay_slow = now_ns_ - replay_since_ns_ > max_lag_ns_;
-  // Another snapshot would leave this subscriber as far behind as the last one did, so that lag does not count.
-  return lag.duration_ns > max_lag_ns_ + snapshot_cost_ns_ && (lag.record_count > kShortBacklog || is_replay_slow);
-}
-
 PollStep SubscriberCore::finish_batch() noexcept {
   if (poll_update_count_ != 0) {
-    (*counters_)[Counter::kUpdatesDelivered].add(poll_update_count_);
+    get_counter(Counter::kUpdatesDelivered).add(poll_update_count_);
     if (first_deadline_ns_ > kNoTimeNs / 2) {
-      counters_->record_latency(
+      segment_.get_counters().record_latency(
           std::max<std::int64_t>(0, now_ns_ + get_allowed_age_ns(max_age_ns_) - first_deadline_ns_));
     }
   }
   publish_position();
   if (!std::exchange(has_feed_gap_, false)) return PollStep::kDone;
-  (*counters_)[Counter::kGaps].add();
+  get_counter(Counter::kGaps).add();
   return PollStep::kGap;
 }
 
 PollStep SubscriberCore::recover() noexcept {
-  if (!gap_cause_ || !view_ || now_ns_ < next_snapshot_ns_) return PollStep::kDone;
+  const std::optional<SegmentView>& view = segment_.get_view();
+  if (!gap_cause_ || !view || !lateness_.can_take_snapshot(now_ns_)) return PollStep::kDone;
   const StreamState previous = reader_.get_state();
   const std::int64_t start_ns = batch_.clock();
   // A wiped host can come back on a lower epoch whose publisher is the only one left. Its prices are true as well.
   const bool accepts_lower_epoch = batch_.status != Status::kLive && now_ns_ - stale_since_ns_ >= kLowerEpochDelayNs &&
-                                   is_segment_fresh(*view_, max_age_ns_, start_ns);
-  const std::optional<StreamState> state = snapshot_.take(*view_, previous, accepts_lower_epoch);
+                                   is_segment_fresh(*view, max_age_ns_, start_ns);
+  const std::optional<StreamState> state = snapshot_.take(*view, previous, accepts_lower_epoch);
   publish_instruments();
   now_ns_ = batch_.clock();
-  // Copying takes cache lines from the writer, so it gets at most a third of this subscriber's time. Any time beyond
-  // what a full table takes was spent descheduled.
-  const std::int64_t copy_ns = std::min(now_ns_ - start_ns, kEntryCopyNs * view_->get_geometry().max_instruments);
-  next_snapshot_ns_ = now_ns_ + std::clamp(2 * copy_ns, kSnapshotRetryNs, 100 * kMillisecondNs);
-  (*counters_)[state ? Counter::kLocalSnapshots : Counter::kLocalSnapshotRetries].add();
+  lateness_.record_snapshot_attempt(start_ns, now_ns_, state.has_value());
+  get_counter(state ? Counter::kLocalSnapshots : Counter::kLocalSnapshotRetries).add();
   if (!state) return PollStep::kDone;
 
   const std::uint64_t sequence = state->next_sequence - 1;
   batch_.gap = state->epoch == previous.epoch
                    ? Gap{*gap_cause_, previous.epoch, previous.next_sequence, sequence}
                    : Gap{GapCause::kEpochChange, previous.epoch, previous.next_sequence, kUnknownSequence};
-  batch_.snapshot = {state->epoch, sequence, state->get_feed_position(), snapshot_.get_changed_instruments()};
+  batch_.snapshot = {state->epoch, sequence, state->get_feed_position(), snapshot_.get_changed_instruments(),
+                     state->feed_gap.sequence != 0};
   gap_cause_.reset();
-  snapshot_start_ns_ = start_ns;
-  reader_.start(*view_, *state, max_age_ns_);
+  reader_.start(*view, *state, max_age_ns_);
   batch_.is_all_valid = snapshot_.is_all_valid();
   publish_position();
-  (*counters_)[Counter::kEpochCounter].set(state->epoch.counter);
   stage_ = Stage::kReportSnapshot;
   if (previous.epoch == Epoch{} || batch_.gap.first_sequence > batch_.gap.last_sequence) return PollStep::kDone;
-  (*counters_)[Counter::kGaps].add();
+  get_counter(Counter::kGaps).add();
   return PollStep::kGap;
 }
 
 void SubscriberCore::publish_position() noexcept {
   const StreamState& state = reader_.get_state();
+  if (batch_.epoch != state.epoch) get_counter(Counter::kEpochCounter).set(state.epoch.counter);
   batch_.epoch = state.epoch;
   batch_.sequence = state.next_sequence - 1;
   batch_.feed_gap = state.feed_gap;
   batch_.is_all_valid = batch_.is_all_valid && state.feed_gap.sequence == 0;
   batch_.fresh_until_ns = gap_cause_ ? kNeverFreshNs : reader_.get_fresh_until_ns();
-  (*counters_)[Counter::kSequence].set(batch_.sequence);
-  (*counters_)[Counter::kRingPosition].set(state.ring_position);
+  get_counter(Counter::kSequence).set(batch_.sequence);
+  get_counter(Counter::kRingPosition).set(state.ring_position);
 }
 
 void SubscriberCore::publish_instruments() noexcept {
@@ -264,8 +224,12 @@ void SubscriberCore::publish_instruments() noexcept {
 
 PollStep SubscriberCore::report_status() noexcept {
   // now_ns_ predates the callbacks. That can only delay a change to stale until the next poll, where it comes first.
-  if (batch_.status != Status::kLive) now_ns_ = batch_.clock();
+  if (batch_.status != Status::kLive) {
+    now_ns_ = batch_.clock();
+    get_counter(Counter::kStaleTimeNs).add(now_ns_ - std::exchange(stale_counted_until_ns_, now_ns_));
+  }
   const Status status = get_status(now_ns_);
+  if (status != Status::kLive) get_counter(Counter::kStaleReason).set(static_cast<std::uint64_t>(get_stale_reason()));
   // Hysteresis. A subscriber that is catching up and barely fresh would be stale again after its own on_status
   // callback, and so on at every poll, without ever gaining on the writer. It ends where stale would become blind.
   const bool can_withhold_live = batch_.status == Status::kBlind ||
@@ -279,15 +243,15 @@ PollStep SubscriberCore::report_status() noexcept {
 
 PollStep SubscriberCore::change_status(Status status) noexcept {
   if (status == Status::kStale) {
-    stale_since_ns_ = now_ns_;
-    (*counters_)[Counter::kStaleTransitions].add();
+    stale_since_ns_ = stale_counted_until_ns_ = now_ns_;
+    get_counter(Counter::kStaleReason).set(static_cast<std::uint64_t>(get_stale_reason()));
+    get_counter(Counter::kStaleTransitions).add();
   } else if (status == Status::kBlind) {
-    (*counters_)[Counter::kBlindTransitions].add();
+    get_counter(Counter::kBlindTransitions).add();
   } else {
-    snapshot_start_ns_ = kNoTimeNs;
-    snapshot_cost_ns_ = 0;
+    lateness_.record_live();
   }
-  (*counters_)[Counter::kReaderStatus].set(static_cast<std::uint64_t>(status));
+  get_counter(Counter::kReaderStatus).set(static_cast<std::uint64_t>(status));
   batch_.status = status;
   return PollStep::kStatus;
 }
@@ -298,48 +262,58 @@ Status SubscriberCore::get_status(std::int64_t now_ns) const noexcept {
   return is_timer_running && now_ns - stale_since_ns_ >= kBlindTimeoutNs ? Status::kBlind : Status::kStale;
 }
 
-bool SubscriberCore::has_work(std::int64_t now_ns) const noexcept {
+bool SubscriberCore::has_work() const noexcept {
+  if (has_undelivered_events() || has_new_records()) return true;
+  const std::int64_t now_ns = batch_.clock();
   if (get_status(now_ns) != batch_.status) return true;
-  if (batch_.status != Status::kLive && now_ns >= next_segment_check_ns_) return true;
-  return gap_cause_ ? view_ && now_ns >= next_snapshot_ns_ : reader_.has_new_records();
+  if (batch_.status != Status::kLive && segment_.is_check_due(now_ns)) return true;
+  return gap_cause_ && segment_.get_view() && lateness_.can_take_snapshot(now_ns);
+}
+
+std::int64_t SubscriberCore::get_poll_timeout_ns() const noexcept {
+  if (has_undelivered_events()) return 0;
+  if (!segment_.get_view()) return SegmentAttachment::kCheckIntervalNs;
+  if (options_.sleep_interval_ns != 0) return options_.sleep_interval_ns;
+  return std::clamp(max_age_ns_ / 4, 10 * kMicrosecondNs, 10 * kMillisecondNs);
 }
 
 void SubscriberCore::wait(std::int64_t timeout_ns) noexcept {
-  if (stage_ != Stage::kRead || (!gap_cause_ && reader_.may_have_backlog() && reader_.has_new_records())) return;
-  const std::int64_t sleep_interval_ns = options_.sleep_interval_ns != 0
-                                             ? options_.sleep_interval_ns
-                                             : std::clamp(max_age_ns_ / 4, 10 * kMicrosecondNs, 10 * kMillisecondNs);
+  if (has_undelivered_events() || (reader_.may_have_backlog() && has_new_records()) || !segment_.is_real_time()) return;
   std::int64_t now_ns = batch_.clock();
   const std::int64_t deadline_ns = now_ns + std::clamp<std::int64_t>(timeout_ns, 0, kMaxAgeLimitNs);
   while (now_ns < deadline_ns) {
     if (options_.wait_strategy == WaitStrategy::kSleep) {
       // Sleeping comes before the check: on a busy stream there is always a new record, and the core would never idle.
-      const std::int64_t interval_ns = view_ ? sleep_interval_ns : kSegmentCheckIntervalNs;
-      std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(interval_ns, deadline_ns - now_ns)));
+      std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(get_poll_timeout_ns(), deadline_ns - now_ns)));
       if (!gap_cause_) reader_.expect_backlog();
     } else {
       for (int spin = 0; spin < kSpinsPerClockReading; ++spin) {
-        if (!gap_cause_ && reader_.has_new_records()) return;
+        if (has_new_records()) return;
         pause_cpu();
       }
     }
     now_ns = batch_.clock();
-    if (has_work(now_ns)) return;
+    if (batch_.status == Status::kLive && segment_.is_check_due(now_ns)) check_segment(now_ns);
+    if (has_work()) return;
   }
 }
 
-std::string SubscriberCore::describe_staleness() const {
-  const std::int64_t now_ns = batch_.clock();
-  if (get_status(now_ns) == Status::kLive) return {};
-  if (!attach_error_.empty()) return attach_error_;
-  if (!view_) {
-    return "no segment: path=" + get_stream_path(options_.directory, options_.stream, ".segment") +
-           "; check the stream name, and that this host's publisher or receiver runs";
-  }
-  if (gap_cause_) return "waiting for a snapshot of the host's segment";
+StaleReason SubscriberCore::get_stale_reason() const noexcept {
+  if (gap_cause_ == GapCause::kLapped || gap_cause_ == GapCause::kLate) return StaleReason::kSlowReader;
+  if (gap_cause_) return StaleReason::kNoSnapshot;
   const StreamState& state = reader_.get_state();
-  if ((state.flags & kInLossFlag) != 0) return "the host is recovering lost updates";
-  if (!state.clock_bound.is_known()) return "the host has no bound on the publisher's clock";
+  if ((state.flags & kInLossFlag) != 0) return StaleReason::kPacketLoss;
+  if (!state.clock_bound.is_known()) return StaleReason::kNoClockBound;
+  return reader_.has_new_records() ? StaleReason::kSlowReader : StaleReason::kNoData;
+}
+
+std::string SubscriberCore::describe_staleness() const {
+  if (get_status(batch_.clock()) == Status::kLive) return {};
+  if (std::string problem = segment_.describe_problem(); !problem.empty()) return problem;
+  if (gap_cause_) return "waiting for a snapshot of the host's segment";
+  const StaleReason reason = get_stale_reason();
+  if (reason == StaleReason::kPacketLoss) return "the host is recovering lost updates";
+  if (reason == StaleReason::kNoClockBound) return "the host has no bound on the publisher's clock";
   if (reader_.measure_lag().duration_ns > max_age_ns_) return "the subscriber is behind the host's writer";
   return "no update or heartbeat within max_age_ns=" + std::to_string(max_age_ns_);
 }

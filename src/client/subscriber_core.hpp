@@ -7,10 +7,11 @@
 
 #include "client/batch_reader.hpp"
 #include "client/instrument_table.hpp"
+#include "client/lateness_policy.hpp"
 #include "client/local_snapshot.hpp"
+#include "client/segment_attachment.hpp"
 #include "furlong/subscriber.hpp"
-#include "metrics/statistics_file.hpp"
-#include "segment/segment_provider.hpp"
+#include "metrics/stale_reason.hpp"
 
 namespace furlong {
 
@@ -22,6 +23,8 @@ class SubscriberCore {
 
   [[nodiscard]] detail::PollStep advance_poll() noexcept;
   void wait(std::int64_t timeout_ns) noexcept;
+  [[nodiscard]] bool has_work() const noexcept;
+  [[nodiscard]] std::int64_t get_poll_timeout_ns() const noexcept;
 
   [[nodiscard]] detail::PollBatch& get_batch() noexcept { return batch_; }
   [[nodiscard]] const InstrumentTable& get_table() const noexcept { return table_; }
@@ -39,19 +42,21 @@ class SubscriberCore {
   [[nodiscard]] detail::PollStep recover() noexcept;
   [[nodiscard]] detail::PollStep report_status() noexcept;
   [[nodiscard]] detail::PollStep change_status(Status status) noexcept;
-  [[nodiscard]] bool check_lateness() noexcept;
-  [[nodiscard]] bool has_work(std::int64_t now_ns) const noexcept;
+  [[nodiscard]] bool has_new_records() const noexcept { return !gap_cause_ && reader_.has_new_records(); }
+  [[nodiscard]] bool has_undelivered_events() const noexcept { return stage_ != Stage::kRead; }
+  [[nodiscard]] StaleReason get_stale_reason() const noexcept;
+  [[nodiscard]] SharedValue& get_counter(Counter counter) const noexcept { return segment_.get_counters()[counter]; }
   void publish_position() noexcept;
   void publish_instruments() noexcept;
-  void check_segment() noexcept;
-  void attach();
+  void check_segment(std::int64_t now_ns) noexcept;
+  void adopt_segment();
 
   SubscriberOptions options_;
-  bool publishes_counters_;
-  std::unique_ptr<SegmentProvider> provider_;
+  SegmentAttachment segment_;
   InstrumentTable table_;
   BatchReader reader_{table_};
   LocalSnapshot snapshot_{table_};
+  LatenessPolicy lateness_;
   detail::PollBatch batch_;
 
   Stage stage_ = Stage::kRead;
@@ -62,24 +67,11 @@ class SubscriberCore {
   std::uint64_t poll_update_limit_ = 0;
   std::int64_t poll_start_ns_ = kNoTimeNs;
   std::int64_t first_deadline_ns_ = kNeverFreshNs;
-  std::optional<SegmentView> view_;
   std::optional<GapCause> gap_cause_ = GapCause::kHostRecovery;  // Set from a gap until its snapshot.
   bool has_feed_gap_ = false;
   std::int64_t max_age_ns_ = 0;
-  std::int64_t max_lag_ns_ = 0;
-  std::int64_t stale_since_ns_ = kNoTimeNs;   // When a poll first found the subscriber not live.
-  std::int64_t replay_since_ns_ = kNoTimeNs;  // The last poll that started without a known backlog.
-  // From the start of the last snapshot to the next poll, callbacks included. It counts until the subscriber is live.
-  std::int64_t snapshot_start_ns_ = kNoTimeNs;
-  std::int64_t snapshot_cost_ns_ = 0;
-  std::int64_t next_lag_check_ns_ = kNoTimeNs;
-  std::int64_t next_snapshot_ns_ = kNoTimeNs;
-  std::int64_t next_segment_check_ns_ = kNoTimeNs;
-  std::string attach_error_;
-
-  std::unique_ptr<Counters> private_counters_ = std::make_unique<Counters>();
-  std::unique_ptr<StatisticsFile> statistics_file_;
-  Counters* counters_ = private_counters_.get();
+  std::int64_t stale_since_ns_ = kNoTimeNs;  // When a poll first found the subscriber not live.
+  std::int64_t stale_counted_until_ns_ = kNoTimeNs;
 };
 
 }  // namespace furlong

@@ -15,6 +15,10 @@ class SegmentProvider {
   // A segment other than the one returned last, if there is one now. That invalidates the earlier view.
   // Throws std::runtime_error for a segment that cannot be read; the earlier view then stays valid.
   [[nodiscard]] virtual std::optional<SegmentView> find_new_segment() = 0;
+  // Unmaps the segment returned last if it was removed or replaced. True if it did, which invalidates its view.
+  [[nodiscard]] virtual bool release_removed_segment() noexcept { return false; }
+  // False if the segment and the clock advance only between a subscriber's calls, so that waiting is useless.
+  [[nodiscard]] virtual bool is_real_time() const noexcept { return true; }
 };
 
 class FileSegmentProvider final : public SegmentProvider {
@@ -28,6 +32,12 @@ class FileSegmentProvider final : public SegmentProvider {
     if (!file || !is_same_clock(file->get_view().get_geometry().clock, clock_)) return std::nullopt;
     file_ = std::move(file);
     return file_->get_view();
+  }
+
+  bool release_removed_segment() noexcept override {
+    if (!file_ || file_->is_current()) return false;
+    file_.reset();
+    return true;
   }
 
  private:

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <numeric>
 #include <random>
 #include <set>
 
@@ -13,7 +12,7 @@ template <typename Filter>
 class KeyFilterTest : public testing::Test {};
 
 #if defined(__x86_64__)
-using Filters = testing::Types<PortableKeyFilter, GatherKeyFilter, BloomKeyFilter>;
+using Filters = testing::Types<PortableKeyFilter, GatherKeyFilter>;
 #else
 using Filters = testing::Types<PortableKeyFilter>;
 #endif
@@ -44,30 +43,10 @@ TYPED_TEST(KeyFilterTest, MatchesTheKeysOfTheSetAndThoseAboveIt) {
       for (std::size_t index = 0; index < keys.size(); ++index) {
         if (keys[index] >= max_key || expected_keys.contains(keys[index])) expected |= std::uint64_t{1} << index;
       }
-      const std::uint64_t mask = TypeParam::kIsExact ? ~std::uint64_t{0} : expected;
-      ASSERT_EQ(TypeParam::match_keys(set, keys) & mask, expected) << "max_key=" << max_key << " round=" << round;
+      ASSERT_EQ(TypeParam::match_keys(set, keys), expected) << "max_key=" << max_key << " round=" << round;
     }
   }
 }
-
-#if defined(__x86_64__)
-TEST(BloomKeyFilter, RejectsMostOtherKeysWhetherTheSetIsConsecutiveOrScattered) {
-  if (!BloomKeyFilter::is_supported()) GTEST_SKIP() << "this processor lacks AVX-512 VBMI";
-  constexpr std::uint32_t kKeyCount = 40'000;
-  for (const std::uint32_t stride : {1U, 2U, 31U}) {
-    KeySet set;
-    set.reset(kKeyCount);
-    for (std::uint32_t index = 1; index < BloomKeyFilter::kMaxKeyCount; ++index) set.insert(index * stride);
-    std::size_t candidate_count = 0;
-    for (std::uint32_t first_key = 0; first_key < kKeyCount; first_key += kKeysPerIndexBlock) {
-      IndexBlock keys{};
-      std::iota(keys.begin(), keys.end(), first_key);
-      candidate_count += std::popcount(BloomKeyFilter::match_keys(set, keys));
-    }
-    EXPECT_LT(candidate_count, BloomKeyFilter::kMaxKeyCount + kKeyCount / 64) << "stride=" << stride;
-  }
-}
-#endif
 
 }  // namespace
 }  // namespace furlong

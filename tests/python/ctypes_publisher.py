@@ -14,8 +14,12 @@ def make_quote(instrument_id, bid_price, ask_price, bid_size=1, ask_size=2):
     return struct.pack(HEADER + "qqII", instrument_id, 1, 1, 0, SOURCE_TIME_NS, *quote)
 
 
-def make_trade(instrument_id, price, size):
-    return struct.pack(HEADER + "qQ8x", instrument_id, 2, 1, 0, SOURCE_TIME_NS, price, size)
+def make_trade(instrument_id, price, size, details=(0, 0, 0)):
+    return struct.pack(HEADER + "qQHBxH2x", instrument_id, 2, 1, 0, SOURCE_TIME_NS, price, size, *details)
+
+
+def make_invalidation(instrument_id, invalid_fields):
+    return struct.pack(HEADER + "B23x", instrument_id, 7, 1, 0, SOURCE_TIME_NS, invalid_fields)
 
 
 def make_status(instrument_id, status):

@@ -1,13 +1,24 @@
 import ast
+import ctypes
 import os
 import re
 import signal
+import subprocess
 import sys
 import threading
 import time
 
+import numpy as np
 import pytest
-from ctypes_publisher import Publisher, make_definition, make_quote, make_status, make_trade, make_trade_summary
+from ctypes_publisher import (
+    Publisher,
+    make_definition,
+    make_invalidation,
+    make_quote,
+    make_status,
+    make_trade,
+    make_trade_summary,
+)
 
 import furlong
 
@@ -100,6 +111,55 @@ def test_batch_delivers_each_kind(publisher, subscriber):
     ]
     assert batch.updates.dtype == furlong.UPDATE_DTYPE
     assert batch.is_fresh() and batch.event is None and batch.epoch == subscriber.get_epoch()
+
+
+@pytest.mark.parametrize("method", ["poll", "read_batch"])
+def test_trade_details_and_invalidations_are_delivered(publisher, subscriber, method):
+    details = furlong.TradeDetails(conditions=513, aggressor_side=furlong.Side.SELL, venue=40_000)
+    publisher.publish(make_trade(IBM_ID, 9, 300, details), make_invalidation(IBM_ID, furlong.ValidField.TRADE))
+    if method == "poll":
+        updates = []
+        poll_until_current(subscriber, publisher, on_update=updates.append)
+        assert [(u.trade_details, u.invalid_fields) for u in updates] == [(details, None), (None, 8)]
+    else:
+        rows = subscriber.read_batch(TIMEOUT_NS).updates[[*details._fields, "invalid_fields"]]
+        assert rows.tolist() == [(*details, 0), (0, 0, 0, 8)]
+    assert subscriber.get_fresh_trade(IBM) is None
+
+
+@pytest.mark.skipif(not np.__version__.startswith("1."), reason="every batch test covers this under NumPy 2")
+def test_batch_stride_does_not_depend_on_the_dtype_layout(publisher, subscriber):
+    """NumPy 2 has other data at the offset where NumPy 1 has a dtype's item size. This test stores other data there."""
+    item_size = furlong.UPDATE_DTYPE.itemsize
+    item_size_field = ctypes.c_int.from_address(id(furlong.UPDATE_DTYPE) + 32)
+    assert item_size_field.value == item_size
+    publish_each_kind(publisher)
+    item_size_field.value = 2 * item_size
+    try:
+        batch = subscriber.read_batch(TIMEOUT_NS)
+    finally:
+        item_size_field.value = item_size
+    assert batch.updates["sequence"].tolist() == [3, 4, 5, 6, 7]
+
+
+@pytest.mark.parametrize("method", ["wait", "read_batch"])
+def test_interpreter_exits_while_a_daemon_thread_waits(build_directory, tmp_path, method):
+    program = f"""if True:
+        import sys, threading, time, furlong
+        class SlowFinalizer:
+            def __del__(self, sleep=time.sleep):
+                sleep(0.2)
+        def wait_forever(subscriber):
+            while True:
+                subscriber.{method}()
+        sys.modules["slow_finalizer"] = SlowFinalizer()
+        subscriber = furlong.Subscriber("python", directory={str(tmp_path)!r})
+        threading.Thread(target=wait_forever, args=[subscriber], daemon=True).start()
+        time.sleep(0.05)
+        """
+    environment = os.environ | {"PYTHONPATH": str(build_directory / "python")}
+    result = subprocess.run([sys.executable, "-c", program], env=environment, capture_output=True, timeout=60)
+    assert (result.returncode, result.stderr) == (0, b"")
 
 
 def test_queries_return_the_state(publisher, subscriber):
@@ -280,7 +340,7 @@ def test_stubs_declare_exactly_the_compiled_members(source_directory):
         assert declared == {name for name in vars(getattr(furlong, definition.name)) if not name.startswith("_")}
 
 
-@pytest.mark.parametrize("name", ["Status", "GapCause", "WaitStrategy", "UpdateKind", "TradingStatus"])
+@pytest.mark.parametrize("name", ["Status", "GapCause", "WaitStrategy", "UpdateKind", "TradingStatus", "Side"])
 def test_enums_match_the_c_and_cpp_headers(source_directory, name):
     headers = "".join(path.read_text() for path in (source_directory / "include/furlong").glob("*.h*"))
     headers = re.sub("//.*", "", headers)

@@ -59,8 +59,6 @@ struct PollBatch {
   // During a callback, its update, until the instruments' states and the fields above include it and those before it.
   const PendingUpdate* unapplied_update = nullptr;
   DeadlineRule deadline_rule;  // For `updates`.
-  // Added to the address of an update, it gives an address to prefetch during its delivery.
-  std::uintptr_t prefetch_offset = 0;
   Gap gap;
   Snapshot snapshot;
   std::array<PendingUpdate, kMaxUpdateCount> updates{};

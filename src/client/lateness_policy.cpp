@@ -1,0 +1,48 @@
+#include "client/lateness_policy.hpp"
+
+#include <algorithm>
+
+namespace furlong {
+namespace {
+
+constexpr std::int64_t kSnapshotRetryNs = 100 * kMicrosecondNs;
+constexpr std::int64_t kEntryCopyNs = 50;
+constexpr std::int64_t kMinMaxLagNs = 50 * kMillisecondNs;
+constexpr std::int64_t kLagChecksPerMaxLag = 256;
+// A backlog this short is replayed however old it is, unless the replay itself takes max_lag_ns.
+constexpr std::uint64_t kShortBacklog = 8192;
+
+}  // namespace
+
+void LatenessPolicy::configure(const SubscriberOptions& options, std::int64_t max_age_ns,
+                               std::uint32_t max_instruments) noexcept {
+  replay_until_lapped_ = options.replay_until_lapped;
+  max_age_ns_ = max_age_ns;
+  max_lag_ns_ = options.max_lag_ns != 0 ? options.max_lag_ns : std::max(kMinMaxLagNs, 4 * max_age_ns);
+  max_copy_ns_ = kEntryCopyNs * max_instruments;
+}
+
+void LatenessPolicy::record_snapshot_attempt(std::int64_t start_ns, std::int64_t end_ns, bool has_succeeded) noexcept {
+  // Copying takes cache lines from the writer, so it gets at most a third of this subscriber's time. Any time beyond
+  // what a full table takes was spent descheduled.
+  const std::int64_t copy_ns = std::min(end_ns - start_ns, max_copy_ns_);
+  next_snapshot_ns_ = end_ns + std::clamp(2 * copy_ns, kSnapshotRetryNs, 100 * kMillisecondNs);
+  if (has_succeeded) snapshot_start_ns_ = start_ns;
+}
+
+void LatenessPolicy::record_live() noexcept {
+  snapshot_start_ns_ = kNoTimeNs;
+  snapshot_cost_ns_ = 0;
+}
+
+bool LatenessPolicy::check_lag(const BatchReader& reader, std::int64_t now_ns) noexcept {
+  // Every update is old when the publisher itself is late, and loading the cursor at each poll would slow it further.
+  if (now_ns < next_lag_check_ns_) return false;
+  next_lag_check_ns_ = now_ns + max_lag_ns_ / kLagChecksPerMaxLag;
+  const BatchReader::Lag lag = reader.measure_lag();
+  const bool is_replay_slow = now_ns - replay_since_ns_ > max_lag_ns_;
+  // Another snapshot would leave this subscriber as far behind as the last one did, so that lag does not count.
+  return lag.duration_ns > max_lag_ns_ + snapshot_cost_ns_ && (lag.record_count > kShortBacklog || is_replay_slow);
+}
+
+}  // namespace furlong

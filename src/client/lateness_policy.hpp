@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+
+#include "client/batch_reader.hpp"
+#include "furlong/subscriber.hpp"
+
+namespace furlong {
+
+// Decides when a snapshot replaces the replay of a backlog, and how often snapshots may be attempted.
+class LatenessPolicy {
+ public:
+  void configure(const SubscriberOptions& options, std::int64_t max_age_ns, std::uint32_t max_instruments) noexcept;
+
+  void record_poll(std::int64_t now_ns, bool may_have_backlog) noexcept {
+    if (!may_have_backlog) replay_since_ns_ = now_ns;
+    if (snapshot_start_ns_ != kNoTimeNs) [[unlikely]] {
+      snapshot_cost_ns_ = now_ns - std::exchange(snapshot_start_ns_, kNoTimeNs);
+    }
+  }
+  void record_snapshot_attempt(std::int64_t start_ns, std::int64_t end_ns, bool has_succeeded) noexcept;
+  void record_live() noexcept;
+
+  // True if a snapshot should replace the replay.
+  [[nodiscard]] bool check_lateness(const BatchReader& reader, std::int64_t now_ns) noexcept {
+    return !replay_until_lapped_ && reader.get_fresh_until_ns() < now_ns + max_age_ns_ - max_lag_ns_ &&
+           check_lag(reader, now_ns);
+  }
+  [[nodiscard]] bool can_take_snapshot(std::int64_t now_ns) const noexcept { return now_ns >= next_snapshot_ns_; }
+
+ private:
+  [[nodiscard]] bool check_lag(const BatchReader& reader, std::int64_t now_ns) noexcept;
+
+  bool replay_until_lapped_ = false;
+  std::int64_t max_age_ns_ = 0;
+  std::int64_t max_lag_ns_ = 0;
+  std::int64_t max_copy_ns_ = 0;
+  std::int64_t replay_since_ns_ = kNoTimeNs;  // The last poll that started without a known backlog.
+  // From the start of the last snapshot to the next poll, callbacks included. It counts until the subscriber is live.
+  std::int64_t snapshot_start_ns_ = kNoTimeNs;
+  std::int64_t snapshot_cost_ns_ = 0;
+  std::int64_t next_lag_check_ns_ = kNoTimeNs;
+  std::int64_t next_snapshot_ns_ = kNoTimeNs;
+};
+
+}  // namespace furlong

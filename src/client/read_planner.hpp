@@ -1,0 +1,79 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "furlong/detail/poll_batch.hpp"
+#include "segment/segment_view.hpp"
+
+namespace furlong {
+
+// Estimates how far the writer is ahead, without loading its cursor, and chooses the size of each read from that.
+// Near the writer each slot is a cache miss, for which the updates before it must not wait, so the reader takes one
+// slot at a time. Further behind it takes more, which overlaps the misses on its own state.
+class ReadPlanner {
+ public:
+  static constexpr std::uint64_t kMaxSlotCount = detail::PollBatch::kMaxUpdateCount;
+  // With a long backlog, slots are prefetched this far ahead.
+  static constexpr std::uint64_t kBacklogPrefetchDistance = 3 * kMaxSlotCount;
+
+  [[nodiscard]] std::uint64_t choose_slot_count(const SegmentView& view, std::uint64_t position) noexcept {
+    if (slot_count_ == 0 || full_read_count_ < kSingleReadCount) return slot_count_ = 1;
+    slot_count_ = std::min(kSlotCountFactor * slot_count_, kMaxSlotCount);
+    while (slot_count_ > 1 && !view.is_reached(position + slot_count_ - 1)) slot_count_ /= kSlotCountFactor;
+    return slot_count_;
+  }
+
+  // True if a full read's slots, and kBacklogPrefetchDistance more, are written. Prefetching any other is wasted, since
+  // the writer invalidates it. The probed slot is a cache miss, so one probe covers many reads.
+  [[nodiscard]] bool detect_backlog(const SegmentView& view, std::uint64_t position) noexcept {
+    const std::uint64_t end = position + kMaxSlotCount + kBacklogPrefetchDistance;
+    const bool is_probe_due = has_long_backlog(position) || full_read_count_ % kReadsPerBacklogProbe == 0;
+    if (backlog_end_ < end && is_probe_due && view.is_reached(position + kMinBacklog - 1)) {
+      backlog_end_ = position + kMinBacklog;
+    }
+    return backlog_end_ >= end;
+  }
+
+  // Without a long backlog: how far ahead of each slot to prefetch. The longer distance covers the next probe.
+  [[nodiscard]] std::uint64_t get_prefetch_distance() const noexcept {
+    return slot_count_ > kSingleReadCount ? kMaxSlotCount + 16 : kSingleReadCount;
+  }
+  // How many slots to prefetch after a read. Near the writer, they were invalidated after their first prefetch.
+  [[nodiscard]] std::uint64_t get_prefetch_count() const noexcept {
+    return std::min<std::uint64_t>(slot_count_, 2) * 2 * kSlotCountFactor;
+  }
+
+  // The read stopped at a slot that was not written yet.
+  void record_ring_end() noexcept { slot_count_ = 0; }
+  void record_read() noexcept {
+    const bool has_no_larger_batch = slot_count_ == 1 && full_read_count_ >= kSingleReadCount;
+    full_read_count_ = may_have_backlog() && !has_no_larger_batch ? full_read_count_ + 1 : 0;
+  }
+  void record_index_scan(bool is_at_end) noexcept {
+    // The index trails the ring by less than a line of keys.
+    slot_count_ = is_at_end ? kKeysPerIndexLine / kSlotCountFactor : kMaxSlotCount;
+    full_read_count_ = kSingleReadCount;
+  }
+
+  [[nodiscard]] std::uint64_t get_slot_count() const noexcept { return slot_count_; }
+  // False if the last read stopped at a slot that was not written yet.
+  [[nodiscard]] bool may_have_backlog() const noexcept { return slot_count_ != 0; }
+  // True if the writer is known to be several batches ahead.
+  [[nodiscard]] bool has_long_backlog(std::uint64_t position) const noexcept { return backlog_end_ > position; }
+  // True if the last read found the writer at most a few slots ahead.
+  [[nodiscard]] bool is_near_writer() const noexcept { return full_read_count_ == 0; }
+
+ private:
+  static constexpr std::uint64_t kSlotCountFactor = 4;
+  // A reader takes this many single slots before it probes for a larger batch.
+  static constexpr std::uint64_t kSingleReadCount = 4;
+  static constexpr std::uint64_t kMinBacklog = 1024;
+  static constexpr std::uint64_t kReadsPerBacklogProbe = 8;
+
+  std::uint64_t slot_count_ = 0;
+  std::uint64_t full_read_count_ = 0;  // Reads since the reader was last found to be near the writer.
+  std::uint64_t backlog_end_ = 0;      // The writer has reached every position below it.
+};
+
+}  // namespace furlong

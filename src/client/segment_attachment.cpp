@@ -1,0 +1,67 @@
+#include "client/segment_attachment.hpp"
+
+#include <cerrno>
+#include <stdexcept>
+
+namespace furlong {
+
+SegmentAttachment::SegmentAttachment(const SubscriberOptions& options, std::unique_ptr<SegmentProvider> provider)
+    : directory_(resolve_segment_directory(options.directory)),
+      stream_(options.stream),
+      name_(options.name.empty() ? program_invocation_short_name : options.name),
+      publishes_counters_(provider == nullptr),
+      provider_(provider ? std::move(provider) : std::make_unique<FileSegmentProvider>(directory_, stream_)),
+      is_real_time_(provider_->is_real_time()) {
+  get_counters()[Counter::kReaderStatus].set(static_cast<std::uint64_t>(Status::kStale));
+}
+
+bool SegmentAttachment::attach() {
+  const std::optional<SegmentView> view = provider_->find_new_segment();
+  if (!view) return false;
+  view_ = view;
+  error_.clear();
+  if (publishes_counters_) publish_counters();
+  return true;
+}
+
+void SegmentAttachment::publish_counters() {
+  const std::uint64_t status = get_counters()[Counter::kReaderStatus].get();
+  try {
+    statistics_file_ = std::make_unique<StatisticsFile>(directory_, stream_, Role::kReader, name_);
+    counters_ = &statistics_file_->get_counters();
+  } catch (const std::exception&) {
+    // Prices do not depend on monitoring: on a read-only mount, for example, the counters stay private.
+    counters_ = private_counters_.get();
+  }
+  get_counters()[Counter::kReaderStatus].set(status);
+}
+
+bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live) noexcept {
+  next_check_ns_ = now_ns + kCheckIntervalNs;
+  const std::uint64_t cursor = view_ ? view_->load_cursor() : 0;
+  const bool is_idle = std::exchange(checked_cursor_, cursor) == cursor;
+  if (is_live && !is_idle) return false;
+  // A mapping keeps a removed file's memory allocated, and the next writer may need it. While the old writer still
+  // writes, its prices are good.
+  const bool is_released = is_idle && provider_->release_removed_segment();
+  if (is_released) view_.reset();
+  try {
+    return attach() || is_released;
+  } catch (const std::exception& error) {
+    error_ = error.what();
+    return is_released;
+  }
+}
+
+void SegmentAttachment::reject_segment(const std::exception& error) noexcept {
+  view_.reset();
+  error_ = error.what();
+}
+
+std::string SegmentAttachment::describe_problem() const {
+  if (!error_.empty() || view_) return error_;
+  return "no segment: path=" + get_stream_path(directory_, stream_, ".segment") +
+         "; check the stream name, and that this host's publisher or receiver runs";
+}
+
+}  // namespace furlong

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "furlong/subscriber.hpp"
+#include "metrics/statistics_file.hpp"
+#include "segment/segment_provider.hpp"
+
+namespace furlong {
+
+// A subscriber's shared memory: its host's current segment, and its own counters.
+class SegmentAttachment {
+ public:
+  static constexpr std::int64_t kCheckIntervalNs = 10 * kMillisecondNs;
+
+  // Without a provider it reads the segment file and publishes the counters.
+  SegmentAttachment(const SubscriberOptions& options, std::unique_ptr<SegmentProvider> provider);
+
+  // True if it found a new segment. Throws std::runtime_error for one that it cannot read.
+  [[nodiscard]] bool attach();
+  [[nodiscard]] bool is_check_due(std::int64_t now_ns) const noexcept { return now_ns >= next_check_ns_; }
+  // Looks for a new segment, and unmaps a removed one. True if that invalidated the earlier view, or found the first.
+  [[nodiscard]] bool check_segment(std::int64_t now_ns, bool is_live) noexcept;
+  // Stops using the segment because of `error`.
+  void reject_segment(const std::exception& error) noexcept;
+
+  [[nodiscard]] const std::optional<SegmentView>& get_view() const noexcept { return view_; }
+  [[nodiscard]] Counters& get_counters() const noexcept { return *counters_; }
+  [[nodiscard]] bool is_real_time() const noexcept { return is_real_time_; }
+  // Why the current segment is not attached. Empty if it is.
+  [[nodiscard]] std::string describe_problem() const;
+
+ private:
+  void publish_counters();
+
+  std::string directory_;
+  std::string stream_;
+  std::string name_;
+  bool publishes_counters_;
+  std::unique_ptr<SegmentProvider> provider_;
+  bool is_real_time_;
+  std::optional<SegmentView> view_;
+  std::uint64_t checked_cursor_ = 0;
+  std::int64_t next_check_ns_ = kNoTimeNs;
+  std::string error_;
+
+  std::unique_ptr<Counters> private_counters_ = std::make_unique<Counters>();
+  std::unique_ptr<StatisticsFile> statistics_file_;
+  Counters* counters_ = private_counters_.get();
+};
+
+}  // namespace furlong

@@ -1,0 +1,74 @@
+// A mapping keeps a removed segment's memory allocated, so a subscriber must give it up.
+
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+#include "client/subscriber_fixture.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace furlong::test_support {
+namespace {
+
+// The parameter is max_age_ns. With a long one, the subscriber is still live when its segment is removed.
+class RemovedSegment : public testing::TestWithParam<std::int64_t> {
+ protected:
+  RemovedSegment() {
+    test_time_ns = TestHost::kStartTimeNs;
+    start_writer();
+    poll_later();
+  }
+
+  void start_writer() {
+    file = SegmentFile::open_for_writer({directory.get_path(), "test", 64, 8, GetParam()});
+    writer.emplace(file->get_bytes()).install(model.begin_epoch(test_time_ns), 0);
+  }
+  void stop_writer() {
+    writer.reset();
+    file.reset();
+  }
+  Status poll_later() {
+    for (int round = 0; round < 3; ++round) {
+      test_time_ns += 10 * kMillisecondNs;
+      if (writer) {
+        writer->get_writer().append_heartbeat(test_time_ns);
+        writer->get_writer().commit();
+      }
+      log.drain(subscriber);
+    }
+    return subscriber.get_status();
+  }
+  [[nodiscard]] bool is_segment_mapped() const {
+    return (std::ostringstream() << std::ifstream("/proc/self/maps").rdbuf()).str().find(path) != std::string::npos;
+  }
+
+  TemporaryDirectory directory;
+  std::string path = directory.get_path("furlong-test.segment");
+  StreamModel model;
+  std::optional<SegmentFile> file;
+  std::optional<ModelWriter> writer;
+  Subscriber subscriber{{.stream = "test", .directory = directory.get_path(), .clock = &get_test_time_ns}};
+  EventLog log;
+};
+
+TEST_P(RemovedSegment, IsUnmappedBeforeItsSuccessorExists) {
+  stop_writer();
+  poll_later();
+  EXPECT_TRUE(is_segment_mapped());
+  std::filesystem::remove(path);
+  EXPECT_EQ(poll_later(), Status::kStale);
+  EXPECT_FALSE(is_segment_mapped());
+  EXPECT_THAT(subscriber.describe_staleness(), HasSubstr("no segment"));
+  start_writer();
+  EXPECT_EQ(poll_later(), Status::kLive);
+}
+
+TEST_P(RemovedSegment, IsReadWhileItsWriterRuns) {
+  std::filesystem::remove(path);
+  EXPECT_EQ(poll_later(), Status::kLive);
+}
+
+INSTANTIATE_TEST_SUITE_P(MaxAges, RemovedSegment, testing::Values(kMillisecondNs, 60 * kSecondNs));
+
+}  // namespace
+}  // namespace furlong::test_support
