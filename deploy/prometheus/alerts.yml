@@ -2,12 +2,35 @@
 groups:
   - name: furlong
     rules:
+      # A host that still reports the close after another has had the open for 30 s is cut off, and is not exempt.
+      - record: host:furlong_is_market_closed:confirmed
+        expr: >-
+          furlong_is_market_closed == 1 unless
+          (min_over_time(furlong_is_market_closed[30s]) == 1 and on (stream) max_over_time(furlong_is_market_closed[30s]) == 0)
+
       - alert: FurlongReaderBlind
         # The second term catches a reader that was blind only between two scrapes.
-        expr: furlong_reader_status == 2 or increase(furlong_blind_transitions_total[1m]) > 0
+        expr: >-
+          (furlong_reader_status == 2 or increase(furlong_blind_transitions_total[1m]) > 0)
+          unless on (stream, host) host:furlong_is_market_closed:confirmed
         labels: {severity: critical}
         annotations:
           summary: "Reader {{ $labels.reader }} on {{ $labels.host }} had no fresh prices for over a second"
+
+      - alert: FurlongReaderMostlyStale
+        expr: >-
+          rate(furlong_stale_seconds_total[1m]) > 0.5 unless furlong_reader_status == 2
+          unless on (stream, host) max_over_time(host:furlong_is_market_closed:confirmed[1m])
+        labels: {severity: critical}
+        annotations:
+          summary: "Reader {{ $labels.reader }} on {{ $labels.host }} is stale {{ $value | humanizePercentage }} of the time"
+
+      - alert: FurlongInvalidInstruments
+        expr: furlong_invalid_instruments > 0 unless on (stream, host) host:furlong_is_market_closed:confirmed
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} instruments on {{ $labels.host }} have fields that the feed has not restated"
 
       - alert: FurlongReaderStalled
         expr: furlong_poll_age_seconds{role="reader"} > 5
@@ -23,13 +46,16 @@ groups:
           summary: "The daemon at {{ $labels.instance }} is not running"
 
       - alert: FurlongDaemonRestarted
-        expr: changes(furlong_process_id[5m]) > 0
+        # In a container, the process id is the same after a restart.
+        expr: changes(furlong_process_id[5m]) > 0 or changes(furlong_start_time_seconds[5m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.role }} of {{ $labels.host }} restarted"
 
       - alert: FurlongNoActivePublisher
-        expr: group by (stream) (furlong_process_id) unless on (stream) furlong_is_active == 1
+        expr: >-
+          group by (stream) (furlong_process_id) unless on (stream) furlong_is_active == 1
+          unless on (stream) host:furlong_is_market_closed:confirmed
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -42,7 +68,9 @@ groups:
           summary: "The publisher on {{ $labels.host }} started a new epoch of stream {{ $labels.stream }}"
 
       - alert: FurlongNoStandby
-        expr: group by (stream) (furlong_is_active == 1) unless on (stream) furlong_is_standby_ready == 1
+        expr: >-
+          group by (stream) (furlong_is_active == 1) unless on (stream) furlong_is_standby_ready == 1
+          unless on (stream) host:furlong_is_market_closed:confirmed
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -68,3 +96,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The recovery server on {{ $labels.host }} delayed repairs for {{ $labels.requesting_host }}"
+
+      - alert: FurlongWireFormatMismatch
+        expr: >-
+          furlong_other_wire_format > 0 and ignoring (peer) increase(furlong_datagrams_other_wire_format_total[1m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.peer }} sends wire format {{ $value }}, which {{ $labels.host }} cannot read"
+
+      - alert: FurlongReloadFailed
+        expr: furlong_has_reload_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.role }} of {{ $labels.host }} refused the cluster file, and keeps its earlier hosts"

@@ -1,6 +1,6 @@
-# Scrapes the cluster of examples/cluster.toml:
-#   prometheus --config.file=deploy/prometheus/prometheus.yml --web.listen-address=127.0.0.1:9090
-# A host's publisher or receiver listens on metrics.base_port, and its recovery server on the next port.
+# Generate the targets beside this file, and again after each change of hosts; Prometheus notices the change:
+#   furlong targets cluster.toml > targets.json
+#   prometheus --config.file=prometheus.yml --web.listen-address=127.0.0.1:9090
 global:
   scrape_interval: 5s
   evaluation_interval: 5s
@@ -10,5 +10,5 @@ rule_files:
 
 scrape_configs:
   - job_name: furlong
-    static_configs:
-      - targets: [127.0.0.1:14600, 127.0.0.1:14601, 127.0.0.2:14600, 127.0.0.2:14601, 127.0.0.3:14600]
+    file_sd_configs:
+      - files: [targets.json]

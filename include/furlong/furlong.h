@@ -298,6 +298,7 @@ void furlong_publisher_publish_feed_gap(FurlongPublisher* publisher) FURLONG_NOE
 // Does the periodic work without a heartbeat. Returns whether there was any.
 bool furlong_publisher_poll(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 void furlong_publisher_request_handover(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
+void furlong_publisher_request_reload(void) FURLONG_NOEXCEPT;
 bool furlong_publisher_is_active(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 bool furlong_publisher_is_ready(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 // True once the segment file was removed or replaced. This host's readers then need a new publisher.

@@ -54,6 +54,8 @@ void furlong_publisher_publish_feed_gap(FurlongPublisher* publisher) noexcept {
 
 bool furlong_publisher_poll(FurlongPublisher* publisher) noexcept { return publisher->instance.poll(); }
 
+void furlong_publisher_request_reload() noexcept { Publisher::request_reload(); }
+
 void furlong_publisher_request_handover(FurlongPublisher* publisher) noexcept {
   publisher->instance.request_handover();
 }

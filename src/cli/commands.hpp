@@ -10,6 +10,7 @@ namespace furlong {
 void add_tail_command(CLI::App& app);
 void add_top_command(CLI::App& app);
 void add_metrics_command(CLI::App& app);
+void add_targets_command(CLI::App& app);
 void add_feed_command(CLI::App& app);
 void add_record_command(CLI::App& app);
 void add_convert_command(CLI::App& app);

@@ -5,15 +5,46 @@
 
 #include "cli/host_selection.hpp"
 #include "cli/stop_signal.hpp"
+#include "cli/supervisor.hpp"
+#include "node/logging.hpp"
 
 namespace furlong {
+namespace {
+
+// systemd's restart timer has an accuracy of 250 ms, which is half of the time that a host's readers may be stale.
+void supervise_daemon(const std::string& command, const HostArguments& arguments) {
+  configure_logging("supervisor");
+  const ServiceNotifier notifier;  // Before the Supervisor replaces the environment variables.
+  Supervisor supervisor(kSecondNs, Supervisor::StopMode::kForwardSignal);
+  ServiceDefinition service{command, {command}};
+  if (!arguments.host_name.empty()) service.arguments.push_back("--host=" + arguments.host_name);
+  service.arguments.insert(service.arguments.end(), {"--", arguments.config_path});
+  service.is_daemon = command != "metrics";
+  supervisor.start_service(std::move(service));
+  bool is_ready = false;
+  while (supervisor.handle_events() != Supervisor::Event::kStop) {
+    if (supervisor.is_every_daemon_ready())
+      notifier.send_state(std::exchange(is_ready, true) ? "WATCHDOG=1" : "READY=1");
+  }
+  notifier.send_state("STOPPING=1");
+}
+
+}  // namespace
 
 void add_daemon_command(CLI::App& app, const std::string& name, const std::string& description,
                         const DaemonFunction& run_daemon) {
   const auto arguments = std::make_shared<HostArguments>();
   CLI::App& command = *app.add_subcommand(name, description);
   add_host_arguments(command, *arguments);
-  command.callback([arguments, run_daemon] {
+  const CLI::Option* const supervise_flag =
+      command.add_flag("--supervise")
+          ->description("Run it as a child process, and restart that at once if it exits or freezes");
+  command.callback([name, arguments, supervise_flag, run_daemon] {
+    if (supervise_flag->count() != 0) {
+      supervise_daemon(name, *arguments);
+      return;
+    }
+    install_reload_handler();
     const std::atomic<bool>& is_stop_requested = install_stop_handler();
     try {
       run_daemon(load_config(arguments->config_path), arguments->host_name, is_stop_requested);
@@ -22,6 +53,7 @@ void add_daemon_command(CLI::App& app, const std::string& name, const std::strin
     } catch (const std::exception& error) {
       throw std::runtime_error(arguments->config_path + ": " + error.what());
     }
+    if (is_failure_exit_requested()) throw CLI::RuntimeError(EXIT_FAILURE);
   });
 }
 

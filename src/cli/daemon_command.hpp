@@ -13,8 +13,8 @@ namespace furlong {
 using DaemonFunction =
     std::function<void(const Config& config, const std::string& host_name, const std::atomic<bool>& is_stop_requested)>;
 
-// Adds the command "NAME CONFIG --host HOST". Each of its errors names CONFIG, also one that depends on the machine,
-// such as an unknown group or CPU. Such an error is not a ConfigError, because a restart may fix it.
+// Adds the command "NAME CONFIG --host HOST --supervise". Each of its errors names CONFIG, also one that depends on the
+// machine, such as an unknown group or CPU. Such an error is not a ConfigError, because a restart may fix it.
 void add_daemon_command(CLI::App& app, const std::string& name, const std::string& description,
                         const DaemonFunction& run_daemon);
 

@@ -1,15 +1,15 @@
 #include "cli/daemon_monitor.hpp"
 
+#include <net/if.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <chrono>
 
-#include <net/if.h>
-#include <unistd.h>
-#include <csignal>
+#include "cli/stop_signal.hpp"
 #include "node/logging.hpp"
+#include "node/version.hpp"
 #include "transport/udp/address.hpp"
 
 namespace furlong {
@@ -31,8 +31,8 @@ void DaemonMonitor::run_thread(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "furlong-monitor");
   std::unique_lock lock(mutex_);
   if (!condition_.wait(lock, stop_token, [this] { return is_ready_; })) return;
-  spdlog::info("running: stream={} address={} directory={}", config_.cluster.stream, format_address(host_.address),
-               host_.directory);
+  spdlog::info("running: stream={} address={} directory={} version={} {}", config_.cluster.stream,
+               format_address(host_.address), host_.directory, get_version(), describe_formats());
   start_exporter();
   notifier_.send_state("READY=1");
   constexpr std::int64_t kMaxPeriodNs = 100 * kMillisecondNs;
@@ -61,7 +61,7 @@ void DaemonMonitor::check_interface() {
   if (index == 0 || index == interface_->index) return;
   spdlog::error("interface={} was replaced; exiting, so that a restart opens new sockets", interface_->name);
   interface_.reset();
-  kill(getpid(), SIGINT);
+  request_failure_exit();
 }
 
 // Prices do not depend on monitoring, so a port that is in use is not fatal.

@@ -27,12 +27,15 @@ struct Finding {
 [[nodiscard]] Finding check_mtu(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_multicast(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_multicast_route(const ClusterConfig& cluster, const HostConfig& host);
+[[nodiscard]] Finding check_wire_format(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_clock_offset(const ClusterConfig& cluster, const HostConfig& host);
 
 [[nodiscard]] Finding check_shared_memory(const ClusterConfig& cluster, const HostConfig& host);
+[[nodiscard]] Finding check_file_owner(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_huge_pages(const HostConfig& host);
 [[nodiscard]] Finding check_clock_source();
 [[nodiscard]] Finding check_cpu_isolation(const HostConfig& host);
+[[nodiscard]] Finding check_real_time_throttling(const HostConfig& host);
 // Spins for duration_ns on `cpu`. With -1, it uses the host's writer_cpu, unless the host's daemons are running.
 [[nodiscard]] Finding check_noise_floor(const ClusterConfig& cluster, const HostConfig& host, int cpu,
                                         std::int64_t duration_ns);

@@ -86,6 +86,20 @@ Finding check_cpu_isolation(const HostConfig& host) {
                       fmt::join(shared_cpus, ","))};
 }
 
+// Spinning readers are affected too, so it does not matter whether the daemons have a real-time policy.
+Finding check_real_time_throttling(const HostConfig& host) {
+  if (host.idle_strategy != IdleStrategy::kSpin) return {kSkipped, "the host's threads sleep"};
+  const std::string runtime_us = read_first_line("/proc/sys/kernel/sched_rt_runtime_us");
+  const std::string period_us = read_first_line("/proc/sys/kernel/sched_rt_period_us");
+  if (runtime_us.empty() || period_us.empty()) return {kSkipped, "the kernel has no sched_rt_runtime_us"};
+  if (runtime_us == "-1" || runtime_us == period_us) return {kOk, "sched_rt_runtime_us=" + runtime_us};
+  return {kWarning,
+          fmt::format("sched_rt_runtime_us={} stops a spinning SCHED_FIFO or SCHED_RR thread for {} in every {}",
+                      runtime_us, format_duration((std::stoll(period_us) - std::stoll(runtime_us)) * kMicrosecondNs),
+                      format_duration(std::stoll(period_us) * kMicrosecondNs)),
+          "if a daemon or a reader has such a policy: sysctl -w kernel.sched_rt_runtime_us=-1"};
+}
+
 Finding check_noise_floor(const ClusterConfig& cluster, const HostConfig& host, int cpu, std::int64_t duration_ns) {
   constexpr std::int64_t kLimitNs = 25 * kMicrosecondNs;  // Half of the latency target on the publisher's host.
   if (cpu < 0 && !read_statistics(host.directory, cluster.stream).empty()) {

@@ -1,12 +1,16 @@
 #include <fmt/format.h>
 #include <grp.h>
 #include <mntent.h>
+#include <pwd.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <memory>
 
 #include "cli/doctor_checks.hpp"
+#include "node/host_diagnosis.hpp"
 #include "os/mapping.hpp"
 #include "segment/segment_file.hpp"
 
@@ -63,6 +67,30 @@ Finding check_shared_memory(const ClusterConfig& cluster, const HostConfig& host
   }
   return {mount.type == "tmpfs" || mount.type == "hugetlbfs" ? kOk : kWarning, detail,
           "use a directory on tmpfs, such as /dev/shm: writeback to a disk stalls the writer"};
+}
+
+Finding check_file_owner(const ClusterConfig& cluster, const HostConfig& host) {
+  if (find_writer(read_statistics(host.directory, cluster.stream)) != nullptr)
+    return {kOk, "the host's writer is running"};
+  for (const char* suffix : {".lock", ".segment", ".statistics"}) {
+    const std::string path = get_stream_path(host.directory, cluster.stream, suffix);
+    struct stat status {};
+    if (lstat(path.c_str(), &status) != 0 || status.st_uid == geteuid()) continue;
+    const passwd* const service_user = getpwnam("furlong");
+    if (service_user != nullptr && service_user->pw_uid == status.st_uid) {
+      return {kOk,
+              "the files belong to the user furlong, so only that user can start the daemons, as the systemd units do"};
+    }
+    return {kError,
+            fmt::format("path={} has owner_uid={}, so uid={} cannot start the daemons", path, status.st_uid, geteuid()),
+            fmt::format("run them as that user, or stop that user's and: rm -r {}",
+                        get_stream_path(host.directory, cluster.stream, ".*"))};
+  }
+  const std::string directory = find_existing_ancestor(host.directory);
+  if (access(directory.c_str(), W_OK | X_OK) == 0)
+    return {kOk, fmt::format("uid={} can write to directory={}", geteuid(), directory)};
+  return {kError, fmt::format("uid={} cannot write to directory={}", geteuid(), directory),
+          "run this command as the daemons' user, or give that user write access"};
 }
 
 Finding check_huge_pages(const HostConfig& host) {

@@ -3,12 +3,15 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <chrono>
+#include <thread>
 
 #include "cli/doctor_checks.hpp"
-#include "cli/top_report.hpp"
 #include "config/config.hpp"
 #include "config/config_values.hpp"
 #include "metrics/statistics_file.hpp"
+#include "node/host_diagnosis.hpp"
+#include "node/version.hpp"
 #include "segment/segment_file.hpp"
 #include "transport/udp/udp_socket.hpp"
 
@@ -115,13 +118,30 @@ Finding check_multicast_route(const ClusterConfig& cluster, const HostConfig& ho
           "ip route add 224.0.0.0/4 dev " + interface->name};
 }
 
+// A mismatch that ended with an upgrade stays in the counters, so only an increase is an error.
+Finding check_wire_format(const ClusterConfig& cluster, const HostConfig& host) {
+  const auto get_mismatch_count = [](const ProcessStatistics& process) {
+    return (*process.counters)[Counter::kDatagramsOtherWireFormat].get();
+  };
+  const std::vector<ProcessStatistics> processes = read_statistics(host.directory, cluster.stream);
+  if (find_writer(processes) == nullptr)
+    return {kSkipped, "no publisher or receiver of this version is running on the host"};
+  if (std::ranges::any_of(processes, [&](const auto& process) { return get_mismatch_count(process) != 0; })) {
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    for (const ProcessStatistics& process : read_statistics(host.directory, cluster.stream)) {
+      const auto earlier = std::ranges::find(processes, process.id, &ProcessStatistics::id);
+      if (earlier == processes.end() || get_mismatch_count(*earlier) == get_mismatch_count(process)) continue;
+      return {kError, describe_wire_format_mismatch(cluster, *process.counters),
+              "install the same release on both hosts, and restart their daemons"};
+    }
+  }
+  return {kOk, fmt::format("version={} {}", get_version(), describe_formats())};
+}
+
 Finding check_clock_offset(const ClusterConfig& cluster, const HostConfig& host) {
   const std::vector<ProcessStatistics> processes = read_statistics(host.directory, cluster.stream);
-  const auto writer = std::ranges::find_if(processes, [](const ProcessStatistics& process) {
-    return process.role == Role::kPublisher || process.role == Role::kReceiver;
-  });
-  if (writer == processes.end())
-    return {kSkipped, "the host's publisher or receiver, which measures it, is not running"};
+  const ProcessStatistics* const writer = find_writer(processes);
+  if (writer == nullptr) return {kSkipped, "the host's publisher or receiver, which measures it, is not running"};
   const auto file = SegmentFile::open_for_reader(host.directory, cluster.stream);
   const std::optional<StreamState> head = file ? read_head_with_retries(file->get_view()) : std::nullopt;
   if (!head || !head->clock_bound.is_known()) {

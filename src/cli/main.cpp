@@ -1,4 +1,3 @@
-
 #include <sysexits.h>
 
 #include <cstdio>
@@ -9,6 +8,7 @@
 #include "config/config.hpp"
 #include "config/config_values.hpp"
 #include "node/logging.hpp"
+#include "node/version.hpp"
 
 namespace furlong {
 namespace {
@@ -24,6 +24,7 @@ void add_commands(CLI::App& app) {
   add_doctor_command(app);
   add_handover_command(app);
   add_metrics_command(app);
+  add_targets_command(app);
   add_feed_command(app);
   add_record_command(app);
   add_convert_command(app);
@@ -32,7 +33,7 @@ void add_commands(CLI::App& app) {
 int run_command(int argc, char** argv) {
   configure_logging("furlong");
   CLI::App app("Market data fan-out through shared memory and UDP multicast", "furlong");
-  app.set_version_flag("--version", "furlong " FURLONG_VERSION);
+  app.set_version_flag("--version", "furlong " + std::string(get_version()) + " (" + describe_formats() + ")");
   app.require_subcommand(1);
   add_commands(app);
   if (argc == 1) {

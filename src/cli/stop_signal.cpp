@@ -2,6 +2,8 @@
 
 #include <csignal>
 
+#include "node/reload_request.hpp"
+
 namespace furlong {
 namespace {
 
@@ -24,5 +26,21 @@ const std::atomic<bool>& install_stop_handler() {
 }
 
 int get_stop_signal() noexcept { return stop_signal; }
+
+void request_failure_exit() noexcept { has_stop_signal = true; }
+
+bool is_failure_exit_requested() noexcept { return has_stop_signal && stop_signal == 0; }
+
+void install_reload_handler() {
+  struct sigaction action {};
+  action.sa_handler = [](int) { ReloadListener::request_reload(); };
+  action.sa_flags = SA_RESTART;
+  sigaction(SIGHUP, &action, nullptr);
+  // The Supervisor starts a daemon with SIGHUP blocked, so that an early one does not terminate it.
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGHUP);
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
 
 }  // namespace furlong

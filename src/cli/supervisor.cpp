@@ -1,11 +1,13 @@
 #include "cli/supervisor.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
+#include <sysexits.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -14,6 +16,7 @@
 #include <cstring>
 #include <filesystem>
 
+#include "config/config.hpp"
 #include "config/config_values.hpp"
 #include "furlong/clock.hpp"
 
@@ -30,13 +33,18 @@ FileDescriptor create_signal_descriptor() {
   for (const int signal_number : {SIGCHLD, SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals, signal_number);
   // An inherited SIG_IGN for SIGCHLD would make the kernel reap the children without a signal.
   std::signal(SIGCHLD, SIG_DFL);
-  struct sigaction hangup_action {};
-  sigaction(SIGHUP, nullptr, &hangup_action);
-  if (hangup_action.sa_handler == SIG_IGN) sigdelset(&signals, SIGHUP);  // Under nohup.
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   const int descriptor = signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK);
   if (descriptor < 0) throw_errno("cannot create a signalfd");
   return FileDescriptor(descriptor);
+}
+
+// False under nohup, whose purpose is to outlive the terminal.
+bool depends_on_terminal() {
+  struct sigaction hangup_action {};
+  sigaction(SIGHUP, nullptr, &hangup_action);
+  return hangup_action.sa_handler != SIG_IGN &&
+         FileDescriptor(open("/dev/tty", O_RDONLY | O_CLOEXEC | O_NONBLOCK)).is_open();
 }
 
 [[noreturn]] void execute_child(std::string executable_path, std::vector<std::string> arguments, pid_t parent_id) {
@@ -44,9 +52,10 @@ FileDescriptor create_signal_descriptor() {
   if (getppid() != parent_id) _exit(EXIT_FAILURE);
   setpgid(0, 0);  // Keeps the terminal's signals away, so that only the supervisor stops the child.
   std::signal(SIGINT, SIG_DFL);
-  sigset_t no_signals;
-  sigemptyset(&no_signals);
-  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  sigset_t blocked_signals;
+  sigemptyset(&blocked_signals);
+  sigaddset(&blocked_signals, SIGHUP);  // Until the child handles it.
+  sigprocmask(SIG_SETMASK, &blocked_signals, nullptr);
   std::vector<char*> pointers{executable_path.data()};
   for (std::string& argument : arguments) pointers.push_back(argument.data());
   pointers.push_back(nullptr);
@@ -69,8 +78,10 @@ std::string describe_exit(int wait_status) {
 
 }  // namespace
 
-Supervisor::Supervisor(std::int64_t watchdog_timeout_ns)
+Supervisor::Supervisor(std::int64_t watchdog_timeout_ns, StopMode stop_mode)
     : watchdog_timeout_ns_(watchdog_timeout_ns),
+      stop_mode_(stop_mode),
+      had_terminal_(depends_on_terminal()),
       // The path and not the inode, so that a restart runs an upgraded executable.
       executable_path_(std::filesystem::read_symlink("/proc/self/exe")),
       signal_descriptor_(create_signal_descriptor()) {
@@ -82,7 +93,7 @@ Supervisor::Supervisor(std::int64_t watchdog_timeout_ns)
 Supervisor::~Supervisor() {
   std::erase_if(services_, [](const Service& service) { return service.process_id == 0; });
   for (const Service& service : services_) {
-    kill(service.process_id, SIGINT);
+    kill(service.process_id, stop_signal_);
     kill(service.process_id, SIGCONT);
   }
   const std::int64_t deadline_ns = get_time_ns() + kStopTimeoutNs;
@@ -100,6 +111,14 @@ Supervisor::~Supervisor() {
 
 void Supervisor::start_service(ServiceDefinition definition) {
   spawn_process(services_.emplace_back(Service{.definition = std::move(definition)}));
+}
+
+void Supervisor::stop_service(const std::string& name) {
+  for (Service& service : services_) {
+    if (service.definition.name != name) continue;
+    service.is_stopping = true;
+    if (service.process_id != 0) kill(service.process_id, SIGINT);
+  }
 }
 
 void Supervisor::spawn_process(Service& service) {
@@ -122,10 +141,12 @@ bool Supervisor::is_every_daemon_ready() const {
                              [](const Service& service) { return service.was_ready || !service.definition.is_daemon; });
 }
 
-bool Supervisor::handle_events() {
-  std::int64_t deadline_ns = get_time_ns() + kSecondNs;
+Supervisor::Event Supervisor::handle_events() {
+  std::erase_if(services_, [](const Service& service) { return service.is_stopping && service.process_id == 0; });
+  std::int64_t deadline_ns = get_time_ns() + 250 * kMillisecondNs;
   for (const Service& service : services_) deadline_ns = std::min(deadline_ns, service.deadline_ns);
-  if (!wait_for_event(deadline_ns)) return false;
+  const Event event = wait_for_event(deadline_ns);
+  if (event == Event::kStop) return event;
   const std::int64_t now_ns = get_time_ns();
   const bool was_suspended = now_ns - deadline_ns > watchdog_timeout_ns_ / 4;
   read_notifications();
@@ -137,20 +158,25 @@ bool Supervisor::handle_events() {
     // While this process or the whole machine was suspended, a healthy daemon could not report.
     if (was_suspended) service.deadline_ns = std::max(service.deadline_ns, now_ns + watchdog_timeout_ns_);
     if (now_ns >= service.deadline_ns) handle_deadline(service);
+    if (event == Event::kReload && service.process_id != 0 && !service.is_stopping) kill(service.process_id, SIGHUP);
   }
-  return true;
+  return event;
 }
 
-bool Supervisor::wait_for_event(std::int64_t deadline_ns) {
+Supervisor::Event Supervisor::wait_for_event(std::int64_t deadline_ns) {
   std::array<pollfd, 2> descriptors{
       {{signal_descriptor_.get(), POLLIN, 0}, {notification_socket_.get_descriptor(), POLLIN, 0}}};
   const std::int64_t timeout_ms = std::max<std::int64_t>(deadline_ns - get_time_ns(), 0) / kMillisecondNs + 1;
   poll(descriptors.data(), descriptors.size(), static_cast<int>(timeout_ms));
+  Event event = Event::kOther;
   signalfd_siginfo signal_info{};
   while (read(signal_descriptor_.get(), &signal_info, sizeof signal_info) > 0) {
-    if (signal_info.ssi_signo != SIGCHLD) return false;
+    if (signal_info.ssi_signo == SIGCHLD) continue;
+    if (signal_info.ssi_signo == SIGTERM && stop_mode_ == StopMode::kForwardSignal) stop_signal_ = SIGTERM;
+    if (signal_info.ssi_signo != SIGHUP || (had_terminal_ && !depends_on_terminal())) return Event::kStop;
+    event = Event::kReload;
   }
-  return true;
+  return event;
 }
 
 void Supervisor::read_notifications() {
@@ -167,8 +193,11 @@ void Supervisor::handle_exit(Service& service, int wait_status) {
   const std::string event = fmt::format("{} {}", service.definition.name, describe_exit(wait_status));
   service.process_id = 0;
   service.deadline_ns = kNoDeadlineNs;
-  if (WIFEXITED(wait_status) && wait_status != 0 && !service.was_ready) throw std::runtime_error(event);
-  if (wait_status == 0 && !service.definition.is_daemon) {
+  if (WIFEXITED(wait_status) && wait_status != 0 && !service.was_ready && service.definition.is_start_failure_fatal) {
+    if (WEXITSTATUS(wait_status) == EX_CONFIG) throw ConfigError(event);
+    throw std::runtime_error(event);
+  }
+  if (service.is_stopping || (wait_status == 0 && !service.definition.is_daemon)) {
     spdlog::info("{} finished", service.definition.name);
     return;
   }

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <csignal>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -17,22 +18,31 @@ struct ServiceDefinition {
   // A daemon reports readiness, feeds the watchdog and is restarted after any exit. Any other service is restarted
   // only after a failure.
   bool is_daemon = true;
+  bool is_start_failure_fatal = true;
 };
 
 // Runs subcommands of this executable as child processes, which the kernel kills if the supervisor dies.
 // The calling process must have one thread.
 class Supervisor {
  public:
-  explicit Supervisor(std::int64_t watchdog_timeout_ns);
+  enum class StopMode : std::uint8_t {
+    kInterrupt,      // SIGINT: the whole cluster stops, so a handover is of no use.
+    kForwardSignal,  // The signal that stopped the supervisor.
+  };
+  enum class Event : std::uint8_t { kOther, kReload, kStop };
+
+  Supervisor(std::int64_t watchdog_timeout_ns, StopMode stop_mode);
   Supervisor(const Supervisor&) = delete;
   Supervisor& operator=(const Supervisor&) = delete;
-  // Sends SIGINT to every child and waits for it. SIGKILL follows after a timeout.
+  // Signals every child and waits for it. SIGKILL follows after a timeout.
   ~Supervisor();
 
   void start_service(ServiceDefinition definition);
-  // Waits for the next event, and handles it. Returns false after SIGINT, SIGTERM or SIGHUP. Throws std::runtime_error
-  // if a service reports an error before it was ever ready, since a restart would meet the same error.
-  [[nodiscard]] bool handle_events();
+  void stop_service(const std::string& name);
+  // Waits for the next event, for at most 250 ms, and handles it. Returns kStop after SIGINT, SIGTERM or the hangup of
+  // the terminal, and kReload after any other SIGHUP, which it forwards. Throws std::runtime_error if a service reports
+  // an error before it was ever ready, since a restart would meet the same error.
+  [[nodiscard]] Event handle_events();
   [[nodiscard]] bool is_every_daemon_ready() const;
 
  private:
@@ -42,18 +52,22 @@ class Supervisor {
     ServiceDefinition definition;
     pid_t process_id = 0;  // 0 while it is not running.
     bool was_ready = false;
-    int short_run_count = 0;  // Consecutive.
+    bool is_stopping = false;  // It is not restarted.
+    int short_run_count = 0;   // Consecutive.
     std::int64_t start_time_ns = 0;
     std::int64_t deadline_ns = kNoDeadlineNs;  // Of the watchdog while it runs, and otherwise of the restart.
   };
 
   void spawn_process(Service& service);
-  [[nodiscard]] bool wait_for_event(std::int64_t deadline_ns);
+  [[nodiscard]] Event wait_for_event(std::int64_t deadline_ns);
   void read_notifications();
   void handle_exit(Service& service, int wait_status);
   void handle_deadline(Service& service);
 
   std::int64_t watchdog_timeout_ns_;
+  StopMode stop_mode_;
+  int stop_signal_ = SIGINT;
+  bool had_terminal_;
   std::string executable_path_;
   NotificationSocket notification_socket_;
   FileDescriptor signal_descriptor_;

@@ -15,7 +15,7 @@ namespace furlong {
 namespace {
 
 constexpr std::size_t kLineWidth = 118;
-constexpr std::string_view kReaderRow = "{:<24} {:>8} {:<8} {:>10} {:>10} {:>7} {:>7} {:>9} {:>9} {:>9}\n";
+constexpr std::string_view kReaderRow = "{:<24} {:>8} {:<8} {:>10} {:>10} {:>7} {:>7} {:>9} {:>9} {:>9}  {}\n";
 
 std::string format_rate(std::uint64_t count, std::int64_t elapsed_ns) {
   const double rate = static_cast<double>(count) * kSecondNs / static_cast<double>(elapsed_ns);
@@ -37,10 +37,13 @@ std::string format_latency(const Counters& previous, const Counters& current, do
   return "<" + format_duration(std::int64_t{1} << (bucket - counts.begin()));
 }
 
-// A reader that stopped polling cannot update its status, so its last one is not shown.
-std::string_view describe_reader_status(const Counters& counters, std::int64_t now_ns) {
-  if (static_cast<std::int64_t>(counters[Counter::kLastPollTimeNs].get()) < now_ns - kSecondNs) return "stalled";
-  return get_name(static_cast<Status>(counters[Counter::kReaderStatus].get()));
+// A reader that is live now but was stale during the interval keeps its reason.
+std::string_view describe_stale_reason(StaleReason reason, const Counters& before, const Counters& after) {
+  if (reason == StaleReason::kNone &&
+      after[Counter::kStaleTransitions].get() != before[Counter::kStaleTransitions].get()) {
+    reason = static_cast<StaleReason>(after[Counter::kStaleReason].get());
+  }
+  return reason == StaleReason::kNone ? "-" : get_name(reason);
 }
 
 std::string format_lag(const Counters& counters, const std::optional<StreamState>& head) {
@@ -54,11 +57,16 @@ std::string format_reader(const ProcessStatistics& reader, const HostSample& pre
   const Counters& after = *reader.counters;
   const Counters& before = match != previous.processes.end() ? *match->counters : after;
   const std::uint64_t update_count = after[Counter::kUpdatesDelivered].get() - before[Counter::kUpdatesDelivered].get();
-  return fmt::format(kReaderRow, escape_text(reader.name), reader.process_id,
-                     describe_reader_status(after, current.time_ns), format_lag(after, current.head),
+  const StaleReason reason = diagnose_reader(after, find_writer(current.processes) != nullptr, current.time_ns);
+  // A reader that stopped polling cannot update its status, so its last one is not shown.
+  const std::string_view status = reason == StaleReason::kNotPolling
+                                      ? "stalled"
+                                      : get_name(static_cast<Status>(after[Counter::kReaderStatus].get()));
+  return fmt::format(kReaderRow, escape_text(reader.name), reader.process_id, status, format_lag(after, current.head),
                      format_rate(update_count, current.time_ns - previous.time_ns), after[Counter::kGaps].get(),
                      after[Counter::kStaleTransitions].get(), format_latency(before, after, 0.5),
-                     format_latency(before, after, 0.99), format_latency(before, after, 0.999));
+                     format_latency(before, after, 0.99), format_latency(before, after, 0.999),
+                     describe_stale_reason(reason, before, after));
 }
 
 std::string format_segment(const SegmentGeometry& geometry, const HostSample& previous, const HostSample& current) {
@@ -81,7 +89,9 @@ std::string format_counters(const ProcessStatistics& daemon) {
   std::string line = " ";
   for (const CounterDescription& description : get_counter_descriptions()) {
     const std::uint64_t value = (*daemon.counters)[description.counter].get();
-    if (value == 0 || is_maintained_by(description, Role::kReader)) continue;
+    if (value == 0 || description.counter == Counter::kOtherWireFormatAddress ||
+        is_maintained_by(description, Role::kReader))
+      continue;
     const std::string_view name = description.name;
     const std::string item = name.ends_with("_ns") ? fmt::format(" {}={}", name.substr(0, name.rfind('_')),
                                                                  format_duration(static_cast<std::int64_t>(value)))
@@ -116,36 +126,30 @@ std::string format_daemon(const ClusterConfig& cluster, const ProcessStatistics&
     state = counters[Counter::kIsStandbyReady].get() != 0 ? "  standby" : "  standby, not ready";
     if (counters[Counter::kIsActive].get() != 0) state = "  active";
   }
-  return fmt::format("\n{} {}  pid {}{}\n{}{}", get_name(daemon.role), escape_text(daemon.name), daemon.process_id,
-                     state, format_counters(daemon), format_requesting_hosts(cluster, counters));
+  const std::string mismatch = describe_wire_format_mismatch(cluster, counters);
+  return fmt::format("\n{} {}  pid {}{}\n{}{}{}", get_name(daemon.role), escape_text(daemon.name), daemon.process_id,
+                     state, mismatch.empty() ? "" : "  " + mismatch + "\n", format_counters(daemon),
+                     format_requesting_hosts(cluster, counters));
 }
 
 }  // namespace
 
-std::optional<StreamState> read_head_with_retries(const SegmentView& view) noexcept {
-  constexpr int kMaxAttemptCount = 16;  // An attempt fails if it races with the writer's checkpoint.
-  std::optional<StreamState> head;
-  for (int attempt = 0; attempt < kMaxAttemptCount && !head; ++attempt) head = view.read_head();
-  return head;
-}
-
 std::string format_host_report(const ClusterConfig& cluster, const SegmentGeometry& geometry,
                                const HostSample& previous, const HostSample& current) {
-  std::string readers =
-      fmt::format(kReaderRow, "READER", "PID", "STATUS", "LAG", "UPDATES/S", "GAPS", "STALES", "P50", "P99", "P99.9");
+  std::string readers = fmt::format(kReaderRow, "READER", "PID", "STATUS", "LAG", "UPDATES/S", "GAPS", "STALES", "P50",
+                                    "P99", "P99.9", "STALE REASON");
   std::string daemons;
-  bool has_writer = false;
   for (const ProcessStatistics& process : current.processes) {
-    has_writer = has_writer || process.role == Role::kPublisher || process.role == Role::kReceiver;
     if (process.role == Role::kReader) {
       readers += format_reader(process, previous, current);
     } else {
       daemons += format_daemon(cluster, process);
     }
   }
-  return fmt::format("{}{}\n{}{}", format_segment(geometry, previous, current),
-                     has_writer ? "" : "NO WRITER: this host's publisher or receiver is not running\n", readers,
-                     daemons);
+  return fmt::format(
+      "{}{}\n{}{}", format_segment(geometry, previous, current),
+      find_writer(current.processes) != nullptr ? "" : "NO WRITER: this host's publisher or receiver is not running\n",
+      readers, daemons);
 }
 
 std::string format_processes_json(const std::vector<ProcessStatistics>& processes) {
@@ -153,6 +157,10 @@ std::string format_processes_json(const std::vector<ProcessStatistics>& processe
   for (const ProcessStatistics& process : processes) {
     nlohmann::ordered_json entry{
         {"role", get_name(process.role)}, {"name", process.name}, {"process_id", process.process_id}};
+    if (process.role == Role::kReader) {
+      entry["stale_reason"] =
+          get_name(diagnose_reader(*process.counters, find_writer(processes) != nullptr, get_time_ns()));
+    }
     for (const CounterDescription& description : get_counter_descriptions()) {
       if (!is_maintained_by(description, process.role)) continue;
       entry["counters"][std::string(description.name)] =

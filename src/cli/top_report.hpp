@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "metrics/statistics_file.hpp"
+#include "node/host_diagnosis.hpp"
 #include "protocol/cluster_config.hpp"
-#include "segment/segment_view.hpp"
 
 namespace furlong {
 
@@ -16,9 +16,6 @@ struct HostSample {
   std::int64_t time_ns = 0;
   std::vector<ProcessStatistics> processes;
 };
-
-// Empty if the segment has no usable table.
-[[nodiscard]] std::optional<StreamState> read_head_with_retries(const SegmentView& view) noexcept;
 
 // Rates and latency percentiles cover the time between the samples. `cluster` supplies host names, and may be empty.
 [[nodiscard]] std::string format_host_report(const ClusterConfig& cluster, const SegmentGeometry& geometry,

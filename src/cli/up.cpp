@@ -1,4 +1,5 @@
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -8,6 +9,7 @@
 #include "cli/duration_option.hpp"
 #include "cli/supervisor.hpp"
 #include "config/config.hpp"
+#include "config/host_list.hpp"
 #include "node/logging.hpp"
 #include "node/metrics.hpp"
 #include "segment/segment_file.hpp"
@@ -49,31 +51,59 @@ bool is_feed_supervised(const Config& config, const UpOptions& options) {
          std::ranges::all_of(config.feed.sender_addresses, is_loopback_address);
 }
 
-void start_daemon(Supervisor& supervisor, const Config& config, const HostConfig& host, Role role) {
+ServiceDefinition define_daemon(const Config& config, const HostConfig& host, Role role) {
   const std::string command(get_name(role));
-  supervisor.start_service({command + " " + host.name, {command, "--host", host.name, "--", config.path}});
+  return {command + " " + host.name, {command, "--host", host.name, "--", config.path}};
+}
+
+// Starts the receivers of the plain hosts that the file gained, and stops those of the ones that it lost.
+void reload_receivers(Supervisor& supervisor, const Config& config, std::vector<HostConfig>& hosts) try {
+  const Config new_config = load_config(config.path);
+  static_cast<void>(merge_host_lists(config.cluster, new_config.cluster));  // Throws if the daemons refuse the file.
+  const std::vector<HostConfig> new_hosts = select_hosts(new_config, {});
+  for (HostConfig& host : hosts) {
+    if (std::ranges::count(new_hosts, host.name, &HostConfig::name) != 0) continue;
+    supervisor.stop_service(define_daemon(config, host, Role::kReceiver).name);
+    host.is_removed = true;
+  }
+  for (const HostConfig& host : new_hosts) {
+    if (std::ranges::any_of(hosts,
+                            [&](const HostConfig& other) { return other.name == host.name && !other.is_removed; }))
+      continue;
+    ServiceDefinition receiver = define_daemon(config, host, Role::kReceiver);
+    receiver.is_start_failure_fatal = false;
+    supervisor.start_service(std::move(receiver));
+    hosts.push_back(host);
+  }
+} catch (const ConfigError& error) {
+  spdlog::error("the reload was refused: {}", error.what());
 }
 
 // Returns after a stop signal. The result says whether the cluster had started by then.
-bool supervise_cluster(const Config& config, const std::vector<HostConfig>& hosts, const UpOptions& options) {
-  Supervisor supervisor(options.watchdog_timeout_ns);
+bool supervise_cluster(const Config& config, std::vector<HostConfig>& hosts, const UpOptions& options) {
+  Supervisor supervisor(options.watchdog_timeout_ns, Supervisor::StopMode::kInterrupt);
   for (const HostConfig& host : hosts) {
     if (is_writer_supervised(config, host)) {
-      start_daemon(supervisor, config, host, get_writer_role(host));
+      supervisor.start_service(define_daemon(config, host, get_writer_role(host)));
     } else {
       spdlog::info("there is no [feed] table, so host {} waits for a linked feed handler", host.name);
       if (config.metrics.base_port != 0) {
         supervisor.start_service({"metrics " + host.name, {"metrics", "--host", host.name, "--", config.path}, false});
       }
     }
-    if (host.is_recovery) start_daemon(supervisor, config, host, Role::kRecovery);
+    if (host.is_recovery) supervisor.start_service(define_daemon(config, host, Role::kRecovery));
   }
+  const auto handle_events = [&] {
+    const Supervisor::Event event = supervisor.handle_events();
+    if (event == Supervisor::Event::kReload && options.host_names.empty()) reload_receivers(supervisor, config, hosts);
+    return event != Supervisor::Event::kStop;
+  };
   while (!supervisor.is_every_daemon_ready()) {
-    if (!supervisor.handle_events()) return false;
+    if (!handle_events()) return false;
   }
   if (is_feed_supervised(config, options)) supervisor.start_service({"feed", {"feed", "--", config.path}, false});
   spdlog::info("the cluster is up; see it with: furlong tail --config {} --host {}", config.path, hosts.back().name);
-  while (supervisor.handle_events()) {
+  while (handle_events()) {
   }
   spdlog::info("stopping");
   return true;
@@ -82,15 +112,15 @@ bool supervise_cluster(const Config& config, const std::vector<HostConfig>& host
 void run_up(const UpOptions& options) {
   configure_logging("up");
   const Config config = load_config(options.config_path);
-  const std::vector<HostConfig> hosts = select_hosts(config, options.host_names);
-  if (!supervise_cluster(config, hosts, options)) return;
-  // Segments are memory. A reader that still maps one stays stale, and attaches to the next.
+  std::vector<HostConfig> hosts = select_hosts(config, options.host_names);
+  std::vector<std::string> created_directories;
   for (const HostConfig& host : hosts) {
-    if (!is_writer_supervised(config, host)) continue;
-    for (const char* suffix : {".segment", ".handover"}) {
-      std::filesystem::remove(get_stream_path(host.directory, config.cluster.stream, suffix));
-    }
+    if (!std::filesystem::exists(host.directory)) created_directories.push_back(host.directory);
   }
+  if (!supervise_cluster(config, hosts, options)) return;
+  // Segments are memory, and files or directories of this user would keep another user from running the cluster.
+  for (const HostConfig& host : hosts) remove_unused_stream_files(host.directory, config.cluster.stream);
+  for (const std::string& directory : created_directories) rmdir(directory.c_str());
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
+#include <filesystem>
 #include <memory>
 #include <system_error>
 
@@ -93,6 +94,8 @@ Config parse_config(std::string_view text, const std::string& path) {
   ConfigTable root(document, path, "");
   Config config{.path = path};
   ClusterConfig& cluster = config.cluster;
+  std::error_code path_error;
+  cluster.path = std::filesystem::absolute(path, path_error);
   root.read_name("stream", cluster.stream);
   root.read_integer("max_instruments", cluster.max_instruments, {1, (1 << 24) - 2});
   root.read_duration("max_age", cluster.max_age_ns, {10 * kMicrosecondNs, 60 * kSecondNs});

@@ -2,36 +2,38 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <chrono>
+#include <cstring>
 #include <filesystem>
 #include <optional>
 #include <random>
 
+#include "furlong/clock.hpp"
 #include "os/stream_path.hpp"
 
 namespace furlong {
-namespace {
 
-constexpr std::uint64_t kStatisticsMagic = 0x3254'5347'4C52'5546;  // "FURLGST2"; the digit is the format version.
+struct StatisticsPage {
+  static constexpr std::uint64_t kMagic = 0x3254'5347'4C52'5546;  // "FURLGST2"; the digit is the format version.
 
-struct StatisticsHeader {
-  std::uint64_t magic = kStatisticsMagic;
+  std::uint64_t magic = kMagic;
+  std::int64_t start_time_ns = 0;
   std::int32_t process_id = 0;
   Role role{};
   std::array<char, 51> name{};
-};
-
-struct StatisticsPage {
-  StatisticsHeader header;
   Counters counters;
 };
 
+namespace {
+
 // Opens a file whose process is alive. Removes the file of a dead one, whose lock is free.
-std::optional<FileDescriptor> open_live_file(const std::filesystem::path& path) {
+std::optional<FileDescriptor> open_live_file(const std::string& path) noexcept {
   FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
   if (!descriptor.is_open()) return std::nullopt;
   if (flock(descriptor.get(), LOCK_SH | LOCK_NB) != 0) return descriptor;
@@ -39,63 +41,146 @@ std::optional<FileDescriptor> open_live_file(const std::filesystem::path& path) 
   return std::nullopt;
 }
 
+void remove_if_unlocked(const std::string& path) noexcept { static_cast<void>(open_live_file(path)); }
+
 template <typename OnFile>
 void visit_live_files(const std::string& directory_path, OnFile&& on_file) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory_path, error), end; !error && entry != end;
        entry.increment(error)) {
+    if (entry->path().extension() == ".new") remove_if_unlocked(entry->path());
     if (entry->path().extension() != ".counters") continue;
-    if (const auto descriptor = open_live_file(entry->path())) on_file(*descriptor, entry->path());
+    if (auto descriptor = open_live_file(entry->path())) on_file(*descriptor, entry->path());
   }
+}
+
+// Null for another format. It uses pread, because with mmap a file that its owner truncates would raise SIGBUS.
+std::unique_ptr<StatisticsPage> read_page(const FileDescriptor& descriptor) {
+  auto page = std::make_unique<StatisticsPage>();
+  const bool is_valid = pread(descriptor.get(), page.get(), sizeof(StatisticsPage), 0) == sizeof(StatisticsPage) &&
+                        page->magic == StatisticsPage::kMagic && page->role <= Role::kRecovery;
+  return is_valid ? std::move(page) : nullptr;
+}
+
+bool write_page(const FileDescriptor& descriptor, const StatisticsPage& page) noexcept {
+  return pwrite(descriptor.get(), &page, sizeof(page), 0) == sizeof(page);
+}
+
+bool is_linked(const FileDescriptor& descriptor) noexcept {
+  struct stat status {};
+  return descriptor.is_open() && fstat(descriptor.get(), &status) == 0 && status.st_nlink != 0;
+}
+
+// The file is locked and complete before it gets its name. The result is closed on failure.
+FileDescriptor create_locked_file(const std::string& path, const StatisticsPage& page) {
+  const std::string temporary_path = path + ".new";
+  // An observer removes the temporary file if it finds it between open and flock.
+  constexpr int kMaxAttemptCount = 4;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    FileDescriptor descriptor(open(temporary_path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    if (!descriptor.is_open()) break;
+    if (flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0 && fchmod(descriptor.get(), 0640) == 0 &&
+        write_page(descriptor, page) && rename(temporary_path.c_str(), path.c_str()) == 0) {
+      return descriptor;
+    }
+    unlink(temporary_path.c_str());
+  }
+  return {};
+}
+
+StatisticsPage* map_private_page() {
+  void* const address =
+      mmap(nullptr, sizeof(StatisticsPage), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) throw_errno("cannot map the counters");
+  return new (address) StatisticsPage{};
 }
 
 }  // namespace
 
 StatisticsFile::StatisticsFile(const std::string& directory, const std::string& stream, Role role,
-                               const std::string& name) {
-  const std::string directory_path = get_stream_path(directory, stream, ".statistics");
-  visit_live_files(directory_path, [](const auto&...) {});  // Bounds the files that killed processes leave.
-  const std::string stem =
-      directory_path + "/" + std::to_string(getpid()) + "-" + std::to_string(std::random_device{}());
-  const std::string temporary_path = stem + ".new";
-  descriptor_ = FileDescriptor(open(temporary_path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!descriptor_.is_open() || flock(descriptor_.get(), LOCK_EX | LOCK_NB) != 0 ||
-      fchmod(descriptor_.get(), 0640) != 0) {
-    throw_errno("cannot create the statistics file: path=" + temporary_path);
-  }
-  allocate_file(descriptor_, sizeof(StatisticsPage), temporary_path);
-  // A reader may move to a child of fork; a daemon's threads cannot. A mapping of descriptor_ would hold its lock too.
-  if (role != Role::kReader) descriptor_.set_close_on_fork();
-  const FileDescriptor unlocked_descriptor(open(temporary_path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
-  if (!unlocked_descriptor.is_open()) throw_errno("cannot open the statistics file: path=" + temporary_path);
-  mapping_ = Mapping(unlocked_descriptor, sizeof(StatisticsPage), Mapping::Access::kReadWrite, temporary_path);
-  auto* const page = new (mapping_.get_bytes().data()) StatisticsPage{{.process_id = getpid(), .role = role}};
-  name.copy(page->header.name.data(), page->header.name.size());
-  path_ = stem + ".counters";
-  if (rename(temporary_path.c_str(), path_.c_str()) != 0) throw_errno("rename failed: path=" + path_);
+                               const std::string& name)
+    : directory_path_(get_stream_path(directory, stream, ".statistics")),
+      page_(map_private_page(), [](StatisticsPage* page) { munmap(page, sizeof(StatisticsPage)); }) {
+  page_->start_time_ns = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  page_->process_id = getpid();
+  page_->role = role;
+  name.copy(page_->name.data(), page_->name.size());
+  restore();
 }
 
-StatisticsFile::~StatisticsFile() { unlink(path_.c_str()); }
+// After a fork, the other process may still hold the lock.
+StatisticsFile::~StatisticsFile() {
+  descriptor_ = {};
+  remove_if_unlocked(path_);
+}
 
-Counters& StatisticsFile::get_counters() noexcept {
-  return reinterpret_cast<StatisticsPage*>(mapping_.get_bytes().data())->counters;
+Counters& StatisticsFile::get_counters() noexcept { return page_->counters; }
+
+bool StatisticsFile::restore() noexcept {
+  if (is_linked(descriptor_)) return true;
+  if (get_time_ns() < next_attempt_ns_) return false;
+  try {
+    create_file();
+    return true;
+  } catch (const std::exception&) {
+    next_attempt_ns_ = get_time_ns() + kSecondNs;
+    return false;
+  }
+}
+
+void StatisticsFile::create_file() {
+  visit_live_files(directory_path_, [](const auto&...) {});  // Bounds the files that killed processes leave.
+  // A new name each time, because StatisticsMirror may have taken the last one.
+  path_ = directory_path_ + "/" + std::to_string(getpid()) + "-" + std::to_string(std::random_device{}()) + ".counters";
+  FileDescriptor descriptor = create_locked_file(path_, *page_);
+  // A mapping of the locked descriptor would hold the lock too.
+  const FileDescriptor unlocked_descriptor(open(path_.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+  if (!descriptor.is_open() || !unlocked_descriptor.is_open() ||
+      mmap(page_.get(), sizeof(StatisticsPage), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED | MAP_POPULATE,
+           unlocked_descriptor.get(), 0) == MAP_FAILED) {
+    throw_errno("cannot create the statistics file: path=" + path_);
+  }
+  // A reader may move to a child of fork; a daemon's threads cannot.
+  if (page_->role != Role::kReader) descriptor.set_close_on_fork();
+  descriptor_ = std::move(descriptor);
+}
+
+StatisticsMirror::StatisticsMirror(const std::string& directory, const std::string& stream)
+    : directory_path_(get_stream_path(directory, stream, ".statistics")) {}
+
+void StatisticsMirror::scan_directory() {
+  std::erase_if(files_, [](const auto& entry) { return flock(entry.second.original.get(), LOCK_SH | LOCK_NB) == 0; });
+  visit_live_files(directory_path_, [&](FileDescriptor& descriptor, const std::string& path) {
+    if (files_.contains(path)) return;
+    const auto page = read_page(descriptor);
+    if (page && page->role == Role::kReader) files_[path].original = std::move(descriptor);
+  });
+  for (auto& [path, file] : files_) {
+    if (is_linked(file.original) || is_linked(file.copy)) continue;
+    const auto page = read_page(file.original);
+    file.copy = page ? create_locked_file(path, *page) : FileDescriptor();
+    if (file.copy.is_open()) file.copy.set_close_on_fork();
+  }
+}
+
+void StatisticsMirror::refresh_copies() {
+  for (const auto& [path, file] : files_) {
+    if (!file.copy.is_open()) continue;
+    if (const auto page = read_page(file.original)) write_page(file.copy, *page);
+  }
 }
 
 std::vector<ProcessStatistics> read_statistics(const std::string& directory, const std::string& stream) {
   std::vector<ProcessStatistics> processes;
   const std::string directory_path = get_stream_path(directory, stream, ".statistics");
   visit_live_files(directory_path, [&](const FileDescriptor& descriptor, const std::filesystem::path& path) {
-    // pread instead of mmap: the file's owner could truncate it, which would be SIGBUS in this process.
-    StatisticsHeader header;
+    const auto page = read_page(descriptor);
+    if (!page) return;
     auto counters = std::make_unique<Counters>();
-    if (pread(descriptor.get(), &header, sizeof(header), 0) != sizeof(header) || header.magic != kStatisticsMagic ||
-        header.role > Role::kRecovery ||
-        pread(descriptor.get(), counters.get(), sizeof(Counters), offsetof(StatisticsPage, counters)) !=
-            sizeof(Counters)) {
-      return;
-    }
-    std::string name(header.name.begin(), std::find(header.name.begin(), header.name.end(), '\0'));
-    processes.push_back({header.role, header.process_id, std::move(name), std::move(counters), path.stem()});
+    std::memcpy(static_cast<void*>(counters.get()), &page->counters, sizeof(Counters));
+    processes.push_back({page->role, page->process_id,
+                         std::string(page->name.begin(), std::ranges::find(page->name, '\0')), std::move(counters),
+                         path.stem(), page->start_time_ns});
   });
   std::ranges::sort(processes, {}, &ProcessStatistics::process_id);
   return processes;

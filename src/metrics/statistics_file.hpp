@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -10,22 +11,55 @@
 
 namespace furlong {
 
+struct StatisticsPage;
+
 // Publishes one process's counters as a file in the stream's statistics directory, which the segment's writer creates.
 // The process holds a lock on the file, which tells observers that it is alive.
+//
+// Prices do not depend on monitoring: if the file cannot be created, as on a full or read-only filesystem, the counters
+// stay in private memory until restore succeeds.
 class StatisticsFile {
  public:
-  // Throws std::runtime_error if the file cannot be created.
   StatisticsFile(const std::string& directory, const std::string& stream, Role role, const std::string& name);
   StatisticsFile(const StatisticsFile&) = delete;
   StatisticsFile& operator=(const StatisticsFile&) = delete;
   ~StatisticsFile();
 
+  // The address stays the same across restore.
   [[nodiscard]] Counters& get_counters() noexcept;
 
+  // Creates the file if it is missing, at most once a second after a failure. Returns whether it exists, in which case
+  // the call is one system call.
+  bool restore() noexcept;
+
  private:
+  void create_file();
+
+  std::string directory_path_;
   std::string path_;
   FileDescriptor descriptor_;
-  Mapping mapping_;
+  std::unique_ptr<StatisticsPage, void (*)(StatisticsPage*)> page_;
+  std::int64_t next_attempt_ns_ = 0;
+};
+
+// Keeps readers visible whose files were deleted, as logind's RemoveIPC does when their user logs out. A live reader
+// makes no system call, so it cannot notice. The host's writer holds each file open, and publishes a copy instead.
+class StatisticsMirror {
+ public:
+  StatisticsMirror(const std::string& directory, const std::string& stream);
+
+  // Opens the files of new readers, closes those of dead ones, and creates a copy of each deleted one.
+  void scan_directory();
+  void refresh_copies();
+
+ private:
+  struct ReaderFile {
+    FileDescriptor original;
+    FileDescriptor copy;
+  };
+
+  std::string directory_path_;
+  std::map<std::string, ReaderFile> files_;  // By path.
 };
 
 struct ProcessStatistics {
@@ -34,6 +68,7 @@ struct ProcessStatistics {
   std::string name;
   std::unique_ptr<Counters> counters;  // A copy.
   std::string id;                      // Tells apart the readers of one process, and those of different PID namespaces.
+  std::int64_t start_time_ns = 0;      // Since the Unix epoch.
 };
 
 // Reads the files of the live processes, and removes those of dead ones where permitted.

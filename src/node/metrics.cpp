@@ -10,11 +10,17 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <mutex>
 
 #include "config/config_values.hpp"
 #include "metrics/statistics_file.hpp"
+#include "node/host_diagnosis.hpp"
+#include "node/reload_request.hpp"
+#include "node/version.hpp"
 #include "os/logger.hpp"
+#include "segment/segment_file.hpp"
 #include "transport/udp/address.hpp"
+#include "wire/wire.hpp"
 
 namespace furlong {
 namespace {
@@ -57,11 +63,21 @@ class SampleSet {
 
 // Converts to Prometheus's conventions: seconds, labels, and no type name such as "counter" in a metric's name.
 void add_counter(SampleSet& samples, const CounterDescription& description, const ProcessStatistics& process,
-                 const Labels& labels) {
+                 const ClusterConfig& cluster, const Labels& labels) {
   const SharedValue& value = (*process.counters)[description.counter];
   const auto gauge_value = static_cast<double>(static_cast<std::int64_t>(value.get()));
   const std::string name(description.counter == Counter::kEpochCounter ? "epoch" : description.name);
-  if (description.counter == Counter::kLastPollTimeNs) {
+  // These two become labels.
+  if (description.counter == Counter::kStaleReason || description.counter == Counter::kOtherWireFormatAddress) return;
+  if (description.counter == Counter::kStaleTimeNs) {
+    samples.add_sample("stale_seconds_total", description.help, MetricType::Counter, labels).counter.value =
+        gauge_value * kSecondsPerNs;
+  } else if (description.counter == Counter::kOtherWireFormat) {
+    const auto address = static_cast<std::uint32_t>((*process.counters)[Counter::kOtherWireFormatAddress].get());
+    samples.add_gauge(name, "Wire format of the last peer with another one",
+                      add_label(labels, "peer", address != 0 ? describe_host_address(cluster, address) : ""),
+                      gauge_value);
+  } else if (description.counter == Counter::kLastPollTimeNs) {
     if (value.get() == 0) return;
     samples.add_gauge("poll_age_seconds", "Time since the process last polled", labels,
                       (static_cast<double>(get_time_ns()) - gauge_value) * kSecondsPerNs);
@@ -99,21 +115,29 @@ void add_latency_histogram(SampleSet& samples, const Counters& counters, const L
 
 class StatisticsCollector final : public prometheus::Collectable {
  public:
-  StatisticsCollector(ClusterConfig cluster, HostConfig host, Role role)
-      : cluster_(std::move(cluster)), host_(std::move(host)), role_(role) {}
+  StatisticsCollector(const Config& config, HostConfig host, Role role)
+      : config_path_(config.path), cluster_(config.cluster), host_(std::move(host)), role_(role) {}
 
   std::vector<MetricFamily> Collect() const override {
+    const std::scoped_lock lock(mutex_);
+    reload_host_names();
     SampleSet samples;
     const std::vector<ProcessStatistics> processes = read_statistics(host_.directory, cluster_.stream);
     for (const ProcessStatistics& process : processes) {
       if (process.role == role_ || (process.role == Role::kReader && role_ != Role::kRecovery)) {
-        add_process(samples, process);
+        add_process(samples, process, find_writer(processes) != nullptr);
       }
     }
     const auto daemon = std::ranges::find(processes, role_, &ProcessStatistics::role);
     samples.add_gauge("process_id", "Process id of the daemon; 0 while it is not running", make_labels(role_),
                       daemon != processes.end() ? daemon->process_id : 0);
+    if (daemon != processes.end()) {
+      samples.add_gauge("start_time_seconds", "Start of the daemon, since the Unix epoch", make_labels(role_),
+                        static_cast<double>(daemon->start_time_ns) * kSecondsPerNs);
+    }
+    add_build_info(samples);
     if (role_ != Role::kRecovery) {
+      add_market_status(samples);
       const auto reader_count = std::ranges::count(processes, Role::kReader, &ProcessStatistics::role);
       samples.add_gauge("readers", "Readers on this host", make_labels(role_), static_cast<double>(reader_count));
     }
@@ -125,7 +149,38 @@ class StatisticsCollector final : public prometheus::Collectable {
     return {{"stream", cluster_.stream}, {"host", host_.name}, {"role", std::string(get_name(role))}};
   }
 
-  void add_process(SampleSet& samples, const ProcessStatistics& process) const {
+  void reload_host_names() const {
+    if (!reload_listener_.consume_request()) return;
+    try {
+      cluster_.hosts = load_config(config_path_).cluster.hosts;
+    } catch (const ConfigError& error) {
+      get_logger()->debug("the metrics keep their host names: {}", error.what());
+    }
+  }
+
+  void add_build_info(SampleSet& samples) const {
+    Labels labels = make_labels(role_);
+    labels.push_back({"version", std::string(get_version())});
+    labels.push_back({"wire_format", std::to_string(kWireFormatVersion)});
+    labels.push_back({"segment_format", std::to_string(kSegmentFormatVersion)});
+    samples.add_gauge("build_info", "Version and formats of the process that serves these metrics", labels, 1);
+  }
+
+  // A host without a table does not know the status, and has no sample.
+  void add_market_status(SampleSet& samples) const {
+    if (segment_file_ && !segment_file_->is_current()) segment_file_.reset();
+    try {
+      if (!segment_file_) segment_file_ = SegmentFile::open_for_reader(host_.directory, cluster_.stream);
+    } catch (const std::runtime_error& error) {
+      get_logger()->debug("the metrics have no market status: {}", error.what());
+    }
+    const auto head = segment_file_ ? read_head_with_retries(segment_file_->get_view()) : std::nullopt;
+    if (!head) return;
+    samples.add_gauge("is_market_closed", "1 while the feed is silent after it closed the instruments",
+                      make_labels(role_), is_market_closed(segment_file_->get_view(), *head, get_time_ns()) ? 1 : 0);
+  }
+
+  void add_process(SampleSet& samples, const ProcessStatistics& process, bool has_writer) const {
     Labels labels = make_labels(process.role);
     if (process.role == Role::kReader) {
       // Prometheus rejects a whole scrape for one label that is not UTF-8.
@@ -133,9 +188,14 @@ class StatisticsCollector final : public prometheus::Collectable {
       labels.push_back({"process_id", std::to_string(process.process_id)});
       labels.push_back({"reader_id", escape_text(process.id)});
       add_latency_histogram(samples, *process.counters, labels);
+      const StaleReason reason = diagnose_reader(*process.counters, has_writer, get_time_ns());
+      if (reason != StaleReason::kNone) {
+        samples.add_gauge("reader_stale_reason", "1, with the reason, while the reader is not live",
+                          add_label(labels, "reason", std::string(get_name(reason))), 1);
+      }
     }
     for (const CounterDescription& description : get_counter_descriptions()) {
-      if (is_maintained_by(description, process.role)) add_counter(samples, description, process, labels);
+      if (is_maintained_by(description, process.role)) add_counter(samples, description, process, cluster_, labels);
     }
     if (process.role == Role::kRecovery) add_requesting_hosts(samples, *process.counters, labels);
   }
@@ -152,7 +212,11 @@ class StatisticsCollector final : public prometheus::Collectable {
     }
   }
 
-  ClusterConfig cluster_;
+  std::string config_path_;
+  mutable std::mutex mutex_;  // Guards the mutable members, because the server has several threads.
+  mutable ClusterConfig cluster_;
+  mutable ReloadListener reload_listener_;
+  mutable std::optional<SegmentFile> segment_file_;  // Stays mapped, because munmap interrupts the polling threads.
   HostConfig host_;
   Role role_;
 };
@@ -169,8 +233,9 @@ struct Exporter {
 
 }  // namespace
 
-std::optional<Endpoint> get_metrics_endpoint(const MetricsConfig& metrics, const HostConfig& host, Role role) {
-  if (metrics.base_port == 0) return std::nullopt;
+Endpoint get_metrics_endpoint(const Config& config, const HostConfig& host, Role role) {
+  const MetricsConfig& metrics = config.metrics;
+  if (metrics.base_port == 0) throw ConfigError(fmt::format("{}: metrics.base_port = 0 disables metrics", config.path));
   // Hosts with loopback addresses share a machine, so one address for all would give them the same endpoint.
   const bool uses_host_address =
       metrics.uses_host_address || (is_loopback_address(metrics.address) && is_loopback_address(host.address));
@@ -179,19 +244,17 @@ std::optional<Endpoint> get_metrics_endpoint(const MetricsConfig& metrics, const
 }
 
 void start_metrics_exporter(const Config& config, const HostConfig& host, Role role) {
-  const auto endpoint = get_metrics_endpoint(config.metrics, host, role);
-  if (!endpoint) throw ConfigError(fmt::format("{}: metrics.base_port = 0 disables metrics", config.path));
+  const Endpoint endpoint = get_metrics_endpoint(config, host, role);
   static auto& exporters = *new std::list<Exporter>;  // Never destroyed.
   try {
-    exporters.emplace_back(format_endpoint(*endpoint),
-                           std::make_shared<StatisticsCollector>(config.cluster, host, role));
+    exporters.emplace_back(format_endpoint(endpoint), std::make_shared<StatisticsCollector>(config, host, role));
   } catch (const std::runtime_error&) {
     throw std::runtime_error(
         fmt::format("cannot serve metrics on endpoint={}: the port is in use or the address is not local; change "
                     "metrics.base_port or metrics.address",
-                    format_endpoint(*endpoint)));
+                    format_endpoint(endpoint)));
   }
-  get_logger()->info("serving metrics: http://{}/metrics", format_endpoint(*endpoint));
+  get_logger()->info("serving metrics: http://{}/metrics", format_endpoint(endpoint));
 }
 
 }  // namespace furlong

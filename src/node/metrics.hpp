@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "config/config.hpp"
 #include "metrics/counters.hpp"
 
@@ -12,9 +10,8 @@ namespace furlong {
   return host.is_publisher ? Role::kPublisher : Role::kReceiver;
 }
 
-// The TCP endpoint on which the daemon with `role` serves /metrics. Empty if metrics are disabled.
-[[nodiscard]] std::optional<Endpoint> get_metrics_endpoint(const MetricsConfig& metrics, const HostConfig& host,
-                                                           Role role);
+// The TCP endpoint on which the daemon with `role` serves /metrics. Throws ConfigError if metrics are disabled.
+[[nodiscard]] Endpoint get_metrics_endpoint(const Config& config, const HostConfig& host, Role role);
 
 // Serves one daemon's counters to Prometheus, and with a writer's also those of the host's readers. Each scrape reads
 // the host's statistics files, so the exporter may be in another process than the daemon.

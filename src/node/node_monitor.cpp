@@ -9,6 +9,7 @@
 
 #include <fmt/format.h>
 #include "furlong/clock.hpp"
+#include "node/host_diagnosis.hpp"
 #include "os/blocked_signals.hpp"
 #include "os/logger.hpp"
 
@@ -16,6 +17,7 @@ namespace furlong {
 namespace {
 
 constexpr std::chrono::milliseconds kCheckInterval(100);
+constexpr std::uint64_t kStatisticsIntervalCheckCount = 10;
 constexpr std::uint64_t kFirstStaleLogCheckCount = 10;
 constexpr std::uint64_t kStaleLogIntervalCheckCount = 600;
 
@@ -48,7 +50,8 @@ constexpr auto kLogRules = std::to_array<LogRule>({
     {kDatagramsMalformed, kWarning, kErrorIntervalNs, "dropped corrupt datagrams"},
     {kInstrumentIdsOverLimit, spdlog::level::err, kErrorIntervalNs,
      "the stream has higher instrument ids than this host allows; raise max_instruments to the publisher's value"},
-    {kDatagramsForeign, kWarning, kErrorIntervalNs, "dropped datagrams of another stream or format version"},
+    {kDatagramsForeign, kWarning, kErrorIntervalNs, "dropped datagrams of another stream"},
+    {kDatagramsOtherWireFormat, spdlog::level::err, kErrorIntervalNs, "dropped datagrams of another release"},
     {kDatagramsUnconfigured, kWarning, kErrorIntervalNs, "dropped datagrams from an unconfigured source"},
     {kSegmentationFailures, kWarning, kErrorIntervalNs,
      "UDP_SEGMENT failed, so batches were sent as separate datagrams"},
@@ -62,25 +65,31 @@ std::string_view get_counter_name(Counter counter) {
 
 // Empty if a reader that has processed the whole ring is live.
 std::string describe_staleness(const SegmentView& view) {
-  const std::int64_t now_ns = get_time_ns();
-  const std::optional<StreamState> head = view.read_head();
-  if (!head) {
+  const StaleReason reason = diagnose_segment(view);
+  if (reason == StaleReason::kNone) return {};
+  if (reason == StaleReason::kNoSnapshot) {
     return "no snapshot has arrived; check that a publisher has a feed, and that all hosts have the same [network] "
            "and [[hosts]] settings";
   }
-  if ((head->flags & kInLossFlag) != 0) return "lost updates are not recovered; check the recovery servers and the MTU";
-  if (!head->clock_bound.is_known()) return "no recovery server answers clock probes";
-  const std::int64_t max_age_ns = view.get_geometry().max_age_ns;
-  if (now_ns - head->origin_time_ns - head->clock_bound.offset_ns <= max_age_ns) return {};
+  if (reason == StaleReason::kPacketLoss)
+    return "lost updates are not recovered; check the recovery servers and the MTU";
+  if (reason == StaleReason::kNoClockBound) return "no recovery server answers clock probes";
   return fmt::format(
       "no update or heartbeat within max_age_ns={}; check the feed, the publisher and the path of live data",
-      max_age_ns);
+      view.get_geometry().max_age_ns);
 }
 
 }  // namespace
 
-NodeMonitor::NodeMonitor(Counters& counters, std::vector<const UdpSocket*> sockets, const SegmentFile* segment_file)
-    : counters_(counters), sockets_(std::move(sockets)), segment_file_(segment_file), log_states_(kLogRules.size()) {
+NodeMonitor::NodeMonitor(StatisticsFile& statistics_file, HostListReloader& reloader,
+                         std::vector<const UdpSocket*> sockets, const SegmentFile* segment_file)
+    : statistics_file_(statistics_file),
+      reloader_(reloader),
+      statistics_mirror_(reloader.get_host().directory, reloader.get_config().stream),
+      counters_(statistics_file.get_counters()),
+      sockets_(std::move(sockets)),
+      segment_file_(segment_file),
+      log_states_(kLogRules.size()) {
   const BlockedSignals blocked_signals;
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run_checks(stop_token); });
 }
@@ -95,11 +104,31 @@ void NodeMonitor::run_checks(const std::stop_token& stop_token) {
     total_socket_statistics();
     log_changes();
     if (stop_token.stop_requested()) return;
+    reloader_.reload_if_requested();
+    maintain_statistics_files();
     if (segment_file_ != nullptr) check_freshness();
     if (segment_file_ != nullptr && !is_segment_removed() && !segment_file_->is_current()) {
       get_logger()->error("the segment file was removed or replaced; restart this process to create it again");
       is_segment_removed_.store(true, std::memory_order_relaxed);
     }
+  }
+}
+
+void NodeMonitor::maintain_statistics_files() {
+  statistics_mirror_.refresh_copies();
+  if (check_count_++ % kStatisticsIntervalCheckCount != 0) return;
+  try {
+    if (!statistics_file_.restore()) {
+      const ClusterConfig& config = reloader_.get_config();
+      const std::string& directory = reloader_.get_host().directory;
+      if (check_count_ % kStaleLogIntervalCheckCount == 1) {
+        get_logger()->warn("cannot create the statistics file; check that directory={} has free space", directory);
+      }
+      create_statistics_directory(directory, config.stream, config.segment_group);
+    }
+    if (segment_file_ != nullptr) statistics_mirror_.scan_directory();
+  } catch (const std::runtime_error& error) {
+    get_logger()->debug("cannot restore the statistics files: {}", error.what());
   }
 }
 
@@ -140,8 +169,10 @@ void NodeMonitor::log_changes() {
     LogState& state = log_states_[index];
     const std::uint64_t value = counters_[rule.counter].get();
     if (value == state.logged_value || now_ns < state.next_log_time_ns) continue;
-    const std::string detail =
+    std::string detail =
         rule.counter == kSendErrors ? " error=" + std::generic_category().message(last_send_errno_) : "";
+    if (rule.counter == kDatagramsOtherWireFormat)
+      detail = "; " + describe_wire_format_mismatch(reloader_.get_config(), counters_);
     get_logger()->log(rule.level, "{}: {}={}{}", rule.message, get_counter_name(rule.counter), value, detail);
     state = {value, now_ns + rule.min_interval_ns};
   }

@@ -7,19 +7,21 @@
 #include <thread>
 #include <vector>
 
-#include "metrics/counters.hpp"
+#include "metrics/statistics_file.hpp"
+#include "node/host_list_reloader.hpp"
 #include "segment/segment_file.hpp"
 #include "transport/udp/udp_socket.hpp"
 
 namespace furlong {
 
 // A thread that does a node's slow work ten times a second, so that the polling threads neither log nor touch the
-// filesystem. It logs changes of the counters, a bounded number of lines a second, totals the sockets' statistics, and
-// checks that the segment file still exists and is fresh.
+// filesystem. It logs changes of the counters, a bounded number of lines a second, totals the sockets' statistics,
+// reloads the hosts, restores deleted statistics files, and checks that the segment file still exists and is fresh.
 class NodeMonitor {
  public:
   // The arguments outlive the monitor. `segment_file` is null for a node that is not the writer.
-  NodeMonitor(Counters& counters, std::vector<const UdpSocket*> sockets, const SegmentFile* segment_file);
+  NodeMonitor(StatisticsFile& statistics_file, HostListReloader& reloader, std::vector<const UdpSocket*> sockets,
+              const SegmentFile* segment_file);
 
   [[nodiscard]] bool is_segment_removed() const noexcept { return is_segment_removed_.load(std::memory_order_relaxed); }
 
@@ -33,7 +35,12 @@ class NodeMonitor {
   void total_socket_statistics();
   void log_changes();
   void check_freshness();
+  void maintain_statistics_files();
 
+  StatisticsFile& statistics_file_;
+  HostListReloader& reloader_;
+  StatisticsMirror statistics_mirror_;
+  std::uint64_t check_count_ = 0;
   Counters& counters_;
   std::vector<const UdpSocket*> sockets_;
   const SegmentFile* segment_file_;

@@ -27,9 +27,9 @@ class Publisher::Implementation {
       : host_(config, host, Role::kPublisher),
         core_(host_.get_context(), host_.get_writer(), {.get_wall_time_ms = get_wall_time_ms}, get_time_ns()),
         loop_(host_.get_loop_context(), core_),
-        sender_thread_(host_.get_context(), host_.get_segment_file().get_view()),
-        monitor_(host_.get_context().counters, {&host_.get_writer_socket(), &sender_thread_.get_socket()},
-                 &host_.get_segment_file()) {
+        sender_thread_(host_.get_context(), host_.get_reloader(), host_.get_segment_file().get_view()),
+        monitor_(host_.get_statistics_file(), host_.get_reloader(),
+                 {&host_.get_writer_socket(), &sender_thread_.get_socket()}, &host_.get_segment_file()) {
     pin_thread(host.writer_cpu, "writer_cpu");
     while (core_.is_listening(get_time_ns())) {
       if (!poll()) std::this_thread::sleep_for(std::chrono::microseconds(100));
@@ -130,6 +130,8 @@ void Publisher::publish_feed_gap() noexcept { implementation_->publish_feed_gap(
 bool Publisher::poll() noexcept { return implementation_->poll(); }
 
 void Publisher::request_handover() noexcept { implementation_->get_core().request_handover(get_time_ns()); }
+
+void Publisher::request_reload() noexcept { ReloadListener::request_reload(); }
 
 bool Publisher::is_active() const noexcept { return implementation_->get_core().is_active(); }
 

@@ -15,7 +15,8 @@ class ReceiverNode final : public Node {
       : host_(config, host, Role::kReceiver),
         receiver_(host_.get_context(), host_.get_writer()),
         loop_(host_.get_loop_context(), receiver_, receiver_),
-        monitor_(host_.get_context().counters, {&host_.get_writer_socket()}, &host_.get_segment_file()),
+        monitor_(host_.get_statistics_file(), host_.get_reloader(), {&host_.get_writer_socket()},
+                 &host_.get_segment_file()),
         idler_(host.idle_strategy, config.idle_sleep_ns) {
     pin_thread(host.writer_cpu, "writer_cpu");
   }
@@ -26,6 +27,7 @@ class ReceiverNode final : public Node {
       throw std::runtime_error("the segment file was removed or replaced: path=" +
                                get_stream_path(context.get_host().directory, context.config.stream, ".segment"));
     }
+    host_.update_hosts();
     return loop_.poll();
   }
   void wait() noexcept override { idler_.wait(); }

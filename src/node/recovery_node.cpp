@@ -1,3 +1,5 @@
+#include <future>
+
 #include "metrics/statistics_file.hpp"
 #include "node/host_sockets.hpp"
 #include "node/idle.hpp"
@@ -15,34 +17,63 @@ StatisticsFile create_statistics_file(const ClusterConfig& config, const HostCon
   return {host.directory, config.stream, Role::kRecovery, host.name};
 }
 
+// A server for one host list. It has no state that hosts do not request again, so a reload replaces it whole.
+struct ServerInstance {
+  ServerInstance(ClusterConfig cluster, const HostConfig& host, Transport& transport, Counters& counters)
+      : config(std::move(cluster)),
+        provider(host.directory, config.stream),
+        server(make_host_context(config, host, transport, counters), provider),
+        loop({config, transport, clock, counters}, server) {}
+
+  ClusterConfig config;
+  HostClock clock;
+  FileSegmentProvider provider;
+  RecoveryServer server;
+  RecoveryLoop loop;
+};
+
 class RecoveryNode final : public Node {
  public:
   RecoveryNode(const ClusterConfig& config, const HostConfig& host)
       : config_(config),
         transport_(open_host_transport(config, host, Port::kRecovery)),
         statistics_file_(create_statistics_file(config, host)),
-        provider_(host.directory, config.stream),
-        server_(make_host_context(config_, host, *transport_, statistics_file_.get_counters()), provider_),
-        loop_({config_, *transport_, clock_, statistics_file_.get_counters()}, server_),
-        monitor_(statistics_file_.get_counters(), {&transport_->get_control_socket()}, nullptr) {
+        reloader_(config, host, statistics_file_.get_counters()),
+        server_(make_server(config)),
+        monitor_(statistics_file_, reloader_, {&transport_->get_control_socket()}, nullptr) {
     pin_thread(host.recovery_cpu, "recovery_cpu");
   }
 
-  bool poll() override { return loop_.poll(); }
+  bool poll() override {
+    replace_server_after_reload();
+    return server_->loop.poll();
+  }
 
   // Blocks whatever the host's idle strategy, so that an idle server costs no core.
-  void wait() noexcept override { loop_.wait_for_work(); }
+  void wait() noexcept override { server_->loop.wait_for_work(); }
 
   Counters& get_counters() noexcept override { return statistics_file_.get_counters(); }
 
  private:
+  std::unique_ptr<ServerInstance> make_server(const ClusterConfig& config) {
+    return std::make_unique<ServerInstance>(config, reloader_.get_host(), *transport_, statistics_file_.get_counters());
+  }
+
+  // The old server answers requests while another thread allocates the new one's tables.
+  void replace_server_after_reload() {
+    if (next_server_.valid()) {
+      if (next_server_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) server_ = next_server_.get();
+    } else if (reloader_.update_hosts(config_)) {
+      next_server_ = std::async(std::launch::async, [this] { return make_server(config_); });
+    }
+  }
+
   ClusterConfig config_;
   std::unique_ptr<UdpTransport> transport_;
-  HostClock clock_;
   StatisticsFile statistics_file_;
-  FileSegmentProvider provider_;
-  RecoveryServer server_;
-  RecoveryLoop loop_;
+  HostListReloader reloader_;
+  std::unique_ptr<ServerInstance> server_;
+  std::future<std::unique_ptr<ServerInstance>> next_server_;
   NodeMonitor monitor_;
 };
 

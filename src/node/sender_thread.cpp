@@ -15,6 +15,7 @@ namespace furlong {
 namespace {
 
 constexpr std::chrono::microseconds kStandbySleep(200);
+constexpr std::chrono::milliseconds kSoleHostSleep(20);  // Until a reload adds a destination.
 // Long enough for the sender to notice a takeover that has just happened.
 constexpr std::int64_t kMinShutdownNs = kMillisecondNs;
 constexpr std::int64_t kMaxShutdownNs = kSecondNs;
@@ -32,23 +33,29 @@ void check_affinity(const HostConfig& host) {
 
 }  // namespace
 
-SenderThread::SenderThread(const HostContext& publisher_context, const SegmentView& view)
-    : transport_(open_host_transport(publisher_context.config, publisher_context.get_host(), Port::kSender)),
-      context_(make_host_context(publisher_context.config, publisher_context.get_host(), *transport_,
-                                 publisher_context.counters)),
+SenderThread::SenderThread(const HostContext& publisher_context, const HostListReloader& reloader,
+                           const SegmentView& view)
+    : reloader_(reloader),
+      config_(publisher_context.config),
+      transport_(open_host_transport(publisher_context.config, publisher_context.get_host(), Port::kSender)),
+      context_(make_host_context(config_, publisher_context.get_host(), *transport_, publisher_context.counters)),
       sender_(context_, view),
       loop_({context_.config, *transport_, clock_, context_.counters}, sender_) {
-  if (context_.config.hosts.size() == 1) return;  // There is nobody to send to.
-  check_affinity(context_.get_host());
+  if (config_.hosts.size() > 1) check_affinity(context_.get_host());
   const BlockedSignals blocked_signals;
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run_sender(stop_token); });
-  pin_thread(context_.get_host().sender_cpu, "sender_cpu", thread_.native_handle());
+  pin_thread(publisher_context.get_host().sender_cpu, "sender_cpu", thread_.native_handle());
 }
 
 void SenderThread::run_sender(const std::stop_token& stop_token) noexcept {
   pthread_setname_np(pthread_self(), "furlong-sender");
   const Idler idler(context_.get_host().idle_strategy, context_.config.idle_sleep_ns);
   while (!stop_token.stop_requested()) {
+    reloader_.update_hosts(config_);
+    if (config_.hosts.size() == 1) [[unlikely]] {
+      std::this_thread::sleep_for(kSoleHostSleep);
+      continue;
+    }
     const bool has_sent = loop_.poll();
     if (!sender_.is_active()) {
       std::this_thread::sleep_for(kStandbySleep);

@@ -3,6 +3,7 @@
 #include <memory>
 #include <thread>
 
+#include "node/host_list_reloader.hpp"
 #include "protocol/publisher/sender_loop.hpp"
 #include "transport/udp/udp_transport.hpp"
 
@@ -12,7 +13,7 @@ namespace furlong {
 class SenderThread {
  public:
   // `publisher_context` is the publishing thread's. Throws std::runtime_error.
-  SenderThread(const HostContext& publisher_context, const SegmentView& view);
+  SenderThread(const HostContext& publisher_context, const HostListReloader& reloader, const SegmentView& view);
 
   [[nodiscard]] const UdpSocket& get_socket() const noexcept { return transport_->get_control_socket(); }
 
@@ -20,6 +21,8 @@ class SenderThread {
   void run_sender(const std::stop_token& stop_token) noexcept;
   void send_remainder() noexcept;
 
+  const HostListReloader& reloader_;
+  ClusterConfig config_;
   std::unique_ptr<UdpTransport> transport_;
   HostClock clock_;
   HostContext context_;

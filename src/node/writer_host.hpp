@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "metrics/statistics_file.hpp"
+#include "node/host_list_reloader.hpp"
 #include "node/host_sockets.hpp"
 #include "node/node_context.hpp"
 #include "protocol/loop_context.hpp"
@@ -28,6 +29,9 @@ class WriterHost {
   [[nodiscard]] LoopContext get_loop_context() const noexcept {
     return {config_, *transport_, clock_, context_.counters};
   }
+  [[nodiscard]] StatisticsFile& get_statistics_file() noexcept { return statistics_file_; }
+  [[nodiscard]] HostListReloader& get_reloader() noexcept { return reloader_; }
+  void update_hosts() { reloader_.update_hosts(config_); }
 
  private:
   ClusterConfig config_;
@@ -37,6 +41,7 @@ class WriterHost {
   StatisticsFile statistics_file_;
   HostContext context_;
   HostClock clock_;
+  HostListReloader reloader_{config_, context_.get_host(), context_.counters};
 };
 
 }  // namespace furlong

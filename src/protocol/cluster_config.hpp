@@ -35,6 +35,7 @@ struct HostConfig {
   int writer_cpu = -1;  // -1: not pinned.
   int sender_cpu = -1;
   int recovery_cpu = -1;
+  bool is_removed = false;  // By a reload. The entry stays, so that no index changes.
 };
 
 // The settings that the protocol and its sockets depend on. All hosts share them.
@@ -46,6 +47,9 @@ struct ClusterConfig {
   std::int64_t max_age_ns = kMillisecondNs;
   std::string segment_group;  // The group that may read segments. Empty: the writer's own.
   std::vector<HostConfig> hosts;
+  // A reload appends and removes plain hosts between two polls, which invalidates references into `hosts`.
+  std::uint64_t host_list_version = 0;
+  std::string path;  // The absolute path of the file that a reload reads.
 
   TransportKind transport = TransportKind::kMulticast;
   std::uint32_t live_group = 0xEFFF'4601;    // 239.255.70.1

@@ -7,11 +7,15 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <chrono>
 #include <filesystem>
 #include <stdexcept>
+#include <thread>
 #include <vector>
 
 #include "core/stream_name.hpp"
+#include "furlong/clock.hpp"
+#include "metrics/statistics_file.hpp"
 
 namespace furlong {
 namespace {
@@ -65,10 +69,21 @@ FileDescriptor take_writer_lock(const std::string& path) {
                            "; stop that publisher or receiver, or give this host another directory");
 }
 
+// A removed segment occupies memory until its readers notice the removal and unmap it.
+void wait_for_free_space(const std::filesystem::path& directory, std::size_t required_bytes) {
+  const std::int64_t deadline_ns = get_time_ns() + 500 * kMillisecondNs;
+  while (get_time_ns() < deadline_ns) {
+    const std::filesystem::space_info space = std::filesystem::space(directory);
+    if (space.available >= required_bytes || space.capacity < required_bytes) return;
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+}
+
 FileDescriptor create_segment(const std::string& path, const SegmentGeometry& geometry, gid_t group_id) {
   const std::string temporary_path = path + ".new";
   unlink(temporary_path.c_str());
   unlink(path.c_str());  // Frees its memory first, unless a reader maps it.
+  wait_for_free_space(std::filesystem::path(path).parent_path(), get_segment_size(geometry));
   FileDescriptor descriptor(open(temporary_path.c_str(), O_RDWR | O_CREAT | O_EXCL | kOpenFlags, 0600));
   if (!descriptor.is_open()) throw_errno("cannot create the segment: path=" + temporary_path);
   allocate_file(descriptor, get_segment_size(geometry), temporary_path);
@@ -117,6 +132,15 @@ void create_statistics_directory(const std::string& directory, const std::string
   const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | kOpenFlags));
   if (!descriptor.is_open()) throw_errno("cannot open the statistics directory: path=" + path);
   set_permissions(descriptor, path, find_group_id(group), kStatisticsDirectoryMode);
+}
+
+void remove_unused_stream_files(const std::string& directory, const std::string& stream) {
+  const FileDescriptor lock(open(get_stream_path(directory, stream, ".lock").c_str(), O_RDWR | kOpenFlags));
+  if (lock.is_open() ? flock(lock.get(), LOCK_EX | LOCK_NB) != 0 : errno != ENOENT) return;
+  if (!read_statistics(directory, stream).empty()) return;
+  for (const char* suffix : {".segment", ".handover", ".statistics", ".lock"}) {
+    std::filesystem::remove_all(get_stream_path(directory, stream, suffix));
+  }
 }
 
 SegmentFile SegmentFile::open_for_writer(const WriterOptions& options) {

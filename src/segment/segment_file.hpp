@@ -15,6 +15,10 @@ namespace furlong {
 // Creates `directory` and the stream's statistics directory in it. An empty `group` means the process's own.
 void create_statistics_directory(const std::string& directory, const std::string& stream, const std::string& group);
 
+// Removes the stream's files from `directory`, unless a daemon or a reader uses them. A paused reader keeps a removed
+// segment's memory allocated, whereas the next writer reuses a segment that still has its name.
+void remove_unused_stream_files(const std::string& directory, const std::string& stream);
+
 // A mapped segment file. A file is complete before it gets its name, and its size never changes.
 class SegmentFile {
  public:

@@ -82,3 +82,52 @@ tests:
           - {labels: '{alertname="FurlongFeedGap", host="a"}', value: 1}
           - {labels: '{alertname="FurlongFeedLineSilent", host="a", line="b"}', value: 1}
           - {labels: '{alertname="FurlongRepairBudgetExhausted", host="a", requesting_host="c"}', value: 1}
+
+  - name: mostly stale reader, invalid instruments and a restart with the same process id
+    interval: 5s
+    input_series:
+      - {series: 'furlong_stale_seconds_total{host="c", reader="slow"}', values: 0+4.9x20}
+      - {series: 'furlong_stale_seconds_total{host="c", reader="fast"}', values: 0+0.1x20}
+      - {series: 'furlong_invalid_instruments{host="c"}', values: 967+0x20}
+      - {series: 'furlong_invalid_instruments{host="d"}', values: 0+0x15 9 9 9}
+      - {series: 'furlong_start_time_seconds{host="c"}', values: 100 107+0x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 90s
+        exp_samples:
+          - {labels: '{alertname="FurlongReaderMostlyStale", host="c", reader="slow"}', value: 1}
+          - {labels: '{alertname="FurlongInvalidInstruments", host="c"}', value: 1}
+          - {labels: '{alertname="FurlongDaemonRestarted", host="c"}', value: 1}
+
+  - name: the feed stops after the close, and host d misses the next open
+    interval: 5s
+    input_series:
+      - {series: 'furlong_is_active{stream="s", host="a"}', values: 1+0x70}
+      - {series: 'furlong_is_standby_ready{stream="s", host="b"}', values: 1 0+0x40 1+0x30}
+      - {series: 'furlong_is_market_closed{stream="s", host="c"}', values: 0 1+0x40 0+0x30}
+      - {series: 'furlong_reader_status{stream="s", host="c"}', values: 0 2+0x40 0+0x30}
+      - {series: 'furlong_blind_transitions_total{stream="s", host="c"}', values: 0 1+0x70}
+      - {series: 'furlong_stale_seconds_total{stream="s", host="c"}', values: 0+5x41 205+0x30}
+      - {series: 'furlong_is_market_closed{stream="s", host="d"}', values: 0 1+0x70}
+      - {series: 'furlong_reader_status{stream="s", host="d"}', values: 0 2+0x70}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS[200s])', eval_time: 200s, exp_samples: []}
+      - expr: group without (alertstate, severity) (count_over_time(ALERTS[5m]))
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="FurlongReaderBlind", stream="s", host="d"}', value: 1}
+
+  - name: another wire format and a refused reload
+    interval: 5s
+    input_series:
+      - {series: 'furlong_other_wire_format{host="a", peer="b"}', values: 2+0x6}
+      - {series: 'furlong_datagrams_other_wire_format_total{host="a"}', values: 1+9x6}
+      - {series: 'furlong_other_wire_format{host="c", peer="upgraded"}', values: 2+0x6}
+      - {series: 'furlong_datagrams_other_wire_format_total{host="c"}', values: 9+0x6}
+      - {series: 'furlong_has_reload_failed{host="a"}', values: 0 1+0x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20s
+        exp_samples:
+          - {labels: '{alertname="FurlongWireFormatMismatch", host="a", peer="b"}', value: 1}
+          - {labels: '{alertname="FurlongReloadFailed", host="a"}', value: 1}

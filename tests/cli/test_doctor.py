@@ -41,13 +41,26 @@ def test_strict_fails_for_warning(cluster):
     assert re.search(r"delayed by [\d.]+[um]?s at p99.9", findings["noise floor"][1])
 
 
-def test_small_mtu_and_small_filesystem_are_errors(cluster):
-    script = 'ip link set lo up mtu 1200 && mkdir gamma && mount -t tmpfs -o size=1m none gamma || exit 77; exec "$@"'
+def run_doctor_in_namespaces(cluster, script):
     doctor = [cluster.furlong_binary, "doctor", "cluster.toml", "--host", "gamma", "--noise-duration", "1ms"]
     command = ["unshare", "--map-root-user", "--net", "--mount", "sh", "-c", script, "sh", *doctor]
     result = subprocess.run(command, cwd=cluster.directory, capture_output=True, text=True)
     if result.returncode == 77 or result.stderr.startswith("unshare:"):
         pytest.skip(f"cannot set up the namespaces: {result.stderr}")
+    return result
+
+
+def test_small_mtu_and_small_filesystem_are_errors(cluster):
+    script = 'ip link set lo up mtu 1200 && mkdir gamma && mount -t tmpfs -o size=1m none gamma || exit 77; exec "$@"'
+    result = run_doctor_in_namespaces(cluster, script)
     assert result.returncode == 1
     assert re.search(r"ERROR +MTU +mtu=1500 interface=lo interface_mtu=1200\n +remedy: lower", result.stdout)
     assert re.search(r"ERROR +shared memory .* available_bytes=1048576\n +remedy: lower ring_slots", result.stdout)
+
+
+@pytest.mark.parametrize("runtime_us, expected_severity", [("-1", "ok"), ("1000", "WARNING")])
+def test_real_time_throttling_is_a_warning_on_a_spinning_host(cluster, runtime_us, expected_severity):
+    cluster.edit_config('idle = "sleep"', 'idle = "spin"')
+    (cluster.directory / "runtime").write_text(runtime_us)
+    script = 'ip link set lo up && mount --bind runtime /proc/sys/kernel/sched_rt_runtime_us || exit 77; exec "$@"'
+    assert re.search(f"{expected_severity} +RT throttling", run_doctor_in_namespaces(cluster, script).stdout)

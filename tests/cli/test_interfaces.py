@@ -32,9 +32,11 @@ def test_daemon_exits_when_its_interface_is_replaced(cluster):
         ip address add 10.202.0.3/24 dev data
         "$@" 2> daemon.log &
         until grep -qs -e running -e furlong: daemon.log; do sleep 0.02; done
-        ip link delete data && add_interface && wait
+        ip link delete data && add_interface && wait $!
+        echo "exit_status=$?" >> daemon.log
     """
-    assert "interface=data was replaced" in run_daemon_on_interface(cluster, script, "receiver", "gamma")
+    log = run_daemon_on_interface(cluster, script, "receiver", "gamma")
+    assert "interface=data was replaced" in log and "exit_status=1\n" in log
 
 
 @pytest.mark.parametrize(

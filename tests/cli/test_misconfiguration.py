@@ -1,10 +1,13 @@
 """Daemons whose configuration disagrees with the other hosts' or with the machine."""
 
+import ctypes
 import os
+import socket
+import struct
 
 import pytest
 
-from support.loopback_cluster import wait_for_output
+from support.loopback_cluster import TIMEOUT_SECONDS, wait_for_output, wait_until
 
 
 def start_sole_publisher(cluster):
@@ -55,3 +58,30 @@ def test_publisher_warns_when_its_spinning_threads_share_one_cpu(cluster):
     cpu = str(min(os.sched_getaffinity(0)))
     command = [cluster.furlong_binary, "publisher", cluster.config_path, "--host", "alpha"]
     wait_for_output(cluster.start_program(["taskset", "--cpu-list", cpu, *command]), "set sender_cpu")
+
+
+def change_wire_format(datagram, wire_format):
+    hash_bytes = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    hash_bytes.argtypes, hash_bytes.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint32
+    prefix, body = datagram[:2] + bytes([wire_format]) + datagram[3:4], datagram[8:]
+    return prefix + struct.pack("<I", hash_bytes(body, len(body)) ^ int.from_bytes(prefix, "little")) + body
+
+
+def test_peer_with_another_wire_format_is_named_by_the_log_and_doctor(cluster):
+    cluster.edit_config("[network]\n", '[network]\ntransport = "unicast"\n')
+    expected_text = "host beta sent wire_format=2, but this host has wire_format="
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as peer:
+        peer.bind(("127.0.0.2", cluster.base_port))
+        peer.settimeout(TIMEOUT_SECONDS)
+        start_sole_publisher(cluster)
+        datagram = change_wire_format(peer.recv(2000), 2)
+        receiver = cluster.start_daemon("receiver", "gamma")
+
+        def send_and_check_output(process):
+            peer.sendto(datagram, ("127.0.0.3", cluster.base_port))
+            return expected_text in process.log_path.read_text()
+
+        wait_until(lambda: send_and_check_output(receiver), "the receiver names the peer")
+        doctor = cluster.start_command("doctor", cluster.config_path, "--host", "gamma")
+        wait_until(lambda: send_and_check_output(doctor), "doctor names the peer")
+    assert doctor.wait(TIMEOUT_SECONDS) == 1

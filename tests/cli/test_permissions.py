@@ -8,28 +8,47 @@ from pathlib import Path
 
 import pytest
 
-from support.loopback_cluster import wait_for_output
+from support.loopback_cluster import TIMEOUT_SECONDS, wait_for_output
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs the right to change its user id")
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs the right to change its user id")
-def test_unprivileged_daemons_serve_only_members_of_segment_group(cluster):
+@pytest.fixture
+def start_as_user(cluster):
+    with tempfile.TemporaryDirectory(prefix="furlong-test-") as directory:
+        binary = shutil.copy(cluster.furlong_binary, directory)
+        for path in (Path(directory), cluster.directory):
+            path.chmod(0o755)
+
+        def start_command(user_id, group_option, *arguments):
+            identity = [f"--reuid={user_id}", f"--regid={user_id}", group_option]
+            return cluster.start_program(["setpriv", *identity, binary, *arguments])
+
+        yield start_command
+
+
+def test_unprivileged_daemons_serve_only_members_of_segment_group(cluster, start_as_user):
     group = grp.getgrgid(65534)
     cluster.edit_config('stream = "demo"\n', f'stream = "demo"\nsegment_group = "{group.gr_name}"\n')
-    binary = shutil.copy(cluster.furlong_binary, tempfile.mkdtemp(prefix="furlong-test-"))
-    for path in (Path(binary).parent, cluster.directory):
-        path.chmod(0o755)
     os.chown(cluster.directory, 61001, -1)
+    member_option = f"--groups={group.gr_gid}"
+    wait_for_output(start_as_user(61001, member_option, "up", cluster.config_path), "the cluster is up")
+    tail_arguments = ("tail", "--config", cluster.config_path, "--host", "gamma")
+    wait_for_output(start_as_user(61002, member_option, *tail_arguments), " fresh ")
+    assert cluster.find_process("gamma", "reader")
+    wait_for_output(start_as_user(61003, "--clear-groups", *tail_arguments), "members of segment_group")
 
-    def start_as_user(user_id, group_option, *arguments):
-        identity = [f"--reuid={user_id}", f"--regid={user_id}", group_option]
-        return cluster.start_program(["setpriv", *identity, binary, *arguments])
 
-    try:
-        member_option = f"--groups={group.gr_gid}"
-        wait_for_output(start_as_user(61001, member_option, "up", cluster.config_path), "the cluster is up")
-        tail_arguments = ("tail", "--config", cluster.config_path, "--host", "gamma")
-        wait_for_output(start_as_user(61002, member_option, *tail_arguments), " fresh ")
-        assert cluster.find_process("gamma", "reader")
-        wait_for_output(start_as_user(61003, "--clear-groups", *tail_arguments), "members of segment_group")
-    finally:
-        shutil.rmtree(Path(binary).parent)
+def test_second_user_runs_the_cluster_after_a_clean_stop_and_doctor_names_the_owner(cluster, start_as_user):
+    cluster.directory.chmod(0o1777)  # Like /dev/shm.
+    for user_id, arguments, expected_text in (
+        (61001, ["up"], "the cluster is up"),
+        (61002, ["up"], "the cluster is up"),
+        (61002, ["receiver", "--host", "gamma"], "running"),
+    ):
+        process = start_as_user(user_id, "--clear-groups", *arguments, cluster.config_path)
+        wait_for_output(process, expected_text)
+        process.terminate()
+        assert process.wait(TIMEOUT_SECONDS) == 0
+    doctor = start_as_user(61001, "--clear-groups", "doctor", cluster.config_path, "--host", "gamma")
+    wait_for_output(doctor, "has owner_uid=61002, so uid=61001 cannot start the daemons")

@@ -27,7 +27,7 @@ def fetch_text(url):
 def start_prometheus(cluster, deploy_directory):
     """Starts it with the shipped configuration, and returns a function that evaluates a query."""
     text = (deploy_directory / "prometheus.yml").read_text().replace(": 5s", ": 250ms")
-    text = re.sub(r":1460(\d)", lambda match: f":{cluster.base_port + int(match[1])}", text)
+    (cluster.directory / "targets.json").write_text(cluster.run_command("targets", cluster.config_path).stdout)
     (cluster.directory / "prometheus.yml").write_text(text)
     shutil.copy(deploy_directory / "alerts.yml", cluster.directory)
     endpoint = f"127.0.0.1:{cluster.base_port + 9}"
@@ -110,3 +110,36 @@ def test_daemon_runs_while_metrics_port_is_in_use(cluster):
         daemon = cluster.start_daemon("receiver", "gamma")
         wait_for_output(daemon, "cannot serve metrics")
     wait_until(lambda: "furlong_readers" in fetch_text(f"http://127.0.0.3:{cluster.base_port}/metrics"), "it serves")
+
+
+def test_targets_use_the_hosts_addresses(cluster):
+    cluster.edit_config('address = "127.0.0.', 'address = "10.202.0.')
+    assert "only on loopback" in cluster.run_command("targets", cluster.config_path, expected_status=78).stderr
+    cluster.edit_config("[network]", '[metrics]\naddress = "0.0.0.0"\nbase_port = 9000\n[network]')
+    expected_targets = [f"10.202.0.{suffix}" for suffix in ("1:9000", "1:9001", "2:9000", "2:9001", "3:9000")]
+    assert json.loads(cluster.run_command("targets", cluster.config_path).stdout) == [{"targets": expected_targets}]
+
+
+@pytest.mark.thread_sanitize
+@pytest.mark.parametrize("last_status, expected_value", [("closed", 1), ("trading", 0)])
+def test_silent_feed_gives_the_stale_reason_and_the_market_status(cluster, last_status, expected_value):
+    rows = ["time_ns,symbol,kind,status", "1,IBM,status,closed", "2,AIG,status,closed", f"3,BAC,status,{last_status}"]
+    (cluster.directory / "ticks.csv").write_text("\n".join(rows) + "\n")
+    cluster.remove_standby()
+    cluster.replace_feed_table('[feed]\nsource = "file"\npath = "ticks.csv"')
+    publisher = cluster.start_daemon("publisher", "alpha")
+    cluster.start_daemon("recovery", "alpha")
+    receiver = cluster.start_daemon("receiver", "gamma")
+    cluster.start_tail("gamma")
+    wait_until(lambda: (cluster.get_counter("gamma", "reader", "sequence") or 0) >= 6, "the reader has every row")
+    publisher.kill()
+    wait_until(lambda: cluster.get_counter("gamma", "reader", "reader_status") == 2, "the reader is blind")
+    text = fetch_text(f"http://127.0.0.3:{cluster.base_port}/metrics")
+    assert re.search(rf"^furlong_is_market_closed\S* {expected_value}$", text, re.MULTILINE)
+    assert re.search(r'furlong_build_info{.*version="[\d.]+",wire_format="\d+",segment_format="\d+"} 1', text)
+    assert re.search(r'furlong_reader_stale_reason{.*reason="no_data"} 1', text)
+    assert float(re.search(r"furlong_stale_seconds_total{.*} (.*)", text)[1]) > 0.9
+    receiver.kill()
+    receiver.wait()
+    report = cluster.run_command("top", "--config", cluster.config_path, "--once", "--interval", "10ms").stdout
+    assert re.search("furlong tail .* no_writer", report)

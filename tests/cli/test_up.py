@@ -24,6 +24,7 @@ def wait_for_restart(cluster, host, role, old_process_id):
     wait_until(find_new_process, f"the {role} of {host} restarts")
 
 
+@pytest.mark.thread_sanitize
 def test_example_cluster_delivers_prices_and_stops_cleanly(cluster):
     supervisor = cluster.start_cluster()
     child_ids = get_child_ids(supervisor)
@@ -35,6 +36,7 @@ def test_example_cluster_delivers_prices_and_stops_cleanly(cluster):
     assert not list(cluster.directory.glob("*/*.segment"))
 
 
+@pytest.mark.thread_sanitize
 def test_killed_daemons_restart_and_readers_recover(cluster):
     cluster.start_cluster()
     active_host, standby_host = cluster.wait_for_standby()
@@ -108,16 +110,53 @@ def test_bad_feed_file_stops_start(cluster):
     assert "publisher alpha exited with status 1" in result.stderr
 
 
-def test_daemon_reports_to_service_manager(cluster):
+@pytest.mark.parametrize("options", [[], ["--supervise"]])
+def test_daemon_reports_to_service_manager(cluster, options):
     socket_path = str(cluster.directory / "notify")
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
         manager.bind(socket_path)
         manager.settimeout(TIMEOUT_SECONDS)
-        daemon = cluster.start_daemon("receiver", "gamma", {"NOTIFY_SOCKET": socket_path, "WATCHDOG_USEC": "200000"})
+        environment = {"NOTIFY_SOCKET": socket_path, "WATCHDOG_USEC": "200000"}
+        arguments = ["receiver", cluster.config_path, "--host", "gamma", *options]
+        daemon = cluster.start_command(*arguments, environment=environment)
         assert [manager.recv(100) for _ in range(3)] == [b"READY=1", b"WATCHDOG=1", b"WATCHDOG=1"]
         daemon.terminate()
         wait_until(lambda: manager.recv(100) == b"STOPPING=1", "the daemon reports that it stops")
     assert daemon.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_segment_stays_while_a_reader_uses_it(cluster):
+    supervisor = cluster.start_cluster()
+    wait_for_output(cluster.start_tail("gamma"), " fresh ")
+    supervisor.terminate()
+    assert supervisor.wait(TIMEOUT_SECONDS) == 0
+    assert [path.parent.name for path in cluster.directory.glob("*/*.segment")] == ["gamma"]
+
+
+@pytest.mark.thread_sanitize
+def test_unit_restarts_a_crashed_publisher_without_the_service_manager_and_hands_over(cluster, source_directory):
+    unit = (source_directory / "deploy/systemd/furlong.service.in").read_text()
+    command = re.search("^ExecStart=furlong (.*)", unit, re.MULTILINE)[1].replace("@role@", "publisher")
+    command = command.replace("/etc/furlong/%i.toml", str(cluster.config_path))
+    services = {}
+    for host in ("alpha", "beta"):
+        services[host] = cluster.start_command(*command.replace("$FURLONG_OPTIONS", f"--host {host}").split())
+        cluster.start_daemon("recovery", host)
+        wait_for_output(services[host], "running")
+    cluster.start_command("feed", cluster.config_path, "--sleep")
+    active_host, _ = cluster.wait_for_standby()
+    process_id = cluster.find_process(active_host, "publisher")["process_id"]
+    os.kill(process_id, signal.SIGKILL)
+    wait_for_restart(cluster, active_host, "publisher", process_id)
+    cluster.wait_for_fresh_price(active_host)
+    active_host, _ = cluster.wait_for_standby()
+    services[active_host].terminate()
+    assert services[active_host].wait(TIMEOUT_SECONDS) == 0
+    assert "handed over to a standby" in services[active_host].log_path.read_text()
+
+
+def test_supervised_daemon_keeps_the_exit_status_of_a_configuration_error(cluster):
+    cluster.run_command("receiver", "--supervise", cluster.config_path, "--host", "delta", expected_status=os.EX_CONFIG)
 
 
 @pytest.mark.parametrize(

@@ -18,6 +18,7 @@ void Relay::on_probe(const Message& message, std::int64_t now_ns) noexcept {
   const auto probe = message.read<ProbeMessage>();
   const std::uint64_t cookie = context_.get_cookie(message.host_index);
   if (probe.cookie == cookie) {
+    lease_ends_ns_.resize(context_.config.hosts.size(), kNoTimeNs);  // A reload may have added hosts.
     lease_ends_ns_[message.host_index] = probe.purpose == ProbePurpose::kSubscribe ? now_ns + kLeaseNs : kNoTimeNs;
   } else {
     context_.send_message(message.host_index, Port::kWriter,

@@ -1,0 +1,80 @@
+#include "node/host_diagnosis.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "config/config.hpp"
+#include "furlong/events.hpp"
+#include "wire/wire.hpp"
+
+namespace furlong {
+namespace {
+
+// Large if the origin time or the clock bound is unknown.
+std::int64_t get_age_ns(const StreamState& head, std::int64_t now_ns) noexcept {
+  return now_ns - head.origin_time_ns - head.clock_bound.offset_ns;
+}
+
+}  // namespace
+
+std::optional<StreamState> read_head_with_retries(const SegmentView& view) noexcept {
+  constexpr int kMaxAttemptCount = 16;  // An attempt fails if it races with the writer's checkpoint.
+  std::optional<StreamState> head;
+  for (int attempt = 0; attempt < kMaxAttemptCount && !head; ++attempt) head = view.read_head();
+  return head;
+}
+
+const ProcessStatistics* find_writer(std::span<const ProcessStatistics> processes) noexcept {
+  const auto writer = std::ranges::find_if(processes, [](const ProcessStatistics& process) {
+    return process.role == Role::kPublisher || process.role == Role::kReceiver;
+  });
+  return writer != processes.end() ? &*writer : nullptr;
+}
+
+StaleReason diagnose_segment(const SegmentView& view) noexcept {
+  const std::int64_t now_ns = get_time_ns();
+  const std::optional<StreamState> head = read_head_with_retries(view);
+  if (!head) return StaleReason::kNoSnapshot;
+  if ((head->flags & kInLossFlag) != 0) return StaleReason::kPacketLoss;
+  if (!head->clock_bound.is_known()) return StaleReason::kNoClockBound;
+  return get_age_ns(*head, now_ns) > view.get_geometry().max_age_ns ? StaleReason::kNoData : StaleReason::kNone;
+}
+
+StaleReason diagnose_reader(const Counters& counters, bool has_writer, std::int64_t now_ns) noexcept {
+  if (static_cast<std::int64_t>(counters[Counter::kLastPollTimeNs].get()) < now_ns - kSecondNs) {
+    return StaleReason::kNotPolling;
+  }
+  if (static_cast<Status>(counters[Counter::kReaderStatus].get()) == Status::kLive) return StaleReason::kNone;
+  return has_writer ? static_cast<StaleReason>(counters[Counter::kStaleReason].get()) : StaleReason::kNoWriter;
+}
+
+std::string describe_wire_format_mismatch(const ClusterConfig& cluster, const Counters& counters) {
+  const auto address = static_cast<std::uint32_t>(counters[Counter::kOtherWireFormatAddress].get());
+  if (address == 0) return {};
+  return fmt::format("host {} sent wire_format={}, but this host has wire_format={}",
+                     describe_host_address(cluster, address), counters[Counter::kOtherWireFormat].get(),
+                     kWireFormatVersion);
+}
+
+bool is_market_closed(const SegmentView& view, const StreamState& head, std::int64_t now_ns) noexcept {
+  constexpr std::int64_t kMinSilenceNs = 500 * kMillisecondNs;  // Shorter than the time to blind.
+  if (get_age_ns(head, now_ns) < kMinSilenceNs) return false;
+  const std::uint64_t end_id = std::min<std::uint64_t>(head.instrument_count, view.get_geometry().max_instruments);
+  std::uint64_t defined_count = 0;
+  std::uint64_t closed_count = 0;
+  for (std::uint32_t instrument_id = 0; instrument_id < end_id; ++instrument_id) {
+    InstrumentState state;
+    if (!view.read_entry(instrument_id, state)) return false;
+    if (state.is_defined == 0) continue;
+    if (state.status == TradingStatus::kTrading || state.status == TradingStatus::kAuction ||
+        state.status == TradingStatus::kPreOpen) {
+      return false;
+    }
+    ++defined_count;
+    closed_count += state.status == TradingStatus::kClosed ? 1 : 0;
+  }
+  return 2 * closed_count > defined_count;
+}
+
+}  // namespace furlong

@@ -1,0 +1,105 @@
+"""Adding and removing plain hosts with SIGHUP."""
+
+import os
+import pty
+import signal
+import subprocess
+
+import pytest
+
+from support.loopback_cluster import HOST_NAMES, TIMEOUT_SECONDS, wait_for_output, wait_until
+
+pytestmark = [pytest.mark.sanitize, pytest.mark.thread_sanitize]
+
+NEW_HOST = '[[hosts]]\nname = "delta"\naddress = "127.0.0.4"\ndirectory = "delta"\nring_slots = 65536\nidle = "sleep"\n'
+FIRST_HOST = '[[hosts]]\nname = "alpha"'
+
+
+def get_daemons(cluster):
+    return [process for host in HOST_NAMES for process in cluster.get_processes(host) if process["role"] != "reader"]
+
+
+def wait_for_every_daemon(cluster, counter_name, expected_value):
+    wait_until(
+        lambda: {daemon["counters"][counter_name] for daemon in get_daemons(cluster)} == {expected_value},
+        f"every daemon has {counter_name}={expected_value}",
+    )
+
+
+@pytest.mark.parametrize("transport", ["multicast", "unicast", "relay"])
+def test_host_is_added_and_removed_without_a_restart_or_an_epoch_change(cluster, transport):
+    cluster.edit_config('takeover_timeout = "200ms"', 'takeover_timeout = "2s"')
+    if transport != "multicast":
+        cluster.edit_config("[network]\n", '[network]\ntransport = "unicast"\n')
+    if transport == "relay":
+        cluster.edit_config('name = "gamma"\n', 'name = "gamma"\nroles = ["relay"]\n')
+    supervisor = cluster.start_cluster()
+    active_host, _ = cluster.wait_for_standby()
+    epoch = cluster.get_counter(active_host, "publisher", "epoch_counter")
+
+    cluster.edit_config(FIRST_HOST, NEW_HOST + FIRST_HOST)  # Changes every host's index in the file.
+    supervisor.send_signal(signal.SIGHUP)
+    cluster.wait_for_fresh_price("delta")
+    wait_for_every_daemon(cluster, "configured_hosts", 4)
+
+    old_config_path = cluster.directory / "old.toml"
+    old_config_path.write_text(cluster.config_path.read_text())
+    cluster.edit_config(NEW_HOST, "")
+    supervisor.send_signal(signal.SIGHUP)
+    wait_for_output(supervisor, "receiver delta finished")
+    wait_for_every_daemon(cluster, "configured_hosts", 3)
+
+    def count_refusals():
+        return sum(daemon["counters"]["datagrams_unconfigured"] for daemon in get_daemons(cluster))
+
+    if transport != "unicast":  # Without live data or a relay, a removed host sends nothing.
+        refusal_count = count_refusals()
+        cluster.start_command("receiver", old_config_path, "--host", "delta")
+        wait_until(lambda: count_refusals() > refusal_count, "the removed host is refused")
+    assert cluster.get_counter(active_host, "publisher", "epoch_counter") == epoch
+    assert "restarting" not in supervisor.log_path.read_text()
+
+
+def test_cluster_of_one_host_gets_a_second(cluster):
+    cluster.replace_feed_table('[feed]\nsource = "generator"\ninstrument_count = 10\nrate = 1000\n')
+    cluster.config_path.write_text(cluster.config_path.read_text().partition('[[hosts]]\nname = "beta"')[0])
+    supervisor = cluster.start_command("up", cluster.config_path)
+    cluster.wait_for_fresh_price("alpha")
+    cluster.edit_config(FIRST_HOST, NEW_HOST + FIRST_HOST)
+    supervisor.send_signal(signal.SIGHUP)
+    cluster.wait_for_fresh_price("delta")
+    assert "restarting" not in supervisor.log_path.read_text()
+
+
+def test_bad_file_is_refused_and_the_cluster_keeps_running(cluster):
+    supervisor = cluster.start_cluster()
+    for old_text, new_text, expected_error in (
+        ("max_age =", "max_ag =", "unknown key"),
+        ('name = "gamma"', 'name = "gamma"\nroles = ["recovery"]', "gamma 127.0.0.3 recovery], which needs a restart"),
+    ):
+        cluster.edit_config(old_text, new_text)
+        log_offset = len(supervisor.log_path.read_text())
+        supervisor.send_signal(signal.SIGHUP)
+        wait_until(
+            lambda: supervisor.log_path.read_text()[log_offset:].count(expected_error) == 6,
+            "the supervisor and five daemons refuse the file",
+        )
+        cluster.edit_config(new_text, old_text)
+        wait_for_every_daemon(cluster, "has_reload_failed", 1)
+        cluster.wait_for_fresh_price("gamma")
+        supervisor.send_signal(signal.SIGHUP)
+        wait_for_every_daemon(cluster, "has_reload_failed", 0)
+    assert "restarting" not in supervisor.log_path.read_text()
+
+
+def test_hangup_of_the_terminal_stops_the_cluster(cluster):
+    master, slave = pty.openpty()
+    command = ["env", "--default-signal=HUP", "setsid", "--ctty", cluster.furlong_binary, "up", cluster.config_path]
+    with subprocess.Popen(command, stdin=slave) as supervisor:
+        try:
+            os.close(slave)
+            cluster.wait_for_fresh_price("gamma")
+            os.close(master)
+            assert supervisor.wait(TIMEOUT_SECONDS) == 0
+        finally:
+            supervisor.kill()
