@@ -14,7 +14,7 @@ inline void pause_cpu() noexcept {
 // Requests a cache line in the exclusive state. Without -mprfchw, GCC's builtin would request it shared.
 inline void prefetch_for_write(const void* address) noexcept {
 #if defined(__x86_64__)
-  asm volatile("prefetchw %a0" : : "p"(address));
+  asm volatile("prefetchw %0" : : "m"(*static_cast<const char*>(address)));
 #else
   __builtin_prefetch(address, 1);
 #endif
