@@ -36,6 +36,7 @@ class MessageDecoder {
     std::uint32_t host_index;
   };
 
+  void index_hosts();
   [[nodiscard]] bool is_permitted(MessageType type, const HostConfig& host, const Endpoint& source) const noexcept;
   // False if it is malformed.
   [[nodiscard]] bool parse_body(const WireHeader& header, std::span<const std::byte> datagram) noexcept;
@@ -46,6 +47,7 @@ class MessageDecoder {
   const ClusterConfig& config_;
   Counters& counters_;
   std::uint64_t stream_id_;
+  std::uint64_t host_list_version_ = 0;
   std::vector<HostAddress> addresses_;                                           // Sorted.
   UninitializedArray<TimedUpdate> updates_{kMaxUpdateCount + kCodecSlackCount};  // Of the last datagram.
   std::size_t update_count_ = 0;

@@ -18,7 +18,7 @@ std::vector<Endpoint> get_destinations(const HostContext& context) {
   const bool has_relays = std::ranges::any_of(config.hosts, &HostConfig::is_relay);
   std::vector<Endpoint> destinations;
   for (std::uint32_t index = 0; index < config.hosts.size(); ++index) {
-    if (has_relays ? config.hosts[index].is_relay : index != context.host_index) {
+    if (has_relays ? config.hosts[index].is_relay : index != context.host_index && !config.hosts[index].is_removed) {
       destinations.push_back(context.get_endpoint(index, Port::kLive));
     }
   }
@@ -59,6 +59,10 @@ void Sender::on_datagrams(const DatagramBatch& batch, const Endpoint& source, st
 }
 
 bool Sender::poll(std::int64_t now_ns) noexcept {
+  if (host_list_version_ != context_.config.host_list_version && batch_.bytes.empty()) [[unlikely]] {
+    host_list_version_ = context_.config.host_list_version;
+    destinations_ = get_destinations(context_);
+  }
   if (destinations_.empty()) return false;  // A cluster of one host.
   if (!state_ && now_ns >= next_head_check_ns_) {
     next_head_check_ns_ = now_ns + kHeadCheckIntervalNs;

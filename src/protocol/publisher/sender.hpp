@@ -44,6 +44,7 @@ class Sender {
   MessageDecoder decoder_;
   BatchEncoder encoder_;
   std::vector<Endpoint> destinations_;
+  std::uint64_t host_list_version_ = 0;  // Of destinations_.
   std::optional<StreamState> state_;
   Epoch started_epoch_;
   std::array<RecordLine, 32> records_;  // Scratch space of add_plain_updates.
