@@ -122,6 +122,8 @@ inline constexpr std::uint8_t kRefreshFlag = 2;     // Repeats a current value; 
 namespace detail {
 // An invalidation of all fields of whichever instrument has update.symbol. The segment's writer resolves it to an id.
 inline constexpr std::uint8_t kBySymbolFlag = 0x20;
+// The writer sets this on a definition whose symbol had another id.
+inline constexpr std::uint8_t kMovedSymbolFlag = 0x20;
 // The writer sets these on a definition whose instrument has an earlier status or volume that the stream lacks.
 inline constexpr std::uint8_t kUnknownStatusFlag = 0x40;
 inline constexpr std::uint8_t kUnknownVolumeFlag = 0x80;

@@ -1,8 +1,11 @@
 #include "protocol/state_table.hpp"
 
+#include <utility>
+
 namespace furlong {
 
 void StateTable::reset(std::uint64_t feed_session_id, std::uint64_t first_sequence) noexcept {
+  is_directory_current_ = false;
   state_ = {{.next_sequence = first_sequence,
              .feed_session_id = feed_session_id,
              .feed_sequence_offset = 1 - first_sequence}};
@@ -17,15 +20,14 @@ bool StateTable::copy_from(const SegmentView& view) noexcept {
 
 bool StateTable::begin(const StreamState& checkpoint) noexcept {
   state_ = checkpoint;
+  is_directory_current_ = false;
   return true;
 }
 
 bool StateTable::on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept {
   const std::uint32_t instrument_id = record.update.instrument_id;
-  if (record.update.kind == UpdateKind::kDefinition) {
-    while (state_.instrument_count <= instrument_id) entries_[state_.instrument_count++] = {};
-  }
-  if (instrument_id < state_.instrument_count && entries_[instrument_id].sequence < record.sequence) {
+  while (state_.instrument_count <= instrument_id) entries_[state_.instrument_count++] = {};
+  if (entries_[instrument_id].sequence < record.sequence) {
     detail::apply_update(entries_[instrument_id], record.update, record.sequence, feed_gap);
   }
   return true;
@@ -44,12 +46,24 @@ void StateTable::apply(std::span<const Update> updates) noexcept {
     const Update& update = updates[index];
     if (is_plain(update.kind) && update.instrument_id < state_.instrument_count) [[likely]] {
       detail::apply_update(entries_[update.instrument_id], update, state_.next_sequence++, state_.feed_gap);
-      continue;
+    } else {
+      apply_special(update);
     }
-    const Record record{update, state_.next_sequence, kNoTimeNs};
-    if (has_instrument(update)) on_update(record, state_.feed_gap);
-    state_.advance(record);
   }
+}
+
+void StateTable::apply_special(const Update& update) noexcept {
+  if (!std::exchange(is_directory_current_, true)) {
+    directory_.synchronize(state_.instrument_count,
+                           [&](std::uint32_t instrument_id) { return entries_[instrument_id].symbol; });
+  }
+  const SymbolDirectory::Resolution resolution = directory_.resolve_update(update, [&](std::uint32_t instrument_id) {
+    return instrument_id < state_.instrument_count ? entries_[instrument_id] : InstrumentState{};
+  });
+  const Record record{resolution.update, state_.next_sequence, kNoTimeNs};
+  if (moves_symbol(record.update)) entries_[resolution.ended_id] = {.sequence = record.sequence};
+  if (has_instrument(record.update)) on_update(record, state_.feed_gap);
+  state_.advance(record);
 }
 
 void StateTable::set_epoch(const Epoch& epoch) noexcept {

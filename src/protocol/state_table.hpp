@@ -4,13 +4,14 @@
 
 #include "os/huge_page_allocator.hpp"
 #include "segment/segment_view.hpp"
+#include "segment/symbol_directory.hpp"
 
 namespace furlong {
 
 // A whole table in private memory: a recovery server's snapshot, or a standby's own view of the feed.
 class StateTable {
  public:
-  explicit StateTable(std::uint32_t max_instruments) : entries_(max_instruments) {}
+  explicit StateTable(std::uint32_t max_instruments) : entries_(max_instruments), directory_(max_instruments) {}
 
   [[nodiscard]] const StreamPosition& get_position() const noexcept { return state_; }
   [[nodiscard]] std::span<const InstrumentState> get_entries() const noexcept {
@@ -34,8 +35,12 @@ class StateTable {
   void on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept { entries_[instrument_id] = entry; }
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
 
+  void apply_special(const Update& update) noexcept;
+
   StreamState state_;
   HugePageVector<InstrumentState> entries_;
+  SymbolDirectory directory_;
+  bool is_directory_current_ = false;  // A recovery server only copies, and never needs it.
 };
 
 }  // namespace furlong

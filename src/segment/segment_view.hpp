@@ -174,6 +174,8 @@ std::optional<StreamState> SegmentView::copy_table(Sink& sink) const noexcept {
   const bool is_replayed = replay_to_cursor(*state, [&](const Record& record) {
     const UpdateKind kind = record.update.kind;
     if (!has_instrument(record.update)) return kind != kInterruptRecord;
+    if (moves_symbol(record.update))
+      return false;  // The copy may have the symbol twice. The next checkpoint is past it.
     return record.update.instrument_id < geometry_.max_instruments && sink.on_update(record, state->feed_gap);
   });
   if (!is_replayed || !validate_read(header_->generation, generation)) return std::nullopt;

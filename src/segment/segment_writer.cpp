@@ -13,6 +13,12 @@ namespace {
   end_write(entry.sequence, record.sequence);
 }
 
+void clear_entry(InstrumentState& entry, std::uint64_t sequence) noexcept {
+  begin_write(entry.sequence);
+  SharedStore{}(entry, InstrumentState{.sequence = entry.sequence});
+  end_write(entry.sequence, sequence);
+}
+
 }  // namespace
 
 SegmentWriter::SegmentWriter(std::span<std::byte> memory)
@@ -65,6 +71,7 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
   state_ = {position, cursor_, cursor_, clock_bound, flags, epoch_start, cursor_};
   table_feed_gap_ = position.feed_gap;
   table_instrument_count_ = position.instrument_count;
+  directory_.synchronize(entries.size(), [&](std::uint32_t instrument_id) { return entries[instrument_id].symbol; });
   if (!has_same_symbols) mark_symbol_change();
   store_shared(header_->symbol_generation, header_->generation + 1, std::memory_order_relaxed);
   write_checkpoint();
@@ -121,6 +128,24 @@ void SegmentWriter::append_control(UpdateKind kind, const std::array<std::uint64
   append_record(update, state_.origin_time_ns);
 }
 
+void SegmentWriter::append_unindexed_record(const Update& update, std::int64_t origin_time_ns) noexcept {
+  const SymbolDirectory::Resolution resolution = directory_.resolve_update(update, [&](std::uint32_t instrument_id) {
+    if (instrument_id >= state_.instrument_count) return InstrumentState{};
+    flush_table();
+    return table_[instrument_id].state;
+  });
+  const std::uint64_t position = state_.ring_position;
+  const bool is_known_id = update.instrument_id < state_.instrument_count;
+  write_slot(resolution.update, origin_time_ns);
+  staged_keys_[position % kStagedCount] = 0;
+  state_.advance(get_staged(position));
+  // A reader cannot replay across a change of symbol, so its next snapshot must start after it.
+  // get_entry relies on the same checkpoint after the other updates without a key.
+  if (!is_control(update.kind)) next_checkpoint_position_ = 0;
+  if (moves_symbol(resolution.update)) ended_id_ = resolution.ended_id;
+  if (update.kind == UpdateKind::kDefinition && (is_known_id || moves_symbol(resolution.update))) mark_symbol_change();
+}
+
 void SegmentWriter::commit() noexcept {
   if (cursor_ == state_.ring_position) return;
   advance_cursor();
@@ -175,16 +200,14 @@ void SegmentWriter::advance_table(std::uint64_t end) noexcept {
 
 void SegmentWriter::apply_to_table(const Record& record) noexcept {
   const Update& update = record.update;
-  if (!is_plain(update.kind)) {
-    if (update.kind == UpdateKind::kFeedGap) table_feed_gap_ = {record.sequence};
-    if (!has_instrument(update)) return;
-    // Entries past the count hold leftovers of earlier installs. Readers ignore them until a checkpoint covers them.
-    while (update.kind == UpdateKind::kDefinition && table_instrument_count_ <= update.instrument_id) {
-      SharedStore{}(table_[table_instrument_count_++].state, InstrumentState{});
-    }
+  if (update.kind == UpdateKind::kFeedGap) table_feed_gap_ = {record.sequence};
+  if (!has_instrument(update)) return;
+  // Entries past the count hold leftovers of earlier installs. Readers ignore them until a checkpoint covers them.
+  while (table_instrument_count_ <= update.instrument_id) {
+    SharedStore{}(table_[table_instrument_count_++].state, InstrumentState{});
   }
-  if (update.instrument_id < table_instrument_count_)
-    apply_to_entry(table_[update.instrument_id].state, record, table_feed_gap_);
+  if (moves_symbol(update)) clear_entry(table_[ended_id_].state, record.sequence);
+  apply_to_entry(table_[update.instrument_id].state, record, table_feed_gap_);
 }
 
 void SegmentWriter::write_checkpoint() noexcept {

@@ -6,6 +6,7 @@
 
 #include "core/spin.hpp"
 #include "segment/segment_view.hpp"
+#include "segment/symbol_directory.hpp"
 
 namespace furlong {
 
@@ -112,12 +113,13 @@ class SegmentWriter : public SegmentView {
     std::uint32_t* const keys = &staged_keys_[position % kStagedCount];
     Slot::Stamp<Width> stamp(position, get_lap_tag(position));
     WordLine<Width> sequence = pack_numbers<Width>(state_.next_sequence, 0);
+    const std::uint64_t instrument_count = state_.instrument_count;
     std::uint64_t count = 0;
     for (; count != max_count; ++count) {
       const auto& timed = get_update(first_index + count);
       const std::uint32_t instrument_id = timed.update.instrument_id;
       const UpdateKind kind = timed.update.kind;
-      if (!is_plain(kind) && !is_restatement(timed.update)) [[unlikely]]
+      if ((!is_plain(kind) || instrument_id >= instrument_count) && !is_restatement(timed.update)) [[unlikely]]
         break;
       WordLine<Width> record = pack_record(WordLine<Width>::template load<sizeof(Update) / 8>(&timed.update),
                                            pack_numbers<Width>(0, timed.origin_time_ns) | sequence);
@@ -144,27 +146,28 @@ class SegmentWriter : public SegmentView {
       fence_streamed();  // Pairs with the first load and with the fence in Slot::read.
     return slots_[offset];
   }
-  void append_record(const Update& update, std::int64_t origin_time_ns) noexcept {
+  void write_slot(const Update& update, std::int64_t origin_time_ns) noexcept {
     const std::uint64_t position = state_.ring_position;
-    const std::uint64_t sequence = state_.next_sequence;
-    WordLine<kPortableWidth> record = pack_record(update, sequence, origin_time_ns);
+    WordLine<kPortableWidth> record = pack_record(update, state_.next_sequence, origin_time_ns);
     open_slot().write({position, get_lap_tag(position)}, record);
     stage_record(record, update.instrument_id, update.kind, get_staged(position), staged_keys_[position % kStagedCount],
                  table_);
-    if (is_plain(update.kind) || is_restatement(update)) [[likely]] {
+  }
+  void append_record(const Update& update, std::int64_t origin_time_ns) noexcept {
+    const std::uint64_t position = state_.ring_position;
+    const std::uint64_t sequence = state_.next_sequence;
+    if ((is_plain(update.kind) && update.instrument_id < state_.instrument_count) || is_restatement(update))
+        [[likely]] {
+      write_slot(update, origin_time_ns);
       state_.skip_plain(position, sequence, origin_time_ns);
     } else {
-      staged_keys_[position % kStagedCount] = 0;
-      const bool is_known_id = update.instrument_id < state_.instrument_count;
-      state_.advance(get_staged(position));
-      // A reader cannot replay across a change of symbol, so its next snapshot must start after it.
-      // get_entry relies on the same checkpoint after a feed gap.
-      if (!is_control(update.kind)) next_checkpoint_position_ = 0;
-      if (update.kind == UpdateKind::kDefinition && is_known_id) mark_symbol_change();
+      append_unindexed_record(update, origin_time_ns);
     }
     if (position + 1 - cursor_ >= max_batch_size_) [[unlikely]]
       commit();
   }
+  // For a record that every reader must see.
+  void append_unindexed_record(const Update& update, std::int64_t origin_time_ns) noexcept;
   // True for a definition that repeats its instrument's valid symbol, as every one of a refresh cycle does. Only that
   // instrument's subscribers need it, so it is indexed like a quote.
   [[nodiscard]] bool is_restatement(const Update& update) const noexcept {
@@ -190,6 +193,8 @@ class SegmentWriter : public SegmentView {
   std::array<RecordLine, kStagedCount> staged_{};
   alignas(64) std::array<std::uint32_t, kStagedCount> staged_keys_{};
   StreamState state_;
+  SymbolDirectory directory_{geometry_.max_instruments};
+  std::uint32_t ended_id_ = 0;  // Of the last definition that moved a symbol.
   std::uint64_t cursor_ = 0;
   std::uint64_t max_batch_size_;
   std::uint64_t checkpoint_interval_;

@@ -45,6 +45,11 @@ inline constexpr UpdateKind kEpochTimesRecord{134};    // The payload is an Epoc
   return !is_control(update.kind) && update.kind != UpdateKind::kFeedGap && !detail::is_placeholder(update);
 }
 
+// True for a definition that also ends the entry of another id.
+[[nodiscard]] inline bool moves_symbol(const Update& update) noexcept {
+  return update.kind == UpdateKind::kDefinition && (update.flags & detail::kMovedSymbolFlag) != 0;
+}
+
 // A lower bound of (this host's clock - the publisher's clock). Adding it to an origin time gives the earliest local
 // time at which the update can have arrived. The writer renews it before it appends a record that it does not cover.
 struct ClockBound {
@@ -91,7 +96,7 @@ struct StreamPosition {
   std::uint64_t feed_session_id = 0;
   std::uint64_t feed_sequence_offset = 0;  // Feed sequence minus stream sequence, modulo 2^64.
   detail::FeedGapMark feed_gap;
-  std::uint64_t instrument_count = 0;  // The highest defined id plus one.
+  std::uint64_t instrument_count = 0;  // The highest id of any update, plus one.
 
   [[nodiscard]] FeedPosition get_feed_position() const noexcept {
     return {feed_session_id, next_sequence + feed_sequence_offset};
@@ -115,7 +120,8 @@ struct StreamState : StreamPosition {
   ClockBound clock_bound;
   std::uint64_t flags = 0;
   EpochStart epoch_start;
-  std::uint64_t epoch_ring_position = 0;  // The records before it have the origin times of earlier epochs.
+  std::uint64_t epoch_ring_position = 0;         // The records before it have the origin times of earlier epochs.
+  std::uint64_t invalidation_ring_position = 0;  // After the last update that invalidated a single instrument.
 
   // Accounts for a plain record at `position`, and for the plain records before it.
   void skip_plain(std::uint64_t position, std::uint64_t sequence, std::int64_t record_origin_time_ns) noexcept {
@@ -131,9 +137,10 @@ struct StreamState : StreamPosition {
     ++ring_position;
     origin_time_ns = record.origin_time_ns;
     next_sequence = record.sequence + (is_control(update.kind) ? 0 : 1);
-    if (is_plain(update.kind)) [[likely]]
+    if (is_plain(update.kind) && update.instrument_id < instrument_count) [[likely]]
       return;
-    if (update.kind == UpdateKind::kDefinition) {
+    if (has_instrument(update)) {
+      if (detail::may_invalidate_instrument(update)) invalidation_ring_position = ring_position;
       instrument_count = std::max<std::uint64_t>(instrument_count, update.instrument_id + std::uint64_t{1});
     } else if (update.kind == UpdateKind::kFeedGap) {
       feed_gap = {record.sequence};

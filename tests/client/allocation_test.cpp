@@ -65,7 +65,7 @@ TEST_P(Allocation, DataPathDoesNotAllocate) {
   Subscriber subscriber({.stream = "test", .symbols = GetParam(), .clock = &get_test_time_ns}, host.make_provider());
   ASSERT_GT(allocation_count, count_before_set_up) << "the allocation counter does not work";
 
-  const std::uint64_t count_before = allocation_count;
+  std::uint64_t count_before = allocation_count;
   EventCounter events;
   std::uint64_t fresh_quote_count = 0;
   const auto drain = [&] {
@@ -83,7 +83,9 @@ TEST_P(Allocation, DataPathDoesNotAllocate) {
   }
   host.publish_heartbeat();
   drain();
-  host.restart_writer();
+  EXPECT_EQ(allocation_count - count_before, 0U);
+  host.restart_writer();  // Set-up, which allocates.
+  count_before = allocation_count;
   for (int round = 0; round < 3; ++round, test_time_ns += kSecondNs) drain();
   const Status status_without_table = subscriber.get_status();
   host.get_writer().install({.epoch = {2, 0}, .origin_time_ns = test_time_ns, .instrument_count = table.size()}, table,

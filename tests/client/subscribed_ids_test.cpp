@@ -48,9 +48,9 @@ TEST_F(SubscribedIdsTest, FindsASymbolThatWasDefinedInTheGap) {
 }
 
 TEST_F(SubscribedIdsTest, FindsANewIdAmongTheSameSymbols) {
-  host.publish(define_symbol(4, "NEW"));
-  host.publish_elsewhere(define_symbol(5, "IBM"));
-  host.publish_elsewhere(make_quote(4, 0, kQuote));
+  host.publish(define_symbol(4, "OTHER"));
+  host.publish_elsewhere(define_symbol(5, "NEW"));
+  host.publish_elsewhere(make_quote(0, 0, kQuote));
   host.publish_elsewhere(make_quote(5, 0, kQuote));
   host.install_current_state();
   EXPECT_TRUE(has_same_symbols());
@@ -99,7 +99,7 @@ TEST_F(SubscribedIdsTest, IgnoresAPositionThatTheWriterDoesNotMaintain) {
   EXPECT_EQ(subscriber->get_fresh_quote({1}), kQuote);
 }
 
-TEST_F(SubscribedIdsTest, FollowsTheHighestOfSeveralIds) {
+TEST_F(SubscribedIdsTest, FollowsTheLastOfSeveralDefinitions) {
   for (std::uint32_t instrument_id = 3; instrument_id < 8; ++instrument_id) {
     host.publish(define_symbol(instrument_id, "IBM"));
   }
@@ -109,16 +109,16 @@ TEST_F(SubscribedIdsTest, FollowsTheHighestOfSeveralIds) {
   EXPECT_EQ(subscriber->get_fresh_quote({0}), kQuote);
 }
 
-TEST_F(SubscribedIdsTest, ChoosesAgainAmongSeveralIdsAfterAFeedGap) {
+TEST_F(SubscribedIdsTest, EndedIdDoesNotReturnAfterAFeedGap) {
   host.publish(define_symbol(3, "IBM"));
   host.publish(make_quote(3, 0, kQuote));
   host.publish(make_feed_gap(6, 50));
-  host.publish(define_symbol(0, "IBM"));  // Now only the lower id is valid.
+  host.publish(define_symbol(0, "IBM"));
   lap_and_recover();
   EXPECT_NE(subscriber->get_last_state({0}).quote, kQuote);
   host.publish(make_feed_gap(500, 600));
   lap_and_recover();
-  EXPECT_EQ(subscriber->get_last_state({0}).quote, kQuote);
+  EXPECT_NE(subscriber->get_last_state({0}).quote, kQuote);
 }
 
 }  // namespace

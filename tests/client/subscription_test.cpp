@@ -26,11 +26,12 @@ TEST_F(Subscription, DeliversOnlySubscribedSymbolsWithHandlesInOptionOrder) {
 TEST_F(Subscription, BindsSymbolThatIsDefinedLater) {
   EXPECT_THAT(subscribe({.symbols = {"IPO"}}), ElementsAre("snapshot 1:3", "live"));
   EXPECT_EQ(subscriber->get_fresh_volume(kFirstHandle), std::nullopt);
-  host.publish(make_trade(7, 0, {10, 100}));  // Before the definition, so it has no effect.
+  host.publish(make_trade(7, 0, {10, 100}));  // Before the definition, so the volume is unknown.
   host.publish(define_symbol(7, "IPO"));
   host.publish(make_trade(7, 0, {11, 5}));
   EXPECT_THAT(drain(), ElementsAre("update 5 IPO", "update 6 IPO"));
-  EXPECT_EQ(subscriber->get_fresh_volume(kFirstHandle), 5U);
+  EXPECT_EQ(subscriber->get_fresh_trade(kFirstHandle), (Trade{11, 5}));
+  EXPECT_EQ(subscriber->get_fresh_volume(kFirstHandle), std::nullopt);
 }
 
 TEST_F(Subscription, GivesNextHandleToNewSymbolWithoutFilter) {

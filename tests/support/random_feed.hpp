@@ -7,13 +7,13 @@
 
 namespace furlong::test_support {
 
-// Updates of every kind for a few ids. Symbols "S0" to "S11" come and go, and no two ids have the same one at once.
+// Updates of every kind for a few ids. Symbols "S0" to "S11" come, go and move between ids.
 class RandomFeed {
  public:
   static constexpr std::uint32_t kInstrumentCount = 6;
   static constexpr std::uint32_t kSymbolCount = 12;
 
-  // One update in `disruption_interval` is a symbol change, and as many are feed gaps.
+  // One update in `disruption_interval` is a symbol change, and as many are feed gaps and invalidations.
   RandomFeed(std::uint64_t seed, std::uint32_t disruption_interval)
       : random_(seed), disruption_interval_(disruption_interval) {}
 
@@ -28,12 +28,9 @@ class RandomFeed {
       return make_feed_gap(feed_sequence, feed_sequence + 1 + random_() % 100);
     }
     if (disruption == 1 || (state.is_defined == 0 && random_() % 4 == 0)) {
-      std::string symbol;
-      do {
-        symbol = "S" + std::to_string(random_() % kSymbolCount);
-      } while (epoch.find_state(symbol, sequence).is_defined != 0);
-      return define_symbol(instrument_id, symbol);
+      return define_symbol(instrument_id, "S" + std::to_string(random_() % kSymbolCount));
     }
+    if (disruption == 2) return make_invalidation(instrument_id, 0, 1 + random_() % 31);
     const auto time_ns = static_cast<std::int64_t>(random_());
     const Trade trade{static_cast<Price>(random_()), random_()};
     switch (random_() % 16) {

@@ -54,7 +54,8 @@ class EpochModel {
         history.back().state.valid_fields = 0;
       }
     } else {
-      apply_to_instrument(update, sequence);
+      if (update.kind == UpdateKind::kDefinition) event.update.flags |= end_earlier_state(update, sequence);
+      apply_to_instrument(event.update, sequence);
     }
     events_.push_back(event);
     newest_time_ns_ = origin_time_ns;
@@ -74,21 +75,19 @@ class EpochModel {
     const auto& history = histories_[instrument_id];
     return std::prev(std::ranges::upper_bound(history, sequence, {}, &Version::sequence))->state;
   }
-  // The default state if no id has `symbol`. Of several, the highest id wins, and a valid definition before that.
+  // The default state if no id has `symbol`.
   [[nodiscard]] InstrumentState find_state(std::string_view symbol, std::uint64_t sequence) const {
-    InstrumentState match;
     for (std::uint32_t instrument_id = 0; instrument_id < histories_.size(); ++instrument_id) {
       const InstrumentState state = get_state(instrument_id, sequence);
-      if (state.is_defined == 0 || state.symbol.get_text() != symbol) continue;
-      if (state.has_valid(kDefinitionValid) || !match.has_valid(kDefinitionValid)) match = state;
+      if (state.is_defined != 0 && state.symbol.get_text() == symbol) return state;
     }
-    return match;
+    return {};
   }
-  // Up to the highest defined id.
+  // Up to the highest id that has had an update.
   [[nodiscard]] std::vector<InstrumentState> get_table(std::uint64_t sequence) const {
     std::vector<InstrumentState> table(histories_.size());
     for (std::uint32_t index = 0; index < table.size(); ++index) table[index] = get_state(index, sequence);
-    while (!table.empty() && table.back().is_defined == 0) table.pop_back();
+    while (!table.empty() && table.back() == InstrumentState{}) table.pop_back();
     return table;
   }
 
@@ -100,14 +99,27 @@ class EpochModel {
 
   void apply_to_instrument(const Update& update, std::uint64_t sequence) {
     InstrumentState state = get_state(update.instrument_id, sequence);
-    if (state.is_defined == 0 && update.kind != UpdateKind::kDefinition) return;
+    if (state.is_defined == 0 && update.kind != UpdateKind::kDefinition) {
+      // An undefined entry's volume lists the fields that were missed.
+      state.volume |= kDefinitionValid;
+      if (update.kind == UpdateKind::kStatus) state.volume |= kStatusValid;
+      if (update.kind == UpdateKind::kTrade || update.kind == UpdateKind::kTradeSummary) state.volume |= kVolumeValid;
+      if (update.kind == UpdateKind::kInvalidation)
+        state.volume |= update.invalid_fields & (kStatusValid | kVolumeValid);
+      return add_version(update.instrument_id, sequence, state);
+    }
     switch (update.kind) {
       case UpdateKind::kDefinition:
         if (state.symbol != update.symbol) {
           state = {.is_defined = 1, .symbol = update.symbol};
           if (events_.back().last_feed_gap == 0) state.valid_fields = kStatusValid | kVolumeValid;
+          if ((update.flags & detail::kUnknownStatusFlag) != 0) state.valid_fields &= ~kStatusValid;
+          if ((update.flags & detail::kUnknownVolumeFlag) != 0) state.valid_fields &= ~kVolumeValid;
         }
         state.valid_fields |= kDefinitionValid;
+        break;
+      case UpdateKind::kInvalidation:
+        state.valid_fields &= ~update.invalid_fields;
         break;
       case UpdateKind::kQuote:
         state.quote = update.quote;
@@ -117,7 +129,11 @@ class EpochModel {
       case UpdateKind::kTrade:
         state.last_trade = update.trade;
         state.trade_time_ns = update.source_time_ns;
-        state.volume += update.trade.size;
+        if (state.volume + update.trade.size < state.volume) {
+          state.valid_fields &= ~kVolumeValid;
+        } else {
+          state.volume += update.trade.size;
+        }
         state.valid_fields |= kTradeValid;
         break;
       case UpdateKind::kTradeSummary:
@@ -131,9 +147,33 @@ class EpochModel {
         state.status = update.status;
         state.valid_fields |= kStatusValid;
     }
+    add_version(update.instrument_id, sequence, state);
+  }
+
+  // Ends any other id of the definition's symbol. Returns the flags that the definition is published with.
+  std::uint8_t end_earlier_state(const Update& definition, std::uint64_t sequence) {
+    const InstrumentState own = get_state(definition.instrument_id, sequence);
+    bool is_status_unknown = own.is_defined == 0 && (own.volume & kStatusValid) != 0;
+    bool is_volume_unknown = own.is_defined == 0 && (own.volume & kVolumeValid) != 0;
+    std::uint8_t flags = 0;
+    for (std::uint32_t instrument_id = 0; instrument_id < histories_.size(); ++instrument_id) {
+      // As of its last update: a later feed gap invalidates the new instrument without any flag.
+      const InstrumentState other = get_state(instrument_id, get_state(instrument_id, sequence).sequence);
+      if (instrument_id == definition.instrument_id || other.symbol != definition.symbol) continue;
+      is_status_unknown |= !other.has_valid(kStatusValid) ||
+                           (other.status != TradingStatus::kUnspecified && other.status != TradingStatus::kTrading);
+      is_volume_unknown |= !other.has_valid(kVolumeValid) || other.volume != 0;
+      flags = detail::kMovedSymbolFlag;
+      add_version(instrument_id, sequence, {});
+    }
+    return flags | (is_status_unknown ? detail::kUnknownStatusFlag : 0) |
+           (is_volume_unknown ? detail::kUnknownVolumeFlag : 0);
+  }
+
+  void add_version(std::uint32_t instrument_id, std::uint64_t sequence, InstrumentState state) {
     state.sequence = sequence;
-    while (histories_.size() <= update.instrument_id) histories_.push_back({{0, InstrumentState{}}});
-    histories_[update.instrument_id].push_back({sequence, state});
+    while (histories_.size() <= instrument_id) histories_.push_back({{0, InstrumentState{}}});
+    histories_[instrument_id].push_back({sequence, state});
   }
 
   Epoch epoch_;

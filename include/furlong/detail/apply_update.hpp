@@ -57,9 +57,18 @@ inline void prefetch_fields(const InstrumentState& state, UpdateKind kind, Prefe
          (update.invalid_fields == 0 || (update.flags & kBySymbolFlag) != 0);
 }
 
-// True if the instrument's definition or status can be invalid after `update`, without any feed gap.
+// True if the instrument can lack a field after `update`, without any feed gap.
 [[nodiscard]] inline bool may_invalidate_instrument(const Update& update) noexcept {
-  return update.kind == UpdateKind::kInvalidation || (update.flags & kUnknownStatusFlag) != 0;
+  return update.kind == UpdateKind::kInvalidation || (update.flags & (kUnknownStatusFlag | kUnknownVolumeFlag)) != 0;
+}
+
+// True if the entry lacks something that the feed has stated, and has to restate.
+[[nodiscard]] inline bool is_incomplete(const InstrumentState& state, const FeedGapMark& gap) noexcept {
+  if (state.is_defined == 0) return get_missed_fields(state) != 0;
+  std::uint8_t expected_fields = kDefinitionValid | kStatusValid;
+  if (state.quote != InstrumentState{}.quote) expected_fields |= kQuoteValid;
+  if (state.volume != 0) expected_fields |= kVolumeValid;
+  return (expected_fields & ~get_valid_fields(state, gap)) != 0;
 }
 
 // The one definition of how an update changes an instrument. Every field is written through `store`, so that the
@@ -72,7 +81,7 @@ template <typename Store = PlainStore>
 [[gnu::always_inline]] inline void apply_fields(InstrumentState& state, const Update& update, std::uint8_t valid_fields,
                                                 const FeedGapMark& gap, Store store = {}) noexcept {
   if (state.is_defined == 0 && update.kind != UpdateKind::kDefinition) [[unlikely]] {
-    store(state.volume, state.volume | get_changed_defaults(update));
+    store(state.volume, state.volume | kDefinitionValid | get_changed_defaults(update));
     return;
   }
   if (update.kind == UpdateKind::kQuote) [[likely]] {

@@ -140,6 +140,7 @@ PublishResult FeedAdmission::admit_superseded_session(const FeedMessage& message
   // One late duplicate changes nothing, but a handler that keeps getting only these has lost the current session.
   superseded_since_ns_ = superseded_since_ns_.value_or(message.arrival_time_ns);
   if (message.arrival_time_ns - *superseded_since_ns_ > max_age_ns_) heartbeat_target_ = HeartbeatTarget::kNone;
+  counters_[Counter::kFeedMessagesIgnored].add();
   return PublishResult::kSupersededSession;
 }
 
@@ -186,6 +187,7 @@ PublishResult FeedAdmission::defer_message(const FeedMessage& message) noexcept 
     heartbeat_target_ = is_new_session ? HeartbeatTarget::kCandidate : HeartbeatTarget::kNone;
   }
   if (is_opening) return PublishResult::kAccepted;
+  counters_[Counter::kFeedMessagesIgnored].add();
   return PublishResult::kOutOfSequence;
 }
 
@@ -206,6 +208,7 @@ void FeedAdmission::start_session(std::uint64_t feed_id) noexcept {
     std::swap(history_, previous_history_);
   }
   const Session* const earlier = find_superseded(feed_id);
+  if (earlier != nullptr) counters_[Counter::kFeedRestarts].add();
   session_ = {feed_id, earlier != nullptr ? earlier->published_id + kSessionRestartIncrement : feed_id};
   next_sequence_ = 1;
   has_unpublished_loss_ = false;

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "furlong/detail/apply_update.hpp"
+
+namespace furlong {
+
+// Keeps one id for each symbol of a table. Every owner of a table passes definitions and invalidations through it, so
+// all of them reach the same state from the same feed.
+class SymbolDirectory {
+ public:
+  static constexpr std::uint32_t kNoId = 0xFFFF'FFFF;
+
+  struct Resolution {
+    Update update;                   // Applying it needs no other entry than that of its id.
+    std::uint32_t ended_id = kNoId;  // The entry that had the symbol. It becomes undefined, with the update's sequence.
+  };
+
+  explicit SymbolDirectory(std::uint32_t max_instruments);
+
+  // Follows a replacement of the table. get_symbol(id) is the symbol of each id below instrument_count.
+  template <typename GetSymbol>
+  void synchronize(std::uint64_t instrument_count, GetSymbol get_symbol) noexcept {
+    for (; nodes_.size() > instrument_count; nodes_.pop_back()) assign_symbol(nodes_.size() - 1, {});
+    for (std::uint32_t instrument_id = 0; instrument_id < instrument_count; ++instrument_id) {
+      if (!has_symbol(instrument_id, get_symbol(instrument_id)))
+        assign_symbol(instrument_id, get_symbol(instrument_id));
+    }
+  }
+
+  // get_entry(id) is the table's entry before `update`, for any id. Resolving the result again changes nothing.
+  template <typename GetEntry>
+  [[nodiscard]] Resolution resolve_update(const Update& update, GetEntry get_entry) noexcept {
+    if (update.kind == UpdateKind::kInvalidation && (update.flags & detail::kBySymbolFlag) != 0) {
+      const std::uint32_t instrument_id = find_id(update.symbol);
+      return {instrument_id != kNoId ? make_invalidation(instrument_id, update.source_time_ns, kAllFieldsValid)
+                                     : make_invalidation(0, update.source_time_ns, 0)};
+    }
+    Resolution result{update};
+    if (update.kind != UpdateKind::kDefinition) return result;
+    result.update.flags &= ~detail::kMovedSymbolFlag;
+    if (has_symbol(update.instrument_id, update.symbol)) return result;
+    std::uint8_t unknown_fields = 0;
+    if (has_symbol(update.instrument_id, {}))
+      unknown_fields = detail::get_missed_fields(get_entry(update.instrument_id));
+    result.ended_id = find_id(update.symbol);
+    if (result.ended_id != kNoId) {
+      unknown_fields |= get_contradicted_defaults(get_entry(result.ended_id));
+      result.update.flags |= detail::kMovedSymbolFlag;
+      assign_symbol(result.ended_id, {});
+    }
+    if ((unknown_fields & kStatusValid) != 0) result.update.flags |= detail::kUnknownStatusFlag;
+    if ((unknown_fields & kVolumeValid) != 0) result.update.flags |= detail::kUnknownVolumeFlag;
+    assign_symbol(update.instrument_id, update.symbol);
+    return result;
+  }
+
+ private:
+  struct Node {
+    Symbol symbol{};
+    std::uint32_t next_id = kNoId;  // In the same bucket.
+  };
+
+  // A new instrument has no volume and no restriction. Returns where a symbol's earlier state says otherwise.
+  [[nodiscard]] static std::uint8_t get_contradicted_defaults(const InstrumentState& state) noexcept;
+
+  // The empty symbol stands for an undefined id.
+  [[nodiscard]] bool has_symbol(std::uint32_t instrument_id, const Symbol& symbol) const noexcept {
+    return (instrument_id < nodes_.size() ? nodes_[instrument_id].symbol : Symbol{}) == symbol;
+  }
+  void assign_symbol(std::uint32_t instrument_id, const Symbol& symbol) noexcept;
+  [[nodiscard]] std::uint32_t find_id(const Symbol& symbol) const noexcept;
+  [[nodiscard]] std::size_t get_bucket(const Symbol& symbol) const noexcept;
+
+  // A hash table with chains of ids. A standard map would allocate on the publishing thread.
+  std::vector<Node> nodes_;  // By id.
+  std::vector<std::uint32_t> first_ids_;
+};
+
+}  // namespace furlong
