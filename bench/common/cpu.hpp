@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string>
 #include <system_error>
+#include <vector>
 
 #include "furlong/clock.hpp"
 
@@ -20,6 +21,16 @@ inline void pin_thread(int cpu) {
   if (sched_setaffinity(0, sizeof(cpus), &cpus) != 0) {
     throw std::system_error(errno, std::generic_category(), "sched_setaffinity failed: cpu=" + std::to_string(cpu));
   }
+}
+
+inline std::vector<int> list_cpus_descending() {
+  cpu_set_t allowed;
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  std::vector<int> cpus;
+  for (int cpu = CPU_SETSIZE - 1; cpu >= 0; --cpu) {
+    if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
+  }
+  return cpus;
 }
 
 // get_time_ns() extrapolated with the time-stamp counter, which costs half as much to read.

@@ -7,6 +7,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <filesystem>
+#include <random>
 #include <vector>
 
 #include "feed/feed_factory.hpp"
@@ -121,6 +122,15 @@ TraceBlock read_block(Trace& trace) {
   return block;
 }
 
+// Gives this share of the quotes and trades a price above the compact record's limit.
+void raise_prices(TraceBlock& block, double fraction) {
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed,cert-msc32-c,cert-msc51-cpp)
+  std::bernoulli_distribution is_raised(fraction);
+  for (Update& update : block.updates) {
+    if (update.kind <= UpdateKind::kTrade && is_raised(random)) update.payload_words[0] |= std::uint64_t{1} << 50U;
+  }
+}
+
 }  // namespace
 }  // namespace furlong::bench
 
@@ -128,9 +138,12 @@ int main(int argument_count, char** arguments) try {
   using namespace furlong;  // NOLINT(google-build-using-namespace)
   FeedConfig feed;
   int round_count = 5;
+  double extended_fraction = 0;
   CLI::App app("Nanoseconds of each stage, and UDP payload bytes, for each update. One line is a million updates");
   app.add_option("--feed", feed.path, "A feed file, repeated in each round. Default: the generator");
   app.add_option("--rounds", round_count)->capture_default_str();
+  app.add_option("--extended-fraction", extended_fraction, "The share of prices that miss the compact record")
+      ->check(CLI::Range(0.0, 1.0));
   CLI11_PARSE(app, argument_count, arguments);
 
   if (!feed.path.empty()) feed.source = FeedSourceKind::kFile;
@@ -139,6 +152,7 @@ int main(int argument_count, char** arguments) try {
   TraceBlock block;
   for (int round = 0; round < round_count; ++round) {
     if (round == 0 || feed.path.empty()) block = bench::read_block(*trace);
+    bench::raise_prices(block, extended_fraction);
     pipeline.run_round(block);
   }
   return 0;

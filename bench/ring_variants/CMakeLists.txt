@@ -1,7 +1,7 @@
 if(NOT CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   return()
 endif()
-foreach(name coherence_probe filter_probe ring_probe)
+foreach(name coherence_probe filter_probe ring_probe scaling_probe)
   add_executable(${name} ${name}.cpp)
   target_link_libraries(${name} PRIVATE furlong_bench_common)
 endforeach()

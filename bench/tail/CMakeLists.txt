@@ -1,2 +1,4 @@
 add_executable(pipeline_floor pipeline_floor.cpp)
 target_link_libraries(pipeline_floor PRIVATE furlong_bench_common)
+add_executable(tail_attribution tail_attribution.cpp)
+target_link_libraries(tail_attribution PRIVATE furlong_bench_common furlong::node)

@@ -102,6 +102,15 @@ TEST_P(BatchEncoderTest, RecordIsCompactUpToTheLimitOfEachField) {
   }
 }
 
+TEST_P(BatchEncoderTest, ExtendedRecordFitsWheneverBatchIsNotFull) {
+  encoder.begin_data(MessageType::kLive, {1, 1});
+  const std::vector<RecordLine> quotes(encoder.get_max_update_count() - 1, {{make_quote(1, kTimeNs, kQuote), 1}});
+  ASSERT_EQ(encoder.add_updates(quotes), quotes.size());
+  ASSERT_FALSE(encoder.is_full());
+  const RecordLine status{{make_status(1, kTimeNs, TradingStatus::kHalted), 1}};
+  EXPECT_EQ(encoder.add_updates({&status, 1}), 1);
+}
+
 TEST_P(BatchEncoderTest, AnyMixOfRecordsSurvivesEveryDatagramBoundary) {
   std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   const auto draw_word = [&] { return random() >> random() % 64; };

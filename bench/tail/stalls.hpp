@@ -1,0 +1,66 @@
+#pragma once
+
+#include <algorithm>
+#include <span>
+#include <vector>
+
+#include "common/cpu.hpp"
+#include "common/histogram.hpp"
+#include "furlong/clock.hpp"
+
+// The intervals in which a spinning thread makes no progress, and the latency that they alone give a pipeline.
+namespace furlong::bench {
+
+inline constexpr std::int64_t kDurationNs = 2 * kSecondNs;
+inline constexpr std::int64_t kMinStallNs = 2 * kMicrosecondNs;
+inline constexpr std::int64_t kUpdateIntervalNs = 100;  // 10M updates/s.
+
+struct Stall {
+  std::int64_t begin_ns;
+  std::int64_t end_ns;
+};
+using Stalls = std::vector<Stall>;
+
+// Times are relative to start_ns.
+inline Stalls record_stalls(int cpu, std::int64_t start_ns) {
+  pin_thread(cpu);
+  Stalls stalls(1U << 16U);  // Takes the page faults now.
+  stalls.clear();
+  for (std::int64_t previous_ns = get_time_ns() - start_ns; previous_ns < kDurationNs;) {
+    const std::int64_t now_ns = get_time_ns() - start_ns;
+    if (now_ns - previous_ns >= kMinStallNs && now_ns > 0) stalls.push_back({previous_ns, now_ns});
+    previous_ns = now_ns;
+  }
+  return stalls;
+}
+
+// A core that processes updates in order.
+class Stage {
+ public:
+  explicit Stage(std::span<const Stall> stalls) : stalls_(stalls) {}
+
+  // Returns when the update leaves. arrival_ns never decreases.
+  std::int64_t process_update(std::int64_t arrival_ns, std::int64_t cost_ns) {
+    time_ns_ = std::max(time_ns_, arrival_ns);
+    for (; !stalls_.empty() && stalls_.front().begin_ns <= time_ns_; stalls_ = stalls_.subspan(1)) {
+      time_ns_ = std::max(time_ns_, stalls_.front().end_ns);
+    }
+    return time_ns_ += cost_ns;
+  }
+
+ private:
+  std::span<const Stall> stalls_;
+  std::int64_t time_ns_ = 0;
+};
+
+inline std::int64_t compute_p999_ns(std::vector<Stage> stages, std::int64_t cost_ns) {
+  Histogram latencies;
+  for (std::int64_t origin_ns = 0; origin_ns < kDurationNs; origin_ns += kUpdateIntervalNs) {
+    std::int64_t time_ns = origin_ns;
+    for (Stage& stage : stages) time_ns = stage.process_update(time_ns, cost_ns);
+    latencies.record(time_ns - origin_ns);
+  }
+  return latencies.get_quantile(0.999);
+}
+
+}  // namespace furlong::bench
