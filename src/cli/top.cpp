@@ -24,8 +24,9 @@ struct TopOptions {
   bool is_json = false;
 };
 
-HostSample take_sample(const SegmentSelection& segment, const SegmentView& view) {
-  return {read_head_with_retries(view), get_time_ns(), read_statistics(segment.directory, segment.stream)};
+HostSample take_sample(const SegmentSelection& segment, const std::optional<SegmentView>& view) {
+  return {view ? read_head_with_retries(*view) : std::nullopt, get_time_ns(),
+          read_statistics(segment.directory, segment.stream)};
 }
 
 // Replaces the terminal's contents with as many lines as fit.
@@ -57,16 +58,17 @@ void run_top(TopOptions& options) {
   }
   const std::atomic<bool>& is_stop_requested = install_stop_handler();
   const bool is_redrawn = !options.is_once && isatty(STDOUT_FILENO) != 0;
-  HostSample previous = take_sample(segment, *view);
+  HostSample previous = take_sample(segment, view);
   do {
     const timespec interval{options.interval_ns / kSecondNs, options.interval_ns % kSecondNs};
     nanosleep(&interval, nullptr);
     if (is_stop_requested) break;
+    if (provider.release_removed_segment()) view.reset();
     if (const auto new_view = provider.find_new_segment()) view = new_view;
-    HostSample current = take_sample(segment, *view);
-    const std::string report =
-        fmt::format("stream {}  directory {}\n{}", segment.stream, segment.directory,
-                    format_host_report(segment.cluster, view->get_geometry(), previous, current));
+    HostSample current = take_sample(segment, view);
+    const std::string report = fmt::format(
+        "stream {}  directory {}\n{}", segment.stream, segment.directory,
+        format_host_report(segment.cluster, view ? view->get_geometry() : SegmentGeometry{}, previous, current));
     if (is_redrawn) {
       redraw_terminal(report);
     } else {

@@ -30,7 +30,7 @@ void SegmentAttachment::publish_counters() {
     statistics_file_ = std::make_unique<StatisticsFile>(directory_, stream_, Role::kReader, name_);
     counters_ = &statistics_file_->get_counters();
   } catch (const std::exception&) {
-    // Prices do not depend on monitoring: on a read-only mount, for example, the counters stay private.
+    // Prices do not depend on monitoring.
     counters_ = private_counters_.get();
   }
   get_counters()[Counter::kReaderStatus].set(status);
@@ -45,6 +45,7 @@ bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live) noexcep
   // writes, its prices are good.
   const bool is_released = is_idle && provider_->release_removed_segment();
   if (is_released) view_.reset();
+  if (view_ && statistics_file_) statistics_file_->restore();
   try {
     return attach() || is_released;
   } catch (const std::exception& error) {
