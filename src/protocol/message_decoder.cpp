@@ -13,6 +13,12 @@ bool is_valid_time(std::int64_t time_ns) noexcept {
 bool is_valid_sequence(std::uint64_t sequence) noexcept { return sequence != 0 && sequence < kMaxSequence; }
 
 bool is_valid_status(const StatusMessage& status) noexcept {
+  const auto& [continuation, times] = status.epoch_start;
+  if (!is_valid_time(times.first_origin_time_ns) || !is_valid_time(times.clock_shift_ns) ||
+      !is_valid_time(times.session_start_ns) ||
+      (status.epoch_start.is_continuation() && !is_valid_sequence(continuation.first_sequence))) {
+    return false;
+  }
   return status.highest_epoch.counter < kMaxSequence && is_valid_sequence(status.next_sequence) &&
          is_valid_time(status.origin_time_ns) && is_valid_time(status.probe_time_ns) &&
          is_valid_time(status.publisher_time_ns) && status.bound_age_ns >= 0 && status.bound_age_ns < kMaxTimeNs &&
@@ -71,7 +77,7 @@ bool MessageDecoder::is_permitted(MessageType type, const HostConfig& host, cons
     case MessageType::kSnapshotChunk:
       return is_server;
     case MessageType::kStatus:
-      return is_live_source || is_server;
+      return is_live_source || is_server || is_from(Port::kWriter);
     case MessageType::kProbe:
     case MessageType::kRepairRequest:
     case MessageType::kSnapshotRequest:
@@ -93,7 +99,7 @@ bool MessageDecoder::parse_body(const WireHeader& header, std::span<const std::b
       return has_epoch && is_valid_chunk(datagram);
     case MessageType::kProbe:
       return datagram.size() == sizeof(ProbeMessage) &&
-             read_unaligned<ProbeMessage>(datagram).purpose <= ProbePurpose::kUnsubscribe &&
+             read_unaligned<ProbeMessage>(datagram).purpose <= ProbePurpose::kWitness &&
              is_valid_time(read_unaligned<ProbeMessage>(datagram).send_time_ns);
     case MessageType::kStatus:
       return datagram.size() == sizeof(StatusMessage) && is_valid_status(read_unaligned<StatusMessage>(datagram));

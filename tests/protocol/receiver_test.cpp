@@ -20,7 +20,7 @@ class ReceiverTest : public testing::Test, public DatagramSink {
   }
 
   void receive_status(StatusMessage status, std::int64_t now_ns) {
-    struct Link final : Transport {
+    struct Link final : DatagramSink {
       std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
         bytes.assign(batch.bytes.begin(), batch.bytes.end());
         return bytes.size();

@@ -1,17 +1,19 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "furlong/feed_message.hpp"
 #include "protocol/publisher/feed_admission.hpp"
-#include "protocol/publisher/feed_shadow.hpp"
+#include "protocol/publisher/parallel_session.hpp"
 #include "protocol/publisher/takeover_policy.hpp"
 #include "protocol/receiver/receiver.hpp"
 
 namespace furlong {
 
 // The publishing thread's state machine. Active, it numbers the feed into the segment. As a standby, it is a Receiver
-// that also follows the feed and takes over when the stream stalls.
+// that also follows the feed and takes over when its TakeoverPolicy says so, and its own feed has reached what its host
+// has had.
 //
 // Its transport is the Port::kWriter socket. As a standby it needs the Receiver's three sockets and regular polls, also
 // between publish calls. While active it sends nothing, and needs only the Port::kWriter socket and a poll about once
@@ -31,14 +33,19 @@ class PublisherCore final : private FeedSink {
   [[nodiscard]] FeedAdmission& get_admission() noexcept { return admission_; }
   void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept;
   bool on_live_socket_drained(std::int64_t now_ns) noexcept {
-    return !is_active_ && receiver_.on_live_socket_drained(now_ns);
+    return is_following() && receiver_.on_live_socket_drained(now_ns);
   }
-  bool write_held_updates(std::int64_t now_ns) noexcept { return !is_active_ && receiver_.write_held_updates(now_ns); }
+  bool write_held_updates(std::int64_t now_ns) noexcept {
+    return is_following() && receiver_.write_held_updates(now_ns);
+  }
   void poll(std::int64_t now_ns) noexcept;
   void request_handover(std::int64_t now_ns) noexcept;
 
   [[nodiscard]] bool is_active() const noexcept { return is_active_; }
-  [[nodiscard]] bool is_ready() const noexcept { return is_active_ || (!is_sole() && receiver_.is_synchronized()); }
+  // A standby is ready while it could take over at once, and before its first feed update if it follows the stream.
+  [[nodiscard]] bool is_ready() const noexcept {
+    return is_active_ || (!is_sole() && receiver_.is_synchronized() && (is_standby_ready_ || !has_feed_update_));
+  }
   // A sole publisher becomes active at its first feed message. Before that it asks the recovery servers for the last
   // epoch and its state: poll until this is false, before the first publish.
   [[nodiscard]] bool is_listening(std::int64_t now_ns) const noexcept {
@@ -48,18 +55,27 @@ class PublisherCore final : private FeedSink {
 
  private:
   [[nodiscard]] bool is_sole() const noexcept { return policy_.is_sole_publisher(); }
-  [[nodiscard]] FeedPosition get_feed_position() const noexcept {
-    return is_active_ ? writer_.get_state().get_feed_position() : shadow_.get_feed_position();
-  }
+  [[nodiscard]] bool is_following() const noexcept { return !is_active_ && !is_awaiting_feed_; }
   void start_session(std::uint64_t session_id) noexcept override;
   void apply_gap(const Update& feed_gap, std::int64_t origin_time_ns) noexcept override;
   void apply_updates(std::uint64_t first_sequence, std::span<const Update> updates,
                      std::int64_t origin_time_ns) noexcept override;
   void write_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept;
+  void write_held_gap() noexcept;
   void on_status(const Message& message, std::int64_t now_ns) noexcept;
+  void poll_active(std::int64_t now_ns) noexcept;
   void poll_standby(std::int64_t now_ns) noexcept;
-  void take_over() noexcept;
-  void start_epoch() noexcept;
+  void measure_clock_shift(std::int64_t now_ns) noexcept;
+  void measure_feed_lag(std::int64_t now_ns) noexcept;
+  [[nodiscard]] StandbyStatus get_standby_status(std::int64_t now_ns) noexcept;
+  [[nodiscard]] std::int64_t get_session_start_ns() const noexcept;
+  [[nodiscard]] FeedFloor::Candidate get_candidate(std::int64_t now_ns) const noexcept;
+  [[nodiscard]] bool is_below_floor(std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool is_stream_parallel() noexcept;
+  [[nodiscard]] bool reconcile_parallel_session(std::int64_t now_ns) noexcept;
+  // False if its feed has yet to reach the state that its host has had.
+  [[nodiscard]] bool try_take_over(std::int64_t now_ns) noexcept;
+  void start_epoch(std::int64_t now_ns) noexcept;
   void step_down(std::int64_t now_ns) noexcept;
 
   HostContext context_;
@@ -68,17 +84,40 @@ class PublisherCore final : private FeedSink {
   MessageDecoder decoder_;
   Receiver receiver_;
   TakeoverPolicy policy_;
-  FeedShadow shadow_;
+  StandbyState standby_;
+  ParallelSession parallel_session_;
   FeedAdmission admission_;
 
   bool is_active_ = false;
-  bool has_feed_message_ = false;
+  bool is_writing_ = false;  // The feed goes to the segment, as opposed to standby_.
+  // A takeover is due, so the segment stays where it is until the feed has reached it.
+  bool is_awaiting_feed_ = false;
+  bool is_standby_ready_ = false;
+  bool has_feed_update_ = false;
   Epoch highest_epoch_;
   std::int64_t heartbeat_interval_ns_;
   std::int64_t listening_end_ns_ = kNoTimeNs;
-  std::int64_t feed_arrival_ns_ = kNoTimeNs;
-  std::int64_t next_improvement_ns_ = kNoTimeNs;
   std::int64_t handover_end_ns_ = kNoTimeNs;
+
+  // An active publisher's feed gap, while a standby has the chance to continue without it.
+  std::optional<Update> held_gap_;
+  std::int64_t held_gap_ns_ = kNoTimeNs;
+  std::int64_t next_gap_hold_ns_ = kNoTimeNs;
+
+  // Of the current feed session.
+  std::optional<std::uint64_t> previous_session_id_;
+  bool has_session_opening_ = false;
+  std::int64_t first_arrival_ns_ = kNoTimeNs;
+  std::int64_t feed_arrival_ns_ = kNoTimeNs;
+
+  ClockEstimator clock_shift_;  // Bounds (the clock of the segment's epoch - the local clock).
+  Epoch clock_shift_epoch_;
+  std::int64_t next_comparison_ns_ = kNoTimeNs;
+  std::int64_t next_table_read_ns_ = kNoTimeNs;
+  // The stream's progress at lag_target_ns_, and the latest such time whose progress the feed has reached.
+  std::int64_t lag_target_ = kNoTimeNs;
+  std::int64_t lag_target_ns_ = kNoTimeNs;
+  std::int64_t lag_reached_ns_ = kNoTimeNs;
 };
 
 }  // namespace furlong

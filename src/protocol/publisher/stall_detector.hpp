@@ -1,35 +1,80 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
-#include "segment/stream_state.hpp"
+#include "wire/wire.hpp"
 
 namespace furlong {
 
-// Measures for how long a standby has seen its own feed run without the stream keeping up.
+// What the election needs to know about a standby.
+struct StandbyStatus {
+  FeedPosition feed_position;
+  std::optional<std::uint64_t> previous_session_id;
+  std::int64_t feed_arrival_ns = kNoTimeNs;  // Of the newest feed message.
+  std::uint64_t complete_from = 1;           // Of the epoch that it would start.
+  bool can_continue = false;                 // That epoch would cost readers no gap.
+  bool is_below_floor = false;               // Its feed has yet to reach a position that its host has had.
+  bool is_lagging = false;                   // Its feed trails the stream by more than a moment.
+
+  [[nodiscard]] bool precedes(const FeedPosition& stream, const FeedPosition& own) const noexcept {
+    return stream.session_id == own.session_id ? stream.next_sequence < own.next_sequence
+                                               : stream.session_id == previous_session_id;
+  }
+};
+
+// Measures for how long the stream has lacked something that a standby's own feed has delivered.
 class StallDetector {
  public:
-  // Someone's view of the followed epoch. It counts if the stream has moved on in time, and has reached the position
-  // that this standby's feed had when the measurement began. A publisher that hangs fails the first test, and one that
-  // lags fails the second.
-  void on_progress(std::int64_t origin_time_ns, const FeedPosition& stream, const FeedPosition& own_feed) noexcept {
-    if (origin_time_ns <= newest_origin_ns_) return;
-    if (stream.session_id == target_.session_id && stream.next_sequence < target_.next_sequence) return;
-    newest_origin_ns_ = origin_time_ns;
-    restart(own_feed);
+  // A report counts if the stream has advanced. With requires_catch_up it must also have reached the position that the
+  // standby's feed had when the measurement began, which a publisher that lags does not.
+  explicit StallDetector(bool requires_catch_up) noexcept : requires_catch_up_(requires_catch_up) {}
+
+  void on_progress(const StatusMessage& stream, const StandbyStatus& own) noexcept {
+    if (stream.origin_time_ns <= newest_origin_ns_ && stream.next_sequence <= newest_sequence_) return;
+    if (requires_catch_up_ && own.precedes(stream.feed_position, target_)) return;
+    newest_origin_ns_ = std::max(newest_origin_ns_, stream.origin_time_ns);
+    newest_sequence_ = std::max(newest_sequence_, stream.next_sequence);
+    stream_position_ = stream.feed_position;
+    restart(own);
   }
 
-  void restart(const FeedPosition& own_feed) noexcept {
-    target_ = own_feed;
-    stall_ns_ = 0;
+  void restart(const StandbyStatus& own) noexcept {
+    target_ = own.feed_position;
+    restart_arrival_ns_ = own.feed_arrival_ns;
+    first_arrival_ns_.reset();
+    stall_ns_.reset();
   }
-  void add_time(std::int64_t duration_ns) noexcept { stall_ns_ += duration_ns; }
-  [[nodiscard]] std::int64_t get_stall_ns() const noexcept { return stall_ns_; }
+  void start_epoch(const StandbyStatus& own) noexcept {
+    *this = StallDetector(requires_catch_up_);
+    restart(own);
+  }
+
+  // One heartbeat may be the one that the stream has just carried, so heartbeats count once they span min_span_ns.
+  void add_time(std::int64_t duration_ns, const StandbyStatus& own, std::int64_t min_span_ns) noexcept {
+    if (stall_ns_) {
+      *stall_ns_ += duration_ns;
+    } else if (own.is_below_floor) {
+      restart(own);
+    } else if (stream_position_ && own.precedes(*stream_position_, own.feed_position)) {
+      stall_ns_ = 0;
+    } else if (!first_arrival_ns_) {
+      if (own.feed_arrival_ns > restart_arrival_ns_) first_arrival_ns_ = own.feed_arrival_ns;
+    } else if (own.feed_arrival_ns - *first_arrival_ns_ >= min_span_ns) {
+      stall_ns_ = min_span_ns;
+    }
+  }
+  [[nodiscard]] std::int64_t get_stall_ns() const noexcept { return stall_ns_.value_or(0); }
 
  private:
+  bool requires_catch_up_;
   std::int64_t newest_origin_ns_ = kNoTimeNs;
+  std::uint64_t newest_sequence_ = 0;
+  std::optional<FeedPosition> stream_position_;
   FeedPosition target_;
-  std::int64_t stall_ns_ = 0;
+  std::int64_t restart_arrival_ns_ = kNoTimeNs;
+  std::optional<std::int64_t> first_arrival_ns_;  // Of the first feed message after the restart.
+  std::optional<std::int64_t> stall_ns_;
 };
 
 }  // namespace furlong

@@ -3,45 +3,64 @@
 namespace furlong {
 namespace {
 
-// In units of the takeover timeout. With the default of 50 ms, the longest wait after a crash is 375 ms.
-constexpr std::int64_t kUncoveredFactor = 3;  // Lets a standby that would lose no state go first.
-constexpr std::int64_t kMaxBackoffFactor = 4;
+// In election timeouts.
+constexpr std::int64_t kIncompleteFactor = 3;  // Lets a standby that would lose no state go first.
+constexpr std::int64_t kStartFactor = 5;       // Lets the first publisher of the configuration win a common start.
+constexpr std::int64_t kStalenessFactor = 6;
 constexpr std::int64_t kUndeliveredFactor = 8;
+constexpr std::int64_t kMaxBackoffFactor = 4;
 constexpr std::int64_t kBackoffMemoryFactor = 20;
+// If a takeover made no host fresh, the cause is not the publisher, and another one would not help either.
+constexpr std::int64_t kStalenessRetryNs = 30 * kSecondNs;
+constexpr std::uint32_t kWitnessCount = 4;
 
 }  // namespace
 
-TakeoverPolicy::TakeoverPolicy(const HostContext& context, const Receiver& receiver, const SegmentWriter& writer)
-    : context_(context), receiver_(receiver), writer_(writer) {
+TakeoverPolicy::TakeoverPolicy(const HostContext& context, const Receiver& receiver)
+    : context_(context), receiver_(receiver), election_timeout_ns_(get_election_timeout_ns(context.config)) {
   for (std::uint32_t index = 0; index < context.config.hosts.size(); ++index) {
     if (context.config.hosts[index].is_publisher) publishers_.push_back(index);
   }
 }
 
-void TakeoverPolicy::track_epoch(const FeedPosition& own_feed) noexcept {
+void TakeoverPolicy::track_epoch(const StandbyStatus& own) noexcept {
   if (epoch_ == receiver_.get_epoch()) return;
   epoch_ = receiver_.get_epoch();
-  published_ = {};
-  published_.restart(own_feed);
-  delivered_ = published_;
+  for (StallDetector* detector : {&silence_, &lag_, &undelivered_, &staleness_}) detector->start_epoch(own);
   handover_request_ns_ = kNoTimeNs;
+  staleness_takeover_ns_ = staleness_due_ns_;
 }
 
-void TakeoverPolicy::on_status(const Message& message, const FeedPosition& own_feed, std::int64_t now_ns) noexcept {
-  if (message.host_index == context_.host_index) own_server_heard_ns_ = now_ns;
-  track_epoch(own_feed);
-  if (message.epoch != epoch_) return;
-  const auto status = message.read<StatusMessage>();
-  published_.on_progress(status.origin_time_ns, status.feed_position, own_feed);
-  if ((status.flags & kOriginFlag) == 0) delivered_.on_progress(status.origin_time_ns, status.feed_position, own_feed);
-  if ((status.flags & kHandoverFlag) != 0) handover_request_ns_ = now_ns;
+void TakeoverPolicy::on_stream_status(const StatusMessage& status, const StandbyStatus& own,
+                                      std::int64_t now_ns) noexcept {
+  track_epoch(own);
+  if (status.header.epoch != epoch_ || epoch_ == Epoch{}) return;
+  if (stream_.header.epoch != epoch_) {
+    stream_ = status;
+  } else if (status.next_sequence > stream_.next_sequence || status.origin_time_ns > stream_.origin_time_ns) {
+    stream_ = status;
+    has_seen_progress_ = true;
+  }
+  silence_.on_progress(status, own);
+  lag_.on_progress(status, own);
+  if ((status.flags & kOriginFlag) == 0) undelivered_.on_progress(status, own);
+  if (status.is_fresh != 0) {
+    staleness_.on_progress(status, own);
+    staleness_takeover_ns_ = staleness_due_ns_ = kNoTimeNs;
+  }
+  if ((status.flags & kHandoverFlag) != 0) {
+    if (now_ns - std::exchange(handover_request_ns_, now_ns) >= election_timeout_ns_)
+      first_handover_request_ns_ = now_ns;
+    is_handover_for_gap_ = (status.flags & kInLossFlag) != 0;
+  }
 }
 
-void TakeoverPolicy::on_step_down(std::int64_t now_ns) noexcept {
-  const std::int64_t timeout_ns = context_.config.takeover_timeout_ns;
-  const bool is_repeated = now_ns - step_down_ns_ < kBackoffMemoryFactor * timeout_ns;
-  backoff_ns_ = is_repeated ? std::clamp(2 * backoff_ns_, timeout_ns, kMaxBackoffFactor * timeout_ns) : 0;
-  step_down_ns_ = now_ns;
+void TakeoverPolicy::on_displacement(std::int64_t now_ns) noexcept {
+  const bool is_repeated = now_ns - displacement_ns_ < kBackoffMemoryFactor * election_timeout_ns_;
+  backoff_ns_ = is_repeated ? std::clamp(2 * backoff_ns_, context_.config.takeover_timeout_ns,
+                                         kMaxBackoffFactor * election_timeout_ns_)
+                            : 0;
+  displacement_ns_ = now_ns;
 }
 
 // Standbys wait in the order of the configuration, so that they rarely start epochs at the same time.
@@ -50,40 +69,95 @@ std::int64_t TakeoverPolicy::get_rank() const noexcept {
       publishers_, [&](std::uint32_t index) { return index < context_.host_index && index != receiver_.get_root(); });
 }
 
-bool TakeoverPolicy::is_takeover_due(const Situation& situation, std::int64_t now_ns) noexcept {
-  const std::int64_t timeout_ns = context_.config.takeover_timeout_ns;
-  // Time during which this process did not run says nothing about the stream.
-  const std::int64_t elapsed_ns = std::min(now_ns - std::exchange(last_check_ns_, now_ns), timeout_ns / 5);
-  track_epoch(situation.own_feed);
-  const bool has_feed_advanced =
-      std::exchange(feed_arrival_ns_, situation.feed_arrival_ns) != situation.feed_arrival_ns;
-  feed_silence_ns_ = has_feed_advanced ? 0 : feed_silence_ns_ + elapsed_ns;
-  if (now_ns - situation.feed_arrival_ns > timeout_ns / 2) {
-    // A pause of this process also makes the feed look old. It only suspends the measurement, because a standby that
-    // is paused often would otherwise never take over.
-    if (feed_silence_ns_ > timeout_ns / 2) {
-      published_.restart(situation.own_feed);
-      delivered_.restart(situation.own_feed);
-    }
-    return false;
-  }
-  published_.add_time(elapsed_ns);
-  delivered_.add_time(elapsed_ns);
-  if (receiver_.is_synchronized()) {
-    const StreamState& state = writer_.get_state();
-    published_.on_progress(state.origin_time_ns, state.get_feed_position(), situation.own_feed);
-    delivered_.on_progress(state.origin_time_ns, state.get_feed_position(), situation.own_feed);
-  }
-  // A new epoch helps the other hosts only if this host's server is up and the transfer is not merely slow.
-  if (now_ns - own_server_heard_ns_ > timeout_ns || now_ns - receiver_.get_last_recovery_ns() < timeout_ns) {
-    delivered_.restart(situation.own_feed);
-  }
+bool TakeoverPolicy::is_feed_live(const StandbyStatus& own, std::int64_t now_ns) const noexcept {
+  return now_ns - own.feed_arrival_ns <= std::max(election_timeout_ns_, context_.config.max_age_ns);
+}
 
-  if (now_ns - step_down_ns_ > kBackoffMemoryFactor * timeout_ns) backoff_ns_ = 0;
-  const std::int64_t delay_ns = backoff_ns_ + get_rank() * timeout_ns / 2;
-  if (situation.can_cover && get_rank() == 0 && now_ns - handover_request_ns_ < timeout_ns) return true;
-  return published_.get_stall_ns() >= delay_ns + (situation.can_cover ? 1 : kUncoveredFactor) * timeout_ns ||
-         delivered_.get_stall_ns() >= delay_ns + kUndeliveredFactor * timeout_ns;
+bool TakeoverPolicy::is_state_complete(const StandbyStatus& own) const noexcept {
+  const bool is_same_session = stream_.feed_position.session_id == own.feed_position.session_id;
+  return own.complete_from <= (is_same_session ? stream_.complete_from : 1);
+}
+
+// Until its own feed has passed the stream's gap, it may turn out to have the same one.
+bool TakeoverPolicy::is_more_complete(const StandbyStatus& own) const noexcept {
+  if (stream_.header.epoch != epoch_ || own.complete_from >= stream_.complete_from) return false;
+  return stream_.feed_position.session_id == own.feed_position.session_id
+             ? own.feed_position.next_sequence >= stream_.complete_from
+             : own.complete_from == 1 && own.feed_position.next_sequence > 1 && !own.is_lagging;
+}
+
+bool TakeoverPolicy::accepts_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept {
+  if (now_ns - handover_request_ns_ >= election_timeout_ns_ || !is_ready(own, now_ns)) return false;
+  if (is_handover_for_gap_ && !own.precedes(stream_.feed_position, own.feed_position)) return false;
+  return now_ns - first_handover_request_ns_ >=
+         get_rank() * std::min(context_.config.takeover_timeout_ns / 2, 5 * kMillisecondNs);
+}
+
+void TakeoverPolicy::measure_stalls(const StandbyStatus& own, std::int64_t now_ns) noexcept {
+  const ClusterConfig& config = context_.config;
+  // Time during which this process did not run says nothing about the stream.
+  const std::int64_t elapsed_ns = std::min(now_ns - std::exchange(last_check_ns_, now_ns), election_timeout_ns_ / 5);
+  if (is_feed_live(own, now_ns)) {
+    const std::int64_t silence_timeout_ns = own.can_continue ? config.takeover_timeout_ns : election_timeout_ns_;
+    silence_.add_time(std::min(elapsed_ns, silence_timeout_ns / 5), own, silence_timeout_ns / 2);
+    lag_.add_time(elapsed_ns, own, election_timeout_ns_ / 2);
+    undelivered_.add_time(elapsed_ns, own, election_timeout_ns_ / 2);
+  }
+  if (now_ns - own.feed_arrival_ns <= config.max_age_ns / 2) staleness_.add_time(elapsed_ns, own, 0);
+
+  const StatusMessage segment = receiver_.describe_stream(now_ns);
+  if (receiver_.is_synchronized()) on_stream_status(segment, own, now_ns);
+  // A new epoch helps the other hosts only if this host's server is up, and if they are not merely waiting: for a
+  // slow transfer, or for a more complete stream to reach their feed position.
+  const bool is_server_down = now_ns - own_server_heard_ns_ > election_timeout_ns_;
+  const bool is_stream_awaited = !is_state_complete(own) && own.precedes(stream_.feed_position, segment.feed_position);
+  const bool is_recovering = now_ns - receiver_.get_last_recovery_ns() < election_timeout_ns_;
+  if (is_server_down || is_stream_awaited || is_recovering) undelivered_.restart(own);
+  if (is_server_down || !is_state_complete(own) || !receiver_.is_synchronized()) staleness_.restart(own);
+}
+
+// This host may be the only one that has lost the stream, and the servers announce too rarely for a short timeout.
+void TakeoverPolicy::probe_witnesses(std::int64_t now_ns) noexcept {
+  const std::int64_t silence_ns = silence_.get_stall_ns();
+  const bool is_silent = silence_ns >= context_.config.takeover_timeout_ns / 3;
+  const std::int64_t stall_ns = std::max({lag_.get_stall_ns(), undelivered_.get_stall_ns(), staleness_.get_stall_ns()});
+  if (!is_silent && stall_ns < election_timeout_ns_ / 3) return;
+  const std::int64_t interval_ns =
+      is_silent ? std::min(silence_ns, election_timeout_ns_) / 4 : election_timeout_ns_ / 10;
+  if (now_ns - witness_probe_ns_ < interval_ns) return;
+  witness_probe_ns_ = now_ns;
+  ProbeMessage probe{.purpose = ProbePurpose::kWitness};
+  probe.header.epoch = epoch_;
+  const auto host_count = static_cast<std::uint32_t>(context_.config.hosts.size());
+  for (std::uint32_t count = 0; count < std::min(kWitnessCount, host_count); ++count) {
+    witness_index_ = (witness_index_ + 1) % host_count;
+    if (witness_index_ != context_.host_index) context_.send_message(witness_index_, Port::kWriter, probe);
+  }
+}
+
+bool TakeoverPolicy::is_takeover_due(const StandbyStatus& own, std::int64_t now_ns) noexcept {
+  track_epoch(own);
+  measure_stalls(own, now_ns);
+  if (!is_feed_live(own, now_ns)) return false;
+  probe_witnesses(now_ns);
+  if (now_ns - displacement_ns_ > kBackoffMemoryFactor * election_timeout_ns_) backoff_ns_ = 0;
+  if (accepts_handover(own, now_ns) || (is_more_complete(own) && now_ns - displacement_ns_ >= backoff_ns_)) return true;
+
+  const std::int64_t rank = get_rank();
+  const std::int64_t start_delay_ns = rank != 0 && !has_seen_progress_ ? kStartFactor * election_timeout_ns_ : 0;
+  const auto has_expired = [&](const StallDetector& detector, std::int64_t factor, std::int64_t unit_ns) {
+    return detector.get_stall_ns() >= factor * unit_ns + rank * unit_ns / 2 + start_delay_ns + backoff_ns_;
+  };
+  if (has_expired(undelivered_, kUndeliveredFactor, election_timeout_ns_)) return true;
+  if (!is_state_complete(own)) return has_expired(silence_, kIncompleteFactor, election_timeout_ns_);
+  if (has_expired(staleness_, kStalenessFactor, election_timeout_ns_) &&
+      now_ns - staleness_takeover_ns_ >= kStalenessRetryNs) {
+    staleness_due_ns_ = now_ns;
+    return true;
+  }
+  const bool is_cheap = own.can_continue && has_seen_progress_ && receiver_.is_synchronized();
+  return has_expired(lag_, 1, election_timeout_ns_) ||
+         (is_cheap && has_expired(silence_, 1, context_.config.takeover_timeout_ns));
 }
 
 }  // namespace furlong

@@ -8,42 +8,68 @@
 
 namespace furlong {
 
-// Decides when a standby starts an epoch. Only availability depends on it: two live epochs both carry true prices.
+// The unit of every wait before a takeover that is not a continuation after silence. Those cost a snapshot, or rest on
+// slower evidence, so a short takeover_timeout does not shorten them.
+[[nodiscard]] inline std::int64_t get_election_timeout_ns(const ClusterConfig& config) noexcept {
+  return std::max(config.takeover_timeout_ns, 50 * kMillisecondNs);
+}
+
+// Decides when a standby should start an epoch: when it is asked to, when its state is more complete than the stream's,
+// or when no host sees the stream serve the feed. Only availability depends on it: two live epochs both carry true
+// prices. docs/architecture.md has the table of waits.
 class TakeoverPolicy {
  public:
-  struct Situation {
-    FeedPosition own_feed;
-    std::int64_t feed_arrival_ns = kNoTimeNs;  // Of the newest feed message.
-    bool can_cover = false;                    // A takeover would not be a feed gap.
-  };
-
-  TakeoverPolicy(const HostContext& context, const Receiver& receiver, const SegmentWriter& writer);
+  TakeoverPolicy(const HostContext& context, const Receiver& receiver);
 
   [[nodiscard]] bool is_sole_publisher() const noexcept { return publishers_.size() == 1; }
 
-  void on_status(const Message& message, const FeedPosition& own_feed, std::int64_t now_ns) noexcept;
-  void on_step_down(std::int64_t now_ns) noexcept;
-  // Call it after draining the sockets.
-  [[nodiscard]] bool is_takeover_due(const Situation& situation, std::int64_t now_ns) noexcept;
+  // Any host's view of its segment, this host's included.
+  void on_stream_status(const StatusMessage& status, const StandbyStatus& own, std::int64_t now_ns) noexcept;
+  void on_own_server_status(std::int64_t now_ns) noexcept { own_server_heard_ns_ = now_ns; }
+  // For a step-down that this publisher did not ask for.
+  void on_displacement(std::int64_t now_ns) noexcept;
+  // Call it after draining the sockets. It may send probes to other hosts.
+  [[nodiscard]] bool is_takeover_due(const StandbyStatus& own, std::int64_t now_ns) noexcept;
+  // True if it could take over now, and lose no state.
+  [[nodiscard]] bool is_ready(const StandbyStatus& own, std::int64_t now_ns) const noexcept {
+    return is_state_complete(own) && is_feed_live(own, now_ns) && !own.is_lagging;
+  }
 
  private:
-  void track_epoch(const FeedPosition& own_feed) noexcept;
+  void track_epoch(const StandbyStatus& own) noexcept;
+  void measure_stalls(const StandbyStatus& own, std::int64_t now_ns) noexcept;
+  void probe_witnesses(std::int64_t now_ns) noexcept;
   [[nodiscard]] std::int64_t get_rank() const noexcept;
+  [[nodiscard]] bool is_feed_live(const StandbyStatus& own, std::int64_t now_ns) const noexcept;
+  [[nodiscard]] bool is_state_complete(const StandbyStatus& own) const noexcept;
+  [[nodiscard]] bool is_more_complete(const StandbyStatus& own) const noexcept;
+  [[nodiscard]] bool accepts_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept;
 
   HostContext context_;
   const Receiver& receiver_;
-  const SegmentWriter& writer_;
+  std::int64_t election_timeout_ns_;
   std::vector<std::uint32_t> publishers_;
+
   Epoch epoch_;
-  StallDetector published_;  // Believes anyone.
-  // Does not believe the active publisher's host, which may be publishing to hosts that it cannot give a snapshot.
-  StallDetector delivered_;
+  StatusMessage stream_;  // The most advanced report of the newest epoch that has had one.
+  bool has_seen_progress_ = false;
+  StallDetector silence_{false};  // Counts progress reported by any host.
+  StallDetector lag_{true};
+  // Leaves out the active publisher's host, which may be publishing to hosts that it cannot give a snapshot.
+  StallDetector undelivered_{false};
+  StallDetector staleness_{false};  // Counts only the other hosts, and only while they are fresh.
   std::int64_t last_check_ns_ = kNoTimeNs;
-  std::int64_t feed_arrival_ns_ = kNoTimeNs;
-  std::int64_t feed_silence_ns_ = 0;  // Time that this process has run since feed_arrival_ns_ last changed.
   std::int64_t own_server_heard_ns_ = kNoTimeNs;
+  std::int64_t staleness_takeover_ns_ = kNoTimeNs;  // The last one, unless a host has been fresh since.
+  std::int64_t staleness_due_ns_ = kNoTimeNs;
+
+  std::int64_t first_handover_request_ns_ = kNoTimeNs;
   std::int64_t handover_request_ns_ = kNoTimeNs;
-  std::int64_t step_down_ns_ = kNoTimeNs;
+  bool is_handover_for_gap_ = false;
+
+  std::uint32_t witness_index_ = 0;
+  std::int64_t witness_probe_ns_ = kNoTimeNs;
+  std::int64_t displacement_ns_ = kNoTimeNs;
   std::int64_t backoff_ns_ = 0;
 };
 

@@ -1,7 +1,11 @@
 #include "protocol/receiver/receiver.hpp"
 
+#include "protocol/status_message.hpp"
+
 namespace furlong {
 namespace {
+
+using Method = EpochTransition::Method;
 
 // How long a clock bound in the ring holds. At the default drift rate it costs 4 us of max_age.
 constexpr std::int64_t kClockBoundHorizonNs = 20 * kMillisecondNs;
@@ -23,6 +27,7 @@ Receiver::Receiver(const HostContext& context, SegmentWriter& writer)
       requester_(context, servers_),
       window_(context.config.get_reorder_window_size()),
       assembler_(writer),
+      transition_(context, writer, servers_),
       relay_lease_(context),
       epoch_(writer.get_state().epoch) {
   if (context.get_host().is_relay) relay_.emplace(context);
@@ -38,14 +43,58 @@ void Receiver::follow(const Epoch& epoch) noexcept {
   heartbeat_origin_ns_ = kNoTimeNs;
   window_.clear();
   prober_.reset();
-  start_snapshot();
+  is_synchronized_ = false;
+  assembler_.reset();
+  requester_.reset();
+  writer_.commit();
+  transition_.begin(epoch);
   context_.counters[Counter::kEpochChanges].add();
+}
+
+// The epoch record waits for an origin time of the new epoch, so that readers stay fresh across it.
+void Receiver::continue_epoch(std::int64_t now_ns) noexcept {
+  if (!transition_.reconcile_updates(window_) ||
+      highest_sequence_ > transition_.get_next_sequence() + window_.get_capacity()) {
+    start_snapshot();
+    return;
+  }
+  if (!transition_.is_reconciled()) return;
+  if (const StreamState& state = writer_.get_state(); state.epoch != epoch_) {
+    const EpochStart& start = transition_.get_epoch_start();
+    std::int64_t origin_time_ns = heartbeat_sequence_ <= state.next_sequence ? heartbeat_origin_ns_ : kNoTimeNs;
+    for (const std::uint64_t sequence : {state.next_sequence - 1, state.next_sequence}) {
+      if (sequence >= start.continuation.first_sequence && window_.find_hole(sequence) != sequence) {
+        origin_time_ns = std::max(origin_time_ns, window_.get_update(sequence).origin_time_ns);
+      }
+    }
+    if (origin_time_ns == kNoTimeNs) return;
+    writer_.continue_in_epoch(epoch_, start, prober_.get_estimator().get_bound(now_ns + kClockBoundHorizonNs),
+                              origin_time_ns);
+  }
+  finish_transition();
+}
+
+void Receiver::finish_transition() noexcept {
+  highest_sequence_ = std::max(highest_sequence_, writer_.get_state().next_sequence);
+  is_synchronized_ = true;
+  is_clock_bound_changed_ = true;
+  prober_.accelerate();
+  context_.counters[Counter::kEpochCounter].set(epoch_.counter);
+}
+
+StatusMessage Receiver::describe_stream(std::int64_t now_ns) const noexcept {
+  const StreamState& state = writer_.get_state();
+  StatusMessage status = describe_segment(writer_.has_table() ? std::optional(state) : std::nullopt, epoch_);
+  const bool is_fresh = now_ns - (state.origin_time_ns + state.clock_bound.offset_ns) <= context_.config.max_age_ns;
+  status.is_fresh = is_fresh ? 1 : 0;
+  return status;
 }
 
 void Receiver::start_snapshot() noexcept {
   is_synchronized_ = false;
   assembler_.reset();
   requester_.reset();
+  transition_.require_snapshot();
   if (!writer_.has_table()) return;
   writer_.set_flags(kInLossFlag);
   writer_.flush_table();
@@ -56,7 +105,13 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
     on_status(message, now_ns);
     return;
   }
-  if (message.type == MessageType::kProbe && relay_) relay_->on_probe(message, now_ns);
+  if (message.type == MessageType::kProbe) {
+    if (message.read<ProbeMessage>().purpose == ProbePurpose::kWitness) {
+      context_.send_message(message.host_index, Port::kWriter, describe_stream(now_ns));
+    } else if (relay_) {
+      relay_->on_probe(message, now_ns);
+    }
+  }
   if (message.type > MessageType::kSnapshotChunk) return;
 
   if (message.epoch != epoch_) [[unlikely]] {
@@ -71,7 +126,7 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
     on_live(DataMessage(message), now_ns);
   } else if (message.type == MessageType::kSnapshotChunk) {
     on_chunk(message, now_ns);
-  } else if (const DataMessage data(message); store_updates(data, now_ns) && is_synchronized_) {
+  } else if (const DataMessage data(message); store_updates(data, now_ns) && is_repairable()) {
     last_recovery_ns_ = now_ns;
     requester_.on_progress(data.get_range().begin, now_ns);
   }
@@ -145,13 +200,13 @@ std::uint64_t Receiver::get_minimum_snapshot_sequence() const noexcept {
   const StreamState& state = writer_.get_state();
   // Half of the window is for the updates that precede the request, and half for those during the transfer.
   const std::uint64_t reachable = highest_sequence_ - std::min(highest_sequence_, window_.get_capacity() / 2);
-  if (state.epoch != epoch_) return reachable;
+  if (state.epoch != epoch_) return std::max(reachable, transition_.get_minimum_snapshot_sequence());
   // A snapshot at the host's own sequence would not get it past the hole that it could not repair.
   return std::max(reachable, state.next_sequence + (writer_.has_table() ? 1 : 0));
 }
 
 void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
-  if (is_synchronized_ || !assembler_.add_chunk(message, get_minimum_snapshot_sequence())) return;
+  if (!is_entering_by(Method::kSnapshot) || !assembler_.add_chunk(message, get_minimum_snapshot_sequence())) return;
   last_recovery_ns_ = now_ns;
   requester_.on_progress(0, now_ns);
   const StreamPosition position = assembler_.get_position().value_or(StreamPosition{});
@@ -165,14 +220,10 @@ void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
     start_snapshot();
     return;
   }
-  highest_sequence_ = std::max(highest_sequence_, position.next_sequence);
-  writer_.install(position, assembler_.get_entries(), {}, kInLossFlag);
-  is_synchronized_ = true;
-  is_clock_bound_changed_ = true;
+  transition_.install_snapshot(position, assembler_.get_entries(), now_ns);
   requester_.reset();
-  prober_.accelerate();
+  finish_transition();
   context_.counters[Counter::kSnapshotsInstalled].add();
-  context_.counters[Counter::kEpochCounter].set(epoch_.counter);
 }
 
 void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
@@ -192,6 +243,16 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   }
   if (message.epoch != epoch_ || epoch_ == Epoch{}) return;
   if ((status.flags & kOriginFlag) != 0) servers_.set_root(message.host_index, now_ns);
+  // This host's own server repeats the segment, which is no news of the epoch.
+  if (!is_synchronized_ && message.host_index != context_.host_index && transition_.on_status(status, now_ns)) {
+    if (transition_.get_method() == Method::kSnapshot) {
+      start_snapshot();
+    } else {
+      observe_live_range(
+          {status.epoch_start.continuation.first_sequence, status.epoch_start.continuation.first_sequence});
+      if (const ClockBound bound = transition_.convert_clock_bound(now_ns); bound.is_known()) prober_.add_bound(bound);
+    }
+  }
   if (live_drained_ns_ - last_live_ns_ > kLiveSilenceNs && !has_live_data_) {
     observe_heartbeat(status.next_sequence, status.origin_time_ns);
   }
@@ -199,7 +260,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
 }
 
 void Receiver::on_refusal(const StatusMessage& status) noexcept {
-  const bool is_repair_refused = status.reason == StatusReason::kRepairUnavailable && is_synchronized_ &&
+  const bool is_repair_refused = status.reason == StatusReason::kRepairUnavailable && is_repairable() &&
                                  find_hole() < status.subject && is_recovering();
   const std::optional<StreamPosition>& position = assembler_.get_position();
   const bool is_snapshot_refused = status.reason == StatusReason::kSnapshotUnavailable && !is_synchronized_ &&
@@ -208,6 +269,8 @@ void Receiver::on_refusal(const StatusMessage& status) noexcept {
 }
 
 void Receiver::finish_batch(std::int64_t now_ns) noexcept {
+  if (is_entering_by(Method::kRepair)) [[unlikely]]
+    continue_epoch(now_ns);
   if (is_synchronized_) write_in_order(now_ns);
   if (!std::exchange(has_live_data_, false)) return;
   last_live_ns_ = now_ns;
@@ -246,10 +309,12 @@ void Receiver::write_in_order(std::int64_t now_ns) noexcept {
 }
 
 void Receiver::poll(std::int64_t now_ns) noexcept {
-  if (is_synchronized_) {
+  if (is_repairable()) {
     const std::uint64_t next_sequence = find_hole();
     const Range expected{next_sequence, std::max(next_sequence, highest_live_sequence_)};
     requester_.poll_repairs(epoch_, window_.get_held(), expected, now_ns);
+  } else if (is_entering_by(Method::kUndecided)) {
+    transition_.poll(now_ns);
   } else if (epoch_ != Epoch{}) {
     requester_.poll_snapshot(epoch_, assembler_, get_minimum_snapshot_sequence(), now_ns);
   }

@@ -4,6 +4,7 @@
 
 #include "protocol/message_decoder.hpp"
 #include "protocol/receiver/clock_prober.hpp"
+#include "protocol/receiver/epoch_transition.hpp"
 #include "protocol/receiver/relay.hpp"
 #include "protocol/receiver/reorder_window.hpp"
 #include "protocol/receiver/requester.hpp"
@@ -48,7 +49,7 @@ class Receiver {
   void follow(const Epoch& epoch) noexcept;
 
   [[nodiscard]] const Epoch& get_epoch() const noexcept { return epoch_; }
-  // Whether the segment continues the followed epoch, as opposed to waiting for a snapshot.
+  // Whether the segment continues the followed epoch, as opposed to waiting to enter it.
   [[nodiscard]] bool is_synchronized() const noexcept { return is_synchronized_; }
   [[nodiscard]] bool is_recovering() const noexcept {
     return is_synchronized_ ? writer_.get_state().next_sequence < highest_sequence_ : epoch_ != Epoch{};
@@ -65,13 +66,22 @@ class Receiver {
   [[nodiscard]] std::optional<std::uint32_t> get_root() const noexcept { return servers_.get_root(); }
   // When a repair or a snapshot chunk last added something.
   [[nodiscard]] std::int64_t get_last_recovery_ns() const noexcept { return last_recovery_ns_; }
+  // This host's segment, as a witness reports it.
+  [[nodiscard]] StatusMessage describe_stream(std::int64_t now_ns) const noexcept;
+  [[nodiscard]] FeedFloor& get_feed_floor() noexcept { return transition_.get_floor(); }
 
  private:
   static constexpr std::int64_t kMinBacklogAgeNs = kMillisecondNs;
 
   // The first sequence that is neither written nor held.
   [[nodiscard]] std::uint64_t find_hole() const noexcept {
-    return window_.find_hole(writer_.get_state().next_sequence);
+    return window_.find_hole(is_synchronized_ ? writer_.get_state().next_sequence : transition_.get_next_sequence());
+  }
+  [[nodiscard]] bool is_entering_by(EpochTransition::Method method) const noexcept {
+    return !is_synchronized_ && transition_.get_method() == method;
+  }
+  [[nodiscard]] bool is_repairable() const noexcept {
+    return is_synchronized_ || is_entering_by(EpochTransition::Method::kRepair);
   }
   [[nodiscard]] bool has_writable_updates() const noexcept {
     return is_synchronized_ && find_hole() != writer_.get_state().next_sequence;
@@ -86,6 +96,8 @@ class Receiver {
 
   void observe_live_range(const Range& range) noexcept;
   void observe_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept;
+  void continue_epoch(std::int64_t now_ns) noexcept;
+  void finish_transition() noexcept;
   void start_snapshot() noexcept;
   [[nodiscard]] std::uint64_t get_minimum_snapshot_sequence() const noexcept;
   void renew_clock_bound(std::int64_t now_ns) noexcept;
@@ -99,6 +111,7 @@ class Receiver {
   Requester requester_;
   ReorderWindow window_;
   SnapshotAssembler assembler_;
+  EpochTransition transition_;
   RelayLease relay_lease_;
   std::optional<Relay> relay_;
 

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/publisher/standby_state.hpp"
+
+namespace furlong {
+
+// Compares a standby's state with a stream of another session that runs at the same time. Unsequenced, file and
+// generator feeds give each publisher a session of its own, so only the content shows what the standby lacks.
+class ParallelSession {
+ public:
+  ParallelSession(const StandbyState& standby, SegmentWriter& writer)
+      : standby_(standby), writer_(writer), has_new_status_(writer.get_geometry().max_instruments) {}
+
+  // Finds the source time of the newest quote or trade on each side.
+  void update_source_times() noexcept;
+  [[nodiscard]] std::int64_t get_own_source_time_ns() const noexcept { return own_source_time_ns_; }
+  [[nodiscard]] std::int64_t get_stream_source_time_ns() const noexcept { return stream_source_time_ns_; }
+
+  // True if the standby's table has every instrument of the segment's, with the same or a later quote, volume and
+  // status. A status that arrived after status_cutoff_ns counts as later. It reads both tables.
+  [[nodiscard]] bool covers_segment(std::int64_t status_cutoff_ns) noexcept;
+
+ private:
+  const StandbyState& standby_;
+  SegmentWriter& writer_;
+  std::vector<bool> has_new_status_;  // By the standby's instrument id.
+  std::int64_t own_source_time_ns_ = kNoTimeNs;
+  std::int64_t stream_source_time_ns_ = kNoTimeNs;
+};
+
+}  // namespace furlong

@@ -1,0 +1,104 @@
+#include "protocol/publisher/standby_state.hpp"
+
+#include <array>
+#include <exception>
+#include <utility>
+
+namespace furlong {
+
+StandbyState::StandbyState(const ClusterConfig& config, SegmentWriter& writer, std::uint64_t first_sequence)
+    : writer_(writer),
+      table_(config.max_instruments),
+      retained_(config.retained_feed_updates),
+      first_sequence_(first_sequence),
+      max_write_count_(std::min(config.retained_feed_updates, writer.get_geometry().ring_slots / 4 * 3)) {}
+
+void StandbyState::start_session(std::uint64_t session_id) noexcept {
+  table_.reset(session_id, first_sequence_);
+  retained_.restart(1);
+  comparator_ = {};
+  has_copied_stream_ = false;
+}
+
+void StandbyState::apply_gap(const Update& feed_gap) noexcept {
+  compare_with_stream(1);
+  table_.apply({&feed_gap, 1});
+  retained_.restart(feed_gap.feed_gap.next_sequence);
+}
+
+void StandbyState::invalidate_table() noexcept {
+  Update update{.kind = UpdateKind::kFeedGap};
+  update.feed_gap = {get_feed_position().next_sequence, get_feed_position().next_sequence};
+  table_.apply({&update, 1});
+}
+
+void StandbyState::restart_from_segment() noexcept {
+  copy_table();
+  retained_.restart(get_feed_position().next_sequence);
+}
+
+void StandbyState::compare_with_stream(std::uint64_t min_count) noexcept {
+  if (!is_segment_usable()) return;
+  comparator_.compare_updates(retained_, writer_, min_count);
+  if (is_diverged() && std::exchange(has_copied_stream_, false)) invalidate_table();
+}
+
+bool StandbyState::is_segment_usable() const noexcept {
+  return writer_.has_table() && writer_.get_state().feed_session_id == get_feed_position().session_id && !is_diverged();
+}
+
+std::uint64_t StandbyState::get_complete_from() const noexcept {
+  const StreamState& segment = writer_.get_state();
+  const std::uint64_t own = table_.get_position().get_complete_from();
+  const bool is_covered =
+      is_segment_usable() && segment.get_feed_position().next_sequence >= retained_.get_range().begin;
+  return is_covered ? std::min(own, segment.get_complete_from()) : own;
+}
+
+bool StandbyState::can_extend_segment() const noexcept {
+  const StreamState& segment = writer_.get_state();
+  return is_segment_usable() && retained_.covers(segment.get_feed_position().next_sequence) &&
+         segment.get_complete_from() <= table_.get_position().get_complete_from();
+}
+
+bool StandbyState::can_continue() const noexcept {
+  const std::uint64_t update_count =
+      get_feed_position().next_sequence - writer_.get_state().get_feed_position().next_sequence;
+  return can_extend_segment() && update_count <= max_write_count_;
+}
+
+bool StandbyState::can_resynchronize() const noexcept {
+  return can_extend_segment() && writer_.get_state().get_complete_from() < table_.get_position().get_complete_from();
+}
+
+void StandbyState::resynchronize_from_segment() noexcept {
+  copy_table();
+  has_copied_stream_ = true;
+  std::array<Update, 128> updates;  // The table prefetches within a call.
+  for (Range range{get_feed_position().next_sequence, retained_.get_range().end}; !range.is_empty();) {
+    const auto batch = std::span(updates).first(std::min<std::uint64_t>(updates.size(), range.get_size()));
+    for (Update& update : batch) update = retained_.get_update(range.begin++).update;
+    table_.apply(batch);
+  }
+}
+
+void StandbyState::copy_table() noexcept {
+  // The copy cannot race with the writer, which is this thread. If it fails, the shared memory was damaged, and a
+  // restart is the only safe way on.
+  if (!table_.copy_from(writer_)) std::terminate();
+}
+
+std::uint64_t StandbyState::write_retained_updates() noexcept {
+  const std::uint64_t begin = writer_.get_state().get_feed_position().next_sequence;
+  writer_.append_updates(retained_.get_range().end - begin, [&](std::uint64_t index) -> const TimedUpdate& {
+    return retained_.get_update(begin + index);
+  });
+  return retained_.get_range().end - begin;
+}
+
+void StandbyState::install_table(const Epoch& epoch, const EpochStart& epoch_start) noexcept {
+  table_.set_epoch(epoch);
+  writer_.install(table_.get_position(), table_.get_entries(), kOwnClockBound, kOriginFlag, epoch_start);
+}
+
+}  // namespace furlong

@@ -1,0 +1,50 @@
+#include "protocol/publisher/stream_comparator.hpp"
+
+#include "protocol/publisher/feed_history.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::uint64_t kPrefetchDistance = 32;
+
+// Source times and flags may differ, as for the digest, which is only needed where a writer changes the update.
+bool has_same_content(const Update& left, const Update& right) noexcept {
+  const bool is_same = left.instrument_id == right.instrument_id && left.kind == right.kind &&
+                       std::bit_cast<Symbol>(left.payload_words) == std::bit_cast<Symbol>(right.payload_words);
+  return is_same || get_update_digest(left) == get_update_digest(right);
+}
+
+}  // namespace
+
+void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWriter& writer,
+                                       std::uint64_t min_count) noexcept {
+  const StreamState& state = writer.get_state();
+  Range range = feed.get_range().intersect(
+      {std::max(next_sequence_, state.get_complete_from()), state.get_feed_position().next_sequence});
+  if (is_diverged_ || range.is_empty() || range.get_size() < min_count) return;
+
+  Record record;
+  const std::uint64_t oldest_position =
+      std::max(state.install_ring_position,
+               state.ring_position - std::min(state.ring_position, writer.get_geometry().ring_slots));
+  if (range.begin != next_sequence_ || ring_position_ < oldest_position) {
+    if (oldest_position == state.ring_position || !writer.read_record(oldest_position, record)) return;
+    const std::uint64_t first_sequence = std::max(range.begin - state.feed_sequence_offset, record.sequence);
+    range.begin = first_sequence + state.feed_sequence_offset;
+    const auto position = range.is_empty() ? std::nullopt : writer.find_ring_position(state, first_sequence);
+    if (!position) return;
+    next_sequence_ = range.begin;
+    ring_position_ = *position;
+  }
+  for (; next_sequence_ != range.end && writer.read_record(ring_position_, record); ++ring_position_) {
+    writer.prefetch_record(std::min(ring_position_ + kPrefetchDistance, state.ring_position - 1));
+    if (is_control(record.update.kind)) continue;
+    if (!has_same_content(record.update, feed.get_update(next_sequence_++).update)) [[unlikely]] {
+      is_diverged_ = true;
+      return;
+    }
+    ++match_count_;
+  }
+}
+
+}  // namespace furlong

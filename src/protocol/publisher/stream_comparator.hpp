@@ -1,0 +1,26 @@
+#pragma once
+
+#include "protocol/publisher/retained_feed.hpp"
+#include "segment/segment_writer.hpp"
+
+namespace furlong {
+
+// Compares one session of a standby's own feed with the stream in its host's ring, whichever of them is ahead.
+class StreamComparator {
+ public:
+  // Compares the updates that both have and that it has not seen, if there are at least min_count. The segment must
+  // have a table in the feed's session.
+  void compare_updates(const RetainedFeed& feed, const SegmentWriter& writer, std::uint64_t min_count) noexcept;
+
+  // The two feed handlers normalize differently, so neither may continue the other's table.
+  [[nodiscard]] bool is_diverged() const noexcept { return is_diverged_; }
+  [[nodiscard]] std::uint64_t get_match_count() const noexcept { return match_count_; }
+
+ private:
+  bool is_diverged_ = false;
+  std::uint64_t match_count_ = 0;
+  std::uint64_t next_sequence_ = 0;  // Of the feed.
+  std::uint64_t ring_position_ = 0;  // At or before that update, with only control records between.
+};
+
+}  // namespace furlong

@@ -1,0 +1,156 @@
+#include "protocol/receiver/epoch_transition.hpp"
+
+#include "protocol/clock_estimator.hpp"
+#include "protocol/status_message.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::int64_t kMinQueryIntervalNs = 500 * kMicrosecondNs;
+constexpr std::int64_t kMaxQueryIntervalNs = 8 * kMillisecondNs;
+// A table that is less complete than the host's waits this many announcements for a better publisher to take over.
+constexpr std::int64_t kIncompleteTableDelayFactor = 3;
+
+bool is_identical(const Update& left, const Update& right) noexcept {
+  return left.instrument_id == right.instrument_id && left.kind == right.kind && left.flags == right.flags &&
+         left.source_time_ns == right.source_time_ns && left.payload_words == right.payload_words;
+}
+
+}  // namespace
+
+EpochTransition::EpochTransition(const HostContext& context, SegmentWriter& writer,
+                                 const ServerDirectory& servers) noexcept
+    : context_(context), writer_(writer), servers_(servers), floor_(writer) {
+  begin(writer.get_state().epoch);
+}
+
+void EpochTransition::begin(const Epoch& epoch) noexcept {
+  epoch_ = epoch;
+  epoch_start_ = {};
+  method_ = Method::kUndecided;
+  can_repair_ = true;
+  minimum_snapshot_sequence_ = 0;
+  first_status_ns_.reset();
+  next_query_ns_ = kNoTimeNs;
+  query_interval_ns_ = kMinQueryIntervalNs;
+  if (!writer_.has_table()) require_snapshot();
+}
+
+void EpochTransition::require_snapshot() noexcept {
+  can_repair_ = false;
+  if (method_ == Method::kSnapshot) return;
+  const Epoch& segment_epoch = writer_.get_state().epoch;
+  method_ = segment_epoch == epoch_ || segment_epoch == Epoch{} ? Method::kSnapshot : Method::kUndecided;
+  next_query_ns_ = kNoTimeNs;
+}
+
+bool EpochTransition::on_status(const StatusMessage& status, std::int64_t now_ns) noexcept {
+  if (method_ != Method::kRepair) epoch_start_ = status.epoch_start;
+  if (method_ != Method::kUndecided) return false;
+  if (plan_repair()) {
+    method_ = Method::kRepair;
+  } else if (plan_snapshot(status, now_ns)) {
+    method_ = Method::kSnapshot;
+  }
+  return method_ != Method::kUndecided;
+}
+
+bool EpochTransition::plan_repair() noexcept {
+  const StreamState& state = writer_.get_state();
+  next_sequence_ = entry_sequence_ = state.next_sequence;
+  if (!can_repair_) return false;
+  if (state.epoch == epoch_) return true;  // A restarted writer has resumed the segment.
+  if (!epoch_start_.is_continuation()) return false;
+  const Continuation& continuation = epoch_start_.continuation;
+  if (state.epoch == continuation.previous_epoch) {
+    next_sequence_ = std::min(state.next_sequence, continuation.first_sequence);
+    entry_sequence_ = std::max(state.next_sequence, continuation.first_sequence);
+    return true;
+  }
+  // Two epochs that continue the same one agree below the first sequence of either.
+  const Continuation& sibling = state.epoch_start.continuation;
+  next_sequence_ = std::min(sibling.first_sequence, continuation.first_sequence);
+  return sibling.previous_epoch == continuation.previous_epoch && state.next_sequence >= continuation.first_sequence;
+}
+
+bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t now_ns) noexcept {
+  const std::int64_t first_status_ns = first_status_ns_.value_or(now_ns);
+  first_status_ns_ = first_status_ns;
+  if (writer_.has_table() && status.complete_from > writer_.get_state().get_complete_from() &&
+      now_ns - first_status_ns < kIncompleteTableDelayFactor * get_announcement_interval_ns(context_.config)) {
+    return false;
+  }
+  const std::uint64_t feed_sequence = status.feed_position.next_sequence;
+  const std::uint64_t floor_sequence =
+      floor_.get_minimum_sequence({status.feed_position, get_session_age_ns(status.origin_time_ns)}, now_ns);
+  if (feed_sequence < floor_sequence) return false;
+  if (floor_sequence != 0) {
+    // Feed and stream sequences advance together only since the last feed gap.
+    const std::uint64_t excess = feed_sequence - std::max(floor_sequence, status.complete_from);
+    minimum_snapshot_sequence_ = status.next_sequence - std::min(excess, status.next_sequence);
+  }
+  return true;
+}
+
+std::optional<std::int64_t> EpochTransition::get_session_age_ns(std::int64_t origin_time_ns) const noexcept {
+  const EpochTimes& times = epoch_start_.times;
+  if (times.session_start_ns == kNoTimeNs) return std::nullopt;
+  return std::max({origin_time_ns, times.first_origin_time_ns, times.session_start_ns}) - times.session_start_ns;
+}
+
+void EpochTransition::poll(std::int64_t now_ns) noexcept {
+  if (method_ != Method::kUndecided || now_ns < next_query_ns_) return;
+  next_query_ns_ = now_ns + query_interval_ns_;
+  query_interval_ns_ = std::min(2 * query_interval_ns_, kMaxQueryIntervalNs);
+  ProbeMessage probe;
+  probe.header.epoch = epoch_;
+  for (const std::uint32_t index : servers_.get_servers()) context_.send_message(index, Port::kRecovery, probe);
+  if (const auto root = servers_.get_root()) context_.send_message(*root, Port::kSender, probe);
+}
+
+bool EpochTransition::reconcile_updates(const ReorderWindow& window) noexcept {
+  const StreamState& state = writer_.get_state();
+  const std::uint64_t end = std::min(window.find_hole(next_sequence_), entry_sequence_);
+  if (next_sequence_ == end) return true;
+  if (next_sequence_ == state.next_sequence) {
+    // These belong to the old epoch, whose clock the repairs do not have. They are no older than their predecessor.
+    for (; next_sequence_ != end; ++next_sequence_) {
+      writer_.append_update(window.get_update(next_sequence_).update, state.origin_time_ns);
+    }
+    writer_.commit();
+    return true;
+  }
+  const std::optional<std::uint64_t> first_position = writer_.find_ring_position(state, next_sequence_);
+  if (!first_position) return false;
+  Record record;
+  for (std::uint64_t position = *first_position; next_sequence_ != end; ++position) {
+    if (!writer_.read_record(position, record)) return false;
+    if (is_control(record.update.kind)) continue;
+    if (!is_identical(record.update, window.get_update(next_sequence_++).update)) return false;
+  }
+  return true;
+}
+
+// local - new = (local - old) + (old - new), and each term has drifted since it was measured.
+ClockBound EpochTransition::convert_clock_bound(std::int64_t now_ns) const noexcept {
+  const StreamState& state = writer_.get_state();
+  const EpochTimes& times = epoch_start_.times;
+  if (!state.clock_bound.is_known()) return {};
+  const std::int64_t drift_ppm = context_.config.clock_drift_ppm;
+  ClockBound bound{now_ns - get_latest_publisher_time_ns(state.clock_bound, now_ns, drift_ppm), now_ns,
+                   std::min(state.clock_bound.measured_ns, now_ns)};
+  if (state.epoch == epoch_) return bound;
+  if (state.epoch != epoch_start_.continuation.previous_epoch || times.clock_shift_ns == kNoTimeNs) return {};
+  bound.offset_ns += times.clock_shift_ns;
+  // Doubled, because this estimate of the elapsed time lacks the drift itself.
+  bound.offset_ns -= 2 * get_max_drift_ns(now_ns - bound.offset_ns - times.first_origin_time_ns, drift_ppm);
+  return bound;
+}
+
+void EpochTransition::install_snapshot(const StreamPosition& position, std::span<const InstrumentState> entries,
+                                       std::int64_t now_ns) noexcept {
+  floor_.on_install({position.get_feed_position(), get_session_age_ns(position.origin_time_ns)}, now_ns);
+  writer_.install(position, entries, {}, kInLossFlag, epoch_start_);
+}
+
+}  // namespace furlong

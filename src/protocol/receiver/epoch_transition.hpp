@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/receiver/feed_floor.hpp"
+#include "protocol/receiver/reorder_window.hpp"
+#include "protocol/receiver/server_directory.hpp"
+
+namespace furlong {
+
+// Decides how a host's segment enters the epoch that its receiver follows, and takes it across a continuation.
+//
+// A host that is behind the continuation's first sequence repairs up to it. One that is ahead compares the updates that
+// it has from the old epoch with the new one's, and enters the epoch at its own sequence if they are identical. So its
+// table is always exactly the publisher's. Every other host takes a snapshot, once the FeedFloor permits it.
+class EpochTransition {
+ public:
+  enum class Method : std::uint8_t { kUndecided, kRepair, kSnapshot };
+
+  EpochTransition(const HostContext& context, SegmentWriter& writer, const ServerDirectory& servers) noexcept;
+
+  void begin(const Epoch& epoch) noexcept;
+  // `status` is of the followed epoch. Returns whether it decided the method.
+  bool on_status(const StatusMessage& status, std::int64_t now_ns) noexcept;
+  // Asks for a status while the method is undecided.
+  void poll(std::int64_t now_ns) noexcept;
+  // Leaves the method undecided if the snapshot would be the segment's first of this epoch.
+  void require_snapshot() noexcept;
+
+  // For kRepair. Writes or compares the held updates from get_next_sequence() on. False if one differs from the ring's.
+  [[nodiscard]] bool reconcile_updates(const ReorderWindow& window) noexcept;
+  [[nodiscard]] std::uint64_t get_next_sequence() const noexcept { return next_sequence_; }
+  [[nodiscard]] bool is_reconciled() const noexcept { return next_sequence_ == entry_sequence_; }
+  // The segment's clock bound, converted to the followed epoch's clock.
+  [[nodiscard]] ClockBound convert_clock_bound(std::int64_t now_ns) const noexcept;
+
+  // For kSnapshot.
+  [[nodiscard]] std::uint64_t get_minimum_snapshot_sequence() const noexcept { return minimum_snapshot_sequence_; }
+  void install_snapshot(const StreamPosition& position, std::span<const InstrumentState> entries,
+                        std::int64_t now_ns) noexcept;
+
+  [[nodiscard]] Method get_method() const noexcept { return method_; }
+  [[nodiscard]] const EpochStart& get_epoch_start() const noexcept { return epoch_start_; }
+  [[nodiscard]] FeedFloor& get_floor() noexcept { return floor_; }
+
+ private:
+  [[nodiscard]] bool plan_repair() noexcept;
+  [[nodiscard]] bool plan_snapshot(const StatusMessage& status, std::int64_t now_ns) noexcept;
+  [[nodiscard]] std::optional<std::int64_t> get_session_age_ns(std::int64_t origin_time_ns) const noexcept;
+
+  HostContext context_;
+  SegmentWriter& writer_;
+  const ServerDirectory& servers_;
+  FeedFloor floor_;
+
+  Epoch epoch_;
+  EpochStart epoch_start_;
+  Method method_ = Method::kUndecided;
+  bool can_repair_ = false;
+  std::uint64_t next_sequence_ = 0;
+  std::uint64_t entry_sequence_ = 0;  // The first that the segment gets in the followed epoch.
+  std::uint64_t minimum_snapshot_sequence_ = 0;
+  std::optional<std::int64_t> first_status_ns_;
+  std::int64_t next_query_ns_ = kNoTimeNs;
+  std::int64_t query_interval_ns_ = 0;
+};
+
+}  // namespace furlong

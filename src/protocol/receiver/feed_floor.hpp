@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "furlong/clock.hpp"
+#include "segment/segment_writer.hpp"
+
+namespace furlong {
+
+// Keeps a host's state from going back: no table may replace the segment's if it is at an earlier position of the same
+// feed session, or in the session that this one superseded.
+//
+// Such a table comes from a publisher whose feed is late, or from a feed that restarted under its session id while no
+// publisher ran. A feed cannot be later than its session is old, so a session that started after the host's last data
+// is a restart. If the start is unknown, kTimeoutNs without data is taken for one.
+class FeedFloor {
+ public:
+  static constexpr std::int64_t kTimeoutNs = 10 * kSecondNs;
+
+  struct Candidate {
+    FeedPosition position;
+    std::optional<std::int64_t> session_age_ns;  // Since its publisher got the session's first message.
+  };
+
+  explicit FeedFloor(const SegmentWriter& writer) noexcept : writer_(writer) {}
+
+  // The lowest permitted feed sequence in the candidate's session.
+  [[nodiscard]] std::uint64_t get_minimum_sequence(const Candidate& candidate, std::int64_t now_ns) const noexcept;
+  [[nodiscard]] bool permits(const Candidate& candidate, std::int64_t now_ns) const noexcept {
+    return candidate.position.next_sequence >= get_minimum_sequence(candidate, now_ns);
+  }
+  // Call it before the candidate's table replaces the segment's.
+  void on_install(const Candidate& candidate, std::int64_t now_ns) noexcept;
+  // The local time as of which the segment is exact, or kNoTimeNs.
+  [[nodiscard]] std::int64_t get_data_time_ns() const noexcept;
+
+ private:
+  const SegmentWriter& writer_;
+  std::int64_t install_ns_ = kNoTimeNs;
+  std::uint64_t superseded_session_id_ = 0;
+  std::int64_t superseded_ns_ = kNoTimeNs;
+};
+
+}  // namespace furlong
