@@ -15,6 +15,8 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 # GCC 12 reports -Wrestrict falsely for std::string concatenation (GCC bug 105329).
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -fno-semantic-interposition
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+# Clang reports a deprecated function inside libstdc++ 12's std::stable_sort, and legal brace elision.
+add_compile_options("$<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations;-Wno-missing-braces>")
 if(FURLONG_SANITIZERS)
   add_compile_options(-fsanitize=${FURLONG_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   # Sanitizers make GCC report -Wmaybe-uninitialized falsely in libstdc++; the release build keeps the warning.

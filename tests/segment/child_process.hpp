@@ -1,3 +1,0 @@
-#pragma once
-
-#include "support/child_process.hpp"

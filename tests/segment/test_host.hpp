@@ -1,3 +1,0 @@
-#pragma once
-
-#include "support/test_host.hpp"
