@@ -76,3 +76,6 @@ separate runs had suggested a 1.2 µs gain for `recv`, which was placement.
 
 A program cannot make the median send cheaper with ordinary UDP. The roofline on the bridge is p50 10.2 µs (9.7-11.4)
 at 2M/s to one host, and 24 µs at 10M/s to four, where T is 16 µs. Unpaced, four hosts receive 73M records/s.
+
+The options of `raw_socket_bench` that varied the link (macvlan, a veth pair, bridge netfilter, IGMP snooping) are in commit 7e4c913. The
+benchmark now runs on the scenarios' hosts, which use the link that won.

@@ -8,4 +8,5 @@ find_package(nlohmann_json REQUIRED)
 find_package(Threads REQUIRED)
 add_library(furlong_bench_common INTERFACE)
 target_include_directories(furlong_bench_common INTERFACE ${PROJECT_SOURCE_DIR}/bench)
-target_link_libraries(furlong_bench_common INTERFACE furlong::core CLI11::CLI11 nlohmann_json::nlohmann_json Threads::Threads)
+target_link_libraries(furlong_bench_common INTERFACE furlong::core furlong_scenario_records_library CLI11::CLI11
+                                                     nlohmann_json::nlohmann_json Threads::Threads)

@@ -134,9 +134,10 @@ class FanOutRun {
   }
 
   [[nodiscard]] static std::vector<std::int64_t> sort_quantiles(std::span<const ReaderResult> results,
-                                                                Histogram ReaderResult::*member, double fraction) {
+                                                                scenario::Histogram ReaderResult::*member,
+                                                                double fraction) {
     std::vector<std::int64_t> values;
-    for (const ReaderResult& result : results) values.push_back((result.*member).get_quantile(fraction));
+    for (const ReaderResult& result : results) values.push_back((result.*member).get_percentile_ns(fraction));
     std::ranges::sort(values);
     return values;
   }
@@ -157,13 +158,13 @@ class FanOutRun {
   [[nodiscard]] nlohmann::ordered_json make_report() const {
     nlohmann::ordered_json report{
         {"published_rate", std::llround(static_cast<double>(measured_count_) / options_.seconds)},
-        {"publish_p50_ns", publish_latency_.get_quantile(0.5)},
-        {"publish_p90_ns", publish_latency_.get_quantile(0.9)},
-        {"publish_p999_ns", publish_latency_.get_quantile(0.999)}};
+        {"publish_p50_ns", publish_latency_.get_percentile_ns(0.5)},
+        {"publish_p90_ns", publish_latency_.get_percentile_ns(0.9)},
+        {"publish_p999_ns", publish_latency_.get_percentile_ns(0.999)}};
     const auto stalled = results_.first(std::min(options_.stalled_reader_count, options_.reader_count));
     const auto healthy = results_.subspan(stalled.size());
     const auto add_quantile = [&](const std::string& name, std::span<ReaderResult> results,
-                                  Histogram ReaderResult::*member, double fraction) {
+                                  scenario::Histogram ReaderResult::*member, double fraction) {
       if (results.empty()) return;
       const std::vector<std::int64_t> values = sort_quantiles(results, member, fraction);
       report[name] = values[values.size() / 2];
@@ -176,9 +177,9 @@ class FanOutRun {
     add_quantile("floor_p999_ns", healthy, &ReaderResult::noise_floor, 0.999);
     add_quantile("recovery_p50_ns", stalled, &ReaderResult::recovery, 0.5);
     if (!healthy.empty()) {
-      const auto get_tail_ns = [](const ReaderResult& result) { return result.latency.get_quantile(0.999); };
+      const auto get_tail_ns = [](const ReaderResult& result) { return result.latency.get_percentile_ns(0.999); };
       report["worst_reader_floor_p999_ns"] =
-          std::ranges::max_element(healthy, {}, get_tail_ns)->noise_floor.get_quantile(0.999);
+          std::ranges::max_element(healthy, {}, get_tail_ns)->noise_floor.get_percentile_ns(0.999);
       if (options_.reports_percentiles) report["percentiles"] = list_percentiles(healthy);
     }
     std::uint64_t gap_count = 0;
@@ -206,7 +207,7 @@ class FanOutRun {
   System system_;
   Control& control_ = allocate_shared<Control>(1)[0];
   std::span<ReaderResult> results_ = allocate_shared<ReaderResult>(options_.reader_count);
-  Histogram publish_latency_;
+  scenario::Histogram publish_latency_;
   std::uint64_t measured_count_ = 0;
   std::uint64_t total_volume_ = 0;
 };

@@ -44,7 +44,7 @@ struct Options {
     app.add_option("--noise-floor-seconds", noise_floor_seconds, "Empty spin loop after the run");
     app.add_flag("--percentiles", reports_percentiles, "Adds the percentile curves to the report");
     app.add_option("--first-cpu", first_cpu, "Threads are pinned from this CPU upwards. -1: not pinned");
-    app.add_option("--namespaces", network_namespaces, "Paths of the hosts' network namespaces; see with-hosts")
+    app.add_option("--namespaces", network_namespaces, "Paths of the hosts' network namespaces; see scripts/with-hosts")
         ->delimiter(',')
         ->multi_option_policy(CLI::MultiOptionPolicy::TakeAll);
   }
@@ -55,7 +55,7 @@ struct Options {
     const int remote_host_count = get_host_count() - 1;
     return remote_host_count == 0 ? 0 : 1 + reader % remote_host_count;
   }
-  [[nodiscard]] static std::string get_host_address(int host) { return "10.201.0." + std::to_string(host + 1); }
+  [[nodiscard]] static std::string get_host_address(int host) { return "10.70.0." + std::to_string(host + 1); }
 
   // The publisher, each host's network thread, then the readers.
   [[nodiscard]] int get_publisher_cpu() const { return first_cpu; }

@@ -84,12 +84,14 @@ class SharedMemoryDirectory {
   std::string path_;
 };
 
-inline void enter_host_namespace(const Options& options, int host) {
-  if (options.network_namespaces.empty()) return;
-  const std::string& path = options.network_namespaces.at(host);
+inline void enter_network_namespace(const std::string& path) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   check_system_call(descriptor >= 0 && setns(descriptor, CLONE_NEWNET) == 0, "setns: path=" + path);
   close(descriptor);
+}
+
+inline void enter_host_namespace(const Options& options, int host) {
+  if (!options.network_namespaces.empty()) enter_network_namespace(options.network_namespaces.at(host));
 }
 
 inline void wait_until(const std::string& description, const std::function<bool()>& is_done) {

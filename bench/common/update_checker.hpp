@@ -4,8 +4,8 @@
 #include <cstdint>
 
 #include "common/cpu.hpp"
-#include "common/histogram.hpp"
 #include "common/workload.hpp"
+#include "scenario/records/histogram.hpp"
 
 namespace furlong::bench {
 
@@ -18,9 +18,9 @@ struct alignas(4096) ReaderResult {
   std::uint64_t gap_count = 0;
   std::uint64_t total_volume = 0;
   std::int64_t busy_ns = 0;  // With --poll-interval-us, the time spent in polls.
-  Histogram latency;
-  Histogram recovery;
-  Histogram noise_floor;
+  scenario::Histogram latency;
+  scenario::Histogram recovery;
+  scenario::Histogram noise_floor;
 };
 
 // Checks and times the updates that one reader receives. Every system calls it from its callback.
@@ -70,7 +70,8 @@ class UpdateChecker {
 };
 
 // Records the delay that interrupts and descheduling alone would give an event at a uniformly random time.
-inline void measure_noise_floor(const TscClock& clock, std::int64_t duration_ns, Histogram& histogram) noexcept {
+inline void measure_noise_floor(const TscClock& clock, std::int64_t duration_ns,
+                                scenario::Histogram& histogram) noexcept {
   std::int64_t previous_ns = clock.read_ns();
   for (const std::int64_t end_ns = previous_ns + duration_ns; previous_ns < end_ns;) {
     const std::int64_t now_ns = clock.read_ns();

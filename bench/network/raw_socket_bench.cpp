@@ -1,6 +1,7 @@
 // The roofline of the network path: paced records from one sender to emulated hosts, with no protocol, ring or reader.
-// Each option is one experiment of journal/send-cost.md.
+// Each option is one experiment of journal/send-cost.md. Start it with scripts/with-hosts.
 
+#include <arpa/inet.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sched.h>
@@ -14,9 +15,10 @@
 #include <thread>
 #include <vector>
 
+#include "common/processes.hpp"
 #include "core/spin.hpp"
 #include "furlong/clock.hpp"
-#include "topology.hpp"
+#include "scenario/records/histogram.hpp"
 #include "transport/udp/udp_socket.hpp"
 
 namespace furlong::bench {
@@ -31,10 +33,9 @@ const std::map<std::string, ReceiveCall> kReceiveCalls = {
     {"product", ReceiveCall::kProduct},   {"recvmmsg", ReceiveCall::kRecvmmsg}, {"recvmsg", ReceiveCall::kRecvmsg},
     {"recvfrom", ReceiveCall::kRecvfrom}, {"recv", ReceiveCall::kRecv},         {"poll", ReceiveCall::kPoll}};
 
-struct Options {
-  TopologyOptions topology;
-  std::size_t host_count = 1;
-  double rate = 2e6;  // 0: unpaced.
+struct SocketBenchOptions {
+  std::vector<std::string> network_namespaces;  // The sender's first.
+  double rate = 2e6;                            // 0: unpaced.
   double seconds = 2;
   std::size_t record_size = 24;
   std::int64_t min_send_interval_ns = 0;
@@ -51,25 +52,9 @@ struct Options {
   std::int64_t poll_interval_ns = 0;
 };
 
-// 50 ns buckets up to 5 ms.
-class Histogram {
- public:
-  void record(std::int64_t value_ns) noexcept {
-    ++buckets_[std::min(static_cast<std::size_t>(value_ns / kBucketNs), buckets_.size() - 1)];
-    ++count_;
-  }
-  [[nodiscard]] double get_quantile_us(double quantile) const noexcept {
-    auto remaining_count = static_cast<std::int64_t>(quantile * static_cast<double>(count_));
-    std::size_t index = 0;
-    while (index + 1 < buckets_.size() && (remaining_count -= buckets_[index]) > 0) ++index;
-    return static_cast<double>(index) * kBucketNs / 1000;
-  }
-
- private:
-  static constexpr std::int64_t kBucketNs = 50;
-  std::vector<std::int64_t> buckets_ = std::vector<std::int64_t>(100'000);
-  std::int64_t count_ = 0;
-};
+double get_percentile_us(const scenario::Histogram& histogram, double fraction) {
+  return static_cast<double>(histogram.get_percentile_ns(fraction)) / 1000;
+}
 
 struct Record {
   std::int64_t scheduled_time_ns;
@@ -77,15 +62,15 @@ struct Record {
 };
 
 struct Latencies {
-  Histogram from_schedule;  // Of each record.
-  Histogram from_send;      // From the start of each send call to its receipt; on the sender, to its return.
+  scenario::Histogram from_schedule;  // Of each record.
+  scenario::Histogram from_send;      // From the start of each send call to its receipt; on the sender, to its return.
 };
 
 struct alignas(128) Host {
   Host(const SocketOptions& options, std::size_t call_count) : socket(options), latencies(call_count) {}
   UdpSocket socket;
   std::uint64_t record_count = 0;
-  std::size_t call_index = 0;  // Into Options::receive_calls and `latencies`.
+  std::size_t call_index = 0;  // Into SocketBenchOptions::receive_calls and `latencies`.
   std::vector<Latencies> latencies;
   std::optional<UdpSocket> member_socket;
 
@@ -95,7 +80,7 @@ struct alignas(128) Host {
   }
 };
 
-void pin_to_cpu(const Options& options, std::size_t thread_index) {
+void pin_to_cpu(const SocketBenchOptions& options, std::size_t thread_index) {
   if (options.first_cpu < 0) return;
   cpu_set_t cpus;
   CPU_ZERO(&cpus);
@@ -108,7 +93,8 @@ void spin_until(std::int64_t deadline_ns) {
   }
 }
 
-void record_arrival(const Options& options, Host& host, std::span<const std::byte> bytes, std::int64_t start_ns) {
+void record_arrival(const SocketBenchOptions& options, Host& host, std::span<const std::byte> bytes,
+                    std::int64_t start_ns) {
   const std::int64_t now_ns = get_time_ns();
   host.record_count += bytes.size() / options.record_size;
   if (now_ns < start_ns + kWarmUpNs) return;
@@ -147,7 +133,8 @@ ssize_t receive_once(ReceiveCall call, int descriptor, std::span<std::byte> buff
 }
 
 // Several receive calls alternate every 8 ms, because the placement of virtual CPUs changes from run to run.
-void run_receiver(const Options& options, Host& host, std::int64_t start_ns, const std::atomic<bool>& is_running) {
+void run_receiver(const SocketBenchOptions& options, Host& host, std::int64_t start_ns,
+                  const std::atomic<bool>& is_running) {
   std::vector<std::byte> buffer(1U << 16U);
   while (is_running.load(std::memory_order_relaxed)) {
     if (options.poll_interval_ns > 0) spin_until(get_time_ns() + options.poll_interval_ns);
@@ -163,7 +150,7 @@ void run_receiver(const Options& options, Host& host, std::int64_t start_ns, con
 }
 
 // Each call sends every record that is due, which is the product's natural batching.
-void run_sender(const Options& options, Host& host, const Endpoint& destination, std::int64_t start_ns) {
+void run_sender(const SocketBenchOptions& options, Host& host, const Endpoint& destination, std::int64_t start_ns) {
   const std::size_t datagram_size = kMaxDatagramSize / options.record_size * options.record_size;
   std::vector<std::byte> buffer(kMaxBytesPerSend / datagram_size * datagram_size);
   const std::int64_t end_ns = start_ns + static_cast<std::int64_t>(options.seconds * kSecondNs);
@@ -192,11 +179,11 @@ void enable_option(const Host& host, int option) {
   setsockopt(host.socket.get_descriptor(), SOL_SOCKET, option, &value, sizeof value);
 }
 
-std::deque<Host> create_hosts(const Options& options) {
-  Topology topology(options.topology);
+std::deque<Host> create_hosts(const SocketBenchOptions& options) {
   std::deque<Host> hosts;
-  for (std::size_t index = 0; index <= options.host_count; ++index) {
-    const std::uint32_t address = topology.enter_new_host();
+  for (std::size_t index = 0; index < options.network_namespaces.size(); ++index) {
+    enter_network_namespace(options.network_namespaces[index]);
+    const std::uint32_t address = ntohl(inet_addr(Options::get_host_address(static_cast<int>(index)).c_str()));
     hosts.emplace_back(SocketOptions{.host_address = address,
                                      .local_endpoint = index == 0 || options.is_unicast ? Endpoint{address, 0} : kGroup,
                                      .is_multicast_looped = options.is_looped,
@@ -214,26 +201,28 @@ std::deque<Host> create_hosts(const Options& options) {
   return hosts;
 }
 
-void print_results(const Options& options, const std::deque<Host>& hosts, std::size_t call_index) {
+void print_results(const SocketBenchOptions& options, const std::deque<Host>& hosts, std::size_t call_index) {
   const Latencies* worst = &hosts[1].latencies[call_index];
   std::uint64_t min_record_count = hosts[0].record_count;
   for (std::size_t index = 1; index < hosts.size(); ++index) {
     min_record_count = std::min(min_record_count, hosts[index].record_count);
     const Latencies& latencies = hosts[index].latencies[call_index];
-    if (latencies.from_schedule.get_quantile_us(0.5) > worst->from_schedule.get_quantile_us(0.5)) worst = &latencies;
+    if (get_percentile_us(latencies.from_schedule, 0.5) > get_percentile_us(worst->from_schedule, 0.5))
+      worst = &latencies;
   }
   fmt::print("rate={:.2f}M/s lost={} send_call_p50={:.2f}us one_way_p50={:.2f}us",
              static_cast<double>(min_record_count) / options.seconds / 1e6, hosts[0].record_count - min_record_count,
-             hosts[0].latencies[call_index].from_send.get_quantile_us(0.5), worst->from_send.get_quantile_us(0.5));
+             get_percentile_us(hosts[0].latencies[call_index].from_send, 0.5),
+             get_percentile_us(worst->from_send, 0.5));
   if (options.rate > 0) {
-    const Histogram& latency = worst->from_schedule;
-    fmt::print(" p50={:.2f}us p90={:.2f}us p99.9={:.1f}us", latency.get_quantile_us(0.5), latency.get_quantile_us(0.9),
-               latency.get_quantile_us(0.999));
+    const scenario::Histogram& latency = worst->from_schedule;
+    fmt::print(" p50={:.2f}us p90={:.2f}us p99.9={:.1f}us", get_percentile_us(latency, 0.5),
+               get_percentile_us(latency, 0.9), get_percentile_us(latency, 0.999));
   }
   fmt::print("\n");
 }
 
-void run_benchmark(const Options& options) {
+void run_benchmark(const SocketBenchOptions& options) {
   std::deque<Host> hosts = create_hosts(options);
   const Endpoint destination = hosts[1].socket.get_local_endpoint();
   if (options.is_connected) {
@@ -267,9 +256,12 @@ void run_benchmark(const Options& options) {
   for (std::size_t index = 0; index < options.receive_calls.size(); ++index) print_results(options, hosts, index);
 }
 
-void add_options(CLI::App& app, Options& options) {
+void add_options(CLI::App& app, SocketBenchOptions& options) {
   app.option_defaults()->always_capture_default();
-  app.add_option("--hosts", options.host_count, "Receiving hosts")->check(CLI::Range(1, 250));
+  app.add_option("--namespaces", options.network_namespaces, "Set by scripts/with-hosts")
+      ->delimiter(',')
+      ->required()
+      ->expected(2, 251);
   app.add_option("--rate", options.rate, "Records a second; 0 is unpaced")->check(CLI::NonNegativeNumber);
   app.add_option("--seconds", options.seconds)->check(CLI::Range(0.5, 60.0));
   app.add_option("--record-bytes", options.record_size)->check(CLI::Range(sizeof(Record), kMaxDatagramSize));
@@ -278,11 +270,6 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--cpu-stride", options.cpu_stride, "The distance between consecutive threads' CPUs");
   app.add_option("--spinning-threads", options.spinning_thread_count, "Idle threads that occupy CPUs, as readers do")
       ->check(CLI::Range(0, 1000));
-  app.add_option("--link", options.topology.link)->check(CLI::IsMember({"bridge", "macvlan", "veth"}));
-  app.add_flag("--bridge-netfilter", options.topology.has_bridge_netfilter, "The kernel's default");
-  app.add_flag("--igmp-snooping", options.topology.has_igmp_snooping, "The kernel's default");
-  app.add_option("--host-command", options.topology.host_command, "Runs in each host, whose interface is eth0");
-  app.add_flag("--no-multicast-route", options.topology.lacks_multicast_route);
   app.add_option("--sender-membership", options.sender_membership, "How the sending host joins its own group")
       ->check(CLI::IsMember({"none", "joined", "blocked"}));
   app.add_flag("--unicast", options.is_unicast, "Send to the first host only");
@@ -300,7 +287,7 @@ void add_options(CLI::App& app, Options& options) {
 }  // namespace furlong::bench
 
 int main(int argument_count, char** arguments) try {
-  furlong::bench::Options options;
+  furlong::bench::SocketBenchOptions options;
   CLI::App app("One-way latency and maximum rate of plain UDP multicast between network namespaces");
   furlong::bench::add_options(app, options);
   CLI11_PARSE(app, argument_count, arguments);

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/cpu.hpp"
-#include "common/histogram.hpp"
+#include "scenario/records/histogram.hpp"
 
 namespace furlong::bench {
 namespace {
@@ -28,7 +28,7 @@ std::int64_t measure_one_way_ns(const TscClock& clock, int first_cpu, int second
     }
   });
   pin_thread(first_cpu);
-  Histogram histogram;
+  scenario::Histogram histogram;
   for (int round = 0; round < kGroupCount * kGroupSize;) {
     const std::int64_t start_ns = clock.read_ordered_ns();
     for (const int end = round + kGroupSize; round < end; ++round) {
@@ -38,7 +38,7 @@ std::int64_t measure_one_way_ns(const TscClock& clock, int first_cpu, int second
     histogram.record((clock.read_ordered_ns() - start_ns) / (2 * kGroupSize));
   }
   pin_thread(second_cpu);
-  return histogram.get_quantile(0.5);
+  return histogram.get_percentile_ns(0.5);
 }
 
 void print_latency_rows(const TscClock& clock, int cpu_count, int row_count) {
@@ -55,7 +55,7 @@ void print_latency_rows(const TscClock& clock, int cpu_count, int row_count) {
 // The time from a store until each of `reader_count` spinning readers has loaded it.
 void print_broadcast_latency(const TscClock& clock, int reader_count, std::int64_t interval_ns) {
   Line line;
-  std::vector<Histogram> histograms(reader_count);
+  std::vector<scenario::Histogram> histograms(reader_count);
   std::vector<std::jthread> readers;
   readers.reserve(reader_count);
   for (int reader = 0; reader < reader_count; ++reader) {
@@ -77,7 +77,7 @@ void print_broadcast_latency(const TscClock& clock, int reader_count, std::int64
   readers.clear();
   std::vector<std::int64_t> medians;
   medians.reserve(histograms.size());
-  for (const Histogram& histogram : histograms) medians.push_back(histogram.get_quantile(0.5));
+  for (const scenario::Histogram& histogram : histograms) medians.push_back(histogram.get_percentile_ns(0.5));
   std::ranges::sort(medians);
   std::printf("broadcast readers=%2d interval_ns=%5ld p50_ns: best=%ld median=%ld worst=%ld\n", reader_count,
               interval_ns, medians.front(), medians[medians.size() / 2], medians.back());

@@ -15,7 +15,7 @@
 #include <vector>
 
 #include "common/cpu.hpp"
-#include "common/histogram.hpp"
+#include "scenario/records/histogram.hpp"
 
 namespace furlong::bench {
 namespace {
@@ -210,7 +210,7 @@ double run_writer(const Variant variant, Ring& ring, const TscClock& clock) {
 }
 
 struct alignas(4096) Reader {
-  Histogram latency;
+  scenario::Histogram latency;
   Word position = 0;
   Word lap_count = 0;
   Word error_count = 0;
@@ -348,7 +348,7 @@ std::string run_variant(const Variant& variant, const TscClock& clock) {
   threads.clear();
   const auto get_median = [&](double fraction) {
     std::vector<std::int64_t> values{0};
-    for (const Reader& reader : readers) values.push_back(reader.latency.get_quantile(fraction));
+    for (const Reader& reader : readers) values.push_back(reader.latency.get_percentile_ns(fraction));
     std::ranges::sort(values);
     return values[values.size() / 2];
   };

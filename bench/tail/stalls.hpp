@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "common/cpu.hpp"
-#include "common/histogram.hpp"
 #include "furlong/clock.hpp"
+#include "scenario/records/histogram.hpp"
 
 // The intervals in which a spinning thread makes no progress, and the latency that they alone give a pipeline.
 namespace furlong::bench {
@@ -54,13 +54,13 @@ class Stage {
 };
 
 inline std::int64_t compute_p999_ns(std::vector<Stage> stages, std::int64_t cost_ns) {
-  Histogram latencies;
+  scenario::Histogram latencies;
   for (std::int64_t origin_ns = 0; origin_ns < kDurationNs; origin_ns += kUpdateIntervalNs) {
     std::int64_t time_ns = origin_ns;
     for (Stage& stage : stages) time_ns = stage.process_update(time_ns, cost_ns);
     latencies.record(time_ns - origin_ns);
   }
-  return latencies.get_quantile(0.999);
+  return latencies.get_percentile_ns(0.999);
 }
 
 }  // namespace furlong::bench

@@ -69,7 +69,7 @@ class StallLog {
 
 struct ReaderLog {
   StallLog stall_log;
-  Histogram latencies;
+  scenario::Histogram latencies;
   Stalls late_updates;  // From the scheduled time to the end of the poll, for a sample of the late updates.
 };
 
@@ -116,7 +116,7 @@ void run_publisher(Publisher& publisher, const Workload& workload, std::int64_t 
 
 // Adds each of the reader's updates above its p99.9 to the count of its cause.
 void attribute_tail(const ReaderLog& reader, const StallLog& publisher, std::map<std::string, double>& counts) {
-  const std::int64_t p999_ns = reader.latencies.get_quantile(0.999);
+  const std::int64_t p999_ns = reader.latencies.get_percentile_ns(0.999);
   for (const auto& [begin_ns, end_ns] : reader.late_updates) {
     if (end_ns - begin_ns <= p999_ns) continue;
     const auto [own_ns, own_cause] = reader.stall_log.find_overlap(begin_ns, end_ns);
@@ -146,10 +146,10 @@ double get_stall_rate(const Stalls& stalls) {
 }
 
 void print_report(std::vector<ReaderLog>& readers, const StallLog& publisher, std::span<const Stalls> empty_loops) {
-  std::ranges::sort(readers, {}, [](const ReaderLog& reader) { return reader.latencies.get_quantile(0.999); });
+  std::ranges::sort(readers, {}, [](const ReaderLog& reader) { return reader.latencies.get_percentile_ns(0.999); });
   for (const auto& [name, reader] : {std::pair{"median", &readers[readers.size() / 2]}, {"worst", &readers.back()}}) {
     fmt::print("{} reader: p999_ns={} p999_of_stalls_alone_ns={} stall_rate={}\n", name,
-               reader->latencies.get_quantile(0.999),
+               reader->latencies.get_percentile_ns(0.999),
                compute_p999_ns({Stage(publisher.stalls), Stage(reader->stall_log.stalls)}, 0),
                get_stall_rate(reader->stall_log.stalls));
   }

@@ -2,6 +2,7 @@
 
 import os
 import resource
+import subprocess
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -108,6 +109,13 @@ def connect_hosts(hosts: Sequence[Host]) -> None:
     run_command(["bridge", "-batch", "-"], entries)
     with ThreadPoolExecutor(max_workers=8) as executor:
         list(executor.map(lambda host: configure_interface(host, hosts), hosts))
+
+
+def run_on_new_hosts(host_count: int, command: Sequence[str], directory: Path) -> int:
+    """Return the exit status of `command`, whose threads enter the hosts by the paths in its option --namespaces."""
+    hosts = [create_host(f"host{index}", index, index == 0, 0, directory / str(index)) for index in range(host_count)]
+    connect_hosts(hosts)
+    return subprocess.run([*command, "--namespaces", ",".join(host.network_namespace for host in hosts)]).returncode
 
 
 def raise_descriptor_limit() -> None:
