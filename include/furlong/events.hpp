@@ -64,6 +64,12 @@ struct Gap {
   std::uint64_t first_sequence = 0;
   std::uint64_t last_sequence = 0;  // kUnknownSequence for kEpochChange.
   FeedGap feed_gap{};               // Set for kFeedGap.
+
+  // True for a feed gap that follows a snapshot to say that the snapshot's state is incomplete. The loss was earlier,
+  // so this event changes no state, and its feed_gap is zero.
+  [[nodiscard]] bool is_part_of_snapshot() const noexcept {
+    return cause == GapCause::kFeedGap && feed_gap.next_sequence == 0;
+  }
 };
 
 // The subscriber's state is now exactly the publisher's after `sequence` of `epoch`.

@@ -108,7 +108,7 @@ class Subscriber {
   [[nodiscard]] std::int64_t get_max_age_ns() const noexcept;
   // The time on SubscriberOptions::clock.
   [[nodiscard]] std::int64_t get_time_ns() const noexcept { return batch_->clock(); }
-  // Why the subscriber is not live, for logs. Empty if it is live.
+  // Why the subscriber is not live, or lacks the state of an instrument, for logs. Otherwise empty.
   [[nodiscard]] std::string describe_staleness() const;
 
  private:

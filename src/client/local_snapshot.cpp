@@ -30,7 +30,7 @@ std::optional<StreamState> LocalSnapshot::take(const SegmentView& view, const St
   accepts_lower_epoch_ = accepts_lower_epoch;
   const std::optional<StreamState> state = view.copy_table(*this);
   if (!state || (is_same_epoch_ && state->next_sequence < previous.next_sequence)) return std::nullopt;
-  subscribed_ids_.finish_copy(has_duplicates_);
+  subscribed_ids_.finish_copy();
   collect_changes(*state);
   return state;
 }
@@ -38,13 +38,12 @@ std::optional<StreamState> LocalSnapshot::take(const SegmentView& view, const St
 bool LocalSnapshot::begin(const StreamState& checkpoint) noexcept {
   if (checkpoint.epoch < previous_.epoch && !accepts_lower_epoch_) return false;
   is_same_epoch_ = checkpoint.epoch == previous_.epoch;
-  feed_gap_ = checkpoint.feed_gap;
   entry_count_ = checkpoint.instrument_count;
   next_handle_ = 0;
   common_fields_ = detail::kRequiredFields;
   position_offset_ = checkpoint.ring_position - checkpoint.next_sequence;
   is_replay_start_ = true;
-  has_duplicates_ = false;
+  used_id_count_ = checkpoint.instrument_count;
   if (table_.is_filtered()) {
     table_.prefetch_instruments();
     subscribed_ids_.begin_copy(*view_, checkpoint, previous_);
@@ -66,7 +65,10 @@ inline bool LocalSnapshot::needs_entry(std::uint32_t instrument_id) const noexce
 }
 
 void LocalSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept {
-  if (entry.is_defined == 0) return;
+  if (entry.is_defined == 0) {
+    if (detail::get_missed_fields(entry) == 0) --used_id_count_;
+    return;
+  }
   // Handles are usually in the order of ids, which saves the hash lookup.
   const auto instruments = table_.get_instruments();
   const bool is_next = next_handle_ < instruments.size() && instruments[next_handle_].symbol == entry.symbol;
@@ -75,15 +77,6 @@ void LocalSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState&
   next_handle_ = handle + 1;
 
   InstrumentState& state = table_.get_instruments()[handle].state;
-  if (table_.get_id(handle) != kNone) {
-    // Two ids have this symbol. The higher one wins, unless only the lower one was restated after a feed gap.
-    has_duplicates_ = true;
-    const auto is_valid = [&](const InstrumentState& candidate) {
-      return (detail::get_valid_fields(candidate, feed_gap_) & kDefinitionValid) != 0;
-    };
-    if (is_valid(state) && !is_valid(entry)) return;
-    mark_changed(handle);
-  }
   table_.bind(handle, instrument_id);
   // This attempt can fail after it has overwritten `state`, and the next one can find another epoch. That one continues
   // the numbering, and a halt that ended in the gap leaves no other trace than the sequence.

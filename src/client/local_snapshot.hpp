@@ -28,6 +28,8 @@ class LocalSnapshot {
   [[nodiscard]] std::span<const InstrumentHandle> get_changed_instruments() const noexcept { return changed_; }
   // Whether every entry that it copied has detail::kRequiredFields.
   [[nodiscard]] bool is_all_valid() const noexcept { return common_fields_ == detail::kRequiredFields; }
+  // Without a filter: how many ids had a definition, or updates without one.
+  [[nodiscard]] std::size_t get_used_id_count() const noexcept { return used_id_count_; }
 
  private:
   friend class SegmentView;  // The sink of SegmentView::copy_table:
@@ -50,10 +52,9 @@ class LocalSnapshot {
   bool is_replay_start_ = false;
   bool was_abandoned_ = false;
   bool is_same_epoch_ = false;
-  bool has_duplicates_ = false;
   std::uint8_t common_fields_ = 0;
   std::uint64_t position_offset_ = 0;  // Ring position minus sequence, unless the replay has control records.
-  detail::FeedGapMark feed_gap_;
+  std::size_t used_id_count_ = 0;
   std::uint64_t entry_count_ = 0;
   std::uint32_t next_handle_ = 0;
   SubscribedIds subscribed_ids_{table_};

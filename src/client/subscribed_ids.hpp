@@ -24,8 +24,8 @@ class SubscribedIds {
     prefetch_entry(instrument_id + kEntryPrefetchDistance);
     return bound_keys_.contains(instrument_id + 1);
   }
-  // Follows a successful copy. With has_duplicates, a subscribed symbol has an id that is not bound.
-  void finish_copy(bool has_duplicates) noexcept { source_ = has_duplicates ? Source::kNone : Source::kTable; }
+  // Follows a successful copy.
+  void finish_copy() noexcept { source_ = Source::kTable; }
 
  private:
   // What has every subscribed id as of `previous`.

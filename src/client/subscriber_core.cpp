@@ -104,8 +104,12 @@ PollStep SubscriberCore::advance_poll() noexcept {
         step = recover();
         break;
       case Stage::kReportSnapshot:
-        stage_ = Stage::kReportStatus;
+        stage_ = Stage::kReportIncompleteState;
         return PollStep::kSnapshot;
+      case Stage::kReportIncompleteState:
+        stage_ = Stage::kReportStatus;
+        step = report_incomplete_state();
+        break;
       case Stage::kReportStatus:
         stage_ = Stage::kFinish;
         step = report_status();
@@ -195,6 +199,10 @@ PollStep SubscriberCore::recover() noexcept {
                    : Gap{GapCause::kEpochChange, previous.epoch, previous.next_sequence, kUnknownSequence};
   batch_.snapshot = {state->epoch, sequence, state->get_feed_position(), snapshot_.get_changed_instruments(),
                      state->feed_gap.sequence != 0};
+  may_have_unreported_loss_ = state->epoch != previous.epoch ||
+                              state->feed_gap.sequence != previous.feed_gap.sequence ||
+                              state->install_ring_position != previous.install_ring_position ||
+                              state->invalidation_ring_position > previous.ring_position;
   gap_cause_.reset();
   reader_.start(*view, *state, max_age_ns_);
   batch_.is_all_valid = snapshot_.is_all_valid();
@@ -203,6 +211,31 @@ PollStep SubscriberCore::recover() noexcept {
   if (previous.epoch == Epoch{} || batch_.gap.first_sequence > batch_.gap.last_sequence) return PollStep::kDone;
   get_counter(Counter::kGaps).add();
   return PollStep::kGap;
+}
+
+PollStep SubscriberCore::report_incomplete_state() noexcept {
+  if (!may_have_unreported_loss_ || batch_.is_all_valid || count_incomplete_instruments() == 0) return PollStep::kDone;
+  const std::uint64_t sequence = batch_.feed_gap.sequence != 0 ? batch_.feed_gap.sequence : batch_.sequence;
+  batch_.gap = {GapCause::kFeedGap, batch_.epoch, sequence, sequence};
+  get_counter(Counter::kGaps).add();
+  return PollStep::kGap;
+}
+
+// After a feed gap, a symbol or an id without a definition may have lost it there.
+std::size_t SubscriberCore::count_incomplete_instruments() const noexcept {
+  const bool has_feed_gap = batch_.feed_gap.sequence != 0;
+  std::size_t incomplete_count = 0;
+  std::size_t defined_count = 0;
+  for (const detail::SubscribedInstrument& instrument : std::span(batch_.instruments, batch_.instrument_count)) {
+    const bool is_defined = instrument.state.is_defined != 0;
+    if (is_defined) ++defined_count;
+    if (is_defined ? detail::is_incomplete(instrument.state, batch_.feed_gap) : has_feed_gap && table_.is_filtered()) {
+      ++incomplete_count;
+    }
+  }
+  if (!has_feed_gap || table_.is_filtered()) return incomplete_count;
+  const std::size_t expected_count = std::max({snapshot_.get_used_id_count(), defined_count, std::size_t{1}});
+  return incomplete_count + expected_count - defined_count;
 }
 
 void SubscriberCore::publish_position() noexcept {
@@ -308,7 +341,13 @@ StaleReason SubscriberCore::get_stale_reason() const noexcept {
 }
 
 std::string SubscriberCore::describe_staleness() const {
-  if (get_status(batch_.clock()) == Status::kLive) return {};
+  if (get_status(batch_.clock()) == Status::kLive) {
+    const std::size_t incomplete_count = count_incomplete_instruments();
+    if (incomplete_count == 0) return {};
+    return "instruments are invalid after a feed gap or an invalid update, until the feed restates them: "
+           "invalid_instrument_count=" +
+           std::to_string(incomplete_count);
+  }
   if (std::string problem = segment_.describe_problem(); !problem.empty()) return problem;
   if (gap_cause_) return "waiting for a snapshot of the host's segment";
   const StaleReason reason = get_stale_reason();

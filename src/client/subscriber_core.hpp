@@ -33,7 +33,15 @@ class SubscriberCore {
   [[nodiscard]] std::string describe_staleness() const;
 
  private:
-  enum class Stage : std::uint8_t { kRead, kDeliver, kRecover, kReportSnapshot, kReportStatus, kFinish };
+  enum class Stage : std::uint8_t {
+    kRead,
+    kDeliver,
+    kRecover,
+    kReportSnapshot,
+    kReportIncompleteState,
+    kReportStatus,
+    kFinish
+  };
 
   void begin_poll() noexcept;
   [[nodiscard]] bool can_read_more() const noexcept;
@@ -46,6 +54,8 @@ class SubscriberCore {
   [[nodiscard]] bool has_undelivered_events() const noexcept { return stage_ != Stage::kRead; }
   [[nodiscard]] StaleReason get_stale_reason() const noexcept;
   [[nodiscard]] SharedValue& get_counter(Counter counter) const noexcept { return segment_.get_counters()[counter]; }
+  [[nodiscard]] detail::PollStep report_incomplete_state() noexcept;
+  [[nodiscard]] std::size_t count_incomplete_instruments() const noexcept;
   void publish_position() noexcept;
   void publish_instruments() noexcept;
   void check_segment(std::int64_t now_ns) noexcept;
@@ -60,6 +70,7 @@ class SubscriberCore {
   detail::PollBatch batch_;
 
   Stage stage_ = Stage::kRead;
+  bool may_have_unreported_loss_ = false;  // As of the last snapshot.
   std::int64_t now_ns_ = 0;
   // A poll reads and delivers batches until it passes poll_end_position_.
   std::uint64_t poll_end_position_ = 0;

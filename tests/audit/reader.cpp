@@ -98,6 +98,7 @@ class Reader {
   }
 
   void on_gap(const furlong::Gap& gap) {
+    if (gap.is_part_of_snapshot()) return;  // The snapshot has the validity of each field.
     ReaderRecord record = make_record(RecordType::kGap, gap.epoch, gap.first_sequence);
     query_fresh_values(record);
     record.code = static_cast<std::uint64_t>(gap.cause);

@@ -50,7 +50,8 @@ TEST_F(Recovery, FeedGapInsideGapChangesEveryInstrument) {
   subscribe();
   host.publish(make_feed_gap(4, 9));
   host.publish_quotes(1, 100);
-  EXPECT_THAT(drain(), ElementsAre("stale", "gap lapped 4..104", "snapshot 1:104 IBM BAC XOM", "live"));
+  EXPECT_THAT(drain(),
+              ElementsAre("stale", "gap lapped 4..104", "snapshot 1:104 IBM BAC XOM", "gap feed_gap 4..4", "live"));
   EXPECT_EQ(subscriber->get_fresh_volume(kFirstHandle), std::nullopt);
 }
 

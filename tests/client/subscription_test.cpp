@@ -134,6 +134,33 @@ TEST_F(Subscription, FeedGapInvalidatesEachFieldUntilItIsRestated) {
   EXPECT_EQ(subscriber->get_fresh_volume(kFirstHandle), 500U);
 }
 
+TEST_F(Subscription, ReportsAnEarlierFeedGapWhileItsInstrumentsAreInvalid) {
+  host.publish(make_feed_gap(4, 50));
+  EXPECT_THAT(subscribe({.symbols = {"IBM"}}), ElementsAre("snapshot 1:4 IBM", "gap feed_gap 4..4", "live"));
+  EXPECT_THAT(subscriber->describe_staleness(), HasSubstr("invalid_instrument_count=1"));
+  host.get_model().continue_in_new_epoch(4);
+  host.install_current_state();
+  test_time_ns += kMaxAgeNs / 4;
+  EXPECT_THAT(drain(), testing::IsSupersetOf({"snapshot 2:4 IBM", "gap feed_gap 4..4"}));
+
+  host.publish(define_symbol(0, "IBM"));
+  host.publish(make_status(0, 0, TradingStatus::kTrading));
+  drain();
+  EXPECT_EQ(subscriber->describe_staleness(), "");
+  EXPECT_THAT(subscribe({.symbols = {"IBM"}}), ElementsAre("snapshot 2:6 IBM", "live"));
+}
+
+TEST_F(Subscription, CountsIdsWhoseDefinitionsWereLostInAFeedGap) {
+  host.begin_epoch({});
+  host.publish(make_feed_gap(1, 50));
+  host.publish(define_symbol(0, "IBM"));
+  host.publish(make_status(0, 0, TradingStatus::kTrading));
+  host.publish(make_distinct_quote(2, 1));
+  host.publish(make_distinct_quote(5, 1));
+  EXPECT_THAT(subscribe({}), testing::Contains("gap feed_gap 1..1"));
+  EXPECT_THAT(subscriber->describe_staleness(), HasSubstr("invalid_instrument_count=2"));
+}
+
 TEST_F(Subscription, ToleratesHandleThatItDidNotIssue) {
   subscribe({.symbols = {"IBM"}});
   EXPECT_EQ(subscriber->get_fresh_volume({1}), std::nullopt);

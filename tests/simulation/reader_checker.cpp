@@ -191,6 +191,7 @@ void ReaderChecker::check_content(const Update& update, const Delivery& delivery
 }
 
 void ReaderChecker::on_gap(const Gap& gap) {
+  if (gap.is_part_of_snapshot()) return;  // The snapshot has the validity of each field.
   require(!open_gap_, "P2: a gap between a gap and its snapshot");
   ++gap_count_;
   continue_epoch(gap.epoch);

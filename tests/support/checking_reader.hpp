@@ -64,7 +64,10 @@ class CheckingReader {
 
   void on_gap(const Gap& gap) {
     ++gap_counts_[static_cast<int>(gap.cause)];
-    if (gap.cause != GapCause::kFeedGap) {
+    if (gap.is_part_of_snapshot()) {
+      require(!gap_ && epoch_ != nullptr && gap.epoch == epoch_->get_epoch() && gap.last_sequence <= sequence_,
+              "an incomplete state was reported without its snapshot");
+    } else if (gap.cause != GapCause::kFeedGap) {
       require(!gap_ && epoch_ != nullptr && gap.epoch == epoch_->get_epoch(), "a gap is in the wrong epoch");
       if (epoch_ != nullptr) skip_through(gap.first_sequence - 1);
       gap_ = gap;

@@ -74,6 +74,7 @@ void Recorder::finish() {
 }
 
 void Recorder::on_gap(const Gap& gap) {
+  if (gap.is_part_of_snapshot()) return;  // The snapshot has the validity of each field.
   const EventTime time = time_pending_deliveries();
   freshness_.flush();
   records_.append(GapRecord{time, gap, get_totals()});
