@@ -19,7 +19,7 @@ class WriterHost {
   WriterHost(const ClusterConfig& config, const HostConfig& host, Role role);
   WriterHost(const WriterHost&) = delete;
   WriterHost& operator=(const WriterHost&) = delete;
-  ~WriterHost() = default;
+  ~WriterHost() { writer_.stop(); }
 
   [[nodiscard]] const HostContext& get_context() const noexcept { return context_; }
   [[nodiscard]] const SegmentFile& get_segment_file() const noexcept { return segment_file_; }

@@ -28,7 +28,10 @@ SegmentWriter::SegmentWriter(std::span<std::byte> memory)
       checkpoint_interval_(std::min<std::uint64_t>(512, geometry_.ring_slots / 4)),
       table_lag_(std::min(kMaxTableLag, geometry_.ring_slots / 32)) {
   recover_state();
-  interrupt_readers();
+  if (!resume_table()) {
+    state_.flags = 0;
+    interrupt_readers();
+  }
   write_checkpoint();
 }
 
@@ -40,19 +43,44 @@ void SegmentWriter::recover_state() noexcept {
   state_.ring_position = old_cursor;
   // Readers can have delivered the complete slots of a commit that the dead writer did not finish.
   for (Record record; poll_record(state_.ring_position, record) == SlotStatus::kValid;) state_.advance(record);
-  state_.flags = 0;
   cursor_ = table_position_ = state_.ring_position;
   write_index_lines(old_cursor, cursor_);
+}
+
+void SegmentWriter::stop() noexcept {
+  if (!has_table_) return;
+  flush_table();
+  set_flags(kStoppedFlag | (state_.flags & kInLossFlag));
+  flush_table();
+}
+
+bool SegmentWriter::resume_table() noexcept {
+  if ((state_.flags & kStoppedFlag) == 0 || header_->generation % 2 != 0 ||
+      state_.instrument_count > geometry_.max_instruments) {
+    return false;
+  }
+  has_table_ = true;
+  table_feed_gap_ = state_.feed_gap;
+  table_instrument_count_ = state_.instrument_count;
+  directory_.synchronize(table_instrument_count_,
+                         [&](std::uint32_t instrument_id) { return table_[instrument_id].state.symbol; });
+  Update update{.kind = kFlagsRecord};
+  update.payload_words = {state_.flags & kInLossFlag, 0, 0};
+  append_first_record(update);
+  return true;
 }
 
 void SegmentWriter::interrupt_readers() noexcept {
   commit();
   has_table_ = false;
   begin_write(header_->generation, header_->generation | 1U);
-  const Update interrupt{.kind = kInterruptRecord};
-  open_slot().prepare_rewrite(get_lap_tag(cursor_),
-                              pack_record(interrupt, state_.next_sequence, state_.origin_time_ns));
-  append_record(interrupt, state_.origin_time_ns);
+  append_first_record({.kind = kInterruptRecord});
+}
+
+// A dead writer may have begun its slot.
+void SegmentWriter::append_first_record(const Update& update) noexcept {
+  open_slot().prepare_rewrite(get_lap_tag(cursor_), pack_record(update, state_.next_sequence, state_.origin_time_ns));
+  append_record(update, state_.origin_time_ns);
   advance_cursor();
   table_position_ = cursor_;
 }
@@ -108,8 +136,13 @@ void SegmentWriter::continue_in_epoch(const Epoch& epoch, const EpochStart& epoc
   Update update{.kind = kEpochRecord, .source_time_ns = clock_bound.offset_ns};
   update.payload_words = {epoch.counter, epoch.incarnation, static_cast<std::uint64_t>(clock_bound.valid_until_ns)};
   append_record(update, origin_time_ns);
-  append_control(kContinuationRecord, std::bit_cast<std::array<std::uint64_t, 3>>(epoch_start.continuation));
   append_control(kEpochTimesRecord, std::bit_cast<std::array<std::uint64_t, 3>>(epoch_start.times));
+  update = {.kind = kContinuationRecord};
+  for (const Continuation& continuation : epoch_start.continuations) {
+    update.payload_words = std::bit_cast<std::array<std::uint64_t, 3>>(continuation);
+    if (continuation.previous_epoch != Epoch{}) append_record(update, origin_time_ns);
+    ++update.flags;
+  }
   next_checkpoint_position_ = 0;  // A reader that has passed the record refuses a checkpoint of the earlier epoch.
   set_clock_bound(clock_bound);
 }

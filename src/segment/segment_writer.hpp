@@ -13,8 +13,8 @@ namespace furlong {
 // The one writer of a segment. It never waits, and reads nothing that a reader writes.
 class SegmentWriter : public SegmentView {
  public:
-  // Takes over from any earlier writer, wherever that one died. The segment then has no table until install(), and
-  // get_state() is the last state that readers can have seen.
+  // Takes over from any earlier writer, wherever that one died. get_state() is the last state that readers can have
+  // seen. Unless that writer ended with stop(), the segment has no table until install().
   explicit SegmentWriter(std::span<std::byte> memory);
 
   // Includes records that are not committed yet.
@@ -26,6 +26,9 @@ class SegmentWriter : public SegmentView {
   // Replaces the table and the stream position. Readers see a gap. entries.size() is position.instrument_count.
   void install(const StreamPosition& position, std::span<const InstrumentState> entries, const ClockBound& clock_bound,
                std::uint64_t flags, const EpochStart& epoch_start = {}) noexcept;
+
+  // Lets the next writer keep the table and the ring, so that readers see no gap. It must be the last call.
+  void stop() noexcept;
 
   // The functions below need a table. Readers that follow the ring see a record at once.
 
@@ -182,6 +185,8 @@ class SegmentWriter : public SegmentView {
   }
   void append_control(UpdateKind kind, const std::array<std::uint64_t, 3>& payload_words) noexcept;
   void recover_state() noexcept;
+  [[nodiscard]] bool resume_table() noexcept;
+  void append_first_record(const Update& update) noexcept;
   void interrupt_readers() noexcept;
   void advance_cursor() noexcept;
   void write_index_lines(std::uint64_t begin, std::uint64_t end) noexcept;

@@ -30,7 +30,7 @@ inline constexpr UpdateKind kInterruptRecord{131};   // What follows does not co
 // Starts an epoch that continues the numbering and the table. Origin times are on its publisher's clock from this
 // record on, so it has the new clock offset as its source time. The payload is the Epoch, then valid_until_ns.
 inline constexpr UpdateKind kEpochRecord{132};
-inline constexpr UpdateKind kContinuationRecord{133};  // The payload is a Continuation.
+inline constexpr UpdateKind kContinuationRecord{133};  // The payload is EpochStart::continuations[flags].
 inline constexpr UpdateKind kEpochTimesRecord{134};    // The payload is an EpochTimes.
 
 [[nodiscard]] inline bool is_control(UpdateKind kind) noexcept { return kind >= kHeartbeatRecord; }
@@ -64,6 +64,7 @@ struct ClockBound {
 inline constexpr std::uint64_t kInLossFlag = 1;    // Later updates exist that this host does not have yet.
 inline constexpr std::uint64_t kOriginFlag = 2;    // This host's writer is the active publisher.
 inline constexpr std::uint64_t kHandoverFlag = 4;  // It asks a standby to take over.
+inline constexpr std::uint64_t kStoppedFlag = 8;   // The writer has stopped cleanly, so the next one can resume.
 
 // An epoch has the table and the updates of previous_epoch below first_sequence. Its own updates from there on can
 // differ from those that previous_epoch went on to publish.
@@ -82,10 +83,12 @@ struct EpochTimes {
 
 // What a host needs to know about an epoch before it enters it. Constant.
 struct EpochStart {
-  Continuation continuation;
+  // Its own, then those of the epochs before it, for a host that has missed them.
+  std::array<Continuation, 4> continuations;
   EpochTimes times;
 
-  [[nodiscard]] bool is_continuation() const noexcept { return continuation.previous_epoch != Epoch{}; }
+  [[nodiscard]] bool is_continuation() const noexcept { return continuations[0].previous_epoch != Epoch{}; }
+  [[nodiscard]] std::uint64_t get_first_sequence() const noexcept { return continuations[0].first_sequence; }
 };
 
 // The part of a stream's state that is the same on every host, apart from the table.
@@ -156,7 +159,8 @@ struct StreamState : StreamPosition {
       epoch_start = {};
       epoch_ring_position = ring_position;
     } else if (update.kind == kContinuationRecord) {
-      epoch_start.continuation = std::bit_cast<Continuation>(update.payload_words);
+      epoch_start.continuations[update.flags % epoch_start.continuations.size()] =
+          std::bit_cast<Continuation>(update.payload_words);
     } else if (update.kind == kEpochTimesRecord) {
       epoch_start.times = std::bit_cast<EpochTimes>(update.payload_words);
     }

@@ -244,9 +244,8 @@ bool PublisherCore::reconcile_parallel_session(std::int64_t now_ns) noexcept {
   std::int64_t max_lag_ns = 0;
   if (parallel_session_.get_own_source_time_ns() < parallel_session_.get_stream_source_time_ns()) {
     // A replay of the same data is as late as it started.
-    const StreamState& state = writer_.get_state();
-    const std::int64_t stream_start_ns = state.epoch_start.times.session_start_ns + state.clock_bound.offset_ns;
-    max_lag_ns = stream_start_ns > -kMaxTimeNs ? first_arrival_ns_ - stream_start_ns : FeedFloor::kTimeoutNs;
+    const std::optional<std::int64_t> stream_start_ns = receiver_.get_feed_floor().get_session_start_ns();
+    max_lag_ns = stream_start_ns ? first_arrival_ns_ - *stream_start_ns : FeedFloor::kTimeoutNs;
   }
   if (now_ns - data_time_ns < timeout_ns + 2 * std::max<std::int64_t>(max_lag_ns, 0)) return false;
   standby_.invalidate_table();
@@ -269,7 +268,9 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
   EpochStart start{.times = {.session_start_ns = get_session_start_ns()}};
   if (!is_active_ && standby_.can_continue()) {
     const FeedPosition position = state.get_feed_position();
-    start.continuation = {state.epoch, state.next_sequence};
+    start.continuations = state.epoch_start.continuations;
+    std::shift_right(start.continuations.begin(), start.continuations.end(), 1);
+    start.continuations[0] = {state.epoch, state.next_sequence};
     start.times.first_origin_time_ns =
         position == standby_.get_feed_position()
             ? feed_arrival_ns_

@@ -44,7 +44,8 @@ class PublisherCore final : private FeedSink {
   [[nodiscard]] bool is_active() const noexcept { return is_active_; }
   // A standby is ready while it could take over at once, and before its first feed update if it follows the stream.
   [[nodiscard]] bool is_ready() const noexcept {
-    return is_active_ || (!is_sole() && receiver_.is_synchronized() && (is_standby_ready_ || !has_feed_update_));
+    return is_active_ || (!is_sole() && receiver_.is_synchronized() &&
+                          (has_feed_update_ ? is_standby_ready_ : policy_.has_seen_progress()));
   }
   // A sole publisher becomes active at its first feed message. Before that it asks the recovery servers for the last
   // epoch and its state: poll until this is false, before the first publish.

@@ -91,7 +91,7 @@ void Sender::follow_head() noexcept {
 void Sender::start_epoch(StreamState& state) const noexcept {
   if (state.epoch_start.is_continuation()) {
     state.ring_position = state.epoch_ring_position;
-    state.next_sequence = state.epoch_start.continuation.first_sequence;
+    state.next_sequence = state.epoch_start.get_first_sequence();
     state.origin_time_ns = state.epoch_start.times.first_origin_time_ns;
   }
   StatusMessage status = describe_segment(state, {});

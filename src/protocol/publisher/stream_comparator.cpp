@@ -6,6 +6,7 @@ namespace furlong {
 namespace {
 
 constexpr std::uint64_t kPrefetchDistance = 32;
+constexpr std::uint64_t kMaxTableComparisonCount = 1024;
 
 // Source times and flags may differ, as for the digest, which is only needed where a writer changes the update.
 bool has_same_content(const Update& left, const Update& right) noexcept {
@@ -15,6 +16,23 @@ bool has_same_content(const Update& left, const Update& right) noexcept {
 }
 
 }  // namespace
+
+void StreamComparator::compare_with_table(const RetainedFeed& feed, const SegmentWriter& writer,
+                                          const Range& range) noexcept {
+  const StreamState& state = writer.get_state();
+  for (std::uint64_t age = 1; age <= std::min(range.get_size(), kMaxTableComparisonCount); ++age) {
+    const Update& update = feed.get_update(range.end - age).update;
+    if (update.kind != UpdateKind::kQuote) continue;
+    const bool is_known_id = update.instrument_id < state.instrument_count;
+    const InstrumentState entry = is_known_id ? writer.get_entry(update.instrument_id) : InstrumentState{};
+    const std::uint64_t sequence = range.end - age - state.feed_sequence_offset;
+    const bool is_comparable = entry.sequence == sequence && entry.is_defined != 0;
+    is_diverged_ = is_diverged_ || entry.sequence < sequence || (is_comparable && entry.quote != update.quote);
+    match_count_ += is_comparable ? 1 : 0;
+  }
+  next_sequence_ = range.end;
+  ring_position_ = 0;
+}
 
 void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWriter& writer,
                                        std::uint64_t min_count) noexcept {
@@ -28,12 +46,15 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
       std::max(state.install_ring_position,
                state.ring_position - std::min(state.ring_position, writer.get_geometry().ring_slots));
   if (range.begin != next_sequence_ || ring_position_ < oldest_position) {
-    if (oldest_position == state.ring_position || !writer.read_record(oldest_position, record)) return;
+    const bool has_records = oldest_position != state.ring_position && writer.read_record(oldest_position, record);
     const std::uint64_t first_sequence = std::max(range.begin - state.feed_sequence_offset, record.sequence);
-    range.begin = first_sequence + state.feed_sequence_offset;
-    const auto position = range.is_empty() ? std::nullopt : writer.find_ring_position(state, first_sequence);
-    if (!position) return;
-    next_sequence_ = range.begin;
+    const bool is_in_ring = has_records && first_sequence + state.feed_sequence_offset < range.end;
+    const auto position = is_in_ring ? writer.find_ring_position(state, first_sequence) : std::nullopt;
+    if (!position) {
+      compare_with_table(feed, writer, range);
+      return;
+    }
+    next_sequence_ = first_sequence + state.feed_sequence_offset;
     ring_position_ = *position;
   }
   for (; next_sequence_ != range.end && writer.read_record(ring_position_, record); ++ring_position_) {

@@ -10,8 +10,9 @@ constexpr std::int64_t kStalenessFactor = 6;
 constexpr std::int64_t kUndeliveredFactor = 8;
 constexpr std::int64_t kMaxBackoffFactor = 4;
 constexpr std::int64_t kBackoffMemoryFactor = 20;
-// If a takeover made no host fresh, the cause is not the publisher, and another one would not help either.
-constexpr std::int64_t kStalenessRetryNs = 30 * kSecondNs;
+// A preemption that the other publisher undoes did not help, and another one would not either.
+constexpr std::int64_t kMinPreemptionBackoffNs = 4 * kSecondNs;
+constexpr std::int64_t kMaxPreemptionBackoffNs = 64 * kSecondNs;
 constexpr std::uint32_t kWitnessCount = 4;
 
 }  // namespace
@@ -28,7 +29,6 @@ void TakeoverPolicy::track_epoch(const StandbyStatus& own) noexcept {
   epoch_ = receiver_.get_epoch();
   for (StallDetector* detector : {&silence_, &lag_, &undelivered_, &staleness_}) detector->start_epoch(own);
   handover_request_ns_ = kNoTimeNs;
-  staleness_takeover_ns_ = staleness_due_ns_;
 }
 
 void TakeoverPolicy::on_stream_status(const StatusMessage& status, const StandbyStatus& own,
@@ -44,10 +44,7 @@ void TakeoverPolicy::on_stream_status(const StatusMessage& status, const Standby
   silence_.on_progress(status, own);
   lag_.on_progress(status, own);
   if ((status.flags & kOriginFlag) == 0) undelivered_.on_progress(status, own);
-  if (status.is_fresh != 0) {
-    staleness_.on_progress(status, own);
-    staleness_takeover_ns_ = staleness_due_ns_ = kNoTimeNs;
-  }
+  if (status.is_fresh != 0) staleness_.on_progress(status, own);
   if ((status.flags & kHandoverFlag) != 0) {
     if (now_ns - std::exchange(handover_request_ns_, now_ns) >= election_timeout_ns_)
       first_handover_request_ns_ = now_ns;
@@ -61,6 +58,10 @@ void TakeoverPolicy::on_displacement(std::int64_t now_ns) noexcept {
                                          kMaxBackoffFactor * election_timeout_ns_)
                             : 0;
   displacement_ns_ = now_ns;
+  if (now_ns - preemption_ns_ >= kBackoffMemoryFactor * election_timeout_ns_) return;
+  if (preemption_ns_ - next_preemption_ns_ > kMaxPreemptionBackoffNs) preemption_backoff_ns_ = 0;
+  preemption_backoff_ns_ = std::clamp(2 * preemption_backoff_ns_, kMinPreemptionBackoffNs, kMaxPreemptionBackoffNs);
+  next_preemption_ns_ = now_ns + preemption_backoff_ns_;
 }
 
 // Standbys wait in the order of the configuration, so that they rarely start epochs at the same time.
@@ -150,14 +151,13 @@ bool TakeoverPolicy::is_takeover_due(const StandbyStatus& own, std::int64_t now_
   };
   if (has_expired(undelivered_, kUndeliveredFactor, election_timeout_ns_)) return true;
   if (!is_state_complete(own)) return has_expired(silence_, kIncompleteFactor, election_timeout_ns_);
-  if (has_expired(staleness_, kStalenessFactor, election_timeout_ns_) &&
-      now_ns - staleness_takeover_ns_ >= kStalenessRetryNs) {
-    staleness_due_ns_ = now_ns;
-    return true;
-  }
   const bool is_cheap = own.can_continue && has_seen_progress_ && receiver_.is_synchronized();
-  return has_expired(lag_, 1, election_timeout_ns_) ||
-         (is_cheap && has_expired(silence_, 1, context_.config.takeover_timeout_ns));
+  if (has_expired(silence_, 1, is_cheap ? context_.config.takeover_timeout_ns : election_timeout_ns_)) return true;
+  const bool is_late =
+      has_expired(lag_, 1, election_timeout_ns_) || has_expired(staleness_, kStalenessFactor, election_timeout_ns_);
+  if (!is_late || now_ns < next_preemption_ns_) return false;
+  preemption_ns_ = now_ns;
+  return true;
 }
 
 }  // namespace furlong

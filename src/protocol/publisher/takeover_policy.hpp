@@ -22,6 +22,8 @@ class TakeoverPolicy {
   TakeoverPolicy(const HostContext& context, const Receiver& receiver);
 
   [[nodiscard]] bool is_sole_publisher() const noexcept { return publishers_.size() == 1; }
+  // False until some epoch has advanced since this process started.
+  [[nodiscard]] bool has_seen_progress() const noexcept { return has_seen_progress_; }
 
   // Any host's view of its segment, this host's included.
   void on_stream_status(const StatusMessage& status, const StandbyStatus& own, std::int64_t now_ns) noexcept;
@@ -60,8 +62,11 @@ class TakeoverPolicy {
   StallDetector staleness_{false};  // Counts only the other hosts, and only while they are fresh.
   std::int64_t last_check_ns_ = kNoTimeNs;
   std::int64_t own_server_heard_ns_ = kNoTimeNs;
-  std::int64_t staleness_takeover_ns_ = kNoTimeNs;  // The last one, unless a host has been fresh since.
-  std::int64_t staleness_due_ns_ = kNoTimeNs;
+
+  // A preemption is a takeover from a publisher that still serves hosts, although late.
+  std::int64_t preemption_ns_ = kNoTimeNs;
+  std::int64_t next_preemption_ns_ = kNoTimeNs;
+  std::int64_t preemption_backoff_ns_ = 0;
 
   std::int64_t first_handover_request_ns_ = kNoTimeNs;
   std::int64_t handover_request_ns_ = kNoTimeNs;

@@ -60,17 +60,45 @@ bool EpochTransition::plan_repair() noexcept {
   next_sequence_ = entry_sequence_ = state.next_sequence;
   if (!can_repair_) return false;
   if (state.epoch == epoch_) return true;  // A restarted writer has resumed the segment.
-  if (!epoch_start_.is_continuation()) return false;
-  const Continuation& continuation = epoch_start_.continuation;
-  if (state.epoch == continuation.previous_epoch) {
-    next_sequence_ = std::min(state.next_sequence, continuation.first_sequence);
-    entry_sequence_ = std::max(state.next_sequence, continuation.first_sequence);
-    return true;
+  // The two epochs agree below every first sequence on their paths from the last epoch that both continue.
+  std::uint64_t own_end = state.next_sequence;
+  Epoch ancestor = state.epoch;
+  for (const Continuation& own : state.epoch_start.continuations) {
+    const auto common = std::ranges::find(epoch_start_.continuations, ancestor, &Continuation::previous_epoch);
+    if (ancestor != Epoch{} && common != epoch_start_.continuations.end()) {
+      next_sequence_ = std::min(own_end, common->first_sequence);
+      entry_sequence_ = std::max(state.next_sequence, epoch_start_.get_first_sequence());
+      // Updates that it has yet to write must not belong to an epoch below its own.
+      return entry_sequence_ == state.next_sequence ||
+             find_continuations(state.next_sequence).front().previous_epoch >= state.epoch;
+    }
+    ancestor = own.previous_epoch;
+    own_end = std::min(own_end, own.first_sequence);
   }
-  // Two epochs that continue the same one agree below the first sequence of either.
-  const Continuation& sibling = state.epoch_start.continuation;
-  next_sequence_ = std::min(sibling.first_sequence, continuation.first_sequence);
-  return sibling.previous_epoch == continuation.previous_epoch && state.next_sequence >= continuation.first_sequence;
+  return false;
+}
+
+// From the one whose previous epoch published `sequence`, which is below the followed epoch's first sequence.
+std::span<const Continuation> EpochTransition::find_continuations(std::uint64_t sequence) const noexcept {
+  std::span<const Continuation> continuations = epoch_start_.continuations;
+  while (continuations.size() > 1 && sequence < continuations[1].first_sequence)
+    continuations = continuations.subspan(1);
+  return continuations;
+}
+
+// Each update is delivered with the epoch that published it, also if this host never followed that epoch.
+void EpochTransition::enter_skipped_epoch() noexcept {
+  const std::span<const Continuation> continuations = find_continuations(next_sequence_);
+  if (continuations.front().previous_epoch <= writer_.get_state().epoch) return;
+  EpochStart start;
+  std::ranges::copy(continuations.subspan(1), start.continuations.begin());
+  floor_.on_continuation();
+  writer_.continue_in_epoch(continuations.front().previous_epoch, start, {}, kNoTimeNs);
+}
+
+void EpochTransition::enter_epoch(const ClockBound& clock_bound, std::int64_t origin_time_ns) noexcept {
+  floor_.on_continuation();
+  writer_.continue_in_epoch(epoch_, epoch_start_, clock_bound, origin_time_ns);
 }
 
 bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t now_ns) noexcept {
@@ -113,8 +141,9 @@ bool EpochTransition::reconcile_updates(const ReorderWindow& window) noexcept {
   const std::uint64_t end = std::min(window.find_hole(next_sequence_), entry_sequence_);
   if (next_sequence_ == end) return true;
   if (next_sequence_ == state.next_sequence) {
-    // These belong to the old epoch, whose clock the repairs do not have. They are no older than their predecessor.
+    // These belong to an old epoch, whose clock the repairs do not have. They are no older than their predecessor.
     for (; next_sequence_ != end; ++next_sequence_) {
+      enter_skipped_epoch();
       writer_.append_update(window.get_update(next_sequence_).update, state.origin_time_ns);
     }
     writer_.commit();
@@ -140,7 +169,7 @@ ClockBound EpochTransition::convert_clock_bound(std::int64_t now_ns) const noexc
   ClockBound bound{now_ns - get_latest_publisher_time_ns(state.clock_bound, now_ns, drift_ppm), now_ns,
                    std::min(state.clock_bound.measured_ns, now_ns)};
   if (state.epoch == epoch_) return bound;
-  if (state.epoch != epoch_start_.continuation.previous_epoch || times.clock_shift_ns == kNoTimeNs) return {};
+  if (state.epoch != epoch_start_.continuations[0].previous_epoch || times.clock_shift_ns == kNoTimeNs) return {};
   bound.offset_ns += times.clock_shift_ns;
   // Doubled, because this estimate of the elapsed time lacks the drift itself.
   bound.offset_ns -= 2 * get_max_drift_ns(now_ns - bound.offset_ns - times.first_origin_time_ns, drift_ppm);

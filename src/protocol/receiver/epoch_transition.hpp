@@ -31,6 +31,7 @@ class EpochTransition {
   [[nodiscard]] bool reconcile_updates(const ReorderWindow& window) noexcept;
   [[nodiscard]] std::uint64_t get_next_sequence() const noexcept { return next_sequence_; }
   [[nodiscard]] bool is_reconciled() const noexcept { return next_sequence_ == entry_sequence_; }
+  void enter_epoch(const ClockBound& clock_bound, std::int64_t origin_time_ns) noexcept;
   // The segment's clock bound, converted to the followed epoch's clock.
   [[nodiscard]] ClockBound convert_clock_bound(std::int64_t now_ns) const noexcept;
 
@@ -45,6 +46,8 @@ class EpochTransition {
 
  private:
   [[nodiscard]] bool plan_repair() noexcept;
+  [[nodiscard]] std::span<const Continuation> find_continuations(std::uint64_t sequence) const noexcept;
+  void enter_skipped_epoch() noexcept;
   [[nodiscard]] bool plan_snapshot(const StatusMessage& status, std::int64_t now_ns) noexcept;
   [[nodiscard]] std::optional<std::int64_t> get_session_age_ns(std::int64_t origin_time_ns) const noexcept;
 

@@ -5,6 +5,10 @@
 namespace furlong {
 namespace {
 
+// Below the time after which readers are blind, since a restart of so young a session waits that long.
+constexpr std::int64_t kMaxOpeningDelayNs = 750 * kMillisecondNs;
+constexpr std::int64_t kDelayMarginNs = 50 * kMillisecondNs;
+
 bool has_started_after(const FeedFloor::Candidate& candidate, std::int64_t time_ns, std::int64_t now_ns) noexcept {
   return candidate.session_age_ns && now_ns - *candidate.session_age_ns >= time_ns;
 }
@@ -13,8 +17,15 @@ bool has_started_after(const FeedFloor::Candidate& candidate, std::int64_t time_
 
 std::int64_t FeedFloor::get_data_time_ns() const noexcept {
   const StreamState& state = writer_.get_state();
-  if (state.origin_time_ns == kNoTimeNs || !state.clock_bound.is_known()) return install_ns_;
+  if (state.origin_time_ns == kNoTimeNs || !state.clock_bound.is_known()) return unbounded_data_time_ns_;
   return state.origin_time_ns + state.clock_bound.offset_ns;
+}
+
+std::optional<std::int64_t> FeedFloor::get_session_start_ns() const noexcept {
+  const StreamState& state = writer_.get_state();
+  const std::int64_t start_ns = state.epoch_start.times.session_start_ns;
+  if (start_ns == kNoTimeNs || !state.clock_bound.is_known()) return installed_session_start_ns_;
+  return start_ns + state.clock_bound.offset_ns;
 }
 
 std::uint64_t FeedFloor::get_minimum_sequence(const Candidate& candidate, std::int64_t now_ns) const noexcept {
@@ -27,7 +38,11 @@ std::uint64_t FeedFloor::get_minimum_sequence(const Candidate& candidate, std::i
     return is_superseded ? kMaxSequence : 0;
   }
   const std::int64_t data_time_ns = get_data_time_ns();
-  if (has_started_after(candidate, data_time_ns, now_ns)) return 0;
+  if (has_started_after(candidate, data_time_ns, now_ns)) {
+    const std::int64_t delay_ns =
+        now_ns - candidate.session_age_ns.value_or(0) - get_session_start_ns().value_or(kNoTimeNs);
+    if (delay_ns > kMaxOpeningDelayNs || now_ns - data_time_ns > delay_ns + kDelayMarginNs) return 0;
+  }
   // A position after a feed gap may be an outlier that the feed will never reach.
   const bool is_proven_late = candidate.session_age_ns && state.feed_gap.sequence == 0;
   return is_proven_late || now_ns - data_time_ns < kTimeoutNs ? state.get_feed_position().next_sequence : 0;
@@ -41,7 +56,9 @@ void FeedFloor::on_install(const Candidate& candidate, std::int64_t now_ns) noex
     superseded_session_id_ = state.feed_session_id;
     superseded_ns_ = now_ns - candidate.session_age_ns.value_or(0);
   }
-  install_ns_ = now_ns;
+  unbounded_data_time_ns_ = now_ns;
+  installed_session_start_ns_ =
+      candidate.session_age_ns ? std::optional(now_ns - *candidate.session_age_ns) : std::nullopt;
 }
 
 }  // namespace furlong

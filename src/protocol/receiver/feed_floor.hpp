@@ -13,7 +13,8 @@ namespace furlong {
 //
 // Such a table comes from a publisher whose feed is late, or from a feed that restarted under its session id while no
 // publisher ran. A feed cannot be later than its session is old, so a session that started after the host's last data
-// is a restart. If the start is unknown, kTimeoutNs without data is taken for one.
+// is a restart, unless the host's session was so young that a short delay explains it. If the start is unknown,
+// kTimeoutNs without data is taken for one.
 class FeedFloor {
  public:
   static constexpr std::int64_t kTimeoutNs = 10 * kSecondNs;
@@ -32,12 +33,16 @@ class FeedFloor {
   }
   // Call it before the candidate's table replaces the segment's.
   void on_install(const Candidate& candidate, std::int64_t now_ns) noexcept;
+  void on_continuation() noexcept { unbounded_data_time_ns_ = get_data_time_ns(); }
+  // The local time at which the segment's feed session reached its publisher, if that is known.
+  [[nodiscard]] std::optional<std::int64_t> get_session_start_ns() const noexcept;
   // The local time as of which the segment is exact, or kNoTimeNs.
   [[nodiscard]] std::int64_t get_data_time_ns() const noexcept;
 
  private:
   const SegmentWriter& writer_;
-  std::int64_t install_ns_ = kNoTimeNs;
+  std::int64_t unbounded_data_time_ns_ = kNoTimeNs;  // Stands in while the segment has no age.
+  std::optional<std::int64_t> installed_session_start_ns_;
   std::uint64_t superseded_session_id_ = 0;
   std::int64_t superseded_ns_ = kNoTimeNs;
 };

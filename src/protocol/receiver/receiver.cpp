@@ -63,13 +63,12 @@ void Receiver::continue_epoch(std::int64_t now_ns) noexcept {
     const EpochStart& start = transition_.get_epoch_start();
     std::int64_t origin_time_ns = heartbeat_sequence_ <= state.next_sequence ? heartbeat_origin_ns_ : kNoTimeNs;
     for (const std::uint64_t sequence : {state.next_sequence - 1, state.next_sequence}) {
-      if (sequence >= start.continuation.first_sequence && window_.find_hole(sequence) != sequence) {
+      if (sequence >= start.get_first_sequence() && window_.find_hole(sequence) != sequence) {
         origin_time_ns = std::max(origin_time_ns, window_.get_update(sequence).origin_time_ns);
       }
     }
     if (origin_time_ns == kNoTimeNs) return;
-    writer_.continue_in_epoch(epoch_, start, prober_.get_estimator().get_bound(now_ns + kClockBoundHorizonNs),
-                              origin_time_ns);
+    transition_.enter_epoch(prober_.get_estimator().get_bound(now_ns + kClockBoundHorizonNs), origin_time_ns);
   }
   finish_transition();
 }
@@ -248,8 +247,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
     if (transition_.get_method() == Method::kSnapshot) {
       start_snapshot();
     } else {
-      observe_live_range(
-          {status.epoch_start.continuation.first_sequence, status.epoch_start.continuation.first_sequence});
+      observe_live_range({status.epoch_start.get_first_sequence(), status.epoch_start.get_first_sequence()});
       if (const ClockBound bound = transition_.convert_clock_bound(now_ns); bound.is_known()) prober_.add_bound(bound);
     }
   }
