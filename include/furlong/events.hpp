@@ -11,7 +11,7 @@
 namespace furlong {
 
 // Denotes a symbol for the lifetime of one Subscriber, across epochs. Handles count up from 0, in the order of
-// SubscriberOptions::symbols, so `index` can index the program's own arrays.
+// SubscriberOptions::symbols and then of additions, so `index` can index the program's own arrays.
 struct InstrumentHandle {
   std::uint32_t index = 0;
   friend bool operator==(const InstrumentHandle&, const InstrumentHandle&) = default;
@@ -40,6 +40,22 @@ struct Delivery {
 
   // Reads the clock, so the answer is right after a slow callback or a pause.
   [[nodiscard]] bool is_fresh() const noexcept { return clock() <= fresh_until_ns; }
+};
+
+// What accompanies an instrument's state in a conflating subscriber's on_change. It merges all of the instrument's
+// updates from first_sequence to `sequence`, and no other came since its previous change. The state is exact as of
+// Subscriber::get_sequence(), and fresh_until_ns is that state's deadline, however old the last update is.
+struct Change : Delivery {
+  std::uint64_t first_sequence = 0;  // 0 if update_count is 0.
+  std::uint64_t update_count = 0;
+  std::uint64_t kind_bits = 0;  // get_kind_bit of each merged update. All bits if includes_snapshot.
+  // A snapshot replaced the state since the previous change. The merged updates are those after that snapshot.
+  bool includes_snapshot = false;
+
+  [[nodiscard]] static constexpr std::uint64_t get_kind_bit(UpdateKind kind) noexcept {
+    return std::uint64_t{1} << (static_cast<unsigned>(kind) % 64);
+  }
+  [[nodiscard]] bool has_kind(UpdateKind kind) const noexcept { return (kind_bits & get_kind_bit(kind)) != 0; }
 };
 
 enum class GapCause : std::uint8_t {

@@ -157,7 +157,7 @@ typedef enum FurlongWaitStrategy { FURLONG_WAIT_SPIN, FURLONG_WAIT_SLEEP } Furlo
 typedef struct FurlongSubscriberOptions {
   const char* stream;
   const char* const* symbols;
-  size_t symbol_count;  // 0 subscribes to every instrument.
+  size_t symbol_count;  // With no prefixes either: every instrument, unless starts_empty.
   const char* directory;
   const char* name;
   int64_t max_age_ns;
@@ -165,6 +165,10 @@ typedef struct FurlongSubscriberOptions {
   bool replay_until_lapped;
   int wait_strategy;  // FurlongWaitStrategy.
   int64_t sleep_interval_ns;
+  const char* const* prefixes;
+  size_t prefix_count;
+  bool starts_empty;
+  bool conflate;  // Polls call on_change instead of on_update.
 } FurlongSubscriberOptions;
 
 typedef struct FurlongDelivery {
@@ -173,6 +177,15 @@ typedef struct FurlongDelivery {
   FurlongInstrument instrument;
   int64_t fresh_until_ns;  // On furlong_get_time_ns().
 } FurlongDelivery;
+
+// It merges all of an instrument's updates from first_sequence to delivery.sequence.
+typedef struct FurlongChange {
+  FurlongDelivery delivery;
+  uint64_t first_sequence;
+  uint64_t update_count;
+  uint64_t kind_bits;  // Bit 1 << kind for each merged update. All bits if includes_snapshot.
+  bool includes_snapshot;
+} FurlongChange;
 
 // The sequences [first_sequence, last_sequence] of `epoch` will not be delivered.
 typedef struct FurlongGap {
@@ -194,14 +207,15 @@ typedef struct FurlongSnapshot {
   size_t changed_instrument_count;
 } FurlongSnapshot;
 
-// Each callback may be NULL. Its arguments are valid until it returns. It may query the subscriber, but must not poll
-// or close it, and must return normally.
+// Each callback may be NULL. Its arguments are valid until it returns. It may query the subscriber and change its
+// subscription, but must not poll or close it, and must return normally.
 typedef struct FurlongHandler {
   void* context;
   void (*on_update)(void* context, const FurlongUpdate* update, const FurlongDelivery* delivery);
   void (*on_gap)(void* context, const FurlongGap* gap);
   void (*on_snapshot)(void* context, const FurlongSnapshot* snapshot);
   void (*on_status)(void* context, FurlongStatus status);
+  void (*on_change)(void* context, const FurlongInstrumentState* state, const FurlongChange* change);
 } FurlongHandler;
 
 // Returns NULL on failure, and then fills `error` unless that is NULL. A segment that does not exist yet is not a
@@ -213,8 +227,28 @@ void furlong_subscriber_close(FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
 
 // Delivers a bounded batch of events and returns the number of updates in it. Never blocks. `handler` may be NULL.
 size_t furlong_subscriber_poll(FurlongSubscriber* subscriber, const FurlongHandler* handler) FURLONG_NOEXCEPT;
+// Polls until it has delivered what was pending at the call.
+size_t furlong_subscriber_poll_pending(FurlongSubscriber* subscriber, const FurlongHandler* handler) FURLONG_NOEXCEPT;
+// How long an event loop may block before its next poll.
+int64_t furlong_subscriber_get_poll_timeout_ns(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
+size_t furlong_subscriber_get_pending_change_count(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
 // Returns when poll has work, or after timeout_ns.
 void furlong_subscriber_wait(FurlongSubscriber* subscriber, int64_t timeout_ns) FURLONG_NOEXCEPT;
+
+// These return false on failure, and then fill `error` unless that is NULL. Removing what is not subscribed is a
+// failure. `instrument` may be NULL.
+bool furlong_subscriber_subscribe(FurlongSubscriber* subscriber, const char* symbol, FurlongInstrument* instrument,
+                                  FurlongError* error) FURLONG_NOEXCEPT;
+bool furlong_subscriber_subscribe_prefix(FurlongSubscriber* subscriber, const char* prefix,
+                                         FurlongError* error) FURLONG_NOEXCEPT;
+bool furlong_subscriber_unsubscribe(FurlongSubscriber* subscriber, const char* symbol,
+                                    FurlongError* error) FURLONG_NOEXCEPT;
+bool furlong_subscriber_unsubscribe_prefix(FurlongSubscriber* subscriber, const char* prefix,
+                                           FurlongError* error) FURLONG_NOEXCEPT;
+// Returns the number of subscribed symbols without a definition, and writes the handles of the first max_count.
+// `instruments` may be NULL if max_count is 0.
+size_t furlong_subscriber_get_undefined_instruments(const FurlongSubscriber* subscriber, FurlongInstrument* instruments,
+                                                    size_t max_count) FURLONG_NOEXCEPT;
 
 // These read the clock. They return false, and leave the result unchanged, unless the value is exact and within max_age
 // at the time of the call.
@@ -234,7 +268,7 @@ FurlongStatus furlong_subscriber_get_status(const FurlongSubscriber* subscriber)
 FurlongInstrumentState furlong_subscriber_get_last_state(const FurlongSubscriber* subscriber,
                                                          FurlongInstrument instrument) FURLONG_NOEXCEPT;
 
-// Returns false if `symbol` is not subscribed or, with a subscription to everything, not yet defined.
+// Returns false if `symbol` is not subscribed or, with a subscription to everything or its prefix, not yet defined.
 bool furlong_subscriber_find_instrument(const FurlongSubscriber* subscriber, const char* symbol,
                                         FurlongInstrument* instrument) FURLONG_NOEXCEPT;
 // Writes the NUL-terminated symbol (empty for a handle that this subscriber did not issue), and returns `text`.

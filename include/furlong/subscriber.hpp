@@ -22,7 +22,7 @@ enum class WaitStrategy : std::uint8_t { kSpin, kSleep };
 
 struct SubscriberOptions {
   std::string stream;
-  std::vector<std::string> symbols;  // Empty subscribes to every instrument. A symbol may be defined later.
+  std::vector<std::string> symbols;  // With no prefixes either: every instrument. A symbol may be defined later.
   std::string directory;             // Where the host's segment is. Empty: $FURLONG_DIRECTORY, or else /dev/shm.
   std::string name;                  // Shown by `furlong top`. Empty: the program's name.
   std::int64_t max_age_ns = 0;       // 0: the stream's configured max_age.
@@ -31,6 +31,11 @@ struct SubscriberOptions {
   WaitStrategy wait_strategy = WaitStrategy::kSpin;
   std::int64_t sleep_interval_ns = 0;  // For kSleep. 0: a quarter of max_age.
   ClockFunction clock = &get_time_ns;  // Replace only in simulations.
+  std::vector<std::string> prefixes;   // Also subscribes to every symbol that starts with one of these.
+  bool starts_empty = false;           // No symbols and no prefixes then mean no instrument, until subscribe is called.
+  // Delivers on_change instead of on_update, so that a slow program stays live. Off, because the program no longer sees
+  // each trade; turn it on if its callbacks cannot follow a burst (journal/conflation.md).
+  bool conflate = false;
 };
 
 // Reads one stream from this host's segment. It has no thread and no socket, and the writer never waits for it.
@@ -49,6 +54,11 @@ class Subscriber {
   //   on_update(const Update&, const Delivery&), on_gap(const Gap&), on_snapshot(const Snapshot&), on_status(Status).
   // The state includes an update when its callback runs. A callback may query the subscriber, but not poll it.
   // If a callback throws, the next poll continues with the event after it.
+  //
+  // With `conflate`, it reads every pending update first, and then calls on_change(const InstrumentState&, const
+  // Change&) for changed instruments, oldest change first, for about 20 us. It returns the number of those calls.
+  // Fields that are not valid are empty in that state. Throws std::invalid_argument if `handler` has only the other
+  // mode's callback.
   template <typename Handler>
   std::size_t poll(Handler&& handler);
   // Polls until it has delivered what was pending at the call, for a program that polls from a timer or an event loop.
@@ -63,6 +73,19 @@ class Subscriber {
 
   // Returns when poll has work (new slots or a status change) or after timeout_ns, by the configured wait strategy.
   void wait(std::int64_t timeout_ns = 100 * kMillisecondNs) noexcept;
+
+  // These change the subscription, also from a callback, and other instruments stay live. An addition takes effect in a
+  // later poll, usually the next or the one after, with a snapshot that lists the added instruments. They throw
+  // std::invalid_argument for text that is not 1 to 24 bytes, and for a subscriber of every instrument.
+  InstrumentHandle subscribe(std::string_view symbol);
+  void subscribe_prefix(std::string_view prefix);
+  // False if the argument was not subscribed as such. An instrument stays while any symbol or prefix selects it. A
+  // removed one has no state, and keeps its handle. After a call from on_update, the rest of that batch is still
+  // delivered.
+  bool unsubscribe(std::string_view symbol);
+  bool unsubscribe_prefix(std::string_view prefix);
+  // The subscribed symbols without a definition, which includes those whose first snapshot is still to come.
+  [[nodiscard]] std::vector<std::string> get_undefined_symbols() const;
 
   // These read the clock. They are empty unless the value is exact and within max_age at the time of the call.
   [[nodiscard]] std::optional<Quote> get_fresh_quote(InstrumentHandle instrument) const noexcept {
@@ -96,15 +119,18 @@ class Subscriber {
     return state;
   }
 
-  // Empty if `symbol` is not subscribed or, with a subscription to everything, not yet defined.
+  // Empty if `symbol` is not subscribed or, with a subscription to everything or to its prefix, not yet defined.
   [[nodiscard]] std::optional<InstrumentHandle> find_instrument(std::string_view symbol) const noexcept;
-  // Valid until the next poll. Empty for a handle that this subscriber did not issue.
+  // Valid until the next poll or subscribe. Empty for a handle that this subscriber did not issue.
   [[nodiscard]] std::string_view get_symbol(InstrumentHandle instrument) const noexcept;
   [[nodiscard]] std::uint32_t get_instrument_count() const noexcept { return batch_->instrument_count; }
 
   // The state includes every subscribed update up to this sequence of this epoch. Zero before the first snapshot.
   [[nodiscard]] Epoch get_epoch() const noexcept { return batch_->epoch; }
   [[nodiscard]] std::uint64_t get_sequence() const noexcept { return get_batch().sequence; }
+  [[nodiscard]] bool is_conflating() const noexcept { return batch_->is_conflating; }
+  // With `conflate`: how many instruments are waiting for on_change. The next that many calls are for different ones.
+  [[nodiscard]] std::size_t get_pending_change_count() const noexcept;
   [[nodiscard]] std::int64_t get_max_age_ns() const noexcept;
   // The time on SubscriberOptions::clock.
   [[nodiscard]] std::int64_t get_time_ns() const noexcept { return batch_->clock(); }
@@ -114,6 +140,8 @@ class Subscriber {
  private:
   // Advances to the next step of the current poll and fills *batch_ for it.
   [[nodiscard]] detail::PollStep advance_poll() noexcept;
+
+  [[noreturn]] void throw_wrong_callback() const;
 
   template <typename Handler>
   std::size_t deliver_updates(Handler& handler);
@@ -141,11 +169,20 @@ template <typename Handler>
 std::size_t Subscriber::poll(Handler&& handler) {
   static_assert(detail::is_valid_handler<Handler>(),
                 "handler must define at least one callback, and each with the documented parameters");
+  if constexpr (detail::HandlesUpdates<Handler> != detail::HandlesChanges<Handler>) {
+    if (batch_->is_conflating != detail::HandlesChanges<Handler>) throw_wrong_callback();
+  }
   std::size_t update_count = 0;
   for (;;) {
     switch (advance_poll()) {
       case detail::PollStep::kUpdates:
         update_count += deliver_updates(handler);
+        break;
+      case detail::PollStep::kChange:
+        ++update_count;
+        if constexpr (detail::HandlesChanges<Handler>) {
+          handler.on_change(std::as_const(batch_->changed_state), std::as_const(batch_->change));
+        }
         break;
       case detail::PollStep::kGap:
         if constexpr (detail::HandlesGaps<Handler>) handler.on_gap(std::as_const(batch_->gap));

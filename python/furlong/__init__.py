@@ -1,11 +1,14 @@
 """Furlong's subscriber for Python: callbacks, NumPy batches and fresh-state queries."""
 
 from furlong._native import (
+    CHANGE_DTYPE,
     NEVER_FRESH_NS,
     NO_PRICE,
     PRICE_SCALE,
     UPDATE_DTYPE,
     Batch,
+    Change,
+    ChangeBatch,
     Subscriber,
     Update,
     format_price,
@@ -30,11 +33,14 @@ from furlong._types import (
 )
 
 __all__ = [
+    "CHANGE_DTYPE",
     "NEVER_FRESH_NS",
     "NO_PRICE",
     "PRICE_SCALE",
     "UPDATE_DTYPE",
     "Batch",
+    "Change",
+    "ChangeBatch",
     "Epoch",
     "Gap",
     "GapCause",

@@ -66,9 +66,12 @@ std::string encode_text(const py::str& text) {
   return check_result(PyUnicode_AsEncodedString(text.ptr(), "utf-8", "surrogateescape")).cast<std::string>();
 }
 
-std::vector<std::string> encode_symbols(const std::optional<std::vector<py::str>>& symbols) {
+std::vector<std::string> encode_symbols(const std::optional<std::vector<py::str>>& symbols,
+                                        const std::string& parameter_name) {
   if (!symbols) return {};
-  if (symbols->empty()) throw py::value_error("symbols is empty; pass None to subscribe to every instrument");
+  if (symbols->empty())
+    throw py::value_error(parameter_name +
+                          " is empty; pass None to subscribe to every instrument, or with starts_empty=True to none");
   std::vector<std::string> encoded_symbols;
   for (const py::str& symbol : *symbols) encoded_symbols.push_back(encode_text(symbol));
   return encoded_symbols;

@@ -26,7 +26,8 @@ py::object get_type(const char* name);
 py::object to_python(std::string_view text);
 std::string encode_text(const py::str& text);
 // None, which means every instrument, gives an empty result. An empty list raises ValueError.
-std::vector<std::string> encode_symbols(const std::optional<std::vector<py::str>>& symbols);
+std::vector<std::string> encode_symbols(const std::optional<std::vector<py::str>>& symbols,
+                                        const std::string& parameter_name = "symbols");
 
 inline py::object to_python(std::uint64_t value) { return py::int_(value); }
 inline py::object to_python(InstrumentHandle instrument) { return py::int_(instrument.index); }

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "change_type.hpp"
 #include "python_subscriber.hpp"
 #include "update_type.hpp"
 
@@ -15,13 +16,13 @@ using namespace pybind11::literals;
 
 constexpr std::int64_t kDefaultTimeoutNs = 100 * kMillisecondNs;
 constexpr std::int64_t kDefaultBatchCount = 16384;
+constexpr std::int64_t kDefaultChangeCount = 1024;
 
-std::unique_ptr<PythonSubscriber> create_subscriber(const std::string& stream,
-                                                    const std::optional<std::vector<py::str>>& symbols,
-                                                    const std::optional<std::filesystem::path>& directory,
-                                                    const std::string& name, std::int64_t max_age_ns,
-                                                    std::int64_t max_lag_ns, bool replay_until_lapped,
-                                                    const py::object& wait_strategy, std::int64_t sleep_interval_ns) {
+std::unique_ptr<PythonSubscriber> create_subscriber(
+    const std::string& stream, const std::optional<std::vector<py::str>>& symbols,
+    const std::optional<std::filesystem::path>& directory, const std::string& name, std::int64_t max_age_ns,
+    std::int64_t max_lag_ns, bool replay_until_lapped, const py::object& wait_strategy, std::int64_t sleep_interval_ns,
+    const std::optional<std::vector<py::str>>& prefixes, bool starts_empty, bool conflate) {
   return std::make_unique<PythonSubscriber>(
       SubscriberOptions{.stream = stream,
                         .symbols = encode_symbols(symbols),
@@ -31,7 +32,10 @@ std::unique_ptr<PythonSubscriber> create_subscriber(const std::string& stream,
                         .max_lag_ns = max_lag_ns,
                         .replay_until_lapped = replay_until_lapped,
                         .wait_strategy = static_cast<WaitStrategy>(get_type("WaitStrategy")(wait_strategy).cast<int>()),
-                        .sleep_interval_ns = sleep_interval_ns});
+                        .sleep_interval_ns = sleep_interval_ns,
+                        .prefixes = encode_symbols(prefixes, "prefixes"),
+                        .starts_empty = starts_empty,
+                        .conflate = conflate});
 }
 
 // Each makes a Python method from a const member function of Subscriber.
@@ -44,23 +48,54 @@ py::object query_instrument(const PythonSubscriber& self, std::int64_t instrumen
   return to_python((self.get_subscriber().*kQuery)(self.check_instrument(instrument)));
 }
 
-void declare_batch(py::module_& module) {
+template <typename Row>
+void declare_batch(py::module_& module, const char* name, const char* help, const char* array_name) {
+  using Self = Batch<Row>;
+  const auto is_fresh = [](const Self& self) { return self.clock() <= self.fresh_until_ns; };
+  py::class_<Self>(module, name, help)
+      .def_readonly(array_name, &Self::rows, "A structured array, which the program may keep.")
+      .def_property_readonly("epoch", [](const Self& self) { return to_python(self.epoch); })
+      .def_readonly("event", &Self::event, "The Gap, Snapshot or Status that came after the rows, or None.")
+      .def_readonly("fresh_until_ns", &Self::fresh_until_ns,
+                    "The minimum over the rows. NEVER_FRESH_NS if there are none, or if event is a Gap.")
+      .def("is_fresh", is_fresh, "Whether every row is fresh. Reads the clock.");
+}
+
+void declare_batches(py::module_& module) {
   PYBIND11_NUMPY_DTYPE(UpdateRow, sequence, fresh_until_ns, source_time_ns, instrument, kind, flags, status, bid_price,
                        ask_price, bid_size, ask_size, price, size, volume, conditions, venue, aggressor_side,
                        invalid_fields);
   module.attr("UPDATE_DTYPE") = py::dtype::of<UpdateRow>();
-  py::class_<Batch>(module, "Batch", "Consecutive updates of one epoch, and the event that followed them, if any.")
-      .def_readonly("updates", &Batch::updates, "An array of UPDATE_DTYPE, which the program may keep.")
-      .def_property_readonly("epoch", [](const Batch& self) { return to_python(self.epoch); })
-      .def_readonly("event", &Batch::event, "The Gap, Snapshot or Status that came after the updates, or None.")
-      .def_readonly("fresh_until_ns", &Batch::fresh_until_ns,
-                    "The minimum over the updates. NEVER_FRESH_NS if there are none, or if event is a Gap.")
-      .def(
-          "is_fresh",
-          [](const Batch& self) {
-            return Delivery{.fresh_until_ns = self.fresh_until_ns, .clock = self.clock}.is_fresh();
-          },
-          "Whether every update is fresh. Reads the clock.");
+  declare_batch<UpdateRow>(module, "Batch", "Consecutive updates of one epoch, and the event after them.", "updates");
+  PYBIND11_NUMPY_DTYPE(ChangeRow, sequence, first_sequence, update_count, kind_bits, fresh_until_ns, instrument,
+                       includes_snapshot, valid_fields, status, bid_price, ask_price, bid_size, ask_size, quote_time_ns,
+                       price, size, trade_time_ns, volume);
+  module.attr("CHANGE_DTYPE") = py::dtype::of<ChangeRow>();
+  declare_batch<ChangeRow>(module, "ChangeBatch", "The states of different instruments, and the event after them.",
+                           "changes");
+}
+
+// Makes a Python method from a member function of Subscriber that takes a symbol or a prefix.
+template <auto kFunction>
+auto call_with_text(const PythonSubscriber& self, const py::str& text) {
+  return (self.get_subscriber().*kFunction)(encode_text(text));
+}
+
+void declare_subscription(py::class_<PythonSubscriber>& type) {
+  const auto subscribe = [](const PythonSubscriber& self, const py::str& symbol) {
+    return call_with_text<&Subscriber::subscribe>(self, symbol).index;
+  };
+  const auto get_undefined_symbols = [](const PythonSubscriber& self) {
+    py::list symbols;
+    for (const std::string& symbol : self.get_subscriber().get_undefined_symbols()) symbols.append(to_python(symbol));
+    return symbols;
+  };
+  constexpr const char* kRemovalHelp = "Returns whether the argument was subscribed as such.";
+  type.def("subscribe", subscribe, "symbol"_a, "Returns the handle. A later snapshot gives the instrument its state.")
+      .def("subscribe_prefix", &call_with_text<&Subscriber::subscribe_prefix>, "prefix"_a)
+      .def("unsubscribe", &call_with_text<&Subscriber::unsubscribe>, "symbol"_a, kRemovalHelp)
+      .def("unsubscribe_prefix", &call_with_text<&Subscriber::unsubscribe_prefix>, "prefix"_a, kRemovalHelp)
+      .def("get_undefined_symbols", get_undefined_symbols, "The subscribed symbols without a definition.");
 }
 
 void declare_queries(py::class_<PythonSubscriber>& type) {
@@ -78,6 +113,9 @@ void declare_queries(py::class_<PythonSubscriber>& type) {
       .def("get_epoch", &query_subscriber<&Subscriber::get_epoch>)
       .def("get_sequence", &query_subscriber<&Subscriber::get_sequence>)
       .def("get_max_age_ns", &query_subscriber<&Subscriber::get_max_age_ns>)
+      .def("get_pending_change_count", &query_subscriber<&Subscriber::get_pending_change_count>)
+      .def("get_poll_timeout_ns", &query_subscriber<&Subscriber::get_poll_timeout_ns>,
+           "How long an event loop may block before its next poll.")
       .def("describe_staleness", &query_subscriber<&Subscriber::describe_staleness>, "Empty if the status is LIVE.")
       .def(
           "find_instrument",
@@ -92,25 +130,31 @@ void declare_subscriber(py::module_& module) {
   type.def(py::init(&create_subscriber), "stream"_a, "symbols"_a = py::none(), py::kw_only(),
            "directory"_a = py::none(), "name"_a = "", "max_age_ns"_a = 0, "max_lag_ns"_a = 0,
            "replay_until_lapped"_a = false, "wait_strategy"_a = get_type("WaitStrategy").attr("SLEEP"),
-           "sleep_interval_ns"_a = 0, "Instrument handles are the indexes in symbols. None subscribes to everything.")
+           "sleep_interval_ns"_a = 0, "prefixes"_a = py::none(), "starts_empty"_a = false, "conflate"_a = false,
+           "Instrument handles are the indexes in symbols. None subscribes to everything.")
       .def("__enter__", [](const py::object& self) { return self; })
       .def("__exit__", [](PythonSubscriber& self, const py::args&) { self.close(); })
       .def("close", &PythonSubscriber::close)
       .def(
           "poll",
           [](PythonSubscriber& self, py::object on_update, py::object on_gap, py::object on_snapshot,
-             py::object on_status) {
-            return self.poll({std::move(on_update), std::move(on_gap), std::move(on_snapshot), std::move(on_status)});
+             py::object on_status, py::object on_change) {
+            return self.poll({std::move(on_update), std::move(on_gap), std::move(on_snapshot), std::move(on_status),
+                              std::move(on_change)});
           },
           py::kw_only(), "on_update"_a = py::none(), "on_gap"_a = py::none(), "on_snapshot"_a = py::none(),
-          "on_status"_a = py::none(),
-          "Delivers the pending events without blocking, and returns the number of updates among them.")
+          "on_status"_a = py::none(), "on_change"_a = py::none(),
+          "Delivers the pending events without blocking, and returns the number of updates or changes among them.")
       .def("wait", &PythonSubscriber::wait, "timeout_ns"_a = kDefaultTimeoutNs,
            "Returns when poll has work or after timeout_ns. Releases the GIL.")
       .def("read_batch", &PythonSubscriber::read_batch, "timeout_ns"_a = kDefaultTimeoutNs,
            "max_count"_a = kDefaultBatchCount,
            "Returns the pending updates, up to max_count or the next event. If nothing is pending, waits without the "
-           "GIL for at most timeout_ns.");
+           "GIL for at most timeout_ns.")
+      .def("read_changes", &PythonSubscriber::read_changes, "timeout_ns"_a = kDefaultTimeoutNs,
+           "max_count"_a = kDefaultChangeCount,
+           "Like read_batch, for conflate=True. Each instrument has at most one row.");
+  declare_subscription(type);
   declare_queries(type);
 }
 
@@ -123,7 +167,8 @@ void declare_module(py::module_& module) {
       "format_price", [](std::optional<Price> price) { return format_price(price.value_or(kNoPrice)); }, "price"_a,
       "The shortest exact decimal form of price; empty for None and NO_PRICE.");
   declare_update(module);
-  declare_batch(module);
+  declare_change(module);
+  declare_batches(module);
   declare_subscriber(module);
 }
 

@@ -8,6 +8,7 @@
 #include <string>
 #include <utility>
 
+#include "change_type.hpp"
 #include "update_type.hpp"
 
 namespace furlong::python {
@@ -35,6 +36,10 @@ struct CallbackHandler {
     if (callbacks.on_update.is_none()) return;
     check_result(PyObject_CallOneArg(callbacks.on_update.ptr(), make_update(update, delivery).ptr()));
   }
+  void on_change(const InstrumentState& state, const Change& change) const {
+    if (callbacks.on_change.is_none()) return;
+    check_result(PyObject_CallOneArg(callbacks.on_change.ptr(), make_change(state, change).ptr()));
+  }
   void on_gap(const Gap& gap) const { invoke_callback(callbacks.on_gap, gap); }
   void on_snapshot(const Snapshot& snapshot) const { invoke_callback(callbacks.on_snapshot, snapshot); }
   void on_status(Status status) const { invoke_callback(callbacks.on_status, status); }
@@ -49,8 +54,10 @@ struct CallbackHandler {
 // therefore exactly that at the end of the batch.
 struct BatchComplete : std::exception {};
 
+template <typename Row>
 struct BatchHandler {
-  std::vector<UpdateRow>& rows;
+  const Subscriber& subscriber;
+  std::vector<Row>& rows;
   std::size_t max_count;
   bool& is_live_unreported;
   Epoch epoch;
@@ -59,16 +66,18 @@ struct BatchHandler {
   ClockFunction clock = &get_time_ns;
 
   void on_update(const Update& update, const Delivery& delivery) {
-    UpdateRow& row = rows.emplace_back();
+    if constexpr (std::is_same_v<Row, UpdateRow>) fill_row(update, delivery, rows.emplace_back());
+    finish_row(delivery);
+  }
+  void on_change(const InstrumentState& state, const Change& change) {
+    // An instrument that changes again is queued behind those that are pending now.
+    if (rows.empty()) max_count = std::min(max_count, subscriber.get_pending_change_count() + 1);
+    if constexpr (std::is_same_v<Row, ChangeRow>) fill_row(state, change, rows.emplace_back());
+    finish_row(change);
+  }
+  void finish_row(const Delivery& delivery) {
     epoch = delivery.epoch;
     clock = delivery.clock;
-    row.sequence = delivery.sequence;
-    row.fresh_until_ns = delivery.fresh_until_ns;
-    row.source_time_ns = update.source_time_ns;
-    row.instrument = delivery.instrument.index;
-    row.kind = static_cast<std::uint8_t>(update.kind);
-    row.flags = update.flags;
-    copy_payload(update, row);
     fresh_until_ns = std::min(fresh_until_ns, delivery.fresh_until_ns);
     if (rows.size() == max_count) throw BatchComplete();
   }
@@ -89,35 +98,13 @@ struct BatchHandler {
     event = to_python(final_event);
     throw BatchComplete();
   }
-
-  static void copy_payload(const Update& update, UpdateRow& row) noexcept {
-    if (update.kind == UpdateKind::kQuote) {
-      row.bid_price = update.quote.bid_price;
-      row.ask_price = update.quote.ask_price;
-      row.bid_size = update.quote.bid_size;
-      row.ask_size = update.quote.ask_size;
-    } else if (update.kind == UpdateKind::kTrade) {
-      row.price = update.trade.price;
-      row.size = update.trade.size;
-      row.conditions = update.trade_report.details.conditions;
-      row.venue = update.trade_report.details.venue;
-      row.aggressor_side = static_cast<std::uint16_t>(update.trade_report.details.aggressor_side);
-    } else if (update.kind == UpdateKind::kInvalidation) {
-      row.invalid_fields = update.invalid_fields;
-    } else if (update.kind == UpdateKind::kStatus) {
-      row.status = static_cast<std::uint16_t>(update.status);
-    } else if (update.kind == UpdateKind::kTradeSummary) {
-      row.price = update.trade_summary.last_trade.price;
-      row.size = update.trade_summary.last_trade.size;
-      row.volume = update.trade_summary.volume;
-    }
-  }
 };
 
 // The constructor that takes a pointer would have NumPy copy the rows, which it does one field at a time.
-py::array_t<UpdateRow> make_array(const std::vector<UpdateRow>& rows) {
+template <typename Row>
+py::array_t<Row> make_array(const std::vector<Row>& rows) {
   // The stride is explicit: pybind11 below 2.12 takes the default from a field of the dtype that NumPy 2 has moved.
-  py::array_t<UpdateRow> array({rows.size()}, {sizeof(UpdateRow)});
+  py::array_t<Row> array({rows.size()}, {sizeof(Row)});
   std::ranges::copy(rows, array.mutable_data());
   return array;
 }
@@ -142,13 +129,17 @@ std::int64_t compute_deadline_ns(std::int64_t timeout_ns) {
 
 std::size_t PythonSubscriber::poll(const Callbacks& callbacks) {
   // Checked first, because a TypeError from the call itself would lose the event.
-  for (const auto* callback : {&callbacks.on_update, &callbacks.on_gap, &callbacks.on_snapshot, &callbacks.on_status}) {
+  for (const auto* callback :
+       {&callbacks.on_update, &callbacks.on_gap, &callbacks.on_snapshot, &callbacks.on_status, &callbacks.on_change}) {
     if (!callback->is_none() && PyCallable_Check(callback->ptr()) == 0) {
       throw py::type_error("a callback must be callable or None, not " + py::repr(*callback).cast<std::string>());
     }
   }
   check_idle();
   const ScopedFlag busy(is_busy_);
+  if (const bool has_on_change = !callbacks.on_change.is_none(); has_on_change == callbacks.on_update.is_none()) {
+    check_mode(has_on_change, has_on_change ? "on_change" : "on_update");
+  }
   const CallbackHandler handler{callbacks};
   if (std::exchange(is_live_unreported_, false)) handler.on_status(Status::kLive);
   return subscriber_->poll_pending(handler);
@@ -160,31 +151,43 @@ void PythonSubscriber::wait(std::int64_t timeout_ns) {
   wait_until(compute_deadline_ns(timeout_ns));
 }
 
-Batch PythonSubscriber::read_batch(std::int64_t timeout_ns, std::int64_t max_count) {
+Batch<UpdateRow> PythonSubscriber::read_batch(std::int64_t timeout_ns, std::int64_t max_count) {
+  check_mode(false, "read_batch");
+  return read_rows(update_rows_, timeout_ns, max_count);
+}
+
+Batch<ChangeRow> PythonSubscriber::read_changes(std::int64_t timeout_ns, std::int64_t max_count) {
+  check_mode(true, "read_changes");
+  return read_rows(change_rows_, timeout_ns, max_count);
+}
+
+template <typename Row>
+Batch<Row> PythonSubscriber::read_rows(std::vector<Row>& rows, std::int64_t timeout_ns, std::int64_t max_count) {
   if (max_count < 1 || max_count > kMaxBatchCount) {
     throw py::value_error("max_count=" + std::to_string(max_count) + " must be 1 to " + std::to_string(kMaxBatchCount));
   }
   check_idle();
   const ScopedFlag busy(is_busy_);
   const std::int64_t deadline_ns = compute_deadline_ns(timeout_ns);
-  rows_.clear();
+  rows.clear();
   // poll_pending stops at a change of epoch, so the rows have one.
-  BatchHandler handler{.rows = rows_,
-                       .max_count = static_cast<std::size_t>(max_count),
-                       .is_live_unreported = is_live_unreported_,
-                       .epoch = subscriber_->get_epoch()};
+  BatchHandler<Row> handler{.subscriber = *subscriber_,
+                            .rows = rows,
+                            .max_count = static_cast<std::size_t>(max_count),
+                            .is_live_unreported = is_live_unreported_,
+                            .epoch = subscriber_->get_epoch()};
   try {
     // The GIL is kept while there is work: reacquiring it can take another thread's whole switch interval.
     do {
       subscriber_->poll_pending(handler);
-    } while (rows_.empty() && !is_live_unreported_ && wait_until(deadline_ns));
+    } while (rows.empty() && !is_live_unreported_ && wait_until(deadline_ns));
   } catch (const BatchComplete&) {  // NOLINT(bugprone-empty-catch): it only ends the loop.
   }
   if (handler.event.is_none() && std::exchange(is_live_unreported_, false)) handler.event = to_python(Status::kLive);
-  return {.updates = make_array(rows_),
+  return {.rows = make_array(rows),
           .epoch = handler.epoch,
           .event = std::move(handler.event),
-          .fresh_until_ns = rows_.empty() ? kNeverFreshNs : handler.fresh_until_ns,
+          .fresh_until_ns = rows.empty() ? kNeverFreshNs : handler.fresh_until_ns,
           .clock = handler.clock};
 }
 
@@ -192,10 +195,11 @@ void PythonSubscriber::close() {
   if (!subscriber_) return;
   check_idle();
   subscriber_.reset();
-  rows_ = std::vector<UpdateRow>();
+  update_rows_ = std::vector<UpdateRow>();
+  change_rows_ = std::vector<ChangeRow>();
 }
 
-const Subscriber& PythonSubscriber::get_subscriber() const {
+Subscriber& PythonSubscriber::get_subscriber() const {
   if (!subscriber_) throw py::value_error("the subscriber is closed");
   if (is_waiting_) throw std::runtime_error("another thread is waiting on this subscriber; use one for each thread");
   return *subscriber_;
@@ -208,6 +212,12 @@ InstrumentHandle PythonSubscriber::check_instrument(std::int64_t instrument) con
                           " is not a handle of this subscriber: instrument_count=" + std::to_string(instrument_count));
   }
   return {static_cast<std::uint32_t>(instrument)};
+}
+
+void PythonSubscriber::check_mode(bool is_conflating, const char* feature) const {
+  if (get_subscriber().is_conflating() == is_conflating) return;
+  throw py::value_error(std::string(feature) +
+                        " needs a subscriber with conflate=" + (is_conflating ? "True" : "False"));
 }
 
 void PythonSubscriber::check_idle() const {

@@ -6,39 +6,19 @@
 #include <memory>
 #include <vector>
 
+#include "batch_rows.hpp"
 #include "conversion.hpp"
 #include "furlong/subscriber.hpp"
 
 namespace furlong::python {
 
-// One element of a batch's array. Fields that do not belong to `kind` are kNoPrice or 0.
-struct UpdateRow {
-  std::uint64_t sequence;
-  std::int64_t fresh_until_ns;
-  std::int64_t source_time_ns;
-  std::uint32_t instrument;
-  std::uint8_t kind;
-  std::uint8_t flags;
-  std::uint16_t status;
-  Price bid_price = kNoPrice;
-  Price ask_price = kNoPrice;
-  std::uint32_t bid_size;
-  std::uint32_t ask_size;
-  Price price = kNoPrice;
-  std::uint64_t size;
-  std::uint64_t volume;
-  std::uint16_t conditions;
-  std::uint16_t venue;
-  std::uint16_t aggressor_side;
-  std::uint16_t invalid_fields;
-};
-
-// Consecutive updates of one epoch, and the event that followed them, if any.
+// Updates or changes of one epoch, and the event that followed them, if any.
+template <typename Row>
 struct Batch {
-  py::array_t<UpdateRow> updates;
+  py::array_t<Row> rows;
   Epoch epoch;
   py::object event;
-  std::int64_t fresh_until_ns;  // The minimum over the updates; kNeverFreshNs without any, or before a gap.
+  std::int64_t fresh_until_ns;  // The minimum over the rows; kNeverFreshNs without any, or before a gap.
   ClockFunction clock;
 };
 
@@ -48,6 +28,7 @@ struct Callbacks {
   py::object on_gap;
   py::object on_snapshot;
   py::object on_status;
+  py::object on_change = py::none();
 };
 
 // Adds what Python needs to a Subscriber: misuse raises an exception, and waiting releases the GIL and runs signal
@@ -61,23 +42,30 @@ class PythonSubscriber {
 
   std::size_t poll(const Callbacks& callbacks);
   void wait(std::int64_t timeout_ns);
-  Batch read_batch(std::int64_t timeout_ns, std::int64_t max_count);
+  Batch<UpdateRow> read_batch(std::int64_t timeout_ns, std::int64_t max_count);
+  Batch<ChangeRow> read_changes(std::int64_t timeout_ns, std::int64_t max_count);
   void close();
 
-  // For queries. Raises if the subscriber is closed, or if another thread is waiting on it.
-  [[nodiscard]] const Subscriber& get_subscriber() const;
+  // For queries and changes of the subscription. Raises if the subscriber is closed, or if another thread is waiting on
+  // it.
+  [[nodiscard]] Subscriber& get_subscriber() const;
   // Raises IndexError for a handle that the subscriber did not issue.
   [[nodiscard]] InstrumentHandle check_instrument(std::int64_t instrument) const;
   // Also raises inside a callback.
   void check_idle() const;
 
  private:
+  template <typename Row>
+  Batch<Row> read_rows(std::vector<Row>& rows, std::int64_t timeout_ns, std::int64_t max_count);
+  // Raises ValueError unless the subscriber has that mode, which `feature` needs.
+  void check_mode(bool is_conflating, const char* feature) const;
   // Waits until poll has work, but at most until deadline_ns. Returns false if the deadline has passed.
   bool wait_until(std::int64_t deadline_ns);
 
   std::shared_ptr<Subscriber> subscriber_;
   bool is_real_time_ = false;
-  std::vector<UpdateRow> rows_;      // Reused by read_batch.
+  std::vector<UpdateRow> update_rows_;  // These two are reused.
+  std::vector<ChangeRow> change_rows_;
   bool is_live_unreported_ = false;  // read_batch has deferred a change to kLive.
   bool is_busy_ = false;             // poll, wait or read_batch is running.
   bool is_waiting_ = false;          // A thread is using subscriber_ without the GIL.

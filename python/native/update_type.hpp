@@ -2,8 +2,7 @@
 
 #include "conversion.hpp"
 
-// furlong.Update, the argument of an on_update callback. It uses the C API of Python, because a pybind11 class costs
-// several times as much to create and to read (journal/python-callbacks.md).
+// furlong.Update, the argument of an on_update callback.
 namespace furlong::python {
 
 // Adds the class to `module`. It must precede make_update.

@@ -24,15 +24,21 @@ inline const char* copy_text(std::string_view source, char* text, std::size_t te
   return text;
 }
 
+// Returns the result of `function`, or a zero result with the message of its exception in `error`.
+template <typename Function>
+auto catch_error(FurlongError* error, Function function) noexcept -> decltype(function()) {
+  try {
+    return function();
+  } catch (const std::exception& exception) {
+    if (error != nullptr) copy_text(exception.what(), error->message, sizeof(error->message));
+    return {};
+  }
+}
+
 // Returns a new Handle that wraps the result of `create`, or nullptr with the message of its exception in `error`.
 template <typename Handle, typename Function>
 Handle* create_handle(FurlongError* error, Function create) noexcept {
-  try {
-    return new Handle{create()};
-  } catch (const std::exception& exception) {
-    if (error != nullptr) copy_text(exception.what(), error->message, sizeof(error->message));
-    return nullptr;
-  }
+  return catch_error(error, [&] { return new Handle{create()}; });
 }
 
 }  // namespace furlong::c_api

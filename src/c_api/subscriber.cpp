@@ -13,30 +13,52 @@ struct FurlongSubscriber {
 namespace furlong::c_api {
 namespace {
 
+std::vector<std::string> convert_texts(const char* const* texts, const std::string& name, std::size_t count,
+                                       const std::string& count_name) {
+  if (texts == nullptr && count != 0)
+    throw std::invalid_argument(name + " is NULL, but " + count_name + "=" + std::to_string(count));
+  if (texts != nullptr && count == 0) {
+    throw std::invalid_argument(name + " is set, but " + count_name + "=0; leave " + name +
+                                " NULL to subscribe to everything");
+  }
+  std::vector<std::string> result(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    result[index] = get_required_text(texts[index], name + "[" + std::to_string(index) + "]");
+  }
+  return result;
+}
+
+FurlongDelivery convert_delivery(const Delivery& delivery) noexcept {
+  return {std::bit_cast<FurlongEpoch>(delivery.epoch), delivery.sequence, delivery.instrument.index,
+          delivery.fresh_until_ns};
+}
+
+bool remove_subscription(Subscriber& subscriber, bool (Subscriber::*remove)(std::string_view),
+                         const char* parameter_name, const char* text, FurlongError* error) noexcept {
+  return catch_error(error, [&] {
+    if ((subscriber.*remove)(get_required_text(text, parameter_name))) return true;
+    throw std::invalid_argument(std::string("not subscribed: ") + parameter_name + "=\"" + text + "\"");
+  });
+}
+
 SubscriberOptions convert_options(const FurlongSubscriberOptions* options) {
   if (options == nullptr) throw std::invalid_argument("options is NULL");
-  if (options->symbols == nullptr && options->symbol_count != 0) {
-    throw std::invalid_argument("symbols is NULL, but symbol_count=" + std::to_string(options->symbol_count));
-  }
-  if (options->symbols != nullptr && options->symbol_count == 0) {
-    throw std::invalid_argument("symbols is set, but symbol_count=0; leave symbols NULL to subscribe to everything");
-  }
   const int wait_strategy = options->wait_strategy;
   if (wait_strategy != FURLONG_WAIT_SPIN && wait_strategy != FURLONG_WAIT_SLEEP) {
     throw std::invalid_argument("wait_strategy=" + std::to_string(wait_strategy) + " is not a FurlongWaitStrategy");
   }
-  SubscriberOptions result{.stream = get_required_text(options->stream, "stream"),
-                           .directory = get_optional_text(options->directory),
-                           .name = get_optional_text(options->name),
-                           .max_age_ns = options->max_age_ns,
-                           .max_lag_ns = options->max_lag_ns,
-                           .replay_until_lapped = options->replay_until_lapped,
-                           .wait_strategy = static_cast<WaitStrategy>(wait_strategy),
-                           .sleep_interval_ns = options->sleep_interval_ns};
-  for (std::size_t index = 0; index < options->symbol_count; ++index) {
-    result.symbols.push_back(get_required_text(options->symbols[index], "symbols[" + std::to_string(index) + "]"));
-  }
-  return result;
+  return {.stream = get_required_text(options->stream, "stream"),
+          .symbols = convert_texts(options->symbols, "symbols", options->symbol_count, "symbol_count"),
+          .directory = get_optional_text(options->directory),
+          .name = get_optional_text(options->name),
+          .max_age_ns = options->max_age_ns,
+          .max_lag_ns = options->max_lag_ns,
+          .replay_until_lapped = options->replay_until_lapped,
+          .wait_strategy = static_cast<WaitStrategy>(wait_strategy),
+          .sleep_interval_ns = options->sleep_interval_ns,
+          .prefixes = convert_texts(options->prefixes, "prefixes", options->prefix_count, "prefix_count"),
+          .starts_empty = options->starts_empty,
+          .conflate = options->conflate};
 }
 
 // The pointer casts are sound because the layouts are equal and only the caller's code reads through them.
@@ -45,9 +67,14 @@ struct HandlerAdapter {
 
   void on_update(const Update& update, const Delivery& delivery) const {
     if (handler.on_update == nullptr) return;
-    const FurlongDelivery c_delivery{std::bit_cast<FurlongEpoch>(delivery.epoch), delivery.sequence,
-                                     delivery.instrument.index, delivery.fresh_until_ns};
+    const FurlongDelivery c_delivery = convert_delivery(delivery);
     handler.on_update(handler.context, reinterpret_cast<const FurlongUpdate*>(&update), &c_delivery);
+  }
+  void on_change(const InstrumentState& state, const Change& change) const {
+    if (handler.on_change == nullptr) return;
+    const FurlongChange c_change{convert_delivery(change), change.first_sequence, change.update_count, change.kind_bits,
+                                 change.includes_snapshot};
+    handler.on_change(handler.context, reinterpret_cast<const FurlongInstrumentState*>(&state), &c_change);
   }
   void on_gap(const Gap& gap) const {
     if (handler.on_gap == nullptr) return;
@@ -110,6 +137,53 @@ void furlong_subscriber_close(FurlongSubscriber* subscriber) noexcept { delete s
 
 size_t furlong_subscriber_poll(FurlongSubscriber* subscriber, const FurlongHandler* handler) noexcept {
   return subscriber->instance.poll(HandlerAdapter{handler != nullptr ? *handler : FurlongHandler{}});
+}
+
+size_t furlong_subscriber_poll_pending(FurlongSubscriber* subscriber, const FurlongHandler* handler) noexcept {
+  return subscriber->instance.poll_pending(HandlerAdapter{handler != nullptr ? *handler : FurlongHandler{}});
+}
+
+int64_t furlong_subscriber_get_poll_timeout_ns(const FurlongSubscriber* subscriber) noexcept {
+  return subscriber->instance.get_poll_timeout_ns();
+}
+
+size_t furlong_subscriber_get_pending_change_count(const FurlongSubscriber* subscriber) noexcept {
+  return subscriber->instance.get_pending_change_count();
+}
+
+bool furlong_subscriber_subscribe(FurlongSubscriber* subscriber, const char* symbol, FurlongInstrument* instrument,
+                                  FurlongError* error) noexcept {
+  return catch_error(error, [&] {
+    const InstrumentHandle handle = subscriber->instance.subscribe(get_required_text(symbol, "symbol"));
+    if (instrument != nullptr) *instrument = handle.index;
+    return true;
+  });
+}
+
+bool furlong_subscriber_subscribe_prefix(FurlongSubscriber* subscriber, const char* prefix,
+                                         FurlongError* error) noexcept {
+  return catch_error(error, [&] {
+    subscriber->instance.subscribe_prefix(get_required_text(prefix, "prefix"));
+    return true;
+  });
+}
+
+bool furlong_subscriber_unsubscribe(FurlongSubscriber* subscriber, const char* symbol, FurlongError* error) noexcept {
+  return remove_subscription(subscriber->instance, &Subscriber::unsubscribe, "symbol", symbol, error);
+}
+
+bool furlong_subscriber_unsubscribe_prefix(FurlongSubscriber* subscriber, const char* prefix,
+                                           FurlongError* error) noexcept {
+  return remove_subscription(subscriber->instance, &Subscriber::unsubscribe_prefix, "prefix", prefix, error);
+}
+
+size_t furlong_subscriber_get_undefined_instruments(const FurlongSubscriber* subscriber, FurlongInstrument* instruments,
+                                                    size_t max_count) noexcept {
+  const std::vector<std::string> symbols = subscriber->instance.get_undefined_symbols();
+  for (std::size_t index = 0; index < std::min(symbols.size(), max_count); ++index) {
+    store_if_present(subscriber->instance.find_instrument(symbols[index]), &instruments[index]);
+  }
+  return symbols.size();
 }
 
 void furlong_subscriber_wait(FurlongSubscriber* subscriber, int64_t timeout_ns) noexcept {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <stdexcept>
 
 namespace furlong {
 namespace {
@@ -14,25 +13,12 @@ std::size_t choose_prefaulted_count(std::size_t capacity) noexcept {
   return capacity > kDefaultCapacity ? capacity : std::min(capacity, kDefaultCapacity / 2);
 }
 
-std::uint32_t hash_symbol(const Symbol& symbol) noexcept {
-  std::uint64_t hash = 0;
-  for (const std::uint64_t word : std::bit_cast<std::array<std::uint64_t, 3>>(symbol)) {
-    hash = (hash ^ word) * 0x9E37'79B9'7F4A'7C15;
-    hash ^= hash >> 32U;
-  }
-  return static_cast<std::uint32_t>(hash);
-}
-
 }  // namespace
 
-InstrumentTable::InstrumentTable(const std::vector<std::string>& symbols) : is_filtered_(!symbols.empty()) {
-  reserve_handles(symbols.size());
-  for (const std::string& text : symbols) {
-    const std::optional<Symbol> symbol = Symbol::parse(text);
-    if (!symbol) throw std::invalid_argument("a symbol must be 1 to 24 bytes without NUL: symbol=\"" + text + "\"");
-    if (find_symbol(*symbol) != kNone) throw std::invalid_argument("symbols has a duplicate: symbol=\"" + text + "\"");
-    add_handle(*symbol);
-  }
+InstrumentTable::InstrumentTable(bool is_filtered, std::size_t symbol_count) : is_filtered_(is_filtered) {
+  // Growing copies the table, which the first additions should not have to wait for.
+  constexpr std::size_t kMinSpareCount = 64;
+  reserve_handles(is_filtered ? 2 * symbol_count + kMinSpareCount : 0);
 }
 
 void InstrumentTable::reserve_ids(std::uint32_t max_instruments) {
@@ -46,21 +32,23 @@ void InstrumentTable::reserve_ids(std::uint32_t max_instruments) {
   }
   unbind_all();
   handles_.resize(max_instruments, kNone);
-  if (is_filtered_) needed_keys_.reset(max_instruments + 1);
+  if (!is_filtered_) return;
+  needed_keys_.reset(max_instruments + 1);
+  fingerprints_.reset(max_instruments);
 }
 
 void InstrumentTable::reserve_handles(std::size_t capacity) {
   instruments_.reserve(capacity);
   ids_.reserve(capacity);
+  if (is_filtered_) is_followed_.resize(instruments_.capacity());
   // A filtered snapshot looks up mostly absent symbols, which a sparser table rejects without a comparison.
-  const std::size_t buckets_per_handle = is_filtered_ ? 8 : 2;
+  const std::size_t buckets_per_handle = is_filtered_ ? 4 : 2;
   buckets_.assign(std::bit_ceil(buckets_per_handle * instruments_.capacity()), kNone);
   for (std::uint32_t handle = 0; handle < instruments_.size(); ++handle)
     index_symbol(handle, instruments_[handle].symbol);
 }
 
 std::uint32_t InstrumentTable::add_handle(const Symbol& symbol) {
-  // Only a subscriber that outlives feed sessions with different symbols can exceed max_instruments handles.
   if (instruments_.size() == instruments_.capacity()) reserve_handles(2 * instruments_.size() + 1);
   const auto handle = static_cast<std::uint32_t>(instruments_.size());
   index_symbol(handle, symbol);
@@ -103,9 +91,22 @@ void InstrumentTable::prefetch_instruments() const noexcept {
   }
 }
 
-std::uint32_t InstrumentTable::resolve_symbol(const Symbol& symbol) noexcept {
+std::uint32_t InstrumentTable::find_or_add_symbol(const Symbol& symbol) {
   const std::uint32_t handle = find_symbol(symbol);
-  return handle != kNone || is_filtered_ ? handle : add_handle(symbol);
+  return handle != kNone ? handle : add_handle(symbol);
+}
+
+std::uint32_t InstrumentTable::resolve_symbol(const Symbol& symbol) noexcept {
+  if (!is_filtered_) return find_or_add_symbol(symbol);
+  if (followed_prefixes_.has_prefix_of(symbol)) follow(find_or_add_symbol(symbol));
+  const std::uint32_t handle = find_symbol(symbol);
+  return is_followed(handle) ? handle : kNone;
+}
+
+void InstrumentTable::unfollow(std::uint32_t handle) noexcept {
+  if (ids_[handle] != kNone) set_handle(std::exchange(ids_[handle], kNone), kNone);
+  is_followed_[handle] = false;
+  instruments_[handle].state = {};
 }
 
 void InstrumentTable::set_handle(std::uint32_t instrument_id, std::uint32_t handle) noexcept {
@@ -124,6 +125,7 @@ void InstrumentTable::bind(std::uint32_t handle, std::uint32_t instrument_id) no
   if (ids_[handle] != kNone) set_handle(ids_[handle], kNone);
   ids_[handle] = instrument_id;
   set_handle(instrument_id, handle);
+  if (is_filtered_) fingerprints_.record_symbol(instrument_id, instruments_[handle].symbol);
 }
 
 void InstrumentTable::unbind_all() noexcept {
@@ -136,6 +138,7 @@ void InstrumentTable::unbind_all() noexcept {
 bool InstrumentTable::accept_definition(const Update& definition) noexcept {
   const std::uint32_t bound_handle = get_handle(definition.instrument_id);
   if (bound_handle != kNone) return instruments_[bound_handle].symbol == definition.symbol;
+  if (is_filtered_) fingerprints_.record_symbol(definition.instrument_id, definition.symbol);
   const std::uint32_t handle = resolve_symbol(definition.symbol);
   if (handle == kNone) return true;
   if (ids_[handle] != kNone) return false;

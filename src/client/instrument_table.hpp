@@ -2,10 +2,11 @@
 
 #include <cstdint>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "client/key_set.hpp"
+#include "client/prefix_set.hpp"
+#include "client/symbol_fingerprints.hpp"
 #include "furlong/detail/poll_batch.hpp"
 #include "os/huge_page_allocator.hpp"
 
@@ -16,8 +17,8 @@ class InstrumentTable {
  public:
   static constexpr std::uint32_t kNone = 0xFFFF'FFFF;
 
-  // No symbols subscribes to everything. Throws std::invalid_argument for a bad or repeated symbol.
-  explicit InstrumentTable(const std::vector<std::string>& symbols);
+  // With is_filtered it follows no symbol at first, and has room for more than symbol_count.
+  InstrumentTable(bool is_filtered, std::size_t symbol_count);
 
   // Allocates for a segment with this many ids, so that the data path does not, and removes all bindings.
   void reserve_ids(std::uint32_t max_instruments);
@@ -30,10 +31,24 @@ class InstrumentTable {
 
   // With a filter. Its max_key is max_instruments + 1.
   [[nodiscard]] const KeySet& get_needed_keys() const noexcept { return needed_keys_; }
+  [[nodiscard]] SymbolFingerprints& get_fingerprints() noexcept { return fingerprints_; }
 
+  // A followed symbol is bound whenever it is defined, so it may only start to be followed as part of a snapshot.
+  void follow(std::uint32_t handle) noexcept { is_followed_[handle] = true; }
+  // Also removes its binding and its state.
+  void unfollow(std::uint32_t handle) noexcept;
+  [[nodiscard]] PrefixSet& get_followed_prefixes() noexcept { return followed_prefixes_; }
+  [[nodiscard]] bool is_followed(std::uint32_t handle) const noexcept {
+    return handle != kNone && (!is_filtered_ || is_followed_[handle]);
+  }
+  [[nodiscard]] bool follows_symbol(const Symbol& symbol) const noexcept {
+    return is_followed(find_symbol(symbol)) || followed_prefixes_.has_prefix_of(symbol);
+  }
+
+  [[nodiscard]] std::uint32_t find_or_add_symbol(const Symbol& symbol);
   // These return a handle's index, or kNone.
   [[nodiscard]] std::uint32_t find_symbol(const Symbol& symbol) const noexcept;
-  // Without a filter, a new symbol gets the next handle.
+  // The handle of a followed symbol. A new one that a prefix or the absence of a filter selects gets the next handle.
   [[nodiscard]] std::uint32_t resolve_symbol(const Symbol& symbol) noexcept;
   // Starts the cache miss of a later lookup of `symbol`.
   void prefetch_symbol(const Symbol& symbol) const noexcept;
@@ -73,6 +88,9 @@ class InstrumentTable {
   HugePageVector<std::uint32_t> ids_;      // By handle.
   HugePageVector<std::uint32_t> handles_;  // By id.
   KeySet needed_keys_;
+  SymbolFingerprints fingerprints_;
+  std::vector<bool> is_followed_;  // By handle, with a filter.
+  PrefixSet followed_prefixes_;
   // Handles by symbol, with linear probing. A node-based map would allocate when a symbol is defined mid-day.
   // The bits above get_bucket_mask() are those of the hash, so that a collision rarely loads another symbol.
   HugePageVector<std::uint32_t> buckets_;

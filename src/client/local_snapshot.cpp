@@ -71,7 +71,8 @@ void LocalSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState&
   }
   // Handles are usually in the order of ids, which saves the hash lookup.
   const auto instruments = table_.get_instruments();
-  const bool is_next = next_handle_ < instruments.size() && instruments[next_handle_].symbol == entry.symbol;
+  const bool is_next = next_handle_ < instruments.size() && instruments[next_handle_].symbol == entry.symbol &&
+                       table_.is_followed(next_handle_);
   const std::uint32_t handle = is_next ? next_handle_ : table_.resolve_symbol(entry.symbol);
   if (handle == kNone) return;
   next_handle_ = handle + 1;
@@ -81,7 +82,7 @@ void LocalSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState&
   // This attempt can fail after it has overwritten `state`, and the next one can find another epoch. That one continues
   // the numbering, and a halt that ended in the gap leaves no other trace than the sequence.
   const bool is_different = is_same_epoch_ ? state.sequence != entry.sequence : !has_same_content(state, entry);
-  mark_changed(handle, std::max(is_different, entry.sequence >= previous_.next_sequence));  // Without a branch.
+  mark_changed(handle, std::max({is_different, state.is_defined == 0, entry.sequence >= previous_.next_sequence}));
   common_fields_ &= entry.valid_fields;
   state = entry;
 }
@@ -124,7 +125,7 @@ bool LocalSnapshot::should_copy_again(const Record& first_record) noexcept {
 // binding it would replace the symbol's last known state with an empty one.
 bool LocalSnapshot::is_superseded(const Record& definition) const noexcept {
   const Update& update = definition.update;
-  if (update.instrument_id >= entry_count_ || table_.find_symbol(update.symbol) == kNone) return false;
+  if (update.instrument_id >= entry_count_ || !table_.follows_symbol(update.symbol)) return false;
   InstrumentState entry;
   return !view_->read_entry(update.instrument_id, entry) ||
          (entry.sequence > definition.sequence && entry.symbol != update.symbol);

@@ -16,7 +16,7 @@ class LocalSnapshot {
  public:
   explicit LocalSnapshot(InstrumentTable& table) : table_(table) {}
 
-  // Precedes the first take() from a segment.
+  // Precedes the first take() from a segment, and one for which the table has started to follow more symbols.
   void reserve(std::uint32_t max_instruments);
 
   // `previous` is where the table was last exact. Fails for a segment that is behind it, except that with

@@ -19,6 +19,7 @@ void SubscribedIds::begin_copy(const SegmentView& view, const StreamState& check
                                const StreamState& previous) noexcept {
   view_ = &view;
   entry_count_ = checkpoint.instrument_count;
+  table_.get_fingerprints().truncate(entry_count_);
   if (source_ == Source::kTable) {
     bound_keys_ = table_.get_needed_keys();
     source_ = Source::kBoundKeys;
@@ -35,7 +36,9 @@ bool SubscribedIds::look_up_symbol(std::uint32_t instrument_id) const noexcept {
   const std::uint32_t later_id = instrument_id + kSymbolPrefetchDistance;
   if (later_id < entry_count_) view_->prefetch_symbol(later_id);
   // A torn symbol is harmless: the definition that is being written is part of the replay.
-  return table_.find_symbol(view_->peek_symbol(instrument_id)) != InstrumentTable::kNone;
+  const Symbol symbol = view_->peek_symbol(instrument_id);
+  table_.get_fingerprints().record_symbol(instrument_id, symbol);
+  return table_.follows_symbol(symbol);
 }
 
 }  // namespace furlong

@@ -11,9 +11,9 @@ namespace furlong {
 // bindings from before it say so, and only the symbols of new ids need a lookup.
 class SubscribedIds {
  public:
-  explicit SubscribedIds(const InstrumentTable& table) noexcept : table_(table) {}
+  explicit SubscribedIds(InstrumentTable& table) noexcept : table_(table) {}
 
-  // Precedes the first copy from a segment.
+  // Precedes the first copy from a segment, and one that has more symbols to look for.
   void reset();
 
   // `previous` is where the table was last exact. Its bindings must not have changed since, except by failed copies.
@@ -38,7 +38,7 @@ class SubscribedIds {
     if (instrument_id < known_count_ && bound_keys_.contains(instrument_id + 1)) view_->prefetch_entry(instrument_id);
   }
 
-  const InstrumentTable& table_;
+  InstrumentTable& table_;
   const SegmentView* view_ = nullptr;
   Source source_ = Source::kNone;
   KeySet bound_keys_;

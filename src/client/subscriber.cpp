@@ -1,5 +1,7 @@
 #include "furlong/subscriber.hpp"
 
+#include <stdexcept>
+
 #include "client/subscriber_core.hpp"
 
 namespace furlong {
@@ -21,12 +23,44 @@ bool Subscriber::has_work() const noexcept { return core_->has_work(); }
 
 std::int64_t Subscriber::get_poll_timeout_ns() const noexcept { return core_->get_poll_timeout_ns(); }
 
+void Subscriber::throw_wrong_callback() const {
+  throw std::invalid_argument(batch_->is_conflating ? "the handler has on_update and no on_change, but conflate=true"
+                                                    : "the handler has on_change and no on_update, but conflate=false");
+}
+
+InstrumentHandle Subscriber::subscribe(std::string_view symbol) {
+  const InstrumentHandle instrument = core_->get_subscription().add_symbol(symbol);
+  core_->apply_subscription();
+  return instrument;
+}
+
+void Subscriber::subscribe_prefix(std::string_view prefix) { core_->get_subscription().add_prefix(prefix); }
+
+bool Subscriber::unsubscribe(std::string_view symbol) {
+  const bool was_subscribed = core_->get_subscription().remove_symbol(symbol);
+  core_->apply_subscription();
+  return was_subscribed;
+}
+
+bool Subscriber::unsubscribe_prefix(std::string_view prefix) {
+  const bool was_subscribed = core_->get_subscription().remove_prefix(prefix);
+  core_->apply_subscription();
+  return was_subscribed;
+}
+
+std::vector<std::string> Subscriber::get_undefined_symbols() const {
+  batch_->apply_delivered_updates();
+  return core_->get_subscription().get_undefined_symbols();
+}
+
+std::size_t Subscriber::get_pending_change_count() const noexcept { return core_->get_pending_change_count(); }
+
 Status Subscriber::get_status() const noexcept { return core_->get_status(get_batch().clock()); }
 
 std::optional<InstrumentHandle> Subscriber::find_instrument(std::string_view symbol) const noexcept {
   const std::optional<Symbol> parsed = Symbol::parse(symbol);
   const std::uint32_t handle = parsed ? core_->get_table().find_symbol(*parsed) : InstrumentTable::kNone;
-  return handle != InstrumentTable::kNone ? std::optional(InstrumentHandle{handle}) : std::nullopt;
+  return core_->is_subscribed(handle) ? std::optional(InstrumentHandle{handle}) : std::nullopt;
 }
 
 std::string_view Subscriber::get_symbol(InstrumentHandle instrument) const noexcept {

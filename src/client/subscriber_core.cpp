@@ -16,12 +16,15 @@ using detail::PollStep;
 // Short of one second, so that a subscriber that polls every few milliseconds reports blind by that deadline.
 constexpr std::int64_t kBlindTimeoutNs = 980 * kMillisecondNs;
 constexpr std::int64_t kLowerEpochDelayNs = 500 * kMillisecondNs;
+constexpr std::int64_t kAdditionRetryNs = 100 * kMicrosecondNs;
 constexpr std::int64_t kRecentNs = 5 * kMicrosecondNs;
 constexpr int kSpinsPerClockReading = 16;
 // With a backlog, and callbacks fast enough to finish the previous poll in kFastPollNs, a poll delivers several
 // batches. That spreads its clock readings over more updates.
 constexpr std::uint64_t kBacklogBatchesPerPoll = 4;
 constexpr std::int64_t kFastPollNs = 20 * kMicrosecondNs;
+// A conflating poll ends after this much time in callbacks, which bounds what they add to the age of a state.
+constexpr std::int64_t kMaxChangeDeliveryNs = 20 * kMicrosecondNs;
 
 bool is_segment_fresh(const SegmentView& view, std::int64_t max_age_ns, std::int64_t now_ns) noexcept {
   const std::optional<StreamState> head = view.read_head();
@@ -43,7 +46,8 @@ void validate_duration(const char* name, std::int64_t value_ns) {
 SubscriberCore::SubscriberCore(const SubscriberOptions& options, std::unique_ptr<SegmentProvider> provider)
     : options_(options),
       segment_(options, std::move(provider)),
-      table_(options.symbols),
+      table_(options.starts_empty || !options.symbols.empty() || !options.prefixes.empty(), options.symbols.size()),
+      subscription_(table_, options),
       max_age_ns_(options.max_age_ns) {
   validate_stream_name(options.stream);
   validate_duration("max_age_ns", options.max_age_ns);
@@ -52,6 +56,7 @@ SubscriberCore::SubscriberCore(const SubscriberOptions& options, std::unique_ptr
   if (options.clock == nullptr) throw std::invalid_argument("clock must not be null");
   options_.symbols = {};
   batch_.clock = options.clock;
+  batch_.is_conflating = options.conflate;
   publish_instruments();
   if (segment_.attach()) adopt_segment();
 }
@@ -66,6 +71,7 @@ void SubscriberCore::adopt_segment() {
   table_.reserve_ids(geometry.max_instruments);
   publish_instruments();
   snapshot_.reserve(geometry.max_instruments);
+  if (batch_.is_conflating && !table_.is_filtered()) changes_.reserve(geometry.max_instruments);
   max_age_ns_ = options_.max_age_ns != 0 ? options_.max_age_ns : geometry.max_age_ns;
   lateness_.configure(options_, max_age_ns_, geometry.max_instruments);
   get_counter(Counter::kEpochCounter).set(batch_.epoch.counter);
@@ -90,8 +96,13 @@ PollStep SubscriberCore::advance_poll() noexcept {
         step = read_batch();
         break;
       case Stage::kDeliver:
-        if (batch_.next_update_index < batch_.update_count) return PollStep::kUpdates;
+        if (batch_.next_update_index < batch_.update_count) {
+          if (!batch_.is_conflating) return PollStep::kUpdates;
+          merge_batch();
+        }
         poll_update_count_ += std::exchange(batch_.update_count, 0);
+        if (subscription_.has_removals()) [[unlikely]]
+          apply_subscription();
         if (can_read_more()) {
           step = read_batch();
           break;
@@ -101,7 +112,7 @@ PollStep SubscriberCore::advance_poll() noexcept {
         break;
       case Stage::kRecover:
         stage_ = Stage::kReportStatus;
-        step = recover();
+        step = gap_cause_ ? recover() : add_instruments();
         break;
       case Stage::kReportSnapshot:
         stage_ = Stage::kReportIncompleteState;
@@ -111,10 +122,12 @@ PollStep SubscriberCore::advance_poll() noexcept {
         step = report_incomplete_state();
         break;
       case Stage::kReportStatus:
-        stage_ = Stage::kFinish;
+        stage_ = Stage::kDeliverChanges;
         step = report_status();
         break;
-      case Stage::kFinish:
+      case Stage::kDeliverChanges:
+        if (changes_.get_size() != 0 && prepare_change()) return PollStep::kChange;
+        changes_end_ns_ = kNoTimeNs;
         stage_ = Stage::kRead;
         return PollStep::kDone;
     }
@@ -131,14 +144,19 @@ void SubscriberCore::begin_poll() noexcept {
   if (!gap_cause_ && lateness_.check_lateness(reader_, now_ns_)) gap_cause_ = GapCause::kLate;
   const bool is_long = now_ns_ - std::exchange(poll_start_ns_, now_ns_) < kFastPollNs && reader_.has_long_backlog();
   poll_update_limit_ = detail::PollBatch::kMaxUpdateCount * (is_long ? kBacklogBatchesPerPoll : 1);
+  if (const auto& view = segment_.get_view(); batch_.is_conflating && view)
+    poll_update_limit_ = view->get_geometry().ring_slots;
   poll_end_position_ = reader_.get_state().ring_position + poll_update_limit_;
   poll_update_count_ = 0;
 }
 
 inline bool SubscriberCore::can_read_more() const noexcept {
   // A poll that followed a busy writer slot by slot would withhold its first updates from a program that acts after it.
-  if (reader_.is_near_writer() && reader_.get_fresh_until_ns() > now_ns_ + get_allowed_age_ns(max_age_ns_) - kRecentNs)
-    return false;
+  const std::int64_t current_deadline_ns = now_ns_ + get_allowed_age_ns(max_age_ns_);
+  const bool is_current =
+      batch_.is_conflating ? reader_.get_fresh_until_ns() > current_deadline_ns
+                           : reader_.is_near_writer() && reader_.get_fresh_until_ns() > current_deadline_ns - kRecentNs;
+  if (is_current) return false;
   return !gap_cause_ && !has_feed_gap_ && reader_.may_have_backlog() && reader_.get_state().epoch == batch_.epoch &&
          reader_.get_state().ring_position < poll_end_position_;
 }
@@ -164,6 +182,25 @@ inline PollStep SubscriberCore::read_batch() noexcept {
   return change_status(Status::kStale);
 }
 
+void SubscriberCore::merge_batch() noexcept {
+  const std::span updates = std::span(batch_.updates).first(batch_.update_count);
+  changes_.reserve(table_.get_instrument_count());
+  changes_.add_updates(updates);
+  batch_.apply_through(updates.back());
+}
+
+bool SubscriberCore::prepare_change() noexcept {
+  // A failed snapshot leaves states that are not exact, and an interrupted read some that are not the latest.
+  if (gap_cause_ || (is_read_interrupted_ && has_new_records())) return false;
+  if (changes_end_ns_ != kNoTimeNs) {
+    if (batch_.clock() > changes_end_ns_) return false;
+  } else if (changes_.get_size() > 1) {
+    changes_end_ns_ = batch_.clock() + std::min(kMaxChangeDeliveryNs, max_age_ns_ / 8);
+  }
+  changes_.pop(batch_);
+  return true;
+}
+
 PollStep SubscriberCore::finish_batch() noexcept {
   if (poll_update_count_ != 0) {
     get_counter(Counter::kUpdatesDelivered).add(poll_update_count_);
@@ -172,6 +209,7 @@ PollStep SubscriberCore::finish_batch() noexcept {
           std::max<std::int64_t>(0, now_ns_ + get_allowed_age_ns(max_age_ns_) - first_deadline_ns_));
     }
   }
+  is_read_interrupted_ = has_feed_gap_ || reader_.get_state().epoch != batch_.epoch;
   publish_position();
   if (!std::exchange(has_feed_gap_, false)) return PollStep::kDone;
   get_counter(Counter::kGaps).add();
@@ -180,12 +218,16 @@ PollStep SubscriberCore::finish_batch() noexcept {
 
 PollStep SubscriberCore::recover() noexcept {
   const std::optional<SegmentView>& view = segment_.get_view();
-  if (!gap_cause_ || !view || !lateness_.can_take_snapshot(now_ns_)) return PollStep::kDone;
+  if (!view || !lateness_.can_take_snapshot(now_ns_)) return PollStep::kDone;
   const StreamState previous = reader_.get_state();
   const std::int64_t start_ns = batch_.clock();
   // A wiped host can come back on a lower epoch whose publisher is the only one left. Its prices are true as well.
   const bool accepts_lower_epoch = batch_.status != Status::kLive && now_ns_ - stale_since_ns_ >= kLowerEpochDelayNs &&
                                    is_segment_fresh(*view, max_age_ns_, start_ns);
+  if (subscription_.has_additions()) {
+    subscription_.follow_all_additions();
+    snapshot_.reserve(view->get_geometry().max_instruments);
+  }
   const std::optional<StreamState> state = snapshot_.take(*view, previous, accepts_lower_epoch);
   publish_instruments();
   now_ns_ = batch_.clock();
@@ -195,10 +237,8 @@ PollStep SubscriberCore::recover() noexcept {
 
   const std::uint64_t sequence = state->next_sequence - 1;
   batch_.gap = state->epoch == previous.epoch
-                   ? Gap{*gap_cause_, previous.epoch, previous.next_sequence, sequence}
+                   ? Gap{gap_cause_.value_or(GapCause::kHostRecovery), previous.epoch, previous.next_sequence, sequence}
                    : Gap{GapCause::kEpochChange, previous.epoch, previous.next_sequence, kUnknownSequence};
-  batch_.snapshot = {state->epoch, sequence, state->get_feed_position(), snapshot_.get_changed_instruments(),
-                     state->feed_gap.sequence != 0};
   may_have_unreported_loss_ = state->epoch != previous.epoch ||
                               state->feed_gap.sequence != previous.feed_gap.sequence ||
                               state->install_ring_position != previous.install_ring_position ||
@@ -207,8 +247,10 @@ PollStep SubscriberCore::recover() noexcept {
   reader_.start(*view, *state, max_age_ns_);
   batch_.is_all_valid = snapshot_.is_all_valid();
   publish_position();
+  prepare_snapshot_event(snapshot_.get_changed_instruments());
   stage_ = Stage::kReportSnapshot;
   if (previous.epoch == Epoch{} || batch_.gap.first_sequence > batch_.gap.last_sequence) return PollStep::kDone;
+  changes_.merge_queued_into_snapshot();
   get_counter(Counter::kGaps).add();
   return PollStep::kGap;
 }
@@ -226,7 +268,9 @@ std::size_t SubscriberCore::count_incomplete_instruments() const noexcept {
   const bool has_feed_gap = batch_.feed_gap.sequence != 0;
   std::size_t incomplete_count = 0;
   std::size_t defined_count = 0;
-  for (const detail::SubscribedInstrument& instrument : std::span(batch_.instruments, batch_.instrument_count)) {
+  for (std::uint32_t handle = 0; handle < batch_.instrument_count; ++handle) {
+    if (!table_.is_followed(handle)) continue;
+    const detail::SubscribedInstrument& instrument = batch_.instruments[handle];
     const bool is_defined = instrument.state.is_defined != 0;
     if (is_defined) ++defined_count;
     if (is_defined ? detail::is_incomplete(instrument.state, batch_.feed_gap) : has_feed_gap && table_.is_filtered()) {
@@ -236,6 +280,37 @@ std::size_t SubscriberCore::count_incomplete_instruments() const noexcept {
   if (!has_feed_gap || table_.is_filtered()) return incomplete_count;
   const std::size_t expected_count = std::max({snapshot_.get_used_id_count(), defined_count, std::size_t{1}});
   return incomplete_count + expected_count - defined_count;
+}
+
+PollStep SubscriberCore::add_instruments() noexcept {
+  const std::optional<SegmentView>& view = segment_.get_view();
+  if (!subscription_.has_additions() || !view || now_ns_ < next_addition_ns_) return PollStep::kDone;
+  const Subscription::Progress progress = subscription_.advance_additions(*view, reader_.get_state().ring_position);
+  if (progress == Subscription::Progress::kFailed) next_addition_ns_ = batch_.clock() + kAdditionRetryNs;
+  if (progress != Subscription::Progress::kAdded) return PollStep::kDone;
+  publish_instruments();
+  const std::span added_instruments = subscription_.get_added_instruments();
+  may_have_unreported_loss_ = std::ranges::any_of(added_instruments, [&](InstrumentHandle instrument) {
+    return detail::is_incomplete(batch_.instruments[instrument.index].state, batch_.feed_gap);
+  });
+  if (may_have_unreported_loss_) batch_.is_all_valid = false;
+  prepare_snapshot_event(added_instruments);
+  stage_ = Stage::kReportSnapshot;
+  return PollStep::kDone;
+}
+
+void SubscriberCore::prepare_snapshot_event(std::span<const InstrumentHandle> changed_instruments) noexcept {
+  const StreamState& state = reader_.get_state();
+  batch_.snapshot = {state.epoch, state.next_sequence - 1, state.get_feed_position(), changed_instruments,
+                     state.feed_gap.sequence != 0};
+  if (!batch_.is_conflating) return;
+  changes_.reserve(table_.get_instrument_count());
+  changes_.add_snapshot(changed_instruments);
+}
+
+void SubscriberCore::apply_subscription() noexcept {
+  publish_instruments();
+  if (batch_.update_count == 0) subscription_.apply_removals(changes_);
 }
 
 void SubscriberCore::publish_position() noexcept {
@@ -295,6 +370,12 @@ Status SubscriberCore::get_status(std::int64_t now_ns) const noexcept {
   return is_timer_running && now_ns - stale_since_ns_ >= kBlindTimeoutNs ? Status::kBlind : Status::kStale;
 }
 
+bool SubscriberCore::has_undelivered_events() const noexcept {
+  if (stage_ != Stage::kRead) return true;
+  return !gap_cause_ &&
+         (changes_.get_size() != 0 || (subscription_.has_additions() && batch_.clock() >= next_addition_ns_));
+}
+
 bool SubscriberCore::has_work() const noexcept {
   if (has_undelivered_events() || has_new_records()) return true;
   const std::int64_t now_ns = batch_.clock();
@@ -306,6 +387,7 @@ bool SubscriberCore::has_work() const noexcept {
 std::int64_t SubscriberCore::get_poll_timeout_ns() const noexcept {
   if (has_undelivered_events()) return 0;
   if (!segment_.get_view()) return SegmentAttachment::kCheckIntervalNs;
+  if (!gap_cause_ && subscription_.has_additions()) return kAdditionRetryNs;
   if (options_.sleep_interval_ns != 0) return options_.sleep_interval_ns;
   return std::clamp(max_age_ns_ / 4, 10 * kMicrosecondNs, 10 * kMillisecondNs);
 }

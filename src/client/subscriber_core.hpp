@@ -6,16 +6,18 @@
 #include <string>
 
 #include "client/batch_reader.hpp"
+#include "client/change_queue.hpp"
 #include "client/instrument_table.hpp"
 #include "client/lateness_policy.hpp"
 #include "client/local_snapshot.hpp"
 #include "client/segment_attachment.hpp"
+#include "client/subscription.hpp"
 #include "furlong/subscriber.hpp"
 #include "metrics/stale_reason.hpp"
 
 namespace furlong {
 
-// The steps of a poll: read a batch, recover from a gap, and derive the status from the clock.
+// The steps of a poll: read a batch, recover from a gap, derive the status from the clock, and deliver changes.
 class SubscriberCore {
  public:
   // Without a provider it reads the segment file and publishes its counters.
@@ -31,6 +33,14 @@ class SubscriberCore {
   [[nodiscard]] Status get_status(std::int64_t now_ns) const noexcept;
   [[nodiscard]] std::int64_t get_max_age_ns() const noexcept { return max_age_ns_; }
   [[nodiscard]] std::string describe_staleness() const;
+  [[nodiscard]] std::size_t get_pending_change_count() const noexcept { return changes_.get_size(); }
+
+  // apply_subscription must follow each change but add_prefix.
+  [[nodiscard]] Subscription& get_subscription() noexcept { return subscription_; }
+  void apply_subscription() noexcept;
+  [[nodiscard]] bool is_subscribed(std::uint32_t handle) const noexcept {
+    return table_.is_followed(handle) || subscription_.is_listed(handle);
+  }
 
  private:
   enum class Stage : std::uint8_t {
@@ -40,18 +50,22 @@ class SubscriberCore {
     kReportSnapshot,
     kReportIncompleteState,
     kReportStatus,
-    kFinish
+    kDeliverChanges
   };
 
   void begin_poll() noexcept;
   [[nodiscard]] bool can_read_more() const noexcept;
   [[nodiscard]] detail::PollStep read_batch() noexcept;
+  void merge_batch() noexcept;
   [[nodiscard]] detail::PollStep finish_batch() noexcept;
   [[nodiscard]] detail::PollStep recover() noexcept;
+  [[nodiscard]] detail::PollStep add_instruments() noexcept;
+  void prepare_snapshot_event(std::span<const InstrumentHandle> changed_instruments) noexcept;
+  [[nodiscard]] bool prepare_change() noexcept;
   [[nodiscard]] detail::PollStep report_status() noexcept;
   [[nodiscard]] detail::PollStep change_status(Status status) noexcept;
   [[nodiscard]] bool has_new_records() const noexcept { return !gap_cause_ && reader_.has_new_records(); }
-  [[nodiscard]] bool has_undelivered_events() const noexcept { return stage_ != Stage::kRead; }
+  [[nodiscard]] bool has_undelivered_events() const noexcept;
   [[nodiscard]] StaleReason get_stale_reason() const noexcept;
   [[nodiscard]] SharedValue& get_counter(Counter counter) const noexcept { return segment_.get_counters()[counter]; }
   [[nodiscard]] detail::PollStep report_incomplete_state() noexcept;
@@ -64,9 +78,11 @@ class SubscriberCore {
   SubscriberOptions options_;
   SegmentAttachment segment_;
   InstrumentTable table_;
+  Subscription subscription_;
   BatchReader reader_{table_};
   LocalSnapshot snapshot_{table_};
   LatenessPolicy lateness_;
+  ChangeQueue changes_;
   detail::PollBatch batch_;
 
   Stage stage_ = Stage::kRead;
@@ -77,8 +93,11 @@ class SubscriberCore {
   std::uint64_t poll_update_count_ = 0;
   std::uint64_t poll_update_limit_ = 0;
   std::int64_t poll_start_ns_ = kNoTimeNs;
+  std::int64_t changes_end_ns_ = kNoTimeNs;  // Set by the first change of a poll. No later one starts after it.
+  std::int64_t next_addition_ns_ = kNoTimeNs;
   std::int64_t first_deadline_ns_ = kNeverFreshNs;
   std::optional<GapCause> gap_cause_ = GapCause::kHostRecovery;  // Set from a gap until its snapshot.
+  bool is_read_interrupted_ = false;  // This poll stopped reading at a feed gap or a new epoch.
   bool has_feed_gap_ = false;
   std::int64_t max_age_ns_ = 0;
   std::int64_t stale_since_ns_ = kNoTimeNs;  // When a poll first found the subscriber not live.

@@ -138,6 +138,53 @@ class StreamTest : public testing::Test {
   Events events_;
 };
 
+TEST_F(StreamTest, ChangesTheSubscription) {
+  start_stream();
+  publish_updates({make_definition(2, "XOM"), make_definition(3, "F"), make_quote(2), make_quote(3)});
+  furlong_subscriber_poll_pending(subscriber_, nullptr);
+  FurlongInstrument instrument = 0;
+  ASSERT_TRUE(furlong_subscriber_subscribe(subscriber_, "XOM", &instrument, nullptr));
+  ASSERT_TRUE(furlong_subscriber_subscribe(subscriber_, "IPO", nullptr, nullptr));
+  ASSERT_TRUE(furlong_subscriber_subscribe_prefix(subscriber_, "F", nullptr));
+  FurlongQuote quote{};
+  poll_until([&] {
+    furlong_subscriber_poll(subscriber_, nullptr);
+    return furlong_subscriber_get_fresh_quote(subscriber_, instrument, &quote);
+  });
+  EXPECT_TRUE(furlong_subscriber_get_fresh_quote(subscriber_, 4, &quote));
+  EXPECT_EQ(furlong_subscriber_get_undefined_instruments(subscriber_, &instrument, 1), 1U);
+  EXPECT_EQ(instrument, 3U);
+  EXPECT_TRUE(furlong_subscriber_unsubscribe_prefix(subscriber_, "F", nullptr));
+  EXPECT_FALSE(furlong_subscriber_get_fresh_quote(subscriber_, 4, &quote));
+  FurlongError error{};
+  EXPECT_FALSE(furlong_subscriber_unsubscribe(subscriber_, "GE", &error));
+  EXPECT_THAT(error.message, HasSubstr("GE"));
+  EXPECT_FALSE(furlong_subscriber_subscribe(subscriber_, nullptr, nullptr, &error));
+  EXPECT_THAT(error.message, HasSubstr("symbol is NULL"));
+}
+
+TEST_F(StreamTest, ConflatesUpdates) {
+  start_stream();
+  furlong_subscriber_close(subscriber_);
+  const char* const prefix = "IB";
+  const FurlongSubscriberOptions options{
+      .stream = "c", .directory = directory_.c_str(), .prefixes = &prefix, .prefix_count = 1, .conflate = true};
+  subscriber_ = furlong_subscriber_open(&options, nullptr);
+  EXPECT_EQ(furlong_subscriber_poll_pending(subscriber_, nullptr), 1U);
+  publish_updates({make_quote(0), make_quote(1), make_quote(0)});
+  const FurlongHandler handler{
+      .on_change = [](void*, const FurlongInstrumentState* state, const FurlongChange* change) {
+        EXPECT_EQ(state->quote.bid_price, kQuote.bid_price);
+        EXPECT_THAT(
+            (std::array{change->first_sequence, change->delivery.sequence, change->update_count, change->kind_bits}),
+            ElementsAre(3, 5, 2, 1U << FURLONG_KIND_QUOTE));
+        EXPECT_TRUE(furlong_delivery_is_fresh(&change->delivery));
+      }};
+  EXPECT_EQ(furlong_subscriber_poll_pending(subscriber_, &handler), 1U);
+  EXPECT_EQ(furlong_subscriber_get_pending_change_count(subscriber_), 0U);
+  EXPECT_GT(furlong_subscriber_get_poll_timeout_ns(subscriber_), 0);
+}
+
 TEST_F(StreamTest, DeliversUpdatesAndAnswersQueries) {
   start_stream();
   FurlongUpdate trade = make_update(0, FURLONG_KIND_TRADE);

@@ -2,6 +2,7 @@
 
 #include "client/local_snapshot.hpp"
 #include "client/subscriber_fixture.hpp"
+#include "client/subscription.hpp"
 
 namespace furlong::test_support {
 namespace {
@@ -27,7 +28,8 @@ class DescheduledSnapshot : public SubscriberFixture {
 };
 
 TEST_F(DescheduledSnapshot, AbandonsOneLongReplayButNeverTwo) {
-  InstrumentTable table({"IBM"});
+  InstrumentTable table(true, 1);
+  const Subscription subscription(table, {.symbols = {"IBM"}});
   table.reserve_ids(geometry.max_instruments);
   LocalSnapshot snapshot(table);
   snapshot.reserve(geometry.max_instruments);

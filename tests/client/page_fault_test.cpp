@@ -23,7 +23,7 @@ TEST(InstrumentTable, AcceptsTheDefinitionsOfASessionWithoutPageFaults) {
   for (std::uint32_t id = 0; id < definitions.size(); ++id) {
     definitions[id] = make_definition(id, 0, Symbol::parse("S" + std::to_string(id)).value_or(Symbol{}));
   }
-  InstrumentTable table({});
+  InstrumentTable table(false, 0);
   table.reserve_ids(131'072);
 
   const std::int64_t first_count = get_page_fault_count();

@@ -15,13 +15,19 @@ class RandomHistory {
   explicit RandomHistory(std::uint64_t seed)
       : random_(seed), feed_(~seed, seed % 2 == 0 ? 40 : 2000), host_(generate_geometry()) {
     readers_.emplace_back(host_, std::vector<std::string>{});
+    readers_.emplace_back(host_, std::vector<std::string>{}, true);
     add_filtered_reader();
+    for (const bool conflate : {false, true}) {
+      changing_readers_.push_back(&readers_.emplace_back(host_, std::vector<std::string>{"S1"}, conflate));
+    }
   }
 
   void run() {
     for (int step = 0; step < 300; ++step) {
       const std::uint64_t action = random_() % 100;
+      if (step % 3 == 0) change_subscription();
       if (action < 45) {
+        poll_reader();
         poll_reader();
       } else if (action < 80) {
         publish_updates();
@@ -67,6 +73,14 @@ class RandomHistory {
     readers_.emplace_back(host_, symbols);
   }
 
+  void change_subscription() {
+    const std::string symbol = "S" + std::to_string(random_() % RandomFeed::kSymbolCount);
+    const bool is_prefix = random_() % 8 == 0;
+    CheckingReader& reader = *changing_readers_[random_() % changing_readers_.size()];
+    reader.toggle_subscription(is_prefix ? symbol.substr(0, 1 + random_() % 3) : symbol, is_prefix);
+    if (random_() % 2 == 0) reader.poll();
+  }
+
   void poll_reader() {
     CheckingReader& reader = *std::next(readers_.begin(), static_cast<int>(random_() % readers_.size()));
     for (std::uint64_t count = 1 + random_() % 8; count != 0; --count) reader.poll();
@@ -109,6 +123,7 @@ class RandomHistory {
   RandomFeed feed_;
   TestHost host_;
   std::list<CheckingReader> readers_;
+  std::vector<CheckingReader*> changing_readers_;
 };
 
 TEST(SubscriberProperty, AgreesWithModelInRandomHistories) {

@@ -22,6 +22,12 @@ struct EventLog {
     add("update " + std::to_string(delivery.sequence) + " " + std::string(subscriber->get_symbol(delivery.instrument)) +
         (delivery.is_fresh() ? "" : " not_fresh"));
   }
+  void on_change(const InstrumentState&, const Change& change) {
+    add("change " + std::string(subscriber->get_symbol(change.instrument)) + " " +
+        std::to_string(change.first_sequence) + ".." + std::to_string(change.sequence) +
+        " count=" + std::to_string(change.update_count) + (change.includes_snapshot ? " snapshot" : "") +
+        (change.is_fresh() ? "" : " not_fresh"));
+  }
   void on_gap(const Gap& gap) {
     add("gap " + std::string(get_name(gap.cause)) + " " + std::to_string(gap.first_sequence) + ".." +
         (gap.last_sequence == kUnknownSequence ? "" : std::to_string(gap.last_sequence)));

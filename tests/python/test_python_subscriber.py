@@ -162,6 +162,68 @@ def test_interpreter_exits_while_a_daemon_thread_waits(build_directory, tmp_path
     assert (result.returncode, result.stderr) == (0, b"")
 
 
+@pytest.fixture
+def conflating_subscriber(publisher, tmp_path):
+    with furlong.Subscriber("python", ["BAC", "IBM"], directory=tmp_path, conflate=True) as subscriber:
+        changes = []
+        poll_until_current(subscriber, publisher, on_change=changes.append)
+        assert [(change.instrument, change.includes_snapshot) for change in changes] == [(BAC, True), (IBM, True)]
+        yield subscriber
+
+
+def test_change_callbacks_merge_updates(publisher, conflating_subscriber):
+    publish_each_kind(publisher)
+    changes = []
+    assert conflating_subscriber.poll(on_change=changes.append) == 2
+    assert [(c.instrument, c.first_sequence, c.sequence, c.update_count, c.kind_bits) for c in changes] == [
+        (IBM, 3, 7, 3, 0b11010),
+        (BAC, 4, 6, 2, 0b100100),
+    ]
+    assert [(c.quote, c.last_trade, c.status, c.volume) for c in changes] == [
+        ((-5, None, 7, 0), None, furlong.TradingStatus.HALTED, 0),
+        (None, (8, 100), furlong.TradingStatus.UNSPECIFIED, 2**40),
+    ]
+    assert changes[0].is_fresh() and changes[0].state == conflating_subscriber.get_last_state(IBM)
+    assert "update_count=3" in repr(changes[0])
+
+
+@pytest.mark.parametrize("max_count", [1, 2, 3])
+def test_change_batches_merge_updates(publisher, conflating_subscriber, max_count):
+    publish_each_kind(publisher)
+    fields = "instrument first_sequence sequence update_count status bid_price bid_size price size volume".split()
+    rows = []
+    while len((batch := conflating_subscriber.read_changes(0, max_count)).changes):
+        assert batch.changes.dtype == furlong.CHANGE_DTYPE and len(batch.changes) <= max_count and batch.is_fresh()
+        rows += batch.changes[fields].tolist()
+    absent = furlong.NO_PRICE
+    assert rows == [(IBM, 3, 7, 3, 4, -5, 7, absent, 0, 0), (BAC, 4, 6, 2, 0, absent, 0, 8, 100, 2**40)]
+
+
+def test_reading_in_the_other_mode_raises(subscriber, conflating_subscriber):
+    for read in (subscriber.read_changes, lambda: subscriber.poll(on_change=print)):
+        with pytest.raises(ValueError, match="conflate=True"):
+            read()
+    for read in (conflating_subscriber.read_batch, lambda: conflating_subscriber.poll(on_update=print)):
+        with pytest.raises(ValueError, match="conflate=False"):
+            read()
+
+
+def test_subscription_changes(publisher, tmp_path):
+    subscriber = furlong.Subscriber("python", directory=tmp_path, starts_empty=True)
+    publish_each_kind(publisher)
+    poll_until_current(subscriber, publisher)
+    assert (subscriber.subscribe("IBM"), subscriber.subscribe("IPO")) == (0, 1)
+    subscriber.subscribe_prefix("B")
+    assert subscriber.get_poll_timeout_ns() == 0
+    assert subscriber.read_batch(TIMEOUT_NS).event.changed_instruments == [0, 2]
+    assert (subscriber.get_fresh_quote(0).bid_price, subscriber.get_fresh_volume(2)) == (-5, 2**40)
+    assert subscriber.get_undefined_symbols() == ["IPO"]
+    assert subscriber.unsubscribe("IBM") and subscriber.unsubscribe_prefix("B") and not subscriber.unsubscribe("F")
+    assert (subscriber.get_fresh_quote(0), subscriber.get_fresh_volume(2)) == (None, None)
+    with pytest.raises(ValueError, match="1 to 24 bytes"):
+        subscriber.subscribe("")
+
+
 def test_queries_return_the_state(publisher, subscriber):
     publish_each_kind(publisher)
     poll_until_current(subscriber, publisher)

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "furlong/subscriber.hpp"
+#include "support/random_feed.hpp"
 #include "support/test_host.hpp"
 
 namespace furlong::test_support {
@@ -15,16 +18,44 @@ namespace furlong::test_support {
 class CheckingReader {
  public:
   CheckingReader(const StreamModel& model, const SubscriberOptions& options, std::unique_ptr<SegmentProvider> provider)
-      : model_(model), symbols_(options.symbols), clock_(options.clock), subscriber_(options, std::move(provider)) {}
-  CheckingReader(TestHost& host, std::vector<std::string> symbols)
-      : CheckingReader(host.get_model(), {.stream = "test", .symbols = std::move(symbols), .clock = &get_test_time_ns},
-                       host.make_provider()) {}
+      : model_(model),
+        is_filtered_(options.starts_empty || !options.symbols.empty() || !options.prefixes.empty()),
+        symbols_(options.symbols.begin(), options.symbols.end()),
+        prefixes_(options.prefixes.begin(), options.prefixes.end()),
+        clock_(options.clock),
+        subscriber_(options, std::move(provider)) {}
+  CheckingReader(TestHost& host, std::vector<std::string> symbols, bool conflate = false)
+      : CheckingReader(
+            host.get_model(),
+            {.stream = "test", .symbols = std::move(symbols), .clock = &get_test_time_ns, .conflate = conflate},
+            host.make_provider()) {}
 
   std::size_t poll() {
     const std::size_t update_count = subscriber_.poll(*this);
     require(!gap_, "a gap had no snapshot in the same poll");
     check_answers();
     return update_count;
+  }
+
+  // Adds the symbol or prefix, or removes it if it is subscribed.
+  void toggle_subscription(const std::string& text, bool is_prefix) {
+    std::set<std::string>& texts = is_prefix ? prefixes_ : symbols_;
+    if (texts.erase(text) != 0) {
+      require(is_prefix ? subscriber_.unsubscribe_prefix(text) : subscriber_.unsubscribe(text), "a removal failed");
+      std::erase_if(changes_, [&](const auto& entry) { return !is_requested(entry.first); });
+      for (const std::string& symbol : get_all_symbols()) {
+        if (!is_requested(symbol)) awaited_symbols_.erase(symbol);
+      }
+      return;
+    }
+    for (const std::string& symbol : get_all_symbols()) {
+      if ((is_prefix ? symbol.starts_with(text) : symbol == text) && !is_requested(symbol))
+        awaited_symbols_.insert(symbol);
+    }
+    texts.insert(text);
+    if (is_prefix) return subscriber_.subscribe_prefix(text);
+    const InstrumentHandle instrument = subscriber_.subscribe(text);
+    require(subscriber_.get_symbol(instrument) == text, "subscribe returned the wrong handle");
   }
 
   [[nodiscard]] bool is_at_end_of(const EpochModel& epoch) const {
@@ -34,7 +65,11 @@ class CheckingReader {
   void catch_up(const EpochModel& epoch) {
     for (int poll_count = 0; poll_count < 1000; ++poll_count) {
       poll();
-      if (is_at_end_of(epoch) && status_ == Status::kLive) return;
+      if (is_at_end_of(epoch) && status_ == Status::kLive && subscriber_.get_poll_timeout_ns() != 0) {
+        awaited_symbols_.clear();
+        require(changes_.empty(), "a change was never delivered");
+        return check_exact_states();
+      }
       test_time_ns += 100 * kMicrosecondNs;
     }
     require(false, "the subscriber did not recover");
@@ -62,14 +97,39 @@ class CheckingReader {
             "an update has the wrong deadline");
   }
 
+  void on_change(const InstrumentState& state, const Change& change) {
+    ++update_count_;
+    if (!enter_epoch(change.epoch) || !skip_through(subscriber_.get_sequence())) return;
+    const std::string symbol(subscriber_.get_symbol(change.instrument));
+    InstrumentState expected_state = epoch_->find_state(symbol, sequence_);
+    const InstrumentState empty;
+    if (!expected_state.has_valid(kQuoteValid))
+      std::tie(expected_state.quote, expected_state.quote_time_ns) = std::pair(empty.quote, 0);
+    if (!expected_state.has_valid(kTradeValid))
+      std::tie(expected_state.last_trade, expected_state.trade_time_ns) = std::pair(empty.last_trade, 0);
+    if (!expected_state.has_valid(kStatusValid)) expected_state.status = empty.status;
+    if (!expected_state.has_valid(kVolumeValid)) expected_state.volume = 0;
+    require(state == expected_state && change.sequence == state.sequence, "the state is wrong in on_change");
+    require(change.fresh_until_ns ==
+                (state.has_valid(kDefinitionValid | kStatusValid) ? subscriber_.get_fresh_until_ns() : kNeverFreshNs),
+            "a change has the wrong deadline");
+    const auto expected = changes_.extract(symbol);
+    if (!require(!expected.empty(), "an instrument was delivered without a change")) return;
+    const auto get_fields = [](const Change& any) {
+      return std::tuple(any.first_sequence, any.update_count, any.kind_bits, any.includes_snapshot);
+    };
+    require(get_fields(change) == get_fields(expected.mapped()), "a change misstates the merged updates");
+  }
+
   void on_gap(const Gap& gap) {
     ++gap_counts_[static_cast<int>(gap.cause)];
     if (gap.is_part_of_snapshot()) {
       require(!gap_ && epoch_ != nullptr && gap.epoch == epoch_->get_epoch() && gap.last_sequence <= sequence_,
               "an incomplete state was reported without its snapshot");
     } else if (gap.cause != GapCause::kFeedGap) {
-      require(!gap_ && epoch_ != nullptr && gap.epoch == epoch_->get_epoch(), "a gap is in the wrong epoch");
-      if (epoch_ != nullptr) skip_through(gap.first_sequence - 1);
+      is_state_ahead_ = true;
+      if (enter_epoch(gap.epoch)) skip_through(gap.first_sequence - 1);
+      is_state_ahead_ = false;
       gap_ = gap;
     } else if (skip_until(gap.epoch, gap.first_sequence)) {
       const Update& expected = epoch_->get_event(++sequence_).update;
@@ -88,7 +148,9 @@ class CheckingReader {
                   gap->cause != GapCause::kEpochChange,
               "a gap does not end at its snapshot");
     } else if (epoch == epoch_) {
+      added_instruments_ = snapshot.changed_instruments;
       skip_through(snapshot.sequence);
+      added_instruments_ = {};
     } else if (epoch_ != nullptr) {
       require(gap && gap->cause == GapCause::kEpochChange && gap->last_sequence == kUnknownSequence,
               "an epoch change was not reported");
@@ -100,6 +162,7 @@ class CheckingReader {
     check_changed_instruments(snapshot, *epoch);
     epoch_ = epoch;
     sequence_ = snapshot.sequence;
+    expect_snapshot_changes(snapshot, gap.has_value());
     check_exact_states();
   }
 
@@ -122,31 +185,86 @@ class CheckingReader {
     return condition;
   }
 
-  [[nodiscard]] bool is_subscribed(std::uint64_t sequence) const {
+  [[nodiscard]] bool is_subscribed(std::uint64_t sequence) {
     const Update& update = epoch_->get_event(sequence).update;
     if (update.kind == UpdateKind::kFeedGap) return true;
     const InstrumentState state = epoch_->get_state(update.instrument_id, sequence);
-    return state.is_defined != 0 && (symbols_.empty() || std::ranges::count(symbols_, state.symbol.get_text()) != 0);
+    // An added symbol that was undefined at its snapshot starts with the definition of a new instrument.
+    const std::string symbol(state.symbol.get_text());
+    if (awaited_symbols_.contains(symbol) && epoch_->find_state(symbol, sequence - 1).is_defined == 0 &&
+        has_started(symbol)) {
+      awaited_symbols_.erase(symbol);
+    }
+    return state.is_defined != 0 && is_followed(state.symbol.get_text());
+  }
+  // Whether the subscriber has a state of `symbol` from before the snapshot that is being delivered, if any.
+  [[nodiscard]] bool has_started(const std::string& symbol) const {
+    if (is_state_ahead_ && !subscriber_.is_conflating()) return false;
+    const std::optional<InstrumentHandle> instrument = subscriber_.find_instrument(symbol);
+    return instrument && subscriber_.get_last_state(*instrument).is_defined != 0 &&
+           std::ranges::count(added_instruments_, *instrument) == 0;
+  }
+  [[nodiscard]] bool is_requested(const std::string& symbol) const {
+    return !is_filtered_ || symbols_.contains(symbol) ||
+           std::ranges::any_of(prefixes_, [&](const std::string& prefix) { return symbol.starts_with(prefix); });
+  }
+  [[nodiscard]] bool is_followed(std::string_view text) const {
+    const std::string symbol(text);
+    return is_requested(symbol) && !awaited_symbols_.contains(symbol);
+  }
+  [[nodiscard]] InstrumentState get_expected_state(const EpochModel& epoch, std::string_view symbol,
+                                                   std::uint64_t sequence) const {
+    return is_followed(symbol) ? epoch.find_state(symbol, sequence) : InstrumentState{};
+  }
+  static std::vector<std::string> get_all_symbols() {
+    std::vector<std::string> symbols(RandomFeed::kSymbolCount);
+    for (std::size_t index = 0; index < symbols.size(); ++index) symbols[index] = "S" + std::to_string(index);
+    return symbols;
+  }
+
+  void expect_change(std::uint64_t sequence) {
+    const Update& update = epoch_->get_event(sequence).update;
+    if (!require(subscriber_.is_conflating() && update.kind != UpdateKind::kFeedGap, "an update was skipped silently"))
+      return;
+    Change& change = changes_[std::string(epoch_->get_state(update.instrument_id, sequence).symbol.get_text())];
+    if (change.update_count++ == 0) change.first_sequence = sequence;
+    change.kind_bits |= std::uint64_t{1} << static_cast<unsigned>(update.kind);
+  }
+  void expect_snapshot_changes(const Snapshot& snapshot, bool follows_gap) {
+    if (!subscriber_.is_conflating()) return;
+    const Change snapshot_change{{}, 0, 0, ~std::uint64_t{0}, true};
+    for (auto& entry : changes_) {
+      if (follows_gap) entry.second = snapshot_change;
+    }
+    for (const InstrumentHandle instrument : snapshot.changed_instruments) {
+      changes_[std::string(subscriber_.get_symbol(instrument))] = snapshot_change;
+    }
+  }
+
+  bool enter_epoch(Epoch epoch) {
+    return require(epoch_ != nullptr && epoch == epoch_->get_epoch() && !gap_, "an event is in the wrong epoch");
   }
 
   bool skip_through(std::uint64_t sequence) {
     if (!require(sequence >= sequence_ && sequence <= epoch_->get_last_sequence(), "a sequence is out of order")) {
       return false;
     }
-    for (; sequence_ < sequence; ++sequence_) require(!is_subscribed(sequence_ + 1), "an update was skipped silently");
+    for (; sequence_ < sequence; ++sequence_) {
+      if (is_subscribed(sequence_ + 1)) expect_change(sequence_ + 1);
+    }
     return true;
   }
   bool skip_until(Epoch epoch, std::uint64_t sequence) {
-    return require(epoch_ != nullptr && epoch == epoch_->get_epoch() && !gap_, "an event is in the wrong epoch") &&
-           require(sequence <= epoch_->get_last_sequence(), "a sequence was not published") &&
+    return enter_epoch(epoch) && require(sequence <= epoch_->get_last_sequence(), "a sequence was not published") &&
            skip_through(sequence - 1);
   }
 
   void check_changed_instruments(const Snapshot& snapshot, const EpochModel& epoch) {
     for (std::uint32_t index = 0; index < subscriber_.get_instrument_count(); ++index) {
       const std::string_view symbol = subscriber_.get_symbol({index});
-      InstrumentState before = epoch_ != nullptr ? epoch_->find_state(symbol, sequence_) : InstrumentState{};
-      const InstrumentState after = epoch.find_state(symbol, snapshot.sequence);
+      InstrumentState before = epoch_ != nullptr ? get_expected_state(*epoch_, symbol, sequence_) : InstrumentState{};
+      if (subscriber_.get_last_state({index}).is_defined != 0) awaited_symbols_.erase(std::string(symbol));
+      const InstrumentState after = get_expected_state(epoch, symbol, snapshot.sequence);
       before.sequence = after.sequence;
       const auto count = std::ranges::count(snapshot.changed_instruments, InstrumentHandle{index});
       require(count == 1 || (count == 0 && before == after), "changed_instruments omits a changed instrument");
@@ -155,12 +273,14 @@ class CheckingReader {
 
   void check_exact_states() {
     for (std::uint32_t index = 0; index < subscriber_.get_instrument_count(); ++index) {
-      require(subscriber_.get_last_state({index}) == epoch_->find_state(subscriber_.get_symbol({index}), sequence_),
+      require(subscriber_.get_last_state({index}) ==
+                  get_expected_state(*epoch_, subscriber_.get_symbol({index}), sequence_),
               "a state is not exact");
     }
-    if (!symbols_.empty()) return;
     for (const InstrumentState& state : epoch_->get_table(sequence_)) {
-      require(state.is_defined == 0 || subscriber_.find_instrument(state.symbol.get_text()), "a symbol has no handle");
+      require(state.is_defined == 0 || !is_followed(state.symbol.get_text()) ||
+                  subscriber_.find_instrument(state.symbol.get_text()),
+              "a symbol has no handle");
     }
   }
 
@@ -203,7 +323,13 @@ class CheckingReader {
   }
 
   const StreamModel& model_;
-  std::vector<std::string> symbols_;
+  bool is_filtered_;
+  std::set<std::string> symbols_;
+  std::set<std::string> prefixes_;
+  std::set<std::string> awaited_symbols_;  // Added, and not known to have had their snapshot.
+  bool is_state_ahead_ = false;            // Queries in on_gap already see the snapshot.
+  std::span<const InstrumentHandle> added_instruments_;
+  std::map<std::string, Change> changes_;  // Not delivered yet.
   ClockFunction clock_;
   Subscriber subscriber_;
 

@@ -12,7 +12,7 @@
 // the handler. Not part of the public API.
 namespace furlong::detail {
 
-enum class PollStep : std::uint8_t { kDone, kUpdates, kGap, kSnapshot, kStatus };
+enum class PollStep : std::uint8_t { kDone, kUpdates, kChange, kGap, kSnapshot, kStatus };
 
 // Without these, nothing of an instrument is fresh.
 inline constexpr std::uint8_t kRequiredFields = kDefinitionValid | kStatusValid;
@@ -50,6 +50,7 @@ struct PollBatch {
   std::uint32_t next_update_index = 0;
   std::uint32_t update_count = 0;
   Status status = Status::kStale;
+  bool is_conflating = false;
   Epoch epoch;
   std::uint64_t sequence = 0;
   std::int64_t fresh_until_ns = kNeverFreshNs;
@@ -61,6 +62,8 @@ struct PollBatch {
   DeadlineRule deadline_rule;  // For `updates`.
   Gap gap;
   Snapshot snapshot;
+  Change change;
+  InstrumentState changed_state;
   std::array<PendingUpdate, kMaxUpdateCount> updates{};
 
   // Precedes every query.
@@ -87,6 +90,10 @@ concept HandlesUpdates = requires(Handler& handler, const Update& update, const 
   handler.on_update(update, delivery);
 };
 template <typename Handler>
+concept HandlesChanges = requires(Handler& handler, const InstrumentState& state, const Change& change) {
+  handler.on_change(state, change);
+};
+template <typename Handler>
 concept HandlesGaps = requires(Handler& handler, const Gap& gap) {
   handler.on_gap(gap);
 };
@@ -104,11 +111,13 @@ template <typename Handler>
 consteval bool is_valid_handler() {
   using Type = std::remove_cvref_t<Handler>;
   constexpr bool kNamesUpdate = requires { &Type::on_update; };
+  constexpr bool kNamesChange = requires { &Type::on_change; };
   constexpr bool kNamesGap = requires { &Type::on_gap; };
   constexpr bool kNamesSnapshot = requires { &Type::on_snapshot; };
   constexpr bool kNamesStatus = requires { &Type::on_status; };
-  return (HandlesUpdates<Handler> || HandlesGaps<Handler> || HandlesSnapshots<Handler> ||
-          HandlesStatus<Handler>)&&(HandlesUpdates<Handler> || !kNamesUpdate) &&
+  constexpr bool kHasCallback = HandlesUpdates<Handler> || HandlesChanges<Handler> || HandlesGaps<Handler> ||
+                                HandlesSnapshots<Handler> || HandlesStatus<Handler>;
+  return kHasCallback && (HandlesUpdates<Handler> || !kNamesUpdate) && (HandlesChanges<Handler> || !kNamesChange) &&
          (HandlesGaps<Handler> || !kNamesGap) && (HandlesSnapshots<Handler> || !kNamesSnapshot) &&
          (HandlesStatus<Handler> || !kNamesStatus);
 }

@@ -1,0 +1,93 @@
+#include "client/change_queue.hpp"
+
+#include <utility>
+
+namespace furlong {
+namespace {
+
+// A fresh change must not carry a value that is only the last known one.
+void clear_invalid_fields(InstrumentState& state) noexcept {
+  static constexpr InstrumentState kEmpty;
+  if (!state.has_valid(kStatusValid)) state.status = kEmpty.status;
+  if (!state.has_valid(kVolumeValid)) state.volume = kEmpty.volume;
+  if (!state.has_valid(kQuoteValid)) {
+    state.quote = kEmpty.quote;
+    state.quote_time_ns = kEmpty.quote_time_ns;
+  }
+  if (!state.has_valid(kTradeValid)) {
+    state.last_trade = kEmpty.last_trade;
+    state.trade_time_ns = kEmpty.trade_time_ns;
+  }
+}
+
+}  // namespace
+
+inline ChangeQueue::Entry& ChangeQueue::enqueue(std::uint32_t handle) noexcept {
+  Entry& entry = entries_[handle];
+  if (entry.kind_bits != 0) return entry;
+  ++size_;
+  if (entry.next_handle == kUnlinked) {
+    entry.next_handle = kListEnd;
+    (first_handle_ == kListEnd ? first_handle_ : entries_[last_handle_].next_handle) = handle;
+    last_handle_ = handle;
+  }
+  return entry;
+}
+
+void ChangeQueue::add_updates(std::span<const detail::PendingUpdate> updates) noexcept {
+  // The branches below are unpredictable, so the cache misses would not overlap by themselves.
+  for (const detail::PendingUpdate& pending : updates) __builtin_prefetch(&entries_[pending.instrument.index]);
+  for (const detail::PendingUpdate& pending : updates) {
+    Entry& entry = enqueue(pending.instrument.index);
+    if (entry.update_count++ == 0) entry.first_sequence = pending.sequence;
+    entry.kind_bits |= Change::get_kind_bit(pending.update.kind);
+  }
+}
+
+void ChangeQueue::add_snapshot(std::span<const InstrumentHandle> instruments) noexcept {
+  for (const InstrumentHandle instrument : instruments) {
+    Entry& entry = enqueue(instrument.index);
+    entry = {.kind_bits = kSnapshotKinds, .next_handle = entry.next_handle};
+  }
+}
+
+void ChangeQueue::merge_queued_into_snapshot() noexcept {
+  for (std::uint32_t handle = first_handle_; handle != kListEnd; handle = entries_[handle].next_handle) {
+    Entry& entry = entries_[handle];
+    if (entry.kind_bits != 0) entry = {.kind_bits = kSnapshotKinds, .next_handle = entry.next_handle};
+  }
+}
+
+void ChangeQueue::remove(std::uint32_t handle) noexcept {
+  if (handle >= entries_.size() || entries_[handle].kind_bits == 0) return;
+  entries_[handle] = {.next_handle = entries_[handle].next_handle};
+  --size_;
+}
+
+void ChangeQueue::pop(detail::PollBatch& batch) noexcept {
+  std::uint32_t handle = 0;
+  Entry entry;
+  while (entry.kind_bits == 0) {
+    handle = first_handle_;
+    entry = std::exchange(entries_[handle], {});
+    first_handle_ = entry.next_handle;
+  }
+  --size_;
+  if (first_handle_ != kListEnd) {
+    __builtin_prefetch(&entries_[first_handle_]);
+    __builtin_prefetch(&batch.instruments[first_handle_].state);
+    __builtin_prefetch(&batch.instruments[first_handle_].symbol);
+  }
+  InstrumentState& state = batch.changed_state;
+  state = batch.instruments[handle].state;
+  state.valid_fields = detail::get_valid_fields(state, batch.feed_gap);
+  clear_invalid_fields(state);
+  const std::int64_t fresh_until_ns = state.has_valid(detail::kRequiredFields) ? batch.fresh_until_ns : kNeverFreshNs;
+  batch.change = {{batch.epoch, state.sequence, {handle}, fresh_until_ns, batch.clock},
+                  entry.first_sequence,
+                  entry.update_count,
+                  entry.kind_bits,
+                  entry.kind_bits == kSnapshotKinds};
+}
+
+}  // namespace furlong

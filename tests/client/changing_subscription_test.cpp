@@ -1,0 +1,129 @@
+#include "client/subscriber_fixture.hpp"
+
+namespace furlong::test_support {
+namespace {
+
+constexpr Quote kQuote{1, 2, 3, 4};
+
+class ChangingSubscription : public SubscriberFixture {
+ protected:
+  ChangingSubscription() : SubscriberFixture(4096) { subscribe({.symbols = {"IBM"}}); }
+};
+
+TEST_F(ChangingSubscription, AddedSymbolGetsItsStateWithoutAGap) {
+  host.publish(make_quote(1, 0, kQuote));
+  const InstrumentHandle instrument = subscriber->subscribe("BAC");
+  EXPECT_EQ(instrument.index, 1U);
+  EXPECT_EQ(subscriber->get_fresh_quote(instrument), std::nullopt);
+  EXPECT_EQ(subscriber->get_poll_timeout_ns(), 0);
+  EXPECT_THAT(drain(), ElementsAre("snapshot 1:4 BAC"));
+  EXPECT_EQ(subscriber->get_fresh_quote(instrument), kQuote);
+  EXPECT_EQ(subscriber->subscribe("BAC"), instrument);
+  host.publish_quotes(1, 1);
+  EXPECT_THAT(drain(), ElementsAre("update 5 BAC"));
+}
+
+TEST_F(ChangingSubscription, BacklogNeitherRepeatsATradeNorRestartsTheInstrument) {
+  host.publish_batch({make_trade(1, 0, {7, 100}), define_symbol(1, "BAC"), make_trade(1, 0, {7, 20})});
+  host.publish_quotes(2, 1000);
+  host.publish_quotes(0, 1);
+  const InstrumentHandle instrument = subscriber->subscribe("BAC");
+  subscriber->poll(log);
+  host.publish(make_trade(1, 0, {7, 3}));
+  EXPECT_THAT(drain(), testing::Contains("update 1007 IBM"));
+  EXPECT_EQ(subscriber->get_fresh_volume(instrument), 123U);
+}
+
+TEST_F(ChangingSubscription, FindsASymbolThatIsDefinedInTheBacklog) {
+  host.publish_quotes(0, 200);
+  host.publish_batch({define_symbol(3, "NEW"), make_quote(3, 0, kQuote)});
+  const InstrumentHandle instrument = subscriber->subscribe("NEW");
+  drain();
+  drain_after(kMaxAgeNs / 4);
+  EXPECT_EQ(subscriber->get_fresh_quote(instrument), kQuote);
+}
+
+TEST_F(ChangingSubscription, SnapshotAfterAGapListsAnAddedInstrumentWithoutUpdates) {
+  host.begin_epoch(host.get_epoch().get_table(3));
+  drain();
+  subscriber->subscribe("BAC");
+  host.publish_quotes(2, 2 * geometry.ring_slots);
+  EXPECT_THAT(drain_after(kMaxAgeNs / 4), ElementsAre("stale", "gap lapped 1..8192", "snapshot 2:8192 BAC", "live"));
+}
+
+TEST_F(ChangingSubscription, RemovedSymbolHasNoStateAndKeepsItsHandle) {
+  host.publish(make_quote(0, 0, kQuote));
+  drain();
+  EXPECT_TRUE(subscriber->unsubscribe("IBM"));
+  EXPECT_FALSE(subscriber->unsubscribe("IBM"));
+  EXPECT_EQ(subscriber->get_fresh_quote(kFirstHandle), std::nullopt);
+  EXPECT_EQ(subscriber->find_instrument("IBM"), std::nullopt);
+  host.publish(define_symbol(0, "IBM"));
+  EXPECT_THAT(drain(), IsEmpty());
+  EXPECT_EQ(subscriber->subscribe("IBM"), kFirstHandle);
+}
+
+TEST_F(ChangingSubscription, PrefixSelectsPresentAndFutureSymbols) {
+  host.publish(define_symbol(3, "IBKR"));
+  drain();
+  subscriber->subscribe_prefix("IB");
+  EXPECT_THAT(drain(), ElementsAre("snapshot 1:4 IBKR"));
+  host.publish_batch({define_symbol(4, "IB"), define_symbol(5, "I")});
+  EXPECT_THAT(drain(), ElementsAre("update 5 IB"));
+  EXPECT_FALSE(subscriber->unsubscribe("IBKR"));
+  EXPECT_TRUE(subscriber->unsubscribe_prefix("IB"));
+  for (std::uint32_t instrument_id = 0; instrument_id < 6; ++instrument_id) host.publish_quotes(instrument_id, 1);
+  EXPECT_THAT(drain(), ElementsAre("update 7 IBM"));
+}
+
+TEST_F(ChangingSubscription, StartsWithPrefixesOrWithNothing) {
+  EXPECT_THAT(subscribe({.prefixes = {"X", "BA"}}), ElementsAre("snapshot 1:3 BAC XOM", "live"));
+  EXPECT_THAT(subscribe({.starts_empty = true}), ElementsAre("snapshot 1:3", "live"));
+}
+
+TEST_F(ChangingSubscription, CallbackCanGrowTheTableAndRemoveItsOwnInstrument) {
+  host.publish_quotes(0, 200);
+  log.after_event = [&](const std::string& line) {
+    if (line != "update 50 IBM") return;
+    for (int index = 0; index < 1000; ++index) subscriber->subscribe(std::to_string(index));
+    subscriber->subscribe("XOM");
+    subscriber->unsubscribe("IBM");
+  };
+  const std::vector<std::string> events = drain();
+  EXPECT_LT(events.size(), 50 + detail::PollBatch::kMaxUpdateCount);
+  EXPECT_EQ(events.back(), "snapshot 1:203 XOM");
+  EXPECT_EQ(subscriber->get_last_state(kFirstHandle), InstrumentState{});
+}
+
+TEST_F(ChangingSubscription, ListsUndefinedSymbols) {
+  subscriber->subscribe("IPO");
+  subscriber->subscribe("BAC");
+  drain();
+  EXPECT_THAT(subscriber->get_undefined_symbols(), ElementsAre("IPO"));
+  host.publish(define_symbol(3, "IPO"));
+  drain();
+  EXPECT_THAT(subscriber->get_undefined_symbols(), IsEmpty());
+}
+
+TEST_F(ChangingSubscription, ReportsThatAnAddedInstrumentIsIncomplete) {
+  host.publish(make_invalidation(1, 0, kStatusValid));
+  drain();
+  subscriber->subscribe("BAC");
+  EXPECT_THAT(drain(), ElementsAre("snapshot 1:4 BAC", "gap feed_gap 4..4"));
+  subscriber->subscribe("XOM");
+  EXPECT_THAT(drain(), ElementsAre("snapshot 1:4 XOM"));
+  subscriber->unsubscribe("BAC");
+  EXPECT_EQ(subscriber->describe_staleness(), "");
+}
+
+TEST_F(ChangingSubscription, RefusesBadTextAndASubscriptionToEverything) {
+  EXPECT_THROW(subscriber->subscribe(std::string(25, 'X')), std::invalid_argument);
+  EXPECT_THROW(subscriber->subscribe_prefix(""), std::invalid_argument);
+  EXPECT_EQ(subscriber->get_instrument_count(), 1U);
+  subscribe();
+  EXPECT_THAT([&] { subscriber->unsubscribe("IBM"); },
+              testing::ThrowsMessage<std::invalid_argument>(HasSubstr("starts_empty")));
+}
+
+}  // namespace
+}  // namespace furlong::test_support
