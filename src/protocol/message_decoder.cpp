@@ -35,8 +35,14 @@ bool is_valid_request(const RequestMessage& request) noexcept {
 
 MessageDecoder::MessageDecoder(const ClusterConfig& config, Counters& counters)
     : config_(config), counters_(counters), stream_id_(get_stream_id(config.stream)) {
-  for (std::uint32_t index = 0; index < config.hosts.size(); ++index) {
-    addresses_.push_back({config.hosts[index].address, index});
+  index_hosts();
+}
+
+void MessageDecoder::index_hosts() {
+  host_list_version_ = config_.host_list_version;
+  addresses_.clear();
+  for (std::uint32_t index = 0; index < config_.hosts.size(); ++index) {
+    if (!config_.hosts[index].is_removed) addresses_.push_back({config_.hosts[index].address, index});
   }
   std::ranges::sort(addresses_, {}, &HostAddress::address);
 }
@@ -49,9 +55,17 @@ std::optional<Message> MessageDecoder::decode(std::span<const std::byte> datagra
   counters_[Counter::kDatagramsReceived].add();
   if (datagram.size() < sizeof(WireHeader)) return drop(Counter::kDatagramsMalformed);
   const auto header = read_unaligned<WireHeader>(datagram);
-  if (header.magic != kWireMagic || header.format_version != kWireFormatVersion || header.stream_id != stream_id_) {
+  if (header.magic != kWireMagic || header.stream_id != stream_id_) {
     return drop(Counter::kDatagramsForeign);
   }
+  // Every format has the same header and checksum.
+  if (header.format_version != kWireFormatVersion && header.checksum == compute_checksum(datagram)) [[unlikely]] {
+    counters_[Counter::kOtherWireFormat].set(header.format_version);
+    counters_[Counter::kOtherWireFormatAddress].set(source.address);
+    return drop(Counter::kDatagramsOtherWireFormat);
+  }
+  if (host_list_version_ != config_.host_list_version) [[unlikely]]
+    index_hosts();
   if (header.checksum != compute_checksum(datagram) || !parse_body(header, datagram)) {
     return drop(Counter::kDatagramsMalformed);
   }
