@@ -16,6 +16,7 @@ class Patch:
 SEQLOCK = "src/segment/seqlock.hpp"
 SLOT = "src/segment/slot.hpp"
 SUBSCRIBER = "include/furlong/subscriber.hpp"
+CHANGE_QUEUE = "src/client/change_queue.cpp"
 PATCHES = (
     # Not a bug: it is the effect of a reader that is descheduled inside a slot, made frequent.
     Patch("slow_slot_copy", SLOT, "WordLine<Width> line = load",
@@ -35,6 +36,14 @@ PATCHES = (
     Patch("query_ignores_age", SUBSCRIBER, "batch_->clock() <= batch_->fresh_until_ns", "({is_active} || {original})"),
     Patch("late_delivery_is_fresh", SUBSCRIBER, "deadline_rule.get_deadline(pending.origin_time_ns)",
           "{is_active} ? get_time_ns() + 1000 : {original}"),
+    Patch("skipped_change", SUBSCRIBER, "handler.on_change(",
+          "if (!{is_active} || batch_->change.sequence % 1009 != 0) {original}"),
+    Patch("wrong_change_state", CHANGE_QUEUE, "clear_invalid_fields(state);",
+          "{original} if ({is_active} && entry.update_count > 1) ++state.volume;"),
+    Patch("newest_change_first", CHANGE_QUEUE, "entry.next_handle = kListEnd;",
+          "if ({is_active}) return entry.next_handle = std::exchange(first_handle_, handle), entry; {original}"),
+    Patch("late_change_is_fresh", CHANGE_QUEUE, "batch.fresh_until_ns",
+          "({is_active} ? get_time_ns() + kSecondNs : {original})"),
 )
 
 

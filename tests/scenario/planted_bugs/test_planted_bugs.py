@@ -22,6 +22,11 @@ EXPECTED_RULES = {
     "snapshot_one_off": "state",
     "query_ignores_age": "fresh_age",
     "late_delivery_is_fresh": "fresh_age",
+    "conflate": None,
+    "conflate,skipped_change": "merged_updates",
+    "conflate,wrong_change_state": "change_state",
+    "conflate,newest_change_first": "starvation",
+    "conflate,late_change_is_fresh": "fresh_age",
 }
 CONFIG = """
 stream = "planted"
@@ -87,8 +92,8 @@ def record_run(programs, directory):
         feeder = RecordingProcess(exit_stack, feeder_command, directory / "feeder")
         reader_command = [programs / "furlong_scenario_planted_reader", "--stream", "planted", "--wait", "sleep",
                           "--directory", directory]
-        readers = [RecordingProcess(exit_stack, reader_command, directory / bugs,
-                                    os.environ | {"FURLONG_PLANTED_BUGS": bugs})
+        readers = [RecordingProcess(exit_stack, reader_command + ["--conflate"] * bugs.startswith("conflate"),
+                                    directory / bugs, os.environ | {"FURLONG_PLANTED_BUGS": bugs})
                    for bugs in EXPECTED_RULES]
         wait_until(lambda: all(reader.words[EPOCH_WORD] != 0 for reader in readers))
         feeder.words[START_TIME_WORD] = get_time_ns()

@@ -23,7 +23,8 @@ class ReaderContentCheck {
         feed_(feed),
         model_(model),
         true_totals_(reader.deliveries.size()),
-        lacks_definitions_(reader.states.size()) {}
+        lacks_definitions_(reader.states.size()),
+        change_counts_(reader.changes.size()) {}
 
   void sum_deliveries(std::size_t claim_index) {
     DeliveryTotals& totals = true_totals_[claim_index];
@@ -113,8 +114,48 @@ class ReaderContentCheck {
                                        reader_.instrument_ids[answer.handle_index], field, claim.feed_count));
   }
 
+  void count_before_change(std::size_t claim_index) {
+    change_counts_[claim_index].before_first = count_updates(claim_index);
+  }
+  void count_after_change(std::size_t claim_index) {
+    change_counts_[claim_index].after_last = count_updates(claim_index);
+  }
+
+  void check_change(std::size_t claim_index) {
+    const ChangeClaim& claim = reader_.changes[claim_index];
+    const ChangeRecord& record = *claim.record;
+    if (record.handle_index >= reader_.instrument_ids.size()) return;
+    change_counts_[claim_index].at_delivery = count_updates(claim_index);
+    const InstrumentState& truth = get_instrument(record.handle_index).state;
+    const bool has_true_fields =
+        feed_.allows_feed_gaps() ? truth.has_valid(record.valid_fields) : truth.valid_fields == record.valid_fields;
+    if (has_true_fields && record.state_hash == hash_state(record.handle_index, truth, record.valid_fields)) return;
+    reader_.violations.add(kChangeStateRule,
+                           fmt::format("the delivered state is not the true one: instrument_id={} feed_sequence={}",
+                                       reader_.instrument_ids[record.handle_index], claim.feed_count));
+  }
+
+  // Needs the results of the three functions above.
+  void compare_merged_updates() {
+    for (std::size_t index = 0; index < reader_.changes.size(); ++index) {
+      const ChangeClaim& claim = reader_.changes[index];
+      const ChangeRecord& record = *claim.record;
+      const ChangeCounts& counts = change_counts_[index];
+      if (record.update_count == 0 || record.handle_index >= reader_.instrument_ids.size()) continue;
+      const std::uint64_t expected_count = counts.at_delivery - counts.before_first;
+      if (record.update_count == expected_count && counts.after_last == counts.at_delivery) continue;
+      reader_.violations.add(
+          kMergedUpdatesRule,
+          fmt::format("changes of instrument_id={} merged feed sequences [{}, {}] with update_count={}; expected "
+                      "update_count={} up to feed_sequence={}",
+                      reader_.instrument_ids[record.handle_index], claim.merged_range.begin + 1, claim.merged_range.end,
+                      record.update_count, expected_count, claim.feed_count));
+    }
+  }
+
   // Needs the results of every sum_deliveries and check_state.
   void compare_deliveries() {
+    if (reader_.get_header().is_conflating != 0) return compare_merged_updates();
     std::vector<std::uint8_t> is_defined;  // By instrument_id. Empty unless the reader lacks a definition.
     for (std::size_t index = 0; index < reader_.deliveries.size(); ++index) {
       const DeliveryClaim& claim = reader_.deliveries[index];
@@ -137,6 +178,18 @@ class ReaderContentCheck {
   }
 
  private:
+  // The true number of an instrument's updates at three positions.
+  struct ChangeCounts {
+    std::uint64_t before_first = 0;
+    std::uint64_t after_last = 0;
+    std::uint64_t at_delivery = 0;
+  };
+
+  [[nodiscard]] std::uint64_t count_updates(std::size_t change_index) const {
+    const std::uint32_t handle_index = reader_.changes[change_index].record->handle_index;
+    return handle_index < reader_.instrument_ids.size() ? get_instrument(handle_index).totals.update_count : 0;
+  }
+
   [[nodiscard]] const MarketModel::Instrument& get_instrument(std::uint32_t handle_index) const {
     static constexpr MarketModel::Instrument kUndefined;
     const std::uint32_t instrument_id = reader_.instrument_ids[handle_index];
@@ -176,6 +229,7 @@ class ReaderContentCheck {
   const MarketModel& model_;
   std::vector<DeliveryTotals> true_totals_;  // Indexed like reader_.deliveries.
   std::vector<bool> lacks_definitions_;      // Indexed like reader_.states.
+  std::vector<ChangeCounts> change_counts_;  // Indexed like reader_.changes.
 };
 
 struct Probe {
@@ -202,6 +256,12 @@ void check_content(std::span<ReaderHistory* const> readers, const FeedHistory& f
     add_probes(reader->states, &ReaderContentCheck::check_state);
     add_probes(reader->states, &ReaderContentCheck::check_final_validity);
     add_probes(reader->fresh_answers, &ReaderContentCheck::check_fresh_value);
+    add_probes(reader->changes, &ReaderContentCheck::check_change);
+    for (std::size_t index = 0; index < reader->changes.size(); ++index) {
+      const IndexRange& range = reader->changes[index].merged_range;
+      probes.push_back({range.begin, &check, &ReaderContentCheck::count_before_change, index});
+      probes.push_back({range.end, &check, &ReaderContentCheck::count_after_change, index});
+    }
   }
   std::ranges::sort(probes, {}, &Probe::feed_count);
   for (const Probe& probe : probes) {

@@ -30,6 +30,8 @@ class HistoryParser {
         return add_status(view.get_record<StatusRecord>());
       case RecordType::kFreshAnswer:
         return add_fresh_answer(view.get_record<FreshAnswerRecord>());
+      case RecordType::kChange:
+        return add_change(view.get_record<ChangeRecord>());
       case RecordType::kMemory:
         return history_.memory_samples.push_back(view.get_record<MemoryRecord>());
       default:
@@ -220,6 +222,17 @@ class HistoryParser {
   void add_fresh_answer(const FreshAnswerRecord& record) {
     if (!has_snapshot()) return add_violation(kFreshAgeRule, "an answer was fresh before the first snapshot");
     history_.fresh_answers.push_back({get_feed_count(record.sequence), &record});
+  }
+
+  void add_change(const ChangeRecord& record) {
+    if (!has_snapshot()) return add_violation(kOrderRule, "a change preceded the first snapshot");
+    if (record.was_overtaken != 0) {
+      add_violation(kStarvationRule, fmt::format("handle_index={} waited for a later change", record.handle_index));
+    }
+    ChangeClaim claim{.feed_count = get_feed_count(record.sequence), .record = &record};
+    if (record.update_count != 0)
+      claim.merged_range = {get_feed_count(record.first_sequence - 1), get_feed_count(record.last_sequence)};
+    history_.changes.push_back(claim);
   }
 
   void add_order_error(const OrderErrorRecord& record) {

@@ -40,6 +40,12 @@ struct FreshClaim {
   const FreshAnswerRecord* record = nullptr;
 };
 
+struct ChangeClaim {
+  std::uint64_t feed_count = 0;
+  IndexRange merged_range;  // Feed counts before the first merged update and after the last.
+  const ChangeRecord* record = nullptr;
+};
+
 // In `epoch`, each sequence of [first_sequence, last_sequence] left the feed at sequence + feed_offset.
 struct SequenceMapping {
   Epoch epoch;
@@ -73,6 +79,7 @@ struct ReaderHistory {
   std::vector<DeliveryClaim> deliveries;
   std::vector<StateClaim> states;
   std::vector<FreshClaim> fresh_answers;
+  std::vector<ChangeClaim> changes;
   std::vector<SequenceMapping> mappings;
   std::vector<IndexRange> feed_gaps;
   std::vector<ReaderEvent> events;

@@ -162,6 +162,8 @@ class Cluster:
         command += [f"--sleep-interval-ns={plan.reader.sleep_interval_ns}", f"--max-lag-ns={plan.reader.max_lag_ns}"]
         if plan.reader.replay_until_lapped:
             command.append("--replay-until-lapped")
+        if plan.reader.conflate:
+            command.append("--conflate")
         if self.trace.duration_ns > 30 * SECOND_NS or len(self.readers) > 100:
             command.append(f"--checkpoint-interval-ns={SECOND_NS}")
         if self.options.final_state_path is not None and plan is self.choose_final_state_reader():

@@ -101,6 +101,7 @@ class ReaderGroup(Model):
     min_symbols: int = Field(0, ge=0)
     max_symbols: int = Field(0, ge=0)
     replay_until_lapped: StrictBool = False
+    conflate: StrictBool = False
 
     @root_validator(skip_on_failure=True)
     def check_subscription(cls, fields: Table) -> Table:

@@ -35,6 +35,7 @@ int run_command(int argument_count, char** arguments) {
   app.add_option("--noise-floor-ns", options.noise_floor_ns, "How long to measure the noise floor after SIGTERM");
   app.add_option("--checkpoint-interval-ns", options.checkpoint_interval_ns, "Time between checkpoints");
   app.add_flag("--replay-until-lapped", options.subscriber.replay_until_lapped, "Take no snapshot unless lapped");
+  app.add_flag("--conflate", options.subscriber.conflate, "Take changes instead of updates");
   app.add_option("--final-state", options.final_state_path, "The CSV file to write after SIGTERM");
   try {
     app.parse(argument_count, arguments);

@@ -52,7 +52,8 @@ void run_reader(const ReaderOptions& options) {
   Subscriber subscriber(options.subscriber);
   RecordWriter<ReaderHeader> records(options.record_path, {.clock_offset_ns = options.clock_offset_ns,
                                                            .is_remote = options.is_remote ? 1 : 0,
-                                                           .is_filtered = options.subscriber.symbols.empty() ? 0 : 1});
+                                                           .is_filtered = options.subscriber.symbols.empty() ? 0 : 1,
+                                                           .is_conflating = options.subscriber.conflate ? 1 : 0});
   ReaderHeader& header = records.get_header();
   Recorder recorder(subscriber, records, options.checkpoint_interval_ns, options.samples_delivery_times);
   const bool is_sleeping = options.subscriber.wait_strategy == WaitStrategy::kSleep;

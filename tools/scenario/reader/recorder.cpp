@@ -66,11 +66,36 @@ void Recorder::poll(std::uint32_t min_query_count) {
 }
 
 void Recorder::finish() {
+  if (subscriber_.is_conflating() && epoch_ != Epoch{}) {
+    // Each poll delivers a change. Some remain only if the stream has not ended.
+    for (std::size_t count = subscriber_.get_pending_change_count(); count != 0; --count) poll(0);
+    changes_.reserve(subscriber_.get_instrument_count());
+    if (subscriber_.get_pending_change_count() == 0) changes_.append_all(subscriber_.get_sequence());
+  }
   delivery_times_.append_to(records_);
   freshness_.flush();
   records_.append(MemoryRecord{read_clock_ns(), read_own_memory_bytes()});
   append_state({time_pending_deliveries(), StateReason::kFinal, subscriber_.get_epoch(), subscriber_.get_sequence()},
                {});
+}
+
+// The latency of a change is the age of its quote.
+void Recorder::on_change(const InstrumentState& state, const Change& change) {
+  if (change.epoch > epoch_) append_continuation(change.epoch);
+  std::int64_t now_ns = read_clock_ns();
+  update_count_ += change.update_count;
+  if (!change.includes_snapshot && change.has_kind(UpdateKind::kQuote) && state.has_valid(kQuoteValid)) {
+    header_.latencies[static_cast<std::size_t>(state.quote_time_ns & kBurstBit)].record(now_ns - state.quote_time_ns,
+                                                                                        1);
+  }
+  const std::uint64_t sequence = subscriber_.get_sequence();
+  const std::uint64_t allocation_count = get_allocation_count();
+  const bool is_sampled = changes_.add_change(state, change, sequence, now_ns);
+  if (get_allocation_count() != allocation_count) has_state_event_ = true;
+  for (const std::int64_t end_ns = now_ns + delay_per_update_ns_; now_ns < end_ns;) now_ns = read_clock_ns();
+  if (is_sampled && change.is_fresh()) {
+    records_.append(FreshAnswerRecord{.time_ns = now_ns, .sequence = sequence, .source = FreshSource::kLiveStatus});
+  }
 }
 
 void Recorder::on_gap(const Gap& gap) {
@@ -80,6 +105,7 @@ void Recorder::on_gap(const Gap& gap) {
   records_.append(GapRecord{time, gap, get_totals()});
   if (gap.cause != GapCause::kFeedGap) return;
   last_sequence_ = gap.last_sequence;
+  changes_.restart_counts(gap.last_sequence, true);
   feed_offset_ = gap.feed_gap.next_sequence - 1 - gap.last_sequence;
   append_state({time, StateReason::kFeedGap, gap.epoch, gap.last_sequence}, {});
 }
@@ -89,6 +115,7 @@ void Recorder::on_snapshot(const Snapshot& snapshot) {
   freshness_.flush();
   epoch_ = snapshot.epoch;
   last_sequence_ = snapshot.sequence;
+  changes_.restart_counts(snapshot.sequence, false);
   feed_offset_ = snapshot.feed_position.next_sequence - 1 - snapshot.sequence;
   query_interval_ns_ = subscriber_.get_max_age_ns() / kQueriesPerMaxAge;
   store_word(header_.epoch_counter, static_cast<std::int64_t>(epoch_.counter));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "furlong/subscriber.hpp"
+#include "scenario/reader/change_sampler.hpp"
 #include "scenario/reader/freshness_sampler.hpp"
 #include "scenario/records/digest.hpp"
 #include "scenario/records/time_samples.hpp"
@@ -42,6 +43,7 @@ class Recorder {
       end_batch();
     }
   }
+  void on_change(const InstrumentState& state, const Change& change);
   void on_gap(const Gap& gap);
   void on_snapshot(const Snapshot& snapshot);
   void on_status(Status status);
@@ -75,6 +77,7 @@ class Recorder {
   RecordWriter<ReaderHeader>& records_;
   ReaderHeader& header_;
   FreshnessSampler freshness_;
+  ChangeSampler changes_{records_};
   const std::int64_t checkpoint_interval_ns_;
   TimeSamples delivery_times_;
 
@@ -101,7 +104,7 @@ class Recorder {
   std::uint32_t order_error_count_ = 0;
   std::uint32_t recorded_symbol_count_ = 0;
   bool has_status_ = false;
-  bool has_state_event_ = false;  // The current poll had a gap or a snapshot.
+  bool has_state_event_ = false;  // The current poll had an event for which this class allocates.
   std::vector<std::uint8_t> state_tail_;
 };
 

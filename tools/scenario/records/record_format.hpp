@@ -39,6 +39,7 @@ enum class RecordType : std::uint32_t {
   kPublisherWindow,
   kContinuation,
   kTimeSamples,
+  kChange,
 };
 
 // Running totals over every update that a reader was given.
@@ -133,6 +134,20 @@ struct FreshAnswerRecord {
   FreshSource source{};
 };
 
+// A conflating reader was given this as an instrument's state after `sequence`. Unless update_count is 0, it was told
+// that the instrument had that many updates from first_sequence on, and that the last was last_sequence.
+struct ChangeRecord {
+  static constexpr RecordType kType = RecordType::kChange;
+  std::uint64_t sequence = 0;
+  std::uint64_t first_sequence = 0;
+  std::uint64_t last_sequence = 0;
+  std::uint64_t update_count = 0;
+  std::uint64_t state_hash = 0;
+  std::uint32_t handle_index = 0;
+  std::uint8_t valid_fields = 0;
+  std::uint8_t was_overtaken = 0;  // One of its changes was delivered after a change that began later.
+};
+
 // A delivery whose epoch was below that of the previous one, or whose sequence was not above the previous one.
 struct OrderErrorRecord {
   static constexpr RecordType kType = RecordType::kOrderError;
@@ -159,6 +174,7 @@ struct ReaderHeader {
   std::array<std::int64_t, 8> reserved_words{};
 
   std::int64_t is_filtered = 0;
+  std::int64_t is_conflating = 0;
   // The checkpoint after the last poll. The reader fills the other element and then stores the index, so a kill leaves
   // one complete.
   std::int64_t open_checkpoint_index = 0;
