@@ -66,11 +66,12 @@ bool EpochTransition::plan_repair() noexcept {
   for (const Continuation& own : state.epoch_start.continuations) {
     const auto common = std::ranges::find(epoch_start_.continuations, ancestor, &Continuation::previous_epoch);
     if (ancestor != Epoch{} && common != epoch_start_.continuations.end()) {
-      next_sequence_ = std::min(own_end, common->first_sequence);
+      next_sequence_ = own_end;
+      for (const Continuation& continuation : std::span(epoch_start_.continuations.begin(), common + 1)) {
+        next_sequence_ = std::min(next_sequence_, continuation.first_sequence);
+      }
       entry_sequence_ = std::max(state.next_sequence, epoch_start_.get_first_sequence());
-      // Updates that it has yet to write must not belong to an epoch below its own.
-      return entry_sequence_ == state.next_sequence ||
-             find_continuations(state.next_sequence).front().previous_epoch >= state.epoch;
+      return true;
     }
     ancestor = own.previous_epoch;
     own_end = std::min(own_end, own.first_sequence);
@@ -78,22 +79,22 @@ bool EpochTransition::plan_repair() noexcept {
   return false;
 }
 
-// From the one whose previous epoch published `sequence`, which is below the followed epoch's first sequence.
-std::span<const Continuation> EpochTransition::find_continuations(std::uint64_t sequence) const noexcept {
-  std::span<const Continuation> continuations = epoch_start_.continuations;
-  while (continuations.size() > 1 && sequence < continuations[1].first_sequence)
-    continuations = continuations.subspan(1);
-  return continuations;
-}
-
-// Each update is delivered with the epoch that published it, also if this host never followed that epoch.
+// Each update is delivered with the epoch that published it, also if this host never followed that epoch. Epochs only
+// rise, so after a higher one that was abandoned it is the next epoch that continues the update.
 void EpochTransition::enter_skipped_epoch() noexcept {
-  const std::span<const Continuation> continuations = find_continuations(next_sequence_);
-  if (continuations.front().previous_epoch <= writer_.get_state().epoch) return;
-  EpochStart start;
-  std::ranges::copy(continuations.subspan(1), start.continuations.begin());
+  const Epoch& segment_epoch = writer_.get_state().epoch;
+  Epoch epoch = epoch_;
+  std::span<const Continuation> continuations = epoch_start_.continuations;
+  for (; !continuations.empty(); continuations = continuations.subspan(1)) {
+    const auto& [previous_epoch, first_sequence] = continuations.front();
+    if (next_sequence_ >= first_sequence || previous_epoch < segment_epoch) break;
+    epoch = previous_epoch;
+  }
+  if (epoch == segment_epoch) return;
+  EpochStart start{.times = epoch == epoch_ ? epoch_start_.times : EpochTimes{}};
+  std::ranges::copy(continuations, start.continuations.begin());
   floor_.on_continuation();
-  writer_.continue_in_epoch(continuations.front().previous_epoch, start, {}, kNoTimeNs);
+  writer_.continue_in_epoch(epoch, start, {}, start.times.first_origin_time_ns);  // Without a bound, nothing is fresh.
 }
 
 void EpochTransition::enter_epoch(const ClockBound& clock_bound, std::int64_t origin_time_ns) noexcept {

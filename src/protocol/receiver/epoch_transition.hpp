@@ -46,7 +46,6 @@ class EpochTransition {
 
  private:
   [[nodiscard]] bool plan_repair() noexcept;
-  [[nodiscard]] std::span<const Continuation> find_continuations(std::uint64_t sequence) const noexcept;
   void enter_skipped_epoch() noexcept;
   [[nodiscard]] bool plan_snapshot(const StatusMessage& status, std::int64_t now_ns) noexcept;
   [[nodiscard]] std::optional<std::int64_t> get_session_age_ns(std::int64_t origin_time_ns) const noexcept;

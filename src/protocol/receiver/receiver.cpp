@@ -254,15 +254,25 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   if (live_drained_ns_ - last_live_ns_ > kLiveSilenceNs && !has_live_data_) {
     observe_heartbeat(status.next_sequence, status.origin_time_ns);
   }
-  on_refusal(status);
+  on_refusal(status, message.host_index, now_ns);
 }
 
-void Receiver::on_refusal(const StatusMessage& status) noexcept {
+void Receiver::on_refusal(const StatusMessage& status, std::uint32_t host_index, std::int64_t now_ns) noexcept {
   const bool is_repair_refused = status.reason == StatusReason::kRepairUnavailable && is_repairable() &&
                                  find_hole() < status.subject && is_recovering();
   const std::optional<StreamPosition>& position = assembler_.get_position();
   const bool is_snapshot_refused = status.reason == StatusReason::kSnapshotUnavailable && !is_synchronized_ &&
                                    position && position->next_sequence == status.subject;
+  // A server whose ring cannot have lapped the hole has lately taken a snapshot, and another may reach further back.
+  if (is_repair_refused && status.next_sequence - find_hole() < context_.config.hosts[host_index].ring_slots / 2) {
+    if (std::exchange(refused_sequence_, find_hole()) != find_hole()) refusing_hosts_.reset();
+    if (!refusing_hosts_[host_index]) {
+      refusing_hosts_[host_index] = true;
+      servers_.report_failure(host_index, now_ns);
+      requester_.reset();
+      return;
+    }
+  }
   if (is_repair_refused || is_snapshot_refused) start_snapshot();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <optional>
 
 #include "protocol/message_decoder.hpp"
@@ -91,7 +92,7 @@ class Receiver {
   [[nodiscard]] bool store_updates(const DataMessage& data, std::int64_t now_ns) noexcept;
   void on_chunk(const Message& message, std::int64_t now_ns) noexcept;
   void on_status(const Message& message, std::int64_t now_ns) noexcept;
-  void on_refusal(const StatusMessage& status) noexcept;
+  void on_refusal(const StatusMessage& status, std::uint32_t host_index, std::int64_t now_ns) noexcept;
   void finish_batch(std::int64_t now_ns) noexcept;
 
   void observe_live_range(const Range& range) noexcept;
@@ -124,6 +125,8 @@ class Receiver {
   // that still wait in this host's socket.
   std::uint64_t highest_live_sequence_ = 0;
   std::uint32_t publisher_address_ = 0;
+  std::uint64_t refused_sequence_ = 0;
+  std::bitset<ClusterConfig::kMaxHostCount> refusing_hosts_;  // Those that lack refused_sequence_.
   // The newest heartbeat, which counts once everything before its sequence is written.
   std::uint64_t heartbeat_sequence_ = 0;
   std::int64_t heartbeat_origin_ns_ = kNoTimeNs;
