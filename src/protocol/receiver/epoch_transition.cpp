@@ -140,24 +140,22 @@ void EpochTransition::poll(std::int64_t now_ns) noexcept {
 bool EpochTransition::reconcile_updates(const ReorderWindow& window) noexcept {
   const StreamState& state = writer_.get_state();
   const std::uint64_t end = std::min(window.find_hole(next_sequence_), entry_sequence_);
-  if (next_sequence_ == end) return true;
-  if (next_sequence_ == state.next_sequence) {
-    // These belong to an old epoch, whose clock the repairs do not have. They are no older than their predecessor.
-    for (; next_sequence_ != end; ++next_sequence_) {
-      enter_skipped_epoch();
-      writer_.append_update(window.get_update(next_sequence_).update, state.origin_time_ns);
+  if (const std::uint64_t overlap_end = std::min(end, state.next_sequence); next_sequence_ < overlap_end) {
+    const std::optional<std::uint64_t> first_position = writer_.find_ring_position(state, next_sequence_);
+    if (!first_position) return false;
+    Record record;
+    for (std::uint64_t position = *first_position; next_sequence_ != overlap_end; ++position) {
+      if (!writer_.read_record(position, record)) return false;
+      if (is_control(record.update.kind)) continue;
+      if (!is_identical(record.update, window.get_update(next_sequence_++).update)) return false;
     }
-    writer_.commit();
-    return true;
   }
-  const std::optional<std::uint64_t> first_position = writer_.find_ring_position(state, next_sequence_);
-  if (!first_position) return false;
-  Record record;
-  for (std::uint64_t position = *first_position; next_sequence_ != end; ++position) {
-    if (!writer_.read_record(position, record)) return false;
-    if (is_control(record.update.kind)) continue;
-    if (!is_identical(record.update, window.get_update(next_sequence_++).update)) return false;
+  // These belong to an old epoch, whose clock the repairs do not have. They are no older than their predecessor.
+  for (; next_sequence_ != end; ++next_sequence_) {
+    enter_skipped_epoch();
+    writer_.append_update(window.get_update(next_sequence_).update, state.origin_time_ns);
   }
+  writer_.commit();
   return true;
 }
 
