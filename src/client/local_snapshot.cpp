@@ -152,6 +152,8 @@ void LocalSnapshot::collect_changes(const StreamState& state) noexcept {
     } else if (instruments[handle].state.is_defined != 0) {
       instruments[handle].state = {};
       is_changed = 1;
+    } else if (!table_.is_followed(handle)) {
+      is_changed = 0;  // It was removed after a failed attempt.
     }
     changed_[changed_count] = {handle};  // Without a branch, which would be unpredictable.
     changed_count += is_changed;
