@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <prometheus/exposer.h>
 #include <prometheus/metric_family.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
@@ -138,6 +139,8 @@ class StatisticsCollector final : public prometheus::Collectable {
     add_build_info(samples);
     if (role_ != Role::kRecovery) {
       add_market_status(samples);
+      // A separate exporter outlives the writer, and would keep a removed segment's memory allocated.
+      if (daemon == processes.end() || daemon->process_id != getpid()) segment_file_.reset();
       const auto reader_count = std::ranges::count(processes, Role::kReader, &ProcessStatistics::role);
       samples.add_gauge("readers", "Readers on this host", make_labels(role_), static_cast<double>(reader_count));
     }

@@ -253,6 +253,24 @@ TEST_F(SegmentFileTest, FilesystemTooSmallIsStartUpErrorWithPathAndSize) {
   EXPECT_EQ(status, 0);
 }
 
+TEST_F(SegmentFileTest, WriterWaitsUntilAReaderUnmapsTheRemovedSegment) {
+  ChildProcess child([&] {
+    mount_private_tmpfs(directory.get_path(), "size=16m");
+    options.ring_slots = 1U << 17U;
+    static_cast<void>(open_writer());
+    auto reader_file = SegmentFile::open_for_reader(options.directory, "test");
+    std::filesystem::remove(path);
+    const std::jthread reader([&] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+      reader_file.reset();
+    });
+    EXPECT_TRUE(open_writer().is_current());
+  });
+  const int status = child.wait_for_exit();
+  if (status == ChildProcess::kSkippedStatus) GTEST_SKIP() << "needs a user namespace that can mount a tmpfs";
+  EXPECT_EQ(status, 0);
+}
+
 enum class TraceResult : std::uint8_t { kKilled, kCompleted, kUnsupported };
 
 // Kills a child that runs `run` at its `stop_count`th entry to or return from a system call.

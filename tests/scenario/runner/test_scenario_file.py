@@ -9,7 +9,7 @@ from furlong_scenario.schedule import check_faults, schedule_faults
 from furlong_scenario.system import MILLISECOND_NS, SECOND_NS, ScenarioError
 from furlong_scenario.topology import count_required_cores, plan_topology, scale_down
 
-SCENARIO_PATHS = sorted((Path(__file__).parents[2] / "scenarios").glob("*.toml"))
+SCENARIO_PATHS = sorted((Path(__file__).parents[3] / "scenarios").glob("*.toml"))
 HOSTS = """
 hosts = [
     { name = "source", roles = ["publisher"], readers = [{ count = 2 }] },
