@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "segment/segment_file.hpp"
 
 #include <gmock/gmock.h>
