@@ -21,10 +21,10 @@ namespace {
 
 constexpr std::int64_t kHandoverTimeoutNs = kSecondNs;
 
-// A standby's sender is idle, so its core is free for the feed. A sleeping host has no such core.
+// A standby's sender is idle unless it mirrors, so its core is free for the feed. A sleeping host has no such core.
 std::unique_ptr<FeedPrefetcher> make_prefetcher(const Config& config, const HostConfig& host) {
   const bool is_useful = config.feed.source == FeedSourceKind::kUdp && has_standby_host(config.cluster) &&
-                         host.idle_strategy == IdleStrategy::kSpin;
+                         !config.cluster.has_standby_mirror() && host.idle_strategy == IdleStrategy::kSpin;
   return is_useful ? std::make_unique<FeedPrefetcher>(host.sender_cpu) : nullptr;
 }
 

@@ -18,11 +18,14 @@ namespace {
 
 constexpr std::int64_t kMaxPort = 65'535;
 
-void read_network(ConfigTable table, ClusterConfig& cluster) {
+void read_network(ConfigTable& table, ClusterConfig& cluster) {
   table.read_choice("transport", cluster.transport,
                     {{"multicast", TransportKind::kMulticast}, {"unicast", TransportKind::kUnicast}});
   table.read_address("live_group", cluster.live_group, AddressKind::kMulticast);
   table.read_address("repair_group", cluster.repair_group, AddressKind::kMulticast);
+  table.read_address("mirror_group", cluster.mirror_group, AddressKind::kMulticast);
+  table.read_choice("mirror_source", cluster.mirror_source,
+                    {{"active", MirrorSource::kActive}, {"standby", MirrorSource::kStandby}});
   table.read_integer("base_port", cluster.base_port, {1024, kMaxPort - static_cast<int>(Port::kSender)});
   table.read_integer("mtu", cluster.mtu, {576, 9000});
   table.read_integer("multicast_ttl", cluster.multicast_ttl, {0, 255});
@@ -32,6 +35,26 @@ void read_network(ConfigTable table, ClusterConfig& cluster) {
   if (cluster.live_group == cluster.repair_group) {
     table.reject_value(table.has_key("repair_group") ? "repair_group" : "live_group",
                        "live_group and repair_group must differ");
+  }
+}
+
+void resolve_mirror(const ConfigTable& table, Config& config) {
+  ClusterConfig& cluster = config.cluster;
+  if (cluster.mirror_group == 0) {
+    if (table.has_key("mirror_source")) table.reject_value("mirror_source", "requires network.mirror_group");
+    return;
+  }
+  if (cluster.transport != TransportKind::kMulticast)
+    table.reject_value("mirror_group", R"(requires transport = "multicast")");
+  if (cluster.mirror_group == cluster.live_group || cluster.mirror_group == cluster.repair_group) {
+    table.reject_value("mirror_group", "must differ from live_group and repair_group");
+  }
+  // Only a UDP feed gives every publisher the same updates by construction.
+  const bool can_standby_mirror =
+      config.has_feed_table && config.feed.source == FeedSourceKind::kUdp && has_standby_host(cluster);
+  if (can_standby_mirror && !table.has_key("mirror_source")) cluster.mirror_source = MirrorSource::kStandby;
+  if (!can_standby_mirror && cluster.has_standby_mirror()) {
+    table.reject_value("mirror_source", R"(requires two publishers and feed.source = "udp")");
   }
 }
 
@@ -100,7 +123,8 @@ Config parse_config(std::string_view text, const std::string& path) {
   root.read_integer("max_instruments", cluster.max_instruments, {1, (1 << 24) - 2});
   root.read_duration("max_age", cluster.max_age_ns, {10 * kMicrosecondNs, 60 * kSecondNs});
   root.read_string("segment_group", cluster.segment_group);
-  read_network(root.get_table("network"), cluster);
+  ConfigTable network_table = root.get_table("network");
+  read_network(network_table, cluster);
   read_recovery(root.get_table("recovery"), cluster);
   read_failover(root.get_table("failover"), cluster);
   ConfigTable feed_table = root.get_table("feed");
@@ -118,6 +142,7 @@ Config parse_config(std::string_view text, const std::string& path) {
   if (std::ranges::none_of(cluster.hosts, &HostConfig::is_publisher)) {
     root.reject_value("hosts", R"(at least one [[hosts]] table needs roles = ["publisher"])");
   }
+  resolve_mirror(network_table, config);
   return config;
 }
 

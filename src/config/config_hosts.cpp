@@ -55,6 +55,9 @@ HostConfig read_host(ConfigTable& table, const ClusterConfig& cluster) {
   table.read_name("name", host.name);
   host.address = kLoopbackAddress + static_cast<std::uint32_t>(cluster.hosts.size());
   table.read_address("address", host.address, AddressKind::kUnicast);
+  table.read_address("mirror_address", host.mirror_address, AddressKind::kUnicast);
+  if (host.mirror_address != 0 && cluster.mirror_group == 0)
+    table.reject_value("mirror_address", "requires network.mirror_group");
   read_roles(table, cluster.transport, host);
   table.read_path("directory", host.directory);
   if (host.is_recovery) host.ring_slots = kRecoveryRingSlots;
@@ -84,6 +87,9 @@ void read_hosts(std::span<ConfigTable> tables, ClusterConfig& cluster) {
     const HostConfig& host = cluster.hosts.emplace_back(read_host(table, cluster));
     require_unique(table, "name", host.name, host, names, "names must be unique");
     require_unique(table, "address", host.address, host, addresses, "addresses must be unique");
+    if (host.mirror_address != 0) {
+      require_unique(table, "mirror_address", host.mirror_address, host, addresses, "addresses must be unique");
+    }
     if (is_loopback_address(host.address) != is_loopback_address(cluster.hosts.front().address)) {
       table.reject_value("address",
                          fmt::format("only one of this host and \"{}\" has a loopback address (the default), "

@@ -19,6 +19,13 @@ std::uint64_t get_wall_time_ms() {
   return std::max<std::int64_t>(std::chrono::duration_cast<std::chrono::milliseconds>(time).count(), 0);
 }
 
+// Nothing shows that two feed handlers normalize alike, so neither may publish under the other's numbers.
+ClusterConfig load_linked_config(const std::string& path) {
+  ClusterConfig config = load_config(path).cluster;
+  config.mirror_source = MirrorSource::kActive;
+  return config;
+}
+
 }  // namespace
 
 class Publisher::Implementation {
@@ -104,7 +111,7 @@ class Publisher::Implementation {
 };
 
 Publisher::Publisher(const PublisherOptions& options)
-    : Publisher(load_config(options.config_path).cluster, options.host) {}
+    : Publisher(load_linked_config(options.config_path), options.host) {}
 
 Publisher::Publisher(const ClusterConfig& config, const std::string& host)
     : implementation_(std::make_unique<Implementation>(config, find_publisher_host(config, host))) {}

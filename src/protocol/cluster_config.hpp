@@ -21,6 +21,8 @@ enum class Port : std::uint8_t {
 };
 
 enum class TransportKind : std::uint8_t { kMulticast, kUnicast };
+// Who sends the second copy of the stream. kStandby needs a feed whose updates are identical at every publisher.
+enum class MirrorSource : std::uint8_t { kActive, kStandby };
 enum class IdleStrategy : std::uint8_t { kSpin, kSleep };
 
 struct HostConfig {
@@ -35,7 +37,8 @@ struct HostConfig {
   int writer_cpu = -1;  // -1: not pinned.
   int sender_cpu = -1;
   int recovery_cpu = -1;
-  bool is_removed = false;  // By a reload. The entry stays, so that no index changes.
+  bool is_removed = false;           // By a reload. The entry stays, so that no index changes.
+  std::uint32_t mirror_address = 0;  // Selects the interface of the mirror group. 0: that of `address`.
 };
 
 // The settings that the protocol and its sockets depend on. All hosts share them.
@@ -54,6 +57,10 @@ struct ClusterConfig {
   TransportKind transport = TransportKind::kMulticast;
   std::uint32_t live_group = 0xEFFF'4601;    // 239.255.70.1
   std::uint32_t repair_group = 0xEFFF'4602;  // 239.255.70.2
+  // A second live path hides a crash, a dead switch and independent loss. It is off (0) because it doubles the traffic;
+  // turn it on where a few milliseconds without prices matter (journal/mirroring.md).
+  std::uint32_t mirror_group = 0;
+  MirrorSource mirror_source = MirrorSource::kActive;
   std::uint16_t base_port = 14'600;
   std::uint32_t mtu = 1500;  // 576 to 9000.
   int multicast_ttl = 1;
@@ -73,7 +80,12 @@ struct ClusterConfig {
     return {address, static_cast<std::uint16_t>(base_port + static_cast<std::uint16_t>(port))};
   }
   // One for each live path of the multicast transport.
-  [[nodiscard]] std::vector<std::uint32_t> get_live_groups() const { return {live_group}; }
+  [[nodiscard]] std::vector<std::uint32_t> get_live_groups() const {
+    return mirror_group != 0 ? std::vector{live_group, mirror_group} : std::vector{live_group};
+  }
+  [[nodiscard]] bool has_standby_mirror() const noexcept {
+    return mirror_group != 0 && mirror_source == MirrorSource::kStandby;
+  }
   // The window also holds what arrives during a snapshot's transfer, which takes longer for a larger table.
   [[nodiscard]] std::uint64_t get_reorder_window_size() const noexcept {
     return std::max<std::uint64_t>(reorder_window_updates, 2 * std::bit_ceil<std::uint64_t>(max_instruments));

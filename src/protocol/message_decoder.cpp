@@ -44,6 +44,10 @@ void MessageDecoder::index_hosts() {
   for (std::uint32_t index = 0; index < config_.hosts.size(); ++index) {
     if (!config_.hosts[index].is_removed) addresses_.push_back({config_.hosts[index].address, index});
   }
+  for (std::uint32_t index = 0; index < config_.hosts.size(); ++index) {
+    const HostConfig& host = config_.hosts[index];
+    if (host.is_publisher && host.mirror_address != 0) addresses_.push_back({host.mirror_address, index});
+  }
   std::ranges::sort(addresses_, {}, &HostAddress::address);
 }
 
@@ -80,7 +84,7 @@ std::optional<Message> MessageDecoder::decode(std::span<const std::byte> datagra
 }
 
 bool MessageDecoder::is_permitted(MessageType type, const HostConfig& host, const Endpoint& source) const noexcept {
-  const auto is_from = [&](Port port) { return source == config_.get_endpoint(host.address, port); };
+  const auto is_from = [&](Port port) { return source == config_.get_endpoint(source.address, port); };
   const bool is_live_source =
       (host.is_publisher && is_from(Port::kSender)) || (host.is_relay && is_from(Port::kWriter));
   const bool is_server = host.is_recovery && is_from(Port::kRecovery);

@@ -20,10 +20,18 @@ class MessageDecoder {
 
   template <typename OnMessage>
   void visit_messages(const DatagramBatch& batch, const Endpoint& source, OnMessage&& on_message) noexcept {
+    visit_messages(batch, source, on_message, [](std::span<const std::byte>) { return false; });
+  }
+  // Leaves out, without decoding it, each datagram for which should_skip(datagram) holds.
+  template <typename OnMessage, typename ShouldSkip>
+  void visit_messages(const DatagramBatch& batch, const Endpoint& source, OnMessage&& on_message,
+                      ShouldSkip&& should_skip) noexcept {
     std::span<const std::byte> rest = batch.bytes;
     do {
       const std::size_t size = batch.datagram_size != 0 ? std::min(batch.datagram_size, rest.size()) : rest.size();
-      if (const std::optional<Message> message = decode(rest.first(size), source)) on_message(*message);
+      if (!should_skip(rest.first(size))) {
+        if (const std::optional<Message> message = decode(rest.first(size), source)) on_message(*message);
+      }
       rest = rest.subspan(size);
     } while (!rest.empty());
   }

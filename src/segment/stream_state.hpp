@@ -65,6 +65,8 @@ inline constexpr std::uint64_t kInLossFlag = 1;    // Later updates exist that t
 inline constexpr std::uint64_t kOriginFlag = 2;    // This host's writer is the active publisher.
 inline constexpr std::uint64_t kHandoverFlag = 4;  // It asks a standby to take over.
 inline constexpr std::uint64_t kStoppedFlag = 8;   // The writer has stopped cleanly, so the next one can resume.
+// The active publisher will write no further feed gap in this epoch, so a standby may number its own feed alike.
+inline constexpr std::uint64_t kMirrorGrantFlag = 32;
 
 // An epoch has the table and the updates of previous_epoch below first_sequence. Its own updates from there on can
 // differ from those that previous_epoch went on to publish.

@@ -46,7 +46,7 @@ struct DataHeader {
   WireHeader header;
   std::uint64_t first_sequence = 0;
   BaseTimes base;
-  std::uint32_t publisher_address = 0;  // In kLive.
+  std::uint32_t publisher_address = 0;  // In kLive. 0 in the copy that a standby mirrors.
   std::uint32_t update_count = 0;
 };
 

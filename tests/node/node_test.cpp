@@ -3,6 +3,7 @@
 #include "node/node.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
@@ -10,8 +11,10 @@
 #include <chrono>
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <functional>
 #include <optional>
+#include <sstream>
 #include <thread>
 #include <vector>
 
@@ -154,6 +157,50 @@ TEST_P(NodeTest, SendsPublishedUpdatesBeforeThePublisherIsDestroyed) {
   publisher_.reset();
   EXPECT_TRUE(poll_until_volume(100));
   EXPECT_EQ(receiver_->get_counters()[Counter::kUpdatesMissed].get(), 0);
+}
+
+TEST_P(NodeTest, DeliversThroughTheMirrorGroupAndItsOwnAddressesAlone) {
+  if (GetParam() != TransportKind::kMulticast) GTEST_SKIP() << "only multicast has a mirror group";
+  config_.mirror_group = config_.repair_group + 1;
+  for (HostConfig& host : config_.hosts) host.mirror_address = host.address + 0x80'0000;
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  ClusterConfig receiver_config = config_;
+  receiver_config.live_group = config_.mirror_group + 1;
+  receiver_.reset();
+  receiver_ = make_receiver_node(receiver_config, receiver_config.hosts[1]);
+  // Only live data sets this gauge.
+  EXPECT_TRUE(poll_until([&] { return receiver_->get_counters()[Counter::kApparentAgeNs].get() != 0; }));
+  EXPECT_EQ(receiver_->get_counters()[Counter::kDatagramsUnconfigured].get(), 0);
+}
+
+TEST_P(NodeTest, ActivePublisherLeavesTheLiveGroup) {
+  if (GetParam() != TransportKind::kMulticast) GTEST_SKIP() << "only multicast has groups";
+  const auto has_member = [&] {
+    std::ostringstream table;
+    table << std::ifstream("/proc/net/igmp").rdbuf();
+    return table.str().find(fmt::format("{:08X}", htonl(config_.live_group))) != std::string::npos;
+  };
+  Publisher publisher(config_, "alpha");
+  ASSERT_TRUE(has_member());
+  ASSERT_EQ(publisher.publish(make_trade(0, 0, {kPriceScale, 1}), get_time_ns()), PublishResult::kAccepted);
+  for (int attempt = 0; attempt < 20'000 && has_member(); ++attempt) {
+    publisher.poll();
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  EXPECT_FALSE(has_member());
+}
+
+TEST_P(NodeTest, SenderThreadCountsItsDatagramsSeparately) {
+  Publisher publisher(config_, "alpha");
+  const std::array<std::byte, 8> datagram{};
+  open_host_transport(config_, config_.hosts[1], Port::kWriter)
+      ->send(config_.get_endpoint(config_.hosts[0].address, Port::kSender), {datagram, datagram.size()});
+  const SharedValue& sender_count = publisher.get_counters()[Counter::kSenderDatagramsReceived];
+  for (int attempt = 0; attempt < 20'000 && sender_count.get() == 0; ++attempt) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  EXPECT_EQ(sender_count.get(), 1);
+  EXPECT_EQ(publisher.get_counters()[Counter::kDatagramsReceived].get(), 0);
 }
 
 TEST_P(NodeTest, InvalidatesTheStateAfterAFeedGap) {

@@ -28,12 +28,14 @@ enum class FaultKind : std::uint8_t {
   kDifferentIds,     // Each publisher's handler assigns other instrument ids.
   kDifferentTimes,   // Each publisher's handler stamps other source times.
   kCleanFailovers,   // Only crashes and handovers with a ready standby, which must cost no update.
+  kMirror,           // A second live path, which the standbys feed unless the handlers differ.
 };
 
 inline constexpr auto kFaultKindNames = std::to_array<std::string_view>(
-    {"udp_feed", "no_refresh", "rare_heartbeats", "unequal_lines", "late_feed", "symbol_moves", "early_updates",
-     "bad_updates", "repeated_trades", "restart_same_id", "lower_session_id", "old_session", "sequence_jumps",
-     "outlier_sequence", "paused_standby", "constant_faults", "different_ids", "different_times", "clean_failovers"});
+    {"udp_feed",         "no_refresh",    "rare_heartbeats", "unequal_lines",    "late_feed",
+     "symbol_moves",     "early_updates", "bad_updates",     "repeated_trades",  "restart_same_id",
+     "lower_session_id", "old_session",   "sequence_jumps",  "outlier_sequence", "paused_standby",
+     "constant_faults",  "different_ids", "different_times", "clean_failovers",  "mirror"});
 
 class FaultKinds {
  public:

@@ -26,15 +26,19 @@ std::size_t Network::send(std::uint32_t source_index, Port source_port, const En
   }
   // Datagrams of one call meet separate fates half of the time, and otherwise arrive as one batch, as with GRO.
   const std::size_t packet_size = is_split && random_.draw_percent(50) ? batch.datagram_size : batch.bytes.size();
-  const bool is_multicast = destination.address == config_.live_group || destination.address == config_.repair_group;
+  const bool is_mirror = destination.address == config_.mirror_group;
+  const bool is_multicast =
+      is_mirror || destination.address == config_.live_group || destination.address == config_.repair_group;
   Packet packet{.port = static_cast<Port>(destination.port - config_.base_port),
                 .source = config_.get_endpoint(config_.hosts[source_index].address, source_port),
                 .datagram_size = batch.datagram_size,
-                .is_multicast = is_multicast};
+                .is_multicast = is_multicast,
+                .live_path_index = is_mirror ? 1U : 0U};
   for (std::size_t offset = 0; offset < batch.bytes.size(); offset += packet_size) {
     const auto bytes = batch.bytes.subspan(offset, std::min(packet_size, batch.bytes.size() - offset));
     packet.bytes = std::make_shared<std::vector<std::byte>>(bytes.begin(), bytes.end());
     for (packet.host_index = 0; packet.host_index < config_.hosts.size(); ++packet.host_index) {
+      if (packet.port == Port::kLive && packet.host_index == source_index) continue;
       if (is_multicast || config_.hosts[packet.host_index].address == destination.address)
         transmit(source_index, packet);
     }
@@ -48,6 +52,7 @@ void Network::transmit(std::uint32_t source_index, Packet packet) {
   for (const Impairment& impairment : impairments_) {
     if (source_index == packet.host_index || !has_bit(impairment.source_mask, source_index) ||
         !has_bit(impairment.destination_mask, packet.host_index) ||
+        !has_bit(impairment.live_path_mask, packet.live_path_index) ||
         !has_bit(impairment.port_mask, static_cast<std::uint32_t>(packet.port))) {
       continue;
     }

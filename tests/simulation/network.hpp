@@ -19,6 +19,7 @@ struct Packet {
   std::shared_ptr<const std::vector<std::byte>> bytes;
   std::size_t datagram_size = 0;
   bool is_multicast = false;
+  std::uint32_t live_path_index = 0;
 
   [[nodiscard]] DatagramBatch get_batch() const { return {*bytes, datagram_size}; }
   friend bool operator>(const Packet& left, const Packet& right) {
@@ -39,7 +40,8 @@ struct Impairment {
   std::int64_t corrupt_percent = 0;
   std::int64_t full_buffer_percent = 0;
   std::int64_t delay_ns = 0;
-  std::int64_t jitter_ns = 0;  // Reorders.
+  std::int64_t jitter_ns = 0;           // Reorders.
+  std::uint32_t live_path_mask = kAll;  // Everything but the mirror group takes path 0.
 };
 
 class Network {

@@ -321,6 +321,8 @@ void ReaderChecker::check_freshness() {
 void ReaderChecker::check_age(const Cursor& cursor) const {
   const std::vector<std::int64_t>& arrivals_ns = truth_.arrivals_ns[truth_.epoch_hosts.at(epoch_)];
   if (cursor.index >= arrivals_ns.size() || true_ns_ - arrivals_ns[cursor.index] <= truth_.max_age_ns) return;
+  const auto is_recent = [&](const auto& times_ns) { return true_ns_ - times_ns[cursor.index] <= truth_.max_age_ns; };
+  if (truth_.has_standby_mirror && std::ranges::any_of(truth_.arrivals_ns, is_recent)) return;
   // A publisher that has never heard of a later run takes this one for the feed. Monotonicity covers the others.
   const auto superseded = truth_.superseded_arrivals_ns.find(cursor.run_index);
   if (superseded != truth_.superseded_arrivals_ns.end() && true_ns_ - superseded->second <= truth_.max_age_ns) return;

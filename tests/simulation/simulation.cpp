@@ -24,6 +24,13 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
   config.max_age_ns = random.choose({3, 5, 20}) * kMillisecondNs;
   if (kinds.contains(FaultKind::kRareHeartbeats)) config.max_age_ns = 250 * kMillisecondNs;
   config.transport = random.draw_percent(65) ? TransportKind::kMulticast : TransportKind::kUnicast;
+  if (kinds.contains(FaultKind::kMirror)) {
+    config.transport = TransportKind::kMulticast;
+    config.mirror_group = config.repair_group + 1;
+    if (!kinds.contains(FaultKind::kDifferentIds) && !kinds.contains(FaultKind::kDifferentTimes)) {
+      config.mirror_source = MirrorSource::kStandby;
+    }
+  }
   config.mtu = random.choose({576U, 1500U});
   config.reorder_window_updates = random.choose({128U, 1024U, 8192U});
   // No gap may come from a small buffer.
@@ -199,6 +206,7 @@ Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug) {
   Random random(seed);
   ClusterConfig config = draw_config(random, is_failover_run, kinds);
   World world(random, std::move(config), !is_failover_run, kinds);
+  world.truth.has_standby_mirror = world.config.has_standby_mirror();
   world.truth.defers_liveness_violations = true;
   if (kinds.contains(FaultKind::kUnequalLines)) {
     for (FeedLine& line : world.feed_lines) line.base_delay_ns = world.random.choose({0, 0, 1, 4, 20}) * kMillisecondNs;

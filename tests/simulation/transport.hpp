@@ -17,6 +17,7 @@ class SimulatedTransport final : public Transport {
       : network_(network), clock_(clock), host_index_(host_index), control_port_(control_port) {}
 
   void deliver(Channel channel, const Packet& packet) {
+    if (channel == Channel::kLive) channel = get_live_channel(packet.live_path_index);
     if ((packet.is_multicast && !is_group_member_) || get_queue(channel).size() >= kQueueCapacity) return;
     get_queue(channel).push_back(packet);
     wait_end_ns_ = std::nullopt;

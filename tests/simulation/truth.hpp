@@ -29,6 +29,8 @@ struct Truth {
   std::map<std::uint32_t, std::int64_t> superseded_arrivals_ns;
   // By epoch and sequence: the feed position that follows it, as the first reader there saw it.
   std::map<Epoch, std::map<std::uint64_t, FeedPosition>> numbering;
+  // A standby that mirrors is a publisher too. One that is cut off cannot know that its feed has just become late.
+  bool has_standby_mirror = false;
   std::uint64_t digest = 0;  // Of every event that any reader saw.
   std::uint64_t fresh_answer_count = 0;
 };

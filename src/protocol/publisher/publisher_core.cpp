@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/status_message.hpp"
+
 namespace furlong {
 namespace {
 
@@ -17,6 +19,8 @@ constexpr std::int64_t kGapHoldIntervalNs = 200 * kMillisecondNs;
 // Slots bypass the cache, so the comparison reads them in batches that overlap the misses.
 constexpr std::uint64_t kComparisonBatchSize = 256;
 constexpr std::int64_t kComparisonIntervalNs = kMillisecondNs;
+// A feed gap after a grant costs an epoch, so a lossy feed gets no grant.
+constexpr std::int64_t kGrantDelayNs = 2 * kSecondNs;
 
 }  // namespace
 
@@ -28,6 +32,7 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
       receiver_(context, writer),
       policy_(context, receiver_),
       standby_(context.config, writer, options_.first_sequence),
+      mirror_(context.config, standby_, writer),
       parallel_session_(standby_, writer),
       admission_(context.config, context.counters, *this),
       heartbeat_interval_ns_(std::min(context.config.max_age_ns / 8, kMillisecondNs)),
@@ -40,6 +45,7 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
 void PublisherCore::start_session(std::uint64_t session_id) noexcept {
   if (first_arrival_ns_ != kNoTimeNs) previous_session_id_ = standby_.get_feed_position().session_id;
   standby_.start_session(session_id);
+  mirror_.reset();
   is_writing_ = false;
   held_gap_.reset();
   has_session_opening_ = true;
@@ -57,6 +63,7 @@ void PublisherCore::apply_gap(const Update& feed_gap, std::int64_t origin_time_n
   }
   if (held_gap_) write_held_gap();
   if (is_writing_ && (is_sole() || origin_time_ns < next_gap_hold_ns_)) {
+    revoke_mirror_grant(origin_time_ns);
     write_updates({&feed_gap, 1}, origin_time_ns);
     return;
   }
@@ -87,6 +94,7 @@ void PublisherCore::apply_updates(std::uint64_t /*first_sequence*/, std::span<co
     return;
   }
   standby_.apply_updates(updates, origin_time_ns);
+  if (context_.config.has_standby_mirror()) mirror_updates(updates, origin_time_ns);
   if (is_sole()) static_cast<void>(try_take_over(origin_time_ns));
 }
 
@@ -102,6 +110,7 @@ void PublisherCore::write_updates(std::span<const Update> updates, std::int64_t 
 }
 
 void PublisherCore::write_held_gap() noexcept {
+  revoke_mirror_grant(held_gap_ns_);
   writer_.append_update(std::exchange(held_gap_, std::nullopt).value_or(Update{}), held_gap_ns_);
   writer_.set_flags(kOriginFlag);
   context_.counters[Counter::kUpdatesPublished].add(1 + standby_.write_retained_updates());
@@ -110,9 +119,56 @@ void PublisherCore::write_held_gap() noexcept {
   is_writing_ = true;
 }
 
+void PublisherCore::mirror_updates(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
+  const StreamState& state = writer_.get_state();
+  const bool is_in_epoch = is_following() && receiver_.is_synchronized() && clock_shift_epoch_ == state.epoch;
+  const auto shift_ns =
+      is_in_epoch ? mirror_.find_origin_shift_ns(clock_shift_.get_bound(arrival_time_ns)) : std::nullopt;
+  is_mirroring_ = shift_ns.has_value();
+  context_.counters[Counter::kIsMirroring].set(is_mirroring_ ? 1 : 0);
+  if (!shift_ns) return;
+  receiver_.write_own_copy(arrival_time_ns, [&, origin_shift_ns = *shift_ns] {
+    context_.counters[Counter::kUpdatesMirrored].add(mirror_.write_updates(updates, arrival_time_ns, origin_shift_ns));
+    const std::int64_t origin_time_ns = arrival_time_ns + origin_shift_ns;
+    if (origin_time_ns - state.origin_time_ns >= heartbeat_interval_ns_) writer_.append_heartbeat(origin_time_ns);
+  });
+}
+
+// A standby may have given the gap's number to an update, so the gap starts an epoch that continues this one.
+void PublisherCore::revoke_mirror_grant(std::int64_t now_ns) noexcept {
+  next_grant_ns_ = now_ns + kGrantDelayNs;
+  const StreamState& state = writer_.get_state();
+  if (granted_epoch_ != state.epoch) return;
+  EpochStart start = state.epoch_start;
+  std::shift_right(start.continuations.begin(), start.continuations.end(), 1);
+  start.continuations[0] = {state.epoch, state.next_sequence};
+  start.times.first_origin_time_ns = state.origin_time_ns;
+  start.times.clock_shift_ns = 0;
+  allocate_epoch();
+  writer_.set_flags(state.flags & ~kMirrorGrantFlag);
+  writer_.continue_in_epoch(highest_epoch_, start, kOwnClockBound, start.times.first_origin_time_ns);
+}
+
+// Other hosts also advance through the mirror, so only the active publisher's own datagrams show that it runs.
+void PublisherCore::on_live_data(const Message& message, std::int64_t now_ns) noexcept {
+  const DataMessage data(message);
+  if (data.get_header().publisher_address == 0 || !is_following() || !receiver_.is_synchronized() ||
+      message.epoch != clock_shift_epoch_ || message.epoch != writer_.get_state().epoch) {
+    return;
+  }
+  mirror_.on_stream_data(data);
+  StreamState published = writer_.get_state();
+  published.next_sequence = data.get_range().end;
+  published.origin_time_ns = data.get_header().base.origin_time_ns;
+  published.flags = kOriginFlag;
+  if (published.origin_time_ns != kNoTimeNs) clock_shift_.add_sample(now_ns, 2 * now_ns - published.origin_time_ns, 0);
+  if (is_mirroring_) policy_.on_stream_status(describe_segment(published, {}), get_standby_status(now_ns), now_ns);
+}
+
 void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
   const auto on_message = [&](const Message& message) {
     if (message.type == MessageType::kStatus) on_status(message, now_ns);
+    if (message.type == MessageType::kLive && context_.config.has_standby_mirror()) on_live_data(message, now_ns);
   };
   if (!is_following()) {
     decoder_.visit_messages(batch, source, on_message);
@@ -129,6 +185,7 @@ void PublisherCore::on_status(const Message& message, std::int64_t now_ns) noexc
   const auto status = message.read<StatusMessage>();
   highest_epoch_ = std::max({highest_epoch_, message.epoch, status.highest_epoch});
   if (message.host_index == context_.host_index) policy_.on_own_server_status(now_ns);
+  if ((status.flags & kMirrorGrantFlag) != 0 && message.epoch == receiver_.get_epoch()) mirror_.on_grant(status);
   if (!is_active_) policy_.on_stream_status(status, get_standby_status(now_ns), now_ns);
 }
 
@@ -152,7 +209,10 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
 void PublisherCore::poll_active(std::int64_t now_ns) noexcept {
   if (held_gap_ && now_ns - held_gap_ns_ >= kGapHoldTimeoutNs) write_held_gap();
   if (held_gap_) return;
-  writer_.set_flags(kOriginFlag | (now_ns < handover_end_ns_ ? kHandoverFlag : 0));
+  const bool is_granted = context_.config.has_standby_mirror() && now_ns >= next_grant_ns_;
+  if (is_granted) granted_epoch_ = writer_.get_state().epoch;
+  writer_.set_flags(kOriginFlag | (now_ns < handover_end_ns_ ? kHandoverFlag : 0) |
+                    (is_granted ? kMirrorGrantFlag : 0));
   writer_.commit();
 }
 
@@ -207,7 +267,8 @@ StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) noexcept {
           .complete_from = standby_.get_complete_from(),
           .can_continue = standby_.can_continue(),
           .is_below_floor = is_below_floor(now_ns),
-          .is_lagging = now_ns - lag_reached_ns_ > get_election_timeout_ns(context_.config)};
+          .is_lagging = now_ns - lag_reached_ns_ > get_election_timeout_ns(context_.config),
+          .is_mirroring = is_mirroring_};
 }
 
 // No other publisher can have been ahead of a sole one. A feed that differs from the stream is another session.
@@ -260,10 +321,15 @@ bool PublisherCore::try_take_over(std::int64_t now_ns) noexcept {
   return true;
 }
 
-void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
+void PublisherCore::allocate_epoch() noexcept {
   const std::uint64_t highest_counter = std::max(highest_epoch_.counter, receiver_.get_epoch().counter);
   const std::uint64_t counter = std::max(highest_counter + 1, options_.get_wall_time_ms());
   highest_epoch_ = {counter, derive_secret(~context_.random_seed, counter)};
+  context_.counters[Counter::kEpochCounter].set(counter);
+}
+
+void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
+  allocate_epoch();
   const StreamState& state = writer_.get_state();
   EpochStart start{.times = {.session_start_ns = get_session_start_ns()}};
   if (!is_active_ && standby_.can_continue()) {
@@ -288,9 +354,10 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
   writer_.commit();
   if (!std::exchange(is_active_, true)) handover_end_ns_ = kNoTimeNs;
   is_writing_ = has_feed_update_ = true;
+  is_mirroring_ = false;
+  context_.counters[Counter::kIsMirroring].set(0);
   context_.counters[Counter::kIsActive].set(1);
   context_.counters[Counter::kTakeovers].add();
-  context_.counters[Counter::kEpochCounter].set(counter);
 }
 
 void PublisherCore::step_down(std::int64_t now_ns) noexcept {

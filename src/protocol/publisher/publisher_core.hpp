@@ -5,6 +5,7 @@
 
 #include "furlong/feed_message.hpp"
 #include "protocol/publisher/feed_admission.hpp"
+#include "protocol/publisher/mirror.hpp"
 #include "protocol/publisher/parallel_session.hpp"
 #include "protocol/publisher/takeover_policy.hpp"
 #include "protocol/receiver/receiver.hpp"
@@ -63,6 +64,10 @@ class PublisherCore final : private FeedSink {
                      std::int64_t origin_time_ns) noexcept override;
   void write_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept;
   void write_held_gap() noexcept;
+  void mirror_updates(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept;
+  // Call it before the active publisher writes a feed gap.
+  void revoke_mirror_grant(std::int64_t now_ns) noexcept;
+  void on_live_data(const Message& message, std::int64_t now_ns) noexcept;
   void on_status(const Message& message, std::int64_t now_ns) noexcept;
   void poll_active(std::int64_t now_ns) noexcept;
   void poll_standby(std::int64_t now_ns) noexcept;
@@ -76,6 +81,7 @@ class PublisherCore final : private FeedSink {
   [[nodiscard]] bool reconcile_parallel_session(std::int64_t now_ns) noexcept;
   // False if its feed has yet to reach the state that its host has had.
   [[nodiscard]] bool try_take_over(std::int64_t now_ns) noexcept;
+  void allocate_epoch() noexcept;  // Into highest_epoch_.
   void start_epoch(std::int64_t now_ns) noexcept;
   void step_down(std::int64_t now_ns) noexcept;
 
@@ -86,6 +92,7 @@ class PublisherCore final : private FeedSink {
   Receiver receiver_;
   TakeoverPolicy policy_;
   StandbyState standby_;
+  Mirror mirror_;
   ParallelSession parallel_session_;
   FeedAdmission admission_;
 
@@ -104,6 +111,10 @@ class PublisherCore final : private FeedSink {
   std::optional<Update> held_gap_;
   std::int64_t held_gap_ns_ = kNoTimeNs;
   std::int64_t next_gap_hold_ns_ = kNoTimeNs;
+
+  bool is_mirroring_ = false;  // As of the last feed message.
+  Epoch granted_epoch_;        // The last one in which this publisher set kMirrorGrantFlag.
+  std::int64_t next_grant_ns_ = kNoTimeNs;
 
   // Of the current feed session.
   std::optional<std::uint64_t> previous_session_id_;

@@ -11,10 +11,21 @@ constexpr std::int64_t kRepeatIntervalNs = 5 * kMillisecondNs;
 constexpr std::int64_t kHeadCheckIntervalNs = 200 * kMicrosecondNs;
 constexpr std::uint64_t kPrefetchDistance = 64;
 
+// Where standbys mirror, the publishers alternate between the groups, and each keeps its own in either role. A takeover
+// therefore never moves the stream to a path that has failed.
+std::vector<Endpoint> get_groups(const HostContext& context) {
+  const ClusterConfig& config = context.config;
+  std::vector<Endpoint> groups;
+  for (const std::uint32_t group : config.get_live_groups()) groups.push_back(config.get_endpoint(group, Port::kLive));
+  if (!config.has_standby_mirror()) return groups;
+  const auto rank = std::ranges::count_if(std::span(config.hosts).first(context.host_index), &HostConfig::is_publisher);
+  return {groups[static_cast<std::size_t>(rank) % groups.size()]};
+}
+
 std::vector<Endpoint> get_destinations(const HostContext& context) {
   const ClusterConfig& config = context.config;
   if (config.hosts.size() == 1) return {};
-  if (config.transport == TransportKind::kMulticast) return {config.get_endpoint(config.live_group, Port::kLive)};
+  if (config.transport == TransportKind::kMulticast) return get_groups(context);
   const bool has_relays = std::ranges::any_of(config.hosts, &HostConfig::is_relay);
   std::vector<Endpoint> destinations;
   for (std::uint32_t index = 0; index < config.hosts.size(); ++index) {
@@ -47,7 +58,7 @@ std::size_t copy_plain_updates(const LapView lap, std::uint64_t prefetch_count, 
 Sender::Sender(const HostContext& context, const SegmentView& view)
     : context_(context),
       view_(view),
-      decoder_(context.config, context.counters),
+      decoder_(context.config, *decoder_counters_),
       encoder_(context.config),
       destinations_(get_destinations(context)) {}
 
@@ -56,6 +67,7 @@ void Sender::on_datagrams(const DatagramBatch& batch, const Endpoint& source, st
     if (message.type == MessageType::kProbe)
       answer_probe(context_, message, state_, describe_segment(state_, {}), now_ns);
   });
+  context_.counters[Counter::kSenderDatagramsReceived].set((*decoder_counters_)[Counter::kDatagramsReceived].get());
 }
 
 bool Sender::poll(std::int64_t now_ns) noexcept {
@@ -71,7 +83,7 @@ bool Sender::poll(std::int64_t now_ns) noexcept {
   if (state_ && batch_.bytes.empty()) encode_batch(now_ns);
   const bool has_batch = !batch_.bytes.empty();
   if (has_batch) send_batch();
-  if (state_ && now_ns >= next_announcement_ns_) {
+  if (state_ && is_origin_ && now_ns >= next_announcement_ns_) {
     next_announcement_ns_ = now_ns + get_announcement_interval_ns(context_.config);
     announce_to_publishers(context_, describe_segment(state_, {}), true);
   }
@@ -81,10 +93,11 @@ bool Sender::poll(std::int64_t now_ns) noexcept {
 // Receivers see the skipped sequences as a hole, and repair it or take a snapshot.
 void Sender::follow_head() noexcept {
   state_ = view_.read_head();
-  if (state_ && (state_->flags & kOriginFlag) == 0) state_.reset();
+  is_origin_ = state_ && (state_->flags & kOriginFlag) != 0;
+  if (!is_origin_ && !context_.config.has_standby_mirror()) state_.reset();
   has_new_heartbeat_ = true;
   next_announcement_ns_ = kNoTimeNs;
-  if (state_ && std::exchange(started_epoch_, state_->epoch) != state_->epoch) start_epoch(*state_);
+  if (state_ && is_origin_ && std::exchange(started_epoch_, state_->epoch) != state_->epoch) start_epoch(*state_);
 }
 
 // The status precedes the data on the live path, so hosts know how to enter the epoch without asking.
@@ -102,8 +115,8 @@ void Sender::start_epoch(StreamState& state) const noexcept {
 }
 
 void Sender::encode_batch(std::int64_t now_ns) noexcept {
-  encoder_.begin_data(MessageType::kLive, state_->epoch, context_.get_host().address);
-  if (!read_ring(now_ns)) {
+  encoder_.begin_data(MessageType::kLive, state_->epoch, is_origin_ ? context_.get_host().address : 0);
+  if (!read_ring(is_origin_ ? now_ns : now_ns - state_->clock_bound.offset_ns)) {
     state_.reset();
     next_head_check_ns_ = kNoTimeNs;
   } else if (encoder_.is_empty() && (has_new_heartbeat_ || now_ns >= next_repeat_ns_)) {
@@ -115,8 +128,8 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
   next_repeat_ns_ = now_ns + kRepeatIntervalNs;
 }
 
-// False if the ring no longer continues this publisher's stream. It polls slots, because each load of the cursor would
-// stall the publishing thread.
+// False if the ring no longer continues the epoch in the same role. It polls slots, because each load of the cursor
+// would stall the publishing thread.
 //
 // Updates that originate after end_time_ns are left to the next batch. Each would be a separate cache miss, which takes
 // as long as a burst takes to write another, so the batch would stay open until it is full (journal/tail-latency.md).
@@ -145,7 +158,8 @@ bool Sender::read_ring(std::int64_t end_time_ns) noexcept {
     has_new_heartbeat_ = is_control(record.update.kind);
     if (!has_new_heartbeat_) {
       encoder_.add_update(record);
-    } else if (record.update.kind == kInterruptRecord || (state.flags & kOriginFlag) == 0) {
+    } else if (record.update.kind == kInterruptRecord || record.update.kind == kEpochRecord ||
+               ((state.flags & kOriginFlag) != 0) != is_origin_) {
       return false;
     } else if (record.update.kind == kFlagsRecord) {
       next_announcement_ns_ = kNoTimeNs;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -10,9 +11,9 @@
 
 namespace furlong {
 
-// Sends the live stream while its host's writer is the active publisher. It is one more reader of the ring and shares
-// nothing else with the publishing thread. Whatever was committed during one send call goes into the next, so batches
-// grow with the load and no timer delays an update.
+// Sends the live stream while its host's writer is the active publisher, or a standby that mirrors. It is one more
+// reader of the ring and shares nothing else with the publishing thread. Whatever was committed during one send call
+// goes into the next, so batches grow with the load and no timer delays an update.
 //
 // Its transport and its only input is the Port::kSender socket. That gets clock probes only while no recovery server
 // can answer them, so reading it every few hundred microseconds is enough.
@@ -41,11 +42,14 @@ class Sender {
 
   HostContext context_;
   SegmentView view_;
+  // A counter has one writer, and the process's datagram counters belong to the publishing thread.
+  std::unique_ptr<Counters> decoder_counters_ = std::make_unique<Counters>();
   MessageDecoder decoder_;
   BatchEncoder encoder_;
   std::vector<Endpoint> destinations_;
   std::uint64_t host_list_version_ = 0;  // Of destinations_.
   std::optional<StreamState> state_;
+  bool is_origin_ = false;  // state_ is that of the active publisher, not of a mirror.
   Epoch started_epoch_;
   std::array<RecordLine, 32> records_;  // Scratch space of add_plain_updates.
 

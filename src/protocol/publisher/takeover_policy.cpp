@@ -41,7 +41,7 @@ void TakeoverPolicy::on_stream_status(const StatusMessage& status, const Standby
     stream_ = status;
     has_seen_progress_ = true;
   }
-  silence_.on_progress(status, own);
+  if (!own.is_mirroring || (status.flags & kOriginFlag) != 0) silence_.on_progress(status, own);
   lag_.on_progress(status, own);
   if ((status.flags & kOriginFlag) == 0) undelivered_.on_progress(status, own);
   if (status.is_fresh != 0) staleness_.on_progress(status, own);
@@ -49,6 +49,7 @@ void TakeoverPolicy::on_stream_status(const StatusMessage& status, const Standby
     if (now_ns - std::exchange(handover_request_ns_, now_ns) >= election_timeout_ns_)
       first_handover_request_ns_ = now_ns;
     is_handover_for_gap_ = (status.flags & kInLossFlag) != 0;
+    handover_position_ = status.feed_position;
   }
 }
 
@@ -89,7 +90,9 @@ bool TakeoverPolicy::is_more_complete(const StandbyStatus& own) const noexcept {
 
 bool TakeoverPolicy::accepts_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept {
   if (now_ns - handover_request_ns_ >= election_timeout_ns_ || !is_ready(own, now_ns)) return false;
-  if (is_handover_for_gap_ && !own.precedes(stream_.feed_position, own.feed_position)) return false;
+  if (is_handover_for_gap_ &&
+      !own.precedes(own.is_mirroring ? handover_position_ : stream_.feed_position, own.feed_position))
+    return false;
   return now_ns - first_handover_request_ns_ >=
          get_rank() * std::min(context_.config.takeover_timeout_ns / 2, 5 * kMillisecondNs);
 }

@@ -71,6 +71,7 @@ class TakeoverPolicy {
   std::int64_t first_handover_request_ns_ = kNoTimeNs;
   std::int64_t handover_request_ns_ = kNoTimeNs;
   bool is_handover_for_gap_ = false;
+  FeedPosition handover_position_;  // The active publisher's own. A mirror takes the stream beyond it.
 
   std::uint32_t witness_index_ = 0;
   std::int64_t witness_probe_ns_ = kNoTimeNs;

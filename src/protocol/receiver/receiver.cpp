@@ -15,6 +15,8 @@ constexpr std::int64_t kLiveSilenceNs = 15 * kMillisecondNs;
 // A full window takes 7 ms to write, in which the live socket could overflow and cause the next hole. This is more than
 // a batch holds, so the window shrinks even behind a backlog.
 constexpr std::uint64_t kMaxReleaseCount = 2048;
+// A standby that mirrors still needs the active publisher's progress, clock and content.
+constexpr std::int64_t kDuplicateSampleIntervalNs = 100 * kMicrosecondNs;
 
 }  // namespace
 
@@ -64,7 +66,11 @@ void Receiver::continue_epoch(std::int64_t now_ns) noexcept {
     std::int64_t origin_time_ns = heartbeat_sequence_ <= state.next_sequence ? heartbeat_origin_ns_ : kNoTimeNs;
     for (const std::uint64_t sequence : {state.next_sequence - 1, state.next_sequence}) {
       if (sequence >= start.get_first_sequence() && window_.find_hole(sequence) != sequence) {
-        origin_time_ns = std::max(origin_time_ns, window_.get_update(sequence).origin_time_ns);
+        // The time of a feed gap says nothing about the state before it.
+        const TimedUpdate& held = window_.get_update(sequence);
+        origin_time_ns =
+            std::max(origin_time_ns,
+                     held.update.kind == UpdateKind::kFeedGap ? start.times.first_origin_time_ns : held.origin_time_ns);
       }
     }
     if (origin_time_ns == kNoTimeNs) return;
@@ -97,6 +103,25 @@ void Receiver::start_snapshot() noexcept {
   if (!writer_.has_table()) return;
   writer_.set_flags(kInLossFlag);
   writer_.flush_table();
+}
+
+bool Receiver::skip_duplicate(std::span<const std::byte> datagram, std::int64_t now_ns) noexcept {
+  if (!is_synchronized_ || datagram.size() < sizeof(DataHeader)) return false;
+  const auto header = read_unaligned<DataHeader>(datagram);
+  if (header.header.type != MessageType::kLive || header.header.epoch != epoch_ ||
+      get_data_range(datagram).end > std::min(writer_.get_state().next_sequence, highest_live_sequence_)) {
+    return false;
+  }
+  const bool is_from_active = header.publisher_address != 0;
+  if (header.update_count == 0 && (is_from_active || header.base.origin_time_ns > writer_.get_state().origin_time_ns)) {
+    return false;
+  }
+  if (is_from_active && now_ns >= next_duplicate_sample_ns_ && context_.get_host().is_publisher) {
+    next_duplicate_sample_ns_ = now_ns + kDuplicateSampleIntervalNs;
+    return false;
+  }
+  context_.counters[Counter::kDuplicateDatagrams].add();
+  return true;
 }
 
 void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexcept {
@@ -135,7 +160,7 @@ void Receiver::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
   const DataHeader& header = data.get_header();
   has_live_data_ = true;
   if (relay_) relay_->on_live(data, now_ns);
-  if (header.publisher_address != publisher_address_) [[unlikely]] {
+  if (header.publisher_address != publisher_address_ && header.publisher_address != 0) [[unlikely]] {
     publisher_address_ = header.publisher_address;
     const auto& hosts = context_.config.hosts;
     const auto host = std::ranges::find(hosts, publisher_address_, &HostConfig::address);

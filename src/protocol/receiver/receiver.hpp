@@ -33,11 +33,24 @@ class Receiver {
   template <typename OnMessage>
   void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns,
                     OnMessage&& on_message) noexcept {
-    decoder_.visit_messages(batch, source, [&](const Message& message) {
-      handle_message(message, now_ns);
-      on_message(message);
-    });
+    decoder_.visit_messages(
+        batch, source,
+        [&](const Message& message) {
+          handle_message(message, now_ns);
+          on_message(message);
+        },
+        [&](std::span<const std::byte> datagram) {
+          return context_.config.mirror_group != 0 && skip_duplicate(datagram, now_ns);
+        });
     finish_batch(now_ns);
+  }
+  // For a standby's Mirror, while is_synchronized(): append_records() continues the segment as live data would.
+  template <typename AppendRecords>
+  void write_own_copy(std::int64_t now_ns, AppendRecords&& append_records) noexcept {
+    renew_clock_bound(now_ns);
+    append_records();
+    observe_live_range({0, writer_.get_state().next_sequence});
+    write_in_order(now_ns);
   }
   // Call it when no more live data is waiting, with a time from before the receive call that showed it. A relay then
   // forwards without waiting for poll. Returns whether it wrote held updates, in which case more may remain.
@@ -87,6 +100,8 @@ class Receiver {
   [[nodiscard]] bool has_writable_updates() const noexcept {
     return is_synchronized_ && find_hole() != writer_.get_state().next_sequence;
   }
+  // True, and counted, for live data that another path has already delivered. `datagram` is not validated.
+  [[nodiscard]] bool skip_duplicate(std::span<const std::byte> datagram, std::int64_t now_ns) noexcept;
   void handle_message(const Message& message, std::int64_t now_ns) noexcept;
   void on_live(const DataMessage& data, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool store_updates(const DataMessage& data, std::int64_t now_ns) noexcept;
@@ -130,6 +145,7 @@ class Receiver {
   // The newest heartbeat, which counts once everything before its sequence is written.
   std::uint64_t heartbeat_sequence_ = 0;
   std::int64_t heartbeat_origin_ns_ = kNoTimeNs;
+  std::int64_t next_duplicate_sample_ns_ = kNoTimeNs;
   std::int64_t last_live_ns_ = kNoTimeNs;
   std::int64_t live_drained_ns_ = kNoTimeNs;
   std::int64_t last_recovery_ns_ = kNoTimeNs;

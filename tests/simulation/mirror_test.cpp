@@ -1,0 +1,196 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simulation/world.hpp"
+
+namespace furlong::simulation {
+namespace {
+
+// Two publishers, a recovery host and two plain hosts. Ages are checked against the active publisher's arrival times.
+class Mirroring : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kPrimary = 0;
+  static constexpr std::uint32_t kStandby = 1;
+  static constexpr std::uint32_t kLastHost = 4;
+  static constexpr std::int64_t kForeverNs = 100 * kSecondNs;
+
+  static ClusterConfig make_config(MirrorSource source) {
+    ClusterConfig config{.stream = "simulation", .max_instruments = 60, .max_age_ns = 3 * kMillisecondNs};
+    config.mirror_group = config.repair_group + 1;
+    config.mirror_source = source;
+    config.takeover_timeout_ns = 50 * kMillisecondNs;
+    config.reorder_window_updates = 4096;
+    config.retained_feed_updates = 1U << 14U;
+    for (std::uint32_t index = 0; index <= kLastHost; ++index) {
+      config.hosts.push_back({.address = 0x0A00'0001 + index,
+                              .is_publisher = index <= kStandby,
+                              .is_recovery = index <= 2,
+                              .ring_slots = 8192});
+    }
+    return config;
+  }
+
+  explicit Mirroring(MirrorSource source = MirrorSource::kStandby, FaultKinds kinds = {})
+      : world_(Random(1), make_config(source), false, kinds) {}
+
+  void SetUp() override {
+    world_.run_for(300 * kMillisecondNs);
+    first_epoch_ = world_.hosts[kPrimary]->get_active_epoch();
+    ASSERT_EQ(world_.find_settled_epoch(), first_epoch_);
+    world_.burst_size = 8;
+    world_.burst_end_ns = kForeverNs;
+  }
+
+  [[nodiscard]] std::uint64_t get_count(std::uint32_t host_index, Counter counter) const {
+    return world_.hosts[host_index]->get_counters()[counter].get();
+  }
+
+  void impair_path(std::uint32_t path_index, std::int64_t loss_percent) {
+    world_.network.impair(
+        {.end_ns = kForeverNs, .port_mask = 1, .loss_percent = loss_percent, .live_path_mask = 1U << path_index});
+  }
+
+  void lose_feed(std::uint32_t host_index, std::int64_t duration_ns) {
+    world_.feed_lines[host_index].loss_percent = 100;
+    world_.feed_lines[host_index].loss_end_ns = world_.now_ns + duration_ns;
+  }
+
+  // Whether the readers of the hosts without a publisher are live at every step, and get no gap.
+  [[nodiscard]] bool are_readers_undisturbed_for(std::int64_t duration_ns) {
+    for (const std::int64_t end_ns = world_.now_ns + duration_ns; world_.now_ns < end_ns;) {
+      world_.step();
+      for (const auto& reader : std::span(world_.readers).subspan(std::size_t{2} * World::kReadersPerHost)) {
+        if (reader->get_status() != Status::kLive || reader->get_gap_count() != 0) return false;
+      }
+    }
+    return true;
+  }
+
+  World world_;
+  Epoch first_epoch_;
+};
+
+TEST_F(Mirroring, DropsSecondCopiesWithoutDecodingThem) {
+  const std::uint64_t decoded_count = get_count(kLastHost, Counter::kDuplicateUpdates);
+  EXPECT_TRUE(are_readers_undisturbed_for(200 * kMillisecondNs));
+  EXPECT_GT(get_count(kLastHost, Counter::kDuplicateDatagrams), 700);
+  EXPECT_EQ(get_count(kLastHost, Counter::kDuplicateUpdates), decoded_count);
+  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
+}
+
+TEST_F(Mirroring, HidesRepeatedCrashes) {
+  for (const std::uint32_t host_index : {kPrimary, kStandby, kPrimary}) {
+    world_.hosts[host_index]->crash_writer(world_.now_ns + 100 * kMillisecondNs);
+    EXPECT_TRUE(are_readers_undisturbed_for(400 * kMillisecondNs));
+    EXPECT_EQ(world_.find_settled_epoch(), world_.hosts[1 - host_index]->get_active_epoch());
+  }
+}
+
+TEST_F(Mirroring, HidesAPauseBelowAndAboveTheTakeoverTimeout) {
+  Host& primary = *world_.hosts[kPrimary];
+  for (const std::int64_t duration_ns : {20 * kMillisecondNs, 150 * kMillisecondNs}) {
+    EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
+    primary.writer_thread.paused_until_ns = primary.sender_thread.paused_until_ns = world_.now_ns + duration_ns;
+    EXPECT_TRUE(are_readers_undisturbed_for(400 * kMillisecondNs));
+  }
+  EXPECT_GT(world_.find_settled_epoch(), first_epoch_);
+}
+
+TEST_F(Mirroring, HidesTheLossOfTheLivePath) {
+  impair_path(0, 100);
+  EXPECT_TRUE(are_readers_undisturbed_for(kSecondNs));
+  EXPECT_LE(world_.truth.epoch_hosts.size(), 2);
+}
+
+TEST_F(Mirroring, HidesTheLossOfTheMirrorPath) {
+  impair_path(1, 100);
+  EXPECT_TRUE(are_readers_undisturbed_for(kSecondNs));
+  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
+}
+
+TEST_F(Mirroring, HidesAFeedGapOfEitherPublisher) {
+  for (const std::uint32_t host_index : {kStandby, kPrimary}) {
+    lose_feed(host_index, 10 * kMillisecondNs);
+    EXPECT_TRUE(are_readers_undisturbed_for(300 * kMillisecondNs));
+  }
+}
+
+// The readers' checks throw if one number has two contents.
+TEST_F(Mirroring, GivesAFeedGapNoNumberThatTheStandbyMayHaveUsed) {
+  world_.truth.allows_feed_gaps = true;
+  // The standby serves only the last host, and the primary only the others.
+  constexpr std::uint32_t kStandbySide = 1U << kStandby | 1U << kLastHost;
+  const std::int64_t end_ns = world_.now_ns + 40 * kMillisecondNs;
+  world_.network.impair(
+      {.end_ns = end_ns, .source_mask = kStandbySide, .destination_mask = ~kStandbySide, .loss_percent = 100});
+  world_.network.impair(
+      {.end_ns = end_ns, .source_mask = ~kStandbySide, .destination_mask = kStandbySide, .loss_percent = 100});
+  lose_feed(kPrimary, 2 * kMillisecondNs);
+  world_.run_for(35 * kMillisecondNs);
+  EXPECT_GT(world_.hosts[kPrimary]->get_active_epoch(), first_epoch_);
+  EXPECT_EQ(world_.readers.back()->get_epoch(), first_epoch_);
+  EXPECT_EQ(world_.readers.back()->get_status(), Status::kLive);
+  world_.run_for(500 * kMillisecondNs);
+  EXPECT_GT(world_.find_settled_epoch(), first_epoch_);
+}
+
+TEST_F(Mirroring, CostsOneEpochForManyGapsUpstreamOfBothPublishers) {
+  world_.truth.allows_feed_gaps = true;
+  for (int count = 0; count < 10; ++count) {
+    for (const std::uint32_t host_index : {kPrimary, kStandby}) lose_feed(host_index, kMillisecondNs);
+    world_.run_for(50 * kMillisecondNs);
+  }
+  EXPECT_EQ(get_count(kStandby, Counter::kIsMirroring), 0);
+  world_.run_for(2100 * kMillisecondNs);
+  EXPECT_EQ(world_.truth.epoch_hosts.size(), 2);
+  const std::uint64_t mirrored_count = get_count(kStandby, Counter::kUpdatesMirrored);
+  impair_path(0, 100);
+  world_.run_for(10 * kMillisecondNs);
+  EXPECT_GT(get_count(kStandby, Counter::kUpdatesMirrored), mirrored_count);
+}
+
+// The path's delay alone leaves the mirrored updates fresh, and so would make the readers' check of P6 throw.
+TEST_F(Mirroring, AddsTheLagOfTheStandbysFeedToItsAges) {
+  world_.feed_lines[kStandby].base_delay_ns = 700 * kMicrosecondNs;
+  world_.run_for(50 * kMillisecondNs);
+  impair_path(0, 100);
+  EXPECT_TRUE(are_readers_undisturbed_for(10 * kMillisecondNs));
+  world_.network.impair({.end_ns = kForeverNs, .port_mask = 1, .delay_ns = 2600 * kMicrosecondNs});
+  world_.run_for(10 * kMillisecondNs);
+  EXPECT_EQ(world_.readers.back()->get_status(), Status::kStale);
+}
+
+TEST_F(Mirroring, ForwardsTheStreamWhileTheStandbysFeedIsVeryLate) {
+  world_.feed_lines[kStandby].base_delay_ns = 20 * kMillisecondNs;
+  world_.run_for(50 * kMillisecondNs);
+  world_.network.impair(
+      {.end_ns = kForeverNs, .destination_mask = ~3U, .port_mask = 1, .loss_percent = 100, .live_path_mask = 1});
+  EXPECT_TRUE(are_readers_undisturbed_for(200 * kMillisecondNs));
+  EXPECT_EQ(get_count(kStandby, Counter::kIsMirroring), 0);
+}
+
+class MirroringOfADifferentFeed : public Mirroring {
+ protected:
+  MirroringOfADifferentFeed() : Mirroring(MirrorSource::kStandby, {FaultKind::kDifferentTimes}) {}
+};
+
+TEST_F(MirroringOfADifferentFeed, NeverStarts) {
+  impair_path(0, 50);
+  world_.run_for(100 * kMillisecondNs);
+  EXPECT_EQ(get_count(kStandby, Counter::kUpdatesMirrored), 0);
+}
+
+class MirroringByTheActivePublisher : public Mirroring {
+ protected:
+  MirroringByTheActivePublisher() : Mirroring(MirrorSource::kActive, {FaultKind::kDifferentIds}) {}
+};
+
+TEST_F(MirroringByTheActivePublisher, HidesTheLossOfTheLivePath) {
+  impair_path(0, 100);
+  EXPECT_TRUE(are_readers_undisturbed_for(300 * kMillisecondNs));
+  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
+  EXPECT_EQ(get_count(kStandby, Counter::kLiveBytesSent), 0);
+}
+
+}  // namespace
+}  // namespace furlong::simulation
