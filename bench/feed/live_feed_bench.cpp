@@ -45,7 +45,7 @@ struct Receiver {
   void receive_until(const std::stop_token& stop, std::int64_t start_time_ns) {
     while (!stop.stop_requested()) {
       const FeedMessage* message = source->poll(get_time_ns());
-      if (message == nullptr || message->updates.empty()) continue;
+      if (message == nullptr || message->updates.empty() || message->first_sequence <= update_count) continue;
       const std::int64_t now_ns = get_time_ns();
       ages_ns.push_back(now_ns - start_time_ns - message->updates[message->updates.size() / 2].source_time_ns);
       apparent_ages_ns.push_back(now_ns - message->arrival_time_ns);

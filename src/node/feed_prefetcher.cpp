@@ -3,14 +3,14 @@
 #include <pthread.h>
 
 #include "core/spin.hpp"
-#include "feed/live/line_arbiter.hpp"
+#include "feed/live/live_format.hpp"
 #include "node/idle.hpp"
 #include "os/blocked_signals.hpp"
 
 namespace furlong {
 
 FeedPrefetcher::FeedPrefetcher(int cpu) {
-  for (QueuedMessage& queued : queue_) queued.updates.resize(LineArbiter::kMaxMessageSize);
+  for (QueuedMessage& queued : queue_) queued.updates.resize(kMaxFeedDatagramUpdates);
   const BlockedSignals blocked_signals;
   thread_ = std::thread([this] { run_thread(); });
   try {

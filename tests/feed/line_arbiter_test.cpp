@@ -15,13 +15,14 @@ constexpr std::int64_t kHoldNs = 1000;
 
 // Each update's source time is its sequence.
 Result add_range(LineArbiter& arbiter, std::uint64_t session_id, std::uint64_t first_sequence, std::uint64_t count,
-                 std::int64_t arrival_bound_ns, std::int64_t now_ns) {
+                 std::int64_t arrival_bound_ns, std::int64_t now_ns, std::size_t line_index = 0) {
   std::vector<Update> updates;
   updates.reserve(count);
   for (std::uint64_t index = 0; index < count; ++index)
     updates.push_back(make_trade(0, static_cast<std::int64_t>(first_sequence + index), {}));
-  return arbiter.add_datagram({session_id, first_sequence, std::as_bytes(std::span(updates))}, arrival_bound_ns,
-                              now_ns);
+  return arbiter.add_datagram({session_id, first_sequence, std::as_bytes(std::span(updates)),
+                               static_cast<std::uint32_t>(8 * first_sequence + count)},
+                              arrival_bound_ns, now_ns, line_index);
 }
 
 class LineArbiterTest : public testing::Test {
@@ -38,6 +39,11 @@ class LineArbiterTest : public testing::Test {
                           message->arrival_time_ns);
     }
     return text;
+  }
+
+  Result add_to_line(std::size_t line_index, std::uint32_t checksum) {
+    const Update update = make_trade(0, 0, {});
+    return arbiter_.add_datagram({5, 1, std::as_bytes(std::span(&update, 1)), checksum}, 0, 0, line_index);
   }
 
  private:
@@ -71,7 +77,7 @@ TEST_F(LineArbiterTest, AHoleBecomesAJumpAtItsOwnTimeout) {
   EXPECT_EQ(take_all(1000), "5:3+1@0 ");
   EXPECT_EQ(take_all(1600), "5:6+1@500 5:9+0@600 ");
   add(1, 2, 1700);
-  EXPECT_EQ(take_all(5000), "");
+  EXPECT_EQ(take_all(5000), "5:1+2@1700 ");
 }
 
 TEST_F(LineArbiterTest, ADatagramBeyondTheWindowWaitsForTheTimeout) {
@@ -82,33 +88,61 @@ TEST_F(LineArbiterTest, ADatagramBeyondTheWindowWaitsForTheTimeout) {
   EXPECT_EQ(take_all(1001), "5:1099511627776+2@1 ");
 }
 
-TEST_F(LineArbiterTest, AHigherSessionReplacesTheCurrentOneForGood) {
+TEST_F(LineArbiterTest, OrdersAHigherSessionAtOnceAndForwardsTheOther) {
   add(1, 2, 0);
   add(4, 1, 0);
   EXPECT_EQ(add(1, 3, 1, 6), Result::kRetry);
   EXPECT_EQ(take_all(1), "5:1+2@0 ");
   EXPECT_EQ(add(1, 3, 1, 6), Result::kConsumed);
   EXPECT_EQ(take_all(1), "6:1+3@1 ");
-  for (std::int64_t time_ns = 2; time_ns < 10 * kSecondNs; time_ns += 200 * kMillisecondNs) {
-    EXPECT_EQ(add(4, 1, time_ns), Result::kOldSession);
-    EXPECT_EQ(take_all(time_ns), "");
-  }
+  add(5, 1, 2, 6);
+  add(9, 1, 3);
+  EXPECT_EQ(take_all(3), "5:9+1@2 ");
 }
 
-TEST_F(LineArbiterTest, ALowerSessionIsAdoptedOnlyWhenItAloneIsLive) {
-  std::int64_t time_ns = 0;
-  for (; time_ns < 2 * kSecondNs; time_ns += kMillisecondNs) {
-    add(1, 0, time_ns);
-    ASSERT_EQ(add(1, 0, time_ns, 4), Result::kOldSession);
-  }
-  while (add(1, 0, time_ns, 4) == Result::kOldSession) time_ns += kMillisecondNs;
-  EXPECT_EQ(take_all(time_ns), "4:1+0@2999000000 ");
+TEST_F(LineArbiterTest, DropsOnlyAnotherLinesExactCopy) {
+  add_to_line(0, 77);
+  EXPECT_EQ(take_all(0), "5:1+1@0 ");
+  add_to_line(1, 77);
+  EXPECT_EQ(take_all(0), "");
+  add_to_line(0, 77);  // A restart with the same opening.
+  EXPECT_EQ(take_all(0), "5:1+1@0 ");
+  add_to_line(1, 78);
+  EXPECT_EQ(take_all(0), "5:1+1@0 ");
+}
+
+TEST_F(LineArbiterTest, ForwardsThePartOfADatagramThatIsBehindBeforeTheRest) {
+  add(1, 2, 0);
+  take_all(0);
+  add(1, 5, 1);
+  EXPECT_EQ(take_all(1), "5:1+2@1 5:3+3@1 ");
+}
+
+TEST_F(LineArbiterTest, LosesNothingAndOrdersAgainAfterAHeartbeatFarAhead) {
+  add(1, 2, 0);
+  add(1ULL << 40U, 0, 1);
+  EXPECT_EQ(take_all(2000), "5:1+2@0 5:1099511627776+0@1 ");
+  add(3, 1, 2000);
+  EXPECT_EQ(take_all(2000), "5:3+1@2000 ");
+  add(5, 1, 9000);
+  add(4, 1, 9001);
+  EXPECT_EQ(take_all(10'000), "5:4+2@9000 ");
+}
+
+TEST_F(LineArbiterTest, AHoleDoesNotTimeOutWhileItsLineWaitsBehindAForwardedDatagram) {
+  add(2, 1, 0);
+  add(7, 1, 0, 4);
+  EXPECT_EQ(add(1, 1, 0), Result::kRetry);
+  EXPECT_EQ(take_all(2000), "4:7+1@0 ");
+  add(1, 1, 0);
+  EXPECT_EQ(take_all(2000), "5:1+2@0 ");
 }
 
 struct Arrival {
   std::int64_t time_ns;
   std::uint64_t first_sequence;
   std::uint64_t count;
+  std::size_t line_index;
 };
 
 // Two lines with their own delay, jitter and loss, all within the hold timeout.
@@ -123,7 +157,7 @@ std::vector<Arrival> simulate_lines(std::mt19937_64& random) {
     for (std::size_t line = 0; line < 2; ++line) {
       if (random() % 100 < loss_percents[line]) continue;
       arrivals.push_back(
-          {static_cast<std::int64_t>(time_ns + line * delay_ns + random() % jitter_ns), sequence, count});
+          {static_cast<std::int64_t>(time_ns + line * delay_ns + random() % jitter_ns), sequence, count, line});
     }
     sequence += count;
   }
@@ -139,6 +173,7 @@ TEST(LineArbiter, DeliversWhatEitherLineCarriedAndNoArrivalTimeIsLaterThanAHeldU
     std::uint64_t next_sequence = 1;
     const auto take_messages = [&](std::int64_t scanned_ns) {
       while (const FeedMessage* message = arbiter.take_message(scanned_ns)) {
+        if (message->first_sequence < next_sequence && message->updates.empty()) continue;
         ASSERT_GE(message->first_sequence, next_sequence);
         for (const auto& [sequence, time_ns] : pending) ASSERT_LE(message->arrival_time_ns, time_ns) << sequence;
         next_sequence = message->first_sequence;
@@ -149,11 +184,15 @@ TEST(LineArbiter, DeliversWhatEitherLineCarriedAndNoArrivalTimeIsLaterThanAHeldU
       }
     };
     std::set<std::uint64_t> received;
-    for (const auto& [time_ns, first_sequence, count] : simulate_lines(random)) {
+    for (const auto& [time_ns, first_sequence, count, line_index] : simulate_lines(random)) {
       for (std::uint64_t sequence = first_sequence; sequence < first_sequence + count; ++sequence) {
         if (received.insert(sequence).second) pending[sequence] = time_ns;
       }
-      ASSERT_EQ(add_range(arbiter, 1, first_sequence, count, time_ns, time_ns), Result::kConsumed) << seed;
+      if (add_range(arbiter, 1, first_sequence, count, time_ns, time_ns, line_index) == Result::kRetry) {
+        take_messages(time_ns);
+        ASSERT_EQ(add_range(arbiter, 1, first_sequence, count, time_ns, time_ns, line_index), Result::kConsumed)
+            << seed;
+      }
       if (random() % 4 != 0) take_messages(time_ns);
     }
     take_messages(kSecondNs);

@@ -15,7 +15,7 @@ std::vector<std::byte> encode_message(const FeedMessage& message) {
 
 FeedDropReason get_drop_reason(std::span<const std::byte> bytes, std::uint64_t stream_id = kStreamId) {
   FeedDatagram datagram;
-  return decode_feed_datagram(bytes, stream_id, 10, datagram);
+  return decode_feed_datagram(bytes, stream_id, datagram);
 }
 
 TEST(LiveFormat, HasTheDocumentedLayout) {
@@ -25,7 +25,7 @@ TEST(LiveFormat, HasTheDocumentedLayout) {
       (load_value<std::array<std::uint32_t, 18>>(bytes, 0)),
       testing::ElementsAre(0x4652'5546, testing::_, 0x1'0001, 5, 7, 0, 8, 0, 9, 0x0102, 1, 0, 2, 0, 3, 0, 0, 0));
   FeedDatagram datagram;
-  ASSERT_EQ(decode_feed_datagram(bytes, kStreamId, 10, datagram), FeedDropReason::kNone);
+  ASSERT_EQ(decode_feed_datagram(bytes, kStreamId, datagram), FeedDropReason::kNone);
   EXPECT_EQ(datagram.get_end_sequence(), 9U);
   EXPECT_EQ(load_value<Update>(datagram.update_bytes, 0), updates[0]);
 }
@@ -42,15 +42,14 @@ TEST(LiveFormat, DropsEveryBitFlipAndTruncation) {
   EXPECT_EQ(get_drop_reason(bytes), FeedDropReason::kNone);
 }
 
-TEST(LiveFormat, DropsWhatThePublisherWouldReject) {
+TEST(LiveFormat, DropsABadHeaderAndLeavesBadUpdatesToThePublisher) {
   EXPECT_EQ(get_drop_reason(encode_message({1, 1}), 6), FeedDropReason::kStream);
   EXPECT_EQ(get_drop_reason(encode_message({1, 0})), FeedDropReason::kMalformed);
   EXPECT_EQ(get_drop_reason(encode_message({0, 1})), FeedDropReason::kMalformed);
   EXPECT_EQ(get_drop_reason(encode_message({1, kMaxFeedSequence})), FeedDropReason::kMalformed);
   for (const Update& update :
        {make_trade(10, 0, {}), make_feed_gap(0), make_definition(0, 0, {}), make_status(0, 0, TradingStatus{6})}) {
-    EXPECT_EQ(get_drop_reason(encode_message({1, 1, 0, std::span(&update, 1)})), FeedDropReason::kInvalidUpdate)
-        << update;
+    EXPECT_EQ(get_drop_reason(encode_message({1, 1, 0, std::span(&update, 1)})), FeedDropReason::kNone) << update;
   }
 }
 

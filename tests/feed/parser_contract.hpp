@@ -11,6 +11,8 @@
 #include "feed/feed_factory.hpp"
 #include "feed/live/line_arbiter.hpp"
 #include "feed/refreshing_trace.hpp"
+#include "protocol/publisher/feed_admission.hpp"
+#include "support/checking_feed_sink.hpp"
 
 namespace furlong {
 
@@ -71,23 +73,23 @@ inline ContractResult check_datagram_contract(std::string_view bytes) {
   constexpr std::int64_t kHoldNs = 3;
   LineArbiter arbiter(kHoldNs, 16);
   ContractResult result;
-  FeedPosition position;
+  CheckingFeedSink sink(kContractMaxInstruments);
+  const auto counters = std::make_unique<Counters>();
+  FeedAdmission admission({.max_instruments = kContractMaxInstruments}, *counters, sink);
   std::int64_t now_ns = 0;
   while (bytes.size() >= 2) {
     const std::string datagram_bytes = take_datagram(bytes);
     FeedDatagram datagram;
-    if (decode_feed_datagram(std::as_bytes(std::span(datagram_bytes)), kContractStreamId, kContractMaxInstruments,
-                             datagram) != FeedDropReason::kNone)
+    if (decode_feed_datagram(std::as_bytes(std::span(datagram_bytes)), kContractStreamId, datagram) !=
+        FeedDropReason::kNone)
       continue;
     const std::int64_t deadline_ns = now_ns + kHoldNs + 2;
     for (bool is_pending = true; is_pending;) {
       if (++now_ns > deadline_ns) return {"a datagram waits beyond the hold timeout"};
       is_pending = arbiter.add_datagram(datagram, now_ns, now_ns) == LineArbiter::Result::kRetry;
       while (const FeedMessage* message = arbiter.take_message(now_ns)) {
-        if (message->session_id == position.session_id && message->first_sequence < position.next_sequence)
-          return {"a sequence repeats"};
-        if (!std::ranges::all_of(message->updates, is_valid_update)) return {"an update is invalid"};
-        position = {message->session_id, message->first_sequence + message->updates.size()};
+        static_cast<void>(admission.admit_message(*message, now_ns));
+        if (!sink.get_violation().empty()) return {sink.get_violation()};
         result.is_accepted = true;
       }
     }

@@ -79,7 +79,7 @@ bool FeedLine::arbitrate_message(const FeedMessage& message, std::int64_t local_
   std::vector<std::byte> bytes(get_feed_datagram_size(message.updates.size()));
   encode_feed_datagram(message, kStreamId, bytes);
   FeedDatagram datagram;
-  if (decode_feed_datagram(bytes, kStreamId, config_.max_instruments, datagram) != FeedDropReason::kNone) return true;
+  if (decode_feed_datagram(bytes, kStreamId, datagram) != FeedDropReason::kNone) return true;
   const LineArbiter::Result result = arbiter_->add_datagram(datagram, message.arrival_time_ns, local_now_ns);
   drain_arbiter(message.arrival_time_ns);
   return result != LineArbiter::Result::kRetry;

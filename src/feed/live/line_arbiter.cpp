@@ -2,21 +2,70 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 namespace furlong {
 
 LineArbiter::LineArbiter(std::int64_t hold_timeout_ns, std::size_t window_size)
-    : hold_timeout_ns_(hold_timeout_ns), updates_(window_size), is_present_(window_size), marks_(kMaxMarkCount) {}
+    : hold_timeout_ns_(hold_timeout_ns),
+      updates_(window_size),
+      is_present_(window_size),
+      marks_(kMaxMarkCount),
+      recent_datagrams_(kRecentDatagramCount),
+      forwarded_updates_(kMaxFeedDatagramUpdates) {}
 
 LineArbiter::Result LineArbiter::add_datagram(const FeedDatagram& datagram, std::int64_t arrival_bound_ns,
-                                              std::int64_t now_ns) noexcept {
-  if (datagram.session_id != message_.session_id) [[unlikely]] {
-    if (!should_adopt_session(datagram.session_id, now_ns)) return Result::kOldSession;
-    if (is_present_[get_index(next_sequence_)] != 0) return Result::kRetry;
-    start_session(datagram.session_id);
+                                              std::int64_t now_ns, std::size_t line_index) noexcept {
+  const std::uint32_t line_bit = 1U << line_index;
+  RecentDatagram& recent = recent_datagrams_[datagram.first_sequence % kRecentDatagramCount];
+  const bool is_copy = recent.checksum == datagram.checksum && recent.lines != 0 && (recent.lines & line_bit) == 0;
+  const bool is_discontinuous =
+      !is_copy && (datagram.session_id != message_.session_id || datagram.first_sequence < next_sequence_);
+  // A forwarded datagram keeps its position among the others.
+  if (has_forwarded_message_ || (is_discontinuous && has_ordered_message())) [[unlikely]] {
+    waiting_lines_ |= line_bit;
+    return Result::kRetry;
   }
-  lower_session_.session_id = 0;
+  waiting_lines_ &= ~line_bit;
+  if (is_discontinuous && !can_order(datagram) &&
+      (datagram.session_id > message_.session_id ||
+       arrival_bound_ns - last_ordered_ns_ > kRestartHoldCount * hold_timeout_ns_)) [[unlikely]] {
+    restart_order(datagram.session_id);
+  }
+  if (can_order(datagram)) {
+    if (order_datagram(datagram, arrival_bound_ns, now_ns) == Result::kRetry) return Result::kRetry;
+    if (!is_copy && datagram.first_sequence < next_sequence_)
+      forward_updates(datagram, next_sequence_, arrival_bound_ns);
+  } else if (!is_copy) {
+    forward_updates(datagram, datagram.get_end_sequence(), arrival_bound_ns);
+  }
+  if (!datagram.update_bytes.empty()) recent = {datagram.checksum, is_copy ? recent.lines | line_bit : line_bit};
+  return Result::kConsumed;
+}
 
+bool LineArbiter::has_ordered_message() const noexcept {
+  return is_present_[get_index(next_sequence_)] != 0 ||
+         (mark_begin_ == mark_end_ && heartbeat_ && heartbeat_->next_sequence == next_sequence_);
+}
+
+bool LineArbiter::can_order(const FeedDatagram& datagram) const noexcept {
+  return datagram.session_id == message_.session_id &&
+         (datagram.first_sequence >= next_sequence_ || datagram.get_end_sequence() > next_sequence_);
+}
+
+void LineArbiter::forward_updates(const FeedDatagram& datagram, std::uint64_t end_sequence,
+                                  std::int64_t arrival_bound_ns) noexcept {
+  const auto updates = std::span(forwarded_updates_).first(end_sequence - datagram.first_sequence);
+  std::ranges::copy(datagram.update_bytes.first(updates.size_bytes()), std::as_writable_bytes(updates).begin());
+  const bool is_holding = mark_begin_ != mark_end_;
+  forwarded_message_ = {datagram.session_id, datagram.first_sequence,
+                        is_holding ? marks_[mark_begin_ % kMaxMarkCount].arrival_bound_ns : arrival_bound_ns, updates};
+  has_forwarded_message_ = true;
+}
+
+LineArbiter::Result LineArbiter::order_datagram(const FeedDatagram& datagram, std::int64_t arrival_bound_ns,
+                                                std::int64_t now_ns) noexcept {
+  last_ordered_ns_ = now_ns;
   const std::uint64_t end_sequence = datagram.get_end_sequence();
   if (datagram.update_bytes.empty()) {
     add_mark({end_sequence, arrival_bound_ns, now_ns});
@@ -34,6 +83,10 @@ LineArbiter::Result LineArbiter::add_datagram(const FeedDatagram& datagram, std:
 }
 
 const FeedMessage* LineArbiter::take_message(std::int64_t scanned_ns) noexcept {
+  return std::exchange(has_forwarded_message_, false) ? &forwarded_message_ : take_ordered_message(scanned_ns);
+}
+
+const FeedMessage* LineArbiter::take_ordered_message(std::int64_t scanned_ns) noexcept {
   while (mark_begin_ != mark_end_) {
     const Mark mark = marks_[mark_begin_ % kMaxMarkCount];
     if (const std::size_t count = count_run(true, kMaxMessageSize); count != 0) {
@@ -44,7 +97,7 @@ const FeedMessage* LineArbiter::take_message(std::int64_t scanned_ns) noexcept {
       advance_to(next_sequence_ + count);
       return &message_;
     }
-    if (scanned_ns - mark.receive_time_ns < hold_timeout_ns_) return nullptr;
+    if (waiting_lines_ != 0 || scanned_ns - mark.receive_time_ns < hold_timeout_ns_) return nullptr;
     skip_missing(mark.end_sequence);
   }
   if (!heartbeat_ || heartbeat_->next_sequence != next_sequence_) return nullptr;
@@ -53,16 +106,8 @@ const FeedMessage* LineArbiter::take_message(std::int64_t scanned_ns) noexcept {
   return &message_;
 }
 
-bool LineArbiter::should_adopt_session(std::uint64_t session_id, std::int64_t now_ns) noexcept {
-  if (session_id > message_.session_id) return true;
-  if (session_id != lower_session_.session_id || now_ns - lower_session_.last_time_ns > kLowerSessionSilenceNs) {
-    lower_session_ = {session_id, now_ns};
-  }
-  lower_session_.last_time_ns = now_ns;
-  return now_ns - lower_session_.first_time_ns >= kLowerSessionTimeoutNs;
-}
-
-void LineArbiter::start_session(std::uint64_t session_id) noexcept {
+// A datagram from the middle of a session is then held like any other after a hole.
+void LineArbiter::restart_order(std::uint64_t session_id) noexcept {
   if (mark_begin_ != mark_end_) std::ranges::fill(is_present_, 0);
   message_.session_id = session_id;
   next_sequence_ = known_end_sequence_ = 1;

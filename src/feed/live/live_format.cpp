@@ -18,12 +18,10 @@ std::uint32_t compute_feed_checksum(std::span<const std::byte> datagram) noexcep
 }  // namespace
 
 std::string_view describe_reason(FeedDropReason reason) noexcept {
-  return select_name(
-      reason,
-      {"none", "its magic number, size or sequence is not that of a feed datagram", "its format version is not 1",
-       "its checksum is wrong", "it belongs to another stream; the sender must use the same stream name",
-       "an update has a bad kind, status or symbol, or an id that is not below max_instruments",
-       "its source address is not in feed.sender_addresses", "its session id is lower than the current one"});
+  return select_name(reason, {"none", "its magic number, size or sequence is not that of a feed datagram",
+                              "its format version is not 1", "its checksum is wrong",
+                              "it belongs to another stream; the sender must use the same stream name",
+                              "its source address is not in feed.sender_addresses"});
 }
 
 std::size_t encode_feed_datagram(const FeedMessage& message, std::uint64_t stream_id,
@@ -41,7 +39,7 @@ std::size_t encode_feed_datagram(const FeedMessage& message, std::uint64_t strea
 }
 
 FeedDropReason decode_feed_datagram(std::span<const std::byte> bytes, std::uint64_t stream_id,
-                                    std::uint32_t max_instruments, FeedDatagram& datagram) noexcept {
+                                    FeedDatagram& datagram) noexcept {
   if (bytes.size() < sizeof(FeedDatagramHeader)) return FeedDropReason::kMalformed;
   const auto header = load_value<FeedDatagramHeader>(bytes, 0);
   if (header.magic != kFeedDatagramMagic) return FeedDropReason::kMalformed;
@@ -55,17 +53,7 @@ FeedDropReason decode_feed_datagram(std::span<const std::byte> bytes, std::uint6
       header.first_sequence >= kMaxFeedSequence - header.update_count) {
     return FeedDropReason::kMalformed;
   }
-  for (std::size_t offset = sizeof(header); offset != bytes.size(); offset += sizeof(Update)) {
-    // Prices are checked in place: copying each update for validate_update costs more than the checksum.
-    const auto kind = load_value<UpdateKind>(bytes, offset + offsetof(Update, kind));
-    const bool is_price = kind == UpdateKind::kQuote || kind == UpdateKind::kTrade;
-    if (is_price && load_value<std::uint32_t>(bytes, offset + offsetof(Update, instrument_id)) < max_instruments)
-      continue;
-    if (validate_update(load_value<Update>(bytes, offset), max_instruments) != PublishResult::kAccepted) {
-      return FeedDropReason::kInvalidUpdate;
-    }
-  }
-  datagram = {header.session_id, header.first_sequence, bytes.subspan(sizeof(header))};
+  datagram = {header.session_id, header.first_sequence, bytes.subspan(sizeof(header)), header.checksum};
   return FeedDropReason::kNone;
 }
 

@@ -26,27 +26,19 @@ struct FeedDatagramHeader {
 };
 static_assert(sizeof(FeedDatagramHeader) == 32);
 
-// A valid datagram. Its updates may be misaligned.
+// An intact datagram. Its updates may be misaligned, and are not validated.
 struct FeedDatagram {
   std::uint64_t session_id = 0;
   std::uint64_t first_sequence = 0;
   std::span<const std::byte> update_bytes;
+  std::uint32_t checksum = 0;
 
   [[nodiscard]] std::uint64_t get_end_sequence() const noexcept {
     return first_sequence + update_bytes.size() / sizeof(Update);
   }
 };
 
-enum class FeedDropReason : std::uint8_t {
-  kNone,
-  kMalformed,
-  kVersion,
-  kChecksum,
-  kStream,
-  kInvalidUpdate,
-  kSender,
-  kOldSession
-};
+enum class FeedDropReason : std::uint8_t { kNone, kMalformed, kVersion, kChecksum, kStream, kSender };
 
 // The cause, and the remedy where there is one.
 [[nodiscard]] std::string_view describe_reason(FeedDropReason reason) noexcept;
@@ -61,6 +53,6 @@ std::size_t encode_feed_datagram(const FeedMessage& message, std::uint64_t strea
 
 // Sets `datagram` and returns kNone if `bytes` is valid for this stream.
 [[nodiscard]] FeedDropReason decode_feed_datagram(std::span<const std::byte> bytes, std::uint64_t stream_id,
-                                                  std::uint32_t max_instruments, FeedDatagram& datagram) noexcept;
+                                                  FeedDatagram& datagram) noexcept;
 
 }  // namespace furlong

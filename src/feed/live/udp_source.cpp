@@ -9,7 +9,6 @@ namespace furlong {
 
 UdpSource::UdpSource(const FeedConfig& config, const ClusterConfig& cluster, const HostConfig& host, Counters* counters)
     : stream_id_(get_stream_id(cluster.stream)),
-      max_instruments_(cluster.max_instruments),
       sender_addresses_(config.sender_addresses),
       counters_(counters),
       arbiter_(config.hold_timeout_ns) {
@@ -59,14 +58,13 @@ bool UdpSource::offer_datagram(const Line& line, std::span<const std::byte> byte
                                std::int64_t now_ns) noexcept {
   FeedDatagram datagram;
   FeedDropReason reason = std::ranges::find(sender_addresses_, source.address) != sender_addresses_.end()
-                              ? decode_feed_datagram(bytes, stream_id_, max_instruments_, datagram)
+                              ? decode_feed_datagram(bytes, stream_id_, datagram)
                               : FeedDropReason::kSender;
   if (reason == FeedDropReason::kNone) [[likely]] {
     const std::int64_t arrival_bound_ns = std::min(lines_.front().arrival_bound_ns, lines_.back().arrival_bound_ns);
-    const LineArbiter::Result result = arbiter_.add_datagram(datagram, arrival_bound_ns, now_ns);
+    const LineArbiter::Result result = arbiter_.add_datagram(datagram, arrival_bound_ns, now_ns, &line - lines_.data());
     if (result == LineArbiter::Result::kConsumed) increment_counter(line.datagram_counter);
-    if (result != LineArbiter::Result::kOldSession) return result == LineArbiter::Result::kConsumed;
-    reason = FeedDropReason::kOldSession;
+    return result == LineArbiter::Result::kConsumed;
   }
   count_drop(reason, source);
   return true;

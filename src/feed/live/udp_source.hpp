@@ -55,13 +55,12 @@ class UdpSource final : public FeedSource {
   [[nodiscard]] std::int64_t get_scanned_time_ns(std::int64_t now_ns) const noexcept;
 
   std::uint64_t stream_id_;
-  std::uint32_t max_instruments_;
   std::vector<std::uint32_t> sender_addresses_;
   Counters* counters_;
   LineArbiter arbiter_;
   std::vector<Line> lines_;
   std::size_t next_line_index_ = 0;
-  std::array<std::uint64_t, static_cast<std::size_t>(FeedDropReason::kOldSession) + 1> drop_counts_{};
+  std::array<std::uint64_t, static_cast<std::size_t>(FeedDropReason::kSender) + 1> drop_counts_{};
 };
 
 }  // namespace furlong

@@ -217,8 +217,15 @@ void FeedAdmission::start_session(std::uint64_t feed_id) noexcept {
 }
 
 PublishResult FeedAdmission::publish_message(const FeedMessage& message) noexcept {
+  // A session that was under way when it was first heard, and has a lower id, started before the current one.
+  if (const std::uint64_t other_id = candidate_.get_message().session_id;
+      candidate_.has_session(other_id) && other_id < message.session_id && !candidate_.was_heard_from_start() &&
+      find_superseded(other_id) == nullptr && candidate_.get_age_ns() >= confirmation_timeout_ns_) {
+    superseded_[superseded_count_++ % kMaxSupersededCount] = {other_id, other_id};
+  }
   // The opening of another session is kept, because its sender can outlive the current one.
-  if (candidate_.has_session(message.session_id) || !candidate_.has_opening()) candidate_.clear();
+  if (candidate_.has_session(message.session_id)) candidate_.clear();
+  if (!candidate_.has_opening()) candidate_.discard_updates();
   candidate_.restart_timer();
   superseded_since_ns_.reset();
   heartbeat_target_ = HeartbeatTarget::kAdmitted;

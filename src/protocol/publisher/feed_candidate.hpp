@@ -19,10 +19,19 @@ class FeedCandidate {
 
   void clear() noexcept { has_messages_ = false; }
   void restart_timer() noexcept { timer_start_ns_.reset(); }
+  void discard_updates() noexcept {
+    first_message_.first_sequence = get_end_sequence();
+    updates_.clear();
+  }
 
   // A message that does not continue the others replaces them.
   void add_message(const FeedMessage& message) noexcept {
-    if (!has_session(message.session_id)) restart_timer();
+    if (!has_session(message.session_id)) {
+      restart_timer();
+      first_arrival_ns_ = message.arrival_time_ns;
+      was_heard_from_start_ = false;
+    }
+    was_heard_from_start_ = was_heard_from_start_ || message.first_sequence == 1;
     if (!is_continued_by(message) || updates_.size() + message.updates.size() > kMaxUpdateCount) {
       first_message_ = {message.session_id, message.first_sequence, message.arrival_time_ns, {}};
       updates_.clear();
@@ -45,6 +54,10 @@ class FeedCandidate {
     return has_session(message.session_id) && message.first_sequence >= first_message_.first_sequence &&
            message.first_sequence <= get_end_sequence();
   }
+  [[nodiscard]] bool was_heard_from_start() const noexcept { return was_heard_from_start_; }
+  // From the session's first message to its last.
+  [[nodiscard]] std::int64_t get_age_ns() const noexcept { return last_arrival_ns_ - first_arrival_ns_; }
+  // The same since restart_timer.
   [[nodiscard]] std::int64_t get_duration_ns() const noexcept {
     return last_arrival_ns_ - timer_start_ns_.value_or(last_arrival_ns_);
   }
@@ -61,6 +74,8 @@ class FeedCandidate {
   bool has_messages_ = false;
   FeedMessage first_message_;
   std::optional<std::int64_t> timer_start_ns_;
+  bool was_heard_from_start_ = false;
+  std::int64_t first_arrival_ns_ = 0;
   std::int64_t last_arrival_ns_ = 0;
   std::vector<Update> updates_;
 };
