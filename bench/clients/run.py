@@ -24,11 +24,26 @@ BUILD_DIRECTORY = Path(os.environ.get("FURLONG_BUILD_DIRECTORY", SCRIPT_DIRECTOR
 INSTRUMENT_COUNT = 40_000  # As in instruments.hpp.
 TOP_CPU = max(os.sched_getaffinity(0))  # The others do not use it, so that top never preempts them.
 PYTHON_READER = [sys.executable, str(SCRIPT_DIRECTORY / "python_reader.py")]
+CPP_READER = str(BUILD_DIRECTORY / "bin/clients_cpp_reader")
+C_READER = str(BUILD_DIRECTORY / "bin/clients_c_reader")
+# Their latency is that of an addition to the subscription, so they cannot subscribe to every instrument.
+SUBSCRIBING_COMMANDS = {
+    "cpp-subscribe": [CPP_READER, "subscribe"],
+    "cpp-prefix": [CPP_READER, "prefix"],
+    "c-subscribe": [C_READER, "subscribe"],
+    "python-subscribe": [*PYTHON_READER, "subscribe", "spin"],
+}
 READER_COMMANDS = {
-    "c": [str(BUILD_DIRECTORY / "bin/clients_c_reader")],
+    "cpp": [CPP_READER, "update"],
+    "c": [C_READER, "update"],
     "python-batch": [*PYTHON_READER, "batch", "spin"],
     "python-batch-sleep": [*PYTHON_READER, "batch", "sleep"],
     "python-callback": [*PYTHON_READER, "callback", "spin"],
+    "cpp-change": [CPP_READER, "change"],
+    "c-change": [C_READER, "change"],
+    "python-change": [*PYTHON_READER, "change", "spin"],
+    "python-change-batch": [*PYTHON_READER, "change-batch", "spin"],
+    **SUBSCRIBING_COMMANDS,
 }
 CONFIG_TEMPLATE = """
 stream = "clients"
@@ -96,7 +111,7 @@ def measure_reader(reader_name: str, symbol_count: int, rate: float, seconds: fl
     update_count, wrong_count, gap_count, *latencies_ns = numbers
     percentiles = " ".join(f"{value / 1000:9.1f}" for value in np.percentile(latencies_ns or [0], [50, 90, 99]))
     print(
-        f"{reader_name:18} {symbol_count:7} {rate:11,.0f} {update_count / seconds:11,.0f} "
+        f"{reader_name:19} {symbol_count:7} {rate:11,.0f} {update_count / seconds:11,.0f} "
         f"{expected_count - update_count:9} {gap_count:4} {wrong_count:5} {percentiles}",
         flush=True,
     )
@@ -112,9 +127,13 @@ def main() -> int:
     parser.add_argument("--top", action="store_true", help="run `furlong top` beside the reader")
     arguments = parser.parse_args()
     os.sched_setaffinity(0, os.sched_getaffinity(0) - {TOP_CPU} or {TOP_CPU})
-    print("reader             symbols published/s delivered/s   missing gaps wrong    p50_us    p90_us    p99_us")
+    print("reader              symbols published/s delivered/s   missing gaps wrong    p50_us    p90_us    p99_us")
     cases = itertools.product(arguments.readers, arguments.symbol_counts, arguments.rates)
-    results = [measure_reader(name, count, rate, arguments.seconds, arguments.top) for name, count, rate in cases]
+    results = [
+        measure_reader(name, count, rate, arguments.seconds, arguments.top)
+        for name, count, rate in cases
+        if name not in SUBSCRIBING_COMMANDS or count != INSTRUMENT_COUNT
+    ]
     return 0 if all(results) else 1
 
 
