@@ -18,6 +18,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kCheckInterval(100);
 constexpr std::uint64_t kStatisticsIntervalCheckCount = 10;
+constexpr std::uint64_t kCompletenessIntervalCheckCount = 5;
 constexpr std::uint64_t kFirstStaleLogCheckCount = 10;
 constexpr std::uint64_t kStaleLogIntervalCheckCount = 600;
 
@@ -45,7 +46,11 @@ constexpr auto kLogRules = std::to_array<LogRule>({
     {kClockBoundResets, kWarning, kErrorIntervalNs, "data contradicted the clock bound; check clock_drift_ppm"},
     {kFeedGaps, kWarning, kErrorIntervalNs, "the upstream feed had a gap"},
     {kFeedDatagramsDropped, kWarning, kErrorIntervalNs, "dropped invalid upstream datagrams"},
-    {kUpdatesRejected, kWarning, kErrorIntervalNs, "refused invalid updates"},
+    {kUpdatesRejected, kWarning, kErrorIntervalNs,
+     "the feed has invalid updates; check its ids against max_instruments"},
+    {kFeedRestarts, kWarning, kErrorIntervalNs, "the feed restarted under a session id that it had used"},
+    {kFeedMessagesIgnored, kWarning, kErrorIntervalNs,
+     "ignored feed messages of a superseded session or out of sequence; check for a second sender"},
     {kSenderJumps, kWarning, kErrorIntervalNs, "the sender thread was lapped, so every host needs a snapshot"},
     {kDatagramsMalformed, kWarning, kErrorIntervalNs, "dropped corrupt datagrams"},
     {kInstrumentIdsOverLimit, spdlog::level::err, kErrorIntervalNs,
@@ -107,6 +112,7 @@ void NodeMonitor::run_checks(const std::stop_token& stop_token) {
     reloader_.reload_if_requested();
     maintain_statistics_files();
     if (segment_file_ != nullptr) check_freshness();
+    if (segment_file_ != nullptr && check_count_ % kCompletenessIntervalCheckCount == 0) check_completeness();
     if (segment_file_ != nullptr && !is_segment_removed() && !segment_file_->is_current()) {
       get_logger()->error("the segment file was removed or replaced; restart this process to create it again");
       is_segment_removed_.store(true, std::memory_order_relaxed);
@@ -141,6 +147,21 @@ void NodeMonitor::check_freshness() {
   } else if (++stale_check_count_ % kStaleLogIntervalCheckCount == kFirstStaleLogCheckCount) {
     get_logger()->warn("this host's readers are not live: {}", reason);
     is_staleness_logged_ = true;
+  }
+}
+
+void NodeMonitor::check_completeness() {
+  const std::optional<std::uint64_t> invalid_count = invalid_instruments_.count_instruments(segment_file_->get_view());
+  if (!invalid_count) return;
+  const bool was_complete = counters_[kInvalidInstruments].get() == 0;
+  counters_[kInvalidInstruments].set(*invalid_count);
+  if (was_complete && *invalid_count != 0) {
+    get_logger()->warn(
+        "instruments are invalid after a feed gap or an invalid update, until the feed restates them: "
+        "invalid_instruments={}",
+        *invalid_count);
+  } else if (!was_complete && *invalid_count == 0) {
+    get_logger()->info("every instrument is valid again");
   }
 }
 

@@ -9,6 +9,7 @@
 
 #include "metrics/statistics_file.hpp"
 #include "node/host_list_reloader.hpp"
+#include "node/invalid_instrument_counter.hpp"
 #include "segment/segment_file.hpp"
 #include "transport/udp/udp_socket.hpp"
 
@@ -35,6 +36,7 @@ class NodeMonitor {
   void total_socket_statistics();
   void log_changes();
   void check_freshness();
+  void check_completeness();
   void maintain_statistics_files();
 
   StatisticsFile& statistics_file_;
@@ -45,6 +47,7 @@ class NodeMonitor {
   std::vector<const UdpSocket*> sockets_;
   const SegmentFile* segment_file_;
   std::vector<LogState> log_states_;
+  InvalidInstrumentCounter invalid_instruments_;
   int last_send_errno_ = 0;
   std::uint64_t stale_check_count_ = 0;  // Consecutive.
   bool is_staleness_logged_ = false;

@@ -26,6 +26,7 @@ class StateTable {
   void apply(std::span<const Update> updates) noexcept;
   // Makes this the state before the first update of `epoch`. The numbering continues, and with it the lineage.
   void set_epoch(const Epoch& epoch) noexcept;
+  void set_session_id(std::uint64_t feed_session_id) noexcept { state_.feed_session_id = feed_session_id; }
 
  private:
   friend class SegmentView;  // The sink of SegmentView::copy_table:

@@ -210,6 +210,12 @@ TEST_P(NodeTest, InvalidatesTheStateAfterAFeedGap) {
   publisher_->publish_feed_gap();
   EXPECT_TRUE(poll_until([&] { return subscriber_->get_sequence() == 3; }));
   EXPECT_EQ(subscriber_->get_fresh_volume(get_instrument()), std::nullopt);
+  const SharedValue& invalid_count = receiver_->get_counters()[Counter::kInvalidInstruments];
+  EXPECT_TRUE(poll_until([&] { return invalid_count.get() == 1; }));
+  const std::array refresh{make_definition(0, 0, Symbol::parse("IBM").value_or(Symbol{})),
+                           make_status(0, 0, TradingStatus::kTrading), make_trade_summary(0, 0, {{kPriceScale, 1}, 1})};
+  ASSERT_EQ(publisher_->publish(refresh, get_time_ns()), PublishResult::kAccepted);
+  EXPECT_TRUE(poll_until([&] { return invalid_count.get() == 0; }));
 }
 
 TEST_P(NodeTest, ReportsARemovedSegmentFile) {

@@ -15,6 +15,10 @@ namespace furlong {
 // Added to a feed's session id for each time that the feed restarts under that id.
 inline constexpr std::uint64_t kSessionRestartIncrement = std::uint64_t{1} << 48U;
 
+[[nodiscard]] inline bool differ_only_by_restarts(std::uint64_t session_id, std::uint64_t other_id) noexcept {
+  return session_id != other_id && (session_id - other_id) % kSessionRestartIncrement == 0;
+}
+
 // The one place that decides what a feed message means, for every kind of feed. docs/feeds.md states the rules, and
 // journal/feed-admission.md the reasons.
 class FeedAdmission {
@@ -36,7 +40,10 @@ class FeedAdmission {
     is_last_message_published_ = false;
   }
 
-  [[nodiscard]] bool has_session() const noexcept { return session_.has_value(); }
+  // For a sink that finds the current session in the stream under another number of restarts.
+  void set_published_id(std::uint64_t session_id) noexcept {
+    if (session_) session_->published_id = session_id;
+  }
   // In the sink's session id.
   [[nodiscard]] FeedPosition get_position() const noexcept {
     return {session_.value_or(Session{}).published_id, next_sequence_};

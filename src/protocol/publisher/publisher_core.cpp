@@ -82,6 +82,7 @@ void PublisherCore::apply_updates(std::uint64_t /*first_sequence*/, std::span<co
   if (!is_writing_) [[unlikely]] {
     has_feed_update_ = has_feed_update_ || !updates.empty();
     if (first_arrival_ns_ == kNoTimeNs) first_arrival_ns_ = origin_time_ns;
+    if (is_sole() && !is_active_) adopt_restart_count(true);
     // A sole publisher's first message is delivered, unless it must first be compared with the segment.
     const bool is_new_session =
         !writer_.has_table() || writer_.get_state().feed_session_id != standby_.get_feed_position().session_id;
@@ -227,6 +228,7 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   if (first_arrival_ns_ == kNoTimeNs || is_sole()) return;
   if (now_ns >= next_comparison_ns_) {
     next_comparison_ns_ = now_ns + kComparisonIntervalNs;
+    adopt_restart_count(false);
     standby_.compare_with_stream(1);
     measure_feed_lag(now_ns);
     if (standby_.can_resynchronize() && now_ns >= next_table_read_ns_) {
@@ -240,6 +242,29 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   is_awaiting_feed_ = policy_.is_takeover_due(status, now_ns) && !try_take_over(now_ns);
   is_standby_ready_ = !is_active_ && policy_.is_ready(status, now_ns);
   context_.counters[Counter::kIsStandbyReady].set(is_standby_ready_ ? 1 : 0);
+}
+
+// A publisher that started late, or lost part of the feed, has counted other restarts than the stream's. The content
+// shows whether both mean one session. One that never saw a session start has no count, and takes the stream's.
+void PublisherCore::adopt_restart_count(bool is_taking_over) noexcept {
+  const FeedPosition stream = writer_.get_state().get_feed_position();
+  if (!differ_only_by_restarts(stream.session_id, standby_.get_feed_position().session_id) ||
+      stream.session_id == previous_session_id_ || writer_.get_state().epoch == Epoch{}) [[likely]] {
+    return;
+  }
+  if (!is_taking_over || has_session_opening_ || standby_.get_match_count() != 0) {
+    const RetainedFeed& feed = standby_.get_retained_feed();
+    const std::uint64_t end_sequence = std::min(stream.next_sequence, feed.get_range().end);
+    if (!writer_.has_table() || end_sequence <= feed.get_range().begin) return;
+    // A restart can repeat the content of the session that this publisher's feed is still in.
+    const std::int64_t start_ns = receiver_.get_feed_floor().get_session_start_ns().value_or(kNoTimeNs);
+    if (feed.get_update(end_sequence - 1).origin_time_ns < start_ns) return;
+    StreamComparator comparator(end_sequence - std::min(end_sequence, kComparisonBatchSize));
+    comparator.compare_updates(feed, writer_, 1);
+    if (comparator.is_diverged() || comparator.get_match_count() == 0) return;
+  }
+  standby_.set_session_id(stream.session_id);
+  admission_.set_published_id(stream.session_id);
 }
 
 // Progress is the feed sequence, or the source time if the stream has a parallel session.
@@ -315,6 +340,7 @@ bool PublisherCore::reconcile_parallel_session(std::int64_t now_ns) noexcept {
 }
 
 bool PublisherCore::try_take_over(std::int64_t now_ns) noexcept {
+  adopt_restart_count(true);
   standby_.compare_with_stream(1);
   if (is_below_floor(now_ns) || (is_stream_parallel() && !reconcile_parallel_session(now_ns))) return false;
   start_epoch(now_ns);

@@ -70,6 +70,7 @@ class PublisherCore final : private FeedSink {
   void on_live_data(const Message& message, std::int64_t now_ns) noexcept;
   void on_status(const Message& message, std::int64_t now_ns) noexcept;
   void poll_active(std::int64_t now_ns) noexcept;
+  void adopt_restart_count(bool is_taking_over) noexcept;
   void poll_standby(std::int64_t now_ns) noexcept;
   void measure_clock_shift(std::int64_t now_ns) noexcept;
   void measure_feed_lag(std::int64_t now_ns) noexcept;

@@ -22,6 +22,10 @@ class StandbyState {
   StandbyState(const ClusterConfig& config, SegmentWriter& writer, std::uint64_t first_sequence);
 
   void start_session(std::uint64_t session_id) noexcept;
+  void set_session_id(std::uint64_t session_id) noexcept {
+    table_.set_session_id(session_id);
+    comparator_ = {};
+  }
   void apply_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept {
     table_.apply(updates);
     retained_.append(updates, origin_time_ns);

@@ -8,6 +8,9 @@ namespace furlong {
 // Compares one session of a standby's own feed with the stream in its host's ring, whichever of them is ahead.
 class StreamComparator {
  public:
+  StreamComparator() = default;
+  explicit StreamComparator(std::uint64_t first_feed_sequence) noexcept : next_sequence_(first_feed_sequence) {}
+
   // Compares the updates that both have and that it has not seen, if there are at least min_count. The segment must
   // have a table in the feed's session.
   void compare_updates(const RetainedFeed& feed, const SegmentWriter& writer, std::uint64_t min_count) noexcept;

@@ -1,0 +1,44 @@
+#include "node/invalid_instrument_counter.hpp"
+
+namespace furlong {
+
+std::optional<std::uint64_t> InvalidInstrumentCounter::count_instruments(const SegmentView& view) {
+  const std::optional<StreamState> head = view.copy_table(*this);
+  if (!head) return std::nullopt;
+  std::uint64_t invalid_count = 0;
+  for (const auto& [instrument_id, entry] : entries_) {
+    const bool is_incomplete = detail::is_incomplete(entry, head->feed_gap);
+    is_complete_[instrument_id] = !is_incomplete && entry.is_defined != 0;
+    if (is_incomplete) ++invalid_count;
+  }
+  entries_ = decltype(entries_){};
+  return invalid_count;
+}
+
+bool InvalidInstrumentCounter::begin(const StreamState& checkpoint) {
+  if (checkpoint.install_ring_position != checkpoint_.install_ring_position ||
+      checkpoint.feed_gap.sequence != checkpoint_.feed_gap.sequence ||
+      checkpoint.invalidation_ring_position != checkpoint_.invalidation_ring_position) {
+    is_complete_.clear();
+  }
+  checkpoint_ = checkpoint;
+  is_complete_.resize(checkpoint.instrument_count);
+  entries_.clear();
+  return true;
+}
+
+void InvalidInstrumentCounter::on_entry(std::uint32_t instrument_id, const InstrumentState& entry) {
+  is_complete_[instrument_id] = entry.is_defined != 0 && !detail::is_incomplete(entry, checkpoint_.feed_gap);
+  if (!is_complete_[instrument_id]) entries_.emplace(instrument_id, entry);
+}
+
+// The table trails the ring, so the last restatements of a quiet feed are only there.
+bool InvalidInstrumentCounter::on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept {
+  const auto match = entries_.find(record.update.instrument_id);
+  if (match != entries_.end() && match->second.sequence < record.sequence) {
+    detail::apply_update(match->second, record.update, record.sequence, feed_gap);
+  }
+  return true;
+}
+
+}  // namespace furlong
