@@ -47,9 +47,10 @@ class UninitializedArray {
  public:
   static_assert(std::is_trivially_copyable_v<Value>);
 
-  explicit UninitializedArray(std::size_t size) : values_(HugePageAllocator<Value>::allocate(size), Deleter{size}) {
+  explicit UninitializedArray(std::size_t size, bool should_populate = true)
+      : values_(HugePageAllocator<Value>::allocate(size), Deleter{size}) {
     const std::size_t size_bytes = size * sizeof(Value);
-    if (size_bytes < kHugePageSize) return;
+    if (size_bytes < kHugePageSize || !should_populate) return;
     const BlockedSignals blocked_signals;
     thread_ = std::jthread([bytes = reinterpret_cast<std::byte*>(values_.get()), size_bytes] {
       // One call would hold the process's memory map lock throughout.

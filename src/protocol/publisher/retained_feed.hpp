@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "os/huge_page_allocator.hpp"
+#include "os/page_population.hpp"
 #include "segment/stream_state.hpp"
 #include "wire/range_set.hpp"
 
@@ -11,18 +11,14 @@ namespace furlong {
 // The newest updates of a publisher's own feed since its last gap, with their arrival times, by feed sequence.
 class RetainedFeed {
  public:
-  // `capacity` is a power of two.
-  explicit RetainedFeed(std::uint64_t capacity) : capacity_(capacity) { updates_.reserve(capacity); }
+  // `capacity` is a power of two. Without should_populate, the first pass over the buffer stalls at each huge page.
+  explicit RetainedFeed(std::uint64_t capacity, bool should_populate = false)
+      : capacity_(capacity), updates_(capacity, should_populate) {}
 
   void restart(std::uint64_t next_sequence) noexcept { first_sequence_ = next_sequence_ = next_sequence; }
 
   void append(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept {
-    for (const Update& update : updates) {
-      const std::uint64_t index = get_index(next_sequence_++);
-      if (index == updates_.size()) [[unlikely]]
-        updates_.emplace_back();  // The pages stay untouched until they are needed.
-      updates_[index] = {update, origin_time_ns};
-    }
+    for (const Update& update : updates) updates_[get_index(next_sequence_++)] = {update, origin_time_ns};
   }
 
   [[nodiscard]] Range get_range() const noexcept {
@@ -34,7 +30,7 @@ class RetainedFeed {
   }
   // `sequence` is in get_range().
   [[nodiscard]] const TimedUpdate& get_update(std::uint64_t sequence) const noexcept {
-    return updates_[get_index(sequence)];
+    return updates_.get_data()[get_index(sequence)];
   }
 
  private:
@@ -45,7 +41,7 @@ class RetainedFeed {
   std::uint64_t capacity_;
   std::uint64_t first_sequence_ = 1;
   std::uint64_t next_sequence_ = 1;
-  HugePageVector<TimedUpdate> updates_;
+  UninitializedArray<TimedUpdate> updates_;
 };
 
 }  // namespace furlong

@@ -9,7 +9,7 @@ namespace furlong {
 StandbyState::StandbyState(const ClusterConfig& config, SegmentWriter& writer, std::uint64_t first_sequence)
     : writer_(writer),
       table_(config.max_instruments),
-      retained_(config.retained_feed_updates),
+      retained_(config.retained_feed_updates, std::ranges::count_if(config.hosts, &HostConfig::is_publisher) > 1),
       first_sequence_(first_sequence),
       max_write_count_(std::min(config.retained_feed_updates, writer.get_geometry().ring_slots / 4 * 3)) {}
 
