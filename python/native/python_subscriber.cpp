@@ -16,7 +16,6 @@ namespace {
 
 constexpr std::int64_t kSignalCheckIntervalNs = 20 * kMillisecondNs;
 constexpr std::int64_t kMaxBatchCount = 1 << 20;
-constexpr int kMaxPollCount = 4096;
 
 class ScopedFlag {
  public:

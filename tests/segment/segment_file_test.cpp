@@ -1,5 +1,3 @@
-#include <thread>
-
 #include "segment/segment_file.hpp"
 
 #include <gmock/gmock.h>
@@ -8,6 +6,8 @@
 #include <sys/mount.h>
 #include <sys/ptrace.h>
 #include <sys/stat.h>
+
+#include <thread>
 
 #include "furlong/subscriber.hpp"
 #include "metrics/statistics_file.hpp"
