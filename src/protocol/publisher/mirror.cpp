@@ -68,6 +68,7 @@ std::uint64_t Mirror::write_updates(std::span<const Update> newest, std::int64_t
     writer_.append_update(timed.update, convert_time(timed.origin_time_ns));
   }
   writer_.append_updates(newest.last(missing.get_size()), convert_time(arrival_time_ns));
+  standby_.skip_comparison();  // compare_sample takes its place.
   return update_count;
 }
 

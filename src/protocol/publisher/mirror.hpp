@@ -14,7 +14,7 @@ namespace furlong {
 // with a gap of its own writes nothing until the stream has passed it. journal/mirroring.md has the alternatives.
 class Mirror {
  public:
-  Mirror(const ClusterConfig& config, const StandbyState& standby, SegmentWriter& writer) noexcept
+  Mirror(const ClusterConfig& config, StandbyState& standby, SegmentWriter& writer) noexcept
       : max_lag_ns_(config.max_age_ns / 4), standby_(standby), writer_(writer) {}
 
   // Call it when the own feed starts a session.
@@ -53,7 +53,7 @@ class Mirror {
 
   // A later feed is not mirrored: its first copies would make readers stale, although the second ones are fresh.
   std::int64_t max_lag_ns_;
-  const StandbyState& standby_;
+  StandbyState& standby_;
   SegmentWriter& writer_;
   Evidence evidence_;
 };

@@ -38,6 +38,8 @@ class StandbyState {
 
   // Does nothing for fewer than min_count new updates.
   void compare_with_stream(std::uint64_t min_count) noexcept;
+  // For updates that the segment has from this feed.
+  void skip_comparison() noexcept { comparator_.skip_to(retained_.get_range().end); }
   [[nodiscard]] bool is_diverged() const noexcept { return comparator_.is_diverged(); }
   [[nodiscard]] std::uint64_t get_match_count() const noexcept { return comparator_.get_match_count(); }
 

@@ -15,6 +15,11 @@ class StreamComparator {
   // have a table in the feed's session.
   void compare_updates(const RetainedFeed& feed, const SegmentWriter& writer, std::uint64_t min_count) noexcept;
 
+  void skip_to(std::uint64_t feed_sequence) noexcept {
+    next_sequence_ = feed_sequence;
+    ring_position_ = 0;
+  }
+
   // The two feed handlers normalize differently, so neither may continue the other's table.
   [[nodiscard]] bool is_diverged() const noexcept { return is_diverged_; }
   [[nodiscard]] std::uint64_t get_match_count() const noexcept { return match_count_; }
