@@ -27,7 +27,8 @@ class PartialSnapshot {
     return ids_.empty() || ids_.back() < checkpoint.instrument_count;
   }
   static bool needs_all_entries() noexcept { return false; }
-  [[nodiscard]] bool needs_entry(std::uint32_t instrument_id) const noexcept { return instrument_id == next_id_; }
+  static bool needs_entry(std::uint32_t /*instrument_id*/) noexcept { return true; }
+  [[nodiscard]] std::uint32_t get_next_id() const noexcept { return next_id_; }
   void on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept;
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
 

@@ -30,9 +30,11 @@ struct SymbolPattern {
 // finds the ids of an added subscription in 1/32 of the memory of the segment's table.
 class SymbolFingerprints {
  public:
+  static constexpr std::uint32_t kBlockSize = 128;  // Ids that find_candidates tests at a time.
+
   void reset(std::uint32_t max_instruments) {
-    hashes_.assign(max_instruments, 0);
-    initials_.assign(max_instruments, 0);
+    hashes_.assign(max_instruments + kBlockSize, 0);
+    initials_.assign(max_instruments + kBlockSize, 0);
     id_count_ = 0;
   }
   // Forgets the ids from id_count on.

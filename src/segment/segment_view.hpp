@@ -129,6 +129,7 @@ class SegmentView : public SegmentLayout {
   //   bool begin(const StreamState& checkpoint);   false abandons the attempt
   //   bool needs_all_entries();   if not, the sink prefetches
   //   bool needs_entry(std::uint32_t instrument_id);
+  //   std::uint32_t get_next_id();   optional: the next id that it needs, if it knows that
   //   void on_entry(std::uint32_t instrument_id, const InstrumentState&);
   //   bool on_update(const Record&, const detail::FeedGapMark&);   applies it unless the entry already includes it
   template <typename Sink>
@@ -161,6 +162,10 @@ std::optional<StreamState> SegmentView::copy_table(Sink& sink) const noexcept {
   if (!state || state->instrument_count > geometry_.max_instruments || !sink.begin(*state)) return std::nullopt;
   InstrumentState entry;
   for (std::uint32_t instrument_id = 0; instrument_id < state->instrument_count; ++instrument_id) {
+    if constexpr (requires { sink.get_next_id(); }) {
+      instrument_id = sink.get_next_id();
+      if (instrument_id >= state->instrument_count) break;
+    }
     if (!sink.needs_entry(instrument_id)) continue;
     if (const std::uint32_t later_id = instrument_id + kPrefetchDistance;
         sink.needs_all_entries() && later_id < state->instrument_count) {
