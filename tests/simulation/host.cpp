@@ -127,7 +127,10 @@ void Host::step_publisher(std::int64_t now_ns) {
     FeedMessage message = feed_queue_.front().message;
     message.updates = feed_queue_.front().updates;
     if (stamps_dequeue_time) message.arrival_time_ns = now_ns;
-    if (publisher_->publish(message, now_ns) != PublishResult::kAccepted) throw std::runtime_error("publish refused");
+    const PublishResult result = publisher_->publish(message, now_ns);
+    if (result == PublishResult::kInvalidSequence || result == PublishResult::kInvalidArrivalTime) {
+      throw std::runtime_error("publish refused a valid first_sequence and arrival_time_ns");
+    }
     note_epoch();
     publisher_loop_->on_feed_message(now_ns);
     note_epoch();
