@@ -130,7 +130,9 @@ void NodeMonitor::maintain_statistics_files() {
       if (check_count_ % kStaleLogIntervalCheckCount == 1) {
         get_logger()->warn("cannot create the statistics file; check that directory={} has free space", directory);
       }
-      create_statistics_directory(directory, config.stream, config.segment_group);
+      if (segment_file_ != nullptr && segment_file_->is_current()) {
+        create_statistics_directory(directory, config.stream, config.segment_group);
+      }
     }
     if (segment_file_ != nullptr) statistics_mirror_.scan_directory();
   } catch (const std::runtime_error& error) {

@@ -211,8 +211,9 @@ def debian_root(build_directory, tmp_path_factory):
     run_command("cpack", "--config", build_directory / "CPackConfig.cmake", "-B", directory)
     (package,) = directory.glob("furlong_*.deb")
     root = directory / "root"
-    for name in ("etc", "var/lib/dpkg"):
+    for name in ("bin", "etc", "var/lib/dpkg"):
         (root / name).mkdir(parents=True)
+    shutil.copy("/bin/sh", root / "bin")  # For ExecReload. Every Debian system has it.
     # The dependencies are installed on this machine, not in the scratch root.
     dpkg = [*as_root, "dpkg", f"--root={root}", f"--log={directory}/dpkg.log", "--force-script-chrootless,depends"]
     environment = {**os.environ, "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}

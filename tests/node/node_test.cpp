@@ -56,7 +56,13 @@ class NodeTest : public ::testing::TestWithParam<TransportKind> {
                .socket_buffer_bytes = 200'000,
                .reorder_window_updates = 1U << 12U};
   }
-  ~NodeTest() override { std::filesystem::remove_all(directory_); }
+  // A running node would create its statistics file again.
+  ~NodeTest() override {
+    publisher_.reset();
+    receiver_.reset();
+    recovery_.reset();
+    std::filesystem::remove_all(directory_);
+  }
 
   void start_cluster() {
     recovery_ = make_recovery_node(config_, config_.hosts[0]);
