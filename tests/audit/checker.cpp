@@ -99,6 +99,7 @@ class Checker {
 
  private:
   void check_record(const ReaderRecord& record, const std::vector<std::uint8_t>& validity) {
+    if (record.type == RecordType::kContinuation) return continue_epoch(record.epoch);
     if (record.type == RecordType::kStatus) return track_status(static_cast<Status>(record.code));
     if (gap_ && record.type != RecordType::kSnapshot) {
       report_violation("gap_without_snapshot", "first_sequence=", gap_->sequence);
@@ -245,6 +246,13 @@ class Checker {
       check_fresh_values(*gap_);
     }
     gap_.reset();
+  }
+
+  void continue_epoch(const furlong::Epoch& epoch) {
+    if (epoch <= epoch_ || !has_snapshot() || gap_) report_violation("epoch_order", "continued in epoch=", epoch);
+    end_sequences_[epoch_] = next_sequence_;
+    start_span(next_sequence_, get_feed_sequence(next_sequence_));
+    epoch_ = epoch;
   }
 
   // A lower epoch is allowed only after half a second without being live, and no epoch is ever replayed.

@@ -27,7 +27,8 @@ class Profile:
     burst_rate: int = 10_000_000
     max_age_ns: int = MILLISECOND_NS
     is_sleeping: bool = False
-    extra_config: str = ""
+    # Any takeover without a fault is a violation, and a shorter timeout allows one for a stall of the machine.
+    extra_config: str = '[failover]\ntakeover_timeout = "50ms"\n'
     recovery_deadline_ns: int = SECOND_NS
     failover_deadline_ns: int = 500 * MILLISECOND_NS
     reader_niceness: int = 5  # Of sleeping readers: on real hosts the daemons have their own cores.
@@ -39,7 +40,7 @@ class Profile:
 
 
 PROFILES = {
-    # The brief's workload with every default. It has 15 spinning threads.
+    # The brief's workload with every other default. It has 15 spinning threads.
     "full": Profile(),
     # The same workload for 8 cores.
     "sleeping": Profile(max_age_ns=20 * MILLISECOND_NS, is_sleeping=True),

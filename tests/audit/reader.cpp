@@ -74,6 +74,7 @@ class Reader {
   }
 
   void on_update(const furlong::Update& update, const furlong::Delivery& delivery) {
+    note_continuation(delivery.epoch);
     if (delivery.epoch != epoch_ || delivery.sequence <= sequence_) ++totals_.disorder_count;
     sequence_ = delivery.sequence;
     ++totals_.update_count;
@@ -99,6 +100,7 @@ class Reader {
 
   void on_gap(const furlong::Gap& gap) {
     if (gap.is_part_of_snapshot()) return;  // The snapshot has the validity of each field.
+    note_continuation(gap.epoch);
     ReaderRecord record = make_record(RecordType::kGap, gap.epoch, gap.first_sequence);
     query_fresh_values(record);
     record.code = static_cast<std::uint64_t>(gap.cause);
@@ -142,6 +144,13 @@ class Reader {
     }
   }
 
+  // A higher epoch without a snapshot continues the numbering, so every later check also covers the change.
+  void note_continuation(const furlong::Epoch& epoch) {
+    if (epoch <= epoch_) return;
+    epoch_ = epoch;
+    write_event({.type = RecordType::kContinuation, .time_ns = furlong::get_time_ns(), .epoch = epoch});
+  }
+
   // A handle denotes one symbol for the subscriber's lifetime, so its symbol is looked up only once.
   std::uint32_t get_symbol_index(furlong::InstrumentHandle handle) {
     if (options_.stride > 1) return handle.index * options_.stride;
@@ -183,6 +192,7 @@ class Reader {
 
   // Writes one sample for each max_age, and those on both sides of a status change: the last live one is the oldest.
   void take_sample(std::optional<furlong::InstrumentHandle> instrument = {}) {
+    note_continuation(subscriber_.get_epoch());
     ReaderRecord record = make_record(RecordType::kSample, subscriber_.get_epoch(), subscriber_.get_sequence());
     record.code = static_cast<std::uint64_t>(subscriber_.get_status());
     query_fresh_values(record, instrument);
@@ -198,6 +208,7 @@ class Reader {
   }
 
   void write_current_state() {
+    note_continuation(subscriber_.get_epoch());
     write_state(make_record(RecordType::kState, subscriber_.get_epoch(), subscriber_.get_sequence()));
   }
 
@@ -231,7 +242,7 @@ class Reader {
   void write_record(const ReaderRecord& record) {
     file_.write(reinterpret_cast<const char*>(&record), sizeof record);
     is_sample_pending_ = false;
-    if (record.type == RecordType::kStatus) return;
+    if (record.type >= RecordType::kStatus) return;
     totals_.claim_fresh_until_ns = furlong::kNeverFreshNs;
     claim_margin_ns_ = furlong::kNeverFreshNs;
   }

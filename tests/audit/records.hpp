@@ -20,7 +20,7 @@ struct FeedRecord {
   std::int64_t time_ns;
 };
 
-enum class RecordType : std::uint64_t { kSample = 1, kGap, kSnapshot, kState, kStatus };
+enum class RecordType : std::uint64_t { kSample = 1, kGap, kSnapshot, kState, kStatus, kContinuation };
 
 // One byte for each subscribed symbol: its valid_fields, and kDefinedBit.
 inline constexpr std::uint8_t kDefinedBit = 32;

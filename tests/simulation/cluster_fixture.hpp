@@ -30,6 +30,9 @@ class ClusterFixture : public testing::Test {
     return config;
   }
 
+  explicit ClusterFixture(ClusterConfig config = make_config(), FaultKinds kinds = {})
+      : world_(Random(1), std::move(config), false, kinds) {}
+
   void SetUp() override {
     world_.run_for(300 * kMillisecondNs);
     first_epoch_ = world_.hosts[kPrimary]->get_active_epoch();
@@ -64,7 +67,7 @@ class ClusterFixture : public testing::Test {
   }
   [[nodiscard]] static Epoch get_successor(const Epoch& epoch) { return {epoch.counter + 1, 0}; }
 
-  World world_{Random(1), make_config(), false};
+  World world_;
   Epoch first_epoch_;
 };
 

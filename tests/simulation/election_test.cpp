@@ -1,0 +1,155 @@
+#include "simulation/failover_fixture.hpp"
+
+namespace furlong::simulation {
+namespace {
+
+using Election = FailoverFixture<>;
+
+TEST_F(Election, StandbyWithALateFeedDoesNotTakePricesBackAfterAPartition) {
+  delay_feed(kStandby, 2 * kSecondNs);
+  world_.run_for(2100 * kMillisecondNs);
+  isolate_host(kStandby, 3 * kSecondNs);
+  world_.run_for(3 * kSecondNs);
+  const Epoch late_epoch = world_.truth.epoch_hosts.rbegin()->first;
+  ASSERT_GT(late_epoch, first_epoch_);
+  world_.run_for(200 * kMillisecondNs);
+  expect_settled_on(kPrimary);
+  EXPECT_EQ(count_gaps(), 0U);
+}
+
+TEST_F(Election, StandbyWithALateFeedIsNotReadyAndWaitsForItAfterACrash) {
+  delay_feed(kStandby, 300 * kMillisecondNs);
+  world_.run_for(400 * kMillisecondNs);
+  for (int step = 0; step < 2000; ++step) {
+    world_.step();
+    ASSERT_FALSE(world_.hosts[kStandby]->get_publisher()->is_ready());
+  }
+  world_.hosts[kPrimary]->crash_writer(kNeverNs);
+  EXPECT_NEAR(wait_until_live(get_successor(first_epoch_)) / kMillisecondNs, 350, 50);
+  EXPECT_EQ(count_gaps(), 0U);
+}
+
+TEST_F(Election, StandbyWithALateFeedDoesNotReturnToASupersededSession) {
+  delay_feed(kStandby, 300 * kMillisecondNs);
+  world_.run_for(400 * kMillisecondNs);
+  world_.feed.start_session();
+  world_.run_for(50 * kMillisecondNs);
+  const Epoch epoch = world_.hosts[kPrimary]->get_active_epoch();
+  world_.hosts[kPrimary]->crash_writer(kNeverNs);
+  EXPECT_NEAR(wait_until_live(get_successor(epoch)) / kMillisecondNs, 350, 60);
+}
+
+TEST_F(Election, PausedStandbyReplacesAPublisherThatRestartedWithoutState) {
+  world_.truth.allows_feed_gaps = true;
+  world_.hosts[kStandby]->writer_thread.paused_until_ns = world_.now_ns + 300 * kMillisecondNs;
+  world_.run_for(10 * kMillisecondNs);
+  world_.hosts[kPrimary]->crash_writer(world_.now_ns + 20 * kMillisecondNs);
+  world_.run_for(400 * kMillisecondNs);
+  expect_settled_on(kStandby);
+  expect_complete_state();
+}
+
+TEST_F(Election, StandbyThatRestartedInAPartitionDoesNotReplaceTheState) {
+  world_.truth.allows_feed_gaps = true;
+  isolate_host(kStandby, kSecondNs);
+  world_.hosts[kStandby]->crash_writer(world_.now_ns + 20 * kMillisecondNs);
+  world_.run_for(900 * kMillisecondNs);
+  ASSERT_GT(world_.hosts[kStandby]->get_active_epoch(), first_epoch_);
+  world_.run_for(250 * kMillisecondNs);
+  expect_settled_on(kPrimary);
+  expect_complete_state();
+  EXPECT_EQ(count_gaps(), 0U);
+}
+
+TEST_F(Election, FeedLossOfTheActivePublisherAloneIsNoFeedGap) {
+  lose_feed_messages(kPrimary);
+  world_.run_for(20 * kMillisecondNs);
+  expect_settled_on(kStandby);
+  world_.run_for(200 * kMillisecondNs);
+  lose_feed_messages(kStandby);
+  world_.run_for(20 * kMillisecondNs);
+  expect_settled_on(kPrimary);
+  expect_complete_state();
+  EXPECT_EQ(count_gaps(), 0U);
+}
+
+TEST_F(Election, StandbyThatMissedTheHandoverSuppliesTheStateAfterAFeedGap) {
+  world_.truth.allows_feed_gaps = true;
+  world_.hosts[kStandby]->writer_thread.paused_until_ns = world_.now_ns + 40 * kMillisecondNs;
+  lose_feed_messages(kPrimary);
+  world_.run_for(30 * kMillisecondNs);
+  ASSERT_GT(count_gaps(), 0U);
+  world_.run_for(70 * kMillisecondNs);
+  expect_settled_on(kStandby);
+  expect_complete_state();
+}
+
+TEST_F(Election, FeedLossOfBothPublishersIsAFeedGapInTheSameEpoch) {
+  world_.truth.allows_feed_gaps = true;
+  lose_feed_messages(kPrimary);
+  lose_feed_messages(kStandby);
+  world_.run_for(15 * kMillisecondNs);
+  EXPECT_EQ(count_gaps(), (kHostCount - kFirstPlainHost) * World::kReadersPerHost);
+  world_.run_for(kSecondNs);
+  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
+}
+
+TEST_F(Election, PublisherWithASlowPathIsReplaced) {
+  world_.network.impair({.end_ns = kNeverNs, .source_mask = 1U << kPrimary, .delay_ns = 5 * kMillisecondNs});
+  EXPECT_LT(wait_until_live(get_successor(first_epoch_)), 400 * kMillisecondNs);
+  world_.run_for(2 * kSecondNs);
+  EXPECT_EQ(get_total(Counter::kTakeovers), 2U);
+  EXPECT_EQ(count_gaps(), 0U);
+}
+
+TEST_F(Election, SlowPathsOfBothPublishersCauseOneTakeoverEach) {
+  world_.network.impair({.end_ns = kNeverNs, .port_mask = kLivePortMask, .delay_ns = 5 * kMillisecondNs});
+  world_.run_for(4 * kSecondNs);
+  EXPECT_EQ(get_total(Counter::kTakeovers), 3U);
+}
+
+TEST_F(Election, FirstPublisherWinsAlthoughItStartsSlightlyLater) {
+  world_.truth.allows_feed_gaps = true;
+  world_.hosts[kPrimary]->crash_writer(world_.now_ns + 200 * kMillisecondNs);
+  world_.hosts[kStandby]->crash_writer(world_.now_ns + 100 * kMillisecondNs);
+  world_.run_for(kSecondNs);
+  EXPECT_EQ(world_.truth.epoch_hosts.upper_bound(first_epoch_)->second, kPrimary);
+}
+
+void remove_recovery_hosts(ClusterConfig& config) {
+  for (HostConfig& host : config.hosts) host.is_recovery = host.is_publisher;
+}
+using ElectionWithoutRecoveryHosts = FailoverFixture<remove_recovery_hosts>;
+
+TEST_F(ElectionWithoutRecoveryHosts, FailedLinkBetweenThePublishersCausesNoTakeover) {
+  world_.network.impair({kNeverNs, 1U << kPrimary, 1U << kStandby, Impairment::kAll, 100});
+  world_.network.impair({kNeverNs, 1U << kStandby, 1U << kPrimary, Impairment::kAll, 100});
+  world_.run_for(3 * kSecondNs);
+  EXPECT_EQ(get_total(Counter::kTakeovers), 1U);
+  EXPECT_EQ(get_status(kFirstPlainHost), Status::kLive);
+}
+
+void add_third_publisher(ClusterConfig& config) { config.hosts[2].is_publisher = true; }
+using ElectionOfThree = FailoverFixture<add_third_publisher>;
+
+TEST_F(ElectionOfThree, ThirdAcceptsAHandoverWhileTheFirstIsDown) {
+  world_.hosts[kPrimary]->crash_writer(kNeverNs);
+  world_.run_for(200 * kMillisecondNs);
+  request_handover(kStandby);
+  world_.run_for(15 * kMillisecondNs);
+  EXPECT_TRUE(world_.hosts[2]->get_publisher()->is_active());
+  EXPECT_EQ(count_gaps(), 0U);
+}
+
+void allow_rare_heartbeats(ClusterConfig& config) { config.max_age_ns = 250 * kMillisecondNs; }
+using ElectionWithRareHeartbeats = FailoverFixture<allow_rare_heartbeats, FaultKind::kRareHeartbeats>;
+
+TEST_F(ElectionWithRareHeartbeats, StandbyTakesOverOnlyAfterACrash) {
+  world_.run_for(kSecondNs);
+  ASSERT_EQ(world_.find_settled_epoch(), first_epoch_);
+  world_.hosts[kPrimary]->crash_writer(kNeverNs);
+  EXPECT_LT(wait_until_live(get_successor(first_epoch_)), 150 * kMillisecondNs);
+}
+
+}  // namespace
+}  // namespace furlong::simulation
