@@ -13,7 +13,7 @@ bool is_valid_time(std::int64_t time_ns) noexcept {
 bool is_valid_sequence(std::uint64_t sequence) noexcept { return sequence != 0 && sequence < kMaxSequence; }
 
 bool is_valid_status(const StatusMessage& status) noexcept {
-  const auto& [continuations, times] = status.epoch_start;
+  const auto& [continuations, times, session] = status.epoch_start;
   if (!is_valid_time(times.first_origin_time_ns) || !is_valid_time(times.clock_shift_ns) ||
       !is_valid_time(times.session_start_ns) ||
       std::ranges::max(continuations, {}, &Continuation::first_sequence).first_sequence >= kMaxSequence) {

@@ -32,6 +32,7 @@ inline constexpr UpdateKind kInterruptRecord{131};   // What follows does not co
 inline constexpr UpdateKind kEpochRecord{132};
 inline constexpr UpdateKind kContinuationRecord{133};  // The payload is EpochStart::continuations[flags].
 inline constexpr UpdateKind kEpochTimesRecord{134};    // The payload is an EpochTimes.
+inline constexpr UpdateKind kSessionRecord{135};       // The payload starts with a SessionHistory.
 
 [[nodiscard]] inline bool is_control(UpdateKind kind) noexcept { return kind >= kHeartbeatRecord; }
 
@@ -83,11 +84,17 @@ struct EpochTimes {
   std::int64_t session_start_ns = kNoTimeNs;  // When the feed session's first message arrived, if that is known.
 };
 
+struct SessionHistory {
+  std::uint64_t superseded_session_id = 0;  // Of a feed session that this one replaced, or 0.
+  std::uint64_t has_opening = 0;            // 1 if the publisher saw its session start.
+};
+
 // What a host needs to know about an epoch before it enters it. Constant.
 struct EpochStart {
   // Its own, then those of the epochs before it, for a host that has missed them.
   std::array<Continuation, 4> continuations;
   EpochTimes times;
+  SessionHistory session;
 
   [[nodiscard]] bool is_continuation() const noexcept { return continuations[0].previous_epoch != Epoch{}; }
   [[nodiscard]] std::uint64_t get_first_sequence() const noexcept { return continuations[0].first_sequence; }
@@ -163,6 +170,8 @@ struct StreamState : StreamPosition {
     } else if (update.kind == kContinuationRecord) {
       epoch_start.continuations[update.flags % epoch_start.continuations.size()] =
           std::bit_cast<Continuation>(update.payload_words);
+    } else if (update.kind == kSessionRecord) {
+      epoch_start.session = {update.payload_words[0], update.payload_words[1]};
     } else if (update.kind == kEpochTimesRecord) {
       epoch_start.times = std::bit_cast<EpochTimes>(update.payload_words);
     }

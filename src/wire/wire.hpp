@@ -94,7 +94,7 @@ struct ProbeMessage {
   std::int64_t send_time_ns = 0;
   std::uint64_t cookie = 0;  // For a relay.
   ProbePurpose purpose = ProbePurpose::kClock;
-  std::array<std::uint8_t, 215> padding{};
+  std::array<std::uint8_t, 231> padding{};
 };
 
 enum class StatusReason : std::uint8_t {
@@ -144,7 +144,7 @@ struct RequestMessage {
 };
 
 static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 120);
-static_assert(sizeof(ProbeMessage) == 272 && sizeof(StatusMessage) == 272 && sizeof(RequestMessage) == 544);
+static_assert(sizeof(ProbeMessage) == 288 && sizeof(StatusMessage) == 288 && sizeof(RequestMessage) == 544);
 
 // `datagram` has at least a WireHeader.
 // XXH3-64.

@@ -17,7 +17,7 @@ inline std::string_view find_violated_invariant(const ClusterConfig& cluster) {
   }
   if (cluster.max_instruments == 0 || cluster.max_instruments > (1U << 24U) - 2) return "max_instruments is in range";
   if (cluster.max_age_ns <= 0 || cluster.request_timeout_ns <= 0) return "durations are positive";
-  if (cluster.takeover_timeout_ns < 5 * kMillisecondNs) return "takeover_timeout is at least 5 ms";
+  if (cluster.takeover_timeout_ns < kMillisecondNs) return "takeover_timeout is at least 1 ms";
   if (cluster.clock_drift_ppm < 0 || cluster.clock_drift_ppm > 900) return "clock_drift_ppm is in range";
   if (cluster.mtu < 576 || cluster.mtu > 9000) return "mtu is in range";
   if (cluster.get_endpoint(0, Port::kSender).port < cluster.base_port) return "ports do not wrap";

@@ -86,7 +86,8 @@ void PublisherCore::apply_updates(std::uint64_t /*first_sequence*/, std::span<co
     // A sole publisher's first message is delivered, unless it must first be compared with the segment.
     const bool is_new_session =
         !writer_.has_table() || writer_.get_state().feed_session_id != standby_.get_feed_position().session_id;
-    if (is_active_ ? !held_gap_ : is_sole() && is_new_session) start_epoch(origin_time_ns);
+    if (is_active_ ? !held_gap_ : is_sole() && is_new_session && !is_below_floor(origin_time_ns))
+      start_epoch(origin_time_ns);
     if (held_gap_ && !standby_.can_write_later(updates.size())) write_held_gap();
   }
   feed_arrival_ns_ = std::max(feed_arrival_ns_, origin_time_ns);
@@ -301,9 +302,23 @@ std::int64_t PublisherCore::get_session_start_ns() const noexcept {
   return has_session_opening_ || is_sole() || standby_.is_diverged() ? first_arrival_ns_ : kNoTimeNs;
 }
 
+// A restart under the same id is left out, since a publisher that joins later knows it by the earlier id.
+std::uint64_t PublisherCore::find_superseded_session_id() noexcept {
+  const StreamState& state = writer_.get_state();
+  const std::uint64_t own_id = standby_.get_feed_position().session_id;
+  for (const std::uint64_t session_id :
+       {previous_session_id_.value_or(0), is_stream_parallel() ? 0 : state.feed_session_id,
+        state.epoch_start.session.superseded_session_id}) {
+    if (session_id != 0 && session_id < own_id && (own_id - session_id) % kSessionRestartIncrement != 0)
+      return session_id;
+  }
+  return 0;
+}
+
 FeedFloor::Candidate PublisherCore::get_candidate(std::int64_t now_ns) const noexcept {
   const std::int64_t start_ns = get_session_start_ns();
-  return {standby_.get_feed_position(), start_ns != kNoTimeNs ? std::optional(now_ns - start_ns) : std::nullopt};
+  return {standby_.get_feed_position(), start_ns != kNoTimeNs ? std::optional(now_ns - start_ns) : std::nullopt,
+          has_session_opening_};
 }
 
 bool PublisherCore::is_below_floor(std::int64_t now_ns) noexcept {
@@ -357,7 +372,8 @@ void PublisherCore::allocate_epoch() noexcept {
 void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
   allocate_epoch();
   const StreamState& state = writer_.get_state();
-  EpochStart start{.times = {.session_start_ns = get_session_start_ns()}};
+  EpochStart start{.times = {.session_start_ns = get_session_start_ns()},
+                   .session = {find_superseded_session_id(), has_session_opening_ ? 1U : 0U}};
   if (!is_active_ && standby_.can_continue()) {
     const FeedPosition position = state.get_feed_position();
     start.continuations = state.epoch_start.continuations;

@@ -76,6 +76,7 @@ class PublisherCore final : private FeedSink {
   void measure_feed_lag(std::int64_t now_ns) noexcept;
   [[nodiscard]] StandbyStatus get_standby_status(std::int64_t now_ns) noexcept;
   [[nodiscard]] std::int64_t get_session_start_ns() const noexcept;
+  [[nodiscard]] std::uint64_t find_superseded_session_id() noexcept;
   [[nodiscard]] FeedFloor::Candidate get_candidate(std::int64_t now_ns) const noexcept;
   [[nodiscard]] bool is_below_floor(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool is_stream_parallel() noexcept;

@@ -13,12 +13,18 @@ constexpr std::int64_t kBackoffMemoryFactor = 20;
 // A preemption that the other publisher undoes did not help, and another one would not either.
 constexpr std::int64_t kMinPreemptionBackoffNs = 4 * kSecondNs;
 constexpr std::int64_t kMaxPreemptionBackoffNs = 64 * kSecondNs;
+// A publisher that was displaced and still runs shows that stalls exceed the timeout on these machines.
+constexpr std::int64_t kSilenceTimeoutFactor = 4;
+constexpr std::int64_t kSilenceTimeoutMemoryNs = 10 * kSecondNs;
 constexpr std::uint32_t kWitnessCount = 4;
 
 }  // namespace
 
 TakeoverPolicy::TakeoverPolicy(const HostContext& context, const Receiver& receiver)
-    : context_(context), receiver_(receiver), election_timeout_ns_(get_election_timeout_ns(context.config)) {
+    : context_(context),
+      receiver_(receiver),
+      election_timeout_ns_(get_election_timeout_ns(context.config)),
+      silence_timeout_ns_(context.config.takeover_timeout_ns) {
   for (std::uint32_t index = 0; index < context.config.hosts.size(); ++index) {
     if (context.config.hosts[index].is_publisher) publishers_.push_back(index);
   }
@@ -59,6 +65,7 @@ void TakeoverPolicy::on_displacement(std::int64_t now_ns) noexcept {
                                          kMaxBackoffFactor * election_timeout_ns_)
                             : 0;
   displacement_ns_ = now_ns;
+  silence_timeout_ns_ = std::min(kSilenceTimeoutFactor * silence_timeout_ns_, election_timeout_ns_);
   if (now_ns - preemption_ns_ >= kBackoffMemoryFactor * election_timeout_ns_) return;
   if (preemption_ns_ - next_preemption_ns_ > kMaxPreemptionBackoffNs) preemption_backoff_ns_ = 0;
   preemption_backoff_ns_ = std::clamp(2 * preemption_backoff_ns_, kMinPreemptionBackoffNs, kMaxPreemptionBackoffNs);
@@ -102,8 +109,8 @@ void TakeoverPolicy::measure_stalls(const StandbyStatus& own, std::int64_t now_n
   // Time during which this process did not run says nothing about the stream.
   const std::int64_t elapsed_ns = std::min(now_ns - std::exchange(last_check_ns_, now_ns), election_timeout_ns_ / 5);
   if (is_feed_live(own, now_ns)) {
-    const std::int64_t silence_timeout_ns = own.can_continue ? config.takeover_timeout_ns : election_timeout_ns_;
-    silence_.add_time(std::min(elapsed_ns, silence_timeout_ns / 5), own, silence_timeout_ns / 2);
+    const std::int64_t timeout_ns = own.can_continue ? silence_timeout_ns_ : election_timeout_ns_;
+    silence_.add_time(std::min(elapsed_ns, timeout_ns / 5), own, timeout_ns / 2);
     lag_.add_time(elapsed_ns, own, election_timeout_ns_ / 2);
     undelivered_.add_time(elapsed_ns, own, election_timeout_ns_ / 2);
   }
@@ -123,7 +130,7 @@ void TakeoverPolicy::measure_stalls(const StandbyStatus& own, std::int64_t now_n
 // This host may be the only one that has lost the stream, and the servers announce too rarely for a short timeout.
 void TakeoverPolicy::probe_witnesses(std::int64_t now_ns) noexcept {
   const std::int64_t silence_ns = silence_.get_stall_ns();
-  const bool is_silent = silence_ns >= context_.config.takeover_timeout_ns / 3;
+  const bool is_silent = silence_ns >= silence_timeout_ns_ / 3;
   const std::int64_t stall_ns = std::max({lag_.get_stall_ns(), undelivered_.get_stall_ns(), staleness_.get_stall_ns()});
   if (!is_silent && stall_ns < election_timeout_ns_ / 3) return;
   const std::int64_t interval_ns =
@@ -145,17 +152,19 @@ bool TakeoverPolicy::is_takeover_due(const StandbyStatus& own, std::int64_t now_
   if (!is_feed_live(own, now_ns)) return false;
   probe_witnesses(now_ns);
   if (now_ns - displacement_ns_ > kBackoffMemoryFactor * election_timeout_ns_) backoff_ns_ = 0;
+  if (now_ns - displacement_ns_ > kSilenceTimeoutMemoryNs) silence_timeout_ns_ = context_.config.takeover_timeout_ns;
   if (accepts_handover(own, now_ns) || (is_more_complete(own) && now_ns - displacement_ns_ >= backoff_ns_)) return true;
 
   const std::int64_t rank = get_rank();
-  const std::int64_t start_delay_ns = rank != 0 && !has_seen_progress_ ? kStartFactor * election_timeout_ns_ : 0;
+  const std::int64_t start_delay_ns =
+      context_.host_index != publishers_.front() && !has_seen_progress_ ? kStartFactor * election_timeout_ns_ : 0;
   const auto has_expired = [&](const StallDetector& detector, std::int64_t factor, std::int64_t unit_ns) {
     return detector.get_stall_ns() >= factor * unit_ns + rank * unit_ns / 2 + start_delay_ns + backoff_ns_;
   };
   if (has_expired(undelivered_, kUndeliveredFactor, election_timeout_ns_)) return true;
   if (!is_state_complete(own)) return has_expired(silence_, kIncompleteFactor, election_timeout_ns_);
   const bool is_cheap = own.can_continue && has_seen_progress_ && receiver_.is_synchronized();
-  if (has_expired(silence_, 1, is_cheap ? context_.config.takeover_timeout_ns : election_timeout_ns_)) return true;
+  if (has_expired(silence_, 1, is_cheap ? silence_timeout_ns_ : election_timeout_ns_)) return true;
   const bool is_late =
       has_expired(lag_, 1, election_timeout_ns_) || has_expired(staleness_, kStalenessFactor, election_timeout_ns_);
   if (!is_late || now_ns < next_preemption_ns_) return false;

@@ -50,6 +50,7 @@ class TakeoverPolicy {
   HostContext context_;
   const Receiver& receiver_;
   std::int64_t election_timeout_ns_;
+  std::int64_t silence_timeout_ns_;  // takeover_timeout, or more while this publisher has lately been displaced.
   std::vector<std::uint32_t> publishers_;
 
   Epoch epoch_;

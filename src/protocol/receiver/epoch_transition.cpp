@@ -91,7 +91,7 @@ void EpochTransition::enter_skipped_epoch() noexcept {
     epoch = previous_epoch;
   }
   if (epoch == segment_epoch) return;
-  EpochStart start{.times = epoch == epoch_ ? epoch_start_.times : EpochTimes{}};
+  EpochStart start{.times = epoch == epoch_ ? epoch_start_.times : EpochTimes{}, .session = epoch_start_.session};
   std::ranges::copy(continuations, start.continuations.begin());
   floor_.on_continuation();
   writer_.continue_in_epoch(epoch, start, {}, start.times.first_origin_time_ns);  // Without a bound, nothing is fresh.
@@ -110,8 +110,8 @@ bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t no
     return false;
   }
   const std::uint64_t feed_sequence = status.feed_position.next_sequence;
-  const std::uint64_t floor_sequence =
-      floor_.get_minimum_sequence({status.feed_position, get_session_age_ns(status.origin_time_ns)}, now_ns);
+  const std::uint64_t floor_sequence = floor_.get_minimum_sequence(
+      {status.feed_position, get_session_age_ns(status.origin_time_ns), epoch_start_.session.has_opening != 0}, now_ns);
   if (feed_sequence < floor_sequence) return false;
   if (floor_sequence != 0) {
     // Feed and stream sequences advance together only since the last feed gap.

@@ -32,6 +32,10 @@ std::uint64_t FeedFloor::get_minimum_sequence(const Candidate& candidate, std::i
   const StreamState& state = writer_.get_state();
   if (state.epoch == Epoch{}) return 0;
   if (candidate.position.session_id != state.feed_session_id) {
+    // The sender of the superseded session may still run, and a restarted publisher may hear only that one.
+    const std::uint64_t superseded_id = state.epoch_start.session.superseded_session_id;
+    if (superseded_id != 0 && candidate.position.session_id == superseded_id && !candidate.has_opening)
+      return kMaxSequence;
     const bool is_superseded = candidate.position.session_id == superseded_session_id_ &&
                                now_ns - superseded_ns_ < kTimeoutNs &&
                                !has_started_after(candidate, superseded_ns_, now_ns);

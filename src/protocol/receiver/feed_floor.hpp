@@ -22,6 +22,7 @@ class FeedFloor {
   struct Candidate {
     FeedPosition position;
     std::optional<std::int64_t> session_age_ns;  // Since its publisher got the session's first message.
+    bool has_opening = false;                    // That message began the session.
   };
 
   explicit FeedFloor(const SegmentWriter& writer) noexcept : writer_(writer) {}

@@ -8,8 +8,9 @@ from .cluster import Cluster
 from .injector import FAILOVER_LIMIT_NS, FaultEvent
 from .report import Report, add_violation
 from .system import MILLISECOND_NS, SECOND_NS, ScenarioError, get_time_ns
-from .topology import FEED_HOST, get_max_age_ns
+from .topology import FEED_HOST, get_max_age_ns, get_takeover_timeout_ns
 
+MIN_STALL_FREE_TIMEOUT_NS = 50 * MILLISECOND_NS
 RESUME_TIME_NS = 5 * MILLISECOND_NS  # After a pause, until a publisher's full socket accepts the feed again.
 
 
@@ -110,8 +111,11 @@ def describe_run(cluster: Cluster, events: Sequence[FaultEvent]) -> Report:
         "checks_epoch_stability": not cluster.options.is_scaled_down,
         "publisher_intervals": list_publisher_intervals(cluster),
     }
-    # On shared cores a publisher can really stall for the takeover timeout.
-    if not cluster.options.is_scaled_down and not any(event.disturbs_publisher for event in events):
+    # On shared cores a publisher can really stall for the takeover timeout, and on any for a short one.
+    has_short_timeout = get_takeover_timeout_ns(cluster.scenario) < MIN_STALL_FREE_TIMEOUT_NS
+    has_standby = len(cluster.topology.list_hosts("publisher")) > 1
+    may_stall = cluster.options.is_scaled_down or (has_short_timeout and has_standby)
+    if not may_stall and not any(event.disturbs_publisher for event in events):
         run["max_epoch_count"] = 1
     return run
 

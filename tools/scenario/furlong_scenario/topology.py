@@ -74,6 +74,12 @@ def plan_topology(scenario: Scenario) -> Topology:
     return topology
 
 
+def get_takeover_timeout_ns(scenario: Scenario) -> int:
+    if timeout := scenario.cluster.get("failover", {}).get("takeover_timeout"):
+        return parse_duration_ns("cluster.failover.takeover_timeout", timeout)
+    return min(3 * max(get_max_age_ns(scenario), MILLISECOND_NS), 50 * MILLISECOND_NS)
+
+
 def get_max_age_ns(scenario: Scenario) -> int:
     try:
         return parse_duration_ns("cluster.max_age", scenario.cluster.get("max_age", "1ms"))
