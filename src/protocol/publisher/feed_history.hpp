@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -31,26 +33,37 @@ class FeedHistory {
   static constexpr std::uint64_t kSampleInterval = 1U << 10U;
   static constexpr std::uint64_t kSampleCount = 1U << 16U;
 
-  void clear() noexcept { ++generation_; }
+  void clear() noexcept {
+    ++generation_;
+    end_sequence_ = 0;
+  }
+  // first_sequence is not below the end of the previous call's updates.
   void record(std::uint64_t first_sequence, std::span<const Update> updates) noexcept {
-    std::uint64_t sequence = first_sequence;
-    for (const Update& update : updates) {
-      const Entry entry{get_tag(sequence), get_update_digest(update)};
-      entries_[get_dense_index(sequence)] = entry;
-      if (sequence % kSampleInterval == 0) [[unlikely]]
-        entries_[get_sample_index(sequence)] = entry;
-      ++sequence;
+    if (first_sequence != end_sequence_) [[unlikely]]
+      skip_to(first_sequence);
+    end_sequence_ = first_sequence + updates.size();
+    const auto make_entry = [&](std::uint64_t sequence) {
+      return Entry{get_tag(sequence), get_update_digest(updates[sequence - first_sequence])};
+    };
+    for (std::uint64_t sequence = first_sequence; sequence < std::min(end_sequence_, kOpeningCount); ++sequence) {
+      entries_[sequence] = make_entry(sequence);
     }
+    for (std::uint64_t sequence = ((first_sequence - 1) | (kSampleInterval - 1)) + 1; sequence < end_sequence_;
+         sequence += kSampleInterval) {
+      entries_[get_sample_index(sequence)] = make_entry(sequence);
+    }
+    Update* const recent = recent_.data();
+    for (const Update& update : updates) recent[first_sequence++ % kRecentCount] = update;
   }
 
   [[nodiscard]] Match compare(std::uint64_t sequence, const Update& update) const noexcept {
-    const Entry* const entry = find_entry(sequence);
-    if (entry == nullptr) return Match::kUnknown;
-    return entry->digest == get_update_digest(update) ? Match::kSame : Match::kDifferent;
+    const std::optional<std::uint32_t> digest = find_digest(sequence);
+    if (!digest) return Match::kUnknown;
+    return *digest == get_update_digest(update) ? Match::kSame : Match::kDifferent;
   }
   // True if a feed that continues from `sequence` meets a digest within kSampleInterval updates.
   [[nodiscard]] bool covers(std::uint64_t sequence) const noexcept {
-    return find_entry(sequence) != nullptr || find_entry((sequence | (kSampleInterval - 1)) + 1) != nullptr;
+    return find_digest(sequence) || find_digest((sequence | (kSampleInterval - 1)) + 1);
   }
 
  private:
@@ -63,20 +76,28 @@ class FeedHistory {
   [[nodiscard]] std::uint32_t get_tag(std::uint64_t sequence) const noexcept {
     return (static_cast<std::uint32_t>(sequence / kRecentCount) + generation_ * 0x9E37'79B9U) << 1U | 1U;
   }
-  [[nodiscard]] static std::uint64_t get_dense_index(std::uint64_t sequence) noexcept {
-    return sequence < kOpeningCount ? sequence : kOpeningCount + sequence % kRecentCount;
-  }
   [[nodiscard]] static std::uint64_t get_sample_index(std::uint64_t sequence) noexcept {
-    return kOpeningCount + kRecentCount + sequence / kSampleInterval % kSampleCount;
+    return kOpeningCount + sequence / kSampleInterval % kSampleCount;
   }
-  [[nodiscard]] const Entry* find_entry(std::uint64_t sequence) const noexcept {
-    const Entry* entry = &entries_[get_dense_index(sequence)];
-    if (entry->tag != get_tag(sequence) && sequence % kSampleInterval == 0)
-      entry = &entries_[get_sample_index(sequence)];
-    return entry->tag == get_tag(sequence) ? entry : nullptr;
+  void skip_to(std::uint64_t sequence) noexcept {
+    for (std::uint64_t count = std::min(sequence - end_sequence_, kRecentCount); count != 0; --count) {
+      recent_[(sequence - count) % kRecentCount].kind = {};
+    }
+  }
+  [[nodiscard]] std::optional<std::uint32_t> find_digest(std::uint64_t sequence) const noexcept {
+    const Update& recent = recent_[sequence % kRecentCount];
+    if (sequence < end_sequence_ && end_sequence_ - sequence <= kRecentCount && recent.kind != UpdateKind{}) {
+      return get_update_digest(recent);
+    }
+    if (sequence >= kOpeningCount && sequence % kSampleInterval != 0) return std::nullopt;
+    const Entry& entry = entries_[sequence < kOpeningCount ? sequence : get_sample_index(sequence)];
+    return entry.tag == get_tag(sequence) ? std::optional(entry.digest) : std::nullopt;
   }
 
-  std::vector<Entry> entries_ = std::vector<Entry>(kOpeningCount + kRecentCount + kSampleCount);
+  std::vector<Entry> entries_ = std::vector<Entry>(kOpeningCount + kSampleCount);
+  // Copies, which cost the publishing thread less than digests. A skipped sequence has no kind.
+  std::vector<Update> recent_ = std::vector<Update>(kRecentCount);
+  std::uint64_t end_sequence_ = 0;
   std::uint32_t generation_ = 0;
 };
 
