@@ -1,0 +1,228 @@
+/* Continuation and mirroring: epoch_transition.cpp, feed_floor.cpp and publisher_core.cpp of src/protocol.
+
+   Every epoch keeps publishing for ever, so any number of publishers think that they are active. Each has its own feed
+   gaps, and one of two feed handlers that normalize differently. One host is observed. Any datagram of any epoch may
+   reach it any number of times or never, so it can be ahead of or behind each standby, and can miss whole epochs.
+
+   The invariant is that the host's segment is a prefix of what the segment's epoch published. A standby is such a host,
+   so by induction a takeover may continue any prefix of any earlier epoch. That covers late standbys, back-to-back
+   failovers and several standbys that continue the same epoch.
+
+   -DBUG=NAME plants a bug that the search must find. test_spin_models.py runs the searches. */
+
+mtype = { NONE, AHEAD_WITHOUT_COMPARISON, CONTINUES_ANY_EPOCH, SIBLING_COMPARES_TOO_LITTLE, SIBLING_MAY_BE_BEHIND,
+          KEEPS_OLD_WINDOW, ENTERS_EPOCH_EARLY, NO_FEED_FLOOR, MIRRORS_WITHOUT_COMPARISON, MIRRORS_OWN_FEED_GAP,
+          FEED_GAP_IN_MIRRORED_EPOCH };
+#ifndef BUG
+#define BUG NONE
+#endif
+#ifndef EPOCH_COUNT
+#define EPOCH_COUNT 3
+#endif
+#ifndef SEQUENCE_COUNT
+#define SEQUENCE_COUNT 2
+#endif
+#ifndef HAS_MIRROR
+#define HAS_MIRROR 0
+#endif
+
+/* The content of a record. Handler 0 makes 1 of a feed update, and handler 1 makes 2. */
+#define NO_RECORD 0
+#define NORMALIZED(handler) (1 + handler)
+#define FEED_GAP 3
+
+/* Epochs count from 1, and sequences from 0. */
+byte epoch_count;
+byte records[(EPOCH_COUNT + 1) * SEQUENCE_COUNT]; /* Sent by the epoch's publisher or by a mirror. */
+byte active_end[EPOCH_COUNT + 1];                 /* The publisher's own next sequence. */
+byte previous_of[EPOCH_COUNT + 1];                /* Continuation::previous_epoch, */
+byte first_of[EPOCH_COUNT + 1];                   /* and first_sequence. */
+bit handler_of[EPOCH_COUNT + 1];
+#define RECORD(epoch, sequence) records[(epoch) * SEQUENCE_COUNT + (sequence)]
+
+#define UNDECIDED 0
+#define REPAIR 1
+#define SNAPSHOT 2
+#define SYNCHRONIZED 3
+
+byte followed; /* Receiver::epoch_ */
+byte method;   /* EpochTransition::method_ */
+bit can_repair;
+byte reconciled_end; /* EpochTransition::next_sequence_ */
+byte entry_sequence;
+byte window[SEQUENCE_COUNT];
+byte installed; /* The segment's epoch, */
+byte segment[SEQUENCE_COUNT];
+byte segment_end; /* and its next sequence. */
+
+#define MIN(left, right) (left < right -> left : right)
+#define MAX(left, right) (left > right -> left : right)
+
+inline choose_up_to(variable, limit) {
+  do
+  :: variable < limit -> variable++
+  :: break
+  od
+}
+
+/* A next sequence that a segment in `epoch` can have. */
+inline choose_prefix() {
+  sequence = first_of[epoch];
+  do
+  :: sequence < SEQUENCE_COUNT && RECORD(epoch, sequence) != NO_RECORD -> sequence++
+  :: break
+  od
+}
+
+inline send_record(content) {
+  /* No (epoch, sequence) has two contents. */
+  assert(RECORD(epoch, sequence) == NO_RECORD || RECORD(epoch, sequence) == content);
+  RECORD(epoch, sequence) = content
+}
+
+/* Epoch 0 stands for a standby that cannot continue, and starts with a table of its own. */
+inline take_over() {
+  choose_prefix();
+  epoch_count++;
+  previous_of[epoch_count] = epoch;
+  first_of[epoch_count] = sequence;
+  active_end[epoch_count] = sequence;
+  for (index : 0 .. sequence - 1) { RECORD(epoch_count, index) = RECORD(epoch, index) }
+  /* Without a mirror, a feed gap already gives every record two possible contents. */
+  choose_up_to(handler_of[epoch_count], (HAS_MIRROR && epoch_count > 1))
+}
+
+/* With a mirror, a publisher that has a feed gap starts another epoch, whose first record it is. */
+inline publish() {
+  sequence = active_end[epoch];
+  if
+  :: send_record(NORMALIZED(handler_of[epoch]))
+  :: !HAS_MIRROR || sequence == first_of[epoch] || BUG == FEED_GAP_IN_MIRRORED_EPOCH -> send_record(FEED_GAP)
+  fi;
+  active_end[epoch]++
+}
+
+/* A standby whose feed has matched an update of this epoch sends the record after its segment's last. */
+#define HAS_MATCHED(handler) \
+  (sequence > first_of[epoch] && (RECORD(epoch, sequence - 1) == NORMALIZED(handler) || BUG == MIRRORS_WITHOUT_COMPARISON))
+inline mirror() {
+  choose_prefix();
+  choose_up_to(index, 1);
+  if
+  :: sequence < SEQUENCE_COUNT && HAS_MATCHED(index) ->
+     if
+     :: send_record(NORMALIZED(index))
+     :: BUG == MIRRORS_OWN_FEED_GAP -> send_record(FEED_GAP)
+     fi
+  :: else
+  fi
+}
+
+inline follow() {
+  if
+  :: epoch > followed ->
+     followed = epoch; method = UNDECIDED; can_repair = (installed != 0); reconciled_end = 0; entry_sequence = 0;
+     for (index : 0 .. SEQUENCE_COUNT - 1) { window[index] = (BUG == KEEPS_OLD_WINDOW -> window[index] : NO_RECORD) }
+  :: else
+  fi
+}
+
+#define IS_PREDECESSOR (previous_of[followed] == installed || BUG == CONTINUES_ANY_EPOCH)
+#define IS_SIBLING \
+  (previous_of[followed] == previous_of[installed] && (segment_end >= first_of[followed] || BUG == SIBLING_MAY_BE_BEHIND))
+
+/* EpochTransition::on_status */
+inline decide_method() {
+  if
+  :: can_repair && previous_of[followed] != 0 && (IS_PREDECESSOR || IS_SIBLING) ->
+     method = REPAIR;
+     reconciled_end = MIN(segment_end, first_of[followed]);
+     entry_sequence = (BUG == ENTERS_EPOCH_EARLY -> segment_end : MAX(segment_end, first_of[followed]));
+     if
+     :: IS_PREDECESSOR && BUG == AHEAD_WITHOUT_COMPARISON -> reconciled_end = segment_end
+     :: !IS_PREDECESSOR && BUG != SIBLING_COMPARES_TOO_LITTLE -> reconciled_end = MIN(reconciled_end, first_of[installed])
+     :: else
+     fi
+  :: else -> method = SNAPSHOT
+  fi
+}
+
+inline append_held_record() {
+  segment[segment_end] = window[segment_end];
+  segment_end++
+}
+
+/* EpochTransition::reconcile_updates, then Receiver::write_in_order. */
+inline release_window() {
+  do
+  :: method == REPAIR && reconciled_end == entry_sequence -> installed = followed; method = SYNCHRONIZED
+  :: method == REPAIR && reconciled_end < entry_sequence && window[reconciled_end] != NO_RECORD ->
+     if
+     :: reconciled_end == segment_end -> append_held_record()
+     :: reconciled_end < segment_end && segment[reconciled_end] != window[reconciled_end] ->
+        can_repair = false; method = UNDECIDED
+     :: else
+     fi;
+     reconciled_end++
+  :: method == SYNCHRONIZED && segment_end < SEQUENCE_COUNT && window[segment_end] != NO_RECORD -> append_held_record()
+  :: else -> break
+  od
+}
+
+inline install_snapshot() {
+  assert(sequence >= segment_end); /* The state never goes back. */
+  for (index : 0 .. sequence - 1) { segment[index] = RECORD(epoch, index) }
+  segment_end = sequence;
+  installed = epoch;
+  method = SYNCHRONIZED
+}
+
+inline receive_datagram() {
+  follow();
+  if
+  :: method == UNDECIDED -> decide_method()
+  :: choose_up_to(sequence, SEQUENCE_COUNT - 1);
+     window[sequence] = (window[sequence] == NO_RECORD -> RECORD(epoch, sequence) : window[sequence])
+  :: method == SNAPSHOT ->
+     choose_prefix();
+     if
+     :: sequence >= segment_end || BUG == NO_FEED_FLOOR -> install_snapshot()
+     :: else
+     fi
+  :: method != UNDECIDED -> method = SNAPSHOT /* A server refuses a repair. */
+  fi;
+  release_window()
+}
+
+inline check_segment() {
+  assert(segment_end >= first_of[installed]); /* No sequence of an earlier epoch is delivered as this one's. */
+  for (index : 0 .. segment_end - 1) {
+    assert(segment[index] == RECORD(installed, index));
+    /* The rest merges equivalent states. */
+    window[index] = (method == SYNCHRONIZED -> NO_RECORD : window[index])
+  }
+  if
+  :: method != REPAIR -> reconciled_end = 0; entry_sequence = 0
+  :: else
+  fi;
+  can_repair = can_repair && method == UNDECIDED
+}
+
+init {
+  byte epoch, sequence, index;
+  do
+  :: atomic {
+       true;
+       choose_up_to(epoch, epoch_count);
+       if
+       :: epoch_count < EPOCH_COUNT -> take_over()
+       :: epoch != 0 && active_end[epoch] < SEQUENCE_COUNT -> publish()
+       :: epoch != 0 && HAS_MIRROR -> mirror()
+       :: epoch != 0 && epoch >= followed -> receive_datagram()
+       :: else
+       fi;
+       check_segment();
+       epoch = 0; sequence = 0; index = 0
+     }
+  od
+}
