@@ -26,6 +26,12 @@ constexpr std::int64_t kFastPollNs = 20 * kMicrosecondNs;
 // A conflating poll ends after this much time in callbacks, which bounds what they add to the age of a state.
 constexpr std::int64_t kMaxChangeDeliveryNs = 20 * kMicrosecondNs;
 
+bool may_precede(const SegmentView& view, const FeedPosition& position) noexcept {
+  const std::optional<StreamState> head = view.read_head();
+  return !head || (head->feed_session_id == position.session_id &&
+                   head->get_feed_position().next_sequence < position.next_sequence);
+}
+
 bool is_segment_fresh(const SegmentView& view, std::int64_t max_age_ns, std::int64_t now_ns) noexcept {
   const std::optional<StreamState> head = view.read_head();
   if (!head || !head->clock_bound.is_known()) return false;
@@ -63,6 +69,7 @@ SubscriberCore::SubscriberCore(const SubscriberOptions& options, std::unique_ptr
 
 // Follows each change of the view, also to none.
 void SubscriberCore::adopt_segment() {
+  has_new_segment_ = batch_.epoch != Epoch{};
   gap_cause_ = gap_cause_.value_or(GapCause::kHostRecovery);
   batch_.fresh_until_ns = kNeverFreshNs;
   const std::optional<SegmentView>& view = segment_.get_view();
@@ -224,11 +231,15 @@ PollStep SubscriberCore::recover() noexcept {
   // A wiped host can come back on a lower epoch whose publisher is the only one left. Its prices are true as well.
   const bool accepts_lower_epoch = batch_.status != Status::kLive && now_ns_ - stale_since_ns_ >= kLowerEpochDelayNs &&
                                    is_segment_fresh(*view, max_age_ns_, start_ns);
+  // It has also forgotten its feed position, so it can follow a publisher whose feed is late. A feed that restarted
+  // under its session id looks the same, so this wait has the same limit.
+  const bool is_behind = has_new_segment_ && may_precede(*view, previous.get_feed_position());
   if (subscription_.has_additions()) {
     subscription_.follow_all_additions();
     snapshot_.reserve(view->get_geometry().max_instruments);
   }
-  const std::optional<StreamState> state = snapshot_.take(*view, previous, accepts_lower_epoch);
+  const std::optional<StreamState> state =
+      is_behind && !accepts_lower_epoch ? std::nullopt : snapshot_.take(*view, previous, accepts_lower_epoch);
   publish_instruments();
   now_ns_ = batch_.clock();
   lateness_.record_snapshot_attempt(start_ns, now_ns_, state.has_value());
@@ -244,6 +255,7 @@ PollStep SubscriberCore::recover() noexcept {
                               state->install_ring_position != previous.install_ring_position ||
                               state->invalidation_ring_position > previous.ring_position;
   gap_cause_.reset();
+  has_new_segment_ = false;
   reader_.start(*view, *state, max_age_ns_);
   batch_.is_all_valid = snapshot_.is_all_valid();
   publish_position();

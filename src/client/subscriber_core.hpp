@@ -87,6 +87,7 @@ class SubscriberCore {
 
   Stage stage_ = Stage::kRead;
   bool may_have_unreported_loss_ = false;  // As of the last snapshot.
+  bool has_new_segment_ = false;           // The last snapshot was of another segment.
   std::int64_t now_ns_ = 0;
   // A poll reads and delivers batches until it passes poll_end_position_.
   std::uint64_t poll_end_position_ = 0;

@@ -115,6 +115,23 @@ TEST_F(Recovery, AcceptsLowerEpochOfWipedHostOnlyAfterHalfASecondAndIfFresh) {
   EXPECT_THAT(drain_fresh_segment(), ElementsAre("gap epoch_change 1..", "snapshot 1:3 IBM", "live"));
 }
 
+TEST_F(Recovery, WaitsForWipedHostWhoseHigherEpochIsAtAnEarlierFeedPosition) {
+  subscribe({.symbols = {"IBM"}});
+  host.replace_segment(geometry);
+  const auto install_higher_epoch = [&](std::uint64_t sequence) {
+    const std::vector<InstrumentState> table = host.get_epoch().get_table(sequence);
+    const StreamPosition position{.epoch = {2, 0},
+                                  .next_sequence = sequence + 1,
+                                  .origin_time_ns = test_time_ns + 20 * kMillisecondNs,
+                                  .feed_session_id = 1,
+                                  .instrument_count = table.size()};
+    host.get_writer().install(position, table, {0, -kNoTimeNs, 0}, 0);
+    return drain_after(20 * kMillisecondNs);
+  };
+  EXPECT_THAT(install_higher_epoch(2), ElementsAre("stale"));
+  EXPECT_THAT(install_higher_epoch(3), ElementsAre("gap epoch_change 4..", "snapshot 2:3", "live"));
+}
+
 TEST_F(Recovery, PollContinuesAfterAnyCallbackThrows) {
   subscribe();
   log.after_event = [](const std::string&) { throw std::runtime_error("from a callback"); };
