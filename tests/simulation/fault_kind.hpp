@@ -29,13 +29,21 @@ enum class FaultKind : std::uint8_t {
   kDifferentTimes,   // Each publisher's handler stamps other source times.
   kCleanFailovers,   // Only crashes and handovers with a ready standby, which must cost no update.
   kMirror,           // A second live path, which the standbys feed unless the handlers differ.
+  kConflation,       // Half of the readers conflate.
+  kChangingSubscriptions,  // Readers add and remove symbols.
 };
 
-inline constexpr auto kFaultKindNames = std::to_array<std::string_view>(
-    {"udp_feed",         "no_refresh",    "rare_heartbeats", "unequal_lines",    "late_feed",
-     "symbol_moves",     "early_updates", "bad_updates",     "repeated_trades",  "restart_same_id",
-     "lower_session_id", "old_session",   "sequence_jumps",  "outlier_sequence", "paused_standby",
-     "constant_faults",  "different_ids", "different_times", "clean_failovers",  "mirror"});
+inline constexpr auto kFaultKindNames = std::to_array<std::string_view>({"udp_feed",         "no_refresh",
+                                                                         "rare_heartbeats",  "unequal_lines",
+                                                                         "late_feed",        "symbol_moves",
+                                                                         "early_updates",    "bad_updates",
+                                                                         "repeated_trades",  "restart_same_id",
+                                                                         "lower_session_id", "old_session",
+                                                                         "sequence_jumps",   "outlier_sequence",
+                                                                         "paused_standby",   "constant_faults",
+                                                                         "different_ids",    "different_times",
+                                                                         "clean_failovers",  "mirror",
+                                                                         "conflation",       "changing_subscriptions"});
 
 class FaultKinds {
  public:
@@ -47,6 +55,7 @@ class FaultKinds {
   [[nodiscard]] constexpr bool contains(FaultKind kind) const {
     return ((bits_ >> static_cast<unsigned>(kind)) & 1U) != 0;
   }
+  [[nodiscard]] constexpr bool contains_any(FaultKinds kinds) const { return (bits_ & kinds.bits_) != 0; }
 
  private:
   std::uint32_t bits_ = 0;

@@ -41,7 +41,7 @@ std::string impair_network(World& world, std::uint32_t host_index, std::int64_t 
 
 std::string disturb_writer(World& world, std::uint32_t host_index, std::int64_t end_ns) {
   Host& host = *world.hosts[host_index];
-  const std::int64_t choice = world.random.draw(0, 8);
+  const std::int64_t choice = world.random.draw(0, 10);
   if (choice <= 2) {
     if (choice != 0) host.writer_thread.paused_until_ns = end_ns;
     if (choice != 1) host.sender_thread.paused_until_ns = end_ns;
@@ -50,6 +50,10 @@ std::string disturb_writer(World& world, std::uint32_t host_index, std::int64_t 
   if (choice == 3) {
     host.save_segment();
     return "save the segment";
+  }
+  if (choice > 8) {
+    host.stop_writer(end_ns);
+    return "stop the writer";
   }
   host.crash_writer(end_ns);
   if (choice == 4) {

@@ -69,11 +69,11 @@ class FeedModel {
   [[nodiscard]] std::uint64_t get_end_index(std::uint32_t run_index) const {
     return run_index == get_run_index() ? get_size() : runs_[run_index + 1].begin_index;
   }
+  [[nodiscard]] FaultKinds get_fault_kinds() const { return kinds_; }
   [[nodiscard]] FeedPosition get_position() const;
   // Whether a feed gap can hide that an id has another symbol.
   [[nodiscard]] bool can_reassign_ids() const {
-    return kinds_.contains(FaultKind::kSymbolMoves) || kinds_.contains(FaultKind::kRestartSameId) ||
-           kinds_.contains(FaultKind::kBadUpdates);
+    return kinds_.contains_any({FaultKind::kSymbolMoves, FaultKind::kRestartSameId, FaultKind::kBadUpdates});
   }
 
   // `update` as the feed handler on a publisher's host passes it on.

@@ -141,7 +141,14 @@ void Host::step_publisher(std::int64_t now_ns) {
 
 void Host::note_epoch() {
   const Epoch epoch = get_active_epoch();
-  if (std::exchange(last_active_epoch_, epoch) != epoch && epoch != Epoch{}) started_epochs_.push_back(epoch);
+  if (std::exchange(last_active_epoch_, epoch) != epoch && epoch != Epoch{}) {
+    started_epochs_.push_back(writer_->get_state());
+  }
+}
+
+void Host::stop_writer(std::int64_t restart_ns) {
+  if (writer_) writer_->stop();
+  crash_writer(restart_ns);
 }
 
 void Host::crash_writer(std::int64_t restart_ns) {

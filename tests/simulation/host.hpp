@@ -39,13 +39,14 @@ class Host final : public TimeSource {
   // Of the active publisher here, or zero.
   [[nodiscard]] Epoch get_active_epoch() const;
   [[nodiscard]] const Counters& get_counters() const { return *counters_; }  // Of all its daemons.
-  // The epochs that the publisher here started since the last call.
-  [[nodiscard]] std::vector<Epoch> take_started_epochs() { return std::exchange(started_epochs_, {}); }
+  // The segment's state after each epoch start here since the last call.
+  [[nodiscard]] std::vector<StreamState> take_started_epochs() { return std::exchange(started_epochs_, {}); }
 
   void deliver(const Packet& packet);
   void deliver_feed(const FeedMessage& message);
   void step(std::int64_t true_ns);
 
+  void stop_writer(std::int64_t restart_ns);
   void crash_writer(std::int64_t restart_ns);
   void stop_writer(std::int64_t restart_ns) {
     if (writer_) writer_->stop();
@@ -93,7 +94,7 @@ class Host final : public TimeSource {
   std::shared_ptr<SegmentMemory> saved_segment_;
   std::deque<QueuedFeedMessage> feed_queue_;
   Epoch last_active_epoch_;
-  std::vector<Epoch> started_epochs_;
+  std::vector<StreamState> started_epochs_;
 
   std::int64_t writer_start_ns_ = 0;
   std::int64_t server_start_ns_ = 0;

@@ -9,7 +9,9 @@ namespace furlong::simulation {
 namespace {
 
 constexpr std::uint8_t kFreshnessFields = kDefinitionValid | kStatusValid;  // No field is fresh without them.
-constexpr std::uint8_t kWriterFlags = detail::kUnknownStatusFlag | detail::kUnknownVolumeFlag;
+constexpr std::uint8_t kWriterFlags =
+    detail::kMovedSymbolFlag | detail::kUnknownStatusFlag | detail::kUnknownVolumeFlag;
+constexpr int kMaxAdditionStepCount = 40;  // In which the reader is live and polls.
 // A publisher counts the restarts of a session in the higher bits of its id.
 constexpr std::uint64_t kSessionIdMask = (std::uint64_t{1} << 48U) - 1;
 
@@ -21,11 +23,34 @@ void require(bool condition, const char* violation) {
   if (!condition) throw std::runtime_error(violation);
 }
 
+TrueState get_valid_values(const InstrumentState& state) {
+  return {.existing_fields = static_cast<std::uint8_t>(state.valid_fields & kAllFields),
+          .status = state.status,
+          .quote = state.quote,
+          .last_trade = state.last_trade,
+          .volume = state.volume};
+}
+
 std::uint8_t get_missing_fields(const TrueState& expected, const TrueState& reported) {
   return expected.is_defined() ? expected.existing_fields & ~expected.optional_fields & ~reported.existing_fields : 0;
 }
 
 }  // namespace
+
+template <bool kIsConflating>
+struct ReaderChecker::Handler {
+  ReaderChecker& checker;
+
+  void on_update(const Update& update, const Delivery& delivery) requires(!kIsConflating) {
+    checker.on_update(update, delivery);
+  }
+  void on_change(const InstrumentState& state, const Change& change) requires(kIsConflating) {
+    checker.on_change(state, change);
+  }
+  void on_gap(const Gap& gap) { checker.on_gap(gap); }
+  void on_snapshot(const Snapshot& snapshot) { checker.on_snapshot(snapshot); }
+  void on_status(Status status) { checker.on_status(status); }
+};
 
 ReaderChecker::ReaderChecker(Truth& truth, const Host& host, Random& random)
     : truth_(truth),
@@ -36,7 +61,10 @@ ReaderChecker::ReaderChecker(Truth& truth, const Host& host, Random& random)
 SubscriberOptions ReaderChecker::draw_options() {
   SubscriberOptions options{.stream = "simulation", .clock = &get_reader_time_ns};
   options.replay_until_lapped = random_.draw_percent(20);
+  options.conflate = truth_.feed.get_fault_kinds().contains(FaultKind::kConflation) && !options.replay_until_lapped &&
+                     random_.draw_percent(60);
   const bool is_filtered = random_.draw_percent(50);
+  changes_subscription_ = is_filtered && truth_.feed.get_fault_kinds().contains(FaultKind::kChangingSubscriptions);
   for (std::uint32_t index = 0; index < truth_.feed.get_symbol_count(); ++index) {
     is_bound_.push_back(false);
     is_subscribed_.push_back(!is_filtered || index == 1 || random_.draw_percent(20));
@@ -45,14 +73,37 @@ SubscriberOptions ReaderChecker::draw_options() {
   return options;
 }
 
+std::size_t ReaderChecker::poll_subscriber() {
+  return subscriber_.is_conflating() ? subscriber_.poll(Handler<true>{*this}) : subscriber_.poll(Handler<false>{*this});
+}
+
+void ReaderChecker::change_subscription() {
+  const std::uint32_t index = random_.draw_index(is_subscribed_.size());
+  if (is_subscribed_[index] || added_symbols_.erase(index) != 0) {
+    require(subscriber_.unsubscribe(FeedModel::get_symbol(index)), "unsubscribe did not find a subscribed symbol");
+    is_subscribed_[index] = false;
+    changed_symbols_.erase(index);
+  } else {
+    subscriber_.subscribe(FeedModel::get_symbol(index));
+    added_symbols_.insert(index);
+    is_bound_[index] = false;
+    addition_step_count_ = 0;
+  }
+}
+
+void ReaderChecker::finish_addition(InstrumentHandle instrument) {
+  if (added_symbols_.empty()) return;
+  const std::uint32_t index = get_symbol_index(instrument);
+  if (added_symbols_.erase(index) != 0) is_subscribed_[index] = true;
+}
+
+std::uint32_t ReaderChecker::get_symbol_index(InstrumentHandle instrument) const {
+  return std::stoul(std::string(subscriber_.get_symbol(instrument).substr(1)));
+}
+
 TrueState ReaderChecker::get_reported_state(std::uint32_t symbol_index) const {
   const auto instrument = subscriber_.find_instrument(FeedModel::get_symbol(symbol_index));
-  const InstrumentState state = instrument ? subscriber_.get_last_state(*instrument) : InstrumentState{};
-  return {.existing_fields = static_cast<std::uint8_t>(state.valid_fields & kAllFields),
-          .status = state.status,
-          .quote = state.quote,
-          .last_trade = state.last_trade,
-          .volume = state.volume};
+  return instrument ? get_valid_values(subscriber_.get_last_state(*instrument)) : TrueState{};
 }
 
 ReaderChecker::Cursor ReaderChecker::get_cursor(std::uint32_t run_index) const {
@@ -97,20 +148,40 @@ void ReaderChecker::step(std::int64_t true_ns) {
   check_fresh_query();  // Also while paused: this is the query that follows the pause, before any poll.
   if (true_ns < paused_until_ns || (true_ns < slow_until_ns && !random_.draw_percent(5))) return;
   if (status_ == Status::kStale && !stale_since_ns_) stale_since_ns_ = true_ns;
-  for (int count = 0; count < (true_ns < slow_until_ns ? 1 : 8) && subscriber_.poll(*this) != 0;) ++count;
+  if (changes_subscription_ && random_.draw_percent(2)) change_subscription();
+  for (int count = 0; count < (true_ns < slow_until_ns ? 1 : 8) && poll_subscriber() != 0;) ++count;
   require(!open_gap_, "P4: a gap without its snapshot");
   continue_epoch(subscriber_.get_epoch());
   if (epoch_ != Epoch{}) {
     skip_unsubscribed(subscriber_.get_sequence() + 1);
-    // An update can change a symbol without being delivered for it.
-    const std::uint32_t symbol_index = sampled_symbol_index_++ % truth_.feed.get_symbol_count();
-    if (is_subscribed_[symbol_index] && subscriber_.get_status() == Status::kLive) {
-      check_candidates([&](const Cursor& cursor) { check_state(symbol_index, cursor); });
-    }
+    if (subscriber_.get_status() == Status::kLive) check_sampled_symbol();
   }
+  require(changed_symbols_.empty() || subscriber_.has_work() || status_ != Status::kLive,
+          "P2: a change was never delivered");
   require(status_ != Status::kStale || true_ns - stale_since_ns_.value_or(true_ns) <= kSecondNs,
           "P4: stale for a second without reporting blind");
   check_fresh_query();
+}
+
+// An update can change a symbol without being delivered for it.
+void ReaderChecker::check_sampled_symbol() {
+  if (++addition_step_count_ > kMaxAdditionStepCount) {
+    for (const std::uint32_t index : std::exchange(added_symbols_, {})) is_subscribed_[index] = true;
+  }
+  const std::uint32_t index = sampled_symbol_index_++ % truth_.feed.get_symbol_count();
+  if (!is_subscribed_[index]) return;
+  check_candidates([&](const Cursor& cursor) {
+    check_state(index, cursor);
+    const std::uint8_t fields = get_missing_fields(get_true_state(index, cursor), get_reported_state(index));
+    // A table cannot show what a gap hid of an instrument that it did not have.
+    const auto instrument = subscriber_.find_instrument(FeedModel::get_symbol(index));
+    const bool is_loss_known =
+        (fields & kDefinitionValid) != 0 && instrument && subscriber_.get_last_state(*instrument).is_defined != 0;
+    if (fields == 0 || has_loss_event_ || (has_loss_flag_ && !is_loss_known)) return;
+    throw std::runtime_error(
+        fmt::format("P7: live with an incomplete state, and no feed gap was reported: symbol={} fields={:#x}",
+                    FeedModel::get_symbol(index), fields));
+  });
 }
 
 // An epoch that starts without a snapshot continues the numbering, which the checks of the content then confirm.
@@ -126,6 +197,10 @@ void ReaderChecker::skip_unsubscribed(std::uint64_t sequence) {
     check_candidates([&](const Cursor& cursor) {
       const auto& [update, symbol_index, is_applicable] = get_next_entry(cursor);
       if (!is_applicable || !is_subscribed_[symbol_index]) return;
+      if (subscriber_.is_conflating()) {
+        if (is_bound_[symbol_index] && candidate_runs_.size() == 1) changed_symbols_.insert(symbol_index);
+        return;
+      }
       // After a feed gap, a subscriber cannot know the symbol of an id whose definition was missed.
       require(truth_.allows_feed_gaps && update.kind != UpdateKind::kDefinition && !is_bound_[symbol_index],
               "P2: a subscribed update was skipped silently");
@@ -153,11 +228,25 @@ void ReaderChecker::on_update(const Update& update, const Delivery& delivery) {
   require(!open_gap_, "P2: an update between a gap and its snapshot");
   continue_epoch(delivery.epoch);
   skip_unsubscribed(delivery.sequence);
+  if (update.kind == UpdateKind::kDefinition) finish_addition(delivery.instrument);
   check_candidates([&](const Cursor& cursor) { check_content(update, delivery, cursor); });
   ++next_sequence_;
   ++feed_position_.next_sequence;
   if (next_sequence_ % 8 == 0) check_numbering();
   if (delivery.is_fresh()) check_freshness();
+}
+
+void ReaderChecker::on_change(const InstrumentState& state, const Change& change) {
+  require(!open_gap_, "P2: a change between a gap and its snapshot");
+  continue_epoch(subscriber_.get_epoch());
+  skip_unsubscribed(subscriber_.get_sequence() + 1);
+  finish_addition(change.instrument);
+  const std::uint32_t symbol_index = get_symbol_index(change.instrument);
+  require(is_subscribed_[symbol_index], "P1: a change of a symbol that is not subscribed");
+  changed_symbols_.erase(symbol_index);
+  check_candidates([&](const Cursor& cursor) { check_values(symbol_index, cursor, get_valid_values(state)); });
+  if (state.has_valid(kDefinitionValid)) is_bound_[symbol_index] = true;
+  if (change.is_fresh()) check_freshness();
 }
 
 void ReaderChecker::check_content(const Update& update, const Delivery& delivery, const Cursor& cursor) {
@@ -191,9 +280,10 @@ void ReaderChecker::check_content(const Update& update, const Delivery& delivery
 }
 
 void ReaderChecker::on_gap(const Gap& gap) {
+  has_loss_event_ = gap.cause == GapCause::kFeedGap || (has_loss_event_ && gap.cause != GapCause::kEpochChange);
   if (gap.is_part_of_snapshot()) return;  // The snapshot has the validity of each field.
   require(!open_gap_, "P2: a gap between a gap and its snapshot");
-  ++gap_count_;
+  if (gap.cause != GapCause::kSymbolChange && !gap.is_part_of_snapshot()) ++gap_count_;
   continue_epoch(gap.epoch);
   skip_unsubscribed(gap.first_sequence);
   if (gap.cause != GapCause::kFeedGap) {
@@ -222,13 +312,19 @@ void ReaderChecker::on_snapshot(const Snapshot& snapshot) {
     const bool has_waited =
         status_ == Status::kBlind || true_ns_ - stale_since_ns_.value_or(true_ns_) > 499 * kMillisecondNs;
     require(snapshot.epoch > epoch_ || (has_waited && has_new_segment_), "P2: the epoch went back");
+    // A host that lost its segment knows neither the order of sessions, nor a late feed from a restarted one.
+    if (has_new_segment_ && (has_waited || snapshot.feed_position.session_id != feed_position_.session_id)) {
+      newest_fresh_cursor_ = {};
+    }
   }
   const auto previous = candidate_runs_.size() == 1 ? std::optional(get_cursor(candidate_runs_[0])) : std::nullopt;
   open_gap_.reset();
   epoch_ = snapshot.epoch;
   has_new_segment_ = false;
+  has_loss_flag_ = snapshot.follows_feed_gap;
   next_sequence_ = snapshot.sequence + 1;
   set_feed_position(snapshot.feed_position);
+  for (const InstrumentHandle instrument : snapshot.changed_instruments) finish_addition(instrument);
   note_bindings();
   check_numbering();
   check_all_states();
@@ -275,9 +371,8 @@ void ReaderChecker::check_all_states() {
   });
 }
 
-void ReaderChecker::check_state(std::uint32_t symbol_index, const Cursor& cursor) {
+void ReaderChecker::check_values(std::uint32_t symbol_index, const Cursor& cursor, const TrueState& reported) {
   const TrueState expected = get_true_state(symbol_index, cursor);
-  const TrueState reported = get_reported_state(symbol_index);
   const std::uint8_t wrong_fields = reported.find_different_fields(expected);
   // Without a valid definition the fields are those of an id, whose symbol may have changed. None of them is fresh.
   if (wrong_fields != 0 && (reported.is_defined() || !truth_.feed.can_reassign_ids())) {

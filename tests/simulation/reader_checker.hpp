@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "furlong/subscriber.hpp"
 #include "simulation/host.hpp"
@@ -19,13 +20,9 @@ class ReaderChecker {
 
   [[nodiscard]] Status get_status() const { return status_; }
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+  // Except for those that the feed's own content causes.
   [[nodiscard]] std::uint64_t get_gap_count() const { return gap_count_; }
   [[nodiscard]] std::string describe_staleness() const { return subscriber_.describe_staleness(); }
-
-  void on_update(const Update& update, const Delivery& delivery);
-  void on_gap(const Gap& gap);
-  void on_snapshot(const Snapshot& snapshot);
-  void on_status(Status status);
 
   std::int64_t paused_until_ns = 0;
   std::int64_t slow_until_ns = 0;
@@ -38,7 +35,20 @@ class ReaderChecker {
     friend auto operator<=>(const Cursor&, const Cursor&) = default;
   };
 
+  template <bool kIsConflating>
+  struct Handler;
+
+  void on_update(const Update& update, const Delivery& delivery);
+  void on_change(const InstrumentState& state, const Change& change);
+  void on_gap(const Gap& gap);
+  void on_snapshot(const Snapshot& snapshot);
+  void on_status(Status status);
+
   [[nodiscard]] SubscriberOptions draw_options();
+  [[nodiscard]] std::size_t poll_subscriber();
+  void change_subscription();
+  void finish_addition(InstrumentHandle instrument);
+  [[nodiscard]] std::uint32_t get_symbol_index(InstrumentHandle instrument) const;
   [[nodiscard]] TrueState get_true_state(std::uint32_t symbol_index, const Cursor& cursor) const {
     return truth_.feed.get_state(symbol_index, cursor.run_index, cursor.index);
   }
@@ -57,8 +67,12 @@ class ReaderChecker {
 
   void check_numbering();
   void check_content(const Update& update, const Delivery& delivery, const Cursor& cursor);
-  void check_state(std::uint32_t symbol_index, const Cursor& cursor);
+  void check_values(std::uint32_t symbol_index, const Cursor& cursor, const TrueState& reported);
+  void check_state(std::uint32_t symbol_index, const Cursor& cursor) {
+    check_values(symbol_index, cursor, get_reported_state(symbol_index));
+  }
   void check_all_states();
+  void check_sampled_symbol();
   void check_changes(const Snapshot& snapshot, const Cursor& previous) const;
   void check_feed_position(const Snapshot& snapshot) const;
   void check_freshness();
@@ -72,6 +86,12 @@ class ReaderChecker {
   std::vector<bool> is_subscribed_;  // By symbol index.
   bool has_new_segment_ = false;     // Since the last snapshot.
   std::vector<bool> is_bound_;       // By symbol index: the subscriber is known to have the symbol's id.
+  bool changes_subscription_ = false;
+  std::set<std::uint32_t> added_symbols_;  // Subscribed, but not yet in a snapshot.
+  int addition_step_count_ = 0;
+  std::set<std::uint32_t> changed_symbols_;  // Awaiting on_change.
+  bool has_loss_event_ = false;              // A feed gap was reported since the last kEpochChange.
+  bool has_loss_flag_ = false;               // Of the last snapshot.
   Subscriber subscriber_;
 
   std::int64_t true_ns_ = 0;

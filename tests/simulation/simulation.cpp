@@ -33,11 +33,13 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
   }
   config.mtu = random.choose({576U, 1500U});
   config.reorder_window_updates = random.choose({128U, 1024U, 8192U});
-  // No gap may come from a small buffer.
+  // A small buffer would cause gaps in a clean failover, and would overflow at each message of a rare feed.
   const bool is_clean = kinds.contains(FaultKind::kCleanFailovers);
-  if (is_clean) config.reorder_window_updates = 8192;
+  const bool has_large_buffers = is_clean || kinds.contains(FaultKind::kRareHeartbeats);
+  if (has_large_buffers) config.reorder_window_updates = 8192;
   config.retained_feed_updates = needs_standby ? 1U << 14U : random.choose({16U, 1U << 14U});
   config.host_repair_bytes_per_second = random.choose({2'000'000U, 600'000'000U});
+  config.takeover_timeout_ns = random.choose({3, 50}) * kMillisecondNs;
   config.clock_drift_ppm = random.choose({200, 900});
   const std::int64_t publisher_count = is_clean        ? random.draw(2, 3)
                                        : needs_standby ? 2
@@ -50,7 +52,7 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
                             .is_publisher = index < publisher_count,
                             .is_recovery = index < server_count,
                             .is_relay = index >= publisher_count && index < publisher_count + relay_count,
-                            .ring_slots = is_clean ? 8192U : random.choose({16U, 64U, 512U, 4096U})});
+                            .ring_slots = has_large_buffers ? 8192U : random.choose({16U, 64U, 512U, 4096U})});
   }
   return config;
 }
@@ -176,12 +178,13 @@ void check_recovery(World& world, Outcome& outcome) {
     }
     if (!world.kinds.contains(FaultKind::kNoRefresh)) reader->check_completeness(0, "P7: a refreshed field is invalid");
   }
-  // The fallback to a full snapshot would otherwise hide a wrong difference. Runs with one session id do need it.
+  // The fallback to a full snapshot would otherwise hide a wrong difference. It is needed only where two tables at one
+  // feed position can differ.
+  using enum FaultKind;
+  if (world.kinds.contains_any({kRestartSameId, kDifferentIds, kDifferentTimes})) return;
   for (const auto& host : world.hosts) {
-    if (host->get_counters()[Counter::kSnapshotsRefused].get() != 0 &&
-        !world.kinds.contains(FaultKind::kRestartSameId)) {
+    if (host->get_counters()[Counter::kSnapshotsRefused].get() != 0)
       truth.report_liveness_violation("a snapshot was refused");
-    }
   }
 }
 
@@ -205,7 +208,8 @@ Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug) {
   const bool is_failover_run = (seed % 4 == 0 || has_clean_failovers) && !has_constant_faults;
   Random random(seed);
   ClusterConfig config = draw_config(random, is_failover_run, kinds);
-  World world(random, std::move(config), !is_failover_run, kinds);
+  // A restarted standby with other ids cannot get its state from the stream.
+  World world(random, std::move(config), !is_failover_run || kinds.contains(FaultKind::kDifferentIds), kinds);
   world.truth.has_standby_mirror = world.config.has_standby_mirror();
   world.truth.defers_liveness_violations = true;
   if (kinds.contains(FaultKind::kUnequalLines)) {

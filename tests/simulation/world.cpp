@@ -44,10 +44,7 @@ void World::step() {
     network.advance(now_ns, [&](Packet packet) { hosts[packet.host_index]->deliver(std::move(packet)); });
     if (index < feed_lines.size()) feed_lines[index].deliver_items(now_ns);
     hosts[index]->step(now_ns);
-    for (const Epoch& epoch : hosts[index]->take_started_epochs()) {
-      if (!truth.epoch_hosts.emplace(epoch, index).second) throw std::runtime_error("P1: an epoch was reused");
-      write_log(fmt::format("host={} starts epoch={}", index, epoch.counter));
-    }
+    for (const StreamState& state : hosts[index]->take_started_epochs()) record_epoch(index, state);
   }
   for (std::size_t index = 0; index < readers.size(); ++index) {
     try {
@@ -58,6 +55,16 @@ void World::step() {
       throw;
     }
   }
+}
+
+void World::record_epoch(std::uint32_t host_index, const StreamState& state) {
+  if (!truth.epoch_hosts.emplace(state.epoch, host_index).second) throw std::runtime_error("P1: an epoch was reused");
+  const Continuation& continuation = state.epoch_start.continuations[0];
+  write_log(
+      fmt::format("host={} starts epoch={} session_id={:x} feed_sequence={} complete_from={} continues={}:{}",
+                  host_index, state.epoch.counter, state.feed_session_id, state.get_feed_position().next_sequence,
+                  state.get_complete_from(), continuation.previous_epoch.counter,
+                  state.epoch_start.is_continuation() ? continuation.first_sequence + state.feed_sequence_offset : 0));
 }
 
 void World::generate_feed() {
