@@ -10,8 +10,8 @@
 
    -DBUG=NAME plants a bug that the search must find. test_spin_models.py runs the searches. */
 
-mtype = { NONE, AHEAD_WITHOUT_COMPARISON, CONTINUES_ANY_EPOCH, SIBLING_COMPARES_TOO_LITTLE, SIBLING_MAY_BE_BEHIND,
-          KEEPS_OLD_WINDOW, ENTERS_EPOCH_EARLY, NO_FEED_FLOOR, MIRRORS_WITHOUT_COMPARISON, MIRRORS_OWN_FEED_GAP,
+mtype = { NONE, AHEAD_WITHOUT_COMPARISON, CONTINUES_ANY_EPOCH, IGNORES_OWN_CHAIN, IGNORES_FOLLOWED_CHAIN,
+          STAYS_IN_ABANDONED_EPOCH, KEEPS_OLD_WINDOW, NO_FEED_FLOOR, MIRRORS_WITHOUT_COMPARISON, MIRRORS_OWN_FEED_GAP,
           FEED_GAP_IN_MIRRORED_EPOCH };
 #ifndef BUG
 #define BUG NONE
@@ -67,7 +67,6 @@ inline choose_up_to(variable, limit) {
 
 /* A next sequence that a segment in `epoch` can have. */
 inline choose_prefix() {
-  sequence = first_of[epoch];
   do
   :: sequence < SEQUENCE_COUNT && RECORD(epoch, sequence) != NO_RECORD -> sequence++
   :: break
@@ -127,24 +126,33 @@ inline follow() {
   fi
 }
 
-#define IS_PREDECESSOR (previous_of[followed] == installed || BUG == CONTINUES_ANY_EPOCH)
-#define IS_SIBLING \
-  (previous_of[followed] == previous_of[installed] && (segment_end >= first_of[followed] || BUG == SIBLING_MAY_BE_BEHIND))
-
-/* EpochTransition::on_status */
+/* EpochTransition::plan_repair. It walks back from both epochs to the last one that they have in common. */
 inline decide_method() {
-  if
-  :: can_repair && previous_of[followed] != 0 && (IS_PREDECESSOR || IS_SIBLING) ->
-     method = REPAIR;
-     reconciled_end = MIN(segment_end, first_of[followed]);
-     entry_sequence = (BUG == ENTERS_EPOCH_EARLY -> segment_end : MAX(segment_end, first_of[followed]));
+  reconciled_end = segment_end;
+  index = installed;
+  do
+  :: index > epoch ->
+     reconciled_end = (BUG == IGNORES_OWN_CHAIN -> reconciled_end : MIN(reconciled_end, first_of[index]));
+     index = previous_of[index]
+  :: index < epoch ->
      if
-     :: IS_PREDECESSOR && BUG == AHEAD_WITHOUT_COMPARISON -> reconciled_end = segment_end
-     :: !IS_PREDECESSOR && BUG != SIBLING_COMPARES_TOO_LITTLE -> reconciled_end = MIN(reconciled_end, first_of[installed])
-     :: else
-     fi
-  :: else -> method = SNAPSHOT
-  fi
+     :: BUG == AHEAD_WITHOUT_COMPARISON || (BUG == IGNORES_FOLLOWED_CHAIN && epoch != followed)
+     :: else -> reconciled_end = MIN(reconciled_end, first_of[epoch])
+     fi;
+     epoch = (BUG == CONTINUES_ANY_EPOCH -> index : previous_of[epoch])
+  :: else -> break
+  od;
+  entry_sequence = MAX(segment_end, first_of[followed]);
+  method = (can_repair && epoch != 0 -> REPAIR : SNAPSHOT)
+}
+
+inline enter_skipped_epoch() {
+  epoch = followed;
+  do
+  :: segment_end < first_of[epoch] && previous_of[epoch] >= installed -> epoch = previous_of[epoch]
+  :: else -> break
+  od;
+  installed = (BUG == STAYS_IN_ABANDONED_EPOCH -> installed : epoch)
 }
 
 inline append_held_record() {
@@ -158,7 +166,7 @@ inline release_window() {
   :: method == REPAIR && reconciled_end == entry_sequence -> installed = followed; method = SYNCHRONIZED
   :: method == REPAIR && reconciled_end < entry_sequence && window[reconciled_end] != NO_RECORD ->
      if
-     :: reconciled_end == segment_end -> append_held_record()
+     :: reconciled_end == segment_end -> enter_skipped_epoch(); append_held_record()
      :: reconciled_end < segment_end && segment[reconciled_end] != window[reconciled_end] ->
         can_repair = false; method = UNDECIDED
      :: else
@@ -195,7 +203,6 @@ inline receive_datagram() {
 }
 
 inline check_segment() {
-  assert(segment_end >= first_of[installed]); /* No sequence of an earlier epoch is delivered as this one's. */
   for (index : 0 .. segment_end - 1) {
     assert(segment[index] == RECORD(installed, index));
     /* The rest merges equivalent states. */

@@ -10,7 +10,7 @@
    timeout expires only when no datagram is left that would change anything. That phase must end, after a bounded
    number of takeovers, with one active publisher that all live hosts follow.
 
-   -DBUG=NAME plants a bug that the search must find. test_epoch_protocol.py runs the searches. */
+   -DBUG=NAME plants a bug that the search must find. test_spin_models.py runs the searches. */
 
 mtype = { NONE, NO_INCARNATION, ACCEPTS_OLD_EPOCH, ACCEPTS_OLD_SNAPSHOT, RESTART_IGNORES_SEGMENT,
           COUNTER_IGNORES_HEARD_EPOCHS, NO_STEP_DOWN, NO_FENCING_THROUGH_SERVERS, NO_DELIVERY_CHECK };

@@ -1,4 +1,4 @@
-"""Runs Spin on epoch_protocol.pml: it must find no error in the protocol, and one for each planted bug."""
+"""Runs Spin on each model: it must find no error in the protocol, and one for each planted bug."""
 
 import re
 import shutil
@@ -9,39 +9,53 @@ import pytest
 
 pytestmark = pytest.mark.skipif(shutil.which("spin") is None, reason="needs the spin package")
 
-MODEL_PATH = Path(__file__).with_name("epoch_protocol.pml")
-SAFETY = {"FAULTY_TERM_COUNT": 3, "LAST_SEQUENCE": 1, "CHECKS_CONVERGENCE": 0}
-SAFETY_WITH_LONGER_EPOCHS = {"FAULTY_TERM_COUNT": 2, "LAST_SEQUENCE": 2, "CHECKS_CONVERGENCE": 0}
-CONVERGENCE = {"FAULTY_TERM_COUNT": 2, "LAST_SEQUENCE": 0, "CHECKS_CONVERGENCE": 1}
+SEARCHES = {
+    "safety": ("epoch_protocol.pml", {"FAULTY_TERM_COUNT": 3, "LAST_SEQUENCE": 1, "CHECKS_CONVERGENCE": 0}),
+    "long": ("epoch_protocol.pml", {"FAULTY_TERM_COUNT": 2, "LAST_SEQUENCE": 2, "CHECKS_CONVERGENCE": 0}),
+    "convergence": ("epoch_protocol.pml", {"FAULTY_TERM_COUNT": 2, "LAST_SEQUENCE": 0, "CHECKS_CONVERGENCE": 1}),
+    "continuation": ("continuation.pml", {"EPOCH_COUNT": 3, "SEQUENCE_COUNT": 2}),
+    "mirror": ("continuation.pml", {"EPOCH_COUNT": 2, "SEQUENCE_COUNT": 3, "HAS_MIRROR": 1}),
+}
 
 
-def run_search(directory, macros, optimization):
-    shutil.copy(MODEL_PATH, directory)
-    definitions = [f"-D{name}={value}" for name, value in macros.items()]
-    subprocess.run(["spin", *definitions, "-a", MODEL_PATH.name], cwd=directory, check=True)
+def run_search(directory, search_name, bug, optimization):
+    model_name, macros = SEARCHES[search_name]
+    shutil.copy(Path(__file__).with_name(model_name), directory)
+    definitions = [f"-D{name}={value}" for name, value in {**macros, "BUG": bug}.items()]
+    subprocess.run(["spin", *definitions, "-a", model_name], cwd=directory, check=True)
     subprocess.run(["cc", optimization, "-w", "-DSAFETY", "-o", "pan", "pan.c"], cwd=directory, check=True)
     # -b makes an exceeded depth limit an error, so a search without errors is complete.
     search = subprocess.run(["./pan", "-m200000", "-w22", "-b", "-n"], cwd=directory, capture_output=True, text=True)
     return search.stdout
 
 
-@pytest.mark.parametrize("macros", [SAFETY, SAFETY_WITH_LONGER_EPOCHS, CONVERGENCE], ids=["safety", "long", "converge"])
-def test_protocol_has_no_error(tmp_path, macros):
-    output = run_search(tmp_path, macros, "-O1")
+@pytest.mark.parametrize("search_name", SEARCHES)
+def test_protocol_has_no_error(tmp_path, search_name):
+    output = run_search(tmp_path, search_name, "NONE", "-O1")
     assert "errors: 0" in output and "Search not completed" not in output, output
     assert int(re.search(r"(\d+) states, stored", output)[1]) > 10_000, output
 
 
-@pytest.mark.parametrize("bug, macros, assertion", [
-    ("NO_INCARNATION", SAFETY, r"last_sequence_of|\(term==installed"),
-    ("ACCEPTS_OLD_EPOCH", SAFETY, r"\(term==installed"),
-    ("ACCEPTS_OLD_SNAPSHOT", SAFETY, r">=sequence"),
-    ("RESTART_IGNORES_SEGMENT", SAFETY, r">=sequence"),
-    ("COUNTER_IGNORES_HEARD_EPOCHS", CONVERGENCE, r"stable_takeover_count"),
-    ("NO_STEP_DOWN", CONVERGENCE, r"is_active|is_synchronized"),
-    ("NO_FENCING_THROUGH_SERVERS", CONVERGENCE, r"is_synchronized"),
-    ("NO_DELIVERY_CHECK", CONVERGENCE, r"is_synchronized"),
+@pytest.mark.parametrize("bug, search_name, assertion", [
+    ("NO_INCARNATION", "safety", r"last_sequence_of|\(term==installed"),
+    ("ACCEPTS_OLD_EPOCH", "safety", r"\(term==installed"),
+    ("ACCEPTS_OLD_SNAPSHOT", "safety", r">=sequence"),
+    ("RESTART_IGNORES_SEGMENT", "safety", r">=sequence"),
+    ("COUNTER_IGNORES_HEARD_EPOCHS", "convergence", r"stable_takeover_count"),
+    ("NO_STEP_DOWN", "convergence", r"is_active|is_synchronized"),
+    ("NO_FENCING_THROUGH_SERVERS", "convergence", r"is_synchronized"),
+    ("NO_DELIVERY_CHECK", "convergence", r"is_synchronized"),
+    ("AHEAD_WITHOUT_COMPARISON", "continuation", r"segment\[index\]=="),
+    ("CONTINUES_ANY_EPOCH", "continuation", r"segment\[index\]=="),
+    ("IGNORES_OWN_CHAIN", "continuation", r"segment\[index\]=="),
+    ("IGNORES_FOLLOWED_CHAIN", "continuation", r"segment\[index\]=="),
+    ("STAYS_IN_ABANDONED_EPOCH", "continuation", r"segment\[index\]=="),
+    ("KEEPS_OLD_WINDOW", "continuation", r"segment\[index\]=="),
+    ("NO_FEED_FLOOR", "continuation", r">=segment_end"),
+    ("MIRRORS_WITHOUT_COMPARISON", "mirror", r"\(records\["),
+    ("MIRRORS_OWN_FEED_GAP", "mirror", r"\(records\["),
+    ("FEED_GAP_IN_MIRRORED_EPOCH", "mirror", r"\(records\["),
 ], ids=lambda value: value if isinstance(value, str) and value.isupper() else "")
-def test_search_finds_planted_bug(tmp_path, bug, macros, assertion):
-    output = run_search(tmp_path, {**macros, "BUG": bug}, "-O0")
+def test_search_finds_planted_bug(tmp_path, bug, search_name, assertion):
+    output = run_search(tmp_path, search_name, bug, "-O0")
     assert re.search(f"assertion violated .*({assertion})", output), output
