@@ -36,6 +36,7 @@ class FeedLine {
   [[nodiscard]] std::optional<std::uint64_t> get_first_contiguous_index() const {
     return last_item_ ? std::optional(first_contiguous_index_) : std::nullopt;
   }
+  [[nodiscard]] std::uint64_t get_first_contiguous_sequence() const { return first_contiguous_sequence_; }
 
   std::int64_t base_delay_ns = 0;
   std::int64_t delay_ns = 0;
@@ -64,6 +65,7 @@ class FeedLine {
   std::optional<LineArbiter> arbiter_;
   std::optional<FeedItem> last_item_;
   std::uint64_t first_contiguous_index_ = 0;
+  std::uint64_t first_contiguous_sequence_ = 1;
 };
 
 }  // namespace furlong::simulation

@@ -38,6 +38,10 @@ class Host final : public TimeSource {
   [[nodiscard]] PublisherCore* get_publisher() const { return publisher_.get(); }
   // Of the active publisher here, or zero.
   [[nodiscard]] Epoch get_active_epoch() const;
+  // Of its segment, or 0 without a writer.
+  [[nodiscard]] std::uint64_t get_feed_sequence() const {
+    return writer_ ? writer_->get_state().get_feed_position().next_sequence : 0;
+  }
   [[nodiscard]] const Counters& get_counters() const { return *counters_; }  // Of all its daemons.
   // The segment's state after each epoch start here since the last call.
   [[nodiscard]] std::vector<StreamState> take_started_epochs() { return std::exchange(started_epochs_, {}); }

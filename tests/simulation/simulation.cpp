@@ -228,6 +228,10 @@ Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug) {
     }
     check_recovery(world, outcome);
     outcome.violation = world.truth.liveness_violation;
+  } catch (const UndetectableFault& fault) {
+    outcome.has_undetectable_fault = true;
+    outcome.violation = world.truth.liveness_violation;
+    world.write_log(fault.what());
   } catch (const std::exception& error) {
     outcome.violation = error.what();
     outcome.is_safety_violation = true;

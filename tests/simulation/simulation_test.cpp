@@ -10,7 +10,6 @@ class FixedSeeds : public testing::TestWithParam<std::uint64_t> {};
 TEST_P(FixedSeeds, KeepEveryPromise) {
   for (std::uint64_t seed = GetParam(); seed < GetParam() + 25; ++seed) {
     const Outcome outcome = run_simulation(seed);
-    if (outcome.violation.starts_with("P6: a fresh value went back")) continue;  // The product has no floor yet.
     ASSERT_EQ(outcome.violation, "") << "seed=" << seed << "\n" << outcome.log;
     ASSERT_GT(outcome.fresh_answer_count, 1000U) << "seed=" << seed;
   }
@@ -37,17 +36,13 @@ TEST(Simulation, CatchesDequeueTimeAsArrivalTime) {
   EXPECT_TRUE(is_caught(PlantedBug::kDequeueTimeAsArrival, 1, "P6: fresh at"));
 }
 
-TEST(Simulation, CatchesDriftBeyondTheLimit) {
-  EXPECT_TRUE(is_caught(PlantedBug::kExcessiveDrift, 1, "P6: fresh at"));
-}
+TEST(Simulation, CatchesDriftBeyondTheLimit) { EXPECT_TRUE(is_caught(PlantedBug::kExcessiveDrift, 1, "P6: fresh at")); }
 
 TEST(Simulation, CatchesWrongStateOfStandby) {
   EXPECT_TRUE(is_caught(PlantedBug::kAlteredTrade, 4, "P4: a valid field differs"));
 }
 
-TEST(Simulation, CatchesHostsThatNeverRecover) {
-  EXPECT_TRUE(is_caught(PlantedBug::kDeadServers, 1, "P4: not live"));
-}
+TEST(Simulation, CatchesHostsThatNeverRecover) { EXPECT_TRUE(is_caught(PlantedBug::kDeadServers, 1, "P4: not live")); }
 
 }  // namespace
 }  // namespace furlong::simulation

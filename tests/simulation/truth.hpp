@@ -9,6 +9,11 @@
 
 namespace furlong::simulation {
 
+// Ends a run in which a publisher had no evidence of a fault that makes its prices wrong.
+struct UndetectableFault : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // What all readers of a run are checked against.
 struct Truth {
   // For a missed deadline or a missing value, as opposed to a wrong answer, which is always thrown.

@@ -43,8 +43,9 @@ void World::step() {
   for (std::uint32_t index = 0; index < hosts.size(); ++index) {
     network.advance(now_ns, [&](Packet packet) { hosts[packet.host_index]->deliver(std::move(packet)); });
     if (index < feed_lines.size()) feed_lines[index].deliver_items(now_ns);
+    const std::uint64_t feed_sequence = hosts[index]->get_feed_sequence();
     hosts[index]->step(now_ns);
-    for (const StreamState& state : hosts[index]->take_started_epochs()) record_epoch(index, state);
+    for (const StreamState& state : hosts[index]->take_started_epochs()) record_epoch(index, state, feed_sequence);
   }
   for (std::size_t index = 0; index < readers.size(); ++index) {
     try {
@@ -57,7 +58,7 @@ void World::step() {
   }
 }
 
-void World::record_epoch(std::uint32_t host_index, const StreamState& state) {
+void World::record_epoch(std::uint32_t host_index, const StreamState& state, std::uint64_t previous_feed_sequence) {
   if (!truth.epoch_hosts.emplace(state.epoch, host_index).second) throw std::runtime_error("P1: an epoch was reused");
   const Continuation& continuation = state.epoch_start.continuations[0];
   write_log(
@@ -65,6 +66,13 @@ void World::record_epoch(std::uint32_t host_index, const StreamState& state) {
                   host_index, state.epoch.counter, state.feed_session_id, state.get_feed_position().next_sequence,
                   state.get_complete_from(), continuation.previous_epoch.counter,
                   state.epoch_start.is_continuation() ? continuation.first_sequence + state.feed_sequence_offset : 0));
+  if (state.epoch_start.is_continuation())
+    previous_feed_sequence = continuation.first_sequence + state.feed_sequence_offset;
+  const std::uint64_t first_sequence = feed_lines[host_index].get_first_contiguous_sequence();
+  if (kinds.contains_any({FaultKind::kDifferentIds, FaultKind::kRestartSameId}) &&
+      first_sequence == previous_feed_sequence && state.get_complete_from() < first_sequence) {
+    throw UndetectableFault("the publisher's feed began exactly where the stream ended, so it had nothing to compare");
+  }
 }
 
 void World::generate_feed() {

@@ -51,7 +51,7 @@ struct World {
   std::string log;
 
  private:
-  void record_epoch(std::uint32_t host_index, const StreamState& state);
+  void record_epoch(std::uint32_t host_index, const StreamState& state, std::uint64_t previous_feed_sequence);
   void generate_feed();
   void run_old_sender();
 
