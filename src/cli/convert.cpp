@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <filesystem>
+#include <fstream>
 #include <memory>
 #include <stdexcept>
 #include <string>
@@ -10,8 +11,11 @@
 #include "cli/duration_option.hpp"
 #include "cli/stop_signal.hpp"
 #include "feed/feed_factory.hpp"
-#include "feed/files/binary_file.hpp"
+#include "feed/files/block_writer.hpp"
 #include "feed/files/csv_file.hpp"
+#include "feed/files/fixed_record_file.hpp"
+#include "feed/files/timestamp.hpp"
+#include "feed/files/trace_filters.hpp"
 
 namespace furlong {
 namespace {
@@ -21,7 +25,9 @@ struct ConvertOptions {
   bool is_generated = false;
   bool should_overwrite = false;
   std::int64_t refresh_cycle_ns = 0;
+  bool has_fixed_records = false;
   FeedConfig feed;
+  FileOptions files;
 };
 
 // Turns a stop signal into an exception, which removes the partial output file.
@@ -33,6 +39,7 @@ class InterruptibleTrace final : public Trace {
     if (should_stop_) throw std::runtime_error("interrupted; no output file was written");
     return input_->read(buffer);
   }
+  std::int64_t get_start_time_ns() override { return input_->get_start_time_ns(); }
 
  private:
   std::unique_ptr<Trace> input_;
@@ -42,8 +49,8 @@ class InterruptibleTrace final : public Trace {
 FeedConfig get_input_config(const ConvertOptions& options) {
   FeedConfig feed = options.feed;
   feed.refresh_cycle_ns = options.refresh_cycle_ns;
-  if (options.paths.size() != (options.is_generated ? 1U : 2U)) {
-    throw std::invalid_argument("convert takes INPUT OUTPUT, or --generate OUTPUT");
+  if (options.is_generated != (options.paths.size() == 1)) {
+    throw std::invalid_argument("convert takes INPUT... OUTPUT, or --generate OUTPUT");
   }
   if (options.is_generated) {
     if (feed.generator.duration_ns != 0 || feed.generator.update_count != 0) return feed;
@@ -51,25 +58,81 @@ FeedConfig get_input_config(const ConvertOptions& options) {
   }
   feed.source = FeedSourceKind::kFile;
   feed.path = options.paths.front();
-  std::error_code error;
-  if (std::filesystem::equivalent(feed.path, options.paths.back(), error)) {
-    throw std::invalid_argument(fmt::format("{}: the output is the input file; choose another path", feed.path));
-  }
   return feed;
 }
 
-void run_convert(const ConvertOptions& options) {
+std::unique_ptr<Trace> open_input(const ConvertOptions& options) {
   const FeedConfig feed = get_input_config(options);
+  if (options.is_generated) return make_trace(feed, kMaxFeedInstruments, TraceUse::kConversion);
+  const std::vector<InputFile> files = find_input_files(std::span(options.paths).first(options.paths.size() - 1));
+  for (const InputFile& file : files) {
+    std::error_code error;
+    if (std::filesystem::equivalent(file.path == "-" ? "/dev/stdin" : file.path, options.paths.back(), error)) {
+      throw std::invalid_argument(fmt::format("{}: the output is the input file; choose another path", file.name));
+    }
+  }
+  return make_file_trace(feed, files, options.files, TraceUse::kConversion);
+}
+
+void validate_output(const ConvertOptions& options, bool is_csv) {
+  const std::string& path = options.paths.back();
+  if (is_csv && (options.feed.speed != 1 || options.feed.replay_duration_ns != 0 || options.has_fixed_records)) {
+    throw std::invalid_argument(
+        "--speed, --replay-duration and --fixed-records need a binary output, because CSV holds only source times");
+  }
+  if (path == "-" || path.ends_with(".gz") || path.ends_with(".zst") || path.ends_with(".dbn")) {
+    throw std::invalid_argument(fmt::format("{}: OUTPUT must name a binary feed file or a plain .csv file", path));
+  }
+  // `furlong convert day.* --overwrite` would otherwise replace the last part of a recording.
+  std::string magic(kRecordingMagic.size(), '\0');
+  if (std::filesystem::is_regular_file(path)) std::ifstream(path).read(magic.data(), std::ssize(magic));
+  if (options.paths.size() > 2 && magic == kRecordingMagic) {
+    throw std::invalid_argument(fmt::format("{}: OUTPUT is a recording; name the output after the inputs", path));
+  }
+}
+
+void run_convert(const ConvertOptions& options) {
   const std::string& output_path = options.paths.back();
   const bool is_csv = output_path.ends_with(".csv") || output_path.ends_with(".CSV");
-  if (is_csv && (feed.speed != 1 || feed.replay_duration_ns != 0)) {
-    throw std::invalid_argument(
-        "--speed and --replay-duration need a binary output, because CSV holds only source times");
+  validate_output(options, is_csv);
+  std::unique_ptr<Trace> input = open_input(options);
+  std::uint64_t stale_period_count = 0;
+  auto* write_feed = &write_binary_feed;
+  if (is_csv || options.has_fixed_records) {
+    input = flatten_snapshots(std::move(input), [&] { ++stale_period_count; });
+    write_feed = is_csv ? &write_csv_feed : &write_fixed_record_feed;
   }
-  InterruptibleTrace trace(make_trace(feed, kMaxFeedInstruments, TraceUse::kConversion));
+  InterruptibleTrace trace(std::move(input));
   OutputFile output(output_path, WriteMode::kAtomic, options.should_overwrite);
-  const std::uint64_t count = is_csv ? write_csv_feed(trace, output) : write_binary_feed(trace, output);
-  fmt::print("wrote {} {} to {}\n", count, is_csv ? "rows" : "records", output_path);
+  fmt::print("wrote {} {} to {}\n", write_feed(trace, output), is_csv ? "rows" : "records", output_path);
+  if (stale_period_count != 0) {
+    fmt::print(stderr,
+               "furlong: this format cannot hold the recording's {} stale periods; replay the recording instead\n",
+               stale_period_count);
+  }
+}
+
+void add_input_options(CLI::App& command, ConvertOptions& options, CLI::Option& generate) {
+  const auto add_time = [&](const std::string& name, std::optional<FileTime>& time, const std::string& help) {
+    return command.add_option(name, help)->type_name("TIME")->each([&time](const std::string& text) {
+      if (const auto time_ns = parse_timestamp_ns(text)) time = {*time_ns, false};
+      if (const auto duration_ns = parse_duration_ns(text)) time = {*duration_ns, true};
+      if (time) return;
+      throw CLI::ValidationError(
+          "\"" + escape_text(text) + "\"",
+          "expected a time such as 2024-01-02T09:30:00-05:00, or a duration from the start such as 90s");
+    });
+  };
+  CsvOptions& csv = options.feed.csv;
+  for (CLI::Option* option :
+       {add_time("--from", options.files.begin_time,
+                 "Start with the state at this ISO 8601 time, or this long after the start"),
+        add_time("--to", options.files.end_time, "End before this time"),
+        command.add_option("--size-scale", csv.size_scale, "CSV: multiply sizes by this power of ten"),
+        command.add_option("--symbol", csv.symbol, "CSV: the symbol of a file without that column"),
+        command.add_flag("--keep-row-order", csv.keep_row_order, "CSV: accept rows whose times decrease")}) {
+    option->excludes(&generate)->group("Input files");
+  }
 }
 
 void add_generator_options(CLI::App& command, GeneratorConfig& config) {
@@ -110,7 +173,8 @@ void add_convert_command(CLI::App& app) {
       "convert", "Write a feed CSV, DBN file, recording or generated feed as a binary feed file or CSV");
   command
       .add_option("paths", options->paths,
-                  "INPUT OUTPUT, or with --generate only OUTPUT. An OUTPUT that ends in .csv is CSV")
+                  "INPUT... OUTPUT, or with --generate only OUTPUT. The INPUT - is standard input. An OUTPUT that ends "
+                  "in .csv is CSV")
       ->required();
   CLI::Option* const generate = command.add_flag("--generate", options->is_generated, "Take the generator as input");
   command.add_flag("--overwrite", options->should_overwrite, "Replace an existing OUTPUT");
@@ -118,6 +182,9 @@ void add_convert_command(CLI::App& app) {
   add_duration_option(command, "--replay-duration", feed.replay_duration_ns, "Scale scheduled times to this length");
   add_duration_option(command, "--refresh-cycle", options->refresh_cycle_ns,
                       "Restate every instrument once in this period");
+  command.add_flag("--fixed-records", options->has_fixed_records,
+                   "Write uncompressed 48-byte records (version 1), which another program can map");
+  add_input_options(command, *options, *generate);
   const std::size_t common_count = command.get_options().size();
   add_generator_options(command, feed.generator);
   const std::vector<CLI::Option*> all_options = command.get_options();

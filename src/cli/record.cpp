@@ -15,12 +15,13 @@
 namespace furlong {
 namespace {
 
+constexpr std::int64_t kCatchUpTimeoutNs = 200 * kMillisecondNs;
+
 struct RecordOptions {
   SegmentSelection segment;
-  std::string output_path;
+  RecordingOptions recording;
   std::vector<std::string> symbols;
   std::int64_t duration_ns = 0;
-  bool should_overwrite = false;
 };
 
 void record_until_stopped(Subscriber& subscriber, Recorder& recorder, const RecordOptions& options,
@@ -32,6 +33,12 @@ void record_until_stopped(Subscriber& subscriber, Recorder& recorder, const Reco
     const bool was_blind = std::exchange(is_blind, subscriber.get_status() == Status::kBlind);
     if (is_blind && !was_blind)
       fmt::print(stderr, "furlong: the recorder is blind: {}\n", subscriber.describe_staleness());
+    subscriber.wait(Recorder::kFlushIntervalNs);
+  }
+  // A replay stays stale after a recording that ends stale, which a short delay of the recorder should not cause.
+  const std::int64_t deadline_ns = get_time_ns() + kCatchUpTimeoutNs;
+  while (!recorder.is_live() && !is_blind && get_time_ns() < deadline_ns) {
+    recorder.poll();
     subscriber.wait(Recorder::kFlushIntervalNs);
   }
 }
@@ -46,17 +53,16 @@ void run_record(RecordOptions& options) {
                          .name = "furlong record",
                          .replay_until_lapped = true,
                          .wait_strategy = WaitStrategy::kSleep});
-  OutputFile output(options.output_path, WriteMode::kInPlace, options.should_overwrite);
-  Recorder recorder(subscriber, output);
+  Recorder recorder(subscriber, options.recording);
   try {
     record_until_stopped(subscriber, recorder, options, is_stop_requested);
-    output.commit();
+    recorder.finish();
   } catch (const std::system_error& error) {
     throw std::runtime_error(fmt::format("{}; what was written until then can be replayed", error.what()));
   }
   const Recorder::Totals& totals = recorder.get_totals();
-  fmt::print("recorded {}: update_count={} gap_count={} snapshot_count={}\n", options.output_path, totals.update_count,
-             totals.gap_count, totals.snapshot_count);
+  fmt::print("recorded {}: update_count={} gap_count={} snapshot_count={}\n", options.recording.path,
+             totals.update_count, totals.gap_count, totals.snapshot_count);
   if (totals.snapshot_count == 0)
     throw std::runtime_error("the recording is empty: " + subscriber.describe_staleness());
 }
@@ -67,11 +73,17 @@ void add_record_command(CLI::App& app) {
   const auto options = std::make_shared<RecordOptions>();
   CLI::App& command =
       *app.add_subcommand("record", "Write what a reader on this host sees to a file that replays as a feed");
-  command.add_option("output", options->output_path, "The recording to create")->required();
+  command.add_option("output", options->recording.path, "The recording to create")->required();
   command.add_option("symbols", options->symbols, "Default: every instrument");
   add_segment_options(command, options->segment);
   add_duration_option(command, "--duration", options->duration_ns, "Exit after this time");
-  command.add_flag("--overwrite", options->should_overwrite, "Replace an existing file");
+  command.add_flag("--overwrite", options->recording.should_overwrite, "Replace an existing recording");
+  command
+      .add_option("--rotate-size", options->recording.rotate_size_bytes,
+                  "Write OUTPUT.000001 and so on, each of about this size, such as 4GB")
+      ->transform(CLI::AsSizeValue(true));
+  add_duration_option(command, "--rotate-interval", options->recording.rotate_interval_ns,
+                      "The same, each for this time");
   command.callback([options] { run_record(*options); });
 }
 

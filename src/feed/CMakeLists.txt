@@ -1,6 +1,8 @@
 find_package(fmt REQUIRED)
-find_library(FURLONG_CSV_LIBRARY csv REQUIRED)
-find_library(FURLONG_ZSTD_LIBRARY zstd REQUIRED)
 
-furlong_add_component(feed furlong::client furlong::transport furlong::protocol fmt::fmt)
-target_link_libraries(furlong_feed PRIVATE ${FURLONG_CSV_LIBRARY} ${FURLONG_ZSTD_LIBRARY})
+add_subdirectory(files)
+furlong_add_component(feed furlong::files furlong::transport furlong::protocol fmt::fmt)
+get_target_property(sources furlong_feed SOURCES)
+get_target_property(file_sources furlong_files SOURCES)
+list(REMOVE_ITEM sources ${file_sources})
+set_target_properties(furlong_feed PROPERTIES SOURCES "${sources}")

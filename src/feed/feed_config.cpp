@@ -5,6 +5,7 @@
 #include <stdexcept>
 #include <string_view>
 
+#include "feed/files/csv_file.hpp"
 #include "feed/trace.hpp"
 
 namespace furlong {
@@ -71,6 +72,7 @@ void validate_feed_config(const FeedConfig& config, std::uint32_t max_instrument
   if (config.source == FeedSourceKind::kGenerator && !config.path.empty()) {
     throw std::invalid_argument(R"(feed.path is set, but the source is the generator: add source = "file")");
   }
+  static_cast<void>(get_size_scale_digits(config.csv.size_scale, "feed.size_scale"));
   require_range("speed", config.speed, 1e-6, 1e9);
   require_range("replay_duration", config.replay_duration_ns, 0, kMaxScheduledTimeNs, "ns");
   require_range("start_time", config.start_time_ns, 0, kMaxScheduledTimeNs, "ns");

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "furlong/clock.hpp"
+#include "furlong/csv_options.hpp"
 #include "transport/transport.hpp"
 
 namespace furlong {
@@ -42,7 +43,8 @@ struct FeedConfig {
   FeedSourceKind source = FeedSourceKind::kGenerator;
   GeneratorConfig generator;
 
-  std::string path;                     // A binary feed file, feed CSV, DBN file or recording.
+  std::string path;  // A binary feed file, feed CSV, DBN file or recording, or a pattern.
+  CsvOptions csv;
   double speed = 1;                     // Scheduled times are divided by this factor.
   std::int64_t replay_duration_ns = 0;  // Nonzero: replaces `speed`, so that the file takes this long.
   // The period in which every instrument is restated. 0: no refresh. Default: one second for kUdp, else no refresh.

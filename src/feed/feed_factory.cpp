@@ -3,41 +3,20 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <deque>
 #include <stdexcept>
-#include <tuple>
+#include <system_error>
 
-#include "feed/files/binary_file.hpp"
-#include "feed/files/byte_stream.hpp"
-#include "feed/files/csv_file.hpp"
-#include "feed/files/dbn_file.hpp"
-#include "feed/files/recording.hpp"
+#include "feed/files/read_ahead_trace.hpp"
+#include "feed/files/trace_filters.hpp"
 #include "feed/generator/generator.hpp"
 #include "feed/live/udp_source.hpp"
 #include "feed/refreshing_trace.hpp"
+#include "os/logger.hpp"
 
 namespace furlong {
 namespace {
 
-// A decoded file. A deque never copies its elements to grow, which would double the memory and the loading time.
-class LoadedTrace final : public Trace {
- public:
-  void append(std::int64_t time_ns, const Update& update) { records_.emplace_back(time_ns, update); }
-
-  std::size_t read(const TraceBuffer& buffer) override {
-    const std::size_t count = std::min(buffer.size(), records_.size() - read_count_);
-    auto record = records_.cbegin() + static_cast<std::ptrdiff_t>(read_count_);
-    for (std::size_t index = 0; index < count; ++index) {
-      std::tie(buffer.times_ns[index], buffer.updates[index]) = *record++;
-    }
-    read_count_ += count;
-    return count;
-  }
-
- private:
-  std::deque<std::pair<std::int64_t, Update>> records_;
-  std::size_t read_count_ = 0;
-};
+constexpr std::size_t kReadAheadBlockCount = 384;  // 1.5M updates, or 72 MiB.
 
 struct MeasuredTrace {
   std::unique_ptr<Trace> trace;
@@ -45,34 +24,24 @@ struct MeasuredTrace {
   std::uint32_t instrument_count = 0;
 };
 
-// For a replay, formats other than the binary one are decoded into memory, so that neither a bad row nor decoding
-// time can interrupt it. A conversion decodes twice if it needs the duration or the instrument count.
-MeasuredTrace load_file(const InputFile& file, std::uint32_t max_instruments, TraceUse use, bool needs_measures) {
-  if (file.starts_with(kBinaryFeedMagic)) {
-    auto trace = std::make_unique<BinaryFileTrace>(file, max_instruments);
-    const BinaryFeedHeader header = trace->get_header();
-    return {std::move(trace), header.duration_ns, header.instrument_count};
-  }
-  const bool is_replay = use != TraceUse::kConversion;
+// A replay decodes the files twice, so that no bad row interrupts it. So does a conversion that needs their duration.
+MeasuredTrace measure_files(const FeedConfig& config, std::span<const InputFile> files, FileOptions options,
+                            TraceUse use) {
   MeasuredTrace result;
-  auto loaded_trace = std::make_unique<LoadedTrace>();
-  if (is_replay || needs_measures) {
-    visit_trace(*open_trace(file, max_instruments), [&](std::int64_t time_ns, const Update& update) {
-      result.duration_ns = time_ns;
-      result.instrument_count = std::max(result.instrument_count, update.instrument_id + 1);
-      if (is_replay) loaded_trace->append(time_ns, update);
-    });
+  const auto pipe = std::ranges::find_if_not(files, &InputFile::can_reopen);
+  if (pipe != files.end() && config.replay_duration_ns != 0) {
+    pipe->throw_error("replay_duration needs the input's duration, which a pipe does not tell; use speed");
   }
-  result.trace = is_replay ? std::move(loaded_trace) : open_trace(file, max_instruments);
+  if (pipe == files.end() && (use != TraceUse::kConversion || config.replay_duration_ns != 0)) {
+    visit_trace(*open_files(files, options), [&](std::int64_t time_ns, const Update& update) {
+      result.duration_ns = time_ns;
+      if (update.instrument_id < options.max_instruments)
+        result.instrument_count = std::max(result.instrument_count, update.instrument_id + 1);
+    });
+    options.report_warning = FileOptions{}.report_warning;
+  }
+  result.trace = open_files(files, options);
   return result;
-}
-
-// A conversion takes its path from the command line, and a replay from the key feed.path or its override.
-InputFile map_feed_file(const std::string& path, TraceUse use) try {
-  return map_input_file(path);
-} catch (const std::runtime_error& error) {
-  if (use == TraceUse::kConversion) throw;
-  throw std::runtime_error(fmt::format("feed.path = {}", error.what()));
 }
 
 MeasuredTrace make_generator(GeneratorConfig config, std::uint32_t max_instruments) {
@@ -84,30 +53,47 @@ MeasuredTrace make_generator(GeneratorConfig config, std::uint32_t max_instrumen
   return {std::make_unique<Generator>(config), config.duration_ns, config.instrument_count + config.max_listing_count};
 }
 
-}  // namespace
-
-std::unique_ptr<Trace> open_trace(const InputFile& file, std::uint32_t max_instruments) {
-  if (file.starts_with(kBinaryFeedMagic)) return std::make_unique<BinaryFileTrace>(file, max_instruments);
-  if (file.starts_with(kRecordingMagic)) return open_recording_trace(file, max_instruments);
-  if (file.starts_with(kDbnMagic) || file.starts_with(kZstdMagic)) return open_dbn_trace(file, max_instruments);
-  return open_csv_trace(file, max_instruments);
+std::int64_t get_refresh_cycle_ns(const FeedConfig& config) {
+  return config.refresh_cycle_ns.value_or(config.source == FeedSourceKind::kUdp ? kSecondNs : 0);
 }
 
-std::unique_ptr<Trace> make_trace(const FeedConfig& config, std::uint32_t max_instruments, TraceUse use) {
-  validate_feed_config(config, max_instruments);
-  const std::int64_t cycle_ns = config.refresh_cycle_ns.value_or(config.source == FeedSourceKind::kUdp ? kSecondNs : 0);
-  const bool needs_measures = cycle_ns != 0 || config.replay_duration_ns != 0;
-  MeasuredTrace input = config.path.empty()
-                            ? make_generator(config.generator, max_instruments)
-                            : load_file(map_feed_file(config.path, use), max_instruments, use, needs_measures);
+std::unique_ptr<Trace> schedule_trace(MeasuredTrace input, const FeedConfig& config, TraceUse use) {
   double speed = config.speed;
   if (config.replay_duration_ns != 0 && input.duration_ns != 0) {
     speed = static_cast<double>(input.duration_ns) / static_cast<double>(config.replay_duration_ns);
   }
   auto trace = scale_trace(std::move(input.trace), speed);
-  if (cycle_ns == 0) return trace;
-  return std::make_unique<RefreshingTrace>(std::move(trace), cycle_ns, input.instrument_count,
+  if (get_refresh_cycle_ns(config) == 0) return trace;
+  return std::make_unique<RefreshingTrace>(std::move(trace), get_refresh_cycle_ns(config), input.instrument_count,
                                            use == TraceUse::kEndlessReplay);
+}
+
+}  // namespace
+
+std::unique_ptr<Trace> make_file_trace(const FeedConfig& config, std::span<const InputFile> files, FileOptions options,
+                                       TraceUse use) {
+  validate_feed_config(config, options.max_instruments);
+  options.csv = config.csv;
+  options.report_warning = [](std::string_view message) { get_logger()->warn(message); };
+  MeasuredTrace input = measure_files(config, files, options, use);
+  const bool is_replay = use != TraceUse::kConversion;
+  if (is_replay || get_refresh_cycle_ns(config) != 0) input.trace = flatten_snapshots(std::move(input.trace));
+  if (is_replay) {
+    auto trace = std::make_unique<ReadAheadTrace>(std::move(input.trace), kReadAheadBlockCount);
+    trace->wait_until_full();
+    input.trace = std::move(trace);
+  }
+  return schedule_trace(std::move(input), config, use);
+}
+
+std::unique_ptr<Trace> make_trace(const FeedConfig& config, std::uint32_t max_instruments, TraceUse use) try {
+  if (!config.path.empty()) {
+    return make_file_trace(config, find_input_files({&config.path, 1}), {.max_instruments = max_instruments}, use);
+  }
+  validate_feed_config(config, max_instruments);
+  return schedule_trace(make_generator(config.generator, max_instruments), config, use);
+} catch (const std::system_error& error) {
+  throw std::runtime_error(fmt::format("feed.path = {}", error.what()));
 }
 
 std::unique_ptr<PacedSource> make_paced_source(const FeedConfig& config, std::uint32_t max_instruments) {

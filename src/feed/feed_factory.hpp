@@ -6,7 +6,7 @@
 
 #include "feed/feed_config.hpp"
 #include "feed/feed_source.hpp"
-#include "feed/files/file_io.hpp"
+#include "feed/files/open_files.hpp"
 #include "feed/paced_source.hpp"
 #include "metrics/counters.hpp"
 #include "protocol/cluster_config.hpp"
@@ -21,7 +21,7 @@ namespace furlong {
                                                            const HostConfig& host, Counters* counters = nullptr);
 
 enum class TraceUse : std::uint8_t {
-  kReplay,         // The whole file is checked first, and reading neither fails nor allocates.
+  kReplay,         // Unless it is a pipe, the whole file is checked first. Reading does not allocate.
   kEndlessReplay,  // The same, and the refresh cycle continues after the end.
   kConversion,     // The file is decoded while it is read.
 };
@@ -29,10 +29,11 @@ enum class TraceUse : std::uint8_t {
 // config.path, or the generator if that is empty, at the configured speed and with the configured refresh cycle.
 [[nodiscard]] std::unique_ptr<Trace> make_trace(const FeedConfig& config, std::uint32_t max_instruments, TraceUse use);
 
+// The same for `files` instead of config.path. A conversion without a refresh cycle keeps a recording's snapshots.
+[[nodiscard]] std::unique_ptr<Trace> make_file_trace(const FeedConfig& config, std::span<const InputFile> files,
+                                                     FileOptions options, TraceUse use);
+
 // Plays that trace with the configured session id and start time.
 [[nodiscard]] std::unique_ptr<PacedSource> make_paced_source(const FeedConfig& config, std::uint32_t max_instruments);
-
-// Decodes a file of any supported format, which its first bytes identify. Reading throws at bad input.
-[[nodiscard]] std::unique_ptr<Trace> open_trace(const InputFile& file, std::uint32_t max_instruments);
 
 }  // namespace furlong

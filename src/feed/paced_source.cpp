@@ -22,22 +22,27 @@ void PacedSource::start(std::int64_t now_ns) noexcept {
 }
 
 const FeedMessage* PacedSource::poll(std::int64_t now_ns) {
-  if (begin_ >= max_message_size_) {
-    std::copy_n(&block_.times_ns[begin_], end_ - begin_, block_.times_ns.begin());
-    std::copy_n(&block_.updates[begin_], end_ - begin_, block_.updates.begin());
-    end_ -= begin_;
-    begin_ = 0;
-  }
-  if (is_started_) {
+  while (is_started_) {
+    if (begin_ >= max_message_size_) {
+      std::copy_n(block_.times_ns.data() + begin_, end_ - begin_, block_.times_ns.begin());
+      std::copy_n(block_.updates.data() + begin_, end_ - begin_, block_.updates.begin());
+      end_ -= begin_;
+      begin_ = 0;
+    }
     const std::int64_t elapsed_ns = now_ns - start_time_ns_;
     const std::size_t due_end = find_due_end(elapsed_ns);
     if (due_end != begin_) return yield_message(start_time_ns_ + block_.times_ns[begin_], due_end - begin_);
-    if (begin_ != end_ && block_.times_ns[begin_] <= elapsed_ns) {  // A feed gap: the heartbeat shows the jump.
-      next_sequence_ += get_missing_count(block_.updates[begin_]);
-      return yield_message(start_time_ns_ + block_.times_ns[begin_++], 0);
+    if (begin_ == end_ || block_.times_ns[begin_] > elapsed_ns) break;
+    const std::int64_t due_time_ns = start_time_ns_ + block_.times_ns[begin_];
+    const Update& entry = block_.updates[begin_++];
+    if (entry.kind == UpdateKind::kFeedGap) {  // The heartbeat shows the jump.
+      next_sequence_ += get_missing_count(entry);
+      return yield_message(due_time_ns, 0);
     }
+    if (message_.arrival_time_ns == 0) message_.arrival_time_ns = due_time_ns;
+    is_live_ = entry.kind == kLiveMarker;
   }
-  return now_ns >= next_heartbeat_ns_ ? yield_message(now_ns, 0) : nullptr;
+  return is_live_ && now_ns >= next_heartbeat_ns_ ? yield_message(now_ns, 0) : nullptr;
 }
 
 bool PacedSource::read_more() {
@@ -48,13 +53,14 @@ bool PacedSource::read_more() {
   return count != 0;
 }
 
-// The end of the due updates, or the index of a feed gap among them.
+// The end of the due updates, or the index of a feed gap or a marker among them.
 std::size_t PacedSource::find_due_end(std::int64_t elapsed_ns) {
   const std::size_t limit = begin_ + max_message_size_;
   std::size_t index = begin_;
   while (index != limit && (index != end_ || read_more())) {
     for (const std::size_t end = std::min(limit, end_); index != end; ++index) {
-      if (block_.times_ns[index] > elapsed_ns || block_.updates[index].kind == UpdateKind::kFeedGap) return index;
+      const UpdateKind kind = block_.updates[index].kind;
+      if (block_.times_ns[index] > elapsed_ns || kind == UpdateKind::kFeedGap || is_marker(kind)) return index;
     }
   }
   return index;
@@ -62,7 +68,7 @@ std::size_t PacedSource::find_due_end(std::int64_t elapsed_ns) {
 
 const FeedMessage* PacedSource::yield_message(std::int64_t arrival_time_ns, std::size_t count) noexcept {
   message_.first_sequence = next_sequence_;
-  message_.arrival_time_ns = arrival_time_ns;
+  if (is_live_) message_.arrival_time_ns = arrival_time_ns;
   message_.updates = std::span(block_.updates).subspan(begin_, count);
   next_sequence_ += count;
   begin_ += count;

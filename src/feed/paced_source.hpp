@@ -17,6 +17,8 @@ struct PacingOptions {
 
 // Plays a trace open-loop: an update is due at start time + scheduled time / speed, however late the caller is. A
 // message holds the updates that are due, and its arrival time is the due time of the first.
+// The trace has no snapshots. While it is stale there are no heartbeats, and messages keep the arrival time of the last
+// live one, so readers are stale too.
 class PacedSource final : public FeedSource {
  public:
   PacedSource(std::unique_ptr<Trace> trace, const PacingOptions& options);
@@ -46,6 +48,7 @@ class PacedSource final : public FeedSource {
   std::size_t end_ = 0;
   std::uint64_t next_sequence_ = 1;
   std::int64_t next_heartbeat_ns_ = 0;
+  bool is_live_ = true;
   FeedMessage message_;
 };
 

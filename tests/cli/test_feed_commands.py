@@ -53,10 +53,10 @@ def start_sole_publisher(cluster, feed_keys):
     return cluster.start_daemon("publisher", "alpha")
 
 
-def test_binary_file_follows_its_documentation(cluster):
+def test_fixed_record_file_follows_its_documentation(cluster):
     csv_path, binary_path = cluster.directory / "ticks.csv", cluster.directory / "ticks.feed"
     csv_path.write_text("time_ns,symbol,kind,price,size\n1000,IBM,trade,1.5,7\n5000,IBM,trade,-2,8\n")
-    cluster.run_command("convert", csv_path, binary_path, "--replay-duration", "1us")
+    cluster.run_command("convert", csv_path, binary_path, "--replay-duration", "1us", "--fixed-records")
     content = binary_path.read_bytes()
     assert struct.unpack_from("<8sIIQqI", content) == (b"FURLFEED", 1, 48, 3, 1000, 1)
     assert list(struct.iter_unpack("<qIBB2xq24s", content[64:])) == [

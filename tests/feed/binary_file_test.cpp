@@ -1,59 +1,151 @@
-#include "feed/files/binary_file.hpp"
+#include <fmt/format.h>
 
+#include <random>
+
+#include "feed/files/block_writer.hpp"
+#include "feed/files/csv_file.hpp"
+#include "feed/files/fixed_record_file.hpp"
 #include "feed/trace_helpers.hpp"
 
 namespace furlong {
 namespace {
 
-TEST(BinaryFile, RoundTripsATraceWithAFeedGap) {
-  TraceBlock block = generate_trace({.instrument_count = 20, .update_count = 10'000});
-  block.updates[100] = make_feed_gap(0, 5);
-  const TraceBlock actual = decode_bytes(encode_trace(block, write_binary_feed));
-  block.updates[100].feed_gap = {101, 106};
-  EXPECT_TRUE(actual.updates == block.updates && actual.times_ns == block.times_ns);
+TEST(EntryCodec, CarriesEveryBitOfAnyEntry) {
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed): the test must be reproducible.
+  EntryEncoder encoder;
+  EntryDecoder decoder;
+  encoder.clear_history();
+  decoder.clear_history();
+  for (int iteration = 0; iteration < 200; ++iteration) {
+    const auto make_word = [&]() -> std::uint64_t {
+      if (iteration % 3 == 0) return random();
+      if (random() % 4 == 0) return std::array<std::uint64_t, 4>{0, 1ULL << 63U, kNoPrice, ~0ULL}[random() % 4];
+      std::uint64_t word = random() % 100 - 50;
+      for (std::uint64_t digits = random() % 20; digits != 0; --digits) word *= 10;
+      return word;
+    };
+    TraceBlock expected(iteration < 3 ? kMaxBlockEntryCount : 1 + random() % 300);
+    std::ranges::generate(expected.times_ns, make_word);
+    std::ranges::generate(expected.updates, [&] {
+      return std::bit_cast<Update>(std::array{make_word(), make_word(), make_word(), make_word(), make_word()});
+    });
+    TraceBlock actual(expected.updates.size());
+    const auto payload = encoder.encode_block(expected.get_buffer());
+    ASSERT_LE(payload.size() + sizeof(BlockHeader), ByteStream::kMaxReadSize);
+    ASSERT_TRUE(decoder.decode_block(payload, expected.times_ns[0], actual.get_buffer()));
+    ASSERT_EQ(actual.times_ns, expected.times_ns);
+    ASSERT_TRUE(
+        std::ranges::equal(std::as_bytes(std::span(actual.updates)), std::as_bytes(std::span(expected.updates))));
+  }
 }
 
-TEST(BinaryFile, HasTheDocumentedLayout) {
+TEST(BinaryFile, RoundTripsATraceWithAFeedGap) {
+  TraceBlock block = generate_trace({.instrument_count = 20, .update_count = 300'000});
+  block.updates[100] = make_feed_gap(0);
+  block.updates[100].feed_gap = {101, 106};
+  for (const auto write : {write_binary_feed, write_fixed_record_feed}) {
+    const TraceBlock actual = read_all(*open_bytes(encode_trace(block, write)));
+    EXPECT_TRUE(actual.updates == block.updates && actual.times_ns == block.times_ns);
+  }
+}
+
+TEST(BinaryFile, RejectsEveryFlippedBitAndEveryTruncation) {
+  const std::string valid = encode_trace(generate_trace({.instrument_count = 3, .update_count = 9}), write_binary_feed);
+  for (std::size_t bit_index = 0; bit_index < 8 * valid.size(); ++bit_index) {
+    ASSERT_THAT([&] { decode_bytes(flip_bit(valid, bit_index)); }, throws_error("input: ")) << bit_index;
+  }
+  for (std::size_t size = 8; size < valid.size(); ++size) {
+    ASSERT_THAT([&] { decode_bytes(valid.substr(0, size)); }, throws_error("truncated")) << size;
+  }
+}
+
+TEST(BinaryFile, RejectsAMissingBlockAndJoinedFiles) {
+  std::string bytes = encode_trace(generate_trace({.instrument_count = 3, .update_count = 9000}), write_binary_feed);
+  EXPECT_THAT([&] { decode_bytes(bytes + bytes); }, throws_error("data follows the end block"));
+  EXPECT_THAT([&] { decode_bytes(bytes, 2); }, throws_error("instrument_id=2 must be below max_instruments=2"));
+  const std::size_t offset = bytes.find(kBlockMagic, sizeof(BlockFileHeader) + 1);
+  bytes.erase(offset, bytes.find(kBlockMagic, offset + 1) - offset);
+  EXPECT_THAT([&] { decode_bytes(bytes); }, throws_error(fmt::format("byte {}: damaged", offset)));
+}
+
+TEST(BinaryFile, ExtractsATimeRangeWithItsOpeningStateWithoutReadingTheRest) {
+  const TraceBlock block = generate_trace({.instrument_count = 50, .update_count = 1'000'000, .rate = 1e6});
+  std::string bytes = encode_trace(block, write_binary_feed);
+  for (const std::size_t percent : {1, 20, 90}) bytes = flip_bit(bytes, 8 * bytes.size() * percent / 100);
+  const auto count_before = [&](std::int64_t time_ns) {
+    return static_cast<std::size_t>(std::ranges::lower_bound(block.times_ns, time_ns) - block.times_ns.begin());
+  };
+  for (const std::size_t index : {500'000, 4 << 17, (4 << 17) - 1, (4 << 17) + 1}) {  // A keyframe precedes 4 << 17.
+    const std::int64_t begin_ns = block.times_ns[index];
+    const std::int64_t end_ns = begin_ns + 200 * kMillisecondNs;
+    const TraceBlock actual = decode_trace(open_bytes(bytes, {.begin_time = {{begin_ns}}, .end_time = {{end_ns}}}));
+    const auto before = std::span(block.updates).first(count_before(begin_ns));
+    const auto range = std::span(block.updates).first(count_before(end_ns)).subspan(before.size());
+    ASSERT_GT(actual.updates.size(), range.size());
+    EXPECT_TRUE(std::ranges::equal(std::span(actual.updates).last(range.size()), range));
+    EXPECT_TRUE(compute_state(std::span(actual.updates).first(actual.updates.size() - range.size())) ==
+                compute_state(before));
+  }
+  EXPECT_THAT([&] { return open_bytes(encode_trace(block, write_binary_feed), {.begin_time = {{5 * kSecondNs}}}); },
+              throws_error("outside the input"));
+}
+
+TEST(FixedRecordFile, HasTheDocumentedLayout) {
   TraceBlock block;
   block.append(9, make_quote(2, 7, {3, 4, 5, 6}));
-  const std::string bytes = encode_trace(block, write_binary_feed);
+  const std::string bytes = encode_trace(block, write_fixed_record_feed);
   ASSERT_EQ(bytes.size(), 112U);
   std::array<std::uint32_t, 26> words{};
   std::memcpy(words.data(), &bytes[8], sizeof(words));
   EXPECT_EQ(bytes.substr(0, 8), "FURLFEED");
-  EXPECT_THAT(words,
-              testing::ElementsAre(1, 48, 1, 0, 9, 0, 3, 0, 0, 0, 0, 0, 0, 0, 9, 0, 2, 0x0101, 7, 0, 3, 0, 4, 0, 5, 6));
+  const std::uint64_t checksum = compute_file_checksum(std::as_bytes(std::span(bytes).subspan(64)));
+  EXPECT_THAT(words, testing::ElementsAre(1, 48, 1, 0, 9, 0, 3, 0, 0, 0, 0, 0, checksum & 0xFFFF'FFFFU, checksum >> 32U,
+                                          9, 0, 2, 0x0101, 7, 0, 3, 0, 4, 0, 5, 6));
 }
 
-TEST(BinaryFile, RejectsDamageWithItsLocation) {
-  const std::string valid = encode_trace(generate_trace({.instrument_count = 3, .update_count = 9}), write_binary_feed);
+TEST(FixedRecordFile, RejectsDamageWithItsLocation) {
+  const std::string valid =
+      encode_trace(generate_trace({.instrument_count = 3, .update_count = 9}), write_fixed_record_feed);
   const auto expect_error = [&](std::size_t offset, char value, const std::string& text) {
     std::string bytes = valid;
     bytes[offset] = value;
     EXPECT_THAT([&] { decode_bytes(bytes); }, throws_error(text));
   };
-  expect_error(8, 2, "version=2 record_size=48; expected version=1");
+  expect_error(8, 3, "version=3; expected 1 or 2");
   expect_error(64 + 48 + 8, 3, "record 1 at byte 112: instrument_id=3");
   expect_error(64 + 48 + 12, 9, "record 1 at byte 112: kind must be");
   expect_error(64 + 48 + 12, 6, "a feed gap needs first_missing_sequence=2");
   expect_error(64 + 48, 1, "record 2 at byte 160: scheduled_time_ns=0");
+  expect_error(64 + 2 * 48 + 30, 1, "wrong checksum");
   EXPECT_THAT([&] { decode_bytes(valid.substr(0, valid.size() - 48)); }, throws_error("truncated"));
   EXPECT_THAT([&] { decode_bytes(valid, 2); }, throws_error("instrument_count=3 exceeds max_instruments=2"));
 }
 
-TEST(OutputFile, ReplacesAFileOnlyOnRequestAndOnlyAtCommit) {
-  const TemporaryDirectory directory;
-  const std::string path = directory.write_file("existing", "old");
-  for (const WriteMode mode : {WriteMode::kAtomic, WriteMode::kInPlace}) {
-    EXPECT_THAT([&] { OutputFile(path, mode, false); }, throws_error("the file exists"));
+// Release 0.1.0 wrote each file from the generator, and converted it to the CSV beside it.
+TEST(StoredFiles, OfVersion1GiveTheRowsThatTheirReleaseRead) {
+  for (const std::string name : {"version_1.feed", "version_1.recording"}) {
+    const std::string bytes = read_stored_file(name);
+    const std::string expected = encode_trace(decode_bytes(read_stored_file(name + ".csv")), write_csv_feed);
+    EXPECT_GT(std::ranges::count(expected, '\n'), 50);
+    EXPECT_EQ(encode_trace(decode_bytes(bytes), write_csv_feed), expected) << name;
+    const std::string upgraded = encode_trace(read_all(*open_bytes(bytes)), write_binary_feed);
+    EXPECT_EQ(encode_trace(decode_bytes(upgraded), write_csv_feed), expected) << name;
   }
-  OutputFile(path, WriteMode::kAtomic, true).append_value('x');
-  EXPECT_EQ(read_file(path), "old");
-  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory.get_path()), {}), 1);
-  OutputFile output(path, WriteMode::kAtomic, true);
-  output.append_value('x');
-  output.commit();
-  EXPECT_EQ(read_file(path), "x");
+}
+
+TEST(Replay, StreamsAFileThatExceedsItsBuffer) {
+  const TemporaryDirectory directory;
+  const GeneratorConfig config{.instrument_count = 20, .update_count = 2'000'000};
+  Generator input(config);
+  OutputFile output(directory.get_path("feed"), WriteMode::kAtomic, false);
+  write_binary_feed(input, output);
+  TraceCursor expected(std::make_unique<Generator>(config));
+  TraceCursor actual(
+      make_trace({.source = FeedSourceKind::kFile, .path = directory.get_path("feed")}, 100, TraceUse::kReplay));
+  for (; expected.has_entry(); expected.advance(), actual.advance()) {
+    ASSERT_TRUE(actual.has_entry() && actual.get_entry() == expected.get_entry());
+  }
+  EXPECT_FALSE(actual.has_entry());
 }
 
 }  // namespace

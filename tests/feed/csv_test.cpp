@@ -5,6 +5,7 @@
 #include "feed/files/csv_file.hpp"
 #include "feed/files/csv_rows.hpp"
 #include "feed/files/decimal.hpp"
+#include "feed/files/timestamp.hpp"
 #include "feed/trace_helpers.hpp"
 
 namespace furlong {
@@ -48,7 +49,7 @@ TEST(CsvRows, SplitsAnUnquotedRowAsLibcsvDoes) {
     std::string row = "x";
     for (std::uint64_t length = random() % 12; length > 0; --length) row += "ab  \t,;\0"[random() % 8];
     const std::string text = fmt::format("a{0}b\n{1}{0}z\n{1}{0}\"z\"\n", separator, row);
-    CsvRows rows(InputFile{.name = "input", .bytes = std::as_bytes(std::span(text))});
+    CsvRows rows(ByteStream(MemoryFile(text).get_input()));
     std::array<std::vector<std::string>, 3> fields;
     for (auto& row_fields : fields) {
       ASSERT_TRUE(rows.read_row());
@@ -91,7 +92,7 @@ TEST(Csv, ErrorsNameTheFileLineColumnAndValue) {
       {"2,A,quote,1.2x,1,,,,,", R"(column 4: bid_price="1.2x")"},
       {"2,A,quote,0.0000000001,1,,,,,", "column 4: bid_price="},
       {"2,A,quote,9223372036.854775807,1,,,,,", "column 4: bid_price="},
-      {"2,A,quote,1,,,,,,", R"(column 5: bid_size="")"},
+      {"2,A,quote,1,x,,,,,", R"(column 5: bid_size="x")"},
       {"2,A,quote,1,4294967296,,,,,", "column 5: bid_size="},
       {"2,A,trade,,,,,,5,", R"(column 8: price="": a trade needs a price)"},
       {"2,A,trade,,,,,1,-5,", "column 9: size="},
@@ -118,7 +119,7 @@ TEST(Csv, RejectsABadHeader) {
   EXPECT_THAT([] { decode_bytes("Ticks of Monday\ntime_ns,symbol,kind\n"); }, throws_error("no title above it"));
   EXPECT_THAT([] { decode_bytes("time_ns,symbol,kind,Symbol\n"); },
               throws_error("column 4: the header names symbol twice"));
-  EXPECT_THAT([] { decode_bytes("\x1F\x8B\x08"); }, throws_error("gzip or ZIP"));
+  EXPECT_THAT([] { decode_bytes("PK\x03\x04"); }, throws_error("ZIP"));
   EXPECT_THAT([] { decode_bytes("\n\n"); }, throws_error("no header row"));
   EXPECT_THAT(
       [] { decode_bytes("time_ns,symbol,kind,bid,bid_size\n1,A,quote,2,3\n"); },
@@ -151,6 +152,75 @@ TEST(Csv, SymbolsStayText) {
   const std::string text = encode_trace(block, write_csv_feed);
   EXPECT_THAT(text, testing::HasSubstr("\n0,'=1+1,trade"));
   EXPECT_THAT(text, testing::HasSubstr("\n0,\"a;b;"));
+  EXPECT_EQ(decode_bytes(text).updates, block.updates);
+}
+
+TEST(Csv, ReadsEachKindOfTimeColumn) {
+  for (const auto& [column, text] :
+       std::vector<std::pair<std::string, std::string>>{{"time_us", "1709217000250000"},
+                                                        {"time_ms", "1709217000250.000"},
+                                                        {"time_s", "1709217000.25"},
+                                                        {"time", "2024-02-29T14:30:00.25Z"},
+                                                        {"Timestamp", "2024-02-29 14:30:00.250000000"},
+                                                        {"time", "2024-02-29 09:30:00.250-05:00"},
+                                                        {"time", "2024-02-29T20:00:00.25+0530"},
+                                                        {"time", "2024-02-29 14:30:00.25+00"},
+                                                        {"time", "2024-02-29 14:30:00.25 UTC"}}) {
+    const TraceBlock block = decode_bytes(fmt::format("{},symbol,price,size\n{},A,1,1\n", column, text));
+    EXPECT_EQ(block.updates.back().source_time_ns, 1'709'217'000'250'000'000) << text;
+  }
+  for (const char* text : {"2023-02-29T00:00:00", "2024-01-02", "01/02/2024 09:30:00", "2024-01-02T09:30:00 EST",
+                           "2024-01-02T09:30:00.1234567891", "9999-01-01T00:00:00", "2024-01-02T25:00:00"}) {
+    EXPECT_EQ(parse_timestamp_ns(text), std::nullopt) << text;
+  }
+  EXPECT_THAT([] { decode_bytes("time,symbol,price,size\n1709217000250,A,1,1\n"); },
+              throws_error("needs the name time_s"));
+}
+
+TEST(Csv, ReadsQuotesWithoutSizesOrWithAnAbsentSide) {
+  const Update expected = make_quote(0, 1, {kPriceScale, kNoPrice, 0, 0});
+  EXPECT_EQ(decode_bytes(",time_ns,symbol,bid_price,ask_price,exchange\n0,1,A,1.0,NaN,X\n").updates.back(), expected);
+  EXPECT_EQ(decode_bytes("time_ns,symbol,bid_price,bid_size,ask_price,ask_size\n1,A,1,,NULL,nan\n").updates.back(),
+            expected);
+  EXPECT_THAT(decode_trace(open_bytes("time_ns,bid_price,ask_price\n1,1,\n", {.csv = {.symbol = "EURUSD"}})).updates,
+              testing::ElementsAre(make_definition(0, 1, make_symbol("EURUSD")), expected));
+  EXPECT_THAT([] { decode_bytes("time_ns,symbol,price,size\n1,A,NaN,1\n"); }, throws_error("a trade needs a price"));
+  EXPECT_THAT([] { decode_bytes("time_ns,symbol,bid_price,price,size\n"); }, throws_error("no column named kind"));
+}
+
+TEST(Csv, ScalesFractionalSizesExactly) {
+  const auto read_size = [](const char* text, double scale) {
+    const std::string bytes = fmt::format("time_ns,symbol,price,size\n1,A,1,{}\n", text);
+    return decode_trace(open_bytes(bytes, {.csv = {.size_scale = scale}})).updates.back().trade.size;
+  };
+  EXPECT_EQ(read_size("0.29", 1e8), 29'000'000U);
+  EXPECT_EQ(read_size("1e-05", 1e8), 1000U);
+  EXPECT_EQ(read_size("1.000", 1e3), 1000U);
+  EXPECT_THAT([&] { read_size("0.0001", 1e3); }, throws_error("size_scale=1000"));
+  EXPECT_THAT([&] { read_size("1", 25); }, throws_error("must be a power of ten"));
+}
+
+TEST(Csv, RefusesToEndOnAnOldPriceBecauseTheNewestRowIsFirst) {
+  for (const char* rows : {"9000,A,3,1\n5000,A,2,1\n", "3,A,3,1\n3,B,3,1\n2,A,2,1\n1,A,1,1\n",
+                           "86400000,A,3,1\n86400001,A,4,1\n86400002,A,5,1\n1,A,1,1\n2,A,2,1\n"}) {
+    const std::string text = fmt::format("time_ms,symbol,price,size\n{}", rows);
+    EXPECT_THAT([&] { decode_bytes(text); }, throws_error("sort the rows by time_ms, oldest first")) << rows;
+    EXPECT_LT(decode_trace(open_bytes(text, {.csv = {.keep_row_order = true}})).updates.back().trade.price,
+              3 * kPriceScale);
+  }
+  std::vector<std::string> warnings;
+  decode_trace(open_bytes("time_ms,symbol,price,size\n1,A,1,1\n3,A,2,1\n2,A,3,1\n4,A,4,1\n",
+                          {.report_warning = [&](std::string_view text) { warnings.emplace_back(text); }}));
+  EXPECT_THAT(warnings, testing::ElementsAre(testing::HasSubstr("line 4 is older")));
+}
+
+TEST(Csv, RoundTripsTradeDetailsAndInvalidations) {
+  TraceBlock block;
+  block.append(0, make_definition(0, 0, make_symbol("A")));
+  block.append(0, make_trade(0, 0, {1, 2}, {65535, Side::kSell, 7}));
+  block.append(0, make_invalidation(0, 0, kQuoteValid));
+  const std::string text = encode_trace(block, write_csv_feed);
+  EXPECT_THAT(text, testing::HasSubstr(",sell,7,65535,"));
   EXPECT_EQ(decode_bytes(text).updates, block.updates);
 }
 

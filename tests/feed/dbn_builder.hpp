@@ -81,6 +81,8 @@ class DbnBuilder {
     return add_record(0x16, version_ == 1 ? 80 : 176, id).put_text(version_ == 1 ? 38 : 89, symbol);
   }
 
+  DbnBuilder& put_publisher(std::uint16_t publisher_id) { return put_value(2, publisher_id); }
+
   // `offset` counts from the start of the last record.
   template <typename Value>
   DbnBuilder& put_value(std::size_t offset, const Value& value) {

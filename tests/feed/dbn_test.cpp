@@ -12,6 +12,8 @@ using testing::Key;
 constexpr std::int64_t kTimeNs = DbnBuilder::kTimeNs;
 constexpr std::int64_t kDayNs = 86'400 * kSecondNs;
 
+constexpr TradeDetails kDetails{.venue = 1};
+
 Update clear_flags(Update update) {
   update.flags = 0;
   return update;
@@ -31,14 +33,14 @@ TEST_P(DbnVersion, DecodesEachRecordType) {
   const std::vector expected{make_definition(0, kTimeNs, make_symbol("ESH1")),
                              clear_flags(make_quote(0, kTimeNs, {1, kNoPrice, 3, 0})),
                              clear_flags(make_quote(0, kTimeNs, {1, 2, 3, 4})),
-                             make_trade(0, kTimeNs, {5, 6}),
+                             make_trade(0, kTimeNs, {5, 6}, kDetails),
                              make_definition(1, kTimeNs, make_symbol("MSFT")),
                              make_status(1, kTimeNs, TradingStatus::kHalted),
                              make_quote(1, kTimeNs, {kNoPrice, kNoPrice, 0, 0}),
                              make_definition(2, kTimeNs, make_symbol("IBM")),
-                             make_trade(2, kTimeNs, {-7, 8}),
+                             make_trade(2, kTimeNs, {-7, 8}, kDetails),
                              make_definition(3, kTimeNs, make_symbol("79")),
-                             make_trade(3, kTimeNs, {1, 1})};
+                             make_trade(3, kTimeNs, {1, 1}, kDetails)};
   EXPECT_EQ(decode_bytes(builder.get_bytes()).updates, expected);
   EXPECT_EQ(decode_bytes(compress_zstd(builder.get_bytes())).updates, expected);
 }
@@ -67,8 +69,59 @@ TEST(Dbn, FollowsASymbolWhoseIdChangesByDate) {
 
 TEST(Dbn, NeverMergesTheBooksOfAParentSymbolOrOfTwoPublishers) {
   DbnBuilder builder(3, {{"ES.FUT", 20201228, 20201229, "1"}, {"ES.FUT", 20201228, 20201229, "2"}}, 4);
-  builder.add_trade(1, {1, 1}).add_trade(2, {1, 1}).add_trade(2, {1, 1}).put_value(2, std::uint16_t{40});
+  builder.add_book(1, 'A', {}, {1, 2}).add_book(2, 'A', {}, {1, 2}).add_book(2, 'A', {}, {1, 2}).put_publisher(40);
   EXPECT_THAT(compute_state(decode_bytes(builder.get_bytes()).updates), ElementsAre(Key("1"), Key("2"), Key("2@40")));
+}
+
+TEST(Dbn, NamesEachContractOfAParentSymbolAlsoWhenIdsAreReused) {
+  const std::string spread = "UD:1V: GN 0123456789 0123456789";
+  DbnBuilder builder(3,
+                     {{"ESH1", 20201228, 20201229, "1"},
+                      {"ESM1", 20201229, 20201230, "1"},
+                      {spread + "A", 20201228, 20201229, "2"},
+                      {spread + "B", 20201229, 20201230, "2"}},
+                     4);
+  builder.add_definition(1, "ESH1").add_trade(1, {1, 1}).add_trade(2, {1, 1});
+  builder.add_trade(1, {1, 10}, kTimeNs + kDayNs).add_trade(2, {1, 1}, kTimeNs + kDayNs);
+  const MarketState state = compute_state(decode_bytes(builder.get_bytes()).updates);
+  ASSERT_THAT(state, ElementsAre(Key("2"), Key("2#2"), Key("ESH1"), Key("ESM1")));
+  EXPECT_EQ(state.at("ESM1").volume, 10U);
+}
+
+TEST(Dbn, GivesTheSymbolTheTradesOfEveryVenueWithoutABook) {
+  DbnBuilder builder(3, {{"A", 20201228, 20201229, "1"}});
+  builder.add_trade(1, {1, 1})
+      .put_publisher(20)
+      .add_trade(1, {1, 2})
+      .put_publisher(21)
+      .add_trade(1, {1, 5})
+      .put_publisher(22);
+  const Quote empty{kNoPrice, kNoPrice, 0, 0};
+  builder.add_book(1, 'T', {1, 10}, empty).put_publisher(82).add_book(1, 'A', {}, {1, 2, 3, 4}).put_publisher(81);
+  builder.add_book(1, 'T', {1, 100}, empty).put_publisher(82);
+  const MarketState state = compute_state(decode_bytes(builder.get_bytes()).updates);
+  ASSERT_THAT(state, ElementsAre(Key("A")));
+  EXPECT_EQ(state.at("A").volume, 118U);
+  EXPECT_EQ(state.at("A").quote.ask_price, 2);
+}
+
+TEST(Dbn, GivesTheSymbolToTheConsolidatedPublisher) {
+  DbnBuilder builder(3, {{"A", 20201228, 20201229, "1"}});
+  builder.add_book(1, 'A', {}, {1, 9}).put_publisher(20).add_book(1, 'A', {}, {3, 7}).put_publisher(30);
+  builder.add_book(1, 'A', {}, {2, 8}).put_publisher(20);
+  const MarketState state = compute_state(decode_bytes(builder.get_bytes()).updates);
+  ASSERT_THAT(state, ElementsAre(Key("A"), Key("A@20")));
+  EXPECT_EQ(state.at("A").quote.bid_price, 3);
+}
+
+TEST(Dbn, SkippedRecordsAreAFeedGap) {
+  DbnBuilder builder(3, {});
+  builder.add_book(1, 'T', {1, 1}, {1, 2}).add_book(2, 'A', {}, {1, 2}).add_record(0x15, 320, 0).put_value(318, '\4');
+  EXPECT_TRUE(compute_state(decode_bytes(builder.get_bytes()).updates).at("2").has_valid(kQuoteValid));
+  builder.put_value(318, '\7').add_book(1, 'A', {}, {3, 4});
+  const MarketState state = compute_state(decode_bytes(builder.get_bytes()).updates);
+  EXPECT_EQ(state.at("1").valid_fields, kDefinitionValid | kStatusValid | kQuoteValid);
+  EXPECT_EQ(state.at("2").valid_fields, 0);
 }
 
 TEST(Dbn, ReadsRecordsAcrossFramesAndBuffers) {
@@ -84,7 +137,6 @@ TEST(Dbn, NamesWhatItCannotUse) {
     EXPECT_THAT([&] { decode_bytes(bytes, 1); }, throws_error(text));
   };
   expect_error(DbnBuilder(4, {}).get_bytes(), "DBN version 4 is not supported");
-  expect_error(compress_zstd("time_ns,symbol,kind\n"), "not a DBN file");
   expect_error(DbnBuilder(3, {}).add_record(0xA0, 56, 1).get_bytes(), "it has rtype 0xa0");
   expect_error(DbnBuilder(3, {}).add_record(0x01, 48, 1).get_bytes(), "byte 128: a record of rtype 0x01 has 48 bytes");
   expect_error(DbnBuilder(3, {}).add_trade(1, {}).put_value(0, '\0').get_bytes(), "has 0 bytes");
@@ -98,13 +150,11 @@ class DbnSample : public testing::Test {
     if (!std::filesystem::exists(kDirectory)) GTEST_SKIP() << "the sample files are absent: " << kDirectory;
   }
 
-  static TraceBlock decode_file(const std::filesystem::path& path) {
-    return read_all(*open_trace(map_input_file(path), 100));
-  }
+  static TraceBlock decode_file(const std::filesystem::path& path) { return decode_paths({path}); }
 
   // The updates that the decoded values in expected/SCHEMA.csv stand for.
   static TraceBlock read_expected(const std::string& schema) {
-    CsvRows rows(map_input_file(fmt::format("{}/expected/{}.csv", kDirectory, schema)));
+    CsvRows rows(ByteStream({fmt::format("{}/expected/{}.csv", kDirectory, schema)}));
     const auto get_number = [&](std::size_t index) { return std::stoll(std::string(rows.get_field(index))); };
     TraceBlock block;
     std::int64_t first_time_ns = 0;
@@ -122,7 +172,8 @@ class DbnSample : public testing::Test {
       }
       if (is_trade)
         block.append(get_number(0) - first_time_ns,
-                     make_trade(0, get_number(1), {get_number(8), static_cast<std::uint64_t>(get_number(9))}));
+                     make_trade(0, get_number(1), {get_number(8), static_cast<std::uint64_t>(get_number(9))},
+                                {0, rows.get_field(6) == "B" ? Side::kBuy : Side::kSell, 1}));
     }
     return block;
   }

@@ -4,8 +4,9 @@
 #include <random>
 
 #include "feed/dbn_builder.hpp"
-#include "feed/files/binary_file.hpp"
+#include "feed/files/block_writer.hpp"
 #include "feed/files/csv_file.hpp"
+#include "feed/files/fixed_record_file.hpp"
 #include "feed/parser_contract.hpp"
 #include "feed/recorded_stream.hpp"
 
@@ -62,9 +63,12 @@ std::string make_datagram_sample() {
 
 std::vector<std::string> make_samples(const std::string& format) {
   if (format == "csv") return {encode_trace(make_sample_trace(), write_csv_feed)};
-  if (format == "binary") return {encode_trace(make_sample_trace(), write_binary_feed)};
+  if (format == "binary")
+    return {encode_trace(make_sample_trace(), write_fixed_record_feed),
+            encode_trace(make_sample_trace(), write_binary_feed)};
   if (format == "dbn") return make_dbn_samples();
-  return {format == "recording" ? make_recording_sample() : make_datagram_sample()};
+  if (format == "recording") return {make_recording_sample(), read_stored_file("version_1.recording").substr(0, 2000)};
+  return {make_datagram_sample()};
 }
 
 void mutate_bytes(std::string& bytes, std::mt19937_64& random) {
@@ -83,6 +87,23 @@ void mutate_bytes(std::string& bytes, std::mt19937_64& random) {
       break;
     default:
       bytes[index] = kSpecialBytes[random() % kSpecialBytes.size()];
+  }
+}
+
+// Lets a mutation of a version 2 file reach the checks behind the checksums.
+void repair_checksums(std::string& text) {
+  const auto bytes = std::as_bytes(std::span(text));
+  if (!text.starts_with("FURL") || text.size() < sizeof(BlockFileHeader) || text[8] != kBlockFormatVersion) return;
+  auto file_header = load_value<BlockFileHeader>(bytes, 0);
+  file_header.checksum = compute_header_checksum(file_header);
+  std::memcpy(text.data(), &file_header, sizeof(file_header));
+  for (std::size_t offset = sizeof(file_header); offset + sizeof(BlockHeader) <= text.size();) {
+    auto header = load_value<BlockHeader>(bytes, offset);
+    if (header.payload_size > text.size() - offset - sizeof(header)) return;
+    header.payload_checksum = compute_file_checksum(bytes.subspan(offset + sizeof(header), header.payload_size));
+    header.checksum = compute_header_checksum(header, offset + file_header.checksum);
+    std::memcpy(&text[offset], &header, sizeof(header));
+    offset += sizeof(header) + header.payload_size;
   }
 }
 
@@ -109,6 +130,7 @@ TEST_P(Parser, KeepsItsContractUnderMutation) {
     for (int iteration = 0; iteration < 3000; ++iteration) {
       std::string bytes = sample;
       for (std::uint64_t count = 1 + random() % 4; count != 0; --count) mutate_bytes(bytes, random);
+      if (iteration % 2 == 0) repair_checksums(bytes);
       const ContractResult result = check_parser_contract(GetParam(), bytes);
       ASSERT_EQ(result.violation, "") << testing::PrintToString(bytes);
       ++counts.at(result.is_accepted ? 1 : 0);

@@ -1,6 +1,6 @@
 #include <random>
 
-#include "feed/files/binary_file.hpp"
+#include "feed/files/block_writer.hpp"
 #include "feed/refreshing_trace.hpp"
 #include "feed/trace_helpers.hpp"
 
@@ -36,6 +36,19 @@ TEST(PacedSource, PlaysAFeedGapAsAJump) {
   PacedSource source(std::make_unique<BufferedTrace>(block), {.start_time_ns = 100});
   EXPECT_THAT(source.poll(200), is_message(1, 100, 1));
   EXPECT_THAT(source.poll(200), is_message(12, 105, 0));
+}
+
+TEST(PacedSource, HasNeitherHeartbeatsNorNewArrivalTimesWhileTheTraceIsStale) {
+  TraceBlock block = make_block({0});
+  block.append(10, make_freshness_marker(false));
+  block.append(kSecondNs, make_trade(0, 0, {1, 1}));
+  block.append(3 * kSecondNs, make_freshness_marker(true));
+  PacedSource source(std::make_unique<BufferedTrace>(block), {.start_time_ns = 100});
+  EXPECT_THAT(source.poll(105), is_message(1, 100, 1));
+  EXPECT_EQ(source.poll(kSecondNs), nullptr);
+  EXPECT_THAT(source.poll(2 * kSecondNs), is_message(2, 100, 1));
+  EXPECT_EQ(source.poll(3 * kSecondNs), nullptr);
+  EXPECT_THAT(source.poll(4 * kSecondNs), is_message(3, 4 * kSecondNs, 0));
 }
 
 TEST(PacedSource, ArrivalTimesAreTheScheduledTimesAtAnyPollingRate) {

@@ -9,7 +9,9 @@
 #include <string_view>
 
 #include "feed/feed_factory.hpp"
+#include "feed/files/trace_filters.hpp"
 #include "feed/live/line_arbiter.hpp"
+#include "feed/memory_file.hpp"
 #include "feed/refreshing_trace.hpp"
 #include "protocol/publisher/feed_admission.hpp"
 #include "support/checking_feed_sink.hpp"
@@ -32,7 +34,7 @@ inline bool is_valid_update(const Update& update) {
 // A file either fails with a printable error that names it, or plays as valid messages in sequence and time order.
 inline ContractResult check_file_contract(std::string_view bytes) {
   try {
-    auto trace = open_trace({"input", std::as_bytes(std::span(bytes))}, kContractMaxInstruments);
+    auto trace = flatten_snapshots(open_bytes(bytes, {.max_instruments = kContractMaxInstruments}));
     PacedSource source(
         std::make_unique<RefreshingTrace>(std::move(trace), kMaxScheduledTimeNs, kContractMaxInstruments),
         {.session_id = 1, .start_time_ns = 1});
@@ -40,6 +42,7 @@ inline ContractResult check_file_contract(std::string_view bytes) {
     std::uint64_t next_sequence = 1;
     while (!source.is_finished()) {
       const FeedMessage* message = source.poll(2 * kMaxScheduledTimeNs);
+      if (message == nullptr) continue;
       if (message->first_sequence < next_sequence) return {"a sequence repeats"};
       if (message->arrival_time_ns < time_ns) return {"time decreases"};
       if (!std::ranges::all_of(message->updates, is_valid_update)) return {"an update is invalid"};

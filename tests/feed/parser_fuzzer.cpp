@@ -6,10 +6,8 @@
 #include <cstdlib>
 #include <iostream>
 
-#include "feed/files/binary_file.hpp"
-#include "feed/files/byte_stream.hpp"
+#include "feed/files/block_format.hpp"
 #include "feed/files/dbn_file.hpp"
-#include "feed/files/recording.hpp"
 #include "feed/parser_contract.hpp"
 
 #ifndef FURLONG_FUZZED_FORMAT
@@ -22,7 +20,7 @@ namespace {
 std::string_view identify_format(std::string_view bytes) {
   if (bytes.starts_with(kBinaryFeedMagic)) return "binary";
   if (bytes.starts_with(kRecordingMagic)) return "recording";
-  return bytes.starts_with(kDbnMagic) || bytes.starts_with(kZstdMagic) ? "dbn" : "csv";
+  return bytes.starts_with(kDbnMagic) ? "dbn" : "csv";
 }
 
 }  // namespace

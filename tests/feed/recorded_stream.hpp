@@ -14,9 +14,14 @@ class RecordedStream {
   static constexpr std::uint32_t kMaxInstruments = 64;
   static constexpr std::uint64_t kRingSlots = 1024;
 
-  explicit RecordedStream(std::uint64_t seed, const std::vector<std::string>& symbols = {})
-      : subscriber_(
-            {.stream = "test", .symbols = symbols, .directory = directory_.get_path(), .replay_until_lapped = true}) {
+  explicit RecordedStream(std::uint64_t seed, const std::vector<std::string>& symbols = {},
+                          std::uint64_t rotate_size_bytes = 0)
+      : subscriber_({.stream = "test",
+                     .symbols = symbols,
+                     .directory = directory_.get_path(),
+                     .replay_until_lapped = true,
+                     .clock = []() noexcept { return get_clock_ns(); }}),
+        recorder_(subscriber_, {.path = get_path(), .rotate_size_bytes = rotate_size_bytes}) {
     start_session(seed);
   }
 
@@ -29,13 +34,14 @@ class RecordedStream {
                                  .max_listing_count = 50};
     trace_ =
         std::make_unique<RefreshingTrace>(std::make_unique<Generator>(config), 300 * kMillisecondNs, kMaxInstruments);
-    writer_.install({.epoch = {writer_.get_state().epoch.counter + 1, 1}, .feed_session_id = seed}, {}, {}, 0);
+    writer_.install({.epoch = {writer_.get_state().epoch.counter + 1, 1}, .feed_session_id = seed}, {},
+                    {0, kMaxScheduledTimeNs, 0}, 0);
   }
 
   void publish_updates(std::size_t count) {
     TraceBlock block(std::max(count, TraceBuffer::kMinSize));
     for (const Update& update : std::span(block.updates).first(trace_->read(block.get_buffer())))
-      writer_.append_update(update, 0);
+      writer_.append_update(update, get_clock_ns());
     writer_.commit();
   }
 
@@ -44,22 +50,38 @@ class RecordedStream {
     Update gap = make_feed_gap(0);
     const std::uint64_t sequence = writer_.get_state().get_feed_position().next_sequence;
     gap.feed_gap = {sequence, sequence + trace_->read(lost.get_buffer())};
-    writer_.append_update(gap, 0);
+    publish_update(gap);
+  }
+
+  void publish_update(const Update& update) {
+    writer_.append_update(update, get_clock_ns());
     writer_.commit();
+  }
+
+  static std::int64_t& get_clock_ns() noexcept {
+    static std::int64_t time_ns = kSecondNs;
+    return time_ns;
   }
 
   // Polls until the recorder has seen everything, and returns the file.
   std::string record_all() {
-    const std::int64_t deadline_ns = get_time_ns() + 20 * kSecondNs;
     const StreamState& state = writer_.get_state();
-    do {
+    for (int count = 0; count < 100'000; ++count) {
+      get_clock_ns() += kMicrosecondNs;
       recorder_.poll();
-    } while ((subscriber_.get_epoch() != state.epoch || subscriber_.get_sequence() + 1 != state.next_sequence) &&
-             get_time_ns() < deadline_ns);
-    output_.flush();
-    return read_file(directory_.get_path("recording"));
+      if (subscriber_.get_epoch() == state.epoch && subscriber_.get_sequence() + 1 == state.next_sequence) break;
+    }
+    recorder_.flush();
+    return read_file(get_path());
   }
 
+  std::string finish_recording() {
+    record_all();
+    recorder_.finish();
+    return read_file(get_path());
+  }
+
+  [[nodiscard]] std::string get_path() const { return directory_.get_path("recording"); }
   [[nodiscard]] MarketState get_reader_state() const {
     MarketState states;
     for (std::uint32_t index = 0; index < subscriber_.get_instrument_count(); ++index) {
@@ -76,8 +98,7 @@ class RecordedStream {
   SegmentWriter writer_{file_.get_bytes()};
   std::unique_ptr<Trace> trace_;
   Subscriber subscriber_;
-  OutputFile output_{directory_.get_path("recording"), WriteMode::kInPlace, false};
-  Recorder recorder_{subscriber_, output_};
+  Recorder recorder_;
 };
 
 }  // namespace furlong

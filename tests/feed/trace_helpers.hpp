@@ -13,7 +13,10 @@
 #include <vector>
 
 #include "feed/feed_factory.hpp"
+#include "feed/files/output_file.hpp"
+#include "feed/files/trace_filters.hpp"
 #include "feed/generator/generator.hpp"
+#include "feed/memory_file.hpp"
 #include "furlong/detail/apply_update.hpp"
 #include "support/temporary_directory.hpp"
 #include "transport/udp/udp_socket.hpp"
@@ -45,10 +48,22 @@ inline TraceBlock generate_trace(const GeneratorConfig& config) {
   return read_all(generator);
 }
 
-inline InputFile view_bytes(std::string_view bytes) { return {"input", std::as_bytes(std::span(bytes))}; }
+// The updates that a publisher would get.
+inline TraceBlock decode_trace(std::unique_ptr<Trace> trace) {
+  return read_all(*flatten_snapshots(std::move(trace), [] {}));
+}
 
 inline TraceBlock decode_bytes(std::string_view bytes, std::uint32_t max_instruments = 1U << 17U) {
-  return read_all(*open_trace(view_bytes(bytes), max_instruments));
+  return decode_trace(open_bytes(bytes, {.max_instruments = max_instruments}));
+}
+
+inline TraceBlock decode_paths(const std::vector<std::string>& paths, const FileOptions& options = {}) {
+  return decode_trace(open_files(find_input_files(paths), options));
+}
+
+inline std::string flip_bit(std::string bytes, std::size_t bit_index) {
+  bytes[bit_index / 8] = static_cast<char>(static_cast<unsigned char>(bytes[bit_index / 8]) ^ 1U << bit_index % 8);
+  return bytes;
 }
 
 // Matches a callable that throws an error whose message contains `text`.
@@ -91,6 +106,10 @@ inline std::string read_file(const std::string& path) {
   std::ostringstream contents;
   contents << std::ifstream(path, std::ios::binary).rdbuf();
   return contents.str();
+}
+
+inline std::string read_stored_file(const std::string& name) {
+  return read_file(FURLONG_SOURCE_DIRECTORY "/tests/feed/stored/" + name);
 }
 
 // The file that write(trace, output) produces for `block`.

@@ -5,8 +5,10 @@
 #include <memory>
 #include <string_view>
 
-#include "feed/files/file_io.hpp"
-#include "feed/trace.hpp"
+#include "feed/files/byte_stream.hpp"
+#include "feed/files/file_options.hpp"
+#include "feed/files/output_file.hpp"
+#include "furlong/instrument_state.hpp"
 
 namespace furlong {
 
@@ -21,19 +23,30 @@ enum class CsvColumn : std::uint8_t {
   kPrice,
   kSize,
   kStatus,
-  kVolume
+  kVolume,
+  kAggressorSide,
+  kVenueId,
+  kConditionFlags,
+  kInvalidFields,
 };
 
-inline constexpr std::array<std::string_view, 11> kCsvColumnNames{
-    "time_ns", "symbol", "kind", "bid_price", "bid_size", "ask_price", "ask_size", "price", "size", "status", "volume"};
+inline constexpr std::array<std::string_view, 15> kCsvColumnNames{
+    "time_ns", "symbol", "kind",   "bid_price",      "bid_size", "ask_price",       "ask_size",      "price",
+    "size",    "status", "volume", "aggressor_side", "venue_id", "condition_flags", "invalid_fields"};
+
+inline constexpr std::array<std::string_view, 3> kCsvSideNames{"", "buy", "sell"};
 
 // A symbol that starts with one of these is written after an apostrophe, which keeps a spreadsheet from evaluating it.
 inline constexpr std::string_view kCsvGuardedCharacters = "=+-@\t\r'";
 
-// The feed CSV of docs/feeds.md. Opening and reading throw std::runtime_error with the file, line and column.
-[[nodiscard]] std::unique_ptr<Trace> open_csv_trace(const InputFile& file, std::uint32_t max_instruments);
+// The power of ten that size_scale is. Throws std::invalid_argument, with a message that starts with `name`.
+[[nodiscard]] int get_size_scale_digits(double size_scale, std::string_view name = "size_scale");
 
-// Writes the rest of `trace`, with source times as time_ns, and commits the file. Returns the number of data rows.
+// The feed CSV of docs/feeds.md. Opening and reading throw std::runtime_error with the file, line and column.
+[[nodiscard]] std::unique_ptr<Trace> open_csv_trace(ByteStream stream, const FileOptions& options);
+
+// Writes the rest of `trace`, which has no markers, with source times as time_ns, and commits the file. Returns the
+// number of data rows.
 std::uint64_t write_csv_feed(Trace& trace, OutputFile& output);
 
 }  // namespace furlong

@@ -35,19 +35,32 @@ void destroy_parser(csv_parser* parser) {
 
 }  // namespace
 
-CsvRows::CsvRows(InputFile file)
-    : file_(std::move(file)),
-      rest_(reinterpret_cast<const char*>(file_.bytes.data()), file_.bytes.size()),
-      parser_(new csv_parser{}, destroy_parser) {
-  if (rest_.starts_with(kByteOrderMark)) rest_.remove_prefix(kByteOrderMark.size());
+CsvRows::CsvRows(ByteStream stream) : stream_(std::move(stream)), parser_(new csv_parser{}, destroy_parser) {
+  if (stream_.starts_with("\xFF\xFE") || stream_.starts_with("\xFE\xFF"))
+    get_file().throw_error("the file is UTF-16; save it as UTF-8");
+  if (stream_.starts_with("PK\x03\x04") || stream_.starts_with("BZh") || stream_.starts_with("\3757zXZ")) {
+    get_file().throw_error(
+        "the file is a ZIP, bzip2 or xz archive; decompress it into a pipe, or save the spreadsheet as CSV");
+  }
+  if (fill_window() && rest_.starts_with(kByteOrderMark)) rest_.remove_prefix(kByteOrderMark.size());
   csv_init(parser_.get(), CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
   separator_ = find_separator(rest_.substr(0, kMaxRowSize));
   csv_set_delim(parser_.get(), static_cast<unsigned char>(separator_));
   row_text_.reserve(2 * kMaxRowSize + 1);  // A row is refused after the line that takes it past kMaxRowSize.
 }
 
+// Unless the file ends, rest_ then holds more than parsing one row can consume. Returns false if it is empty.
+bool CsvRows::fill_window() {
+  if (rest_.size() < 3 * kMaxRowSize) {
+    stream_.read_bytes(window_size_ - rest_.size());
+    rest_ = view_text(stream_.peek_available(ByteStream::kMaxReadSize));
+    window_size_ = rest_.size();
+  }
+  return !rest_.empty();
+}
+
 bool CsvRows::read_row() {
-  while (!rest_.empty()) {
+  while (fill_window()) {
     row_line_number_ = next_line_number_;
     if (!split_unquoted_row()) parse_quoted_row();
     if (!std::ranges::all_of(fields_, &std::string_view::empty)) return true;
@@ -122,7 +135,7 @@ void CsvRows::end_row(int /*terminator*/, void* self) noexcept { static_cast<Csv
 
 void CsvRows::throw_error(std::size_t field_index, std::string_view message) const {
   throw std::runtime_error(
-      fmt::format("{}: line {}, column {}: {}", file_.name, row_line_number_, field_index + 1, message));
+      fmt::format("{}: line {}, column {}: {}", get_file().name, row_line_number_, field_index + 1, message));
 }
 
 }  // namespace furlong

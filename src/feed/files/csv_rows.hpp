@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "feed/files/file_io.hpp"
+#include "feed/files/byte_stream.hpp"
 
 struct csv_parser;  // NOLINT(readability-identifier-naming): libcsv fixes the name.
 
@@ -16,13 +16,15 @@ namespace furlong {
 // that has one. Rows without any value are skipped. A row with quotes is parsed by libcsv; any other needs no copy.
 class CsvRows {
  public:
-  explicit CsvRows(InputFile file);
+  explicit CsvRows(ByteStream stream);
 
   // Returns false at the end of the file. Throws std::runtime_error for bad quoting.
   bool read_row();
 
   [[nodiscard]] std::size_t get_field_count() const noexcept { return fields_.size(); }
   [[nodiscard]] std::string_view get_field(std::size_t index) const noexcept { return fields_[index]; }
+  [[nodiscard]] const InputFile& get_file() const noexcept { return stream_.get_file(); }
+  [[nodiscard]] std::size_t get_line_number() const noexcept { return row_line_number_; }
   // Throws std::runtime_error with the file, the line and column field_index + 1.
   [[noreturn]] void throw_error(std::size_t field_index, std::string_view message) const;
 
@@ -31,13 +33,15 @@ class CsvRows {
 
   static void add_field(void* bytes, std::size_t size, void* self) noexcept;
   static void end_row(int terminator, void* self) noexcept;
+  [[nodiscard]] bool fill_window();
   [[nodiscard]] std::string_view take_line() noexcept;
   void consume_line(std::size_t size) noexcept;
   [[nodiscard]] bool split_unquoted_row();
   void parse_quoted_row();
 
-  InputFile file_;
-  std::string_view rest_;
+  ByteStream stream_;
+  std::size_t window_size_ = 0;  // The bytes that were peeked from stream_.
+  std::string_view rest_;        // Those that are not parsed yet.
   std::unique_ptr<csv_parser, void (*)(csv_parser*)> parser_;
   std::size_t next_line_number_ = 1;
   std::size_t row_line_number_ = 1;

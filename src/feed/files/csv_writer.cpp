@@ -19,23 +19,39 @@ std::string format_symbol(const Symbol& symbol) {
   return quoted;
 }
 
-// The fields from `kind` on.
-void format_values(const Update& update, fmt::memory_buffer& row) {
+// The fields from `kind` to the last one that the kind uses. Returns that column.
+CsvColumn format_values(const Update& update, fmt::memory_buffer& row) {
   const auto output = fmt::appender(row);
   if (update.kind == UpdateKind::kQuote) {
     const Quote& quote = update.quote;
-    fmt::format_to(output, FMT_COMPILE("quote,{},{},{},{},,,,\n"), format_price(quote.bid_price), quote.bid_size,
+    fmt::format_to(output, FMT_COMPILE("quote,{},{},{},{}"), format_price(quote.bid_price), quote.bid_size,
                    format_price(quote.ask_price), quote.ask_size);
-  } else if (update.kind == UpdateKind::kTrade) {
-    fmt::format_to(output, FMT_COMPILE("trade,,,,,{},{},,\n"), format_price(update.trade.price), update.trade.size);
-  } else if (update.kind == UpdateKind::kStatus) {
-    fmt::format_to(output, "status,,,,,,,{},\n", get_name(update.status));
-  } else if (update.kind == UpdateKind::kTradeSummary) {
-    const auto& [trade, volume] = update.trade_summary;
-    fmt::format_to(output, "trade_summary,,,,,{},{},,{}\n", format_price(trade.price), trade.size, volume);
-  } else {
-    fmt::format_to(output, "feed_gap,,,,,,,,\n");
+    return CsvColumn::kAskSize;
   }
+  if (update.kind == UpdateKind::kTrade) {
+    const auto& [trade, details] = update.trade_report;
+    fmt::format_to(output, FMT_COMPILE("trade,,,,,{},{}"), format_price(trade.price), trade.size);
+    if (details == TradeDetails{}) return CsvColumn::kSize;
+    const auto side = static_cast<std::size_t>(details.aggressor_side);
+    fmt::format_to(output, ",,,{},{},{}", side < kCsvSideNames.size() ? kCsvSideNames[side] : "", details.venue,
+                   details.conditions);
+    return CsvColumn::kConditionFlags;
+  }
+  if (update.kind == UpdateKind::kStatus) {
+    fmt::format_to(output, "status,,,,,,,{}", get_name(update.status));
+    return CsvColumn::kStatus;
+  }
+  if (update.kind == UpdateKind::kTradeSummary) {
+    const auto& [trade, volume] = update.trade_summary;
+    fmt::format_to(output, "trade_summary,,,,,{},{},,{}", format_price(trade.price), trade.size, volume);
+    return CsvColumn::kVolume;
+  }
+  if (update.kind == UpdateKind::kInvalidation) {
+    fmt::format_to(output, "invalidation,,,,,,,,,,,,{}", update.invalid_fields & kAllFieldsValid);
+    return CsvColumn::kInvalidFields;
+  }
+  fmt::format_to(output, "feed_gap");
+  return CsvColumn::kKind;
 }
 
 }  // namespace
@@ -58,7 +74,9 @@ std::uint64_t write_csv_feed(Trace& trace, OutputFile& output) {
     row.clear();
     fmt::format_to(fmt::appender(row), FMT_COMPILE("{},{},"), update.source_time_ns,
                    is_gap ? std::string_view() : symbols[id]);
-    format_values(update, row);
+    auto column = static_cast<std::size_t>(format_values(update, row));
+    while (++column != kCsvColumnNames.size()) row.push_back(',');
+    row.push_back('\n');
     output.append(std::as_bytes(std::span(row.data(), row.size())));
     ++row_count;
   });

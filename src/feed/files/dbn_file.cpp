@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
 #include <limits>
 #include <optional>
 #include <unordered_map>
@@ -23,6 +24,7 @@ enum class RecordType : std::uint8_t {
   kMbp10 = 0x0A,
   kStatus = 0x12,
   kDefinition = 0x13,
+  kError = 0x15,
   kSymbolMapping = 0x16,
   kConsolidatedMbp1 = 0xB1,
   kConsolidatedBboSecond = 0xC0,
@@ -57,7 +59,8 @@ struct TickRecord {
   std::array<std::uint32_t, 2> unused;
 };
 static_assert(sizeof(TickRecord) == 48);
-constexpr std::size_t kBookRecordSize = 80;
+constexpr std::size_t kLevelSize = 32;
+constexpr std::size_t kBookRecordSize = sizeof(TickRecord) + kLevelSize;
 
 struct StatusRecord {
   RecordHeader header;
@@ -97,17 +100,44 @@ std::optional<TradingStatus> convert_status(const StatusRecord& record) {
 
 std::uint32_t convert_size(std::uint32_t size) { return size == std::numeric_limits<std::uint32_t>::max() ? 0 : size; }
 
+Side convert_side(char side) {
+  if (side == 'B') return Side::kBuy;
+  return side == 'A' ? Side::kSell : Side::kUnknown;
+}
+
+constexpr Quote kEmptyQuote{kNoPrice, kNoPrice, 0, 0};
+
+// A level starts with the layout of a Quote.
+Quote load_level(Bytes record, std::size_t level_index) {
+  const auto quote = load_value<Quote>(record, sizeof(TickRecord) + level_index * kLevelSize);
+  return {quote.bid_price, quote.ask_price, convert_size(quote.bid_size), convert_size(quote.ask_size)};
+}
+
 class DbnTrace final : public BufferedTrace {
  public:
-  DbnTrace(const InputFile& file, std::uint32_t max_instruments)
-      : stream_(file), metadata_(read_dbn_metadata(stream_)), symbols_(max_instruments) {}
+  DbnTrace(ByteStream stream, std::uint32_t max_instruments, std::shared_ptr<DbnSymbolRouter> router)
+      : stream_(std::move(stream)),
+        metadata_(read_dbn_metadata(stream_)),
+        router_(std::move(router)),
+        symbols_(max_instruments) {}
 
  private:
+  using Content = DbnContract::Content;
+
+  // What one publisher's instrument id stands for.
   struct Binding {
-    std::uint32_t dense_id = 0;
-    // dense_id is resolved again when either has changed.
+    DbnContract* contract = nullptr;
+    Symbol plain_symbol{};
+    Symbol suffixed_symbol{};
+    // It is resolved again when either has changed.
     std::int64_t day = -1;
     std::uint64_t naming_count = 0;
+  };
+
+  // From a definition or a symbol mapping record.
+  struct RecordSymbol {
+    std::string symbol;
+    std::int64_t day = 0;
   };
 
   bool decode_next() override {
@@ -144,10 +174,13 @@ class DbnTrace final : public BufferedTrace {
       case kStatus:
         return decode_status(record);
       case kDefinition:
-        name_instrument(record, metadata_.version == 3 ? 238 : 200);
+        require_size(sizeof(RecordHeader) + sizeof(std::int64_t));
         set_times(load_value<std::int64_t>(record, sizeof(RecordHeader)));
-        resolve_id();
+        name_instrument(record, metadata_.version == 3 ? 238 : 200);
+        resolve_id(Content::kOther);
         return;
+      case kError:
+        return decode_error(record);
       case kSymbolMapping:
         return name_instrument(record, metadata_.version == 1 ? 38 : 89);
     }
@@ -162,17 +195,20 @@ class DbnTrace final : public BufferedTrace {
     const bool is_trade = may_trade && tick.action == 'T' && tick.price != kNoPrice;
     const std::uint8_t last_flags =
         (tick.flags & TickRecord::kLastFlag) != 0 || !has_book || !may_trade ? kEndOfEventFlag : 0;
-    const std::uint32_t id = resolve_id();
-    if (has_book) {
-      auto quote = load_value<Quote>(record, sizeof(TickRecord));  // The layouts are equal.
-      quote = {quote.bid_price, quote.ask_price, convert_size(quote.bid_size), convert_size(quote.ask_size)};
-      if ((tick.flags & TickRecord::kBadBookFlag) != 0) quote = {kNoPrice, kNoPrice, 0, 0};
-      Update update = make_quote(id, header_.event_time_ns, quote);
+    const Quote quote = has_book ? load_level(record, 0) : kEmptyQuote;
+    // A venue that only reports trades has an empty book in every record.
+    const bool has_prices = quote.bid_price != kNoPrice || quote.ask_price != kNoPrice;
+    const std::uint32_t id = resolve_id(has_prices ? Content::kBook : Content::kOther);
+    if (has_prices ||
+        (has_book && !get_binding().contract->has_foreign_book(header_.publisher_id, is_consolidated()))) {
+      const bool is_bad_book = (tick.flags & TickRecord::kBadBookFlag) != 0;
+      Update update = make_quote(id, header_.event_time_ns, is_bad_book ? kEmptyQuote : quote);
       update.flags = is_trade ? 0 : last_flags;
       emit_update(receive_time_ns_, update);
     }
     if (is_trade) {
-      Update update = make_trade(id, header_.event_time_ns, {tick.price, convert_size(tick.size)});
+      Update update = make_trade(id, header_.event_time_ns, {tick.price, convert_size(tick.size)},
+                                 {0, convert_side(tick.side), header_.publisher_id});
       update.flags = last_flags;
       emit_update(receive_time_ns_, update);
     }
@@ -182,9 +218,25 @@ class DbnTrace final : public BufferedTrace {
     require_size(sizeof(StatusRecord));
     const auto status_record = load_value<StatusRecord>(record, 0);
     set_times(status_record.receive_time_ns);
-    const std::uint32_t id = resolve_id();
+    const std::uint32_t id = resolve_id(Content::kStatus);
     if (const auto status = convert_status(status_record))
       emit_update(receive_time_ns_, make_status(id, header_.event_time_ns, *status));
+  }
+
+  // The gateway of a live session reports the records that it left out. Older ones have no code, only the text.
+  void decode_error(Bytes record) {
+    constexpr std::size_t kCodeOffset = 318;
+    constexpr std::uint8_t kSkippedRecordsAfterSlowReading = 7;
+    constexpr std::uint8_t kReplayDataAgedOut = 8;
+    const auto code = record.size() > kCodeOffset ? load_value<std::uint8_t>(record, kCodeOffset) : 0;
+    const std::string text = parse_dbn_symbol(record.subspan(sizeof(RecordHeader)));
+    if (code != kSkippedRecordsAfterSlowReading && code != kReplayDataAgedOut &&
+        strcasestr(text.c_str(), "skip") == nullptr)
+      return;
+    set_times(-1);
+    symbols_.invalidate_definitions();
+    has_feed_gap_ = true;
+    emit_update(receive_time_ns_, make_feed_gap(header_.event_time_ns));
   }
 
   // Either time stands in for the other if that is undefined.
@@ -196,42 +248,59 @@ class DbnTrace final : public BufferedTrace {
 
   void name_instrument(Bytes record, std::size_t symbol_offset) {
     require_size(symbol_offset + metadata_.symbol_width);
-    const auto symbol = parse_dbn_symbol(record.subspan(symbol_offset, metadata_.symbol_width));
-    if (!symbol) return;
-    record_symbols_[header_.instrument_id] = *symbol;
+    std::string symbol = parse_dbn_symbol(record.subspan(symbol_offset, metadata_.symbol_width));
+    if (symbol.empty()) return;
+    record_symbols_[header_.instrument_id] = {std::move(symbol),
+                                              std::max(receive_time_ns_, header_.event_time_ns) / kDayNs};
     ++naming_count_;
   }
 
-  // The dense id of the current record's instrument, which is defined at its first use.
-  std::uint32_t resolve_id() {
-    const std::int64_t day = receive_time_ns_ / kDayNs;
-    Binding& binding = bindings_[std::uint64_t{header_.publisher_id} << 32U | header_.instrument_id];
-    if (binding.day == day && binding.naming_count == naming_count_) return binding.dense_id;
-    const Symbol symbol = choose_symbol(day);
+  // The dense id of the current record's instrument, which is defined at its first use and again after a feed gap.
+  std::uint32_t resolve_id(Content content) {
+    const Binding& binding = get_binding();
+    const bool is_plain = binding.contract->route_record(header_.publisher_id, is_consolidated(), content);
+    const Symbol& symbol = is_plain ? binding.plain_symbol : binding.suffixed_symbol;
     const auto entry = symbols_.find_or_add(symbol);
     if (!entry)
       stream_.throw_error(
           fmt::format("the file has more symbols than max_instruments={}", symbols_.get_max_instruments()));
-    if (entry->needs_definition)
-      emit_update(receive_time_ns_, make_definition(entry->instrument_id, header_.event_time_ns, symbol));
-    binding = {entry->instrument_id, day, naming_count_};
-    return binding.dense_id;
+    const std::uint32_t id = entry->instrument_id;
+    if (!entry->needs_definition) return id;
+    emit_update(receive_time_ns_, make_definition(id, header_.event_time_ns, symbol));
+    // No price is fresh without a valid status, and a contract without status records would never get one.
+    if (has_feed_gap_ && !binding.contract->has_status()) {
+      emit_update(receive_time_ns_, make_status(id, header_.event_time_ns, TradingStatus::kUnspecified));
+    }
+    return id;
   }
 
-  // Unless the book is consolidated, each publisher has its own, so a symbol's second and later publishers get the
-  // suffix @PUBLISHER_ID.
-  Symbol choose_symbol(std::int64_t day) {
-    const std::uint32_t id = header_.instrument_id;
-    const auto named = record_symbols_.find(id);
-    const std::optional<Symbol> symbol =
-        named != record_symbols_.end() ? named->second : metadata_.find_symbol(id, day);
-    const std::string text = symbol ? std::string(symbol->get_text()) : std::to_string(id);
-    const bool is_first_publisher =
-        first_publishers_.try_emplace(text, header_.publisher_id).first->second == header_.publisher_id;
-    const bool is_consolidated =
-        header_.type >= RecordType::kConsolidatedMbp1 && header_.type <= RecordType::kConsolidatedTbbo;
-    const std::string suffix = is_first_publisher || is_consolidated ? "" : fmt::format("@{}", header_.publisher_id);
-    return Symbol::parse(text + suffix).value_or(Symbol::parse(std::to_string(id) + suffix).value_or(Symbol{}));
+  const Binding& get_binding() {
+    const std::int64_t day = receive_time_ns_ / kDayNs;
+    Binding& binding = bindings_[std::uint64_t{header_.publisher_id} << 32U | header_.instrument_id];
+    if (binding.day == day && binding.naming_count == naming_count_) return binding;
+    const std::string name = find_name(day);
+    DbnContract& contract = router_->get_contract(name, header_.instrument_id);
+    const auto make_symbol = [&](const std::string& suffix) {
+      return Symbol::parse(name + suffix).value_or(Symbol::parse(contract.short_name + suffix).value_or(Symbol{}));
+    };
+    binding = {&contract, make_symbol(""), make_symbol(fmt::format("@{}", header_.publisher_id)), day, naming_count_};
+    return binding;
+  }
+
+  // A record's symbol holds until the metadata maps the id anew.
+  std::string find_name(std::int64_t day) const {
+    const auto named = record_symbols_.find(header_.instrument_id);
+    const DbnSymbolInterval* const interval = metadata_.find_interval(header_.instrument_id, day);
+    if (named == record_symbols_.end())
+      return interval != nullptr ? interval->symbol : std::to_string(header_.instrument_id);
+    const bool is_mapped_anew =
+        interval != nullptr && interval->begin_day > named->second.day && interval->begin_day <= day;
+    return is_mapped_anew ? interval->symbol : named->second.symbol;
+  }
+
+  bool is_consolidated() const {
+    return (header_.type >= RecordType::kConsolidatedMbp1 && header_.type <= RecordType::kConsolidatedTbbo) ||
+           is_consolidated_publisher(header_.publisher_id);
   }
 
   void require_size(std::size_t size) const {
@@ -244,10 +313,11 @@ class DbnTrace final : public BufferedTrace {
 
   ByteStream stream_;
   DbnMetadata metadata_;
+  std::shared_ptr<DbnSymbolRouter> router_;
   SymbolIndex symbols_;
-  std::unordered_map<std::uint32_t, Symbol> record_symbols_;  // From definition and symbol mapping records.
+  std::unordered_map<std::uint32_t, RecordSymbol> record_symbols_;
   std::uint64_t naming_count_ = 0;
-  std::unordered_map<std::string, std::uint16_t> first_publishers_;
+  bool has_feed_gap_ = false;
   std::unordered_map<std::uint64_t, Binding> bindings_;
   std::optional<std::uint8_t> skipped_type_;
   RecordHeader header_{};  // Of the current record.
@@ -256,8 +326,9 @@ class DbnTrace final : public BufferedTrace {
 
 }  // namespace
 
-std::unique_ptr<Trace> open_dbn_trace(const InputFile& file, std::uint32_t max_instruments) {
-  return std::make_unique<DbnTrace>(file, max_instruments);
+std::unique_ptr<Trace> open_dbn_trace(ByteStream stream, const FileOptions& options,
+                                      std::shared_ptr<DbnSymbolRouter> router) {
+  return std::make_unique<DbnTrace>(std::move(stream), options.max_instruments, std::move(router));
 }
 
 }  // namespace furlong

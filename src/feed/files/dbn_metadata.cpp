@@ -14,7 +14,7 @@ namespace {
 constexpr std::size_t kPreludeSize = 8;
 constexpr std::size_t kFixedSize = 112;
 constexpr std::uint8_t kInstrumentIdSymbology = 0;
-constexpr std::uint8_t kParentSymbology = 4;  // One symbol stands for many instruments.
+constexpr std::uint8_t kParentSymbology = 4;
 
 std::uint32_t read_count(ByteStream& stream) { return load_value<std::uint32_t>(stream.read_bytes(4), 0); }
 
@@ -26,40 +26,43 @@ std::int64_t read_day(ByteStream& stream) {
   return calendar_date.ok() ? std::chrono::sys_days(calendar_date).time_since_epoch().count() : 0;
 }
 
+// A parent symbol stands for many instruments. A request for one is mapped by each contract's own symbol.
+bool is_parent_symbol(std::string_view symbol) {
+  return symbol.ends_with(".FUT") || symbol.ends_with(".OPT") || symbol.ends_with(".SPOT");
+}
+
 // A mapping relates the requested symbol to the returned one. It names an instrument if exactly one is an id.
 void read_mapping(ByteStream& stream, std::uint8_t input_symbology, std::uint8_t output_symbology,
                   DbnMetadata& metadata) {
   const bool is_input_id = input_symbology == kInstrumentIdSymbology;
-  const bool is_usable =
-      is_input_id != (output_symbology == kInstrumentIdSymbology) && input_symbology != kParentSymbology;
-  const auto input = parse_dbn_symbol(stream.read_bytes(metadata.symbol_width));
+  const std::string input = parse_dbn_symbol(stream.read_bytes(metadata.symbol_width));
+  const bool is_usable = is_input_id != (output_symbology == kInstrumentIdSymbology) &&
+                         (input_symbology != kParentSymbology || !is_parent_symbol(input));
   for (std::uint32_t count = read_count(stream); count != 0; --count) {
     const std::int64_t begin_day = read_day(stream);
     const std::int64_t end_day = read_day(stream);
-    const auto output = parse_dbn_symbol(stream.read_bytes(metadata.symbol_width));
-    if (!is_usable || !input || !output) continue;
-    const std::int64_t id = parse_decimal((is_input_id ? *input : *output).get_text(), 0).value_or(-1);
+    const std::string output = parse_dbn_symbol(stream.read_bytes(metadata.symbol_width));
+    if (!is_usable || input.empty() || output.empty()) continue;
+    const std::int64_t id = parse_decimal(is_input_id ? input : output, 0).value_or(-1);
     if (id < 0 || id > std::numeric_limits<std::uint32_t>::max()) continue;
-    metadata.symbols[static_cast<std::uint32_t>(id)].push_back({begin_day, end_day, is_input_id ? *output : *input});
+    metadata.symbols[static_cast<std::uint32_t>(id)].push_back({begin_day, end_day, is_input_id ? output : input});
   }
 }
 
 }  // namespace
 
 // A session can begin before midnight UTC of its first mapped date, so the nearest interval is the fallback.
-std::optional<Symbol> DbnMetadata::find_symbol(std::uint32_t instrument_id, std::int64_t day) const {
+const DbnSymbolInterval* DbnMetadata::find_interval(std::uint32_t instrument_id, std::int64_t day) const {
   const auto entry = symbols.find(instrument_id);
-  if (entry == symbols.end()) return std::nullopt;
+  if (entry == symbols.end()) return nullptr;
   const auto get_distance = [day](const DbnSymbolInterval& interval) {
     return std::max(interval.begin_day - day, day + 1 - interval.end_day);
   };
-  return std::ranges::min(entry->second, {}, get_distance).symbol;
+  return &*std::ranges::min_element(entry->second, {}, get_distance);
 }
 
 DbnMetadata read_dbn_metadata(ByteStream& stream) {
   const auto prelude = stream.peek_bytes(kPreludeSize);
-  if (std::memcmp(prelude.data(), "DBN", 3) != 0)
-    stream.throw_error("not a DBN file; decompress any other format first");
   DbnMetadata metadata{.version = load_value<std::uint8_t>(prelude, 3)};
   if (metadata.version < 1 || metadata.version > 3) {
     stream.throw_error(fmt::format("DBN version {} is not supported; versions 1 to 3 are", metadata.version));
@@ -82,9 +85,9 @@ DbnMetadata read_dbn_metadata(ByteStream& stream) {
   return metadata;
 }
 
-std::optional<Symbol> parse_dbn_symbol(std::span<const std::byte> field) {
-  const std::string_view text(reinterpret_cast<const char*>(field.data()), field.size());
-  return Symbol::parse(text.substr(0, text.find('\0')));
+std::string parse_dbn_symbol(std::span<const std::byte> field) {
+  const std::string_view text = view_text(field);
+  return std::string(text.substr(0, text.find('\0')));
 }
 
 }  // namespace furlong

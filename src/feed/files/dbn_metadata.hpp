@@ -2,13 +2,12 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <span>
+#include <string>
 #include <unordered_map>
 #include <vector>
 
 #include "feed/files/byte_stream.hpp"
-#include "furlong/update.hpp"
 
 namespace furlong {
 
@@ -16,7 +15,7 @@ namespace furlong {
 struct DbnSymbolInterval {
   std::int64_t begin_day;
   std::int64_t end_day;
-  Symbol symbol;
+  std::string symbol;
 };
 
 struct DbnMetadata {
@@ -24,13 +23,14 @@ struct DbnMetadata {
   std::size_t symbol_width = 0;
   std::unordered_map<std::uint32_t, std::vector<DbnSymbolInterval>> symbols;  // By the file's instrument id.
 
-  [[nodiscard]] std::optional<Symbol> find_symbol(std::uint32_t instrument_id, std::int64_t day) const;
+  // Null if the id has no mapping.
+  [[nodiscard]] const DbnSymbolInterval* find_interval(std::uint32_t instrument_id, std::int64_t day) const;
 };
 
 // Leaves `stream` at the first record. Throws std::runtime_error.
 [[nodiscard]] DbnMetadata read_dbn_metadata(ByteStream& stream);
 
-// A NUL-padded field. Empty if its text is empty or too long for a Symbol.
-[[nodiscard]] std::optional<Symbol> parse_dbn_symbol(std::span<const std::byte> field);
+// The text of a NUL-padded field.
+[[nodiscard]] std::string parse_dbn_symbol(std::span<const std::byte> field);
 
 }  // namespace furlong

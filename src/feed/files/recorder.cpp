@@ -1,69 +1,115 @@
 #include "feed/files/recorder.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "feed/wall_clock.hpp"
+#include "os/blocked_signals.hpp"
 
 namespace furlong {
 
-Recorder::Recorder(Subscriber& subscriber, OutputFile& output) : subscriber_(subscriber), output_(output) {
-  RecordingHeader header{
-      .version = kRecordingVersion, .start_time_ns = poll_time_ns_, .start_wall_time_ns = get_wall_time_ns()};
-  std::ranges::copy(kRecordingMagic, header.magic.begin());
-  output_.append_value(header);
-  output_.flush();
+Recorder::Recorder(Subscriber& subscriber, const RecordingOptions& options)
+    : subscriber_(subscriber), start_time_ns_(subscriber.get_time_ns()), output_(options, get_wall_time_ns()) {
+  const BlockedSignals blocked_signals;
+  writing_ = std::async(std::launch::async, [this] { write_blocks(); });
+}
+
+void Recorder::write_blocks() try {
+  for (TraceBlock block; queue_.pop_block(block);) {
+    if (!block.updates.empty()) output_.write_block(block.get_buffer());
+  }
+  output_.finish();
+} catch (...) {
+  queue_.close(std::current_exception());
+  throw;
 }
 
 std::size_t Recorder::poll() {
-  poll_time_ns_ = get_time_ns();
+  poll_time_ns_ = subscriber_.get_time_ns() - start_time_ns_;
+  // A recorder that was paused learns only now that it has been stale since its deadline.
+  if (get_fresh_until_ns() < poll_time_ns_)
+    record_freshness(false, std::max(get_fresh_until_ns(), last_entry_time_ns_));
   const std::size_t update_count = subscriber_.poll(*this);
+  if (get_fresh_until_ns() >= poll_time_ns_) record_freshness(true, poll_time_ns_);
   totals_.update_count += update_count;
-  if (poll_time_ns_ >= next_flush_ns_) {
-    output_.flush();
-    next_flush_ns_ = poll_time_ns_ + kFlushIntervalNs;
-  }
+  if (poll_time_ns_ >= next_flush_ns_) submit_block();  // Also an empty one, which reports a write error.
   return update_count;
 }
 
+void Recorder::flush() {
+  submit_block();
+  submit_block();  // The writing thread takes this empty one after it has written the others.
+  queue_.wait_until_empty();
+}
+
+void Recorder::finish() {
+  if (totals_.snapshot_count != 0) append_entry(poll_time_ns_, make_freshness_marker(is_live_));
+  flush();
+  queue_.close();
+  writing_.get();
+}
+
+inline void Recorder::append_entry(std::int64_t time_ns, const Update& entry) {
+  if (block_.updates.size() == kMaxBlockEntryCount) submit_block();
+  block_.append(time_ns, entry);
+  last_entry_time_ns_ = time_ns;
+}
+
+void Recorder::submit_block() {
+  static_cast<void>(queue_.push_block(block_));  // Only an error, which this throws, closes the queue early.
+  block_.resize(0);
+  block_.reserve(kMaxBlockEntryCount);
+  next_flush_ns_ = poll_time_ns_ + kFlushIntervalNs;
+}
+
 void Recorder::on_update(const Update& update, const Delivery& delivery) {
-  const bool is_definition = update.kind == UpdateKind::kDefinition;
-  output_.append_value(EntryHeader{
-      .type = EntryType::kUpdate,
-      .detail = poll_time_ns_ <= delivery.fresh_until_ns,
-      .valid_fields = is_definition ? subscriber_.get_last_state(delivery.instrument).valid_fields : std::uint8_t{0},
-      .handle_index = delivery.instrument.index,
-      .time_ns = poll_time_ns_,
-      .sequence = delivery.sequence});
-  output_.append_value(update);
+  if (const ReaderPosition previous{delivery.epoch, delivery.sequence - 1}; previous != position_) {
+    append_entry(poll_time_ns_, make_position_marker(kPositionMarker, previous));
+  }
+  position_ = {delivery.epoch, delivery.sequence};
+  append_entry(poll_time_ns_, update);
+  block_.updates.back().instrument_id = delivery.instrument.index;  // Unlike an id, it is stable across epochs.
 }
 
 void Recorder::on_gap(const Gap& gap) {
   ++totals_.gap_count;
-  output_.append_value(EntryHeader{.type = EntryType::kGap,
-                                   .detail = static_cast<std::uint8_t>(gap.cause),
-                                   .time_ns = poll_time_ns_,
-                                   .sequence = gap.first_sequence});
-  output_.append_value(GapBody{gap.epoch, gap.last_sequence, gap.feed_gap});
-}
-
-void Recorder::on_snapshot(const Snapshot& snapshot) {
-  ++totals_.snapshot_count;
-  EntryHeader header{.type = EntryType::kSnapshot, .time_ns = poll_time_ns_, .sequence = snapshot.sequence};
-  output_.append_value(header);
-  output_.append_value(SnapshotBody{snapshot.epoch, snapshot.feed_position, snapshot.changed_instruments.size()});
-  header.type = EntryType::kState;
-  for (const InstrumentHandle instrument : snapshot.changed_instruments) {
-    header.handle_index = instrument.index;
-    output_.append_value(header);
-    output_.append_value(subscriber_.get_last_state(instrument));
+  if (gap.cause != GapCause::kFeedGap) {
+    gap_cause_ = gap.cause;
+  } else if (!gap.is_part_of_snapshot()) {
+    ++position_.sequence;
+    const std::uint64_t missing_count = gap.feed_gap.next_sequence - gap.feed_gap.first_missing_sequence;
+    append_entry(poll_time_ns_, make_feed_gap(0, std::clamp<std::uint64_t>(missing_count, 1, kMaxRecordedGapSize)));
   }
 }
 
+void Recorder::on_snapshot(const Snapshot& snapshot) {
+  if (totals_.snapshot_count++ == 0) {
+    append_entry(poll_time_ns_, make_freshness_marker(false));
+  } else if (!gap_cause_ && snapshot.changed_instruments.empty()) {
+    return;
+  }
+  position_ = {snapshot.epoch, snapshot.sequence};
+  MarketTable table;
+  table.reserve_instruments(subscriber_.get_instrument_count());
+  if (snapshot.follows_feed_gap) table.apply_entry(make_feed_gap(0));
+  table.set_positions(position_, snapshot.feed_position);
+  for (std::uint32_t index = 0; index < subscriber_.get_instrument_count(); ++index) {
+    table.set_state(index, subscriber_.get_last_state({index}));
+  }
+  table.emit_snapshot([this](const Update& entry) { append_entry(poll_time_ns_, entry); },
+                      std::exchange(gap_cause_, std::nullopt));
+}
+
 void Recorder::on_status(Status status) {
-  output_.append_value(EntryHeader{.type = EntryType::kStatus,
-                                   .detail = static_cast<std::uint8_t>(status),
-                                   .time_ns = poll_time_ns_,
-                                   .sequence = subscriber_.get_sequence()});
+  if (status != Status::kLive) record_freshness(false, poll_time_ns_);
+}
+
+void Recorder::record_freshness(bool is_live, std::int64_t time_ns) {
+  if (std::exchange(is_live_, is_live) != is_live) append_entry(time_ns, make_freshness_marker(is_live));
+}
+
+std::int64_t Recorder::get_fresh_until_ns() const noexcept {
+  return std::max(subscriber_.get_fresh_until_ns(), start_time_ns_ - 1) - start_time_ns_;
 }
 
 }  // namespace furlong

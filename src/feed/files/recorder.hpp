@@ -1,17 +1,20 @@
 #pragma once
 
 #include <cstdint>
+#include <future>
+#include <optional>
 
-#include "feed/files/file_io.hpp"
-#include "feed/files/recording.hpp"
+#include "feed/files/block_queue.hpp"
+#include "feed/files/recording_output.hpp"
 #include "furlong/subscriber.hpp"
 
 namespace furlong {
 
-// Writes everything that a subscriber delivers as a recording. A write error throws std::runtime_error.
+// Writes everything that a subscriber delivers as a recording. Another thread compresses and writes, so that neither
+// makes the subscriber stale. Its errors are thrown by poll or finish, as std::runtime_error.
 class Recorder {
  public:
-  // A killed recorder loses at most this much, if it polls at least as often.
+  // A killed recorder loses this much, and whatever its writing thread had not caught up with.
   static constexpr std::int64_t kFlushIntervalNs = 10 * kMillisecondNs;
 
   struct Totals {
@@ -21,11 +24,20 @@ class Recorder {
   };
 
   // `subscriber` has not been polled yet.
-  Recorder(Subscriber& subscriber, OutputFile& output);
+  Recorder(Subscriber& subscriber, const RecordingOptions& options);
+  Recorder(const Recorder&) = delete;
+  Recorder& operator=(const Recorder&) = delete;
+  ~Recorder() { queue_.close(); }
 
   // Polls the subscriber once, and returns the number of updates.
   std::size_t poll();
+  // Returns when the kernel has everything so far.
+  void flush();
+  // Returns when everything is on disk. No call may follow.
+  void finish();
   [[nodiscard]] const Totals& get_totals() const noexcept { return totals_; }
+  // What the recording says about the time of the last poll.
+  [[nodiscard]] bool is_live() const noexcept { return is_live_; }
 
   void on_update(const Update& update, const Delivery& delivery);
   void on_gap(const Gap& gap);
@@ -33,11 +45,28 @@ class Recorder {
   void on_status(Status status);
 
  private:
+  static constexpr std::size_t kMaxQueuedBlockCount = 512;  // 96 MiB.
+
+  void append_entry(std::int64_t time_ns, const Update& entry);
+  void record_freshness(bool is_live, std::int64_t time_ns);
+  [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept;
+  void submit_block();
+  void write_blocks();
+
   Subscriber& subscriber_;
-  OutputFile& output_;
-  std::int64_t poll_time_ns_ = get_time_ns();
+  std::int64_t start_time_ns_;
+  // These count from start_time_ns_.
+  std::int64_t poll_time_ns_ = 0;
+  std::int64_t last_entry_time_ns_ = 0;
   std::int64_t next_flush_ns_ = 0;
+  ReaderPosition position_;
+  std::optional<GapCause> gap_cause_;  // From a gap until its snapshot.
+  bool is_live_ = false;
   Totals totals_;
+  TraceBlock block_;
+  BlockQueue queue_{kMaxQueuedBlockCount};
+  RecordingOutput output_;
+  std::future<void> writing_;
 };
 
 }  // namespace furlong

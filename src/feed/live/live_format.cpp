@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "core/enum_name.hpp"
-#include "feed/files/file_io.hpp"
+#include "feed/files/byte_stream.hpp"
 #include "feed/trace.hpp"
 #include "wire/wire.hpp"
 

@@ -1,40 +1,17 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <cstring>
-#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
-#include <type_traits>
 #include <vector>
 
 namespace furlong {
 
-// The bytes of an input file, with the name that error messages use. Copies share the bytes.
-struct InputFile {
-  std::string name;
-  std::span<const std::byte> bytes;
-  std::shared_ptr<const void> mapping;  // Null if the caller owns the bytes.
-
-  [[nodiscard]] bool starts_with(std::string_view prefix) const noexcept {
-    return bytes.size() >= prefix.size() && std::memcmp(bytes.data(), prefix.data(), prefix.size()) == 0;
-  }
-  // Throws std::runtime_error with the file's name and `message`.
-  [[noreturn]] void throw_error(std::string_view message) const;
-};
-
-// Maps a regular file read-only. Throws std::runtime_error.
-[[nodiscard]] InputFile map_input_file(const std::string& path);
-
-// Reads a value at any alignment. The caller checks the bounds.
-template <typename Value>
-requires std::is_trivially_copyable_v<Value>
-[[nodiscard]] Value load_value(std::span<const std::byte> bytes, std::size_t offset) noexcept {
-  Value value;
-  std::memcpy(&value, bytes.data() + offset, sizeof(value));
-  return value;
-}
+// Returns whether `path` exists. Throws std::runtime_error if it does and may not be replaced.
+[[nodiscard]] bool check_existing_output(const std::string& path, bool should_overwrite);
 
 enum class WriteMode : std::uint8_t {
   kAtomic,   // The file appears at commit(), complete, or not at all.
@@ -61,6 +38,7 @@ class OutputFile {
     append(std::as_bytes(std::span(&value, 1)));
   }
   void overwrite_start(std::span<const std::byte> bytes);
+  [[nodiscard]] std::uint64_t get_size() const noexcept { return written_size_ + buffered_size_; }
   void flush();
   // Flushes, synchronizes the file with the disk and, for kAtomic, gives it its name.
   void commit();

@@ -1,12 +1,10 @@
-#include "feed/files/file_io.hpp"
+#include "feed/files/output_file.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <bit>
 #include <cstdio>
 #include <filesystem>
 #include <stdexcept>
@@ -15,8 +13,6 @@
 
 namespace furlong {
 namespace {
-
-static_assert(std::endian::native == std::endian::little, "the feed formats are read and written in host byte order");
 
 constexpr std::size_t kBufferSize = 256 << 10;
 constexpr std::uint32_t kWritebackSize = 4 << 20;
@@ -28,37 +24,19 @@ constexpr off_t kCachedSize = 128 << 20;
 
 }  // namespace
 
-void InputFile::throw_error(std::string_view message) const {
-  throw std::runtime_error(fmt::format("{}: {}", name, message));
-}
-
-InputFile map_input_file(const std::string& path) {
-  InputFile file{path};
+bool check_existing_output(const std::string& path, bool should_overwrite) {
   struct stat status {};
-  if (stat(path.c_str(), &status) != 0) throw std::system_error(errno, std::generic_category(), path);
-  if (!S_ISREG(status.st_mode)) file.throw_error("not a regular file");
-  const auto size = static_cast<std::size_t>(status.st_size);
-  if (size == 0) file.throw_error("the file is empty");
-  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) throw std::system_error(errno, std::generic_category(), path);
-  void* address = mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor, 0);
-  const int error = errno;
-  close(descriptor);
-  if (address == MAP_FAILED) throw std::system_error(error, std::generic_category(), path + ": mmap");
-  file.mapping = std::shared_ptr<void>(address, [size](void* mapped) { munmap(mapped, size); });
-  file.bytes = {static_cast<const std::byte*>(address), size};
-  return file;
+  if (lstat(path.c_str(), &status) != 0) return false;
+  if (!should_overwrite) throw_exists(path);
+  if (!S_ISREG(status.st_mode)) throw std::runtime_error(fmt::format("{}: not a regular file", path));
+  return true;
 }
 
 OutputFile::OutputFile(std::string path, WriteMode mode, bool should_overwrite)
     : path_(std::move(path)), should_overwrite_(should_overwrite), buffer_(kBufferSize) {
-  struct stat status {};
-  if (lstat(path_.c_str(), &status) == 0) {
-    if (!should_overwrite) throw_exists(path_);
-    if (!S_ISREG(status.st_mode)) throw std::runtime_error(fmt::format("{}: not a regular file", path_));
-    // Truncation would raise SIGBUS in a process that replays the old file.
-    if (mode == WriteMode::kInPlace && unlink(path_.c_str()) != 0) throw_errno("unlink");
-  }
+  const bool exists = check_existing_output(path_, should_overwrite);
+  // Truncation would disturb a process that replays the old file.
+  if (exists && mode == WriteMode::kInPlace && unlink(path_.c_str()) != 0) throw_errno("unlink");
   const std::string open_path = mode == WriteMode::kAtomic ? fmt::format("{}.{}.partial", path_, getpid()) : path_;
   descriptor_ = open(open_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
   if (descriptor_ < 0) throw_errno("create");

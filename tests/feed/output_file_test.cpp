@@ -1,4 +1,4 @@
-#include "feed/files/file_io.hpp"
+#include "feed/files/output_file.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "support/temporary_directory.hpp"
+#include "feed/trace_helpers.hpp"
 
 namespace {
 std::vector<std::string> synchronized_paths;
@@ -35,6 +35,21 @@ TEST(OutputFile, CommitSynchronizesTheContentAndThenTheName) {
     file.commit();
     EXPECT_THAT(synchronized_paths, testing::ElementsAre(testing::StartsWith(directory + "/output"), directory));
   }
+}
+
+TEST(OutputFile, ReplacesAFileOnlyOnRequestAndOnlyAtCommit) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.write_file("existing", "old");
+  for (const WriteMode mode : {WriteMode::kAtomic, WriteMode::kInPlace}) {
+    EXPECT_THAT([&] { OutputFile(path, mode, false); }, throws_error("the file exists"));
+  }
+  OutputFile(path, WriteMode::kAtomic, true).append_value('x');
+  EXPECT_EQ(read_file(path), "old");
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory.get_path()), {}), 1);
+  OutputFile output(path, WriteMode::kAtomic, true);
+  output.append_value('x');
+  output.commit();
+  EXPECT_EQ(read_file(path), "x");
 }
 
 }  // namespace

@@ -1,0 +1,135 @@
+#include "feed/files/block_reader.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace furlong {
+namespace {
+
+constexpr std::uint64_t kSectorSize = 512;
+constexpr std::size_t kScanSize = 4096;
+
+}  // namespace
+
+BlockFileTrace::BlockFileTrace(ByteStream stream, const FileOptions& options)
+    : stream_(std::move(stream)),
+      report_warning_(options.report_warning),
+      header_(load_value<BlockFileHeader>(stream_.peek_bytes(sizeof(header_)), 0)),
+      is_recording_(stream_.starts_with(kRecordingMagic)),
+      validator_(options.max_instruments, "max_instruments") {
+  if (header_.checksum != compute_header_checksum(header_)) stream_.throw_error("damaged: wrong header checksum");
+  stream_.read_bytes(sizeof(header_));
+  if (!is_recording_) return;
+  first_time_ns_ =
+      std::clamp<std::int64_t>(peek_block_header().value_or(BlockHeader{}).time_ns, 0, kMaxScheduledTimeNs);
+  header_.start_time_ns = std::min(header_.start_time_ns, 2 * kMaxScheduledTimeNs);
+}
+
+bool BlockFileTrace::is_continuation_of(const BlockFileTrace& previous) const noexcept {
+  return previous.previous_type_ == BlockType::kEnd && header_.start_time_ns == previous.header_.start_time_ns &&
+         header_.part_number == previous.header_.part_number + 1;
+}
+
+std::optional<BlockHeader> BlockFileTrace::peek_block_header() {
+  const auto bytes = stream_.peek_available(sizeof(BlockHeader));
+  if (bytes.size() != sizeof(BlockHeader)) return std::nullopt;
+  const auto header = load_value<BlockHeader>(bytes, 0);
+  const bool is_valid = header.checksum == compute_header_checksum(header, stream_.get_offset() + header_.checksum) &&
+                        header.type >= BlockType::kEntries && header.type <= BlockType::kEnd &&
+                        header.entry_count <= kMaxBlockEntryCount && header.keyframe_offset <= stream_.get_offset() &&
+                        header.payload_size <= ByteStream::kMaxReadSize - sizeof(header);
+  return is_valid ? std::optional(header) : std::nullopt;
+}
+
+// Leaves the stream at the first block that starts in [begin_offset, end_offset).
+std::optional<BlockHeader> BlockFileTrace::find_block_header(std::uint64_t begin_offset, std::uint64_t end_offset) {
+  stream_.seek_to(begin_offset);
+  while (stream_.get_offset() < end_offset && !stream_.is_at_end()) {
+    if (stream_.starts_with(kBlockMagic)) {
+      if (const auto header = peek_block_header()) return header;
+    }
+    const std::string_view text = view_text(stream_.peek_available(kScanSize));
+    stream_.read_bytes(std::min(text.find(kBlockMagic.front(), 1), text.size()));
+  }
+  return std::nullopt;
+}
+
+void BlockFileTrace::skip_toward(std::int64_t time_ns) {
+  const std::optional<std::uint64_t> file_size = stream_.get_seekable_size();
+  if (!file_size) return;
+  std::uint64_t keyframe_offset = sizeof(header_);
+  for (std::uint64_t low = sizeof(header_), high = *file_size; low < high;) {
+    const std::uint64_t middle = low + (high - low) / 2;
+    const std::optional<BlockHeader> header = find_block_header(middle, high);
+    if (header && header->time_ns < first_time_ns_ + time_ns) {
+      keyframe_offset = header->keyframe_offset;
+      low = stream_.get_offset() + sizeof(BlockHeader) + header->payload_size;
+    } else {
+      high = middle;
+    }
+  }
+  stream_.seek_to(keyframe_offset);
+}
+
+bool BlockFileTrace::decode_next() {
+  if (is_finished_) return false;
+  const std::optional<BlockHeader> header = peek_block_header();
+  const std::size_t size = sizeof(BlockHeader) + (header ? header->payload_size : 0);
+  const auto bytes = stream_.peek_available(size);
+  if (!header || bytes.size() != size ||
+      header->payload_checksum != compute_file_checksum(bytes.subspan(sizeof(BlockHeader)))) {
+    finish_at_invalid_block(size);
+    return false;
+  }
+  const bool has_new_type = std::exchange(previous_type_, header->type) != header->type;
+  needs_keyframe_ &= header->type == BlockType::kKeyframe;
+  if (header->type == BlockType::kEntries || needs_keyframe_) {
+    if (has_new_type) decoder_.clear_history();
+    decode_entries(*header, bytes.subspan(sizeof(BlockHeader)));
+  }
+  stream_.read_bytes(size);
+  is_finished_ = header->type == BlockType::kEnd;
+  if (is_finished_ && validator_.is_inside_snapshot()) stream_.throw_error("the last snapshot has no end marker");
+  if (is_finished_ && !stream_.skip_zeros_to_end()) {
+    stream_.throw_error("data follows the end block; name several files as separate inputs instead of joining them");
+  }
+  return !is_finished_;
+}
+
+void BlockFileTrace::decode_entries(const BlockHeader& header, std::span<const std::byte> payload) {
+  const TraceBuffer entries = add_entries(header.entry_count);
+  if (!decoder_.decode_block(payload, header.time_ns, entries)) {
+    stream_.throw_error(fmt::format("the block's payload does not encode entry_count={} entries", header.entry_count));
+  }
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    if (!validator_.accept_entry(entries.times_ns[index], entries.updates[index])) {
+      stream_.throw_error(fmt::format("entry {} of the block: {}", index, validator_.get_error()));
+    }
+    entries.times_ns[index] -= first_time_ns_;
+  }
+}
+
+// A recording may end inside a block. After a power loss, its last sectors can also read as zeros.
+void BlockFileTrace::finish_at_invalid_block(std::size_t block_size) {
+  const std::uint64_t offset = stream_.get_offset();
+  const InputFile& file = stream_.get_file();
+  if (stream_.peek_available(block_size).size() == block_size) {
+    stream_.skip_bytes(std::max(offset, (offset + block_size - 1) / kSectorSize * kSectorSize) - offset);
+    if (!stream_.skip_zeros_to_end()) {
+      file.throw_error(fmt::format(
+          "byte {}: damaged: wrong block checksum; `furlong convert --to {}ns` extracts the intact part before it",
+          offset, std::max<std::int64_t>(0, validator_.get_time_ns() - first_time_ns_)));
+    }
+  }
+  if (!is_recording_) file.throw_error(fmt::format("byte {}: the file is truncated", offset));
+  report_warning_(fmt::format("{}: the recorder did not finish; the recording ends at byte {}", file.name, offset));
+  is_finished_ = true;
+  if (!validator_.is_inside_snapshot()) return;
+  const TraceBuffer entries = add_entries(1);  // Half a snapshot is no state that a reader had.
+  entries.times_ns[0] = validator_.get_time_ns() - first_time_ns_;
+  entries.updates[0] = make_feed_gap(0);
+}
+
+}  // namespace furlong

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "feed/trace.hpp"
+#include "furlong/csv_options.hpp"
+
+namespace furlong {
+
+// A time on a file's own clock or, if is_relative, from its first entry.
+struct FileTime {
+  std::int64_t time_ns = 0;
+  bool is_relative = false;
+};
+
+struct FileOptions {
+  std::uint32_t max_instruments = kMaxFeedInstruments;
+  CsvOptions csv;
+  std::optional<FileTime> begin_time;  // The trace opens with a snapshot of the state at this time.
+  std::optional<FileTime> end_time;    // Exclusive.
+  std::function<void(std::string_view)> report_warning = [](std::string_view) {};
+};
+
+}  // namespace furlong

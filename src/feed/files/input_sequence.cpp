@@ -1,0 +1,149 @@
+#include "feed/files/input_sequence.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <queue>
+#include <utility>
+
+#include "feed/files/block_reader.hpp"
+#include "feed/files/symbol_index.hpp"
+
+namespace furlong {
+namespace {
+
+class MergedTrace final : public BufferedTrace {
+ public:
+  MergedTrace(std::vector<TraceInput> inputs, std::uint32_t max_instruments)
+      : inputs_(std::move(inputs)), sources_(inputs_.size()), symbols_(max_instruments) {
+    for (std::size_t index = 0; index < inputs_.size(); ++index) order_.emplace(inputs_[index].start_time_ns, index);
+  }
+
+ private:
+  struct Source {
+    TraceCursor cursor;
+    std::vector<Symbol> symbols;  // By the input's id. These formats define an id before they use it.
+  };
+  using NextEntry = std::pair<std::int64_t, std::size_t>;  // Its clock time and its input's index.
+
+  bool decode_next() override {
+    if (order_.empty()) return false;
+    const auto [time_ns, index] = order_.top();
+    order_.pop();
+    std::unique_ptr<Source>& source = sources_[index];
+    if (source) {
+      convert_entry(time_ns, *source, inputs_[index].file);
+      source->cursor.advance();
+    } else {
+      source = std::make_unique<Source>(Source{TraceCursor(inputs_[index].open_trace()), {}});
+    }
+    if (source->cursor.has_entry()) {
+      order_.emplace(add_times(inputs_[index].start_time_ns, source->cursor.get_time_ns()), index);
+    } else {
+      source.reset();
+    }
+    return true;
+  }
+
+  void convert_entry(std::int64_t time_ns, Source& source, const InputFile& file) {
+    Update update = source.cursor.get_entry();
+    if (update.kind == UpdateKind::kFeedGap) {
+      symbols_.invalidate_definitions();
+      return emit_update(time_ns, update);
+    }
+    if (update.kind == UpdateKind::kDefinition) {
+      source.symbols.resize(std::max<std::size_t>(source.symbols.size(), update.instrument_id + 1));
+      source.symbols[update.instrument_id] = update.symbol;
+    }
+    const Symbol& symbol = source.symbols.at(update.instrument_id);
+    const auto entry = symbols_.find_or_add(symbol);
+    if (!entry) {
+      file.throw_error(
+          fmt::format("the files have more symbols than max_instruments={}", symbols_.get_max_instruments()));
+    }
+    update.instrument_id = entry->instrument_id;
+    if (entry->needs_definition)
+      emit_update(time_ns, make_definition(update.instrument_id, update.source_time_ns, symbol));
+    if (update.kind != UpdateKind::kDefinition) emit_update(time_ns, update);
+  }
+
+  std::vector<TraceInput> inputs_;
+  std::vector<std::unique_ptr<Source>> sources_;  // Null unless the input is open.
+  std::priority_queue<NextEntry, std::vector<NextEntry>, std::greater<>> order_;
+  SymbolIndex symbols_;
+};
+
+class ConcatenatedTrace final : public BufferedTrace {
+ public:
+  explicit ConcatenatedTrace(std::vector<TraceInput> inputs) : inputs_(std::move(inputs)) {}
+
+  std::int64_t get_start_time_ns() override { return inputs_.front().start_time_ns; }
+
+  void skip_toward(std::int64_t time_ns) override {
+    while (next_index_ + 1 < inputs_.size() && get_offset_ns(next_index_ + 1) < time_ns) ++next_index_;
+    open_next_input().skip_toward(time_ns - offset_ns_);
+  }
+
+ private:
+  bool decode_next() override {
+    if (!cursor_ || !cursor_->has_entry()) {
+      if (next_index_ == inputs_.size()) return false;
+      open_next_input();
+      return true;
+    }
+    for (; cursor_->has_buffered_entry(); cursor_->advance()) {
+      time_ns_ = std::min(offset_ns_ + cursor_->get_time_ns(), kMaxScheduledTimeNs);
+      append_entry(time_ns_, cursor_->get_entry());
+    }
+    return true;
+  }
+
+  Trace& open_next_input() {
+    const TraceInput& input = inputs_[next_index_];
+    offset_ns_ = get_offset_ns(next_index_);
+    if (offset_ns_ < time_ns_) {
+      input.file.throw_error(fmt::format("it starts {} ns before the end of {}; binary inputs must not overlap in time",
+                                         time_ns_ - offset_ns_, inputs_[next_index_ - 1].file.name));
+    }
+    ++next_index_;
+    const auto previous = std::exchange(cursor_, std::make_unique<TraceCursor>(input.open_trace()));
+    if (previous) join_input(previous->get_trace());
+    return cursor_->get_trace();
+  }
+
+  void join_input(const Trace& previous) {
+    const auto* const previous_part = dynamic_cast<const BlockFileTrace*>(&previous);
+    auto* const part = dynamic_cast<BlockFileTrace*>(&cursor_->get_trace());
+    if (part != nullptr && previous_part != nullptr && part->is_continuation_of(*previous_part)) {
+      return part->omit_first_keyframe();
+    }
+    append_entry(time_ns_, make_freshness_marker(false));
+    if (!cursor_->has_entry() || is_marker(cursor_->get_entry().kind)) return;
+    // A feed starts live and without instruments.
+    append_entry(offset_ns_, make_position_marker(kSnapshotBeginMarker, {}));
+    append_entry(offset_ns_, make_snapshot_end_marker({}, GapCause::kEpochChange));
+    append_entry(offset_ns_, make_freshness_marker(true));
+  }
+
+  std::int64_t get_offset_ns(std::size_t index) const {
+    return compute_scheduled_time_ns(inputs_[index].start_time_ns, inputs_.front().start_time_ns);
+  }
+
+  std::vector<TraceInput> inputs_;
+  std::size_t next_index_ = 0;
+  std::unique_ptr<TraceCursor> cursor_;
+  std::int64_t offset_ns_ = 0;  // The scheduled time of the current input's start.
+  std::int64_t time_ns_ = 0;    // Of the last entry.
+};
+
+}  // namespace
+
+std::unique_ptr<Trace> merge_inputs(std::vector<TraceInput> inputs, std::uint32_t max_instruments) {
+  return std::make_unique<MergedTrace>(std::move(inputs), max_instruments);
+}
+
+std::unique_ptr<Trace> concatenate_inputs(std::vector<TraceInput> inputs) {
+  return std::make_unique<ConcatenatedTrace>(std::move(inputs));
+}
+
+}  // namespace furlong

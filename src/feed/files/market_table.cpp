@@ -1,0 +1,95 @@
+#include "feed/files/market_table.hpp"
+
+#include <array>
+
+namespace furlong {
+
+void restate_instrument(std::uint32_t instrument_id, const InstrumentState& state, const EmitFunction& emit) {
+  std::array<Update, 4> updates;
+  std::size_t count = 0;
+  if (state.has_valid(kDefinitionValid))
+    updates[count++] = make_definition(instrument_id, state.quote_time_ns, state.symbol);
+  if (state.has_valid(kStatusValid)) updates[count++] = make_status(instrument_id, state.quote_time_ns, state.status);
+  if (state.has_valid(kQuoteValid)) updates[count++] = make_quote(instrument_id, state.quote_time_ns, state.quote);
+  if (state.has_valid(kVolumeValid)) {
+    const Trade trade = state.has_valid(kTradeValid) ? state.last_trade : Trade{kNoPrice, 0};
+    updates[count++] = make_trade_summary(instrument_id, state.trade_time_ns, {trade, state.volume});
+  } else if (state.has_valid(kTradeValid)) {  // A trade summary would validate the volume.
+    updates[count++] = make_trade(instrument_id, state.trade_time_ns, state.last_trade);
+  }
+  for (std::size_t index = 0; index < count; ++index) {
+    updates[index].flags = index + 1 == count ? kRefreshFlag | kEndOfEventFlag : kRefreshFlag;
+    emit(updates[index]);
+  }
+}
+
+void MarketTable::apply_special(const Update& entry) {
+  if (is_freshness_marker(entry.kind)) {
+    is_live_ = entry.kind == kLiveMarker;
+  } else if (entry.kind == kSnapshotBeginMarker) {
+    states_.clear();
+    directory_.synchronize(0, [](std::uint32_t) { return Symbol{}; });
+    feed_gap_ = {};
+    snapshot_position_ = get_marker_position(entry);
+  } else if (entry.kind == kSnapshotEndMarker) {
+    set_positions(snapshot_position_.value_or(get_position()), {entry.payload_words[0], entry.payload_words[1]});
+    snapshot_position_.reset();
+  } else if (entry.kind == kPositionMarker) {
+    epoch_ = get_marker_position(entry).epoch;
+    sequence_offset_ = get_marker_position(entry).sequence - entry_count_;
+  } else if (entry.kind == UpdateKind::kFeedGap) {
+    feed_gap_ = {++entry_count_};
+    feed_sequence_offset_ += get_missing_count(entry) - 1;
+  } else {
+    ++entry_count_;
+    if (entry.instrument_id >= states_.size()) states_.resize(entry.instrument_id + 1);
+    const auto [update, ended_id] = directory_.resolve_update(entry, [&](std::uint32_t id) { return states_[id]; });
+    if (ended_id != SymbolDirectory::kNoId) states_[ended_id] = {};
+    detail::apply_update(states_[update.instrument_id], update, entry_count_, feed_gap_);
+  }
+}
+
+InstrumentState MarketTable::get_state(std::uint32_t instrument_id) const noexcept {
+  if (!is_defined(instrument_id)) return {};
+  InstrumentState state = states_[instrument_id];
+  state.valid_fields = detail::get_valid_fields(state, feed_gap_);
+  state.sequence = 0;
+  return state;
+}
+
+void MarketTable::set_state(std::uint32_t instrument_id, const InstrumentState& state) {
+  if (instrument_id >= states_.size()) states_.resize(instrument_id + 1);
+  states_[instrument_id] = state;
+  states_[instrument_id].sequence = entry_count_;
+}
+
+void MarketTable::set_positions(const ReaderPosition& position, const FeedPosition& feed_position) noexcept {
+  epoch_ = position.epoch;
+  sequence_offset_ = position.sequence - entry_count_;
+  feed_session_id_ = feed_position.session_id;
+  feed_sequence_offset_ = feed_position.next_sequence - position.sequence;
+}
+
+void MarketTable::emit_instrument(std::uint32_t instrument_id, const EmitFunction& emit) const {
+  restate_instrument(instrument_id, get_state(instrument_id), emit);
+}
+
+void MarketTable::emit_snapshot(const EmitFunction& emit, std::optional<GapCause> gap_cause) const {
+  emit(make_position_marker(kSnapshotBeginMarker, get_position()));
+  if (has_feed_gap()) emit(make_feed_gap(0));
+  const std::uint8_t defined_fields = has_feed_gap() ? kDefinitionValid : kInitialFields;
+  for (std::uint32_t id = 0; id < states_.size(); ++id) {
+    InstrumentState state = get_state(id);
+    const std::uint8_t invalid_fields =
+        is_defined(id) ? defined_fields & ~state.valid_fields : detail::get_missed_fields(states_[id]);
+    if (invalid_fields != 0) {  // The definition alone would make them valid.
+      if (is_defined(id)) restate_instrument(id, {.valid_fields = kDefinitionValid, .symbol = state.symbol}, emit);
+      emit(make_invalidation(id, state.quote_time_ns, invalid_fields));
+      state.valid_fields &= ~kDefinitionValid;
+    }
+    restate_instrument(id, state, emit);
+  }
+  emit(make_snapshot_end_marker(get_feed_position(), gap_cause));
+}
+
+}  // namespace furlong

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "feed/trace.hpp"
+#include "furlong/detail/apply_update.hpp"
+#include "segment/symbol_directory.hpp"
+
+namespace furlong {
+
+using EmitFunction = std::function<void(const Update&)>;
+
+// What a definition makes valid in a session that has had no feed gap.
+inline constexpr std::uint8_t kInitialFields = kDefinitionValid | kStatusValid | kVolumeValid;
+
+// Emits the valid fields of `state` as one refresh event: definition, status, quote, trade summary.
+void restate_instrument(std::uint32_t instrument_id, const InstrumentState& state, const EmitFunction& emit);
+
+// The state that the entries of a trace produce.
+class MarketTable {
+ public:
+  // `entry` is an update, a feed gap or a marker.
+  void apply_entry(const Update& entry) {
+    if (entry.kind > UpdateKind::kStatus || entry.instrument_id >= states_.size()) [[unlikely]]
+      return apply_special(entry);
+    detail::apply_update(states_[entry.instrument_id], entry, ++entry_count_, feed_gap_);
+  }
+  void prefetch_entry(const Update& entry) const noexcept {
+    if (entry.instrument_id < states_.size()) __builtin_prefetch(&states_[entry.instrument_id], 1);
+  }
+  void reserve_instruments(std::uint32_t instrument_count) { states_.reserve(instrument_count); }
+
+  // valid_fields accounts for feed gaps, and `sequence` is 0.
+  [[nodiscard]] InstrumentState get_state(std::uint32_t instrument_id) const noexcept;
+  void set_state(std::uint32_t instrument_id, const InstrumentState& state);
+  [[nodiscard]] bool is_defined(std::uint32_t instrument_id) const noexcept {
+    return instrument_id < states_.size() && states_[instrument_id].is_defined != 0;
+  }
+  [[nodiscard]] std::uint32_t get_instrument_count() const noexcept {
+    return static_cast<std::uint32_t>(states_.size());
+  }
+  [[nodiscard]] ReaderPosition get_position() const noexcept { return {epoch_, entry_count_ + sequence_offset_}; }
+  [[nodiscard]] FeedPosition get_feed_position() const noexcept {
+    return {feed_session_id_, get_position().sequence + feed_sequence_offset_};
+  }
+  void set_positions(const ReaderPosition& position, const FeedPosition& feed_position) noexcept;
+  [[nodiscard]] bool has_feed_gap() const noexcept { return feed_gap_.sequence != 0; }
+  [[nodiscard]] bool is_live() const noexcept { return is_live_; }
+  [[nodiscard]] bool is_inside_snapshot() const noexcept { return snapshot_position_.has_value(); }
+
+  // Emits one refresh event with everything that is valid of the instrument.
+  void emit_instrument(std::uint32_t instrument_id, const EmitFunction& emit) const;
+  // Emits the entries, from kSnapshotBeginMarker to kSnapshotEndMarker, that give any table this one's state.
+  void emit_snapshot(const EmitFunction& emit, std::optional<GapCause> gap_cause = std::nullopt) const;
+
+ private:
+  void apply_special(const Update& entry);
+
+  std::vector<InstrumentState> states_;
+  SymbolDirectory directory_{1U << 16U};  // More instruments only lengthen its chains.
+  std::uint64_t entry_count_ = 0;         // Orders states_ and feed_gap_.
+  detail::FeedGapMark feed_gap_;
+  Epoch epoch_;
+  std::uint64_t sequence_offset_ = 0;  // The stream sequence minus entry_count_, modulo 2^64.
+  std::uint64_t feed_session_id_ = 0;
+  std::uint64_t feed_sequence_offset_ = 1;  // The next feed sequence minus the stream sequence.
+  std::optional<ReaderPosition> snapshot_position_;
+  bool is_live_ = true;
+};
+
+}  // namespace furlong

@@ -1,0 +1,137 @@
+#include "feed/files/trace_filters.hpp"
+
+#include <stdexcept>
+#include <utility>
+#include <vector>
+
+#include "feed/files/market_table.hpp"
+#include "feed/files/timestamp.hpp"
+
+namespace furlong {
+namespace {
+
+class RangeTrace final : public BufferedTrace {
+ public:
+  RangeTrace(std::unique_ptr<Trace> input, std::int64_t begin_ns, std::int64_t end_ns)
+      : start_time_ns_(add_times(input->get_start_time_ns(), begin_ns)),
+        input_(std::move(input)),
+        begin_ns_(begin_ns),
+        end_ns_(end_ns) {
+    if (begin_ns != 0) input_.get_trace().skip_toward(begin_ns);
+    MarketTable table;
+    bool has_state = false;
+    for (; input_.has_entry() && input_.get_time_ns() < begin_ns; input_.advance()) {
+      table.apply_entry(input_.get_entry());
+      has_state = true;
+    }
+    if (begin_ns >= end_ns || !input_.has_entry()) {
+      throw std::invalid_argument("the time range is empty or outside the input, which starts at " +
+                                  format_timestamp(input_.get_trace().get_start_time_ns()));
+    }
+    if (!has_state) return;
+    append_entry(0, make_freshness_marker(table.is_live()));
+    table.emit_snapshot([this](const Update& entry) { append_entry(0, entry); });
+  }
+
+  std::int64_t get_start_time_ns() override { return start_time_ns_; }
+
+ private:
+  bool decode_next() override {
+    if (!input_.has_entry()) return false;
+    for (; input_.has_buffered_entry(); input_.advance()) {
+      if (input_.get_time_ns() >= end_ns_) return false;
+      append_entry(input_.get_time_ns() - begin_ns_, input_.get_entry());
+    }
+    return true;
+  }
+
+  std::int64_t start_time_ns_;
+  TraceCursor input_;
+  std::int64_t begin_ns_;
+  std::int64_t end_ns_;
+};
+
+class FlatTrace final : public BufferedTrace {
+ public:
+  FlatTrace(std::unique_ptr<Trace> input, std::function<void()> on_stale_period)
+      : input_(std::move(input)), on_stale_period_(std::move(on_stale_period)) {}
+
+  std::int64_t get_start_time_ns() override { return input_.get_trace().get_start_time_ns(); }
+
+ private:
+  bool decode_next() override {
+    if (!input_.has_entry()) return false;
+    for (; input_.has_buffered_entry(); input_.advance()) convert_entry(input_.get_entry());
+    return true;
+  }
+
+  void convert_entry(const Update& entry) {
+    if (entry.kind == UpdateKind::kFeedGap) {
+      has_input_gap_ = true;
+      emit_feed_gap(get_missing_count(entry));
+    } else if (!is_marker(entry.kind)) [[likely]] {
+      append_entry(input_.get_time_ns(), entry);
+      source_time_ns_ = entry.source_time_ns;
+      has_valid_fields_ = true;
+      if (entry.kind == UpdateKind::kDefinition) complete_definition(entry);
+    } else if (is_freshness_marker(entry.kind)) {
+      convert_freshness(entry);
+    } else if (entry.kind == kSnapshotBeginMarker) {
+      is_inside_snapshot_ = true;
+      has_input_gap_ = false;
+      is_defined_.clear();
+      if (has_valid_fields_) emit_feed_gap(1);
+    } else if (entry.kind == kSnapshotEndMarker) {
+      is_inside_snapshot_ = false;
+    }
+  }
+
+  void convert_freshness(const Update& marker) {
+    if (!on_stale_period_) return append_entry(input_.get_time_ns(), marker);
+    if (stale_since_ns_ < input_.get_time_ns()) on_stale_period_();
+    stale_since_ns_ = marker.kind == kStaleMarker ? input_.get_time_ns() : kMaxScheduledTimeNs;
+  }
+
+  void emit_feed_gap(std::uint64_t missing_count) {
+    if (is_inside_snapshot_ && has_output_gap_ && !has_valid_fields_) return;
+    const std::int64_t source_time_ns = input_.get_entry().source_time_ns;
+    append_entry(input_.get_time_ns(),
+                 make_feed_gap(source_time_ns != 0 ? source_time_ns : source_time_ns_, missing_count));
+    has_output_gap_ = true;
+    has_valid_fields_ = false;
+  }
+
+  // A first definition makes the status and the volume valid only in a session without a feed gap.
+  void complete_definition(const Update& definition) {
+    const std::uint32_t id = definition.instrument_id;
+    if (!has_output_gap_ || has_input_gap_) return;
+    if (id >= is_defined_.size()) is_defined_.resize(id + 1);
+    if (std::exchange(is_defined_[id], 1) != 0 || is_inside_snapshot_) return;
+    InstrumentState state;
+    detail::apply_update(state, definition, 1, {});
+    state.valid_fields &= ~kDefinitionValid;
+    restate_instrument(id, state, [this](const Update& update) { append_entry(input_.get_time_ns(), update); });
+  }
+
+  TraceCursor input_;
+  std::function<void()> on_stale_period_;
+  std::int64_t stale_since_ns_ = kMaxScheduledTimeNs;
+  std::vector<std::uint8_t> is_defined_;  // Since the last snapshot.
+  std::int64_t source_time_ns_ = 0;
+  bool is_inside_snapshot_ = false;
+  bool has_input_gap_ = false;  // Since the start of the last snapshot.
+  bool has_output_gap_ = false;
+  bool has_valid_fields_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Trace> select_time_range(std::unique_ptr<Trace> trace, std::int64_t begin_ns, std::int64_t end_ns) {
+  return std::make_unique<RangeTrace>(std::move(trace), begin_ns, end_ns);
+}
+
+std::unique_ptr<Trace> flatten_snapshots(std::unique_ptr<Trace> trace, std::function<void()> on_stale_period) {
+  return std::make_unique<FlatTrace>(std::move(trace), std::move(on_stale_period));
+}
+
+}  // namespace furlong

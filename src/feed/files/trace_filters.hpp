@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "feed/trace.hpp"
+
+namespace furlong {
+
+// The entries scheduled in [begin_ns, end_ns), with times from begin_ns, after a snapshot of the state before them.
+[[nodiscard]] std::unique_ptr<Trace> select_time_range(std::unique_ptr<Trace> trace, std::int64_t begin_ns,
+                                                       std::int64_t end_ns);
+
+// The feed that gives a publisher the same valid fields as `trace` has at each point: a snapshot becomes a feed gap and
+// a refresh. Only the freshness markers remain. With on_stale_period they are removed too, and it is called whenever a
+// stale period of some length is.
+[[nodiscard]] std::unique_ptr<Trace> flatten_snapshots(std::unique_ptr<Trace> trace,
+                                                       std::function<void()> on_stale_period = nullptr);
+
+}  // namespace furlong

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "furlong/events.hpp"
+#include "furlong/update.hpp"
+
+// A marker is an entry of a trace that records what happened to a reader. It has the layout of an Update, is never
+// published, and takes no sequence. Files store these values: see docs/file-formats.md.
+namespace furlong {
+
+// The reader is live, or stale, from here on. A trace starts live.
+inline constexpr UpdateKind kLiveMarker{240};
+inline constexpr UpdateKind kStaleMarker{241};
+// The entries between these two, applied to a table without instruments, give the state that replaces the reader's.
+inline constexpr UpdateKind kSnapshotBeginMarker{242};
+inline constexpr UpdateKind kSnapshotEndMarker{243};
+// The epoch has changed, or the reader did not subscribe to the preceding updates.
+inline constexpr UpdateKind kPositionMarker{244};
+
+[[nodiscard]] inline bool is_marker(UpdateKind kind) noexcept { return kind >= kLiveMarker; }
+[[nodiscard]] inline bool is_freshness_marker(UpdateKind kind) noexcept {
+  return kind == kLiveMarker || kind == kStaleMarker;
+}
+
+struct ReaderPosition {
+  Epoch epoch;
+  std::uint64_t sequence = 0;  // Of the last update.
+  friend bool operator==(const ReaderPosition&, const ReaderPosition&) = default;
+};
+
+[[nodiscard]] inline Update make_freshness_marker(bool is_live) noexcept {
+  return {.kind = is_live ? kLiveMarker : kStaleMarker};
+}
+
+// `kind` is kPositionMarker or kSnapshotBeginMarker.
+[[nodiscard]] inline Update make_position_marker(UpdateKind kind, const ReaderPosition& position) noexcept {
+  Update marker{.kind = kind};
+  marker.payload_words = {position.epoch.counter, position.epoch.incarnation, position.sequence};
+  return marker;
+}
+
+[[nodiscard]] inline ReaderPosition get_marker_position(const Update& marker) noexcept {
+  return {{marker.payload_words[0], marker.payload_words[1]}, marker.payload_words[2]};
+}
+
+[[nodiscard]] inline Update make_snapshot_end_marker(const FeedPosition& position,
+                                                     std::optional<GapCause> gap_cause) noexcept {
+  Update marker{.kind = kSnapshotEndMarker};
+  marker.payload_words = {position.session_id, position.next_sequence,
+                          gap_cause ? static_cast<std::uint64_t>(*gap_cause) + 1 : 0};
+  return marker;
+}
+
+}  // namespace furlong

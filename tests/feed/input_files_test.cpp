@@ -1,0 +1,97 @@
+#include <fmt/format.h>
+#include <zlib.h>
+
+#include <thread>
+
+#include "feed/dbn_builder.hpp"
+#include "feed/files/block_writer.hpp"
+#include "feed/files/csv_file.hpp"
+#include "feed/trace_helpers.hpp"
+
+namespace furlong {
+namespace {
+
+using testing::ElementsAre;
+
+std::string compress_gzip(const std::string& bytes) {
+  const TemporaryDirectory directory;
+  gzFile file = gzopen(directory.get_path("file").c_str(), "wb1");
+  gzwrite(file, bytes.data(), bytes.size());
+  gzclose(file);
+  return read_file(directory.get_path("file"));
+}
+
+TraceBlock decode_pipe(const std::string& bytes) {
+  std::array<int, 2> descriptors{};
+  EXPECT_EQ(pipe(descriptors.data()), 0);
+  const FileDescriptor read_end(descriptors[0]);
+  const std::jthread writer([&] {
+    const FileDescriptor write_end(descriptors[1]);
+    EXPECT_EQ(write(write_end.get(), bytes.data(), bytes.size()), std::ssize(bytes));
+  });
+  const FeedConfig config{.source = FeedSourceKind::kFile, .path = fmt::format("/dev/fd/{}", read_end.get())};
+  return read_all(*make_trace(config, 100, TraceUse::kReplay));
+}
+
+TEST(InputFiles, MayBeCompressedOrPipes) {
+  const TraceBlock block = generate_trace({.instrument_count = 20, .update_count = 30'000});
+  for (const std::string& plain : {encode_trace(block, write_csv_feed), encode_trace(block, write_binary_feed)}) {
+    const std::vector<Update> expected = decode_bytes(plain).updates;
+    ASSERT_EQ(expected.size(), block.updates.size());
+    for (const std::string& bytes : {plain, compress_gzip(plain), compress_zstd(plain)}) {
+      EXPECT_TRUE(decode_bytes(bytes).updates == expected);
+      EXPECT_TRUE(decode_pipe(bytes).updates == expected);
+    }
+  }
+}
+
+TEST(InputFiles, RejectTruncatedOrDamagedGzip) {
+  const std::string bytes = compress_gzip("time_ns,symbol,price,size\n1,A,182,1\n");
+  for (std::size_t size = 2; size < bytes.size(); ++size) {
+    ASSERT_THAT([&] { decode_bytes(bytes.substr(0, size)); }, throws_error("truncated")) << size;
+  }
+  EXPECT_THAT([&] { decode_bytes(flip_bit(bytes, 8 * (bytes.size() - 6))); },
+              throws_error("gzip: incorrect data check"));
+}
+
+TEST(InputFiles, AreMergedByTimeAndSymbol) {
+  const TemporaryDirectory directory;
+  const std::string trades = directory.write_file("a.csv", "time_ns,symbol,price,size\n20,B,1,5\n40,A,2,6\n");
+  static_cast<void>(directory.write_file("b.csv", "time_ns,symbol,bid_price,ask_price\n10,A,1,2\n30,B,3,4\n"));
+  const TraceBlock block = decode_paths({directory.get_path("*.csv")});
+  EXPECT_THAT(
+      block.updates,
+      ElementsAre(make_definition(0, 10, make_symbol("A")), make_quote(0, 10, {kPriceScale, 2 * kPriceScale}),
+                  make_definition(1, 20, make_symbol("B")), make_trade(1, 20, {kPriceScale, 5}),
+                  make_quote(1, 30, {3 * kPriceScale, 4 * kPriceScale}), make_trade(0, 40, {2 * kPriceScale, 6})));
+  EXPECT_THAT(block.times_ns, ElementsAre(0, 0, 10, 10, 20, 30));
+  EXPECT_THAT([&] { decode_paths({trades, directory.get_path("*.csv")}); }, throws_error("named twice"));
+  const std::string binary = directory.write_file("feed", encode_trace(block, write_binary_feed));
+  EXPECT_THAT([&] { decode_paths({trades, binary}); }, throws_error("cannot be combined"));
+  EXPECT_THAT(
+      [&] {
+        decode_paths({binary, directory.write_file("copy", read_file(binary))});
+      },
+      throws_error("must not overlap"));
+}
+
+TEST(InputFiles, DailyDbnFilesAgreeOnSymbolsAndOnEachPublishersBook) {
+  constexpr std::int64_t kNextDayNs = DbnBuilder::kTimeNs + 86'400 * kSecondNs;
+  DbnBuilder first(3, {{"A", 20201228, 20201229, "1"}});
+  first.add_book(1, 'T', {1, 1}, {1, 2, 3, 4});
+  DbnBuilder second(2, {{"A", 20201229, 20201230, "2"}, {"B", 20201229, 20201230, "1"}});
+  second.add_book(2, 'A', {}, {5, 6, 7, 8}).put_value(32, kNextDayNs).put_publisher(2);
+  second.add_trade(2, {1, 10}, kNextDayNs).add_trade(1, {1, 100}, kNextDayNs);
+  const TemporaryDirectory directory;
+  const MarketState state =
+      compute_state(decode_paths({directory.write_file("second", compress_zstd(second.get_bytes())),
+                                  directory.write_file("first", first.get_bytes())})
+                        .updates);
+  EXPECT_EQ(state.at("A").volume, 11U);
+  EXPECT_EQ(state.at("B").volume, 100U);
+  EXPECT_EQ(state.at("A").quote.bid_price, 1);
+  EXPECT_EQ(state.at("A@2").quote.bid_price, 5);
+}
+
+}  // namespace
+}  // namespace furlong
