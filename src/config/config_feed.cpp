@@ -37,6 +37,9 @@ void read_generator(ConfigTable& table, GeneratorConfig& generator) {
 
 void read_replay(ConfigTable& table, FeedConfig& feed) {
   table.read_path("path", feed.path);
+  table.read_number("size_scale", feed.csv.size_scale, {0, 1e18});
+  table.read_string("symbol", feed.csv.symbol);
+  table.read_boolean("keep_row_order", feed.csv.keep_row_order);
   table.read_number("speed", feed.speed, kAnyNumber);
   table.read_duration("replay_duration", feed.replay_duration_ns, kAnyDuration);
   std::int64_t refresh_cycle_ns = 0;

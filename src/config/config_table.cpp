@@ -120,6 +120,13 @@ void ConfigTable::read_duration(std::string_view key, std::int64_t& value_ns, In
   value_ns = *duration_ns;
 }
 
+void ConfigTable::read_boolean(std::string_view key, bool& value) {
+  const toml::node* node = find_node(key);
+  if (node == nullptr) return;
+  if (!node->is_boolean()) reject_value(key, "expected true or false");
+  value = node->value_or(false);
+}
+
 void ConfigTable::read_string(std::string_view key, std::string& value) {
   const toml::node* node = find_node(key);
   if (node == nullptr) return;

@@ -40,6 +40,7 @@ class ConfigTable {
     if (const auto integer = find_integer(key, range, false)) value = static_cast<Integer>(*integer);
   }
   void read_power_of_two(std::string_view key, std::uint64_t& value, IntegerRange range);
+  void read_boolean(std::string_view key, bool& value);
   void read_number(std::string_view key, double& value, ValueRange<double> range);
   void read_duration(std::string_view key, std::int64_t& value_ns, IntegerRange range_ns);
   // Not empty, and without control characters.

@@ -44,7 +44,7 @@ struct FeedConfig {
   GeneratorConfig generator;
 
   std::string path;  // A binary feed file, feed CSV, DBN file or recording, or a pattern.
-  CsvOptions csv;
+  CsvOptions csv = CsvOptions();
   double speed = 1;                     // Scheduled times are divided by this factor.
   std::int64_t replay_duration_ns = 0;  // Nonzero: replaces `speed`, so that the file takes this long.
   // The period in which every instrument is restated. 0: no refresh. Default: one second for kUdp, else no refresh.

@@ -19,7 +19,7 @@ struct FileTime {
 
 struct FileOptions {
   std::uint32_t max_instruments = kMaxFeedInstruments;
-  CsvOptions csv;
+  CsvOptions csv = CsvOptions();
   std::optional<FileTime> begin_time;  // The trace opens with a snapshot of the state at this time.
   std::optional<FileTime> end_time;    // Exclusive.
   std::function<void(std::string_view)> report_warning = [](std::string_view) {};

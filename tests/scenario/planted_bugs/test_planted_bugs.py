@@ -113,7 +113,8 @@ def violated_rules(build_directory, furlong_binary, tmp_path_factory):
     programs = build_directory / "bin"
     (directory / "config.toml").write_text(CONFIG.format(address=make_private_address(), directory=directory))
     subprocess.run([furlong_binary, "convert", "--generate", directory / "feed", "--instrument-count", "100", "--rate",
-                    "300000", "--burst-rate", "300000", "--burstiness", "0", "--duration", "3s"], check=True)
+                    "300000", "--burst-rate", "300000", "--burstiness", "0", "--duration", "3s", "--fixed-records"],
+                   check=True)
     faults = record_run(programs, directory)
     run = {"feed": "feed", "feeders": ["feeder"], "max_age_ns": 1_000_000, "faults": faults,
            "readers": [{"name": bugs, "record": bugs} for bugs in EXPECTED_RULES]}

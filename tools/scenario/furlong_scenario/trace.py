@@ -8,6 +8,7 @@ from .scenario import Scenario
 from .system import ScenarioError, run_command
 
 BINARY_FEED_MAGIC = b"FURLFEED"
+FIXED_RECORD_MAGIC = BINARY_FEED_MAGIC + b"\x01"
 
 
 @dataclass(frozen=True)
@@ -22,18 +23,18 @@ class Trace:
     update_times_ns: dict[int, int]  # For the indexes that faults name.
 
 
-def is_binary_feed(path: str) -> bool:
+def has_prefix(path: str, prefix: bytes) -> bool:
     try:
         with open(path, "rb") as file:
-            return file.read(len(BINARY_FEED_MAGIC)) == BINARY_FEED_MAGIC
+            return file.read(len(prefix)) == prefix
     except OSError as error:
         raise ScenarioError(f"feed={path}: {error.strerror}") from None
 
 
 def write_feed_file(scenario: Scenario, binary_directory: Path, path: Path) -> None:
     workload = scenario.workload
-    convert = [str(binary_directory / "furlong"), "convert"]
-    if workload.refresh_cycle_ns:
+    convert = [str(binary_directory / "furlong"), "convert", "--fixed-records"]
+    if workload.refresh_cycle_ns and not (workload.feed and has_prefix(workload.feed, BINARY_FEED_MAGIC)):
         convert.append(f"--refresh-cycle={workload.refresh_cycle_ns}ns")
     if workload.feed is None:
         generator_options = {
@@ -50,7 +51,7 @@ def write_feed_file(scenario: Scenario, binary_directory: Path, path: Path) -> N
         run_command(
             [*convert, "--generate", str(path), *(f"--{key}={value}" for key, value in generator_options.items())]
         )
-    elif is_binary_feed(workload.feed):
+    elif has_prefix(workload.feed, FIXED_RECORD_MAGIC):
         path.symlink_to(workload.feed)
     else:
         run_command([*convert, workload.feed, str(path)])

@@ -35,7 +35,7 @@ std::span<const FeedRecord> parse_feed_file(const MappedFile& file, const std::s
       header.record_size != sizeof(FeedRecord) || header.record_count == 0 ||
       header.record_count != (bytes.size() - sizeof(header)) / sizeof(FeedRecord)) {
     throw std::runtime_error("not a complete, non-empty binary feed file of version 1: path=" + path +
-                             "; create one with furlong convert");
+                             "; create one with furlong convert --fixed-records");
   }
   return {reinterpret_cast<const FeedRecord*>(bytes.data() + sizeof(header)), header.record_count};
 }
