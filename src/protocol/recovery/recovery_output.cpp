@@ -1,0 +1,82 @@
+#include "protocol/recovery/recovery_output.hpp"
+
+namespace furlong {
+namespace {
+
+// A first request can be late because its host was descheduled. A retry means that the host really lacks the range.
+constexpr std::int64_t kFirstRequestLingerNs = 20 * kMillisecondNs;
+
+}  // namespace
+
+RecoveryOutput::RecoveryOutput(const HostContext& context, const ServedSegment& segment)
+    : context_(context),
+      segment_(segment),
+      encoder_(context.config),
+      total_budget_(context.config.total_repair_bytes_per_second),
+      host_budgets_(context.config.hosts.size(), ByteBudget(context.config.host_repair_bytes_per_second)) {
+  for (std::size_t index = 0; index < context.config.hosts.size(); ++index) {
+    context.counters.hosts[index].address.set(context.config.hosts[index].address);
+  }
+}
+
+void RecoveryOutput::send_status(std::uint32_t host_index, StatusReason reason, std::uint64_t subject) noexcept {
+  Counter counter = Counter::kRequestsUnavailable;
+  if (reason == StatusReason::kUnverified) counter = Counter::kRequestsUnverified;
+  if (reason == StatusReason::kPending) counter = Counter::kRequestsPending;
+  context_.counters[counter].add();
+  StatusMessage status = segment_.describe_head();
+  status.reason = reason;
+  status.subject = subject;
+  status.cookie = context_.get_cookie(host_index);
+  context_.send_message(host_index, Port::kWriter, status);
+}
+
+void RecoveryOutput::schedule_request(SendScheduler& scheduler, std::uint32_t host_index, const RequestMessage& request,
+                                      const Range& limits, std::size_t item_size, std::int64_t now_ns) noexcept {
+  // What a recovery host lost, its own clients usually lost as well, and wait for. One multicast serves them all.
+  const bool presumes_sharing =
+      context_.config.transport == TransportKind::kMulticast && context_.config.hosts[host_index].is_recovery;
+  const std::int64_t linger_ns = request.attempt == 0 ? kFirstRequestLingerNs : context_.config.request_timeout_ns / 2;
+  for (const Range& requested : std::span(request.ranges).first(request.range_count)) {
+    const Range range = requested.intersect(limits);
+    const bool is_shared = presumes_sharing && host_budgets_[host_index].is_available(now_ns);
+    if (is_shared) charge_host(host_index, range.get_size() * item_size, now_ns);
+    scheduler.add_request({host_index, range, linger_ns, is_shared}, now_ns);
+  }
+}
+
+std::optional<SendScheduler::Job> RecoveryOutput::find_job(SendScheduler& scheduler, std::uint64_t available_end,
+                                                           std::uint64_t max_size, std::int64_t now_ns) noexcept {
+  if (!total_budget_.is_available(now_ns)) return std::nullopt;
+  return scheduler.find_job(available_end, max_size,
+                            [&](std::uint32_t host_index) { return host_budgets_[host_index].is_available(now_ns); });
+}
+
+bool RecoveryOutput::send_job(SendScheduler& scheduler, SendScheduler::Job job, const DatagramBatch& batch,
+                              Counter counter, std::int64_t now_ns) noexcept {
+  const ClusterConfig& config = context_.config;
+  const bool is_multicast = job.destination == SendScheduler::kRepairGroup;
+  const std::size_t size =
+      context_.transport.send(is_multicast ? config.get_endpoint(config.repair_group, Port::kRepair)
+                                           : context_.get_endpoint(job.destination, Port::kWriter),
+                              batch);
+  if (size == 0) return false;
+  const auto last_datagram = batch.bytes.first(size).subspan((size - 1) / batch.datagram_size * batch.datagram_size);
+  job.range.end =
+      (counter == Counter::kSnapshotBytes ? get_chunk_range(last_datagram) : get_data_range(last_datagram)).end;
+  scheduler.complete(job, now_ns);
+  context_.counters[counter].add(size);
+  if (total_budget_.charge(size, now_ns)) context_.counters[Counter::kBudgetExhaustions].add();
+  if (!is_multicast) charge_host(job.destination, size, now_ns);
+  return true;
+}
+
+void RecoveryOutput::charge_host(std::uint32_t host_index, std::uint64_t size, std::int64_t now_ns) noexcept {
+  HostCounters& counters = context_.counters.hosts[host_index];
+  counters.bytes_sent.add(size);
+  if (!host_budgets_[host_index].charge(size, now_ns)) return;
+  counters.budget_exhaustions.add();
+  context_.counters[Counter::kBudgetExhaustions].add();
+}
+
+}  // namespace furlong

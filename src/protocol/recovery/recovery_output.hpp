@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/batch_encoder.hpp"
+#include "protocol/recovery/byte_budget.hpp"
+#include "protocol/recovery/send_scheduler.hpp"
+#include "protocol/recovery/served_segment.hpp"
+
+namespace furlong {
+
+// Sends a recovery server's answers, and keeps its repairs and snapshots within the byte budgets.
+class RecoveryOutput {
+ public:
+  RecoveryOutput(const HostContext& context, const ServedSegment& segment);
+
+  void send_status(std::uint32_t host_index, StatusReason reason, std::uint64_t subject = 0) noexcept;
+  // Queues the parts of `request` that are within `limits`.
+  void schedule_request(SendScheduler& scheduler, std::uint32_t host_index, const RequestMessage& request,
+                        const Range& limits, std::size_t item_size, std::int64_t now_ns) noexcept;
+  // The next job that the budgets allow.
+  [[nodiscard]] std::optional<SendScheduler::Job> find_job(SendScheduler& scheduler, std::uint64_t available_end,
+                                                           std::uint64_t max_size, std::int64_t now_ns) noexcept;
+  // Sends `batch`, which has the leading items of `job`. Returns whether the transport took any.
+  bool send_job(SendScheduler& scheduler, SendScheduler::Job job, const DatagramBatch& batch, Counter counter,
+                std::int64_t now_ns) noexcept;
+
+  [[nodiscard]] BatchEncoder& get_encoder() noexcept { return encoder_; }
+  [[nodiscard]] SendScheduler make_scheduler() const {
+    return {context_.config.hosts.size(), context_.config.transport == TransportKind::kMulticast};
+  }
+
+ private:
+  void charge_host(std::uint32_t host_index, std::uint64_t size, std::int64_t now_ns) noexcept;
+
+  HostContext context_;
+  const ServedSegment& segment_;
+  BatchEncoder encoder_;
+  ByteBudget total_budget_;
+  std::vector<ByteBudget> host_budgets_;
+};
+
+}  // namespace furlong

@@ -1,0 +1,59 @@
+#include "protocol/recovery/repair_service.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::uint64_t kPrefetchDistance = 48;  // In slots.
+
+}  // namespace
+
+void RepairService::on_request(const SegmentView& view, const StreamState& head, std::uint32_t host_index,
+                               const RequestMessage& request, std::int64_t now_ns) noexcept {
+  const std::uint64_t first_sequence = request.ranges[0].begin;
+  if (first_sequence < head.next_sequence && !view.find_ring_position(head, first_sequence)) {
+    output_.send_status(host_index, StatusReason::kRepairUnavailable, first_sequence + 1);
+    return;
+  }
+  if (request.ranges[request.range_count - 1].end > head.next_sequence)
+    output_.send_status(host_index, StatusReason::kPending);
+  // No host holds more than its window, so none needs more.
+  const Range limits{first_sequence, first_sequence + window_size_};
+  output_.schedule_request(scheduler_, host_index, request, limits, kWireRecordSize, now_ns);
+}
+
+bool RepairService::send_repair(const SegmentView& view, const StreamState& head, std::int64_t now_ns) noexcept {
+  BatchEncoder& encoder = output_.get_encoder();
+  std::optional<SendScheduler::Job> job =
+      output_.find_job(scheduler_, head.next_sequence, encoder.get_max_update_count(), now_ns);
+  if (!job) return false;
+
+  encoder.begin_data(MessageType::kRepair, head.epoch);
+  std::uint64_t sequence = job->range.begin;
+  std::uint64_t position = view.find_ring_position(head, sequence).value_or(head.ring_position);
+  std::array<RecordLine, 32> records;
+  for (std::size_t count = records.size(); count == records.size(); sequence += count) {
+    const std::size_t max_count = std::min<std::uint64_t>(records.size(), job->range.end - sequence);
+    count = 0;
+    for (; count != max_count && position < head.ring_position && view.read_record(position, records[count]);
+         ++position) {
+      view.prefetch_record(std::min(position + kPrefetchDistance, head.ring_position - 1));
+      if (position < head.epoch_ring_position) [[unlikely]] {
+        records[count].origin_time_ns = head.epoch_start.times.first_origin_time_ns;  // Its own is on another clock.
+      }
+      if (!is_control(records[count].update.kind)) ++count;
+    }
+    count = encoder.add_updates(std::span(records).first(count));
+  }
+  if (encoder.is_empty()) {
+    // The ring was overwritten while the request waited.
+    scheduler_.cancel({0, job->range.end}, [&](std::uint32_t host_index) {
+      output_.send_status(host_index, StatusReason::kRepairUnavailable, sequence + 1);
+    });
+    return true;
+  }
+  const Counter counter =
+      job->destination == SendScheduler::kRepairGroup ? Counter::kRepairMulticastBytes : Counter::kRepairUnicastBytes;
+  return output_.send_job(scheduler_, *job, encoder.finish_data(), counter, now_ns);
+}
+
+}  // namespace furlong

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "protocol/recovery/recovery_output.hpp"
+
+namespace furlong {
+
+// Serves ranges of updates from the host's ring.
+class RepairService {
+ public:
+  RepairService(const ClusterConfig& config, RecoveryOutput& output)
+      : window_size_(config.get_reorder_window_size()), output_(output), scheduler_(output.make_scheduler()) {}
+
+  void clear() noexcept { scheduler_.clear(); }
+  void on_request(const SegmentView& view, const StreamState& head, std::uint32_t host_index,
+                  const RequestMessage& request, std::int64_t now_ns) noexcept;
+  // Another server sent `range` to the repair group.
+  void on_multicast(const Range& range, std::int64_t now_ns) noexcept {
+    scheduler_.complete({SendScheduler::kRepairGroup, range}, now_ns);
+  }
+  // Returns whether any request remains.
+  bool expire_requests(std::int64_t now_ns) noexcept { return scheduler_.expire_requests(now_ns); }
+  // Sends at most one batch. Returns whether it did.
+  bool send_repair(const SegmentView& view, const StreamState& head, std::int64_t now_ns) noexcept;
+
+ private:
+  std::uint64_t window_size_;
+  RecoveryOutput& output_;
+  SendScheduler scheduler_;
+};
+
+}  // namespace furlong

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+
+#include "protocol/recovery/recovery_output.hpp"
+#include "protocol/state_table.hpp"
+
+namespace furlong {
+
+// Builds snapshots of the host's table, one for all hosts that wait, and serves their chunks.
+class SnapshotService {
+ public:
+  SnapshotService(const HostContext& context, RecoveryOutput& output);
+
+  void clear() noexcept;
+  void on_request(const SegmentView& view, const StreamState& head, std::uint32_t host_index,
+                  const RequestMessage& request, std::int64_t now_ns) noexcept;
+  // Returns whether any request remains.
+  bool expire_requests(std::int64_t now_ns) noexcept;
+  // Sends at most one batch of each snapshot. Returns whether it did.
+  bool send_chunks(std::int64_t now_ns) noexcept;
+
+ private:
+  struct SharedSnapshot {
+    StateTable table;
+    SendScheduler scheduler;
+    std::optional<std::int64_t> build_time_ns;  // Empty if the table is not valid.
+    std::uint64_t checksum = 0;
+    // Which entries a host needs: by host index, and the lowest of all, for multicast.
+    std::array<std::uint64_t, ClusterConfig::kMaxHostCount> base_sequences{};
+    std::uint64_t shared_base_sequence = kMaxSequence;
+
+    [[nodiscard]] std::uint64_t get_sequence() const noexcept { return table.get_position().next_sequence; }
+  };
+
+  [[nodiscard]] SharedSnapshot* find_snapshot(std::uint64_t next_sequence) noexcept;
+  [[nodiscard]] SharedSnapshot* provide_snapshot(const SegmentView& view, const StreamState& head,
+                                                 std::uint32_t host_index, std::uint64_t minimum_sequence,
+                                                 std::int64_t now_ns) noexcept;
+  bool send_batch(SharedSnapshot& snapshot, std::int64_t now_ns) noexcept;
+
+  Counters& counters_;
+  RecoveryOutput& output_;
+  std::array<SharedSnapshot, 2> snapshots_;  // Two, so that a new one does not cut off a transfer.
+};
+
+}  // namespace furlong
