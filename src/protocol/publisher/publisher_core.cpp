@@ -58,7 +58,7 @@ void PublisherCore::apply_gap(const Update& feed_gap, std::int64_t origin_time_n
   if (!is_first || previous_session_id_ || is_sole()) context_.counters[Counter::kFeedGaps].add();
   if (is_first) {
     first_arrival_ns_ = origin_time_ns;
-    has_session_opening_ = previous_session_id_.has_value();
+    has_session_opening_ = false;
     if (is_active_) start_epoch(origin_time_ns);
   }
   if (held_gap_) write_held_gap();
@@ -294,12 +294,15 @@ StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) noexcept {
           .can_continue = standby_.can_continue(),
           .is_below_floor = is_below_floor(now_ns),
           .is_lagging = now_ns - lag_reached_ns_ > get_election_timeout_ns(context_.config),
+          .is_unverified = !has_session_opening_ && standby_.get_match_count() == 0 &&
+                           now_ns - first_arrival_ns_ < get_election_timeout_ns(context_.config),
           .is_mirroring = is_mirroring_};
 }
 
 // No other publisher can have been ahead of a sole one. A feed that differs from the stream is another session.
 std::int64_t PublisherCore::get_session_start_ns() const noexcept {
-  return has_session_opening_ || is_sole() || standby_.is_diverged() ? first_arrival_ns_ : kNoTimeNs;
+  return has_session_opening_ || previous_session_id_ || is_sole() || standby_.is_diverged() ? first_arrival_ns_
+                                                                                             : kNoTimeNs;
 }
 
 // A restart under the same id is left out, since a publisher that joins later knows it by the earlier id.

@@ -139,16 +139,25 @@ void add_failover_figures(const CheckedRun& checked, Json& report) {
   report["feed_updates_lost"] = checked.epochs.feed_updates_lost;
   Json failovers = Json::array();
   std::optional<std::int64_t> max_time_ns;
+  std::vector<std::int64_t> other_hosts_times_ns;
   for (std::size_t index = 0; index < checked.run.faults.size(); ++index) {
     std::optional<std::int64_t> time_ns;
+    std::optional<std::int64_t> other_hosts_ns;
     for (const CheckedReader& reader : checked.readers) {
       time_ns = std::max(time_ns, reader.timing.failover_times_ns[index]);
+      if (reader.history.description.host == checked.run.faults[index].failed_host) continue;
+      other_hosts_ns = std::max(other_hosts_ns, reader.timing.failover_times_ns[index]);
     }
+    if (other_hosts_ns) other_hosts_times_ns.push_back(*other_hosts_ns);
     if (time_ns) failovers.push_back({{"name", checked.run.faults[index].name}, {"duration_ns", *time_ns}});
     max_time_ns = std::max(max_time_ns, time_ns);
   }
   if (max_time_ns) report["failover_max_ns"] = *max_time_ns;
   report["failovers"] = failovers;
+  if (other_hosts_times_ns.empty()) return;
+  std::ranges::sort(other_hosts_times_ns);
+  report["other_hosts_failover_p50_ns"] = other_hosts_times_ns[other_hosts_times_ns.size() / 2];
+  report["other_hosts_failover_max_ns"] = other_hosts_times_ns.back();
 }
 
 // The first value is from the second second of the trace, when the reader has its instruments.

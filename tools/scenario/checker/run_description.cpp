@@ -32,6 +32,7 @@ Fault parse_fault(const json& object) {
               .end_ns = find_value<std::int64_t>(object, "end_ns").value_or(kNoEndNs),
               .readers = {find_value<std::set<std::string>>(object, "readers")},
               .failover_readers = {find_value<std::set<std::string>>(object, "failover_readers")},
+              .failed_host = object.value("failed_host", ""),
               .paused_readers = object.value("paused_readers", std::set<std::string>{})};
   if (failover == "required") fault.failover = FailoverExpectation::kRequired;
   if (failover == "possible") fault.failover = FailoverExpectation::kPossible;

@@ -36,6 +36,7 @@ struct Fault {
   ReaderSelection readers;  // Those that it may make stale or blind.
   FailoverExpectation failover = FailoverExpectation::kNone;
   ReaderSelection failover_readers;
+  std::string failed_host;  // Of the active publisher that it stops.
   std::set<std::string> paused_readers;
 };
 

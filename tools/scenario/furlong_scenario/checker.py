@@ -44,6 +44,8 @@ def describe_fault(cluster: Cluster, event: FaultEvent, events: Sequence[FaultEv
         fault["readers"] = list_incarnations(cluster, event.readers)
     if event.kind == "pause":
         fault["paused_readers"] = list_incarnations(cluster, event.targeted_readers.intersection(event.targets))
+    if event.failed_host:
+        fault["failed_host"] = event.failed_host
     return fault | (describe_failover(cluster, event, events) if event.stops_active_publisher else {})
 
 

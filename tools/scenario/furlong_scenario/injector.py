@@ -27,6 +27,7 @@ class FaultEvent:
     targeted_readers: set[str] = field(default_factory=set)  # It singles out them or their host.
     disturbs_publisher: bool = False  # So a new epoch is no false failover.
     stops_active_publisher: bool = False  # While a standby is running.
+    failed_host: str | None = None  # Of the active publisher that it stops.
     frozen_readers: set[str] = field(default_factory=set)  # Their own host has no running writer for a while.
 
     @property
@@ -122,6 +123,7 @@ class Injector:
             series.kind == "pause" and series.duration_ns >= FAILOVER_LIMIT_NS
         )
         event.stops_active_publisher = active_host in writer_hosts and has_standby and has_server and is_stopped
+        event.failed_host = active_host if event.stops_active_publisher else None
         if series.duration_ns > 0 or not series.restart or series.kind == "wipe":
             event.frozen_readers = self.list_readers(writer_hosts)
         return event

@@ -18,7 +18,8 @@ SUMMARY_KEYS = """
     max_fresh_age_ns max_age_ns late_fresh_fraction recovery_p50_ns recovery_max_ns blind_reader_seconds
     publisher_rate_ratio publisher_latency_ratio publisher_control_latency_ratio publisher_unpaced_rate_ratio
     distinct_lost_bytes repair_amplification socket_buffer_drop_count
-    epoch_count failover_max_ns feed_updates_lost receiver_max_resident_bytes reader_max_memory_bytes
+    epoch_count failover_max_ns other_hosts_failover_p50_ns other_hosts_failover_max_ns
+    feed_updates_lost receiver_max_resident_bytes reader_max_memory_bytes
     data_path_allocation_count violation_count
 """.split()
 HISTOGRAM_TITLES = {
