@@ -23,7 +23,7 @@ Offloads probe_offloads() noexcept {
   const FileDescriptor socket_owner(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const int descriptor = socket_owner.get();
   // Onload passes a local send to the kernel, so the send below would succeed. But it refuses every SOL_UDP option.
-  if (!set_udp_option(descriptor, UDP_SEGMENT, 0)) return {};
+  if (descriptor < 0 || !set_udp_option(descriptor, UDP_SEGMENT, 0)) return {};
   const bool is_gro_accepted = set_udp_option(descriptor, UDP_GRO, 1);
 
   const int is_enabled = 1;
