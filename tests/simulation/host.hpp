@@ -52,10 +52,6 @@ class Host final : public TimeSource {
 
   void stop_writer(std::int64_t restart_ns);
   void crash_writer(std::int64_t restart_ns);
-  void stop_writer(std::int64_t restart_ns) {
-    if (writer_) writer_->stop();
-    crash_writer(restart_ns);
-  }
   void crash_server(std::int64_t restart_ns);
   // These need a crashed writer.
   void wipe_segment() { segment_.reset(); }
