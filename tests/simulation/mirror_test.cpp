@@ -14,8 +14,8 @@ class Mirroring : public testing::Test {
   static constexpr std::uint32_t kLastHost = 4;
   static constexpr std::int64_t kForeverNs = 100 * kSecondNs;
 
-  static ClusterConfig make_config(MirrorSource source) {
-    ClusterConfig config{.stream = "simulation", .max_instruments = 60, .max_age_ns = 3 * kMillisecondNs};
+  static ClusterConfig make_config(MirrorSource source, std::int64_t max_age_ns) {
+    ClusterConfig config{.stream = "simulation", .max_instruments = 60, .max_age_ns = max_age_ns};
     config.mirror_group = config.repair_group + 1;
     config.mirror_source = source;
     config.takeover_timeout_ns = 50 * kMillisecondNs;
@@ -30,8 +30,9 @@ class Mirroring : public testing::Test {
     return config;
   }
 
-  explicit Mirroring(MirrorSource source = MirrorSource::kStandby, FaultKinds kinds = {})
-      : world_(Random(1), make_config(source), false, kinds) {}
+  explicit Mirroring(MirrorSource source = MirrorSource::kStandby, FaultKinds kinds = {},
+                     std::int64_t max_age_ns = 3 * kMillisecondNs)
+      : world_(Random(1), make_config(source, max_age_ns), false, kinds) {}
 
   void SetUp() override {
     world_.run_for(300 * kMillisecondNs);
@@ -149,14 +150,19 @@ TEST_F(Mirroring, CostsOneEpochForManyGapsUpstreamOfBothPublishers) {
   EXPECT_GT(get_count(kStandby, Counter::kUpdatesMirrored), mirrored_count);
 }
 
-// The path's delay alone leaves the mirrored updates fresh, and so would make the readers' check of P6 throw.
-TEST_F(Mirroring, AddsTheLagOfTheStandbysFeedToItsAges) {
-  world_.feed_lines[kStandby].base_delay_ns = 700 * kMicrosecondNs;
+class MirroringWithALongMaxAge : public Mirroring {
+ protected:
+  MirroringWithALongMaxAge() : Mirroring(MirrorSource::kStandby, {}, 20 * kMillisecondNs) {}
+};
+
+// The path's delay is below max_age, and its sum with the lag above.
+TEST_F(MirroringWithALongMaxAge, AddsTheLagOfTheStandbysFeedToItsAges) {
+  world_.feed_lines[kStandby].base_delay_ns = 4 * kMillisecondNs;
   world_.run_for(50 * kMillisecondNs);
-  impair_path(0, 100);
-  EXPECT_TRUE(are_readers_undisturbed_for(10 * kMillisecondNs));
-  world_.network.impair({.end_ns = kForeverNs, .port_mask = 1, .delay_ns = 2600 * kMicrosecondNs});
-  world_.run_for(10 * kMillisecondNs);
+  world_.hosts[kPrimary]->crash_writer(kForeverNs);
+  world_.network.impair({.end_ns = kForeverNs, .destination_mask = 1U << kLastHost, .delay_ns = 18 * kMillisecondNs});
+  world_.run_for(40 * kMillisecondNs);
+  EXPECT_EQ(world_.readers[std::size_t{kLastHost - 1} * World::kReadersPerHost]->get_status(), Status::kLive);
   EXPECT_EQ(world_.readers.back()->get_status(), Status::kStale);
 }
 
