@@ -22,9 +22,11 @@ struct CppInterface {
   Publisher publisher;
 
   explicit CppInterface(const char* config_path) : publisher({.config_path = config_path}) {
-    while (!publisher.is_active()) publisher.publish_heartbeat();
+    while (!publisher.is_active()) publisher.publish_heartbeat(get_time_ns());
   }
-  bool publish(std::span<const Update> updates) { return publisher.publish(updates) == PublishResult::kAccepted; }
+  bool publish(std::span<const Update> updates) {
+    return publisher.publish(updates, get_time_ns()) == PublishResult::kAccepted;
+  }
 };
 
 struct CInterface {

@@ -28,7 +28,7 @@ void publish_or_throw(Publisher& publisher, std::span<const Update> updates, std
 }
 
 void define_instruments(Publisher& publisher) {
-  while (!publisher.is_active()) publisher.publish_heartbeat();
+  while (!publisher.is_active()) publisher.publish_heartbeat(get_time_ns());
   publish_or_throw(publisher, make_definitions(), get_time_ns());
 }
 
@@ -63,7 +63,7 @@ int main(int argc, char** argv) try {
   Publisher publisher({.config_path = argv[1]});
   define_instruments(publisher);
   std::cout << "defined\n" << std::flush;
-  for (pollfd input{STDIN_FILENO, POLLIN, 0}; poll(&input, 1, 0) == 0;) publisher.publish_heartbeat();
+  for (pollfd input{STDIN_FILENO, POLLIN, 0}; poll(&input, 1, 0) == 0;) publisher.publish_heartbeat(get_time_ns());
   publish_quotes(publisher, ids, std::stod(argv[2]), update_count);
 
   std::vector<bool> is_subscribed(kInstrumentCount, argc == 4);

@@ -17,6 +17,9 @@ struct Counters;
 struct PublisherOptions {
   std::string config_path;  // The cluster's TOML file.
   std::string host;         // This host's name in it. Empty if the file has one publisher host.
+  // Under systemd or `furlong publisher --supervise`, report readiness and feed the watchdog while the program keeps
+  // calling this object. Turn it off if the program calls sd_notify itself.
+  bool notifies_supervisor = true;
 };
 
 // Makes the calling program the writer of its host's segment, and one of the stream's publishers. It starts as a
@@ -39,14 +42,14 @@ class Publisher {
   PublishResult publish(const FeedMessage& message) noexcept;
 
   // For a feed without sequence numbers: this object is then its own feed session. After the overload above, it
-  // returns kInvalidSequence. arrival_time_ns is as in FeedMessage.
-  PublishResult publish(std::span<const Update> updates, std::int64_t arrival_time_ns = get_time_ns()) noexcept;
-  PublishResult publish(const Update& update, std::int64_t arrival_time_ns = get_time_ns()) noexcept {
+  // returns kInvalidSequence. arrival_time_ns is as in FeedMessage. A refused call is a feed gap.
+  PublishResult publish(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept;
+  PublishResult publish(const Update& update, std::int64_t arrival_time_ns) noexcept {
     return publish(std::span(&update, 1), arrival_time_ns);
   }
   // States that the feed was alive and fully published at arrival_time_ns. Without an update or a heartbeat for
   // max_age, every reader is stale. It is cheap enough to call in a spin loop.
-  void publish_heartbeat(std::int64_t arrival_time_ns = get_time_ns()) noexcept;
+  void publish_heartbeat(std::int64_t arrival_time_ns) noexcept;
   // States that the feed lost updates. In a sequenced feed, heartbeats are then ignored until a message has advanced
   // the sequence, as they are after a refused message.
   void publish_feed_gap() noexcept;

@@ -12,7 +12,8 @@ namespace furlong {
 namespace {
 
 // systemd's restart timer has an accuracy of 250 ms, which is half of the time that a host's readers may be stale.
-void supervise_daemon(const std::string& command, const HostArguments& arguments) {
+void supervise_daemon(const std::string& command, const HostArguments& arguments,
+                      const std::vector<std::string>& handler_command) {
   configure_logging("supervisor");
   const ServiceNotifier notifier;  // Before the Supervisor replaces the environment variables.
   Supervisor supervisor(kSecondNs, Supervisor::StopMode::kForwardSignal);
@@ -20,6 +21,10 @@ void supervise_daemon(const std::string& command, const HostArguments& arguments
   if (!arguments.host_name.empty()) service.arguments.push_back("--host=" + arguments.host_name);
   service.arguments.insert(service.arguments.end(), {"--", arguments.config_path});
   service.is_daemon = command != "metrics";
+  if (!handler_command.empty()) {
+    service.program = handler_command.front();
+    service.arguments.assign(handler_command.begin() + 1, handler_command.end());
+  }
   supervisor.start_service(std::move(service));
   bool is_ready = false;
   while (supervisor.handle_events() != Supervisor::Event::kStop) {
@@ -36,12 +41,19 @@ void add_daemon_command(CLI::App& app, const std::string& name, const std::strin
   const auto arguments = std::make_shared<HostArguments>();
   CLI::App& command = *app.add_subcommand(name, description);
   add_host_arguments(command, *arguments);
-  const CLI::Option* const supervise_flag =
+  CLI::Option* const supervise_flag =
       command.add_flag("--supervise")
           ->description("Run it as a child process, and restart that at once if it exits or freezes");
-  command.callback([name, arguments, supervise_flag, run_daemon] {
+  const auto handler_command = std::make_shared<std::vector<std::string>>();
+  if (name == "publisher") {
+    command
+        .add_option("handler", *handler_command,
+                    "After --: a linked feed handler to supervise instead, and its arguments")
+        ->needs(supervise_flag);
+  }
+  command.callback([name, arguments, handler_command, supervise_flag, run_daemon] {
     if (supervise_flag->count() != 0) {
-      supervise_daemon(name, *arguments);
+      supervise_daemon(name, *arguments, *handler_command);
       return;
     }
     install_reload_handler();

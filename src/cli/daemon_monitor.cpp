@@ -1,6 +1,5 @@
 #include "cli/daemon_monitor.hpp"
 
-#include <net/if.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
@@ -53,12 +52,8 @@ void DaemonMonitor::run_thread(const std::stop_token& stop_token) {
   notifier_.send_state("STOPPING=1");
 }
 
-// Group memberships and the multicast interface are tied to an index, which a driver reload or a recreated bond
-// changes.
 void DaemonMonitor::check_interface() {
-  if (!interface_) return;
-  const auto index = static_cast<int>(if_nametoindex(interface_->name.c_str()));
-  if (index == 0 || index == interface_->index) return;
+  if (!interface_ || !is_interface_replaced(*interface_)) return;
   spdlog::error("interface={} was replaced; exiting, so that a restart opens new sockets", interface_->name);
   interface_.reset();
   request_failure_exit();

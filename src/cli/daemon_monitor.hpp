@@ -8,9 +8,9 @@
 #include <thread>
 
 #include <optional>
-#include "cli/service_notification.hpp"
 #include "config/config.hpp"
 #include "node/metrics.hpp"
+#include "os/service_notification.hpp"
 #include "transport/udp/address.hpp"
 
 namespace furlong {

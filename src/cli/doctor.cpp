@@ -37,7 +37,8 @@ Severity run_check(std::string_view name, const std::function<Finding()>& check)
 }
 
 void run_doctor(const DoctorOptions& options) {
-  const ClusterConfig cluster = load_config(options.host.config_path).cluster;
+  const Config config = load_config(options.host.config_path);
+  const ClusterConfig& cluster = config.cluster;
   const HostConfig& host = select_host(cluster, options.host.host_name);
   const Severity severity = std::max({
       run_check("configuration",
@@ -52,6 +53,7 @@ void run_doctor(const DoctorOptions& options) {
       run_check("MTU", [&] { return check_mtu(cluster, host); }),
       run_check("multicast", [&] { return check_multicast(cluster, host); }),
       run_check("multicast route", [&] { return check_multicast_route(cluster, host); }),
+      run_check("feed", [&] { return check_feed(config.feed, cluster, host); }),
       run_check("wire format", [&] { return check_wire_format(cluster, host); }),
       run_check("clock source", check_clock_source),
       run_check("clock offset", [&] { return check_clock_offset(cluster, host); }),

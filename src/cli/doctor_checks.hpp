@@ -4,6 +4,7 @@
 #include <fstream>
 #include <string>
 
+#include "feed/feed_config.hpp"
 #include "protocol/cluster_config.hpp"
 
 namespace furlong {
@@ -29,6 +30,8 @@ struct Finding {
 [[nodiscard]] Finding check_multicast_route(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_wire_format(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_clock_offset(const ClusterConfig& cluster, const HostConfig& host);
+// Joins the feed's lines and listens briefly.
+[[nodiscard]] Finding check_feed(const FeedConfig& feed, const ClusterConfig& cluster, const HostConfig& host);
 
 [[nodiscard]] Finding check_shared_memory(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_file_owner(const ClusterConfig& cluster, const HostConfig& host);

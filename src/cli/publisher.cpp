@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <memory>
+#include <mutex>
 #include <optional>
 
 #include "cli/commands.hpp"
@@ -32,10 +33,10 @@ std::unique_ptr<FeedPrefetcher> make_prefetcher(const Config& config, const Host
 class PublisherDaemon {
  public:
   PublisherDaemon(const Config& config, const HostConfig& host)
-      : monitor_(config, host, Role::kPublisher, [this] { run_periodic_task(); }),
-        // A file is checked and loaded first, so that neither its errors nor its loading time affect the stream.
+      :  // A file is checked and loaded first, so that neither its errors nor its loading time affect the stream.
         source_(config.feed.source == FeedSourceKind::kUdp ? nullptr
                                                            : make_feed_source(config.feed, config.cluster, host)),
+        monitor_(config, host, Role::kPublisher, [this] { run_periodic_task(); }),
         prefetcher_(make_prefetcher(config, host)),
         publisher_(config.cluster, host.name),
         idler_(host.idle_strategy, config.cluster.idle_sleep_ns) {
@@ -48,6 +49,7 @@ class PublisherDaemon {
   PublisherDaemon& operator=(const PublisherDaemon&) = delete;
   ~PublisherDaemon() {
     prefetcher_.reset();
+    const std::scoped_lock lock(source_mutex_);
     source_.reset();  // It may refer to the publisher's counters.
   }
 
@@ -91,10 +93,11 @@ class PublisherDaemon {
  private:
   // On the monitor's thread.
   void run_periodic_task() {
+    if (const std::scoped_lock lock(source_mutex_); source_ && !source_->check_input()) request_failure_exit();
     if (handover_pipe_->receive_request()) is_handover_requested_ = true;
     const PublishResult rejection = last_rejection_.load(std::memory_order_relaxed);
     if (std::exchange(logged_rejection_, rejection) != rejection) {
-      spdlog::error("a feed message was rejected: {}", describe_result(rejection));
+      spdlog::error("a feed message was not published as it is: {}", describe_result(rejection));
     }
   }
 
@@ -103,8 +106,9 @@ class PublisherDaemon {
   std::atomic<bool> is_handover_requested_{false};
   std::atomic<PublishResult> last_rejection_{PublishResult::kAccepted};
   PublishResult logged_rejection_ = PublishResult::kAccepted;
-  DaemonMonitor monitor_;
+  std::mutex source_mutex_;  // Guards its destruction.
   std::unique_ptr<FeedSource> source_;
+  DaemonMonitor monitor_;
   std::unique_ptr<FeedPrefetcher> prefetcher_;  // Its thread starts before the Publisher pins this one.
   Publisher publisher_;
   Idler idler_;

@@ -47,19 +47,25 @@ bool depends_on_terminal() {
          FileDescriptor(open("/dev/tty", O_RDONLY | O_CLOEXEC | O_NONBLOCK)).is_open();
 }
 
-[[noreturn]] void execute_child(std::string executable_path, std::vector<std::string> arguments, pid_t parent_id) {
+[[noreturn]] void execute_child(std::string executable_path, std::vector<std::string> arguments, pid_t parent_id,
+                                bool is_own_executable) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent_id) _exit(EXIT_FAILURE);
   setpgid(0, 0);  // Keeps the terminal's signals away, so that only the supervisor stops the child.
   std::signal(SIGINT, SIG_DFL);
   sigset_t blocked_signals;
   sigemptyset(&blocked_signals);
-  sigaddset(&blocked_signals, SIGHUP);  // Until the child handles it.
+  // Until the child handles it. Another program would not unblock it.
+  if (is_own_executable) {
+    sigaddset(&blocked_signals, SIGHUP);
+  } else {
+    std::signal(SIGHUP, SIG_IGN);
+  }
   sigprocmask(SIG_SETMASK, &blocked_signals, nullptr);
   std::vector<char*> pointers{executable_path.data()};
   for (std::string& argument : arguments) pointers.push_back(argument.data());
   pointers.push_back(nullptr);
-  execv(executable_path.c_str(), pointers.data());
+  execvp(executable_path.c_str(), pointers.data());
   spdlog::error("cannot execute path={}: {}", executable_path, std::strerror(errno));
   _exit(EXIT_FAILURE);
 }
@@ -124,7 +130,9 @@ void Supervisor::stop_service(const std::string& name) {
 void Supervisor::spawn_process(Service& service) {
   const pid_t parent_id = getpid();
   const pid_t process_id = fork();
-  if (process_id == 0) execute_child(executable_path_, service.definition.arguments, parent_id);
+  if (process_id == 0)
+    execute_child(service.definition.program.empty() ? executable_path_ : service.definition.program,
+                  service.definition.arguments, parent_id, service.definition.program.empty());
   service.start_time_ns = get_time_ns();
   if (process_id < 0) {
     spdlog::error("cannot start {}: {}; retrying", service.definition.name, std::strerror(errno));

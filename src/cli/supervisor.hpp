@@ -7,18 +7,19 @@
 #include <string>
 #include <vector>
 
-#include "cli/service_notification.hpp"
 #include "os/mapping.hpp"
+#include "os/service_notification.hpp"
 
 namespace furlong {
 
 struct ServiceDefinition {
   std::string name;
-  std::vector<std::string> arguments;  // Of this executable.
+  std::vector<std::string> arguments;
   // A daemon reports readiness, feeds the watchdog and is restarted after any exit. Any other service is restarted
   // only after a failure.
   bool is_daemon = true;
   bool is_start_failure_fatal = true;
+  std::string program;  // Empty: this executable.
 };
 
 // Runs subcommands of this executable as child processes, which the kernel kills if the supervisor dies.

@@ -52,6 +52,8 @@ void read_replay(ConfigTable& table, FeedConfig& feed) {
 void read_lines(ConfigTable& table, FeedConfig& feed) {
   table.read_endpoint("line_a", feed.line_a);
   table.read_endpoint("line_b", feed.line_b);
+  table.read_string("line_a_interface", feed.line_a_interface);
+  table.read_string("line_b_interface", feed.line_b_interface);
   table.read_addresses("sender_addresses", feed.sender_addresses);
   table.read_duration("hold_timeout", feed.hold_timeout_ns, kAnyDuration);
 }

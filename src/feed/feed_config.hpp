@@ -55,6 +55,8 @@ struct FeedConfig {
   // A multicast group, one publisher's address, or 0.0.0.0 for the address of each publisher host. Port 0: no line.
   Endpoint line_a;
   Endpoint line_b;
+  std::string line_a_interface;  // Empty: the one that has the host's address.
+  std::string line_b_interface;
   std::vector<std::uint32_t> sender_addresses;        // Datagrams from any other address are dropped.
   std::int64_t hold_timeout_ns = 2 * kMillisecondNs;  // How long a missing datagram may be late on both lines.
 };

@@ -27,6 +27,9 @@ class FeedSource {
   // True if a poll that returned null left input unread. The caller must then poll again instead of sleeping.
   [[nodiscard]] virtual bool has_backlog() const noexcept { return false; }
 
+  // Another thread than the polling one calls it a few times a second. False if the source has to be opened again.
+  [[nodiscard]] virtual bool check_input() { return true; }
+
   // True once a finite source has yielded its last update. It keeps yielding heartbeats.
   [[nodiscard]] virtual bool is_finished() const noexcept { return false; }
 };

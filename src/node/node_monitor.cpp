@@ -87,13 +87,15 @@ std::string describe_staleness(const SegmentView& view) {
 }  // namespace
 
 NodeMonitor::NodeMonitor(StatisticsFile& statistics_file, HostListReloader& reloader,
-                         std::vector<const UdpSocket*> sockets, const SegmentFile* segment_file)
+                         std::vector<const UdpSocket*> sockets, const SegmentFile* segment_file,
+                         std::function<void()> periodic_task)
     : statistics_file_(statistics_file),
       reloader_(reloader),
       statistics_mirror_(reloader.get_host().directory, reloader.get_config().stream),
       counters_(statistics_file.get_counters()),
       sockets_(std::move(sockets)),
       segment_file_(segment_file),
+      periodic_task_(std::move(periodic_task)),
       log_states_(kLogRules.size()) {
   const BlockedSignals blocked_signals;
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run_checks(stop_token); });
@@ -109,6 +111,7 @@ void NodeMonitor::run_checks(const std::stop_token& stop_token) {
     total_socket_statistics();
     log_changes();
     if (stop_token.stop_requested()) return;
+    if (periodic_task_) periodic_task_();
     reloader_.reload_if_requested();
     maintain_statistics_files();
     if (segment_file_ != nullptr) check_freshness();

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -22,7 +23,7 @@ class NodeMonitor {
  public:
   // The arguments outlive the monitor. `segment_file` is null for a node that is not the writer.
   NodeMonitor(StatisticsFile& statistics_file, HostListReloader& reloader, std::vector<const UdpSocket*> sockets,
-              const SegmentFile* segment_file);
+              const SegmentFile* segment_file, std::function<void()> periodic_task = {});
 
   [[nodiscard]] bool is_segment_removed() const noexcept { return is_segment_removed_.load(std::memory_order_relaxed); }
 
@@ -46,6 +47,7 @@ class NodeMonitor {
   Counters& counters_;
   std::vector<const UdpSocket*> sockets_;
   const SegmentFile* segment_file_;
+  std::function<void()> periodic_task_;
   std::vector<LogState> log_states_;
   InvalidInstrumentCounter invalid_instruments_;
   int last_send_errno_ = 0;

@@ -1,5 +1,6 @@
 #include "furlong/publisher.hpp"
 
+#include <atomic>
 #include <chrono>
 #include <stdexcept>
 #include <thread>
@@ -9,6 +10,7 @@
 #include "node/node_monitor.hpp"
 #include "node/sender_thread.hpp"
 #include "node/writer_host.hpp"
+#include "os/service_notification.hpp"
 #include "protocol/publisher/publisher_loop.hpp"
 
 namespace furlong {
@@ -30,23 +32,27 @@ ClusterConfig load_linked_config(const std::string& path) {
 
 class Publisher::Implementation {
  public:
-  Implementation(const ClusterConfig& config, const HostConfig& host)
+  Implementation(const ClusterConfig& config, const HostConfig& host, bool notifies_supervisor)
       : host_(config, host, Role::kPublisher),
         core_(host_.get_context(), host_.get_writer(), {.get_wall_time_ms = get_wall_time_ms}, get_time_ns()),
         loop_(host_.get_loop_context(), core_),
         sender_thread_(host_.get_context(), host_.get_reloader(), host_.get_segment_file().get_view()),
         monitor_(host_.get_statistics_file(), host_.get_reloader(),
-                 {&host_.get_writer_socket(), &sender_thread_.get_socket()}, &host_.get_segment_file()) {
+                 {&host_.get_writer_socket(), &sender_thread_.get_socket()}, &host_.get_segment_file(),
+                 [this, notifies_supervisor] { run_periodic_task(notifies_supervisor); }) {
     pin_thread(host.writer_cpu, "writer_cpu");
     while (core_.is_listening(get_time_ns())) {
       if (!poll()) std::this_thread::sleep_for(std::chrono::microseconds(100));
     }
+    has_progress_ = false;  // The watchdog starts at the handler's first call, after the rest of its set-up.
+    is_constructed_ = true;
   }
 
   PublishResult publish(const FeedMessage& message) noexcept {
     const std::int64_t now_ns = estimate_time_ns(message.arrival_time_ns);
     const PublishResult result = core_.publish(message, now_ns);
     loop_.on_feed_message(now_ns);
+    has_progress_.store(true, std::memory_order_relaxed);
     return result;
   }
 
@@ -66,7 +72,10 @@ class Publisher::Implementation {
 
   // A sequenced feed's next message shows the extent of the loss.
   void publish_feed_gap() noexcept {
-    if (is_sequenced_) return core_.get_admission().report_loss();
+    if (is_sequenced_) {
+      core_.get_admission().report_loss();
+      return;
+    }
     ++next_position_.next_sequence;
     publish_heartbeat(get_time_ns());
   }
@@ -78,13 +87,24 @@ class Publisher::Implementation {
     return publish({next_position_.session_id, first_sequence, arrival_time_ns, updates});
   }
 
-  bool poll() noexcept { return loop_.poll(); }
+  bool poll() noexcept {
+    has_progress_.store(true, std::memory_order_relaxed);
+    return loop_.poll();
+  }
 
   [[nodiscard]] PublisherCore& get_core() noexcept { return core_; }
   [[nodiscard]] const WriterHost& get_host() const noexcept { return host_; }
   [[nodiscard]] const NodeMonitor& get_monitor() const noexcept { return monitor_; }
 
  private:
+  // On the monitor's thread.
+  void run_periodic_task(bool notifies_supervisor) noexcept {
+    host_.follow_interfaces();
+    sender_thread_.follow_interfaces();
+    if (!notifies_supervisor || !is_constructed_ || !has_progress_.exchange(false, std::memory_order_relaxed)) return;
+    notifier_.send_state(std::exchange(is_ready_reported_, true) ? "WATCHDOG=1" : "READY=1");
+  }
+
   // Reading the clock costs more than publishing an update. An arrival time is never in the future, so one that is
   // shortly after the last reading is a better estimate than that reading, and a wrong one errs by at most the limit.
   std::int64_t estimate_time_ns(std::int64_t arrival_time_ns) noexcept {
@@ -106,15 +126,22 @@ class Publisher::Implementation {
   bool is_sequenced_ = false;
   std::int64_t clock_reading_ns_ = kNoTimeNs;
   std::uint32_t estimate_count_ = 0;
+  std::atomic<bool> has_progress_ = false;
+  std::atomic<bool> is_constructed_ = false;
+  bool is_ready_reported_ = false;
+  ServiceNotifier notifier_;
   SenderThread sender_thread_;
   NodeMonitor monitor_;
 };
 
-Publisher::Publisher(const PublisherOptions& options)
-    : Publisher(load_linked_config(options.config_path), options.host) {}
+Publisher::Publisher(const PublisherOptions& options) {
+  const ClusterConfig config = load_linked_config(options.config_path);
+  implementation_ =
+      std::make_unique<Implementation>(config, find_publisher_host(config, options.host), options.notifies_supervisor);
+}
 
 Publisher::Publisher(const ClusterConfig& config, const std::string& host)
-    : implementation_(std::make_unique<Implementation>(config, find_publisher_host(config, host))) {}
+    : implementation_(std::make_unique<Implementation>(config, find_publisher_host(config, host), false)) {}
 
 Publisher::Publisher(Publisher&&) noexcept = default;
 Publisher& Publisher::operator=(Publisher&&) noexcept = default;

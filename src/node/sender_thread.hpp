@@ -16,6 +16,7 @@ class SenderThread {
   SenderThread(const HostContext& publisher_context, const HostListReloader& reloader, const SegmentView& view);
 
   [[nodiscard]] const UdpSocket& get_socket() const noexcept { return transport_->get_control_socket(); }
+  void follow_interfaces() noexcept { transport_->follow_interfaces(); }
 
  private:
   void run_sender(const std::stop_token& stop_token) noexcept;

@@ -32,6 +32,7 @@ class WriterHost {
   [[nodiscard]] StatisticsFile& get_statistics_file() noexcept { return statistics_file_; }
   [[nodiscard]] HostListReloader& get_reloader() noexcept { return reloader_; }
   void update_hosts() { reloader_.update_hosts(config_); }
+  void follow_interfaces() noexcept { transport_->follow_interfaces(); }
 
  private:
   ClusterConfig config_;

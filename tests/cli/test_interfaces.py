@@ -1,5 +1,6 @@
 """Real daemons in a network namespace with its own interfaces and routes."""
 
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -9,17 +10,17 @@ import pytest
 from support.loopback_cluster import TIMEOUT_SECONDS
 
 
-def run_daemon_on_interface(cluster, script, role, host):
+def run_daemon_on_interface(cluster, script, role, host, feed_keys='source = "generator"'):
     """Runs `script` in a network namespace that has the interface `data`, with the daemon's command as arguments."""
     cluster.edit_config('address = "127.0.0.', 'address = "10.202.0.')
-    cluster.replace_feed_table('[feed]\nsource = "generator"\ninstrument_count = 10\nrate = 100\n')
+    cluster.replace_feed_table(f"[feed]\n{feed_keys}\ninstrument_count = 10\nrate = 100\n")
     setup = """
         PATH=$PATH:/usr/sbin:/sbin
         add_interface() { ip link add data type veth peer name peer && ip link set data up; }
         ip link set lo up && add_interface || exit 77
     """
     daemon = ["timeout", str(TIMEOUT_SECONDS), cluster.furlong_binary, role, "cluster.toml", "--host", host]
-    command = ["unshare", "--map-root-user", "--net", "sh", "-c", setup + script, "sh", *daemon]
+    command = ["unshare", "--map-root-user", "--net", "--mount", "sh", "-c", setup + script, "sh", *daemon]
     result = subprocess.run(command, cwd=cluster.directory, capture_output=True, text=True, timeout=2 * TIMEOUT_SECONDS)
     if result.returncode == 77 or result.stderr.startswith("unshare:"):
         pytest.skip(f"cannot set up the namespaces: {result.stderr}")
@@ -70,3 +71,60 @@ def test_daemons_send_only_on_the_configured_interface_and_with_the_configured_t
     packets = set(run_daemon_on_interface(cluster, script, "up", "alpha").splitlines())
     assert {"data igmp", "data udp 239.255.70.1 ttl=7"} <= packets
     assert packets <= {"data igmp", "data udp 239.255.70.1 ttl=7", "data udp 239.255.70.2 ttl=7"}
+
+
+def test_linked_handler_sends_on_an_interface_that_is_created_again(cluster, build_directory):
+    cluster.remove_standby()
+    script = f"""
+        ip address add 10.202.0.1/24 dev data && ip link set peer up
+        timeout {TIMEOUT_SECONDS} {build_directory}/bin/feed_handler cluster.toml alpha 2> handler.log &
+        until grep -qs "became active" handler.log; do sleep 0.02; done
+        ip link delete data && add_interface && ip address add 10.202.0.1/24 dev data && ip link set peer up
+        count_packets() {{ awk '$1 == "data:" {{ print $11 }}' /proc/net/dev; }}
+        while kill -0 $! && [ "$(count_packets)" -lt 200 ]; do sleep 0.02; done
+        count_packets > daemon.log
+        kill $! && wait
+    """
+    assert int(run_daemon_on_interface(cluster, script, "publisher", "alpha")) >= 200
+
+
+UDP_FEED_KEYS = 'source = "udp"\nline_a = "239.255.71.1:14700"\nsender_addresses = ["10.203.0.2"]\n'
+# The sender has a namespace of its own, so that its datagrams arrive through the interface `market`.
+START_FEED = f"""
+    ip address add 10.202.0.1/24 dev data && ip link set peer up && mount -t sysfs none /sys || exit 77
+    ip link add market type veth peer name exchange && ip link set market up && ip address add 10.203.0.1/24 dev market
+    unshare --net sh -c "until ip link set exchange up 2> /dev/null; do sleep 0.02; done
+        ip address add 10.203.0.2/24 dev exchange && exec timeout {TIMEOUT_SECONDS} $3 feed --sleep cluster.toml" &
+    feed_id=$!
+    trap 'kill $feed_id' EXIT
+    while [ "$(readlink /proc/$feed_id/ns/net)" = "$(readlink /proc/$$/ns/net)" ]; do sleep 0.01; done
+    ip link set exchange netns $feed_id
+    until [ "$(cat /sys/class/net/market/statistics/rx_packets)" -gt 100 ]; do sleep 0.02; done
+"""
+
+
+@pytest.mark.parametrize(
+    "key, expected_pattern",
+    [
+        ("", r"WARNING +feed +line_a: interface=data datagram_count=0\n +remedy: .*feed.line_a_interface"),
+        ('line_a_interface = "market"', r"ok +feed +line_a: interface=market datagram_count=[1-9]"),
+        ('line_a_interface = "absent"', r'ERROR +feed +feed.line_a_interface = "absent": this machine has no such'),
+    ],
+)
+def test_doctor_hears_a_feed_only_on_the_interface_of_its_line(cluster, key, expected_pattern):
+    script = START_FEED + '"$@" --noise-duration 1ms > daemon.log'
+    assert re.search(expected_pattern, run_daemon_on_interface(cluster, script, "doctor", "alpha", UDP_FEED_KEYS + key))
+
+
+def test_feed_socket_stops_coalescing_when_its_interface_starts_to_hold_datagrams(cluster):
+    script = """
+        "$@" 2> daemon.log &
+        until grep -qs -e "became active" -e furlong: daemon.log; do sleep 0.02; done
+        echo 200000 > /sys/class/net/market/gro_flush_timeout || { kill $!; exit 77; }
+        while kill -0 $! && ! grep -qs gro_flush_timeout daemon.log; do sleep 0.02; done
+        kill $! && wait $!
+    """
+    cluster.remove_standby()
+    feed_keys = UDP_FEED_KEYS + 'line_a_interface = "market"'
+    log = run_daemon_on_interface(cluster, START_FEED + script, "publisher", "alpha", feed_keys)
+    assert "interface=market has a gro_flush_timeout, so the feed is read without UDP_GRO" in log

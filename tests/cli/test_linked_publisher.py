@@ -1,9 +1,11 @@
 """A feed handler that links the publishing library."""
 
+import os
 import signal
 import subprocess
+import time
 
-from support.loopback_cluster import wait_for_output
+from support.loopback_cluster import TIMEOUT_SECONDS, is_process_running, wait_for_output, wait_until
 
 FEED_HANDLER_SOURCE = """
 #include <furlong/publisher.hpp>
@@ -41,3 +43,34 @@ def test_reload_adds_a_host_and_the_log_avoids_standard_output(cluster, source_d
     wait_for_output(cluster.start_tail("gamma"), "live")
     assert cluster.get_counter("alpha", "publisher", "takeovers") == 1
     assert output_path.read_text() == ""
+
+
+def test_example_hands_over_without_a_gap(cluster, build_directory):
+    program = build_directory / "bin/feed_handler"
+    handlers = {host: cluster.start_program([program, cluster.config_path, host]) for host in ("alpha", "beta")}
+    for host in handlers:
+        cluster.start_daemon("recovery", host)
+    cluster.start_daemon("receiver", "gamma")
+    active, standby = cluster.wait_for_standby()
+    tail = cluster.start_tail("gamma")
+    wait_for_output(tail, "live")
+    snapshot_count = cluster.get_counter("gamma", "receiver", "snapshots_installed")
+    handlers[active].terminate()
+    assert handlers[active].wait(TIMEOUT_SECONDS) == 0
+    epoch_counter = cluster.get_counter(standby, "publisher", "epoch_counter")
+    wait_until(lambda: cluster.get_counter("gamma", "reader", "epoch_counter") == epoch_counter, "the new epoch")
+    assert cluster.get_counter(standby, "publisher", "is_active") == 1
+    assert cluster.get_counter("gamma", "receiver", "snapshots_installed") == snapshot_count
+
+
+def test_supervisor_restarts_a_frozen_handler_and_no_running_one(cluster, build_directory):
+    cluster.remove_standby()
+    handler_command = [build_directory / "bin/feed_handler", cluster.config_path]
+    supervisor = cluster.start_command("publisher", "--supervise", "--", cluster.config_path, *handler_command)
+    wait_for_output(supervisor, "this publisher became active")
+    process_id = cluster.find_process("alpha", "publisher")["process_id"]
+    time.sleep(1.5)  # More than the watchdog's timeout.
+    assert is_process_running(process_id)
+    os.kill(process_id, signal.SIGSTOP)
+    wait_until(lambda: not is_process_running(process_id), "the watchdog")
+    wait_for_output(cluster.start_tail("alpha"), "live")

@@ -69,7 +69,7 @@ class NodeTest : public ::testing::TestWithParam<TransportKind> {
     receiver_ = make_receiver_node(config_, config_.hosts[1]);
     publisher_.emplace(config_, "alpha");
     subscriber_.emplace(SubscriberOptions{.stream = config_.stream, .directory = config_.hosts[1].directory});
-    ASSERT_EQ(publisher_->publish(make_definition(0, 0, Symbol::parse("IBM").value_or(Symbol{}))),
+    ASSERT_EQ(publisher_->publish(make_definition(0, 0, Symbol::parse("IBM").value_or(Symbol{})), get_time_ns()),
               PublishResult::kAccepted);
     ASSERT_TRUE(poll_until([&] { return subscriber_->get_status() == Status::kLive; }));
     // The recovery server alone can make the host live, before the sender thread has noticed the epoch.
@@ -81,7 +81,7 @@ class NodeTest : public ::testing::TestWithParam<TransportKind> {
       void on_status(Status /*status*/) {}
     } handler;
     for (const std::int64_t deadline_ns = get_time_ns() + 20 * kSecondNs; get_time_ns() < deadline_ns;) {
-      if (publisher_) publisher_->publish_heartbeat();
+      if (publisher_) publisher_->publish_heartbeat(get_time_ns());
       recovery_->poll();
       if (!receiver_->poll()) receiver_->wait();
       subscriber_->poll(handler);
@@ -92,7 +92,7 @@ class NodeTest : public ::testing::TestWithParam<TransportKind> {
 
   void publish_trades(int trade_count) {
     for (int index = 0; index < trade_count; ++index) {
-      ASSERT_EQ(publisher_->publish(make_trade(0, 0, {kPriceScale, 1})), PublishResult::kAccepted);
+      ASSERT_EQ(publisher_->publish(make_trade(0, 0, {kPriceScale, 1}), get_time_ns()), PublishResult::kAccepted);
     }
   }
 
@@ -246,7 +246,7 @@ TEST_P(NodeTest, IgnoresAnotherStreamOnTheSameGroupAndPorts) {
   Publisher other_publisher(other_config, "alpha");  // Its epoch is higher.
   const SharedValue& foreign_count = receiver_->get_counters()[Counter::kDatagramsForeign];
   ASSERT_TRUE(poll_until([&] {
-    EXPECT_EQ(other_publisher.publish(make_trade(0, 0, {kPriceScale, 1000})), PublishResult::kAccepted);
+    EXPECT_EQ(other_publisher.publish(make_trade(0, 0, {kPriceScale, 1000}), get_time_ns()), PublishResult::kAccepted);
     return foreign_count.get() >= 10;
   }));
   publish_trades(3);
@@ -269,8 +269,8 @@ TEST_P(NodeTest, HeartbeatContinuesASequencedFeed) {
                            make_trade(0, 0, {kPriceScale, 5})};
   ASSERT_EQ(publisher.publish(FeedMessage{7, 1, get_time_ns() - 10 * kSecondNs, updates}), PublishResult::kAccepted);
   const Epoch epoch = publisher.get_epoch();
-  publisher.publish_heartbeat();
-  EXPECT_EQ(publisher.publish(updates[1]), PublishResult::kInvalidSequence);
+  publisher.publish_heartbeat(get_time_ns());
+  EXPECT_EQ(publisher.publish(updates[1], get_time_ns()), PublishResult::kInvalidSequence);
   EXPECT_EQ(publisher.get_epoch(), epoch);
   EXPECT_EQ(read_fresh_volume(), 5);
 }
@@ -292,7 +292,7 @@ TEST_P(NodeTest, HeartbeatDoesNotFollowALossInASequencedFeed) {
     } else {
       publisher.publish_feed_gap();
     }
-    publisher.publish_heartbeat();
+    publisher.publish_heartbeat(get_time_ns());
     EXPECT_EQ(publisher.get_epoch(), epoch);
     EXPECT_EQ(read_fresh_volume(), std::nullopt);
   }

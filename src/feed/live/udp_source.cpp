@@ -1,27 +1,70 @@
 #include "feed/live/udp_source.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <stdexcept>
+#include <utility>
 
 #include "core/stream_name.hpp"
 #include "os/logger.hpp"
 
 namespace furlong {
+namespace {
+
+std::uint32_t select_address(std::string_view key, const std::string& interface_name, const HostConfig& host) {
+  if (interface_name.empty()) return host.address;
+  if (const std::optional<std::uint32_t> address = find_interface_address(interface_name)) return *address;
+  throw std::runtime_error(
+      fmt::format(R"(feed.{} = "{}": this machine has no such interface with an IPv4 address)", key, interface_name));
+}
+
+}  // namespace
 
 UdpSource::UdpSource(const FeedConfig& config, const ClusterConfig& cluster, const HostConfig& host, Counters* counters)
     : stream_id_(get_stream_id(cluster.stream)),
       sender_addresses_(config.sender_addresses),
       counters_(counters),
       arbiter_(config.hold_timeout_ns) {
-  for (const Endpoint& endpoint : {config.line_a, config.line_b}) {
-    if (endpoint.port == 0) continue;
-    const Counter datagram_counter = lines_.empty() ? Counter::kFeedLineADatagrams : Counter::kFeedLineBDatagrams;
-    Line& line = lines_.emplace_back(Line{datagram_counter});
-    line.arrival_bound_ns = line.next_arrival_bound_ns = get_time_ns();
-    line.socket = std::make_unique<UdpSocket>(
-        SocketOptions{.host_address = host.address,
-                      .local_endpoint = {endpoint.address != 0 ? endpoint.address : host.address, endpoint.port},
-                      .receive_buffer_bytes = cluster.socket_buffer_bytes});
+  open_line(config.line_a, select_address("line_a_interface", config.line_a_interface, host),
+            cluster.socket_buffer_bytes);
+  if (config.line_b.port == 0) return;
+  open_line(config.line_b, select_address("line_b_interface", config.line_b_interface, host),
+            cluster.socket_buffer_bytes);
+}
+
+void UdpSource::open_line(const Endpoint& endpoint, std::uint32_t interface_address, int buffer_bytes) {
+  if (endpoint.address != 0 && !is_multicast_address(endpoint.address)) interface_address = endpoint.address;
+  Line& line = lines_.emplace_back(Line{lines_.empty() ? Counter::kFeedLineADatagrams : Counter::kFeedLineBDatagrams});
+  line.arrival_bound_ns = line.next_arrival_bound_ns = get_time_ns();
+  line.interface = find_interface(interface_address).value_or(NetworkInterface{});
+  line.is_coalescing = !has_gro_flush_timeout(line.interface);
+  line.socket = std::make_unique<UdpSocket>(
+      SocketOptions{.host_address = interface_address,
+                    .local_endpoint = {endpoint.address != 0 ? endpoint.address : interface_address, endpoint.port},
+                    .is_coalescing_allowed = line.is_coalescing,
+                    .receive_buffer_bytes = buffer_bytes});
+}
+
+bool UdpSource::check_input() {
+  for (Line& line : lines_) {
+    if (is_interface_replaced(line.interface)) {
+      get_logger()->error("the feed's interface={} was replaced", line.interface.name);
+      return false;
+    }
+    if (!line.is_coalescing || !has_gro_flush_timeout(line.interface)) continue;
+    get_logger()->info("interface={} has a gro_flush_timeout, so the feed is read without UDP_GRO",
+                       line.interface.name);
+    line.is_coalescing = false;
+    line.socket->disable_coalescing();
   }
+  return true;
+}
+
+std::int64_t UdpSource::update_arrival_bound_ns() noexcept {
+  const std::int64_t bound_ns = std::min(lines_.front().arrival_bound_ns, lines_.back().arrival_bound_ns);
+  if (bound_ns != data_bound_ns_) previous_data_bound_ns_ = std::exchange(data_bound_ns_, bound_ns);
+  return can_read_empty_with_data_ ? previous_data_bound_ns_ : bound_ns;
 }
 
 // The lines take turns, so that neither starves the other, and a message is returned before the other line is read.
@@ -61,7 +104,7 @@ bool UdpSource::offer_datagram(const Line& line, std::span<const std::byte> byte
                               ? decode_feed_datagram(bytes, stream_id_, datagram)
                               : FeedDropReason::kSender;
   if (reason == FeedDropReason::kNone) [[likely]] {
-    const std::int64_t arrival_bound_ns = std::min(lines_.front().arrival_bound_ns, lines_.back().arrival_bound_ns);
+    const std::int64_t arrival_bound_ns = update_arrival_bound_ns();
     const LineArbiter::Result result = arbiter_.add_datagram(datagram, arrival_bound_ns, now_ns, &line - lines_.data());
     if (result == LineArbiter::Result::kConsumed) increment_counter(line.datagram_counter);
     return result == LineArbiter::Result::kConsumed;

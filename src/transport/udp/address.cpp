@@ -8,10 +8,13 @@
 
 #include <cerrno>
 #include <cstring>
+#include <filesystem>
 #include <fstream>
 #include <memory>
 #include <sstream>
 #include <system_error>
+#include <vector>
+
 #include "os/mapping.hpp"
 
 namespace furlong {
@@ -42,6 +45,12 @@ NetworkInterface describe_interface(const ifaddrs& entry) {
   return interface;
 }
 
+std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list_addresses() {
+  ifaddrs* first_entry = nullptr;
+  if (getifaddrs(&first_entry) != 0) throw std::system_error(errno, std::generic_category(), "getifaddrs failed");
+  return {first_entry, freeifaddrs};
+}
+
 }  // namespace
 
 std::string format_address(std::uint32_t address) {
@@ -53,10 +62,7 @@ std::string format_endpoint(const Endpoint& endpoint) {
 }
 
 std::optional<NetworkInterface> find_interface(std::uint32_t address) {
-  ifaddrs* first_entry = nullptr;
-  if (getifaddrs(&first_entry) != 0) throw std::system_error(errno, std::generic_category(), "getifaddrs failed");
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> entries(first_entry, freeifaddrs);
-
+  const auto entries = list_addresses();
   const ifaddrs* loopback_match = nullptr;
   for (const ifaddrs* entry = entries.get(); entry != nullptr; entry = entry->ifa_next) {
     if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
@@ -68,6 +74,36 @@ std::optional<NetworkInterface> find_interface(std::uint32_t address) {
   }
   if (loopback_match == nullptr) return std::nullopt;
   return describe_interface(*loopback_match);
+}
+
+std::optional<std::uint32_t> find_interface_address(const std::string& name) {
+  const unsigned index = if_nametoindex(name.c_str());
+  const auto entries = list_addresses();
+  for (const ifaddrs* entry = entries.get(); entry != nullptr && index != 0; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
+    if (if_nametoindex(entry->ifa_name) == index) return get_ipv4_address(entry->ifa_addr);
+  }
+  return std::nullopt;
+}
+
+bool is_interface_replaced(const NetworkInterface& interface) noexcept {
+  const auto index = static_cast<int>(if_nametoindex(interface.name.c_str()));
+  return index != 0 && index != interface.index;
+}
+
+bool has_gro_flush_timeout(const NetworkInterface& interface) {
+  // A VLAN or a bond receives through the interfaces below it.
+  for (std::vector<std::filesystem::path> paths{"/sys/class/net/" + interface.name}; !paths.empty();) {
+    const std::filesystem::path path = paths.back();
+    paths.pop_back();
+    std::uint64_t timeout_ns = 0;
+    if (std::ifstream(path / "gro_flush_timeout") >> timeout_ns && timeout_ns != 0) return true;
+    std::error_code error;
+    for (const auto& entry : std::filesystem::directory_iterator(path, error)) {
+      if (entry.path().filename().string().starts_with("lower_")) paths.push_back(entry.path());
+    }
+  }
+  return false;
 }
 
 std::optional<std::uint32_t> find_path_mtu(std::uint32_t source_address, const Endpoint& destination) {

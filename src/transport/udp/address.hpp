@@ -34,6 +34,16 @@ struct NetworkInterface {
 // The interface that has `address`, if this machine has it. A loopback interface has every address of its subnet.
 [[nodiscard]] std::optional<NetworkInterface> find_interface(std::uint32_t address);
 
+// The first IPv4 address of the interface with this name or alternative name, if it has one.
+[[nodiscard]] std::optional<std::uint32_t> find_interface_address(const std::string& name);
+
+// True if another interface has taken its name, as after a driver reload or with a recreated bond. Group memberships
+// and the multicast interface are tied to the old index.
+[[nodiscard]] bool is_interface_replaced(const NetworkInterface& interface) noexcept;
+
+// True if the kernel holds the interface's datagrams in order to coalesce later ones with them.
+[[nodiscard]] bool has_gro_flush_timeout(const NetworkInterface& interface);
+
 // The MTU of the kernel's route from `source_address` to `destination`. Empty if there is no route. It sends nothing.
 [[nodiscard]] std::optional<std::uint32_t> find_path_mtu(std::uint32_t source_address, const Endpoint& destination);
 

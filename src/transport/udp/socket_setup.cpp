@@ -111,6 +111,13 @@ Endpoint configure_socket(int descriptor, const SocketOptions& options) {
   return bound_endpoint;
 }
 
+void change_interface(int descriptor, const SocketOptions& options, int old_index, int new_index) {
+  ip_mreqn request{{htonl(options.local_endpoint.address)}, {htonl(options.host_address)}, old_index};
+  setsockopt(descriptor, IPPROTO_IP, IP_DROP_MEMBERSHIP, &request, sizeof request);  // Fails if it had none.
+  request.imr_ifindex = new_index;
+  set_option(descriptor, IPPROTO_IP, IP_MULTICAST_IF, request, fmt::format("IP_MULTICAST_IF index={}", new_index));
+}
+
 void change_membership(int descriptor, const SocketOptions& options, bool is_member) {
   // The interface may be down by now. The kernel then reports the membership when it comes up.
   const NetworkInterface interface = find_interface(options.host_address).value_or(NetworkInterface{});

@@ -1,6 +1,7 @@
 #include "transport/udp/udp_socket.hpp"
 
 #include <linux/sock_diag.h>
+#include <netinet/udp.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -64,6 +65,7 @@ UdpSocket::UdpSocket(const SocketOptions& options)
 UdpSocket::~UdpSocket() = default;
 
 void UdpSocket::set_membership(bool is_member) noexcept {
+  const std::scoped_lock lock(membership_mutex_);
   if (is_member == is_member_ || !is_multicast_address(local_endpoint_.address)) return;
   try {
     change_membership(descriptor_.get(), options_, is_member);
@@ -71,6 +73,25 @@ void UdpSocket::set_membership(bool is_member) noexcept {
   } catch (const std::exception& error) {
     get_logger()->error(error.what());
   }
+}
+
+void UdpSocket::follow_interface() noexcept try {
+  const std::scoped_lock lock(membership_mutex_);
+  if (!is_interface_replaced(interface_)) return;
+  const std::optional<NetworkInterface> interface = find_interface(options_.host_address);
+  if (!interface) return;
+  change_interface(descriptor_.get(), options_, interface_.index, interface->index);
+  if (is_member_ && is_multicast_address(local_endpoint_.address)) change_membership(descriptor_.get(), options_, true);
+  interface_ = *interface;
+  get_logger()->info("interface={} was replaced, and endpoint={} uses the new one", interface_.name,
+                     format_endpoint(local_endpoint_));
+} catch (const std::exception& error) {
+  get_logger()->error(error.what());
+}
+
+void UdpSocket::disable_coalescing() noexcept {
+  const int is_enabled = 0;
+  setsockopt(descriptor_.get(), SOL_UDP, UDP_GRO, &is_enabled, sizeof is_enabled);
 }
 
 std::size_t UdpSocket::send(const Endpoint& destination, const DatagramBatch& batch) noexcept {

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <span>
 
 #include "metrics/counters.hpp"
@@ -70,6 +71,10 @@ class UdpSocket final : public DatagramSink {
   void set_membership(bool is_member) noexcept;
   // Counts in `other`'s statistics from now on. One thread must use both sockets.
   void share_statistics(const UdpSocket& other) noexcept { statistics_ = other.statistics_; }
+  // Any thread may call these two. The first moves the membership and the multicast sends to an interface that has
+  // replaced the socket's, once that has host_address.
+  void follow_interface() noexcept;
+  void disable_coalescing() noexcept;
   void set_close_on_fork() { descriptor_.set_close_on_fork(); }
 
   [[nodiscard]] int get_descriptor() const noexcept { return descriptor_.get(); }
@@ -87,7 +92,9 @@ class UdpSocket final : public DatagramSink {
   FileDescriptor descriptor_;
   Endpoint local_endpoint_;
   SendQueueGuard queue_guard_;
+  std::mutex membership_mutex_;  // Guards the next two.
   bool is_member_ = true;
+  NetworkInterface interface_ = find_interface(options_.host_address).value_or(NetworkInterface{});
   Offloads offloads_ = get_offloads();
   unsigned unsegmented_send_count_ = 0;  // Remaining, after a failure of UDP_SEGMENT.
   unsigned message_limit_ = 1;           // Of the next receive call.

@@ -79,6 +79,13 @@ void UdpTransport::apply_membership(Membership membership) noexcept {
   }
 }
 
+void UdpTransport::follow_interfaces() noexcept {
+  for (const auto& socket : sockets_) {
+    if (socket) socket->follow_interface();
+  }
+  for (const GroupRoute& route : routes_) route.socket->follow_interface();
+}
+
 void UdpTransport::wait_for_datagram(std::int64_t timeout_ns) noexcept {
   timeout_ns = std::max<std::int64_t>(timeout_ns, 0);
   const timespec timeout{timeout_ns / kSecondNs, timeout_ns % kSecondNs};

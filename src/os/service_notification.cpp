@@ -1,4 +1,4 @@
-#include "cli/service_notification.hpp"
+#include "os/service_notification.hpp"
 
 #include <unistd.h>
 

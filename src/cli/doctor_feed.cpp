@@ -1,0 +1,70 @@
+#include <fmt/format.h>
+
+#include <chrono>
+#include <memory>
+#include <system_error>
+#include <thread>
+
+#include "cli/doctor_checks.hpp"
+#include "feed/live/udp_source.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::int64_t kListenDurationNs = 300 * kMillisecondNs;
+
+Finding listen_to_lines(const FeedConfig& feed, const ClusterConfig& cluster, const HostConfig& host) {
+  const auto counters = std::make_unique<Counters>();
+  UdpSource source(feed, cluster, host, counters.get());
+  PublishResult refusal = PublishResult::kAccepted;
+  for (const std::int64_t end_ns = get_time_ns() + kListenDurationNs; get_time_ns() < end_ns;) {
+    const FeedMessage* const message = source.poll(get_time_ns());
+    if (message == nullptr) {
+      if (!source.has_backlog()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      continue;
+    }
+    for (const Update& update : message->updates) {
+      refusal = std::max(refusal, validate_update(update, cluster.max_instruments));
+    }
+  }
+
+  Finding finding;
+  for (std::size_t index = 0; index < source.get_line_count(); ++index) {
+    const char* const key = index == 0 ? "line_a" : "line_b";
+    const std::uint64_t datagram_count =
+        (*counters)[index == 0 ? Counter::kFeedLineADatagrams : Counter::kFeedLineBDatagrams].get();
+    finding.detail += fmt::format("{}{}: interface={} datagram_count={}", index == 0 ? "" : "; ", key,
+                                  source.get_interface(index).name, datagram_count);
+    if (datagram_count != 0 || finding.severity != Severity::kOk) continue;
+    finding.severity = Severity::kWarning;
+    finding.remedy = fmt::format(
+        "start the feed, or set feed.{}_interface to the interface on which it arrives; that interface needs a route "
+        "to the sender unless its rp_filter is 0",
+        key);
+  }
+  if (refusal != PublishResult::kAccepted) {
+    finding = {Severity::kWarning, finding.detail + "; an update is invalid", std::string(describe_result(refusal))};
+  }
+  for (auto reason = FeedDropReason::kMalformed; reason <= FeedDropReason::kSender;
+       reason = static_cast<FeedDropReason>(static_cast<int>(reason) + 1)) {
+    if (source.get_drop_count(reason) == 0) continue;
+    return {Severity::kWarning,
+            fmt::format("{}; a datagram was dropped because {}", finding.detail, describe_reason(reason)),
+            "correct the sender or the [feed] table"};
+  }
+  return finding;
+}
+
+}  // namespace
+
+Finding check_feed(const FeedConfig& feed, const ClusterConfig& cluster, const HostConfig& host) try {
+  if (feed.source != FeedSourceKind::kUdp || !host.is_publisher) {
+    return {Severity::kSkipped, "this host receives no UDP feed"};
+  }
+  return listen_to_lines(feed, cluster, host);
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::address_in_use) throw;
+  return {Severity::kSkipped, "a running publisher has the line's port; `furlong top` shows its datagram counts"};
+}
+
+}  // namespace furlong
