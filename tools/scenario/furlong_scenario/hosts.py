@@ -54,17 +54,25 @@ def hold_namespace(name: str) -> str:
     return f"/proc/{os.getpid()}/fd/{os.open(f'/proc/self/ns/{name}', os.O_RDONLY)}"
 
 
-def create_host(name: str, index: int, is_server: bool, clock_offset_ns: int, directory: Path) -> Host:
-    """Create the namespaces and the tmpfs. The caller must have one thread, and stays in its own namespaces."""
-    with open("/proc/self/ns/net") as own_network, open("/proc/self/ns/time") as own_time:
-        call_libc("unshare", CLONE_NEWNET | CLONE_NEWTIME)
+def create_time_namespace(clock_offset_ns: int) -> str:
+    """The caller must have one thread, and stays in its own namespace."""
+    with open("/proc/self/ns/time") as own_time:
+        call_libc("unshare", CLONE_NEWTIME)
         offsets_path = Path("/proc/self/timens_offsets")
         _, seconds, nanoseconds = offsets_path.read_text().split()[:3]  # The caller's own offset.
         offset_ns = int(seconds) * SECOND_NS + int(nanoseconds) + clock_offset_ns
         offsets_path.write_text("monotonic {} {}".format(*divmod(offset_ns, SECOND_NS)))
-        namespaces = hold_namespace("net"), hold_namespace("time_for_children")
-        call_libc("setns", own_network.fileno(), CLONE_NEWNET)
+        namespace = hold_namespace("time_for_children")
         call_libc("setns", own_time.fileno(), CLONE_NEWTIME)
+    return namespace
+
+
+def create_host(name: str, index: int, is_server: bool, clock_offset_ns: int, directory: Path) -> Host:
+    """Create the namespaces and the tmpfs. The caller must have one thread, and stays in its own namespaces."""
+    with open("/proc/self/ns/net") as own_network:
+        call_libc("unshare", CLONE_NEWNET)
+        namespaces = hold_namespace("net"), create_time_namespace(clock_offset_ns)
+        call_libc("setns", own_network.fileno(), CLONE_NEWNET)
     mount_tmpfs(directory, uses_huge_pages=True)
     return Host(name, index, is_server, clock_offset_ns, directory, *namespaces)
 
