@@ -28,18 +28,23 @@ std::optional<std::int64_t> FeedFloor::get_session_start_ns() const noexcept {
   return start_ns + state.clock_bound.offset_ns;
 }
 
+bool FeedFloor::is_superseded(const Candidate& candidate, std::int64_t now_ns) const noexcept {
+  const std::uint64_t session_id = candidate.position.session_id;
+  if (session_id == superseded_session_id_ && now_ns - superseded_ns_ < kTimeoutNs &&
+      !has_started_after(candidate, superseded_ns_, now_ns)) {
+    return true;
+  }
+  if (session_id == 0 || session_id != writer_.get_state().epoch_start.session.superseded_session_id) return false;
+  // Its sender may still run, and a restarted publisher may hear only that one. An opening is a new session under the
+  // old id, unless a late feed soon goes on to the segment's session.
+  return !candidate.has_opening || now_ns - get_data_time_ns() < kMaxOpeningDelayNs;
+}
+
 std::uint64_t FeedFloor::get_minimum_sequence(const Candidate& candidate, std::int64_t now_ns) const noexcept {
   const StreamState& state = writer_.get_state();
   if (state.epoch == Epoch{}) return 0;
   if (candidate.position.session_id != state.feed_session_id) {
-    // The sender of the superseded session may still run, and a restarted publisher may hear only that one.
-    const std::uint64_t superseded_id = state.epoch_start.session.superseded_session_id;
-    if (superseded_id != 0 && candidate.position.session_id == superseded_id && !candidate.has_opening)
-      return kMaxSequence;
-    const bool is_superseded = candidate.position.session_id == superseded_session_id_ &&
-                               now_ns - superseded_ns_ < kTimeoutNs &&
-                               !has_started_after(candidate, superseded_ns_, now_ns);
-    return is_superseded ? kMaxSequence : 0;
+    return is_superseded(candidate, now_ns) ? kMaxSequence : 0;
   }
   const std::int64_t data_time_ns = get_data_time_ns();
   if (has_started_after(candidate, data_time_ns, now_ns)) {

@@ -41,6 +41,8 @@ class FeedFloor {
   [[nodiscard]] std::int64_t get_data_time_ns() const noexcept;
 
  private:
+  [[nodiscard]] bool is_superseded(const Candidate& candidate, std::int64_t now_ns) const noexcept;
+
   const SegmentWriter& writer_;
   std::int64_t unbounded_data_time_ns_ = kNoTimeNs;  // Stands in while the segment has no age.
   std::optional<std::int64_t> installed_session_start_ns_;

@@ -145,7 +145,7 @@ void add_failover_figures(const CheckedRun& checked, Json& report) {
     std::optional<std::int64_t> other_hosts_ns;
     for (const CheckedReader& reader : checked.readers) {
       time_ns = std::max(time_ns, reader.timing.failover_times_ns[index]);
-      if (reader.history.description.host == checked.run.faults[index].failed_host) continue;
+      if (reader.history->description.host == checked.run.faults[index].failed_host) continue;
       other_hosts_ns = std::max(other_hosts_ns, reader.timing.failover_times_ns[index]);
     }
     if (other_hosts_ns) other_hosts_times_ns.push_back(*other_hosts_ns);
