@@ -115,6 +115,8 @@ class EpochModel {
           if (events_.back().last_feed_gap == 0) state.valid_fields = kStatusValid | kVolumeValid;
           if ((update.flags & detail::kUnknownStatusFlag) != 0) state.valid_fields &= ~kStatusValid;
           if ((update.flags & detail::kUnknownVolumeFlag) != 0) state.valid_fields &= ~kVolumeValid;
+        } else if (!state.has_valid(kDefinitionValid) && (update.flags & kRefreshFlag) == 0) {
+          state.valid_fields = 0;
         }
         state.valid_fields |= kDefinitionValid;
         break;

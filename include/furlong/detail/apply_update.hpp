@@ -124,6 +124,8 @@ template <typename Store = PlainStore>
       valid_fields = gap.sequence != 0 ? 0 : kStatusValid | kVolumeValid;
       if ((update.flags & kUnknownStatusFlag) != 0) valid_fields &= ~kStatusValid;
       if ((update.flags & kUnknownVolumeFlag) != 0) valid_fields &= ~kVolumeValid;
+    } else if ((valid_fields & kDefinitionValid) == 0 && (update.flags & kRefreshFlag) == 0) {
+      valid_fields = 0;  // The symbol may be returning to this id, whose updates since the loss were another symbol's.
     }
     valid_fields |= kDefinitionValid;
   } else if (update.kind == UpdateKind::kInvalidation) {
