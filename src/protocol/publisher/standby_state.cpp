@@ -33,6 +33,7 @@ void StandbyState::invalidate_table() noexcept {
 }
 
 void StandbyState::restart_from_segment() noexcept {
+  own_install_position_ = writer_.get_state().install_ring_position;
   copy_table();
   retained_.restart(get_feed_position().next_sequence);
 }
@@ -57,8 +58,14 @@ std::uint64_t StandbyState::get_complete_from() const noexcept {
 
 bool StandbyState::can_extend_segment() const noexcept {
   const StreamState& segment = writer_.get_state();
-  return is_segment_usable() && retained_.covers(segment.get_feed_position().next_sequence) &&
-         segment.get_complete_from() <= table_.get_position().get_complete_from();
+  const std::uint64_t next_sequence = segment.get_feed_position().next_sequence;
+  if (!is_segment_usable() || !retained_.covers(next_sequence)) return false;
+  // Without a compared update, the segment may be another handler's. It is then used only if state would be lost.
+  const bool is_verified =
+      get_match_count() != 0 || next_sequence == 1 || segment.install_ring_position == own_install_position_;
+  const std::uint64_t own_complete_from = table_.get_position().get_complete_from();
+  return segment.get_complete_from() < own_complete_from ||
+         (is_verified && segment.get_complete_from() == own_complete_from);
 }
 
 bool StandbyState::can_continue() const noexcept {

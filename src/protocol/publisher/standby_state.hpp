@@ -75,6 +75,7 @@ class StandbyState {
   StreamComparator comparator_;
   std::uint64_t first_sequence_;
   std::uint64_t max_write_count_;
+  std::optional<std::uint64_t> own_install_position_;  // Of the segment when this publisher last wrote it.
   bool has_copied_stream_ = false;  // The table has entries that another publisher's feed handler made.
 };
 

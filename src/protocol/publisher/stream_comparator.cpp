@@ -15,6 +15,15 @@ bool has_same_content(const Update& left, const Update& right) noexcept {
   return is_same || get_update_digest(left) == get_update_digest(right);
 }
 
+// Whether `entry` can have had `update` as its last one.
+bool is_result_of(const InstrumentState& entry, const Update& update) noexcept {
+  if (update.kind == UpdateKind::kDefinition) return entry.symbol == update.symbol;
+  if (entry.is_defined == 0) return true;
+  if (update.kind == UpdateKind::kQuote) return entry.quote == update.quote;
+  if (update.kind == UpdateKind::kStatus) return entry.status == update.status;
+  return entry.last_trade == (update.kind == UpdateKind::kTrade ? update.trade : update.trade_summary.last_trade);
+}
+
 }  // namespace
 
 void StreamComparator::compare_with_table(const RetainedFeed& feed, const SegmentWriter& writer,
@@ -22,12 +31,12 @@ void StreamComparator::compare_with_table(const RetainedFeed& feed, const Segmen
   const StreamState& state = writer.get_state();
   for (std::uint64_t age = 1; age <= std::min(range.get_size(), kMaxTableComparisonCount); ++age) {
     const Update& update = feed.get_update(range.end - age).update;
-    if (update.kind != UpdateKind::kQuote) continue;
+    if (update.kind > UpdateKind::kTradeSummary) continue;
     const bool is_known_id = update.instrument_id < state.instrument_count;
     const InstrumentState entry = is_known_id ? writer.get_entry(update.instrument_id) : InstrumentState{};
     const std::uint64_t sequence = range.end - age - state.feed_sequence_offset;
-    const bool is_comparable = entry.sequence == sequence && entry.is_defined != 0;
-    is_diverged_ = is_diverged_ || entry.sequence < sequence || (is_comparable && entry.quote != update.quote);
+    const bool is_comparable = entry.sequence == sequence;
+    is_diverged_ = is_diverged_ || entry.sequence < sequence || (is_comparable && !is_result_of(entry, update));
     match_count_ += is_comparable ? 1 : 0;
   }
   next_sequence_ = range.end;

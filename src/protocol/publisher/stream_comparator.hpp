@@ -25,7 +25,7 @@ class StreamComparator {
   [[nodiscard]] std::uint64_t get_match_count() const noexcept { return match_count_; }
 
  private:
-  // For updates that the ring does not have, as after a snapshot. Only the newest quotes are compared.
+  // For updates that the ring does not have, as after a snapshot. Only the newest ones are compared.
   void compare_with_table(const RetainedFeed& feed, const SegmentWriter& writer, const Range& range) noexcept;
 
   bool is_diverged_ = false;
