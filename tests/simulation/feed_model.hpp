@@ -73,7 +73,8 @@ class FeedModel {
   [[nodiscard]] FeedPosition get_position() const;
   // Whether a feed gap can hide that an id has another symbol.
   [[nodiscard]] bool can_reassign_ids() const {
-    return kinds_.contains_any({FaultKind::kSymbolMoves, FaultKind::kRestartSameId, FaultKind::kBadUpdates});
+    return kinds_.contains_any(
+        {FaultKind::kSymbolMoves, FaultKind::kRestartSameId, FaultKind::kBadUpdates, FaultKind::kDifferentIds});
   }
 
   // `update` as the feed handler on a publisher's host passes it on.

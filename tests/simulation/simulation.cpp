@@ -228,13 +228,12 @@ Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug) {
     }
     check_recovery(world, outcome);
     outcome.violation = world.truth.liveness_violation;
-  } catch (const UndetectableFault& fault) {
-    outcome.has_undetectable_fault = true;
-    outcome.violation = world.truth.liveness_violation;
-    world.write_log(fault.what());
   } catch (const std::exception& error) {
-    outcome.violation = error.what();
-    outcome.is_safety_violation = true;
+    // Other ids explain any wrong content, but no wrong age.
+    outcome.has_undetectable_fault =
+        world.truth.has_unverifiable_epoch && !std::string_view(error.what()).starts_with("P6");
+    outcome.is_safety_violation = !outcome.has_undetectable_fault;
+    outcome.violation = outcome.is_safety_violation ? error.what() : world.truth.liveness_violation;
   }
   if (!outcome.violation.empty()) world.write_log(outcome.violation);
   outcome.log = std::move(world.log);

@@ -9,11 +9,6 @@
 
 namespace furlong::simulation {
 
-// Ends a run in which a publisher had no evidence of a fault that makes its prices wrong.
-struct UndetectableFault : std::runtime_error {
-  using std::runtime_error::runtime_error;
-};
-
 // What all readers of a run are checked against.
 struct Truth {
   // For a missed deadline or a missing value, as opposed to a wrong answer, which is always thrown.
@@ -27,6 +22,9 @@ struct Truth {
   bool allows_feed_gaps = true;
   bool defers_liveness_violations = false;  // The run then continues, so that they cannot hide a wrong answer.
   std::string liveness_violation;           // The first one.
+  // A publisher has continued a table of possibly other ids, with no update to compare and no complete table of its
+  // own.
+  bool has_unverifiable_epoch = false;
   std::map<Epoch, std::uint32_t> epoch_hosts;
   // By host index and update index: when the update reached that publisher's host, or would have if not lost.
   std::vector<std::vector<std::int64_t>> arrivals_ns;

@@ -71,7 +71,8 @@ void World::record_epoch(std::uint32_t host_index, const StreamState& state, std
   const std::uint64_t first_sequence = feed_lines[host_index].get_first_contiguous_sequence();
   if (kinds.contains_any({FaultKind::kDifferentIds, FaultKind::kRestartSameId}) &&
       first_sequence == previous_feed_sequence && state.get_complete_from() < first_sequence) {
-    throw UndetectableFault("the publisher's feed began exactly where the stream ended, so it had nothing to compare");
+    truth.has_unverifiable_epoch = true;
+    write_log("the publisher's feed began exactly where the stream ended, so it had nothing to compare");
   }
 }
 
