@@ -123,7 +123,9 @@ TEST_F(Subscription, FeedGapInvalidatesEachFieldUntilItIsRestated) {
   EXPECT_EQ(subscriber->get_status(), Status::kLive);
   EXPECT_EQ(subscriber->get_fresh_quote(kFirstHandle), std::nullopt) << "the gap may have held a halt";
 
-  host.publish(define_symbol(0, "IBM"));
+  Update definition = define_symbol(0, "IBM");
+  definition.flags |= kRefreshFlag;
+  host.publish(definition);
   host.publish(make_status(0, 0, TradingStatus::kHalted));
   EXPECT_THAT(drain(), ElementsAre("update 8 IBM not_fresh", "update 9 IBM"));
   EXPECT_EQ(subscriber->get_fresh_quote(kFirstHandle), (Quote{1, 2, 3, 4}));
@@ -132,6 +134,17 @@ TEST_F(Subscription, FeedGapInvalidatesEachFieldUntilItIsRestated) {
   host.publish(make_trade_summary(0, 0, {{11, 1}, 500}));
   drain();
   EXPECT_EQ(subscriber->get_fresh_volume(kFirstHandle), 500U);
+}
+
+TEST_F(Subscription, SymbolThatReturnsToItsIdAfterAFeedGapDoesNotInheritAQuote) {
+  subscribe({.symbols = {"IBM"}});
+  host.publish(make_feed_gap(4, 50));  // It hides that id 0 got another symbol.
+  host.publish(make_quote(0, 0, {1, 2, 3, 4}));
+  host.publish(define_symbol(0, "IBM"));
+  host.publish(make_status(0, 0, TradingStatus::kTrading));
+  drain();
+  EXPECT_EQ(subscriber->get_fresh_trading_status(kFirstHandle), TradingStatus::kTrading);
+  EXPECT_EQ(subscriber->get_fresh_quote(kFirstHandle), std::nullopt);
 }
 
 TEST_F(Subscription, ReportsAnEarlierFeedGapWhileItsInstrumentsAreInvalid) {
