@@ -290,6 +290,16 @@ TEST_P(FeedAdmissionTest, LowerSessionIsAdoptedWithItsOpeningOnceItAloneIsLive) 
   EXPECT_EQ(get_fresh_bid("IBM"), 200);
 }
 
+TEST_P(FeedAdmissionTest, SecondRestartReplacesAnOpeningThatAwaitsConfirmation) {
+  send_at({2, 1}, make_opening(0, "IBM", 200));
+  position_ = {2, 1};
+  send(make_opening(0, "BAC", 20));
+  send({make_bid(0, 21)});
+  send_heartbeats(120);
+  EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
+  EXPECT_EQ(get_fresh_bid("BAC"), 21);
+}
+
 TEST_P(FeedAdmissionTest, EarlierSessionThatRanBesideTheCurrentOneIsSuperseded) {
   for (int index = 0; index < 300; ++index) {
     send_at({2, 900}, {});

@@ -192,7 +192,9 @@ PublishResult FeedAdmission::defer_message(const FeedMessage& message) noexcept 
 }
 
 PublishResult FeedAdmission::follow_message(const FeedMessage& message) noexcept {
-  const FeedMessage retained = candidate_.is_continued_by(message) ? candidate_.get_message() : FeedMessage{};
+  const FeedMessage retained = candidate_.is_continued_by(message) && candidate_.reconcile_overlap(message)
+                                   ? candidate_.get_message()
+                                   : FeedMessage{};
   candidate_.clear();
   if (!is_current(message.session_id) || message.first_sequence < next_sequence_) start_session(message.session_id);
   PublishResult result = PublishResult::kAccepted;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "furlong/feed_message.hpp"
+#include "protocol/publisher/feed_history.hpp"
 
 namespace furlong {
 
@@ -32,9 +33,11 @@ class FeedCandidate {
       was_heard_from_start_ = false;
     }
     was_heard_from_start_ = was_heard_from_start_ || message.first_sequence == 1;
-    if (!is_continued_by(message) || updates_.size() + message.updates.size() > kMaxUpdateCount) {
+    if (!is_continued_by(message) || !reconcile_overlap(message) ||
+        updates_.size() + message.updates.size() > kMaxUpdateCount) {
       first_message_ = {message.session_id, message.first_sequence, message.arrival_time_ns, {}};
       updates_.clear();
+      replay_end_ = 1;
       has_messages_ = true;
     }
     if (updates_.empty()) first_message_.arrival_time_ns = message.arrival_time_ns;
@@ -44,6 +47,22 @@ class FeedCandidate {
     if (known_count >= message.updates.size() || message.updates.size() > kMaxUpdateCount) return;
     const auto new_updates = message.updates.subspan(known_count);
     updates_.insert(updates_.end(), new_updates.begin(), new_updates.end());
+  }
+
+  // For a message that continues the others. If it contradicts them, the feed has restarted again, and only those
+  // updates remain that it has sent since. False if that leaves a hole before the message.
+  [[nodiscard]] bool reconcile_overlap(const FeedMessage& message) noexcept {
+    const std::uint64_t offset = message.first_sequence - first_message_.first_sequence;
+    if (offset == updates_.size()) return true;
+    const bool is_replay = message.first_sequence == 1 || message.first_sequence == replay_end_;
+    if (is_replay) replay_end_ = message.first_sequence + message.updates.size();
+    const std::size_t count = std::min(message.updates.size(), updates_.size() - offset);
+    if (std::ranges::equal(std::span(updates_).subspan(offset, count), message.updates.first(count), {},
+                           get_update_digest, get_update_digest)) {
+      return true;
+    }
+    updates_.resize(offset);
+    return is_replay;
   }
 
   [[nodiscard]] bool has_session(std::uint64_t session_id) const noexcept {
@@ -74,6 +93,7 @@ class FeedCandidate {
   bool has_messages_ = false;
   FeedMessage first_message_;
   std::optional<std::int64_t> timer_start_ns_;
+  std::uint64_t replay_end_ = 1;  // How far the retained updates have been sent again.
   bool was_heard_from_start_ = false;
   std::int64_t first_arrival_ns_ = 0;
   std::int64_t last_arrival_ns_ = 0;
