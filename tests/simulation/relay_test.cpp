@@ -59,5 +59,44 @@ TEST(Relays, ShareTheHostsEvenlyAgainAfterAFailure) {
   EXPECT_TRUE(world.find_settled_epoch());
 }
 
+class ImpairedRelay : public testing::TestWithParam<Impairment> {};
+
+TEST_P(ImpairedRelay, IsLeftUntilItRecovers) {
+  World world(Random(1), make_config(), false);
+  world.run_for(300 * kMillisecondNs);
+  Impairment impairment = GetParam();
+  impairment.end_ns = world.now_ns + 2 * kSecondNs;
+  impairment.source_mask = 1U << 1U;
+  world.network.impair(impairment);
+  world.run_for(200 * kMillisecondNs);
+  for (std::uint32_t index = 1 + kRelayCount; index < kHostCount; ++index) {
+    EXPECT_EQ(world.readers[std::size_t{index} * World::kReadersPerHost]->get_status(), Status::kLive);
+    EXPECT_EQ(world.hosts[index]->get_counters()[Counter::kRelayFailovers].get() != 0, index % kRelayCount == 0);
+  }
+  world.run_for(2300 * kMillisecondNs);
+  EXPECT_EQ(measure_loads(world), (std::vector<std::int64_t>{4, 4, 4}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Relays, ImpairedRelay,
+                         testing::Values(Impairment{.delay_ns = 10 * kMillisecondNs}, Impairment{.loss_percent = 50}));
+
+TEST(Relays, TrialsAddLittleTrafficWhileAllAreSlow) {
+  World world(Random(1), make_config(), false);
+  world.run_for(300 * kMillisecondNs);
+  constexpr std::uint32_t kRelayMask = 0b1110;
+  world.network.impair(
+      {.end_ns = world.now_ns + 9 * kSecondNs, .source_mask = kRelayMask, .delay_ns = 10 * kMillisecondNs});
+  world.run_for(kSecondNs);
+  std::array<double, 2> packet_counts{};
+  world.network.on_delivery = [&](const Packet& packet) {
+    if (packet.port != Port::kLive || packet.host_index <= kRelayCount) return;
+    const bool is_own = packet.source.address == world.config.hosts[1 + packet.host_index % kRelayCount].address;
+    ++packet_counts.at(is_own ? 0 : 1);
+  };
+  world.run_for(2 * kSecondNs);
+  EXPECT_GT(packet_counts[1], 0);
+  EXPECT_LT(packet_counts[1], 0.1 * packet_counts[0]);
+}
+
 }  // namespace
 }  // namespace furlong::simulation

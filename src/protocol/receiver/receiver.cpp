@@ -146,8 +146,7 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
     follow(message.epoch);
   }
   if (message.type == MessageType::kLive) [[likely]] {
-    relay_lease_.on_live_data(message.host_index, now_ns);
-    on_live(DataMessage(message), now_ns);
+    on_live(DataMessage(message), message.host_index, now_ns);
   } else if (message.type == MessageType::kSnapshotChunk) {
     on_chunk(message, now_ns);
   } else if (const DataMessage data(message); store_updates(data, now_ns) && is_repairable()) {
@@ -156,7 +155,7 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
   }
 }
 
-void Receiver::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
+void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept {
   const DataHeader& header = data.get_header();
   has_live_data_ = true;
   if (relay_) relay_->on_live(data, now_ns);
@@ -166,6 +165,7 @@ void Receiver::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
     const auto host = std::ranges::find(hosts, publisher_address_, &HostConfig::address);
     if (host != hosts.end()) servers_.set_root(static_cast<std::uint32_t>(host - hosts.begin()), now_ns);
   }
+  bool is_late = false;
   if (const ClockBound bound = prober_.get_estimator().get_bound(now_ns); bound.is_known()) {
     const std::int64_t age_ns = now_ns - (header.base.origin_time_ns + bound.offset_ns);
     if (age_ns < 0) [[unlikely]] {
@@ -175,8 +175,10 @@ void Receiver::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
       is_clock_bound_changed_ = true;
     } else if (header.base.origin_time_ns != kNoTimeNs) {
       context_.counters[Counter::kApparentAgeNs].set(age_ns);
+      is_late = age_ns > context_.config.max_age_ns;
     }
   }
+  relay_lease_.on_live_data(host_index, data.get_range(), is_late, now_ns);
   if (data.get_range().is_empty()) {
     observe_heartbeat(header.first_sequence, header.base.origin_time_ns);
   } else {

@@ -7,6 +7,7 @@
 #include "protocol/receiver/clock_prober.hpp"
 #include "protocol/receiver/epoch_transition.hpp"
 #include "protocol/receiver/relay.hpp"
+#include "protocol/receiver/relay_lease.hpp"
 #include "protocol/receiver/reorder_window.hpp"
 #include "protocol/receiver/requester.hpp"
 #include "segment/segment_writer.hpp"
@@ -103,7 +104,7 @@ class Receiver {
   // True, and counted, for live data that another path has already delivered. `datagram` is not validated.
   [[nodiscard]] bool skip_duplicate(std::span<const std::byte> datagram, std::int64_t now_ns) noexcept;
   void handle_message(const Message& message, std::int64_t now_ns) noexcept;
-  void on_live(const DataMessage& data, std::int64_t now_ns) noexcept;
+  void on_live(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool store_updates(const DataMessage& data, std::int64_t now_ns) noexcept;
   void on_chunk(const Message& message, std::int64_t now_ns) noexcept;
   void on_status(const Message& message, std::int64_t now_ns) noexcept;

@@ -4,11 +4,6 @@ namespace furlong {
 namespace {
 
 constexpr std::int64_t kLeaseNs = 250 * kMillisecondNs;
-constexpr std::int64_t kRenewalIntervalNs = 50 * kMillisecondNs;
-// Four times the interval at which a sender repeats its heartbeat.
-constexpr std::int64_t kMinSilenceNs = 20 * kMillisecondNs;
-// Time for a relay that was paused to forward its backlog, before a host relies on it alone.
-constexpr std::int64_t kReturnDelayNs = 50 * kMillisecondNs;
 // Bounds the delay if the socket is never found empty.
 constexpr std::int64_t kMaxBatchingNs = 100 * kMicrosecondNs;
 
@@ -69,58 +64,6 @@ void Relay::send_batch(std::int64_t now_ns) noexcept {
         context_.transport.send(context_.get_endpoint(index, Port::kLive), batch));
   }
   encoder_.begin_data(MessageType::kLive, epoch_);  // Empties it.
-}
-
-RelayLease::RelayLease(const HostContext& context) : context_(context) {
-  if (context.config.transport != TransportKind::kUnicast || context.get_host().is_relay) return;
-  for (std::uint32_t index = 0; index < context.config.hosts.size(); ++index) {
-    if (context.config.hosts[index].is_relay) relays_.push_back({index});
-  }
-  if (relays_.empty()) return;
-  // Own relays are dealt out evenly. The rest differs for each host, so that a dead relay's hosts spread out.
-  std::swap(relays_.front(), relays_[context.host_index % relays_.size()]);
-  std::ranges::sort(relays_.begin() + 1, relays_.end(), {},
-                    [&](const Candidate& relay) { return derive_secret(context.host_index, relay.host_index); });
-}
-
-// Without the return, a silence of the publisher would leave hosts on arbitrary relays, and overload some.
-void RelayLease::on_live_data(std::uint32_t host_index, std::int64_t now_ns) noexcept {
-  last_activity_ns_ = now_ns;
-  if (current_index_ == 0 || host_index != relays_.front().host_index) return;
-  if (now_ns - std::exchange(own_relay_until_ns_, now_ns) > kMinSilenceNs) own_relay_since_ns_ = now_ns;
-  if (now_ns - own_relay_since_ns_ >= kReturnDelayNs) select_relay(0);
-}
-
-void RelayLease::select_relay(std::size_t index) noexcept {
-  if (current_index_ != 0) send(current_index_, ProbePurpose::kUnsubscribe);
-  current_index_ = index;
-}
-
-void RelayLease::on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept {
-  const auto relay = std::ranges::find(relays_, host_index, &Candidate::host_index);
-  if (relay != relays_.end() && std::exchange(relay->cookie, cookie) != cookie) next_renewal_ns_ = kNoTimeNs;
-}
-
-void RelayLease::poll(std::int64_t request_timeout_ns, std::int64_t now_ns) noexcept {
-  if (relays_.empty()) return;
-  if (last_activity_ns_ == kNoTimeNs) last_activity_ns_ = now_ns;
-  if (now_ns - last_activity_ns_ > std::max(kMinSilenceNs, 4 * request_timeout_ns)) {
-    if (relays_.size() > 1) {
-      select_relay(current_index_ % (relays_.size() - 1) + 1);
-      context_.counters[Counter::kRelayFailovers].add();
-    }
-    last_activity_ns_ = now_ns;
-    next_renewal_ns_ = now_ns;
-  }
-  if (now_ns < next_renewal_ns_) return;
-  next_renewal_ns_ = now_ns + kRenewalIntervalNs;
-  send(0, ProbePurpose::kSubscribe);
-  if (current_index_ != 0) send(current_index_, ProbePurpose::kSubscribe);
-}
-
-void RelayLease::send(std::size_t index, ProbePurpose purpose) noexcept {
-  const Candidate& relay = relays_[index];
-  context_.send_message(relay.host_index, Port::kWriter, ProbeMessage{.cookie = relay.cookie, .purpose = purpose});
 }
 
 }  // namespace furlong

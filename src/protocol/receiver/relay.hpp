@@ -37,32 +37,4 @@ class Relay {
   std::vector<std::int64_t> lease_ends_ns_;  // By host index.
 };
 
-// Holds a lease on the host's own relay, and also on another one while its own is silent. Does nothing on a host that
-// needs no relay.
-class RelayLease {
- public:
-  explicit RelayLease(const HostContext& context);
-
-  void on_live_data(std::uint32_t host_index, std::int64_t now_ns) noexcept;
-  void on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept;
-  void poll(std::int64_t request_timeout_ns, std::int64_t now_ns) noexcept;
-
- private:
-  struct Candidate {
-    std::uint32_t host_index = 0;
-    std::uint64_t cookie = 0;
-  };
-
-  void select_relay(std::size_t index) noexcept;
-  void send(std::size_t index, ProbePurpose purpose) noexcept;
-
-  HostContext context_;
-  std::vector<Candidate> relays_;  // In the order of trial. The first is the host's own.
-  std::size_t current_index_ = 0;
-  std::int64_t last_activity_ns_ = kNoTimeNs;
-  std::int64_t own_relay_since_ns_ = kNoTimeNs;  // Its data has arrived without a silence from then until
-  std::int64_t own_relay_until_ns_ = kNoTimeNs;  // then.
-  std::int64_t next_renewal_ns_ = kNoTimeNs;
-};
-
 }  // namespace furlong

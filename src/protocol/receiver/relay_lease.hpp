@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/host_context.hpp"
+
+namespace furlong {
+
+// Holds a lease on one relay. While that is silent, slow or lossy, or is not the host's own, it compares another one
+// with it for one measurement window at a time, and keeps the better. Does nothing on a host that needs no relay.
+class RelayLease {
+ public:
+  explicit RelayLease(const HostContext& context);
+
+  // is_late: the datagram was already older than max_age.
+  void on_live_data(std::uint32_t host_index, const Range& range, bool is_late, std::int64_t now_ns) noexcept {
+    if (!relays_.empty()) measure_path(host_index, range, is_late, now_ns);
+  }
+  void on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept;
+  void poll(std::int64_t request_timeout_ns, std::int64_t now_ns) noexcept;
+
+ private:
+  struct Path {
+    std::uint32_t host_index = 0;
+    std::uint64_t cookie = 0;
+    // In the current window. A heartbeat counts as one update.
+    std::uint64_t next_sequence = 0;
+    std::uint64_t timely_count = 0;
+    std::uint64_t total_count = 0;
+
+    // The share of updates that were lost or late; 1 for a silent relay.
+    [[nodiscard]] double get_failure_rate() const noexcept {
+      return total_count == 0 ? 1 : 1 - static_cast<double>(timely_count) / static_cast<double>(total_count);
+    }
+  };
+
+  void measure_path(std::uint32_t host_index, const Range& range, bool is_late, std::int64_t now_ns) noexcept;
+  void begin_trial(bool is_current_impaired) noexcept;
+  void end_trial(std::size_t trial_index, std::int64_t window_ns, std::int64_t now_ns) noexcept;
+  void send_probe(std::size_t index, ProbePurpose purpose) noexcept;
+
+  HostContext context_;
+  std::vector<Path> relays_;  // In the order of trial. The first is the host's own.
+  std::size_t current_index_ = 0;
+  std::size_t last_trial_index_ = 0;
+  std::optional<std::size_t> trial_index_;
+  std::int64_t last_data_ns_ = kNoTimeNs;  // From any relay.
+  std::int64_t window_start_ns_ = kNoTimeNs;
+  std::int64_t trial_interval_ns_ = 0;
+  std::int64_t next_trial_ns_ = kNoTimeNs;
+  std::int64_t next_renewal_ns_ = kNoTimeNs;
+};
+
+}  // namespace furlong
