@@ -117,7 +117,8 @@ void Recorder::on_snapshot(const Snapshot& snapshot) {
   last_sequence_ = snapshot.sequence;
   changes_.restart_counts(snapshot.sequence, false);
   feed_offset_ = snapshot.feed_position.next_sequence - 1 - snapshot.sequence;
-  query_interval_ns_ = subscriber_.get_max_age_ns() / kQueriesPerMaxAge;
+  max_age_ns_ = subscriber_.get_max_age_ns();
+  query_interval_ns_ = max_age_ns_ / kQueriesPerMaxAge;
   store_word(header_.epoch_counter, static_cast<std::int64_t>(epoch_.counter));
   append_state({time, StateReason::kSnapshot, snapshot.epoch, snapshot.sequence, snapshot.feed_position},
                snapshot.changed_instruments);
@@ -155,6 +156,9 @@ EventTime Recorder::time_pending_deliveries() {
   update_count_ += pending.size();
   freshness_.observe_next_update(pending.front().scheduled_time_ns);
   sample_freshness(pending.front(), now_ns);
+  if (const PendingDelivery& first = pending.front(); first.fresh_until_ns > 0 && first.sequence % 16 == 0) {
+    header_.added_age.record(first.scheduled_time_ns + max_age_ns_ - (first.fresh_until_ns - clock_offset_ns_));
+  }
   // Scheduled times do not decrease. A reader with a backlog has one bucket for a whole batch, so the cost of the
   // histogram does not limit the highest rate.
   const auto get_bucket_key = [&](const PendingDelivery& delivery) {

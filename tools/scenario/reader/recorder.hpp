@@ -98,6 +98,7 @@ class Recorder {
   std::int64_t last_poll_end_ns_ = 0;
   std::int64_t previous_poll_ns_ = 0;
   std::int64_t next_query_ns_ = 0;
+  std::int64_t max_age_ns_ = 0;
   std::int64_t query_interval_ns_ = 0;
   std::int64_t next_checkpoint_ns_ = 0;
   std::int64_t next_memory_sample_ns_ = 0;

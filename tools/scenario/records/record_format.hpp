@@ -183,6 +183,7 @@ struct ReaderHeader {
   std::uint64_t data_path_allocation_count = 0;
   std::uint64_t fresh_query_count = 0;
   std::array<Histogram, 2> latencies;  // Indexed by kBurstBit.
+  Histogram added_age;                 // How much older than their scheduled time deliveries claimed to be.
   Histogram noise_floor;
 };
 
