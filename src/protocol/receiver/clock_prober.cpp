@@ -15,13 +15,15 @@ constexpr std::int64_t kRenewalDriftDivisor = 50;
 // A probe's delay loosens the bound, and most of it is the server's wake-up. A second probe directly after the first
 // does not wait that long. The gain is about 100 us, which does not matter to a higher max_age than this.
 constexpr std::int64_t kMaxAgeForPairsNs = 5 * kMillisecondNs;
-// Once the interval has grown to this without a bound, the root is asked too.
+// Once the interval has grown to this without a bound, the publisher's sender thread is asked too.
 constexpr std::int64_t kEscalationIntervalNs = 5 * kMillisecondNs;
+constexpr std::uint64_t kProbesPerComparison = 8;
 
 }  // namespace
 
 void ClockProber::reset() noexcept {
   estimator_.reset();
+  source_index_.reset();
   ++reset_count_;  // Changes the nonce, which invalidates the probes in flight.
   accelerate();
 }
@@ -33,22 +35,20 @@ void ClockProber::accelerate() noexcept {
 
 void ClockProber::poll(const Epoch& epoch, bool needs_bound, std::int64_t origin_time_ns,
                        std::int64_t now_ns) noexcept {
-  if (std::exchange(is_second_probe_due_, false)) {
-    send_probe(servers_.select_server(now_ns), Port::kRecovery, epoch, now_ns);
-  }
+  if (std::exchange(is_second_probe_due_, false)) probe_source(epoch, now_ns);
   if (now_ns < next_probe_ns_ || servers_.get_servers().empty()) return;
   next_probe_ns_ = now_ns + interval_ns_;
   if (needs_bound && interval_ns_ == kMaxProbeIntervalNs && can_skip_probe(origin_time_ns, now_ns)) return;
-  const bool is_recovery_host = context_.get_host().is_recovery;
   const bool is_bound_old = now_ns - estimator_.get_measured_ns() > kMaxBoundAgeNs;
-  if (epoch == Epoch{} || (is_bound_old && (needs_bound || is_recovery_host))) {
-    const bool is_escalated = interval_ns_ >= kEscalationIntervalNs;
-    probe_all(epoch, is_recovery_host || is_escalated, now_ns);
-    if (const auto root = servers_.get_root(); root && is_escalated) send_probe(*root, Port::kSender, epoch, now_ns);
-  } else if (++probe_count_ % 8 == 0) {
-    probe_all(epoch, is_recovery_host, now_ns);
+  const bool is_searching = epoch == Epoch{} || (is_bound_old && (needs_bound || context_.get_host().is_recovery));
+  const bool has_source_failed = std::exchange(is_sample_pending_, true) && interval_ns_ == kMaxProbeIntervalNs;
+  if (is_searching || has_source_failed || ++probe_count_ % kProbesPerComparison == 0) {
+    probe_all(epoch, now_ns);
   } else {
-    send_probe(servers_.select_server(now_ns), Port::kRecovery, epoch, now_ns);
+    probe_source(epoch, now_ns);
+  }
+  if (const auto root = servers_.get_root(); root && is_searching && interval_ns_ >= kEscalationIntervalNs) {
+    send_probe(*root, Port::kSender, epoch, now_ns);
   }
   if (interval_ns_ == kMaxProbeIntervalNs && now_ns >= next_pair_ns_) {
     next_pair_ns_ = now_ns + kRenewalIntervalNs;
@@ -72,12 +72,16 @@ bool ClockProber::can_skip_probe(std::int64_t origin_time_ns, std::int64_t now_n
          get_max_drift_ns(sample_age_ns, config.clock_drift_ppm) <= config.max_age_ns / kRenewalDriftDivisor;
 }
 
-void ClockProber::probe_all(const Epoch& epoch, bool includes_root, std::int64_t now_ns) noexcept {
-  const std::uint32_t selected_index = servers_.select_server(now_ns);
-  send_probe(selected_index, Port::kRecovery, epoch, now_ns);  // First, since each send delays the next probe.
-  for (const std::uint32_t index : servers_.get_servers()) {
-    if (index != selected_index && (includes_root || index != servers_.get_root())) {
-      send_probe(index, Port::kRecovery, epoch, now_ns);
+void ClockProber::probe_source(const Epoch& epoch, std::int64_t now_ns) noexcept {
+  send_probe(source_index_.value_or(servers_.select_server(now_ns)), Port::kRecovery, epoch, now_ns);
+}
+
+// Each send delays the later probes. The root is first, because every other bound derives from its clock.
+void ClockProber::probe_all(const Epoch& epoch, std::int64_t now_ns) noexcept {
+  source_index_.reset();
+  for (const bool is_root : {true, false}) {
+    for (const std::uint32_t index : servers_.get_servers()) {
+      if ((index == servers_.get_root()) == is_root) send_probe(index, Port::kRecovery, epoch, now_ns);
     }
   }
 }
@@ -89,11 +93,18 @@ void ClockProber::send_probe(std::uint32_t host_index, Port port, const Epoch& e
   if (port == Port::kRecovery) servers_.on_probe_sent(host_index, now_ns);
 }
 
-bool ClockProber::on_reply(const StatusMessage& status, const Epoch& epoch, std::int64_t now_ns) noexcept {
+bool ClockProber::on_reply(const StatusMessage& status, std::uint32_t host_index, const Epoch& epoch,
+                           std::int64_t now_ns) noexcept {
   if (status.nonce != get_nonce() || status.probe_time_ns > now_ns) return false;
   servers_.on_round_trip(now_ns - status.probe_time_ns);
   if (status.header.epoch != epoch || status.publisher_time_ns == kNoTimeNs) return false;
   last_sample_ns_ = status.probe_time_ns;
+  is_sample_pending_ = false;
+  const std::int64_t offset_ns = status.probe_time_ns - status.publisher_time_ns;
+  if (!source_index_ || offset_ns > source_offset_ns_) {
+    source_index_ = host_index;
+    source_offset_ns_ = offset_ns;
+  }
   estimator_.add_sample(status.probe_time_ns, status.publisher_time_ns, status.bound_age_ns);
   return true;
 }

@@ -5,8 +5,9 @@
 
 namespace furlong {
 
-// Probes the recovery servers for the publisher's clock. The probes also fetch cookies, measure round trips, and tell
-// the servers which epoch this host follows.
+// Probes the recovery servers for the publisher's clock: now and then all of them, and otherwise the one that then gave
+// the tightest bound. The probes also fetch cookies, measure round trips, and tell the servers which epoch this host
+// follows.
 class ClockProber {
  public:
   ClockProber(const HostContext& context, ServerDirectory& servers) noexcept
@@ -26,14 +27,16 @@ class ClockProber {
   // origin_time_ns is the newest that they have, on the publisher's clock.
   void poll(const Epoch& epoch, bool needs_bound, std::int64_t origin_time_ns, std::int64_t now_ns) noexcept;
   // Returns whether the reply was a sample for `epoch`.
-  bool on_reply(const StatusMessage& status, const Epoch& epoch, std::int64_t now_ns) noexcept;
+  bool on_reply(const StatusMessage& status, std::uint32_t host_index, const Epoch& epoch,
+                std::int64_t now_ns) noexcept;
 
   [[nodiscard]] const ClockEstimator& get_estimator() const noexcept { return estimator_; }
 
  private:
   [[nodiscard]] bool can_skip_probe(std::int64_t origin_time_ns, std::int64_t now_ns) const noexcept;
   void send_probe(std::uint32_t host_index, Port port, const Epoch& epoch, std::int64_t now_ns) noexcept;
-  void probe_all(const Epoch& epoch, bool includes_root, std::int64_t now_ns) noexcept;
+  void probe_source(const Epoch& epoch, std::int64_t now_ns) noexcept;
+  void probe_all(const Epoch& epoch, std::int64_t now_ns) noexcept;
   [[nodiscard]] std::uint64_t get_nonce() const noexcept {
     return derive_secret(context_.random_seed, kMaxSequence + reset_count_);
   }
@@ -47,6 +50,9 @@ class ClockProber {
   std::int64_t next_probe_ns_ = kNoTimeNs;
   std::int64_t last_sample_ns_ = kNoTimeNs;  // The send time of the newest probe that gave a sample.
   std::int64_t next_pair_ns_ = kNoTimeNs;
+  std::optional<std::uint32_t> source_index_;  // The server with the tightest sample since the last probe_all.
+  std::int64_t source_offset_ns_ = 0;
+  bool is_sample_pending_ = false;
   bool is_second_probe_due_ = false;
 };
 

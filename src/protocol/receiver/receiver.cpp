@@ -264,7 +264,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   follow(message.epoch);
   if (status.reason == StatusReason::kUnverified) requester_.on_unverified(status.cookie);
   if (status.reason == StatusReason::kPending) requester_.on_pending(status.subject);
-  if (status.reason == StatusReason::kProbeReply && prober_.on_reply(status, epoch_, now_ns)) {
+  if (status.reason == StatusReason::kProbeReply && prober_.on_reply(status, message.host_index, epoch_, now_ns)) {
     is_clock_bound_changed_ = true;
   }
   if (message.epoch != epoch_ || epoch_ == Epoch{}) return;
