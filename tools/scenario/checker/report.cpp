@@ -65,6 +65,7 @@ void add_latency_figures(const CheckedRun& checked, Json& report, Json& histogra
     std::vector<Histogram> totals;
     std::vector<Histogram> bursts;
     std::vector<Histogram> from_arrival;
+    std::vector<Histogram> added_ages;
     for (const auto& [history, timing] : checked.readers) {
       const ReaderHeader& header = history->get_header();
       if (history->description.is_targeted || (header.is_remote != 0) != is_remote) continue;
@@ -74,11 +75,13 @@ void add_latency_figures(const CheckedRun& checked, Json& report, Json& histogra
       if (timing.latencies[kBurstBit].get_count() != 0) bursts.push_back(timing.latencies[kBurstBit]);
       const Histogram arrival = measure_arrival_latency(*history, checked.feed);
       if (arrival.get_count() != 0) from_arrival.push_back(arrival);
+      if (header.added_age.get_count() != 0) added_ages.push_back(header.added_age);
     }
     const std::string name = is_remote ? "remote" : "local";
     add_latency_group(name, totals, report, histograms);
     add_latency_group(name + "_burst", bursts, report, histograms);
     add_latency_group(name + "_arrival", from_arrival, report, histograms);
+    add_latency_group(name + "_added_age", added_ages, report, histograms);
   }
   if (delivered_count == 0) return;
   report["late_fresh_fraction"] = static_cast<double>(late_fresh_count) / static_cast<double>(delivered_count);

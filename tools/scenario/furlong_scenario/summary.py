@@ -14,7 +14,7 @@ SUMMARY_KEYS = """
     local_p50_ns local_p999_ns local_worst_p999_ns local_burst_p999_ns
     remote_p50_ns remote_p999_ns remote_worst_p999_ns remote_burst_p999_ns noise_floor_p999_ns
     local_arrival_p50_ns local_arrival_p999_ns remote_arrival_p50_ns remote_arrival_p999_ns
-    min_live_fraction max_stale_count undelivered_update_count
+    remote_added_age_p50_ns min_live_fraction max_stale_count undelivered_update_count
     max_fresh_age_ns max_age_ns late_fresh_fraction recovery_p50_ns recovery_max_ns blind_reader_seconds
     publisher_rate_ratio publisher_latency_ratio publisher_control_latency_ratio publisher_unpaced_rate_ratio
     distinct_lost_bytes repair_amplification socket_buffer_drop_count
