@@ -137,7 +137,9 @@ void SegmentWriter::continue_in_epoch(const Epoch& epoch, const EpochStart& epoc
   update.payload_words = {epoch.counter, epoch.incarnation, static_cast<std::uint64_t>(clock_bound.valid_until_ns)};
   append_record(update, origin_time_ns);
   append_control(kEpochTimesRecord, std::bit_cast<std::array<std::uint64_t, 3>>(epoch_start.times));
-  append_control(kSessionRecord, {epoch_start.session.superseded_session_id, epoch_start.session.has_opening, 0});
+  append_control(kSessionRecord,
+                 {epoch_start.session.superseded_session_id,
+                  epoch_start.session.has_opening | std::uint64_t{epoch_start.session.restart_count} << 32U, 0});
   update = {.kind = kContinuationRecord};
   for (const Continuation& continuation : epoch_start.continuations) {
     update.payload_words = std::bit_cast<std::array<std::uint64_t, 3>>(continuation);

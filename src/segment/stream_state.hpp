@@ -84,9 +84,13 @@ struct EpochTimes {
   std::int64_t session_start_ns = kNoTimeNs;  // When the feed session's first message arrived, if that is known.
 };
 
+// Added to a feed's session id for each time that the feed restarts under that id.
+inline constexpr std::uint64_t kSessionRestartIncrement = std::uint64_t{1} << 48U;
+
 struct SessionHistory {
   std::uint64_t superseded_session_id = 0;  // Of a feed session that this one replaced, or 0.
-  std::uint64_t has_opening = 0;            // 1 if the publisher saw its session start.
+  std::uint32_t has_opening = 0;            // 1 if a publisher saw this session start.
+  std::uint32_t restart_count = 0;          // How many kSessionRestartIncrement the session id includes.
 };
 
 // What a host needs to know about an epoch before it enters it. Constant.
@@ -171,7 +175,7 @@ struct StreamState : StreamPosition {
       epoch_start.continuations[update.flags % epoch_start.continuations.size()] =
           std::bit_cast<Continuation>(update.payload_words);
     } else if (update.kind == kSessionRecord) {
-      epoch_start.session = {update.payload_words[0], update.payload_words[1]};
+      epoch_start.session = std::bit_cast<SessionHistory>(std::array{update.payload_words[0], update.payload_words[1]});
     } else if (update.kind == kEpochTimesRecord) {
       epoch_start.times = std::bit_cast<EpochTimes>(update.payload_words);
     }

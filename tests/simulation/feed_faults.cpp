@@ -14,7 +14,8 @@ std::string restart_feed(World& world, std::uint64_t session_id, std::int64_t en
     world.feed_silence_start_ns = world.now_ns;
     world.feed_silence_end_ns = std::min(end_ns, world.now_ns + 100 * kMillisecondNs);
   }
-  world.feed.start_session(session_id);
+  // A run that has sent no update is its own restart.
+  if (world.feed.get_position() != FeedPosition{session_id, 1}) world.feed.start_session(session_id);
   return fmt::format("restart the feed: session_id={} index={} silent_until_ms={}", session_id, world.feed.get_size(),
                      world.feed_silence_end_ns / kMillisecondNs);
 }

@@ -301,6 +301,7 @@ void ReaderChecker::on_gap(const Gap& gap) {
 }
 
 void ReaderChecker::on_snapshot(const Snapshot& snapshot) {
+  if (!open_gap_ && epoch_ != Epoch{}) continue_epoch(snapshot.epoch);
   if (snapshot.epoch == epoch_) {
     if (!open_gap_) skip_unsubscribed(snapshot.sequence + 1);
     require(snapshot.sequence == (open_gap_ ? open_gap_->last_sequence : next_sequence_ - 1) &&

@@ -144,17 +144,27 @@ void run_constant_faults(World& world) {
   }
 }
 
+// A run whose id is not above all earlier ones, and whose opening was missed, looks like an earlier run's sender that
+// still runs. The product then prefers being blind, for a limited time.
+std::int64_t get_recovery_timeout_ns(const World& world) {
+  const auto runs = std::span(world.feed.get_runs());
+  const bool has_highest_id = &*std::ranges::max_element(runs, {}, &FeedRun::session_id) == &runs.back();
+  const bool is_ambiguous = !has_highest_id && std::ranges::none_of(world.feed_lines, &FeedLine::has_opening);
+  return kSecondNs + (is_ambiguous ? FeedFloor::kTimeoutNs : 0);
+}
+
 // Returns false at the deadline.
 bool wait_until_stable(World& world, Outcome& outcome) {
   const std::int64_t start_ns = world.now_ns;
   std::optional<Epoch> settled_epoch;
-  while (world.now_ns - start_ns - outcome.recovery_ns < kStableNs && outcome.recovery_ns <= kSecondNs) {
+  while (world.now_ns - start_ns - outcome.recovery_ns < kStableNs &&
+         outcome.recovery_ns <= get_recovery_timeout_ns(world)) {
     world.step();
     const std::optional<Epoch> epoch = world.find_settled_epoch();
     if (!epoch || epoch != settled_epoch) outcome.recovery_ns = world.now_ns - start_ns;
     settled_epoch = epoch;
   }
-  return outcome.recovery_ns <= kSecondNs;
+  return outcome.recovery_ns <= get_recovery_timeout_ns(world);
 }
 
 void check_recovery(World& world, Outcome& outcome) {

@@ -12,9 +12,6 @@
 
 namespace furlong {
 
-// Added to a feed's session id for each time that the feed restarts under that id.
-inline constexpr std::uint64_t kSessionRestartIncrement = std::uint64_t{1} << 48U;
-
 [[nodiscard]] inline bool differ_only_by_restarts(std::uint64_t session_id, std::uint64_t other_id) noexcept {
   return session_id != other_id && (session_id - other_id) % kSessionRestartIncrement == 0;
 }
@@ -47,6 +44,11 @@ class FeedAdmission {
   // In the sink's session id.
   [[nodiscard]] FeedPosition get_position() const noexcept {
     return {session_.value_or(Session{}).published_id, next_sequence_};
+  }
+  [[nodiscard]] std::uint32_t get_restart_count() const noexcept {
+    return session_
+               ? static_cast<std::uint32_t>((session_->published_id - session_->feed_id) / kSessionRestartIncrement)
+               : 0;
   }
 
  private:

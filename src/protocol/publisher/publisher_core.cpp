@@ -321,7 +321,7 @@ std::uint64_t PublisherCore::find_superseded_session_id() noexcept {
 FeedFloor::Candidate PublisherCore::get_candidate(std::int64_t now_ns) const noexcept {
   const std::int64_t start_ns = get_session_start_ns();
   return {standby_.get_feed_position(), start_ns != kNoTimeNs ? std::optional(now_ns - start_ns) : std::nullopt,
-          has_session_opening_};
+          has_session_opening_, admission_.get_restart_count()};
 }
 
 bool PublisherCore::is_below_floor(std::int64_t now_ns) noexcept {
@@ -375,8 +375,12 @@ void PublisherCore::allocate_epoch() noexcept {
 void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
   allocate_epoch();
   const StreamState& state = writer_.get_state();
-  EpochStart start{.times = {.session_start_ns = get_session_start_ns()},
-                   .session = {find_superseded_session_id(), has_session_opening_ ? 1U : 0U}};
+  EpochStart start{
+      .times = {.session_start_ns = get_session_start_ns()},
+      .session = {find_superseded_session_id(), has_session_opening_ ? 1U : 0U, admission_.get_restart_count()}};
+  if (state.feed_session_id == standby_.get_feed_position().session_id) {
+    start.session.has_opening |= state.epoch_start.session.has_opening;
+  }
   if (!is_active_ && standby_.can_continue()) {
     const FeedPosition position = state.get_feed_position();
     start.continuations = state.epoch_start.continuations;

@@ -110,8 +110,10 @@ bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t no
     return false;
   }
   const std::uint64_t feed_sequence = status.feed_position.next_sequence;
-  const std::uint64_t floor_sequence = floor_.get_minimum_sequence(
-      {status.feed_position, get_session_age_ns(status.origin_time_ns), epoch_start_.session.has_opening != 0}, now_ns);
+  const std::uint64_t floor_sequence =
+      floor_.get_minimum_sequence({status.feed_position, get_session_age_ns(status.origin_time_ns),
+                                   epoch_start_.session.has_opening != 0, epoch_start_.session.restart_count},
+                                  now_ns);
   if (feed_sequence < floor_sequence) return false;
   if (floor_sequence != 0) {
     // Feed and stream sequences advance together only since the last feed gap.

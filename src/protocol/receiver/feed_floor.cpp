@@ -1,5 +1,7 @@
 #include "protocol/receiver/feed_floor.hpp"
 
+#include <tuple>
+
 #include "wire/wire.hpp"
 
 namespace furlong {
@@ -34,10 +36,19 @@ bool FeedFloor::is_superseded(const Candidate& candidate, std::int64_t now_ns) c
       !has_started_after(candidate, superseded_ns_, now_ns)) {
     return true;
   }
-  if (session_id == 0 || session_id != writer_.get_state().epoch_start.session.superseded_session_id) return false;
+  const StreamState& state = writer_.get_state();
+  const auto& session = state.epoch_start.session;
+  const std::int64_t silence_ns = now_ns - get_data_time_ns();
+  if (session_id == 0 || session_id != session.superseded_session_id) {
+    const std::uint64_t feed_id = session_id - candidate.restart_count * kSessionRestartIncrement;
+    const std::uint64_t own_feed_id = state.feed_session_id - session.restart_count * kSessionRestartIncrement;
+    if (std::tie(feed_id, candidate.restart_count) > std::tie(own_feed_id, session.restart_count)) return false;
+    if (!candidate.has_opening) return silence_ns < kTimeoutNs;
+    return feed_id == own_feed_id && silence_ns < kMaxOpeningDelayNs;
+  }
   // Its sender may still run, and a restarted publisher may hear only that one. An opening is a new session under the
   // old id, unless a late feed soon goes on to the segment's session.
-  return !candidate.has_opening || now_ns - get_data_time_ns() < kMaxOpeningDelayNs;
+  return !candidate.has_opening || silence_ns < kMaxOpeningDelayNs;
 }
 
 std::uint64_t FeedFloor::get_minimum_sequence(const Candidate& candidate, std::int64_t now_ns) const noexcept {

@@ -9,7 +9,8 @@
 namespace furlong {
 
 // Keeps a host's state from going back: no table may replace the segment's if it is at an earlier position of the same
-// feed session, or in the session that this one superseded.
+// feed session, or in an earlier session. Session ids rise, so a lower one is a later session only if its opening was
+// seen.
 //
 // Such a table comes from a publisher whose feed is late, or from a feed that restarted under its session id while no
 // publisher ran. A feed cannot be later than its session is old, so a session that started after the host's last data
@@ -23,6 +24,7 @@ class FeedFloor {
     FeedPosition position;
     std::optional<std::int64_t> session_age_ns;  // Since its publisher got the session's first message.
     bool has_opening = false;                    // That message began the session.
+    std::uint32_t restart_count = 0;
   };
 
   explicit FeedFloor(const SegmentWriter& writer) noexcept : writer_(writer) {}
