@@ -113,3 +113,17 @@ and 24 on one core.
 - A standby could not keep up with a constant 10M updates/s: `standby-state.md`.
 
 Both were failures of throughput that became broken promises, which a simulation without a cost model cannot show.
+
+## Live without prices
+
+A standby was paused for 300 ms and the active publisher killed 10 ms later. Every reader ended live with 129,957 missing fields, and the run passed,
+because any run with a UDP feed was allowed feed gaps.
+
+Asking the publishers' counters who had a complete state would trust the product. The rule `lost_state` uses only the records and the fault
+schedule: if some reader was complete at a time since which one publisher ran with its whole feed, the cluster had every field. That run then
+failed with three violations, before the election was changed.
+
+`epoch_stability` allows four new epochs in 2 s under constant faults, not none: with a takeover timeout of milliseconds, a stall of the machine
+is a legitimate cause. The fault that it is for gave ten.
+
+The list of violations had one limit of 200, which 1,200 readers' missed deadlines filled. Each rule now has its own.

@@ -61,3 +61,23 @@ scenarios use prices that fit.
 
 Each extended record first pays for a failed compact encoding. Trying only one update in 32 after 32 failures took the gaps at 24M/s from 16 (5-16) to 12 (5-12),
 and was not taken. The rest of the cost was not profiled; a loop over runs of extended records in both codecs is the next thing to try.
+
+## Extended records in one pass
+
+The cost was in the control flow, not in the 48 bytes. The vector encoder stopped at the first update that did not fit, so each extended record paid for a
+dispatch, a group of four and the bookkeeping of a datagram. Now one pass encodes up to 64 updates as if all fit and returns a bit mask, and a scalar
+loop overwrites the others. The decoder inlines the same loop, and skips the general validation for a quote or trade.
+
+Nanoseconds an update in `stage_bench --extended-fraction F`, as the median and range of three alternating runs on a busy development machine:
+
+| Extended | Sender before | Sender now | Receiver before | Receiver now |
+|---|---|---|---|---|
+| None | 7.8 (7.6-8.7) | 8.9 (4.9-9.5) | 15.1 (15.0-16.3) | 16.7 (9.6-17.2) |
+| 30% | 19.9 (15.4-22.6) | 12.8 (12.2-13.2) | 17.2 (12.8-20.2) | 18.5 (18.5-19.4) |
+| All | 45.1 (44.4-48.6) | 15.3 (13.6-17.2) | 27.7 (27.5-28.3) | 21.4 (19.4-23.9) |
+
+A second datagram format with 40-byte records would save another sixth of the bytes. It was not built: it needs a rule for choosing the format,
+and helps only if more than two thirds of a feed misses.
+
+The first version dropped an extended record that was the last of a full batch. The round-trip tests passed, because they offer the rest again, as the
+sender's bulk path does but its path for single records does not. `stage_bench` compares every update, and found it; a test now covers that record.
