@@ -95,3 +95,18 @@ hash. Above 700 symbols, and without AVX-512 VBMI, the gather remains.
 - Whole huge pages for a filtered subscriber's small arrays saved about 0.25 of 27 cores, for up to 4 MB a process. Not taken.
 - A chain through each instrument's updates would make the cost independent of the stream's rate. It was not built: readers would load
   the heads of the chains, which are lines that the writer changes, and so slow it (P3).
+
+## Removing the Bloom filter
+
+It was a third implementation of one test, 110 lines that only processors with AVX-512 VBMI ran. The same command, 7e4c913 against a build
+without it, alternately:
+
+| Machine | Build | 10 subscribed | 400 |
+|---|---|---|---|
+| Busy development machine, five runs | 7e4c913 | 1.15 (0.97-1.63) | 2.10 (1.52-5.56) |
+| | Gather only | 1.79 (1.34-2.16) | 2.48 (1.95-3.30) |
+| Quiet machine, three runs | 7e4c913 | 0.88 (0.88-0.90) | 1.07 (1.06-1.10) |
+| | Gather only | 0.87 (0.86-0.87) | 1.11 (1.09-1.12) |
+
+The largest loss is 0.6 ns an update, or 0.6% of a core at 10M/s. The quiet machine shows none; whether its processor had VBMI was not
+recorded. 7e4c913 is the last release with the filter.

@@ -64,3 +64,14 @@ allocates the array and copies one block. Three alternating runs of 1 s, subscri
 |---|---|---|---|
 | By NumPy | 13, 17, 73 | 70, 85, 4,011 | 23.1M, 25.2M, 23.1M, with gaps |
 | One block | 4.1, 4.3, 4.9 | 42, 42, 59 | All, with no gap, but at a p90 lag of 23 to 65 ms |
+
+## NumPy 2, and threads at exit
+
+pybind11 below 2.12 reads a dtype's item size from a struct field that NumPy 2 has moved, and computes default strides from it. With
+pybind11 2.10.3 and NumPy 2.4.6, six of the existing batch tests failed, and nothing raised. Requiring pybind11 2.12 would have excluded
+Debian 12, and refusing NumPy 2 most users. The array now gets an explicit stride, and the whole suite passes under NumPy 1.24 and 2.4.6.
+Debian 12 has only NumPy 1, so the regression test overwrites that field while it reads a batch.
+
+An exiting interpreter calls `pthread_exit` in a daemon thread that asks for the GIL. That unwinds the stack, and pybind11 asks in a
+`noexcept` destructor, hence the SIGABRT. Letting the unwinding pass would release Python objects without the GIL, so the thread catches it
+and blocks until the process ends.

@@ -1,0 +1,45 @@
+# Adding a symbol to a running subscriber
+
+A subscription was fixed at construction, so a program that needed one more symbol built a second subscriber. The target was an addition in
+100 µs, with the other instruments live throughout.
+
+## Two problems
+
+**The segment has no index of symbols.** Finding one in its table is a cache miss for each of 40,000 entries.
+
+| Option | Result |
+|---|---|
+| Take the ordinary snapshot again | Not built. It reads every entry's symbol, and skips the other instruments' pending updates, which is a gap |
+| A hash table in the segment | Not built. It is one more shared structure that must survive a writer's death, for a rare operation |
+| A private hash table of all symbols | Not built. Over 1 MB in each of 20 readers, most of which never add a symbol |
+| **Four private bytes an id:** a 16-bit hash and the first two characters | A filtered subscriber sees every symbol anyway, in its first snapshot and in definitions. It also serves prefixes |
+
+**The table is not at the reader's position.** An entry can be behind the reader, or milliseconds ahead of one with a backlog. Installing it at
+once would count trades twice. Letting the ring bind the symbol is wrong too: a refresh cycle's definition looks like a new instrument, whose volume
+is a valid 0. Skipping updates by each entry's sequence would add a load and a branch to every delivery.
+
+So the candidates are copied aside as of the cursor, by the same `copy_table` as any snapshot. Once the reader has passed that position, the copies
+replay the few records in between and enter the table. The slot loop did not change. If a definition on the way alters the set of candidates, the
+attempt is repeated after 100 µs, so a prefix that is added during a session's opening can wait for the opening's end.
+
+## Each change
+
+`bench/clients/run.py --symbol-counts 1000 --readers cpp-subscribe cpp-prefix`: 10M/s over 40,000 instruments, on a busy development machine. The
+time is from the removal of the previous addition to the snapshot callback of the next. p50 in µs; the first row is one run, the others median and range
+of three.
+
+| Build | One symbol | A prefix of 111 symbols |
+|---|---|---|
+| Two bit tests for each id; `copy_table` asks about each id | 98 | 257 |
+| A vectorized range test rejects 128 ids at a time | 41 (40-43) | 192 (187-199) |
+| `copy_table` goes straight to the next candidate | 15 (15-16) | 163 (108-174) |
+
+The guess was that a loop over 40,000 integers costs little beside the cache misses. The two loops were 85% of the time. The benchmark's symbols are
+decimal numbers, so each prefix shares its first two characters with 1,111 of them and copies ten times what it needs.
+
+## What the random histories found
+
+The property test adds and removes symbols and prefixes between laps, symbol moves and epoch changes. It found two bugs in 800 seeds, and then none in 20,000:
+
+- If a gap's snapshot completed an addition, an instrument with no update in its epoch was not listed as changed. Its sequence was 0, like that of the empty state.
+- An instrument that a failed snapshot had marked as changed was still listed after its removal.
