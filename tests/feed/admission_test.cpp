@@ -290,6 +290,15 @@ TEST_P(FeedAdmissionTest, LowerSessionIsAdoptedWithItsOpeningOnceItAloneIsLive) 
   EXPECT_EQ(get_fresh_bid("IBM"), 200);
 }
 
+TEST_P(FeedAdmissionTest, LowerSessionWithoutAnOpeningIsAdoptedOnlyAfterTenSeconds) {
+  position_ = {2, 50};
+  send(make_opening(1, "IBM", 200));
+  send_heartbeats(9900);
+  EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
+  send_heartbeats(200);
+  EXPECT_EQ(get_fresh_bid("IBM"), 200);
+}
+
 TEST_P(FeedAdmissionTest, SecondRestartReplacesAnOpeningThatAwaitsConfirmation) {
   send_at({2, 1}, make_opening(0, "IBM", 200));
   position_ = {2, 1};

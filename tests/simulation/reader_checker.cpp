@@ -411,6 +411,7 @@ void ReaderChecker::check_freshness() {
     check_age(cursor);
     if (cursor < newest_fresh_cursor_) check_monotonicity(cursor);
   });
+  if (feed_position_.next_sequence == 1) return;  // An empty state has no value to go back from.
   newest_fresh_cursor_ = std::max(newest_fresh_cursor_, get_cursor(candidate_runs_.front()));
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "furlong/instrument_state.hpp"
+#include "protocol/receiver/feed_floor.hpp"
 
 namespace furlong {
 namespace {
@@ -120,8 +121,18 @@ bool FeedAdmission::continues_opening(const FeedMessage& message) const noexcept
   return message.first_sequence == 1 || (candidate_.has_opening() && candidate_.is_continued_by(message));
 }
 
+bool FeedAdmission::was_heard_from_start(const FeedMessage& message) const noexcept {
+  return message.first_sequence == 1 ||
+         (candidate_.has_session(message.session_id) && candidate_.was_heard_from_start());
+}
+
+bool FeedAdmission::may_be_earlier_session(const FeedMessage& message) const noexcept {
+  return session_ && message.session_id < session_->feed_id && !was_heard_from_start(message);
+}
+
 PublishResult FeedAdmission::admit_other_session(const FeedMessage& message) noexcept {
-  if (next_sequence_ == 1 && superseded_count_ == 0) return follow_message(message);  // There is no state to lose.
+  const bool has_state = next_sequence_ != 1 || superseded_count_ != 0;
+  if (!has_state && !may_be_earlier_session(message)) return follow_message(message);
   // A successor that has had only heartbeats has shown no newer state, so its predecessor may return.
   if (find_superseded(message.session_id) != nullptr) {
     const bool may_return = next_sequence_ == 1 && message.session_id == previous_end_.session_id;
@@ -181,7 +192,9 @@ PublishResult FeedAdmission::defer_message(const FeedMessage& message) noexcept 
     if (message.arrival_time_ns - candidate_.get_last_arrival_ns() > std::max(confirmation_timeout_ns_, max_age_ns_))
       candidate_.restart_timer();
     candidate_.add_message(message);
-    if (candidate_.get_duration_ns() >= confirmation_timeout_ns_) return follow_message(message);
+    const bool is_unproven = may_be_earlier_session(message) && find_superseded(message.session_id) == nullptr;
+    if (candidate_.get_duration_ns() >= (is_unproven ? FeedFloor::kTimeoutNs : confirmation_timeout_ns_))
+      return follow_message(message);
     const bool is_new_session =
         is_opening && find_superseded(message.session_id) == nullptr && !is_current(message.session_id);
     heartbeat_target_ = is_new_session ? HeartbeatTarget::kCandidate : HeartbeatTarget::kNone;
@@ -195,8 +208,11 @@ PublishResult FeedAdmission::follow_message(const FeedMessage& message) noexcept
   const FeedMessage retained = candidate_.is_continued_by(message) && candidate_.reconcile_overlap(message)
                                    ? candidate_.get_message()
                                    : FeedMessage{};
+  if (!is_current(message.session_id) || message.first_sequence < next_sequence_) {
+    has_opening_ = was_heard_from_start(message);
+    start_session(message.session_id);
+  }
   candidate_.clear();
-  if (!is_current(message.session_id) || message.first_sequence < next_sequence_) start_session(message.session_id);
   PublishResult result = PublishResult::kAccepted;
   if (!retained.updates.empty() && retained.first_sequence >= next_sequence_) result = publish_message(retained);
   const bool is_new = get_end_sequence(message) > next_sequence_ || message.first_sequence == next_sequence_;

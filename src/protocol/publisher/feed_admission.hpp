@@ -50,6 +50,8 @@ class FeedAdmission {
                ? static_cast<std::uint32_t>((session_->published_id - session_->feed_id) / kSessionRestartIncrement)
                : 0;
   }
+  // Whether the current session's sequence 1 has arrived, even if its updates were not retained.
+  [[nodiscard]] bool has_opening() const noexcept { return has_opening_; }
 
  private:
   struct Session {
@@ -65,6 +67,8 @@ class FeedAdmission {
   }
   [[nodiscard]] const Session* find_superseded(std::uint64_t feed_id) const noexcept;
   [[nodiscard]] FeedHistory::Match compare(const FeedHistory& history, const FeedMessage& message) const noexcept;
+  [[nodiscard]] bool was_heard_from_start(const FeedMessage& message) const noexcept;
+  [[nodiscard]] bool may_be_earlier_session(const FeedMessage& message) const noexcept;
   [[nodiscard]] bool continues_opening(const FeedMessage& message) const noexcept;
 
   PublishResult admit_other_session(const FeedMessage& message) noexcept;
@@ -92,6 +96,7 @@ class FeedAdmission {
   std::optional<Session> session_;
   std::uint64_t next_sequence_ = 1;
   HeartbeatTarget heartbeat_target_ = HeartbeatTarget::kNone;
+  bool has_opening_ = false;
   bool is_last_message_published_ = false;
   bool has_unpublished_loss_ = false;
   std::optional<std::int64_t> superseded_since_ns_;  // The first superseded message since the last published one.

@@ -48,7 +48,6 @@ void PublisherCore::start_session(std::uint64_t session_id) noexcept {
   mirror_.reset();
   is_writing_ = false;
   held_gap_.reset();
-  has_session_opening_ = true;
   first_arrival_ns_ = feed_arrival_ns_ = lag_target_ = kNoTimeNs;
 }
 
@@ -58,7 +57,6 @@ void PublisherCore::apply_gap(const Update& feed_gap, std::int64_t origin_time_n
   if (!is_first || previous_session_id_ || is_sole()) context_.counters[Counter::kFeedGaps].add();
   if (is_first) {
     first_arrival_ns_ = origin_time_ns;
-    has_session_opening_ = false;
     if (is_active_) start_epoch(origin_time_ns);
   }
   if (held_gap_) write_held_gap();
@@ -253,7 +251,7 @@ void PublisherCore::adopt_restart_count(bool is_taking_over) noexcept {
       stream.session_id == previous_session_id_ || writer_.get_state().epoch == Epoch{}) [[likely]] {
     return;
   }
-  if (!is_taking_over || has_session_opening_ || standby_.get_match_count() != 0) {
+  if (!is_taking_over || admission_.has_opening() || standby_.get_match_count() != 0) {
     const RetainedFeed& feed = standby_.get_retained_feed();
     const std::uint64_t end_sequence = std::min(stream.next_sequence, feed.get_range().end);
     if (!writer_.has_table() || end_sequence <= feed.get_range().begin) return;
@@ -294,15 +292,15 @@ StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) noexcept {
           .can_continue = standby_.can_continue(),
           .is_below_floor = is_below_floor(now_ns),
           .is_lagging = now_ns - lag_reached_ns_ > get_election_timeout_ns(context_.config),
-          .is_unverified = !has_session_opening_ && standby_.get_match_count() == 0 &&
+          .is_unverified = !admission_.has_opening() && standby_.get_match_count() == 0 &&
                            now_ns - first_arrival_ns_ < get_election_timeout_ns(context_.config),
           .is_mirroring = is_mirroring_};
 }
 
 // No other publisher can have been ahead of a sole one. A feed that differs from the stream is another session.
 std::int64_t PublisherCore::get_session_start_ns() const noexcept {
-  return has_session_opening_ || previous_session_id_ || is_sole() || standby_.is_diverged() ? first_arrival_ns_
-                                                                                             : kNoTimeNs;
+  return admission_.has_opening() || previous_session_id_ || is_sole() || standby_.is_diverged() ? first_arrival_ns_
+                                                                                                 : kNoTimeNs;
 }
 
 // A restart under the same id is left out, since a publisher that joins later knows it by the earlier id.
@@ -321,7 +319,7 @@ std::uint64_t PublisherCore::find_superseded_session_id() noexcept {
 FeedFloor::Candidate PublisherCore::get_candidate(std::int64_t now_ns) const noexcept {
   const std::int64_t start_ns = get_session_start_ns();
   return {standby_.get_feed_position(), start_ns != kNoTimeNs ? std::optional(now_ns - start_ns) : std::nullopt,
-          has_session_opening_, admission_.get_restart_count()};
+          admission_.has_opening(), admission_.get_restart_count()};
 }
 
 bool PublisherCore::is_below_floor(std::int64_t now_ns) noexcept {
@@ -377,7 +375,7 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
   const StreamState& state = writer_.get_state();
   EpochStart start{
       .times = {.session_start_ns = get_session_start_ns()},
-      .session = {find_superseded_session_id(), has_session_opening_ ? 1U : 0U, admission_.get_restart_count()}};
+      .session = {find_superseded_session_id(), admission_.has_opening() ? 1U : 0U, admission_.get_restart_count()}};
   if (state.feed_session_id == standby_.get_feed_position().session_id) {
     start.session.has_opening |= state.epoch_start.session.has_opening;
   }

@@ -120,7 +120,6 @@ class PublisherCore final : private FeedSink {
 
   // Of the current feed session.
   std::optional<std::uint64_t> previous_session_id_;
-  bool has_session_opening_ = false;
   std::int64_t first_arrival_ns_ = kNoTimeNs;
   std::int64_t feed_arrival_ns_ = kNoTimeNs;
 
