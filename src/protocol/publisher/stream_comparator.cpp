@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::uint64_t kPrefetchDistance = 32;
 constexpr std::uint64_t kMaxTableComparisonCount = 1024;
+constexpr std::uint64_t kTableSampleInterval = 64;
 
 // Source times and flags may differ, as for the digest, which is only needed where a writer changes the update.
 bool has_same_content(const Update& left, const Update& right) noexcept {
@@ -29,7 +30,11 @@ bool is_result_of(const InstrumentState& entry, const Update& update) noexcept {
 void StreamComparator::compare_with_table(const RetainedFeed& feed, const SegmentWriter& writer,
                                           const Range& range) noexcept {
   const StreamState& state = writer.get_state();
-  for (std::uint64_t age = 1; age <= std::min(range.get_size(), kMaxTableComparisonCount); ++age) {
+  // An entry costs more than a standby has for an update, so one that is a ring behind would never catch up.
+  const bool is_repeated = next_sequence_ == range.begin && has_compared_table_;
+  const std::uint64_t count = is_repeated ? range.get_size() / kTableSampleInterval + 1 : range.get_size();
+  has_compared_table_ = true;
+  for (std::uint64_t age = 1; age <= std::min(count, kMaxTableComparisonCount); ++age) {
     const Update& update = feed.get_update(range.end - age).update;
     if (update.kind > UpdateKind::kTradeSummary) continue;
     const bool is_known_id = update.instrument_id < state.instrument_count;

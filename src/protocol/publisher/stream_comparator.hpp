@@ -29,6 +29,7 @@ class StreamComparator {
   void compare_with_table(const RetainedFeed& feed, const SegmentWriter& writer, const Range& range) noexcept;
 
   bool is_diverged_ = false;
+  bool has_compared_table_ = false;
   std::uint64_t match_count_ = 0;
   std::uint64_t next_sequence_ = 0;  // Of the feed.
   std::uint64_t ring_position_ = 0;  // At or before that update, with only control records between.
