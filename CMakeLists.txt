@@ -17,7 +17,7 @@ include(cmake/component.cmake)
 
 set(furlong_directories src/core src/os src/metrics src/segment src/client)
 if(FURLONG_BUILD_NODE)
-  list(APPEND furlong_directories src/wire src/transport src/protocol src/feed src/config src/node src/cli)
+  list(APPEND furlong_directories src/wire src/transport src/protocol src/feed src/backtest src/config src/node src/cli)
 endif()
 list(APPEND furlong_directories src/c_api)
 if(FURLONG_BUILD_SCENARIO_TOOLS OR FURLONG_BUILD_TESTS OR FURLONG_BUILD_BENCHMARKS)

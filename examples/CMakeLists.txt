@@ -16,3 +16,8 @@ if(TARGET furlong::publisher)
   add_executable(feed_handler feed_handler.cpp)
   target_link_libraries(feed_handler PRIVATE furlong::publisher)
 endif()
+
+if(TARGET furlong::backtest)
+  add_executable(backtest backtest.cpp)
+  target_link_libraries(backtest PRIVATE furlong::backtest)
+endif()

@@ -13,7 +13,8 @@ file(GLOB sources CONFIGURE_DEPENDS native/*.cpp)
 Python_add_library(furlong_python MODULE WITH_SOABI ${sources})
 set_target_properties(furlong_python PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package_directory}
                       CXX_VISIBILITY_PRESET hidden)
-target_link_libraries(furlong_python PRIVATE furlong::client pybind11::headers)
+target_link_libraries(furlong_python PRIVATE furlong::backtest pybind11::headers)
+target_compile_definitions(furlong_python PRIVATE FURLONG_HAS_BACKTEST)
 
 file(GLOB package_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/furlong furlong/*.py*  furlong/py.typed)
 foreach(package_file IN LISTS package_files)

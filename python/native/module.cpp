@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "backtest_type.hpp"
 #include "change_type.hpp"
 #include "python_subscriber.hpp"
 #include "update_type.hpp"
@@ -112,6 +113,9 @@ void declare_queries(py::class_<PythonSubscriber>& type) {
       .def("get_instrument_count", &query_subscriber<&Subscriber::get_instrument_count>)
       .def("get_epoch", &query_subscriber<&Subscriber::get_epoch>)
       .def("get_sequence", &query_subscriber<&Subscriber::get_sequence>)
+      .def(
+          "get_time_ns", [](const PythonSubscriber& self) { return self.get_subscriber().get_time_ns(); },
+          "The clock of fresh_until_ns. In a backtest, the recorded time.")
       .def("get_max_age_ns", &query_subscriber<&Subscriber::get_max_age_ns>)
       .def("get_pending_change_count", &query_subscriber<&Subscriber::get_pending_change_count>)
       .def("get_poll_timeout_ns", &query_subscriber<&Subscriber::get_poll_timeout_ns>,
@@ -170,6 +174,9 @@ void declare_module(py::module_& module) {
   declare_change(module);
   declare_batches(module);
   declare_subscriber(module);
+#ifdef FURLONG_HAS_BACKTEST
+  declare_backtest(module);
+#endif
 }
 
 }  // namespace

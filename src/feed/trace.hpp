@@ -102,7 +102,8 @@ void visit_trace(Trace& trace, Visitor&& visit) {
 // Reads a trace one entry at a time.
 class TraceCursor {
  public:
-  explicit TraceCursor(std::unique_ptr<Trace> trace) : trace_(std::move(trace)) {}
+  explicit TraceCursor(std::unique_ptr<Trace> trace, std::size_t buffer_size = 256)
+      : trace_(std::move(trace)), block_(buffer_size) {}
 
   // The other functions need an entry. Only this one reads from the trace.
   [[nodiscard]] bool has_entry() {
@@ -123,7 +124,7 @@ class TraceCursor {
 
  private:
   std::unique_ptr<Trace> trace_;
-  TraceBlock block_{256};
+  TraceBlock block_;
   std::size_t index_ = 0;
   std::size_t count_ = 0;
 };

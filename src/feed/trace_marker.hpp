@@ -53,4 +53,6 @@ struct ReaderPosition {
   return marker;
 }
 
+[[nodiscard]] inline bool has_gap_cause(const Update& end_marker) noexcept { return end_marker.payload_words[2] != 0; }
+
 }  // namespace furlong

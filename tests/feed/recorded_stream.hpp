@@ -1,5 +1,9 @@
 #pragma once
 
+#include <fmt/format.h>
+
+#include <random>
+
 #include "feed/files/recorder.hpp"
 #include "feed/refreshing_trace.hpp"
 #include "feed/trace_helpers.hpp"
@@ -7,6 +11,32 @@
 #include "segment/segment_writer.hpp"
 
 namespace furlong {
+
+// Every field that a reader could present as fresh.
+inline std::string describe_valid_fields(const MarketState& states) {
+  std::string text;
+  for (const auto& [symbol, state] : states) {
+    if (state.valid_fields == 0) continue;
+    text += fmt::format("\n{} valid={}", symbol, state.valid_fields);
+    if (state.has_valid(kStatusValid)) text += fmt::format(" {}", get_name(state.status));
+    if (state.has_valid(kQuoteValid)) {
+      text += fmt::format(" quote={},{},{},{}@{}", state.quote.bid_price, state.quote.ask_price, state.quote.bid_size,
+                          state.quote.ask_size, state.quote_time_ns);
+    }
+    if (state.has_valid(kTradeValid))
+      text += fmt::format(" trade={},{}@{}", state.last_trade.price, state.last_trade.size, state.trade_time_ns);
+    if (state.has_valid(kVolumeValid)) text += fmt::format(" volume={}", state.volume);
+  }
+  return text;
+}
+
+inline MarketState get_market_state(const Subscriber& subscriber) {
+  MarketState states;
+  for (std::uint32_t index = 0; index < subscriber.get_instrument_count(); ++index) {
+    states[std::string(subscriber.get_symbol({index}))] = subscriber.get_last_state({index});
+  }
+  return states;
+}
 
 // A generated feed in a small segment, and a recorder that reads it.
 class RecordedStream {
@@ -58,6 +88,15 @@ class RecordedStream {
     writer_.commit();
   }
 
+  // Some updates, which may follow a new session, a feed gap or an invalidation, and may lap the ring.
+  void publish_random_step(std::mt19937_64& random) {
+    const std::uint64_t choice = random() % 16;
+    if (choice == 0) start_session(random());
+    if (choice == 1 || choice == 2) publish_feed_gap();
+    if (choice == 4) publish_update(make_invalidation(random() % 12, 0, random() % 32));
+    publish_updates(choice == 3 ? 2 * kRingSlots : random() % 200);
+  }
+
   static std::int64_t& get_clock_ns() noexcept {
     static std::int64_t time_ns = kSecondNs;
     return time_ns;
@@ -82,13 +121,8 @@ class RecordedStream {
   }
 
   [[nodiscard]] std::string get_path() const { return directory_.get_path("recording"); }
-  [[nodiscard]] MarketState get_reader_state() const {
-    MarketState states;
-    for (std::uint32_t index = 0; index < subscriber_.get_instrument_count(); ++index) {
-      states[std::string(subscriber_.get_symbol({index}))] = subscriber_.get_last_state({index});
-    }
-    return states;
-  }
+  [[nodiscard]] MarketState get_reader_state() const { return get_market_state(subscriber_); }
+  [[nodiscard]] const Subscriber& get_subscriber() const { return subscriber_; }
   [[nodiscard]] const Recorder::Totals& get_totals() const { return recorder_.get_totals(); }
 
  private:

@@ -8,24 +8,6 @@
 namespace furlong {
 namespace {
 
-// Every field that a reader could present as fresh.
-std::string describe_valid_fields(const MarketState& states) {
-  std::string text;
-  for (const auto& [symbol, state] : states) {
-    if (state.valid_fields == 0) continue;
-    text += fmt::format("\n{} valid={}", symbol, state.valid_fields);
-    if (state.has_valid(kStatusValid)) text += fmt::format(" {}", get_name(state.status));
-    if (state.has_valid(kQuoteValid)) {
-      text += fmt::format(" quote={},{},{},{}@{}", state.quote.bid_price, state.quote.ask_price, state.quote.bid_size,
-                          state.quote.ask_size, state.quote_time_ns);
-    }
-    if (state.has_valid(kTradeValid))
-      text += fmt::format(" trade={},{}@{}", state.last_trade.price, state.last_trade.size, state.trade_time_ns);
-    if (state.has_valid(kVolumeValid)) text += fmt::format(" volume={}", state.volume);
-  }
-  return text;
-}
-
 std::string replay_valid_fields(const std::string& recording) {
   return describe_valid_fields(compute_state(decode_bytes(recording).updates));
 }
@@ -54,11 +36,7 @@ TEST(Recording, ReplaysToTheReadersStateAfterAnyLapsFeedGapsAndEpochs) {
     RecordedStream stream(
         seed, seed % 3 == 0 ? std::vector<std::string>{"SYM12", "SYM1", "SYM6", "NONE"} : std::vector<std::string>{});
     for (int step = 0; step < 40; ++step) {
-      const std::uint64_t choice = random() % 16;
-      if (choice == 0) stream.start_session(random());
-      if (choice == 1 || choice == 2) stream.publish_feed_gap();
-      if (choice == 4) stream.publish_update(make_invalidation(random() % 12, 0, random() % 32));
-      stream.publish_updates(choice == 3 ? 2 * RecordedStream::kRingSlots : random() % 200);
+      stream.publish_random_step(random);
       if (random() % 2 == 0) continue;
       const std::string recording = stream.record_all();
       ASSERT_EQ(replay_valid_fields(recording), describe_valid_fields(stream.get_reader_state()))

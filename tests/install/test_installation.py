@@ -155,6 +155,14 @@ def test_pkg_config(prefix, tmp_path):
     Stream(tmp_path).check_reader(feed_handler, [reader, "example", "IBM"], C_READER_QUOTE)
 
 
+def test_backtest_example_links_with_find_package_and_pkg_config(prefix, examples, tmp_path):
+    path = tmp_path / "ticks.csv"
+    path.write_text("time_ms,symbol,bid_price,ask_price\n1,IBM,1,3\n2,BAC,7,8\n3,IBM,1,4\n9000,IBM,2,4\n")
+    program = compile_example(prefix, prefix / "lib", "backtest.cpp", "furlong-backtest", tmp_path)
+    for backtest in (program, examples / "backtest"):
+        assert run_command(backtest, "IBM", path) == "script passed\nupdate_count=4 change_count=2\n"
+
+
 def test_example_subscribers_of_version_0_1_compile_and_run(prefix, examples, build_directory, tmp_path):
     """The sources are unchanged copies from that release."""
     old_examples = Path(__file__).with_name("examples-0.1.0")
@@ -194,6 +202,8 @@ def test_pip_installs_a_typed_package(repository, examples, tmp_path):
     run_command(python, "-m", "pip", "install", "--no-index", "--no-build-isolation", repository)
     (package_directory,) = (tmp_path / "venv").glob("lib/*/site-packages/furlong")
     assert {"py.typed", "_native.pyi"} <= {path.name for path in package_directory.iterdir()}
+    backtest = "import sys, furlong.backtest; print(furlong.backtest.Backtest(sys.argv[1]).run_to_end())"
+    assert run_command(python, "-c", backtest, repository / "tests/feed/stored/version_1.recording") == "261\n"
     reader_command = [python, repository / "examples/monitor.py", "example"]
     Stream(tmp_path).check_reader(examples / "feed_handler", reader_command, MONITOR_QUOTE)
 

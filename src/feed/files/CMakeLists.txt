@@ -1,5 +1,21 @@
-# A library of its own, because backtests read files and need no sockets. Its dependencies are named without paths, so
-# that the installed package is relocatable.
+# A library of its own, because backtests read files and need no sockets.
 furlong_add_component(files furlong::client)
 target_sources(furlong_files PRIVATE ${PROJECT_SOURCE_DIR}/src/feed/trace.cpp)
-target_link_libraries(furlong_files PRIVATE csv fmt pthread z zstd)
+
+# Its dependencies are linked by their sonames, so that a backtest needs none of their development packages.
+set(link_flags -pthread)
+foreach(name csv fmt z zstd)
+  find_library(FURLONG_LIBRARY_${name} ${name} REQUIRED)
+  execute_process(COMMAND ${CMAKE_OBJDUMP} -p ${FURLONG_LIBRARY_${name}} OUTPUT_VARIABLE headers)
+  if(headers MATCHES "SONAME +([^\n]+)")
+    list(APPEND link_flags -l:${CMAKE_MATCH_1})
+  else()
+    list(APPEND link_flags -l${name})
+  endif()
+  get_filename_component(directory ${FURLONG_LIBRARY_${name}} DIRECTORY)
+  target_link_directories(furlong_files INTERFACE $<BUILD_INTERFACE:${directory}>)
+endforeach()
+target_link_libraries(furlong_files PRIVATE ${link_flags})
+target_include_directories(furlong_files SYSTEM PRIVATE $<TARGET_PROPERTY:fmt::fmt,INTERFACE_INCLUDE_DIRECTORIES>)
+list(JOIN link_flags " " link_flags)
+set_target_properties(furlong_files PROPERTIES FURLONG_LINK_FLAGS ${link_flags})

@@ -50,7 +50,6 @@ void MarketTable::apply_special(const Update& entry) {
 }
 
 InstrumentState MarketTable::get_state(std::uint32_t instrument_id) const noexcept {
-  if (!is_defined(instrument_id)) return {};
   InstrumentState state = states_[instrument_id];
   state.valid_fields = detail::get_valid_fields(state, feed_gap_);
   state.sequence = 0;
@@ -81,7 +80,7 @@ void MarketTable::emit_snapshot(const EmitFunction& emit, std::optional<GapCause
   for (std::uint32_t id = 0; id < states_.size(); ++id) {
     InstrumentState state = get_state(id);
     const std::uint8_t invalid_fields =
-        is_defined(id) ? defined_fields & ~state.valid_fields : detail::get_missed_fields(states_[id]);
+        is_defined(id) ? defined_fields & ~state.valid_fields : detail::get_missed_fields(state);
     if (invalid_fields != 0) {  // The definition alone would make them valid.
       if (is_defined(id)) restate_instrument(id, {.valid_fields = kDefinitionValid, .symbol = state.symbol}, emit);
       emit(make_invalidation(id, state.quote_time_ns, invalid_fields));

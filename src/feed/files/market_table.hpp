@@ -34,7 +34,7 @@ class MarketTable {
   }
   void reserve_instruments(std::uint32_t instrument_count) { states_.reserve(instrument_count); }
 
-  // valid_fields accounts for feed gaps, and `sequence` is 0.
+  // For an id below get_instrument_count(). valid_fields accounts for feed gaps, and `sequence` is 0.
   [[nodiscard]] InstrumentState get_state(std::uint32_t instrument_id) const noexcept;
   void set_state(std::uint32_t instrument_id, const InstrumentState& state);
   [[nodiscard]] bool is_defined(std::uint32_t instrument_id) const noexcept {

@@ -9,7 +9,7 @@
 namespace furlong {
 
 // Decodes `input` on another thread, up to max_block_count blocks of 192 KiB ahead. A read waits if that thread is
-// behind, and throws the input's error after the entries that preceded it. It never allocates.
+// behind, and throws the input's error after the blocks that preceded it. It never allocates.
 class ReadAheadTrace final : public Trace {
  public:
   ReadAheadTrace(std::unique_ptr<Trace> input, std::size_t max_block_count);

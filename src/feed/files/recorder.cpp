@@ -72,10 +72,11 @@ void Recorder::on_update(const Update& update, const Delivery& delivery) {
 }
 
 void Recorder::on_gap(const Gap& gap) {
+  if (gap.is_part_of_snapshot()) return;
   ++totals_.gap_count;
   if (gap.cause != GapCause::kFeedGap) {
     gap_cause_ = gap.cause;
-  } else if (!gap.is_part_of_snapshot()) {
+  } else {
     ++position_.sequence;
     const std::uint64_t missing_count = gap.feed_gap.next_sequence - gap.feed_gap.first_missing_sequence;
     append_entry(poll_time_ns_, make_feed_gap(0, std::clamp<std::uint64_t>(missing_count, 1, kMaxRecordedGapSize)));

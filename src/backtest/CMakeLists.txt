@@ -1,0 +1,1 @@
+furlong_add_component(backtest furlong::client furlong::files)

@@ -1,0 +1,122 @@
+#include "backtest/private_host.hpp"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <limits>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "os/mapping.hpp"
+
+namespace furlong {
+namespace {
+
+class PrivateSegmentProvider final : public SegmentProvider {
+ public:
+  explicit PrivateSegmentProvider(std::span<std::byte> bytes) : view_(std::in_place, bytes) {}
+
+  std::optional<SegmentView> find_new_segment() override { return std::exchange(view_, std::nullopt); }
+  bool is_real_time() const noexcept override { return false; }
+
+ private:
+  std::optional<SegmentView> view_;
+};
+
+// Only the pages that are used take memory.
+std::shared_ptr<std::byte> allocate_segment(const SegmentGeometry& geometry) {
+  const std::size_t size = get_segment_size(geometry);
+  void* const address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (address == MAP_FAILED) throw_errno("cannot allocate a backtest's segment: size_bytes=" + std::to_string(size));
+  std::shared_ptr<std::byte> memory(static_cast<std::byte*>(address),
+                                    [size](std::byte* bytes) { munmap(bytes, size); });
+  initialize_segment({memory.get(), size}, geometry);
+  return memory;
+}
+
+}  // namespace
+
+PrivateHost::PrivateHost(std::uint32_t max_instruments, std::int64_t max_age_ns)
+    : geometry_{.max_instruments = max_instruments, .ring_slots = 2 * kMaxUnreadCount, .max_age_ns = max_age_ns},
+      memory_(allocate_segment(geometry_)),
+      writer_(get_bytes()) {}
+
+std::unique_ptr<SegmentProvider> PrivateHost::make_provider() const {
+  return std::make_unique<PrivateSegmentProvider>(get_bytes());
+}
+
+// A stale host's bound makes everything look older than max_age.
+ClockBound PrivateHost::get_clock_bound() const noexcept {
+  return {.offset_ns = is_live_ ? 0 : -geometry_.max_age_ns - 1,
+          .valid_until_ns = std::numeric_limits<std::int64_t>::max()};
+}
+
+// The recorded position, unless a subscriber would refuse that as a step back.
+StreamPosition PrivateHost::choose_position(const MarketTable& table, bool is_after_gap) {
+  const StreamState& current = writer_.get_state();
+  const ReaderPosition recorded = table.get_position();
+  StreamPosition position{.epoch = std::max(recorded.epoch, Epoch{current.epoch.counter + 1, 0}),
+                          .next_sequence = std::min(recorded.sequence, kMaxFeedSequence / 2) + 1,
+                          .feed_session_id = table.get_feed_position().session_id,
+                          .instrument_count = table.get_instrument_count()};
+  if (std::exchange(recorded_epoch_, recorded.epoch) == recorded.epoch && writer_.has_table()) {
+    position.epoch = current.epoch;
+    position.next_sequence = std::max(position.next_sequence, current.next_sequence + (is_after_gap ? 1 : 0));
+    if (table.has_feed_gap()) position.feed_gap = current.feed_gap;
+  }
+  if (table.has_feed_gap() && position.feed_gap.sequence == 0) position.feed_gap = {position.next_sequence - 1};
+  position.feed_sequence_offset = table.get_feed_position().next_sequence - position.next_sequence;
+  return position;
+}
+
+void PrivateHost::install_table(const MarketTable& table, bool is_after_gap, std::int64_t now_ns) {
+  StreamPosition position = choose_position(table, is_after_gap);
+  position.origin_time_ns = now_ns;
+  const StreamState& current = writer_.get_state();
+  const std::uint64_t comparable_count = position.epoch == current.epoch ? current.instrument_count : 0;
+  std::vector<InstrumentState> entries(table.get_instrument_count());
+  for (std::uint32_t id = 0; id < entries.size(); ++id) {
+    // An entry that keeps its sequence is not reported as changed.
+    InstrumentState previous = id < comparable_count ? writer_.get_entry(id) : InstrumentState{};
+    previous.valid_fields = detail::get_valid_fields(previous, position.feed_gap);
+    entries[id] = table.get_state(id);
+    entries[id].sequence = previous.sequence;
+    if (entries[id] != previous) entries[id].sequence = position.next_sequence - 1;
+  }
+  writer_.install(position, entries, get_clock_bound(), 0);
+}
+
+void PrivateHost::publish_updates(std::span<const Update> updates, std::span<const std::int64_t> times_ns) noexcept {
+  struct TimedUpdateView {
+    const Update& update;  // NOLINT(cppcoreguidelines-avoid-const-or-ref-data-members)
+    std::int64_t origin_time_ns;
+  };
+  writer_.append_updates(updates.size(), [=](std::uint64_t index) {
+    return TimedUpdateView{updates[index], times_ns[index]};
+  });
+  writer_.commit();
+}
+
+void PrivateHost::publish_feed_gap(std::uint64_t missing_count, std::int64_t now_ns) noexcept {
+  Update gap = make_feed_gap(now_ns);
+  const std::uint64_t sequence = writer_.get_state().get_feed_position().next_sequence;
+  gap.feed_gap = {sequence, sequence + missing_count};
+  writer_.append_update(gap, now_ns);
+  writer_.commit();
+}
+
+void PrivateHost::publish_heartbeat(std::int64_t now_ns) noexcept {
+  writer_.append_heartbeat(now_ns);
+  writer_.commit();
+}
+
+void PrivateHost::set_live(bool is_live, std::int64_t now_ns) noexcept {
+  is_live_ = is_live;
+  if (!writer_.has_table()) return;
+  writer_.append_heartbeat(now_ns);
+  writer_.set_clock_bound(get_clock_bound());
+  writer_.commit();
+}
+
+}  // namespace furlong

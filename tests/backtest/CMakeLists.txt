@@ -1,0 +1,2 @@
+furlong_add_test(backtest furlong::backtest furlong::feed)
+target_compile_definitions(backtest_test PRIVATE FURLONG_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")

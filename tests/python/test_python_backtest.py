@@ -1,0 +1,80 @@
+"""furlong.backtest."""
+
+import gc
+
+import pytest
+
+import furlong
+from furlong.backtest import Backtest, ScriptedBacktest
+
+START_NS = 1_700_000_000_000_000_000
+
+
+@pytest.fixture
+def ticks_path(tmp_path):
+    path = tmp_path / "ticks.csv"
+    rows = (f"{START_NS + index * 20_000},{'AB'[index % 2]},{index},{index + 1}\n" for index in range(1000))
+    path.write_text("time_ns,symbol,bid_price,ask_price\n" + "".join(rows))
+    return path
+
+
+def test_callbacks_run_on_the_recorded_clock(ticks_path):
+    events = []
+    with Backtest(ticks_path, ["B"]) as backtest:
+        subscriber = backtest.subscriber
+
+        def on_update(update):
+            if quote := subscriber.get_fresh_quote(0):
+                events.append((subscriber.get_time_ns() - START_NS, quote.bid_price, update.is_fresh()))
+
+        assert backtest.run_to_end(on_update=on_update) == 501
+    assert events == [(index * 20_000, index * furlong.PRICE_SCALE, True) for index in range(1, 1000, 2)]
+
+
+def test_batches_hold_one_poll_interval(ticks_path):
+    backtest = Backtest([str(ticks_path)], begin_time_ns=START_NS + 2_000_000, poll_interval_ns=490_000)
+    batches = []
+    while backtest.advance_clock():
+        batch = backtest.subscriber.read_batch()
+        if len(batch.updates):
+            assert batch.is_fresh()
+            batches.append(list(batch.updates["bid_price"] // furlong.PRICE_SCALE))
+    assert batches == [list(range(index, index + 25)) for index in range(100, 1000, 25)]
+
+
+def test_script_gives_updates_staleness_and_a_gap():
+    script = ScriptedBacktest(["IBM"])
+    script.add_quote("IBM", 100, None, bid_size=3)
+    script.add_trade("IBM", 100, 7)
+    script.run_to_end()
+    assert script.subscriber.get_fresh_quote(0) == furlong.Quote(bid_price=100, ask_price=None, bid_size=3, ask_size=0)
+    script.set_stale(True)
+    script.run_to_end()
+    assert script.subscriber.get_fresh_quote(0) is None
+    script.set_stale(False)
+    script.begin_gap()
+    script.add_status("IBM", furlong.TradingStatus.HALTED)
+    script.end_gap()
+    gaps = []
+    assert script.run_to_end(on_gap=gaps.append) == 0
+    assert [gap.cause for gap in gaps] == [furlong.GapCause.HOST_RECOVERY]
+    assert script.subscriber.get_fresh_trading_status(0) == furlong.TradingStatus.HALTED
+    assert script.subscriber.get_fresh_volume(0) == 7
+
+
+def test_misuse_raises_and_nothing_outlives_its_clock(ticks_path):
+    with pytest.raises(RuntimeError, match="No such file"):
+        Backtest(ticks_path.with_name("absent"))
+    backtest = Backtest(ticks_path)
+    with pytest.raises(RuntimeError, match="already running"):
+        backtest.run_to_end(on_update=lambda update: backtest.advance_clock())
+    updates = []
+    backtest.run_to_end(on_update=updates.append)
+    assert updates[-1].is_fresh()
+    backtest.close()
+    assert not updates[-1].is_fresh()
+    with pytest.raises(ValueError, match="closed"):
+        backtest.advance_clock()
+    subscriber = Backtest(ticks_path).subscriber
+    gc.collect()
+    assert subscriber.get_time_ns() == START_NS
