@@ -10,7 +10,7 @@ namespace furlong {
 // generator feeds give each publisher a session of its own, so only the content shows what the standby lacks.
 class ParallelSession {
  public:
-  ParallelSession(const StandbyState& standby, SegmentWriter& writer)
+  ParallelSession(StandbyState& standby, SegmentWriter& writer)
       : standby_(standby), writer_(writer), has_new_status_(writer.get_geometry().max_instruments) {}
 
   // Finds the source time of the newest quote or trade on each side.
@@ -23,7 +23,7 @@ class ParallelSession {
   [[nodiscard]] bool covers_segment(std::int64_t status_cutoff_ns) noexcept;
 
  private:
-  const StandbyState& standby_;
+  StandbyState& standby_;
   SegmentWriter& writer_;
   std::vector<bool> has_new_status_;  // By the standby's instrument id.
   std::int64_t own_source_time_ns_ = kNoTimeNs;

@@ -11,9 +11,12 @@ StandbyState::StandbyState(const ClusterConfig& config, SegmentWriter& writer, s
       table_(config.max_instruments),
       retained_(config.retained_feed_updates, std::ranges::count_if(config.hosts, &HostConfig::is_publisher) > 1),
       first_sequence_(first_sequence),
-      max_write_count_(std::min(config.retained_feed_updates, writer.get_geometry().ring_slots / 4 * 3)) {}
+      max_write_count_(std::min(config.retained_feed_updates, writer.get_geometry().ring_slots / 4 * 3)) {
+  pending_updates_.reserve(kMaxPendingCount);
+}
 
 void StandbyState::start_session(std::uint64_t session_id) noexcept {
+  pending_updates_.clear();
   table_.reset(session_id, first_sequence_);
   retained_.restart(1);
   comparator_ = {};
@@ -22,6 +25,7 @@ void StandbyState::start_session(std::uint64_t session_id) noexcept {
 
 void StandbyState::apply_gap(const Update& feed_gap) noexcept {
   compare_with_stream(1);
+  apply_pending_updates();
   table_.apply({&feed_gap, 1});
   retained_.restart(feed_gap.feed_gap.next_sequence);
 }
@@ -29,6 +33,7 @@ void StandbyState::apply_gap(const Update& feed_gap) noexcept {
 void StandbyState::invalidate_table() noexcept {
   Update update{.kind = UpdateKind::kFeedGap};
   update.feed_gap = {get_feed_position().next_sequence, get_feed_position().next_sequence};
+  apply_pending_updates();
   table_.apply({&update, 1});
 }
 
@@ -93,6 +98,7 @@ void StandbyState::copy_table() noexcept {
   // The copy cannot race with the writer, which is this thread. If it fails, the shared memory was damaged, and a
   // restart is the only safe way on.
   if (!table_.copy_from(writer_)) std::terminate();
+  pending_updates_.clear();
 }
 
 std::uint64_t StandbyState::write_retained_updates() noexcept {
@@ -104,6 +110,7 @@ std::uint64_t StandbyState::write_retained_updates() noexcept {
 }
 
 void StandbyState::install_table(const Epoch& epoch, const EpochStart& epoch_start) noexcept {
+  apply_pending_updates();
   table_.set_epoch(epoch);
   writer_.install(table_.get_position(), table_.get_entries(), kOwnClockBound, kOriginFlag, epoch_start);
 }

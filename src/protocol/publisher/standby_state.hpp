@@ -27,7 +27,13 @@ class StandbyState {
     comparator_ = {};
   }
   void apply_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept {
-    table_.apply(updates);
+    if (pending_updates_.size() + updates.size() > kMaxPendingCount) apply_pending_updates();
+    if (updates.size() >= kMaxPendingCount / 2) {
+      apply_pending_updates();
+      table_.apply(updates);
+    } else {
+      pending_updates_.insert(pending_updates_.end(), updates.begin(), updates.end());
+    }
     retained_.append(updates, origin_time_ns);
   }
   void apply_gap(const Update& feed_gap) noexcept;
@@ -43,9 +49,15 @@ class StandbyState {
   [[nodiscard]] bool is_diverged() const noexcept { return comparator_.is_diverged(); }
   [[nodiscard]] std::uint64_t get_match_count() const noexcept { return comparator_.get_match_count(); }
 
-  [[nodiscard]] const StateTable& get_table() const noexcept { return table_; }
+  [[nodiscard]] const StateTable& get_table() noexcept {
+    apply_pending_updates();
+    return table_;
+  }
   [[nodiscard]] const RetainedFeed& get_retained_feed() const noexcept { return retained_; }
-  [[nodiscard]] FeedPosition get_feed_position() const noexcept { return table_.get_position().get_feed_position(); }
+  [[nodiscard]] FeedPosition get_feed_position() const noexcept {
+    const FeedPosition position = table_.get_position().get_feed_position();
+    return {position.session_id, position.next_sequence + pending_updates_.size()};
+  }
   // StreamPosition::get_complete_from of the best epoch that it could start, once its feed has reached the segment.
   [[nodiscard]] std::uint64_t get_complete_from() const noexcept;
 
@@ -66,11 +78,19 @@ class StandbyState {
   void install_table(const Epoch& epoch, const EpochStart& epoch_start) noexcept;
 
  private:
+  static constexpr std::size_t kMaxPendingCount = 128;
+
+  void apply_pending_updates() noexcept {
+    table_.apply(pending_updates_);
+    pending_updates_.clear();
+  }
   [[nodiscard]] bool is_segment_usable() const noexcept;
   void copy_table() noexcept;
 
   SegmentWriter& writer_;
   StateTable table_;
+  // Short messages that the table lacks. It overlaps cache misses only within a call (journal/linked-standby.md).
+  std::vector<Update> pending_updates_;
   RetainedFeed retained_;
   StreamComparator comparator_;
   std::uint64_t first_sequence_;
