@@ -49,7 +49,7 @@ class Publisher::Implementation {
   }
 
   PublishResult publish(const FeedMessage& message) noexcept {
-    const std::int64_t now_ns = estimate_time_ns(message.arrival_time_ns);
+    const std::int64_t now_ns = estimate_time_ns(message.arrival_time_ns, message.updates.size());
     const PublishResult result = core_.publish(message, now_ns);
     loop_.on_feed_message(now_ns);
     has_progress_.store(true, std::memory_order_relaxed);
@@ -107,10 +107,12 @@ class Publisher::Implementation {
 
   // Reading the clock costs more than publishing an update. An arrival time is never in the future, so one that is
   // shortly after the last reading is a better estimate than that reading, and a wrong one errs by at most the limit.
-  std::int64_t estimate_time_ns(std::int64_t arrival_time_ns) noexcept {
+  std::int64_t estimate_time_ns(std::int64_t arrival_time_ns, std::size_t update_count = 0) noexcept {
     constexpr std::int64_t kMaxEstimateNs = 5 * kMicrosecondNs;
     constexpr std::uint32_t kMaxEstimateCount = 64;
-    if (core_.is_active() && arrival_time_ns > clock_reading_ns_ - kMaxEstimateNs &&
+    constexpr std::uint32_t kMaxBacklogCount = 8;  // Of calls, and of the updates of each.
+    if ((arrival_time_ns > clock_reading_ns_ - kMaxEstimateNs ||
+         (!core_.is_active() && estimate_count_ < kMaxBacklogCount && update_count <= kMaxBacklogCount)) &&
         arrival_time_ns < clock_reading_ns_ + kMaxEstimateNs && ++estimate_count_ < kMaxEstimateCount) [[likely]] {
       return std::max(arrival_time_ns, clock_reading_ns_);
     }

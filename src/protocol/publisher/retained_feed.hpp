@@ -18,7 +18,10 @@ class RetainedFeed {
   void restart(std::uint64_t next_sequence) noexcept { first_sequence_ = next_sequence_ = next_sequence; }
 
   void append(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept {
-    for (const Update& update : updates) updates_[get_index(next_sequence_++)] = {update, origin_time_ns};
+    for (const Update& update : updates) {
+      __builtin_prefetch(&updates_[get_index(next_sequence_ + kPrefetchDistance)], 1);
+      updates_[get_index(next_sequence_++)] = {update, origin_time_ns};
+    }
   }
 
   [[nodiscard]] Range get_range() const noexcept {
@@ -34,6 +37,9 @@ class RetainedFeed {
   }
 
  private:
+  // A store that misses the cache holds up the feed handler's own stores.
+  static constexpr std::uint64_t kPrefetchDistance = 32;
+
   [[nodiscard]] std::uint64_t get_index(std::uint64_t sequence) const noexcept {
     return (sequence - first_sequence_) & (capacity_ - 1);
   }
