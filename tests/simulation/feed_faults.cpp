@@ -22,6 +22,8 @@ std::string restart_feed(World& world, std::uint64_t session_id, std::int64_t en
 
 std::string supersede_sender(World& world, std::int64_t end_ns) {
   FeedModel& feed = world.feed;
+  // A run whose opening arrives after that of another one is the later of the two.
+  if (feed.get_size() == feed.get_runs().back().begin_index) return "nothing";
   FeedItem remainder = make_heartbeat(feed, feed.get_position());
   const bool is_duplicate = world.random.draw_percent(40);
   for (int count = 0; count < (is_duplicate ? 1 : 1200); ++count) {

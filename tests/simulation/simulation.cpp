@@ -179,6 +179,13 @@ void check_recovery(World& world, Outcome& outcome) {
   for (const std::int64_t end_ns = world.now_ns + kRefreshCycleNs; world.now_ns < end_ns;) {
     world.step();
     if (world.find_settled_epoch() == epoch || !truth.liveness_violation.empty()) continue;
+    // After a pause of the feed, a publisher whose line is slower than the timeout looks stalled.
+    const bool has_slow_line =
+        world.feed_lines[truth.epoch_hosts.at(*epoch)].base_delay_ns >= world.config.takeover_timeout_ns;
+    const auto is_live = [](const auto& reader) { return reader->get_status() == Status::kLive; };
+    if (has_slow_line && world.kinds.contains(FaultKind::kRareHeartbeats) &&
+        std::ranges::all_of(world.readers, is_live))
+      continue;
     truth.report_liveness_violation("P4: not live without a fault" + world.describe_readers());
   }
   for (const auto& reader : world.readers) {

@@ -37,6 +37,8 @@ void World::run_for(std::int64_t duration_ns) {
 }
 
 void World::step() {
+  if (!truth.liveness_violation.empty() && !std::exchange(has_logged_violation_, true))
+    write_log("a liveness violation");
   now_ns += random.draw(kMeanStepNs / 2, 3 * kMeanStepNs / 2);
   generate_feed();
   run_old_sender();
@@ -46,6 +48,8 @@ void World::step() {
     const std::uint64_t feed_sequence = hosts[index]->get_feed_sequence();
     hosts[index]->step(now_ns);
     for (const StreamState& state : hosts[index]->take_started_epochs()) record_epoch(index, state, feed_sequence);
+    if (hosts[index]->get_active_epoch() != Epoch{})
+      published_feed_sequences_[index] = hosts[index]->get_feed_sequence();
   }
   for (std::size_t index = 0; index < readers.size(); ++index) {
     try {
@@ -69,8 +73,11 @@ void World::record_epoch(std::uint32_t host_index, const StreamState& state, std
   if (state.epoch_start.is_continuation())
     previous_feed_sequence = continuation.first_sequence + state.feed_sequence_offset;
   const std::uint64_t first_sequence = feed_lines[host_index].get_first_contiguous_sequence();
-  if (kinds.contains_any({FaultKind::kDifferentIds, FaultKind::kRestartSameId}) &&
-      first_sequence == previous_feed_sequence && state.get_complete_from() < first_sequence) {
+  // An active publisher does not retain its feed.
+  const bool has_no_overlap =
+      previous_feed_sequence == first_sequence || previous_feed_sequence == published_feed_sequences_[host_index];
+  if (kinds.contains_any({FaultKind::kDifferentIds, FaultKind::kRestartSameId}) && has_no_overlap &&
+      state.get_complete_from() < first_sequence) {
     truth.has_unverifiable_epoch = true;
     write_log("the publisher's feed began exactly where the stream ended, so it had nothing to compare");
   }

@@ -55,6 +55,8 @@ struct World {
   void generate_feed();
   void run_old_sender();
 
+  std::map<std::uint32_t, std::uint64_t> published_feed_sequences_;  // By host index: where its last epoch ended.
+  bool has_logged_violation_ = false;
   std::uint64_t feed_step_count_ = 0;
   std::int64_t next_feed_message_ns_ = 0;
 };

@@ -51,11 +51,18 @@ bool FeedFloor::is_superseded(const Candidate& candidate, std::int64_t now_ns) c
   return !candidate.has_opening || silence_ns < kMaxOpeningDelayNs;
 }
 
+// Two publishers that started at different times count different restarts for one run of the feed's sender.
+bool FeedFloor::may_be_same_run(const Candidate& candidate, std::int64_t now_ns) const noexcept {
+  return (candidate.position.session_id - writer_.get_state().feed_session_id) % kSessionRestartIncrement == 0 &&
+         !has_started_after(candidate, get_data_time_ns(), now_ns) && now_ns - get_data_time_ns() < kMaxOpeningDelayNs;
+}
+
 std::uint64_t FeedFloor::get_minimum_sequence(const Candidate& candidate, std::int64_t now_ns) const noexcept {
   const StreamState& state = writer_.get_state();
   if (state.epoch == Epoch{}) return 0;
   if (candidate.position.session_id != state.feed_session_id) {
-    return is_superseded(candidate, now_ns) ? kMaxSequence : 0;
+    if (is_superseded(candidate, now_ns)) return kMaxSequence;
+    return may_be_same_run(candidate, now_ns) ? state.get_feed_position().next_sequence : 0;
   }
   const std::int64_t data_time_ns = get_data_time_ns();
   if (has_started_after(candidate, data_time_ns, now_ns)) {

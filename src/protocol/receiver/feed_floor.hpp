@@ -44,6 +44,7 @@ class FeedFloor {
 
  private:
   [[nodiscard]] bool is_superseded(const Candidate& candidate, std::int64_t now_ns) const noexcept;
+  [[nodiscard]] bool may_be_same_run(const Candidate& candidate, std::int64_t now_ns) const noexcept;
 
   const SegmentWriter& writer_;
   std::int64_t unbounded_data_time_ns_ = kNoTimeNs;  // Stands in while the segment has no age.
