@@ -201,8 +201,9 @@ TEST(Csv, ScalesFractionalSizesExactly) {
 }
 
 TEST(Csv, RefusesToEndOnAnOldPriceBecauseTheNewestRowIsFirst) {
-  for (const char* rows : {"9000,A,3,1\n5000,A,2,1\n", "3,A,3,1\n3,B,3,1\n2,A,2,1\n1,A,1,1\n",
-                           "86400000,A,3,1\n86400001,A,4,1\n86400002,A,5,1\n1,A,1,1\n2,A,2,1\n"}) {
+  for (const char* rows :
+       {"9000,A,3,1\n5000,A,2,1\n", "1,A,1,1\n70000,A,2,1\n1,B,1,1\n2,B,2,1\n", "3,A,3,1\n3,B,3,1\n2,A,2,1\n1,A,1,1\n",
+        "86400000,A,3,1\n86400001,A,4,1\n86400002,A,5,1\n1,A,1,1\n2,A,2,1\n"}) {
     const std::string text = fmt::format("time_ms,symbol,price,size\n{}", rows);
     EXPECT_THAT([&] { decode_bytes(text); }, throws_error("sort the rows by time_ms, oldest first")) << rows;
     EXPECT_LT(decode_trace(open_bytes(text, {.csv = {.keep_row_order = true}})).updates.back().trade.price,

@@ -136,6 +136,7 @@ class CsvTrace final : public BufferedTrace {
     if (result == RowOrderChecker::Result::kReversed) {
       throw_order_error("the row replaces a value of its symbol that is more than 1 s newer");
     }
+    if (result == RowOrderChecker::Result::kUnsorted) throw_order_error("an earlier row is more than 60 s newer");
     if (result == RowOrderChecker::Result::kLate && !std::exchange(has_late_row_, true)) {
       options_.report_warning(
           fmt::format("{}: line {} is older than an earlier row; such rows play in file order, at once",

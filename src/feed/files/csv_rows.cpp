@@ -53,7 +53,7 @@ CsvRows::CsvRows(ByteStream stream) : stream_(std::move(stream)), parser_(new cs
 bool CsvRows::fill_window() {
   if (rest_.size() < 3 * kMaxRowSize) {
     stream_.read_bytes(window_size_ - rest_.size());
-    rest_ = view_text(stream_.peek_available(ByteStream::kMaxReadSize));
+    rest_ = view_text(stream_.peek_available(4 * kMaxRowSize));
     window_size_ = rest_.size();
   }
   return !rest_.empty();

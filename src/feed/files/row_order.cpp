@@ -22,6 +22,7 @@ RowOrderChecker::Result RowOrderChecker::check_update(const Update& update) {
   const Value previous = std::exchange(value, {time_ns, std::max(value.newest_time_ns, time_ns), update.payload_words});
   if (previous.time_ns == kMinTimeNs) return Result::kOrdered;
   if (compute_scheduled_time_ns(previous.newest_time_ns, time_ns) > kMaxJitterNs) return Result::kReversed;
+  if (compute_scheduled_time_ns(newest_time_ns_, time_ns) > kMaxLatenessNs) return Result::kUnsorted;
   if (time_ns > previous.time_ns) ++forward_count_;
   if (time_ns < previous.time_ns) ++backward_count_;
   const bool is_late = time_ns < previous.time_ns || compute_scheduled_time_ns(newest_time_ns_, time_ns) > kMaxJitterNs;

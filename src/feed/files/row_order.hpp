@@ -14,11 +14,13 @@ namespace furlong {
 class RowOrderChecker {
  public:
   static constexpr std::int64_t kMaxJitterNs = kSecondNs;
+  static constexpr std::int64_t kMaxLatenessNs = 60 * kSecondNs;
 
   enum class Result : std::uint8_t {
     kOrdered,
     kLate,      // It replaces a value that is newer by at most kMaxJitterNs, or another row is newer by more.
     kReversed,  // It replaces a value that is newer by more.
+    kUnsorted,  // Another row is newer by more than kMaxLatenessNs, as in a file that is sorted by symbol.
   };
 
   [[nodiscard]] Result check_update(const Update& update);
