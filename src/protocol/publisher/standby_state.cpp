@@ -70,7 +70,7 @@ bool StandbyState::can_extend_segment() const noexcept {
       get_match_count() != 0 || next_sequence == 1 || segment.install_ring_position == own_install_position_;
   const std::uint64_t own_complete_from = table_.get_position().get_complete_from();
   return segment.get_complete_from() < own_complete_from ||
-         (is_verified && segment.get_complete_from() == own_complete_from);
+         ((is_verified || has_copied_stream_) && segment.get_complete_from() == own_complete_from);
 }
 
 bool StandbyState::can_continue() const noexcept {
