@@ -78,8 +78,9 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
     }
   }
   if (!has_ended()) world.truth.report_liveness_violation("P5: no takeover" + world.describe_readers());
-  // Tables with other ids cannot be continued.
-  if (count_gaps(world) != gap_count && !world.kinds.contains(FaultKind::kDifferentIds)) {
+  // Other content cannot be continued, and the gap of a symbol change is reported as that of an epoch that it spans.
+  using enum FaultKind;
+  if (count_gaps(world) != gap_count && !world.kinds.contains_any({kDifferentIds, kDifferentTimes, kSymbolMoves})) {
     world.write_log("a reader had a gap");
     world.truth.report_liveness_violation("P8: a gap although a standby was ready");
   }

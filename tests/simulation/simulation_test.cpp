@@ -17,6 +17,34 @@ TEST_P(FixedSeeds, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Simulation, FixedSeeds, testing::Range<std::uint64_t>(1, 401, 25));
 
+class EachFaultKind : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(EachFaultKind, KeepsEveryPromise) {
+  const auto kind = static_cast<FaultKind>(GetParam());
+  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
+    // Half of the seeds have no refresh cycle to hide a lost field, and take the feed's other path.
+    const FaultKinds kinds =
+        seed <= 12 ? FaultKinds{kind} : FaultKinds{kind, FaultKind::kUdpFeed, FaultKind::kNoRefresh};
+    const Outcome outcome = run_simulation(seed, kinds);
+    ASSERT_EQ(outcome.violation, "") << "seed=" << seed << "\n" << outcome.log;
+    ASSERT_GT(outcome.fresh_answer_count, 1000U) << "seed=" << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, EachFaultKind, testing::Range<std::size_t>(0, kFaultKindNames.size()),
+                         [](const auto& info) { return std::string(kFaultKindNames[info.param]); });
+
+class MixedFaultKinds : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(MixedFaultKinds, KeepEveryPromise) {
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + 25; ++seed) {
+    const Outcome outcome = run_simulation(seed, draw_fault_kinds(seed));
+    ASSERT_EQ(outcome.violation, "") << "seed=" << seed << "\n" << outcome.log;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, MixedFaultKinds, testing::Range<std::uint64_t>(1, 201, 25));
+
 TEST(Simulation, SeedReproducesRun) {
   const Outcome outcome = run_simulation(7);
   EXPECT_EQ(run_simulation(7).digest, outcome.digest);
