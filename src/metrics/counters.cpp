@@ -103,6 +103,7 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
     {kUpdatesMirrored, "updates_mirrored", "Updates that this standby had from its own feed first", kTotal, kPublisher},
     {kDuplicateDatagrams, "duplicate_datagrams", "Second copies of live data, dropped without decoding", kTotal,
      kWriters},
+    {kRecoveryOverruns, "recovery_overruns", "Transfers that overran the link and were then paced", kTotal, kWriters},
 });
 static_assert(kDescriptions.size() <= Counters::kCapacity);
 

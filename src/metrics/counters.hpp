@@ -100,6 +100,8 @@ enum class Counter : std::uint8_t {
   kIsMirroring,
   kUpdatesMirrored,
   kDuplicateDatagrams,
+  // Receiver and standby
+  kRecoveryOverruns,
 };
 
 struct CounterDescription {

@@ -49,7 +49,6 @@ class RecoveryNode final : public Node {
     return server_->loop.poll();
   }
 
-  // Blocks whatever the host's idle strategy, so that an idle server costs no core.
   void wait() noexcept override { server_->loop.wait_for_work(); }
 
   Counters& get_counters() noexcept override { return statistics_file_.get_counters(); }

@@ -33,6 +33,14 @@ class RangeSet {
   [[nodiscard]] bool contains(const Range& range) const noexcept;
   [[nodiscard]] const std::vector<Range>& get_ranges() const noexcept { return ranges_; }
 
+  // The first part of `range` that is not in the set, or an empty range.
+  [[nodiscard]] Range find_first_hole(Range range) const noexcept {
+    std::size_t index = find_index_after(range.begin);
+    if (index < ranges_.size() && ranges_[index].begin <= range.begin) range.begin = ranges_[index++].end;
+    if (index < ranges_.size()) range.end = std::min(range.end, ranges_[index].begin);
+    return range;
+  }
+
   // Calls on_hole(Range) for each part of `range` that is not in the set, in order.
   template <typename OnHole>
   void visit_holes(const Range& range, OnHole&& on_hole) const noexcept {

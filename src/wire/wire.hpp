@@ -131,20 +131,21 @@ struct StatusMessage {
 
 // kRepairRequest names sequences, and kSnapshotRequest instrument ids.
 struct RequestMessage {
-  static constexpr std::uint32_t kMaxRangeCount = 29;
+  static constexpr std::uint32_t kMaxRangeCount = 28;
 
   WireHeader header;
   std::uint64_t cookie = 0;
   std::uint64_t snapshot_sequence = 0;  // The next_sequence of the snapshot being assembled, or 0 for any snapshot...
   std::uint64_t minimum_sequence = 0;   // ...whose next_sequence is at least this.
   TableVersion base;                    // For a snapshot.
+  std::int64_t linger_ns = 0;           // With an attempt above 0: a multicast this recent answers the request.
   std::uint32_t attempt = 0;            // 0 unless an earlier request for these ranges timed out.
   std::uint32_t range_count = 0;
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
 static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 120);
-static_assert(sizeof(ProbeMessage) == 288 && sizeof(StatusMessage) == 288 && sizeof(RequestMessage) == 544);
+static_assert(sizeof(ProbeMessage) == 288 && sizeof(StatusMessage) == 288 && sizeof(RequestMessage) == 536);
 
 // `datagram` has at least a WireHeader.
 // XXH3-64.

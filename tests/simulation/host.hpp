@@ -36,6 +36,10 @@ class Host final : public TimeSource {
   // `on_new_segment` is called for the first segment, and for each one that replaces it after a wipe or a restore.
   [[nodiscard]] std::unique_ptr<SegmentProvider> make_provider(std::function<void()> on_new_segment = [] {}) const;
   [[nodiscard]] PublisherCore* get_publisher() const { return publisher_.get(); }
+  // The writer must be running.
+  [[nodiscard]] const StreamState& get_stream_state() const {
+    return writer_.value().get_state();
+  }  // NOLINT(bugprone-unchecked-optional-access)
   // Of the active publisher here, or zero.
   [[nodiscard]] Epoch get_active_epoch() const;
   // Of its segment, or 0 without a writer.

@@ -7,7 +7,9 @@ namespace {
 
 // While the feed is silent, the last heartbeat is repeated with its old origin time. That makes nothing fresh, but
 // reveals tail loss and tells new hosts the epoch.
-constexpr std::int64_t kRepeatIntervalNs = 5 * kMillisecondNs;
+// The first repeat follows within about a round trip, and later ones at growing intervals.
+constexpr std::int64_t kMinRepeatIntervalNs = 25 * kMicrosecondNs;  // For each destination, since each costs a send.
+constexpr std::int64_t kMaxRepeatIntervalNs = 5 * kMillisecondNs;
 constexpr std::int64_t kHeadCheckIntervalNs = 200 * kMicrosecondNs;
 constexpr std::uint64_t kPrefetchDistance = 64;
 
@@ -115,6 +117,9 @@ void Sender::start_epoch(StreamState& state) const noexcept {
 }
 
 void Sender::encode_batch(std::int64_t now_ns) noexcept {
+  // The interval starts after the send call, which can take longer than it.
+  if (next_repeat_ns_ == kNoTimeNs) next_repeat_ns_ = now_ns + repeat_interval_ns_;
+  std::int64_t interval_ns = kMinRepeatIntervalNs * std::ssize(destinations_);
   encoder_.begin_data(MessageType::kLive, state_->epoch, is_origin_ ? context_.get_host().address : 0);
   if (!read_ring(is_origin_ ? now_ns : now_ns - state_->clock_bound.offset_ns)) {
     state_.reset();
@@ -122,10 +127,12 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
   } else if (encoder_.is_empty() && (has_new_heartbeat_ || now_ns >= next_repeat_ns_)) {
     encoder_.add_heartbeat(state_->next_sequence, state_->origin_time_ns);
     has_new_heartbeat_ = false;
+    interval_ns = 3 * repeat_interval_ns_;
   }
   if (encoder_.is_empty()) return;
   batch_ = encoder_.finish_data();
-  next_repeat_ns_ = now_ns + kRepeatIntervalNs;
+  repeat_interval_ns_ = std::min(interval_ns, kMaxRepeatIntervalNs);
+  next_repeat_ns_ = kNoTimeNs;
 }
 
 // False if the ring no longer continues the epoch in the same role. It polls slots, because each load of the cursor

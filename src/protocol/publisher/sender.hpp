@@ -60,7 +60,8 @@ class Sender {
   std::uint64_t last_slot_count_ = 0;  // Of the last read_ring.
   bool has_new_heartbeat_ = false;
   std::int64_t next_head_check_ns_ = kNoTimeNs;
-  std::int64_t next_repeat_ns_ = kNoTimeNs;
+  std::int64_t repeat_interval_ns_ = kMillisecondNs;
+  std::int64_t next_repeat_ns_ = kNoTimeNs;  // Set by the first poll after a send.
   std::int64_t next_announcement_ns_ = kNoTimeNs;
 };
 

@@ -96,7 +96,7 @@ void ClockProber::send_probe(std::uint32_t host_index, Port port, const Epoch& e
 bool ClockProber::on_reply(const StatusMessage& status, std::uint32_t host_index, const Epoch& epoch,
                            std::int64_t now_ns) noexcept {
   if (status.nonce != get_nonce() || status.probe_time_ns > now_ns) return false;
-  servers_.on_round_trip(now_ns - status.probe_time_ns);
+  servers_.on_round_trip(host_index, now_ns - status.probe_time_ns);
   if (status.header.epoch != epoch || status.publisher_time_ns == kNoTimeNs) return false;
   last_sample_ns_ = status.probe_time_ns;
   is_sample_pending_ = false;

@@ -17,6 +17,8 @@ constexpr std::int64_t kLiveSilenceNs = 15 * kMillisecondNs;
 constexpr std::uint64_t kMaxReleaseCount = 2048;
 // A standby that mirrors still needs the active publisher's progress, clock and content.
 constexpr std::int64_t kDuplicateSampleIntervalNs = 100 * kMicrosecondNs;
+// A younger hole is latency, which max_age bounds. An older one makes the host stale.
+constexpr std::int64_t kMaxHoleAgeNs = 200 * kMicrosecondNs;
 
 }  // namespace
 
@@ -26,7 +28,9 @@ Receiver::Receiver(const HostContext& context, SegmentWriter& writer)
       decoder_(context.config, context.counters),
       servers_(context),
       prober_(context, servers_),
-      requester_(context, servers_),
+      queue_delay_(context.config.clock_drift_ppm),
+      requester_(context, servers_, queue_delay_),
+      snapshot_requester_(context, servers_, queue_delay_),
       window_(context.config.get_reorder_window_size()),
       assembler_(writer),
       transition_(context, writer, servers_),
@@ -48,6 +52,8 @@ void Receiver::follow(const Epoch& epoch) noexcept {
   is_synchronized_ = false;
   assembler_.reset();
   requester_.reset();
+  snapshot_requester_.reset();
+  queue_delay_.reset();
   writer_.commit();
   transition_.begin(epoch);
   context_.counters[Counter::kEpochChanges].add();
@@ -98,7 +104,8 @@ StatusMessage Receiver::describe_stream(std::int64_t now_ns) const noexcept {
 void Receiver::start_snapshot() noexcept {
   is_synchronized_ = false;
   assembler_.reset();
-  requester_.reset();
+  requester_.finish_transfer();
+  snapshot_requester_.reset();
   transition_.require_snapshot();
   if (!writer_.has_table()) return;
   writer_.set_flags(kInLossFlag);
@@ -149,15 +156,16 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
     on_live(DataMessage(message), message.host_index, now_ns);
   } else if (message.type == MessageType::kSnapshotChunk) {
     on_chunk(message, now_ns);
-  } else if (const DataMessage data(message); store_updates(data, now_ns) && is_repairable()) {
-    last_recovery_ns_ = now_ns;
-    requester_.on_progress(data.get_range().begin, now_ns);
+  } else if (const DataMessage data(message); store_updates(data, now_ns)) {
+    if (is_repairable()) last_recovery_ns_ = now_ns;
+    requester_.on_progress(message.host_index, data.get_range(), now_ns);
   }
 }
 
 void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept {
   const DataHeader& header = data.get_header();
   has_live_data_ = true;
+  queue_delay_.on_live_data(header.base.origin_time_ns, now_ns);
   if (relay_) relay_->on_live(data, now_ns);
   if (header.publisher_address != publisher_address_ && header.publisher_address != 0) [[unlikely]] {
     publisher_address_ = header.publisher_address;
@@ -189,6 +197,8 @@ void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::i
 
 void Receiver::observe_live_range(const Range& range) noexcept {
   if (range.begin > highest_live_sequence_ && highest_live_sequence_ != 0) [[unlikely]] {
+    requester_.on_live_loss();
+    snapshot_requester_.on_live_loss();
     context_.counters[Counter::kLossEvents].add();
     context_.counters[Counter::kUpdatesMissed].add(range.begin - highest_live_sequence_);
   }
@@ -234,20 +244,16 @@ std::uint64_t Receiver::get_minimum_snapshot_sequence() const noexcept {
 void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
   if (!is_entering_by(Method::kSnapshot) || !assembler_.add_chunk(message, get_minimum_snapshot_sequence())) return;
   last_recovery_ns_ = now_ns;
-  requester_.on_progress(0, now_ns);
+  snapshot_requester_.on_progress(message.host_index, get_chunk_range(message.bytes), now_ns);
   const StreamPosition position = assembler_.get_position().value_or(StreamPosition{});
-  if (!assembler_.is_complete()) {
-    // Chunks are sent in order, so after the last one the others are lost and need no timeout.
-    if (get_chunk_range(message.bytes).end == get_entry_range(position).end) requester_.repeat_now();
-    return;
-  }
+  if (!assembler_.is_complete()) return;
   if (!assembler_.verify()) {
     context_.counters[Counter::kSnapshotsRefused].add();
     start_snapshot();
     return;
   }
   transition_.install_snapshot(position, assembler_.get_entries(), now_ns);
-  requester_.reset();
+  snapshot_requester_.finish_transfer();
   finish_transition();
   context_.counters[Counter::kSnapshotsInstalled].add();
 }
@@ -262,8 +268,10 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
     servers_.on_reply(message.host_index, status.cookie);
   }
   follow(message.epoch);
-  if (status.reason == StatusReason::kUnverified) requester_.on_unverified(status.cookie);
-  if (status.reason == StatusReason::kPending) requester_.on_pending(status.subject);
+  for (Requester* const requester : {&requester_, &snapshot_requester_}) {
+    if (status.reason == StatusReason::kUnverified) requester->on_unverified(message.host_index, status.cookie);
+    if (status.reason == StatusReason::kPending) requester->on_pending(message.host_index, status.subject);
+  }
   if (status.reason == StatusReason::kProbeReply && prober_.on_reply(status, message.host_index, epoch_, now_ns)) {
     is_clock_bound_changed_ = true;
   }
@@ -330,6 +338,13 @@ void Receiver::renew_clock_bound(std::int64_t now_ns) noexcept {
   writer_.set_clock_bound(prober_.get_estimator().get_bound(now_ns + kClockBoundHorizonNs));
 }
 
+// The first missing update is no older than the newest origin time in the segment.
+bool Receiver::is_hole_overdue(std::int64_t now_ns) const noexcept {
+  const StreamState& state = writer_.get_state();
+  return is_recovering() && now_ns - (state.origin_time_ns + state.clock_bound.offset_ns) >=
+                                std::min(kMaxHoleAgeNs, context_.config.max_age_ns);
+}
+
 void Receiver::write_in_order(std::int64_t now_ns) noexcept {
   const StreamState& state = writer_.get_state();
   renew_clock_bound(now_ns);
@@ -337,21 +352,43 @@ void Receiver::write_in_order(std::int64_t now_ns) noexcept {
   if (heartbeat_sequence_ <= state.next_sequence && heartbeat_origin_ns_ > state.origin_time_ns) {
     writer_.append_heartbeat(heartbeat_origin_ns_);
   }
-  writer_.set_flags(is_recovering() ? kInLossFlag : 0);
+  writer_.set_flags(is_hole_overdue(now_ns) ? kInLossFlag : 0);
   writer_.commit();
   context_.counters[Counter::kSequence].set(state.next_sequence - 1);
   if (highest_sequence_ - state.next_sequence > window_.get_capacity()) start_snapshot();
 }
 
+void Receiver::poll_repairs(std::uint64_t first_sequence, std::int64_t now_ns) noexcept {
+  requester_.poll_repairs(epoch_, window_.get_held(),
+                          {first_sequence, std::max(first_sequence, highest_live_sequence_)}, now_ns);
+}
+
+void Receiver::poll_snapshot(std::int64_t now_ns) noexcept {
+  snapshot_requester_.poll_snapshot(epoch_, assembler_, get_minimum_snapshot_sequence(), now_ns);
+  const std::optional<StreamPosition>& position = assembler_.get_position();
+  if (!position || !snapshot_requester_.is_paced()) {
+    requester_.reset();
+    return;
+  }
+  // A paced transfer can outlast both the reorder window and the servers' rings.
+  poll_repairs(window_.find_hole(position->next_sequence), now_ns);
+  window_.retain_from(position->next_sequence);
+}
+
 void Receiver::poll(std::int64_t now_ns) noexcept {
+  if (is_synchronized_ && (writer_.get_state().flags & kInLossFlag) == 0 && is_hole_overdue(now_ns))
+    write_in_order(now_ns);
+  // Over a saturated link, the smaller transfer ends the outage sooner.
+  if (is_synchronized_ &&
+      requester_.get_overrun_size() > writer_.get_state().instrument_count * sizeof(InstrumentState))
+    start_snapshot();
+  window_.free_unused_memory();
   if (is_repairable()) {
-    const std::uint64_t next_sequence = find_hole();
-    const Range expected{next_sequence, std::max(next_sequence, highest_live_sequence_)};
-    requester_.poll_repairs(epoch_, window_.get_held(), expected, now_ns);
+    poll_repairs(find_hole(), now_ns);
   } else if (is_entering_by(Method::kUndecided)) {
     transition_.poll(now_ns);
   } else if (epoch_ != Epoch{}) {
-    requester_.poll_snapshot(epoch_, assembler_, get_minimum_snapshot_sequence(), now_ns);
+    poll_snapshot(now_ns);
   }
   prober_.poll(epoch_, is_synchronized_, writer_.get_state().origin_time_ns, now_ns);
   if (relay_) relay_->poll(now_ns);

@@ -6,23 +6,43 @@
 
 namespace furlong {
 
-// Holds updates that arrived after a hole. It keeps the newest `capacity` sequences.
+// Holds updates that arrived after a hole. It keeps the newest get_capacity() sequences.
 class ReorderWindow {
  public:
-  explicit ReorderWindow(std::uint64_t capacity) : entries_(capacity) {}
+  explicit ReorderWindow(std::uint64_t capacity)
+      : entries_(capacity),
+        extension_(std::min(kMaxExtensionFactor * capacity, std::max(capacity, kMaxExtensionSize)), false) {}
 
-  [[nodiscard]] std::uint64_t get_capacity() const noexcept { return entries_.get_size(); }
+  [[nodiscard]] std::uint64_t get_capacity() const noexcept {
+    return entries_.get_size() + extension_range_.get_size();
+  }
   [[nodiscard]] const RangeSet& get_held() const noexcept { return held_; }
 
   void clear() noexcept {
     held_.clear();
     end_ = 0;
+    end_extension();
+  }
+
+  // If first_sequence is about to be overwritten, diverts the next sequences to memory that is otherwise not resident.
+  void retain_from(std::uint64_t first_sequence) noexcept {
+    if (!extension_range_.is_empty() || end_ < first_sequence + entries_.get_size() / 4 * 3) return;
+    extension_range_ = {end_, end_ + extension_.get_size()};
+    unused_size_ = 0;
+  }
+  // Frees a part of an ended extension. All of it at once would take milliseconds.
+  void free_unused_memory() noexcept {
+    if (unused_size_ < kHugePageSize) return;
+    unused_size_ -= kHugePageSize;
+    madvise(reinterpret_cast<std::byte*>(&extension_[0]) + unused_size_, kHugePageSize, MADV_DONTNEED);
   }
 
   // Holds `range` of `data`. False if it had all of it already.
   bool insert(const DataMessage& data, Range range) noexcept {
     end_ = std::max(end_, range.end);
-    const std::uint64_t oldest = end_ - std::min(end_, get_capacity());
+    if (end_ >= extension_range_.end + entries_.get_size()) end_extension();
+    const std::uint64_t limit = std::max(end_, extension_range_.end);
+    const std::uint64_t oldest = limit - std::min(limit, get_capacity());
     range.begin = std::max(range.begin, oldest);
     if (range.is_empty() || held_.contains(range)) return false;
     std::uint64_t sequence = range.begin;
@@ -42,6 +62,7 @@ class ReorderWindow {
 
   // `sequence` must be held.
   [[nodiscard]] const TimedUpdate& get_update(std::uint64_t sequence) const noexcept {
+    if (is_in_extension(sequence)) return extension_.get_data()[sequence - extension_range_.begin];
     return entries_.get_data()[sequence & (entries_.get_size() - 1)];
   }
 
@@ -55,11 +76,28 @@ class ReorderWindow {
   }
 
  private:
+  static constexpr std::uint64_t kMaxExtensionFactor = 8;
+  static constexpr std::uint64_t kMaxExtensionSize = 1U << 22U;
+
+  void end_extension() noexcept {
+    if (extension_range_.is_empty()) return;
+    extension_range_ = {};
+    unused_size_ = extension_.get_size() * sizeof(TimedUpdate) / kHugePageSize * kHugePageSize;
+  }
+  [[nodiscard]] bool is_in_extension(std::uint64_t sequence) const noexcept {
+    return sequence < extension_range_.end && sequence >= extension_range_.begin;
+  }
   [[nodiscard]] TimedUpdate& get_entry(std::uint64_t sequence) noexcept {
+    if (is_in_extension(sequence)) [[unlikely]]
+      return extension_[sequence - extension_range_.begin];
     return entries_[sequence & (entries_.get_size() - 1)];
   }
 
   UninitializedArray<TimedUpdate> entries_;
+  // Its size is a multiple of that of entries_, so the sequences after it continue there where those before it ended.
+  UninitializedArray<TimedUpdate> extension_;
+  Range extension_range_;
+  std::size_t unused_size_ = 0;  // Leading bytes of extension_ that are still to be freed.
   RangeSet held_{4096};
   std::uint64_t end_ = 0;
 };

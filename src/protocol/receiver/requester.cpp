@@ -5,144 +5,246 @@
 namespace furlong {
 namespace {
 
-// Holes that appear within this time of a request share the next one.
-constexpr std::int64_t kMinRequestIntervalNs = 100 * kMicrosecondNs;
-constexpr std::uint32_t kMaxSilentCount = 2;
+// Holes that appear within half a round trip of a request, but at most this time, share the next one.
+constexpr std::int64_t kMaxRequestIntervalNs = 100 * kMicrosecondNs;
 // How many timeouts a server may answer "pending". It needs longer for a snapshot of its own than for a repair.
 constexpr std::int64_t kMaxPendingRepairTimeouts = 6;
 constexpr std::int64_t kMaxPendingSnapshotTimeouts = 25;
-constexpr std::uint32_t kMaxBackoffShift = 3;
-// These two keep the search for a working server well within one second, whatever the round trip is.
-constexpr std::int64_t kMaxBackoffNs = 50 * kMillisecondNs;
-constexpr std::int64_t kMaxPendingNs = 250 * kMillisecondNs;
 constexpr std::int64_t kMaxEntryCopyNs = 60;  // Three times the measured time.
+constexpr std::size_t kMaxOutstandingCount = 64;
 constexpr std::uint32_t kMaxRequestsPerPoll = 8;
+// Random loss rarely takes more attempts than this. Each further one doubles the timeout.
+constexpr std::uint32_t kAttemptsWithoutBackoff = 8;
+constexpr std::uint32_t kMaxBackoffShift = 10;
+// Less delay than this is the scheduling noise of an idle link.
+constexpr std::int64_t kMinQueueDelayNs = 250 * kMicrosecondNs;
+constexpr std::int64_t kMinPacedQueueDelayNs = 50 * kMicrosecondNs;  // An overrun has shown that the link is not idle.
+// Random loss can take most of a smaller transfer.
+constexpr std::uint64_t kMinOverrunSize = 4 * kMaxBytesPerSend;
+// Once this share of a server's first attempts times out, first attempts are hedged too.
+constexpr double kHedgingTimeoutFraction = 0.15;
 
 }  // namespace
 
+std::uint64_t Requester::Transfer::get_missing_size(const Range& range) const noexcept {
+  std::uint64_t item_count = 0;
+  present.visit_holes(range.intersect(expected), [&](const Range& hole) { item_count += hole.get_size(); });
+  return item_count * item_size;
+}
+
+Requester::Requester(const HostContext& context, ServerDirectory& servers, const QueueDelayEstimator& queue_delay)
+    : context_(context),
+      servers_(servers),
+      queue_delay_(queue_delay),
+      server_timeout_(servers.get_servers().size()),
+      window_(context.config.get_max_datagram_size() - sizeof(ChunkHeader)) {
+  requests_.reserve(kMaxOutstandingCount);
+}
+
 void Requester::reset() noexcept {
-  deadline_ns_.reset();
-  attempt_ = 0;
-  silent_count_ = 0;
-  failover_count_ = 0;
-  is_pending_ = false;
-  is_repeat_due_ = false;
+  requests_.clear();
   requested_end_ = 0;
-  timed_end_ = kMaxSequence;
+  overrun_size_ = 0;
 }
 
-void Requester::on_pending(std::uint64_t entry_count) noexcept {
-  is_pending_ = true;
-  if (!deadline_ns_) return;
+bool Requester::is_queued() const noexcept {
+  return queue_delay_ns_ >= (is_paced() ? kMinPacedQueueDelayNs : kMinQueueDelayNs);
+}
+
+void Requester::on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept {
+  if (host_index != server_index_ || cookie == sent_cookie_) return;
+  for (OutstandingRequest& request : requests_) request.is_repeat_due = true;
+}
+
+void Requester::on_pending(std::uint32_t host_index, std::uint64_t entry_count) noexcept {
+  if (host_index != server_index_) return;
   const auto count = static_cast<std::int64_t>(std::min<std::uint64_t>(entry_count, context_.config.max_instruments));
-  *deadline_ns_ = std::max(*deadline_ns_, last_progress_ns_ + std::min(count * kMaxEntryCopyNs, kMaxPendingNs));
+  server_timeout_.on_pending(count * kMaxEntryCopyNs);
 }
 
-void Requester::on_progress(std::uint64_t first_item, std::int64_t now_ns) noexcept {
-  if (!deadline_ns_ || first_item >= timed_end_) return;
-  last_progress_ns_ = now_ns;
-  silent_count_ = 0;
-  failover_count_ = 0;
-  start_timer(now_ns);
-}
-
-void Requester::start_timer(std::int64_t now_ns) noexcept {
-  const auto round_count = static_cast<std::uint32_t>(failover_count_ / servers_.get_servers().size());
-  const std::int64_t timeout_ns = servers_.get_timeout_ns();
-  const std::int64_t backoff_ns = timeout_ns << std::min(silent_count_ + round_count, kMaxBackoffShift);
-  deadline_ns_ = now_ns + std::max(timeout_ns, std::min(backoff_ns, kMaxBackoffNs));
-}
-
-Requester::Action Requester::check_timer(std::int64_t max_pending_timeouts, std::int64_t now_ns) noexcept {
-  Action action = Action::kSend;
-  if (!deadline_ns_) {
-    server_index_ = servers_.select_server(now_ns);
-    last_progress_ns_ = now_ns;
-  } else if (now_ns >= *deadline_ns_) {
-    ++attempt_;
-    silent_count_ = std::exchange(is_pending_, false) ? 0 : silent_count_ + 1;
-    const std::int64_t max_pending_ns = std::min(max_pending_timeouts * servers_.get_timeout_ns(), kMaxPendingNs);
-    if (silent_count_ >= kMaxSilentCount || (silent_count_ == 0 && now_ns - last_progress_ns_ >= max_pending_ns)) {
-      servers_.report_failure(server_index_, now_ns);
-      server_index_ = servers_.select_server(now_ns);
-      context_.counters[Counter::kServerFailovers].add();
-      last_progress_ns_ = now_ns;
-      silent_count_ = 0;
-      ++failover_count_;
-      action = Action::kSendElsewhere;
+void Requester::on_progress(std::uint32_t host_index, const Range& items, std::int64_t now_ns) noexcept {
+  bool follows_bulk_data = false;
+  for (OutstandingRequest& request : requests_) {
+    // A server sends in ascending order, so later requests wait for a bulk one.
+    if (follows_bulk_data) request.start_ns = now_ns;
+    const Range supplied = request.range.intersect(items);
+    if (supplied.is_empty()) continue;
+    if (&request == &requests_.front()) server_timeout_.restart(now_ns);
+    window_.on_delivery(supplied.get_size() * item_size_, is_queued(), now_ns);
+    // The answer to a repeated request could belong to any attempt, so it is no sample.
+    if (!std::exchange(request.is_answered, true) && request.attempt == 0 && !request.is_bulk() && !follows_bulk_data &&
+        !is_queued()) {
+      servers_.on_first_attempt(server_index_, host_index == server_index_, now_ns);
+      if (host_index == server_index_) servers_.on_round_trip(host_index, now_ns - request.start_ns);
     }
-  } else if (!is_repeat_due_) {
-    return Action::kWait;
+    request.start_ns = now_ns;
+    follows_bulk_data = follows_bulk_data || request.is_bulk();
+    // After the last item, the others are lost and need no timeout.
+    if (request.is_bulk() && supplied.end == request.range.end) request.is_repeat_due = true;
   }
-  is_repeat_due_ = false;
-  start_timer(now_ns);
-  return action;
+}
+
+bool Requester::check_server(std::int64_t max_pending_timeouts, std::int64_t now_ns) noexcept {
+  queue_delay_ns_ = queue_delay_.get_delay_ns(now_ns);
+  if (requests_.empty()) {
+    server_index_ = servers_.select_server(now_ns);
+    server_timeout_.restart(now_ns);
+    return false;
+  }
+  const std::int64_t timeout_ns = servers_.get_timeout_ns(server_index_) + (is_paced() ? 2 : 1) * queue_delay_ns_;
+  if (!server_timeout_.check_failure(timeout_ns, max_pending_timeouts, now_ns)) return false;
+  servers_.report_failure(server_index_, now_ns);
+  server_index_ = servers_.select_server(now_ns);
+  context_.counters[Counter::kServerFailovers].add();
+  for (OutstandingRequest& request : requests_) request.is_repeat_due = true;
+  return true;
 }
 
 void Requester::poll_repairs(const Epoch& epoch, const RangeSet& held, const Range& expected,
                              std::int64_t now_ns) noexcept {
   if (expected.is_empty() || servers_.get_servers().empty()) {
-    if (deadline_ns_) reset();
+    finish_transfer();
     return;
   }
-  if (deadline_ns_ && expected.begin >= timed_end_) {
-    attempt_ = 0;
-    timed_end_ = requested_end_;
+  check_server(kMaxPendingRepairTimeouts, now_ns);
+  // Under steady loss some request is always outstanding, and a slow or lossy server must be left all the same.
+  if (!requests_.empty() && requests_.front().is_answered && !requests_.front().is_bulk()) {
+    server_index_ = servers_.select_server(now_ns);
   }
-  RequestMessage request{{.type = MessageType::kRepairRequest, .epoch = epoch}};
-  Range range = expected;
-  if (check_timer(kMaxPendingRepairTimeouts, now_ns) != Action::kWait) {
-    request.attempt = attempt_;
-    timed_end_ = expected.end;
-  } else {
-    range.begin = std::max(range.begin, requested_end_);
-    if (now_ns < next_request_ns_ || held.contains(range)) return;
-  }
-  send_holes(request, held, range);
-  requested_end_ = expected.end;
-  next_request_ns_ = now_ns + kMinRequestIntervalNs;
+  Transfer transfer{{{.type = MessageType::kRepairRequest, .epoch = epoch}}, held, expected, kWireRecordSize};
+  if (is_paced() && transfer.get_missing_size(expected) <= window_.get_size()) window_.remove_limit();
+  poll_transfer(transfer, now_ns);
 }
 
 void Requester::poll_snapshot(const Epoch& epoch, SnapshotAssembler& assembler, std::uint64_t minimum_sequence,
                               std::int64_t now_ns) noexcept {
   if (servers_.get_servers().empty()) return;
-  // Only the server that built a snapshot has the rest of it.
-  if (assembler.get_position()) server_index_ = assembler.get_server_index();
-  const Action action = check_timer(kMaxPendingSnapshotTimeouts, now_ns);
-  if (action == Action::kWait) return;
-  if (action == Action::kSendElsewhere) assembler.reset();
-
-  RequestMessage request{.header = {.type = MessageType::kSnapshotRequest, .epoch = epoch},
-                         .minimum_sequence = minimum_sequence,
-                         .base = assembler.get_base(),
-                         .attempt = attempt_};
-  Range range{0, context_.config.max_instruments};
-  if (const std::optional<StreamPosition>& position = assembler.get_position()) {
-    server_index_ = assembler.get_server_index();
-    request.snapshot_sequence = position->next_sequence;
-    request.attempt = std::max(attempt_, 1U);
-    range = get_entry_range(*position);
+  if (check_server(kMaxPendingSnapshotTimeouts, now_ns) && assembler.get_position()) {
+    assembler.reset();
+    reset();
   }
-  send_holes(request, assembler.get_received(), range);
+  Transfer transfer{{.header = {.type = MessageType::kSnapshotRequest, .epoch = epoch},
+                     .minimum_sequence = minimum_sequence,
+                     .base = assembler.get_base()},
+                    assembler.get_received(),
+                    {0, context_.config.max_instruments},
+                    sizeof(InstrumentState)};
+  if (const std::optional<StreamPosition>& position = assembler.get_position()) {
+    server_index_ = assembler.get_server_index();  // Only the server that built a snapshot has the rest of it.
+    transfer.message.snapshot_sequence = position->next_sequence;
+    transfer.expected = get_entry_range(*position);
+  }
+  poll_transfer(transfer, now_ns);
 }
 
-void Requester::send_holes(RequestMessage request, const RangeSet& present, const Range& range) noexcept {
-  request.cookie = sent_cookie_ = servers_.get_cookie(server_index_);
-  const Counter counter = request.header.type == MessageType::kRepairRequest ? Counter::kRepairRequestsSent
-                                                                             : Counter::kSnapshotRequestsSent;
-  std::uint32_t request_count = 0;
-  const auto send = [&] {
-    if (request.range_count != 0 && request_count++ < kMaxRequestsPerPoll) {
-      context_.send_message(server_index_, Port::kRecovery, request);
-      context_.counters[counter].add();
-    }
-    request.range_count = 0;
-  };
-  present.visit_holes(range, [&](const Range& hole) {
-    request.ranges[request.range_count++] = hole;
-    if (request.range_count == RequestMessage::kMaxRangeCount) send();
+void Requester::poll_transfer(Transfer& transfer, std::int64_t now_ns) noexcept {
+  item_size_ = transfer.item_size;
+  overrun_size_ = 0;
+  std::erase_if(requests_, [&](const OutstandingRequest& request) {
+    return transfer.present.contains(request.range.intersect(transfer.expected));
   });
-  send();
+  if (requests_.empty()) {
+    if (requested_end_ != 0) server_timeout_.restart(now_ns);
+  } else if (OutstandingRequest& last = requests_.back(); last.range.end > transfer.expected.end) {
+    // The first chunk has told the snapshot's size.
+    last.range.end = transfer.expected.end;
+    last.size = last.range.get_size() * transfer.item_size;
+    last.is_repeat_due = transfer.present.contains({last.range.end - 1, last.range.end});
+  }
+  if (!server_timeout_.is_server_busy(now_ns)) repeat_requests(transfer, now_ns);
+  if (std::exchange(has_loss_, false) && is_queued()) window_.on_congestion(get_round_trip_ns(), now_ns);
+  if (now_ns >= next_request_ns_) add_requests(transfer, now_ns);
+}
+
+std::int64_t Requester::get_timeout_ns(const OutstandingRequest& request) const noexcept {
+  const std::int64_t max_timeout_ns = servers_.get_timeout_ns(server_index_) + 2 * queue_delay_ns_;
+  if (request.is_bulk()) return max_timeout_ns;
+  const auto transfer_ns =
+      static_cast<std::int64_t>(request.size * kSecondNs / context_.config.host_repair_bytes_per_second);
+  const std::uint32_t shift = request.attempt - std::min(request.attempt, kAttemptsWithoutBackoff);
+  return std::min((2 * get_round_trip_ns() + transfer_ns) << std::min(shift, kMaxBackoffShift), max_timeout_ns);
+}
+
+void Requester::repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcept {
+  std::uint32_t sent_count = 0;
+  for (OutstandingRequest& request : requests_) {
+    const bool is_timed_out = now_ns - request.start_ns >= get_timeout_ns(request);
+    if (!is_timed_out && !request.is_repeat_due) continue;
+    const std::uint64_t missing_size = transfer.get_missing_size(request.range);
+    if (request.is_bulk() && request.is_answered && missing_size > std::max(request.size / 2, kMinOverrunSize)) {
+      // The server sends faster than the link carries. What arrived includes the content of a full queue.
+      window_.limit_to((request.size - std::min(request.size, missing_size)) / 4, now_ns + get_round_trip_ns());
+      context_.counters[Counter::kRecoveryOverruns].add();
+      reset();
+      overrun_size_ = transfer.get_missing_size(transfer.expected);
+      return;
+    }
+    if (is_timed_out && request.attempt == 0 && !request.is_bulk() && !request.is_answered && !is_queued()) {
+      servers_.on_first_attempt(server_index_, false, now_ns);
+    }
+    if (is_timed_out || request.is_answered) {
+      has_loss_ = true;
+      ++request.attempt;
+    }
+    const std::uint64_t end = std::exchange(request.range.end, send_request(transfer, request, kMaxSequence, now_ns));
+    if (request.range.end != end) {
+      // It has more holes than a message holds. The next poll sends the rest.
+      if (requests_.size() == kMaxOutstandingCount) {
+        request.range.end = end;
+      } else {
+        const OutstandingRequest rest{
+            .range = {request.range.end, end}, .start_ns = now_ns, .attempt = request.attempt, .is_repeat_due = true};
+        requests_.insert(requests_.begin() + (&request - requests_.data()) + 1, rest);
+        return;
+      }
+    }
+    if (++sent_count == kMaxRequestsPerPoll) return;
+  }
+}
+
+void Requester::add_requests(Transfer& transfer, std::int64_t now_ns) noexcept {
+  std::uint64_t outstanding_size = is_paced() ? transfer.get_missing_size({0, requested_end_}) : 0;
+  for (std::uint32_t count = 0; count < kMaxRequestsPerPoll && requests_.size() < kMaxOutstandingCount; ++count) {
+    OutstandingRequest request{.range = transfer.expected.intersect({requested_end_, kMaxSequence})};
+    // Waiting until a part of the window is free keeps the datagrams full.
+    if (transfer.present.contains(request.range) || outstanding_size > window_.get_size() / 2) return;
+    request.range.end = requested_end_ = send_request(transfer, request, window_.get_size() - outstanding_size, now_ns);
+    outstanding_size += request.size;
+    requests_.push_back(request);
+    next_request_ns_ = now_ns + std::min(get_round_trip_ns() / 2, kMaxRequestIntervalNs);
+  }
+}
+
+std::uint64_t Requester::send_request(Transfer& transfer, OutstandingRequest& request, std::uint64_t max_size,
+                                      std::int64_t now_ns) noexcept {
+  RequestMessage& message = transfer.message;
+  const std::uint64_t max_item_count = std::max<std::uint64_t>(max_size / transfer.item_size, 1);
+  std::uint64_t item_count = 0;
+  Range rest = request.range.intersect(transfer.expected);
+  for (message.range_count = 0; message.range_count < RequestMessage::kMaxRangeCount && item_count < max_item_count;) {
+    Range hole = transfer.present.find_first_hole(rest);
+    if (hole.is_empty()) break;
+    rest.begin = hole.end = std::min(hole.end, hole.begin + max_item_count - item_count);
+    item_count += hole.get_size();
+    message.ranges[message.range_count++] = hole;
+  }
+  request = {request.range, item_count * transfer.item_size, now_ns, request.attempt};
+
+  // A host that continues a transfer has seen the earlier multicasts, and really lacks these items.
+  message.attempt = std::max(request.attempt, message.snapshot_sequence != 0 || is_paced() ? 1U : 0U);
+  message.linger_ns = get_timeout_ns({.size = request.size}) / 2;
+  const auto send_to = [&](std::uint32_t host_index) {
+    message.cookie = servers_.get_cookie(host_index);
+    context_.send_message(host_index, Port::kRecovery, message);
+    context_.counters[transfer.is_repair() ? Counter::kRepairRequestsSent : Counter::kSnapshotRequestsSent].add();
+  };
+  send_to(server_index_);
+  sent_cookie_ = message.cookie;
+  if (transfer.is_repair() && !request.is_bulk() && !is_queued() &&
+      (request.attempt != 0 || servers_.get_timeout_fraction(server_index_) > kHedgingTimeoutFraction)) {
+    if (const auto second_index = servers_.select_second_server(server_index_, now_ns)) send_to(*second_index);
+  }
+  return transfer.present.contains(rest) ? request.range.end : rest.begin;
 }
 
 }  // namespace furlong

@@ -1,54 +1,98 @@
 #pragma once
 
-#include <optional>
+#include <vector>
 
+#include "protocol/receiver/congestion_window.hpp"
+#include "protocol/receiver/queue_delay_estimator.hpp"
 #include "protocol/receiver/server_directory.hpp"
+#include "protocol/receiver/server_timeout.hpp"
 #include "protocol/receiver/snapshot_assembler.hpp"
 
 namespace furlong {
 
-// Decides when a receiver asks which server for what it lacks: at once for a new hole, again after a timeout without
-// progress, and elsewhere when a server stays silent or keeps answering "pending".
+// Decides when a receiver asks which server for the items that it lacks: sequences, or a snapshot's instrument ids.
+//
+// Each request has its own timer. One whose answer fits a single send is repeated after about two round trips, and then
+// also goes to a second server. A larger, "bulk" request usually follows an outage that all hosts shared, so it waits
+// for request_timeout and is not hedged (journal/fast-repair.md).
 class Requester {
  public:
-  Requester(const HostContext& context, ServerDirectory& servers) noexcept : context_(context), servers_(servers) {}
+  Requester(const HostContext& context, ServerDirectory& servers, const QueueDelayEstimator& queue_delay);
 
   // Forgets the outstanding requests, so the next poll asks for everything.
   void reset() noexcept;
-  // Makes the next poll repeat the outstanding requests, without counting a timeout.
-  void repeat_now() noexcept { is_repeat_due_ = true; }
-  void on_unverified(std::uint64_t cookie) noexcept { is_repeat_due_ = is_repeat_due_ || cookie != sent_cookie_; }
+  // Also ends the pacing.
+  void finish_transfer() noexcept {
+    reset();
+    window_.remove_limit();
+  }
+  void on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept;
   // `entry_count` is not 0 if the server is silent until it has copied that many entries into a snapshot.
-  void on_pending(std::uint64_t entry_count) noexcept;
-  // Requested data arrived, from item `first_item` on.
-  void on_progress(std::uint64_t first_item, std::int64_t now_ns) noexcept;
+  void on_pending(std::uint32_t host_index, std::uint64_t entry_count) noexcept;
+  // The server of host_index supplied `items`, of which some were missing.
+  void on_progress(std::uint32_t host_index, const Range& items, std::int64_t now_ns) noexcept;
+  void on_live_loss() noexcept { has_loss_ = true; }
 
   // Requests the holes that `held` leaves in `expected`, whose end must not decrease between resets.
   void poll_repairs(const Epoch& epoch, const RangeSet& held, const Range& expected, std::int64_t now_ns) noexcept;
   void poll_snapshot(const Epoch& epoch, SnapshotAssembler& assembler, std::uint64_t minimum_sequence,
                      std::int64_t now_ns) noexcept;
 
- private:
-  enum class Action : std::uint8_t { kWait, kSend, kSendElsewhere };
+  // Whether recovery is slowed to what the link can carry.
+  [[nodiscard]] bool is_paced() const noexcept { return window_.is_limited(); }
+  // The bytes that were missing if the last poll found that the link was overrun, or else 0.
+  [[nodiscard]] std::uint64_t get_overrun_size() const noexcept { return overrun_size_; }
 
-  [[nodiscard]] Action check_timer(std::int64_t max_pending_timeouts, std::int64_t now_ns) noexcept;
-  void start_timer(std::int64_t now_ns) noexcept;
-  void send_holes(RequestMessage request, const RangeSet& present, const Range& range) noexcept;
+ private:
+  struct OutstandingRequest {
+    Range range;                // From its first hole to its last.
+    std::uint64_t size = 0;     // In bytes, of the holes when it was last sent.
+    std::int64_t start_ns = 0;  // Of its timer.
+    std::uint32_t attempt = 0;
+    bool is_answered = false;  // In part, since it was last sent.
+    bool is_repeat_due = false;
+
+    [[nodiscard]] bool is_bulk() const noexcept { return size > kMaxBytesPerSend; }
+  };
+  // What one poll works on.
+  struct Transfer {
+    RequestMessage message;
+    const RangeSet& present;
+    Range expected;
+    std::uint64_t item_size = 0;
+
+    [[nodiscard]] bool is_repair() const noexcept { return message.header.type == MessageType::kRepairRequest; }
+    [[nodiscard]] std::uint64_t get_missing_size(const Range& range) const noexcept;
+  };
+
+  // Returns whether it changed to another server.
+  bool check_server(std::int64_t max_pending_timeouts, std::int64_t now_ns) noexcept;
+  void poll_transfer(Transfer& transfer, std::int64_t now_ns) noexcept;
+  void repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcept;
+  void add_requests(Transfer& transfer, std::int64_t now_ns) noexcept;
+  // Asks for the leading holes of request.range, up to max_size bytes. Returns the end of what that covers.
+  std::uint64_t send_request(Transfer& transfer, OutstandingRequest& request, std::uint64_t max_size,
+                             std::int64_t now_ns) noexcept;
+  [[nodiscard]] std::int64_t get_timeout_ns(const OutstandingRequest& request) const noexcept;
+  [[nodiscard]] std::int64_t get_round_trip_ns() const noexcept {
+    return servers_.get_round_trip_ns(server_index_) + queue_delay_ns_;
+  }
+  [[nodiscard]] bool is_queued() const noexcept;
 
   HostContext context_;
   ServerDirectory& servers_;
-  std::uint32_t server_index_ = 0;
-  std::optional<std::int64_t> deadline_ns_;  // Empty while nothing is outstanding.
-  std::int64_t last_progress_ns_ = kNoTimeNs;
+  const QueueDelayEstimator& queue_delay_;
+  ServerTimeout server_timeout_;
+  CongestionWindow window_;
+  std::vector<OutstandingRequest> requests_;  // Ascending and disjoint. It never exceeds its initial capacity.
+  std::uint64_t requested_end_ = 0;           // Every hole below it is in requests_.
+  std::uint64_t item_size_ = 0;               // Of the last poll's transfer.
+  std::int64_t queue_delay_ns_ = 0;           // At the last poll.
   std::int64_t next_request_ns_ = kNoTimeNs;
+  std::uint64_t overrun_size_ = 0;
   std::uint64_t sent_cookie_ = 0;
-  std::uint32_t attempt_ = 0;
-  std::uint32_t silent_count_ = 0;    // Timeouts since this server last answered.
-  std::uint32_t failover_count_ = 0;  // Since the last progress.
-  bool is_pending_ = false;
-  bool is_repeat_due_ = false;
-  std::uint64_t requested_end_ = 0;         // Every hole below it was requested.
-  std::uint64_t timed_end_ = kMaxSequence;  // The timer waits for the items below it.
+  std::uint32_t server_index_ = 0;
+  bool has_loss_ = false;  // Since the last poll.
 };
 
 }  // namespace furlong

@@ -6,6 +6,9 @@ namespace furlong {
 namespace {
 
 constexpr std::int64_t kFailurePenaltyNs = 500 * kMillisecondNs;
+constexpr double kMaxTimeoutFraction = 0.6;
+constexpr double kAttemptSmoothingCount = 32;
+constexpr std::int64_t kMinRoundTripNs = 10 * kMicrosecondNs;
 constexpr std::int64_t kMaxRoundTripNs = 40 * kMillisecondNs;
 
 }  // namespace
@@ -13,6 +16,7 @@ constexpr std::int64_t kMaxRoundTripNs = 40 * kMillisecondNs;
 ServerDirectory::ServerDirectory(const HostContext& context)
     : prefers_root_(context.get_host().is_recovery),
       min_timeout_ns_(context.config.request_timeout_ns),
+      tolerated_delay_ns_(context.config.max_age_ns / 4),
       peers_(context.config.hosts.size()) {
   for (std::uint32_t index = 0; index < context.config.hosts.size(); ++index) {
     if (context.config.hosts[index].is_recovery && index != context.host_index) servers_.push_back(index);
@@ -29,14 +33,42 @@ void ServerDirectory::set_root(std::uint32_t host_index, std::int64_t now_ns) no
   root_ = host_index;
 }
 
-std::uint32_t ServerDirectory::select_server(std::int64_t now_ns) const noexcept {
+bool ServerDirectory::has_failed(std::uint32_t host_index, std::int64_t now_ns) const noexcept {
+  return now_ns - peers_[host_index].failure_time_ns < kFailurePenaltyNs;
+}
+
+std::uint32_t ServerDirectory::select_server_except(std::optional<std::uint32_t> excluded_index,
+                                                    std::int64_t now_ns) const noexcept {
+  std::int64_t min_round_trip_ns = kMaxRoundTripNs;
+  for (const std::uint32_t index : servers_)
+    min_round_trip_ns = std::min(min_round_trip_ns, peers_[index].round_trip_ns.value_or(kMaxRoundTripNs));
   // Failed servers are tried in the order in which they failed, so that all get their turn.
   return *std::ranges::min_element(servers_, {}, [&](std::uint32_t index) {
     const Peer& peer = peers_[index];
-    const bool has_failed = now_ns - peer.failure_time_ns < kFailurePenaltyNs;
-    const bool is_silent = peer.unanswered_since_ns && now_ns - *peer.unanswered_since_ns > 4 * get_timeout_ns();
-    return std::tuple(has_failed ? peer.failure_time_ns : kNoTimeNs, is_silent, (index == root_) != prefers_root_);
+    const bool is_silent = peer.unanswered_since_ns && now_ns - *peer.unanswered_since_ns > 4 * get_timeout_ns(index);
+    const bool is_slow = peer.recent_min_ns > 3 * min_round_trip_ns + tolerated_delay_ns_;
+    return std::tuple(index == excluded_index, has_failed(index, now_ns) ? peer.failure_time_ns : kNoTimeNs, is_silent,
+                      is_slow, (index == root_) != prefers_root_);
   });
+}
+
+std::uint32_t ServerDirectory::select_server(std::int64_t now_ns) const noexcept {
+  return select_server_except(std::nullopt, now_ns);
+}
+
+std::optional<std::uint32_t> ServerDirectory::select_second_server(std::uint32_t first_index,
+                                                                   std::int64_t now_ns) const noexcept {
+  const std::uint32_t index = select_server_except(first_index, now_ns);
+  return index == first_index || has_failed(index, now_ns) ? std::nullopt : std::optional(index);
+}
+
+void ServerDirectory::on_first_attempt(std::uint32_t host_index, bool is_answered, std::int64_t now_ns) noexcept {
+  Peer& peer = peers_[host_index];
+  if (is_answered) peer.unanswered_since_ns.reset();
+  peer.timeout_fraction += ((is_answered ? 0.0 : 1.0) - peer.timeout_fraction) / kAttemptSmoothingCount;
+  if (peer.timeout_fraction < kMaxTimeoutFraction) return;
+  peer.timeout_fraction /= 2;
+  report_failure(host_index, now_ns);
 }
 
 void ServerDirectory::report_failure(std::uint32_t host_index, std::int64_t now_ns) noexcept {
@@ -48,11 +80,16 @@ void ServerDirectory::on_probe_sent(std::uint32_t host_index, std::int64_t now_n
   since_ns = since_ns.value_or(now_ns);
 }
 
-void ServerDirectory::on_round_trip(std::int64_t round_trip_ns) noexcept {
+void ServerDirectory::on_round_trip(std::uint32_t host_index, std::int64_t round_trip_ns) noexcept {
   // A paused process answers its queued probes all at once, each with a huge sample. Rising slowly and falling fast
   // keeps that from delaying the recovery after the pause.
-  const std::int64_t sample_ns = std::min({round_trip_ns, get_timeout_ns(), kMaxRoundTripNs});
-  round_trip_ns_ += (sample_ns - round_trip_ns_) / (sample_ns > round_trip_ns_ ? 8 : 2);
+  const std::int64_t sample_ns =
+      std::clamp(round_trip_ns, kMinRoundTripNs, std::min(get_timeout_ns(host_index), kMaxRoundTripNs));
+  Peer& peer = peers_[host_index];
+  peer.recent_min_ns = std::min(std::exchange(peer.last_sample_ns, sample_ns), sample_ns);
+  const std::int64_t smoothed_ns = peer.round_trip_ns.value_or(sample_ns);
+  peer.round_trip_ns = smoothed_ns + (sample_ns - smoothed_ns) / (sample_ns > smoothed_ns ? 8 : 2);
+  last_measured_index_ = host_index;
 }
 
 void ServerDirectory::on_reply(std::uint32_t host_index, std::uint64_t cookie) noexcept {

@@ -20,30 +20,55 @@ class ServerDirectory {
   [[nodiscard]] std::optional<std::uint32_t> get_root() const noexcept { return root_; }
   void set_root(std::uint32_t host_index, std::int64_t now_ns) noexcept;
 
-  // The most preferred server that has not failed recently. There must be a server.
+  // The most preferred server that has not failed recently and is not slow. There must be a server.
   [[nodiscard]] std::uint32_t select_server(std::int64_t now_ns) const noexcept;
+  // The best server but first_index, if one has not failed recently.
+  [[nodiscard]] std::optional<std::uint32_t> select_second_server(std::uint32_t first_index,
+                                                                  std::int64_t now_ns) const noexcept;
   void report_failure(std::uint32_t host_index, std::int64_t now_ns) noexcept;
 
   void on_probe_sent(std::uint32_t host_index, std::int64_t now_ns) noexcept;
-  void on_round_trip(std::int64_t round_trip_ns) noexcept;
+  // Counts the outcome of a request's first attempt. A server that leaves most of them unanswered has failed.
+  void on_first_attempt(std::uint32_t host_index, bool is_answered, std::int64_t now_ns) noexcept;
+  void on_round_trip(std::uint32_t host_index, std::int64_t round_trip_ns) noexcept;
   void on_reply(std::uint32_t host_index, std::uint64_t cookie) noexcept;
 
   [[nodiscard]] std::uint64_t get_cookie(std::uint32_t host_index) const noexcept { return peers_[host_index].cookie; }
-  [[nodiscard]] std::int64_t get_timeout_ns() const noexcept { return std::max(min_timeout_ns_, 3 * round_trip_ns_); }
+  [[nodiscard]] std::int64_t get_round_trip_ns(std::uint32_t host_index) const noexcept {
+    return peers_[host_index].round_trip_ns.value_or(min_timeout_ns_ / 3);
+  }
+  // After this long without an answer, a server may have failed.
+  [[nodiscard]] std::int64_t get_timeout_ns(std::uint32_t host_index) const noexcept {
+    return std::max(min_timeout_ns_, 3 * get_round_trip_ns(host_index));
+  }
+  // The same for the server that was measured last.
+  [[nodiscard]] std::int64_t get_timeout_ns() const noexcept { return get_timeout_ns(last_measured_index_); }
+  [[nodiscard]] double get_timeout_fraction(std::uint32_t host_index) const noexcept {
+    return peers_[host_index].timeout_fraction;
+  }
 
  private:
   struct Peer {
     std::uint64_t cookie = 0;
     std::optional<std::int64_t> unanswered_since_ns;
     std::int64_t failure_time_ns = kNoTimeNs;
+    std::optional<std::int64_t> round_trip_ns;  // Smoothed.
+    std::int64_t last_sample_ns = 0;
+    std::int64_t recent_min_ns = 0;  // Of the last two samples.
+    double timeout_fraction = 0;     // Of first attempts, smoothed.
   };
+
+  [[nodiscard]] bool has_failed(std::uint32_t host_index, std::int64_t now_ns) const noexcept;
+  [[nodiscard]] std::uint32_t select_server_except(std::optional<std::uint32_t> excluded_index,
+                                                   std::int64_t now_ns) const noexcept;
 
   bool prefers_root_;
   std::int64_t min_timeout_ns_;
+  std::int64_t tolerated_delay_ns_;
   std::vector<std::uint32_t> servers_;
   std::vector<Peer> peers_;  // By host index.
   std::optional<std::uint32_t> root_;
-  std::int64_t round_trip_ns_ = 0;  // Smoothed.
+  std::uint32_t last_measured_index_ = 0;
 };
 
 }  // namespace furlong

@@ -25,8 +25,10 @@ class RecoveryLoop {
     return has_work;
   }
 
-  // After a pass that returned false: blocks until a datagram arrives or a timer is due, for at most kMaxWaitNs.
+  // After a pass that returned false. Unless the host spins, it blocks until a datagram arrives or a timer is due, for
+  // at most kMaxWaitNs.
   void wait_for_work() const noexcept {
+    if (server_.should_spin()) return;
     context_.transport.wait_for_datagram(
         std::min(server_.get_next_poll_ns() - context_.clock.read_time_ns(), kMaxWaitNs));
   }

@@ -36,7 +36,7 @@ void RecoveryOutput::schedule_request(SendScheduler& scheduler, std::uint32_t ho
   // What a recovery host lost, its own clients usually lost as well, and wait for. One multicast serves them all.
   const bool presumes_sharing =
       context_.config.transport == TransportKind::kMulticast && context_.config.hosts[host_index].is_recovery;
-  const std::int64_t linger_ns = request.attempt == 0 ? kFirstRequestLingerNs : context_.config.request_timeout_ns / 2;
+  const std::int64_t linger_ns = request.attempt == 0 ? kFirstRequestLingerNs : request.linger_ns;
   for (const Range& requested : std::span(request.ranges).first(request.range_count)) {
     const Range range = requested.intersect(limits);
     const bool is_shared = presumes_sharing && host_budgets_[host_index].is_available(now_ns);

@@ -86,7 +86,9 @@ bool RecoveryServer::poll(std::int64_t now_ns) {
     announce_to_publishers(context_, segment_.describe_head(), false);
   }
   const bool has_repair_requests = repairs_.expire_requests(now_ns);
-  if (has_repair_requests) refresh_head();
+  // Each read of the cursor stalls the writer, so requests that only wait for their budget cause none.
+  if (has_repair_requests && (!segment_.head || segment_.head->next_sequence < repairs_.get_requested_end()))
+    refresh_head();
   bool has_sent = has_repair_requests && segment_.view && segment_.head &&
                   repairs_.send_repair(*segment_.view, *segment_.head, now_ns);
   const bool has_snapshot_requests = snapshots_.expire_requests(now_ns);

@@ -21,6 +21,10 @@ class RecoveryServer {
   bool poll(std::int64_t now_ns);
   // After a poll that returned false: when to poll again, unless a datagram arrives first.
   [[nodiscard]] std::int64_t get_next_poll_ns() const noexcept { return next_poll_ns_; }
+  // A wake-up takes longer than the rest of a repair. The only host of a cluster gets no requests.
+  [[nodiscard]] bool should_spin() const noexcept {
+    return context_.get_host().idle_strategy == IdleStrategy::kSpin && context_.config.hosts.size() > 1;
+  }
 
  private:
   void refresh_head() noexcept;

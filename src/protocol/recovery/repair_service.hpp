@@ -10,7 +10,12 @@ class RepairService {
   RepairService(const ClusterConfig& config, RecoveryOutput& output)
       : window_size_(config.get_reorder_window_size()), output_(output), scheduler_(output.make_scheduler()) {}
 
-  void clear() noexcept { scheduler_.clear(); }
+  void clear() noexcept {
+    scheduler_.clear();
+    requested_end_ = 0;
+  }
+  // No request since clear() had a sequence at or above it.
+  [[nodiscard]] std::uint64_t get_requested_end() const noexcept { return requested_end_; }
   void on_request(const SegmentView& view, const StreamState& head, std::uint32_t host_index,
                   const RequestMessage& request, std::int64_t now_ns) noexcept;
   // Another server sent `range` to the repair group.
@@ -26,6 +31,7 @@ class RepairService {
   std::uint64_t window_size_;
   RecoveryOutput& output_;
   SendScheduler scheduler_;
+  std::uint64_t requested_end_ = 0;
 };
 
 }  // namespace furlong

@@ -96,6 +96,7 @@ class Cluster:
             config["ring_slots"] = group.ring_slots
         writer_cpus = self.placements[f"{name}/publisher"].own_cpus + self.placements[f"{name}/receiver"].own_cpus
         config.update(zip(("writer_cpu", "sender_cpu"), writer_cpus))
+        config.update(zip(("recovery_cpu",), self.placements[f"{name}/recovery"].own_cpus))
         return config
 
     def make_config(self) -> dict[str, Any]:

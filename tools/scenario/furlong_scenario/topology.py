@@ -38,14 +38,14 @@ class Topology:
         return sum(process.spinning_thread_count for process in self.processes.values())
 
 
-def plan_processes(host_name: str, group: HostGroup) -> list[ProcessPlan]:
+def plan_processes(host_name: str, group: HostGroup, host_count: int) -> list[ProcessPlan]:
     spin_count = int(group.idle == "spin")
     if "publisher" in group.roles:
         processes = [ProcessPlan(f"{host_name}/publisher", host_name, "publisher", 2 * spin_count)]
     else:
         processes = [ProcessPlan(f"{host_name}/receiver", host_name, "receiver", spin_count)]
     if "publisher" in group.roles or "recovery" in group.roles:
-        processes.append(ProcessPlan(f"{host_name}/recovery", host_name, "recovery", 0))  # It always blocks.
+        processes.append(ProcessPlan(f"{host_name}/recovery", host_name, "recovery", spin_count * (host_count > 1)))
     readers = [reader for reader in group.readers for _ in range(reader.count)]
     return processes + [
         ProcessPlan(f"{host_name}/reader{index}", host_name, "reader", int(reader.wait == "spin"), reader)
@@ -62,7 +62,7 @@ def plan_topology(scenario: Scenario) -> Topology:
             hosts[name] = group
         if len(hosts) > MAX_HOST_COUNT:
             raise ScenarioError(f"hosts: expected at most {MAX_HOST_COUNT} hosts, found {len(hosts)} or more")
-    processes = [process for name, group in hosts.items() for process in plan_processes(name, group)]
+    processes = [process for name, group in hosts.items() for process in plan_processes(name, group, len(hosts))]
     if scenario.workload.input == "udp":
         is_spinning = any(group.idle == "spin" for group in scenario.hosts)
         processes.append(ProcessPlan(f"{FEED_HOST}/feeder", FEED_HOST, "feeder", int(is_spinning)))

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "protocol/clock_estimator.hpp"
+
+namespace furlong {
+
+// Measures how much longer than its minimum the newest live data took to arrive. Repairs wait in the same queues, and
+// the datagram that reveals a hole has just passed them, so this is known a round trip before any repair shows it.
+class QueueDelayEstimator {
+ public:
+  explicit QueueDelayEstimator(std::int64_t drift_ppm) noexcept : drift_ppm_(drift_ppm) {}
+
+  // For another publisher's clock.
+  void reset() noexcept { *this = QueueDelayEstimator(drift_ppm_); }
+
+  void on_live_data(std::int64_t origin_time_ns, std::int64_t now_ns) noexcept {
+    if (origin_time_ns <= origin_time_ns_) return;  // A repeated heartbeat, or reordered data.
+    const std::int64_t transit_ns = now_ns - origin_time_ns;
+    if (origin_time_ns_ == kNoTimeNs || transit_ns <= get_min_transit_ns(now_ns)) {
+      min_transit_ns_ = transit_ns;
+      min_transit_time_ns_ = now_ns;
+    }
+    origin_time_ns_ = origin_time_ns;
+    arrival_ns_ = now_ns;
+  }
+
+  // A queue that delivers nothing is draining, so the delay decreases with the time since the last arrival.
+  [[nodiscard]] std::int64_t get_delay_ns(std::int64_t now_ns) const noexcept {
+    if (origin_time_ns_ == kNoTimeNs) return 0;
+    const std::int64_t delay_ns = arrival_ns_ - origin_time_ns_ - get_min_transit_ns(arrival_ns_);
+    return std::max<std::int64_t>(0, std::min(delay_ns, kMaxDelayNs) - (now_ns - arrival_ns_));
+  }
+
+ private:
+  static constexpr std::int64_t kMaxDelayNs = 100 * kMillisecondNs;
+
+  [[nodiscard]] std::int64_t get_min_transit_ns(std::int64_t now_ns) const noexcept {
+    return min_transit_ns_ + get_max_drift_ns(now_ns - min_transit_time_ns_, drift_ppm_);
+  }
+
+  std::int64_t drift_ppm_;
+  std::int64_t origin_time_ns_ = kNoTimeNs;  // The newest.
+  std::int64_t arrival_ns_ = kNoTimeNs;
+  std::int64_t min_transit_ns_ = 0;  // It includes the offset between the two clocks.
+  std::int64_t min_transit_time_ns_ = 0;
+};
+
+}  // namespace furlong

@@ -1,0 +1,141 @@
+#include "simulation/timed_cluster.hpp"
+
+#include <stdexcept>
+
+namespace furlong::simulation {
+namespace {
+
+constexpr std::size_t kFrameHeaderSize = 42;
+
+ClusterConfig make_config(const TimedCluster::Options& options) {
+  ClusterConfig config{
+      .stream = "timed", .max_instruments = options.instrument_count, .max_age_ns = options.max_age_ns};
+  config.reorder_window_updates = options.ring_slots / 2;
+  config.retained_feed_updates = 1U << 16U;
+  for (std::uint32_t index = 0; index < options.host_count; ++index) {
+    config.hosts.push_back({.address = 0x0A00'0001 + index,
+                            .is_publisher = index == 0,
+                            .is_recovery = index < TimedCluster::kFirstPlainHost,
+                            .ring_slots = options.ring_slots});
+  }
+  return config;
+}
+
+}  // namespace
+
+TimedCluster::TimedCluster(const Options& options)
+    : links(options.host_count), options_(options), config_(make_config(options)), network_(config_, random_) {
+  for (std::uint32_t index = 0; index < options.host_count; ++index) {
+    Host& host = *hosts_.emplace_back(std::make_unique<Host>(config_, index, network_, random_, 1));
+    host.step(0);
+  }
+  while (hosts_.front()->get_active_epoch() == Epoch{} && now_ns_ < kSecondNs) {
+    now_ns_ += kMillisecondNs;
+    step();
+  }
+  updates_per_second = options.updates_per_second;
+  while (update_count_ < options.instrument_count) step();
+  run_for(10 * kMillisecondNs + 30 * options.one_way_delay_ns);
+  if (run_for(kMillisecondNs).live_fraction < 1)
+    throw std::runtime_error("a host of TimedCluster is not live at the start");
+}
+
+void TimedCluster::generate_feed() {
+  std::vector<Update> updates;
+  const std::uint64_t first_sequence = update_count_ + 1;
+  for (update_credit_ += updates_per_second * options_.step_ns; update_credit_ >= kSecondNs;
+       update_credit_ -= kSecondNs) {
+    const auto id = static_cast<std::uint32_t>(update_count_ % options_.instrument_count);
+    updates.push_back(update_count_++ == id
+                          ? make_definition(id, now_ns_, Symbol::parse("S" + std::to_string(id)).value_or(Symbol{}))
+                          : make_trade(id, now_ns_, {1, 1}));
+  }
+  hosts_.front()->deliver_feed({1, first_sequence, hosts_.front()->get_local_time_ns(now_ns_), updates});
+}
+
+void TimedCluster::enqueue_packet(Packet packet) {
+  Link& link = links[packet.host_index];
+  const std::size_t datagram_count = (packet.bytes->size() + packet.datagram_size - 1) / packet.datagram_size;
+  link.offered_size += packet.bytes->size() + datagram_count * kFrameHeaderSize;
+  if (link.loss_probability > 0 && static_cast<double>(random_.draw(0, 999'999)) < link.loss_probability * 1e6) return;
+  const std::int64_t delay_ns = options_.one_way_delay_ns + link.extra_delay_ns;
+  if (link.bytes_per_second == 0) {
+    packet.delivery_ns = now_ns_ + delay_ns;
+    link.packets.push_back(std::move(packet));
+    return;
+  }
+  const auto batch = packet.bytes;
+  for (std::span<const std::byte> rest = *batch;
+       !rest.empty() && link.busy_until_ns - now_ns_ < link.max_queue_delay_ns;) {
+    const auto datagram = rest.first(std::min(rest.size(), packet.datagram_size));
+    rest = rest.subspan(datagram.size());
+    link.busy_until_ns = std::max(link.busy_until_ns, now_ns_) +
+                         static_cast<std::int64_t>(static_cast<double>(datagram.size() + kFrameHeaderSize) * 1e9 /
+                                                   link.bytes_per_second);
+    packet.bytes = std::make_shared<std::vector<std::byte>>(datagram.begin(), datagram.end());
+    packet.delivery_ns = link.busy_until_ns + delay_ns;
+    link.packets.push_back(packet);
+  }
+}
+
+void TimedCluster::step() {
+  now_ns_ += options_.step_ns;
+  if (!is_feed_silent) generate_feed();
+  for (std::size_t index = 0; index < hosts_.size(); ++index) {
+    std::deque<Packet>& packets = links[index].packets;
+    for (; !packets.empty() && packets.front().delivery_ns <= now_ns_; packets.pop_front()) {
+      hosts_[index]->deliver(packets.front());
+    }
+    hosts_[index]->step(now_ns_);
+  }
+  network_.advance(now_ns_, [this](Packet packet) { enqueue_packet(std::move(packet)); });
+}
+
+TimedCluster::Measurement TimedCluster::run_for(std::int64_t duration_ns) {
+  Measurement measurement;
+  std::vector<std::vector<std::int64_t>> ages_ns(hosts_.size());
+  std::vector<double> live_counts(hosts_.size());
+  for (const std::int64_t start_ns = now_ns_; now_ns_ < start_ns + duration_ns;) {
+    step();
+    for (std::size_t index = 1; index < hosts_.size(); ++index) {
+      const StreamState& state = hosts_[index]->get_stream_state();
+      ages_ns[index].push_back(hosts_.front()->read_time_ns() - state.origin_time_ns);
+      const std::int64_t age_ns = hosts_[index]->read_time_ns() - (state.origin_time_ns + state.clock_bound.offset_ns);
+      if ((state.flags & kInLossFlag) == 0 && age_ns <= config_.max_age_ns) {
+        ++live_counts[index];
+      } else {
+        measurement.last_stale_ns = now_ns_ - start_ns;
+      }
+    }
+  }
+  for (std::size_t index = 1; index < hosts_.size(); ++index) {
+    std::vector<std::int64_t>& ages = ages_ns[index];
+    const auto percentile = ages.begin() + std::ssize(ages) * 999 / 1000;
+    std::ranges::nth_element(ages, percentile);
+    measurement.p999_age_ns = std::max(measurement.p999_age_ns, *percentile);
+    measurement.live_fraction =
+        std::min(measurement.live_fraction, live_counts[index] / static_cast<double>(ages.size()));
+  }
+  return measurement;
+}
+
+void TimedCluster::set_loss_probability(double probability) {
+  for (Link& link : links) link.loss_probability = probability;
+}
+
+std::uint64_t TimedCluster::get_count(std::uint32_t host_index, Counter counter) const {
+  return hosts_[host_index]->get_counters()[counter].get();
+}
+
+std::uint64_t TimedCluster::get_total(Counter counter) const {
+  std::uint64_t total = 0;
+  for (const auto& host : hosts_) total += host->get_counters()[counter].get();
+  return total;
+}
+
+std::uint64_t TimedCluster::get_recovery_size() const {
+  return get_total(Counter::kRepairMulticastBytes) + get_total(Counter::kRepairUnicastBytes) +
+         get_total(Counter::kSnapshotBytes);
+}
+
+}  // namespace furlong::simulation

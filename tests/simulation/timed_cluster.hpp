@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "simulation/host.hpp"
+
+namespace furlong::simulation {
+
+// A cluster at the real update rate, in steps of microseconds, for the duration and the cost of recovery. Threads take
+// no time, and no reader checks the content. Host 0 publishes, and the next two serve recovery too.
+class TimedCluster {
+ public:
+  static constexpr std::uint32_t kFirstPlainHost = 3;
+
+  struct Options {
+    std::uint32_t host_count = 6;
+    std::uint32_t instrument_count = 1000;
+    std::uint64_t ring_slots = 1U << 16U;  // The reorder window has half as many.
+    std::int64_t updates_per_second = 2'000'000;
+    std::int64_t step_ns = 5 * kMicrosecondNs;
+    std::int64_t one_way_delay_ns = 15 * kMicrosecondNs;
+    std::int64_t max_age_ns = kMillisecondNs;
+  };
+  // The switch port that leads to one host.
+  struct Link {
+    double loss_probability = 0;  // Of each send.
+    std::int64_t extra_delay_ns = 0;
+    double bytes_per_second = 0;  // 0: unlimited.
+    std::int64_t max_queue_delay_ns = 0;
+    std::uint64_t offered_size = 0;  // In bytes, with Ethernet, IP and UDP headers.
+    std::int64_t busy_until_ns = 0;
+    std::deque<Packet> packets;
+  };
+  // Of the worst host.
+  struct Measurement {
+    std::int64_t p999_age_ns = 0;  // Of its newest update, over the steps.
+    double live_fraction = 1;
+    std::int64_t last_stale_ns = 0;  // From the start of the measurement.
+  };
+
+  // Returns with every host live.
+  explicit TimedCluster(const Options& options);
+
+  Measurement run_for(std::int64_t duration_ns);
+  void set_loss_probability(double probability);
+  [[nodiscard]] std::uint64_t get_count(std::uint32_t host_index, Counter counter) const;
+  [[nodiscard]] std::uint64_t get_total(Counter counter) const;
+  [[nodiscard]] std::uint64_t get_recovery_size() const;  // Bytes of repairs and snapshots.
+
+  std::vector<Link> links;  // By host index.
+  std::int64_t updates_per_second = 0;
+  bool is_feed_silent = false;
+
+ private:
+  void step();
+  void generate_feed();
+  void enqueue_packet(Packet packet);
+
+  Options options_;
+  Random random_{1};
+  ClusterConfig config_;
+  Network network_;
+  std::vector<std::unique_ptr<Host>> hosts_;
+  std::int64_t now_ns_ = 0;
+  std::int64_t update_credit_ = 0;  // In updates times kSecondNs.
+  std::uint64_t update_count_ = 0;
+};
+
+}  // namespace furlong::simulation
