@@ -4,19 +4,23 @@ The exit status is 0 without a violation and 1 with one. docs/guarantees.md list
 """
 
 import argparse
+import asyncio
 import os
 import random
 import shutil
-import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
-from .cluster import SANDBOX_COMMAND, Cluster
-from .driver import Driver
+from furlong_scenario.hosts import FIRST_ADDRESS
+from furlong_scenario.sandbox import call_in_sandbox
+from furlong_scenario.system import ScenarioError
+
+from .driver import record_audit
 from .episodes import EPISODE_KINDS
 from .machines import run_machine
-from .plan import PROFILES, Plan, make_hosts
+from .operator_faults import is_applicable
+from .plan import FEATURES, PROFILES, Plan, make_hosts
 from .rules import check_directory, print_findings
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
@@ -29,10 +33,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=float, metavar="SECONDS",
                         help="draw faults for this long (default: run each of --faults once, in order)")
     parser.add_argument("--faults", nargs="+", choices=sorted(set(EPISODE_KINDS)), default=EPISODE_KINDS,
-                        metavar="KIND", help="default: all of %(choices)s")
+                        metavar="KIND", help="default: all that apply to the profile and the features, of %(choices)s")
     parser.add_argument("--profile", choices=PROFILES, default="full",
-                        help="full needs 24 cores, sleeping 8 and small 2 (default: full)")
+                        help="full needs 24 cores, sleeping 8, and small and mistakes 2 (default: full)")
     parser.add_argument("--transport", choices=["multicast", "unicast"], default="multicast")
+    parser.add_argument("--features", nargs="+", choices=FEATURES, default=[], metavar="FEATURE",
+                        help="; ".join(f"{name}: {text}" for name, text in FEATURES.items()))
     parser.add_argument("--output", type=Path, metavar="DIRECTORY",
                         help="keep the records here (default: a temporary directory, kept only after a violation)")
     parser.add_argument("--step", choices=["record", "check"], help="only write, or only check, the output directory")
@@ -40,44 +46,46 @@ def parse_arguments() -> argparse.Namespace:
                                          "cause faults, stop it, merge the directories and use --step check.")
     machines.add_argument("--machine", metavar="HOST", help="feed, pub0, pub1, server0, server1, edge0, edge1...")
     machines.add_argument("--addresses", nargs="+", metavar="ADDRESS", help="of those machines, in that order",
-                          default=[f"10.9.0.{number}" for number in (250, *range(1, 7))])
+                          default=[str(FIRST_ADDRESS + index) for index in (249, *range(6))])
     machines.add_argument("--mtu", type=int, default=1500)
-    parser.add_argument("--in-sandbox", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     if (arguments.step or arguments.machine) and not arguments.output:
         parser.error("--step and --machine need --output")
-    starts_run = not (arguments.step == "check" or arguments.machine or arguments.in_sandbox)
+    starts_run = not (arguments.step == "check" or arguments.machine)
     if starts_run and arguments.output and any(arguments.output.glob("*")):
         parser.error(f"--output {arguments.output} is not empty")
     return arguments
 
 
-def save_plan(arguments: argparse.Namespace, directory: Path) -> None:
+def record_run(arguments: argparse.Namespace, directory: Path) -> None:
     segment_directory = "/dev/shm/furlong-audit" if arguments.machine else str(directory / "segments")
-    Plan(arguments.seed, PROFILES[arguments.profile], arguments.transport, arguments.addresses[0],
-         make_hosts(arguments.addresses[1:], arguments.transport), segment_directory, arguments.mtu).save(directory)
+    plan = Plan(arguments.seed, PROFILES[arguments.profile], arguments.transport, arguments.addresses[0],
+                make_hosts(arguments.addresses[1:], arguments.transport), segment_directory, arguments.mtu,
+                arguments.features)
+    kinds = [kind for kind in arguments.faults if is_applicable(kind, plan)]
+    if arguments.faults is not EPISODE_KINDS and kinds != arguments.faults:
+        raise ScenarioError(f"faults={set(arguments.faults) - set(kinds)} need another --profile or other --features")
+    plan.save(directory)
+    print(f"seed={arguments.seed} profile={arguments.profile} features={plan.features} output={directory}", flush=True)
+    if arguments.machine:
+        asyncio.run(run_machine(arguments.machine, BINARY_DIRECTORY, directory))
+    else:
+        call_in_sandbox(record_audit, BINARY_DIRECTORY, directory, kinds, arguments.duration)
 
 
 def main() -> int:
     arguments = parse_arguments()
     directory = (arguments.output or Path(tempfile.mkdtemp(prefix="furlong-audit-"))).resolve()
-    if arguments.in_sandbox:
-        cluster = Cluster(Plan.load(directory), BINARY_DIRECTORY, directory)
-        Driver(cluster).run_audit(arguments.faults, arguments.duration)
-        return 0
-    if arguments.step != "check":
-        save_plan(arguments, directory)
-        print(f"seed={arguments.seed} profile={arguments.profile} output={directory}", flush=True)
-        if arguments.machine:
-            run_machine(arguments.machine, BINARY_DIRECTORY, directory)
-            return 0
-        command = [sys.executable, "-P", "-m", __package__, *sys.argv[1:], "--in-sandbox", "--output", directory]
-        if subprocess.run([*SANDBOX_COMMAND, *command], check=False).returncode != 0:
-            return 2
-    if arguments.step == "record":
+    try:
+        if arguments.step != "check":
+            record_run(arguments, directory)
+    except ScenarioError as error:
+        print(f"error: {error}", file=sys.stderr)
+        return 2
+    if arguments.step == "record" or arguments.machine:
         return 0
     findings, episodes = check_directory(BINARY_DIRECTORY, directory)
-    print("feed:", (directory / "feed.feeder.log").read_text().strip())
+    print("feed:", (directory / "feed.feeder.log").read_text().splitlines()[-1])
     print_findings(findings, episodes)
     if not findings.violations and not arguments.output:
         shutil.rmtree(directory)

@@ -125,7 +125,11 @@ class Checker {
 
   [[nodiscard]] std::int64_t convert_time(std::int64_t reader_time_ns) const {
     const auto later = offsets_.lower_bound(reader_time_ns);
-    return reader_time_ns - (later == offsets_.end() ? offsets_.rbegin()->second : later->second);
+    if (later == offsets_.end()) return reader_time_ns - offsets_.rbegin()->second;
+    if (later == offsets_.begin()) return reader_time_ns - later->second;
+    const auto [earlier_time_ns, earlier_offset_ns] = *std::prev(later);
+    const double slope = static_cast<double>(later->second - earlier_offset_ns) / (later->first - earlier_time_ns);
+    return reader_time_ns - earlier_offset_ns - static_cast<std::int64_t>(slope * (reader_time_ns - earlier_time_ns));
   }
 
   [[nodiscard]] bool has_snapshot() const { return session_id_ != 0; }
@@ -145,11 +149,12 @@ class Checker {
       const furlong::Update update = model_.make_update(session_id_, get_feed_sequence(next_sequence_));
       std::uint8_t& fields = validity_[symbol_index / options_.stride];
       if (fields != kCompleteFields && !apply_validity(fields, update)) continue;
+      if (options_.conflate) continue;
       if (next_sequence_ == record.claim_sequence) check_claimed_fields(record, fields);
       ++count;
       digest += hash_update(update, next_sequence_, symbol_index);
     }
-    if (record.update_count - previous_.update_count != count) {
+    if (!options_.conflate && record.update_count - previous_.update_count != count) {
       report_violation("update_count", "delivered=", record.update_count - previous_.update_count, " expected=", count);
     } else if (record.update_digest - previous_.update_digest != digest) {
       report_violation("update_content", "among the last ", count, " updates");
@@ -343,7 +348,7 @@ class Checker {
     check_age("fresh_age", time_ns_, next_sequence_);
     if (record.fresh_fields != 0) check_fresh_values(record);
     if (time_ns_ >= next_timeline_ns_ || previous_.type != RecordType::kSample) {
-      std::cout << "live " << time_ns_ << ' ' << epoch_ << ' ' << incomplete_count_ << '\n';
+      std::cout << "live " << time_ns_ << ' ' << epoch_ << ' ' << incomplete_count_ << ' ' << record.latency_ns << '\n';
       next_timeline_ns_ = time_ns_ + kTimelineIntervalNs;
     }
   }

@@ -8,18 +8,18 @@ import signal
 import subprocess
 import time
 import uuid
+from dataclasses import replace
+from ipaddress import IPv4Address
 from pathlib import Path
 
-from .plan import BOOT_ID_PATH, SECOND_NS, UNLISTED_ADDRESS, UNLISTED_HOST_NAME, Plan, get_time_ns
+from furlong_scenario import hosts
+from furlong_scenario.system import SECOND_NS, get_time_ns, run_command
 
-# The driver runs in these namespaces, so that it uses no interface of the machine and nothing outlives it.
-SANDBOX_COMMAND = ["setpriv", "--pdeathsig=KILL", "unshare", *([] if os.geteuid() == 0 else ["--map-root-user"]),
-                   "--net", "--pid", "--mount-proc", "--kill-child"]
+from .plan import BOOT_ID_PATH, UNLISTED_ADDRESS, UNLISTED_HOST_NAME, Host, Plan
+
 EXIT_TIMEOUT_S = 30
-
-
-def run_command(*arguments: str, input_text: str | None = None) -> str:
-    return subprocess.run(arguments, input=input_text, text=True, check=True, stdout=subprocess.PIPE).stdout
+DRIFT_PPM = 99  # Faster or slower, so that two hosts differ by almost the default clock_drift_ppm.
+CLOCK_SPAN_NS = 10**6 * SECOND_NS  # Between the two lines of a clock file.
 
 
 def read_steal_time_ns() -> int:
@@ -35,62 +35,70 @@ class Cluster:
         self.binary_directory = binary_directory
         self.output_directory = output_directory
         self.processes: dict[str, subprocess.Popen] = {}
-        # By host: the process ids that hold its namespaces. That of the time namespace also names its boot.
-        self.network_holder_ids: dict[str, str] = {}
+        self.emulated_hosts: dict[str, hosts.Host] = {}
         self.boot_ids: dict[str, str] = {}
+        self.drifts_ppm: dict[str, int] = {}
         self.random = random.Random(plan.seed)
-        self.holders: list[subprocess.Popen] = []
 
     def create_hosts(self) -> None:
-        Path(self.plan.segment_directory).mkdir()
-        run_command("mount", "-t", "tmpfs", "-o", "huge=within_size", "audit", self.plan.segment_directory)
-        run_command("ip", "link", "add", "switch", "up", "type", "bridge", "mcast_snooping", "0")
+        addresses = {"feed": self.plan.feed_address, UNLISTED_HOST_NAME: UNLISTED_ADDRESS,
+                     **{host.name: host.address for host in self.plan.hosts}}
+        for name, address in addresses.items():
+            index = int(IPv4Address(address)) - int(hosts.FIRST_ADDRESS)
+            self.emulated_hosts[name] = hosts.create_host(name, index, True, 0, Path(self.plan.segment_directory, name))
+            self.replace_clock(name)
+        hosts.connect_hosts(list(self.emulated_hosts.values()))
         # A link with a long queue, through which a fault can divert packets.
-        run_command("ip", "-batch", "-", input_text="link add slow_in type veth peer name slow_out\n"
-                                                    "link set slow_in up\nlink set slow_out up\n")
-        run_command("tc", "qdisc", "add", "dev", "slow_in", "root", "tbf", "rate", str(self.plan.profile.rate * 50),
-                    "burst", "128k", "latency", "200ms")
-        self.create_host("feed", self.plan.feed_address)
-        self.create_host(UNLISTED_HOST_NAME, UNLISTED_ADDRESS)
-        for host in self.plan.hosts:
-            self.create_host(host.name, host.address)
+        hosts.run_ip_commands(["link add slow_in up type veth peer name slow_out", "link set slow_out up"])
+        run_command(["tc", "qdisc", "add", "dev", "slow_in", "root", "tbf", "rate", str(self.plan.profile.rate * 50),
+                     "burst", "128k", "latency", "200ms"])
 
-    def start_holder(self, *unshare_options: str) -> str:
-        """Returns the id of a process that keeps new namespaces."""
-        holder = subprocess.Popen(["unshare", *unshare_options, "--fork", "sh", "-c", "echo $$; exec sleep infinity"],
-                                  stdout=subprocess.PIPE, text=True)
-        self.holders.append(holder)
-        return holder.stdout.readline().strip()
+    def get_port_name(self, host_name: str) -> str:
+        return self.emulated_hosts[host_name].port_name
 
     def replace_clock(self, host_name: str) -> None:
         """Gives the processes that start from now on another monotonic clock and boot id, as a reboot does."""
-        offset_s = 0 if host_name == "feed" else self.random.randrange(100_000)
-        boot_id = self.boot_ids[host_name] = self.start_holder("--mount", "--time", f"--monotonic={offset_s}")
-        boot_id_path = self.output_directory / f"{host_name}.{boot_id}.boot_id"
-        boot_id_path.write_text(f"{uuid.uuid4()}\n")
-        run_command(*self.make_prefix(host_name), "mount", "--bind", str(boot_id_path), BOOT_ID_PATH)
-        (self.output_directory / f"{host_name}.{boot_id}.clock").write_text(f"0 {offset_s * SECOND_NS}\n")
+        offset_ns = 0 if host_name == "feed" else self.random.randrange(100_000) * SECOND_NS
+        has_drift = "drift" in self.plan.features and host_name != "feed"
+        drift_ppm = self.drifts_ppm[host_name] = self.random.choice([-DRIFT_PPM, DRIFT_PPM]) if has_drift else 0
+        self.emulated_hosts[host_name] = replace(self.emulated_hosts[host_name], clock_offset_ns=offset_ns,
+                                                 time_namespace=hosts.create_time_namespace(offset_ns))
+        boot_id = self.boot_ids[host_name] = str(uuid.uuid4())
+        (self.output_directory / f"{host_name}.{boot_id}.boot_id").write_text(f"{boot_id}\n")
+        host_time_ns = ((now_ns := get_time_ns()) + offset_ns) * (10**6 + drift_ppm) // 10**6
+        self.write_clock_file(host_name, boot_id, now_ns, host_time_ns - now_ns)
 
-    def make_prefix(self, host_name: str) -> list[str]:
-        return ["nsenter", f"--net=/proc/{self.network_holder_ids[host_name]}/ns/net",
-                f"--target={self.boot_ids[host_name]}", "--time", "--mount", "--no-fork"]
+    def write_clock_file(self, host_name: str, clock_name: str, time_ns: int, offset_ns: int) -> None:
+        """The clock is offset_ns ahead of the feeder's at time_ns, and has its host's rate."""
+        end_offset_ns = offset_ns + CLOCK_SPAN_NS * self.drifts_ppm[host_name] // 10**6
+        (self.output_directory / f"{host_name}.{clock_name}.clock").write_text(
+            f"{time_ns + offset_ns} {offset_ns}\n{time_ns + CLOCK_SPAN_NS + end_offset_ns} {end_offset_ns}\n")
 
-    def create_host(self, name: str, address: str) -> None:
-        process_id = self.network_holder_ids[name] = self.start_holder("--net")
-        self.replace_clock(name)
-        run_command("ip", "link", "add", name, "up", "master", "switch", "type", "veth", "peer", "name", "eth0",
-                    "netns", process_id)
-        run_command(*self.make_prefix(name), "ip", "-batch", "-", input_text=(
-            f"link set lo up\naddress add {address}/24 dev eth0\nlink set eth0 up\nroute add 224.0.0.0/4 dev eth0\n"))
+    def wrap_command(self, host_name: str, command: list[str], is_daemon: bool = False) -> list[str]:
+        libraries = [f"{name}_mock" for name in ("onload", "vma") if is_daemon and name in self.plan.features]
+        libraries += ["clock_drift"] if self.drifts_ppm[host_name] else []
+        preload = " ".join(f"{self.binary_directory.parent}/mocks/lib{name}.so" for name in libraries)
+        return self.emulated_hosts[host_name].wrap_command([
+            "unshare", "--mount", "sh", "-c", f'mount --bind "$0" {BOOT_ID_PATH} && exec "$@"',
+            f"{self.output_directory}/{host_name}.{self.boot_ids[host_name]}.boot_id",
+            "env", f"LD_PRELOAD={preload}", f"AUDIT_CLOCK_DRIFT_PPM={self.drifts_ppm[host_name]}", *command])
 
-    def start_process(self, name: str) -> None:
+    def make_command(self, name: str) -> list[str]:
         host_name = name.split(".")[0]
         command = self.plan.make_command(name, self.binary_directory, self.output_directory, self.boot_ids[host_name])
         is_sleeping_reader = "read" in command and "--sleep" in command
         priority = ["nice", "-n", str(self.plan.profile.reader_niceness)] if is_sleeping_reader else []
+        return [*priority, *self.wrap_command(host_name, command, name in self.plan.list_daemon_names())]
+
+    def start_process(self, name: str) -> None:
         with (self.output_directory / f"{name}.log").open("a") as log:
-            self.processes[name] = subprocess.Popen([*priority, *self.make_prefix(host_name), *command],
-                                                    stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            self.processes[name] = subprocess.Popen(self.make_command(name), stdin=subprocess.DEVNULL, stdout=log,
+                                                    stderr=log)
+
+    def write_config(self, text: str) -> None:
+        new_path = self.output_directory / "cluster.new"
+        new_path.write_text(text)
+        new_path.replace(new_path.with_suffix(".toml"))
 
     def send_signal(self, name: str, signal_number: int) -> None:
         self.processes[name].send_signal(signal_number)
@@ -108,9 +116,15 @@ class Cluster:
         return [name for name, process in self.processes.items() if process.poll() is not None]
 
     def run_furlong(self, host_name: str, *arguments: str) -> subprocess.CompletedProcess:
-        return subprocess.run([*self.make_prefix(host_name), self.binary_directory / "furlong", *arguments,
-                               self.output_directory / "cluster.toml", "--host", host_name],
-                              capture_output=True, text=True, check=False)
+        command = [f"{self.binary_directory}/furlong", *arguments, f"{self.output_directory}/cluster.toml"]
+        return subprocess.run(self.wrap_command(host_name, [*command, "--host", host_name]), capture_output=True,
+                              text=True, check=False)
+
+    def request_handover(self, host: Host) -> None:
+        if "linked" in self.plan.features:
+            self.send_signal(host.get_writer_name(), signal.SIGUSR1)
+        else:
+            self.run_furlong(host.name, "handover")
 
     def get_publisher_roles(self) -> dict[str, str]:
         """By host: "active", "standby", "standby, not ready" or "", as `furlong top` shows it."""
@@ -142,9 +156,10 @@ class Cluster:
                           "socket_count": sum(path.is_socket() for path in (directory / "fd").iterdir()),
                           **{f"{key}_kib": int(value) for key, value in sizes}}
                 print(json.dumps(sample), file=file)
-            usage = os.statvfs(self.plan.segment_directory)
+            usages = [os.statvfs(host.directory) for host in self.emulated_hosts.values()]
             sample = {"name": "tmpfs", "process_id": 0, "time_ns": get_time_ns(),
-                      "steal_time_ns": read_steal_time_ns(), "file_count": usage.f_files - usage.f_ffree,
+                      "steal_time_ns": read_steal_time_ns(),
+                      "file_count": sum(usage.f_files - usage.f_ffree for usage in usages),
                       "world_accessible_count": sum(path.stat().st_mode & 0o7 != 0 for path in
                                                     Path(self.plan.segment_directory).glob("*/*.segment"))}
             print(json.dumps(sample), file=file)

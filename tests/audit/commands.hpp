@@ -1,4 +1,4 @@
-// The three subcommands of furlong-audit. Each throws std::exception on a failure of its own.
+// The subcommands of furlong-audit. Each throws std::exception on a failure of its own.
 
 #pragma once
 
@@ -18,11 +18,15 @@ struct Options {
   bool is_sleeping = false;
   // Feeder.
   std::string source_address;
-  std::vector<std::string> destinations;  // ADDRESS:PORT
-  // Reader; the last two also apply to the checker.
+  std::vector<std::string> destinations;  // ADDRESS:PORT. The feed handler receives on them.
+  // Feed handler.
+  std::string config_path;
+  std::string host;
+  // Reader; the last three also apply to the checker.
   std::string directory;
   std::uint32_t stride = 1;
   bool replay_until_lapped = false;
+  bool conflate = false;
   // Checker.
   std::string feed_record_path;
   std::string clock_path;  // Lines of "reader time, reader time minus feeder time", in ascending order.
@@ -31,6 +35,10 @@ struct Options {
 
 // Sends the live feed until SIGTERM. SIGUSR1 omits updates on every line, and SIGUSR2 starts a new session.
 void run_feeder(const Options& options);
+
+// Publishes the live feed until SIGINT, or SIGTERM, which hands over first. SIGUSR1 hands over, SIGHUP reloads, and
+// SIGUSR2 makes it pass arrival times from the wall clock for a while.
+void run_feed_handler(const Options& options);
 
 // Records a Subscriber's events until SIGTERM. SIGUSR1 makes each callback slow, and SIGUSR2 fast again.
 void run_reader(const Options& options);

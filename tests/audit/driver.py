@@ -5,11 +5,15 @@ import signal
 import time
 from collections.abc import Iterator
 from dataclasses import asdict
+from pathlib import Path
+
+from furlong_scenario.system import SECOND_NS, get_time_ns, get_wall_clock_offset_ns
 
 from .cluster import Cluster
 from .episodes import NON_LETHAL_KINDS, PUBLISHER_TIMEOUT_NS, EpisodeRunner
-from .faults import Episode, FaultFactory
-from .plan import FEEDER_NAME, SECOND_NS, get_time_ns
+from .faults import Episode
+from .operator_faults import OperatorFaultFactory
+from .plan import FEEDER_NAME, RECORDER_NAME, Plan
 from .rules import MIN_RESOURCE_SPAN_NS, Violation, get_settle_time_ns
 
 SETTLE_MARGIN_NS = SECOND_NS // 10
@@ -19,7 +23,7 @@ class Driver:
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
         self.plan = cluster.plan
-        self.factory = FaultFactory(cluster)
+        self.factory = OperatorFaultFactory(cluster)
         self.runner = EpisodeRunner(self.factory)
 
     def append_json(self, file_name: str, fields: dict) -> None:
@@ -45,7 +49,11 @@ class Driver:
         self.cluster.create_hosts()
         episode = self.factory.describe_outage("start")
         episode.start_ns = get_time_ns()
-        names = [name for host in self.plan.hosts for name in host.list_daemon_names() + host.list_reader_names()]
+        names = [name for host in self.plan.hosts for name in host.list_process_names()]
+        if self.plan.profile.has_feed_mistakes:
+            names.append(RECORDER_NAME)
+            self.cluster.write_clock_file(RECORDER_NAME.split(".")[0], "wall", get_time_ns(),
+                                          get_wall_clock_offset_ns())
         for name in self.factory.random.sample([*names, FEEDER_NAME], len(names) + 1):
             self.cluster.start_process(name)
         self.cluster.wait_for_publishers(PUBLISHER_TIMEOUT_NS)
@@ -74,8 +82,13 @@ class Driver:
         for phase in phases:
             for kind, allowed_kinds in phase:
                 self.finish_episode(self.runner.run_episode(kind, allowed_kinds))
-        reader_names = [name for host in self.plan.hosts for name in host.list_reader_names()]
+        reader_names = self.plan.list_reader_names()
         exits = self.factory.unexpected_exits + self.cluster.end_processes(reader_names, signal.SIGTERM)
         exits += self.cluster.end_processes([FEEDER_NAME], signal.SIGTERM)
         for description in exits + self.cluster.end_processes(list(self.cluster.processes), signal.SIGINT):
             self.report_violation("process_exit", description)
+
+
+def record_audit(binary_directory: Path, directory: Path, kinds: list[str], duration_s: float | None) -> None:
+    """The entry point inside the sandbox."""
+    Driver(Cluster(Plan.load(directory), binary_directory, directory)).run_audit(kinds, duration_s)

@@ -4,8 +4,11 @@ import signal
 import time
 from dataclasses import replace
 
-from .faults import FAULT_KINDS, Episode, Fault, FaultFactory
-from .plan import SECOND_NS, get_time_ns
+from furlong_scenario.system import SECOND_NS, get_time_ns
+
+from .faults import Episode, Fault, FaultFactory
+from .mistakes.feed_mistakes import FEED_MISTAKE_KINDS
+from .operator_faults import FAULT_KINDS, is_applicable
 from .rules import get_settle_time_ns
 
 EPISODE_KINDS = [*FAULT_KINDS, "repeat_failover", "rolling_restart", *["overlap", "degraded"] * 7]
@@ -56,8 +59,12 @@ class EpisodeRunner:
 
     def run_overlap(self, allowed_kinds: list[str]) -> Episode:
         faults: list[Fault] = []
-        for kind in self.random.choices([kind for kind in allowed_kinds if kind in FAULT_KINDS] or FAULT_KINDS,
-                                        k=self.random.randint(2, 7)):
+        kinds = [kind for kind in allowed_kinds if kind in FAULT_KINDS] or FAULT_KINDS
+        kinds = [kind for kind in kinds if is_applicable(kind, self.factory.plan)]
+        mistakes = [kind for kind in kinds if kind in FEED_MISTAKE_KINDS]
+        others = [kind for kind in kinds if kind not in mistakes] or kinds
+        for kind in self.random.sample(mistakes, min(1, len(mistakes))) + self.random.choices(
+                others, k=self.random.randint(2, 7)):
             fault = self.factory.make_fault(kind)
             if not any(set(fault.resources) & set(other.resources) for other in faults):
                 faults.append(fault)

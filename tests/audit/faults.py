@@ -2,12 +2,14 @@
 
 import itertools
 import random
+import re
 import signal
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
-from pathlib import Path
 
-from .cluster import Cluster, run_command
+from furlong_scenario.system import run_command
+
+from .cluster import Cluster
 from .plan import BASE_PORT, FEED_PORTS, FEEDER_NAME, UNLISTED_HOST_NAME, Host
 
 STREAM_PORTS = f"udp dport {BASE_PORT}-{BASE_PORT + 4}"
@@ -23,6 +25,7 @@ class Episode:
     may_change_epoch: bool = False
     may_lose_feed: bool = False  # No running publisher has the complete feed.
     is_failover: bool = False  # The active publisher stopped, and nothing else happened.
+    failed_host: str = ""  # Of that publisher.
     wiped_hosts: list[str] = field(default_factory=list)  # They lost their segment.
 
 
@@ -65,8 +68,10 @@ class FaultFactory:
         chains = [f"chain chain{index} {{ type filter hook {hook} priority 0; {'; '.join(rules)}; }};"
                   for index, (hook, rules) in enumerate(rules_by_hook.items())]
         episode.description += f" [{'; '.join(itertools.chain(*rules_by_hook.values()))}]"
-        return Fault(episode, [], lambda: run_command("nft", f"{table} {{ {' '.join(chains)} }}"),
-                     lambda: run_command("nft", f"delete {table}"))
+        # A quoted name is a host's, and denotes its port of the bridge.
+        body = re.sub(r'"(\w+)"', lambda match: self.cluster.get_port_name(match[1]), " ".join(chains))
+        return Fault(episode, [], lambda: run_command(["nft", f"{table} {{ {body} }}"]),
+                     lambda: run_command(["nft", f"delete {table}"]))
 
     def drop_packets(self, episode: Episode, *matches: str, hook: str = "forward") -> Fault:
         return self.filter_packets(episode, "bridge", {hook: [f"{match} drop" for match in matches]})
@@ -77,9 +82,10 @@ class FaultFactory:
 
     def wipe_host(self, episode: Episode, host: Host) -> Fault:
         """Leaves the host without a segment, or with the one that its previous wipe removed."""
-        segment_path = Path(self.plan.segment_directory, host.name, "furlong-audit.segment")
-        old_path = Path(self.plan.segment_directory, f"{host.name}.old")
+        segment_path = self.plan.get_segment_path(host)
+        old_path = segment_path.with_name("previous.old")
         restores_old_segment, kills_readers = self.random.random() < 0.6, self.random.random() < 0.4
+        stop_signal = self.random.choice([signal.SIGKILL, signal.SIGTERM])  # A cleanly stopped segment is resumed.
 
         def change_files() -> None:
             if old_path.exists() and restores_old_segment:
@@ -87,10 +93,10 @@ class FaultFactory:
             else:
                 segment_path.replace(old_path)
         episode.wiped_hosts = [host.name]
-        episode.description += f" {restores_old_segment=} {kills_readers=}"
+        episode.description += f" {restores_old_segment=} {kills_readers=} {stop_signal.name}"
         # The first reader is not killed, so that its memory and descriptors show a leak.
         names = host.list_daemon_names() + (host.list_reader_names()[1:] if kills_readers else [])
-        return self.stop_processes(episode, names, change_files=change_files)
+        return self.stop_processes(episode, names, stop_signal, change_files)
 
     def reboot_host(self, episode: Episode, host: Host) -> Fault:
         """The host comes back with another monotonic clock, and with or without the segment of the old one."""
@@ -99,11 +105,10 @@ class FaultFactory:
         def change_files() -> None:
             self.cluster.replace_clock(host.name)
             if not keeps_segment:
-                Path(self.plan.segment_directory, host.name, "furlong-audit.segment").unlink()
+                self.plan.get_segment_path(host).unlink()
         episode.wiped_hosts = [host.name]
         episode.description += f" {keeps_segment=}"
-        return self.stop_processes(episode, host.list_daemon_names() + host.list_reader_names(),
-                                   change_files=change_files)
+        return self.stop_processes(episode, host.list_process_names(), change_files=change_files)
 
     def choose_readers(self, first_index: int = 0) -> Episode:
         names = [name for host in self.plan.hosts for name in host.list_reader_names()[first_index:]]
@@ -115,7 +120,8 @@ class FaultFactory:
         return Episode(host.name, targets=[host.name]), host
 
     def describe_failover(self) -> Episode:
-        return Episode(self.active.name, targets=[self.active.name], may_change_epoch=True, is_failover=True)
+        return Episode(self.active.name, targets=[self.active.name], may_change_epoch=True, is_failover=True,
+                       failed_host=self.active.name)
 
     @staticmethod
     def describe_outage(description: str = "") -> Episode:
@@ -137,6 +143,10 @@ class FaultFactory:
         episode, host = self.choose_receiver()
         return self.stop_processes(episode, [host.get_writer_name()])
 
+    def make_terminate_receiver(self) -> Fault:
+        episode, host = self.choose_receiver()
+        return self.stop_processes(episode, [host.get_writer_name()], signal.SIGTERM)
+
     def make_pause_receiver(self) -> Fault:
         episode, host = self.choose_receiver()
         return self.signal_processes(episode, [host.get_writer_name()])
@@ -152,15 +162,19 @@ class FaultFactory:
     def make_cut_off_receiver(self) -> Fault:
         return self.cut_off_host(*self.choose_receiver(), STREAM_PORTS)
 
+    def make_block_clock_probes(self) -> Fault:
+        return self.cut_off_host(*self.choose_receiver(), f"udp dport {BASE_PORT + 2}-{BASE_PORT + 4}")
+
     def make_congest_link(self) -> Fault:
         """The link is slower than the bursts, or than the whole stream, so that its queue delays and then drops."""
         episode, host = self.choose_receiver()
         bit_rate = int(self.plan.profile.rate * 40 * 8 * self.random.choice([0.5, 1.3]))
         parameters = f"rate {bit_rate} burst 128k latency {self.random.choice([5, 150])}ms"
         episode.description += f" {parameters}"
+        port_name = self.cluster.get_port_name(host.name)
         return Fault(episode, [host.name],
-                     lambda: run_command("tc", "qdisc", "add", "dev", host.name, "root", "tbf", *parameters.split()),
-                     lambda: run_command("tc", "qdisc", "del", "dev", host.name, "root"))
+                     lambda: run_command(["tc", "qdisc", "add", "dev", port_name, "root", "tbf", *parameters.split()]),
+                     lambda: run_command(["tc", "qdisc", "del", "dev", port_name, "root"]))
 
     def make_reorder_packets(self) -> Fault:
         """Some of a publisher's or server's packets reach one host late: instead of the originals, or again."""
@@ -170,8 +184,8 @@ class FaultFactory:
         episode.targets = [receiver.name for receiver in [*self.receivers, self.standby]]
         fault = self.filter_packets(episode, "netdev", {
             f'ingress device "{source.name}"':
-                [f'{STREAM_PORTS} numgen random mod 100 < 20 {self.random.choice(["fwd", "dup"])} to "slow_in"'],
-            'ingress device "slow_out"': [f'fwd to "{host.name}"']})
+                [f'{STREAM_PORTS} numgen random mod 100 < 20 {self.random.choice(["fwd", "dup"])} to slow_in'],
+            "ingress device slow_out": [f'fwd to "{host.name}"']})
         fault.resources = ["slow link"]
         return fault
 
@@ -230,9 +244,9 @@ class FaultFactory:
         return fault
 
     def make_hand_over(self) -> Fault:
-        host_name = self.active.name
+        host = self.active
         return Fault(replace(self.describe_failover(), targets=[]), [self.active.get_writer_name()],
-                     lambda: self.cluster.run_furlong(host_name, "handover"), duration_s=0)
+                     lambda: self.cluster.request_handover(host), duration_s=0)
 
     def make_cut_off_active(self) -> Fault:
         episode = Episode(self.active.name, targets=["*"], may_change_epoch=True)
@@ -311,7 +325,3 @@ class FaultFactory:
         fault = getattr(self, f"make_{kind}")()
         fault.episode.description = f"{kind} {fault.episode.description}".strip()
         return fault
-
-
-FAULT_KINDS = [name.removeprefix("make_") for name in vars(FaultFactory)
-               if name.startswith("make_") and name != "make_fault"]

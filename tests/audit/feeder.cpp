@@ -1,37 +1,22 @@
 // Sends the live feed as docs/feeds.md describes it, and records when each part had been sent.
 
-#include <arpa/inet.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 #include <unistd.h>
-
-#define XXH_INLINE_ALL
-#include <xxhash.h>
 
 #include <csignal>
 #include <cstring>
 #include <fstream>
 #include <iostream>
 #include <span>
-#include <system_error>
 #include <thread>
 
 #include "commands.hpp"
+#include "live_feed.hpp"
 #include "records.hpp"
 
 namespace audit {
 namespace {
-
-struct DatagramHeader {
-  std::array<char, 4> magic{'F', 'U', 'R', 'F'};
-  std::uint32_t checksum = 0;
-  std::uint16_t version = 1;
-  std::uint16_t update_count = 0;
-  std::uint32_t stream_hash = 0;
-  std::uint64_t session_id = 0;
-  std::uint64_t sequence = 0;
-};
-static_assert(sizeof(DatagramHeader) == 32);
 
 constexpr std::size_t kMaxMessageUpdates = 1400;                       // One send has at most 64 datagrams and 64 KiB.
 constexpr std::array<std::size_t, 2> kUpdatesPerDatagram{36, 31};      // The lines divide the updates differently.
@@ -39,19 +24,6 @@ constexpr std::int64_t kMaxLatenessNs = 20 * furlong::kMillisecondNs;  // Beyond
 constexpr std::uint64_t kOmittedUpdateCount = 5000;
 
 volatile std::sig_atomic_t pending_signal = 0;
-
-void check_call(bool has_succeeded, const std::string& description) {
-  if (!has_succeeded) throw std::system_error(errno, std::generic_category(), description);
-}
-
-sockaddr_in parse_endpoint(const std::string& text) {
-  const std::size_t colon = text.find(':');
-  sockaddr_in endpoint{.sin_family = AF_INET, .sin_port = htons(std::stoi(text.substr(colon + 1)))};
-  if (inet_pton(AF_INET, text.substr(0, colon).c_str(), &endpoint.sin_addr) != 1) {
-    throw std::invalid_argument("expected ADDRESS:PORT, got " + text);
-  }
-  return endpoint;
-}
 
 std::uint32_t hash_stream_name(const std::string& name) {
   std::uint64_t hash = 0xCBF29CE484222325ULL;
@@ -85,8 +57,7 @@ class Line {
       char* datagram = buffer_.data() + size;
       std::memcpy(datagram, &header, sizeof header);
       std::memcpy(datagram + sizeof header, part.data(), part.size_bytes());
-      const auto checksum =
-          static_cast<std::uint32_t>(XXH3_64bits(datagram + 8, sizeof header - 8 + part.size_bytes()));
+      const std::uint32_t checksum = compute_checksum(datagram, sizeof header + part.size_bytes());
       std::memcpy(datagram + 4, &checksum, sizeof checksum);
       size += sizeof header + part.size_bytes();
       sequence += part.size();

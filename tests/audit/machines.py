@@ -1,77 +1,48 @@
 """One machine's part of an audit on separate machines, whose faults and episodes.jsonl come from outside."""
 
+import asyncio
 import bisect
 import itertools
 import signal
-import socket
 import struct
-import subprocess
 import threading
 import time
+from functools import partial
 from pathlib import Path
 
-from .plan import BOOT_ID_PATH, FEED_PORTS, FEEDER_NAME, MILLISECOND_NS, Plan, get_time_ns
+from furlong_scenario.machines.roles import stop_processes
+from furlong_scenario.machines.shared_clock import sample_clock, select_best, serve_clock
+from furlong_scenario.processes import Incarnation, Process
+from furlong_scenario.system import MILLISECOND_NS, get_time_ns, get_wall_clock_offset_ns
+
+from .plan import BOOT_ID_PATH, FEED_PORTS, FEEDER_NAME, Plan
 
 CLOCK_PORT = FEED_PORTS[1] + 1
-MAX_ROUND_TRIP_NS = 8_000_000  # An offset's error is at most half of its probe's round trip.
-ECHO_INTERVAL_S = 0.002
-MAX_ECHO_DELAY_NS = 80 * MILLISECOND_NS  # A longer one is a fault, such as a paused feeder, and excuses no age.
+MAX_CLOCK_ERROR_NS = 4 * MILLISECOND_NS
+PATH_PROBE_INTERVAL_S = 0.002
+MAX_PATH_DELAY_NS = 80 * MILLISECOND_NS  # A longer one is a fault, such as a paused machine, and excuses no age.
 ALLOWED_PATH_DELAY_NS = 5 * MILLISECOND_NS  # This much is part of the profile's age_allowance_ns.
-ECHO_REQUEST, ECHO_FORMAT = 8, struct.Struct("!BBHHHq")
 FEED_RECORD_FORMAT = struct.Struct("QQq")  # FeedRecord of records.hpp.
 
 
-def serve_clock(address: str) -> None:
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as server:
-        server.bind((address, CLOCK_PORT))
+def record_clock_offsets(clock_address: tuple[str, int], clock_path: Path) -> None:
+    with clock_path.open("a", buffering=1) as file:
         while True:
-            request, source = server.recvfrom(8)
-            server.sendto(request + struct.pack("q", get_time_ns()), source)
-
-
-def record_clock_offsets(feed_address: str, clock_path: Path) -> None:
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as client, clock_path.open("a", buffering=1) as file:
-        client.settimeout(0.1)
-        while True:
-            client.sendto(struct.pack("q", get_time_ns()), (feed_address, CLOCK_PORT))
-            try:
-                send_ns, feed_ns = struct.unpack("qq", client.recv(16))
-            except TimeoutError:
-                continue
-            if (receive_ns := get_time_ns()) - send_ns <= MAX_ROUND_TRIP_NS:
-                print(receive_ns, (send_ns + receive_ns) // 2 - feed_ns, file=file)
+            readings = list(sample_clock(clock_address, 8, 0))
+            if readings and (reading := select_best(readings)).error_ns <= MAX_CLOCK_ERROR_NS:
+                print(get_time_ns(), reading.offset_ns, file=file)
                 time.sleep(5)
 
 
-def make_echo_request(send_ns: int) -> bytes:
-    word_sum = sum(struct.unpack("!8H", ECHO_FORMAT.pack(ECHO_REQUEST, 0, 0, 0, 0, send_ns)))
-    return ECHO_FORMAT.pack(ECHO_REQUEST, 0, 0xFFFF - word_sum % 0xFFFF, 0, 0, send_ns)
-
-
-def record_path_delays(publisher_address: str, delays_path: Path) -> None:
-    """Writes "START END ARRIVAL": what the feeder sent in [START, END] had reached the publisher's host by ARRIVAL.
-
-    ICMP echoes are answered by the kernel, so that a paused publisher does not look like a slow path.
-    """
-    def send_requests() -> None:
-        while True:
-            client.send(make_echo_request(get_time_ns()))
-            time.sleep(ECHO_INTERVAL_S)
-
-    with socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_ICMP) as client:
-        client.connect((publisher_address, 0))
-        threading.Thread(target=send_requests, daemon=True).start()
-        previous_send_ns = 0
-        while True:
-            try:
-                message_type, *_, send_ns = ECHO_FORMAT.unpack(client.recv(1500)[-ECHO_FORMAT.size:])
-            except ConnectionRefusedError:  # The feed's datagrams found no socket.
-                continue
-            if message_type != 0:
-                continue
-            if ALLOWED_PATH_DELAY_NS < (receive_ns := get_time_ns()) - previous_send_ns <= MAX_ECHO_DELAY_NS:
-                with delays_path.open("a") as file:
-                    print(previous_send_ns, send_ns, receive_ns, file=file)
+def record_path_delays(clock_address: tuple[str, int], delays_path: Path) -> None:
+    """Writes "START END ARRIVAL": what the feeder sent in [START, END] had reached this host by ARRIVAL."""
+    previous_send_ns = 0
+    with delays_path.open("a", buffering=1) as file:
+        for reading in sample_clock(clock_address, 2**62, PATH_PROBE_INTERVAL_S):
+            send_ns = get_time_ns() - reading.offset_ns - reading.error_ns  # Of the reply, on the feeder's clock.
+            end_ns = send_ns + 2 * reading.error_ns
+            if ALLOWED_PATH_DELAY_NS < end_ns - previous_send_ns <= MAX_PATH_DELAY_NS:
+                print(previous_send_ns, send_ns, end_ns, file=file)
             previous_send_ns = send_ns
 
 
@@ -80,35 +51,43 @@ def write_arrival_record(directory: Path) -> None:
     data = (directory / "feed.sent").read_bytes()
     entries = list(FEED_RECORD_FORMAT.iter_unpack(data[:len(data) - len(data) % FEED_RECORD_FORMAT.size]))
     send_times_ns = [entry[2] for entry in entries]
-    for line in (directory / "feed.delays").read_text().splitlines():
+    for line in (line for path in directory.glob("*.delays") for line in path.read_text().splitlines()):
         start_ns, end_ns, arrival_ns = map(int, line.split())
         for index in range(bisect.bisect_left(send_times_ns, start_ns), bisect.bisect_right(send_times_ns, end_ns)):
             entries[index] = (*entries[index][:2], max(entries[index][2], arrival_ns - ALLOWED_PATH_DELAY_NS))
     (directory / "feed.arrived").write_bytes(b"".join(itertools.starmap(FEED_RECORD_FORMAT.pack, entries)))
 
 
-def run_machine(host_name: str, binary_directory: Path, directory: Path) -> None:
+def start_clock_threads(plan: Plan, host_name: str, directory: Path, boot_id: str) -> None:
+    clock_address = plan.feed_address, CLOCK_PORT
+    if host_name == "feed":
+        targets = [partial(serve_clock, clock_address, 0)]
+        (directory / "feed.wall_clock_offset").write_text(f"{get_wall_clock_offset_ns()}\n")  # For episodes.jsonl.
+    else:
+        targets = [partial(record_clock_offsets, clock_address, directory / f"{host_name}.{boot_id}.clock")]
+        if "publisher" in plan.find_host(host_name).roles:
+            targets.append(partial(record_path_delays, clock_address, directory / f"{host_name}.delays"))
+    for target in targets:
+        threading.Thread(target=target, daemon=True).start()
+
+
+async def run_machine(host_name: str, binary_directory: Path, directory: Path) -> None:
     """Runs the processes of host_name, or the feeder for "feed", until SIGTERM."""
+    def make_command(incarnation: Incarnation) -> list[str]:
+        return plan.make_command(incarnation.name, binary_directory, directory, boot_id)
+
+    def report_crash(process: Process, exit_status: int) -> None:
+        if exit_status != 0:
+            (directory / f"{process.name}.crash").write_text(f"{exit_status=}")
+
     plan = Plan.load(directory)
     boot_id = Path(BOOT_ID_PATH).read_text()[:8]
-    if host_name == "feed":
-        names = [FEEDER_NAME]
-        threading.Thread(target=serve_clock, args=[plan.feed_address], daemon=True).start()
-        (directory / "feed.delays").touch()
-        for host in plan.list_hosts("publisher"):
-            threading.Thread(target=record_path_delays, args=[host.address, directory / "feed.delays"],
-                             daemon=True).start()
-        # Converts the Unix times of episodes.jsonl.
-        (directory / "feed.wall_clock_offset").write_text(f"{time.time_ns() - get_time_ns()}\n")
-    else:
-        names = plan.find_host(host_name).list_daemon_names() + plan.find_host(host_name).list_reader_names()
-        arguments = [plan.feed_address, directory / f"{host_name}.{boot_id}.clock"]
-        threading.Thread(target=record_clock_offsets, args=arguments, daemon=True).start()
-    processes = []
-    signal.signal(signal.SIGTERM, lambda *_: [process.terminate() for process in processes])
-    for name in names:
-        with (directory / f"{name}.log").open("a") as log:
-            command = plan.make_command(name, binary_directory, directory, boot_id)
-            processes.append(subprocess.Popen(command, stdout=log, stderr=log))
-    for name, process in zip(names, processes):
-        print(f"{name} exit_status={process.wait()}", flush=True)
+    start_clock_threads(plan, host_name, directory, boot_id)
+    names = [FEEDER_NAME] if host_name == "feed" else plan.find_host(host_name).list_process_names()
+    processes = [Process(name, directory, make_command, report_crash) for name in names]
+    stop_event = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_event.set)
+    for process in processes:
+        process.start()
+    await stop_event.wait()
+    await stop_processes(processes)

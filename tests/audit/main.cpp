@@ -7,21 +7,27 @@
 
 int main(int argc, char** argv) try {
   audit::Options options;
-  CLI::App app("The feeder, reader and checker that scripts/run-audit starts");
+  CLI::App app("The feeder, feed handler, reader and checker that scripts/run-audit starts");
   app.require_subcommand(1)->fallthrough();
   app.add_option("--seed", options.workload.seed);
   app.add_option("--instrument-count", options.workload.instrument_count)->check(CLI::PositiveNumber);
   app.add_option("--rate", options.workload.rate)->check(CLI::Range(1e3, 1e8));
   app.add_option("--burst-rate", options.workload.burst_rate)->check(CLI::Range(1e3, 1e8));
-  app.add_option("--record", options.record_path)->required();
+  app.add_option("--record", options.record_path);
   app.add_option("--max-age-ns", options.max_age_ns)->check(CLI::PositiveNumber);
   app.add_option("--stride", options.stride)->check(CLI::PositiveNumber);
   app.add_flag("--sleep", options.is_sleeping);
   app.add_flag("--replay-until-lapped", options.replay_until_lapped);
+  app.add_flag("--conflate", options.conflate);
 
   CLI::App& feed = *app.add_subcommand("feed")->callback([&] { audit::run_feeder(options); });
   feed.add_option("--source", options.source_address)->required();
   feed.add_option("--destination", options.destinations)->required();
+
+  CLI::App& publish = *app.add_subcommand("publish")->callback([&] { audit::run_feed_handler(options); });
+  publish.add_option("config", options.config_path)->required();
+  publish.add_option("--host", options.host)->required();
+  publish.add_option("--line", options.destinations)->required();
 
   CLI::App& read = *app.add_subcommand("read")->callback([&] { audit::run_reader(options); });
   read.add_option("--directory", options.directory)->required();

@@ -1,23 +1,30 @@
 """What an audit runs: the workload, the hosts, their configuration file and each process's command line."""
 
 import json
-import time
-from dataclasses import asdict, dataclass, replace
+import sys
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
+
+from furlong_scenario.hosts import FIRST_ADDRESS
+from furlong_scenario.system import MILLISECOND_NS, SECOND_NS
 
 BASE_PORT = 14600
 BOOT_ID_PATH = "/proc/sys/kernel/random/boot_id"
 FEED_PORTS = (15000, 15001)
 FEED_GROUPS = ("239.1.0.1", "239.1.0.2")
 FEEDER_NAME = "feed.feeder"
-UNLISTED_HOST_NAME, UNLISTED_ADDRESS = "unlisted", "10.9.0.251"  # Absent from cluster.toml.
+RECORDER_NAME = "server0.recorder"  # Only with the profile "mistakes". Its host is never rebooted.
+UNLISTED_HOST_NAME, UNLISTED_ADDRESS = "unlisted", str(FIRST_ADDRESS + 250)  # Absent from cluster.toml.
 READER_STRIDES = (1, 7, 997)  # With 40,000 instruments: all of them, 5,715 and 41.
-SECOND_NS = 10**9
-MILLISECOND_NS = 10**6
-
-
-def get_time_ns() -> int:
-    return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+CONFLATING_READERS = [(0, 1), (3, 2), (4, 1), (5, 0)]  # By the indexes of the host and of the reader.
+FEATURES = {
+    "mirror": "set network.mirror_group",
+    "linked": "publish from a linked feed handler",
+    "default_timeout": "keep the default takeover_timeout, at which a takeover without a fault is allowed",
+    "drift": "give the hosts' clocks different rates",
+    "onload": "run the daemons under the Onload mock, so without offloads",
+    "vma": "the same under the VMA mock",
+}
 
 
 @dataclass(frozen=True)
@@ -28,12 +35,13 @@ class Profile:
     max_age_ns: int = MILLISECOND_NS
     is_sleeping: bool = False
     # Any takeover without a fault is a violation, and a shorter timeout allows one for a stall of the machine.
-    extra_config: str = '[failover]\ntakeover_timeout = "50ms"\n'
+    takeover_timeout: str = "50ms"
     recovery_deadline_ns: int = SECOND_NS
     failover_deadline_ns: int = 500 * MILLISECOND_NS
     reader_niceness: int = 5  # Of sleeping readers: on real hosts the daemons have their own cores.
     # Only where the feed crosses a real network: its delay, and the error of the measured clock offsets.
     age_allowance_ns: int = 0
+    has_feed_mistakes: bool = False  # The package `mistakes` replaces the feeder, the readers and their checker.
 
     def get_refresh_cycle_ns(self) -> int:
         return int(SECOND_NS * max(1, 8 * self.instrument_count / (0.9 * self.rate + 0.1 * self.burst_rate)))
@@ -45,8 +53,11 @@ PROFILES = {
     # The same workload for 8 cores.
     "sleeping": Profile(max_age_ns=20 * MILLISECOND_NS, is_sleeping=True),
     # For 2 shared cores, whose scheduling cannot demonstrate the brief's deadlines.
-    "small": Profile(2000, 50_000, 200_000, 100 * MILLISECOND_NS, True, '[failover]\ntakeover_timeout = "500ms"\n',
+    "small": Profile(2000, 50_000, 200_000, 100 * MILLISECOND_NS, True, "500ms",
                      recovery_deadline_ns=3 * SECOND_NS, failover_deadline_ns=2 * SECOND_NS, reader_niceness=0),
+    # A small market from a misbehaving feed, with the deadlines of "small".
+    "mistakes": Profile(32, 1000, 1000, 20 * MILLISECOND_NS, True, "500ms", recovery_deadline_ns=3 * SECOND_NS,
+                        failover_deadline_ns=2 * SECOND_NS, reader_niceness=0, has_feed_mistakes=True),
     # For separate machines on a slow network without multicast.
     "machines": Profile(4000, 20_000, 60_000, 100 * MILLISECOND_NS, True, age_allowance_ns=10 * MILLISECOND_NS),
 }
@@ -68,6 +79,9 @@ class Host:
     def list_reader_names(self) -> list[str]:
         return [f"{self.name}.reader{index}" for index in range(len(READER_STRIDES))]
 
+    def list_process_names(self) -> list[str]:
+        return self.list_daemon_names() + self.list_reader_names()
+
 
 def make_hosts(addresses: list[str], transport: str) -> list[Host]:
     """Two publishers, two recovery hosts (relays too, with unicast), and a plain host for each further address."""
@@ -85,6 +99,7 @@ class Plan:
     hosts: list[Host]
     segment_directory: str
     mtu: int = 1500
+    features: list[str] = field(default_factory=list)
 
     def save(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
@@ -111,15 +126,30 @@ class Plan:
     def list_hosts(self, role: str) -> list[Host]:
         return [host for host in self.hosts if role in host.roles]
 
+    def list_daemon_names(self) -> list[str]:
+        return [name for host in self.hosts for name in host.list_daemon_names()]
+
+    def list_reader_names(self) -> list[str]:
+        return [name for host in self.hosts for name in host.list_reader_names()]
+
+    def get_segment_path(self, host: Host) -> Path:
+        return Path(self.segment_directory, host.name, "furlong-audit.segment")
+
+    def list_feed_lines(self) -> list[str]:
+        addresses = FEED_GROUPS if self.transport == "multicast" else ("0.0.0.0", "0.0.0.0")
+        return [f"{address}:{port}" for address, port in zip(addresses, FEED_PORTS)]
+
     def format_config(self, generator_keys: str = "", has_live_feed: bool = True) -> str:
-        line_addresses = FEED_GROUPS if self.transport == "multicast" else ("0.0.0.0", "0.0.0.0")
-        lines = ['stream = "audit"', f'max_age = "{self.profile.max_age_ns}ns"', self.profile.extra_config,
-                 f'[network]\ntransport = "{self.transport}"\nmtu = {self.mtu}',
-                 "[feed]", generator_keys]
+        lines = ['stream = "audit"', f'max_age = "{self.profile.max_age_ns}ns"']
+        if "default_timeout" not in self.features:
+            lines.append(f'[failover]\ntakeover_timeout = "{self.profile.takeover_timeout}"')
+        lines.append(f'[network]\ntransport = "{self.transport}"\nmtu = {self.mtu}')
+        if "mirror" in self.features:
+            lines.append('mirror_group = "239.255.70.3"')
+        lines += ["[feed]", generator_keys]
         if has_live_feed:
             lines += [f'source = "udp"\nsender_addresses = ["{self.feed_address}"]',
-                      f'line_a = "{line_addresses[0]}:{FEED_PORTS[0]}"',
-                      f'line_b = "{line_addresses[1]}:{FEED_PORTS[1]}"']
+                      'line_a = "{}"\nline_b = "{}"'.format(*self.list_feed_lines())]
         for host in self.hosts:
             lines += [f'[[hosts]]\nname = "{host.name}"\naddress = "{host.address}"\nroles = {json.dumps(host.roles)}',
                       f'directory = "{self.segment_directory}/{host.name}"',
@@ -128,16 +158,39 @@ class Plan:
 
     def make_tool_command(self, binary_directory: Path, subcommand: str, record_path: Path) -> list[str]:
         profile = self.profile
-        return [str(binary_directory / "furlong-audit"), subcommand, f"--record={record_path}", f"--seed={self.seed}",
+        program = [str(binary_directory / "furlong-audit")]
+        if profile.has_feed_mistakes:
+            program = ["env", "OPENBLAS_NUM_THREADS=1",
+                       f"PYTHONPATH={binary_directory.parent}/python:{':'.join(sys.path)}",
+                       sys.executable, "-P", "-m", f"{__package__}.mistakes"]
+        return [*program, subcommand, f"--record={record_path}", f"--seed={self.seed}",
                 f"--instrument-count={profile.instrument_count}", f"--rate={profile.rate}",
                 f"--burst-rate={profile.burst_rate}", f"--max-age-ns={profile.max_age_ns}"]
 
     def make_reader_options(self, name: str) -> list[str]:
         """Those that the reader `name` and its checker share."""
+        if name == RECORDER_NAME:
+            return []
         host_name, role = name.split(".")
-        is_recorder = self.hosts.index(self.find_host(host_name)) % 2 == 1 and role == "reader1"
-        return [f"--stride={READER_STRIDES[int(role.removeprefix('reader'))]}",
-                *(["--replay-until-lapped"] if is_recorder else [])]
+        host_index, reader_index = self.hosts.index(self.find_host(host_name)), int(role.removeprefix("reader"))
+        return [f"--stride={READER_STRIDES[reader_index]}",
+                *(["--replay-until-lapped"] if (host_index % 2, reader_index) == (1, 1) else []),
+                *(["--conflate"] if (host_index, reader_index) in CONFLATING_READERS else [])]
+
+    def is_spinning_reader(self, name: str) -> bool:
+        host_name, role = name.split(".")
+        host_index = self.hosts.index(self.find_host(host_name))
+        return not self.profile.is_sleeping and role == f"reader{host_index % len(READER_STRIDES)}"
+
+    def make_daemon_command(self, name: str, binary_directory: Path, output_directory: Path) -> list[str]:
+        """HOST.toml, while it exists, replaces cluster.toml."""
+        host_name, role = name.split(".")
+        own_path = output_directory / f"{host_name}.toml"
+        arguments = [str(own_path if own_path.exists() else output_directory / "cluster.toml"), "--host", host_name]
+        if role != "publisher" or "linked" not in self.features:
+            return [f"{binary_directory}/furlong", role, *arguments]
+        return [f"{binary_directory}/furlong-audit", "publish", *arguments,
+                *(f"--line={line}" for line in self.list_feed_lines()), *(["--sleep"] * self.profile.is_sleeping)]
 
     def make_command(self, name: str, binary_directory: Path, output_directory: Path, boot_id: str) -> list[str]:
         """The command line of the process `name`, which is HOST.ROLE.
@@ -150,15 +203,19 @@ class Plan:
         if host_name == UNLISTED_HOST_NAME:
             options = ["--sleep", "--start-delay=1ms"] if role == "feed" else ["--host", host_name]
             return [f"{binary_directory}/furlong", role, f"{output_directory}/{name}.toml", *options]
+        if name == RECORDER_NAME:
+            return [f"{binary_directory}/furlong", "record", f"{output_directory}/recording", "--stream=audit",
+                    f"--directory={self.segment_directory}/{host_name}", "--rotate-interval=7s"]
         if not role.startswith("reader"):
-            return [f"{binary_directory}/furlong", role, f"{output_directory}/cluster.toml", "--host", host_name]
+            return self.make_daemon_command(name, binary_directory, output_directory)
         start_count = len(list(output_directory.glob(f"{name}.*.record")))
         record_path = output_directory / f"{name}.{boot_id}.{start_count:04}.record"
         record_path.touch()
-        host_index = self.hosts.index(self.find_host(host_name))
-        is_spinning = not self.profile.is_sleeping and role == f"reader{host_index % len(READER_STRIDES)}"
+        uses_c_library = self.profile.has_feed_mistakes and role == "reader2"
         return [*self.make_tool_command(binary_directory, "read", record_path), *self.make_reader_options(name),
-                f"--directory={self.segment_directory}/{host_name}", *([] if is_spinning else ["--sleep"])]
+                f"--directory={self.segment_directory}/{host_name}",
+                *([] if self.is_spinning_reader(name) else ["--sleep"]),
+                *([f"--c-library={binary_directory.parent}/src/c_api/libfurlong_c.so"] if uses_c_library else [])]
 
     def make_feeder_command(self, binary_directory: Path, output_directory: Path) -> list[str]:
         lines = list(zip(FEED_GROUPS, FEED_PORTS))

@@ -19,6 +19,7 @@ constexpr std::int64_t kSlowCallbackNs = 20 * furlong::kMicrosecondNs;
 // In updates. A callback may query the subscriber, whose state then includes the update, and it may throw.
 constexpr std::uint64_t kCallbackQueryInterval = 16'381;
 constexpr std::uint64_t kCallbackExceptionInterval = 100'003;
+constexpr std::uint64_t kLatencyInterval = 61;
 
 struct CallbackException : std::exception {};
 
@@ -30,7 +31,8 @@ furlong::SubscriberOptions make_subscriber_options(const Options& options) {
       .stream = options.stream,
       .directory = options.directory,
       .replay_until_lapped = options.replay_until_lapped,
-      .wait_strategy = options.is_sleeping ? furlong::WaitStrategy::kSleep : furlong::WaitStrategy::kSpin};
+      .wait_strategy = options.is_sleeping ? furlong::WaitStrategy::kSleep : furlong::WaitStrategy::kSpin,
+      .conflate = options.conflate};
   if (options.stride == 1) return result;
   for (std::uint32_t index = 0; index < options.workload.instrument_count; index += options.stride) {
     result.symbols.push_back(make_symbol(index));
@@ -86,15 +88,30 @@ class Reader {
       totals_.claim_fresh_until_ns = delivery.fresh_until_ns;
     }
     update_copy(copies_.at(delivery.instrument.index), update);
-    if (is_slow != 0) {
-      for (const std::int64_t end_ns = furlong::get_time_ns() + kSlowCallbackNs; furlong::get_time_ns() < end_ns;) {
-      }
+    if (totals_.update_count % kLatencyInterval == 0 && delivery.fresh_until_ns != furlong::kNeverFreshNs) {
+      totals_.latency_ns = furlong::get_time_ns() - delivery.fresh_until_ns + options_.max_age_ns;
     }
+    delay_if_slow();
     if (totals_.update_count % kCallbackQueryInterval == 0) {
       if (subscriber_.get_sequence() < delivery.sequence) ++totals_.disorder_count;
       next_sample_ns_ = 0;
       take_sample(delivery.instrument);
     }
+    if (totals_.update_count % kCallbackExceptionInterval == 0) throw CallbackException();
+  }
+
+  // The checker compares the queries with the feed, so a change has only to agree with the queries.
+  void on_change(const furlong::InstrumentState& state, const furlong::Change& change) {
+    const furlong::InstrumentState queried = subscriber_.get_last_state(change.instrument);
+    totals_.update_digest += hash_state(state, state.valid_fields) - hash_state(queried, queried.valid_fields);
+    if (change.sequence > subscriber_.get_sequence()) ++totals_.disorder_count;
+    if (change.fresh_until_ns > totals_.claim_fresh_until_ns) {
+      totals_.claim_sequence = subscriber_.get_sequence();
+      totals_.claim_fresh_until_ns = change.fresh_until_ns;
+    }
+    copies_.at(change.instrument.index) = state;
+    delay_if_slow();
+    if (++totals_.update_count % kCallbackQueryInterval == 0) take_sample(change.instrument);
     if (totals_.update_count % kCallbackExceptionInterval == 0) throw CallbackException();
   }
 
@@ -130,6 +147,12 @@ class Reader {
   }
 
  private:
+  static void delay_if_slow() {
+    if (is_slow == 0) return;
+    for (const std::int64_t end_ns = furlong::get_time_ns() + kSlowCallbackNs; furlong::get_time_ns() < end_ns;) {
+    }
+  }
+
   static void update_copy(furlong::InstrumentState& copy, const furlong::Update& update) {
     if (update.kind == furlong::UpdateKind::kQuote) {
       copy.quote = update.quote;
@@ -223,6 +246,8 @@ class Reader {
       record.unreported_change_count +=
           hash_values(state, state.valid_fields) != hash_values(copies_.at(index), state.valid_fields);
     }
+    record.unreported_change_count -=
+        std::min<std::uint64_t>(record.unreported_change_count, subscriber_.get_pending_change_count());
     if (std::ranges::count(validity_, kCompleteFields) != std::ssize(validity_))
       record.validity_size = validity_.size();
     write_event(record);

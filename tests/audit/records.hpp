@@ -49,6 +49,7 @@ struct ReaderRecord {
   std::uint64_t feed_next_sequence = 0;
   // Symbols whose state differs from a copy that the reader maintains from updates and changed_instruments alone.
   std::uint64_t unreported_change_count = 0;
+  std::int64_t latency_ns = 0;  // From the origin time to the callback, of a recent update.
   std::uint64_t validity_size = 0;
 };
 

@@ -1,7 +1,9 @@
 """Runs the record checker on every reader, and checks the promises about faults, deadlines or several readers."""
 
+import bisect
 import json
 import os
+import statistics
 import subprocess
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
@@ -9,10 +11,15 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import NamedTuple
 
+from furlong_scenario.system import MILLISECOND_NS, SECOND_NS
+
 from .faults import Episode
 from .machines import write_arrival_record
-from .plan import MILLISECOND_NS, SECOND_NS, Plan, Profile
+from .plan import RECORDER_NAME, Plan, Profile
 
+MAX_LATENCY_RATIO = 1.05
+MIN_LATENCY_SAMPLE_COUNT, MIN_LATENCY_RATIO_COUNT = 10, 30  # A median of fewer is noise.
+MAX_FAULT_DELAY_NS = 1500 * MILLISECOND_NS  # From finding the active publisher to the start of the next fault.
 MIN_RESOURCE_SPAN_NS = 300 * SECOND_NS
 # What a maximum in the last third of a process's life may exceed the earlier one by.
 RESOURCE_TOLERANCES = {"descriptor_count": 0, "VmSize_kib": 2048, "RssAnon_kib": 2048, "file_count": 0}
@@ -29,11 +36,12 @@ class Violation(NamedTuple):
 
 
 class Event(NamedTuple):
-    """`kind` is live, snapshot or state, with the count of instruments that lack a field; or blind or feed_gap."""
+    """`kind` is live, snapshot or state, with the count of incomplete instruments; or blind, or a gap's cause."""
     time_ns: int
     kind: str
     epoch: tuple[int, ...] = ()
     invalid_count: int = 0
+    latency_ns: int = 0
 
 
 class Span(NamedTuple):
@@ -52,6 +60,7 @@ class Findings:
     spans: dict[str, list[Span]] = field(default_factory=lambda: defaultdict(list))  # By epoch.
     counts: Counter = field(default_factory=Counter)
     maxima_ns: dict[str, int] = field(default_factory=dict)
+    latency_ratios: list[float] = field(default_factory=list)
     steal_fractions: dict[int, float] = field(default_factory=dict)  # By episode index. They excuse nothing.
 
     def add_maximum(self, key: str, value_ns: int) -> None:
@@ -66,9 +75,9 @@ class Findings:
                 self.violations.append(Violation(time_ns, words[0], reader_name, " ".join(words[1:])))
             elif kind in ("live", "snapshot", "state"):
                 epoch = tuple(map(int, words[0].split(":")))
-                self.timelines[reader_name].append(Event(time_ns, kind, epoch, int(words[1])))
-            elif kind == "blind" or (kind, *words) == ("gap", "feed_gap"):
-                self.timelines[reader_name].append(Event(time_ns, "blind" if kind == "blind" else "feed_gap"))
+                self.timelines[reader_name].append(Event(time_ns, kind, epoch, *map(int, words[1:])))
+            elif kind in ("blind", "gap"):
+                self.timelines[reader_name].append(Event(time_ns, words[0] if words else kind))
             elif kind == "span":
                 self.spans[words[0]].append(Span(*map(int, words[1:]), time_ns))
             elif kind == "totals":
@@ -78,12 +87,25 @@ class Findings:
 
 def run_record_checker(plan: Plan, binary_directory: Path, directory: Path, record_path: Path) -> str:
     host_name, role, boot_id = record_path.name.split(".")[:3]
-    feed_path = directory / ("feed.arrived" if (directory / "feed.delays").exists() else "feed.sent")
+    feed_path = directory / ("feed.arrived" if (directory / "feed.arrived").exists() else "feed.sent")
     command = [*plan.make_tool_command(binary_directory, "check", record_path),
                *plan.make_reader_options(f"{host_name}.{role}"), f"--feed-record={feed_path}",
                f"--clock={directory}/{host_name}.{boot_id}.clock",
                f"--age-allowance-ns={plan.profile.age_allowance_ns}"]
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def check_recording(findings: Findings, plan: Plan, binary_directory: Path, directory: Path) -> None:
+    """Runs a reader in a backtest of the recording. Ages count from the recorder's poll, which adds one max_age."""
+    record_path = directory / f"{RECORDER_NAME}.wall.backtest"
+    subprocess.run([*plan.make_tool_command(binary_directory, "replay", record_path), f"--directory={directory}"],
+                   check=True)
+    backtest_plan = replace(plan, profile=replace(plan.profile, max_age_ns=2 * plan.profile.max_age_ns))
+    backtest = Findings()
+    backtest.add_checker_output(RECORDER_NAME, run_record_checker(backtest_plan, binary_directory, directory,
+                                                                  record_path))
+    findings.violations += backtest.violations
+    findings.counts["backtest_fresh_queries"] = backtest.counts["fresh_queries"]
 
 
 def check_spans(findings: Findings) -> None:
@@ -101,7 +123,22 @@ def get_settle_time_ns(episode: Episode, profile: Profile) -> int:
     return profile.recovery_deadline_ns + (profile.get_refresh_cycle_ns() if episode.may_lose_feed else 0)
 
 
-def check_episode(findings: Findings, profile: Profile, episode: Episode, reader_name: str, last_epoch: tuple,
+def add_latency_ratio(findings: Findings, episode: Episode, live_events: list[Event]) -> None:
+    """Compares the median latency while other readers fail with that after they have recovered."""
+    during = [event.latency_ns for event in live_events if event.time_ns < episode.end_ns]
+    after = [event.latency_ns for event in live_events if event.time_ns > episode.end_ns + SECOND_NS // 2]
+    if min(len(during), len(after)) >= MIN_LATENCY_SAMPLE_COUNT:
+        findings.latency_ratios.append(statistics.median(during) / max(statistics.median(after), 1))
+
+
+def check_latency_ratios(findings: Findings) -> None:
+    """P3."""
+    if len(findings.latency_ratios) >= MIN_LATENCY_RATIO_COUNT:
+        if (ratio := statistics.median(findings.latency_ratios)) > MAX_LATENCY_RATIO:
+            findings.violations.append(Violation(0, "latency_ratio", "unfaulted readers", f"{ratio=:.3f}"))
+
+
+def check_episode(findings: Findings, plan: Plan, episode: Episode, reader_name: str, last_epoch: tuple,
                   events: list[Event]) -> None:
     """`events` are the reader's from the episode's start to the next one's, and last_epoch its epoch before them."""
     def report_violation(rule: str, detail: str, time_ns: int = episode.start_ns) -> None:
@@ -113,6 +150,7 @@ def check_episode(findings: Findings, profile: Profile, episode: Episode, reader
             report_violation(f"{rule}_deadline", f"{delay_ns=} {limit_ns=}")
         findings.add_maximum(rule, delay_ns or 0)
 
+    profile = plan.profile
     live_events = [event for event in events if event.kind == "live"]
     is_named = reader_name in episode.targets or reader_name.split(".")[0] in episode.targets
     check_deadline("recovery", live_events, episode.end_ns, profile.recovery_deadline_ns)  # P4
@@ -125,28 +163,34 @@ def check_episode(findings: Findings, profile: Profile, episode: Episode, reader
         times_ns = [episode.start_ns, *(event.time_ns for event in live_events if event.time_ns < episode.end_ns),
                     episode.end_ns]
         interval_ns = max(later - earlier for earlier, later in zip(times_ns, times_ns[1:]))
-        findings.add_maximum("bystander_interval", interval_ns)
+        findings.add_maximum("unfaulted_interval", interval_ns)
         if interval_ns > profile.recovery_deadline_ns // 2:
-            report_violation("bystander_stalled", f"not live for {interval_ns=}")
+            report_violation("unfaulted_reader_stalled", f"not live for {interval_ns=}")
+        if plan.is_spinning_reader(reader_name):
+            add_latency_ratio(findings, episode, live_events)
     epochs = [last_epoch, *(event.epoch for event in events if event.kind == "snapshot")]
     if epochs != sorted(epochs) and reader_name.split(".")[0] not in episode.wiped_hosts:  # P1
         report_violation("lower_epoch_without_wipe", f"{epochs=}")
     # A failed publisher that resumes may tell its own host's readers of the feed that it missed.
     may_lose_state = episode.may_lose_feed or (episode.may_change_epoch and is_named)
+    may_change_epoch = episode.may_change_epoch or "default_timeout" in plan.features
+    is_unfaulted = not is_named and "*" not in episode.targets
+    must_continue = is_unfaulted and reader_name.split(".")[0] != episode.failed_host
     first_events = {
+        "update_lost": (event for event in events  # P8
+                        if must_continue and event.kind in ("epoch_change", "host_recovery")),
         "state_lost": (event for event in events  # P7
                        if not may_lose_state and (event.kind == "feed_gap" or event.invalid_count > 0)),
         "false_failover": (event for event in events  # P3
-                           if not episode.may_change_epoch and event.epoch > last_epoch),
-        "bystander_blind": (event for event in events  # P3
-                            if event.kind == "blind" and not is_named and "*" not in episode.targets),
+                           if not may_change_epoch and event.epoch > last_epoch),
+        "unfaulted_reader_blind": (event for event in events if event.kind == "blind" and is_unfaulted),  # P3
     }
     for rule, matches in first_events.items():
         if event := next(matches, None):
             report_violation(rule, str(event), event.time_ns)
 
 
-def check_timeline(findings: Findings, profile: Profile, episodes: list[Episode], reader_name: str) -> None:
+def check_timeline(findings: Findings, plan: Plan, episodes: list[Episode], reader_name: str) -> None:
     timeline = sorted(findings.timelines[reader_name], key=lambda event: event.time_ns)
     index = 0
     last_epoch: tuple = ()
@@ -157,7 +201,13 @@ def check_timeline(findings: Findings, profile: Profile, episodes: list[Episode]
         end_index = index
         while end_index < len(timeline) and timeline[end_index].time_ns < next_start_ns:
             end_index += 1
-        check_episode(findings, profile, episode, reader_name, last_epoch, timeline[index:end_index])
+        recent_index = bisect.bisect(timeline, episode.start_ns - MAX_FAULT_DELAY_NS, key=lambda event: event.time_ns)
+        recent_epochs = {event.epoch for event in timeline[recent_index:index] if event.epoch}
+        if "default_timeout" in plan.features and len(recent_epochs) > 1:
+            # The publishers may have exchanged their roles since the fault was chosen.
+            findings.counts["roles_uncertain"] += 1
+            episode = replace(episode, is_failover=False, may_change_epoch=True)
+        check_episode(findings, plan, episode, reader_name, last_epoch, timeline[index:end_index])
     last_state = next((event for event in reversed(timeline) if event.kind == "state"), Event(0, "none"))
     if last_state.time_ns < episodes[-1].end_ns or last_state.invalid_count > 0:
         findings.violations.append(Violation(episodes[-1].end_ns, "final_state", reader_name, str(last_state)))
@@ -203,7 +253,7 @@ def read_episodes(directory: Path) -> list[Episode]:
 def check_directory(binary_directory: Path, directory: Path) -> tuple[Findings, list[Episode]]:
     plan = Plan.load(directory)
     episodes = read_episodes(directory)
-    if (directory / "feed.delays").exists():
+    if any(directory.glob("*.delays")):
         write_arrival_record(directory)
     findings = Findings([Violation(**fields) for fields in read_json_lines(directory / "violations.jsonl")])
     record_paths = sorted(directory.glob("*.record"), key=lambda path: -path.stat().st_size)
@@ -212,8 +262,13 @@ def check_directory(binary_directory: Path, directory: Path) -> tuple[Findings, 
         for path, output in zip(record_paths, outputs):
             findings.add_checker_output(path.name.rsplit(".", 3)[0], output)
     check_spans(findings)
-    for reader_name in (name for host in plan.hosts for name in host.list_reader_names()):
-        check_timeline(findings, plan.profile, episodes, reader_name)
+    if plan.profile.has_feed_mistakes:
+        check_recording(findings, plan, binary_directory, directory)
+    for reader_name in plan.list_reader_names():
+        check_timeline(findings, plan, episodes, reader_name)
+    check_latency_ratios(findings)
+    findings.violations += [Violation(0, "process_exit", path.stem, path.read_text())
+                            for path in directory.glob("*.crash")]
     samples = read_json_lines(directory / "resources.jsonl")
     check_resources(findings, samples)
     check_isolation(findings, samples)
@@ -234,9 +289,13 @@ def print_findings(findings: Findings, episodes: list[Episode]) -> None:
         subjects = sorted({violation.subject for violation in violations})
         steal_text = f"; steal time {findings.steal_fractions[index]:.0%}" if index in findings.steal_fractions else ""
         print(f"VIOLATION {rule}, {delay_ms:.1f} ms into episode {index} ({episodes[index].description}): "
-              f"{violations[0].subject} {violations[0].detail}; subjects: {' '.join(subjects)}{steal_text}")
-    print(f"episodes={len(episodes)} epochs={len(findings.spans)}",
+              f"{violations[0].subject} {violations[0].detail}; {len(subjects)} subjects: "
+              f"{' '.join(sorted({subject.split('.')[0] for subject in subjects}))}{steal_text}")
+    epochs = {event.epoch for timeline in findings.timelines.values() for event in timeline if event.epoch}
+    print(f"episodes={len(episodes)} epochs={len(epochs)}",
           *(f"{key}={count}" for key, count in sorted(findings.counts.items())
             if key not in ("live", "span", "totals", "violation")))
     print(*(f"max_{key}_ms={value_ns / MILLISECOND_NS:.3f}" for key, value_ns in sorted(findings.maxima_ns.items())))
+    if findings.latency_ratios:
+        print(f"latency_ratio={statistics.median(findings.latency_ratios):.3f} count={len(findings.latency_ratios)}")
     print(f"violation_count={len(findings.violations)}")

@@ -1,40 +1,32 @@
 """Runs a short audit, then corrupts its records to show that each rule can fail."""
 
 import copy
-import os
 import struct
-import subprocess
 from collections import namedtuple
 
 import pytest
+from furlong_scenario.system import SECOND_NS
 
 from audit import machines, rules
-from audit.cluster import SANDBOX_COMMAND
 from audit.faults import Episode
-from audit.plan import SECOND_NS, Plan
+from audit.plan import Plan
 
-FAULTS = ["kill_active", "shared_outage", "feed_gap", "unlisted_sender", "reboot_active"]
+FAULTS = ["kill_active", "shared_outage", "feed_gap", "unlisted_sender", "reboot_active", "new_session"]
 FAILOVER_EPISODE, OUTAGE_EPISODE = 1, 2
-READER = "edge0.reader0"
-SAMPLE, GAP, SNAPSHOT, STATE, STATUS = range(1, 6)
+READER, CONFLATING_READER = "edge0.reader0", "edge1.reader0"
+SAMPLE, GAP, SNAPSHOT, STATE, STATUS, CONTINUATION = range(1, 7)
 LIVE, STALE = 0, 1
 FEED_GAP, SYMBOL_CHANGE = 4, 5
-RECORD_FORMAT = struct.Struct("Qq7Qq10Q")
+RECORD_FORMAT = struct.Struct("Qq7Qq9QqQ")
 Record = namedtuple("Record", """type time_ns epoch_counter incarnation sequence update_count update_digest
     disorder_count claim_sequence claim_fresh_until_ns code symbol_index fresh_fields value_digest last_sequence
-    feed_session_id feed_first_missing_sequence feed_next_sequence unreported_change_count validity_size validity""")
+    feed_session_id feed_first_missing_sequence feed_next_sequence unreported_change_count latency_ns validity_size
+    validity""")
 
 
 @pytest.fixture(scope="module")
-def audit_directory(tmp_path_factory, source_directory, build_directory):
-    probe = subprocess.run([*SANDBOX_COMMAND, "unshare", "--time", "nft", "add table bridge test"], capture_output=True)
-    if probe.returncode != 0:
-        pytest.skip(f"the audit needs namespaces and nftables: {probe.stderr.decode()}")
-    directory = tmp_path_factory.mktemp("audit")
-    subprocess.run([source_directory / "scripts/run-audit", "--profile=small", "--seed=1", "--step=record",
-                    f"--output={directory}", "--faults", *FAULTS],
-                   env={**os.environ, "FURLONG_BUILD_DIRECTORY": str(build_directory)}, check=True, timeout=300)
-    return directory
+def audit_directory(record_audit):
+    return record_audit("--profile=small", "--seed=1", "--features", "drift", "--faults", *FAULTS)
 
 
 @pytest.fixture(scope="module")
@@ -140,7 +132,13 @@ def report_symbol_change(records):
     records[index] = records[index]._replace(code=SYMBOL_CHANGE)
 
 
+def continue_in_lower_epoch(records):
+    index = find_index(records, lambda record: record.type == CONTINUATION)
+    records[index] = records[index]._replace(epoch_counter=1)
+
+
 RECORD_BUGS = [
+    ("epoch_order", continue_in_lower_epoch),
     ("update_content", add_to_field(is_fresh_sample, "update_digest", 1)),
     ("update_content", stamp_snapshot_one_off),
     ("update_count", add_to_field(is_fresh_sample, "update_count", -1)),
@@ -169,9 +167,17 @@ RECORD_BUGS = [
 ]
 
 
-@pytest.mark.parametrize(("rule", "plant_bug"), RECORD_BUGS, ids=[rule for rule, _ in RECORD_BUGS])
-def test_corrupt_record_violates_rule(audit_directory, build_directory, tmp_path, rule, plant_bug):
-    record_name = next(audit_directory.glob(f"{READER}.*.record")).name
+CONFLATED_RECORD_BUGS = [
+    ("update_content", add_to_field(is_fresh_sample, "update_digest", 1)),
+    ("fresh_value", add_to_field(is_fresh_sample, "value_digest", 1)),
+    ("delivery_age", add_to_field(is_fresh_sample, "claim_fresh_until_ns", SECOND_NS // 5)),
+]
+
+
+@pytest.mark.parametrize(("reader_name", "rule", "plant_bug"), [
+    *((READER, *bug) for bug in RECORD_BUGS), *((CONFLATING_READER, *bug) for bug in CONFLATED_RECORD_BUGS)])
+def test_corrupt_record_violates_rule(audit_directory, build_directory, tmp_path, reader_name, rule, plant_bug):
+    record_name = next(audit_directory.glob(f"{reader_name}.*.record")).name
     records = read_records(audit_directory / record_name)
     plant_bug(records)
     (tmp_path / record_name).write_bytes(b"".join(RECORD_FORMAT.pack(*item[:-1]) + item.validity for item in records))
@@ -197,7 +203,8 @@ TIMELINE_BUGS = {
     "complete_state_deadline": lambda timeline, _: [event._replace(invalid_count=1) for event in timeline],
     "state_lost": add_event(FAILOVER_EPISODE, "snapshot", invalid_count=1),
     "false_failover": add_event(OUTAGE_EPISODE, "snapshot", epoch=(2**63, 0)),
-    "bystander_blind": add_event(OUTAGE_EPISODE, "blind"),
+    "update_lost": add_event(FAILOVER_EPISODE, "epoch_change"),
+    "unfaulted_reader_blind": add_event(OUTAGE_EPISODE, "blind"),
     "lower_epoch_without_wipe": add_event(FAILOVER_EPISODE, "snapshot", epoch=(1, 0)),
     "final_state": lambda timeline, _: [*timeline, rules.Event(2**62, "state", (), 1)],
 }
@@ -207,16 +214,28 @@ TIMELINE_BUGS = {
 def test_corrupt_timeline_violates_rule(audit_directory, audit_result, rule):
     original, episodes = audit_result
     findings = rules.Findings(timelines={READER: TIMELINE_BUGS[rule](original.timelines[READER], episodes)})
-    rules.check_timeline(findings, Plan.load(audit_directory).profile, episodes, READER)
+    rules.check_timeline(findings, Plan.load(audit_directory), episodes, READER)
     assert rule in {violation.rule for violation in findings.violations}
 
 
 def test_reader_that_waits_for_another_is_a_violation(audit_directory):
-    profile = Plan.load(audit_directory).profile
+    plan = Plan.load(audit_directory)
     episode = Episode("pause_readers", 0, 2 * SECOND_NS, ["edge1.reader0"])
     findings = rules.Findings()
-    rules.check_episode(findings, profile, episode, READER, (1, 0), [rules.Event(episode.end_ns, "live", (1, 0))])
-    assert [violation.rule for violation in findings.violations] == ["bystander_stalled"]
+    rules.check_episode(findings, plan, episode, READER, (1, 0), [rules.Event(episode.end_ns, "live", (1, 0))])
+    assert [violation.rule for violation in findings.violations] == ["unfaulted_reader_stalled"]
+
+
+@pytest.mark.parametrize(("latency_ns", "expected_rules"), [(1040, []), (1060, ["latency_ratio"])])
+def test_latency_may_rise_by_five_percent_while_readers_fail(latency_ns, expected_rules):
+    episode = Episode("pause_readers", 0, SECOND_NS)
+    events = [rules.Event(time_ns, "live", latency_ns=latency_ns if time_ns < episode.end_ns else 1000)
+              for time_ns in range(0, 2 * SECOND_NS, SECOND_NS // 50)]
+    findings = rules.Findings()
+    for _ in range(rules.MIN_LATENCY_RATIO_COUNT):
+        rules.add_latency_ratio(findings, episode, events)
+    rules.check_latency_ratios(findings)
+    assert [violation.rule for violation in findings.violations] == expected_rules
 
 
 @pytest.mark.parametrize(("name", "key"), [
@@ -233,7 +252,7 @@ def test_missing_isolation_is_a_violation(audit_directory, name, key):
 def test_path_delay_applies_only_to_the_messages_that_it_covers(tmp_path):
     record_format = machines.FEED_RECORD_FORMAT
     (tmp_path / "feed.sent").write_bytes(b"".join(record_format.pack(1, 1, time_ns) for time_ns in (10, 20, 30)))
-    (tmp_path / "feed.delays").write_text(f"15 25 {machines.ALLOWED_PATH_DELAY_NS + 99}\n")
+    (tmp_path / "pub0.delays").write_text(f"15 25 {machines.ALLOWED_PATH_DELAY_NS + 99}\n")
     machines.write_arrival_record(tmp_path)
     assert [entry[2] for entry in record_format.iter_unpack((tmp_path / "feed.arrived").read_bytes())] == [10, 99, 30]
 

@@ -1,0 +1,160 @@
+// A feed handler that links the publishing library through its C API, in place of `furlong publisher`.
+
+#include <furlong/furlong.h>
+#include <furlong/clock.hpp>
+
+#include <sys/socket.h>
+
+#include <csignal>
+#include <memory>
+#include <thread>
+
+#include "commands.hpp"
+#include "live_feed.hpp"
+
+namespace audit {
+namespace {
+
+constexpr std::int64_t kHoldTimeoutNs = 20 * furlong::kMillisecondNs;
+constexpr std::int64_t kWrongClockDurationNs = 300 * furlong::kMillisecondNs;
+
+volatile std::sig_atomic_t handler_signal = 0;
+
+// Holds at most one datagram. The others wait in the socket.
+class LineReader {
+ public:
+  explicit LineReader(const std::string& endpoint_text) : descriptor_(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0)) {
+    check_call(descriptor_ >= 0, "socket");
+    const sockaddr_in endpoint = parse_endpoint(endpoint_text);
+    const int buffer_bytes = 64 << 20;
+    for (const int option : {SO_RCVBUF, SO_RCVBUFFORCE}) {
+      setsockopt(descriptor_, SOL_SOCKET, option, &buffer_bytes, sizeof buffer_bytes);
+    }
+    check_call(bind(descriptor_, reinterpret_cast<const sockaddr*>(&endpoint), sizeof endpoint) == 0,
+               "bind " + endpoint_text);
+    if (!IN_MULTICAST(ntohl(endpoint.sin_addr.s_addr))) return;
+    const ip_mreq request{.imr_multiaddr = endpoint.sin_addr};
+    check_call(setsockopt(descriptor_, IPPROTO_IP, IP_ADD_MEMBERSHIP, &request, sizeof request) == 0,
+               "join " + endpoint_text);
+  }
+
+  // Null if the line has no valid datagram. The result stays the same until release_message.
+  const FurlongFeedMessage* peek_message() {
+    while (!has_message_) {
+      const std::int64_t now_ns = furlong::get_time_ns();
+      const ssize_t size = recv(descriptor_, &datagram_, sizeof datagram_, 0);
+      if (size < 0) {
+        empty_time_ns_ = now_ns;
+        return nullptr;
+      }
+      const DatagramHeader& header = datagram_.header;
+      has_message_ = static_cast<std::size_t>(size) == sizeof header + header.update_count * sizeof(FurlongUpdate) &&
+                     header.checksum == compute_checksum(&datagram_, size);
+      message_ = {header.session_id, header.sequence, empty_time_ns_, datagram_.updates.data(), header.update_count};
+    }
+    return &message_;
+  }
+
+  void release_message() { has_message_ = false; }
+
+ private:
+  struct Datagram {
+    DatagramHeader header;
+    std::array<FurlongUpdate, 36> updates;
+  };
+
+  int descriptor_;  // Closed at the exit of the process.
+  std::int64_t empty_time_ns_ = furlong::get_time_ns();
+  Datagram datagram_{};
+  FurlongFeedMessage message_{};
+  bool has_message_ = false;
+};
+
+// Publishes both copies of every message, and leaves repeats and sessions to the library. It only delays a message
+// after a hole until the other line has passed the hole too, or for kHoldTimeoutNs.
+class FeedHandler {
+ public:
+  explicit FeedHandler(const Options& options)
+      : publisher_(open_publisher(options), &furlong_publisher_close),
+        lines_{LineReader(options.destinations.at(0)), LineReader(options.destinations.at(1))},
+        is_sleeping_(options.is_sleeping) {}
+
+  void run_until_stopped() {
+    for (int number = 0; number != SIGINT && number != SIGTERM; publish_next_messages()) {
+      if (furlong_publisher_is_segment_removed(publisher_.get())) throw std::runtime_error("the segment was removed");
+      number = handler_signal;
+      if (number == 0) continue;
+      handler_signal = 0;
+      if (number == SIGUSR1 || number == SIGTERM) hand_over();
+      if (number == SIGUSR2) wrong_clock_end_ns_ = furlong::get_time_ns() + kWrongClockDurationNs;
+    }
+  }
+
+ private:
+  static FurlongPublisher* open_publisher(const Options& options) {
+    FurlongError error;
+    FurlongPublisher* publisher = furlong_publisher_open(options.config_path.c_str(), options.host.c_str(), &error);
+    if (publisher == nullptr) throw std::runtime_error(error.message);
+    return publisher;
+  }
+
+  void hand_over() {
+    furlong_publisher_request_handover(publisher_.get());
+    const std::int64_t deadline_ns = furlong::get_time_ns() + furlong::kSecondNs;
+    while (furlong_publisher_is_active(publisher_.get()) && furlong::get_time_ns() < deadline_ns) {
+      publish_next_messages();
+    }
+  }
+
+  [[nodiscard]] bool must_hold(const FurlongFeedMessage& message, LineReader& other_line) const {
+    if (message.first_sequence <= (message.session_id == session_id_ ? next_sequence_ : 1)) return false;
+    const std::int64_t now_ns = furlong::get_time_ns();
+    const FurlongFeedMessage* other = other_line.peek_message();
+    return other != nullptr ? other->first_sequence < message.first_sequence
+                            : now_ns - message.arrival_time_ns < kHoldTimeoutNs;
+  }
+
+  void publish_next_messages() {
+    bool has_published = false;
+    for (std::size_t index = 0; index < lines_.size(); ++index) {
+      const FurlongFeedMessage* message = lines_[index].peek_message();
+      if (message == nullptr || must_hold(*message, lines_[1 - index])) continue;
+      publish_message(*message);
+      lines_[index].release_message();
+      has_published = true;
+    }
+    if (!furlong_publisher_poll(publisher_.get()) && !has_published && is_sleeping_) {
+      std::this_thread::sleep_for(std::chrono::microseconds(100));
+    }
+  }
+
+  void publish_message(FurlongFeedMessage message) {
+    const std::uint64_t end_sequence = message.first_sequence + message.update_count;
+    const bool is_restart = message.session_id != session_id_ || message.first_sequence == 1;
+    next_sequence_ = is_restart ? end_sequence : std::max(next_sequence_, end_sequence);
+    session_id_ = message.session_id;
+    if (message.arrival_time_ns < wrong_clock_end_ns_) {
+      message.arrival_time_ns = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+    }
+    furlong_publisher_publish_message(publisher_.get(), &message);  // A careless handler ignores the result.
+  }
+
+  std::unique_ptr<FurlongPublisher, decltype(&furlong_publisher_close)> publisher_;
+  std::array<LineReader, 2> lines_;
+  bool is_sleeping_;
+  std::uint64_t session_id_ = 0;
+  std::uint64_t next_sequence_ = 1;
+  std::int64_t wrong_clock_end_ns_ = 0;
+};
+
+}  // namespace
+
+void run_feed_handler(const Options& options) {
+  for (const int number : {SIGINT, SIGTERM, SIGUSR1, SIGUSR2}) {
+    std::signal(number, [](int value) { handler_signal = value; });
+  }
+  std::signal(SIGHUP, [](int) { furlong_publisher_request_reload(); });
+  FeedHandler(options).run_until_stopped();
+}
+
+}  // namespace audit

@@ -1,0 +1,129 @@
+"""The true value of each symbol's fields, and feed sessions that encode them as docs/feeds.md describes."""
+
+import ctypes
+import itertools
+import random
+import struct
+from collections.abc import Iterator
+from functools import reduce
+
+SYMBOLS = [f"{letter}{digit}".ljust(24 if digit == 0 else 0, ".") for letter in "ABCD" for digit in range(8)]
+LISTED_COUNT = 24
+EVENT_FIELDS = ("status", "quote", "trade")
+FIELDS = (*EVENT_FIELDS, "volume")
+QUOTE, TRADE, STATUS, DEFINITION, TRADE_SUMMARY = range(1, 6)
+END_OF_EVENT_FLAG, REFRESH_FLAG = 1, 2
+NO_PRICE = 2**63 - 1
+ABSENT = "-"  # No value may be fresh.
+STREAM_HASH = reduce(lambda value, byte: (value ^ byte) * 0x100000001B3 % 2**64, b"audit", 0xCBF29CE484222325) % 2**32
+Value = tuple[int, ...]  # Empty: absent.
+
+compute_xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+compute_xxh3.argtypes, compute_xxh3.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint32
+
+
+def format_value(value: Value) -> str:
+    return ",".join(map(str, value)) or ABSENT
+
+
+def encode_datagram(session_id: int, sequence: int, updates: list[bytes]) -> bytes:
+    body = struct.pack("<HHIQQ", 1, len(updates), STREAM_HASH, session_id, sequence) + b"".join(updates)
+    return b"FURF" + struct.pack("<I", compute_xxh3(body, len(body))) + body
+
+
+class Market:
+    """Each quote and trade has a higher price than any before it, so a price identifies its symbol and its time."""
+
+    def __init__(self, seed: int) -> None:
+        self.random = random.Random(seed)
+        self.prices = itertools.count(1)
+        self.values: dict[str, dict[str, Value]] = {}  # Of the listed symbols, by field.
+        self.unsent_changes: list[str] = []
+        for symbol in self.random.sample(SYMBOLS, LISTED_COUNT):
+            self.list_symbol(symbol)
+
+    def set_value(self, symbol: str, field: str, value: Value) -> None:
+        self.values[symbol][field] = value
+        self.unsent_changes.append(f"{symbol} {field} {format_value(value)}")
+
+    def list_symbol(self, symbol: str) -> None:
+        self.values[symbol] = {}
+        for field in FIELDS:
+            self.set_value(symbol, field, (0,) if field in ("status", "volume") else ())
+
+    def delist_symbol(self, symbol: str) -> None:
+        for field in FIELDS:
+            self.set_value(symbol, field, ())
+        del self.values[symbol]
+
+    def permit_defaults(self, symbol: str) -> None:
+        """A session's first definition of a symbol states no status and no volume, until the updates after it."""
+        for field in ("status", "volume"):
+            for value in ((0,), self.values[symbol][field]):
+                self.set_value(symbol, field, value)
+
+    def choose_symbol(self, is_listed: bool = True) -> str:
+        return self.random.choice([symbol for symbol in SYMBOLS if (symbol in self.values) == is_listed])
+
+    def change_field(self, symbol: str, field: str) -> None:
+        price, size = next(self.prices), self.random.randint(1, 5000)
+        values = {"status": (self.random.randint(1, 5),), "quote": (price, price + 1, size, 7), "trade": (price, size)}
+        self.set_value(symbol, field, values[field])
+        if field == "trade":
+            self.set_value(symbol, "volume", (self.values[symbol]["volume"][0] + size,))
+
+
+class Session:
+    """One sender's numbering of the market. Each has its own instrument ids."""
+
+    def __init__(self, market: Market, session_id: int) -> None:
+        self.market = market
+        self.session_id = session_id
+        self.next_sequence = 1  # Of unsent_updates[0].
+        self.unsent_updates: list[bytes] = []
+        self.ids = dict(zip(market.values, market.random.sample(range(len(SYMBOLS)), len(market.values))))
+        self.extra_flags = 0
+        self.padding = b"\0"
+        self.heartbeat_error = 0  # Is added to the sequence of each heartbeat.
+        self.is_muted = False
+
+    def add_update(self, instrument_id: int, kind: int, payload: bytes, flags: int = 0) -> None:
+        header = struct.pack("<IBB2sq", instrument_id, kind, END_OF_EVENT_FLAG | flags | self.extra_flags,
+                             self.padding * 2, 0)
+        self.unsent_updates.append(header + payload.ljust(24, self.padding))
+
+    def add_definition(self, symbol: str, flags: int = 0) -> None:
+        self.add_update(self.ids[symbol], DEFINITION, (symbol.encode() + b"\0")[:24], flags)
+
+    def add_field(self, symbol: str, field: str, flags: int = 0) -> None:
+        values = self.market.values[symbol]
+        kind, layout = {"status": (STATUS, "B"), "quote": (QUOTE, "<qqII"), "trade": (TRADE, "<qQ8x"),
+                        "volume": (TRADE_SUMMARY, "<qQQ")}[field]
+        last_trade = (values["trade"] or (NO_PRICE, 0)) if field == "volume" else ()
+        if values[field]:
+            self.add_update(self.ids[symbol], kind, struct.pack(layout, *last_trade, *values[field]), flags)
+
+    def add_refresh(self, symbol: str) -> None:
+        self.add_definition(symbol, REFRESH_FLAG)
+        for field in FIELDS:
+            if field != "trade":
+                self.add_field(symbol, field, REFRESH_FLAG)
+
+    def add_opening(self) -> None:
+        for symbol in self.ids:
+            self.market.permit_defaults(symbol)
+            self.add_definition(symbol)
+        for symbol in self.ids:
+            self.add_refresh(symbol)
+
+    def find_free_id(self) -> int:
+        return self.market.random.choice(sorted(set(range(len(SYMBOLS))) - set(self.ids.values())))
+
+    def take_datagrams(self) -> Iterator[tuple[int, bytes]]:
+        """Yields (line index, datagram) for the unsent updates, or for a heartbeat."""
+        updates, self.unsent_updates = self.unsent_updates, []
+        sequence = self.next_sequence + (0 if updates else self.heartbeat_error)
+        self.next_sequence += len(updates)
+        for line_index, count in enumerate(() if self.is_muted else (36, 31)):
+            for index in range(0, len(updates) or 1, count):
+                yield line_index, encode_datagram(self.session_id, sequence + index, updates[index:index + count])

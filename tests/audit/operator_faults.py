@@ -1,0 +1,139 @@
+"""Faults that break what the documentation asks of the operator, the feed and a linked feed handler."""
+
+import shutil
+import signal
+import subprocess
+from dataclasses import replace
+
+from .faults import Episode, Fault, FaultFactory
+from .mistakes.feed_mistakes import FEED_MISTAKE_KINDS, HARMLESS_MISTAKES, MAX_MISTAKE_DURATION_S
+from .mistakes.feeder import MISTAKE_SIGNALS
+from .plan import FEEDER_NAME, RECORDER_NAME, Host, Plan
+
+SPARE_HOST = Host("spare", "10.70.0.200", [])
+REFUSAL_TIMEOUT_S = 10
+
+
+class OperatorFaultFactory(FaultFactory):
+    def choose_host(self) -> tuple[Episode, Host]:
+        host = self.random.choice([self.active, self.standby, self.random.choice(self.receivers)])
+        return Episode(host.name, targets=[host.name], may_change_epoch=host == self.active), host
+
+    def reload_config(self, episode: Episode, text: str, names: list[str]) -> Fault:
+        def apply_text(new_text: str) -> None:
+            self.cluster.write_config(new_text)
+            for name in names:
+                self.cluster.send_signal(name, signal.SIGHUP)
+        return Fault(episode, [*names, "cluster.toml"], lambda: apply_text(text),
+                     lambda: apply_text(self.plan.format_config()))
+
+    def make_reload_some_daemons(self) -> Fault:
+        """A host is added in the middle of the file, and only some daemons are told."""
+        hosts = list(self.plan.hosts)
+        hosts.insert(self.random.randrange(len(hosts)), SPARE_HOST)
+        names = self.random.sample(self.plan.list_daemon_names(), 4)
+        return self.reload_config(Episode(",".join(names)), replace(self.plan, hosts=hosts).format_config(), names)
+
+    def make_reload_wrong_file(self) -> Fault:
+        texts = {"empty": "", "truncated": self.plan.format_config()[:-9],
+                 "other_stream": self.plan.format_config().replace('"audit"', '"other"'),
+                 "without_publisher": replace(self.plan, hosts=self.plan.hosts[1:]).format_config(),
+                 "without_last_host": replace(self.plan, hosts=self.plan.hosts[:-1]).format_config()}
+        name = self.random.choice(sorted(texts))
+        episode = Episode(name, targets=[self.plan.hosts[-1].name] if name == "without_last_host" else [])
+        return self.reload_config(episode, texts[name], self.plan.list_daemon_names())
+
+    def make_restart_with_other_config(self) -> Fault:
+        """One host runs for a while with a file that differs from the other hosts'."""
+        text, hosts = self.plan.format_config(), self.plan.hosts
+        texts = {"host_order": replace(self.plan, hosts=hosts[::-1]).format_config(),
+                 "lower_mtu": replace(self.plan, mtu=576).format_config(),
+                 "only_publisher": replace(self.plan, hosts=[self.standby, *self.receivers]).format_config(),
+                 "more_instruments": f"max_instruments = 200000\n{text}"}
+        if self.plan.profile.has_feed_mistakes:  # The other checker expects every update to be published.
+            texts["fewer_instruments"] = f"max_instruments = 16\n{text}"
+        name = self.random.choice(sorted(texts))
+        host = self.random.choice([self.standby, self.random.choice(self.receivers)])
+        config_path = self.cluster.output_directory / f"{host.name}.toml"
+        restart = self.stop_processes(self.describe_outage(f"{host.name} {name}"), host.list_daemon_names())
+
+        def restart_daemons(has_own_file: bool) -> None:
+            restart.start()
+            config_path.write_text(texts[name]) if has_own_file else config_path.unlink()
+            restart.end()
+        return replace(restart, start=lambda: restart_daemons(True), end=lambda: restart_daemons(False), duration_s=1.3,
+                       episode=replace(restart.episode, wiped_hosts=[host.name]))
+
+    def make_start_second_writer(self) -> Fault:
+        name = self.random.choice(self.plan.hosts).get_writer_name()
+
+        def run_second_writer() -> None:
+            command = ["timeout", "--signal=KILL", str(REFUSAL_TIMEOUT_S), *self.cluster.make_command(name)]
+            if (exit_status := subprocess.run(command, capture_output=True, check=False).returncode) not in (1, 2):
+                self.unexpected_exits.append(f"second {name} {exit_status=}")
+        return Fault(Episode(name), [name], run_second_writer, duration_s=0)
+
+    def make_wipe_running_host(self) -> Fault:
+        """The segment is removed under its daemons, which may exit. They are restarted in any case."""
+        episode, host = self.choose_host()
+        names = host.list_daemon_names()
+
+        def restart_daemons() -> None:
+            self.cluster.end_processes(names, signal.SIGKILL)
+            for name in names:
+                self.cluster.start_process(name)
+        return Fault(replace(episode, wiped_hosts=[host.name]), names, self.plan.get_segment_path(host).unlink,
+                     restart_daemons)
+
+    def make_wipe_with_copied_segment(self) -> Fault:
+        """After a clean stop, the host gets a copy of another's segment, which was written during the copying."""
+        episode, host = self.choose_host()
+        source = self.random.choice([other for other in self.plan.hosts if other != host])
+        path = self.plan.get_segment_path(host)
+
+        def copy_segment() -> None:
+            shutil.copy(self.plan.get_segment_path(source), path.with_suffix(".copy")).replace(path)
+        fault = self.stop_processes(replace(episode, wiped_hosts=[host.name]), host.list_daemon_names(), signal.SIGTERM,
+                                    copy_segment)
+        return replace(fault, resources=[*fault.resources, source.get_writer_name()])
+
+    def make_remove_statistics(self) -> Fault:
+        host = self.random.choice(self.plan.hosts)
+        directory = self.plan.get_segment_path(host).with_suffix(".statistics")
+        return Fault(Episode(host.name), host.list_process_names(),
+                     lambda: shutil.rmtree(directory, ignore_errors=True), duration_s=0)
+
+    def make_hand_over_repeatedly(self) -> Fault:
+        """On either host, whichever is active, and without waiting for a ready standby."""
+        hosts = self.random.choices([self.active, self.standby], k=4)
+        return Fault(Episode("", may_change_epoch=True),
+                     [self.active.get_writer_name(), self.standby.get_writer_name()],
+                     lambda: [self.cluster.request_handover(host) for host in hosts], duration_s=0)
+
+    def make_pause_recorder(self) -> Fault:
+        return self.signal_processes(Episode(""), [RECORDER_NAME])
+
+    def make_use_wall_clock(self) -> Fault:
+        episode, host = self.random.choice([(self.describe_outage("active"), self.active), (Episode(""), self.standby)])
+        return Fault(episode, [host.get_writer_name()],
+                     lambda: self.cluster.send_signal(host.get_writer_name(), signal.SIGUSR2), duration_s=0.3)
+
+    def make_fault(self, kind: str) -> Fault:
+        if kind not in FEED_MISTAKE_KINDS:
+            return super().make_fault(kind)
+        # A late line that becomes the only one is a delay before the publisher's host, which P6 excludes.
+        return Fault(Episode(kind) if kind in HARMLESS_MISTAKES else self.describe_outage(kind),
+                     [FEEDER_NAME, *(["feed lines"] if "line" in kind else [])],
+                     lambda: self.cluster.send_signal(FEEDER_NAME, MISTAKE_SIGNALS[kind]),
+                     duration_s=MAX_MISTAKE_DURATION_S)
+
+
+FAULT_KINDS = [name.removeprefix("make_") for name in [*vars(FaultFactory), *vars(OperatorFaultFactory)]
+               if name.startswith("make_") and name != "make_fault"] + FEED_MISTAKE_KINDS
+
+
+def is_applicable(kind: str, plan: Plan) -> bool:
+    if kind in (*FEED_MISTAKE_KINDS, "pause_recorder"):
+        return plan.profile.has_feed_mistakes
+    # A linked feed handler, not the library, filters the feed's senders.
+    return kind != ("unlisted_sender" if "linked" in plan.features else "use_wall_clock")
