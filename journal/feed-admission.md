@@ -43,6 +43,10 @@ the feed's sockets do without it on such an interface. Under a socket accelerato
 The simulation found a second restart inside the confirmation timeout: the candidate took the second opening for a copy of the
 first and mixed them (seed 53 of `restart_same_id,udp_feed`). Overlaps are now compared.
 
+An audit with real daemons found three wrong guesses. That 100 ms of unverifiable updates mean a restart: a publisher that joined
+late followed a replayed capture, so that case now waits 10 s. That only the previous session's id is ever reused: a sample of
+each superseded opening is now kept. That a message at the admitted position refutes a new opening: on a late line it does not.
+
 ## What no program can detect
 
 - A restart whose updates are all lost up to exactly the sequence at which the earlier run ended.

@@ -65,7 +65,9 @@ class PublisherDaemon {
         prefetcher_ ? prefetcher_->poll(*source_, now_ns, !publisher_.is_active()) : source_->poll(now_ns);
     if (message != nullptr) {
       const PublishResult result = publisher_.publish(*message);
-      if (result != PublishResult::kAccepted) last_rejection_.store(result, std::memory_order_relaxed);
+      // The monitor logs those out of sequence if they persist.
+      if (result != PublishResult::kAccepted && result != PublishResult::kOutOfSequence)
+        last_rejection_.store(result, std::memory_order_relaxed);
     } else if (!publisher_.poll() && (prefetcher_ || !source_->has_backlog())) {
       idler_.wait();
     }

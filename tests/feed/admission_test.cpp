@@ -268,6 +268,52 @@ TEST_P(FeedAdmissionTest, NewOpeningUnderThePreviousIdIsANewSession) {
   EXPECT_EQ(get_fresh_bid("IBM"), 300);
 }
 
+TEST_P(FeedAdmissionTest, NewOpeningUnderAnyEarlierIdIsANewSession) {
+  send_at({kSession + 1, 1}, make_opening(0, "IBM", 200));
+  send_at({kSession + 2, 1}, make_opening(0, "IBM", 300));
+  position_ = {kSession, 1};
+  send(make_opening(0, "IBM", 100));
+  EXPECT_EQ(get_fresh_bid("IBM"), 300);
+  send(make_opening(1, "BAC", 15));
+  EXPECT_EQ(get_fresh_bid("IBM"), 100);
+  EXPECT_EQ(get_fresh_bid("BAC"), 15);
+}
+
+TEST_P(FeedAdmissionTest, CaptureFromBeforeALateJoinIsNoRestart) {
+  position_ = {kSession + 1, 50'000};
+  send_many_bids(512, 0);
+  send_heartbeats(10);
+  position_.next_sequence = 900;
+  send_heartbeats(500);
+  send(make_opening(0, "IBM", 50));
+  EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
+}
+
+TEST_P(FeedAdmissionTest, LateLineNeitherVouchesForAnEarlierRunNorDiscardsTheNewOpening) {
+  position_ = {kSession + 1, 900};
+  send(make_opening(0, "IBM", 200));
+  send_heartbeats(10);
+  send_at({kSession + 1, 1}, make_opening(1, "IBM", 300));
+  for (int index = 0; index < 200; ++index, now_ns_ += 200 * kMicrosecondNs) {
+    send_at({kSession + 1, 4}, {});
+    send({});
+  }
+  EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
+  position_.next_sequence = 4;
+  send_heartbeats(110);
+  EXPECT_EQ(get_fresh_bid("IBM"), 300);
+}
+
+TEST_P(FeedAdmissionTest, ReplayFromTheStartRepairsAFeedGap) {
+  ++position_.next_sequence;
+  send_heartbeats(5);
+  position_ = {kSession, 1};
+  SetUp();
+  send({make_bid(0, 101)});
+  send_heartbeats(5);
+  EXPECT_EQ(get_fresh_bid("IBM"), 101);
+}
+
 TEST_P(FeedAdmissionTest, LateDuplicateOfAnEarlierSessionLosesNoState) {
   position_ = {kSession + 1, 1};
   send(make_opening(0, "IBM", 200));

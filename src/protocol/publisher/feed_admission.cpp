@@ -13,6 +13,7 @@ using Match = FeedHistory::Match;
 
 // Allows for a handler that converts its times from another clock.
 constexpr std::int64_t kMaxArrivalLeadNs = 100 * kMicrosecondNs;
+constexpr std::uint64_t kMaxOutlierUpdateCount = 256;  // What a datagram of 9000 bytes holds.
 
 [[nodiscard]] inline bool is_valid(const Update& update, std::uint32_t max_instruments) noexcept {
   const bool is_price = update.kind == UpdateKind::kQuote || update.kind == UpdateKind::kTrade;
@@ -83,6 +84,7 @@ PublishResult FeedAdmission::admit_message(const FeedMessage& message, std::int6
   }
   is_last_message_published_ = false;
   const FeedMessage timed{message.session_id, message.first_sequence, origin_time_ns, message.updates};
+  if (completes_opening(timed)) return follow_message(timed);
   if (is_next) return publish_message(timed);
   if (!is_current(message.session_id)) return admit_other_session(timed);
   return message.first_sequence > next_sequence_ ? admit_jump(timed) : admit_regression(timed);
@@ -99,15 +101,16 @@ void FeedAdmission::admit_heartbeat(std::int64_t arrival_time_ns, std::int64_t n
   }
 }
 
-const FeedAdmission::Session* FeedAdmission::find_superseded(std::uint64_t feed_id) const noexcept {
+const FeedAdmission::SupersededSession* FeedAdmission::find_superseded(std::uint64_t feed_id) const noexcept {
   for (std::uint64_t age = 1; age <= std::min<std::uint64_t>(superseded_count_, kMaxSupersededCount); ++age) {
-    const Session& session = superseded_[(superseded_count_ - age) % kMaxSupersededCount];
+    const SupersededSession& session = superseded_[(superseded_count_ - age) % kMaxSupersededCount];
     if (session.feed_id == feed_id) return &session;
   }
   return nullptr;
 }
 
-Match FeedAdmission::compare(const FeedHistory& history, const FeedMessage& message) const noexcept {
+template <typename History>
+Match FeedAdmission::compare(const History& history, const FeedMessage& message) const noexcept {
   Match match = Match::kUnknown;
   std::uint64_t sequence = message.first_sequence;
   for (const Update& update : message.updates) {
@@ -130,6 +133,32 @@ bool FeedAdmission::may_be_earlier_session(const FeedMessage& message) const noe
   return session_ && message.session_id < session_->feed_id && !was_heard_from_start(message);
 }
 
+// Everything from sequence 1 to the admitted position is a complete state, whether it is a replay or a restart.
+bool FeedAdmission::completes_opening(const FeedMessage& message) const noexcept {
+  return last_gap_.next_sequence != 0 && is_current(message.session_id) && continues_opening(message) &&
+         get_end_sequence(message) >= next_sequence_;
+}
+
+// True while the feed sends an opening that there is no history to compare with. A late line is then still in the
+// earlier run.
+bool FeedAdmission::is_restart_pending(std::int64_t arrival_time_ns) const noexcept {
+  return !has_opening_ && session_ && candidate_.has_session(session_->feed_id) && candidate_.has_opening() &&
+         arrival_time_ns - candidate_.get_last_arrival_ns() < confirmation_timeout_ns_;
+}
+
+// The middle of a session, with nothing to compare, is more often a replayed capture or a late sender than a restart
+// whose opening was lost. The exception is a return from one message with a wrong sequence.
+std::int64_t FeedAdmission::get_confirmation_timeout_ns(const FeedMessage& message) const noexcept {
+  const bool is_after_outlier = next_sequence_ - last_gap_.next_sequence <= kMaxOutlierUpdateCount &&
+                                last_gap_.next_sequence != 0 &&
+                                message.first_sequence >= last_gap_.first_missing_sequence;
+  const bool is_unproven =
+      is_current(message.session_id)
+          ? message.first_sequence < next_sequence_ && !was_heard_from_start(message) && !is_after_outlier
+          : may_be_earlier_session(message) && find_superseded(message.session_id) == nullptr;
+  return is_unproven ? FeedFloor::kTimeoutNs : confirmation_timeout_ns_;
+}
+
 PublishResult FeedAdmission::admit_other_session(const FeedMessage& message) noexcept {
   const bool has_state = next_sequence_ != 1 || superseded_count_ != 0;
   if (!has_state && !may_be_earlier_session(message)) return follow_message(message);
@@ -143,9 +172,13 @@ PublishResult FeedAdmission::admit_other_session(const FeedMessage& message) noe
 }
 
 PublishResult FeedAdmission::admit_superseded_session(const FeedMessage& message) noexcept {
-  // Another opening under the previous session's id is a new session.
-  if (message.session_id == previous_end_.session_id && continues_opening(message)) {
-    if (compare(previous_history_, message) == Match::kDifferent) return follow_message(message);
+  // Another opening under a superseded id is a new session.
+  if (continues_opening(message)) {
+    const FeedHistory::OpeningSample& opening = find_superseded(message.session_id)->opening;
+    const Match match = message.session_id == previous_end_.session_id ? compare(previous_history_, message)
+                                                                       : compare(opening, message);
+    if (match == Match::kDifferent) return follow_message(message);
+    if (opening.is_empty()) return defer_message(message);
     if (heartbeat_target_ != HeartbeatTarget::kCandidate) candidate_.add_message(message);
   }
   // One late duplicate changes nothing, but a handler that keeps getting only these has lost the current session.
@@ -192,15 +225,17 @@ PublishResult FeedAdmission::defer_message(const FeedMessage& message) noexcept 
     if (message.arrival_time_ns - candidate_.get_last_arrival_ns() > std::max(confirmation_timeout_ns_, max_age_ns_))
       candidate_.restart_timer();
     candidate_.add_message(message);
-    const bool is_unproven = may_be_earlier_session(message) && find_superseded(message.session_id) == nullptr;
-    if (candidate_.get_duration_ns() >= (is_unproven ? FeedFloor::kTimeoutNs : confirmation_timeout_ns_))
-      return follow_message(message);
+    if (candidate_.get_duration_ns() >= get_confirmation_timeout_ns(message)) return follow_message(message);
     const bool is_new_session =
         is_opening && find_superseded(message.session_id) == nullptr && !is_current(message.session_id);
     heartbeat_target_ = is_new_session ? HeartbeatTarget::kCandidate : HeartbeatTarget::kNone;
   }
   if (is_opening) return PublishResult::kAccepted;
-  counters_[Counter::kFeedMessagesIgnored].add();
+  // After a gap or a late start, the slower line has a few of these.
+  if (!is_current(message.session_id) || message.first_sequence > next_sequence_ ||
+      candidate_.get_duration_ns() > max_age_ns_) {
+    counters_[Counter::kFeedMessagesIgnored].add();
+  }
   return PublishResult::kOutOfSequence;
 }
 
@@ -208,7 +243,7 @@ PublishResult FeedAdmission::follow_message(const FeedMessage& message) noexcept
   const FeedMessage retained = candidate_.is_continued_by(message) && candidate_.reconcile_overlap(message)
                                    ? candidate_.get_message()
                                    : FeedMessage{};
-  if (!is_current(message.session_id) || message.first_sequence < next_sequence_) {
+  if (!is_current(message.session_id) || message.first_sequence <= next_sequence_ || completes_opening(message)) {
     has_opening_ = was_heard_from_start(message);
     start_session(message.session_id);
   }
@@ -221,15 +256,22 @@ PublishResult FeedAdmission::follow_message(const FeedMessage& message) noexcept
 
 void FeedAdmission::start_session(std::uint64_t feed_id) noexcept {
   if (session_ && next_sequence_ != 1) {
-    superseded_[superseded_count_++ % kMaxSupersededCount] = *session_;
+    superseded_[superseded_count_++ % kMaxSupersededCount] = {*session_, FeedHistory::OpeningSample(history_)};
     previous_end_ = {session_->feed_id, next_sequence_};
     std::swap(history_, previous_history_);
+  }
+  // A session that awaited confirmation started before this one too.
+  if (const std::uint64_t other_id = candidate_.get_message().session_id;
+      candidate_.has_session(other_id) && other_id != feed_id && !is_current(other_id) && has_opening_ &&
+      find_superseded(other_id) == nullptr) {
+    superseded_[superseded_count_++ % kMaxSupersededCount] = {{other_id, other_id}, {}};
   }
   const Session* const earlier = find_superseded(feed_id);
   if (earlier != nullptr) counters_[Counter::kFeedRestarts].add();
   session_ = {feed_id, earlier != nullptr ? earlier->published_id + kSessionRestartIncrement : feed_id};
   next_sequence_ = 1;
   has_unpublished_loss_ = false;
+  last_gap_ = {};
   history_.clear();
   sink_.start_session(session_->published_id);
 }
@@ -239,19 +281,24 @@ PublishResult FeedAdmission::publish_message(const FeedMessage& message) noexcep
   if (const std::uint64_t other_id = candidate_.get_message().session_id;
       candidate_.has_session(other_id) && other_id < message.session_id && !candidate_.was_heard_from_start() &&
       find_superseded(other_id) == nullptr && candidate_.get_age_ns() >= confirmation_timeout_ns_) {
-    superseded_[superseded_count_++ % kMaxSupersededCount] = {other_id, other_id};
+    superseded_[superseded_count_++ % kMaxSupersededCount] = {{other_id, other_id}, {}};
   }
   // The opening of another session is kept, because its sender can outlive the current one.
-  if (candidate_.has_session(message.session_id)) candidate_.clear();
+  const bool may_be_late_line = is_restart_pending(message.arrival_time_ns);
+  const std::int64_t origin_time_ns =
+      may_be_late_line && message.arrival_time_ns - candidate_.get_last_arrival_ns() < max_age_ns_ / 2
+          ? candidate_.get_last_arrival_ns() - candidate_.get_age_ns()
+          : message.arrival_time_ns;
+  if (candidate_.has_session(message.session_id) && !may_be_late_line) candidate_.clear();
   if (!candidate_.has_opening()) candidate_.discard_updates();
   candidate_.restart_timer();
   superseded_since_ns_.reset();
   heartbeat_target_ = HeartbeatTarget::kAdmitted;
   if (has_unpublished_loss_ && get_end_sequence(message) == next_sequence_) return PublishResult::kAccepted;
   has_unpublished_loss_ = false;
-  is_last_message_published_ = true;
-  if (message.first_sequence > next_sequence_) publish_gap(message.first_sequence, message.arrival_time_ns);
-  return publish_updates(message.updates.subspan(next_sequence_ - message.first_sequence), message.arrival_time_ns);
+  is_last_message_published_ = !may_be_late_line;
+  if (message.first_sequence > next_sequence_) publish_gap(message.first_sequence, origin_time_ns);
+  return publish_updates(message.updates.subspan(next_sequence_ - message.first_sequence), origin_time_ns);
 }
 
 inline PublishResult FeedAdmission::publish_updates(std::span<const Update> updates,
@@ -295,6 +342,7 @@ inline void FeedAdmission::publish_valid_updates(std::span<const Update> updates
 void FeedAdmission::publish_gap(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept {
   Update update{.kind = UpdateKind::kFeedGap};
   update.payload_words = {std::exchange(next_sequence_, next_sequence), next_sequence, 0};
+  last_gap_ = update.feed_gap;
   sink_.apply_gap(update, origin_time_ns);
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "furlong/feed_message.hpp"
 #include "protocol/host_context.hpp"
@@ -58,6 +58,9 @@ class FeedAdmission {
     std::uint64_t feed_id = 0;
     std::uint64_t published_id = 0;
   };
+  struct SupersededSession : Session {
+    FeedHistory::OpeningSample opening;
+  };
   enum class HeartbeatTarget : std::uint8_t { kNone, kAdmitted, kCandidate };
 
   static constexpr std::size_t kMaxSupersededCount = 256;
@@ -65,11 +68,15 @@ class FeedAdmission {
   [[nodiscard]] bool is_current(std::uint64_t feed_id) const noexcept {
     return session_ && session_->feed_id == feed_id;
   }
-  [[nodiscard]] const Session* find_superseded(std::uint64_t feed_id) const noexcept;
-  [[nodiscard]] FeedHistory::Match compare(const FeedHistory& history, const FeedMessage& message) const noexcept;
+  [[nodiscard]] const SupersededSession* find_superseded(std::uint64_t feed_id) const noexcept;
+  template <typename History>
+  [[nodiscard]] FeedHistory::Match compare(const History& history, const FeedMessage& message) const noexcept;
   [[nodiscard]] bool was_heard_from_start(const FeedMessage& message) const noexcept;
   [[nodiscard]] bool may_be_earlier_session(const FeedMessage& message) const noexcept;
   [[nodiscard]] bool continues_opening(const FeedMessage& message) const noexcept;
+  [[nodiscard]] bool completes_opening(const FeedMessage& message) const noexcept;
+  [[nodiscard]] bool is_restart_pending(std::int64_t arrival_time_ns) const noexcept;
+  [[nodiscard]] std::int64_t get_confirmation_timeout_ns(const FeedMessage& message) const noexcept;
 
   PublishResult admit_other_session(const FeedMessage& message) noexcept;
   PublishResult admit_superseded_session(const FeedMessage& message) noexcept;
@@ -95,6 +102,7 @@ class FeedAdmission {
 
   std::optional<Session> session_;
   std::uint64_t next_sequence_ = 1;
+  FeedGap last_gap_{};  // Of the current session.
   HeartbeatTarget heartbeat_target_ = HeartbeatTarget::kNone;
   bool has_opening_ = false;
   bool is_last_message_published_ = false;
@@ -106,7 +114,7 @@ class FeedAdmission {
   // Of the last earlier session that had updates. The position has the feed's own session id.
   FeedHistory previous_history_;
   FeedPosition previous_end_;
-  std::array<Session, kMaxSupersededCount> superseded_{};  // A ring.
+  std::vector<SupersededSession> superseded_{kMaxSupersededCount};  // A ring.
   std::uint64_t superseded_count_ = 0;
 };
 

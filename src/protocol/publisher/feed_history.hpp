@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <optional>
@@ -65,6 +66,35 @@ class FeedHistory {
   [[nodiscard]] bool covers(std::uint64_t sequence) const noexcept {
     return find_digest(sequence) || find_digest((sequence | (kSampleInterval - 1)) + 1);
   }
+
+  // A sample of one session's opening, small enough to keep for many sessions.
+  class OpeningSample {
+   public:
+    OpeningSample() = default;
+    explicit OpeningSample(const FeedHistory& history) noexcept {
+      for (std::uint64_t sequence = 1; sequence < kOpeningCount;
+           sequence = sequence + 1 < kDenseCount ? sequence + 1 : (sequence | (kSampleInterval - 1)) + 1) {
+        digests_[get_index(sequence)] = history.find_digest(sequence).value_or(0);
+      }
+    }
+    [[nodiscard]] bool is_empty() const noexcept { return digests_[1] == 0; }
+    [[nodiscard]] Match compare(std::uint64_t sequence, const Update& update) const noexcept {
+      const std::uint32_t digest = digests_[get_index(sequence)];
+      if (digest == 0) return Match::kUnknown;
+      return digest == get_update_digest(update) ? Match::kSame : Match::kDifferent;
+    }
+
+   private:
+    static constexpr std::uint64_t kDenseCount = 256;
+
+    // 0 for a sequence that is not sampled.
+    [[nodiscard]] static std::uint64_t get_index(std::uint64_t sequence) noexcept {
+      if (sequence < kDenseCount) return sequence;
+      return sequence < kOpeningCount && sequence % kSampleInterval == 0 ? kDenseCount + sequence / kSampleInterval : 0;
+    }
+
+    std::array<std::uint32_t, kDenseCount + kOpeningCount / kSampleInterval> digests_{};  // 0: unknown.
+  };
 
  private:
   struct Entry {

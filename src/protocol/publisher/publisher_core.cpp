@@ -43,7 +43,10 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
 }
 
 void PublisherCore::start_session(std::uint64_t session_id) noexcept {
-  if (first_arrival_ns_ != kNoTimeNs) previous_session_id_ = standby_.get_feed_position().session_id;
+  // A linked handler that waits until it is ready has only heartbeats in a session of its own.
+  if (standby_.get_feed_position().next_sequence != 1 ||
+      (is_writing_ && writer_.get_state().get_feed_position().next_sequence != 1))
+    previous_session_id_ = standby_.get_feed_position().session_id;
   standby_.start_session(session_id);
   mirror_.reset();
   is_writing_ = false;
