@@ -39,6 +39,8 @@ bool LatenessPolicy::check_lag(const BatchReader& reader, std::int64_t now_ns) n
   // Every update is old when the publisher itself is late, and loading the cursor at each poll would slow it further.
   if (now_ns < next_lag_check_ns_) return false;
   next_lag_check_ns_ = now_ns + max_lag_ns_ / kLagChecksPerMaxLag;
+  // A takeover or a repair writes old updates at once. That is no lag of this subscriber.
+  if (now_ns - caught_up_ns_ <= max_lag_ns_) return false;
   const BatchReader::Lag lag = reader.measure_lag();
   const bool is_replay_slow = now_ns - replay_since_ns_ > max_lag_ns_;
   // Another snapshot would leave this subscriber as far behind as the last one did, so that lag does not count.

@@ -13,7 +13,9 @@ class LatenessPolicy {
   void configure(const SubscriberOptions& options, std::int64_t max_age_ns, std::uint32_t max_instruments) noexcept;
 
   void record_poll(std::int64_t now_ns, bool may_have_backlog) noexcept {
+    if (!may_have_backlog) caught_up_ns_ = last_poll_ns_;
     if (!may_have_backlog) replay_since_ns_ = now_ns;
+    last_poll_ns_ = now_ns;
     if (snapshot_start_ns_ != kNoTimeNs) [[unlikely]] {
       snapshot_cost_ns_ = now_ns - std::exchange(snapshot_start_ns_, kNoTimeNs);
     }
@@ -36,6 +38,8 @@ class LatenessPolicy {
   std::int64_t max_lag_ns_ = 0;
   std::int64_t max_copy_ns_ = 0;
   std::int64_t replay_since_ns_ = kNoTimeNs;  // The last poll that started without a known backlog.
+  std::int64_t caught_up_ns_ = kNoTimeNs;     // The poll before that one, which left no backlog.
+  std::int64_t last_poll_ns_ = kNoTimeNs;
   // From the start of the last snapshot to the next poll, callbacks included. It counts until the subscriber is live.
   std::int64_t snapshot_start_ns_ = kNoTimeNs;
   std::int64_t snapshot_cost_ns_ = 0;

@@ -198,6 +198,15 @@ TEST_F(Lateness, SubscriberFarBehindTakesSnapshot) {
   EXPECT_THAT(drain(), ElementsAre("stale", "gap late 4..20003", "snapshot 1:20003 IBM", "live"));
 }
 
+TEST_F(Lateness, BacklogThatIsWrittenAtOnceIsReplayed) {
+  subscribe();
+  const std::int64_t stall_start_ns = test_time_ns;
+  ASSERT_THAT(drain_after(100 * kMillisecondNs), ElementsAre("stale"));
+  test_time_ns = stall_start_ns;  // The origin times of a takeover's backlog.
+  publish_over(20'000, 100 * kMillisecondNs);
+  EXPECT_THAT(drain(), testing::SizeIs(20'001));
+}
+
 TEST_F(Lateness, SubscriberWithinMaxLagReplays) {
   subscribe({.max_lag_ns = 200 * kMillisecondNs});
   publish_over(20'000, 100 * kMillisecondNs);

@@ -1,5 +1,6 @@
 #include "protocol/publisher/publisher_loop.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace furlong {
@@ -20,9 +21,13 @@ bool PublisherLoop::poll() noexcept {
 
 bool PublisherLoop::run_pass() noexcept {
   update_membership();  // PublisherCore::publish can change the role too.
+  const std::int64_t start_ns = context_.clock.read_time_ns();
   has_work_ = core_.is_active() ? run_active_pass() : standby_loop_.poll();
   update_membership();
-  next_pass_ns_ = context_.clock.read_time_ns() + (core_.is_active() ? kActivePassIntervalNs : kStandbyPassIntervalNs);
+  // A standby's feed gets as much time as the pass took, or a backlog of the stream would make it overflow.
+  const std::int64_t end_ns = context_.clock.read_time_ns();
+  const std::int64_t interval_ns = std::clamp(end_ns - start_ns, kStandbyPassIntervalNs, kActivePassIntervalNs);
+  next_pass_ns_ = end_ns + (core_.is_active() ? kActivePassIntervalNs : interval_ns);
   return has_work_;
 }
 

@@ -65,6 +65,7 @@ void TakeoverPolicy::on_displacement(std::int64_t now_ns) noexcept {
                                          kMaxBackoffFactor * election_timeout_ns_)
                             : 0;
   displacement_ns_ = now_ns;
+  if (is_repeated) repeated_displacement_ns_ = now_ns;
   silence_timeout_ns_ = std::min(kSilenceTimeoutFactor * silence_timeout_ns_, election_timeout_ns_);
   if (now_ns - preemption_ns_ >= kBackoffMemoryFactor * election_timeout_ns_) return;
   if (preemption_ns_ - next_preemption_ns_ > kMaxPreemptionBackoffNs) preemption_backoff_ns_ = 0;
@@ -155,6 +156,9 @@ bool TakeoverPolicy::is_takeover_due(const StandbyStatus& own, std::int64_t now_
   if (now_ns - displacement_ns_ > kSilenceTimeoutMemoryNs) silence_timeout_ns_ = context_.config.takeover_timeout_ns;
   if (accepts_handover(own, now_ns) || (is_more_complete(own) && now_ns - displacement_ns_ >= backoff_ns_)) return true;
 
+  // Another publisher keeps displacing this one, to which no host answers. So its epochs only disturb the others.
+  if (other_host_heard_ns_ <= repeated_displacement_ns_ && now_ns - repeated_displacement_ns_ < kMaxPreemptionBackoffNs)
+    return false;
   const std::int64_t rank = get_rank();
   const std::int64_t start_delay_ns =
       context_.host_index != publishers_.front() && !has_seen_progress_ ? kStartFactor * election_timeout_ns_ : 0;

@@ -27,7 +27,9 @@ class TakeoverPolicy {
 
   // Any host's view of its segment, this host's included.
   void on_stream_status(const StatusMessage& status, const StandbyStatus& own, std::int64_t now_ns) noexcept;
-  void on_own_server_status(std::int64_t now_ns) noexcept { own_server_heard_ns_ = now_ns; }
+  void on_host_heard(std::uint32_t host_index, std::int64_t now_ns) noexcept {
+    (host_index == context_.host_index ? own_server_heard_ns_ : other_host_heard_ns_) = now_ns;
+  }
   // For a step-down that this publisher did not ask for.
   void on_displacement(std::int64_t now_ns) noexcept;
   // Call it after draining the sockets. It may send probes to other hosts.
@@ -63,6 +65,7 @@ class TakeoverPolicy {
   StallDetector staleness_{false};  // Counts only the other hosts, and only while they are fresh.
   std::int64_t last_check_ns_ = kNoTimeNs;
   std::int64_t own_server_heard_ns_ = kNoTimeNs;
+  std::int64_t other_host_heard_ns_ = kNoTimeNs;
 
   // A preemption is a takeover from a publisher that still serves hosts, although late.
   std::int64_t preemption_ns_ = kNoTimeNs;
@@ -77,6 +80,7 @@ class TakeoverPolicy {
   std::uint32_t witness_index_ = 0;
   std::int64_t witness_probe_ns_ = kNoTimeNs;
   std::int64_t displacement_ns_ = kNoTimeNs;
+  std::int64_t repeated_displacement_ns_ = kNoTimeNs;
   std::int64_t backoff_ns_ = 0;
 };
 
