@@ -161,7 +161,9 @@ bool TakeoverPolicy::is_takeover_due(const StandbyStatus& own, std::int64_t now_
     return false;
   const std::int64_t rank = get_rank();
   const std::int64_t start_delay_ns =
-      context_.host_index != publishers_.front() && !has_seen_progress_ ? kStartFactor * election_timeout_ns_ : 0;
+      context_.host_index != publishers_.front() && !has_seen_progress_ && !own.can_continue
+          ? kStartFactor * election_timeout_ns_
+          : 0;
   const auto has_expired = [&](const StallDetector& detector, std::int64_t factor, std::int64_t unit_ns) {
     return detector.get_stall_ns() >= factor * unit_ns + rank * unit_ns / 2 + start_delay_ns + backoff_ns_;
   };
