@@ -64,7 +64,8 @@ class Publisher {
   static void request_reload() noexcept;
 
   [[nodiscard]] bool is_active() const noexcept;
-  // True once this publisher is active or follows an active one.
+  // True if this publisher is active, or could take over now without losing state. Before its first update, it only has
+  // to follow an active one.
   [[nodiscard]] bool is_ready() const noexcept;
   [[nodiscard]] Epoch get_epoch() const noexcept;
   // The last sequence of get_epoch() in this host's segment.
