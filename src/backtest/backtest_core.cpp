@@ -130,7 +130,6 @@ void BacktestCore::install_snapshot() {
     host_->install_table(table, has_gap_cause(input_.get_entry()), now_ns_);
     return input_.advance();
   }
-  host_->set_live(false, now_ns_);  // The recording ends inside the snapshot.
 }
 
 }  // namespace furlong

@@ -16,7 +16,8 @@
 namespace furlong {
 namespace {
 
-constexpr std::size_t kReadAheadBlockCount = 384;  // 1.5M updates, or 72 MiB.
+constexpr std::size_t kReadAheadBlockCount = 384;   // 1.5M updates, or 72 MiB.
+constexpr std::size_t kMaxDeferredCount = 100'000;  // They are sent at once, so they must fit the socket buffers.
 
 struct MeasuredTrace {
   std::unique_ptr<Trace> trace;
@@ -77,6 +78,8 @@ std::unique_ptr<Trace> make_file_trace(const FeedConfig& config, std::span<const
   options.report_warning = [](std::string_view message) { get_logger()->warn(message); };
   MeasuredTrace input = measure_files(config, files, options, use);
   const bool is_replay = use != TraceUse::kConversion;
+  if (config.source == FeedSourceKind::kUdp)
+    input.trace = defer_stale_entries(std::move(input.trace), kMaxDeferredCount);
   if (is_replay || get_refresh_cycle_ns(config) != 0) input.trace = flatten_snapshots(std::move(input.trace));
   if (is_replay) {
     auto trace = std::make_unique<ReadAheadTrace>(std::move(input.trace), kReadAheadBlockCount);

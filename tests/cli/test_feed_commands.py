@@ -1,6 +1,7 @@
 """furlong convert, feed and record, with real publishers."""
 
 import csv
+import shutil
 import signal
 import struct
 import subprocess
@@ -153,3 +154,57 @@ def test_recorder_reports_a_write_error_and_its_file_replays(cluster):
     assert len(compute_file_state(cluster, path)) >= 20
     assert "the file exists" in cluster.run_command(*arguments, expected_status=1).stderr
     assert path.stat().st_size == 200001
+
+
+def decode_columns(payload, count):
+    content = subprocess.run(["zstd", "-d"], input=payload, capture_output=True, check=True).stdout
+    columns, offset = [], 1
+    for _ in range(9):
+        exponent, width, exception_count = struct.unpack_from("<BBH", content, offset)
+        planes = content[offset + 4 :][: width * count]
+        significands = (int.from_bytes(planes[index::count], "little") for index in range(count))
+        columns.append([((value >> 1) ^ -(value & 1)) * 10**exponent for value in significands])
+        offset += 4 + len(planes)
+        for index, value in struct.iter_unpack("<Hq", content[offset:][: 10 * exception_count]):
+            columns[-1][index] = value
+        offset += 10 * exception_count
+    return content[0], zip(*columns)
+
+
+@pytest.mark.skipif(not shutil.which("zstd"), reason="the zstd program is not installed")
+def test_compressed_file_follows_its_documentation(cluster):
+    path, fixed_path = cluster.directory / "a.feed", cluster.directory / "b.feed"
+    cluster.run_command("convert", *GENERATOR_OPTIONS, path, "--update-count", "10000")
+    cluster.run_command("convert", *GENERATOR_OPTIONS, fixed_path, "--update-count", "10000", "--fixed-records")
+    content, offset, slots, records = path.read_bytes(), 64, {}, b""
+    while content[offset + 4] == 1:
+        count, time_ns, size = struct.unpack_from("<Hq16xI", content, offset + 6)
+        follows_schedule, rows = decode_columns(content[offset + 40 :][:size], count)
+        offset += 40 + size
+        source_time_ns = 0
+        for time_change, instrument_id, type_bits, source_change, first, second, trade_size, low, high in rows:
+            time_ns += time_change
+            source_time_ns += source_change + follows_schedule * time_change
+            words = slots.setdefault((instrument_id + 50065 * ((type_bits ^ 0x101) & 0xFF)) % 2**17, [0] * 4)
+            for index, change in enumerate([first, second + trade_size, low, high]):
+                words[index] = (words[index] + change) % 2 ** (64 if index < 2 else 32)
+            records += struct.pack("<qIIqQQII", time_ns, instrument_id, type_bits ^ 0x101, source_time_ns, *words)
+    assert records == fixed_path.read_bytes()[64:]
+
+
+def test_rotated_recording_converts_whole_by_range_and_from_a_pipe(cluster):
+    start_sole_publisher(cluster, 'source = "generator"\ninstrument_count = 20\nrate = 20000')
+    path, output_path = cluster.directory / "day", cluster.directory / "output"
+    options = ["--config", cluster.config_path, "--host", "alpha", "--rotate-size", "5kB"]
+    recorder = cluster.start_command("record", path, *options)
+    wait_until(path.with_suffix(".000004").exists, "the recording has four parts")
+    recorder.terminate()
+    assert recorder.wait(TIMEOUT_SECONDS) == 0
+    parts = sorted(cluster.directory.glob("day.*"))
+    expected = compute_file_state(cluster, f"{path}.*")
+    cluster.run_command("convert", *parts, output_path, "--from", "1ns", "--to", "2200-01-01T00:00:00Z")
+    assert compute_file_state(cluster, output_path) == expected
+    command = [cluster.furlong_binary, "convert", "-", output_path, "--overwrite"]
+    subprocess.run(command, input=parts[-1].read_bytes(), check=True)
+    assert compute_file_state(cluster, output_path) == expected
+    assert "OUTPUT is a recording" in cluster.run_command("convert", *parts, "--overwrite", expected_status=1).stderr

@@ -129,6 +129,32 @@ TEST(Recording, ReplaysAnOutageAsStaleWhetherOrNotTheRecorderRanDuringIt) {
   EXPECT_LT(measure_max_replay_age_ns(make_recording({50, 50})), 2 * kMillisecondNs);
 }
 
+TEST(Recording, SendsNothingToTheLiveFeedDuringAStalePeriod) {
+  TraceBlock block;
+  block.append(0, make_definition(0, 0, make_symbol("A")));
+  block.append(1, make_freshness_marker(false));
+  block.append(2, make_trade(0, 0, {1, 10}));
+  block.append(3, make_trade(0, 0, {2, 20}));
+  block.append(9, make_freshness_marker(true));
+  for (const std::size_t max_count : {1, 2}) {
+    const TraceBlock actual = decode_trace(defer_stale_entries(std::make_unique<BufferedTrace>(block), max_count));
+    EXPECT_THAT(actual.times_ns, testing::Each(testing::AnyOf(0, 9)));
+    EXPECT_EQ(std::ranges::count(actual.updates, UpdateKind::kFeedGap, &Update::kind), max_count == 1 ? 1 : 0);
+    EXPECT_THAT(describe_valid_fields(compute_state(actual.updates)), testing::HasSubstr("trade=2,20@0 volume=30"));
+  }
+}
+
+TEST(Recording, ThatEndsInsideASnapshotHasNoValidFieldAndStillConverts) {
+  TraceBlock block;
+  block.append(0, make_position_marker(kSnapshotBeginMarker, {}));
+  block.append(0, make_definition(0, 0, make_symbol("A")));
+  const TemporaryDirectory directory;
+  RecordingOutput({.path = directory.get_path("recording")}, 0).write_block(block.get_buffer());
+  const std::string recording = read_file(directory.get_path("recording"));
+  EXPECT_EQ(count_gaps(recording), 1);
+  EXPECT_EQ(replay_valid_fields(encode_trace(read_all(*open_bytes(recording)), write_binary_feed)), "");
+}
+
 TEST(Recording, RotatesWithoutLosingAnUpdateAndEachPartStandsAlone) {
   RecordedStream whole(1);
   RecordedStream rotated(1, {}, 2000);

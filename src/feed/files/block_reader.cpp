@@ -127,9 +127,11 @@ void BlockFileTrace::finish_at_invalid_block(std::size_t block_size) {
   report_warning_(fmt::format("{}: the recorder did not finish; the recording ends at byte {}", file.name, offset));
   is_finished_ = true;
   if (!validator_.is_inside_snapshot()) return;
-  const TraceBuffer entries = add_entries(1);  // Half a snapshot is no state that a reader had.
-  entries.times_ns[0] = validator_.get_time_ns() - first_time_ns_;
-  entries.updates[0] = make_feed_gap(0);
+  // Half a snapshot is no state that a reader had.
+  for (const Update& entry :
+       {make_feed_gap(0), make_snapshot_end_marker({}, GapCause::kHostRecovery), make_freshness_marker(false)}) {
+    append_entry(validator_.get_time_ns() - first_time_ns_, entry);
+  }
 }
 
 }  // namespace furlong

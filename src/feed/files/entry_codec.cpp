@@ -18,7 +18,7 @@ namespace furlong {
 namespace {
 
 // The second word is a price in a quote and a size in a trade, which have different exponents.
-enum Column : std::uint8_t {
+enum class Column : std::uint8_t {
   kTime,
   kInstrument,
   kType,
@@ -29,6 +29,7 @@ enum Column : std::uint8_t {
   kWord2Low,
   kWord2High
 };
+using enum Column;
 constexpr std::size_t kColumnCount = 9;
 constexpr std::uint64_t kCommonType = 0x101;  // A quote that ends its event.
 
@@ -70,8 +71,8 @@ unsigned choose_exponent(std::span<const std::uint64_t> values) noexcept {
   constexpr unsigned kSampleSize = 32;
   std::array<unsigned, kPowersOfTen.size()> saved_digits{};
   unsigned sample_size = 0;
-  for (auto value = values.rbegin(); value != values.rend(); ++value) {
-    auto quotient = static_cast<std::int64_t>(*value);
+  for (std::size_t count = values.size(); count != 0; --count) {
+    auto quotient = static_cast<std::int64_t>(values[count - 1]);  // The first values often lack a history.
     if (quotient == 0) continue;
     for (unsigned exponent = 1; exponent < saved_digits.size() && quotient % 10 == 0; ++exponent, quotient /= 10) {
       saved_digits[exponent] += exponent;
@@ -206,7 +207,9 @@ std::span<const std::byte> EntryEncoder::encode_block(const TraceBuffer& entries
     const auto words = std::bit_cast<std::array<std::uint64_t, 5>>(entries.updates[index]);
     const auto previous = std::exchange(history_.get_payload(entries.updates[index]), {words[2], words[3], words[4]});
     const auto entry_time_ns = static_cast<std::uint64_t>(entries.times_ns[index]);
-    const auto store_value = [=](Column column, std::uint64_t value) { values[column * count + index] = value; };
+    const auto store_value = [=](Column column, std::uint64_t value) {
+      values[static_cast<std::size_t>(column) * count + index] = value;
+    };
     store_value(kTime, entry_time_ns - std::exchange(time_ns, entry_time_ns));
     store_value(kInstrument, words[0] & 0xFFFF'FFFFU);
     store_value(kType, words[0] >> 32U ^ kCommonType);
@@ -219,7 +222,9 @@ std::span<const std::byte> EntryEncoder::encode_block(const TraceBuffer& entries
     store_value(kWord2High, extend_sign((words[4] >> 32U) - (previous[2] >> 32U)));
   }
   ZSTD_outBuffer output{payload_.data(), payload_.size(), 0};
-  const auto get_column = [&](std::size_t column) { return std::span(values_).subspan(column * count, count); };
+  const auto get_column = [&](auto column) {
+    return std::span(values_).subspan(static_cast<std::size_t>(column) * count, count);
+  };
   const auto follows_schedule = static_cast<std::byte>(subtract_schedule(get_column(kTime), get_column(kSourceTime)));
   compress_bytes(compressor_.get(), {&follows_schedule, 1}, ZSTD_e_continue, output);
   for (std::size_t column = 0; column < kColumnCount; ++column) {
@@ -261,7 +266,7 @@ bool EntryDecoder::decode_block(std::span<const std::byte> payload, std::int64_t
   std::uint64_t source_time_ns = 0;
   const std::uint64_t* const values = values_.data();
   for (std::size_t index = 0; index < count; ++index) {
-    const auto get_value = [=](Column column) { return values[column * count + index]; };
+    const auto get_value = [=](Column column) { return values[static_cast<std::size_t>(column) * count + index]; };
     time_ns += get_value(kTime);
     source_time_ns += get_value(kSourceTime) + (get_value(kTime) & schedule_mask);
     const std::uint64_t type = get_value(kType) ^ kCommonType;

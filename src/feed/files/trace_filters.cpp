@@ -1,5 +1,6 @@
 #include "feed/files/trace_filters.hpp"
 
+#include <algorithm>
 #include <stdexcept>
 #include <utility>
 #include <vector>
@@ -49,6 +50,43 @@ class RangeTrace final : public BufferedTrace {
   TraceCursor input_;
   std::int64_t begin_ns_;
   std::int64_t end_ns_;
+};
+
+class DeferringTrace final : public BufferedTrace {
+ public:
+  DeferringTrace(std::unique_ptr<Trace> input, std::size_t max_deferred_count)
+      : input_(std::move(input)), max_deferred_count_(max_deferred_count) {}
+
+  std::int64_t get_start_time_ns() override { return input_.get_trace().get_start_time_ns(); }
+
+ private:
+  bool decode_next() override {
+    if (!input_.has_entry()) return false;
+    for (; input_.has_buffered_entry(); input_.advance()) convert_entry(input_.get_entry());
+    return true;
+  }
+
+  void convert_entry(const Update& entry) {
+    const auto emit = [this](const Update& update) { append_entry(input_.get_time_ns(), update); };
+    table_.apply_entry(entry);
+    if (table_.is_live() || entry.kind == kStaleMarker) {
+      emit(entry);
+    } else if (deferred_.size() <= max_deferred_count_) {
+      deferred_.push_back(entry);
+    }
+    if (entry.kind != kLiveMarker) return;
+    if (deferred_.size() > max_deferred_count_) {
+      table_.emit_snapshot(emit);
+    } else {
+      std::ranges::for_each(deferred_, emit);
+    }
+    deferred_.clear();
+  }
+
+  TraceCursor input_;
+  std::size_t max_deferred_count_;
+  MarketTable table_;
+  std::vector<Update> deferred_;
 };
 
 class FlatTrace final : public BufferedTrace {
@@ -128,6 +166,10 @@ class FlatTrace final : public BufferedTrace {
 
 std::unique_ptr<Trace> select_time_range(std::unique_ptr<Trace> trace, std::int64_t begin_ns, std::int64_t end_ns) {
   return std::make_unique<RangeTrace>(std::move(trace), begin_ns, end_ns);
+}
+
+std::unique_ptr<Trace> defer_stale_entries(std::unique_ptr<Trace> trace, std::size_t max_deferred_count) {
+  return std::make_unique<DeferringTrace>(std::move(trace), max_deferred_count);
 }
 
 std::unique_ptr<Trace> flatten_snapshots(std::unique_ptr<Trace> trace, std::function<void()> on_stale_period) {
