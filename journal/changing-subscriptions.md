@@ -37,9 +37,20 @@ of three.
 The guess was that a loop over 40,000 integers costs little beside the cache misses. The two loops were 85% of the time. The benchmark's symbols are
 decimal numbers, so each prefix shares its first two characters with 1,111 of them and copies ten times what it needs.
 
+The last build on the quiet machine, median of three runs, in µs:
+
+| Addition | p50 | p99 |
+|---|---|---|
+| One symbol, C++ | 9.0 | 28 |
+| One symbol, C | 9.8 | 30 |
+| One symbol, Python | 17 | 44 |
+| A prefix of 111 symbols, C++ | 106 | 174 |
+
 ## What the random histories found
 
 The property test adds and removes symbols and prefixes between laps, symbol moves and epoch changes. It found two bugs in 800 seeds, and then none in 20,000:
 
 - If a gap's snapshot completed an addition, an instrument with no update in its epoch was not listed as changed. Its sequence was 0, like that of the empty state.
 - An instrument that a failed snapshot had marked as changed was still listed after its removal.
+
+It also fails within 50 seeds if the copies skip their replay, do not wait for the reader, or ignore a definition on the way.

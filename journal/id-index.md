@@ -98,7 +98,7 @@ hash. Above 700 symbols, and without AVX-512 VBMI, the gather remains.
 
 ## Removing the Bloom filter
 
-It was a third implementation of one test, 110 lines that only processors with AVX-512 VBMI ran. The same command, 7e4c913 against a build
+It was a third implementation of one test, and only processors with AVX-512 VBMI ran it. The same command, 7e4c913 against a build
 without it, alternately:
 
 | Machine | Build | 10 subscribed | 400 |
@@ -108,5 +108,5 @@ without it, alternately:
 | Quiet machine, three runs | 7e4c913 | 0.88 (0.88-0.90) | 1.07 (1.06-1.10) |
 | | Gather only | 0.87 (0.86-0.87) | 1.11 (1.09-1.12) |
 
-The largest loss is 0.6 ns an update, or 0.6% of a core at 10M/s. The quiet machine shows none; whether its processor had VBMI was not
-recorded. 7e4c913 is the last release with the filter.
+The largest loss is 0.6 ns an update, or 0.6% of a core at 10M/s. The quiet machine shows none, but it lacked VBMI when that was checked
+in a later run, so both builds probably used the gather there. 7e4c913 is the last release with the filter.

@@ -65,3 +65,36 @@ prefetched 16 slots ahead. The first attempt prefetched for the slot 8 ahead onl
 corrected and the empty state static (e0e249c), p50 during the opening fell from 330-840 µs to 3-9 µs.
 
 The scenario then had a p50 of 1.02-1.04 µs and a p99.9 of 69-99 µs in three runs, over a floor of 36-66 µs.
+
+## The subscriber's share of a burst and of the highest rate
+
+Two targets were open: half of Aeron's 9.1 µs for 256 updates at one instant, and 64M/s to 20 readers. To bound what any change to the subscriber could gain,
+a temporary build had a variant that keeps no instrument state at all. `furlong_fan_out` with 20 readers on the quiet machine, median of three runs:
+
+| Variant | Backlog, one reader, ns an update | The same, 20 readers at 30M/s | 256 at once, p50, µs | The same, timing every 17th callback |
+|---|---|---|---|---|
+| 7e4c913 | 13.4 | 15.7 | 9.3 | 6.1 |
+| **Slots are prefetched while a batch is copied** | 14.2 | 17.3 | 8.8 | 6.0 |
+| Slots are prefetched during the callbacks, as in 7e4c913 | 13.5 | 15.7 | 9.1 | 6.2 |
+| The look-ahead starts at a backlog of 384 instead of 1,024 | 14.6 | 16.1 | 8.7 | 5.8 |
+| `PREFETCHNTA` for slots | 14.4 | 16.6 | 9.3 | 5.7 |
+| 4 slots are prefetched after a read, instead of 8 or 16 | 14.4 | 16.9 | 8.9 | 6.0 |
+| No state: the limit | 8.2 | 9.5 | 7.9 | 5.3 |
+
+- **The burst.** The median update waits for the 127 callbacks before it, and the benchmark's callback executes `RDTSCP` and updates a histogram. Timing fewer
+  of them removes 2.8 µs, and `publish` returns for the median update only after 3.2 µs. The whole state costs under 1 µs, so no change to the subscriber
+  reaches 4.6 µs. The guess had been cache misses on the state; on a busy development machine, 100 instruments instead of 40,000 gave 9.7 µs against 10.2.
+- **The rate.** A reader among 20 needs 15 to 17 ns, so it could follow about 60M/s. But with 64M/s offered, the publisher reached 38 to 62M/s in every
+  variant, also with stateless readers that had no gap. Both sides are short of the target.
+- **Prefetching during the callbacks** needed an address difference in an installed header. It is worth 5 to 10% with a backlog, and nothing at 10M/s
+  (p50 0.97 µs with it and 0.92 without), so it was removed.
+- The 0.08 µs that [was lost at 10M/s](highest-rate.md) is not in the prefetches after a read: 0.92 µs with either count.
+
+Two more changes, in six runs on another quiet machine. Neither is outside the range between runs, so neither was kept:
+
+| Variant | One reader, ns an update | 20 readers |
+|---|---|---|
+| Unchanged | 14.0 (12.2-17.1) | 15.6 (14.3-18.2) |
+| Instruments are prefetched inside the copy loop | 14.5 (12.0-18.7) | 16.4 (15.7-17.5) |
+| A quote skips the tests of validity while no instrument is invalid | 15.1 (13.3-16.6) | 14.6 (14.1-16.5) |
+| Both | 13.4 (11.9-14.2) | 15.2 (14.0-17.6) |
