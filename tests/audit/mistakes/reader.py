@@ -41,11 +41,14 @@ class Reader:
         epoch = self.subscriber.get_epoch()
         return f"{epoch.counter}:{epoch.incarnation}"
 
+    def has_deadline(self, delivery: furlong.Update | furlong.Change) -> bool:
+        return delivery.fresh_until_ns != furlong.NEVER_FRESH_NS
+
     def write_delivery(self, delivery: furlong.Update | furlong.Change, trade: furlong.Trade | None) -> None:
         answers = {"status": delivery.status, "quote": delivery.quote, "volume": delivery.volume,
                    "trade": trade if trade and trade.price is not None else None}
         for field, answer in answers.items():
-            if answer is not None and delivery.fresh_until_ns != furlong.NEVER_FRESH_NS:
+            if answer is not None and self.has_deadline(delivery):
                 self.write_line("delivery", delivery.fresh_until_ns, self.subscriber.get_symbol(delivery.instrument),
                                 field, format_answer(answer))
         if self.is_slow:
@@ -53,7 +56,7 @@ class Reader:
 
     def on_update(self, update: furlong.Update) -> None:
         self.write_delivery(update, update.trade)
-        if update.kind == furlong.UpdateKind.INVALIDATION or update.fresh_until_ns == furlong.NEVER_FRESH_NS:
+        if update.kind == furlong.UpdateKind.INVALIDATION or not self.has_deadline(update):
             self.write_line("discontinuity", 0)
         elif update.kind == furlong.UpdateKind.TRADE and furlong.UpdateFlag.REFRESH not in update.flags:
             self.write_line("trade", update.fresh_until_ns, self.subscriber.get_symbol(update.instrument),
@@ -95,10 +98,16 @@ class Reader:
         self.write_line("sample", start_ns, int(self.subscriber.get_status()), self.format_epoch())
 
 
+class BacktestReader(Reader):
+    def has_deadline(self, delivery: furlong.Update | furlong.Change) -> bool:
+        """A recording does not hold the deadline of an update that was already stale."""
+        return delivery.is_fresh()
+
+
 def run_backtest(options: argparse.Namespace) -> None:
     with (Backtest(options.directory / "recording.*", max_age_ns=options.max_age_ns) as backtest,
           options.record.open("w") as file):
-        reader = Reader(backtest.subscriber, False, file)
+        reader = BacktestReader(backtest.subscriber, False, file)
         next_sample_ns = 0
         while backtest.advance_clock(options.max_age_ns // 2):
             backtest.subscriber.poll(**reader.callbacks)
