@@ -1,5 +1,6 @@
 """What a buggy upstream or its operator does to the feed."""
 
+import time
 from collections.abc import Iterator
 from typing import TypeVar
 
@@ -151,6 +152,11 @@ class FeedMistakes:
         self.session.heartbeat_error = self.choose_variant([-1, 1, 50, 10**5, 10**12])
         yield self.choose_delay()
         self.session.heartbeat_error = 0
+
+    def run_send_heartbeats_rarely(self) -> Steps:
+        for _ in range(12):
+            time.sleep(0.06)
+            yield 0
 
     def run_misnumber_datagram(self) -> Steps:
         self.session.add_refresh(self.market.choose_symbol())
