@@ -53,8 +53,10 @@ struct ReaderRecord {
   std::uint64_t validity_size = 0;
 };
 
-[[nodiscard]] inline std::uint64_t hash_update(const furlong::Update& update, std::uint64_t sequence,
+[[nodiscard]] inline std::uint64_t hash_update(furlong::Update update, std::uint64_t sequence,
                                                std::uint32_t symbol_index) noexcept {
+  // The writer adds flags to a definition. The checks of each field's validity cover their effect.
+  if (update.kind == furlong::UpdateKind::kDefinition) update.flags &= furlong::kEndOfEventFlag | furlong::kRefreshFlag;
   std::uint64_t hash = mix_hash(sequence, std::uint64_t{symbol_index} << 40);
   for (const std::uint64_t word : std::bit_cast<std::array<std::uint64_t, 5>>(update)) hash = mix_hash(hash, word);
   return hash;
