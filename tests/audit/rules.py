@@ -176,9 +176,10 @@ def check_episode(findings: Findings, plan: Plan, episode: Episode, reader_name:
     may_change_epoch = episode.may_change_epoch or "default_timeout" in plan.features
     is_unfaulted = not is_named and "*" not in episode.targets
     must_continue = is_unfaulted and reader_name.split(".")[0] != episode.failed_host
+    takeover_gap_causes = ["epoch_change", *(["host_recovery"] if episode.may_change_epoch else [])]
     first_events = {
         "update_lost": (event for event in events  # P8
-                        if must_continue and event.kind in ("epoch_change", "host_recovery")),
+                        if must_continue and event.kind in takeover_gap_causes),
         "state_lost": (event for event in events  # P7
                        if not may_lose_state and (event.kind == "feed_gap" or event.invalid_count > 0)),
         "false_failover": (event for event in events  # P3
