@@ -13,7 +13,8 @@ inline constexpr std::uint8_t kStatusValid = 2;
 inline constexpr std::uint8_t kQuoteValid = 4;
 inline constexpr std::uint8_t kTradeValid = 8;
 inline constexpr std::uint8_t kVolumeValid = 16;
-inline constexpr std::uint8_t kAllFieldsValid = 31;
+inline constexpr std::uint8_t kUserValuesValid = 128;  // Those of InstrumentState::user_kinds.
+inline constexpr std::uint8_t kAllFieldsValid = 31 | kUserValuesValid;
 
 // The result of all of one instrument's updates. A field whose validity bit is clear holds the last known value.
 // A quote changes only the first 64 bytes.
@@ -22,7 +23,8 @@ struct InstrumentState {
   std::uint8_t valid_fields = 0;
   TradingStatus status = TradingStatus::kUnspecified;
   std::uint8_t is_defined = 0;
-  std::array<std::uint8_t, 5> reserved{};
+  std::array<std::uint8_t, 3> reserved{};
+  std::uint16_t user_kinds = 0;  // A bit for each user-defined kind that has a value.
   Quote quote{kNoPrice, kNoPrice, 0, 0};
   std::int64_t quote_time_ns = 0;
   Trade last_trade{kNoPrice, 0};

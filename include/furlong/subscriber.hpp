@@ -104,6 +104,11 @@ class Subscriber {
     const InstrumentState* state = find_fresh_state(instrument, kStatusValid);
     return state != nullptr ? std::optional(state->status) : std::nullopt;
   }
+  [[nodiscard]] std::optional<UserValue> get_fresh_user_value(InstrumentHandle instrument,
+                                                              std::uint32_t kind_index) const noexcept {
+    const InstrumentState* state = find_fresh_state(instrument, kUserValuesValid);
+    return state != nullptr ? get_last_user_value(instrument, kind_index) : std::nullopt;
+  }
   [[nodiscard]] Status get_status() const noexcept;
   // The time on get_time_ns() at which the subscriber becomes stale unless it reads more; or kNeverFreshNs.
   [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept { return get_batch().fresh_until_ns; }
@@ -117,6 +122,17 @@ class Subscriber {
     InstrumentState state = source;
     state.valid_fields = detail::get_valid_fields(source, batch_->feed_gap);
     return state;
+  }
+
+  // Of any age and validity. Empty if the kind is not in the last state's user_kinds, or while a snapshot is pending.
+  [[nodiscard]] std::optional<UserValue> get_last_user_value(InstrumentHandle instrument,
+                                                             std::uint32_t kind_index) const noexcept {
+    const detail::UserValueTable* const values = get_batch().user_values;
+    if (values == nullptr || kind_index >= values->get_kind_count() || instrument.index >= batch_->instrument_count ||
+        (batch_->instruments[instrument.index].state.user_kinds >> kind_index & 1U) == 0) {
+      return std::nullopt;
+    }
+    return values->get_value(instrument.index, kind_index);
   }
 
   // Empty if `symbol` is not subscribed or, with a subscription to everything or to its prefix, not yet defined.

@@ -4,7 +4,9 @@
 #include <array>
 #include <bit>
 #include <compare>
+#include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <limits>
 #include <optional>
 #include <string>
@@ -114,6 +116,54 @@ enum class UpdateKind : std::uint8_t {
   kTradeSummary,
   kFeedGap,
   kInvalidation,  // Some fields of one instrument are unknown until the feed restates them.
+  kFirstUserKind = 16,
+};
+
+// A stream carries up to this many kinds of the firm's own data, as its user_kind_count says. Each instrument's state
+// has the last value of each.
+inline constexpr std::uint32_t kMaxUserKindCount = 16;
+
+[[nodiscard]] constexpr UpdateKind get_user_kind(std::uint32_t kind_index) noexcept {
+  return static_cast<UpdateKind>(static_cast<std::uint32_t>(UpdateKind::kFirstUserKind) +
+                                 std::min(kind_index, kMaxUserKindCount));
+}
+// At least kMaxUserKindCount for any other kind.
+[[nodiscard]] constexpr std::uint32_t get_user_kind_index(UpdateKind kind) noexcept {
+  return static_cast<std::uint32_t>(kind) - static_cast<std::uint32_t>(UpdateKind::kFirstUserKind);
+}
+[[nodiscard]] constexpr bool is_user_kind(UpdateKind kind) noexcept {
+  return get_user_kind_index(kind) < kMaxUserKindCount;
+}
+
+// Furlong never interprets it.
+struct alignas(8) UserPayload {
+  std::array<std::byte, 24> bytes;
+
+  // Padding is refused, because two publishers would give it different content.
+  template <typename Value>
+  [[nodiscard]] static UserPayload encode(const Value& value) noexcept {
+    static_assert(std::is_trivially_copyable_v<Value> && sizeof(Value) <= sizeof(bytes));
+    static_assert(
+        std::has_unique_object_representations_v<Value> || std::is_floating_point_v<Value>,
+        "Value must have no padding: add explicit members, and store a floating-point member with std::bit_cast");
+    UserPayload payload{};
+    std::memcpy(payload.bytes.data(), &value, sizeof(value));
+    return payload;
+  }
+  template <typename Value>
+  [[nodiscard]] Value decode() const noexcept {
+    static_assert(std::is_trivially_copyable_v<Value> && sizeof(Value) <= sizeof(bytes));
+    Value value{};
+    std::memcpy(static_cast<void*>(&value), bytes.data(), sizeof(value));
+    return value;
+  }
+  friend bool operator==(const UserPayload&, const UserPayload&) = default;
+};
+
+struct UserValue {
+  std::int64_t source_time_ns;
+  UserPayload payload;
+  friend bool operator==(const UserValue&, const UserValue&) = default;
 };
 
 inline constexpr std::uint8_t kEndOfEventFlag = 1;  // The last update of one upstream event.
@@ -146,6 +196,7 @@ struct Update {
     Symbol symbol;
     TradeSummary trade_summary;
     FeedGap feed_gap;
+    UserPayload user_payload;
     std::uint8_t invalid_fields;  // Bits of InstrumentState::valid_fields.
   };
 };
@@ -186,6 +237,16 @@ static_assert(sizeof(Update) == 40 && std::is_trivially_copyable_v<Update>);
                                                const TradeSummary& summary) noexcept {
   Update update{instrument_id, UpdateKind::kTradeSummary, kEndOfEventFlag | kRefreshFlag, 0, last_trade_time_ns};
   update.trade_summary = summary;
+  return update;
+}
+
+// kind_index is below the stream's user_kind_count. `value` is a UserPayload, or anything that UserPayload::encode
+// takes.
+template <typename Value>
+[[nodiscard]] Update make_user_update(std::uint32_t instrument_id, std::int64_t source_time_ns,
+                                      std::uint32_t kind_index, const Value& value) noexcept {
+  Update update{instrument_id, get_user_kind(kind_index), kEndOfEventFlag, 0, source_time_ns};
+  update.user_payload = UserPayload::encode(value);
   return update;
 }
 

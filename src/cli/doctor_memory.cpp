@@ -50,8 +50,9 @@ Mount find_mount(const std::filesystem::path& path) {
 Finding check_shared_memory(const ClusterConfig& cluster, const HostConfig& host) {
   const std::filesystem::path directory = find_existing_ancestor(host.directory);
   const Mount mount = find_mount(directory);
-  const std::size_t required_bytes =
-      get_segment_size({.max_instruments = cluster.max_instruments, .ring_slots = host.ring_slots});
+  const std::size_t required_bytes = get_segment_size({.max_instruments = cluster.max_instruments,
+                                                       .ring_slots = host.ring_slots,
+                                                       .user_kind_count = cluster.user_kind_count});
   std::error_code error;
   const std::uintmax_t segment_bytes =
       std::filesystem::file_size(get_stream_path(host.directory, cluster.stream, ".segment"), error);

@@ -21,7 +21,8 @@ InstrumentTable::InstrumentTable(bool is_filtered, std::size_t symbol_count) : i
   reserve_handles(is_filtered ? 2 * symbol_count + kMinSpareCount : 0);
 }
 
-void InstrumentTable::reserve_ids(std::uint32_t max_instruments) {
+void InstrumentTable::reserve_ids(std::uint32_t max_instruments, std::uint32_t user_kind_count) {
+  user_values_ = {instruments_.capacity(), user_kind_count};
   if (!is_filtered_ && max_instruments > instruments_.capacity()) {
     reserve_handles(max_instruments);
     const std::size_t count = instruments_.size();
@@ -40,6 +41,7 @@ void InstrumentTable::reserve_ids(std::uint32_t max_instruments) {
 void InstrumentTable::reserve_handles(std::size_t capacity) {
   instruments_.reserve(capacity);
   ids_.reserve(capacity);
+  user_values_.reserve_rows(instruments_.capacity());
   if (is_filtered_) is_followed_.resize(instruments_.capacity());
   // A filtered snapshot looks up mostly absent symbols, which a sparser table rejects without a comparison.
   const std::size_t buckets_per_handle = is_filtered_ ? 4 : 2;

@@ -21,12 +21,13 @@ class InstrumentTable {
   InstrumentTable(bool is_filtered, std::size_t symbol_count);
 
   // Allocates for a segment with this many ids, so that the data path does not, and removes all bindings.
-  void reserve_ids(std::uint32_t max_instruments);
+  void reserve_ids(std::uint32_t max_instruments, std::uint32_t user_kind_count = 0);
 
   [[nodiscard]] bool is_filtered() const noexcept { return is_filtered_; }
   [[nodiscard]] std::span<detail::SubscribedInstrument> get_instruments() noexcept { return instruments_; }
   [[nodiscard]] std::span<const detail::SubscribedInstrument> get_instruments() const noexcept { return instruments_; }
   [[nodiscard]] std::size_t get_id_count() const noexcept { return handles_.size(); }
+  [[nodiscard]] detail::UserValueTable& get_user_values() noexcept { return user_values_; }
   [[nodiscard]] std::size_t get_instrument_count() const noexcept { return instruments_.size(); }
 
   // With a filter. Its max_key is max_instruments + 1.
@@ -87,6 +88,7 @@ class InstrumentTable {
   HugePageVector<detail::SubscribedInstrument> instruments_;
   HugePageVector<std::uint32_t> ids_;      // By handle.
   HugePageVector<std::uint32_t> handles_;  // By id.
+  detail::UserValueTable user_values_;     // By handle.
   KeySet needed_keys_;
   SymbolFingerprints fingerprints_;
   std::vector<bool> is_followed_;  // By handle, with a filter.

@@ -11,7 +11,7 @@ constexpr std::uint32_t kReplayPrefetchDistance = 16;
 
 bool has_same_content(InstrumentState left, const InstrumentState& right) noexcept {
   left.sequence = right.sequence;
-  return left == right;
+  return left == right && left.user_kinds == 0;  // User values are not compared.
 }
 
 }  // namespace
@@ -85,6 +85,7 @@ void LocalSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState&
   mark_changed(handle, std::max({is_different, state.is_defined == 0, entry.sequence >= previous_.next_sequence}));
   common_fields_ &= entry.valid_fields;
   state = entry;
+  view_->copy_user_values(instrument_id, entry, table_.get_user_values(), handle);
 }
 
 bool LocalSnapshot::on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept {
@@ -93,6 +94,7 @@ bool LocalSnapshot::on_update(const Record& record, const detail::FeedGapMark& f
   prefetch_later_state(record.sequence);
   const bool is_identity = update.instrument_id < table_.get_identity_count();
   std::uint32_t handle = is_identity ? update.instrument_id : table_.get_handle(update.instrument_id);
+  if (handle != kNone) table_.get_user_values().apply_update(handle, update);
   if (handle != kNone && table_.get_instruments()[handle].state.sequence >= record.sequence) return true;
   if (update.kind == UpdateKind::kDefinition) {
     if ((handle == kNone && is_superseded(record)) || !table_.accept_definition(update)) return false;

@@ -10,6 +10,7 @@ bool PartialSnapshot::take(const SegmentView& view, std::vector<std::uint32_t> i
   ids_ = std::move(instrument_ids);
   states_.clear();
   states_.reserve(ids_.size());
+  user_values_ = detail::UserValueTable(ids_.size(), view.get_geometry().user_kind_count);
   select_next_id();
   const std::optional<StreamState> stream = view.copy_table(*this);
   if (stream) stream_ = *stream;
@@ -31,7 +32,8 @@ void PartialSnapshot::select_next_id() noexcept {
   if (index + kPrefetchDistance < ids_.size()) view_->prefetch_entry(ids_[index + kPrefetchDistance]);
 }
 
-void PartialSnapshot::on_entry(std::uint32_t /*instrument_id*/, const InstrumentState& entry) noexcept {
+void PartialSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept {
+  view_->copy_user_values(instrument_id, entry, user_values_, states_.size());
   states_.push_back(entry);
   select_next_id();
 }
@@ -42,6 +44,7 @@ bool PartialSnapshot::on_update(const Record& record, const detail::FeedGapMark&
   const auto found = std::lower_bound(ids_.begin(), ids_.end(), update.instrument_id);
   if (found == ids_.end() || *found != update.instrument_id) return true;
   InstrumentState& state = states_[found - ids_.begin()];
+  user_values_.apply_update(found - ids_.begin(), update);
   if (state.sequence < record.sequence) detail::apply_update(state, update, record.sequence, feed_gap);
   return true;
 }

@@ -20,6 +20,7 @@ class PartialSnapshot {
   [[nodiscard]] const std::vector<std::uint32_t>& get_ids() const noexcept { return ids_; }
   // Indexed like get_ids().
   [[nodiscard]] std::span<const InstrumentState> get_states() const noexcept { return states_; }
+  [[nodiscard]] const detail::UserValueTable& get_user_values() const noexcept { return user_values_; }
 
  private:
   friend class SegmentView;  // The sink of SegmentView::copy_table:
@@ -37,6 +38,7 @@ class PartialSnapshot {
   const SegmentView* view_ = nullptr;
   std::vector<std::uint32_t> ids_;
   std::vector<InstrumentState> states_;
+  detail::UserValueTable user_values_;
   std::uint32_t next_id_ = 0;
   StreamState stream_;
 };

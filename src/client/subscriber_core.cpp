@@ -75,7 +75,8 @@ void SubscriberCore::adopt_segment() {
   const std::optional<SegmentView>& view = segment_.get_view();
   if (!view) return;
   const SegmentGeometry& geometry = view->get_geometry();
-  table_.reserve_ids(geometry.max_instruments);
+  table_.reserve_ids(geometry.max_instruments, geometry.user_kind_count);
+  batch_.user_values = nullptr;
   publish_instruments();
   snapshot_.reserve(geometry.max_instruments);
   if (batch_.is_conflating && !table_.is_filtered()) changes_.reserve(geometry.max_instruments);
@@ -240,6 +241,7 @@ PollStep SubscriberCore::recover() noexcept {
   }
   const std::optional<StreamState> state =
       is_behind && !accepts_lower_epoch ? std::nullopt : snapshot_.take(*view, previous, accepts_lower_epoch);
+  batch_.user_values = state && view->get_geometry().user_kind_count != 0 ? &table_.get_user_values() : nullptr;
   publish_instruments();
   now_ns_ = batch_.clock();
   lateness_.record_snapshot_attempt(start_ns, now_ns_, state.has_value());

@@ -119,6 +119,10 @@ void Subscription::install_copies() noexcept {
     if (handle == kNone || table_.get_id(handle) != kNone) continue;
     table_.bind(handle, copies_.get_ids()[index]);
     table_.get_instruments()[handle].state = state;
+    const std::span<UserValue> values = table_.get_user_values().open_row(handle);
+    for (std::uint32_t kind_index = 0; kind_index < values.size(); ++kind_index) {
+      values[kind_index] = copies_.get_user_values().get_value(index, kind_index);
+    }
     added_instruments_.push_back({handle});
   }
 }

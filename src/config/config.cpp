@@ -12,6 +12,7 @@
 #include "config/config_table.hpp"
 #include "config/config_values.hpp"
 #include "transport/udp/address.hpp"
+#include "wire/wire.hpp"
 
 namespace furlong {
 namespace {
@@ -123,10 +124,15 @@ Config parse_config(std::string_view text, const std::string& path) {
   cluster.path = std::filesystem::absolute(path, path_error);
   root.read_name("stream", cluster.stream);
   root.read_integer("max_instruments", cluster.max_instruments, {1, (1 << 24) - 2});
+  root.read_integer("user_kind_count", cluster.user_kind_count, {0, kMaxUserKindCount});
   root.read_duration("max_age", cluster.max_age_ns, {10 * kMicrosecondNs, 60 * kSecondNs});
   root.read_string("segment_group", cluster.segment_group);
   ConfigTable network_table = root.get_table("network");
   read_network(network_table, cluster);
+  if (cluster.get_max_datagram_size() <
+      sizeof(ChunkHeader) + sizeof(InstrumentState) + cluster.user_kind_count * sizeof(UserValue)) {
+    root.reject_value("user_kind_count", "one instrument's state must fit a datagram; raise network.mtu");
+  }
   read_recovery(root.get_table("recovery"), cluster);
   read_failover(root.get_table("failover"), cluster);
   ConfigTable feed_table = root.get_table("feed");

@@ -7,7 +7,8 @@ std::string_view describe_result(PublishResult result) noexcept {
     case PublishResult::kAccepted:
       return "accepted";
     case PublishResult::kInvalidKind:
-      return "kind must be quote, trade, status, definition, trade summary or invalidation";
+      return "kind must be quote, trade, status, definition, trade summary, invalidation, or a user-defined kind below "
+             "the stream's user_kind_count";
     case PublishResult::kInvalidInstrumentId:
       return "instrument_id must be below the stream's max_instruments";
     case PublishResult::kInvalidSymbol:
@@ -39,10 +40,9 @@ PublishResult validate_update(const Update& update, std::uint32_t max_instrument
     case UpdateKind::kDefinition:
       return Symbol::parse(update.symbol.get_text()) == update.symbol ? PublishResult::kAccepted
                                                                       : PublishResult::kInvalidSymbol;
-    case UpdateKind::kFeedGap:
-      break;
+    default:
+      return is_user_kind(update.kind) ? PublishResult::kAccepted : PublishResult::kInvalidKind;
   }
-  return PublishResult::kInvalidKind;
 }
 
 }  // namespace furlong

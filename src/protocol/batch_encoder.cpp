@@ -17,7 +17,8 @@ BatchEncoder::BatchEncoder(const ClusterConfig& config)
     : updates_per_datagram_((config.get_max_datagram_size() - sizeof(DataHeader)) / kWireRecordSize),
       data_datagram_size_(sizeof(DataHeader) + updates_per_datagram_ * kWireRecordSize),
       chunk_datagram_size_(config.get_max_datagram_size() -
-                           (config.get_max_datagram_size() - sizeof(ChunkHeader)) % sizeof(InstrumentState)),
+                           (config.get_max_datagram_size() - sizeof(ChunkHeader)) %
+                               (config.user_kind_count == 0 ? sizeof(InstrumentState) : 1)),
       max_data_batch_size_(get_max_datagram_count(data_datagram_size_) * data_datagram_size_),
       data_header_{{.stream_id = get_stream_id(config.stream)}},
       buffer_(kMaxBytesPerSend + kCodecSlackCount * kWireRecordSize),
@@ -91,8 +92,8 @@ void BatchEncoder::append_bytes(std::span<const std::byte> bytes) noexcept {
 }
 
 DatagramBatch BatchEncoder::encode_chunks(const StreamPosition& position, std::span<const InstrumentState> entries,
-                                          const Range& ids, std::uint64_t base_sequence,
-                                          std::uint64_t table_checksum) noexcept {
+                                          const Range& ids, std::uint64_t base_sequence, std::uint64_t table_checksum,
+                                          const detail::UserValueTable& user_values) noexcept {
   size_ = 0;
   ChunkHeader chunk{
       {.type = MessageType::kSnapshotChunk, .stream_id = data_header_.header.stream_id, .epoch = position.epoch},
@@ -106,10 +107,19 @@ DatagramBatch BatchEncoder::encode_chunks(const StreamPosition& position, std::s
     chunk.first_instrument_id = instrument_id;
     for (; instrument_id < end_id; ++instrument_id) {
       if (instrument_id >= entries.size() || entries[instrument_id].sequence < base_sequence) continue;
-      if (size_ == chunk_offset + chunk_datagram_size_) break;
+      const std::uint16_t user_kinds = entries[instrument_id].user_kinds;
+      const std::size_t free_size = chunk_offset + chunk_datagram_size_ - size_;
+      if (free_size < sizeof(InstrumentState) + std::popcount(user_kinds) * sizeof(UserValue)) {
+        std::fill_n(buffer_.data() + std::exchange(size_, size_ + free_size), free_size, ChunkHeader::kPadding);
+        break;
+      }
       std::byte* const entry_bytes = buffer_.data() + size_;
       append_bytes(std::as_bytes(entries.subspan(instrument_id, 1)));
-      std::memcpy(entry_bytes + ChunkHeader::kEntryIdOffset, &instrument_id, sizeof(instrument_id));
+      std::memcpy(entry_bytes + ChunkHeader::kEntryIdOffset, &instrument_id, ChunkHeader::kEntryIdSize);
+      detail::visit_user_kinds(user_kinds, [&](std::uint32_t kind_index) {
+        const UserValue value = user_values.get_value(instrument_id, kind_index);
+        append_bytes(std::as_bytes(std::span(&value, 1)));
+      });
     }
     chunk.end_instrument_id = instrument_id;
     std::memcpy(buffer_.data() + chunk_offset, &chunk, sizeof(chunk));

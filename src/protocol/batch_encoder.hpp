@@ -34,7 +34,8 @@ class BatchEncoder {
   // Settles as many of `ids` as fit, from the first on, with the entries whose sequence is at least base_sequence.
   [[nodiscard]] DatagramBatch encode_chunks(const StreamPosition& position, std::span<const InstrumentState> entries,
                                             const Range& ids, std::uint64_t base_sequence = 0,
-                                            std::uint64_t table_checksum = 0) noexcept;
+                                            std::uint64_t table_checksum = 0,
+                                            const detail::UserValueTable& user_values = {}) noexcept;
 
   // Of a batch without extended records.
   [[nodiscard]] std::size_t get_max_update_count() const noexcept;

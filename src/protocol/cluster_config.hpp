@@ -47,6 +47,7 @@ struct ClusterConfig {
 
   std::string stream;
   std::uint32_t max_instruments = 1U << 17U;
+  std::uint32_t user_kind_count = 0;
   std::int64_t max_age_ns = kMillisecondNs;
   std::string segment_group;  // The group that may read segments. Empty: the writer's own.
   std::vector<HostConfig> hosts;

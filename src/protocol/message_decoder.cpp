@@ -137,6 +137,10 @@ inline bool MessageDecoder::check_instrument_id(std::uint64_t instrument_id) con
   return false;
 }
 
+inline bool MessageDecoder::check_user_kinds(std::uint32_t user_kinds) const noexcept {
+  return user_kinds >> config_.user_kind_count == 0 || check_instrument_id(config_.max_instruments);
+}
+
 bool MessageDecoder::decode_data(std::span<const std::byte> datagram) noexcept {
   if (datagram.size() < sizeof(DataHeader) || (datagram.size() - sizeof(DataHeader)) % kWireRecordSize != 0) {
     return false;
@@ -160,7 +164,8 @@ bool MessageDecoder::decode_data(std::span<const std::byte> datagram) noexcept {
           !check_instrument_id(update.instrument_id) ||
           (update.kind != UpdateKind::kQuote && update.kind != UpdateKind::kTrade &&
            update.kind != UpdateKind::kFeedGap &&
-           validate_update(update, config_.max_instruments) != PublishResult::kAccepted)) {
+           (validate_update(update, config_.max_instruments) != PublishResult::kAccepted ||
+            (is_user_kind(update.kind) && !check_user_kinds(1U << get_user_kind_index(update.kind)))))) {
         return false;
       }
     }
@@ -170,9 +175,7 @@ bool MessageDecoder::decode_data(std::span<const std::byte> datagram) noexcept {
 }
 
 bool MessageDecoder::is_valid_chunk(std::span<const std::byte> datagram) const noexcept {
-  if (datagram.size() < sizeof(ChunkHeader) || (datagram.size() - sizeof(ChunkHeader)) % sizeof(InstrumentState) != 0) {
-    return false;
-  }
+  if (datagram.size() < sizeof(ChunkHeader)) return false;
   const auto chunk = read_unaligned<ChunkHeader>(datagram);
   const StreamPosition& position = chunk.position;
   if (position.epoch != chunk.header.epoch || !is_valid_sequence(position.next_sequence) ||
@@ -185,13 +188,14 @@ bool MessageDecoder::is_valid_chunk(std::span<const std::byte> datagram) const n
   const std::uint64_t end_id = std::min<std::uint64_t>(chunk.end_instrument_id, position.instrument_count);
   std::uint64_t next_id = chunk.first_instrument_id;
   bool is_valid = true;
-  visit_entries(datagram, [&](std::uint32_t instrument_id, const InstrumentState& entry) {
-    is_valid = is_valid && (chunk.base_sequence == 0 ? instrument_id == next_id : instrument_id >= next_id) &&
-               instrument_id < end_id && entry.sequence < position.next_sequence &&
-               entry.status <= TradingStatus::kClosed;
-    next_id = instrument_id + std::uint64_t{1};
-  });
-  return is_valid && (chunk.base_sequence != 0 || next_id == end_id);
+  const bool is_whole =
+      visit_entries(datagram, [&](std::uint32_t instrument_id, const InstrumentState& entry, auto /*value_bytes*/) {
+        is_valid = is_valid && (chunk.base_sequence == 0 ? instrument_id == next_id : instrument_id >= next_id) &&
+                   instrument_id < end_id && entry.sequence < position.next_sequence &&
+                   entry.status <= TradingStatus::kClosed && check_user_kinds(entry.user_kinds);
+        next_id = instrument_id + std::uint64_t{1};
+      });
+  return is_whole && is_valid && (chunk.base_sequence != 0 || next_id == end_id);
 }
 
 }  // namespace furlong

@@ -12,7 +12,11 @@ void StateTable::reset(std::uint64_t feed_session_id, std::uint64_t first_sequen
 }
 
 bool StateTable::copy_from(const SegmentView& view) noexcept {
-  if (view.get_geometry().max_instruments > entries_.size()) return false;
+  if (view.get_geometry().max_instruments > entries_.size() ||
+      view.get_geometry().user_kind_count > user_values_.get_kind_count()) {
+    return false;
+  }
+  source_ = &view;
   const std::optional<StreamState> state = view.copy_table(*this);
   if (state) state_ = *state;
   return state.has_value();
@@ -30,6 +34,7 @@ bool StateTable::on_update(const Record& record, const detail::FeedGapMark& feed
   if (entries_[instrument_id].sequence < record.sequence) {
     detail::apply_update(entries_[instrument_id], record.update, record.sequence, feed_gap);
   }
+  user_values_.apply_update(instrument_id, record.update);
   return true;
 }
 
@@ -46,6 +51,7 @@ void StateTable::apply(std::span<const Update> updates) noexcept {
     const Update& update = updates[index];
     if (is_plain(update.kind) && update.instrument_id < state_.instrument_count) [[likely]] {
       detail::apply_update(entries_[update.instrument_id], update, state_.next_sequence++, state_.feed_gap);
+      user_values_.apply_update(update.instrument_id, update);
     } else {
       apply_special(update);
     }

@@ -11,12 +11,14 @@ namespace furlong {
 // A whole table in private memory: a recovery server's snapshot, or a standby's own view of the feed.
 class StateTable {
  public:
-  explicit StateTable(std::uint32_t max_instruments) : entries_(max_instruments), directory_(max_instruments) {}
+  explicit StateTable(std::uint32_t max_instruments, std::uint32_t user_kind_count = 0)
+      : entries_(max_instruments), user_values_(max_instruments, user_kind_count), directory_(max_instruments) {}
 
   [[nodiscard]] const StreamPosition& get_position() const noexcept { return state_; }
   [[nodiscard]] std::span<const InstrumentState> get_entries() const noexcept {
     return std::span(entries_).first(state_.instrument_count);
   }
+  [[nodiscard]] const detail::UserValueTable& get_user_values() const noexcept { return user_values_; }
 
   // The start of a feed session.
   void reset(std::uint64_t feed_session_id, std::uint64_t first_sequence = 1) noexcept;
@@ -33,13 +35,18 @@ class StateTable {
   bool begin(const StreamState& checkpoint) noexcept;
   static bool needs_all_entries() noexcept { return true; }
   static bool needs_entry(std::uint32_t /*instrument_id*/) noexcept { return true; }
-  void on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept { entries_[instrument_id] = entry; }
+  void on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept {
+    entries_[instrument_id] = entry;
+    source_->copy_user_values(instrument_id, entry, user_values_, instrument_id);
+  }
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
 
   void apply_special(const Update& update) noexcept;
 
   StreamState state_;
   HugePageVector<InstrumentState> entries_;
+  detail::UserValueTable user_values_;
+  const SegmentView* source_ = nullptr;  // During copy_from.
   SymbolDirectory directory_;
   bool is_directory_current_ = false;  // A recovery server only copies, and never needs it.
 };

@@ -15,10 +15,14 @@ std::size_t get_table_offset(const SegmentGeometry& geometry) noexcept {
   return get_index_offset(geometry) + std::max(geometry.ring_slots * sizeof(std::uint32_t), sizeof(TableEntry));
 }
 
+std::size_t get_user_values_offset(const SegmentGeometry& geometry) noexcept {
+  return get_table_offset(geometry) + geometry.max_instruments * sizeof(TableEntry);
+}
+
 }  // namespace
 
 std::size_t get_segment_size(const SegmentGeometry& geometry) noexcept {
-  return get_table_offset(geometry) + geometry.max_instruments * sizeof(TableEntry);
+  return get_user_values_offset(geometry) + geometry.max_instruments * geometry.user_kind_count * sizeof(UserValue);
 }
 
 void validate_geometry(const SegmentGeometry& geometry) {
@@ -32,10 +36,11 @@ void validate_geometry(const SegmentGeometry& geometry) {
   if (!std::has_single_bit(geometry.ring_slots) || geometry.ring_slots < kMinRingSlots ||
       geometry.ring_slots > kMaxRingSlots || geometry.max_instruments == 0 ||
       geometry.max_instruments > kMaxInstrumentLimit || geometry.max_age_ns <= 0 ||
-      geometry.max_age_ns > kMaxAgeLimitNs) {
+      geometry.max_age_ns > kMaxAgeLimitNs || geometry.user_kind_count > kMaxUserKindCount) {
     throw std::runtime_error("invalid segment geometry: ring_slots=" + to_string(geometry.ring_slots) +
                              " max_instruments=" + to_string(geometry.max_instruments) +
-                             " max_age_ns=" + to_string(geometry.max_age_ns));
+                             " max_age_ns=" + to_string(geometry.max_age_ns) +
+                             " user_kind_count=" + to_string(geometry.user_kind_count));
   }
 }
 
@@ -61,6 +66,7 @@ SegmentLayout::SegmentLayout(std::span<std::byte> memory) {
   slots_ = reinterpret_cast<Slot*>(memory.data() + kSegmentHeaderSize);
   index_ = reinterpret_cast<std::uint64_t*>(memory.data() + get_index_offset(geometry_));
   table_ = reinterpret_cast<TableEntry*>(memory.data() + get_table_offset(geometry_));
+  user_values_ = reinterpret_cast<UserValue*>(memory.data() + get_user_values_offset(geometry_));
 }
 
 }  // namespace furlong

@@ -13,7 +13,7 @@
 #include "segment/slot.hpp"
 #include "segment/stream_state.hpp"
 
-// The bytes of a segment: header, ring, id index, state table. docs/segment-format.md is the contract.
+// The bytes of a segment: header, ring, id index, state table, user values. docs/segment-format.md is the contract.
 namespace furlong {
 
 static_assert(std::endian::native == std::endian::little);
@@ -34,6 +34,7 @@ struct SegmentGeometry {
   std::uint64_t ring_slots = 0;
   std::int64_t max_age_ns = 0;
   ClockIdentity clock;  // Of the times in the segment.
+  std::uint64_t user_kind_count = 0;
   friend bool operator==(const SegmentGeometry&, const SegmentGeometry&) = default;
 };
 
@@ -107,6 +108,7 @@ class SegmentLayout {
   Slot* slots_ = nullptr;
   std::uint64_t* index_ = nullptr;
   TableEntry* table_ = nullptr;
+  UserValue* user_values_ = nullptr;  // user_kind_count for each id.
 };
 
 }  // namespace furlong

@@ -149,7 +149,8 @@ SegmentFile SegmentFile::open_for_writer(const WriterOptions& options) {
                                  .stream_id = get_stream_id(options.stream),
                                  .ring_slots = options.ring_slots,
                                  .max_age_ns = options.max_age_ns,
-                                 .clock = read_clock_identity()};
+                                 .clock = read_clock_identity(),
+                                 .user_kind_count = options.user_kind_count};
   validate_geometry(geometry);
   const gid_t group_id = find_group_id(options.group);
   std::filesystem::create_directories(options.directory);

@@ -29,6 +29,7 @@ class SegmentFile {
     std::uint32_t max_instruments = 0;
     std::int64_t max_age_ns = 0;
     std::string group;  // Empty: the process's own.
+    std::uint32_t user_kind_count = 0;
   };
 
   // Takes the stream's writer lock for the lifetime of the result. Keeps an existing file of the same geometry, so that

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "furlong/detail/user_values.hpp"
 #include "segment/layout.hpp"
 
 namespace furlong {
@@ -95,6 +96,25 @@ class SegmentView : public SegmentLayout {
 
   // False if the writer stayed inside the entry for the whole bounded wait.
   [[nodiscard]] bool read_entry(std::uint32_t instrument_id, InstrumentState& state) const noexcept;
+  // For a sink's on_entry. A value can be torn or newer than `entry`, but only through a record of the replay, so the
+  // sink must apply every user update that on_update gets, whatever its sequence.
+  void copy_user_values(std::uint32_t instrument_id, const InstrumentState& entry, detail::UserValueTable& table,
+                        std::size_t row_index) const noexcept {
+    detail::visit_user_kinds(entry.user_kinds, [&](std::uint32_t kind_index) {
+      if (kind_index < table.get_kind_count()) {
+        table.open_row(row_index)[kind_index] = load_user_value(instrument_id, kind_index);
+      }
+    });
+  }
+  // Not validated.
+  [[nodiscard]] UserValue load_user_value(std::uint32_t instrument_id, std::uint32_t kind_index) const noexcept {
+    UserValue value{};
+    if (kind_index >= geometry_.user_kind_count) return value;
+    load_payload(user_values_[instrument_id * geometry_.user_kind_count + kind_index], value);
+    // Pairs with the fence in begin_write: a cursor loaded later covers any value that was seen in part.
+    fence_shared(std::memory_order_acquire);
+    return value;
+  }
   void prefetch_symbol(std::uint32_t instrument_id) const noexcept {
     __builtin_prefetch(&table_[instrument_id].state.symbol);
   }

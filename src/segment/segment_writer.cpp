@@ -86,8 +86,8 @@ void SegmentWriter::append_first_record(const Update& update) noexcept {
 }
 
 void SegmentWriter::install(const StreamPosition& position, std::span<const InstrumentState> entries,
-                            const ClockBound& clock_bound, std::uint64_t flags,
-                            const EpochStart& epoch_start) noexcept {
+                            const ClockBound& clock_bound, std::uint64_t flags, const EpochStart& epoch_start,
+                            const detail::UserValueTable& user_values) noexcept {
   interrupt_readers();
   // A new writer's count is 0, so it trusts nothing that its predecessor left in the table.
   bool has_same_symbols = table_instrument_count_ != 0 && table_instrument_count_ <= entries.size();
@@ -95,6 +95,9 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
     has_same_symbols &=
         instrument_id >= table_instrument_count_ || table_[instrument_id].state.symbol == entries[instrument_id].symbol;
     SharedStore{}(table_[instrument_id].state, entries[instrument_id]);  // The generation guards these stores.
+    detail::visit_user_kinds(entries[instrument_id].user_kinds, [&](std::uint32_t kind_index) {
+      store_user_value(instrument_id, kind_index, user_values.get_value(instrument_id, kind_index));
+    });
   }
   state_ = {position, cursor_, cursor_, clock_bound, flags, epoch_start, cursor_};
   table_feed_gap_ = position.feed_gap;
@@ -108,12 +111,20 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
 }
 
 InstrumentState SegmentWriter::get_entry(std::uint32_t instrument_id) const noexcept {
+  detail::UserValueTable no_values;
+  return get_entry(instrument_id, no_values);
+}
+
+InstrumentState SegmentWriter::get_entry(std::uint32_t instrument_id,
+                                         detail::UserValueTable& user_values) const noexcept {
   InstrumentState entry = table_[instrument_id].state;
+  copy_user_values(instrument_id, entry, user_values, instrument_id);
   // Only plain updates, which have keys, can still be missing from the table.
   for (std::uint64_t position = table_position_; position < cursor_; ++position) {
     if (staged_keys_[position % kStagedCount] != instrument_id + 1) continue;
     const Record& record = staged_[position % kStagedCount];
     detail::apply_update(entry, record.update, record.sequence, table_feed_gap_);
+    user_values.apply_update(instrument_id, record.update);
   }
   return entry;
 }
@@ -244,6 +255,14 @@ void SegmentWriter::apply_to_table(const Record& record) noexcept {
   }
   if (moves_symbol(update)) clear_entry(table_[ended_id_].state, record.sequence);
   apply_to_entry(table_[update.instrument_id].state, record, table_feed_gap_);
+  store_user_value(update.instrument_id, get_user_kind_index(update.kind),
+                   {update.source_time_ns, update.user_payload});
+}
+
+void SegmentWriter::store_user_value(std::uint32_t instrument_id, std::uint32_t kind_index,
+                                     const UserValue& value) noexcept {
+  if (kind_index >= geometry_.user_kind_count) return;
+  SharedStore{}(user_values_[instrument_id * geometry_.user_kind_count + kind_index], value);
 }
 
 void SegmentWriter::write_checkpoint() noexcept {

@@ -22,10 +22,14 @@ class SegmentWriter : public SegmentView {
   [[nodiscard]] bool has_table() const noexcept { return has_table_; }
   // As of the last commit. `instrument_id` must be below get_state().instrument_count.
   [[nodiscard]] InstrumentState get_entry(std::uint32_t instrument_id) const noexcept;
+  // The same, and copies its user values to the row instrument_id.
+  [[nodiscard]] InstrumentState get_entry(std::uint32_t instrument_id,
+                                          detail::UserValueTable& user_values) const noexcept;
 
   // Replaces the table and the stream position. Readers see a gap. entries.size() is position.instrument_count.
   void install(const StreamPosition& position, std::span<const InstrumentState> entries, const ClockBound& clock_bound,
-               std::uint64_t flags, const EpochStart& epoch_start = {}) noexcept;
+               std::uint64_t flags, const EpochStart& epoch_start = {},
+               const detail::UserValueTable& user_values = {}) noexcept;
 
   // Lets the next writer keep the table and the ring, so that readers see no gap. It must be the last call.
   void stop() noexcept;
@@ -192,6 +196,7 @@ class SegmentWriter : public SegmentView {
   void write_index_lines(std::uint64_t begin, std::uint64_t end) noexcept;
   void advance_table(std::uint64_t end) noexcept;
   void apply_to_table(const Record& record) noexcept;
+  void store_user_value(std::uint32_t instrument_id, std::uint32_t kind_index, const UserValue& value) noexcept;
   void write_checkpoint() noexcept;
 
   // The newest records. Slots bypass the cache, so reading them back would be a cache miss each.

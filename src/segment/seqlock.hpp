@@ -23,7 +23,10 @@ inline constexpr bool kIsWordSized = std::is_trivially_copyable_v<Value> && size
 struct SharedStore {
   template <typename Value>
   void operator()(Value& target, const Value& value) const noexcept {
-    if constexpr (sizeof(Value) == 1) {
+    if constexpr (sizeof(Value) == 2) {
+      (*this)(reinterpret_cast<std::uint8_t*>(&target)[0], static_cast<std::uint8_t>(value));
+      (*this)(reinterpret_cast<std::uint8_t*>(&target)[1], static_cast<std::uint8_t>(value >> 8U));
+    } else if constexpr (sizeof(Value) == 1) {
       store_shared(reinterpret_cast<std::uint8_t&>(target), static_cast<std::uint8_t>(value),
                    std::memory_order_relaxed);
     } else {

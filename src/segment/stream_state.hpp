@@ -38,7 +38,7 @@ inline constexpr UpdateKind kSessionRecord{135};       // The payload starts wit
 
 // True for the kinds that change nothing but one existing instrument.
 [[nodiscard]] inline bool is_plain(UpdateKind kind) noexcept {
-  return kind < UpdateKind::kDefinition || kind == UpdateKind::kTradeSummary;
+  return kind < UpdateKind::kDefinition || kind == UpdateKind::kTradeSummary || is_user_kind(kind);
 }
 
 // True if the update is applied to the entry of its instrument_id.

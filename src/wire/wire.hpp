@@ -6,6 +6,7 @@
 #include <cstring>
 #include <span>
 
+#include "furlong/detail/user_values.hpp"
 #include "furlong/instrument_state.hpp"
 #include "segment/stream_state.hpp"
 #include "wire/range_set.hpp"
@@ -54,7 +55,10 @@ struct DataHeader {
 // at least base_sequence follow, each with its id in its last four reserved bytes. A host has the others already if its
 // own table is of the same lineage and has reached base_sequence.
 struct ChunkHeader {
-  static constexpr std::size_t kEntryIdOffset = offsetof(InstrumentState, quote) - sizeof(std::uint32_t);
+  static constexpr std::size_t kEntryIdOffset = offsetof(InstrumentState, reserved);
+  static constexpr std::size_t kEntryIdSize = sizeof(InstrumentState::reserved);
+  // Each entry is followed by a UserValue for each bit of its user_kinds. This byte fills any unused end of a chunk.
+  static constexpr std::byte kPadding{0xFF};
 
   WireHeader header;
   StreamPosition position;
@@ -64,7 +68,8 @@ struct ChunkHeader {
   std::uint64_t table_checksum = 0;  // Of all entries, for a host that combines the chunks with its own table.
 };
 
-[[nodiscard]] std::uint64_t compute_table_checksum(std::span<const InstrumentState> entries) noexcept;
+[[nodiscard]] std::uint64_t compute_table_checksum(std::span<const InstrumentState> entries,
+                                                   const detail::UserValueTable& user_values = {}) noexcept;
 
 // Tables of one lineage are states of one feed session, numbered alike and with the same last feed gap, in any epoch.
 [[nodiscard]] std::uint64_t get_lineage(const StreamPosition& position) noexcept;
@@ -209,14 +214,22 @@ class DataMessage {
   return {chunk.first_instrument_id, chunk.end_instrument_id};
 }
 
-// Calls on_entry(instrument_id, entry) for each entry of a chunk.
+// Calls on_entry(instrument_id, entry, user_value_bytes) for each entry of a chunk. False if one is truncated.
 template <typename OnEntry>
-void visit_entries(std::span<const std::byte> bytes, OnEntry&& on_entry) noexcept {
-  for (std::size_t offset = sizeof(ChunkHeader); offset < bytes.size(); offset += sizeof(InstrumentState)) {
-    auto entry = read_unaligned<InstrumentState>(bytes, offset);
+bool visit_entries(std::span<const std::byte> bytes, OnEntry&& on_entry) noexcept {
+  const auto is_padding = [](std::byte byte) { return byte == ChunkHeader::kPadding; };
+  for (bytes = bytes.subspan(sizeof(ChunkHeader)); !std::ranges::all_of(bytes, is_padding);) {
+    if (bytes.size() < sizeof(InstrumentState)) return false;
+    auto entry = read_unaligned<InstrumentState>(bytes);
+    const std::size_t values_size = std::popcount(entry.user_kinds) * sizeof(UserValue);
+    if (bytes.size() < sizeof(entry) + values_size) return false;
+    std::uint32_t instrument_id = 0;
+    std::memcpy(&instrument_id, entry.reserved.data(), ChunkHeader::kEntryIdSize);
     entry.reserved = {};
-    on_entry(read_unaligned<std::uint32_t>(bytes, offset + ChunkHeader::kEntryIdOffset), entry);
+    on_entry(instrument_id, entry, bytes.subspan(sizeof(entry), values_size));
+    bytes = bytes.subspan(sizeof(entry) + values_size);
   }
+  return true;
 }
 
 }  // namespace furlong

@@ -16,7 +16,10 @@ class Backlog : public testing::TestWithParam<bool> {
   }
   void TearDown() override { is_avx2_enabled = was_avx2_enabled_; }
 
-  TestHost host{{.max_instruments = 8, .ring_slots = 4096, .max_age_ns = 3600 * kSecondNs}};
+  TestHost host{{.max_instruments = 8,
+                 .ring_slots = 4096,
+                 .max_age_ns = 3600 * kSecondNs,
+                 .user_kind_count = RandomFeed::kUserKindCount}};
 
  private:
   bool was_avx2_enabled_ = is_avx2_enabled;

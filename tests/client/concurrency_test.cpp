@@ -35,8 +35,8 @@ class Concurrency : public testing::Test {
   }
 
   [[nodiscard]] SegmentFile open_writer(std::uint64_t ring_slots) const {
-    return SegmentFile::open_for_writer(
-        {directory.get_path(), "test", ring_slots, RandomFeed::kInstrumentCount, 3600 * kSecondNs});
+    return SegmentFile::open_for_writer({directory.get_path(), "test", ring_slots, RandomFeed::kInstrumentCount,
+                                         3600 * kSecondNs, "", RandomFeed::kUserKindCount});
   }
 
   template <typename Condition>

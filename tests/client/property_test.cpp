@@ -62,7 +62,8 @@ class RandomHistory {
   SegmentGeometry generate_geometry() {
     return {.max_instruments = RandomFeed::kInstrumentCount + static_cast<std::uint32_t>(random_() % 2),
             .ring_slots = kMinRingSlots << (random_() % 6),
-            .max_age_ns = kMillisecondNs};
+            .max_age_ns = kMillisecondNs,
+            .user_kind_count = RandomFeed::kUserKindCount};
   }
 
   void add_filtered_reader() {

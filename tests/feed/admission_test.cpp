@@ -164,6 +164,12 @@ TEST_P(FeedAdmissionTest, InvalidUpdateInvalidatesOnlyItsInstrumentUntilThatIsRe
   }
 }
 
+TEST_P(FeedAdmissionTest, UnconfiguredUserKindIsReportedAndChangesNothing) {
+  send({make_user_update(0, 0, 0, 7)});
+  EXPECT_EQ(last_refusal_, PublishResult::kInvalidKind);
+  EXPECT_EQ(get_fresh_bid("IBM"), 100);
+}
+
 TEST_P(FeedAdmissionTest, UpdateOfTheKindFeedGapInvalidatesEverything) {
   send({Update{1, UpdateKind::kFeedGap}, make_bid(0, 101)});
   EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);

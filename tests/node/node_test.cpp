@@ -224,6 +224,45 @@ TEST_P(NodeTest, InvalidatesTheStateAfterAFeedGap) {
   EXPECT_TRUE(poll_until([&] { return invalid_count.get() == 0; }));
 }
 
+TEST_P(NodeTest, UserValuesArriveLiveAndInSnapshots) {
+  config_.user_kind_count = kMaxUserKindCount;
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  // Id n has the kinds 0 to n, so that the entries of a chunk differ in size.
+  const auto publish_values = [&](std::uint32_t first_id, std::uint32_t round) {
+    for (std::uint32_t id = first_id; id < 16; ++id) {
+      std::vector updates{make_definition(id, 0, Symbol::parse("S" + std::to_string(id)).value_or(Symbol{}))};
+      for (std::uint32_t kind = 0; kind <= id; ++kind)
+        updates.push_back(make_user_update(id, round, kind, std::array{id, kind}));
+      ASSERT_EQ(publisher_->publish(updates, get_time_ns()), PublishResult::kAccepted);
+    }
+  };
+  const auto has_values = [&](std::uint32_t first_id, std::uint32_t round) {
+    bool is_exact = true;
+    for (std::uint32_t id = 0; id < 16; ++id) {
+      const InstrumentHandle instrument =
+          subscriber_->find_instrument("S" + std::to_string(id)).value_or(InstrumentHandle{});
+      for (std::uint32_t kind = 0; kind <= kMaxUserKindCount; ++kind) {
+        const UserValue expected{id >= first_id ? round : 0, UserPayload::encode(std::array{id, kind})};
+        const std::optional<UserValue> value = subscriber_->get_fresh_user_value(instrument, kind);
+        is_exact = is_exact && (kind <= id ? value == expected : !value);
+      }
+    }
+    return is_exact;
+  };
+  publish_values(0, 0);
+  EXPECT_TRUE(poll_until([&] { return has_values(0, 0); }));
+  // The host is further behind than the ring, first with its table and then without.
+  for (const std::uint32_t round : {1, 2}) {
+    receiver_.reset();
+    if (round == 2) std::filesystem::remove_all(config_.hosts[1].directory);
+    for (int repeat = 0; repeat < 200; ++repeat) publish_values(8, round);
+    receiver_ = make_receiver_node(config_, config_.hosts[1]);
+    EXPECT_TRUE(poll_until([&] { return has_values(8, round); }));
+    EXPECT_EQ(receiver_->get_counters()[Counter::kSnapshotsRefused].get(), 0);
+  }
+  EXPECT_GT(receiver_->get_counters()[Counter::kSnapshotsInstalled].get(), 0);
+}
+
 TEST_P(NodeTest, ReportsARemovedSegmentFile) {
   ASSERT_NO_FATAL_FAILURE(start_cluster());
   std::filesystem::remove(get_stream_path(config_.hosts[0].directory, config_.stream, ".segment"));

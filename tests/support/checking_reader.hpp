@@ -319,6 +319,14 @@ class CheckingReader {
       check_answer(subscriber_.get_fresh_trade({index}), kTradeValid, state.last_trade);
       check_answer(subscriber_.get_fresh_volume({index}), kVolumeValid, state.volume);
       check_answer(subscriber_.get_fresh_trading_status({index}), kStatusValid, state.status);
+      for (std::uint32_t kind_index = 0; kind_index < RandomFeed::kUserKindCount; ++kind_index) {
+        const std::optional<UserValue> answer = subscriber_.get_fresh_user_value({index}, kind_index);
+        if (is_live && (state.user_kinds >> kind_index & 1U) != 0) {
+          check_answer(answer, kUserValuesValid, epoch_->get_user_value(state, kind_index));
+        } else {
+          require(!answer, "a user value that was never published is fresh");
+        }
+      }
     }
   }
 

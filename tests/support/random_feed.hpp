@@ -12,6 +12,7 @@ class RandomFeed {
  public:
   static constexpr std::uint32_t kInstrumentCount = 6;
   static constexpr std::uint32_t kSymbolCount = 12;
+  static constexpr std::uint32_t kUserKindCount = 4;
 
   // One update in `disruption_interval` is a symbol change, and as many are feed gaps and invalidations.
   RandomFeed(std::uint64_t seed, std::uint32_t disruption_interval)
@@ -30,7 +31,7 @@ class RandomFeed {
     if (disruption == 1 || (state.is_defined == 0 && random_() % 4 == 0)) {
       return define_symbol(instrument_id, "S" + std::to_string(random_() % kSymbolCount));
     }
-    if (disruption == 2) return make_invalidation(instrument_id, 0, 1 + random_() % 31);
+    if (disruption == 2) return make_invalidation(instrument_id, 0, 1 + random_() % 255);
     const auto time_ns = static_cast<std::int64_t>(random_());
     const Trade trade{static_cast<Price>(random_()), random_()};
     switch (random_() % 16) {
@@ -45,6 +46,10 @@ class RandomFeed {
       case 3:
       case 4:
         return make_trade(instrument_id, time_ns, trade);
+      case 5:
+      case 6:
+        return make_user_update(instrument_id, time_ns, random_() % kUserKindCount,
+                                std::array{random_(), random_(), random_()});
       default:
         return make_quote(instrument_id, time_ns,
                           {trade.price, ~trade.price, static_cast<std::uint32_t>(trade.size), ~0U});

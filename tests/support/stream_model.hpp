@@ -29,6 +29,7 @@ class EpochModel {
     events_.push_back({.origin_time_ns = start_time_ns});
     for (InstrumentState& state : initial_states) {
       state.sequence = 0;
+      state.user_kinds = 0;
       histories_.push_back({{0, state}});
     }
   }
@@ -82,6 +83,16 @@ class EpochModel {
       if (state.is_defined != 0 && state.symbol.get_text() == symbol) return state;
     }
     return {};
+  }
+  // For a kind that is in state.user_kinds.
+  [[nodiscard]] UserValue get_user_value(const InstrumentState& state, std::uint32_t kind_index) const {
+    const std::uint32_t instrument_id = get_event(state.sequence).update.instrument_id;
+    for (std::uint64_t sequence = state.sequence;; --sequence) {
+      const Update& update = get_event(sequence).update;
+      if (update.instrument_id == instrument_id && update.kind == get_user_kind(kind_index)) {
+        return {update.source_time_ns, update.user_payload};
+      }
+    }
   }
   // Up to the highest id that has had an update.
   [[nodiscard]] std::vector<InstrumentState> get_table(std::uint64_t sequence) const {
@@ -145,9 +156,14 @@ class EpochModel {
         state.valid_fields |= kVolumeValid | kTradeValid;
         if (state.last_trade.price == kNoPrice) state.valid_fields ^= kTradeValid;
         break;
-      default:
+      case UpdateKind::kStatus:
         state.status = update.status;
         state.valid_fields |= kStatusValid;
+        break;
+      default:
+        if (!state.has_valid(kUserValuesValid)) state.user_kinds = 0;
+        state.user_kinds |= 1U << get_user_kind_index(update.kind);
+        state.valid_fields |= kUserValuesValid;
     }
     add_version(update.instrument_id, sequence, state);
   }

@@ -71,7 +71,14 @@ class ModelWriter {
                                   .feed_sequence_offset = event.next_feed_sequence - (sequence + 1),
                                   .feed_gap = {event.last_feed_gap},
                                   .instrument_count = table.size()};
-    writer_.install(position, table, {0, -kNoTimeNs, 0}, 0);
+    detail::UserValueTable values(table.size(), writer_.get_geometry().user_kind_count);
+    for (std::size_t index = 0; index < table.size(); ++index) {
+      for (std::uint32_t kind_index = 0; kind_index < values.get_kind_count(); ++kind_index) {
+        if ((table[index].user_kinds >> kind_index & 1U) == 0) continue;
+        values.open_row(index)[kind_index] = epoch.get_user_value(table[index], kind_index);
+      }
+    }
+    writer_.install(position, table, {0, -kNoTimeNs, 0}, 0, {}, values);
   }
 
   // Appends the updates up to `sequence`, without a commit.

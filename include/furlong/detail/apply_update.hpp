@@ -120,6 +120,7 @@ template <typename Store = PlainStore>
       store(state.trade_time_ns, kEmpty.trade_time_ns);
       store(state.volume, kEmpty.volume);
       store(state.symbol, update.symbol);
+      if (state.user_kinds != 0) store(state.user_kinds, kEmpty.user_kinds);
       // After a feed gap this may be the refresh of an instrument whose halt and trades were missed.
       valid_fields = gap.sequence != 0 ? 0 : kStatusValid | kVolumeValid;
       if ((update.flags & kUnknownStatusFlag) != 0) valid_fields &= ~kStatusValid;
@@ -130,6 +131,10 @@ template <typename Store = PlainStore>
     valid_fields |= kDefinitionValid;
   } else if (update.kind == UpdateKind::kInvalidation) {
     valid_fields &= ~update.invalid_fields;
+  } else if (is_user_kind(update.kind)) {
+    const unsigned valid_kinds = (valid_fields & kUserValuesValid) != 0 ? state.user_kinds : 0;
+    store(state.user_kinds, static_cast<std::uint16_t>(valid_kinds | 1U << get_user_kind_index(update.kind)));
+    valid_fields |= kUserValuesValid;
   }
   store(state.valid_fields, valid_fields);
 }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "furlong/detail/apply_update.hpp"
+#include "furlong/detail/user_values.hpp"
 #include "furlong/events.hpp"
 
 // The interface between the compiled part of the subscriber, which validates slots, and the inline part, which calls
@@ -46,6 +47,8 @@ struct PollBatch {
   static constexpr std::uint32_t kMaxUpdateCount = 64;
 
   SubscribedInstrument* instruments = nullptr;  // Indexed by handle.
+  UserValueTable* user_values =
+      nullptr;  // The same. Null if the stream has no user-defined kinds, or after a failed snapshot.
   std::uint32_t instrument_count = 0;
   std::uint32_t next_update_index = 0;
   std::uint32_t update_count = 0;
@@ -77,6 +80,11 @@ struct PollBatch {
     const FeedGapMark gap_mark = feed_gap;
     for (const PendingUpdate* pending = &updates[next_update_index]; pending <= &last; ++pending) {
       apply_update(table[pending->instrument.index].state, pending->update, pending->sequence, gap_mark);
+    }
+    if (user_values != nullptr) {
+      for (const PendingUpdate* pending = &updates[next_update_index]; pending <= &last; ++pending) {
+        user_values->apply_update(pending->instrument.index, pending->update);
+      }
     }
     unapplied_update = nullptr;
     next_update_index = static_cast<std::uint32_t>(&last - updates.data()) + 1;

@@ -15,27 +15,32 @@ using Match = FeedHistory::Match;
 constexpr std::int64_t kMaxArrivalLeadNs = 100 * kMicrosecondNs;
 constexpr std::uint64_t kMaxOutlierUpdateCount = 256;  // What a datagram of 9000 bytes holds.
 
-[[nodiscard]] inline bool is_valid(const Update& update, std::uint32_t max_instruments) noexcept {
+PublishResult check_update(const Update& update, const FeedLimits& limits) noexcept {
+  const bool is_unconfigured = is_user_kind(update.kind) && get_user_kind_index(update.kind) >= limits.user_kind_count;
+  return is_unconfigured ? PublishResult::kInvalidKind : validate_update(update, limits.max_instruments);
+}
+
+[[nodiscard]] inline bool is_valid(const Update& update, const FeedLimits& limits) noexcept {
   const bool is_price = update.kind == UpdateKind::kQuote || update.kind == UpdateKind::kTrade;
-  if (is_price && update.instrument_id < max_instruments) [[likely]]
+  if (is_price && update.instrument_id < limits.max_instruments) [[likely]]
     return true;
-  return validate_update(update, max_instruments) == PublishResult::kAccepted;
+  return check_update(update, limits) == PublishResult::kAccepted;
 }
 
 [[nodiscard]] inline std::size_t count_valid_prefix(std::span<const Update> updates,
-                                                    std::uint32_t max_instruments) noexcept {
+                                                    const FeedLimits& limits) noexcept {
   std::size_t count = 0;
-  while (count != updates.size() && is_valid(updates[count], max_instruments)) ++count;
+  while (count != updates.size() && is_valid(updates[count], limits)) ++count;
   return count;
 }
 
 // The update that takes the sequence of an invalid one, and invalidates what that could have changed.
-[[nodiscard]] Update make_replacement(const Update& update, std::uint32_t max_instruments) noexcept {
-  if (update.instrument_id < max_instruments) {
+[[nodiscard]] Update make_replacement(const Update& update, const FeedLimits& limits) noexcept {
+  if (update.instrument_id < limits.max_instruments && !is_user_kind(update.kind)) {
     return make_invalidation(update.instrument_id, update.source_time_ns,
                              update.kind == UpdateKind::kStatus ? kStatusValid : kAllFieldsValid);
   }
-  // No instrument has that id, but the symbol of a definition may be moving there.
+  // No state has that id or kind, but the symbol of a definition may be moving there.
   Update replacement = make_invalidation(0, update.source_time_ns, 0);
   if (update.kind == UpdateKind::kDefinition) {
     replacement.flags |= detail::kBySymbolFlag;
@@ -62,7 +67,7 @@ constexpr std::uint64_t kMaxOutlierUpdateCount = 256;  // What a datagram of 900
 }  // namespace
 
 FeedAdmission::FeedAdmission(const ClusterConfig& config, Counters& counters, FeedSink& sink)
-    : max_instruments_(config.max_instruments),
+    : limits_{config.max_instruments, config.user_kind_count},
       max_age_ns_(config.max_age_ns),
       // A live session has several messages in max_age. The minimum outlasts a descheduled sender.
       confirmation_timeout_ns_(std::clamp(config.max_age_ns, 100 * kMillisecondNs, kSecondNs)),
@@ -114,7 +119,7 @@ Match FeedAdmission::compare(const History& history, const FeedMessage& message)
   Match match = Match::kUnknown;
   std::uint64_t sequence = message.first_sequence;
   for (const Update& update : message.updates) {
-    const Update published = is_valid(update, max_instruments_) ? update : make_replacement(update, max_instruments_);
+    const Update published = is_valid(update, limits_) ? update : make_replacement(update, limits_);
     match = std::max(match, history.compare(sequence++, published));
   }
   return match;
@@ -303,7 +308,7 @@ PublishResult FeedAdmission::publish_message(const FeedMessage& message) noexcep
 
 inline PublishResult FeedAdmission::publish_updates(std::span<const Update> updates,
                                                     std::int64_t origin_time_ns) noexcept {
-  if (count_valid_prefix(updates, max_instruments_) != updates.size()) [[unlikely]] {
+  if (count_valid_prefix(updates, limits_) != updates.size()) [[unlikely]] {
     return publish_with_replacements(updates, origin_time_ns);
   }
   publish_valid_updates(updates, origin_time_ns);
@@ -312,10 +317,9 @@ inline PublishResult FeedAdmission::publish_updates(std::span<const Update> upda
 
 PublishResult FeedAdmission::publish_with_replacements(std::span<const Update> updates,
                                                        std::int64_t origin_time_ns) noexcept {
-  const PublishResult result =
-      validate_update(updates[count_valid_prefix(updates, max_instruments_)], max_instruments_);
+  const PublishResult result = check_update(updates[count_valid_prefix(updates, limits_)], limits_);
   while (!updates.empty()) {
-    if (const std::size_t valid_count = count_valid_prefix(updates, max_instruments_); valid_count != 0) {
+    if (const std::size_t valid_count = count_valid_prefix(updates, limits_); valid_count != 0) {
       publish_valid_updates(updates.first(valid_count), origin_time_ns);
       updates = updates.subspan(valid_count);
       continue;
@@ -324,7 +328,7 @@ PublishResult FeedAdmission::publish_with_replacements(std::span<const Update> u
     if (updates.front().kind == UpdateKind::kFeedGap) {
       publish_gap(next_sequence_ + 1, origin_time_ns);
     } else {
-      const Update replacement = make_replacement(updates.front(), max_instruments_);
+      const Update replacement = make_replacement(updates.front(), limits_);
       publish_valid_updates({&replacement, 1}, origin_time_ns);
     }
     updates = updates.subspan(1);

@@ -16,6 +16,11 @@ namespace furlong {
   return session_id != other_id && (session_id - other_id) % kSessionRestartIncrement == 0;
 }
 
+struct FeedLimits {
+  std::uint32_t max_instruments = 0;
+  std::uint32_t user_kind_count = 0;
+};
+
 // The one place that decides what a feed message means, for every kind of feed. docs/feeds.md states the rules, and
 // journal/feed-admission.md the reasons.
 class FeedAdmission {
@@ -94,7 +99,7 @@ class FeedAdmission {
   void publish_valid_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept;
   void publish_gap(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept;
 
-  std::uint32_t max_instruments_;
+  FeedLimits limits_;
   std::int64_t max_age_ns_;
   std::int64_t confirmation_timeout_ns_;
   Counters& counters_;

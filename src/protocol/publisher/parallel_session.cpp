@@ -45,7 +45,13 @@ bool ParallelSession::covers_segment(std::int64_t status_cutoff_ns) noexcept {
     if (entry.is_defined == 0) continue;
     if (instrument_id >= table.get_entries().size()) return false;
     const InstrumentState& own = table.get_entries()[instrument_id];
-    if (own.symbol != entry.symbol || own.volume < entry.volume ||
+    bool has_user_values = (entry.user_kinds & ~own.user_kinds) == 0;
+    detail::visit_user_kinds(entry.user_kinds, [&](std::uint32_t kind_index) {
+      const UserValue value = writer_.load_user_value(instrument_id, kind_index);
+      const UserValue own_value = table.get_user_values().get_value(instrument_id, kind_index);
+      has_user_values &= own_value.payload == value.payload || own_value.source_time_ns >= value.source_time_ns;
+    });
+    if (!has_user_values || own.symbol != entry.symbol || own.volume < entry.volume ||
         (own.quote != entry.quote && own.quote_time_ns < entry.quote_time_ns) ||
         (own.status != entry.status && !has_new_status_[instrument_id])) {
       return false;

@@ -8,7 +8,7 @@ namespace furlong {
 
 StandbyState::StandbyState(const ClusterConfig& config, SegmentWriter& writer, std::uint64_t first_sequence)
     : writer_(writer),
-      table_(config.max_instruments),
+      table_(config.max_instruments, config.user_kind_count),
       retained_(config.retained_feed_updates, std::ranges::count_if(config.hosts, &HostConfig::is_publisher) > 1),
       first_sequence_(first_sequence),
       max_write_count_(std::min(config.retained_feed_updates, writer.get_geometry().ring_slots / 4 * 3)) {
@@ -112,7 +112,8 @@ std::uint64_t StandbyState::write_retained_updates() noexcept {
 void StandbyState::install_table(const Epoch& epoch, const EpochStart& epoch_start) noexcept {
   apply_pending_updates();
   table_.set_epoch(epoch);
-  writer_.install(table_.get_position(), table_.get_entries(), kOwnClockBound, kOriginFlag, epoch_start);
+  writer_.install(table_.get_position(), table_.get_entries(), kOwnClockBound, kOriginFlag, epoch_start,
+                  table_.get_user_values());
 }
 
 }  // namespace furlong

@@ -178,9 +178,9 @@ ClockBound EpochTransition::convert_clock_bound(std::int64_t now_ns) const noexc
 }
 
 void EpochTransition::install_snapshot(const StreamPosition& position, std::span<const InstrumentState> entries,
-                                       std::int64_t now_ns) noexcept {
+                                       const detail::UserValueTable& user_values, std::int64_t now_ns) noexcept {
   floor_.on_install({position.get_feed_position(), get_session_age_ns(position.origin_time_ns)}, now_ns);
-  writer_.install(position, entries, {}, kInLossFlag, epoch_start_);
+  writer_.install(position, entries, {}, kInLossFlag, epoch_start_, user_values);
 }
 
 }  // namespace furlong

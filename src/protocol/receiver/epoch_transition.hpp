@@ -38,7 +38,7 @@ class EpochTransition {
   // For kSnapshot.
   [[nodiscard]] std::uint64_t get_minimum_snapshot_sequence() const noexcept { return minimum_snapshot_sequence_; }
   void install_snapshot(const StreamPosition& position, std::span<const InstrumentState> entries,
-                        std::int64_t now_ns) noexcept;
+                        const detail::UserValueTable& user_values, std::int64_t now_ns) noexcept;
 
   [[nodiscard]] Method get_method() const noexcept { return method_; }
   [[nodiscard]] const EpochStart& get_epoch_start() const noexcept { return epoch_start_; }

@@ -252,7 +252,7 @@ void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
     start_snapshot();
     return;
   }
-  transition_.install_snapshot(position, assembler_.get_entries(), now_ns);
+  transition_.install_snapshot(position, assembler_.get_entries(), assembler_.get_user_values(), now_ns);
   snapshot_requester_.finish_transfer();
   finish_transition();
   context_.counters[Counter::kSnapshotsInstalled].add();

@@ -13,7 +13,9 @@ namespace furlong {
 class SnapshotAssembler {
  public:
   explicit SnapshotAssembler(const SegmentWriter& writer)
-      : writer_(writer), entries_(writer.get_geometry().max_instruments) {}
+      : writer_(writer),
+        entries_(writer.get_geometry().max_instruments),
+        user_values_(writer.get_geometry().max_instruments, writer.get_geometry().user_kind_count) {}
 
   [[nodiscard]] TableVersion get_base() const noexcept {
     if (!writer_.has_table() || is_base_refuted_) return {};
@@ -45,10 +47,16 @@ class SnapshotAssembler {
     for (auto instrument_id = static_cast<std::uint32_t>(range.begin); is_delta && instrument_id < range.end;
          ++instrument_id) {
       const bool is_known = instrument_id < writer_.get_state().instrument_count;
-      entries_[instrument_id] = is_known ? writer_.get_entry(instrument_id) : InstrumentState{};
+      entries_[instrument_id] = is_known ? writer_.get_entry(instrument_id, user_values_) : InstrumentState{};
     }
-    visit_entries(chunk.bytes,
-                  [&](std::uint32_t instrument_id, const InstrumentState& entry) { entries_[instrument_id] = entry; });
+    visit_entries(chunk.bytes, [&](std::uint32_t instrument_id, const InstrumentState& entry,
+                                   std::span<const std::byte> value_bytes) {
+      entries_[instrument_id] = entry;
+      detail::visit_user_kinds(entry.user_kinds, [&](std::uint32_t kind_index) {
+        user_values_.open_row(instrument_id)[kind_index] = read_unaligned<UserValue>(value_bytes);
+        value_bytes = value_bytes.subspan(sizeof(UserValue));
+      });
+    });
     if (is_delta) expected_checksum_ = header.table_checksum;
     received_.add(range);
     server_index_ = chunk.host_index;
@@ -58,7 +66,7 @@ class SnapshotAssembler {
   // For a complete snapshot. False if the host's table was not what its lineage claims, as when a feed reuses a session
   // id. The next snapshot is then a full one.
   [[nodiscard]] bool verify() noexcept {
-    is_base_refuted_ = expected_checksum_ && compute_table_checksum(get_entries()) != expected_checksum_;
+    is_base_refuted_ = expected_checksum_ && compute_table_checksum(get_entries(), user_values_) != expected_checksum_;
     return !is_base_refuted_;
   }
 
@@ -72,11 +80,13 @@ class SnapshotAssembler {
   [[nodiscard]] std::span<const InstrumentState> get_entries() const noexcept {
     return {entries_.get_data(), position_ ? position_->instrument_count : 0};
   }
+  [[nodiscard]] const detail::UserValueTable& get_user_values() const noexcept { return user_values_; }
 
  private:
   const SegmentWriter& writer_;
   std::optional<StreamPosition> position_;
   UninitializedArray<InstrumentState> entries_;
+  detail::UserValueTable user_values_;
   std::optional<std::uint64_t> expected_checksum_;  // Set if any entry came from the host's own table.
   bool is_base_refuted_ = false;
   RangeSet received_{4096};

@@ -13,10 +13,15 @@ constexpr std::int64_t kPendingPollIntervalNs = 100 * kMicrosecondNs;
 // No snapshot of such a segment could be built, and hosts would wait for one forever.
 void validate_segment(const SegmentView& view, const ClusterConfig& config) {
   const std::uint32_t segment_max_instruments = view.get_geometry().max_instruments;
-  if (segment_max_instruments <= config.max_instruments) return;
-  throw std::runtime_error("the host's writer has another configuration: segment_max_instruments=" +
-                           std::to_string(segment_max_instruments) + " max_instruments=" +
-                           std::to_string(config.max_instruments) + "; restart both with the same file");
+  if (segment_max_instruments <= config.max_instruments &&
+      view.get_geometry().user_kind_count <= config.user_kind_count) {
+    return;
+  }
+  throw std::runtime_error(
+      "the host's writer has another configuration: segment_max_instruments=" +
+      std::to_string(segment_max_instruments) + " max_instruments=" + std::to_string(config.max_instruments) +
+      " segment_user_kind_count=" + std::to_string(view.get_geometry().user_kind_count) +
+      " user_kind_count=" + std::to_string(config.user_kind_count) + "; restart both with the same file");
 }
 
 }  // namespace

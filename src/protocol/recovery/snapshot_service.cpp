@@ -13,8 +13,9 @@ constexpr std::uint64_t kMinAnnouncedEntryCount = 50'000;
 SnapshotService::SnapshotService(const HostContext& context, RecoveryOutput& output)
     : counters_(context.counters),
       output_(output),
-      snapshots_{{{StateTable(context.config.max_instruments), output.make_scheduler()},
-                  {StateTable(context.config.max_instruments), output.make_scheduler()}}} {}
+      snapshots_{
+          {{StateTable(context.config.max_instruments, context.config.user_kind_count), output.make_scheduler()},
+           {StateTable(context.config.max_instruments, context.config.user_kind_count), output.make_scheduler()}}} {}
 
 void SnapshotService::clear() noexcept {
   for (SharedSnapshot& snapshot : snapshots_) {
@@ -97,7 +98,7 @@ SnapshotService::SharedSnapshot* SnapshotService::provide_snapshot(const Segment
   target->shared_base_sequence = kMaxSequence;
   if (!target->table.copy_from(view) || target->table.get_position().epoch != head.epoch) return nullptr;
   target->build_time_ns = now_ns;
-  target->checksum = compute_table_checksum(target->table.get_entries());
+  target->checksum = compute_table_checksum(target->table.get_entries(), target->table.get_user_values());
   counters_[Counter::kSnapshotsBuilt].add();
   return target;
 }
@@ -109,8 +110,9 @@ bool SnapshotService::send_batch(SharedSnapshot& snapshot, std::int64_t now_ns) 
   const std::uint64_t base_sequence = job->destination == SendScheduler::kRepairGroup
                                           ? snapshot.shared_base_sequence
                                           : snapshot.base_sequences[job->destination];
-  const DatagramBatch batch = output_.get_encoder().encode_chunks(
-      snapshot.table.get_position(), snapshot.table.get_entries(), job->range, base_sequence, snapshot.checksum);
+  const DatagramBatch batch =
+      output_.get_encoder().encode_chunks(snapshot.table.get_position(), snapshot.table.get_entries(), job->range,
+                                          base_sequence, snapshot.checksum, snapshot.table.get_user_values());
   return output_.send_job(snapshot.scheduler, *job, batch, Counter::kSnapshotBytes, now_ns);
 }
 
