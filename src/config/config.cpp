@@ -124,8 +124,8 @@ Config parse_config(std::string_view text, const std::string& path) {
   cluster.path = std::filesystem::absolute(path, path_error);
   root.read_name("stream", cluster.stream);
   root.read_integer("max_instruments", cluster.max_instruments, {1, (1 << 24) - 2});
-  root.read_integer("user_kind_count", cluster.user_kind_count, {0, kMaxUserKindCount});
   root.read_duration("max_age", cluster.max_age_ns, {10 * kMicrosecondNs, 60 * kSecondNs});
+  root.read_integer("user_kind_count", cluster.user_kind_count, {0, kMaxUserKindCount});
   root.read_string("segment_group", cluster.segment_group);
   ConfigTable network_table = root.get_table("network");
   read_network(network_table, cluster);

@@ -63,9 +63,11 @@ void StateTable::apply_special(const Update& update) noexcept {
     directory_.synchronize(state_.instrument_count,
                            [&](std::uint32_t instrument_id) { return entries_[instrument_id].symbol; });
   }
-  const SymbolDirectory::Resolution resolution = directory_.resolve_update(update, [&](std::uint32_t instrument_id) {
-    return instrument_id < state_.instrument_count ? entries_[instrument_id] : InstrumentState{};
-  });
+  const SymbolDirectory::Resolution resolution =
+      directory_.resolve_update(update, state_.displaced_symbols, [&](std::uint32_t instrument_id) {
+        return instrument_id < state_.instrument_count ? entries_[instrument_id] : InstrumentState{};
+      });
+  state_.displaced_symbols |= resolution.displaced_symbols;
   const Record record{resolution.update, state_.next_sequence, kNoTimeNs};
   if (moves_symbol(record.update)) entries_[resolution.ended_id] = {.sequence = record.sequence};
   if (has_instrument(record.update)) on_update(record, state_.feed_gap);

@@ -108,12 +108,8 @@ class SegmentView : public SegmentLayout {
   }
   // Not validated.
   [[nodiscard]] UserValue load_user_value(std::uint32_t instrument_id, std::uint32_t kind_index) const noexcept {
-    UserValue value{};
-    if (kind_index >= geometry_.user_kind_count) return value;
-    load_payload(user_values_[instrument_id * geometry_.user_kind_count + kind_index], value);
-    // Pairs with the fence in begin_write: a cursor loaded later covers any value that was seen in part.
-    fence_shared(std::memory_order_acquire);
-    return value;
+    if (kind_index >= geometry_.user_kind_count) return {};
+    return peek_payload(user_values_[instrument_id * geometry_.user_kind_count + kind_index]);
   }
   void prefetch_symbol(std::uint32_t instrument_id) const noexcept {
     __builtin_prefetch(&table_[instrument_id].state.symbol);
@@ -124,11 +120,7 @@ class SegmentView : public SegmentLayout {
   }
   // Not validated: torn if the instrument is being defined.
   [[nodiscard]] Symbol peek_symbol(std::uint32_t instrument_id) const noexcept {
-    Symbol symbol;
-    load_payload(table_[instrument_id].state.symbol, symbol);
-    // Pairs with the fence in begin_write: a cursor loaded later covers any definition that was seen in part.
-    fence_shared(std::memory_order_acquire);
-    return symbol;
+    return peek_payload(table_[instrument_id].state.symbol);
   }
 
   [[nodiscard]] std::optional<StreamState> read_checkpoint() const noexcept;
@@ -157,6 +149,15 @@ class SegmentView : public SegmentLayout {
 
  protected:
   static constexpr std::uint64_t kPrefetchDistance = 48;  // In slots or entries.
+
+  template <typename Value>
+  [[nodiscard]] static Value peek_payload(const Value& source) noexcept {
+    Value value;
+    load_payload(source, value);
+    // Pairs with the fence in begin_write: a cursor loaded later covers any record whose effect was seen in part.
+    fence_shared(std::memory_order_acquire);
+    return value;
+  }
 
   // The cursor can overtake the non-temporal stores of its slots, by about a microsecond.
   [[nodiscard]] bool wait_for_record(std::uint64_t position, Record& record) const noexcept;

@@ -176,11 +176,13 @@ void SegmentWriter::append_control(UpdateKind kind, const std::array<std::uint64
 }
 
 void SegmentWriter::append_unindexed_record(const Update& update, std::int64_t origin_time_ns) noexcept {
-  const SymbolDirectory::Resolution resolution = directory_.resolve_update(update, [&](std::uint32_t instrument_id) {
-    if (instrument_id >= state_.instrument_count) return InstrumentState{};
-    flush_table();
-    return table_[instrument_id].state;
-  });
+  const SymbolDirectory::Resolution resolution =
+      directory_.resolve_update(update, state_.displaced_symbols, [&](std::uint32_t instrument_id) {
+        if (instrument_id >= state_.instrument_count) return InstrumentState{};
+        flush_table();
+        return table_[instrument_id].state;
+      });
+  if (resolution.displaced_symbols != 0) append_control(kDisplacementRecord, {resolution.displaced_symbols, 0, 0});
   const std::uint64_t position = state_.ring_position;
   const bool is_known_id = update.instrument_id < state_.instrument_count;
   write_slot(resolution.update, origin_time_ns);

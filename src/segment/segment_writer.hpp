@@ -170,7 +170,7 @@ class SegmentWriter : public SegmentView {
     } else {
       append_unindexed_record(update, origin_time_ns);
     }
-    if (position + 1 - cursor_ >= max_batch_size_) [[unlikely]]
+    if (state_.ring_position - cursor_ >= max_batch_size_) [[unlikely]]
       commit();
   }
   // For a record that every reader must see.

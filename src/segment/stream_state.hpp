@@ -33,6 +33,7 @@ inline constexpr UpdateKind kEpochRecord{132};
 inline constexpr UpdateKind kContinuationRecord{133};  // The payload is EpochStart::continuations[flags].
 inline constexpr UpdateKind kEpochTimesRecord{134};    // The payload is an EpochTimes.
 inline constexpr UpdateKind kSessionRecord{135};       // The payload starts with a SessionHistory.
+inline constexpr UpdateKind kDisplacementRecord{136};  // Its first word has bits for StreamPosition::displaced_symbols.
 
 [[nodiscard]] inline bool is_control(UpdateKind kind) noexcept { return kind >= kHeartbeatRecord; }
 
@@ -113,6 +114,8 @@ struct StreamPosition {
   std::uint64_t feed_sequence_offset = 0;  // Feed sequence minus stream sequence, modulo 2^64.
   detail::FeedGapMark feed_gap;
   std::uint64_t instrument_count = 0;  // The highest id of any update, plus one.
+  std::uint64_t displaced_symbols =
+      0;  // SymbolDirectory::get_filter_bits of each symbol whose id another one has taken.
 
   [[nodiscard]] FeedPosition get_feed_position() const noexcept {
     return {feed_session_id, next_sequence + feed_sequence_offset};
@@ -163,6 +166,8 @@ struct StreamState : StreamPosition {
       feed_sequence_offset = update.feed_gap.next_sequence - next_sequence;
     } else if (update.kind == kClockBoundRecord) {
       clock_bound = std::bit_cast<ClockBound>(update.payload_words);
+    } else if (update.kind == kDisplacementRecord) {
+      displaced_symbols |= update.payload_words[0];
     } else if (update.kind == kFlagsRecord) {
       flags = update.payload_words[0];
     } else if (update.kind == kEpochRecord) {

@@ -4,6 +4,8 @@
 #include <functional>
 #include <utility>
 
+#include "core/stream_name.hpp"
+
 namespace furlong {
 
 SymbolDirectory::SymbolDirectory(std::uint32_t max_instruments) : first_ids_(std::bit_ceil(max_instruments), kNoId) {
@@ -15,6 +17,12 @@ std::uint8_t SymbolDirectory::get_contradicted_defaults(const InstrumentState& s
   if (state.status != TradingStatus::kUnspecified && state.status != TradingStatus::kTrading) fields |= kStatusValid;
   if (state.volume != 0) fields |= kVolumeValid;
   return fields;
+}
+
+std::uint64_t SymbolDirectory::get_filter_bits(const Symbol& symbol, std::uint8_t fields) noexcept {
+  const std::uint64_t hash = get_stream_id(symbol.get_text());  // FNV-1a, which is the same on every host.
+  const std::uint64_t bit = std::uint64_t{1} << (hash * 0x9E37'79B9'7F4A'7C15 >> 59U);
+  return ((fields & kStatusValid) != 0 ? bit : 0) | ((fields & kVolumeValid) != 0 ? bit << 32U : 0);
 }
 
 void SymbolDirectory::assign_symbol(std::uint32_t instrument_id, const Symbol& symbol) noexcept {

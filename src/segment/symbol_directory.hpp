@@ -16,9 +16,14 @@ class SymbolDirectory {
   struct Resolution {
     Update update;                   // Applying it needs no other entry than that of its id.
     std::uint32_t ended_id = kNoId;  // The entry that had the symbol. It becomes undefined, with the update's sequence.
+    std::uint64_t displaced_symbols = 0;  // To be added to the stream's.
   };
 
   explicit SymbolDirectory(std::uint32_t max_instruments);
+
+  // A Bloom filter with a half for the status and one for the volume. A symbol that loses its id can return under
+  // another, and then has no default for these `fields`. A false match only makes a new listing wait for them.
+  [[nodiscard]] static std::uint64_t get_filter_bits(const Symbol& symbol, std::uint8_t fields) noexcept;
 
   // Follows a replacement of the table. get_symbol(id) is the symbol of each id below instrument_count.
   template <typename GetSymbol>
@@ -32,7 +37,8 @@ class SymbolDirectory {
 
   // get_entry(id) is the table's entry before `update`, for any id. Resolving the result again changes nothing.
   template <typename GetEntry>
-  [[nodiscard]] Resolution resolve_update(const Update& update, GetEntry get_entry) noexcept {
+  [[nodiscard]] Resolution resolve_update(const Update& update, std::uint64_t displaced_symbols,
+                                          GetEntry get_entry) noexcept {
     if (update.kind == UpdateKind::kInvalidation && (update.flags & detail::kBySymbolFlag) != 0) {
       const std::uint32_t instrument_id = find_id(update.symbol);
       return {instrument_id != kNoId ? make_invalidation(instrument_id, update.source_time_ns, kAllFieldsValid)
@@ -43,13 +49,21 @@ class SymbolDirectory {
     result.update.flags &= ~detail::kMovedSymbolFlag;
     if (has_symbol(update.instrument_id, update.symbol)) return result;
     std::uint8_t unknown_fields = 0;
-    if (has_symbol(update.instrument_id, {}))
-      unknown_fields = detail::get_missed_fields(get_entry(update.instrument_id));
+    const InstrumentState entry = get_entry(update.instrument_id);
+    if (entry.is_defined == 0) {
+      unknown_fields = detail::get_missed_fields(entry);
+    } else {
+      result.displaced_symbols = get_filter_bits(entry.symbol, get_contradicted_defaults(entry)) & ~displaced_symbols;
+    }
     result.ended_id = find_id(update.symbol);
     if (result.ended_id != kNoId) {
       unknown_fields |= get_contradicted_defaults(get_entry(result.ended_id));
       result.update.flags |= detail::kMovedSymbolFlag;
       assign_symbol(result.ended_id, {});
+    } else if (displaced_symbols != 0) {
+      for (const std::uint8_t field : {kStatusValid, kVolumeValid}) {
+        if ((get_filter_bits(update.symbol, field) & displaced_symbols) != 0) unknown_fields |= field;
+      }
     }
     if ((unknown_fields & kStatusValid) != 0) result.update.flags |= detail::kUnknownStatusFlag;
     if ((unknown_fields & kVolumeValid) != 0) result.update.flags |= detail::kUnknownVolumeFlag;

@@ -149,7 +149,7 @@ struct RequestMessage {
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
-static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 120);
+static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 128);
 static_assert(sizeof(ProbeMessage) == 288 && sizeof(StatusMessage) == 288 && sizeof(RequestMessage) == 536);
 
 // `datagram` has at least a WireHeader.

@@ -123,6 +123,16 @@ TEST_P(FeedAdmissionTest, MovedSymbolDoesNotLoseItsHaltOrVolumeSilently) {
   EXPECT_EQ(get_fresh_volume("IBM"), std::nullopt);
 }
 
+TEST_P(FeedAdmissionTest, SymbolsThatExchangeIdsDoNotLoseTheirHaltOrVolumeSilently) {
+  send({make_trade(1, 0, {14, 500}), make_status(1, 0, TradingStatus::kHalted)});
+  send({make_symbol(1, "IBM"), make_symbol(0, "BAC"), make_bid(0, 15), make_symbol(2, "XOM")});
+  EXPECT_EQ(get_fresh_bid("BAC"), std::nullopt);
+  send({make_status(0, 0, TradingStatus::kTrading)});
+  EXPECT_EQ(get_fresh_bid("BAC"), 15);
+  EXPECT_EQ(get_fresh_volume("BAC"), std::nullopt);
+  EXPECT_EQ(get_fresh_volume("XOM"), 0U);
+}
+
 TEST_P(FeedAdmissionTest, UpdatesBeforeADefinitionInvalidateItsDefaults) {
   send({make_trade(4, 0, {80, 500}), make_status(3, 0, TradingStatus::kHalted), make_bid(2, 1)});
   send({make_symbol(4, "XOM"), make_symbol(3, "GE"), make_symbol(2, "F"), make_bid(4, 80), make_bid(3, 20)});

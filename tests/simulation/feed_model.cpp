@@ -66,6 +66,8 @@ Update FeedModel::draw_market_update(std::uint32_t instrument_id, TrueState& sta
 }
 
 void FeedModel::define_symbol(std::uint32_t symbol_index, TrueState state) {
+  // A publisher remembers displaced symbols only by a hash, so any later listing may be one that returns.
+  if (displacement_run_count_ == runs_.size()) state.optional_fields |= kStatusValid | kVolumeValid;
   state.existing_fields |= kDefinitionValid | kStatusValid | kVolumeValid;
   append_entry({make_symbol_definition(symbol_index), symbol_index}, state);
 }
@@ -78,6 +80,7 @@ void FeedModel::move_symbol(std::uint32_t symbol_index) {
     // Early updates under that id would otherwise belong to neither symbol.
     if (const TrueState other = get_last_state(other_index); !other.is_defined() && other.optional_fields != 0) return;
     history_[other_index].push_back({get_size(), {}});
+    displacement_run_count_ = runs_.size();
   }
   std::swap(ids_[symbol_index], ids_[other_index]);
   // The feed may mean that a halt and the volume continue, so a publisher may decline to vouch for the initial values.

@@ -110,7 +110,8 @@ class FeedModel {
   FaultKinds kinds_;
   std::uint64_t highest_session_id_ = 1'000'000;
   std::vector<FeedRun> runs_;
-  std::vector<std::uint32_t> ids_;  // By symbol index; the unused ids follow.
+  std::size_t displacement_run_count_ = 0;  // runs_.size() when a symbol last lost its id.
+  std::vector<std::uint32_t> ids_;          // By symbol index; the unused ids follow.
   std::vector<FeedEntry> entries_;
   std::vector<std::vector<Version>> history_;  // By symbol index.
   std::uint32_t refresh_index_ = 0;

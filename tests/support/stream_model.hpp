@@ -9,9 +9,10 @@
 
 #include "furlong/clock.hpp"
 #include "furlong/instrument_state.hpp"
+#include "segment/symbol_directory.hpp"
 
-// A reference model of a stream. It shares no logic with the product: it keeps every state that an instrument has had,
-// and invalidates eagerly at a feed gap.
+// A reference model of a stream. It shares only one hash function with the product: it keeps every state that an
+// instrument has had, and invalidates eagerly at a feed gap.
 namespace furlong::test_support {
 
 class EpochModel {
@@ -21,6 +22,7 @@ class EpochModel {
     std::int64_t origin_time_ns = 0;
     std::uint64_t next_feed_sequence = 1;
     std::uint64_t last_feed_gap = 0;
+    std::uint64_t displaced_symbols = 0;
   };
 
   // `initial_states` are indexed by id. Sequence 0 denotes them.
@@ -46,7 +48,8 @@ class EpochModel {
 
   void publish(const Update& update, std::int64_t origin_time_ns) {
     const std::uint64_t sequence = events_.size();
-    Event event{update, origin_time_ns, events_.back().next_feed_sequence + 1, events_.back().last_feed_gap};
+    Event event{update, origin_time_ns, events_.back().next_feed_sequence + 1, events_.back().last_feed_gap,
+                events_.back().displaced_symbols};
     if (update.kind == UpdateKind::kFeedGap) {
       event.next_feed_sequence = update.feed_gap.next_sequence;
       event.last_feed_gap = sequence;
@@ -55,7 +58,8 @@ class EpochModel {
         history.back().state.valid_fields = 0;
       }
     } else {
-      if (update.kind == UpdateKind::kDefinition) event.update.flags |= end_earlier_state(update, sequence);
+      if (update.kind == UpdateKind::kDefinition)
+        event.update.flags |= end_earlier_state(update, sequence, event.displaced_symbols);
       apply_to_instrument(event.update, sequence);
     }
     events_.push_back(event);
@@ -168,8 +172,16 @@ class EpochModel {
     add_version(update.instrument_id, sequence, state);
   }
 
+  static bool has_own_status(const InstrumentState& state) {
+    return !state.has_valid(kStatusValid) ||
+           (state.status != TradingStatus::kUnspecified && state.status != TradingStatus::kTrading);
+  }
+  static bool has_own_volume(const InstrumentState& state) {
+    return !state.has_valid(kVolumeValid) || state.volume != 0;
+  }
+
   // Ends any other id of the definition's symbol. Returns the flags that the definition is published with.
-  std::uint8_t end_earlier_state(const Update& definition, std::uint64_t sequence) {
+  std::uint8_t end_earlier_state(const Update& definition, std::uint64_t sequence, std::uint64_t& displaced_symbols) {
     const InstrumentState own = get_state(definition.instrument_id, sequence);
     bool is_status_unknown = own.is_defined == 0 && (own.volume & kStatusValid) != 0;
     bool is_volume_unknown = own.is_defined == 0 && (own.volume & kVolumeValid) != 0;
@@ -178,11 +190,19 @@ class EpochModel {
       // As of its last update: a later feed gap invalidates the new instrument without any flag.
       const InstrumentState other = get_state(instrument_id, get_state(instrument_id, sequence).sequence);
       if (instrument_id == definition.instrument_id || other.symbol != definition.symbol) continue;
-      is_status_unknown |= !other.has_valid(kStatusValid) ||
-                           (other.status != TradingStatus::kUnspecified && other.status != TradingStatus::kTrading);
-      is_volume_unknown |= !other.has_valid(kVolumeValid) || other.volume != 0;
+      is_status_unknown |= has_own_status(other);
+      is_volume_unknown |= has_own_volume(other);
       flags = detail::kMovedSymbolFlag;
       add_version(instrument_id, sequence, {});
+    }
+    if (flags == 0 && own.symbol != definition.symbol) {
+      is_status_unknown |= (SymbolDirectory::get_filter_bits(definition.symbol, kStatusValid) & displaced_symbols) != 0;
+      is_volume_unknown |= (SymbolDirectory::get_filter_bits(definition.symbol, kVolumeValid) & displaced_symbols) != 0;
+    }
+    if (own.is_defined != 0 && own.symbol != definition.symbol) {
+      const InstrumentState last = get_state(definition.instrument_id, own.sequence);
+      displaced_symbols |= SymbolDirectory::get_filter_bits(
+          own.symbol, (has_own_status(last) ? kStatusValid : 0) | (has_own_volume(last) ? kVolumeValid : 0));
     }
     return flags | (is_status_unknown ? detail::kUnknownStatusFlag : 0) |
            (is_volume_unknown ? detail::kUnknownVolumeFlag : 0);

@@ -70,7 +70,8 @@ class ModelWriter {
                                   .feed_session_id = epoch.get_epoch().counter,
                                   .feed_sequence_offset = event.next_feed_sequence - (sequence + 1),
                                   .feed_gap = {event.last_feed_gap},
-                                  .instrument_count = table.size()};
+                                  .instrument_count = table.size(),
+                                  .displaced_symbols = event.displaced_symbols};
     detail::UserValueTable values(table.size(), writer_.get_geometry().user_kind_count);
     for (std::size_t index = 0; index < table.size(); ++index) {
       for (std::uint32_t kind_index = 0; kind_index < values.get_kind_count(); ++kind_index) {

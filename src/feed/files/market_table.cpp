@@ -43,7 +43,9 @@ void MarketTable::apply_special(const Update& entry) {
   } else {
     ++entry_count_;
     if (entry.instrument_id >= states_.size()) states_.resize(entry.instrument_id + 1);
-    const auto [update, ended_id] = directory_.resolve_update(entry, [&](std::uint32_t id) { return states_[id]; });
+    const auto [update, ended_id, displaced_symbols] =
+        directory_.resolve_update(entry, displaced_symbols_, [&](std::uint32_t id) { return states_[id]; });
+    displaced_symbols_ |= displaced_symbols;
     if (ended_id != SymbolDirectory::kNoId) states_[ended_id] = {};
     detail::apply_update(states_[update.instrument_id], update, entry_count_, feed_gap_);
   }

@@ -61,6 +61,7 @@ class MarketTable {
   void apply_special(const Update& entry);
 
   std::vector<InstrumentState> states_;
+  std::uint64_t displaced_symbols_ = 0;
   SymbolDirectory directory_{1U << 16U};  // More instruments only lengthen its chains.
   std::uint64_t entry_count_ = 0;         // Orders states_ and feed_gap_.
   detail::FeedGapMark feed_gap_;
