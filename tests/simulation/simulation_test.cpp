@@ -32,7 +32,7 @@ TEST_P(EachFaultKind, KeepsEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, EachFaultKind, testing::Range<std::size_t>(0, kFaultKindNames.size()),
-                         [](const auto& info) { return std::string(kFaultKindNames[info.param]); });
+                         [](const auto& test) { return std::string(kFaultKindNames[test.param]); });
 
 class MixedFaultKinds : public testing::TestWithParam<std::uint64_t> {};
 
