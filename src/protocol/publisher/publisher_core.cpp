@@ -47,6 +47,9 @@ void PublisherCore::start_session(std::uint64_t session_id) noexcept {
   if (standby_.get_feed_position().next_sequence != 1 ||
       (is_writing_ && writer_.get_state().get_feed_position().next_sequence != 1))
     previous_session_id_ = standby_.get_feed_position().session_id;
+  const std::uint64_t feed_id = session_id - admission_.get_restart_count() * kSessionRestartIncrement;
+  has_session_id_fallen_ = has_session_id_fallen_ || feed_id < feed_id_;
+  feed_id_ = feed_id;
   standby_.start_session(session_id);
   mirror_.reset();
   is_writing_ = false;
@@ -254,7 +257,7 @@ void PublisherCore::adopt_restart_count(bool is_taking_over) noexcept {
       stream.session_id == previous_session_id_ || writer_.get_state().epoch == Epoch{}) [[likely]] {
     return;
   }
-  if (!is_taking_over || admission_.has_opening() || standby_.get_match_count() != 0) {
+  if (!is_taking_over || has_restart_count()) {
     const RetainedFeed& feed = standby_.get_retained_feed();
     const std::uint64_t end_sequence = std::min(stream.next_sequence, feed.get_range().end);
     if (!writer_.has_table() || end_sequence <= feed.get_range().begin) return;
@@ -319,10 +322,22 @@ std::uint64_t PublisherCore::find_superseded_session_id() noexcept {
   return 0;
 }
 
+// A feed whose session ids have only risen is late if it is below the stream's, whatever openings it has.
+bool PublisherCore::can_supersede_higher_id() const noexcept {
+  return admission_.has_opening() && (!previous_session_id_ || has_session_id_fallen_);
+}
+
 FeedFloor::Candidate PublisherCore::get_candidate(std::int64_t now_ns) const noexcept {
   const std::int64_t start_ns = get_session_start_ns();
-  return {standby_.get_feed_position(), start_ns != kNoTimeNs ? std::optional(now_ns - start_ns) : std::nullopt,
-          admission_.has_opening(), admission_.get_restart_count()};
+  FeedPosition position = standby_.get_feed_position();
+  // adopt_restart_count does the same at the takeover.
+  if (const std::uint64_t stream_id = writer_.get_state().feed_session_id;
+      differ_only_by_restarts(stream_id, position.session_id) && !has_restart_count() &&
+      stream_id != previous_session_id_) {
+    position.session_id = stream_id;
+  }
+  return {position, start_ns != kNoTimeNs ? std::optional(now_ns - start_ns) : std::nullopt, can_supersede_higher_id(),
+          admission_.get_restart_count()};
 }
 
 bool PublisherCore::is_below_floor(std::int64_t now_ns) noexcept {
@@ -378,7 +393,7 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
   const StreamState& state = writer_.get_state();
   EpochStart start{
       .times = {.session_start_ns = get_session_start_ns()},
-      .session = {find_superseded_session_id(), admission_.has_opening() ? 1U : 0U, admission_.get_restart_count()}};
+      .session = {find_superseded_session_id(), can_supersede_higher_id() ? 1U : 0U, admission_.get_restart_count()}};
   if (state.feed_session_id == standby_.get_feed_position().session_id) {
     start.session.has_opening |= state.epoch_start.session.has_opening;
   }

@@ -77,6 +77,10 @@ class PublisherCore final : private FeedSink {
   [[nodiscard]] StandbyStatus get_standby_status(std::int64_t now_ns) noexcept;
   [[nodiscard]] std::int64_t get_session_start_ns() const noexcept;
   [[nodiscard]] std::uint64_t find_superseded_session_id() noexcept;
+  [[nodiscard]] bool has_restart_count() const noexcept {
+    return admission_.has_opening() || standby_.get_match_count() != 0;
+  }
+  [[nodiscard]] bool can_supersede_higher_id() const noexcept;
   [[nodiscard]] FeedFloor::Candidate get_candidate(std::int64_t now_ns) const noexcept;
   [[nodiscard]] bool is_below_floor(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool is_stream_parallel() noexcept;
@@ -120,6 +124,8 @@ class PublisherCore final : private FeedSink {
 
   // Of the current feed session.
   std::optional<std::uint64_t> previous_session_id_;
+  std::uint64_t feed_id_ = 0;  // Without the restart count.
+  bool has_session_id_fallen_ = false;
   std::int64_t first_arrival_ns_ = kNoTimeNs;
   std::int64_t feed_arrival_ns_ = kNoTimeNs;
 

@@ -71,6 +71,7 @@ class TakeoverPolicy {
   std::int64_t preemption_ns_ = kNoTimeNs;
   std::int64_t next_preemption_ns_ = kNoTimeNs;
   std::int64_t preemption_backoff_ns_ = 0;
+  std::int64_t next_undelivered_takeover_ns_ = kNoTimeNs;
 
   std::int64_t first_handover_request_ns_ = kNoTimeNs;
   std::int64_t handover_request_ns_ = kNoTimeNs;

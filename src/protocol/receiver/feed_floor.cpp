@@ -43,8 +43,8 @@ bool FeedFloor::is_superseded(const Candidate& candidate, std::int64_t now_ns) c
     const std::uint64_t feed_id = session_id - candidate.restart_count * kSessionRestartIncrement;
     const std::uint64_t own_feed_id = state.feed_session_id - session.restart_count * kSessionRestartIncrement;
     if (std::tie(feed_id, candidate.restart_count) > std::tie(own_feed_id, session.restart_count)) return false;
-    if (!candidate.has_opening) return silence_ns < kTimeoutNs;
-    return feed_id == own_feed_id && silence_ns < kMaxOpeningDelayNs;
+    if (feed_id == own_feed_id) return silence_ns < kMaxOpeningDelayNs;
+    return !candidate.has_opening && silence_ns < kTimeoutNs;
   }
   // Its sender may still run, and a restarted publisher may hear only that one. An opening is a new session under the
   // old id, unless a late feed soon goes on to the segment's session.

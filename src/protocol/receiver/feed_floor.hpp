@@ -23,7 +23,7 @@ class FeedFloor {
   struct Candidate {
     FeedPosition position;
     std::optional<std::int64_t> session_age_ns;  // Since its publisher got the session's first message.
-    bool has_opening = false;                    // That message began the session.
+    bool has_opening = false;  // That message began the session, which may therefore follow a higher id.
     std::uint32_t restart_count = 0;
   };
 
