@@ -42,9 +42,9 @@ void lose_last_datagrams(World& world, std::uint32_t host_index) {
   world.run_for(end_ns - world.now_ns);
 }
 
-void end_epoch(World& world, std::uint32_t host_index) {
+void end_epoch(World& world, std::uint32_t host_index, std::int64_t min_duration_ns) {
   Host& host = *world.hosts[host_index];
-  const std::int64_t end_ns = world.now_ns + world.random.draw(0, 100 * kMillisecondNs);
+  const std::int64_t end_ns = world.now_ns + min_duration_ns + world.random.draw(0, 100 * kMillisecondNs);
   const std::int64_t choice = world.random.draw(0, 3);
   if (choice == 0) host.get_publisher()->request_handover(host.get_local_time_ns(world.now_ns));
   if (choice == 1) host.writer_thread.paused_until_ns = host.sender_thread.paused_until_ns = end_ns;
@@ -59,9 +59,10 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
   const std::uint32_t host_index = world.truth.epoch_hosts.at(epoch);
   const std::uint64_t gap_count = count_gaps(world);
   lose_last_datagrams(world, host_index);
-  end_epoch(world, host_index);
-  const std::int64_t start_ns = world.now_ns;
   bool fails_again = world.feed_lines.size() > 2 && world.random.draw_percent(50);
+  // If the first publisher returned at once, it could succeed the second one with a snapshot and an empty ring.
+  end_epoch(world, host_index, fails_again ? 200 * kMillisecondNs : 0);
+  const std::int64_t start_ns = world.now_ns;
   // A short pause needs no takeover.
   const auto has_ended = [&] {
     const std::optional<Epoch> settled_epoch = world.find_settled_epoch();
@@ -74,7 +75,7 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
     const auto [last_epoch, last_host_index] = *world.truth.epoch_hosts.rbegin();
     if (last_epoch > epoch && std::exchange(fails_again, false)) {
       lose_last_datagrams(world, last_host_index);
-      end_epoch(world, last_host_index);
+      end_epoch(world, last_host_index, 0);
     }
   }
   if (!has_ended()) world.truth.report_liveness_violation("P5: no takeover" + world.describe_readers());

@@ -131,6 +131,7 @@ void ReaderChecker::set_feed_position(const FeedPosition& position) {
 
 template <typename Check>
 void ReaderChecker::check_candidates(const Check& check) {
+  if (feed_position_.next_sequence == 1) set_feed_position(feed_position_);  // Every run starts with this state.
   for (auto run = candidate_runs_.begin(); run != candidate_runs_.end();) {
     try {
       check(get_cursor(*run));

@@ -214,8 +214,11 @@ FaultKinds draw_fault_kinds(std::uint64_t seed, FaultKinds excluded) {
   for (std::size_t index = 0; index < kFaultKindNames.size(); ++index) {
     const auto kind = static_cast<FaultKind>(index);
     const bool replaces_random_faults = kind == FaultKind::kConstantFaults || kind == FaultKind::kCleanFailovers;
-    // If ids can fall and earlier sessions can reappear, a publisher that has just started cannot order two sessions.
-    const bool is_undecidable = kind == FaultKind::kOldSession && kinds.contains(FaultKind::kLowerSessionId);
+    // A publisher that has just started cannot order two sessions if ids can fall and earlier sessions can reappear.
+    // Nor can it tell another handler's ids from those of a restart.
+    using enum FaultKind;
+    const bool is_undecidable = (kind == kOldSession && kinds.contains(kLowerSessionId)) ||
+                                (kind == kDifferentIds && kinds.contains(kRestartSameId));
     if (random.draw_percent(replaces_random_faults ? 10 : percent) && !excluded.contains(kind) && !is_undecidable) {
       kinds.insert(kind);
     }
