@@ -166,6 +166,9 @@ std::int64_t FeedAdmission::get_confirmation_timeout_ns(const FeedMessage& messa
 
 PublishResult FeedAdmission::admit_other_session(const FeedMessage& message) noexcept {
   const bool has_state = next_sequence_ != 1 || superseded_count_ != 0;
+  const bool may_be_outlier =
+      message.updates.empty() && message.first_sequence > kMaxPlausibleJump && !candidate_.is_continued_by(message);
+  if (!has_state && may_be_outlier) return defer_message(message);
   if (!has_state && !may_be_earlier_session(message)) return follow_message(message);
   // A successor that has had only heartbeats has shown no newer state, so its predecessor may return.
   if (find_superseded(message.session_id) != nullptr) {

@@ -394,7 +394,7 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
   EpochStart start{
       .times = {.session_start_ns = get_session_start_ns()},
       .session = {find_superseded_session_id(), can_supersede_higher_id() ? 1U : 0U, admission_.get_restart_count()}};
-  if (state.feed_session_id == standby_.get_feed_position().session_id) {
+  if (state.feed_session_id == standby_.get_feed_position().session_id && standby_.get_match_count() != 0) {
     start.session.has_opening |= state.epoch_start.session.has_opening;
   }
   if (!is_active_ && standby_.can_continue()) {
