@@ -144,12 +144,12 @@ void run_constant_faults(World& world) {
   }
 }
 
-// A run whose id is not above all earlier ones, and whose opening was missed, looks like an earlier run's sender that
-// still runs. The product then prefers being blind, for a limited time.
+// A run whose id is not above all earlier ones, and whose opening a publisher missed, looks like an earlier run's
+// sender that still runs. The product then prefers being blind, for a limited time.
 std::int64_t get_recovery_timeout_ns(const World& world) {
   const auto runs = std::span(world.feed.get_runs());
   const bool has_highest_id = &*std::ranges::max_element(runs, {}, &FeedRun::session_id) == &runs.back();
-  const bool is_ambiguous = !has_highest_id && std::ranges::none_of(world.feed_lines, &FeedLine::has_opening);
+  const bool is_ambiguous = !has_highest_id && !std::ranges::all_of(world.feed_lines, &FeedLine::has_opening);
   return kSecondNs + (is_ambiguous ? FeedFloor::kTimeoutNs : 0);
 }
 

@@ -138,7 +138,16 @@ std::string World::describe_readers() const {
     text += fmt::format("\n  host={} epoch={} {}", index / kReadersPerHost, readers[index]->get_epoch().counter,
                         readers[index]->describe_staleness());
   }
-  return text;
+  for (std::size_t index = 0; index < feed_lines.size(); ++index) {
+    PublisherCore* const publisher = hosts[index]->get_publisher();
+    if (publisher == nullptr) continue;
+    const FeedPosition position = publisher->get_admission().get_position();
+    text += fmt::format("\n  publisher={} is_active={} session_id={:x} feed_sequence={} has_opening={}", index,
+                        publisher->is_active(), position.session_id, position.next_sequence,
+                        publisher->get_admission().has_opening());
+  }
+  return text + fmt::format("\n  feed session_id={:x} feed_sequence={}", feed.get_position().session_id,
+                            feed.get_position().next_sequence);
 }
 
 }  // namespace furlong::simulation
