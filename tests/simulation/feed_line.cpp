@@ -29,7 +29,6 @@ void FeedLine::deliver_items(std::int64_t now_ns) {
     socket_.clear();
     arbiter_.reset();
     last_item_.reset();
-    opened_run_index_.reset();
   }
   if (now_ns < host_.writer_thread.paused_until_ns) return;
   if (!socket_.empty() && host_.get_publisher()->is_listening(host_.get_local_time_ns(now_ns))) return;
@@ -57,7 +56,9 @@ void FeedLine::receive_item(const FeedItem& item) {
     first_contiguous_index_ =
         std::max(item.begin_index, feed_.get_runs()[item.run_index].begin_index + (is_after_start ? 1 : 0));
   }
-  if (item.position.next_sequence == 1) opened_run_index_ = item.run_index;
+  if (!last_item_ || (item.run_index != last_item_->run_index && item.position.next_sequence != 1)) {
+    first_followed_run_index_ = item.run_index;
+  }
   last_item_ = item;
 }
 

@@ -37,8 +37,10 @@ class FeedLine {
     return last_item_ ? std::optional(first_contiguous_index_) : std::nullopt;
   }
   [[nodiscard]] std::uint64_t get_first_contiguous_sequence() const { return first_contiguous_sequence_; }
-  // Whether the running publisher has received sequence 1 of the feed's last run.
-  [[nodiscard]] bool has_opening() const { return opened_run_index_ == feed_.get_run_index(); }
+  // Whether the running publisher has received a message of that run, and sequence 1 of each later one.
+  [[nodiscard]] bool has_followed_since(std::uint32_t run_index) const {
+    return last_item_ && last_item_->run_index == feed_.get_run_index() && first_followed_run_index_ <= run_index;
+  }
 
   std::int64_t base_delay_ns = 0;
   std::int64_t delay_ns = 0;
@@ -66,7 +68,7 @@ class FeedLine {
   std::deque<FeedItem> socket_;
   std::optional<LineArbiter> arbiter_;
   std::optional<FeedItem> last_item_;
-  std::optional<std::uint32_t> opened_run_index_;
+  std::uint32_t first_followed_run_index_ = 0;
   std::uint64_t first_contiguous_index_ = 0;
   std::uint64_t first_contiguous_sequence_ = 1;
 };

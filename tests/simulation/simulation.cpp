@@ -148,8 +148,11 @@ void run_constant_faults(World& world) {
 // sender that still runs. The product then prefers being blind, for a limited time.
 std::int64_t get_recovery_timeout_ns(const World& world) {
   const auto runs = std::span(world.feed.get_runs());
-  const bool has_highest_id = &*std::ranges::max_element(runs, {}, &FeedRun::session_id) == &runs.back();
-  const bool is_ambiguous = !has_highest_id && !std::ranges::all_of(world.feed_lines, &FeedLine::has_opening);
+  const auto highest_run = std::ranges::max_element(runs, {}, &FeedRun::session_id);
+  const auto has_followed = [&](const FeedLine& line) {
+    return line.has_followed_since(static_cast<std::uint32_t>(highest_run - runs.begin()));
+  };
+  const bool is_ambiguous = highest_run + 1 != runs.end() && !std::ranges::all_of(world.feed_lines, has_followed);
   return kSecondNs + (is_ambiguous ? FeedFloor::kTimeoutNs : 0);
 }
 

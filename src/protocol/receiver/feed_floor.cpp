@@ -44,7 +44,10 @@ bool FeedFloor::is_superseded(const Candidate& candidate, std::int64_t now_ns) c
     const std::uint64_t own_feed_id = state.feed_session_id - session.restart_count * kSessionRestartIncrement;
     if (std::tie(feed_id, candidate.restart_count) > std::tie(own_feed_id, session.restart_count)) return false;
     if (feed_id == own_feed_id) return silence_ns < kMaxOpeningDelayNs;
-    return !candidate.has_opening && silence_ns < kTimeoutNs;
+    // A host's first snapshot can precede any status, and then lacks the restart count. The low bits do not depend on
+    // it.
+    const bool has_lower_low_bits = (feed_id - own_feed_id) % kSessionRestartIncrement >= kSessionRestartIncrement / 2;
+    return has_lower_low_bits && !candidate.has_opening && silence_ns < kTimeoutNs;
   }
   // Its sender may still run, and a restarted publisher may hear only that one. An opening is a new session under the
   // old id, unless a late feed soon goes on to the segment's session.
