@@ -9,6 +9,9 @@ endif()
 add_executable(strategy strategy.cpp)
 target_link_libraries(strategy PRIVATE furlong::client)
 
+add_executable(event_loop event_loop.cpp)
+target_link_libraries(event_loop PRIVATE furlong::client)
+
 add_executable(reader reader.c)
 target_link_libraries(reader PRIVATE furlong::c)
 

@@ -184,7 +184,7 @@ typedef struct FurlongChange {
   FurlongDelivery delivery;
   uint64_t first_sequence;
   uint64_t update_count;
-  uint64_t kind_bits;  // Bit 1 << kind for each merged update. All bits if includes_snapshot.
+  uint64_t kind_bits;  // Bit 1 << kind for each merged update. Every kind after a snapshot or a request.
   bool includes_snapshot;
 } FurlongChange;
 
@@ -232,6 +232,7 @@ size_t furlong_subscriber_poll(FurlongSubscriber* subscriber, const FurlongHandl
 size_t furlong_subscriber_poll_pending(FurlongSubscriber* subscriber, const FurlongHandler* handler) FURLONG_NOEXCEPT;
 // How long an event loop may block before its next poll.
 int64_t furlong_subscriber_get_poll_timeout_ns(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
+void furlong_subscriber_request_change(FurlongSubscriber* subscriber, FurlongInstrument instrument) FURLONG_NOEXCEPT;
 size_t furlong_subscriber_get_pending_change_count(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
 // Returns when poll has work, or after timeout_ns.
 void furlong_subscriber_wait(FurlongSubscriber* subscriber, int64_t timeout_ns) FURLONG_NOEXCEPT;

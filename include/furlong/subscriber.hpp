@@ -145,6 +145,9 @@ class Subscriber {
   [[nodiscard]] Epoch get_epoch() const noexcept { return batch_->epoch; }
   [[nodiscard]] std::uint64_t get_sequence() const noexcept { return get_batch().sequence; }
   [[nodiscard]] bool is_conflating() const noexcept { return batch_->is_conflating; }
+  // With `conflate`: queues a subscribed instrument for on_change although it has not changed. A program can thus
+  // spread work on many instruments, such as quoting again after kStale, over later polls.
+  void request_change(InstrumentHandle instrument);
   // With `conflate`: how many instruments are waiting for on_change. The next that many calls are for different ones.
   [[nodiscard]] std::size_t get_pending_change_count() const noexcept;
   [[nodiscard]] std::int64_t get_max_age_ns() const noexcept;

@@ -91,11 +91,15 @@ void declare_subscription(py::class_<PythonSubscriber>& type) {
     for (const std::string& symbol : self.get_subscriber().get_undefined_symbols()) symbols.append(to_python(symbol));
     return symbols;
   };
+  const auto request_change = [](const PythonSubscriber& self, std::int64_t instrument) {
+    self.get_subscriber().request_change(self.check_instrument(instrument));
+  };
   constexpr const char* kRemovalHelp = "Returns whether the argument was subscribed as such.";
   type.def("subscribe", subscribe, "symbol"_a, "Returns the handle. A later snapshot gives the instrument its state.")
       .def("subscribe_prefix", &call_with_text<&Subscriber::subscribe_prefix>, "prefix"_a)
       .def("unsubscribe", &call_with_text<&Subscriber::unsubscribe>, "symbol"_a, kRemovalHelp)
       .def("unsubscribe_prefix", &call_with_text<&Subscriber::unsubscribe_prefix>, "prefix"_a, kRemovalHelp)
+      .def("request_change", request_change, "instrument"_a, "Queues an unchanged instrument, with conflate=True.")
       .def("get_undefined_symbols", get_undefined_symbols, "The subscribed symbols without a definition.");
 }
 

@@ -38,6 +38,7 @@ auto catch_error(FurlongError* error, Function function) noexcept -> decltype(fu
 // Returns a new Handle that wraps the result of `create`, or nullptr with the message of its exception in `error`.
 template <typename Handle, typename Function>
 Handle* create_handle(FurlongError* error, Function create) noexcept {
+  // NOLINTNEXTLINE(bugprone-unhandled-exception-at-new): catch_error handles it.
   return catch_error(error, [&] { return new Handle{create()}; });
 }
 

@@ -147,6 +147,10 @@ int64_t furlong_subscriber_get_poll_timeout_ns(const FurlongSubscriber* subscrib
   return subscriber->instance.get_poll_timeout_ns();
 }
 
+void furlong_subscriber_request_change(FurlongSubscriber* subscriber, FurlongInstrument instrument) noexcept {
+  subscriber->instance.request_change({instrument});
+}
+
 size_t furlong_subscriber_get_pending_change_count(const FurlongSubscriber* subscriber) noexcept {
   return subscriber->instance.get_pending_change_count();
 }

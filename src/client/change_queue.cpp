@@ -58,6 +58,8 @@ void ChangeQueue::merge_queued_into_snapshot() noexcept {
   }
 }
 
+void ChangeQueue::add_request(std::uint32_t handle) noexcept { enqueue(handle).kind_bits |= kRequestKinds; }
+
 void ChangeQueue::remove(std::uint32_t handle) noexcept {
   if (handle >= entries_.size() || entries_[handle].kind_bits == 0) return;
   entries_[handle] = {.next_handle = entries_[handle].next_handle};

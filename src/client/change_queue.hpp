@@ -22,6 +22,7 @@ class ChangeQueue {
   void add_snapshot(std::span<const InstrumentHandle> instruments) noexcept;
   // A snapshot replaced the state of every instrument that is queued.
   void merge_queued_into_snapshot() noexcept;
+  void add_request(std::uint32_t handle) noexcept;
   void remove(std::uint32_t handle) noexcept;
 
   [[nodiscard]] std::size_t get_size() const noexcept { return size_; }
@@ -32,6 +33,7 @@ class ChangeQueue {
   static constexpr std::uint32_t kUnlinked = 0xFFFF'FFFF;
   static constexpr std::uint32_t kListEnd = kUnlinked - 1;
   static constexpr std::uint64_t kSnapshotKinds = ~std::uint64_t{0};
+  static constexpr std::uint64_t kRequestKinds = ~std::uint64_t{1};  // No update has kind 0.
 
   // A removed instrument stays linked, with kind_bits == 0.
   struct Entry {

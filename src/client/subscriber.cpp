@@ -53,6 +53,8 @@ std::vector<std::string> Subscriber::get_undefined_symbols() const {
   return core_->get_subscription().get_undefined_symbols();
 }
 
+void Subscriber::request_change(InstrumentHandle instrument) { core_->request_change(instrument.index); }
+
 std::size_t Subscriber::get_pending_change_count() const noexcept { return core_->get_pending_change_count(); }
 
 Status Subscriber::get_status() const noexcept { return core_->get_status(get_batch().clock()); }

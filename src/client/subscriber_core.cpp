@@ -197,6 +197,12 @@ void SubscriberCore::merge_batch() noexcept {
   batch_.apply_through(updates.back());
 }
 
+void SubscriberCore::request_change(std::uint32_t handle) {
+  if (!batch_.is_conflating || handle >= table_.get_instrument_count() || !table_.is_followed(handle)) return;
+  changes_.reserve(table_.get_instrument_count());
+  changes_.add_request(handle);
+}
+
 bool SubscriberCore::prepare_change() noexcept {
   // A failed snapshot leaves states that are not exact, and an interrupted read some that are not the latest.
   if (gap_cause_ || (is_read_interrupted_ && has_new_records())) return false;

@@ -33,6 +33,7 @@ class SubscriberCore {
   [[nodiscard]] Status get_status(std::int64_t now_ns) const noexcept;
   [[nodiscard]] std::int64_t get_max_age_ns() const noexcept { return max_age_ns_; }
   [[nodiscard]] std::string describe_staleness() const;
+  void request_change(std::uint32_t handle);
   [[nodiscard]] std::size_t get_pending_change_count() const noexcept { return changes_.get_size(); }
 
   // apply_subscription must follow each change but add_prefix.

@@ -183,6 +183,8 @@ TEST_F(StreamTest, ConflatesUpdates) {
   EXPECT_EQ(furlong_subscriber_poll_pending(subscriber_, &handler), 1U);
   EXPECT_EQ(furlong_subscriber_get_pending_change_count(subscriber_), 0U);
   EXPECT_GT(furlong_subscriber_get_poll_timeout_ns(subscriber_), 0);
+  furlong_subscriber_request_change(subscriber_, 0);
+  EXPECT_EQ(furlong_subscriber_get_pending_change_count(subscriber_), 1U);
 }
 
 TEST_F(StreamTest, DeliversUpdatesAndAnswersQueries) {

@@ -72,6 +72,18 @@ TEST_F(Conflation, FreshStateOmitsAQuoteFromBeforeAFeedGap) {
   EXPECT_EQ(subscriber->poll_pending(handler), 1U);
 }
 
+TEST_F(Conflation, RequestRepeatsAStateThatWasNotFresh) {
+  subscribe({.conflate = true});
+  host.publish_quotes(0, 1);
+  EXPECT_THAT(drain_after(2 * kMaxAgeNs), ElementsAre("stale", "change IBM 4..4 count=1 not_fresh"));
+  log.after_event = [&](const std::string& line) {
+    if (line != "live") return;
+    for (const std::uint32_t index : {0, 1, 99}) subscriber->request_change({index});
+  };
+  host.publish_quotes(1, 1);
+  EXPECT_THAT(drain(), ElementsAre("live", "change BAC 5..5 count=1", "change IBM 0..4 count=0"));
+}
+
 TEST_F(Conflation, ContinuesAfterACallbackThrows) {
   subscribe({.conflate = true});
   host.publish_quotes(0, 1);

@@ -117,6 +117,17 @@ def test_find_package_strategy_quotes_then_pulls_when_the_publisher_dies(example
         read_until(strategy, "^status blind")
 
 
+def test_event_loop_example_changes_its_subscription(examples, tmp_path):
+    stream = Stream(tmp_path)
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with start_process(examples / "feed_handler", stream.config_path, env=stream.environment):
+        with start_process(examples / "event_loop", "example", env=stream.environment, **pipes) as program:
+            read_until(program, "^status live$")
+            for command, pattern in (("+IPO", "^IPO is undefined$"), ("+IBM", "^IBM bid=100")):
+                print(command, file=program.stdin, flush=True)
+                read_until(program, pattern)
+
+
 def test_find_package_serves_a_project_without_cpp(prefix, examples, tmp_path):
     (tmp_path / "CMakeLists.txt").write_text(f"""
         cmake_minimum_required(VERSION 3.22)

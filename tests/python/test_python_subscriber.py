@@ -185,6 +185,8 @@ def test_change_callbacks_merge_updates(publisher, conflating_subscriber):
     ]
     assert changes[0].is_fresh() and changes[0].state == conflating_subscriber.get_last_state(IBM)
     assert "update_count=3" in repr(changes[0])
+    conflating_subscriber.request_change(BAC)
+    assert conflating_subscriber.read_changes(0).changes[["instrument", "update_count"]].tolist() == [(BAC, 0)]
 
 
 @pytest.mark.parametrize("max_count", [1, 2, 3])
