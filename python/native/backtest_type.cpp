@@ -115,6 +115,15 @@ void declare_script(py::module_& module) {
           },
           "symbol"_a, "status"_a)
       .def(
+          "add_user_update",
+          [](const PythonScript& self, const py::str& symbol, std::uint32_t kind_index, const py::bytes& payload) {
+            std::array<char, sizeof(UserPayload)> bytes{};
+            if (py::len(payload) > bytes.size()) throw py::value_error("payload must have at most 24 bytes");
+            std::string(payload).copy(bytes.data(), bytes.size());
+            self.get_script().add_update(encode_text(symbol), make_user_update(0, 0, kind_index, bytes));
+          },
+          "symbol"_a, "kind_index"_a, "payload"_a)
+      .def(
           "add_delay",
           [](const PythonScript& self, std::int64_t duration_ns) { self.get_script().add_delay(duration_ns); },
           "duration_ns"_a)

@@ -16,6 +16,7 @@ constexpr std::size_t kReadAheadBlockCount = 32;
 std::unique_ptr<Trace> open_input(const BacktestOptions& options) {
   FileOptions file_options;
   file_options.max_instruments = options.max_instruments;
+  file_options.user_kind_count = kMaxUserKindCount;
   file_options.csv = options.csv;
   if (options.begin_time_ns) file_options.begin_time = FileTime{*options.begin_time_ns};
   if (options.end_time_ns) file_options.end_time = FileTime{*options.end_time_ns};

@@ -128,6 +128,11 @@ void add_input_options(CLI::App& command, ConvertOptions& options, CLI::Option& 
        {add_time("--from", options.files.begin_time,
                  "Start with the state at this ISO 8601 time, or this long after the start"),
         add_time("--to", options.files.end_time, "End before this time"),
+        command
+            .add_option(
+                "--user-kind-count", options.feed.user_kind_count,
+                "DBN: keep book levels as user kinds 0 to 9 and imbalances as 10, as far as they are below this")
+            ->check(CLI::Range(0U, kMaxUserKindCount)),
         command.add_option("--size-scale", csv.size_scale, "CSV: multiply sizes by this power of ten"),
         command.add_option("--symbol", csv.symbol, "CSV: the symbol of a file without that column"),
         command.add_flag("--keep-row-order", csv.keep_row_order, "CSV: accept rows whose times decrease")}) {

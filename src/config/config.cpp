@@ -138,6 +138,7 @@ Config parse_config(std::string_view text, const std::string& path) {
   ConfigTable feed_table = root.get_table("feed");
   config.has_feed_table = root.has_key("feed");
   if (config.has_feed_table) config.feed = read_feed(std::move(feed_table), cluster.max_instruments);
+  config.feed.user_kind_count = cluster.user_kind_count;
   config.metrics = read_metrics(root.get_table("metrics"), cluster);
   std::vector<ConfigTable> host_tables = root.get_tables("hosts");
   root.reject_unknown_keys();

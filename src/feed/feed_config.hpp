@@ -43,7 +43,8 @@ struct FeedConfig {
   FeedSourceKind source = FeedSourceKind::kGenerator;
   GeneratorConfig generator;
 
-  std::string path;  // A binary feed file, feed CSV, DBN file or recording, or a pattern.
+  std::string path;                   // A binary feed file, feed CSV, DBN file or recording, or a pattern.
+  std::uint32_t user_kind_count = 0;  // The stream's, which is a key outside this table.
   CsvOptions csv = CsvOptions();
   double speed = 1;                     // Scheduled times are divided by this factor.
   std::int64_t replay_duration_ns = 0;  // Nonzero: replaces `speed`, so that the file takes this long.

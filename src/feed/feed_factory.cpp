@@ -74,6 +74,7 @@ std::unique_ptr<Trace> schedule_trace(MeasuredTrace input, const FeedConfig& con
 std::unique_ptr<Trace> make_file_trace(const FeedConfig& config, std::span<const InputFile> files, FileOptions options,
                                        TraceUse use) {
   validate_feed_config(config, options.max_instruments);
+  options.user_kind_count = config.user_kind_count;
   options.csv = config.csv;
   options.report_warning = [](std::string_view message) { get_logger()->warn(message); };
   MeasuredTrace input = measure_files(config, files, options, use);

@@ -206,6 +206,42 @@ TEST(RecordingBacktest, EndsWithTheRecordersStatePositionAndGaps) {
   }
 }
 
+TEST(RecordingBacktest, HasUserValuesFromUpdatesSnapshotsKeyframesAndRefreshes) {
+  RecordedStream stream(1, {}, 1);
+  stream.publish_updates(50);
+  stream.publish_update(make_user_update(1, 5, 15, 150));
+  stream.publish_update(make_user_update(1, 5, 3, 0));
+  stream.record_all();
+  stream.publish_update(make_user_update(1, 6, 3, 30));
+  stream.record_all();
+  stream.finish_recording();
+  const std::string pattern = stream.get_path() + ".*";
+  TraceBlock refreshed = read_all(*make_trace(
+      {.source = FeedSourceKind::kFile, .path = pattern, .refresh_cycle_ns = kSecondNs}, 100, TraceUse::kConversion));
+  const auto is_original = [&](std::size_t index) { return refreshed.times_ns[index] < kMillisecondNs; };
+  for (std::size_t index = 0; is_original(index); ++index) refreshed.updates[index] = make_feed_gap(0);
+  const MemoryFile refresh_only(encode_trace(refreshed, write_binary_feed));
+  for (const std::string& path :
+       {pattern, find_input_files({&pattern, 1}).back().path, refresh_only.get_input().path}) {
+    Backtest backtest({.paths = {path}}, {.symbols = {"SYM1"}});
+    EventLog(backtest).collect_events();
+    EXPECT_EQ(backtest.get_subscriber().get_fresh_user_value({0}, 15), (UserValue{5, UserPayload::encode(150)}))
+        << path;
+    EXPECT_EQ(backtest.get_subscriber().get_fresh_user_value({0}, 3), (UserValue{6, UserPayload::encode(30)})) << path;
+    EXPECT_EQ(backtest.get_subscriber().get_fresh_user_value({0}, 0), std::nullopt);
+  }
+}
+
+TEST(ScriptedBacktest, ReportsAUserValueThatChangedInAGap) {
+  ScriptedBacktest script({.symbols = {"IBM"}});
+  script.add_update("IBM", make_user_update(0, 1, 2, 10));
+  script.begin_gap();
+  script.add_update("IBM", make_user_update(0, 1, 2, 11));
+  script.end_gap();
+  EXPECT_THAT(EventLog(script).collect_events(), testing::Contains("0 snapshot of 1"));
+  EXPECT_EQ(script.get_subscriber().get_fresh_user_value({0}, 2), (UserValue{1, UserPayload::encode(11)}));
+}
+
 TEST(RecordingBacktest, ReproducesTheOutageOfAVersion1Recording) {
   Backtest backtest({.paths = {FURLONG_SOURCE_DIRECTORY "/tests/feed/stored/version_1.recording"}},
                     {.symbols = {"NONE"}});

@@ -215,12 +215,15 @@ TEST(Csv, RefusesToEndOnAnOldPriceBecauseTheNewestRowIsFirst) {
   EXPECT_THAT(warnings, testing::ElementsAre(testing::HasSubstr("line 4 is older")));
 }
 
-TEST(Csv, RoundTripsTradeDetailsAndInvalidations) {
+TEST(Csv, RoundTripsTradeDetailsInvalidationsAndUserKinds) {
   TraceBlock block;
   block.append(0, make_definition(0, 0, make_symbol("A")));
   block.append(0, make_trade(0, 0, {1, 2}, {65535, Side::kSell, 7}));
   block.append(0, make_invalidation(0, 0, kQuoteValid));
+  block.append(0, make_user_update(0, 0, 15, Quote{0x1F, -1, 2, 0xAB00'0000}));
   const std::string text = encode_trace(block, write_csv_feed);
+  EXPECT_THAT(text, testing::EndsWith(",0x1f00000000000000ffffffffffffffff02000000000000ab\n"));
+  EXPECT_THAT([&] { decode_bytes(text.substr(0, text.size() - 2) + "g"); }, throws_error("48 hexadecimal digits"));
   EXPECT_THAT(text, testing::HasSubstr(",sell,7,65535,"));
   EXPECT_EQ(decode_bytes(text).updates, block.updates);
 }

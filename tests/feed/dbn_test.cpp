@@ -124,6 +124,27 @@ TEST(Dbn, SkippedRecordsAreAFeedGap) {
   EXPECT_EQ(state.at("2").valid_fields, 0);
 }
 
+TEST(Dbn, GivesChangedBookLevelsAndImbalancesAsTheUserKindsThatTheStreamHas) {
+  DbnBuilder builder(3, {});
+  const auto make_level = [](std::uint32_t index) { return Quote{100 - index, 101 + index, index, 2 * index}; };
+  for (int count = 0; count < 2; ++count) {
+    builder.add_record(0x0A, 368, 1).put_value(30, '\x80').put_value(32, kTimeNs);
+    for (std::uint32_t index = 0; index < 10; ++index) builder.put_value(48 + 32 * index, make_level(index));
+  }
+  builder.put_value(48 + 32 * 9, make_level(20));
+  builder.add_record(0x14, 112, 1).put_value(16, kTimeNs).put_value(24, Price{5}).put_value(40, Price{6});
+  builder.put_value(88, 7U).put_value(92, 8U).put_value(105, 'A');
+
+  std::vector expected{make_definition(0, kTimeNs, make_symbol("1"))};
+  for (std::uint32_t index = 0; index < 10; ++index)
+    expected.push_back(clear_flags(make_user_update(0, kTimeNs, index, make_level(index))));
+  const Update quote = make_quote(0, kTimeNs, make_level(0));
+  expected.insert(expected.end(), {quote, clear_flags(make_user_update(0, kTimeNs, 9, make_level(20))), quote,
+                                   make_user_update(0, kTimeNs, 10, Quote{5, 6, 7, 0U - 8})});
+  EXPECT_EQ(decode_trace(open_bytes(builder.get_bytes(), {.user_kind_count = 11})).updates, expected);
+  EXPECT_THAT(decode_bytes(builder.get_bytes()).updates, ElementsAre(expected[0], quote, quote));
+}
+
 TEST(Dbn, ReadsRecordsAcrossFramesAndBuffers) {
   DbnBuilder builder(2, {});
   for (std::uint64_t index = 1; index <= 20'000; ++index) builder.add_trade(1, {1, index});

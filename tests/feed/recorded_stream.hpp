@@ -127,8 +127,12 @@ class RecordedStream {
 
  private:
   TemporaryDirectory directory_;
-  SegmentFile file_ =
-      SegmentFile::open_for_writer({directory_.get_path(), "test", kRingSlots, kMaxInstruments, kMillisecondNs});
+  SegmentFile file_ = SegmentFile::open_for_writer({.directory = directory_.get_path(),
+                                                    .stream = "test",
+                                                    .ring_slots = kRingSlots,
+                                                    .max_instruments = kMaxInstruments,
+                                                    .max_age_ns = kMillisecondNs,
+                                                    .user_kind_count = kMaxUserKindCount});
   SegmentWriter writer_{file_.get_bytes()};
   std::unique_ptr<Trace> trace_;
   Subscriber subscriber_;

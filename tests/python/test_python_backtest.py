@@ -46,7 +46,10 @@ def test_script_gives_updates_staleness_and_a_gap():
     script = ScriptedBacktest(["IBM"])
     script.add_quote("IBM", 100, None, bid_size=3)
     script.add_trade("IBM", 100, 7)
-    script.run_to_end()
+    script.add_user_update("IBM", 15, b"value")
+    with pytest.raises(ValueError, match="24 bytes"):
+        script.add_user_update("IBM", 0, bytes(25))
+    assert script.run_to_end() == 4
     assert script.subscriber.get_fresh_quote(0) == furlong.Quote(bid_price=100, ask_price=None, bid_size=3, ask_size=0)
     script.set_stale(True)
     script.run_to_end()

@@ -28,11 +28,12 @@ enum class CsvColumn : std::uint8_t {
   kVenueId,
   kConditionFlags,
   kInvalidFields,
+  kPayload,
 };
 
-inline constexpr std::array<std::string_view, 15> kCsvColumnNames{
-    "time_ns", "symbol", "kind",   "bid_price",      "bid_size", "ask_price",       "ask_size",      "price",
-    "size",    "status", "volume", "aggressor_side", "venue_id", "condition_flags", "invalid_fields"};
+inline constexpr std::array<std::string_view, 16> kCsvColumnNames{
+    "time_ns", "symbol", "kind",   "bid_price",      "bid_size", "ask_price",       "ask_size",       "price",
+    "size",    "status", "volume", "aggressor_side", "venue_id", "condition_flags", "invalid_fields", "payload"};
 
 inline constexpr std::array<std::string_view, 3> kCsvSideNames{"", "buy", "sell"};
 

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
 #include <limits>
 #include <optional>
@@ -19,6 +20,7 @@ namespace furlong {
 namespace {
 
 constexpr std::int64_t kMaxInteger = std::numeric_limits<std::int64_t>::max();
+constexpr std::string_view kUserKindPrefix = "user_";
 constexpr std::size_t kMaxQuotedSize = 60;
 
 struct TimeColumn {
@@ -198,7 +200,12 @@ class CsvTrace final : public BufferedTrace {
       return make_invalidation(0, time_ns, fields != 0 ? fields : kAllFieldsValid);
     }
     if (is_name(kind, "feed_gap")) return make_feed_gap(time_ns);
-    throw_value_error(CsvColumn::kKind, "expected quote, trade, status, trade_summary, invalidation or feed_gap");
+    if (is_name(kind.substr(0, kUserKindPrefix.size()), kUserKindPrefix)) {
+      const std::int64_t index = parse_decimal(kind.substr(kUserKindPrefix.size()), 0).value_or(-1);
+      if (index >= 0 && index < kMaxUserKindCount) return make_user_update(0, time_ns, index, parse_payload());
+    }
+    throw_value_error(CsvColumn::kKind,
+                      "expected quote, trade, status, trade_summary, invalidation, feed_gap or user_0 to user_15");
   }
 
   // Emits a definition at a symbol's first row, and at its first row after each feed gap.
@@ -257,6 +264,18 @@ class CsvTrace final : public BufferedTrace {
     if (value < 0 || value > maximum)
       throw_value_error(column, fmt::format("expected an integer from 0 to {}", maximum));
     return static_cast<std::uint16_t>(value);
+  }
+
+  UserPayload parse_payload() const {
+    const std::string_view text = get_text(CsvColumn::kPayload);
+    std::array<std::uint8_t, sizeof(UserPayload)> bytes{};
+    bool is_valid = text.starts_with("0x") && text.size() == 2 + 2 * bytes.size();
+    for (std::size_t index = 0; is_valid && index < bytes.size(); ++index) {
+      const char* const digits = &text[2 + 2 * index];
+      is_valid = std::from_chars(digits, digits + 2, bytes[index], 16).ptr == digits + 2;
+    }
+    if (!is_valid) throw_value_error(CsvColumn::kPayload, "expected 0x and 48 hexadecimal digits");
+    return UserPayload::encode(bytes);
   }
 
   Side parse_side() const {

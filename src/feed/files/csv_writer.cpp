@@ -50,6 +50,11 @@ CsvColumn format_values(const Update& update, fmt::memory_buffer& row) {
     fmt::format_to(output, "invalidation,,,,,,,,,,,,{}", update.invalid_fields & kAllFieldsValid);
     return CsvColumn::kInvalidFields;
   }
+  if (is_user_kind(update.kind)) {
+    fmt::format_to(output, "user_{},,,,,,,,,,,,,0x{:02x}", get_user_kind_index(update.kind),
+                   fmt::join(std::bit_cast<std::array<std::uint8_t, sizeof(UserPayload)>>(update.user_payload), ""));
+    return CsvColumn::kPayload;
+  }
   fmt::format_to(output, "feed_gap");
   return CsvColumn::kKind;
 }

@@ -6,6 +6,7 @@
 #include <limits>
 #include <optional>
 #include <unordered_map>
+#include <utility>
 
 #include "feed/files/dbn_metadata.hpp"
 #include "feed/files/symbol_index.hpp"
@@ -24,6 +25,7 @@ enum class RecordType : std::uint8_t {
   kMbp10 = 0x0A,
   kStatus = 0x12,
   kDefinition = 0x13,
+  kImbalance = 0x14,
   kError = 0x15,
   kSymbolMapping = 0x16,
   kConsolidatedMbp1 = 0xB1,
@@ -71,6 +73,31 @@ struct StatusRecord {
 };
 static_assert(sizeof(StatusRecord) == 32);
 
+struct ImbalanceRecord {
+  RecordHeader header;
+  std::int64_t receive_time_ns;
+  Price reference_price;
+  std::int64_t auction_time_ns;
+  Price clearing_price;
+  std::array<Price, 5> unused_prices;
+  std::uint32_t paired_size;
+  std::uint32_t imbalance_size;
+  std::array<std::uint32_t, 2> unused_sizes;
+  char auction_type;
+  char side;
+};
+static_assert(sizeof(ImbalanceRecord) == 112);
+
+// The user-defined kinds of docs/feeds.md: a Quote for each level, and then this.
+struct ImbalanceValue {
+  Price reference_price;
+  Price clearing_price;
+  std::uint32_t paired_size;
+  std::int32_t imbalance_size;
+};
+constexpr std::uint32_t kLevelCount = 10;
+constexpr std::uint32_t kImbalanceKindIndex = kLevelCount;
+
 // Empty if the record does not state the trading status.
 std::optional<TradingStatus> convert_status(const StatusRecord& record) {
   switch (record.action) {
@@ -115,11 +142,12 @@ Quote load_level(Bytes record, std::size_t level_index) {
 
 class DbnTrace final : public BufferedTrace {
  public:
-  DbnTrace(ByteStream stream, std::uint32_t max_instruments, std::shared_ptr<DbnSymbolRouter> router)
+  DbnTrace(ByteStream stream, const FileOptions& options, std::shared_ptr<DbnSymbolRouter> router)
       : stream_(std::move(stream)),
         metadata_(read_dbn_metadata(stream_)),
         router_(std::move(router)),
-        symbols_(max_instruments) {}
+        symbols_(options.max_instruments),
+        user_kind_count_(options.user_kind_count) {}
 
  private:
   using Content = DbnContract::Content;
@@ -179,6 +207,9 @@ class DbnTrace final : public BufferedTrace {
         name_instrument(record, metadata_.version == 3 ? 238 : 200);
         resolve_id(Content::kOther);
         return;
+      case kImbalance:
+        if (user_kind_count_ > kImbalanceKindIndex) return decode_imbalance(record);
+        break;
       case kError:
         return decode_error(record);
       case kSymbolMapping:
@@ -202,6 +233,7 @@ class DbnTrace final : public BufferedTrace {
     if (has_prices ||
         (has_book && !get_binding().contract->has_foreign_book(header_.publisher_id, is_consolidated()))) {
       const bool is_bad_book = (tick.flags & TickRecord::kBadBookFlag) != 0;
+      if (header_.type == RecordType::kMbp10 && user_kind_count_ != 0) decode_levels(record, id, is_bad_book);
       Update update = make_quote(id, header_.event_time_ns, is_bad_book ? kEmptyQuote : quote);
       update.flags = is_trade ? 0 : last_flags;
       emit_update(receive_time_ns_, update);
@@ -212,6 +244,32 @@ class DbnTrace final : public BufferedTrace {
       update.flags = last_flags;
       emit_update(receive_time_ns_, update);
     }
+  }
+
+  // Only the levels that differ from the instrument's previous record.
+  void decode_levels(Bytes record, std::uint32_t id, bool is_bad_book) {
+    require_size(sizeof(TickRecord) + kLevelCount * kLevelSize);
+    const auto [book, is_new] = books_.try_emplace(id);
+    for (std::uint32_t index = 0; index < std::min(kLevelCount, user_kind_count_); ++index) {
+      const Quote level = is_bad_book ? kEmptyQuote : load_level(record, index);
+      if (std::exchange(book->second[index], level) == level && !is_new) continue;
+      Update update = make_user_update(id, header_.event_time_ns, index, level);
+      update.flags = 0;
+      emit_update(receive_time_ns_, update);
+    }
+  }
+
+  void decode_imbalance(Bytes record) {
+    require_size(sizeof(ImbalanceRecord));
+    const auto imbalance = load_value<ImbalanceRecord>(record, 0);
+    set_times(imbalance.receive_time_ns);
+    const std::uint32_t id = resolve_id(Content::kImbalance);
+    const std::uint32_t size = convert_size(imbalance.imbalance_size);
+    if (!std::in_range<std::int32_t>(size))
+      stream_.throw_error(fmt::format("total_imbalance_qty={} must be below 2^31", size));
+    const ImbalanceValue value{imbalance.reference_price, imbalance.clearing_price, convert_size(imbalance.paired_size),
+                               (imbalance.side == 'A' ? -1 : 1) * static_cast<std::int32_t>(size)};
+    emit_update(receive_time_ns_, make_user_update(id, header_.event_time_ns, kImbalanceKindIndex, value));
   }
 
   void decode_status(Bytes record) {
@@ -235,6 +293,7 @@ class DbnTrace final : public BufferedTrace {
       return;
     set_times(-1);
     symbols_.invalidate_definitions();
+    books_.clear();
     has_feed_gap_ = true;
     emit_update(receive_time_ns_, make_feed_gap(header_.event_time_ns));
   }
@@ -315,6 +374,8 @@ class DbnTrace final : public BufferedTrace {
   DbnMetadata metadata_;
   std::shared_ptr<DbnSymbolRouter> router_;
   SymbolIndex symbols_;
+  std::uint32_t user_kind_count_;
+  std::unordered_map<std::uint32_t, std::array<Quote, kLevelCount>> books_;  // By dense id.
   std::unordered_map<std::uint32_t, RecordSymbol> record_symbols_;
   std::uint64_t naming_count_ = 0;
   bool has_feed_gap_ = false;
@@ -328,7 +389,7 @@ class DbnTrace final : public BufferedTrace {
 
 std::unique_ptr<Trace> open_dbn_trace(ByteStream stream, const FileOptions& options,
                                       std::shared_ptr<DbnSymbolRouter> router) {
-  return std::make_unique<DbnTrace>(std::move(stream), options.max_instruments, std::move(router));
+  return std::make_unique<DbnTrace>(std::move(stream), options, std::move(router));
 }
 
 }  // namespace furlong

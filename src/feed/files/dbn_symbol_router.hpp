@@ -12,7 +12,7 @@ namespace furlong {
 // unless their books are.
 class DbnContract {
  public:
-  enum class Content : std::uint8_t { kBook, kStatus, kOther };
+  enum class Content : std::uint8_t { kBook, kStatus, kImbalance, kOther };
 
   // True if the record belongs to the plain symbol, and false if to SYMBOL@PUBLISHER_ID.
   [[nodiscard]] bool route_record(std::uint16_t publisher_id, bool is_consolidated, Content content);

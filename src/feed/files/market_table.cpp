@@ -1,10 +1,13 @@
 #include "feed/files/market_table.hpp"
 
+#include <algorithm>
 #include <array>
+#include <bit>
 
 namespace furlong {
 
-void restate_instrument(std::uint32_t instrument_id, const InstrumentState& state, const EmitFunction& emit) {
+void restate_instrument(std::uint32_t instrument_id, const InstrumentState& state, const EmitFunction& emit,
+                        const detail::UserValueTable& user_values) {
   std::array<Update, 4> updates;
   std::size_t count = 0;
   if (state.has_valid(kDefinitionValid))
@@ -17,10 +20,18 @@ void restate_instrument(std::uint32_t instrument_id, const InstrumentState& stat
   } else if (state.has_valid(kTradeValid)) {  // A trade summary would validate the volume.
     updates[count++] = make_trade(instrument_id, state.trade_time_ns, state.last_trade);
   }
-  for (std::size_t index = 0; index < count; ++index) {
-    updates[index].flags = index + 1 == count ? kRefreshFlag | kEndOfEventFlag : kRefreshFlag;
-    emit(updates[index]);
-  }
+  const unsigned user_kinds = state.has_valid(kUserValuesValid) ? state.user_kinds : 0;
+  const std::span field_updates(updates.data(), count);
+  count += std::popcount(user_kinds);
+  const auto emit_refresh = [&](Update update) {
+    update.flags = --count == 0 ? kRefreshFlag | kEndOfEventFlag : kRefreshFlag;
+    emit(update);
+  };
+  std::ranges::for_each(field_updates, emit_refresh);
+  detail::visit_user_kinds(user_kinds, [&](std::uint32_t kind_index) {
+    const UserValue value = user_values.get_value(instrument_id, kind_index);
+    emit_refresh(make_user_update(instrument_id, value.source_time_ns, kind_index, value.payload));
+  });
 }
 
 void MarketTable::apply_special(const Update& entry) {
@@ -30,6 +41,7 @@ void MarketTable::apply_special(const Update& entry) {
     states_.clear();
     directory_.synchronize(0, [](std::uint32_t) { return Symbol{}; });
     feed_gap_ = {};
+    displaced_symbols_ = 0;
     snapshot_position_ = get_marker_position(entry);
   } else if (entry.kind == kSnapshotEndMarker) {
     set_positions(snapshot_position_.value_or(get_position()), {entry.payload_words[0], entry.payload_words[1]});
@@ -48,6 +60,7 @@ void MarketTable::apply_special(const Update& entry) {
     displaced_symbols_ |= displaced_symbols;
     if (ended_id != SymbolDirectory::kNoId) states_[ended_id] = {};
     detail::apply_update(states_[update.instrument_id], update, entry_count_, feed_gap_);
+    user_values_.apply_update(update.instrument_id, update);
   }
 }
 
@@ -72,7 +85,7 @@ void MarketTable::set_positions(const ReaderPosition& position, const FeedPositi
 }
 
 void MarketTable::emit_instrument(std::uint32_t instrument_id, const EmitFunction& emit) const {
-  restate_instrument(instrument_id, get_state(instrument_id), emit);
+  restate_instrument(instrument_id, get_state(instrument_id), emit, user_values_);
 }
 
 void MarketTable::emit_snapshot(const EmitFunction& emit, std::optional<GapCause> gap_cause) const {
@@ -88,7 +101,7 @@ void MarketTable::emit_snapshot(const EmitFunction& emit, std::optional<GapCause
       emit(make_invalidation(id, state.quote_time_ns, invalid_fields));
       state.valid_fields &= ~kDefinitionValid;
     }
-    restate_instrument(id, state, emit);
+    restate_instrument(id, state, emit, user_values_);
   }
   emit(make_snapshot_end_marker(get_feed_position(), gap_cause));
 }

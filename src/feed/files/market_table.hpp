@@ -8,6 +8,7 @@
 
 #include "feed/trace.hpp"
 #include "furlong/detail/apply_update.hpp"
+#include "furlong/detail/user_values.hpp"
 #include "segment/symbol_directory.hpp"
 
 namespace furlong {
@@ -17,8 +18,9 @@ using EmitFunction = std::function<void(const Update&)>;
 // What a definition makes valid in a session that has had no feed gap.
 inline constexpr std::uint8_t kInitialFields = kDefinitionValid | kStatusValid | kVolumeValid;
 
-// Emits the valid fields of `state` as one refresh event: definition, status, quote, trade summary.
-void restate_instrument(std::uint32_t instrument_id, const InstrumentState& state, const EmitFunction& emit);
+// Emits the valid fields of `state` as one refresh event: definition, status, quote, trade summary, user values.
+void restate_instrument(std::uint32_t instrument_id, const InstrumentState& state, const EmitFunction& emit,
+                        const detail::UserValueTable& user_values = {});
 
 // The state that the entries of a trace produce.
 class MarketTable {
@@ -37,6 +39,11 @@ class MarketTable {
   // For an id below get_instrument_count(). valid_fields accounts for feed gaps, and `sequence` is 0.
   [[nodiscard]] InstrumentState get_state(std::uint32_t instrument_id) const noexcept;
   void set_state(std::uint32_t instrument_id, const InstrumentState& state);
+  // Those that InstrumentState::user_kinds names.
+  [[nodiscard]] const detail::UserValueTable& get_user_values() const noexcept { return user_values_; }
+  void set_user_value(std::uint32_t instrument_id, std::uint32_t kind_index, const UserValue& value) {
+    user_values_.open_row(instrument_id)[kind_index] = value;
+  }
   [[nodiscard]] bool is_defined(std::uint32_t instrument_id) const noexcept {
     return instrument_id < states_.size() && states_[instrument_id].is_defined != 0;
   }
@@ -62,6 +69,7 @@ class MarketTable {
 
   std::vector<InstrumentState> states_;
   std::uint64_t displaced_symbols_ = 0;
+  detail::UserValueTable user_values_{0, kMaxUserKindCount};
   SymbolDirectory directory_{1U << 16U};  // More instruments only lengthen its chains.
   std::uint64_t entry_count_ = 0;         // Orders states_ and feed_gap_.
   detail::FeedGapMark feed_gap_;

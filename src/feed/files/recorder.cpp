@@ -95,7 +95,12 @@ void Recorder::on_snapshot(const Snapshot& snapshot) {
   if (snapshot.follows_feed_gap) table.apply_entry(make_feed_gap(0));
   table.set_positions(position_, snapshot.feed_position);
   for (std::uint32_t index = 0; index < subscriber_.get_instrument_count(); ++index) {
-    table.set_state(index, subscriber_.get_last_state({index}));
+    const InstrumentState state = subscriber_.get_last_state({index});
+    table.set_state(index, state);
+    detail::visit_user_kinds(state.user_kinds, [&](std::uint32_t kind_index) {
+      table.set_user_value(index, kind_index,
+                           subscriber_.get_last_user_value({index}, kind_index).value_or(UserValue{}));
+    });
   }
   table.emit_snapshot([this](const Update& entry) { append_entry(poll_time_ns_, entry); },
                       std::exchange(gap_cause_, std::nullopt));
