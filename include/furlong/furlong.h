@@ -23,6 +23,7 @@ extern "C" {
 #define FURLONG_NEVER_FRESH_NS INT64_MIN
 #define FURLONG_UNKNOWN_SEQUENCE UINT64_MAX
 #define FURLONG_MAX_SYMBOL_LENGTH 24
+#define FURLONG_USER_PAYLOAD_SIZE 24
 #define FURLONG_PRICE_TEXT_SIZE 22  // The longest formatted price and its NUL.
 
 typedef enum FurlongUpdateKind {
@@ -32,6 +33,7 @@ typedef enum FurlongUpdateKind {
   FURLONG_KIND_DEFINITION,
   FURLONG_KIND_TRADE_SUMMARY,
   FURLONG_KIND_INVALIDATION = 7,
+  FURLONG_KIND_FIRST_USER_KIND = 16,  // Add the index of the user-defined kind.
 } FurlongUpdateKind;
 
 typedef enum FurlongUpdateFlag { FURLONG_FLAG_END_OF_EVENT = 1, FURLONG_FLAG_REFRESH = 2 } FurlongUpdateFlag;
@@ -51,6 +53,7 @@ typedef enum FurlongValidField {
   FURLONG_VALID_QUOTE = 4,
   FURLONG_VALID_TRADE = 8,
   FURLONG_VALID_VOLUME = 16,
+  FURLONG_VALID_USER_VALUES = 128,
 } FurlongValidField;
 
 typedef struct FurlongEpoch {
@@ -90,6 +93,11 @@ typedef struct FurlongTradeSummary {
   uint64_t volume;
 } FurlongTradeSummary;
 
+typedef struct FurlongUserValue {
+  int64_t source_time_ns;
+  unsigned char payload[FURLONG_USER_PAYLOAD_SIZE];
+} FurlongUserValue;
+
 // `kind` selects the union member. A publisher zeroes the whole struct before it sets the fields.
 typedef struct FurlongUpdate {
   uint32_t instrument_id;  // The feed's id. Subscribers use FurlongDelivery.instrument.
@@ -104,6 +112,7 @@ typedef struct FurlongUpdate {
     uint8_t status;                          // FurlongTradingStatus.
     char symbol[FURLONG_MAX_SYMBOL_LENGTH];  // Padded with NUL; not terminated at the maximum length.
     FurlongTradeSummary trade_summary;
+    unsigned char user_payload[FURLONG_USER_PAYLOAD_SIZE];
     uint8_t invalid_fields;  // FurlongValidField bits.
   };
 } FurlongUpdate;
@@ -263,12 +272,16 @@ bool furlong_subscriber_get_fresh_volume(const FurlongSubscriber* subscriber, Fu
                                          uint64_t* volume) FURLONG_NOEXCEPT;
 bool furlong_subscriber_get_fresh_trading_status(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
                                                  FurlongTradingStatus* status) FURLONG_NOEXCEPT;
+bool furlong_subscriber_get_fresh_user_value(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                             uint32_t kind_index, FurlongUserValue* value) FURLONG_NOEXCEPT;
 
 // Reads the clock.
 FurlongStatus furlong_subscriber_get_status(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
 // The last known state, of any age. Not for trading decisions.
 FurlongInstrumentState furlong_subscriber_get_last_state(const FurlongSubscriber* subscriber,
                                                          FurlongInstrument instrument) FURLONG_NOEXCEPT;
+bool furlong_subscriber_get_last_user_value(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                            uint32_t kind_index, FurlongUserValue* value) FURLONG_NOEXCEPT;
 
 // Returns false if `symbol` is not subscribed or, with a subscription to everything or its prefix, not yet defined.
 bool furlong_subscriber_find_instrument(const FurlongSubscriber* subscriber, const char* symbol,

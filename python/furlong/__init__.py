@@ -28,6 +28,7 @@ from furlong._types import (
     TradingStatus,
     UpdateFlag,
     UpdateKind,
+    UserValue,
     ValidField,
     WaitStrategy,
 )
@@ -56,6 +57,7 @@ __all__ = [
     "Update",
     "UpdateFlag",
     "UpdateKind",
+    "UserValue",
     "ValidField",
     "WaitStrategy",
     "format_price",

@@ -34,6 +34,22 @@ class UpdateKind(IntEnum):
     DEFINITION = 4
     TRADE_SUMMARY = 5
     INVALIDATION = 7
+    USER_0 = 16
+    USER_1 = 17
+    USER_2 = 18
+    USER_3 = 19
+    USER_4 = 20
+    USER_5 = 21
+    USER_6 = 22
+    USER_7 = 23
+    USER_8 = 24
+    USER_9 = 25
+    USER_10 = 26
+    USER_11 = 27
+    USER_12 = 28
+    USER_13 = 29
+    USER_14 = 30
+    USER_15 = 31
 
 
 class Side(IntEnum):
@@ -62,6 +78,7 @@ class ValidField(IntFlag):
     QUOTE = 4
     TRADE = 8
     VOLUME = 16
+    USER_VALUES = 128
 
 
 class Epoch(NamedTuple):
@@ -93,6 +110,13 @@ class TradeDetails(NamedTuple):
     conditions: int
     aggressor_side: Side
     venue: int
+
+
+class UserValue(NamedTuple):
+    """The last update of a user-defined kind."""
+
+    source_time_ns: int
+    payload: bytes
 
 
 @dataclass(frozen=True)

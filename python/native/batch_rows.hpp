@@ -28,6 +28,7 @@ struct UpdateRow {
   std::uint16_t venue;
   std::uint16_t aggressor_side;
   std::uint16_t invalid_fields;
+  std::array<std::uint8_t, sizeof(UserPayload)> user_payload;
 };
 
 // Fields that are not valid are kNoPrice or 0.
@@ -79,6 +80,8 @@ inline void fill_row(const Update& update, const Delivery& delivery, UpdateRow& 
     row.price = update.trade_summary.last_trade.price;
     row.size = update.trade_summary.last_trade.size;
     row.volume = update.trade_summary.volume;
+  } else if (is_user_kind(update.kind)) {
+    row.user_payload = std::bit_cast<decltype(row.user_payload)>(update.user_payload);
   }
 }
 

@@ -125,6 +125,15 @@ py::object to_python(const TradeDetails& details) {
   return type.make_tuple(details.conditions, side_type.get_member(side), details.venue);
 }
 
+py::object to_python(const UserPayload& payload) {
+  return py::bytes(reinterpret_cast<const char*>(payload.bytes.data()), payload.bytes.size());
+}
+
+py::object to_python(const UserValue& value) {
+  static CachedType type("UserValue");
+  return type.make_tuple(value.source_time_ns, to_python(value.payload));
+}
+
 py::object to_python(const InstrumentState& state) {
   static CachedType type("InstrumentState");
   return type.get_class()(state.sequence, convert_valid_fields(state.valid_fields), to_python(state.status),

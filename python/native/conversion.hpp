@@ -40,6 +40,8 @@ py::object to_python(const Epoch& epoch);
 py::object to_python(const Quote& quote);
 py::object to_python(const Trade& trade);
 py::object to_python(const TradeDetails& details);
+py::object to_python(const UserPayload& payload);
+py::object to_python(const UserValue& value);
 py::object to_python(const InstrumentState& state);
 py::object to_python(const Gap& gap);
 py::object to_python(const Snapshot& snapshot);

@@ -48,6 +48,15 @@ template <auto kQuery>
 py::object query_instrument(const PythonSubscriber& self, std::int64_t instrument) {
   return to_python((self.get_subscriber().*kQuery)(self.check_instrument(instrument)));
 }
+template <auto kQuery>
+py::object query_user_value(const PythonSubscriber& self, std::int64_t instrument, std::int64_t kind_index) {
+  if (kind_index < 0 || kind_index >= kMaxUserKindCount) {
+    throw py::value_error("kind_index=" + std::to_string(kind_index) + " must be 0 to " +
+                          std::to_string(kMaxUserKindCount - 1));
+  }
+  return to_python(
+      (self.get_subscriber().*kQuery)(self.check_instrument(instrument), static_cast<std::uint32_t>(kind_index)));
+}
 
 template <typename Row>
 void declare_batch(py::module_& module, const char* name, const char* help, const char* array_name) {
@@ -65,7 +74,7 @@ void declare_batch(py::module_& module, const char* name, const char* help, cons
 void declare_batches(py::module_& module) {
   PYBIND11_NUMPY_DTYPE(UpdateRow, sequence, fresh_until_ns, source_time_ns, instrument, kind, flags, status, bid_price,
                        ask_price, bid_size, ask_size, price, size, volume, conditions, venue, aggressor_side,
-                       invalid_fields);
+                       invalid_fields, user_payload);
   module.attr("UPDATE_DTYPE") = py::dtype::of<UpdateRow>();
   declare_batch<UpdateRow>(module, "Batch", "Consecutive updates of one epoch, and the event after them.", "updates");
   PYBIND11_NUMPY_DTYPE(ChangeRow, sequence, first_sequence, update_count, kind_bits, fresh_until_ns, instrument,
@@ -110,6 +119,10 @@ void declare_queries(py::class_<PythonSubscriber>& type) {
       .def("get_fresh_volume", &query_instrument<&Subscriber::get_fresh_volume>, "instrument"_a, kFreshHelp)
       .def("get_fresh_trading_status", &query_instrument<&Subscriber::get_fresh_trading_status>, "instrument"_a,
            kFreshHelp)
+      .def("get_fresh_user_value", &query_user_value<&Subscriber::get_fresh_user_value>, "instrument"_a, "kind_index"_a,
+           kFreshHelp)
+      .def("get_last_user_value", &query_user_value<&Subscriber::get_last_user_value>, "instrument"_a, "kind_index"_a,
+           "Of any age. Not for trading decisions.")
       .def("get_last_state", &query_instrument<&Subscriber::get_last_state>, "instrument"_a,
            "The last known state, of any age. Not for trading decisions.")
       .def("get_symbol", &query_instrument<&Subscriber::get_symbol>, "instrument"_a)

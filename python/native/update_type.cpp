@@ -34,6 +34,10 @@ py::object get_invalid_fields(Self self) {
   return self.update.kind == UpdateKind::kInvalidation ? convert_valid_fields(self.update.invalid_fields) : py::none();
 }
 
+py::object get_user_payload(Self self) {
+  return is_user_kind(self.update.kind) ? to_python(self.update.user_payload) : py::none();
+}
+
 py::object get_status(Self self) {
   return self.update.kind == UpdateKind::kStatus ? to_python(self.update.status) : py::none();
 }
@@ -58,6 +62,7 @@ void declare_update(py::module_& module) {
        Type::define_property<get_trade>("trade", "A TRADE, or the last trade that a TRADE_SUMMARY restates."),
        Type::define_property<get_trade_details>("trade_details"),
        Type::define_property<get_invalid_fields>("invalid_fields", "The fields that an INVALIDATION makes unknown."),
+       Type::define_property<get_user_payload>("user_payload", "The 24 bytes of a user-defined kind."),
        Type::define_property<get_status>("status"), Type::define_property<get_volume>("volume")});
 }
 

@@ -218,6 +218,16 @@ bool furlong_subscriber_get_fresh_trading_status(const FurlongSubscriber* subscr
   return store_if_present(subscriber->instance.get_fresh_trading_status({instrument}), status);
 }
 
+bool furlong_subscriber_get_fresh_user_value(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                             uint32_t kind_index, FurlongUserValue* value) noexcept {
+  return store_if_present(subscriber->instance.get_fresh_user_value({instrument}, kind_index), value);
+}
+
+bool furlong_subscriber_get_last_user_value(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                            uint32_t kind_index, FurlongUserValue* value) noexcept {
+  return store_if_present(subscriber->instance.get_last_user_value({instrument}, kind_index), value);
+}
+
 FurlongStatus furlong_subscriber_get_status(const FurlongSubscriber* subscriber) noexcept {
   return static_cast<FurlongStatus>(subscriber->instance.get_status());
 }

@@ -10,6 +10,7 @@ void clear_invalid_fields(InstrumentState& state) noexcept {
   static constexpr InstrumentState kEmpty;
   if (!state.has_valid(kStatusValid)) state.status = kEmpty.status;
   if (!state.has_valid(kVolumeValid)) state.volume = kEmpty.volume;
+  if (!state.has_valid(kUserValuesValid)) state.user_kinds = kEmpty.user_kinds;
   if (!state.has_valid(kQuoteValid)) {
     state.quote = kEmpty.quote;
     state.quote_time_ns = kEmpty.quote_time_ns;

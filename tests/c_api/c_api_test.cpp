@@ -75,7 +75,7 @@ class StreamTest : public testing::Test {
  protected:
   void SetUp() override {
     std::filesystem::create_directories(directory_);
-    std::ofstream(config_path_) << "stream = 'c'\nmax_instruments = 16\nmax_age = '60s'\n"
+    std::ofstream(config_path_) << "stream = 'c'\nmax_instruments = 16\nuser_kind_count = 2\nmax_age = '60s'\n"
                                 << "[network]\ntransport = 'unicast'\n[[hosts]]\nname = 'a'\nroles = ['publisher']\n"
                                 << "address = '127.71." << getpid() / 250 % 250 << '.' << getpid() % 250 + 1 << "'\n"
                                 << "ring_slots = 4096\ndirectory = '" << directory_ << "'\n";
@@ -161,6 +161,20 @@ TEST_F(StreamTest, ChangesTheSubscription) {
   EXPECT_THAT(error.message, HasSubstr("GE"));
   EXPECT_FALSE(furlong_subscriber_subscribe(subscriber_, nullptr, nullptr, &error));
   EXPECT_THAT(error.message, HasSubstr("symbol is NULL"));
+}
+
+TEST_F(StreamTest, CarriesAUserDefinedKind) {
+  start_stream();
+  FurlongUpdate update = make_update(0, FURLONG_KIND_FIRST_USER_KIND);
+  update.kind += 1;
+  std::memset(update.user_payload, 0xAB, sizeof(update.user_payload));
+  publish_updates({update});
+  furlong_subscriber_poll_pending(subscriber_, nullptr);
+  FurlongUserValue value{};
+  EXPECT_FALSE(furlong_subscriber_get_last_user_value(subscriber_, 1, 0, &value));
+  ASSERT_TRUE(furlong_subscriber_get_fresh_user_value(subscriber_, 1, 1, &value));
+  EXPECT_EQ(value.source_time_ns, 42);
+  EXPECT_THAT(value.payload, testing::Each(0xAB));
 }
 
 TEST_F(StreamTest, ConflatesUpdates) {

@@ -22,6 +22,10 @@ def make_invalidation(instrument_id, invalid_fields):
     return struct.pack(HEADER + "B23x", instrument_id, 7, 1, 0, SOURCE_TIME_NS, invalid_fields)
 
 
+def make_user_update(instrument_id, kind_index, payload):
+    return struct.pack(HEADER + "24s", instrument_id, 16 + kind_index, 1, 0, SOURCE_TIME_NS, payload)
+
+
 def make_status(instrument_id, status):
     return struct.pack(HEADER + "B23x", instrument_id, 3, 1, 0, SOURCE_TIME_NS, status)
 
@@ -46,6 +50,7 @@ class Publisher:
         config_path.write_text(f"""
             stream = "python"
             max_instruments = 16
+            user_kind_count = 16
             max_age = "60s"
             [network]
             transport = "unicast"

@@ -18,6 +18,7 @@ from ctypes_publisher import (
     make_status,
     make_trade,
     make_trade_summary,
+    make_user_update,
 )
 
 import furlong
@@ -199,6 +200,26 @@ def test_change_batches_merge_updates(publisher, conflating_subscriber, max_coun
         rows += batch.changes[fields].tolist()
     absent = furlong.NO_PRICE
     assert rows == [(IBM, 3, 7, 3, 4, -5, 7, absent, 0, 0), (BAC, 4, 6, 2, 0, absent, 0, 8, 100, 2**40)]
+
+
+@pytest.mark.parametrize("method", ["poll", "read_batch", "read_changes"])
+def test_user_defined_kinds_are_delivered(publisher, subscriber, conflating_subscriber, method):
+    payload = bytes(range(232, 256))
+    kind = furlong.UpdateKind.USER_15
+    publisher.publish(make_user_update(IBM_ID, 15, payload), make_quote(IBM_ID, 1, 2))
+    if method == "poll":
+        updates = []
+        poll_until_current(subscriber, publisher, on_update=updates.append)
+        assert [(u.kind, u.user_payload) for u in updates] == [(kind, payload), (furlong.UpdateKind.QUOTE, None)]
+    elif method == "read_batch":
+        assert subscriber.read_batch(TIMEOUT_NS).updates["user_payload"].tobytes() == payload + bytes(24)
+    else:
+        subscriber = conflating_subscriber
+        assert subscriber.read_changes(TIMEOUT_NS).changes["kind_bits"].tolist() == [1 << kind | 2]
+    assert subscriber.get_fresh_user_value(IBM, 15) == subscriber.get_last_user_value(IBM, 15) == (42, payload)
+    assert subscriber.get_fresh_user_value(IBM, 0) is None
+    with pytest.raises(ValueError, match="kind_index=31"):
+        subscriber.get_fresh_user_value(IBM, kind)
 
 
 def test_reading_in_the_other_mode_raises(subscriber, conflating_subscriber):
@@ -401,7 +422,8 @@ def test_stubs_declare_exactly_the_compiled_members(source_directory):
     stub = ast.parse((source_directory / "python/furlong/_native.pyi").read_text())
     for definition in (node for node in stub.body if isinstance(node, ast.ClassDef)):
         declared = {member.name for member in definition.body if not member.name.startswith("_")}
-        assert declared == {name for name in vars(getattr(furlong, definition.name)) if not name.startswith("_")}
+        members = vars(getattr(furlong._native, definition.name))
+        assert declared == {name for name in members if not name.startswith("_")}
 
 
 @pytest.mark.parametrize("name", ["Status", "GapCause", "WaitStrategy", "UpdateKind", "TradingStatus", "Side"])
@@ -412,5 +434,7 @@ def test_enums_match_the_c_and_cpp_headers(source_directory, name):
     c_names = re.findall(r"FURLONG_\w+", re.search(rf"enum Furlong{name} {{(.*?)}}", headers, re.DOTALL)[1])
     if name == "UpdateKind":
         cpp_names.remove("FeedGap")  # Delivered as a gap.
-    assert [member.name.title().replace("_", "") for member in getattr(furlong, name)] == cpp_names
     assert len(c_names) == len(cpp_names)
+    if cpp_names[-1] == "FirstUserKind":
+        cpp_names[-1:] = [f"User{kind_index}" for kind_index in range(16)]
+    assert [member.name.title().replace("_", "") for member in getattr(furlong, name)] == cpp_names

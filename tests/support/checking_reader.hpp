@@ -109,6 +109,7 @@ class CheckingReader {
       std::tie(expected_state.last_trade, expected_state.trade_time_ns) = std::pair(empty.last_trade, 0);
     if (!expected_state.has_valid(kStatusValid)) expected_state.status = empty.status;
     if (!expected_state.has_valid(kVolumeValid)) expected_state.volume = 0;
+    if (!expected_state.has_valid(kUserValuesValid)) expected_state.user_kinds = 0;
     require(state == expected_state && change.sequence == state.sequence, "the state is wrong in on_change");
     require(change.fresh_until_ns ==
                 (state.has_valid(kDefinitionValid | kStatusValid) ? subscriber_.get_fresh_until_ns() : kNeverFreshNs),
