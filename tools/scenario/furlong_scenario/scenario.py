@@ -32,6 +32,7 @@ KEYS_BY_FAULT_KIND: dict[str, set[str]] = {
     "wipe": {"hosts"},
     "feed_gap": set(),
     "overload": set(),
+    "rate_limit": {"hosts", "bytes_per_second", "delay"},
     "partition": LINK_KEYS,
     "drop": LINK_KEYS | {"probability", "correlated"},
     "delay": LINK_KEYS | {"delay"},
@@ -156,6 +157,7 @@ class FaultSeries(Model):
     probability: float = Field(1, gt=0, le=1)
     correlated: StrictBool = False
     delay_ns: int = MILLISECOND_NS
+    bytes_per_second: float = Field(1e9, ge=1e4, le=1e11)
 
     @root_validator(pre=True)
     def check_keys(cls, table: Table) -> Table:
@@ -167,7 +169,7 @@ class FaultSeries(Model):
             raise ValueError(
                 f"unknown key {key!r} for kind = {kind!r}; expected {', '.join(sorted(keys | TIMING_KEYS))}"
             )
-        required_keys = keys & {"processes", "hosts"}
+        required_keys = keys & {"processes", "hosts", "bytes_per_second"}
         if kind not in ("kill", "restart", "wipe", "start_late"):
             required_keys.add("duration")
         for key in required_keys:
