@@ -104,6 +104,8 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
     {kDuplicateDatagrams, "duplicate_datagrams", "Second copies of live data, dropped without decoding", kTotal,
      kWriters},
     {kRecoveryOverruns, "recovery_overruns", "Transfers that overran the link and were then paced", kTotal, kWriters},
+    {kRedundantCopies, "redundant_copies", "Earlier sends that each live send repeats against loss", kGauge,
+     kPublisher},
 });
 static_assert(kDescriptions.size() <= Counters::kCapacity);
 

@@ -102,6 +102,8 @@ enum class Counter : std::uint8_t {
   kDuplicateDatagrams,
   // Receiver and standby
   kRecoveryOverruns,
+  // Publisher
+  kRedundantCopies,
 };
 
 struct CounterDescription {

@@ -117,7 +117,7 @@ bool MessageDecoder::parse_body(const WireHeader& header, std::span<const std::b
       return has_epoch && is_valid_chunk(datagram);
     case MessageType::kProbe:
       return datagram.size() == sizeof(ProbeMessage) &&
-             read_unaligned<ProbeMessage>(datagram).purpose <= ProbePurpose::kWitness &&
+             read_unaligned<ProbeMessage>(datagram).purpose <= ProbePurpose::kCongestionReport &&
              is_valid_time(read_unaligned<ProbeMessage>(datagram).send_time_ns);
     case MessageType::kStatus:
       return datagram.size() == sizeof(StatusMessage) && is_valid_status(read_unaligned<StatusMessage>(datagram));

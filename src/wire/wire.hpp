@@ -90,7 +90,16 @@ struct TableVersion {
 }
 
 // kWitness: a standby asks a receiver how far the stream has advanced there.
-enum class ProbePurpose : std::uint8_t { kClock, kSubscribe, kUnsubscribe, kWitness };
+enum class ProbePurpose : std::uint8_t {
+  kClock,
+  kSubscribe,
+  kUnsubscribe,
+  kWitness,
+  kLossReport,        // To a sender: this host lost loss_percent of the live updates in the last kLossReportIntervalNs.
+  kCongestionReport,  // To a sender: live data that repeats updates keeps waiting in a queue.
+};
+
+inline constexpr std::int64_t kLossReportIntervalNs = 10'000'000;
 
 // Its epoch is the one that the host follows. It is as long as its answer, so it amplifies nothing.
 struct ProbeMessage {
@@ -99,7 +108,8 @@ struct ProbeMessage {
   std::int64_t send_time_ns = 0;
   std::uint64_t cookie = 0;  // For a relay.
   ProbePurpose purpose = ProbePurpose::kClock;
-  std::array<std::uint8_t, 231> padding{};
+  std::uint8_t loss_percent = 0;
+  std::array<std::uint8_t, 230> padding{};
 };
 
 enum class StatusReason : std::uint8_t {

@@ -33,7 +33,7 @@ TEST_F(Recovery, LossOfAllHostsIsRepairedOnce) {
   EXPECT_LE(get_count(kPrimary, Counter::kRequestsReceived) - root_request_count, kFirstPlainHost - 1);
 }
 
-TEST_F(Recovery, HostIsStaleAsSoonAsItSeesAHole) {
+TEST_F(Recovery, HostIsStaleAsSoonAsItSeesAHoleOlderThan200Microseconds) {
   world_.network.impair({world_.now_ns + kSecondNs, Impairment::kAll, 1U << kFirstPlainHost, ~kLivePortMask, 100});
   lose_live_data(1U << kFirstPlainHost, 600 * kMicrosecondNs);
   world_.run_for(800 * kMicrosecondNs);  // Still within max_age of the last update received.
@@ -51,13 +51,14 @@ TEST_F(Recovery, LossBeyondTheRingEndsInASnapshotEveryTime) {
   }
 }
 
-TEST_F(Recovery, HostsFailOverToAnotherServer) {
+TEST_F(Recovery, HostsHedgeToTheRootIfTheOtherServersAreDown) {
+  const std::uint64_t root_request_count = get_count(kPrimary, Counter::kRequestsReceived);
   for (std::uint32_t index = kStandby; index < kFirstPlainHost; ++index) {
     world_.hosts[index]->crash_server(100 * kSecondNs);
   }
   lose_live_data(~0U << kFirstPlainHost, 4 * kMillisecondNs);
-  EXPECT_LT(wait_until_settled(first_epoch_), 50 * kMillisecondNs);
-  EXPECT_GT(get_total(Counter::kServerFailovers), 0U);
+  EXPECT_LT(wait_until_settled(first_epoch_), 5 * kMillisecondNs);
+  EXPECT_GT(get_count(kPrimary, Counter::kRequestsReceived), root_request_count);
 }
 
 TEST_F(Recovery, HostsStayLiveWithoutAnyServerWhileNothingIsLost) {

@@ -10,6 +10,7 @@ namespace {
 // The first repeat follows within about a round trip, and later ones at growing intervals.
 constexpr std::int64_t kMinRepeatIntervalNs = 25 * kMicrosecondNs;  // For each destination, since each costs a send.
 constexpr std::int64_t kMaxRepeatIntervalNs = 5 * kMillisecondNs;
+constexpr std::int64_t kMaxRepeatedSendAgeNs = 150 * kMicrosecondNs;  // A repair would arrive first.
 constexpr std::int64_t kHeadCheckIntervalNs = 200 * kMicrosecondNs;
 constexpr std::uint64_t kPrefetchDistance = 64;
 
@@ -66,8 +67,12 @@ Sender::Sender(const HostContext& context, const SegmentView& view)
 
 void Sender::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
   decoder_.visit_messages(batch, source, [&](const Message& message) {
-    if (message.type == MessageType::kProbe)
+    if (message.type != MessageType::kProbe) return;
+    if (const auto probe = message.read<ProbeMessage>(); probe.purpose < ProbePurpose::kLossReport) {
       answer_probe(context_, message, state_, describe_segment(state_, {}), now_ns);
+    } else if (state_ && message.epoch == state_->epoch) {
+      redundancy_.on_report(message.host_index, probe, now_ns);
+    }
   });
   context_.counters[Counter::kSenderDatagramsReceived].set((*decoder_counters_)[Counter::kDatagramsReceived].get());
 }
@@ -85,8 +90,10 @@ bool Sender::poll(std::int64_t now_ns) noexcept {
   if (state_ && batch_.bytes.empty()) encode_batch(now_ns);
   const bool has_batch = !batch_.bytes.empty();
   if (has_batch) send_batch();
+  if (!batch_.bytes.empty() && redundancy_.get_copy_count(now_ns) != 0) redundancy_.on_congestion(now_ns);
   if (state_ && is_origin_ && now_ns >= next_announcement_ns_) {
     next_announcement_ns_ = now_ns + get_announcement_interval_ns(context_.config);
+    context_.counters[Counter::kRedundantCopies].set(redundancy_.get_copy_count(now_ns));
     announce_to_publishers(context_, describe_segment(state_, {}), true);
   }
   return has_batch;
@@ -98,6 +105,7 @@ void Sender::follow_head() noexcept {
   is_origin_ = state_ && (state_->flags & kOriginFlag) != 0;
   if (!is_origin_ && !context_.config.has_standby_mirror()) state_.reset();
   has_new_heartbeat_ = true;
+  recent_sends_ = {};
   next_announcement_ns_ = kNoTimeNs;
   if (state_ && is_origin_ && std::exchange(started_epoch_, state_->epoch) != state_->epoch) start_epoch(*state_);
 }
@@ -121,10 +129,17 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
   if (next_repeat_ns_ == kNoTimeNs) next_repeat_ns_ = now_ns + repeat_interval_ns_;
   std::int64_t interval_ns = kMinRepeatIntervalNs * std::ssize(destinations_);
   encoder_.begin_data(MessageType::kLive, state_->epoch, is_origin_ ? context_.get_host().address : 0);
-  if (!read_ring(is_origin_ ? now_ns : now_ns - state_->clock_bound.offset_ns)) {
+  std::int64_t end_time_ns = is_origin_ ? now_ns : now_ns - state_->clock_bound.offset_ns;
+  if (const std::size_t copy_count = redundancy_.get_copy_count(now_ns); copy_count != 0) [[unlikely]] {
+    end_time_ns = std::max(end_time_ns, repeat_recent_updates(copy_count, now_ns));
+  }
+  const RecentSend send{state_->ring_position, now_ns};
+  if (!read_ring(end_time_ns)) {
     state_.reset();
     next_head_check_ns_ = kNoTimeNs;
-  } else if (encoder_.is_empty() && (has_new_heartbeat_ || now_ns >= next_repeat_ns_)) {
+  } else if (!encoder_.is_empty()) {
+    recent_sends_ = {send, recent_sends_.front()};
+  } else if (has_new_heartbeat_ || now_ns >= next_repeat_ns_) {
     encoder_.add_heartbeat(state_->next_sequence, state_->origin_time_ns);
     has_new_heartbeat_ = false;
     interval_ns = 3 * repeat_interval_ns_;
@@ -133,6 +148,33 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
   batch_ = encoder_.finish_data();
   repeat_interval_ns_ = std::min(interval_ns, kMaxRepeatIntervalNs);
   next_repeat_ns_ = kNoTimeNs;
+}
+
+// If a new update is waiting, starts the batch with those of up to copy_count earlier sends, and returns its origin
+// time.
+std::int64_t Sender::repeat_recent_updates(std::size_t copy_count, std::int64_t now_ns) noexcept {
+  const std::uint64_t end = state_->ring_position;
+  Record next;
+  if (view_.poll_record(end, next) != SlotStatus::kValid || is_control(next.update.kind)) return kNoTimeNs;
+  std::uint64_t position = end;
+  for (const RecentSend& send : std::span(recent_sends_).first(copy_count)) {
+    // Even extended records then leave a third of the batch to new updates.
+    if (now_ns - send.time_ns > kMaxRepeatedSendAgeNs || end - send.ring_position > encoder_.get_max_update_count() / 3)
+      break;
+    position = send.ring_position;
+  }
+  while (position < end) {
+    std::size_t count = 0;
+    for (; position < end && count < records_.size(); ++position) {
+      if (!view_.read_record(position, records_[count])) [[unlikely]] {
+        encoder_.begin_data(MessageType::kLive, state_->epoch, context_.get_host().address);
+        return kNoTimeNs;
+      }
+      if (!is_control(records_[count].update.kind)) ++count;
+    }
+    static_cast<void>(encoder_.add_updates(std::span(records_).first(count)));
+  }
+  return next.origin_time_ns;
 }
 
 // False if the ring no longer continues the epoch in the same role. It polls slots, because each load of the cursor

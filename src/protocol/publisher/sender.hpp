@@ -7,6 +7,7 @@
 #include "protocol/batch_encoder.hpp"
 #include "protocol/host_context.hpp"
 #include "protocol/message_decoder.hpp"
+#include "protocol/publisher/redundancy_policy.hpp"
 #include "segment/segment_view.hpp"
 
 namespace furlong {
@@ -38,6 +39,7 @@ class Sender {
   void encode_batch(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool read_ring(std::int64_t end_time_ns) noexcept;
   void add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_time_ns) noexcept;
+  [[nodiscard]] std::int64_t repeat_recent_updates(std::size_t copy_count, std::int64_t now_ns) noexcept;
   void send_batch() noexcept;
 
   HostContext context_;
@@ -52,6 +54,13 @@ class Sender {
   bool is_origin_ = false;  // state_ is that of the active publisher, not of a mirror.
   Epoch started_epoch_;
   std::array<RecordLine, 32> records_;  // Scratch space of add_plain_updates.
+
+  struct RecentSend {
+    std::uint64_t ring_position = 0;  // Of its first new record.
+    std::int64_t time_ns = kNoTimeNs;
+  };
+  RedundancyPolicy redundancy_{context_.config};
+  std::array<RecentSend, RedundancyPolicy::kMaxCopyCount> recent_sends_;  // With updates, the newest first.
 
   DatagramBatch batch_;  // Not empty while a full socket buffer holds it up.
   std::size_t destination_index_ = 0;

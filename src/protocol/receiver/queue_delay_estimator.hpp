@@ -8,6 +8,9 @@ namespace furlong {
 // the datagram that reveals a hole has just passed them, so this is known a round trip before any repair shows it.
 class QueueDelayEstimator {
  public:
+  // Less delay than this is the scheduling noise of an idle link.
+  static constexpr std::int64_t kMaxNoiseNs = 250 * kMicrosecondNs;
+
   explicit QueueDelayEstimator(std::int64_t drift_ppm) noexcept : drift_ppm_(drift_ppm) {}
 
   // For another publisher's clock.

@@ -190,6 +190,7 @@ void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::i
   if (data.get_range().is_empty()) {
     observe_heartbeat(header.first_sequence, header.base.origin_time_ns);
   } else {
+    if (header.first_sequence < highest_live_sequence_) loss_reporter_.on_repeated_updates();
     observe_live_range(data.get_range());
     static_cast<void>(store_updates(data, now_ns));
   }
@@ -197,6 +198,7 @@ void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::i
 
 void Receiver::observe_live_range(const Range& range) noexcept {
   if (range.begin > highest_live_sequence_ && highest_live_sequence_ != 0) [[unlikely]] {
+    loss_reporter_.on_hole(range.begin - highest_live_sequence_);
     requester_.on_live_loss();
     snapshot_requester_.on_live_loss();
     context_.counters[Counter::kLossEvents].add();
@@ -391,6 +393,8 @@ void Receiver::poll(std::int64_t now_ns) noexcept {
     poll_snapshot(now_ns);
   }
   prober_.poll(epoch_, is_synchronized_, writer_.get_state().origin_time_ns, now_ns);
+  loss_reporter_.poll(epoch_, servers_.get_root(), highest_live_sequence_,
+                      queue_delay_.get_delay_ns(now_ns) >= QueueDelayEstimator::kMaxNoiseNs, now_ns);
   if (relay_) relay_->poll(now_ns);
   relay_lease_.poll(servers_.get_timeout_ns(), now_ns);
 }

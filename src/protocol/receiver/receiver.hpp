@@ -6,6 +6,7 @@
 #include "protocol/message_decoder.hpp"
 #include "protocol/receiver/clock_prober.hpp"
 #include "protocol/receiver/epoch_transition.hpp"
+#include "protocol/receiver/loss_reporter.hpp"
 #include "protocol/receiver/relay.hpp"
 #include "protocol/receiver/relay_lease.hpp"
 #include "protocol/receiver/reorder_window.hpp"
@@ -129,6 +130,7 @@ class Receiver {
   ServerDirectory servers_;
   ClockProber prober_;
   QueueDelayEstimator queue_delay_;
+  LossReporter loss_reporter_{context_};
   Requester requester_;
   Requester snapshot_requester_;
   ReorderWindow window_;

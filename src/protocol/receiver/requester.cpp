@@ -16,8 +16,6 @@ constexpr std::uint32_t kMaxRequestsPerPoll = 8;
 // Random loss rarely takes more attempts than this. Each further one doubles the timeout.
 constexpr std::uint32_t kAttemptsWithoutBackoff = 8;
 constexpr std::uint32_t kMaxBackoffShift = 10;
-// Less delay than this is the scheduling noise of an idle link.
-constexpr std::int64_t kMinQueueDelayNs = 250 * kMicrosecondNs;
 constexpr std::int64_t kMinPacedQueueDelayNs = 50 * kMicrosecondNs;  // An overrun has shown that the link is not idle.
 // Random loss can take most of a smaller transfer.
 constexpr std::uint64_t kMinOverrunSize = 4 * kMaxBytesPerSend;
@@ -48,7 +46,7 @@ void Requester::reset() noexcept {
 }
 
 bool Requester::is_queued() const noexcept {
-  return queue_delay_ns_ >= (is_paced() ? kMinPacedQueueDelayNs : kMinQueueDelayNs);
+  return queue_delay_ns_ >= (is_paced() ? kMinPacedQueueDelayNs : QueueDelayEstimator::kMaxNoiseNs);
 }
 
 void Requester::on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept {
@@ -240,8 +238,11 @@ std::uint64_t Requester::send_request(Transfer& transfer, OutstandingRequest& re
   };
   send_to(server_index_);
   sent_cookie_ = message.cookie;
-  if (transfer.is_repair() && !request.is_bulk() && !is_queued() &&
-      (request.attempt != 0 || servers_.get_timeout_fraction(server_index_) > kHedgingTimeoutFraction)) {
+  // Behind a queue, the second answer would add to the cause of the loss.
+  const bool is_hedged =
+      is_queued() ? request.attempt > 1
+                  : request.attempt != 0 || servers_.get_timeout_fraction(server_index_) > kHedgingTimeoutFraction;
+  if (transfer.is_repair() && !request.is_bulk() && is_hedged) {
     if (const auto second_index = servers_.select_second_server(server_index_, now_ns)) send_to(*second_index);
   }
   return transfer.present.contains(rest) ? request.range.end : rest.begin;

@@ -48,7 +48,7 @@ std::uint32_t ServerDirectory::select_server_except(std::optional<std::uint32_t>
     const bool is_silent = peer.unanswered_since_ns && now_ns - *peer.unanswered_since_ns > 4 * get_timeout_ns(index);
     const bool is_slow = peer.recent_min_ns > 3 * min_round_trip_ns + tolerated_delay_ns_;
     return std::tuple(index == excluded_index, has_failed(index, now_ns) ? peer.failure_time_ns : kNoTimeNs, is_silent,
-                      is_slow, (index == root_) != prefers_root_);
+                      is_slow || now_ns < peer.lossy_until_ns, (index == root_) != prefers_root_);
   });
 }
 
@@ -58,8 +58,11 @@ std::uint32_t ServerDirectory::select_server(std::int64_t now_ns) const noexcept
 
 std::optional<std::uint32_t> ServerDirectory::select_second_server(std::uint32_t first_index,
                                                                    std::int64_t now_ns) const noexcept {
+  if (root_ && root_ != first_index && std::ranges::count(servers_, *root_) != 0 && !has_failed(*root_, now_ns))
+    return root_;
   const std::uint32_t index = select_server_except(first_index, now_ns);
-  return index == first_index || has_failed(index, now_ns) ? std::nullopt : std::optional(index);
+  if (index == first_index || has_failed(index, now_ns) || now_ns < peers_[index].lossy_until_ns) return std::nullopt;
+  return index;
 }
 
 void ServerDirectory::on_first_attempt(std::uint32_t host_index, bool is_answered, std::int64_t now_ns) noexcept {
@@ -68,7 +71,7 @@ void ServerDirectory::on_first_attempt(std::uint32_t host_index, bool is_answere
   peer.timeout_fraction += ((is_answered ? 0.0 : 1.0) - peer.timeout_fraction) / kAttemptSmoothingCount;
   if (peer.timeout_fraction < kMaxTimeoutFraction) return;
   peer.timeout_fraction /= 2;
-  report_failure(host_index, now_ns);
+  peer.lossy_until_ns = now_ns + kFailurePenaltyNs;
 }
 
 void ServerDirectory::report_failure(std::uint32_t host_index, std::int64_t now_ns) noexcept {

@@ -20,15 +20,15 @@ class ServerDirectory {
   [[nodiscard]] std::optional<std::uint32_t> get_root() const noexcept { return root_; }
   void set_root(std::uint32_t host_index, std::int64_t now_ns) noexcept;
 
-  // The most preferred server that has not failed recently and is not slow. There must be a server.
+  // The most preferred server that has not failed recently and is neither slow nor lossy. There must be a server.
   [[nodiscard]] std::uint32_t select_server(std::int64_t now_ns) const noexcept;
-  // The best server but first_index, if one has not failed recently.
+  // The server for a hedged request, if a healthy one remains: the root, which lacks nothing, or else the next best.
   [[nodiscard]] std::optional<std::uint32_t> select_second_server(std::uint32_t first_index,
                                                                   std::int64_t now_ns) const noexcept;
   void report_failure(std::uint32_t host_index, std::int64_t now_ns) noexcept;
 
   void on_probe_sent(std::uint32_t host_index, std::int64_t now_ns) noexcept;
-  // Counts the outcome of a request's first attempt. A server that leaves most of them unanswered has failed.
+  // Counts the outcome of a request's first attempt. A server that leaves most of them unanswered is lossy.
   void on_first_attempt(std::uint32_t host_index, bool is_answered, std::int64_t now_ns) noexcept;
   void on_round_trip(std::uint32_t host_index, std::int64_t round_trip_ns) noexcept;
   void on_reply(std::uint32_t host_index, std::uint64_t cookie) noexcept;
@@ -53,6 +53,7 @@ class ServerDirectory {
     std::optional<std::int64_t> unanswered_since_ns;
     std::int64_t failure_time_ns = kNoTimeNs;
     std::optional<std::int64_t> round_trip_ns;  // Smoothed.
+    std::int64_t lossy_until_ns = kNoTimeNs;
     std::int64_t last_sample_ns = 0;
     std::int64_t recent_min_ns = 0;  // Of the last two samples.
     double timeout_fraction = 0;     // Of first attempts, smoothed.

@@ -5,6 +5,7 @@ namespace {
 
 // A first request can be late because its host was descheduled. A retry means that the host really lacks the range.
 constexpr std::int64_t kFirstRequestLingerNs = 20 * kMillisecondNs;
+constexpr std::int64_t kMinOutageIntervalNs = 2 * kMillisecondNs;
 
 }  // namespace
 
@@ -13,7 +14,8 @@ RecoveryOutput::RecoveryOutput(const HostContext& context, const ServedSegment& 
       segment_(segment),
       encoder_(context.config),
       total_budget_(context.config.total_repair_bytes_per_second),
-      host_budgets_(context.config.hosts.size(), ByteBudget(context.config.host_repair_bytes_per_second)) {
+      host_budgets_(context.config.hosts.size(), ByteBudget(context.config.host_repair_bytes_per_second)),
+      request_times_ns_(context.config.hosts.size(), kNoTimeNs) {
   for (std::size_t index = 0; index < context.config.hosts.size(); ++index) {
     context.counters.hosts[index].address.set(context.config.hosts[index].address);
   }
@@ -34,8 +36,11 @@ void RecoveryOutput::send_status(std::uint32_t host_index, StatusReason reason, 
 void RecoveryOutput::schedule_request(SendScheduler& scheduler, std::uint32_t host_index, const RequestMessage& request,
                                       const Range& limits, std::size_t item_size, std::int64_t now_ns) noexcept {
   // What a recovery host lost, its own clients usually lost as well, and wait for. One multicast serves them all.
-  const bool presumes_sharing =
-      context_.config.transport == TransportKind::kMulticast && context_.config.hosts[host_index].is_recovery;
+  // Frequent small holes are random loss instead, which differs between hosts.
+  const bool is_frequent = now_ns - std::exchange(request_times_ns_[host_index], now_ns) < kMinOutageIntervalNs &&
+                           request.ranges[0].get_size() * item_size <= kMaxBytesPerSend;
+  const bool presumes_sharing = !is_frequent && context_.config.transport == TransportKind::kMulticast &&
+                                context_.config.hosts[host_index].is_recovery;
   const std::int64_t linger_ns = request.attempt == 0 ? kFirstRequestLingerNs : request.linger_ns;
   for (const Range& requested : std::span(request.ranges).first(request.range_count)) {
     const Range range = requested.intersect(limits);

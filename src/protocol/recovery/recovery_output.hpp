@@ -39,6 +39,7 @@ class RecoveryOutput {
   BatchEncoder encoder_;
   ByteBudget total_budget_;
   std::vector<ByteBudget> host_budgets_;
+  std::vector<std::int64_t> request_times_ns_;  // Of each host's last request.
 };
 
 }  // namespace furlong

@@ -24,6 +24,15 @@ void validate_segment(const SegmentView& view, const ClusterConfig& config) {
       " user_kind_count=" + std::to_string(config.user_kind_count) + "; restart both with the same file");
 }
 
+// A publisher host's server serves every other host, and the other servers serve the plain hosts.
+bool has_spinning_client(const HostContext& context) noexcept {
+  const HostConfig& own_host = context.get_host();
+  return std::ranges::any_of(context.config.hosts, [&](const HostConfig& host) {
+    return &host != &own_host && host.idle_strategy == IdleStrategy::kSpin &&
+           (own_host.is_publisher || !host.is_recovery);
+  });
+}
+
 }  // namespace
 
 RecoveryServer::RecoveryServer(const HostContext& context, SegmentProvider& provider)
@@ -32,7 +41,8 @@ RecoveryServer::RecoveryServer(const HostContext& context, SegmentProvider& prov
       decoder_(context.config, context.counters),
       output_(context, segment_),
       repairs_(context.config, output_),
-      snapshots_(context, output_) {}
+      snapshots_(context, output_),
+      should_spin_(context.get_host().idle_strategy == IdleStrategy::kSpin && has_spinning_client(context)) {}
 
 void RecoveryServer::refresh_head() noexcept {
   segment_.head = segment_.view ? segment_.view->read_head() : std::nullopt;

@@ -21,10 +21,8 @@ class RecoveryServer {
   bool poll(std::int64_t now_ns);
   // After a poll that returned false: when to poll again, unless a datagram arrives first.
   [[nodiscard]] std::int64_t get_next_poll_ns() const noexcept { return next_poll_ns_; }
-  // A wake-up takes longer than the rest of a repair. The only host of a cluster gets no requests.
-  [[nodiscard]] bool should_spin() const noexcept {
-    return context_.get_host().idle_strategy == IdleStrategy::kSpin && context_.config.hosts.size() > 1;
-  }
+  // Whether its thread should poll without blocking. A wake-up takes longer than the rest of a repair.
+  [[nodiscard]] bool should_spin() const noexcept { return should_spin_; }
 
  private:
   void refresh_head() noexcept;
@@ -39,6 +37,7 @@ class RecoveryServer {
   RecoveryOutput output_;
   RepairService repairs_;
   SnapshotService snapshots_;
+  bool should_spin_;
 
   std::int64_t next_announcement_ns_ = kNoTimeNs;
   std::int64_t next_poll_ns_ = kNoTimeNs;

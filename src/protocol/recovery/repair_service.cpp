@@ -14,8 +14,11 @@ void RepairService::on_request(const SegmentView& view, const StreamState& head,
     output_.send_status(host_index, StatusReason::kRepairUnavailable, first_sequence + 1);
     return;
   }
-  if (request.ranges[request.range_count - 1].end > head.next_sequence)
+  if (request.ranges[request.range_count - 1].end > head.next_sequence &&
+      now_ns >= next_pending_times_ns_[host_index]) {
+    next_pending_times_ns_[host_index] = now_ns + pending_interval_ns_;
     output_.send_status(host_index, StatusReason::kPending);
+  }
   // No host holds more than its window, so none needs more.
   const Range limits{first_sequence, first_sequence + window_size_};
   requested_end_ = std::max(requested_end_, request.ranges[request.range_count - 1].end);

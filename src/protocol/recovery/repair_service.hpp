@@ -8,7 +8,11 @@ namespace furlong {
 class RepairService {
  public:
   RepairService(const ClusterConfig& config, RecoveryOutput& output)
-      : window_size_(config.get_reorder_window_size()), output_(output), scheduler_(output.make_scheduler()) {}
+      : window_size_(config.get_reorder_window_size()),
+        output_(output),
+        scheduler_(output.make_scheduler()),
+        pending_interval_ns_(config.request_timeout_ns / 8),
+        next_pending_times_ns_(config.hosts.size(), kNoTimeNs) {}
 
   void clear() noexcept {
     scheduler_.clear();
@@ -31,6 +35,9 @@ class RepairService {
   std::uint64_t window_size_;
   RecoveryOutput& output_;
   SendScheduler scheduler_;
+  // A host needs one "pending" in each request_timeout, however often it asks.
+  std::int64_t pending_interval_ns_;
+  std::vector<std::int64_t> next_pending_times_ns_;  // By host index.
   std::uint64_t requested_end_ = 0;
 };
 

@@ -1,5 +1,6 @@
 """The hosts and processes that a scenario describes, and how it scales down to a small machine."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -38,14 +39,24 @@ class Topology:
         return sum(process.spinning_thread_count for process in self.processes.values())
 
 
-def plan_processes(host_name: str, group: HostGroup, host_count: int) -> list[ProcessPlan]:
+def is_server_spinning(host_name: str, hosts: Mapping[str, HostGroup]) -> bool:
+    """The product's rule: a recovery server spins if its host does, and a host that it normally serves."""
+    group = hosts[host_name]
+    return group.idle == "spin" and any(
+        other.idle == "spin" and ("publisher" in group.roles or not {"publisher", "recovery"} & set(other.roles))
+        for name, other in hosts.items()
+        if name != host_name
+    )
+
+
+def plan_processes(host_name: str, group: HostGroup, has_spinning_server: bool) -> list[ProcessPlan]:
     spin_count = int(group.idle == "spin")
     if "publisher" in group.roles:
         processes = [ProcessPlan(f"{host_name}/publisher", host_name, "publisher", 2 * spin_count)]
     else:
         processes = [ProcessPlan(f"{host_name}/receiver", host_name, "receiver", spin_count)]
     if "publisher" in group.roles or "recovery" in group.roles:
-        processes.append(ProcessPlan(f"{host_name}/recovery", host_name, "recovery", spin_count * (host_count > 1)))
+        processes.append(ProcessPlan(f"{host_name}/recovery", host_name, "recovery", int(has_spinning_server)))
     readers = [reader for reader in group.readers for _ in range(reader.count)]
     return processes + [
         ProcessPlan(f"{host_name}/reader{index}", host_name, "reader", int(reader.wait == "spin"), reader)
@@ -62,7 +73,9 @@ def plan_topology(scenario: Scenario) -> Topology:
             hosts[name] = group
         if len(hosts) > MAX_HOST_COUNT:
             raise ScenarioError(f"hosts: expected at most {MAX_HOST_COUNT} hosts, found {len(hosts)} or more")
-    processes = [process for name, group in hosts.items() for process in plan_processes(name, group, len(hosts))]
+    processes = [
+        process for name in hosts for process in plan_processes(name, hosts[name], is_server_spinning(name, hosts))
+    ]
     if scenario.workload.input == "udp":
         is_spinning = any(group.idle == "spin" for group in scenario.hosts)
         processes.append(ProcessPlan(f"{FEED_HOST}/feeder", FEED_HOST, "feeder", int(is_spinning)))

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <bitset>
+
+#include "protocol/cluster_config.hpp"
+#include "wire/wire.hpp"
+
+namespace furlong {
+
+// Decides from the hosts' loss reports how many earlier sends each live send repeats (journal/fast-repair.md).
+//
+// Each copy costs every host the stream's bandwidth again. So one is added only if most hosts lose data without a
+// queue, and all are dropped if a queue then forms or the loss does not fall.
+class RedundancyPolicy {
+ public:
+  static constexpr std::size_t kMaxCopyCount = 2;
+
+  explicit RedundancyPolicy(const ClusterConfig& config) noexcept : config_(config) {}
+
+  void on_report(std::uint32_t host_index, const ProbeMessage& report, std::int64_t now_ns) noexcept {
+    // Relays would forward the copies in separate sends, and a mirror is a copy already.
+    if (config_.transport != TransportKind::kMulticast || config_.mirror_group != 0 || now_ns < next_vote_ns_) return;
+    const std::size_t copy_count = get_copy_count(now_ns);
+    const bool is_congested = report.purpose == ProbePurpose::kCongestionReport;
+    if (copy_count != 0 && (is_congested || report.loss_percent > 3 * initial_loss_percent_)) {
+      on_congestion(now_ns);
+      return;
+    }
+    if (is_congested) return;
+    if (now_ns >= vote_end_ns_) {
+      vote_end_ns_ = now_ns + 3 * kLossReportIntervalNs;
+      reporters_.reset();
+      loss_percent_sum_ = 0;
+    }
+    if (reporters_[host_index]) return;
+    reporters_[host_index] = true;
+    loss_percent_sum_ += report.loss_percent;
+    const auto other_host_count = std::ranges::count(config_.hosts, false, &HostConfig::is_removed) - 1;
+    if (2 * reporters_.count() <= static_cast<std::size_t>(other_host_count)) return;
+
+    const std::size_t loss_percent = loss_percent_sum_ / reporters_.count();
+    if (copy_count == 0) {
+      initial_loss_percent_ = loss_percent;
+      if (copy_count_ != 0) backoff_ns_ = kMinBackoffNs;  // The last copies ended without congestion.
+    } else if (3 * loss_percent > 2 * initial_loss_percent_) {
+      on_congestion(now_ns);
+      return;
+    }
+    copy_count_ = std::min(copy_count + 1, kMaxCopyCount);
+    copies_end_ns_ = now_ns + kCopyDurationNs;
+    next_vote_ns_ = vote_end_ns_ = now_ns + 2 * kLossReportIntervalNs;  // Earlier reports include older loss.
+  }
+
+  // A link does not carry the copies.
+  void on_congestion(std::int64_t now_ns) noexcept {
+    copy_count_ = 0;
+    next_vote_ns_ = now_ns + backoff_ns_;
+    backoff_ns_ = std::min(4 * backoff_ns_, kMaxBackoffNs);
+  }
+
+  [[nodiscard]] std::size_t get_copy_count(std::int64_t now_ns) const noexcept {
+    return now_ns < copies_end_ns_ ? copy_count_ : 0;
+  }
+
+ private:
+  // Copies hide the loss from the hosts, so only their end shows whether it persists.
+  static constexpr std::int64_t kCopyDurationNs = 2 * kSecondNs;
+  static constexpr std::int64_t kMinBackoffNs = 500 * kMillisecondNs;
+  static constexpr std::int64_t kMaxBackoffNs = 60 * kSecondNs;
+
+  const ClusterConfig& config_;
+  std::bitset<ClusterConfig::kMaxHostCount> reporters_;  // In the current vote.
+  std::size_t loss_percent_sum_ = 0;
+  std::size_t initial_loss_percent_ = 0;  // The reporters' mean without copies.
+  std::size_t copy_count_ = 0;
+  std::int64_t backoff_ns_ = kMinBackoffNs;
+  std::int64_t vote_end_ns_ = kNoTimeNs;
+  std::int64_t next_vote_ns_ = kNoTimeNs;
+  std::int64_t copies_end_ns_ = kNoTimeNs;
+};
+
+}  // namespace furlong
