@@ -47,6 +47,11 @@ An audit with real daemons found three wrong guesses. That 100 ms of unverifiabl
 late followed a replayed capture, so that case now waits 10 s. That only the previous session's id is ever reused: a sample of
 each superseded opening is now kept. That a message at the admitted position refutes a new opening: on a late line it does not.
 
+It also refuted two guesses about symbols. A symbol whose id another one took was forgotten, so after an exchange of two ids it
+came back with a valid volume of 0. The stream's position now has a 64-bit Bloom filter of such symbols; an exact list would have
+no bound, and every snapshot would have to carry it. And a moved symbol that had been trading was given the valid status
+"unspecified", to keep its quotes fresh without a restatement. That is a wrong value, so the status is now invalid.
+
 ## What no program can detect
 
 - A restart whose updates are all lost up to exactly the sequence at which the earlier run ended.

@@ -111,9 +111,10 @@ class Publisher::Implementation {
     constexpr std::int64_t kMaxEstimateNs = 5 * kMicrosecondNs;
     constexpr std::uint32_t kMaxEstimateCount = 64;
     constexpr std::uint32_t kMaxBacklogCount = 8;  // Of calls, and of the updates of each.
+    ++estimate_count_;
     if ((arrival_time_ns > clock_reading_ns_ - kMaxEstimateNs ||
          (!core_.is_active() && estimate_count_ < kMaxBacklogCount && update_count <= kMaxBacklogCount)) &&
-        arrival_time_ns < clock_reading_ns_ + kMaxEstimateNs && ++estimate_count_ < kMaxEstimateCount) [[likely]] {
+        arrival_time_ns < clock_reading_ns_ + kMaxEstimateNs && estimate_count_ < kMaxEstimateCount) [[likely]] {
       return std::max(arrival_time_ns, clock_reading_ns_);
     }
     estimate_count_ = 0;

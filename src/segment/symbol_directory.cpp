@@ -14,7 +14,7 @@ SymbolDirectory::SymbolDirectory(std::uint32_t max_instruments) : first_ids_(std
 
 std::uint8_t SymbolDirectory::get_contradicted_defaults(const InstrumentState& state) noexcept {
   std::uint8_t fields = ~state.valid_fields & (kStatusValid | kVolumeValid);
-  if (state.status != TradingStatus::kUnspecified && state.status != TradingStatus::kTrading) fields |= kStatusValid;
+  if (state.status != TradingStatus::kUnspecified) fields |= kStatusValid;
   if (state.volume != 0) fields |= kVolumeValid;
   return fields;
 }

@@ -77,7 +77,7 @@ class SymbolDirectory {
     std::uint32_t next_id = kNoId;  // In the same bucket.
   };
 
-  // A new instrument has no volume and no restriction. Returns where a symbol's earlier state says otherwise.
+  // A new instrument has no volume and no status. Returns where a symbol's earlier state says otherwise.
   [[nodiscard]] static std::uint8_t get_contradicted_defaults(const InstrumentState& state) noexcept;
 
   // The empty symbol stands for an undefined id.

@@ -173,8 +173,7 @@ class EpochModel {
   }
 
   static bool has_own_status(const InstrumentState& state) {
-    return !state.has_valid(kStatusValid) ||
-           (state.status != TradingStatus::kUnspecified && state.status != TradingStatus::kTrading);
+    return !state.has_valid(kStatusValid) || state.status != TradingStatus::kUnspecified;
   }
   static bool has_own_volume(const InstrumentState& state) {
     return !state.has_valid(kVolumeValid) || state.volume != 0;
