@@ -392,9 +392,11 @@ void Receiver::poll(std::int64_t now_ns) noexcept {
   } else if (epoch_ != Epoch{}) {
     poll_snapshot(now_ns);
   }
-  prober_.poll(epoch_, is_synchronized_, writer_.get_state().origin_time_ns, now_ns);
+  // Age that a queue explains is no reason to probe more often.
+  const std::int64_t queue_delay_ns = queue_delay_.get_delay_ns(now_ns);
+  prober_.poll(epoch_, is_synchronized_, writer_.get_state().origin_time_ns + queue_delay_ns, now_ns);
   loss_reporter_.poll(epoch_, servers_.get_root(), highest_live_sequence_,
-                      queue_delay_.get_delay_ns(now_ns) >= QueueDelayEstimator::kMaxNoiseNs, now_ns);
+                      queue_delay_ns >= QueueDelayEstimator::kMaxNoiseNs, now_ns);
   if (relay_) relay_->poll(now_ns);
   relay_lease_.poll(servers_.get_timeout_ns(), now_ns);
 }
