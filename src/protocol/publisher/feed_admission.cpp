@@ -232,8 +232,10 @@ PublishResult FeedAdmission::defer_message(const FeedMessage& message) noexcept 
     // Isolated messages never add up to the timeout.
     if (message.arrival_time_ns - candidate_.get_last_arrival_ns() > std::max(confirmation_timeout_ns_, max_age_ns_))
       candidate_.restart_timer();
+    const bool may_be_outlier = message.updates.empty() && !candidate_.is_continued_by(message);
     candidate_.add_message(message);
-    if (candidate_.get_duration_ns() >= get_confirmation_timeout_ns(message)) return follow_message(message);
+    if (!may_be_outlier && candidate_.get_duration_ns() >= get_confirmation_timeout_ns(message))
+      return follow_message(message);
     const bool is_new_session =
         is_opening && find_superseded(message.session_id) == nullptr && !is_current(message.session_id);
     heartbeat_target_ = is_new_session ? HeartbeatTarget::kCandidate : HeartbeatTarget::kNone;

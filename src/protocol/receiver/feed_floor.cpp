@@ -69,8 +69,10 @@ std::uint64_t FeedFloor::get_minimum_sequence(const Candidate& candidate, std::i
   }
   const std::int64_t data_time_ns = get_data_time_ns();
   if (has_started_after(candidate, data_time_ns, now_ns)) {
-    const std::int64_t delay_ns =
-        now_ns - candidate.session_age_ns.value_or(0) - get_session_start_ns().value_or(kNoTimeNs);
+    const std::optional<std::int64_t> start_ns = get_session_start_ns();
+    // A host that has just had data from a publisher that joined in mid-session cannot rule out a late feed.
+    if (!start_ns && now_ns - data_time_ns < kMaxOpeningDelayNs) return state.get_feed_position().next_sequence;
+    const std::int64_t delay_ns = now_ns - candidate.session_age_ns.value_or(0) - start_ns.value_or(kNoTimeNs);
     if (delay_ns > kMaxOpeningDelayNs || now_ns - data_time_ns > delay_ns + kDelayMarginNs) return 0;
   }
   // A position after a feed gap may be an outlier that the feed will never reach.
