@@ -31,6 +31,7 @@ enum class FaultKind : std::uint8_t {
   kMirror,           // A second live path, which the standbys feed unless the handlers differ.
   kConflation,       // Half of the readers conflate.
   kChangingSubscriptions,  // Readers add and remove symbols.
+  kUserKinds,              // The feed has two user-defined kinds of update.
 };
 
 inline constexpr auto kFaultKindNames = std::to_array<std::string_view>({"udp_feed",         "no_refresh",
@@ -43,7 +44,8 @@ inline constexpr auto kFaultKindNames = std::to_array<std::string_view>({"udp_fe
                                                                          "paused_standby",   "constant_faults",
                                                                          "different_ids",    "different_times",
                                                                          "clean_failovers",  "mirror",
-                                                                         "conflation",       "changing_subscriptions"});
+                                                                         "conflation",       "changing_subscriptions",
+                                                                         "user_kinds"});
 
 class FaultKinds {
  public:

@@ -5,13 +5,16 @@
 namespace furlong::simulation {
 
 std::uint8_t TrueState::find_different_fields(const TrueState& other) const {
-  const unsigned fields = (status != other.status ? kStatusValid : 0U) | (quote != other.quote ? kQuoteValid : 0U) |
-                          (last_trade != other.last_trade ? kTradeValid : 0U) |
-                          (volume != other.volume ? kVolumeValid : 0U);
+  unsigned fields = (status != other.status ? kStatusValid : 0U) | (quote != other.quote ? kQuoteValid : 0U) |
+                    (last_trade != other.last_trade ? kTradeValid : 0U) | (volume != other.volume ? kVolumeValid : 0U);
+  for (std::uint32_t index = 0; index < kUserKindCount; ++index) {
+    if (user_values[index] != other.user_values[index]) fields |= get_user_field(index);
+  }
   return existing_fields & (other.is_defined() ? fields | (kAllFields ^ other.existing_fields) : kAllFields);
 }
 
 std::uint8_t get_restated_fields(UpdateKind kind) {
+  if (is_user_kind(kind)) return get_user_field(get_user_kind_index(kind));
   if (kind == UpdateKind::kQuote) return kQuoteValid;
   if (kind == UpdateKind::kTrade) return kTradeValid;
   if (kind == UpdateKind::kStatus) return kStatusValid;
@@ -48,6 +51,12 @@ Update FeedModel::make_symbol_definition(std::uint32_t symbol_index) const {
 
 Update FeedModel::draw_market_update(std::uint32_t instrument_id, TrueState& state) {
   const auto time_ns = static_cast<std::int64_t>(get_size());
+  if (kinds_.contains(FaultKind::kUserKinds) && random_.draw_percent(25)) {
+    const std::uint32_t kind_index = random_.draw_index(kUserKindCount);
+    state.existing_fields |= get_user_field(kind_index);
+    state.user_values[kind_index] = time_ns;
+    return make_user_update(instrument_id, time_ns, kind_index, time_ns);
+  }
   const std::int64_t choice = random_.draw(0, 99);
   if (choice < 60) {
     state.existing_fields |= kQuoteValid;
@@ -138,6 +147,10 @@ void FeedModel::generate_refresh() {
   if ((state.existing_fields & kQuoteValid) != 0) restate_field(make_quote(instrument_id, 0, state.quote));
   if ((state.existing_fields & kTradeValid) != 0 && kinds_.contains(FaultKind::kRepeatedTrades)) {
     restate_field(make_trade(instrument_id, state.trade_time_ns, state.last_trade));
+  }
+  for (std::uint32_t index = 0; index < kUserKindCount; ++index) {
+    if ((state.existing_fields & get_user_field(index)) == 0) continue;
+    restate_field(make_user_update(instrument_id, 0, index, state.user_values[index]));
   }
   restate_field(make_trade_summary(instrument_id, state.trade_time_ns, {state.last_trade, state.volume}));
 }

@@ -11,7 +11,12 @@
 
 namespace furlong::simulation {
 
-inline constexpr std::uint8_t kAllFields = kDefinitionValid | kStatusValid | kQuoteValid | kTradeValid | kVolumeValid;
+inline constexpr std::uint32_t kUserKindCount = 2;
+inline constexpr std::uint8_t kBuiltInFields =
+    kDefinitionValid | kStatusValid | kQuoteValid | kTradeValid | kVolumeValid;
+inline constexpr std::uint8_t kAllFields = 127;
+// The model has a validity bit for each user kind.
+[[nodiscard]] constexpr std::uint8_t get_user_field(std::uint32_t kind_index) { return 32U << kind_index; }
 
 // A symbol's state as the upstream feed means it. It shares no code with the product's apply_update.
 struct TrueState {
@@ -23,6 +28,7 @@ struct TrueState {
   Trade last_trade{kNoPrice, 0};
   std::int64_t trade_time_ns = 0;
   std::uint64_t volume = 0;
+  std::array<std::int64_t, kUserKindCount> user_values{};
 
   [[nodiscard]] bool is_defined() const { return (existing_fields & kDefinitionValid) != 0; }
   // The validity bits of the fields that exist here, and are absent or have another value in `other`.

@@ -82,7 +82,8 @@ void Host::start_writer(std::int64_t now_ns) {
     const SegmentGeometry geometry{.max_instruments = config_.max_instruments,
                                    .stream_id = get_stream_id(config_.stream),
                                    .ring_slots = config_.hosts[index_].ring_slots,
-                                   .max_age_ns = config_.max_age_ns};
+                                   .max_age_ns = config_.max_age_ns,
+                                   .user_kind_count = config_.user_kind_count};
     segment_ = std::make_shared<SegmentMemory>(get_segment_size(geometry) / sizeof(Page) + 1);
     initialize_segment(get_bytes(*segment_), geometry);
   }

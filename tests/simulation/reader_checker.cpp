@@ -12,6 +12,7 @@ constexpr std::uint8_t kFreshnessFields = kDefinitionValid | kStatusValid;  // N
 constexpr std::uint8_t kWriterFlags =
     detail::kMovedSymbolFlag | detail::kUnknownStatusFlag | detail::kUnknownVolumeFlag;
 constexpr int kMaxAdditionStepCount = 40;  // In which the reader is live and polls.
+constexpr std::uint64_t kMaxCommonPrefixSize = 3;
 // A publisher counts the restarts of a session in the higher bits of its id.
 constexpr std::uint64_t kSessionIdMask = (std::uint64_t{1} << 48U) - 1;
 
@@ -23,12 +24,19 @@ void require(bool condition, const char* violation) {
   if (!condition) throw std::runtime_error(violation);
 }
 
-TrueState get_valid_values(const InstrumentState& state) {
-  return {.existing_fields = static_cast<std::uint8_t>(state.valid_fields & kAllFields),
-          .status = state.status,
-          .quote = state.quote,
-          .last_trade = state.last_trade,
-          .volume = state.volume};
+TrueState get_valid_values(const Subscriber& subscriber, InstrumentHandle instrument, const InstrumentState& state) {
+  TrueState values{.existing_fields = static_cast<std::uint8_t>(state.valid_fields & kBuiltInFields),
+                   .status = state.status,
+                   .quote = state.quote,
+                   .last_trade = state.last_trade,
+                   .volume = state.volume};
+  for (std::uint32_t index = 0; index < kUserKindCount && state.has_valid(kUserValuesValid); ++index) {
+    const std::optional<UserValue> value = subscriber.get_last_user_value(instrument, index);
+    if (!value) continue;
+    values.existing_fields |= get_user_field(index);
+    values.user_values[index] = value->payload.decode<std::int64_t>();
+  }
+  return values;
 }
 
 std::uint8_t get_missing_fields(const TrueState& expected, const TrueState& reported) {
@@ -103,7 +111,7 @@ std::uint32_t ReaderChecker::get_symbol_index(InstrumentHandle instrument) const
 
 TrueState ReaderChecker::get_reported_state(std::uint32_t symbol_index) const {
   const auto instrument = subscriber_.find_instrument(FeedModel::get_symbol(symbol_index));
-  return instrument ? get_valid_values(subscriber_.get_last_state(*instrument)) : TrueState{};
+  return instrument ? get_valid_values(subscriber_, *instrument, subscriber_.get_last_state(*instrument)) : TrueState{};
 }
 
 ReaderChecker::Cursor ReaderChecker::get_cursor(std::uint32_t run_index) const {
@@ -131,7 +139,8 @@ void ReaderChecker::set_feed_position(const FeedPosition& position) {
 
 template <typename Check>
 void ReaderChecker::check_candidates(const Check& check) {
-  if (feed_position_.next_sequence == 1) set_feed_position(feed_position_);  // Every run starts with this state.
+  // Two runs can begin with the same updates, and a publisher rightly takes those for repeats.
+  if (feed_position_.next_sequence <= kMaxCommonPrefixSize + 1) set_feed_position(feed_position_);
   for (auto run = candidate_runs_.begin(); run != candidate_runs_.end();) {
     try {
       check(get_cursor(*run));
@@ -245,7 +254,9 @@ void ReaderChecker::on_change(const InstrumentState& state, const Change& change
   const std::uint32_t symbol_index = get_symbol_index(change.instrument);
   require(is_subscribed_[symbol_index], "P1: a change of a symbol that is not subscribed");
   changed_symbols_.erase(symbol_index);
-  check_candidates([&](const Cursor& cursor) { check_values(symbol_index, cursor, get_valid_values(state)); });
+  check_candidates([&](const Cursor& cursor) {
+    check_values(symbol_index, cursor, get_valid_values(subscriber_, change.instrument, state));
+  });
   if (state.has_valid(kDefinitionValid)) is_bound_[symbol_index] = true;
   if (change.is_fresh()) check_freshness();
 }

@@ -31,6 +31,7 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
       config.mirror_source = MirrorSource::kStandby;
     }
   }
+  if (kinds.contains(FaultKind::kUserKinds)) config.user_kind_count = kUserKindCount;
   config.mtu = random.choose({576U, 1500U});
   config.reorder_window_updates = random.choose({128U, 1024U, 8192U});
   // A small buffer would cause gaps in a clean failover, and would overflow at each message of a rare feed.
@@ -256,9 +257,10 @@ Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug) {
     check_recovery(world, outcome);
     outcome.violation = world.truth.liveness_violation;
   } catch (const std::exception& error) {
-    // Other ids explain any wrong content, but no wrong age.
-    outcome.has_undetectable_fault =
-        world.truth.has_unverifiable_epoch && !std::string_view(error.what()).starts_with("P6");
+    // Another handler's ids explain any wrong content, and an earlier run's table also a wrong age.
+    const bool is_explained =
+        kinds.contains(FaultKind::kRestartSameId) || !std::string_view(error.what()).starts_with("P6");
+    outcome.has_undetectable_fault = world.truth.has_unverifiable_epoch && is_explained;
     outcome.is_safety_violation = !outcome.has_undetectable_fault;
     outcome.violation = outcome.is_safety_violation ? error.what() : world.truth.liveness_violation;
   }
