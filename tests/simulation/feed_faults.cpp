@@ -105,7 +105,9 @@ std::string start_fault(World& world, FaultKind kind, std::int64_t end_ns) {
     case FaultKind::kSequenceJumps:
       return jump_sequence(world);
     case FaultKind::kOutlierSequence:
-      world.send_feed_item(make_heartbeat(feed, feed.generate_outlier(1'000'000'000'000)));
+      // The errors differ, because two equal heartbeats would state a real jump.
+      world.send_feed_item(
+          make_heartbeat(feed, feed.generate_outlier(world.random.draw(1, 100'000) * 1'000'000'000'000)));
       return fmt::format("a feed heartbeat with an outlier sequence: index={}", feed.get_size());
     default:
       return crash_during_pause(world, end_ns);

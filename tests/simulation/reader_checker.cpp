@@ -283,10 +283,12 @@ void ReaderChecker::check_content(const Update& update, const Delivery& delivery
   require(entry.is_applicable && is_subscribed_[entry.symbol_index] &&
               subscriber_.get_symbol(delivery.instrument) == FeedModel::get_symbol(entry.symbol_index),
           "P1: an update under the wrong handle");
-  check_state(entry.symbol_index, next);
+  const TrueState reported = get_valid_values(subscriber_, delivery.instrument, state);
+  check_values(entry.symbol_index, next, reported);
   is_bound_[entry.symbol_index] = true;
   // However much was lost before, the update that states a field makes it valid at once.
-  if (!state.has_valid(get_restated_fields(update.kind) & get_true_state(entry.symbol_index, next).existing_fields)) {
+  const unsigned fields = get_restated_fields(update.kind) & get_true_state(entry.symbol_index, next).existing_fields;
+  if ((fields & ~reported.existing_fields) != 0) {
     truth_.report_liveness_violation("P7: a restated field is not valid");
   }
 }

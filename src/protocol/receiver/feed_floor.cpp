@@ -77,7 +77,9 @@ std::uint64_t FeedFloor::get_minimum_sequence(const Candidate& candidate, std::i
   }
   // A position after a feed gap may be an outlier that the feed will never reach.
   const bool is_proven_late = candidate.session_age_ns && state.feed_gap.sequence == 0;
-  return is_proven_late || now_ns - data_time_ns < kTimeoutNs ? state.get_feed_position().next_sequence : 0;
+  const bool ends_in_gap = state.feed_gap.sequence + 1 == state.next_sequence;
+  const std::int64_t timeout_ns = ends_in_gap ? kMaxOpeningDelayNs : kTimeoutNs;
+  return is_proven_late || now_ns - data_time_ns < timeout_ns ? state.get_feed_position().next_sequence : 0;
 }
 
 void FeedFloor::on_install(const Candidate& candidate, std::int64_t now_ns) noexcept {
