@@ -166,6 +166,16 @@ TEST_F(MirroringWithALongMaxAge, AddsTheLagOfTheStandbysFeedToItsAges) {
   EXPECT_EQ(world_.readers.back()->get_status(), Status::kStale);
 }
 
+// The first copies have old origin times, as those of a publisher that has not drained one of its feed lines.
+TEST_F(Mirroring, TakesTheLaterOriginTimeOfASecondCopy) {
+  world_.truth.has_standby_mirror = true;
+  world_.feed_lines[kPrimary].base_delay_ns = 5 * kMillisecondNs;
+  world_.run_for(20 * kMillisecondNs);
+  world_.network.impair({.end_ns = kForeverNs, .delay_ns = 4 * kMillisecondNs, .live_path_mask = 2});
+  world_.run_for(10 * kMillisecondNs);
+  EXPECT_TRUE(are_readers_undisturbed_for(30 * kMillisecondNs));
+}
+
 TEST_F(Mirroring, ForwardsTheStreamWhileTheStandbysFeedIsVeryLate) {
   world_.feed_lines[kStandby].base_delay_ns = 20 * kMillisecondNs;
   world_.run_for(50 * kMillisecondNs);

@@ -123,6 +123,8 @@ bool Receiver::skip_duplicate(std::span<const std::byte> datagram, std::int64_t 
   if (header.update_count == 0 && (is_from_active || header.base.origin_time_ns > writer_.get_state().origin_time_ns)) {
     return false;
   }
+  // Origin times are lower bounds, and a publisher with a backlog on one feed line has a loose one.
+  if (header.base.origin_time_ns > writer_.get_state().origin_time_ns + context_.config.max_age_ns / 16) return false;
   if (is_from_active && now_ns >= next_duplicate_sample_ns_ && context_.get_host().is_publisher) {
     next_duplicate_sample_ns_ = now_ns + kDuplicateSampleIntervalNs;
     return false;
@@ -192,6 +194,10 @@ void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::i
   } else {
     if (header.first_sequence < highest_live_sequence_) loss_reporter_.on_repeated_updates();
     observe_live_range(data.get_range());
+    // A second copy may have a later origin time than the first.
+    if (is_synchronized_ && data.get_range().end <= writer_.get_state().next_sequence) [[unlikely]] {
+      observe_heartbeat(data.get_range().end, header.base.origin_time_ns);
+    }
     static_cast<void>(store_updates(data, now_ns));
   }
 }
