@@ -36,6 +36,10 @@ void Feeder::run(const std::atomic<bool>& is_stop_requested) {
       run_idle_step();
     } else {
       send_due_updates();
+      if (options_.min_send_interval_ns > 0 && now_ns_ - cursor_.get_time_ns() < options_.min_send_interval_ns) {
+        std::this_thread::sleep_for(std::chrono::nanoseconds(options_.min_send_interval_ns));
+        read_clock();
+      }
     }
   }
   if (should_run()) set_state(FeederState::kFinished);

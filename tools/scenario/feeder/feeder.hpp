@@ -14,7 +14,8 @@ struct FeederOptions {
   // If set, the feeder joins a trace that has this start, at the update that is due. Otherwise the runner sets
   // FeederHeader::requested_start_time_ns.
   std::int64_t start_time_ns = 0;
-  std::int64_t idle_sleep_ns = 0;  // 0: spin.
+  std::int64_t idle_sleep_ns = 0;         // 0: spin.
+  std::int64_t min_send_interval_ns = 0;  // For a network that limits packets rather than bytes.
   // The error of the recorded send times, which makes the checker underestimate an age by as much.
   std::int64_t send_time_resolution_ns = 20 * kMicrosecondNs;
 };

@@ -37,6 +37,8 @@ void add_options(CLI::App& app, CommandOptions& options) {
   app.add_option("--record", options.record_path, "The record file to create");
   app.add_option("--clock-offset-ns", options.clock_offset_ns, "This process's clock minus the oracle's");
   app.add_option("--start-time-ns", options.feeder.start_time_ns, "Joins a trace that starts or started at this time");
+  app.add_option("--min-send-interval-ns", options.feeder.min_send_interval_ns,
+                 "Sleeps this long after a send, unless late");
   app.add_option("--idle-sleep-ns", options.feeder.idle_sleep_ns, "Sleeps this long when nothing is due");
   app.add_option("--cpu", options.cpu, "The CPU to run on");
   CLI::Option* const config = app.add_option("--config", options.config_path, "Publishes in this process");

@@ -32,8 +32,11 @@ template <std::size_t kPairIndex, typename Left, typename Right>
     std::memcpy(&word, reinterpret_cast<const std::byte*>(&update) + 8 * index, sizeof(word));
     return word;
   };
+  // The publisher uses a definition's reserved flags to say what the stream lacks. The state check covers their effect.
+  constexpr std::uint64_t kReservedFlagsMask = std::uint64_t{0xE0} << 8 * offsetof(Update, flags);
+  const std::uint64_t header = get_word(0) & ~(update.kind == UpdateKind::kDefinition ? kReservedFlagsMask : 0);
   const std::uint64_t key = kHashKeys[0] + 2 * feed_sequence;  // Odd, so that multiplying by it loses no bit.
-  return mix_words<1>(get_word(0), get_word(1), key) + mix_words<2>(get_word(2), get_word(3), key) + get_word(4) * key;
+  return mix_words<1>(header, get_word(1), key) + mix_words<2>(get_word(2), get_word(3), key) + get_word(4) * key;
 }
 
 [[nodiscard]] inline std::uint64_t hash_value(const Quote& quote) noexcept {

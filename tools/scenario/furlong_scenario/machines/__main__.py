@@ -27,6 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     feeder.add_argument("--duration", type=int, default=30, help="seconds; the file is repeated")
     feeder.add_argument("--start-delay", type=int, default=10, help="seconds of heartbeats before the first update")
     feeder.add_argument("--max-age-ns", type=int, required=True, help="the configuration's max_age")
+    feeder.add_argument("--min-send-interval-ns", type=int, default=0, help="for a network that limits packet rates")
     host.add_argument("--host", required=True)
     host.add_argument("--readers", type=int, default=20)
     check.add_argument("--faults", type=Path, help="JSON; see docs/scenarios.md")

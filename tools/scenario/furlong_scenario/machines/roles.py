@@ -57,6 +57,7 @@ async def run_feeder(arguments: argparse.Namespace) -> None:
         f"--source-address={config['feed']['sender_addresses'][0]}",
         f"--mtu={config.get('network', {}).get('mtu', 1500)}",
         f"--max-age-ns={arguments.max_age_ns}",
+        f"--min-send-interval-ns={arguments.min_send_interval_ns}",
         f"--idle-sleep-ns={arguments.max_age_ns // 100}",
     ]
     ports = [config["feed"][line].rpartition(":")[2] for line in ("line_a", "line_b") if line in config["feed"]]
