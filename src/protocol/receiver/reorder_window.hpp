@@ -73,6 +73,7 @@ class ReorderWindow {
     const std::uint64_t count = std::min(find_hole(begin) - begin, max_count);
     writer.append_updates(count, [&](std::uint64_t index) -> const TimedUpdate& { return get_entry(begin + index); });
     held_.remove({0, begin + count});
+    if (held_.is_empty()) end_extension();
   }
 
  private:
@@ -81,6 +82,7 @@ class ReorderWindow {
 
   void end_extension() noexcept {
     if (extension_range_.is_empty()) return;
+    held_.remove(extension_range_);
     extension_range_ = {};
     unused_size_ = extension_.get_size() * sizeof(TimedUpdate) / kHugePageSize * kHugePageSize;
   }

@@ -163,14 +163,25 @@ std::int64_t Requester::get_timeout_ns(const OutstandingRequest& request) const 
   return std::min((2 * get_round_trip_ns() + transfer_ns) << std::min(shift, kMaxBackoffShift), max_timeout_ns);
 }
 
+// Most of a transfer is also missing if its server was preempted, or if this host joined a multicast late. Neither
+// scatters holes, costs live data or recurs.
+bool Requester::has_overrun_link(const Transfer& transfer, const OutstandingRequest& request) const noexcept {
+  if (!request.is_answered || transfer.get_missing_size(request.range) <= std::max(request.size / 2, kMinOverrunSize))
+    return false;
+  std::uint32_t hole_count = 0;
+  transfer.present.visit_holes(request.range.intersect(transfer.expected), [&](const Range&) { ++hole_count; });
+  return hole_count > request.hole_count + 2 || live_loss_count_ != request.live_loss_count ||
+         (request.attempt > 1 && is_queued());
+}
+
 void Requester::repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcept {
   std::uint32_t sent_count = 0;
   for (OutstandingRequest& request : requests_) {
     const bool is_timed_out = now_ns - request.start_ns >= get_timeout_ns(request);
     if (!is_timed_out && !request.is_repeat_due) continue;
-    const std::uint64_t missing_size = transfer.get_missing_size(request.range);
-    if (request.is_bulk() && request.is_answered && missing_size > std::max(request.size / 2, kMinOverrunSize)) {
-      // The server sends faster than the link carries. What arrived includes the content of a full queue.
+    if (has_overrun_link(transfer, request)) {
+      const std::uint64_t missing_size = transfer.get_missing_size(request.range);
+      // What arrived includes the content of a full queue.
       window_.limit_to((request.size - std::min(request.size, missing_size)) / 4, now_ns + get_round_trip_ns());
       context_.counters[Counter::kRecoveryOverruns].add();
       reset();
@@ -184,8 +195,7 @@ void Requester::repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcep
       has_loss_ = true;
       ++request.attempt;
     }
-    const std::uint64_t end = std::exchange(request.range.end, send_request(transfer, request, kMaxSequence, now_ns));
-    if (request.range.end != end) {
+    if (const std::uint64_t end = request.range.end; send_request(transfer, request, kMaxSequence, now_ns)) {
       // It has more holes than a message holds. The next poll sends the rest.
       if (requests_.size() == kMaxOutstandingCount) {
         request.range.end = end;
@@ -206,15 +216,16 @@ void Requester::add_requests(Transfer& transfer, std::int64_t now_ns) noexcept {
     OutstandingRequest request{.range = transfer.expected.intersect({requested_end_, kMaxSequence})};
     // Waiting until a part of the window is free keeps the datagrams full.
     if (transfer.present.contains(request.range) || outstanding_size > window_.get_size() / 2) return;
-    request.range.end = requested_end_ = send_request(transfer, request, window_.get_size() - outstanding_size, now_ns);
+    send_request(transfer, request, window_.get_size() - outstanding_size, now_ns);
+    requested_end_ = request.range.end;
     outstanding_size += request.size;
     requests_.push_back(request);
     next_request_ns_ = now_ns + std::min(get_round_trip_ns() / 2, kMaxRequestIntervalNs);
   }
 }
 
-std::uint64_t Requester::send_request(Transfer& transfer, OutstandingRequest& request, std::uint64_t max_size,
-                                      std::int64_t now_ns) noexcept {
+bool Requester::send_request(Transfer& transfer, OutstandingRequest& request, std::uint64_t max_size,
+                             std::int64_t now_ns) noexcept {
   RequestMessage& message = transfer.message;
   const std::uint64_t max_item_count = std::max<std::uint64_t>(max_size / transfer.item_size, 1);
   std::uint64_t item_count = 0;
@@ -226,7 +237,12 @@ std::uint64_t Requester::send_request(Transfer& transfer, OutstandingRequest& re
     item_count += hole.get_size();
     message.ranges[message.range_count++] = hole;
   }
-  request = {request.range, item_count * transfer.item_size, now_ns, request.attempt};
+  request = {{message.ranges[0].begin, rest.begin},
+             item_count * transfer.item_size,
+             now_ns,
+             request.attempt,
+             message.range_count,
+             live_loss_count_};
 
   // A host that continues a transfer has seen the earlier multicasts, and really lacks these items.
   message.attempt = std::max(request.attempt, message.snapshot_sequence != 0 || is_paced() ? 1U : 0U);
@@ -245,7 +261,7 @@ std::uint64_t Requester::send_request(Transfer& transfer, OutstandingRequest& re
   if (transfer.is_repair() && !request.is_bulk() && is_hedged) {
     if (const auto second_index = servers_.select_second_server(server_index_, now_ns)) send_to(*second_index);
   }
-  return transfer.present.contains(rest) ? request.range.end : rest.begin;
+  return !transfer.present.contains(rest);
 }
 
 }  // namespace furlong

@@ -31,7 +31,10 @@ class Requester {
   void on_pending(std::uint32_t host_index, std::uint64_t entry_count) noexcept;
   // The server of host_index supplied `items`, of which some were missing.
   void on_progress(std::uint32_t host_index, const Range& items, std::int64_t now_ns) noexcept;
-  void on_live_loss() noexcept { has_loss_ = true; }
+  void on_live_loss() noexcept {
+    has_loss_ = true;
+    ++live_loss_count_;
+  }
 
   // Requests the holes that `held` leaves in `expected`, whose end must not decrease between resets.
   void poll_repairs(const Epoch& epoch, const RangeSet& held, const Range& expected, std::int64_t now_ns) noexcept;
@@ -49,7 +52,9 @@ class Requester {
     std::uint64_t size = 0;     // In bytes, of the holes when it was last sent.
     std::int64_t start_ns = 0;  // Of its timer.
     std::uint32_t attempt = 0;
-    bool is_answered = false;  // In part, since it was last sent.
+    std::uint32_t hole_count = 0;       // When it was last sent.
+    std::uint64_t live_loss_count = 0;  // The Requester's, at that time.
+    bool is_answered = false;           // In part, since it was last sent.
     bool is_repeat_due = false;
 
     [[nodiscard]] bool is_bulk() const noexcept { return size > kMaxBytesPerSend; }
@@ -68,11 +73,13 @@ class Requester {
   // Returns whether it changed to another server.
   bool check_server(std::int64_t max_pending_timeouts, std::int64_t now_ns) noexcept;
   void poll_transfer(Transfer& transfer, std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool has_overrun_link(const Transfer& transfer, const OutstandingRequest& request) const noexcept;
   void repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcept;
   void add_requests(Transfer& transfer, std::int64_t now_ns) noexcept;
-  // Asks for the leading holes of request.range, up to max_size bytes. Returns the end of what that covers.
-  std::uint64_t send_request(Transfer& transfer, OutstandingRequest& request, std::uint64_t max_size,
-                             std::int64_t now_ns) noexcept;
+  // Asks for the leading holes of request.range, up to max_size bytes, and shrinks the range to them. Returns whether
+  // later holes remain in it.
+  bool send_request(Transfer& transfer, OutstandingRequest& request, std::uint64_t max_size,
+                    std::int64_t now_ns) noexcept;
   [[nodiscard]] std::int64_t get_timeout_ns(const OutstandingRequest& request) const noexcept;
   [[nodiscard]] std::int64_t get_round_trip_ns() const noexcept {
     return servers_.get_round_trip_ns(server_index_) + queue_delay_ns_;
@@ -90,6 +97,7 @@ class Requester {
   std::int64_t queue_delay_ns_ = 0;           // At the last poll.
   std::int64_t next_request_ns_ = kNoTimeNs;
   std::uint64_t overrun_size_ = 0;
+  std::uint64_t live_loss_count_ = 0;
   std::uint64_t sent_cookie_ = 0;
   std::uint32_t server_index_ = 0;
   bool has_loss_ = false;  // Since the last poll.

@@ -49,6 +49,7 @@ void SnapshotService::on_request(const SegmentView& view, const StreamState& hea
                         request.snapshot_sequence);
     return;
   }
+  snapshot->last_request_ns = now_ns;
   const StreamPosition& position = snapshot->table.get_position();
   const std::uint64_t base_sequence = request.base.precedes(position) ? request.base.next_sequence : 0;
   snapshot->base_sequences[host_index] = base_sequence;
@@ -82,7 +83,8 @@ SnapshotService::SharedSnapshot* SnapshotService::provide_snapshot(const Segment
     return &newer;
   }
 
-  SharedSnapshot* target = &older;
+  // A paced transfer has no queued request most of the time.
+  SharedSnapshot* target = !is_newer_busy && newer.last_request_ns < older.last_request_ns ? &newer : &older;
   if (older.scheduler.expire_requests(now_ns)) {
     if (!is_newer_busy) {
       target = &newer;

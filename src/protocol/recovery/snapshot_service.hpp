@@ -26,6 +26,7 @@ class SnapshotService {
     SendScheduler scheduler;
     std::optional<std::int64_t> build_time_ns;  // Empty if the table is not valid.
     std::uint64_t checksum = 0;
+    std::int64_t last_request_ns = kNoTimeNs;
     // Which entries a host needs: by host index, and the lowest of all, for multicast.
     std::array<std::uint64_t, ClusterConfig::kMaxHostCount> base_sequences{};
     std::uint64_t shared_base_sequence = kMaxSequence;
