@@ -63,6 +63,7 @@ void FeedLine::receive_item(const FeedItem& item) {
 }
 
 bool FeedLine::handle_item(const FeedItem& item, std::int64_t now_ns) {
+  if (drops_received_messages && random_.draw_percent(1)) return true;
   std::vector<Update> updates;
   for (std::uint64_t index = item.begin_index; index < item.end_index; ++index) {
     updates.push_back(feed_.normalize_update(feed_.get_entry(index).update, host_index_));

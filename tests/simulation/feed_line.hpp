@@ -47,7 +47,8 @@ class FeedLine {
   std::int64_t delay_end_ns = 0;
   std::int64_t loss_percent = 0;
   std::int64_t loss_end_ns = 0;
-  bool alters_trades = false;  // A planted bug, which acts while the publisher is a standby.
+  bool alters_trades = false;            // A planted bug, which acts while the publisher is a standby.
+  bool drops_received_messages = false;  // A planted bug.
 
  private:
   [[nodiscard]] bool is_undetectable_restart(const FeedItem& item) const;

@@ -124,6 +124,7 @@ void Host::step(std::int64_t true_ns) {
 }
 
 void Host::step_publisher(std::int64_t now_ns) {
+  if (requests_handovers && random_.draw_percent(1)) publisher_->request_handover(now_ns);
   for (; !feed_queue_.empty() && !publisher_->is_listening(now_ns); feed_queue_.pop_front()) {
     FeedMessage message = feed_queue_.front().message;
     message.updates = feed_queue_.front().updates;

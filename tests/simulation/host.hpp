@@ -68,7 +68,9 @@ class Host final : public TimeSource {
   Thread server_thread;
   std::int64_t clock_drift_ppm = 0;
   std::int64_t wall_offset_ms = 1'800'000'000'000;
-  bool stamps_dequeue_time = false;  // A planted bug.
+  // Planted bugs.
+  bool stamps_dequeue_time = false;
+  bool requests_handovers = false;
 
  private:
   class Provider;

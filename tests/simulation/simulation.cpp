@@ -60,9 +60,13 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
 
 void plant_bug(World& world, PlantedBug bug) {
   for (const auto& host : world.hosts) {
-    host->stamps_dequeue_time = bug == PlantedBug::kDequeueTimeAsArrival;
+    host->stamps_dequeue_time =
+        bug == PlantedBug::kDequeueTimeAsArrival || bug == PlantedBug::kMissedDeadlineThenDequeueTime;
+    host->requests_handovers = bug == PlantedBug::kEndlessHandovers;
     if (bug == PlantedBug::kDeadServers) host->crash_server(100 * kSecondNs);
   }
+  for (FeedLine& line : world.feed_lines) line.drops_received_messages = bug == PlantedBug::kHandlerDropsMessages;
+  if (bug == PlantedBug::kMissedDeadlineThenDequeueTime) world.truth.report_liveness_violation("a missed deadline");
   if (bug == PlantedBug::kExcessiveDrift) world.hosts.back()->clock_drift_ppm = -300'000;
   if (bug == PlantedBug::kAlteredTrade) world.feed_lines.back().alters_trades = true;
 }
@@ -236,6 +240,7 @@ Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug) {
   const bool is_failover_run = (seed % 4 == 0 || has_clean_failovers) && !has_constant_faults;
   Random random(seed);
   ClusterConfig config = draw_config(random, is_failover_run, kinds);
+  if (bug == PlantedBug::kShortRetention) config.retained_feed_updates = 16;
   // A restarted standby with other ids cannot get its state from the stream.
   World world(random, std::move(config), !is_failover_run || kinds.contains(FaultKind::kDifferentIds), kinds);
   world.truth.has_standby_mirror = world.config.has_standby_mirror();

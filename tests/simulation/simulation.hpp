@@ -8,7 +8,17 @@
 namespace furlong::simulation {
 
 // Faults that break an assumption of the product, to show that the checks notice.
-enum class PlantedBug : std::uint8_t { kNone, kDequeueTimeAsArrival, kExcessiveDrift, kAlteredTrade, kDeadServers };
+enum class PlantedBug : std::uint8_t {
+  kNone,
+  kDequeueTimeAsArrival,
+  kExcessiveDrift,
+  kAlteredTrade,
+  kDeadServers,
+  kShortRetention,
+  kHandlerDropsMessages,
+  kEndlessHandovers,
+  kMissedDeadlineThenDequeueTime,
+};
 
 struct Outcome {
   // Empty if every promise held. A wrong answer ends the run, and replaces an earlier liveness violation.

@@ -70,6 +70,22 @@ TEST(Simulation, CatchesWrongStateOfStandby) {
   EXPECT_TRUE(is_caught(PlantedBug::kAlteredTrade, 4, "P4: a valid field differs"));
 }
 
+TEST(Simulation, CatchesGapAtCleanFailover) {
+  EXPECT_TRUE(is_caught(PlantedBug::kShortRetention, 1, "P8", {FaultKind::kCleanFailovers}));
+}
+
+TEST(Simulation, CatchesInvalidFieldThatAPublisherReceived) {
+  EXPECT_TRUE(is_caught(PlantedBug::kHandlerDropsMessages, 1, "P7: a field stays invalid", {FaultKind::kNoRefresh}));
+}
+
+TEST(Simulation, CatchesEpochsThatKeepChanging) {
+  EXPECT_TRUE(is_caught(PlantedBug::kEndlessHandovers, 1, "P5: epochs keep changing", {FaultKind::kConstantFaults}));
+}
+
+TEST(Simulation, MissedDeadlineDoesNotHideWrongAnswer) {
+  EXPECT_TRUE(is_caught(PlantedBug::kMissedDeadlineThenDequeueTime, 1, "P6: fresh at"));
+}
+
 TEST(Simulation, CatchesHostsThatNeverRecover) { EXPECT_TRUE(is_caught(PlantedBug::kDeadServers, 1, "P4: not live")); }
 
 }  // namespace
