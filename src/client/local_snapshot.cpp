@@ -82,10 +82,11 @@ void LocalSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState&
   // This attempt can fail after it has overwritten `state`, and the next one can find another epoch. That one continues
   // the numbering, and a halt that ended in the gap leaves no other trace than the sequence.
   const bool is_different = is_same_epoch_ ? state.sequence != entry.sequence : !has_same_content(state, entry);
-  mark_changed(handle, std::max({is_different, state.is_defined == 0, entry.sequence >= previous_.next_sequence}));
+  mark_changed(handle, std::max(is_different, entry.sequence >= previous_.next_sequence));  // Without a branch.
+  if (state.is_defined == 0) mark_changed(handle);
   common_fields_ &= entry.valid_fields;
   state = entry;
-  view_->copy_user_values(instrument_id, entry, table_.get_user_values(), handle);
+  if (entry.user_kinds != 0) view_->copy_user_values(instrument_id, entry, table_.get_user_values(), handle);
 }
 
 bool LocalSnapshot::on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept {
