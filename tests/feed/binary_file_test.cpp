@@ -39,6 +39,11 @@ TEST(EntryCodec, CarriesEveryBitOfAnyEntry) {
   }
 }
 
+TEST(EntryCodec, StoresAGeneratedUpdateInUnderEightBytes) {
+  const TraceBlock block = generate_trace({.update_count = 1'000'000});
+  EXPECT_LT(encode_trace(block, write_binary_feed).size(), 8 * block.updates.size());
+}
+
 TEST(BinaryFile, RoundTripsATraceWithAFeedGap) {
   TraceBlock block = generate_trace({.instrument_count = 20, .update_count = 300'000});
   block.updates[100] = make_feed_gap(0);

@@ -46,7 +46,7 @@ constexpr std::uint32_t kNoSignificand = 0xFFFF'FFFF;
 constexpr std::array<std::uint32_t, 5> kMaxSignificands{0, 0xFF, 0xFFFF, 0xFF'FFFF, kNoSignificand - 1};  // By width.
 // A shorter block shares one entropy table among its planes.
 constexpr std::size_t kMinCountForPlaneTables = 256;
-constexpr std::size_t kPrefetchDistance = 16;
+constexpr std::size_t kPrefetchDistance = 32;
 
 constexpr std::array<std::uint64_t, 16> kPowersOfTen = [] {
   std::array<std::uint64_t, 16> powers{1};
@@ -69,14 +69,16 @@ std::uint64_t extend_sign(std::uint64_t low_half) noexcept {
 // The exponent that saves the most digits in a sample of the values: that of the tick size or the lot size.
 unsigned choose_exponent(std::span<const std::uint64_t> values) noexcept {
   constexpr unsigned kSampleSize = 32;
+  constexpr unsigned kExceptionDigitCount = 24;  // What a value costs if it is no multiple.
   std::array<unsigned, kPowersOfTen.size()> saved_digits{};
   unsigned sample_size = 0;
   for (std::size_t count = values.size(); count != 0; --count) {
     auto quotient = static_cast<std::int64_t>(values[count - 1]);  // The first values often lack a history.
     if (quotient == 0) continue;
     for (unsigned exponent = 1; exponent < saved_digits.size() && quotient % 10 == 0; ++exponent, quotient /= 10) {
-      saved_digits[exponent] += exponent;
+      saved_digits[exponent] += kExceptionDigitCount + exponent;
     }
+    saved_digits.front() += kExceptionDigitCount;
     if (++sample_size == kSampleSize) break;
   }
   return static_cast<unsigned>(std::ranges::max_element(saved_digits) - saved_digits.begin());
@@ -192,7 +194,7 @@ EntryEncoder::EntryEncoder()
       column_bytes_(kMaxColumnSize),
       payload_(2 * kColumnCount * ZSTD_compressBound(column_bytes_.size())) {
   if (!compressor_) throw std::bad_alloc();
-  // Huffman coding alone. Searching for matches would save a fifth of the bytes, and nearly double the time.
+  // Huffman coding alone. Searching for matches would save 10 to 20% of the bytes, and take 50% longer.
   ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_compressionLevel, -static_cast<int>(kMaxBlockEntryCount));
   ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_literalCompressionMode, ZSTD_ps_enable);
 }
@@ -265,7 +267,12 @@ bool EntryDecoder::decode_block(std::span<const std::byte> payload, std::int64_t
   auto time_ns = static_cast<std::uint64_t>(first_time_ns);
   std::uint64_t source_time_ns = 0;
   const std::uint64_t* const values = values_.data();
+  const std::uint64_t* const ids = values + static_cast<std::size_t>(kInstrument) * count;
+  const std::uint64_t* const types = values + static_cast<std::size_t>(kType) * count;
   for (std::size_t index = 0; index < count; ++index) {
+    const std::size_t later_index = std::min(index + kPrefetchDistance, count - 1);
+    __builtin_prefetch(
+        &history_.get_payload(ids[later_index], static_cast<UpdateKind>(types[later_index] ^ kCommonType)), 1);
     const auto get_value = [=](Column column) { return values[static_cast<std::size_t>(column) * count + index]; };
     time_ns += get_value(kTime);
     source_time_ns += get_value(kSourceTime) + (get_value(kTime) & schedule_mask);

@@ -24,16 +24,23 @@ class PayloadHistory {
  public:
   using Payload = std::array<std::uint64_t, 3>;
 
-  [[nodiscard]] Payload& get_payload(const Update& entry) noexcept {
-    return payloads_[(entry.instrument_id + kKindStride * static_cast<std::uint32_t>(entry.kind)) % kSlotCount];
+  [[nodiscard]] Payload& get_payload(std::uint64_t instrument_id, UpdateKind kind) noexcept {
+    return slots_[(instrument_id + kKindStride * static_cast<std::uint64_t>(kind)) % kSlotCount].payload;
   }
-  void clear() { payloads_.assign(kSlotCount, {}); }
+  [[nodiscard]] Payload& get_payload(const Update& entry) noexcept {
+    return get_payload(entry.instrument_id, entry.kind);
+  }
+  void clear() { slots_.assign(kSlotCount, {}); }
 
  private:
   static constexpr std::uint32_t kSlotCount = 1U << 17U;
   static constexpr std::uint32_t kKindStride = 50'065;
 
-  HugePageVector<Payload> payloads_;
+  struct alignas(32) Slot {  // It never straddles two cache lines.
+    Payload payload;
+  };
+
+  HugePageVector<Slot> slots_;
 };
 
 // clear_history precedes the first block of either class.
