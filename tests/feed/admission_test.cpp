@@ -180,6 +180,14 @@ TEST_P(FeedAdmissionTest, UnconfiguredUserKindIsReportedAndChangesNothing) {
   EXPECT_EQ(get_fresh_bid("IBM"), 100);
 }
 
+TEST_P(FeedAdmissionTest, DefinitionWithBytesAfterItsSymbolStillMovesIt) {
+  Updates opening = make_opening(2, "IBM", 101);
+  opening[0].symbol.bytes[9] = 'x';
+  send(opening);
+  EXPECT_EQ(last_refusal_, PublishResult::kInvalidSymbol);
+  EXPECT_EQ(get_fresh_bid("IBM"), 101);
+}
+
 TEST_P(FeedAdmissionTest, UpdateOfTheKindFeedGapInvalidatesEverything) {
   send({Update{1, UpdateKind::kFeedGap}, make_bid(0, 101)});
   EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
@@ -245,7 +253,7 @@ TEST_P(FeedAdmissionTest, SlowReplayFromTheStartNeverMovesTheStateBack) {
 }
 
 TEST_P(FeedAdmissionTest, OneHeartbeatWithAWrongSequenceOrSessionLosesNoState) {
-  for (const FeedPosition& position : {FeedPosition{kSession, kFarSequence}, {kSession, 1}, {99, 7}, {1, 7}}) {
+  for (const FeedPosition& position : {FeedPosition{kSession, kFarSequence}, {kSession, 1}, {99, 7}, {99, 1}, {1, 7}}) {
     send_at(position, {});
     send_heartbeats(200);
     EXPECT_EQ(get_fresh_bid("IBM"), 100);

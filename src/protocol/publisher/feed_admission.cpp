@@ -36,15 +36,23 @@ PublishResult check_update(const Update& update, const FeedLimits& limits) noexc
 
 // The update that takes the sequence of an invalid one, and invalidates what that could have changed.
 [[nodiscard]] Update make_replacement(const Update& update, const FeedLimits& limits) noexcept {
+  // Bytes after a symbol's NUL leave no doubt about what was meant.
+  const std::optional<Symbol> symbol =
+      update.kind == UpdateKind::kDefinition ? Symbol::parse(update.symbol.get_text()) : std::nullopt;
+  if (symbol && update.instrument_id < limits.max_instruments) {
+    Update definition = update;
+    definition.symbol = *symbol;
+    return definition;
+  }
   if (update.instrument_id < limits.max_instruments && !is_user_kind(update.kind)) {
     return make_invalidation(update.instrument_id, update.source_time_ns,
                              update.kind == UpdateKind::kStatus ? kStatusValid : kAllFieldsValid);
   }
   // No state has that id or kind, but the symbol of a definition may be moving there.
   Update replacement = make_invalidation(0, update.source_time_ns, 0);
-  if (update.kind == UpdateKind::kDefinition) {
+  if (symbol) {
     replacement.flags |= detail::kBySymbolFlag;
-    replacement.symbol = update.symbol;
+    replacement.symbol = *symbol;
   }
   return replacement;
 }
@@ -175,8 +183,9 @@ PublishResult FeedAdmission::admit_other_session(const FeedMessage& message) noe
     const bool may_return = next_sequence_ == 1 && message.session_id == previous_end_.session_id;
     return may_return ? defer_message(message) : admit_superseded_session(message);
   }
-  const bool is_plausible = message.first_sequence == 1 || !message.updates.empty();
-  return message.session_id > session_->feed_id && is_plausible ? follow_message(message) : defer_message(message);
+  // A sender that is started by mistake, and stopped before its first update, must not end a live session.
+  return message.session_id > session_->feed_id && !message.updates.empty() ? follow_message(message)
+                                                                            : defer_message(message);
 }
 
 PublishResult FeedAdmission::admit_superseded_session(const FeedMessage& message) noexcept {

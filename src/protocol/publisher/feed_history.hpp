@@ -19,7 +19,11 @@ namespace furlong {
   if (update.kind == UpdateKind::kInvalidation) [[unlikely]]
     return 0;
   std::uint64_t hash = update.instrument_id | std::uint64_t{static_cast<std::uint8_t>(update.kind)} << 32U;
-  for (const std::uint64_t word : update.payload_words) hash = std::rotl(hash * kMultiplier, 29) ^ word;
+  // A sender may leave the bytes after a status uninitialized.
+  const std::array<std::uint64_t, 3> words =
+      update.kind == UpdateKind::kStatus ? std::array<std::uint64_t, 3>{static_cast<std::uint64_t>(update.status)}
+                                         : update.payload_words;
+  for (const std::uint64_t word : words) hash = std::rotl(hash * kMultiplier, 29) ^ word;
   return static_cast<std::uint32_t>(hash * kMultiplier >> 32U);
 }
 
