@@ -170,7 +170,7 @@ class Plan:
     def make_reader_options(self, name: str) -> list[str]:
         """Those that the reader `name` and its checker share."""
         if name == RECORDER_NAME:
-            return []
+            return ["--backtest"]
         host_name, role = name.split(".")
         host_index, reader_index = self.hosts.index(self.find_host(host_name)), int(role.removeprefix("reader"))
         return [f"--stride={READER_STRIDES[reader_index]}",

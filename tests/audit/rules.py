@@ -96,14 +96,12 @@ def run_record_checker(plan: Plan, binary_directory: Path, directory: Path, reco
 
 
 def check_recording(findings: Findings, plan: Plan, binary_directory: Path, directory: Path) -> None:
-    """Runs a reader in a backtest of the recording. Ages count from the recorder's poll, which adds one max_age."""
+    """Runs a reader in a backtest of the recording."""
     record_path = directory / f"{RECORDER_NAME}.wall.backtest"
     subprocess.run([*plan.make_tool_command(binary_directory, "replay", record_path), f"--directory={directory}"],
                    check=True)
-    backtest_plan = replace(plan, profile=replace(plan.profile, max_age_ns=2 * plan.profile.max_age_ns))
     backtest = Findings()
-    backtest.add_checker_output(RECORDER_NAME, run_record_checker(backtest_plan, binary_directory, directory,
-                                                                  record_path))
+    backtest.add_checker_output(RECORDER_NAME, run_record_checker(plan, binary_directory, directory, record_path))
     findings.violations += backtest.violations
     findings.counts["backtest_fresh_queries"] = backtest.counts["fresh_queries"]
 

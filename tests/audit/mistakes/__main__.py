@@ -17,6 +17,7 @@ def main() -> None:
     parser.add_argument("--source")
     parser.add_argument("--destination", action="append")
     parser.add_argument("--conflate", action="store_true")
+    parser.add_argument("--backtest", action="store_true")
     options, _ = parser.parse_known_args()
     if options.subcommand == "feed":
         run_feeder(options)

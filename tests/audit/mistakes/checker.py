@@ -45,7 +45,9 @@ class Checker:
     """Each check_KIND method takes the words of one kind of record line."""
 
     def __init__(self, options: argparse.Namespace) -> None:
-        self.max_age_ns = options.max_age_ns
+        # A recorded time is the start of the recorder's poll: up to max_age after an update's arrival, or before it.
+        self.is_backtest = options.backtest
+        self.max_age_ns = options.max_age_ns * (2 if self.is_backtest else 1)
         self.histories = read_histories(options.feed_record)
         self.clock_points = [tuple(map(int, line.split())) for line in options.clock.read_text().splitlines()]
         self.time_ns = 0
@@ -73,7 +75,7 @@ class Checker:
         history = self.histories[key]
         indexes = history.list_indexes(self.time_ns - self.max_age_ns, self.time_ns)
         # A delivery's deadline may precede the sending, because an origin time is only a lower bound.
-        end_index = indexes.stop if rule == "wrong_answer" else len(history.values)
+        end_index = indexes.stop if rule == "wrong_answer" and not self.is_backtest else len(history.values)
         try:
             return history.values.index(value, indexes.start, end_index)
         except ValueError:
