@@ -52,6 +52,7 @@ class OperatorFaultFactory(FaultFactory):
                  "more_instruments": f"max_instruments = 200000\n{text}"}
         if self.plan.profile.has_feed_mistakes:  # The other checker expects every update to be published.
             texts["fewer_instruments"] = f"max_instruments = 16\n{text}"
+            texts["fewer_user_kinds"] = text.replace("user_kind_count = 3", "user_kind_count = 1")
         name = self.random.choice(sorted(texts))
         host = self.random.choice([self.standby, self.random.choice(self.receivers)])
         config_path = self.cluster.output_directory / f"{host.name}.toml"

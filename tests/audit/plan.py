@@ -141,6 +141,8 @@ class Plan:
 
     def format_config(self, generator_keys: str = "", has_live_feed: bool = True) -> str:
         lines = ['stream = "audit"', f'max_age = "{self.profile.max_age_ns}ns"']
+        if self.profile.has_feed_mistakes:
+            lines.append("user_kind_count = 3")
         if "default_timeout" not in self.features:
             lines.append(f'[failover]\ntakeover_timeout = "{self.profile.takeover_timeout}"')
         lines.append(f'[network]\ntransport = "{self.transport}"\nmtu = {self.mtu}')

@@ -87,6 +87,9 @@ class CSubscriber:
     def get_fresh_trading_status(self, handle: int) -> tuple[int, ...] | None:
         return self.query_value("get_fresh_trading_status", "i", handle)
 
+    def get_fresh_user_value(self, handle: int, kind_index: int) -> tuple | None:
+        return self.query_value("get_fresh_user_value", "q24s", handle, kind_index)
+
     def get_status(self) -> int:
         return self.call_function("get_status", result_type=c_int)
 

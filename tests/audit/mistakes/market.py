@@ -9,9 +9,11 @@ from functools import reduce
 
 SYMBOLS = [f"{letter}{digit}".ljust(24 if digit == 0 else 0, ".") for letter in "ABCD" for digit in range(8)]
 LISTED_COUNT = 24
-EVENT_FIELDS = ("status", "quote", "trade")
+USER_FIELDS = {"user0": 0, "user2": 2}  # The indexes of the user-defined kinds.
+EVENT_FIELDS = ("status", "quote", "trade", *USER_FIELDS)
 FIELDS = (*EVENT_FIELDS, "volume")
 QUOTE, TRADE, STATUS, DEFINITION, TRADE_SUMMARY = range(1, 6)
+FIRST_USER_KIND, USER_LAYOUT = 16, "<3Q"
 END_OF_EVENT_FLAG, REFRESH_FLAG = 1, 2
 NO_PRICE = 2**63 - 1
 ABSENT = "-"  # No value may be fresh.
@@ -68,7 +70,7 @@ class Market:
     def change_field(self, symbol: str, field: str) -> None:
         price, size = next(self.prices), self.random.randint(1, 5000)
         values = {"status": (self.random.randint(1, 5),), "quote": (price, price + 1, size, 7), "trade": (price, size)}
-        self.set_value(symbol, field, values[field])
+        self.set_value(symbol, field, values.get(field, (price, size, 2**64 - price)))
         if field == "trade":
             self.set_value(symbol, "volume", (self.values[symbol]["volume"][0] + size,))
 
@@ -98,7 +100,8 @@ class Session:
     def add_field(self, symbol: str, field: str, flags: int = 0) -> None:
         values = self.market.values[symbol]
         kind, layout = {"status": (STATUS, "B"), "quote": (QUOTE, "<qqII"), "trade": (TRADE, "<qQ8x"),
-                        "volume": (TRADE_SUMMARY, "<qQQ")}[field]
+                        "volume": (TRADE_SUMMARY, "<qQQ"),
+                        **{name: (FIRST_USER_KIND + index, USER_LAYOUT) for name, index in USER_FIELDS.items()}}[field]
         last_trade = (values["trade"] or (NO_PRICE, 0)) if field == "volume" else ()
         if values[field]:
             self.add_update(self.ids[symbol], kind, struct.pack(layout, *last_trade, *values[field]), flags)

@@ -3,7 +3,9 @@
 import argparse
 import random
 import signal
+import struct
 import time
+from functools import partial
 from typing import TextIO
 
 import furlong
@@ -11,7 +13,7 @@ from furlong.backtest import Backtest
 
 from .c_subscriber import CSubscriber
 from .checker import UNSUBSCRIBED
-from .market import ABSENT, SYMBOLS, format_value
+from .market import ABSENT, SYMBOLS, USER_FIELDS, USER_LAYOUT, format_value
 
 SLOW_CALLBACK_S = 0.002
 SUBSCRIPTION_CHANGE_PROBABILITY = 0.2  # For each sample.
@@ -30,9 +32,14 @@ class Reader:
         self.subscription = {""}  # Symbols and prefixes.
         self.answers: dict[tuple[str, str], object] = {}
         self.queries = {"status": subscriber.get_fresh_trading_status, "quote": subscriber.get_fresh_quote,
-                        "trade": subscriber.get_fresh_trade, "volume": subscriber.get_fresh_volume}
+                        "trade": subscriber.get_fresh_trade, "volume": subscriber.get_fresh_volume,
+                        **{field: partial(self.query_user_value, index) for field, index in USER_FIELDS.items()}}
         self.callbacks = {"on_gap": self.on_gap, "on_snapshot": self.on_snapshot,
                           **({"on_change": self.on_change} if conflate else {"on_update": self.on_update})}
+
+    def query_user_value(self, kind_index: int, handle: int) -> tuple[int, ...] | None:
+        value = self.subscriber.get_fresh_user_value(handle, kind_index)
+        return value and struct.unpack(USER_LAYOUT, value[1])
 
     def write_line(self, *words: object) -> None:
         self.file.write(" ".join(map(str, words)) + "\n")
