@@ -45,6 +45,9 @@ class FeedMistakes:
         session = Session(self.market, session_id)
         if keeps_ids:
             session.ids = dict(self.session.ids)
+        if session_id <= self.session.session_id:
+            # A publisher that never heard the earlier run could not tell its replay from a restart.
+            self.sender.capture.clear()
         self.session_ids.append(session_id)
         self.sender.sessions = [*(self.sender.sessions if keeps_previous else []), session]
         session.add_opening()
@@ -121,6 +124,7 @@ class FeedMistakes:
         self.session.is_muted = False
         yield 0.2
         del self.sender.sessions[0]
+        self.sender.capture.clear()
 
     def run_replay_capture(self) -> Steps:
         yield from self.play_capture()
@@ -145,6 +149,7 @@ class FeedMistakes:
     def run_reuse_sequences(self) -> Steps:
         """The sender fails over to a backup that is a few sequences behind."""
         self.session.next_sequence -= self.choose_variant([1, 3, 40])
+        self.sender.capture.clear()
         self.change_all_fields(self.market.choose_symbol())
         yield 0
 
