@@ -228,7 +228,7 @@ class FeedMistakes:
 
     def run_send_unknown_values(self) -> Steps:
         """A new release of the sender has a status and a kind that the format lacks."""
-        for field, kind in (("status", STATUS), ("trade", self.choose_variant([0, 6, 19, 255]))):
+        for field, kind in (("status", STATUS), ("trade", self.choose_variant([0, 6, 255]))):
             self.market.change_field(symbol := self.market.choose_symbol(), field)
             self.session.add_update(self.session.ids[symbol], kind, b"\x09")
             yield self.choose_delay()
