@@ -1,5 +1,6 @@
 #include "protocol/receiver/feed_floor.hpp"
 
+#include <algorithm>
 #include <tuple>
 
 #include "wire/wire.hpp"
@@ -32,13 +33,14 @@ std::optional<std::int64_t> FeedFloor::get_session_start_ns() const noexcept {
 
 bool FeedFloor::is_superseded(const Candidate& candidate, std::int64_t now_ns) const noexcept {
   const std::uint64_t session_id = candidate.position.session_id;
-  if (session_id == superseded_session_id_ && now_ns - superseded_ns_ < kTimeoutNs &&
-      !has_started_after(candidate, superseded_ns_, now_ns)) {
-    return true;
-  }
   const StreamState& state = writer_.get_state();
   const auto& session = state.epoch_start.session;
   const std::int64_t silence_ns = now_ns - get_data_time_ns();
+  for (const auto& [superseded_id, superseded_ns] : superseded_sessions_) {
+    if (session_id != superseded_id || now_ns - superseded_ns >= kTimeoutNs) continue;
+    const bool may_be_late_opening = session_id < state.feed_session_id && silence_ns < kMaxOpeningDelayNs;
+    if (may_be_late_opening || !has_started_after(candidate, superseded_ns, now_ns)) return true;
+  }
   if (session_id == 0 || session_id != session.superseded_session_id) {
     const std::uint64_t feed_id = session_id - candidate.restart_count * kSessionRestartIncrement;
     const std::uint64_t own_feed_id = state.feed_session_id - session.restart_count * kSessionRestartIncrement;
@@ -87,8 +89,8 @@ void FeedFloor::on_install(const Candidate& candidate, std::int64_t now_ns) noex
   // Sessions that ran at the same time, as those of two unsequenced feeds do, have no order.
   if (state.epoch != Epoch{} && candidate.position.session_id != state.feed_session_id &&
       has_started_after(candidate, get_data_time_ns(), now_ns)) {
-    superseded_session_id_ = state.feed_session_id;
-    superseded_ns_ = now_ns - candidate.session_age_ns.value_or(0);
+    std::shift_right(superseded_sessions_.begin(), superseded_sessions_.end(), 1);
+    superseded_sessions_[0] = {state.feed_session_id, now_ns - candidate.session_age_ns.value_or(0)};
   }
   unbounded_data_time_ns_ = now_ns;
   installed_session_start_ns_ =

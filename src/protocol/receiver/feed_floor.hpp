@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -43,14 +44,18 @@ class FeedFloor {
   [[nodiscard]] std::int64_t get_data_time_ns() const noexcept;
 
  private:
+  struct SupersededSession {
+    std::uint64_t session_id = 0;
+    std::int64_t time_ns = kNoTimeNs;
+  };
+
   [[nodiscard]] bool is_superseded(const Candidate& candidate, std::int64_t now_ns) const noexcept;
   [[nodiscard]] bool may_be_same_run(const Candidate& candidate, std::int64_t now_ns) const noexcept;
 
   const SegmentWriter& writer_;
   std::int64_t unbounded_data_time_ns_ = kNoTimeNs;  // Stands in while the segment has no age.
   std::optional<std::int64_t> installed_session_start_ns_;
-  std::uint64_t superseded_session_id_ = 0;
-  std::int64_t superseded_ns_ = kNoTimeNs;
+  std::array<SupersededSession, 8> superseded_sessions_;  // The newest first.
 };
 
 }  // namespace furlong
