@@ -92,6 +92,7 @@ std::string disturb_feed(World& world, std::uint32_t host_index, std::int64_t en
       world.feed.start_session();
       return "new feed session";
     default:
+      if (world.now_ns < world.hosts[host_index]->writer_thread.paused_until_ns) return "nothing";
       if (PublisherCore* const publisher = world.hosts[host_index]->get_publisher()) {
         publisher->request_handover(world.hosts[host_index]->get_local_time_ns(world.now_ns));
       }

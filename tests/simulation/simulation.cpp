@@ -41,6 +41,8 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
   config.retained_feed_updates = needs_standby ? 1U << 14U : random.choose({16U, 1U << 14U});
   config.host_repair_bytes_per_second = random.choose({2'000'000U, 600'000'000U});
   config.takeover_timeout_ns = random.choose({3, 50}) * kMillisecondNs;
+  // A shorter one than the default for this max_age would be below the difference between two lines' delays.
+  if (kinds.contains(FaultKind::kRareHeartbeats)) config.takeover_timeout_ns = 50 * kMillisecondNs;
   config.clock_drift_ppm = random.choose({200, 900});
   const std::int64_t publisher_count = is_clean        ? random.draw(2, 3)
                                        : needs_standby ? 2
@@ -187,13 +189,6 @@ void check_recovery(World& world, Outcome& outcome) {
   for (const std::int64_t end_ns = world.now_ns + kRefreshCycleNs; world.now_ns < end_ns;) {
     world.step();
     if (world.find_settled_epoch() == epoch || !truth.liveness_violation.empty()) continue;
-    // After a pause of the feed, a publisher whose line is slower than the timeout looks stalled.
-    const bool has_slow_line =
-        world.feed_lines[truth.epoch_hosts.at(*epoch)].base_delay_ns >= world.config.takeover_timeout_ns;
-    const auto is_live = [](const auto& reader) { return reader->get_status() == Status::kLive; };
-    if (has_slow_line && world.kinds.contains(FaultKind::kRareHeartbeats) &&
-        std::ranges::all_of(world.readers, is_live))
-      continue;
     truth.report_liveness_violation("P4: not live without a fault" + world.describe_readers());
   }
   for (const auto& reader : world.readers) {
