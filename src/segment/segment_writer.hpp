@@ -179,6 +179,7 @@ class SegmentWriter : public SegmentView {
   // instrument's subscribers need it, so it is indexed like a quote.
   [[nodiscard]] bool is_restatement(const Update& update) const noexcept {
     if (update.kind != UpdateKind::kDefinition || update.instrument_id >= table_instrument_count_) return false;
+    if (moves_symbol(update)) return false;            // A feed can set the flag, and only the directory clears it.
     if (next_checkpoint_position_ == 0) return false;  // The table lacks a definition or a feed gap of this batch.
     const InstrumentState& entry = table_[update.instrument_id].state;
     return entry.symbol == update.symbol && (detail::get_valid_fields(entry, table_feed_gap_) & kDefinitionValid) != 0;

@@ -174,6 +174,14 @@ TEST_F(Subscription, CountsIdsWhoseDefinitionsWereLostInAFeedGap) {
   EXPECT_THAT(subscriber->describe_staleness(), HasSubstr("invalid_instrument_count=2"));
 }
 
+TEST_F(Subscription, RestatementWithTheFlagOfAMoveEndsNoInstrument) {
+  Update definition = define_symbol(1, "BAC");
+  definition.flags |= detail::kMovedSymbolFlag;
+  host.get_writer().append_update(definition, test_time_ns);
+  host.get_writer().flush_table();
+  EXPECT_THAT(subscribe({}), ElementsAre("snapshot 1:4 IBM BAC XOM", "live"));
+}
+
 TEST_F(Subscription, ToleratesHandleThatItDidNotIssue) {
   subscribe({.symbols = {"IBM"}});
   EXPECT_EQ(subscriber->get_fresh_volume({1}), std::nullopt);
