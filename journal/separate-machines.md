@@ -83,3 +83,25 @@ path. With 24-byte records, the same bytes are a burst of 750k updates/s, which 
 Run 14 asks for 220 to 250 MB/s. Hosts missed up to 6M of 39M live updates, although no socket buffer overflowed and no send failed, and the feed
 itself had gaps. The median machine used a quarter of its CPU. The hosts that went blind were those of two relays, whose machines had 48% and 11% steal time.
 That shows a limit of the product too: a host leaves a relay that is silent, but stays with one that loses much of the stream, and repairs the rest.
+
+## With continuation
+
+The workload of run 14 again: 611k updates/s on average, with bursts of 1.3M/s, for 60 s. Machines and faults are the same, but the takeover and request
+timeouts are the defaults, and the opening repeats every 10 s at the burst rate. The publishers take turns by themselves here, so the second power loss hit a
+standby in runs 15 to 17, and the checker's reports for that failover are left out.
+
+| Run | Commit | Feed | Epochs | Feed updates lost | Failover, ms | Result |
+|---|---|---|---|---|---|---|
+| 15, spinning daemons by mistake | 025ceea | 60,000 datagrams/s to each publisher | 32 | 2,312,904 | 137 | No other violation |
+| 16 | 7519fed | The same | 40 | 7,545,146 | 122 | `epoch_stability`; 881 `content` reports, the checker's |
+| 17 | a295ec9 | One send in 100 µs or more | 6 | 0 | 160 | No other violation |
+
+In runs 15 and 16 the feeder's own tunnel dropped packets (39,045 in run 15), so both publishers had hundreds of different feed gaps, and each handed over to the
+other to avoid one. The fixed 10 ms for which a publisher held a gap was below this network's loaded round trip, so a host took about 12 snapshots.
+
+Run 17 batches the feed. That is a lighter harness for the feed's path and no gain of the product, and the stream's load is unchanged. Only the five partitioned hosts had a gap, and
+the median reader was live 99.2% of the time. Hosts missed 0.6% of the live updates. The failover is timed from the start of the power-off command, and
+was 633 and 2,994 ms in run 14.
+
+The `content` reports of run 16 were for definitions. The publisher marks one that follows lost updates in its reserved flags, and the digest compared those with the
+feed's. `feed-gap-in-opening` gave the same reports on one machine, and none once the digest left those three bits out.

@@ -82,6 +82,7 @@ class Workload(Model):
     burst_rate: float = Field(0, ge=0, le=1e9)
     burst_duration_ns: int = Field(100 * MILLISECOND_NS, gt=0)
     burstiness: float = Field(0, ge=0, le=0.9)
+    zipf_exponent: float = Field(1, ge=0, le=4)
     updates_per_instant: int = Field(1, ge=1, le=1_000_000)
     burst_period_ns: int = Field(SECOND_NS, gt=0)
     trace_duration_ns: int = Field(SECOND_NS, gt=0)

@@ -46,6 +46,7 @@ def write_feed_file(scenario: Scenario, binary_directory: Path, path: Path) -> N
             "burst-period": f"{workload.burst_period_ns}ns",
             "burst-duration": f"{workload.burst_duration_ns}ns",
             "burstiness": workload.burstiness,
+            "zipf-exponent": workload.zipf_exponent,
             "updates-per-instant": workload.updates_per_instant,
         }
         run_command(
