@@ -117,10 +117,11 @@ def test_doctor_hears_a_feed_only_on_the_interface_of_its_line(cluster, key, exp
 
 
 def test_feed_socket_stops_coalescing_when_its_interface_starts_to_hold_datagrams(cluster):
+    """A file stands in for the setting, which needs privileges."""
     script = """
         "$@" 2> daemon.log &
         until grep -qs -e "became active" -e furlong: daemon.log; do sleep 0.02; done
-        echo 200000 > /sys/class/net/market/gro_flush_timeout || { kill $!; exit 77; }
+        echo 200000 > value && mount --bind value /sys/class/net/market/gro_flush_timeout || { kill $!; exit 77; }
         while kill -0 $! && ! grep -qs gro_flush_timeout daemon.log; do sleep 0.02; done
         kill $! && wait $!
     """
