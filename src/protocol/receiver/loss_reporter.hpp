@@ -28,7 +28,7 @@ class LossReporter {
     if (root && queued_interval_count_ >= kMinQueuedIntervalCount) {
       report.purpose = ProbePurpose::kCongestionReport;
       if (has_copies_) context_.send_message(*root, Port::kSender, report);
-    } else if (root && hole_count_ >= kMinHoleCount && update_count >= missed_count_ &&
+    } else if (root && hole_count_ >= kMinHoleCount && update_count != 0 && update_count >= missed_count_ &&
                1000 * missed_count_ >= kMinLossPermille * update_count) {
       report.loss_percent = static_cast<std::uint8_t>((100 * missed_count_ + update_count / 2) / update_count);
       context_.send_message(*root, Port::kSender, report);

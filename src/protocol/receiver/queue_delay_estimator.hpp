@@ -16,7 +16,8 @@ class QueueDelayEstimator {
   // For another publisher's clock.
   void reset() noexcept { *this = QueueDelayEstimator(drift_ppm_); }
 
-  void on_live_data(std::int64_t origin_time_ns, std::int64_t now_ns) noexcept {
+  // drained_ns is when the live socket was last found empty.
+  void on_live_data(std::int64_t origin_time_ns, std::int64_t drained_ns, std::int64_t now_ns) noexcept {
     if (origin_time_ns <= origin_time_ns_) return;  // A repeated heartbeat, or reordered data.
     const std::int64_t transit_ns = now_ns - origin_time_ns;
     if (origin_time_ns_ == kNoTimeNs || transit_ns <= get_min_transit_ns(now_ns)) {
@@ -25,6 +26,7 @@ class QueueDelayEstimator {
     }
     origin_time_ns_ = origin_time_ns;
     arrival_ns_ = now_ns;
+    max_socket_delay_ns_ = now_ns - drained_ns;
   }
 
   // A queue that delivers nothing is draining, so the delay decreases with the time since the last arrival.
@@ -32,6 +34,10 @@ class QueueDelayEstimator {
     if (origin_time_ns_ == kNoTimeNs) return 0;
     const std::int64_t delay_ns = arrival_ns_ - origin_time_ns_ - get_min_transit_ns(arrival_ns_);
     return std::max<std::int64_t>(0, std::min(delay_ns, kMaxDelayNs) - (now_ns - arrival_ns_));
+  }
+  // The same without the time in this host's live socket, which repairs bypass.
+  [[nodiscard]] std::int64_t get_upstream_delay_ns(std::int64_t now_ns) const noexcept {
+    return std::max<std::int64_t>(0, get_delay_ns(now_ns) - max_socket_delay_ns_);
   }
 
  private:
@@ -44,6 +50,7 @@ class QueueDelayEstimator {
   std::int64_t drift_ppm_;
   std::int64_t origin_time_ns_ = kNoTimeNs;  // The newest.
   std::int64_t arrival_ns_ = kNoTimeNs;
+  std::int64_t max_socket_delay_ns_ = 0;
   std::int64_t min_transit_ns_ = 0;  // It includes the offset between the two clocks.
   std::int64_t min_transit_time_ns_ = 0;
 };

@@ -167,7 +167,7 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
 void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept {
   const DataHeader& header = data.get_header();
   has_live_data_ = true;
-  queue_delay_.on_live_data(header.base.origin_time_ns, now_ns);
+  queue_delay_.on_live_data(header.base.origin_time_ns, live_drained_ns_, now_ns);
   if (relay_) relay_->on_live(data, now_ns);
   if (header.publisher_address != publisher_address_ && header.publisher_address != 0) [[unlikely]] {
     publisher_address_ = header.publisher_address;

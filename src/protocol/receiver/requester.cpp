@@ -83,7 +83,6 @@ void Requester::on_progress(std::uint32_t host_index, const Range& items, std::i
 }
 
 bool Requester::check_server(std::int64_t max_pending_timeouts, std::int64_t now_ns) noexcept {
-  queue_delay_ns_ = queue_delay_.get_delay_ns(now_ns);
   if (requests_.empty()) {
     server_index_ = servers_.select_server(now_ns);
     server_timeout_.restart(now_ns);
@@ -104,6 +103,7 @@ void Requester::poll_repairs(const Epoch& epoch, const RangeSet& held, const Ran
     finish_transfer();
     return;
   }
+  queue_delay_ns_ = queue_delay_.get_upstream_delay_ns(now_ns);
   check_server(kMaxPendingRepairTimeouts, now_ns);
   // Under steady loss some request is always outstanding, and a slow or lossy server must be left all the same.
   if (!requests_.empty() && requests_.front().is_answered && !requests_.front().is_bulk()) {
@@ -117,6 +117,8 @@ void Requester::poll_repairs(const Epoch& epoch, const RangeSet& held, const Ran
 void Requester::poll_snapshot(const Epoch& epoch, SnapshotAssembler& assembler, std::uint64_t minimum_sequence,
                               std::int64_t now_ns) noexcept {
   if (servers_.get_servers().empty()) return;
+  // Without an overrun, the delay is probably the sender's backlog, which chunks do not share.
+  queue_delay_ns_ = is_paced() ? queue_delay_.get_upstream_delay_ns(now_ns) : 0;
   if (check_server(kMaxPendingSnapshotTimeouts, now_ns) && assembler.get_position()) {
     assembler.reset();
     reset();
@@ -164,14 +166,10 @@ std::int64_t Requester::get_timeout_ns(const OutstandingRequest& request) const 
 }
 
 // Most of a transfer is also missing if its server was preempted, or if this host joined a multicast late. Neither
-// scatters holes, costs live data or recurs.
+// costs live data.
 bool Requester::has_overrun_link(const Transfer& transfer, const OutstandingRequest& request) const noexcept {
-  if (!request.is_answered || transfer.get_missing_size(request.range) <= std::max(request.size / 2, kMinOverrunSize))
-    return false;
-  std::uint32_t hole_count = 0;
-  transfer.present.visit_holes(request.range.intersect(transfer.expected), [&](const Range&) { ++hole_count; });
-  return hole_count > request.hole_count + 2 || live_loss_count_ != request.live_loss_count ||
-         (request.attempt > 1 && is_queued());
+  return request.is_answered && live_loss_count_ != request.live_loss_count &&
+         transfer.get_missing_size(request.range) > std::max(request.size / 2, kMinOverrunSize);
 }
 
 void Requester::repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcept {
@@ -241,12 +239,11 @@ bool Requester::send_request(Transfer& transfer, OutstandingRequest& request, st
              item_count * transfer.item_size,
              now_ns,
              request.attempt,
-             message.range_count,
              live_loss_count_};
 
   // A host that continues a transfer has seen the earlier multicasts, and really lacks these items.
   message.attempt = std::max(request.attempt, message.snapshot_sequence != 0 || is_paced() ? 1U : 0U);
-  message.linger_ns = get_timeout_ns({.size = request.size}) / 2;
+  message.linger_ns = get_timeout_ns({.size = request.size}) / 2 - queue_delay_ns_;
   const auto send_to = [&](std::uint32_t host_index) {
     message.cookie = servers_.get_cookie(host_index);
     context_.send_message(host_index, Port::kRecovery, message);

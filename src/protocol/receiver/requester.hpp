@@ -52,8 +52,7 @@ class Requester {
     std::uint64_t size = 0;     // In bytes, of the holes when it was last sent.
     std::int64_t start_ns = 0;  // Of its timer.
     std::uint32_t attempt = 0;
-    std::uint32_t hole_count = 0;       // When it was last sent.
-    std::uint64_t live_loss_count = 0;  // The Requester's, at that time.
+    std::uint64_t live_loss_count = 0;  // The Requester's, when it was last sent.
     bool is_answered = false;           // In part, since it was last sent.
     bool is_repeat_due = false;
 
