@@ -190,7 +190,10 @@ void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& sou
 void PublisherCore::on_status(const Message& message, std::int64_t now_ns) noexcept {
   const auto status = message.read<StatusMessage>();
   highest_epoch_ = std::max({highest_epoch_, message.epoch, status.highest_epoch});
-  policy_.on_host_heard(message.host_index, now_ns);
+  // Another host's announcement does not show that this one can reach it.
+  if (message.host_index == context_.host_index || status.reason != StatusReason::kAnnouncement) {
+    policy_.on_host_heard(message.host_index, now_ns);
+  }
   if ((status.flags & kMirrorGrantFlag) != 0 && message.epoch == receiver_.get_epoch()) mirror_.on_grant(status);
   if (!is_active_) policy_.on_stream_status(status, get_standby_status(now_ns), now_ns);
 }

@@ -49,7 +49,10 @@ bool FeedFloor::is_superseded(const Candidate& candidate, std::int64_t now_ns) c
     // A host's first snapshot can precede any status, and then lacks the restart count. The low bits do not depend on
     // it.
     const bool has_lower_low_bits = (feed_id - own_feed_id) % kSessionRestartIncrement >= kSessionRestartIncrement / 2;
-    return has_lower_low_bits && !candidate.has_opening && silence_ns < kTimeoutNs;
+    // The segment's feed has risen from one session to the next, so an older session is not a parallel one.
+    const bool is_late = session.has_opening == 0 && session.superseded_session_id != 0 &&
+                         !has_started_after(candidate, get_data_time_ns(), now_ns);
+    return has_lower_low_bits && (!candidate.has_opening || is_late) && silence_ns < kTimeoutNs;
   }
   // Its sender may still run, and a restarted publisher may hear only that one. An opening is a new session under the
   // old id, unless a late feed soon goes on to the segment's session.
