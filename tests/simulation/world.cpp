@@ -43,7 +43,7 @@ void World::step() {
   generate_feed();
   run_old_sender();
   for (std::uint32_t index = 0; index < hosts.size(); ++index) {
-    network.advance(now_ns, [&](Packet packet) { hosts[packet.host_index]->deliver(std::move(packet)); });
+    network.advance(now_ns, [&](const Packet& packet) { hosts[packet.host_index]->deliver(packet); });
     if (index < feed_lines.size()) feed_lines[index].deliver_items(now_ns);
     const std::uint64_t feed_sequence = hosts[index]->get_feed_sequence();
     hosts[index]->step(now_ns);
