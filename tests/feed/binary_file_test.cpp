@@ -95,6 +95,18 @@ TEST(BinaryFile, ExtractsATimeRangeWithItsOpeningStateWithoutReadingTheRest) {
               throws_error("outside the input"));
 }
 
+TEST(BinaryFile, RangeKnowsThatASymbolWasHaltedWhenItLostItsId) {
+  TraceBlock block;
+  block.append(0, make_definition(0, 0, make_symbol("A")));
+  block.append(0, make_status(0, 0, TradingStatus::kHalted));
+  block.append(0, make_definition(0, 0, make_symbol("B")));
+  for (int time_ns = 0; time_ns < 200'000; ++time_ns) block.append(time_ns, make_trade(0, 0, {1, 1}));
+  block.append(kSecondNs, make_definition(1, 0, make_symbol("A")));
+  const TraceBlock range =
+      decode_trace(open_bytes(encode_trace(block, write_binary_feed), {.begin_time = {{kSecondNs}}}));
+  EXPECT_FALSE(compute_state(range.updates).at("A").has_valid(kStatusValid));
+}
+
 TEST(FixedRecordFile, HasTheDocumentedLayout) {
   TraceBlock block;
   block.append(9, make_quote(2, 7, {3, 4, 5, 6}));

@@ -46,6 +46,7 @@ void MarketTable::apply_special(const Update& entry) {
   } else if (entry.kind == kSnapshotEndMarker) {
     set_positions(snapshot_position_.value_or(get_position()), {entry.payload_words[0], entry.payload_words[1]});
     snapshot_position_.reset();
+    displaced_symbols_ = static_cast<std::uint64_t>(entry.source_time_ns);
   } else if (entry.kind == kPositionMarker) {
     epoch_ = get_marker_position(entry).epoch;
     sequence_offset_ = get_marker_position(entry).sequence - entry_count_;
@@ -53,15 +54,20 @@ void MarketTable::apply_special(const Update& entry) {
     feed_gap_ = {++entry_count_};
     feed_sequence_offset_ += get_missing_count(entry) - 1;
   } else {
-    ++entry_count_;
-    if (entry.instrument_id >= states_.size()) states_.resize(entry.instrument_id + 1);
-    const auto [update, ended_id, displaced_symbols] =
-        directory_.resolve_update(entry, displaced_symbols_, [&](std::uint32_t id) { return states_[id]; });
-    displaced_symbols_ |= displaced_symbols;
-    if (ended_id != SymbolDirectory::kNoId) states_[ended_id] = {};
-    detail::apply_update(states_[update.instrument_id], update, entry_count_, feed_gap_);
-    user_values_.apply_update(update.instrument_id, update);
+    apply_update(entry);
   }
+}
+
+Update MarketTable::apply_update(const Update& entry) {
+  ++entry_count_;
+  if (entry.instrument_id >= states_.size()) states_.resize(entry.instrument_id + 1);
+  const auto [update, ended_id, displaced_symbols] =
+      directory_.resolve_update(entry, displaced_symbols_, [&](std::uint32_t id) { return states_[id]; });
+  displaced_symbols_ |= displaced_symbols;
+  if (ended_id != SymbolDirectory::kNoId) states_[ended_id] = {};
+  detail::apply_update(states_[update.instrument_id], update, entry_count_, feed_gap_);
+  user_values_.apply_update(update.instrument_id, update);
+  return update;
 }
 
 InstrumentState MarketTable::get_state(std::uint32_t instrument_id) const noexcept {
@@ -103,7 +109,9 @@ void MarketTable::emit_snapshot(const EmitFunction& emit, std::optional<GapCause
     }
     restate_instrument(id, state, emit, user_values_);
   }
-  emit(make_snapshot_end_marker(get_feed_position(), gap_cause));
+  Update end_marker = make_snapshot_end_marker(get_feed_position(), gap_cause);
+  end_marker.source_time_ns = static_cast<std::int64_t>(displaced_symbols_);
+  emit(end_marker);
 }
 
 }  // namespace furlong

@@ -31,6 +31,8 @@ class MarketTable {
       return apply_special(entry);
     detail::apply_update(states_[entry.instrument_id], entry, ++entry_count_, feed_gap_);
   }
+  // The same for an update. In the result, a definition's flags say which of its defaults earlier entries contradict.
+  Update apply_update(const Update& entry);
   void prefetch_entry(const Update& entry) const noexcept {
     if (entry.instrument_id < states_.size()) __builtin_prefetch(&states_[entry.instrument_id], 1);
   }
@@ -56,6 +58,7 @@ class MarketTable {
   }
   void set_positions(const ReaderPosition& position, const FeedPosition& feed_position) noexcept;
   [[nodiscard]] bool has_feed_gap() const noexcept { return feed_gap_.sequence != 0; }
+  [[nodiscard]] bool has_displaced_symbols() const noexcept { return displaced_symbols_ != 0; }
   [[nodiscard]] bool is_live() const noexcept { return is_live_; }
   [[nodiscard]] bool is_inside_snapshot() const noexcept { return snapshot_position_.has_value(); }
 

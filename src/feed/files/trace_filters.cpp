@@ -32,6 +32,7 @@ class RangeTrace final : public BufferedTrace {
     if (!has_state) return;
     append_entry(0, make_freshness_marker(table.is_live()));
     table.emit_snapshot([this](const Update& entry) { append_entry(0, entry); });
+    if (table.has_displaced_symbols()) table_ = std::move(table);
   }
 
   std::int64_t get_start_time_ns() override { return start_time_ns_; }
@@ -41,7 +42,13 @@ class RangeTrace final : public BufferedTrace {
     if (!input_.has_entry()) return false;
     for (; input_.has_buffered_entry(); input_.advance()) {
       if (input_.get_time_ns() >= end_ns_) return false;
-      append_entry(input_.get_time_ns() - begin_ns_, input_.get_entry());
+      Update entry = input_.get_entry();
+      if (table_ && entry.kind == UpdateKind::kDefinition) {
+        entry = table_->apply_update(entry);
+      } else if (table_) {
+        table_->apply_entry(entry);
+      }
+      append_entry(input_.get_time_ns() - begin_ns_, entry);
     }
     return true;
   }
@@ -50,6 +57,8 @@ class RangeTrace final : public BufferedTrace {
   TraceCursor input_;
   std::int64_t begin_ns_;
   std::int64_t end_ns_;
+  // Only if a symbol lost its id before the range. No update of the snapshot tells that, so its next definition must.
+  std::optional<MarketTable> table_;
 };
 
 class DeferringTrace final : public BufferedTrace {
