@@ -25,7 +25,7 @@ TEST_F(Election, StandbyWithALateFeedIsNotReadyAndWaitsForItAfterACrash) {
     ASSERT_FALSE(world_.hosts[kStandby]->get_publisher()->is_ready());
   }
   world_.hosts[kPrimary]->crash_writer(kNeverNs);
-  EXPECT_NEAR(wait_until_live(get_successor(first_epoch_)) / kMillisecondNs, 350, 50);
+  EXPECT_NEAR(wait_until_live(get_successor(first_epoch_)), 350e6, 50e6);
   EXPECT_EQ(count_gaps(), 0U);
 }
 
@@ -36,7 +36,7 @@ TEST_F(Election, StandbyWithALateFeedDoesNotReturnToASupersededSession) {
   world_.run_for(50 * kMillisecondNs);
   const Epoch epoch = world_.hosts[kPrimary]->get_active_epoch();
   world_.hosts[kPrimary]->crash_writer(kNeverNs);
-  EXPECT_NEAR(wait_until_live(get_successor(epoch)) / kMillisecondNs, 350, 60);
+  EXPECT_NEAR(wait_until_live(get_successor(epoch)), 350e6, 60e6);
 }
 
 TEST_F(Election, PausedStandbyReplacesAPublisherThatRestartedWithoutState) {

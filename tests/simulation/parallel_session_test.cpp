@@ -52,7 +52,7 @@ class ParallelSessions : public testing::Test {
     };
     for (; now_ns_ < end_ns; now_ns_ += kStepNs) {
       for (std::uint32_t index = 0; index < hosts_.size(); ++index) {
-        network_.advance(now_ns_, [&](Packet packet) { hosts_[packet.host_index]->deliver(std::move(packet)); });
+        network_.advance(now_ns_, [&](const Packet& packet) { hosts_[packet.host_index]->deliver(packet); });
         if (index < handlers_.size()) publish_updates(index);
         hosts_[index]->step(now_ns_);
       }
