@@ -9,12 +9,12 @@ namespace {
 
 // Reading a whole table delays the standby's own readers, so a lossy feed must not cause one copy for each gap.
 constexpr std::int64_t kResynchronizationIntervalNs = 100 * kMillisecondNs;
-constexpr std::int64_t kCoverageCheckIntervalNs = 5 * kMillisecondNs;
 // A request that no standby took up must not surprise one that starts later.
 constexpr std::int64_t kHandoverTimeoutNs = kSecondNs;
 // A held gap only delays the news that nothing is valid. After one that no standby could avoid, the next ones are
-// probably upstream of both too.
-constexpr std::int64_t kGapHoldTimeoutNs = 10 * kMillisecondNs;
+// probably upstream of both too. The hold must outlast a round trip, which a usable max_age does.
+constexpr std::int64_t kMinGapHoldNs = 10 * kMillisecondNs;
+constexpr std::int64_t kMaxGapHoldNs = 50 * kMillisecondNs;
 constexpr std::int64_t kGapHoldIntervalNs = 200 * kMillisecondNs;
 // Slots bypass the cache, so the comparison reads them in batches that overlap the misses.
 constexpr std::uint64_t kComparisonBatchSize = 256;
@@ -33,8 +33,8 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
       policy_(context, receiver_),
       standby_(context.config, writer, options_.first_sequence),
       mirror_(context.config, standby_, writer),
-      parallel_session_(standby_, writer),
       admission_(context.config, context.counters, *this),
+      session_(context, writer, receiver_.get_feed_floor(), standby_, admission_),
       heartbeat_interval_ns_(std::min(context.config.max_age_ns / 8, kMillisecondNs)),
       clock_shift_(context.config.clock_drift_ppm) {
   if (is_sole() && std::ranges::count_if(context.config.hosts, &HostConfig::is_recovery) > 1) {
@@ -43,28 +43,20 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
 }
 
 void PublisherCore::start_session(std::uint64_t session_id) noexcept {
-  // A linked handler that waits until it is ready has only heartbeats in a session of its own.
-  if (standby_.get_feed_position().next_sequence != 1 ||
-      (is_writing_ && writer_.get_state().get_feed_position().next_sequence != 1))
-    previous_session_id_ = standby_.get_feed_position().session_id;
-  const std::uint64_t feed_id = session_id - admission_.get_restart_count() * kSessionRestartIncrement;
-  has_session_id_fallen_ = has_session_id_fallen_ || feed_id < feed_id_;
-  feed_id_ = feed_id;
+  const FeedPosition position = is_writing_ ? writer_.get_state().get_feed_position() : standby_.get_feed_position();
+  session_.start_session(session_id, position.next_sequence != 1);
   standby_.start_session(session_id);
   mirror_.reset();
   is_writing_ = false;
   held_gap_.reset();
-  first_arrival_ns_ = feed_arrival_ns_ = lag_target_ = kNoTimeNs;
+  feed_arrival_ns_ = kNoTimeNs;
 }
 
 void PublisherCore::apply_gap(const Update& feed_gap, std::int64_t origin_time_ns) noexcept {
-  const bool is_first = first_arrival_ns_ == kNoTimeNs;
+  const bool is_first = session_.note_first_arrival(origin_time_ns);
   // A standby that starts in mid-session has missed nothing that the stream lacks.
-  if (!is_first || previous_session_id_ || is_sole()) context_.counters[Counter::kFeedGaps].add();
-  if (is_first) {
-    first_arrival_ns_ = origin_time_ns;
-    if (is_active_) start_epoch(origin_time_ns);
-  }
+  if (!is_first || session_.has_predecessor() || is_sole()) context_.counters[Counter::kFeedGaps].add();
+  if (is_first && is_active_) start_epoch(origin_time_ns);
   if (held_gap_) write_held_gap();
   if (is_writing_ && (is_sole() || origin_time_ns < next_gap_hold_ns_)) {
     revoke_mirror_grant(origin_time_ns);
@@ -85,12 +77,12 @@ void PublisherCore::apply_updates(std::uint64_t /*first_sequence*/, std::span<co
                                   std::int64_t origin_time_ns) noexcept {
   if (!is_writing_) [[unlikely]] {
     has_feed_update_ = has_feed_update_ || !updates.empty();
-    if (first_arrival_ns_ == kNoTimeNs) first_arrival_ns_ = origin_time_ns;
-    if (is_sole() && !is_active_) adopt_restart_count(true);
+    session_.note_first_arrival(origin_time_ns);
+    if (is_sole() && !is_active_) session_.adopt_restart_count(true);
     // A sole publisher's first message is delivered, unless it must first be compared with the segment.
     const bool is_new_session =
         !writer_.has_table() || writer_.get_state().feed_session_id != standby_.get_feed_position().session_id;
-    if (is_active_ ? !held_gap_ : is_sole() && is_new_session && !is_below_floor(origin_time_ns))
+    if (is_active_ ? !held_gap_ : is_sole() && is_new_session && !session_.is_below_floor(origin_time_ns))
       start_epoch(origin_time_ns);
     if (held_gap_ && !standby_.can_write_later(updates.size())) write_held_gap();
   }
@@ -216,7 +208,8 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
 }
 
 void PublisherCore::poll_active(std::int64_t now_ns) noexcept {
-  if (held_gap_ && now_ns - held_gap_ns_ >= kGapHoldTimeoutNs) write_held_gap();
+  const std::int64_t hold_ns = std::clamp(context_.config.max_age_ns, kMinGapHoldNs, kMaxGapHoldNs);
+  if (held_gap_ && now_ns - held_gap_ns_ >= hold_ns) write_held_gap();
   if (held_gap_) return;
   const bool is_granted = context_.config.has_standby_mirror() && now_ns >= next_grant_ns_;
   if (is_granted) granted_epoch_ = writer_.get_state().epoch;
@@ -233,12 +226,12 @@ void PublisherCore::request_handover(std::int64_t now_ns) noexcept {
 
 void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   if (is_following()) receiver_.poll(now_ns);
-  if (first_arrival_ns_ == kNoTimeNs || is_sole()) return;
+  if (!session_.has_message() || is_sole()) return;
   if (now_ns >= next_comparison_ns_) {
     next_comparison_ns_ = now_ns + kComparisonIntervalNs;
-    adopt_restart_count(false);
+    session_.adopt_restart_count(false);
     standby_.compare_with_stream(1);
-    measure_feed_lag(now_ns);
+    session_.measure_feed_lag(now_ns);
     if (standby_.can_resynchronize() && now_ns >= next_table_read_ns_) {
       next_table_read_ns_ = now_ns + kResynchronizationIntervalNs;
       standby_.resynchronize_from_segment();
@@ -252,134 +245,15 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   context_.counters[Counter::kIsStandbyReady].set(is_standby_ready_ ? 1 : 0);
 }
 
-// A publisher that started late, or lost part of the feed, has counted other restarts than the stream's. The content
-// shows whether both mean one session. One that never saw a session start has no count, and takes the stream's.
-void PublisherCore::adopt_restart_count(bool is_taking_over) noexcept {
-  const FeedPosition stream = writer_.get_state().get_feed_position();
-  if (!differ_only_by_restarts(stream.session_id, standby_.get_feed_position().session_id) ||
-      stream.session_id == previous_session_id_ || writer_.get_state().epoch == Epoch{}) [[likely]] {
-    return;
-  }
-  if (!is_taking_over || has_restart_count()) {
-    const RetainedFeed& feed = standby_.get_retained_feed();
-    const std::uint64_t end_sequence = std::min(stream.next_sequence, feed.get_range().end);
-    if (!writer_.has_table() || end_sequence <= feed.get_range().begin) return;
-    // A restart can repeat the content of the session that this publisher's feed is still in.
-    const std::int64_t start_ns = receiver_.get_feed_floor().get_session_start_ns().value_or(kNoTimeNs);
-    if (feed.get_update(end_sequence - 1).origin_time_ns < start_ns) return;
-    StreamComparator comparator(end_sequence - std::min(end_sequence, kComparisonBatchSize));
-    comparator.compare_updates(feed, writer_, 1);
-    if (comparator.is_diverged() || comparator.get_match_count() == 0) return;
-  }
-  standby_.set_session_id(stream.session_id);
-  admission_.set_published_id(stream.session_id);
-}
-
-// Progress is the feed sequence, or the source time if the stream has a parallel session.
-void PublisherCore::measure_feed_lag(std::int64_t now_ns) noexcept {
-  const FeedPosition stream = writer_.get_state().get_feed_position();
-  auto own_progress = static_cast<std::int64_t>(standby_.get_feed_position().next_sequence);
-  auto stream_progress = static_cast<std::int64_t>(stream.next_sequence);
-  if (is_stream_parallel()) {
-    parallel_session_.update_source_times();
-    own_progress = parallel_session_.get_own_source_time_ns();
-    stream_progress = parallel_session_.get_stream_source_time_ns();
-  } else if (!is_below_floor(now_ns)) {
-    stream_progress = own_progress;
-  }
-  if (own_progress < std::min(lag_target_, stream_progress)) return;
-  lag_reached_ns_ = own_progress >= stream_progress ? now_ns : lag_target_ns_;
-  lag_target_ = stream_progress;
-  lag_target_ns_ = now_ns;
-}
-
-StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) noexcept {
-  return {.feed_position = standby_.get_feed_position(),
-          .previous_session_id = previous_session_id_,
-          .feed_arrival_ns = feed_arrival_ns_,
-          .complete_from = standby_.get_complete_from(),
-          .can_continue = standby_.can_continue(),
-          .is_below_floor = is_below_floor(now_ns),
-          .is_lagging = now_ns - lag_reached_ns_ > get_election_timeout_ns(context_.config),
-          .is_unverified = !admission_.has_opening() && standby_.get_match_count() == 0 &&
-                           now_ns - first_arrival_ns_ < get_election_timeout_ns(context_.config),
-          .is_mirroring = is_mirroring_};
-}
-
-// No other publisher can have been ahead of a sole one. A feed that differs from the stream is another session.
-std::int64_t PublisherCore::get_session_start_ns() const noexcept {
-  return admission_.has_opening() || previous_session_id_ || is_sole() || standby_.is_diverged() ? first_arrival_ns_
-                                                                                                 : kNoTimeNs;
-}
-
-// A restart under the same id is left out, since a publisher that joins later knows it by the earlier id.
-std::uint64_t PublisherCore::find_superseded_session_id() noexcept {
-  const StreamState& state = writer_.get_state();
-  const std::uint64_t own_id = standby_.get_feed_position().session_id;
-  for (const std::uint64_t session_id :
-       {previous_session_id_.value_or(0), is_stream_parallel() ? 0 : state.feed_session_id,
-        state.epoch_start.session.superseded_session_id}) {
-    if (session_id != 0 && session_id < feed_id_ && (own_id - session_id) % kSessionRestartIncrement != 0)
-      return session_id;
-  }
-  return 0;
-}
-
-// A feed whose session ids have only risen is late if it is below the stream's, whatever openings it has.
-bool PublisherCore::can_supersede_higher_id() const noexcept {
-  return admission_.has_opening() && (!previous_session_id_ || has_session_id_fallen_);
-}
-
-FeedFloor::Candidate PublisherCore::get_candidate(std::int64_t now_ns) const noexcept {
-  const std::int64_t start_ns = get_session_start_ns();
-  FeedPosition position = standby_.get_feed_position();
-  // adopt_restart_count does the same at the takeover.
-  if (const std::uint64_t stream_id = writer_.get_state().feed_session_id;
-      differ_only_by_restarts(stream_id, position.session_id) && !has_restart_count() &&
-      stream_id != previous_session_id_) {
-    position.session_id = stream_id;
-  }
-  return {position, start_ns != kNoTimeNs ? std::optional(now_ns - start_ns) : std::nullopt, can_supersede_higher_id(),
-          admission_.get_restart_count()};
-}
-
-bool PublisherCore::is_below_floor(std::int64_t now_ns) noexcept {
-  const FeedFloor& floor = receiver_.get_feed_floor();
-  // A feed that starts again with the stream's own updates is a replay, not a restart.
-  const bool is_replay = standby_.get_match_count() != 0 && !standby_.is_diverged();
-  return !floor.permits(get_candidate(now_ns), now_ns) ||
-         (is_replay && !floor.permits({standby_.get_feed_position(), std::nullopt}, now_ns));
-}
-
-bool PublisherCore::is_stream_parallel() noexcept {
-  const std::uint64_t session_id = writer_.get_state().feed_session_id;
-  return writer_.has_table() && session_id != standby_.get_feed_position().session_id &&
-         session_id != previous_session_id_ && first_arrival_ns_ < receiver_.get_feed_floor().get_data_time_ns();
-}
-
-// Returns false while its feed may still catch up with the stream's. What it lacks after that is a feed gap.
-bool PublisherCore::reconcile_parallel_session(std::int64_t now_ns) noexcept {
-  if (now_ns < next_table_read_ns_) return false;
-  next_table_read_ns_ = now_ns + kCoverageCheckIntervalNs;
-  const std::int64_t timeout_ns = get_election_timeout_ns(context_.config);
-  const std::int64_t data_time_ns = receiver_.get_feed_floor().get_data_time_ns();
-  if (parallel_session_.covers_segment(data_time_ns - timeout_ns)) return true;
-  std::int64_t max_lag_ns = 0;
-  if (parallel_session_.get_own_source_time_ns() < parallel_session_.get_stream_source_time_ns()) {
-    // A replay of the same data is as late as it started.
-    const std::optional<std::int64_t> stream_start_ns = receiver_.get_feed_floor().get_session_start_ns();
-    max_lag_ns = stream_start_ns ? first_arrival_ns_ - *stream_start_ns : FeedFloor::kTimeoutNs;
-  }
-  if (now_ns - data_time_ns < timeout_ns + 2 * std::max<std::int64_t>(max_lag_ns, 0)) return false;
-  standby_.invalidate_table();
-  context_.counters[Counter::kFeedGaps].add();
-  return true;
+StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexcept {
+  StandbyStatus status = session_.get_standby_status(now_ns);
+  status.feed_arrival_ns = feed_arrival_ns_;
+  status.is_mirroring = is_mirroring_;
+  return status;
 }
 
 bool PublisherCore::try_take_over(std::int64_t now_ns) noexcept {
-  adopt_restart_count(true);
-  standby_.compare_with_stream(1);
-  if (is_below_floor(now_ns) || (is_stream_parallel() && !reconcile_parallel_session(now_ns))) return false;
+  if (!session_.prepare_takeover(now_ns)) return false;
   start_epoch(now_ns);
   return true;
 }
@@ -394,12 +268,7 @@ void PublisherCore::allocate_epoch() noexcept {
 void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
   allocate_epoch();
   const StreamState& state = writer_.get_state();
-  EpochStart start{
-      .times = {.session_start_ns = get_session_start_ns()},
-      .session = {find_superseded_session_id(), can_supersede_higher_id() ? 1U : 0U, admission_.get_restart_count()}};
-  if (state.feed_session_id == standby_.get_feed_position().session_id && standby_.get_match_count() != 0) {
-    start.session.has_opening |= state.epoch_start.session.has_opening;
-  }
+  EpochStart start = session_.make_epoch_start();
   if (!is_active_ && standby_.can_continue()) {
     const FeedPosition position = state.get_feed_position();
     start.continuations = state.epoch_start.continuations;
@@ -415,7 +284,7 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
     context_.counters[Counter::kUpdatesPublished].add(standby_.write_retained_updates());
   } else {
     if (standby_.can_resynchronize()) standby_.resynchronize_from_segment();
-    receiver_.get_feed_floor().on_install(get_candidate(now_ns), now_ns);
+    receiver_.get_feed_floor().on_install(session_.get_candidate(now_ns), now_ns);
     standby_.install_table(highest_epoch_, start);
   }
   if (feed_arrival_ns_ > state.origin_time_ns) writer_.append_heartbeat(feed_arrival_ns_);

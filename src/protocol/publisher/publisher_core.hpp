@@ -5,8 +5,8 @@
 
 #include "furlong/feed_message.hpp"
 #include "protocol/publisher/feed_admission.hpp"
+#include "protocol/publisher/feed_session.hpp"
 #include "protocol/publisher/mirror.hpp"
-#include "protocol/publisher/parallel_session.hpp"
 #include "protocol/publisher/takeover_policy.hpp"
 #include "protocol/receiver/receiver.hpp"
 
@@ -70,21 +70,9 @@ class PublisherCore final : private FeedSink {
   void on_live_data(const Message& message, std::int64_t now_ns) noexcept;
   void on_status(const Message& message, std::int64_t now_ns) noexcept;
   void poll_active(std::int64_t now_ns) noexcept;
-  void adopt_restart_count(bool is_taking_over) noexcept;
   void poll_standby(std::int64_t now_ns) noexcept;
   void measure_clock_shift(std::int64_t now_ns) noexcept;
-  void measure_feed_lag(std::int64_t now_ns) noexcept;
-  [[nodiscard]] StandbyStatus get_standby_status(std::int64_t now_ns) noexcept;
-  [[nodiscard]] std::int64_t get_session_start_ns() const noexcept;
-  [[nodiscard]] std::uint64_t find_superseded_session_id() noexcept;
-  [[nodiscard]] bool has_restart_count() const noexcept {
-    return admission_.has_opening() || standby_.get_match_count() != 0;
-  }
-  [[nodiscard]] bool can_supersede_higher_id() const noexcept;
-  [[nodiscard]] FeedFloor::Candidate get_candidate(std::int64_t now_ns) const noexcept;
-  [[nodiscard]] bool is_below_floor(std::int64_t now_ns) noexcept;
-  [[nodiscard]] bool is_stream_parallel() noexcept;
-  [[nodiscard]] bool reconcile_parallel_session(std::int64_t now_ns) noexcept;
+  [[nodiscard]] StandbyStatus get_standby_status(std::int64_t now_ns) const noexcept;
   // False if its feed has yet to reach the state that its host has had.
   [[nodiscard]] bool try_take_over(std::int64_t now_ns) noexcept;
   void allocate_epoch() noexcept;  // Into highest_epoch_.
@@ -99,8 +87,8 @@ class PublisherCore final : private FeedSink {
   TakeoverPolicy policy_;
   StandbyState standby_;
   Mirror mirror_;
-  ParallelSession parallel_session_;
   FeedAdmission admission_;
+  FeedSession session_;
 
   bool is_active_ = false;
   bool is_writing_ = false;  // The feed goes to the segment, as opposed to standby_.
@@ -122,21 +110,12 @@ class PublisherCore final : private FeedSink {
   Epoch granted_epoch_;        // The last one in which this publisher set kMirrorGrantFlag.
   std::int64_t next_grant_ns_ = kNoTimeNs;
 
-  // Of the current feed session.
-  std::optional<std::uint64_t> previous_session_id_;
-  std::uint64_t feed_id_ = 0;  // Without the restart count.
-  bool has_session_id_fallen_ = false;
-  std::int64_t first_arrival_ns_ = kNoTimeNs;
-  std::int64_t feed_arrival_ns_ = kNoTimeNs;
+  std::int64_t feed_arrival_ns_ = kNoTimeNs;  // Of the current session's newest message.
 
   ClockEstimator clock_shift_;  // Bounds (the clock of the segment's epoch - the local clock).
   Epoch clock_shift_epoch_;
   std::int64_t next_comparison_ns_ = kNoTimeNs;
   std::int64_t next_table_read_ns_ = kNoTimeNs;
-  // The stream's progress at lag_target_ns_, and the latest such time whose progress the feed has reached.
-  std::int64_t lag_target_ = kNoTimeNs;
-  std::int64_t lag_target_ns_ = kNoTimeNs;
-  std::int64_t lag_reached_ns_ = kNoTimeNs;
 };
 
 }  // namespace furlong

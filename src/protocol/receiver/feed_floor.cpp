@@ -36,6 +36,8 @@ bool FeedFloor::is_superseded(const Candidate& candidate, std::int64_t now_ns) c
   const StreamState& state = writer_.get_state();
   const auto& session = state.epoch_start.session;
   const std::int64_t silence_ns = now_ns - get_data_time_ns();
+  // A session that ended without any update has shown no newer state.
+  if (state.get_feed_position().next_sequence == 1 && silence_ns >= kMaxOpeningDelayNs) return false;
   for (const auto& [superseded_id, superseded_ns] : superseded_sessions_) {
     if (session_id != superseded_id || now_ns - superseded_ns >= kTimeoutNs) continue;
     const bool may_be_late_opening = session_id < state.feed_session_id && silence_ns < kMaxOpeningDelayNs;
