@@ -29,8 +29,9 @@ class FeedPrefetcher {
   [[nodiscard]] const FeedMessage* poll(FeedSource& source, std::int64_t now_ns, bool should_prefetch) noexcept;
 
  private:
-  // The source's socket buffers absorb bursts. A longer queue would only displace more of the caller's cache.
-  static constexpr std::uint64_t kQueueCapacity = 16;
+  // Lets the thread keep reading while the caller works through a backlog of the stream. The source's socket buffers
+  // absorb bursts, so a longer queue would only displace more of the caller's cache.
+  static constexpr std::uint64_t kQueueCapacity = 128;
 
   // Who may call the source. Only the thread leaves kReleasing, and only the caller leaves the others.
   enum class Owner : std::uint32_t { kCaller, kThread, kReleasing, kStopped };

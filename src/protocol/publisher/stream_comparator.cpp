@@ -8,6 +8,9 @@ namespace {
 constexpr std::uint64_t kPrefetchDistance = 32;
 constexpr std::uint64_t kMaxTableComparisonCount = 1024;
 constexpr std::uint64_t kTableSampleInterval = 64;
+// Feed and stream are further apart than this while the standby catches up, for which it needs the time.
+constexpr std::uint64_t kMaxUnsampledDistance = 8192;
+constexpr std::uint64_t kSampleSize = 256;
 
 // Source times and flags may differ, as for the digest, which is only needed where a writer changes the update.
 bool has_same_content(const Update& left, const Update& right) noexcept {
@@ -54,6 +57,11 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
   Range range = feed.get_range().intersect(
       {std::max(next_sequence_, state.get_complete_from()), state.get_feed_position().next_sequence});
   if (is_diverged_ || range.is_empty() || range.get_size() < min_count) return;
+  const std::uint64_t distance = std::max(feed.get_range().end, state.get_feed_position().next_sequence) - range.end;
+  if (distance > kMaxUnsampledDistance) {
+    if (min_count > 1) return;
+    range.begin = range.end - std::min(range.get_size(), kSampleSize);
+  }
 
   Record record;
   const std::uint64_t oldest_position =

@@ -11,8 +11,9 @@ class StreamComparator {
   StreamComparator() = default;
   explicit StreamComparator(std::uint64_t first_feed_sequence) noexcept : next_sequence_(first_feed_sequence) {}
 
-  // Compares the updates that both have and that it has not seen, if there are at least min_count. The segment must
-  // have a table in the feed's session.
+  // Compares the updates that both have and that it has not seen, if there are at least min_count. While they are far
+  // apart, it compares only a sample, and only for a min_count of 1. The segment must have a table in the feed's
+  // session.
   void compare_updates(const RetainedFeed& feed, const SegmentWriter& writer, std::uint64_t min_count) noexcept;
 
   void skip_to(std::uint64_t feed_sequence) noexcept {
