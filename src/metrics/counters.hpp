@@ -96,6 +96,7 @@ enum class Counter : std::uint8_t {
   kHasUdpCoalescing,
   kSegmentationFailures,
   kSenderDatagramsReceived,
+  kSenderDatagramsDropped,
   // Mirroring
   kIsMirroring,
   kUpdatesMirrored,

@@ -53,7 +53,8 @@ class ProtocolHost final : public DatagramSink {
 
   [[nodiscard]] std::uint64_t get_drop_count() const {
     return (*counters)[Counter::kDatagramsMalformed].get() + (*counters)[Counter::kDatagramsForeign].get() +
-           (*counters)[Counter::kDatagramsUnconfigured].get() + (*counters)[Counter::kDatagramsOtherWireFormat].get();
+           (*counters)[Counter::kDatagramsUnconfigured].get() + (*counters)[Counter::kDatagramsOtherWireFormat].get() +
+           (*counters)[Counter::kSenderDatagramsDropped].get();
   }
 
   void require_monotonic_position() {

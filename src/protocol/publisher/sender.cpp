@@ -66,7 +66,9 @@ Sender::Sender(const HostContext& context, const SegmentView& view)
       destinations_(get_destinations(context)) {}
 
 void Sender::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
+  std::uint64_t valid_count = 0;
   decoder_.visit_messages(batch, source, [&](const Message& message) {
+    ++valid_count;
     if (message.type != MessageType::kProbe) return;
     if (const auto probe = message.read<ProbeMessage>(); probe.purpose < ProbePurpose::kLossReport) {
       answer_probe(context_, message, state_, describe_segment(state_, {}), now_ns);
@@ -74,7 +76,10 @@ void Sender::on_datagrams(const DatagramBatch& batch, const Endpoint& source, st
       redundancy_.on_report(message.host_index, probe, now_ns);
     }
   });
-  context_.counters[Counter::kSenderDatagramsReceived].set((*decoder_counters_)[Counter::kDatagramsReceived].get());
+  SharedValue& batch_count = (*decoder_counters_)[Counter::kDatagramsReceived];
+  context_.counters[Counter::kSenderDatagramsDropped].add(batch_count.get() - valid_count);
+  context_.counters[Counter::kSenderDatagramsReceived].add(batch_count.get());
+  batch_count.set(0);
 }
 
 bool Sender::poll(std::int64_t now_ns) noexcept {
