@@ -169,8 +169,12 @@ void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& sou
     if (message.type == MessageType::kLive && context_.config.has_standby_mirror()) on_live_data(message, now_ns);
   };
   if (!is_following()) {
-    decoder_.visit_messages(batch, source, on_message);
-    if (highest_epoch_ <= std::max(writer_.get_state().epoch, receiver_.get_epoch())) return;
+    bool has_message = false;
+    decoder_.visit_messages(batch, source, [&](const Message& message) {
+      has_message = true;
+      on_message(message);
+    });
+    if (!has_message || highest_epoch_ <= std::max(writer_.get_state().epoch, receiver_.get_epoch())) return;
     if (is_active_) step_down(now_ns);
     is_awaiting_feed_ = false;
     receiver_.follow(highest_epoch_);
