@@ -94,6 +94,21 @@ TEST_F(Election, FeedLossOfBothPublishersIsAFeedGapInTheSameEpoch) {
   EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
 }
 
+TEST_F(Election, StandbyThatDeferredItsTableStartsFromTheExactState) {
+  // The stream trails its feed by 4,000 updates for longer than it retains them.
+  world_.burst_size = 50;
+  world_.burst_end_ns = world_.now_ns + 350 * kMillisecondNs;
+  world_.network.impair({.end_ns = world_.now_ns + 200 * kMillisecondNs,
+                         .destination_mask = 1U << kStandby,
+                         .delay_ns = 20 * kMillisecondNs});
+  world_.run_for(200 * kMillisecondNs);
+  isolate_host(kStandby, 200 * kMillisecondNs);
+  world_.run_for(400 * kMillisecondNs);
+  EXPECT_GT(get_count(kStandby, Counter::kTakeovers), 0U);
+  EXPECT_GT(world_.find_settled_epoch(), first_epoch_);
+  expect_complete_state();
+}
+
 TEST_F(Election, PublisherWithASlowPathIsReplaced) {
   world_.network.impair({.end_ns = kNeverNs, .source_mask = 1U << kPrimary, .delay_ns = 5 * kMillisecondNs});
   EXPECT_LT(wait_until_live(get_successor(first_epoch_)), 400 * kMillisecondNs);

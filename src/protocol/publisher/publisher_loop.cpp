@@ -24,9 +24,9 @@ bool PublisherLoop::run_pass() noexcept {
   const std::int64_t start_ns = context_.clock.read_time_ns();
   has_work_ = core_.is_active() ? run_active_pass() : standby_loop_.poll();
   update_membership();
-  // A standby's feed gets as much time as the pass took, or a backlog of the stream would make it overflow.
+  // A standby's feed may take twice as long as the pass took: lost stream can be repaired, and lost feed cannot.
   const std::int64_t end_ns = context_.clock.read_time_ns();
-  const std::int64_t interval_ns = std::clamp(end_ns - start_ns, kStandbyPassIntervalNs, kActivePassIntervalNs);
+  const std::int64_t interval_ns = std::clamp(2 * (end_ns - start_ns), kStandbyPassIntervalNs, kActivePassIntervalNs);
   next_pass_ns_ = end_ns + (core_.is_active() ? kActivePassIntervalNs : interval_ns);
   return has_work_;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 
@@ -27,14 +28,12 @@ class StandbyState {
     comparator_ = {};
   }
   void apply_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept {
-    if (pending_updates_.size() + updates.size() > kMaxPendingCount) apply_pending_updates();
-    if (updates.size() >= kMaxPendingCount / 2) {
-      apply_pending_updates();
-      table_.apply(updates);
-    } else {
-      pending_updates_.insert(pending_updates_.end(), updates.begin(), updates.end());
+    if (get_pending_count() + updates.size() > max_pending_count_) [[unlikely]] {
+      apply_long_run(updates, origin_time_ns);
+      return;
     }
     retained_.append(updates, origin_time_ns);
+    if (get_pending_count() >= kTableBatchSize && !is_catching_up()) replay_updates(kTableBatchSize + updates.size());
   }
   void apply_gap(const Update& feed_gap) noexcept;
   // A feed gap without missing sequences.
@@ -55,8 +54,7 @@ class StandbyState {
   }
   [[nodiscard]] const RetainedFeed& get_retained_feed() const noexcept { return retained_; }
   [[nodiscard]] FeedPosition get_feed_position() const noexcept {
-    const FeedPosition position = table_.get_position().get_feed_position();
-    return {position.session_id, position.next_sequence + pending_updates_.size()};
+    return {table_.get_position().feed_session_id, retained_.get_range().end};
   }
   // StreamPosition::get_complete_from of the best epoch that it could start, once its feed has reached the segment.
   [[nodiscard]] std::uint64_t get_complete_from() const noexcept;
@@ -78,23 +76,31 @@ class StandbyState {
   void install_table(const Epoch& epoch, const EpochStart& epoch_start) noexcept;
 
  private:
-  static constexpr std::size_t kMaxPendingCount = 128;
+  // The table overlaps cache misses only within a call (journal/linked-standby.md).
+  static constexpr std::uint64_t kTableBatchSize = 128;
 
-  void apply_pending_updates() noexcept {
-    table_.apply(pending_updates_);
-    pending_updates_.clear();
+  // The retained updates that the table lacks.
+  [[nodiscard]] std::uint64_t get_pending_count() const noexcept {
+    return retained_.get_range().end - table_.get_position().get_feed_position().next_sequence;
   }
+  // The table is a quarter of a standby's work, so it waits while feed and stream are far apart.
+  [[nodiscard]] bool is_catching_up() const noexcept;
+  void replay_updates(std::uint64_t max_count) noexcept;
+  void skip_by_copying() noexcept;
+  void apply_pending_updates() noexcept;
+  // For updates that would overwrite pending ones.
+  void apply_long_run(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept;
   [[nodiscard]] bool is_segment_usable() const noexcept;
   void copy_table() noexcept;
 
   SegmentWriter& writer_;
   StateTable table_;
-  // Short messages that the table lacks. It overlaps cache misses only within a call (journal/linked-standby.md).
-  std::vector<Update> pending_updates_;
   RetainedFeed retained_;
+  std::array<Update, 2 * kTableBatchSize> batch_;  // Scratch space of replay_updates.
   StreamComparator comparator_;
   std::uint64_t first_sequence_;
   std::uint64_t max_write_count_;
+  std::uint64_t max_pending_count_;
   std::optional<std::uint64_t> own_install_position_;  // Of the segment when this publisher last wrote it.
   bool has_copied_stream_ = false;  // The table has entries that another publisher's feed handler made.
 };
