@@ -85,6 +85,16 @@ TEST_F(HandlersWithOtherIds, FallBackToAGapAndASnapshot) {
   EXPECT_EQ(count_gaps(), get_plain_readers().size());
 }
 
+TEST_F(HandlersWithOtherIds, AreNotTrustedBeforeAnUpdateWasCompared) {
+  world_.truth.allows_feed_gaps = true;
+  world_.feed_silence_end_ns = world_.now_ns + 200 * kMillisecondNs;
+  world_.hosts[kStandby]->crash_writer(world_.now_ns + 10 * kMillisecondNs);
+  world_.run_for(150 * kMillisecondNs);
+  world_.hosts[kPrimary]->crash_writer(kNeverNs);
+  EXPECT_LT(wait_until_live(get_successor(first_epoch_)), 550 * kMillisecondNs);
+  EXPECT_GE(count_gaps(), get_plain_readers().size());
+}
+
 using HandlersWithOtherSourceTimes = FailoverFixture<shorten_takeover_timeout, FaultKind::kDifferentTimes>;
 
 TEST_F(HandlersWithOtherSourceTimes, CostOnlyTheHostsThatWereAheadASnapshot) {

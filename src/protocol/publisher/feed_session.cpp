@@ -77,9 +77,7 @@ StandbyStatus FeedSession::get_standby_status(std::int64_t now_ns) const noexcep
           .complete_from = standby_.get_complete_from(),
           .can_continue = standby_.can_continue(),
           .is_below_floor = is_below_floor(now_ns),
-          .is_lagging = now_ns - lag_reached_ns_ > get_election_timeout_ns(context_.config),
-          .is_unverified = !admission_.has_opening() && standby_.get_match_count() == 0 &&
-                           now_ns - first_arrival_ns_ < get_election_timeout_ns(context_.config)};
+          .is_lagging = now_ns - lag_reached_ns_ > get_election_timeout_ns(context_.config)};
 }
 
 // No other publisher can have been ahead of a sole one. A feed that differs from the stream is another session.

@@ -16,7 +16,6 @@ struct StandbyStatus {
   bool can_continue = false;                 // That epoch would cost readers no gap.
   bool is_below_floor = false;               // Its feed has yet to reach a position that its host has had.
   bool is_lagging = false;                   // Its feed trails the stream by more than a moment.
-  bool is_unverified = false;                // It has just joined its feed, and has compared no update with the stream.
   bool is_mirroring = false;                 // The progress of other hosts may be its own work.
 
   [[nodiscard]] bool precedes(const FeedPosition& stream, const FeedPosition& own) const noexcept {

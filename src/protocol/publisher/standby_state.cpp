@@ -95,24 +95,25 @@ bool StandbyState::is_segment_usable() const noexcept {
   return writer_.has_table() && writer_.get_state().feed_session_id == get_feed_position().session_id && !is_diverged();
 }
 
+// Without a compared update, the segment may be that of a handler which assigns other ids.
+bool StandbyState::is_segment_verified() const noexcept {
+  const StreamState& segment = writer_.get_state();
+  return is_segment_usable() && (get_match_count() != 0 || segment.get_feed_position().next_sequence == 1 ||
+                                 segment.install_ring_position == own_install_position_);
+}
+
 std::uint64_t StandbyState::get_complete_from() const noexcept {
   const StreamState& segment = writer_.get_state();
   const std::uint64_t own = table_.get_position().get_complete_from();
   const bool is_covered =
-      is_segment_usable() && segment.get_feed_position().next_sequence >= retained_.get_range().begin;
+      is_segment_verified() && segment.get_feed_position().next_sequence >= retained_.get_range().begin;
   return is_covered ? std::min(own, segment.get_complete_from()) : own;
 }
 
 bool StandbyState::can_extend_segment() const noexcept {
   const StreamState& segment = writer_.get_state();
-  const std::uint64_t next_sequence = segment.get_feed_position().next_sequence;
-  if (!is_segment_usable() || !retained_.covers(next_sequence)) return false;
-  // Without a compared update, the segment may be another handler's. It is then used only if state would be lost.
-  const bool is_verified =
-      get_match_count() != 0 || next_sequence == 1 || segment.install_ring_position == own_install_position_;
-  const std::uint64_t own_complete_from = table_.get_position().get_complete_from();
-  return segment.get_complete_from() < own_complete_from ||
-         ((is_verified || has_copied_stream_) && segment.get_complete_from() == own_complete_from);
+  return is_segment_verified() && retained_.covers(segment.get_feed_position().next_sequence) &&
+         segment.get_complete_from() <= table_.get_position().get_complete_from();
 }
 
 bool StandbyState::can_continue() const noexcept {

@@ -91,6 +91,7 @@ class StandbyState {
   // For updates that would overwrite pending ones.
   void apply_long_run(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept;
   [[nodiscard]] bool is_segment_usable() const noexcept;
+  [[nodiscard]] bool is_segment_verified() const noexcept;
   void copy_table() noexcept;
 
   SegmentWriter& writer_;

@@ -36,7 +36,7 @@ class TakeoverPolicy {
   [[nodiscard]] bool is_takeover_due(const StandbyStatus& own, std::int64_t now_ns) noexcept;
   // True if it could take over now, and lose no state.
   [[nodiscard]] bool is_ready(const StandbyStatus& own, std::int64_t now_ns) const noexcept {
-    return is_state_complete(own) && is_feed_live(own, now_ns) && !own.is_lagging && !own.is_unverified;
+    return is_state_complete(own) && is_feed_live(own, now_ns) && !own.is_lagging;
   }
 
  private:
