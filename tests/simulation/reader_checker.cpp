@@ -212,8 +212,8 @@ void ReaderChecker::skip_unsubscribed(std::uint64_t sequence) {
         return;
       }
       // After a feed gap, a subscriber cannot know the symbol of an id whose definition was missed.
-      require(truth_.allows_feed_gaps && update.kind != UpdateKind::kDefinition && !is_bound_[symbol_index],
-              "P2: a subscribed update was skipped silently");
+      if (truth_.allows_feed_gaps && update.kind != UpdateKind::kDefinition && !is_bound_[symbol_index]) return;
+      throw std::runtime_error(fmt::format("P2: a subscribed update was skipped silently: symbol={} kind={} index={}", FeedModel::get_symbol(symbol_index), static_cast<int>(update.kind), cursor.index));
     });
   }
 }
