@@ -164,8 +164,11 @@ bool TakeoverPolicy::is_takeover_due(const StandbyStatus& own, std::int64_t now_
       context_.host_index != publishers_.front() && !has_seen_progress_ && !own.can_continue
           ? kStartFactor * election_timeout_ns_
           : 0;
+  // A standby that follows the stream must still precede a publisher that restarted without state.
+  const bool is_cheap = own.can_continue && has_seen_progress_ && receiver_.is_synchronized();
+  const std::int64_t backoff_ns = is_cheap ? std::min(backoff_ns_, election_timeout_ns_) : backoff_ns_;
   const auto has_expired = [&](const StallDetector& detector, std::int64_t factor, std::int64_t unit_ns) {
-    return detector.get_stall_ns() >= factor * unit_ns + rank * unit_ns / 2 + start_delay_ns + backoff_ns_;
+    return detector.get_stall_ns() >= factor * unit_ns + rank * unit_ns / 2 + start_delay_ns + backoff_ns;
   };
   if (has_expired(undelivered_, kUndeliveredFactor, election_timeout_ns_) && now_ns >= next_undelivered_takeover_ns_) {
     // Its last two epochs were displaced, so a third one is the last for a while.
@@ -173,7 +176,6 @@ bool TakeoverPolicy::is_takeover_due(const StandbyStatus& own, std::int64_t now_
     return true;
   }
   if (!is_state_complete(own)) return has_expired(silence_, kIncompleteFactor, election_timeout_ns_);
-  const bool is_cheap = own.can_continue && has_seen_progress_ && receiver_.is_synchronized();
   if (has_expired(silence_, 1, is_cheap ? silence_timeout_ns_ : election_timeout_ns_)) return true;
   const bool is_late =
       has_expired(lag_, 1, election_timeout_ns_) || has_expired(staleness_, kStalenessFactor, election_timeout_ns_);
