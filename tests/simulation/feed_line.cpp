@@ -52,7 +52,6 @@ void FeedLine::receive_item(const FeedItem& item) {
     // A publisher cannot know that a jump at the start of a run skipped no update.
     const bool is_after_start =
         item.position.next_sequence != 1 || (last_item_ && item.run_index == last_item_->run_index);
-    first_contiguous_sequence_ = item.position.next_sequence;
     first_contiguous_index_ =
         std::max(item.begin_index, feed_.get_runs()[item.run_index].begin_index + (is_after_start ? 1 : 0));
   }

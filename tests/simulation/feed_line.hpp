@@ -36,7 +36,6 @@ class FeedLine {
   [[nodiscard]] std::optional<std::uint64_t> get_first_contiguous_index() const {
     return last_item_ ? std::optional(first_contiguous_index_) : std::nullopt;
   }
-  [[nodiscard]] std::uint64_t get_first_contiguous_sequence() const { return first_contiguous_sequence_; }
   // Whether the running publisher has received a message of that run, and sequence 1 of each later one.
   [[nodiscard]] bool has_followed_since(std::uint32_t run_index) const {
     return last_item_ && last_item_->run_index == feed_.get_run_index() && first_followed_run_index_ <= run_index;
@@ -71,7 +70,6 @@ class FeedLine {
   std::optional<FeedItem> last_item_;
   std::uint32_t first_followed_run_index_ = 0;
   std::uint64_t first_contiguous_index_ = 0;
-  std::uint64_t first_contiguous_sequence_ = 1;
 };
 
 }  // namespace furlong::simulation

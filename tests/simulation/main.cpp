@@ -21,7 +21,6 @@ struct Totals {
   std::mutex mutex;
   std::map<std::string, std::set<std::uint64_t>, std::greater<>> seeds_by_rule;  // Safety sorts before liveness.
   std::uint64_t violation_count = 0;
-  std::uint64_t undetectable_count = 0;
   std::uint64_t slowest_seed = 0;
   Outcome sum;
 
@@ -34,7 +33,6 @@ struct Totals {
       if (const std::size_t offset = rule.find('='); offset != std::string::npos) rule.resize(rule.rfind(' ', offset));
       seeds_by_rule[(outcome.is_safety_violation ? "safety " : "liveness ") + rule].insert(seed);
     }
-    if (outcome.has_undetectable_fault) ++undetectable_count;
     sum.epoch_count += outcome.epoch_count;
     sum.fresh_answer_count += outcome.fresh_answer_count;
     sum.max_failover_ns = std::max(sum.max_failover_ns, outcome.max_failover_ns);
@@ -48,11 +46,11 @@ struct Totals {
       fmt::print("{} count={} first_seeds={}\n", rule, seeds.size(), fmt::join(seeds.begin(), end, ","));
     }
     fmt::print(
-        "seed_count={} violation_count={} undetectable_count={} epoch_count={} fresh_answer_count={} "
+        "seed_count={} violation_count={} epoch_count={} fresh_answer_count={} "
         "max_failover_ns={} max_recovery_ns={} "
         "slowest_seed={}\n",
-        seed_count, violation_count, undetectable_count, sum.epoch_count, sum.fresh_answer_count, sum.max_failover_ns,
-        sum.recovery_ns, slowest_seed);
+        seed_count, violation_count, sum.epoch_count, sum.fresh_answer_count, sum.max_failover_ns, sum.recovery_ns,
+        slowest_seed);
   }
 };
 

@@ -11,7 +11,7 @@ namespace {
 constexpr std::uint8_t kFreshnessFields = kDefinitionValid | kStatusValid;  // No field is fresh without them.
 constexpr std::uint8_t kWriterFlags =
     detail::kMovedSymbolFlag | detail::kUnknownStatusFlag | detail::kUnknownVolumeFlag;
-constexpr int kMaxAdditionStepCount = 40;  // In which the reader is live and polls.
+constexpr int kMaxAdditionStepCount = 40;  // In which the reader is live without a backlog.
 constexpr std::uint64_t kMaxCommonPrefixSize = 3;
 // A publisher counts the restarts of a session in the higher bits of its id.
 constexpr std::uint64_t kSessionIdMask = (std::uint64_t{1} << 48U) - 1;
@@ -175,7 +175,7 @@ void ReaderChecker::step(std::int64_t true_ns) {
 
 // An update can change a symbol without being delivered for it.
 void ReaderChecker::check_sampled_symbol() {
-  if (++addition_step_count_ > kMaxAdditionStepCount) {
+  if (feed_position_.next_sequence == host_.get_feed_sequence() && ++addition_step_count_ > kMaxAdditionStepCount) {
     for (const std::uint32_t index : std::exchange(added_symbols_, {})) is_subscribed_[index] = true;
   }
   const std::uint32_t index = sampled_symbol_index_++ % truth_.feed.get_symbol_count();
@@ -213,7 +213,9 @@ void ReaderChecker::skip_unsubscribed(std::uint64_t sequence) {
       }
       // After a feed gap, a subscriber cannot know the symbol of an id whose definition was missed.
       if (truth_.allows_feed_gaps && update.kind != UpdateKind::kDefinition && !is_bound_[symbol_index]) return;
-      throw std::runtime_error(fmt::format("P2: a subscribed update was skipped silently: symbol={} kind={} index={}", FeedModel::get_symbol(symbol_index), static_cast<int>(update.kind), cursor.index));
+      throw std::runtime_error(fmt::format("P2: a subscribed update was skipped silently: symbol={} kind={} index={}",
+                                           FeedModel::get_symbol(symbol_index), static_cast<int>(update.kind),
+                                           cursor.index));
     });
   }
 }
@@ -272,6 +274,11 @@ void ReaderChecker::check_content(const Update& update, const Delivery& delivery
     return;
   }
   Update expected = truth_.feed.normalize_update(entry.update, truth_.epoch_hosts.at(epoch_));
+  // A host that leaves an abandoned epoch gets the predecessor's updates under this one, with that handler's times.
+  if (truth_.feed.get_fault_kinds().contains(FaultKind::kDifferentTimes) &&
+      delivery.sequence < truth_.first_sequences[epoch_]) {
+    expected.source_time_ns = update.source_time_ns;
+  }
   if (update.kind == UpdateKind::kDefinition) expected.flags |= update.flags & kWriterFlags;
   // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison): the feed zeroes unused bytes.
   require(std::memcmp(&update, &expected, sizeof(update)) == 0, "P1: an update differs from the feed");

@@ -257,12 +257,8 @@ Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug) {
     check_recovery(world, outcome);
     outcome.violation = world.truth.liveness_violation;
   } catch (const std::exception& error) {
-    // Another handler's ids explain any wrong content, and an earlier run's table also a wrong age.
-    const bool is_explained =
-        kinds.contains(FaultKind::kRestartSameId) || !std::string_view(error.what()).starts_with("P6");
-    outcome.has_undetectable_fault = world.truth.has_unverifiable_epoch && is_explained;
-    outcome.is_safety_violation = !outcome.has_undetectable_fault;
-    outcome.violation = outcome.is_safety_violation ? error.what() : world.truth.liveness_violation;
+    outcome.violation = error.what();
+    outcome.is_safety_violation = true;
   }
   if (!outcome.violation.empty()) world.write_log(outcome.violation);
   outcome.log = std::move(world.log);

@@ -24,8 +24,7 @@ struct Outcome {
   // Empty if every promise held. A wrong answer ends the run, and replaces an earlier liveness violation.
   std::string violation;
   bool is_safety_violation = false;
-  bool has_undetectable_fault = false;  // The run ended there, without a violation.
-  std::string log;                      // The topology, the faults and the changes of role.
+  std::string log;  // The topology, the faults and the changes of role.
   std::uint64_t digest = 0;
   std::uint64_t epoch_count = 0;
   std::uint64_t fresh_answer_count = 0;

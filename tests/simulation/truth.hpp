@@ -22,10 +22,8 @@ struct Truth {
   bool allows_feed_gaps = true;
   bool defers_liveness_violations = false;  // The run then continues, so that they cannot hide a wrong answer.
   std::string liveness_violation;           // The first one.
-  // A publisher has continued a table of possibly other ids, with no update to compare and no complete table of its
-  // own.
-  bool has_unverifiable_epoch = false;
   std::map<Epoch, std::uint32_t> epoch_hosts;
+  std::map<Epoch, std::uint64_t> first_sequences;  // Of each continuation.
   // By host index and update index: when the update reached that publisher's host, or would have if not lost.
   std::vector<std::vector<std::int64_t>> arrivals_ns;
   // By run index: the latest arrival of a message that was sent after the run was superseded.

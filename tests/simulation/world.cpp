@@ -45,11 +45,8 @@ void World::step() {
   for (std::uint32_t index = 0; index < hosts.size(); ++index) {
     network.advance(now_ns, [&](const Packet& packet) { hosts[packet.host_index]->deliver(packet); });
     if (index < feed_lines.size()) feed_lines[index].deliver_items(now_ns);
-    const std::uint64_t feed_sequence = hosts[index]->get_feed_sequence();
     hosts[index]->step(now_ns);
-    for (const StreamState& state : hosts[index]->take_started_epochs()) record_epoch(index, state, feed_sequence);
-    if (hosts[index]->get_active_epoch() != Epoch{})
-      published_feed_sequences_[index] = hosts[index]->get_feed_sequence();
+    for (const StreamState& state : hosts[index]->take_started_epochs()) record_epoch(index, state);
   }
   for (std::size_t index = 0; index < readers.size(); ++index) {
     try {
@@ -62,7 +59,7 @@ void World::step() {
   }
 }
 
-void World::record_epoch(std::uint32_t host_index, const StreamState& state, std::uint64_t previous_feed_sequence) {
+void World::record_epoch(std::uint32_t host_index, const StreamState& state) {
   if (!truth.epoch_hosts.emplace(state.epoch, host_index).second) throw std::runtime_error("P1: an epoch was reused");
   const Continuation& continuation = state.epoch_start.continuations[0];
   write_log(
@@ -70,17 +67,7 @@ void World::record_epoch(std::uint32_t host_index, const StreamState& state, std
                   host_index, state.epoch.counter, state.feed_session_id, state.get_feed_position().next_sequence,
                   state.get_complete_from(), continuation.previous_epoch.counter,
                   state.epoch_start.is_continuation() ? continuation.first_sequence + state.feed_sequence_offset : 0));
-  if (state.epoch_start.is_continuation())
-    previous_feed_sequence = continuation.first_sequence + state.feed_sequence_offset;
-  const std::uint64_t first_sequence = feed_lines[host_index].get_first_contiguous_sequence();
-  // An active publisher does not retain its feed.
-  const bool has_no_overlap =
-      previous_feed_sequence == first_sequence || previous_feed_sequence == published_feed_sequences_[host_index];
-  if (kinds.contains_any({FaultKind::kDifferentIds, FaultKind::kRestartSameId}) && has_no_overlap &&
-      state.get_complete_from() < first_sequence) {
-    truth.has_unverifiable_epoch = true;
-    write_log("the publisher's feed began exactly where the stream ended, so it had nothing to compare");
-  }
+  if (state.epoch_start.is_continuation()) truth.first_sequences[state.epoch] = continuation.first_sequence;
 }
 
 void World::generate_feed() {

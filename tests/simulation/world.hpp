@@ -51,11 +51,10 @@ struct World {
   std::string log;
 
  private:
-  void record_epoch(std::uint32_t host_index, const StreamState& state, std::uint64_t previous_feed_sequence);
+  void record_epoch(std::uint32_t host_index, const StreamState& state);
   void generate_feed();
   void run_old_sender();
 
-  std::map<std::uint32_t, std::uint64_t> published_feed_sequences_;  // By host index: where its last epoch ended.
   bool has_logged_violation_ = false;
   std::uint64_t feed_step_count_ = 0;
   std::int64_t next_feed_message_ns_ = 0;
