@@ -46,6 +46,9 @@ The last build on the quiet machine, median of three runs, in µs:
 | One symbol, Python | 17 | 44 |
 | A prefix of 111 symbols, C++ | 106 | 174 |
 
+The fingerprints first cost subscribers that never add anything. Each snapshot rewrote those of all bound ids, and a lapped reader of 400 symbols recovered in
+294 µs against 240 at 7e4c913. Rewriting only those that the snapshot had to look up gave 268 against 266 (medians of five alternating runs, busy development machine).
+
 ## What the random histories found
 
 The property test adds and removes symbols and prefixes between laps, symbol moves and epoch changes. It found two bugs in 800 seeds, and then none in 20,000:

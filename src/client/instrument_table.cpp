@@ -127,7 +127,6 @@ void InstrumentTable::bind(std::uint32_t handle, std::uint32_t instrument_id) no
   if (ids_[handle] != kNone) set_handle(ids_[handle], kNone);
   ids_[handle] = instrument_id;
   set_handle(instrument_id, handle);
-  if (is_filtered_) fingerprints_.record_symbol(instrument_id, instruments_[handle].symbol);
 }
 
 void InstrumentTable::unbind_all() noexcept {

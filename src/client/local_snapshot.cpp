@@ -79,6 +79,7 @@ void LocalSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState&
 
   InstrumentState& state = table_.get_instruments()[handle].state;
   table_.bind(handle, instrument_id);
+  if (table_.is_filtered()) subscribed_ids_.record_entry(instrument_id, entry.symbol);
   // This attempt can fail after it has overwritten `state`, and the next one can find another epoch. That one continues
   // the numbering, and a halt that ended in the gap leaves no other trace than the sequence.
   const bool is_different = is_same_epoch_ ? state.sequence != entry.sequence : !has_same_content(state, entry);

@@ -24,6 +24,10 @@ class SubscribedIds {
     prefetch_entry(instrument_id + kEntryPrefetchDistance);
     return bound_keys_.contains(instrument_id + 1);
   }
+  // A copied entry can have a newer symbol than the one that is_subscribed looked up.
+  void record_entry(std::uint32_t instrument_id, const Symbol& symbol) noexcept {
+    if (instrument_id >= known_count_) table_.get_fingerprints().record_symbol(instrument_id, symbol);
+  }
   // Follows a successful copy.
   void finish_copy() noexcept { source_ = Source::kTable; }
 
