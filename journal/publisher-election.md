@@ -30,7 +30,7 @@ only recovery servers are the publishers' has no third opinion in them.
 
 | Guess | What happened | Rule now |
 |---|---|---|
-| A session that starts after the host's last data is a restart | A feed 20 ms late opened a session that was 20 ms old | A young session waits for the apparent delay, up to 750 ms |
+| A session that starts after the host's last data is a restart | A feed 20 ms late opened a session that was 20 ms old | A restart of a session younger than 750 ms waits 800 ms, since the delay can still grow |
 | A process can remember superseded sessions | A restarted publisher heard only the old sender | The epoch names it |
 | A backoff of 200 ms ends alternation | Each publisher was better by another measure, or one could not send its probes | An undone takeover backs off for 4 to 64 s; a publisher that hears nobody stops trying |
 | Equal session and sequence mean equal content | A handler with other ids joined a silent feed | No continuation without a compared update |

@@ -80,7 +80,7 @@ std::uint64_t FeedFloor::get_minimum_sequence(const Candidate& candidate, std::i
     // A host that has just had data from a publisher that joined in mid-session cannot rule out a late feed.
     if (!start_ns && now_ns - data_time_ns < kMaxOpeningDelayNs) return state.get_feed_position().next_sequence;
     const std::int64_t delay_ns = now_ns - candidate.session_age_ns.value_or(0) - start_ns.value_or(kNoTimeNs);
-    if (delay_ns > kMaxOpeningDelayNs || now_ns - data_time_ns > delay_ns + kDelayMarginNs) return 0;
+    if (delay_ns > kMaxOpeningDelayNs || now_ns - data_time_ns > kMaxOpeningDelayNs + kDelayMarginNs) return 0;
   }
   // A position after a feed gap may be an outlier that the feed will never reach.
   const bool is_proven_late = candidate.session_age_ns && state.feed_gap.sequence == 0;
