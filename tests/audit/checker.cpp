@@ -196,8 +196,8 @@ class Checker {
   void check_age(const std::string& rule, std::int64_t fresh_time_ns, std::uint64_t next_sequence) {
     const FeedRecord& entry = *find_feed_record(get_feed_sequence(next_sequence));
     // A session's first message has updates, so that its position 1 precedes every entry.
-    // A standby knows that the state which it continues was exact until the arrival of the next message.
-    const bool counts_from_next = entry.session_id != session_id_ || next_sequence == continued_sequence_;
+    // The record of a continued epoch or of a feed gap has the arrival time of the message after it.
+    const bool counts_from_next = entry.session_id != session_id_ || next_sequence == boundary_sequence_;
     const FeedRecord& bound = counts_from_next && &entry != &feed_records_.back() ? (&entry)[1] : entry;
     const std::int64_t age_ns = fresh_time_ns - bound.time_ns;
     max_fresh_age_ns_ = std::max(max_fresh_age_ns_, age_ns);
@@ -225,6 +225,7 @@ class Checker {
                        " expected=", get_feed_sequence(record.sequence), " next=", record.feed_next_sequence);
     }
     start_span(record.sequence + 1, record.feed_next_sequence);
+    boundary_sequence_ = next_sequence_;
     for (std::uint8_t& fields : validity_) fields &= kDefinedBit;
     incomplete_count_ = validity_.size();
   }
@@ -260,7 +261,7 @@ class Checker {
     end_sequences_[epoch_] = next_sequence_;
     start_span(next_sequence_, get_feed_sequence(next_sequence_));
     epoch_ = epoch;
-    continued_sequence_.reset();
+    boundary_sequence_.reset();
   }
 
   // A lower epoch is allowed only after half a second without being live, and no epoch is ever replayed.
@@ -336,7 +337,7 @@ class Checker {
   void check_sample(const ReaderRecord& record) {
     const auto status = static_cast<Status>(record.code);
     check_status_callback(status);
-    if (!continued_sequence_) continued_sequence_ = next_sequence_;
+    if (!boundary_sequence_) boundary_sequence_ = next_sequence_;
     if (status != Status::kLive) {
       if (record.fresh_fields != 0) report_violation("fresh_but_not_live", "status=", furlong::get_name(status));
       if (status == Status::kStale && stale_since_ns_ &&
@@ -379,8 +380,8 @@ class Checker {
   std::optional<ReaderRecord> gap_;  // Awaits its snapshot.
   furlong::Epoch epoch_;
   std::uint64_t session_id_ = 0;
-  std::uint64_t feed_offset_ = 0;                        // Feed sequence minus stream sequence.
-  std::optional<std::uint64_t> continued_sequence_ = 0;  // next_sequence_ at the first sample of a continued epoch.
+  std::uint64_t feed_offset_ = 0;                       // Feed sequence minus stream sequence.
+  std::optional<std::uint64_t> boundary_sequence_ = 0;  // next_sequence_ after the last continuation or feed gap.
   std::uint64_t span_start_ = 0;
   std::uint64_t next_sequence_ = 0;
   std::vector<std::uint8_t> validity_;  // What the snapshot and the later updates allow to be valid.

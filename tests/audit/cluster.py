@@ -156,10 +156,10 @@ class Cluster:
                           "socket_count": sum(path.is_socket() for path in (directory / "fd").iterdir()),
                           **{f"{key}_kib": int(value) for key, value in sizes}}
                 print(json.dumps(sample), file=file)
-            usages = [os.statvfs(host.directory) for host in self.emulated_hosts.values()]
+            file_names = [name for _, _, names in os.walk(self.plan.segment_directory) for name in names]
             sample = {"name": "tmpfs", "process_id": 0, "time_ns": get_time_ns(),
                       "steal_time_ns": read_steal_time_ns(),
-                      "file_count": sum(usage.f_files - usage.f_ffree for usage in usages),
+                      "file_count": sum(not name.endswith(".old") for name in file_names),
                       "world_accessible_count": sum(path.stat().st_mode & 0o7 != 0 for path in
                                                     Path(self.plan.segment_directory).glob("*/*.segment"))}
             print(json.dumps(sample), file=file)

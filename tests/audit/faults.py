@@ -25,7 +25,7 @@ class Episode:
     may_change_epoch: bool = False
     may_lose_feed: bool = False  # No running publisher has the complete feed.
     is_failover: bool = False  # The active publisher stopped, and nothing else happened.
-    failed_host: str = ""  # Of that publisher.
+    failed_host: str = ""  # Of the publisher that stopped or was displaced.
     wiped_hosts: list[str] = field(default_factory=list)  # They lost their segment.
 
 
@@ -272,7 +272,8 @@ class FaultFactory:
         return self.signal_processes(episode, [self.standby.get_writer_name()])
 
     def make_cut_off_standby(self) -> Fault:
-        episode = Episode(self.standby.name, targets=[self.standby.name], may_change_epoch=True)
+        episode = Episode(self.standby.name, targets=[self.standby.name], may_change_epoch=True,
+                          failed_host=self.active.name)
         return self.cut_off_host(episode, self.standby, self.random.choice([STREAM_PORTS, ""]))
 
     def make_kill_both_publishers(self) -> Fault:
