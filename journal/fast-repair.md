@@ -55,3 +55,27 @@ A spinning server costs a core. `nak-storm` has 57 sleeping hosts, whose own 500
 
 Only requests of up to 64 kB get the short timer and a hedge. In simulation, a shared outage of 0.1 or 2 ms in a burst, on 60 or 250 hosts, with a
 round trip of 30 µs or 3 ms, costs one request from each host, two at the root, and 1.05 times the lost bytes. All eight cases are the same as before.
+
+## Real processes
+
+Commit 770d826, three runs, alternating with 7e4c913 where that has the scenario. The machine ran nothing else, but its hypervisor was busy: the
+noise floor, an empty loop's p99.9, was 43 to 1,327 µs in the loss scenarios. So these tails are upper bounds, and most latency targets are not shown to be met.
+
+| Scenario | Measure | Median | Best | Worst | Target |
+|---|---|---|---|---|---|
+| `loss-0.1-percent` | Worst reader's p99.9 | 1,515 µs | 195 µs | 5,821 µs | 200 µs |
+| `loss-1-percent` | p99.9 | 719 µs | 692 µs | 2,981 µs | 200 µs |
+| `loss-1-percent` | `min_live_fraction` | 0.993 | 0.994 | 0.986 | 0.999 |
+| `loss-5-percent` | p99.9 | 1,885 µs | 1,182 µs | 4,236 µs | 500 µs |
+| `loss-5-percent` | `min_live_fraction` | 0.991 | 0.997 | 0.982 | 0.99 |
+| `loss-20-percent` | `min_live_fraction` | 0.967 | 0.969 | 0.782 | 0.9 |
+| `nak-storm` | Outage's end to live | 26 ms | 10 ms | 32 ms | 5 ms |
+| `nak-storm` at 7e4c913 | Outage's end to live | 74 ms | 15 ms | 107 ms | |
+| `nak-storm` | Amplification | 1.33 | 1.26 | 1.54 | 1.5 |
+| `nak-storm` at 7e4c913 | Amplification | 1.25 | 1.19 | 3.00 | |
+
+One run of `loss-1-percent` at 43ccc4d, on a development machine with a floor of 33 µs, had a p99.9 of 187 µs and was live for 0.999.
+Two runs of `many-hosts` had their last reader live after 612 and 855 ms, against 1,347 and 1,940 at 7e4c913.
+
+On a development machine with a load average near 100, four of seven `nak-storm` runs of 43ccc4d and 32fbd5f (two of the seven with 15M/s bursts) fell behind for most of the run, with an
+amplification of 9 to 98. None of five runs of 7e4c913 did. The [false overruns](recovery-pacing.md#what-failed) were fixed afterwards, but were not shown to be the cause.

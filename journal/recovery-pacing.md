@@ -35,3 +35,13 @@ The first request is unlimited, so a healthy link and a shared outage are as fas
 - "Most of a transfer is missing" first counted as an overrun. With 250 hosts on 32 busy cores it fired 5 and 9 times in two runs without one socket drop.
   A preempted server or a multicast that a host joined late looks the same. An overrun now requires lost live data.
 - The age of live data includes the host's own backlog, which repairs bypass. The time since the live socket was last empty is now subtracted.
+
+## Real processes
+
+`narrow-link` uses `tc tbf` with a 5 ms queue. In three runs on a busy development machine, the reader was first live 312 ms (293-318) after the outage at
+66 MB/s, and 798 ms (790-821) at 57.75 MB/s. Those are 1.2 and 1.05 times the stream's usual 55 MB/s. Both times are shorter than that spare rate allows, so the stream took less
+during the transfer, and the simulation is the stricter test.
+
+The scenario first had both links at once, and all remote hosts were stale together, also those without a limit. The shaper delivers single datagrams on the
+sender's core, of which it took 34%, so the slowest link probably paced the sender. A switch does that work itself. The repeated opening of the generated feed, with its
+48-byte records, also exceeded the links every second. The scenario now has one link and one opening.
