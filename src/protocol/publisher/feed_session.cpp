@@ -94,8 +94,8 @@ std::uint64_t FeedSession::find_superseded_session_id() const noexcept {
   for (const std::uint64_t session_id :
        {previous_session_id_.value_or(0), is_stream_parallel() ? 0 : state.feed_session_id,
         state.epoch_start.session.superseded_session_id}) {
-    if (session_id != 0 && session_id < feed_id_ && (own_id - session_id) % kSessionRestartIncrement != 0)
-      return session_id;
+    const bool is_earlier = session_id < feed_id_ || (session_id == previous_session_id_ && admission_.has_opening());
+    if (session_id != 0 && is_earlier && (own_id - session_id) % kSessionRestartIncrement != 0) return session_id;
   }
   return 0;
 }

@@ -40,7 +40,7 @@ bool FeedFloor::is_superseded(const Candidate& candidate, std::int64_t now_ns) c
   if (state.get_feed_position().next_sequence == 1 && silence_ns >= kMaxOpeningDelayNs) return false;
   for (const auto& [superseded_id, superseded_ns] : superseded_sessions_) {
     if (session_id != superseded_id || now_ns - superseded_ns >= kTimeoutNs) continue;
-    const bool may_be_late_opening = session_id < state.feed_session_id && silence_ns < kMaxOpeningDelayNs;
+    const bool may_be_late_opening = silence_ns < kMaxOpeningDelayNs;
     if (may_be_late_opening || !has_started_after(candidate, superseded_ns, now_ns)) return true;
   }
   if (session_id == 0 || session_id != session.superseded_session_id) {
