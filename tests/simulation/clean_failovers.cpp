@@ -8,13 +8,6 @@ namespace {
 constexpr std::int64_t kMaxFailoverNs = 500 * kMillisecondNs;
 constexpr std::uint32_t kLivePortMask = 1;
 
-std::size_t count_ready_standbys(const World& world) {
-  return std::ranges::count_if(world.hosts, [&](const auto& host) {
-    return host->get_publisher() != nullptr && world.now_ns >= host->writer_thread.paused_until_ns &&
-           host->get_counters()[Counter::kIsStandbyReady].get() != 0;
-  });
-}
-
 // Of the readers on hosts without a publisher.
 std::uint64_t count_gaps(const World& world) {
   std::uint64_t gap_count = 0;
@@ -62,7 +55,7 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
   bool fails_again = world.feed_lines.size() > 2 && world.random.draw_percent(50);
   // If the first publisher returned at once, it could succeed the second one with a snapshot and an empty ring.
   end_epoch(world, host_index, fails_again ? 200 * kMillisecondNs : 0);
-  const std::int64_t start_ns = world.now_ns;
+  std::int64_t start_ns = world.now_ns;
   // A short pause needs no takeover.
   const auto has_ended = [&] {
     const std::optional<Epoch> settled_epoch = world.find_settled_epoch();
@@ -76,6 +69,7 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
     if (last_epoch > epoch && std::exchange(fails_again, false)) {
       lose_last_datagrams(world, last_host_index);
       end_epoch(world, last_host_index, 0);
+      start_ns = world.now_ns;
     }
   }
   if (!has_ended()) world.truth.report_liveness_violation("P5: no takeover" + world.describe_readers());
@@ -95,7 +89,7 @@ std::int64_t run_clean_failovers(World& world, std::int64_t end_ns) {
   while (world.now_ns < end_ns) {
     world.run_for(world.random.draw(1, world.random.choose({1, 100}) * kMillisecondNs));
     const std::optional<Epoch> epoch = world.find_settled_epoch();
-    if (!epoch || count_ready_standbys(world) + 1 != world.feed_lines.size() ||
+    if (!epoch || world.count_ready_standbys() + 1 != world.feed_lines.size() ||
         world.hosts[world.truth.epoch_hosts.at(*epoch)]->get_active_epoch() != epoch) {
       continue;
     }

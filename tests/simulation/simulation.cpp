@@ -103,6 +103,8 @@ class CrashSchedule {
       }
       if (epoch > crashed_epoch_) crashed_epoch_.reset();
     } else if (epoch && world.now_ns - crash_ns_ > kCrashIntervalNs) {
+      // A rare feed may not have had an update yet that the restarted standby could compare.
+      if (world.kinds.contains(FaultKind::kRareHeartbeats) && world.count_ready_standbys() == 0) return;
       const std::uint32_t host_index = world.truth.epoch_hosts.at(*epoch);
       world.hosts[host_index]->crash_writer(world.now_ns + world.random.draw(0, 20 * kMillisecondNs));
       world.write_log(fmt::format("host={} crash the active publisher", host_index));

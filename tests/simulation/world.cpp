@@ -118,6 +118,13 @@ std::optional<Epoch> World::find_settled_epoch() const {
   return epoch;
 }
 
+std::size_t World::count_ready_standbys() const {
+  return std::ranges::count_if(hosts, [&](const auto& host) {
+    return host->get_publisher() != nullptr && now_ns >= host->writer_thread.paused_until_ns &&
+           host->get_counters()[Counter::kIsStandbyReady].get() != 0;
+  });
+}
+
 std::string World::describe_readers() const {
   std::string text;
   for (std::size_t index = 0; index < readers.size(); index += kReadersPerHost) {

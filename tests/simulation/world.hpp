@@ -30,6 +30,7 @@ struct World {
   void send_feed_item(const FeedItem& item);
   // The epoch of the only active publisher, if every reader is live in it.
   [[nodiscard]] std::optional<Epoch> find_settled_epoch() const;
+  [[nodiscard]] std::size_t count_ready_standbys() const;
   [[nodiscard]] std::string describe_readers() const;
   void write_log(const std::string& text);
 
