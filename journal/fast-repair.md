@@ -75,6 +75,7 @@ noise floor, an empty loop's p99.9, was 43 to 1,327 µs in the loss scenarios. S
 | `nak-storm` at 7e4c913 | Amplification | 1.25 | 1.19 | 3.00 | |
 
 One run of `loss-1-percent` at 43ccc4d, on a development machine with a floor of 33 µs, had a p99.9 of 187 µs and was live for 0.999.
+Three later runs there, with floors of 46 to 80 µs, had 1.7 to 3.3 ms and 0.977 to 0.985.
 Two runs of `many-hosts` had their last reader live after 612 and 855 ms, against 1,347 and 1,940 at 7e4c913.
 
 On a development machine with a load average near 100, four of seven `nak-storm` runs of 43ccc4d and 32fbd5f (two of the seven with 15M/s bursts) fell behind for most of the run, with an
