@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit fe4cd69. It is the first on which `replay`, `same-host`, `cross-host`, `slow-readers` and `nak-storm` all
+The baseline is commit fe4cd69. It is the first on which `replay`, `same-host`, `cross-host`, `slow-readers` and `nak-storm` all
 run at full size with no violation and with a repair amplification of at most 3. Three runs on a quiet 32-vCPU machine:
 
 | Scenario | Result |
@@ -13,6 +13,6 @@ run at full size with no violation and with a repair amplification of at most 3.
 
 The last figure is above 1.05; [repair-coalescing.md](repair-coalescing.md#does-the-storm-reach-the-publisher) examines it.
 
-The NAK storm was the last of these to work, long after most of the tuning, so `baseline` is already fast and a comparison with it
+The NAK storm was the last of these to work, long after most of the tuning, so fe4cd69 is already fast and a comparison with it
 shows little. Commit d5cddca is the untuned reference: the starting design, with readers that poll a cursor. It did everything above
 except the storm at 10M updates/s, where its amplification was 5 to 22.

@@ -14,7 +14,7 @@ options. We read the code against that table again and found no mismatch.
 | An ICMP error from one host does not fail a call that concerns another | `udp_err` sets `sk_err` only with `IP_RECVERR` or on a connected socket | Right. Now tested |
 | The interface's MTU is the only one known at start-up | Experiment: `ip route add ... mtu 1200` | **Wrong.** The daemon started. It now reads `IP_MTU` for both groups and every host, refuses an MTU that reaches nobody, and logs one that misses some hosts. The first version missed the group's route: with a bound source and no `IP_MULTICAST_IF`, the kernel skips the routing table |
 | A group membership lasts as long as its socket | Experiment: delete a veth interface and create it again | **Wrong.** Multicast stopped for good, and the host followed the stream only through status messages and repairs. A daemon now exits when its interface's index changes. It polls `if_nametoindex`, since a netlink dump can wait for the RTNL lock on the thread that feeds the watchdog |
-| The writer lock ends with its process | flock(2): the lock belongs to the open file description, which `fork` shares | **Wrong.** `O_CLOEXEC` covers only `exec`. A forked helper of a killed feed handler kept the lock and a live-looking statistics file, so no successor could start. A POSIX record lock would not have freed the UDP ports. A `pthread_atfork` handler now replaces all of these descriptors in the child. The statistics file is mapped through a second descriptor, because a mapping holds the description too |
+| The writer lock ends with its process | flock(2): the lock belongs to the open file description, which `fork` shares | **Wrong.** `O_CLOEXEC` covers only `exec`. A forked child of a killed feed handler kept the lock and a live-looking statistics file, so no successor could start. A POSIX record lock would not have freed the UDP ports. A `pthread_atfork` handler now replaces all of these descriptors in the child. The statistics file is mapped through a second descriptor, because a mapping holds the description too |
 | A reader can hold nothing that the writer needs, also across `fork` and `exec` | It has a read-only mapping and its own statistics file; the lock file has mode 0600 | Right. Tested with a writer, a member of `segment_group` and an outsider as three unprivileged users |
 | Retrying `posix_fallocate` after `EINTR` makes progress | `shmem_fallocate` undoes the whole allocation; until a change proposed in March 2024 it did so for any pending signal | **Wrong** on those kernels, under a timer that is shorter than the allocation. Signals are now blocked for the call. The test imitates that behaviour with a linker wrapper |
 | The library's threads do not affect the program's signals | Experiment: block SIGTERM after constructing a `Publisher`, then `sigwaitinfo` | **Wrong.** The signal went to an internal thread and ended the process. They now start with signals blocked |

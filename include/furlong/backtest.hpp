@@ -46,7 +46,7 @@ class Backtest {
   // Valid as long as the backtest. Its wait returns at once, and its get_time_ns is the recorded time.
   [[nodiscard]] Subscriber& get_subscriber() const noexcept { return *subscriber_; }
 
-  // Takes the place of Subscriber::wait: unless poll has work, it advances the clock to the next event, but by at most
+  // Replaces Subscriber::wait: unless poll has work, it advances the clock to the next event, but by at most
   // timeout_ns. Returns false once everything has been delivered. Throws std::runtime_error at bad input.
   [[nodiscard]] bool advance_clock(std::int64_t timeout_ns = std::numeric_limits<std::int64_t>::max());
 
@@ -83,7 +83,7 @@ class ScriptedBacktest final : public Backtest {
   // Any kind but a definition. It replaces the instrument id, and a source time of 0.
   void add_update(std::string_view symbol, const Update& update);
 
-  // Lets time pass. The subscriber stays live or stale.
+  // Advances the clock by duration_ns. The subscriber stays live or stale.
   void add_delay(std::int64_t duration_ns);
   // While stale, updates are still delivered, but nothing is fresh.
   void set_stale(bool is_stale);

@@ -17,7 +17,7 @@ class SegmentProvider {
   [[nodiscard]] virtual std::optional<SegmentView> find_new_segment() = 0;
   // Unmaps the segment returned last if it was removed or replaced. True if it did, which invalidates its view.
   [[nodiscard]] virtual bool release_removed_segment() noexcept { return false; }
-  // False if the segment and the clock advance only between a subscriber's calls, so that waiting is useless.
+  // False if the segment and the clock advance only between a subscriber's calls, so that waiting has no effect.
   [[nodiscard]] virtual bool is_real_time() const noexcept { return true; }
 };
 

@@ -313,7 +313,7 @@ TEST_P(FeedAdmissionTest, CaptureFromBeforeALateJoinIsNoRestart) {
   EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
 }
 
-TEST_P(FeedAdmissionTest, LateLineNeitherVouchesForAnEarlierRunNorDiscardsTheNewOpening) {
+TEST_P(FeedAdmissionTest, LateLineNeitherConfirmsAnEarlierRunNorDiscardsTheNewOpening) {
   position_ = {kSession + 1, 900};
   send(make_opening(0, "IBM", 200));
   send_heartbeats(10);
@@ -390,7 +390,7 @@ TEST_P(FeedAdmissionTest, EarlierSessionThatRanBesideTheCurrentOneIsSuperseded) 
   EXPECT_THAT(sink_.get_session_ids(), ElementsAre(kSession));
 }
 
-TEST_P(FeedAdmissionTest, HeartbeatWithoutAPositionDoesNotVouchWhileMessagesAreIgnored) {
+TEST_P(FeedAdmissionTest, HeartbeatWithoutAPositionRenewsNoFreshnessWhileMessagesAreIgnored) {
   send_at({kSession + 1, 1}, make_opening(0, "IBM", 200));
   for (const std::optional<Price> expected_bid : {std::optional<Price>(200), std::optional<Price>()}) {
     send({make_bid(0, 101)});

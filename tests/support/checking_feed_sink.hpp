@@ -38,7 +38,7 @@ class CheckingFeedSink final : public FeedSink {
   [[nodiscard]] std::string_view get_violation() const noexcept { return violation_; }
   [[nodiscard]] const std::vector<std::uint64_t>& get_session_ids() const noexcept { return session_ids_; }
   [[nodiscard]] const StateTable& get_table() const noexcept { return table_; }
-  // The time as of which the feed has vouched for the table.
+  // The newest origin time at which the table is known to be current.
   [[nodiscard]] std::int64_t get_origin_time_ns() const noexcept { return origin_time_ns_; }
 
  private:

@@ -1,0 +1,88 @@
+# Journal
+
+Each entry records one decision: the problem, the options and their measurements. Figures and names are those of the time of
+writing. [docs/](../README.md#documentation) describes the present.
+
+## Measurements and comparisons
+
+- [The figures of 0.2.0](figures-0.2.0.md)
+- [The baseline](baseline.md)
+- [Rooflines on one host](rooflines.md)
+- [The highest rate on one host](highest-rate.md)
+- [Where the latency tail comes from](tail-latency.md)
+- [The highest multicast rate](network-throughput.md)
+- [1,200 readers on one machine](full-scale.md)
+- [Separate machines](separate-machines.md)
+- [How Aeron is tuned for the comparison](aeron-comparison.md)
+- [What we take from other systems, and what we reject](prior-art.md)
+
+## The segment and the subscriber
+
+- [What readers poll, and how slots are stored](ring-polling.md)
+- [An id index beside the ring](id-index.md)
+- [Huge pages](huge-pages.md)
+- [From slot to callback](subscriber-path.md)
+- [A filtered subscriber's snapshot](filtered-snapshots.md)
+- [Replay or snapshot, as lag grows](replay-or-snapshot.md)
+- [Conflation in the subscriber](conflation.md)
+- [Adding a symbol to a running subscriber](changing-subscriptions.md)
+- [Last values of user-defined kinds](user-defined-kinds.md)
+- [The cost of a Python callback](python-callbacks.md)
+- [Python batches: where one ends](python-batches.md)
+
+## The network
+
+- [Wire records: 40 bytes, delta-coded, or 24 bytes](wire-records.md)
+- [Sending from the publishing thread against a sender thread](sender-thread.md)
+- [Where the 7 µs of one send goes](send-cost.md)
+- [UDP sockets: what the kernel does, and what `UdpSocket` does about it](udp-sockets.md)
+- [Running without UDP offloads](socket-accelerators.md)
+- [One loop for each role, over a two-way transport](host-loop.md)
+- [A relay joins what it receives before it forwards it](relay-batching.md)
+- [Leaving a slow relay](relay-selection.md)
+- [Mirroring](mirroring.md)
+
+## Freshness and recovery
+
+- [Freshness without synchronized clocks](freshness-and-clocks.md)
+- [Which server a host takes its clock bound from](clock-source.md)
+- [Making a loss cost one round trip](fast-repair.md)
+- [Repairing a shared loss once](repair-coalescing.md)
+- [Recovery over a link with little spare rate](recovery-pacing.md)
+- [Partial snapshots: numbering continues across epochs](partial-snapshots.md)
+- [A new host in 50 ms](new-host.md)
+
+## Failover
+
+- [A failover that continues the stream](continuation.md)
+- [Which publisher may be active](publisher-election.md)
+- [What a standby starts its epoch from](standby-state.md)
+- [A linked standby that keeps up](linked-standby.md)
+- [A standby that is paused often, or sleeps](paused-standby.md)
+- [Planned handover, and how fast a writer comes back](handover-and-restart.md)
+
+## Feeds and files
+
+- [Admitting a feed that misbehaves](feed-admission.md)
+- [Instrument state, feed gaps and symbols](state-and-feed-gaps.md)
+- [Arbitrating two feed lines without overstating freshness](live-feed-arbitration.md)
+- [The generator and open-loop pacing](feed-generator.md)
+- [Feed files and recordings](feed-files-and-recordings.md)
+- [Version 2 of feed files and recordings](file-format-2.md)
+- [Backtests](backtests.md)
+
+## Building and operating
+
+- [Which libraries are installed, and how long a first build takes](libraries-and-build.md)
+- [Operating a cluster](operating-a-cluster.md)
+- [Whether `furlong top` slows the writer](observing-the-writer.md)
+- [The code's assumptions about Linux and about its surroundings](linux-assumptions.md)
+
+## Verification
+
+- [The audit](audit.md)
+- [Checking every update without disturbing the measurement](scenario-oracle.md)
+- [Deterministic simulation](simulation.md)
+- [Simulating a feed that misbehaves](simulated-feed-faults.md)
+- [Checking the segment and the subscriber](checking-shared-memory.md)
+- [Model-checking epochs, and fuzzing the parsers](epoch-model-and-fuzzing.md)
