@@ -11,7 +11,7 @@ run at full size with no violation and with a repair amplification of at most 3.
 | `slow-readers` | Publisher rate ratio 1.00, latency ratio 0.98 to 1.04 |
 | `nak-storm` | Amplification 1.07 to 1.12, everyone live within 134 ms, publisher rate ratio 1.00, **latency ratio 1.09 to 1.73** |
 
-The last figure is above 1.05; [repair-coalescing.md](repair-coalescing.md#does-the-storm-reach-the-publisher) examines it.
+The last figure is above 1.05; [repair-coalescing.md](repair-coalescing.md#60-hosts-on-32-cores) examines it.
 
 The NAK storm was the last of these to work, long after most of the tuning, so fe4cd69 is already fast and a comparison with it
 shows little. Commit d5cddca is the untuned reference: the starting design, with readers that poll a cursor. It did everything above
