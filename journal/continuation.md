@@ -45,7 +45,7 @@ Two publishers without a fault, at 2M updates/s with bursts. One run each, and n
 | Busy, load 60 to 120 | 3 ms | 30 s | 1 |
 
 With 3 ms, 15 crashes at 2M/s on the quiet machine had the other hosts live after 3.7 ms at the median and 4.1 ms at worst. So 3 ms
-is the default. It grows with `max_age`, since a reader that accepts 50 ms gains nothing from it. A displaced publisher quadruples
+is the default. It grows with `max_age`: at first to three times that, [which was wrong](full-scale.md#continuation-made-its-failover-slower), and now to a quarter. A displaced publisher quadruples
 its timeout for 10 s, which took 20 simulated stalls of 8 ms from 10 takeovers to 1.
 
 ## What failed: a constant 10M updates/s

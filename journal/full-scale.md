@@ -84,3 +84,20 @@ the bursts reached 9.7, 10.1 and 9.35M/s, so two were under the target of 9.9. T
 
 - The standby's new feed thread was suspected, since the failure appeared after it. The commit before it failed worse.
 - The gather was expected to be a small part of the scan. It is 0.56 ns a key from L1, so no loop around it can halve the cost. A Bloom filter in registers does.
+
+## Continuation made its failover slower
+
+At 2f66b01 the last reader was live 435, 518 and 520 ms after the crash on the quiet machine, against 261, 453 and 226 ms at 7e4c913. So two runs of three
+violated P5. The old failover discarded the half million updates of its 50 ms. Now 1,200 readers on shared cores process all of them, at the end of a burst that
+they already lag, and two spinning recovery servers take two of their 27 cores.
+
+| Change, each added to those above (busy development machine) | Median reader, ms | Last reader, ms |
+|---|---|---|
+| `takeover_timeout` 3 × `max_age`, capped at 50 ms | 179 | 379 |
+| A quarter of `max_age`: 12.5 ms | 84, 85 | 356, 323 |
+| A subscriber that replays for 200 ms without becoming fresh takes a snapshot | 82, 57 | 304, 250 |
+
+The guess that a reader with a large `max_age` gains nothing from a short timeout was wrong. A takeover within `max_age` makes nobody stale, and the backlog is smaller.
+
+The last readers lagged by more than `max_age` and less than `max_lag`, where a subscriber was stale but never took a snapshot. One that only kept pace would have
+become blind. The bound costs such readers about a quarter more gaps: 4,316 and 4,747 in the run, against 3,637.

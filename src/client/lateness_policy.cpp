@@ -8,6 +8,7 @@ namespace {
 constexpr std::int64_t kSnapshotRetryNs = 100 * kMicrosecondNs;
 constexpr std::int64_t kEntryCopyNs = 50;
 constexpr std::int64_t kMinMaxLagNs = 50 * kMillisecondNs;
+constexpr std::int64_t kMaxStaleReplayNs = 200 * kMillisecondNs;
 constexpr std::int64_t kLagChecksPerMaxLag = 256;
 // A backlog this short is replayed however old it is, unless the replay itself takes max_lag_ns.
 constexpr std::uint64_t kShortBacklog = 8192;
@@ -36,6 +37,10 @@ void LatenessPolicy::record_live() noexcept {
 }
 
 bool LatenessPolicy::check_lag(const BatchReader& reader, std::int64_t now_ns) noexcept {
+  // A subscriber that only keeps pace, with a lag between max_age and max_lag, would otherwise stay stale.
+  const bool is_stuck = now_ns - std::max(fresh_ns_, caught_up_ns_) > std::max(max_lag_ns_, kMaxStaleReplayNs);
+  const std::int64_t lag_limit_ns = is_stuck ? std::min(max_age_ns_, max_lag_ns_) : max_lag_ns_;
+  if (reader.get_fresh_until_ns() >= now_ns + max_age_ns_ - lag_limit_ns) return false;
   // Every update is old when the publisher itself is late, and loading the cursor at each poll would slow it further.
   if (now_ns < next_lag_check_ns_) return false;
   next_lag_check_ns_ = now_ns + max_lag_ns_ / kLagChecksPerMaxLag;
@@ -44,7 +49,7 @@ bool LatenessPolicy::check_lag(const BatchReader& reader, std::int64_t now_ns) n
   const BatchReader::Lag lag = reader.measure_lag();
   const bool is_replay_slow = now_ns - replay_since_ns_ > max_lag_ns_;
   // Another snapshot would leave this subscriber as far behind as the last one did, so that lag does not count.
-  return lag.duration_ns > max_lag_ns_ + snapshot_cost_ns_ && (lag.record_count > kShortBacklog || is_replay_slow);
+  return lag.duration_ns > lag_limit_ns + snapshot_cost_ns_ && (lag.record_count > kShortBacklog || is_replay_slow);
 }
 
 }  // namespace furlong

@@ -25,8 +25,9 @@ class LatenessPolicy {
 
   // True if a snapshot should replace the replay.
   [[nodiscard]] bool check_lateness(const BatchReader& reader, std::int64_t now_ns) noexcept {
-    return !replay_until_lapped_ && reader.get_fresh_until_ns() < now_ns + max_age_ns_ - max_lag_ns_ &&
-           check_lag(reader, now_ns);
+    if (reader.get_fresh_until_ns() < now_ns) return !replay_until_lapped_ && check_lag(reader, now_ns);
+    fresh_ns_ = now_ns;
+    return false;
   }
   [[nodiscard]] bool can_take_snapshot(std::int64_t now_ns) const noexcept { return now_ns >= next_snapshot_ns_; }
 
@@ -39,6 +40,7 @@ class LatenessPolicy {
   std::int64_t max_copy_ns_ = 0;
   std::int64_t replay_since_ns_ = kNoTimeNs;  // The last poll that started without a known backlog.
   std::int64_t caught_up_ns_ = kNoTimeNs;     // The poll before that one, which left no backlog.
+  std::int64_t fresh_ns_ = kNoTimeNs;         // The last poll that started within max_age.
   std::int64_t last_poll_ns_ = kNoTimeNs;
   // From the start of the last snapshot to the next poll, callbacks included. It counts until the subscriber is live.
   std::int64_t snapshot_start_ns_ = kNoTimeNs;

@@ -63,6 +63,25 @@ TEST_F(FreshnessWithLongRing, SlowStatusCallbackDoesNotFlapWhileCatchingUp) {
   EXPECT_THAT(statuses, ElementsAre("stale", "live"));
 }
 
+TEST_F(FreshnessWithLongRing, SubscriberThatOnlyKeepsPaceTakesSnapshot) {
+  constexpr std::int64_t kUpdateIntervalNs = 10 * kMicrosecondNs;
+  subscribe();
+  for (int count = 0; count < 1000; ++count, test_time_ns += kUpdateIntervalNs) host.publish_quotes(0, 1);
+  log.after_event = [&](const std::string&) {
+    test_time_ns += kUpdateIntervalNs;
+    host.publish_quotes(0, 1);
+  };
+  const auto poll_for = [&](std::int64_t duration_ns) {
+    for (const std::int64_t end_ns = test_time_ns + duration_ns; test_time_ns < end_ns; ++test_time_ns) {
+      subscriber->poll(log);
+    }
+  };
+  poll_for(150 * kMillisecondNs);
+  EXPECT_EQ(subscriber->get_status(), Status::kStale);
+  poll_for(100 * kMillisecondNs);
+  EXPECT_EQ(subscriber->get_status(), Status::kLive);
+}
+
 TEST_F(Freshness, SlowCallbackMakesLaterUpdatesAndQueriesStale) {
   subscribe();
   host.publish_quotes(0, 3);
