@@ -35,7 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--faults", nargs="+", choices=sorted(set(EPISODE_KINDS)), default=EPISODE_KINDS,
                         metavar="KIND", help="default: all that apply to the profile and the features, of %(choices)s")
     parser.add_argument("--profile", choices=PROFILES, default="full",
-                        help="full needs 24 cores, sleeping 8, and small and mistakes 2 (default: full)")
+                        help="full needs 32 cores, sleeping 8, and small and mistakes 2 (default: full)")
     parser.add_argument("--transport", choices=["multicast", "unicast"], default="multicast")
     parser.add_argument("--features", nargs="+", choices=FEATURES, default=[], metavar="FEATURE",
                         help="; ".join(f"{name}: {text}" for name, text in FEATURES.items()))

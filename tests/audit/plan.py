@@ -48,7 +48,7 @@ class Profile:
 
 
 PROFILES = {
-    # The brief's workload with every other default. It has 15 spinning threads.
+    # The brief's workload with every other default. It has 19 spinning threads.
     "full": Profile(),
     # The same workload for 8 cores.
     "sleeping": Profile(max_age_ns=20 * MILLISECOND_NS, is_sleeping=True),
