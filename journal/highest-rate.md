@@ -121,3 +121,30 @@ states. That was not measured. If it is right, the next step is a smaller slot a
 
 The search also found a bug. The hysteresis that delays `kLive` had no end, so a reader that stayed barely fresh with a backlog was stale for
 1.07 s without becoming blind. It now reports `kLive` at that deadline (8eff478).
+
+## The limit is shared cores, not memory bandwidth
+
+`scaling_probe` gives each thread either a pass over a 128 MB ring, far from the other threads, or 96 additions that use no memory. Nanoseconds a step for the
+median thread, in the one run of five that did not wait for the host's CPUs, and over all five:
+
+| Threads | Reading a slot | All five runs | Arithmetic | All five runs |
+|---|---|---|---|---|
+| 1 | 3.3 | 3.2-5.3 | 8.3 | 7.7-13.8 |
+| 10 | 4.1 | 4.1-6.9 | 8.4 | 8.4-13.9 |
+| 20 | 5.3 | 5.3-14.7 | 15.1 | 14.1-15.9 |
+
+Twenty threads read 240 GB/s, three times what 64M/s needs. But arithmetic runs at 55% of its speed, because most threads then share a core. So the guess was
+wrong, and the slot stays as it is. The publisher also shares one: offered 64M/s, it published 58 to 59M/s in the quiet runs, whatever its readers did.
+
+## The cost of recognizing a repeat
+
+[Feed admission](feed-admission.md) first hashed every update, to tell a repeat from a restart. Unpaced writer without readers, in M/s, over seven alternating runs on a
+busy development machine:
+
+| Variant | Median | Best |
+|---|---|---|
+| 7e4c913, which keeps nothing | 83.9 | 97.8 |
+| A digest of each update | 50.3 | 76.9 |
+| **Copies of the newest 2,048, and digests of the opening and of every 1,024th** | 60.7 | 89.6 |
+
+The runs have two levels, depending on whether the core is shared, so the best runs compare better than the medians. The remaining 8% is the price of that safety.

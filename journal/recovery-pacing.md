@@ -44,4 +44,5 @@ during the transfer, and the simulation is the stricter test.
 
 The scenario first had both links at once, and all remote hosts were stale together, also those without a limit. The shaper delivers single datagrams on the
 sender's core, of which it took 34%, so the slowest link probably paced the sender. A switch does that work itself. The repeated opening of the generated feed, with its
-48-byte records, also exceeded the links every second. The scenario now has one link and one opening.
+48-byte records, also exceeded the links every second. `narrow-link` has one link and one opening, which is lighter. The first form is kept
+as `two-narrow-links`. In one run at b470104 it had no violation, but recovery took 2.2 s and both readers were live for 37% of the time, which misses its target.

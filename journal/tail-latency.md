@@ -155,3 +155,35 @@ about 1 µs to 16 readers. Most of that is three trips through memory.
 |---|---|
 | The sender prefetches only the slots that it expects, by the last batch or by the cursor | Remote p50 0.1-0.3 µs lower, of 18, alternating inside three runs. Not taken |
 | A starting receiver opens its live socket last, so that less is queued | `new-host` p50 56-72 ms against 41-67. Its set-up after the socket is already short |
+
+## Attribution of each late update
+
+`tail_attribution` (bench/tail) runs a publisher at 10M/s, 20 readers and four empty spin loops in the same two seconds. Each thread logs its pauses above 15 µs, with
+the context switches and page faults in them. Each update above its reader's p99.9 is charged to the stall that covers most of its latency.
+
+Four of five runs at 24122e4 met a busy hypervisor: two empty loops alone gave 1.8 to 65 ms, and 93 to 100% of the late updates were in stalls with no event of the
+thread. The fifth, with no wait for the host's CPUs:
+
+| Measure | Value |
+|---|---|
+| Median reader's p99.9 | 75 µs |
+| The same from its own and the publisher's stalls, with no work | 57 µs |
+| The same from the first pair of empty loops | 49 µs |
+| The same from the second pair | 87 µs |
+| Stalls a second: median reader | 357 |
+| Stalls a second: publisher | 390 |
+| Stalls a second: empty loops | 352 to 366 |
+| Worst reader's p99.9 | 878 µs |
+
+| Cause of the updates above p99.9 | All readers | Worst reader |
+|---|---|---|
+| Publisher: interrupt or hypervisor | 57.0% | |
+| Reader: interrupt or hypervisor | 30.9% | |
+| Reader: preempted | 5.6% | 100% |
+| Publisher: preempted | 5.4% | |
+| No stall | 0.9% | |
+| Publisher: page fault | 0.2% | |
+
+A reader stalls as often as an empty loop, so statistics files and table misses make no stalls. The product's share is the 18 µs above the stalls alone: the time to
+publish and deliver what a stall has queued. It shrinks only with the cost of an update. The tool does not name the thread that preempted the worst reader,
+and it does not cover remote readers.

@@ -76,7 +76,7 @@ void StateTable::apply_special(const Update& update) noexcept {
 
 void StateTable::set_epoch(const Epoch& epoch) noexcept {
   state_.epoch = epoch;
-  state_.origin_time_ns = kNoTimeNs;  // The content has no known age until the feed speaks again.
+  state_.origin_time_ns = kNoTimeNs;  // The content has no known age until the next feed message.
 }
 
 }  // namespace furlong

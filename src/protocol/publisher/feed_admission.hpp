@@ -33,7 +33,7 @@ class FeedAdmission {
 
   // An arrival time shortly after now_ns is lowered to it, and a later one is refused.
   PublishResult admit_message(const FeedMessage& message, std::int64_t now_ns) noexcept;
-  // A heartbeat that names no position: the feed is where its last message left it. It vouches for the state only if
+  // A heartbeat that names no position: the feed is where its last message left it. It keeps the state fresh only if
   // that is the admitted position.
   void admit_heartbeat(std::int64_t arrival_time_ns, std::int64_t now_ns) noexcept;
   // Suspends all heartbeats until a message shows how many updates were lost.

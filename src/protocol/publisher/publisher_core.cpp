@@ -11,7 +11,7 @@ namespace {
 constexpr std::int64_t kResynchronizationIntervalNs = 100 * kMillisecondNs;
 // A request that no standby took up must not surprise one that starts later.
 constexpr std::int64_t kHandoverTimeoutNs = kSecondNs;
-// A held gap only delays the news that nothing is valid. After one that no standby could avoid, the next ones are
+// A held gap only delays the report that nothing is valid. After one that no standby could avoid, the next ones are
 // probably upstream of both too. The hold must outlast a round trip, which a usable max_age does.
 constexpr std::int64_t kMinGapHoldNs = 10 * kMillisecondNs;
 constexpr std::int64_t kMaxGapHoldNs = 50 * kMillisecondNs;

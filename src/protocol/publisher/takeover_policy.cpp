@@ -165,8 +165,8 @@ bool TakeoverPolicy::is_takeover_due(const StandbyStatus& own, std::int64_t now_
           ? kStartFactor * election_timeout_ns_
           : 0;
   // A standby that follows the stream must still precede a publisher that restarted without state.
-  const bool is_cheap = own.can_continue && has_seen_progress_ && receiver_.is_synchronized();
-  const std::int64_t backoff_ns = is_cheap ? std::min(backoff_ns_, election_timeout_ns_) : backoff_ns_;
+  const bool is_gapless = own.can_continue && has_seen_progress_ && receiver_.is_synchronized();
+  const std::int64_t backoff_ns = is_gapless ? std::min(backoff_ns_, election_timeout_ns_) : backoff_ns_;
   const auto has_expired = [&](const StallDetector& detector, std::int64_t factor, std::int64_t unit_ns) {
     return detector.get_stall_ns() >= factor * unit_ns + rank * unit_ns / 2 + start_delay_ns + backoff_ns;
   };
@@ -176,7 +176,7 @@ bool TakeoverPolicy::is_takeover_due(const StandbyStatus& own, std::int64_t now_
     return true;
   }
   if (!is_state_complete(own)) return has_expired(silence_, kIncompleteFactor, election_timeout_ns_);
-  if (has_expired(silence_, 1, is_cheap ? silence_timeout_ns_ : election_timeout_ns_)) return true;
+  if (has_expired(silence_, 1, is_gapless ? silence_timeout_ns_ : election_timeout_ns_)) return true;
   const bool is_late =
       has_expired(lag_, 1, election_timeout_ns_) || has_expired(staleness_, kStalenessFactor, election_timeout_ns_);
   if (!is_late || now_ns < next_preemption_ns_) return false;

@@ -285,7 +285,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   }
   if (message.epoch != epoch_ || epoch_ == Epoch{}) return;
   if ((status.flags & kOriginFlag) != 0) servers_.set_root(message.host_index, now_ns);
-  // This host's own server repeats the segment, which is no news of the epoch.
+  // This host's own server repeats the segment, which says nothing about the epoch.
   if (!is_synchronized_ && message.host_index != context_.host_index && transition_.on_status(status, now_ns)) {
     if (transition_.get_method() == Method::kSnapshot) {
       start_snapshot();

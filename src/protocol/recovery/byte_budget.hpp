@@ -14,12 +14,14 @@ class ByteBudget {
   explicit ByteBudget(std::uint64_t bytes_per_second) noexcept
       : ns_per_byte_(static_cast<double>(kSecondNs) / static_cast<double>(bytes_per_second)) {}
 
-  [[nodiscard]] bool is_available(std::int64_t now_ns) const noexcept { return paid_until_ns_ <= now_ns + kBurstNs; }
+  [[nodiscard]] bool is_available(std::int64_t now_ns) const noexcept {
+    return virtual_finish_time_ns_ <= now_ns + kBurstNs;
+  }
 
   // Returns true once for each kExhaustionNs in which the budget was the limit without a pause.
   bool charge(std::uint64_t size, std::int64_t now_ns) noexcept {
-    if (paid_until_ns_ < now_ns) paid_until_ns_ = busy_since_ns_ = now_ns;
-    paid_until_ns_ += static_cast<std::int64_t>(static_cast<double>(size) * ns_per_byte_);
+    if (virtual_finish_time_ns_ < now_ns) virtual_finish_time_ns_ = busy_since_ns_ = now_ns;
+    virtual_finish_time_ns_ += static_cast<std::int64_t>(static_cast<double>(size) * ns_per_byte_);
     if (now_ns - busy_since_ns_ < kExhaustionNs) return false;
     busy_since_ns_ = now_ns;
     return true;
@@ -31,7 +33,7 @@ class ByteBudget {
   static constexpr std::int64_t kExhaustionNs = 100 * kMillisecondNs;
 
   double ns_per_byte_;
-  std::int64_t paid_until_ns_ = kNoTimeNs;
+  std::int64_t virtual_finish_time_ns_ = kNoTimeNs;
   std::int64_t busy_since_ns_ = kNoTimeNs;
 };
 

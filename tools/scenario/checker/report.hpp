@@ -16,4 +16,7 @@ void add_publisher_figures(const CheckedRun& checked, Json& report, Json& histog
 
 [[nodiscard]] Json describe_histogram(const Histogram& histogram, bool includes_buckets = true);
 
+// One element of the report's `readers`.
+[[nodiscard]] Json describe_reader(const CheckedRun& checked, const CheckedReader& reader);
+
 }  // namespace furlong::scenario
