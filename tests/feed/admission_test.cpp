@@ -369,6 +369,13 @@ TEST_P(FeedAdmissionTest, LowerSessionWithoutAnOpeningIsAdoptedOnlyAfterTenSecon
   EXPECT_EQ(get_fresh_bid("IBM"), 200);
 }
 
+TEST_P(FeedAdmissionTest, JumpThatArrivedBeforeThePublishedUpdatesIsNotFollowed) {
+  const std::int64_t arrival_time_ns = now_ns_;
+  send({make_bid(0, 101)});
+  admit_message({kSession, kFarSequence, arrival_time_ns, make_opening(0, "IBM", 100)});
+  EXPECT_EQ(get_fresh_bid("IBM"), 101);
+}
+
 TEST_P(FeedAdmissionTest, SecondRestartReplacesAnOpeningThatAwaitsConfirmation) {
   send_at({2, 1}, make_opening(0, "IBM", 200));
   position_ = {2, 1};

@@ -211,7 +211,9 @@ PublishResult FeedAdmission::admit_jump(const FeedMessage& message) noexcept {
   const bool is_suspect = message.updates.empty()
                               ? may_predate_restart || message.first_sequence - next_sequence_ > kMaxPlausibleJump
                               : may_predate_restart && compare(previous_history_, message) == Match::kSame;
-  return is_suspect ? defer_message(message) : follow_message(message);
+  // One that arrived before a published update may be older than it, whatever its sequence says.
+  return is_suspect || message.arrival_time_ns < last_origin_time_ns_ ? defer_message(message)
+                                                                      : follow_message(message);
 }
 
 PublishResult FeedAdmission::admit_regression(const FeedMessage& message) noexcept {
@@ -354,6 +356,7 @@ inline void FeedAdmission::publish_valid_updates(std::span<const Update> updates
                                                  std::int64_t origin_time_ns) noexcept {
   const std::uint64_t first_sequence = std::exchange(next_sequence_, next_sequence_ + updates.size());
   sink_.apply_updates(first_sequence, updates, origin_time_ns);
+  last_origin_time_ns_ = origin_time_ns;
   history_.record(first_sequence, updates);  // After the sink, so that it adds no latency.
 }
 

@@ -109,6 +109,7 @@ class FeedAdmission {
   std::uint64_t next_sequence_ = 1;
   FeedGap last_gap_{};  // Of the current session.
   HeartbeatTarget heartbeat_target_ = HeartbeatTarget::kNone;
+  std::int64_t last_origin_time_ns_ = kNoTimeNs;  // Of the last published message.
   bool has_opening_ = false;
   bool is_last_message_published_ = false;
   bool has_unpublished_loss_ = false;
