@@ -23,9 +23,8 @@ struct FeedItem {
 // The path from the upstream feed into one publisher's process: a lossy link, a socket and the feed handler.
 class FeedLine {
  public:
-  FeedLine(const FeedModel& feed, const ClusterConfig& config, Host& host, std::uint32_t host_index, Random& random,
-           bool is_udp)
-      : feed_(feed), config_(config), host_(host), host_index_(host_index), random_(random), is_udp_(is_udp) {}
+  FeedLine(const FeedModel& feed, Host& host, std::uint32_t host_index, Random& random, bool is_udp)
+      : feed_(feed), host_(host), host_index_(host_index), random_(random), is_udp_(is_udp) {}
 
   // Returns the time at which the item reaches the host, unless it is lost.
   std::int64_t send_item(FeedItem item, std::int64_t now_ns);
@@ -58,7 +57,6 @@ class FeedLine {
   void drain_arbiter(std::int64_t scanned_ns);
 
   const FeedModel& feed_;
-  const ClusterConfig& config_;
   Host& host_;
   std::uint32_t host_index_;
   Random& random_;

@@ -22,7 +22,7 @@ World::World(const Random& generator, ClusterConfig cluster, bool allows_feed_ga
     }
     host.step(0);
     if (config.hosts[index].is_publisher) {
-      feed_lines.emplace_back(feed, config, host, index, random, kinds.contains(FaultKind::kUdpFeed));
+      feed_lines.emplace_back(feed, host, index, random, kinds.contains(FaultKind::kUdpFeed));
     }
   }
   truth.arrivals_ns.resize(feed_lines.size());
