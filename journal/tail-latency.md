@@ -187,3 +187,19 @@ thread. The fifth, with no wait for the host's CPUs:
 A reader stalls as often as an empty loop, so statistics files and table misses make no stalls. The product's share is the 18 µs above the stalls alone: the time to
 publish and deliver what a stall has queued. It shrinks only with the cost of an update. The tool does not name the thread that preempted the worst reader,
 and it does not cover remote readers.
+
+## The opening became slower
+
+After the writer began to keep one id for each symbol, `same-host` had a p99.9 of 171, 1,562, 203, 68 and 76 µs, against 74 to 91 µs at 7e4c913. Its opening is 0.24% of
+the run, and 10M/s leaves 100 ns for an update. Nanoseconds for each of the 120,000 updates that open 40,000 instruments, at 30 a call, in seven alternating runs on a busy
+development machine:
+
+| Variant, each added to those above | Median | Range |
+|---|---|---|
+| 7e4c913 | 38 | 32-41 |
+| With the symbol directory and feed admission | 94 | 74-137 |
+| The directory's pages are touched at start-up | 96 | 65-113 |
+| The buckets of the next definitions are prefetched | 78 | 47-87 |
+
+Page faults were the first guess, and gained nothing here. That change stays, because a fault on the publishing thread can take over 100 µs when the hypervisor must supply the page.
+The opening is still twice as slow as it was.

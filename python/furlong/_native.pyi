@@ -170,6 +170,9 @@ class Subscriber:
     def get_max_age_ns(self) -> int: ...
     def describe_staleness(self) -> str: ...
 
+_BacktestType = TypeVar("_BacktestType", bound="Backtest")
+
+
 class Backtest:
     def __init__(
         self,
@@ -203,8 +206,6 @@ class Backtest:
         on_status: Callable[[Status], object] | None = ...,
         on_change: Callable[[Change], object] | None = ...,
     ) -> int: ...
-
-_BacktestType = TypeVar("_BacktestType", bound=Backtest)
 
 class ScriptedBacktest(Backtest):
     def __init__(

@@ -42,7 +42,7 @@ class SegmentWriter : public SegmentView {
   // whose update should not be a fresh copy: see pack_record.
   template <typename GetUpdate>
   void append_updates(std::uint64_t update_count, GetUpdate get_update) noexcept {
-    for (std::uint64_t index = 0; index != update_count;) {
+    for (std::uint64_t index = 0, prefetch_index = 0; index != update_count;) {
       // The last update of the batch, the lap or staged_ is left to append_record.
       const std::uint64_t position = state_.ring_position;
       const std::uint64_t max_count =
@@ -54,6 +54,14 @@ class SegmentWriter : public SegmentView {
             [&](auto width) { return append_plain_updates<width>(index, max_count, get_update); });
       }
       const auto& timed = get_update(index++);
+      if (timed.update.kind == UpdateKind::kDefinition) [[unlikely]] {
+        // A session opens with a run of definitions, and the lookup of each new symbol is a cache miss.
+        const std::uint64_t end_index = std::min(update_count, index + kSymbolPrefetchDistance);
+        for (prefetch_index = std::max(prefetch_index, index); prefetch_index < end_index; ++prefetch_index) {
+          const auto& later = get_update(prefetch_index);
+          if (later.update.kind == UpdateKind::kDefinition) directory_.prefetch_symbol(later.update.symbol);
+        }
+      }
       append_record(timed.update, timed.origin_time_ns);
     }
   }
@@ -77,6 +85,7 @@ class SegmentWriter : public SegmentView {
 
  private:
   static constexpr std::uint64_t kMaxBatchSize = 128;
+  static constexpr std::uint64_t kSymbolPrefetchDistance = 32;
   // The table trails the cursor by up to this many records, so that its cache misses are over before it is written. A
   // store that misses would hold up the stores of the next slots.
   static constexpr std::uint64_t kMaxTableLag = 64;

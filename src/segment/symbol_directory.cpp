@@ -7,9 +7,17 @@
 #include "core/stream_name.hpp"
 
 namespace furlong {
+namespace {
+
+constexpr std::uint32_t kMaxPrefaultedCount = 65'536;
+
+}  // namespace
 
 SymbolDirectory::SymbolDirectory(std::uint32_t max_instruments) : first_ids_(std::bit_ceil(max_instruments), kNoId) {
   nodes_.reserve(max_instruments);
+  // Takes the page faults now, and not during the definitions that open a session.
+  nodes_.resize(std::min(max_instruments, kMaxPrefaultedCount));
+  nodes_.clear();
 }
 
 std::uint8_t SymbolDirectory::get_contradicted_defaults(const InstrumentState& state) noexcept {

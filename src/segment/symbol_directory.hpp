@@ -35,6 +35,8 @@ class SymbolDirectory {
     }
   }
 
+  void prefetch_symbol(const Symbol& symbol) const noexcept { __builtin_prefetch(&first_ids_[get_bucket(symbol)]); }
+
   // get_entry(id) is the table's entry before `update`, for any id. Resolving the result again changes nothing.
   template <typename GetEntry>
   [[nodiscard]] Resolution resolve_update(const Update& update, std::uint64_t displaced_symbols,
