@@ -17,7 +17,7 @@ from furlong_scenario.system import SECOND_NS, get_time_ns, run_command
 
 from .plan import BOOT_ID_PATH, UNLISTED_ADDRESS, UNLISTED_HOST_NAME, Host, Plan
 
-EXIT_TIMEOUT_S = 30
+START_TIMEOUT_S = EXIT_TIMEOUT_S = 30
 DRIFT_PPM = 99  # Faster or slower, so that two hosts differ by almost the default clock_drift_ppm.
 CLOCK_SPAN_NS = 10**6 * SECOND_NS  # Between the two lines of a clock file.
 
@@ -94,6 +94,14 @@ class Cluster:
         with (self.output_directory / f"{name}.log").open("a") as log:
             self.processes[name] = subprocess.Popen(self.make_command(name), stdin=subprocess.DEVNULL, stdout=log,
                                                     stderr=log)
+
+    def wait_for_interpreters(self) -> None:
+        """Python readers take seconds to start on two cores, which is no part of the product's recovery."""
+        deadline_s = time.monotonic() + START_TIMEOUT_S
+        for name in self.plan.list_reader_names() if self.plan.profile.has_feed_mistakes else []:
+            path = max(self.output_directory.glob(f"{name}.*.record"), key=lambda candidate: candidate.suffixes[-2])
+            while path.stat().st_size == 0 and time.monotonic() < deadline_s:
+                time.sleep(0.01)
 
     def write_config(self, text: str) -> None:
         new_path = self.output_directory / "cluster.new"

@@ -56,6 +56,7 @@ class Driver:
                                           get_wall_clock_offset_ns())
         for name in self.factory.random.sample([*names, FEEDER_NAME], len(names) + 1):
             self.cluster.start_process(name)
+        self.cluster.wait_for_interpreters()
         self.cluster.wait_for_publishers(PUBLISHER_TIMEOUT_NS)
         episode.end_ns = get_time_ns() + SECOND_NS  # The feeder starts with a second of heartbeats.
         self.finish_episode(episode)

@@ -49,6 +49,7 @@ class EpisodeRunner:
             time.sleep(max(0.0, origin_s + time_s - time.monotonic()))
             start_ns = start_ns or get_time_ns()
             action()
+        self.cluster.wait_for_interpreters()
         return start_ns, get_time_ns()
 
     def run_single_fault(self, fault: Fault) -> Episode:
