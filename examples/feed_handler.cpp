@@ -1,5 +1,5 @@
 // A feed handler for a sequenced feed. Run it on each publisher host: one is active, and the others stand by.
-// SIGTERM hands over first. Usage: feed_handler CONFIG [HOST]
+// SIGINT and SIGTERM hand over first. Usage: feed_handler CONFIG [HOST]
 
 #include <furlong/publisher.hpp>
 
@@ -68,7 +68,7 @@ int main(int argc, char** argv) try {
     std::cerr << "usage: feed_handler CONFIG [HOST]\n";
     return 2;
   }
-  std::signal(SIGTERM, [](int) { is_stop_requested = 1; });
+  for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, [](int) { is_stop_requested = 1; });
   furlong::Publisher publisher({.config_path = argv[1], .host = argc == 3 ? argv[2] : ""});
   SyntheticFeed feed;
   while (is_stop_requested == 0) {

@@ -23,7 +23,7 @@ inline void fence_shared(std::memory_order order) noexcept { std::atomic_thread_
 
 // Each word of a vector is a relaxed atomic; nothing relies on the vector being one.
 [[nodiscard]] inline WordPair load_shared_pair(const std::uint64_t* words) noexcept {
-#if defined(__x86_64__)
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)  // ThreadSanitizer takes a vector load for a plain one.
   return *reinterpret_cast<const volatile WordPair*>(words);
 #else
   return WordPair{load_shared(words[0], std::memory_order_relaxed), load_shared(words[1], std::memory_order_relaxed)};
