@@ -20,6 +20,104 @@ senders, corrupt and lossy feed lines, failover and P7 for the failed publisher'
 exceptions inside callbacks, gap causes, the condition for a lower epoch, stalls of bystanders, and the isolation of readers (mappings,
 threads, sockets, file modes).
 
+## The audit of 0.2.0
+
+The audit of 0.1.0, which [the later sections](#the-audit-of-010) describe, passed a product with 16 ways to get a wrong value. Its feed
+was a pure function of the seed, so it could not misbehave, and no operator made a mistake.
+
+| Question | Options | Choice |
+|---|---|---|
+| What is true when the feed is wrong? | The first oracle maps a sequence to content, and a misbehaving feed has no such map. Modelling the product's admission rules would repeat their errors. | A second oracle that knows no sequence, session or id. The feeder logs each symbol's true value with its send time, and every price is unique. A fresh answer must have been true within `max_age`. |
+| At what rate? | Logging every value rules out 2M/s. | 1,000 events/s for 24 symbols, each field queried every 10 ms. The first oracle keeps the full rate. Both use the same faults and deadlines. |
+| Clock drift | libfaketime scales the time since each process's start, so a host's writer and readers would disagree. Not tried. | A preloaded `clock_gettime` that scales the absolute time by 99 ppm either way. |
+| P3's 5% | Two separate runs differ by more than 5% on a virtual machine. | Each spinning reader's median latency during a fault of other readers, over that of the same episode's end; then the median of at least 30 such ratios. |
+
+### What the documents require, and how it is broken
+
+| Requirement | Faults |
+|---|---|
+| A new feed session has a higher id | `restart_with_same_id`, `_lower_id`, `_earlier_id`, `_same_opening`, `_late_line`; `restart_without_opening` |
+| One sender | `start_second_sender`, `send_stray_session`, `replay_capture`, `replay_capture_in_outage`, `unlisted_sender` |
+| One sequence for each update | `reuse_sequences`, `misnumber_datagram`, `misnumber_heartbeats`, `omit_updates` |
+| Several heartbeats in `max_age`; lines within `hold_timeout` | `send_heartbeats_rarely`, `pause_feed`; `delay_line_b` |
+| A definition comes first, with an id below the limit | `update_before_definition`, `move_symbol`, `swap_ids`, `rename_symbol`, `change_symbols_in_gap`, `*_above_limit` |
+| Valid kinds, statuses and symbols; unused bytes are zero | `send_unknown_values`, `define_empty_symbol`, `repeat_trade_as_refresh`; `leave_bytes_uninitialized` |
+| A handler calls continuously, with times of the right clock | `pause_active`, `pause_standby`, `use_wall_clock` |
+| Every host has the same file; a reload changes only plain hosts | `restart_with_other_config`, `reload_some_daemons`, `reload_wrong_file` |
+| One writer, whose files are left alone | `start_second_writer`, `wipe_running_host`, `wipe_with_copied_segment`, `remove_statistics` |
+| A handover needs a ready standby | `hand_over_repeatedly` |
+| Oscillators agree within `clock_drift_ppm` | Once, with 2%: `fresh_age` and `delivery_age` failed, at 121 ms for a limit of 100. The product does not detect it |
+
+Not covered: unsequenced, file and generator feeds; three publishers; a feed without a refresh cycle; hosts with different `max_age`;
+misuse of threads, `fork` or pointers; NumPy batches; the C library's update callbacks; a conflated change's counts; damaged
+recordings; real accelerators, switches and systemd. Symbol changes, user-defined kinds and changing subscriptions ran only at the low rate.
+
+### Findings
+
+| # | Fault | Result | Outcome |
+|---|---|---|---|
+| 1 | A takeover after more than a reader's `max_lag` | Idle readers took the backlog for their own lateness: a gap in 5 of 5 failures (P8) | Fixed in 36067c3 |
+| 2 | Two symbols exchange their ids; a trading symbol moves | Fresh status "unspecified", and in the first case a wrong volume | Fixed in 31aed63 and 2de9460 |
+| 3 | Old datagrams of the session arrive in a 300 ms outage | A restarted standby took over with fresh prices of 7 to 24 s | Fixed in f1d071e |
+| 4 | A restart under the id of two sessions ago | Blind for the remaining 100 s of the run | Fixed in f1d071e |
+| 5 | A restart under the same id while one line is late | Fresh at 59 ms, with a `max_age` of 20 ms | Fixed in f1d071e |
+| 6 | A moving symbol has bytes after its NUL | Its old id kept a fresh quote | Fixed in 16ddc80 |
+| 7 | One heartbeat of a higher session | All state lost, and other hosts blind for 10 s | Fixed in 16ddc80 |
+| 8 | Two senders share a session id; an opening is missed; a sequence jumps and returns | Blind for up to 10 s | **Open.** It is the cost of the fix of 3 |
+| 9 | A restated definition has flag 0x20 | The writer cleared another table entry, and a standby aborted | Fixed in bbfe391 |
+| 10 | A handler publishes a misnumbered datagram after newer ones | A value went back for 13 ms | Fixed in 916b04b |
+| 11 | A rolling restart at the full rate | In some, one host's readers get a gap. The restart probably outlasts the reorder window; not traced | **Open** |
+
+The 27 feed mistakes first ran twice each on healthy publishers, and found nothing. Findings 3 and 5 need a publisher that joined in
+mid-session, and finding 2 a session without an earlier feed gap. Random combinations with crashes found them within four minutes.
+These findings also show that `wrong_answer`, `wrong_delivery`, `value_regressed` and `update_lost` catch real bugs. The tests plant a bug in
+the records for each of those and for `trade_order`, and in a synthetic timeline for `latency_ratio`.
+
+### Runs
+
+RUNS
+
+### Errors of this audit
+
+Each of these gave false reports, and the audit changed its own new rule or workload. Nobody else has reviewed the changes.
+
+- An age counted from the last message that a state includes. The record of a continued epoch or of a feed gap rightly has the time of
+  the next message, which gave 101.2 ms against 100 and 20.18 ms against 20. Only those two positions now count from the next message.
+- `update_lost` blamed a takeover for a slow reader's own gap, which is reported as an epoch change if it spans one. A reader that is late
+  or lapped in the same episode is now left out, and so are a relay's crash and the displaced publisher's own host.
+- The digest included the flags that the writer adds to a definition.
+- A replayed capture could come from an earlier run under the same id that no running publisher had heard. That gave fresh prices of 12 s,
+  but the datagrams equal those of a restart. It is now a documented limit, and the fault no longer draws it.
+- A trade sent as a well-formed user-defined kind counted as a trade.
+- A backtest's time is the start of the recorder's poll, so it can precede an update's arrival. Its rule allows that, and two `max_age`.
+- Deadlines included the start of 18 Python interpreters, which takes over 3 s on two cores; and the file count included the audit's own files.
+
+### Review of the fault tests that changed since 7e4c913
+
+Read from the differences and their authors' lists, without new runs. No rule of 7e4c913 is weaker on the workloads of 7e4c913.
+
+| Change | Reason for the verdict | Verdict |
+|---|---|---|
+| Scenarios allow a takeover without a fault below a 50 ms timeout | Every older scenario with two publishers disturbs one, except `healthy-10-minutes`, which keeps 50 ms, as the audit does. `epoch_stability` is new | As strict |
+| All checkers accept a higher epoch without a snapshot | The numbering continues, so content is checked across it | As strict |
+| They skip the feed gap event that follows an incomplete snapshot | It is new and changes no state | As strict |
+| The scenario digest masks flags 0xE0 of a definition | The writer sets them, and the validity rules check their effect | As strict |
+| 40 listed violations for each rule instead of 200 in all | Deadlines can no longer hide a wrong answer | Stricter |
+| `HostsFailOverToAnotherServer` became a test of hedging | Its limit fell from 50 to 5 ms, and the counter's assertion moved | Stricter |
+| Tests of refused batches, early updates, duplicate symbols, line sessions and DBN venues expect the opposite | They asserted the faults of 7e4c913 | Corrections |
+| Recording and feed file tests | They cover both formats, and every flipped bit | Stricter |
+| The allocation test leaves out a writer's construction; the fuzzer sums two more drop counters | Set-up may allocate; the same drops have new counters | As strict |
+| A planted bug of the simulation may break another rule first | Its own rule must still fail, within the same seeds | As strict |
+| The simulation ended a run without a violation after an epoch that compared no update | It excused any later wrong answer, for a choice of the product | **Weaker.** 2f66b01 fixed the product, and d16e775 removed it |
+| `narrow-link` lost its link at 1.05 times the stream | It had failed with both | **Weaker.** Restored as `two-narrow-links` |
+| The simulation allows 11 s for P4 if a publisher missed the opening of a session whose id is not the highest | Only new faults reach it, but it was widened after failures | **Weaker** than P4; finding 8 |
+| It never combines `old_session` with `lower_session_id`, or `different_ids` with `restart_same_id`, and no two outliers are equal | A publisher cannot decide these, so the seeds say nothing about them | **Weaker**; a limit of P1 |
+| Status and volume are optional after a symbol is displaced | A valid value is still compared; only completeness is checked less | **Weaker**, for new faults only |
+| Its new rules excuse a value that goes back on a wiped host after 500 ms, and P8 with differing handlers or symbol moves | 7e4c913 had neither rule | Accepted; limits of P1 and P8 |
+| With a mirroring standby, an age counts from the arrival at any publisher | Either may have sent the copy | Accepted; a limit of P6 |
+
+# The audit of 0.1.0
+
 ## Does the checker find bugs?
 
 `test_audit.py` corrupts real records, for every rule but `process_exit` and `publisher_roles`. That does not test the recording, so
