@@ -75,7 +75,46 @@ the records for each of those and for `trade_order`, and in a synthetic timeline
 
 ### Runs
 
-RUNS
+da6d5a3 has the last change to the release build. After 664f476 came a shorter default timeout, a bound on a stale replay and the fix
+of finding 10; the soaks were not repeated. `full` ran on the development machine, and the others on virtual machines of 8 vCPUs.
+`machines` used seven of 2 vCPUs, with eight power losses, partitions and loss. Times are the worst of any reader, in ms. The last column
+counts reports, of which one event gives one or more for each reader. About 50 earlier runs gave the findings above.
+
+| Seed | Commit | Profile and features | Seconds | Episodes | Deliveries | Failover | Recovery | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 801 | 664f476 | `sleeping` | 1,800 | 760 | 26.5G | 319 | 921 | 12: finding 11, in 5 of 8 rolling restarts |
+| 802 | 664f476 | `sleeping`, mirror, drift | 1,700 | 707 | 23.9G | 311 | 789 | 77: finding 11, A, C, D, F |
+| 803 | 664f476 | `sleeping`, linked | 900 | 379 | 13.2G | 334 | 549 | 26: C, D, F |
+| 804 | 664f476 | `small`, VMA mock, unicast | 280 | 62 | 122M | 556 | 1,687 | 0 |
+| 805 | 664f476 | `small`, Onload mock, mirror | 280 | 59 | 122M | 1,120 | 2,153 | 0 |
+| 806 | 664f476 | `mistakes`, default timeout | 1,500 | 311 | 14M | 113 | 5,130 | 54: finding 8, F |
+| 807 | 664f476 | The same, linked, drift | 1,500 | 306 | 16M | 76 | 9,465 | 111: findings 8 and 10, A, F |
+| 811 | 664f476 | `machines`, default timeout | 142 | 13 | 20M | 270 | 604 | 0 |
+| 832 | da6d5a3 | `full`, default timeout | 75 | 31 | 1.4G | 103 | 598 | 0 |
+| 853 | da6d5a3 | The same | 78 | 36 | 1.5G | 88 | 345 | 0 |
+| 852 | da6d5a3 | The same, mirror, drift | 78 | 35 | 1.3G | over 500 | over 1,000 | 9: E |
+| 831 | da6d5a3 | `full`, only faults of readers | 80 | 40 | 1.4G | | over 1,000 | 17: E |
+| 851 | da6d5a3 | The same | 80 | 42 | 1.5G | | 1,158 | 6: E |
+| 841 | da6d5a3 | `machines`, default timeout | 141 | 13 | 20M | 286 | 690 | 38: B |
+| 842 | da6d5a3 | `mistakes`, default timeout, mirror | 540 | 108 | 5.9M | 141 | 887 | 0 |
+| 843 | da6d5a3 | `mistakes`, default timeout, linked | 540 | 107 | 4.4M | 120 | 9,418 | 38: finding 8, F |
+
+P3's latency ratio was 1.00 in seed 831 and 0.92 in 851. Seeds 844 and 845 repeated the fault of finding 10 eighteen times at da6d5a3,
+without a violation. The limits of `small` and `mistakes` are 2 s and 3 s. These reports stand as recorded:
+
+- **A. Two deadlines of deliveries were too late:** by 87 µs after a receiver's pause of 1.5 s, and by under 1 ms on the host of a stopping
+  linked publisher. Both runs had drifting clocks, and no query was too old. The first fits 300 µs of drift between an old update and a new
+  clock bound. Neither was traced.
+- **B. Ages of 154 and 112 ms against 110,** on every host, the publisher's included. The probes of the feed's path have holes of about 80 and
+  110 ms there, which the audit does not excuse. The feed was probably delayed before the publisher's host; the second was under 3% loss.
+- **C. A gap at a handover or takeover,** in four episodes, only for readers of everything. Filtered readers beside them had none, so the
+  hosts continued the epoch, and the readers were probably late themselves.
+- **D. Two takeovers without a fault of a publisher,** at a 50 ms timeout. One came with a feed gap while one line was being corrupted. The
+  feeder had stalled for 5 ms, which exceeds `hold_timeout` if it fell between its two sends.
+- **E. Sleeping readers of everything went blind** beside 19 unpinned spinning threads; 0.1.0 had 15. They run at niceness 5. One
+  diagnostic run at -5 (seed 854) had no violation and a ratio of 0.96, so they probably wait for a CPU. The audit keeps its niceness.
+- **F. `resource_growth`.** The traced series return to their earlier value (4 descriptors, 12 MB of a reader's address space, one file) or step
+  at a reload (2.5 MB of a recovery server). Those of seed 802, up to 22 MB of a reader, were not traced.
 
 ### Errors of this audit
 
