@@ -121,6 +121,137 @@ loss-1-percent 27.962 31.788 3184.9 4067.8 - - 1.0365
 loss-1-percent 27.007 31.537 3427.1 7196.7 - - 1.0386
 ```
 
+## Set 2: 28b8a11 against the baseline fe4cd69
+
+Three rounds, with no violation. The vCPUs waited 0.50, 0.45 and 1.19 s in the rounds of 28b8a11, and at most 0.04 s in those of fe4cd69.
+
+- `replay` played the real ticks of BAC and IBM. Its final state equalled the independently computed one in each run.
+- The second run of `handover-50` had a handover of 156 ms and about 277,000 undelivered updates. The cause was not traced.
+- `max_stale_count` includes the readers of the restarted hosts, so it cannot show whether a handover makes the others stale.
+
+28b8a11:
+
+```text
+# noise_floor_p999_ns,local_p50_ns,local_p999_ns,local_worst_p999_ns
+same-host 42.109 0.958 122.09 361.26
+same-host 36.855 1.032 1090.7 1393
+same-host 35.766 0.882 63.954 450.56
+# noise_floor_p999_ns,local_p50_ns,local_p999_ns,local_worst_p999_ns,remote_p50_ns,remote_p999_ns,remote_worst_p999_ns
+cross-host 36.879 0.677 69.59 75.334 22.816 126.27 160.87
+cross-host 34.955 0.729 60.129 87.061 18.773 138.87 169.49
+cross-host 33.885 0.614 61.906 63.822 18.023 110.36 127.33
+# noise_floor_p999_ns,failover_max_ns,other_hosts_failover_p50_ns,other_hosts_failover_max_ns,undelivered_update_count,max_stale_count,epoch_count,feed_updates_lost,violation_count
+failover-50 31.379 98571 10770 17410 0 92 51 0 0
+failover-50 41.65 1.075e+05 11643 17936 0 116 51 0 0
+failover-50 42.607 98846 10729 14942 0 91 51 0 0
+handover-50 28.544 1.2454e+05 656.91 10440 0 69 51 0 0
+handover-50 34.223 2.3754e+05 735.42 1.5593e+05 2.7735e+05 276 51 0 0
+handover-50 28.844 1.3091e+05 685.68 13409 0 63 51 0 0
+# noise_floor_p999_ns,recovery_p50_ns,recovery_max_ns,repair_amplification,publisher_rate_ratio,publisher_latency_ratio,publisher_control_latency_ratio
+nak-storm 43.924 9432 62866 1.3567 1 1 1.1127
+nak-storm 36.658 6301.9 58769 1.3002 1 1.4043 1.0375
+nak-storm 47.805 9440.3 59397 1.3634 1 1.3508 1.1359
+# noise_floor_p999_ns,recovery_p50_ns,recovery_max_ns
+lapped-reader 34.994 2885.9 4672.1
+lapped-reader 24.729 2077.6 3734.8
+lapped-reader 40.63 2063.6 3871.7
+# noise_floor_p999_ns,published_count,violation_count
+replay 32.128 6.9839e+05 0
+replay 21.645 6.9839e+05 0
+replay 24.116 6.9839e+05 0
+```
+
+fe4cd69:
+
+```text
+# noise_floor_p999_ns,local_p50_ns,local_p999_ns,local_worst_p999_ns
+same-host 39.95 2.117 66.739 857.38
+same-host 34.344 1.966 270.17 3710.5
+same-host 36.842 1.709 456.48 1182.1
+# noise_floor_p999_ns,local_p50_ns,local_p999_ns,local_worst_p999_ns,remote_p50_ns,remote_p999_ns,remote_worst_p999_ns
+cross-host 52.86 0.873 80.175 299.23 19.575 173.99 335.56
+cross-host 43.065 0.868 64.15 840.82 24.425 191.42 362.54
+cross-host 38.702 0.836 55.728 68.165 19.67 153.86 157.47
+```
+
+## Set 3: 9183504 against 7e4c913
+
+Five rounds, of which the last two ran only the latency scenarios. No finished run had a violation. The vCPUs waited 14.37, 4.14, 2.97, 0.10 and 0.02 s in
+the rounds of 9183504, and 40.05, 8.14, 14.18, 0.09 and 0.03 s in those of 7e4c913. The rate searches had
+`--set rate_search.min_rate=24e6 --set rate_search.max_rate=64e6 --set rate_search.steps=4`.
+
+- A slower opening was the suspected cause of the tail of `same-host` in set 1, and da6d5a3 prefetches its symbols. The p99.9 is still 151 µs
+  against 69 µs, with overlapping ranges. The tail at 2M/s with bursts shows no such rise.
+- Each failover of `full-scale` was slower than each of 7e4c913.
+- `lapped-reader` looked slower in set 2 than the published 1.94 ms, but 7e4c913 is no faster on the same machine.
+- `slow-readers` came last in the first three rounds, and the round's timeout of 190 s ended it each time. It has no result.
+
+9183504:
+
+```text
+# noise_floor_p999_ns,local_p50_ns,local_p999_ns,local_worst_p999_ns
+same-host 36.986 1.095 204.11 677.01
+same-host 41.88 0.982 101.47 518.67
+same-host 29.576 1.062 150.77 766.25
+same-host 36.618 1.08 193.77 558.3
+same-host 32.895 0.935 67.676 530.6
+same-host-bursts 33.215 0.829 60.749 90.055
+same-host-bursts 29.458 0.777 61.595 71.747
+same-host-bursts 32.165 0.801 63.456 143.68
+same-host-bursts 30.137 0.753 57.835 68.758
+same-host-bursts 35.406 0.762 60.008 391.58
+# noise_floor_p999_ns,local_p50_ns,local_p999_ns,local_worst_p999_ns,remote_p50_ns,remote_p999_ns,remote_worst_p999_ns
+cross-host 42.247 0.789 76.716 187.08 23.284 340.06 552.38
+cross-host 46.198 0.736 85.272 103.76 24.62 182.26 354.37
+cross-host 42.159 0.753 71.287 71.353 21.154 124.5 370.89
+cross-host 31.242 0.682 63.771 71.859 22.102 131.72 139.76
+cross-host 36.881 0.717 52.555 57.813 20.699 108.88 142.08
+# noise_floor_p999_ns,failover_max_ns,other_hosts_failover_p50_ns,other_hosts_failover_max_ns,undelivered_update_count,max_stale_count,epoch_count,feed_updates_lost,violation_count,burst_rate
+full-scale - 3.7784e+05 3.7784e+05 3.7784e+05 1.3763e+07 140 2 0 0 9.3285e+06
+full-scale - 3.7924e+05 3.7924e+05 3.7924e+05 1.3747e+07 158 2 0 0 9.6553e+06
+full-scale - 3.5147e+05 3.5147e+05 3.5147e+05 1.3678e+07 144 2 0 0 9.3739e+06
+# noise_floor_p999_ns,recovery_p50_ns,recovery_max_ns
+lapped-reader 46.473 2349.6 5455.2
+lapped-reader 26.271 2662.7 3966.4
+lapped-reader 28.722 1987.5 3547.3
+# noise_floor_p999_ns,min_live_fraction,max_stale_count,blind_reader_seconds
+slow-relay 31.234 0.99558 100 0
+slow-relay 29.549 0.99649 62 0
+slow-relay 20.856 0.99533 23 0
+# noise_floor_p999_ns,max_rate
+max-rate-local 42.508 3.0669e+07
+max-rate-local 33.925 3.0669e+07
+max-rate-local 31.522 3.0669e+07
+max-rate-multicast 33.021 3.9192e+07
+max-rate-multicast 31.139 3.467e+07
+max-rate-multicast 23.247 3.9192e+07
+```
+
+7e4c913:
+
+```text
+# noise_floor_p999_ns,local_p50_ns,local_p999_ns,local_worst_p999_ns
+same-host 38.395 1.075 813.17 1061.3
+same-host 39.025 1.075 67.126 172.66
+same-host 27.011 1.046 87.908 1110.7
+same-host 51.843 1.033 69.468 929.54
+same-host 31.25 0.997 66.012 338.8
+# noise_floor_p999_ns,local_p50_ns,local_p999_ns,local_worst_p999_ns,remote_p50_ns,remote_p999_ns,remote_worst_p999_ns
+cross-host 31.699 0.772 69.428 148.15 21.708 201.69 640.08
+cross-host 35.022 0.757 108.16 514.17 25.496 314.92 541.89
+cross-host 24.373 0.756 93.142 131.13 28.061 178.58 358.02
+cross-host 45.637 0.631 76.794 112.34 22.973 252.82 2188.6
+cross-host 29.875 0.779 66.333 97.637 20.018 112.19 129.89
+# noise_floor_p999_ns,failover_max_ns,other_hosts_failover_p50_ns,other_hosts_failover_max_ns,undelivered_update_count,max_stale_count,epoch_count,feed_updates_lost,violation_count,burst_rate
+full-scale - 2.9901e+05 - - - - 2 0 0 9.4495e+06
+full-scale - 2.2637e+05 - - - - 2 0 0 9.74e+06
+full-scale - 2.9832e+05 - - - - 2 0 0 9.8846e+06
+# noise_floor_p999_ns,recovery_p50_ns,recovery_max_ns
+lapped-reader 32.26 2824.9 5063.1
+lapped-reader 22.732 2018.2 3741.9
+lapped-reader 39.125 2904.1 5150.9
+```
+
 ## The figures of 7e4c913
 
 These are the figures as published with that commit, for guests of the same size with Linux 7.3. Each is the median of three runs, with their range.
