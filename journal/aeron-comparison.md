@@ -74,3 +74,35 @@ The p50 at 10M/s depends on what a cache miss costs, and Aeron's more than Furlo
 
 Five commits from d879253 to d82c5ca could not be told apart in the second set. So the higher ratio is the machine's doing and no gain of the product,
 and the first row is the better estimate for a quiet machine.
+
+## At 2cf2f5d
+
+An otherwise idle development machine. The columns are M updates/s, p50, p99.9, the worst reader's p99.9 and the floor in µs, and gaps, each as median and range.
+
+```
+bench/local/compare --repeats 9 -- --seconds 1
+furlong  10 (9.99-10)  1.34 (1.26-1.83)  60.4 (47.6-3760)  119 (72.7-5620)  30.4 (25.2-37.7)  0 (0-0)
+aeron    10 (9.99-10)  2.29 (2.03-2.64)  50.6 (43.6-244)   103 (65.6-262)   28.7 (26.4-37)    0 (0-0)
+bench/local/compare --repeats 9 --remote-hosts 1 furlong aeron --send-interval-ns 3000 -- --readers 16 --rate 2e6 --seconds 1
+furlong                        2 (2-2)      16.6 (16.2-18.1)  277 (80.8-1700)  758 (113-2010)   41 (35.6-59.6)    0 (0-0)
+aeron --send-interval-ns 3000  2 (2-2)      17.7 (15.6-21.5)  628 (103-2480)   1460 (337-2480)  39.5 (28.9-51.6)  0 (0-0)
+bench/local/compare --repeats 9 furlong aeron --send-interval-ns 0 -- --rate 2e6 --seconds 1
+furlong                     2 (2-2)      0.922 (0.84-1.16)  61.5 (39.3-207)  572 (74.7-2090)  34.3 (31.5-45.5)  0 (0-0)
+aeron --send-interval-ns 0  2 (2-2)      1.17 (1.1-1.32)    59.8 (47.9-106)  794 (116-1670)   34.6 (29.2-60.5)  0 (0-0)
+bench/local/compare --repeats 9 furlong aeron --send-interval-ns 0 -- --rate 2e6 --group 256 --seconds 1
+furlong                     2 (1.95-2.06)  10.2 (9.77-10.6)  74.7 (59.9-495)  185 (94.3-580)  38.1 (35.9-55.3)  0 (0-0)
+aeron --send-interval-ns 0  2 (1.95-2.06)  7.52 (7.19-8.11)  60.9 (48.1-730)  123 (80.4-730)  31.9 (26.6-43.9)  0 (0-0)
+bench/local/compare --repeats 9 furlong aeron --send-interval-ns 0 -- --rate 2000 --seconds 1
+furlong                     0.00203 (0.00195-0.00206)  1.04 (0.96-1.08)    65 (35.3-112)  180 (64.3-2880)  32.7 (28-42.1)    0 (0-0)
+aeron --send-interval-ns 0  0.00203 (0.00195-0.00206)  0.867 (0.715-1.54)  66.6 (31-154)  248 (83-2780)    35.2 (27.4-51.8)  0 (0-0)
+bench/local/compare --repeats 3 furlong --rate 40e6 furlong --rate 50e6 aeron --send-interval-ns 20000 --mtu 65504 --rate 0 -- --seconds 1
+furlong --rate 40e6                                  40 (39.9-40.1)    3.19 (3-27.5)       442 (105-3440)      734 (376-3690)       34.8 (34.3-39.9)  0 (0-0)
+furlong --rate 50e6                                  49 (47.2-49.8)    18900 (1420-39000)  28300 (4440-67000)  28300 (18400-67000)  37.8 (34.5-39.2)  0 (0-0)
+aeron --send-interval-ns 20000 --mtu 65504 --rate 0  51.8 (51.2-52.2)  16.7 (16.4-17.9)    69 (68.6-100)       358 (188-547)        32 (29.2-38)      0 (0-0)
+bench/local/compare --repeats 3 --remote-hosts 4 furlong --rate 24e6 furlong --rate 30e6 aeron --rate 0 --term-length 1048576 -- --readers 4 --seconds 1
+furlong --rate 24e6                   24 (24-24)        77.9 (62.2-78.8)     4110 (274-4310)      4110 (275-4360)      43.7 (37.7-52.3)  0 (0-0)
+furlong --rate 30e6                   30 (30-30)        33000 (24300-34900)  71100 (39700-80700)  73400 (39700-81800)  52.7 (44.6-55.3)  0 (0-4)
+aeron --rate 0 --term-length 1048576  2.01 (1.85-2.18)  6300 (5690-6730)     7370 (6530-7680)     7370 (6530-7690)     48.8 (43-49.9)    0 (0-0)
+```
+
+The lead at 10M/s is 1.7 times, short of the target of 2. No tail differs by more than its range.

@@ -95,6 +95,7 @@ standby in runs 15 to 17, and the checker's reports for that failover are left o
 | 15, spinning daemons by mistake | 025ceea | 60,000 datagrams/s to each publisher | 32 | 2,312,904 | 137 | No other violation |
 | 16 | 7519fed | The same | 40 | 7,545,146 | 122 | `epoch_stability`; 881 `content` reports, the checker's |
 | 17 | a295ec9 | One send in 100 µs or more | 6 | 0 | 160 | No other violation |
+| 18, where both power losses hit the active publisher | 2cf2f5d | The same | 3 | 0 | 65, 59 | No violation |
 
 In runs 15 and 16 the feeder's own tunnel dropped packets (39,045 in run 15), so both publishers had hundreds of different feed gaps, and each handed over to the
 other to avoid one. The fixed 10 ms for which a publisher held a gap was below this network's loaded round trip, so a host took about 12 snapshots.
