@@ -94,7 +94,10 @@ void Recorder::on_change(const InstrumentState& state, const Change& change) {
   if (get_allocation_count() != allocation_count) has_state_event_ = true;
   for (const std::int64_t end_ns = now_ns + delay_per_update_ns_; now_ns < end_ns;) now_ns = read_clock_ns();
   if (is_sampled && change.is_fresh()) {
-    records_.append(FreshAnswerRecord{.time_ns = now_ns, .sequence = sequence, .source = FreshSource::kLiveStatus});
+    records_.append(FreshAnswerRecord{.time_ns = now_ns,
+                                      .fresh_until_ns = change.fresh_until_ns - clock_offset_ns_,
+                                      .sequence = sequence,
+                                      .source = FreshSource::kLiveStatus});
   }
 }
 
