@@ -69,6 +69,11 @@ inline constexpr std::uint64_t kHandoverFlag = 4;  // It asks a standby to take 
 inline constexpr std::uint64_t kStoppedFlag = 8;   // The writer has stopped cleanly, so the next one can resume.
 // The active publisher will write no further feed gap in this epoch, so a standby may number its own feed alike.
 inline constexpr std::uint64_t kMirrorGrantFlag = 32;
+// Why the active publisher, which still runs, has no fresh data.
+inline constexpr std::uint64_t kFeedSilentFlag = 64;     // The feed has sent nothing for max_age.
+inline constexpr std::uint64_t kFeedLateFlag = 128;      // The feed's excess delay makes prices old.
+inline constexpr std::uint64_t kFeedConflictFlag = 256;  // The feed contradicted itself.
+inline constexpr std::uint64_t kFeedFaultFlags = kFeedSilentFlag | kFeedLateFlag | kFeedConflictFlag;
 
 // An epoch has the table and the updates of previous_epoch below first_sequence. Its own updates from there on can
 // differ from those that previous_epoch went on to publish.
