@@ -5,6 +5,7 @@
 #include <stdexcept>
 #include <thread>
 
+#include "client/incomplete_instruments.hpp"
 #include "core/spin.hpp"
 #include "core/stream_name.hpp"
 
@@ -13,8 +14,6 @@ namespace {
 
 using detail::PollStep;
 
-// Short of one second, so that a subscriber that polls every few milliseconds reports blind by that deadline.
-constexpr std::int64_t kBlindTimeoutNs = 980 * kMillisecondNs;
 constexpr std::int64_t kLowerEpochDelayNs = 500 * kMillisecondNs;
 constexpr std::int64_t kAdditionRetryNs = 100 * kMicrosecondNs;
 constexpr std::int64_t kRecentNs = 5 * kMicrosecondNs;
@@ -53,8 +52,7 @@ SubscriberCore::SubscriberCore(const SubscriberOptions& options, std::unique_ptr
     : options_(options),
       segment_(options, std::move(provider)),
       table_(options.starts_empty || !options.symbols.empty() || !options.prefixes.empty(), options.symbols.size()),
-      subscription_(table_, options),
-      max_age_ns_(options.max_age_ns) {
+      subscription_(table_, options) {
   validate_stream_name(options.stream);
   validate_duration("max_age_ns", options.max_age_ns);
   validate_duration("max_lag_ns", options.max_lag_ns);
@@ -63,6 +61,7 @@ SubscriberCore::SubscriberCore(const SubscriberOptions& options, std::unique_ptr
   options_.symbols = {};
   batch_.clock = options.clock;
   batch_.is_conflating = options.conflate;
+  batch_.max_age_ns = options.max_age_ns;
   publish_instruments();
   if (segment_.attach()) adopt_segment();
 }
@@ -80,8 +79,8 @@ void SubscriberCore::adopt_segment() {
   publish_instruments();
   snapshot_.reserve(geometry.max_instruments);
   if (batch_.is_conflating && !table_.is_filtered()) changes_.reserve(geometry.max_instruments);
-  max_age_ns_ = options_.max_age_ns != 0 ? options_.max_age_ns : geometry.max_age_ns;
-  lateness_.configure(options_, max_age_ns_, geometry.max_instruments);
+  batch_.max_age_ns = options_.max_age_ns != 0 ? options_.max_age_ns : geometry.max_age_ns;
+  lateness_.configure(options_, batch_.max_age_ns, geometry.max_instruments);
   get_counter(Counter::kEpochCounter).set(batch_.epoch.counter);
 }
 
@@ -108,6 +107,7 @@ PollStep SubscriberCore::advance_poll() noexcept {
           if (!batch_.is_conflating) return PollStep::kUpdates;
           merge_batch();
         }
+        if (batch_.update_count != 0) metrics_.record_batch(now_ns_, poll_update_count_ == 0);
         poll_update_count_ += std::exchange(batch_.update_count, 0);
         if (subscription_.has_removals()) [[unlikely]]
           apply_subscription();
@@ -146,7 +146,7 @@ PollStep SubscriberCore::advance_poll() noexcept {
 void SubscriberCore::begin_poll() noexcept {
   now_ns_ = batch_.clock();
   get_counter(Counter::kLastPollTimeNs).set(now_ns_);
-  if (stale_since_ns_ == kNoTimeNs) stale_since_ns_ = stale_counted_until_ns_ = now_ns_;
+  status_.record_poll(now_ns_);
   if (segment_.is_check_due(now_ns_)) check_segment(now_ns_);
   lateness_.record_poll(now_ns_, reader_.may_have_backlog());
   if (!gap_cause_ && lateness_.check_lateness(reader_, now_ns_)) gap_cause_ = GapCause::kLate;
@@ -160,7 +160,7 @@ void SubscriberCore::begin_poll() noexcept {
 
 inline bool SubscriberCore::can_read_more() const noexcept {
   // A poll that followed a busy writer slot by slot would withhold its first updates from a program that acts after it.
-  const std::int64_t current_deadline_ns = now_ns_ + get_allowed_age_ns(max_age_ns_);
+  const std::int64_t current_deadline_ns = now_ns_ + get_allowed_age_ns(batch_.max_age_ns);
   const bool is_current =
       batch_.is_conflating ? reader_.get_fresh_until_ns() > current_deadline_ns
                            : reader_.is_near_writer() && reader_.get_fresh_until_ns() > current_deadline_ns - kRecentNs;
@@ -179,7 +179,6 @@ inline PollStep SubscriberCore::read_batch() noexcept {
     publish_instruments();
     if (batch_.update_count != 0) {
       fresh_until_ns = batch_.deadline_rule.get_deadline(batch_.updates[0].origin_time_ns);
-      if (poll_update_count_ == 0) first_deadline_ns_ = fresh_until_ns;
     } else if (!gap_cause_) {
       fresh_until_ns = reader_.get_fresh_until_ns();
     }
@@ -187,7 +186,8 @@ inline PollStep SubscriberCore::read_batch() noexcept {
   if (now_ns_ <= fresh_until_ns || batch_.status != Status::kLive) return PollStep::kDone;
   // The program hears that it is stale before it gets the late updates.
   batch_.fresh_until_ns = kNeverFreshNs;
-  return change_status(Status::kStale);
+  status_.set_status(Status::kStale, now_ns_);
+  return PollStep::kStatus;
 }
 
 void SubscriberCore::merge_batch() noexcept {
@@ -209,24 +209,17 @@ bool SubscriberCore::prepare_change() noexcept {
   if (changes_end_ns_ != kNoTimeNs) {
     if (batch_.clock() > changes_end_ns_) return false;
   } else if (changes_.get_size() > 1) {
-    changes_end_ns_ = batch_.clock() + std::min(kMaxChangeDeliveryNs, max_age_ns_ / 8);
+    changes_end_ns_ = batch_.clock() + std::min(kMaxChangeDeliveryNs, batch_.max_age_ns / 8);
   }
   changes_.pop(batch_);
   return true;
 }
 
 PollStep SubscriberCore::finish_batch() noexcept {
-  if (poll_update_count_ != 0) {
-    get_counter(Counter::kUpdatesDelivered).add(poll_update_count_);
-    if (first_deadline_ns_ > kNoTimeNs / 2) {
-      segment_.get_counters().record_latency(
-          std::max<std::int64_t>(0, now_ns_ + get_allowed_age_ns(max_age_ns_) - first_deadline_ns_));
-    }
-  }
   is_read_interrupted_ = has_feed_gap_ || reader_.get_state().epoch != batch_.epoch;
   publish_position();
   if (!std::exchange(has_feed_gap_, false)) return PollStep::kDone;
-  get_counter(Counter::kGaps).add();
+  metrics_.record_gap();
   return PollStep::kGap;
 }
 
@@ -236,8 +229,9 @@ PollStep SubscriberCore::recover() noexcept {
   const StreamState previous = reader_.get_state();
   const std::int64_t start_ns = batch_.clock();
   // A wiped host can come back on a lower epoch whose publisher is the only one left. Its prices are true as well.
-  const bool accepts_lower_epoch = batch_.status != Status::kLive && now_ns_ - stale_since_ns_ >= kLowerEpochDelayNs &&
-                                   is_segment_fresh(*view, max_age_ns_, start_ns);
+  const bool accepts_lower_epoch = batch_.status != Status::kLive &&
+                                   now_ns_ - status_.get_stale_since_ns() >= kLowerEpochDelayNs &&
+                                   is_segment_fresh(*view, batch_.max_age_ns, start_ns);
   // It has also forgotten its feed position, so it can follow a publisher whose feed is late. A feed that restarted
   // under its session id looks the same, so this wait has the same limit.
   const bool is_behind = has_new_segment_ && may_precede(*view, previous.get_feed_position());
@@ -264,42 +258,27 @@ PollStep SubscriberCore::recover() noexcept {
                               state->invalidation_ring_position > previous.ring_position;
   gap_cause_.reset();
   has_new_segment_ = false;
-  reader_.start(*view, *state, max_age_ns_);
+  reader_.start(*view, *state, batch_.max_age_ns);
   batch_.is_all_valid = snapshot_.is_all_valid();
   publish_position();
   prepare_snapshot_event(snapshot_.get_changed_instruments());
   stage_ = Stage::kReportSnapshot;
   if (previous.epoch == Epoch{} || batch_.gap.first_sequence > batch_.gap.last_sequence) return PollStep::kDone;
   changes_.merge_queued_into_snapshot();
-  get_counter(Counter::kGaps).add();
+  metrics_.record_gap();
   return PollStep::kGap;
 }
 
 PollStep SubscriberCore::report_incomplete_state() noexcept {
-  if (!may_have_unreported_loss_ || batch_.is_all_valid || count_incomplete_instruments() == 0) return PollStep::kDone;
+  if (!may_have_unreported_loss_ || batch_.is_all_valid || get_incomplete_count() == 0) return PollStep::kDone;
   const std::uint64_t sequence = batch_.feed_gap.sequence != 0 ? batch_.feed_gap.sequence : batch_.sequence;
   batch_.gap = {GapCause::kFeedGap, batch_.epoch, sequence, sequence};
-  get_counter(Counter::kGaps).add();
+  metrics_.record_gap();
   return PollStep::kGap;
 }
 
-// After a feed gap, a symbol or an id without a definition may have lost it there.
-std::size_t SubscriberCore::count_incomplete_instruments() const noexcept {
-  const bool has_feed_gap = batch_.feed_gap.sequence != 0;
-  std::size_t incomplete_count = 0;
-  std::size_t defined_count = 0;
-  for (std::uint32_t handle = 0; handle < batch_.instrument_count; ++handle) {
-    if (!table_.is_followed(handle)) continue;
-    const detail::SubscribedInstrument& instrument = batch_.instruments[handle];
-    const bool is_defined = instrument.state.is_defined != 0;
-    if (is_defined) ++defined_count;
-    if (is_defined ? detail::is_incomplete(instrument.state, batch_.feed_gap) : has_feed_gap && table_.is_filtered()) {
-      ++incomplete_count;
-    }
-  }
-  if (!has_feed_gap || table_.is_filtered()) return incomplete_count;
-  const std::size_t expected_count = std::max({snapshot_.get_used_id_count(), defined_count, std::size_t{1}});
-  return incomplete_count + expected_count - defined_count;
+std::size_t SubscriberCore::get_incomplete_count() const noexcept {
+  return count_incomplete_instruments(table_, batch_.feed_gap, snapshot_.get_used_id_count());
 }
 
 PollStep SubscriberCore::add_instruments() noexcept {
@@ -352,42 +331,10 @@ void SubscriberCore::publish_instruments() noexcept {
 
 PollStep SubscriberCore::report_status() noexcept {
   // now_ns_ predates the callbacks. That can only delay a change to stale until the next poll, where it comes first.
-  if (batch_.status != Status::kLive) {
-    now_ns_ = batch_.clock();
-    get_counter(Counter::kStaleTimeNs).add(now_ns_ - std::exchange(stale_counted_until_ns_, now_ns_));
-  }
-  const Status status = get_status(now_ns_);
-  if (status != Status::kLive) get_counter(Counter::kStaleReason).set(static_cast<std::uint64_t>(get_stale_reason()));
-  // Hysteresis. A subscriber that is catching up and barely fresh would be stale again after its own on_status
-  // callback, and so on at every poll, without ever gaining on the writer. It ends where stale would become blind.
-  const bool can_withhold_live = batch_.status == Status::kBlind ||
-                                 (batch_.status == Status::kStale && now_ns_ - stale_since_ns_ < kBlindTimeoutNs);
-  if (status == Status::kLive && can_withhold_live && batch_.fresh_until_ns - now_ns_ < max_age_ns_ / 2 &&
-      reader_.may_have_backlog() && reader_.has_new_records()) {
-    return PollStep::kDone;
-  }
-  return status == batch_.status ? PollStep::kDone : change_status(status);
-}
-
-PollStep SubscriberCore::change_status(Status status) noexcept {
-  if (status == Status::kStale) {
-    stale_since_ns_ = stale_counted_until_ns_ = now_ns_;
-    get_counter(Counter::kStaleReason).set(static_cast<std::uint64_t>(get_stale_reason()));
-    get_counter(Counter::kStaleTransitions).add();
-  } else if (status == Status::kBlind) {
-    get_counter(Counter::kBlindTransitions).add();
-  } else {
-    lateness_.record_live();
-  }
-  get_counter(Counter::kReaderStatus).set(static_cast<std::uint64_t>(status));
-  batch_.status = status;
+  if (batch_.status != Status::kLive) now_ns_ = batch_.clock();
+  if (!status_.update_status(now_ns_)) return PollStep::kDone;
+  if (batch_.status == Status::kLive) lateness_.record_live();
   return PollStep::kStatus;
-}
-
-Status SubscriberCore::get_status(std::int64_t now_ns) const noexcept {
-  if (now_ns <= batch_.fresh_until_ns) return Status::kLive;
-  const bool is_timer_running = batch_.status != Status::kLive && stale_since_ns_ != kNoTimeNs;
-  return is_timer_running && now_ns - stale_since_ns_ >= kBlindTimeoutNs ? Status::kBlind : Status::kStale;
 }
 
 bool SubscriberCore::has_undelivered_events() const noexcept {
@@ -409,7 +356,7 @@ std::int64_t SubscriberCore::get_poll_timeout_ns() const noexcept {
   if (!segment_.get_view()) return SegmentAttachment::kCheckIntervalNs;
   if (!gap_cause_ && subscription_.has_additions()) return kAdditionRetryNs;
   if (options_.sleep_interval_ns != 0) return options_.sleep_interval_ns;
-  return std::clamp(max_age_ns_ / 4, 10 * kMicrosecondNs, 10 * kMillisecondNs);
+  return std::clamp(batch_.max_age_ns / 4, 10 * kMicrosecondNs, 10 * kMillisecondNs);
 }
 
 void SubscriberCore::wait(std::int64_t timeout_ns) noexcept {
@@ -433,30 +380,13 @@ void SubscriberCore::wait(std::int64_t timeout_ns) noexcept {
   }
 }
 
-StaleReason SubscriberCore::get_stale_reason() const noexcept {
-  if (gap_cause_ == GapCause::kLapped || gap_cause_ == GapCause::kLate) return StaleReason::kSlowReader;
-  if (gap_cause_) return StaleReason::kNoSnapshot;
-  const StreamState& state = reader_.get_state();
-  if ((state.flags & kInLossFlag) != 0) return StaleReason::kPacketLoss;
-  if (!state.clock_bound.is_known()) return StaleReason::kNoClockBound;
-  return reader_.has_new_records() ? StaleReason::kSlowReader : StaleReason::kNoData;
-}
-
 std::string SubscriberCore::describe_staleness() const {
-  if (get_status(batch_.clock()) == Status::kLive) {
-    const std::size_t incomplete_count = count_incomplete_instruments();
-    if (incomplete_count == 0) return {};
-    return "instruments are invalid after a feed gap or an invalid update, until the feed restates them: "
-           "invalid_instrument_count=" +
-           std::to_string(incomplete_count);
-  }
-  if (std::string problem = segment_.describe_problem(); !problem.empty()) return problem;
-  if (gap_cause_) return "waiting for a snapshot of the host's segment";
-  const StaleReason reason = get_stale_reason();
-  if (reason == StaleReason::kPacketLoss) return "the host is recovering lost updates";
-  if (reason == StaleReason::kNoClockBound) return "the host has no bound on the publisher's clock";
-  if (reader_.measure_lag().duration_ns > max_age_ns_) return "the subscriber is behind the host's writer";
-  return "no update or heartbeat within max_age_ns=" + std::to_string(max_age_ns_);
+  if (get_status(batch_.clock()) != Status::kLive) return diagnosis_.describe_reason(batch_.max_age_ns);
+  const std::size_t incomplete_count = get_incomplete_count();
+  if (incomplete_count == 0) return {};
+  return "instruments are invalid after a feed gap or an invalid update, until the feed restates them: "
+         "invalid_instrument_count=" +
+         std::to_string(incomplete_count);
 }
 
 }  // namespace furlong

@@ -7,13 +7,15 @@
 
 #include "client/batch_reader.hpp"
 #include "client/change_queue.hpp"
+#include "client/delivery_metrics.hpp"
 #include "client/instrument_table.hpp"
 #include "client/lateness_policy.hpp"
 #include "client/local_snapshot.hpp"
 #include "client/segment_attachment.hpp"
+#include "client/stale_diagnosis.hpp"
+#include "client/status_tracker.hpp"
 #include "client/subscription.hpp"
 #include "furlong/subscriber.hpp"
-#include "metrics/stale_reason.hpp"
 
 namespace furlong {
 
@@ -30,8 +32,8 @@ class SubscriberCore {
 
   [[nodiscard]] detail::PollBatch& get_batch() noexcept { return batch_; }
   [[nodiscard]] const InstrumentTable& get_table() const noexcept { return table_; }
-  [[nodiscard]] Status get_status(std::int64_t now_ns) const noexcept;
-  [[nodiscard]] std::int64_t get_max_age_ns() const noexcept { return max_age_ns_; }
+  [[nodiscard]] Status get_status(std::int64_t now_ns) const noexcept { return status_.get_status(now_ns); }
+  [[nodiscard]] std::int64_t get_max_age_ns() const noexcept { return batch_.max_age_ns; }
   [[nodiscard]] std::string describe_staleness() const;
   void request_change(std::uint32_t handle);
   [[nodiscard]] std::size_t get_pending_change_count() const noexcept { return changes_.get_size(); }
@@ -64,13 +66,11 @@ class SubscriberCore {
   void prepare_snapshot_event(std::span<const InstrumentHandle> changed_instruments) noexcept;
   [[nodiscard]] bool prepare_change() noexcept;
   [[nodiscard]] detail::PollStep report_status() noexcept;
-  [[nodiscard]] detail::PollStep change_status(Status status) noexcept;
   [[nodiscard]] bool has_new_records() const noexcept { return !gap_cause_ && reader_.has_new_records(); }
   [[nodiscard]] bool has_undelivered_events() const noexcept;
-  [[nodiscard]] StaleReason get_stale_reason() const noexcept;
   [[nodiscard]] SharedValue& get_counter(Counter counter) const noexcept { return segment_.get_counters()[counter]; }
   [[nodiscard]] detail::PollStep report_incomplete_state() noexcept;
-  [[nodiscard]] std::size_t count_incomplete_instruments() const noexcept;
+  [[nodiscard]] std::size_t get_incomplete_count() const noexcept;
   void publish_position() noexcept;
   void publish_instruments() noexcept;
   void check_segment(std::int64_t now_ns) noexcept;
@@ -85,6 +85,10 @@ class SubscriberCore {
   LatenessPolicy lateness_;
   ChangeQueue changes_;
   detail::PollBatch batch_;
+  std::optional<GapCause> gap_cause_ = GapCause::kHostRecovery;  // Set from a gap until its snapshot.
+  StaleDiagnosis diagnosis_{segment_, reader_, gap_cause_};
+  StatusTracker status_{batch_, segment_, reader_, diagnosis_};
+  DeliveryMetrics metrics_{batch_, segment_};
 
   Stage stage_ = Stage::kRead;
   bool may_have_unreported_loss_ = false;  // As of the last snapshot.
@@ -97,13 +101,8 @@ class SubscriberCore {
   std::int64_t poll_start_ns_ = kNoTimeNs;
   std::int64_t changes_end_ns_ = kNoTimeNs;  // Set by the first change of a poll. No later one starts after it.
   std::int64_t next_addition_ns_ = kNoTimeNs;
-  std::int64_t first_deadline_ns_ = kNeverFreshNs;
-  std::optional<GapCause> gap_cause_ = GapCause::kHostRecovery;  // Set from a gap until its snapshot.
   bool is_read_interrupted_ = false;  // This poll stopped reading at a feed gap or a new epoch.
   bool has_feed_gap_ = false;
-  std::int64_t max_age_ns_ = 0;
-  std::int64_t stale_since_ns_ = kNoTimeNs;  // When a poll first found the subscriber not live.
-  std::int64_t stale_counted_until_ns_ = kNoTimeNs;
 };
 
 }  // namespace furlong

@@ -57,6 +57,7 @@ struct PollBatch {
   Epoch epoch;
   std::uint64_t sequence = 0;
   std::int64_t fresh_until_ns = kNeverFreshNs;
+  std::int64_t max_age_ns = 0;
   FeedGapMark feed_gap;
   ClockFunction clock = &get_time_ns;
   bool is_all_valid = false;  // There was no feed gap, and every defined instrument has kRequiredFields.
