@@ -41,7 +41,7 @@ void BatchReader::start(const SegmentView& view, const StreamState& state, std::
 }
 
 void BatchReader::update_deadline_offset() noexcept {
-  const bool can_be_fresh = state_.clock_bound.is_known() && (state_.flags & kInLossFlag) == 0;
+  const bool can_be_fresh = state_.clock_bound.is_known();
   deadline_rule_.origin_mask = can_be_fresh ? ~std::uint64_t{0} : 0;
   const auto allowed_age_ns = static_cast<std::uint64_t>(get_allowed_age_ns(max_age_ns_));
   deadline_rule_.offset_ns = can_be_fresh ? static_cast<std::uint64_t>(state_.clock_bound.offset_ns) + allowed_age_ns

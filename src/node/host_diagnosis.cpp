@@ -36,9 +36,10 @@ StaleReason diagnose_segment(const SegmentView& view) noexcept {
   const std::int64_t now_ns = get_time_ns();
   const std::optional<StreamState> head = read_head_with_retries(view);
   if (!head) return StaleReason::kNoSnapshot;
+  if (get_age_ns(*head, now_ns) <= view.get_geometry().max_age_ns) return StaleReason::kNone;
   if ((head->flags & kInLossFlag) != 0) return StaleReason::kPacketLoss;
   if (!head->clock_bound.is_known()) return StaleReason::kNoClockBound;
-  return get_age_ns(*head, now_ns) > view.get_geometry().max_age_ns ? StaleReason::kNoData : StaleReason::kNone;
+  return StaleReason::kNoData;
 }
 
 StaleReason diagnose_reader(const Counters& counters, bool has_writer, std::int64_t now_ns) noexcept {

@@ -62,7 +62,7 @@ struct ClockBound {
   [[nodiscard]] bool is_known() const noexcept { return offset_ns != kNoTimeNs; }
 };
 
-// Bits of StreamState::flags.
+// Bits of StreamState::flags. None decides freshness.
 inline constexpr std::uint64_t kInLossFlag = 1;    // Later updates exist that this host does not have yet.
 inline constexpr std::uint64_t kOriginFlag = 2;    // This host's writer is the active publisher.
 inline constexpr std::uint64_t kHandoverFlag = 4;  // It asks a standby to take over.

@@ -127,14 +127,15 @@ TEST_F(Freshness, ReportsBlindByOneSecondAndLeavesItByItself) {
   EXPECT_THAT(drain_after(2 * kMaxAgeNs), ElementsAre("stale")) << "the blind timeout starts again";
 }
 
-TEST_F(Freshness, HostLossIsStaleAtOnce) {
+TEST_F(Freshness, HostLossIsStaleOnlyAfterMaxAgeAndIsNamedAsTheCause) {
   subscribe();
   host.get_writer().set_flags(kInLossFlag);
   host.publish_quotes(0, 1);
-  EXPECT_THAT(drain(), ElementsAre("stale", "update 4 IBM not_fresh"));
+  EXPECT_THAT(drain(), ElementsAre("update 4 IBM"));
+  EXPECT_THAT(drain_after(kMaxAgeNs / 2), ElementsAre());
+  EXPECT_THAT(drain_after(kMaxAgeNs / 2 + 1), ElementsAre("stale"));
   EXPECT_THAT(subscriber->describe_staleness(), HasSubstr("lost updates"));
-  host.get_writer().set_flags(0);
-  host.get_writer().commit();
+  host.publish_heartbeat();
   EXPECT_THAT(drain(), ElementsAre("live"));
 }
 

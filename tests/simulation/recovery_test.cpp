@@ -33,10 +33,13 @@ TEST_F(Recovery, LossOfAllHostsIsRepairedOnce) {
   EXPECT_LE(get_count(kPrimary, Counter::kRequestsReceived) - root_request_count, kFirstPlainHost - 1);
 }
 
-TEST_F(Recovery, HostIsStaleAsSoonAsItSeesAHoleOlderThan200Microseconds) {
+TEST_F(Recovery, HostWithAnUnrepairedHoleIsLiveUntilMaxAgeAndThenStale) {
   world_.network.impair({world_.now_ns + kSecondNs, Impairment::kAll, 1U << kFirstPlainHost, ~kLivePortMask, 100});
   lose_live_data(1U << kFirstPlainHost, 600 * kMicrosecondNs);
   world_.run_for(800 * kMicrosecondNs);  // Still within max_age of the last update received.
+  EXPECT_EQ(get_count(kFirstPlainHost, Counter::kLossEvents), 1U);
+  EXPECT_EQ(get_status(kFirstPlainHost), Status::kLive);
+  world_.run_for(world_.config.max_age_ns - 800 * kMicrosecondNs);
   EXPECT_EQ(get_status(kFirstPlainHost), Status::kStale);
   EXPECT_EQ(get_status(kFirstPlainHost + 1), Status::kLive);
 }

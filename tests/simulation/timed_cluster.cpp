@@ -101,7 +101,7 @@ TimedCluster::Measurement TimedCluster::run_for(std::int64_t duration_ns) {
       const StreamState& state = hosts_[index]->get_stream_state();
       ages_ns[index].push_back(hosts_.front()->read_time_ns() - state.origin_time_ns);
       const std::int64_t age_ns = hosts_[index]->read_time_ns() - (state.origin_time_ns + state.clock_bound.offset_ns);
-      if ((state.flags & kInLossFlag) == 0 && age_ns <= config_.max_age_ns) {
+      if (age_ns <= config_.max_age_ns) {
         ++live_counts[index];
       } else {
         measurement.last_stale_ns = now_ns_ - start_ns;

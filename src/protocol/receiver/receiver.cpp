@@ -17,8 +17,6 @@ constexpr std::int64_t kLiveSilenceNs = 15 * kMillisecondNs;
 constexpr std::uint64_t kMaxReleaseCount = 2048;
 // A standby that mirrors still needs the active publisher's progress, clock and content.
 constexpr std::int64_t kDuplicateSampleIntervalNs = 100 * kMicrosecondNs;
-// A younger hole is latency, which max_age bounds. An older one makes the host stale.
-constexpr std::int64_t kMaxHoleAgeNs = 200 * kMicrosecondNs;
 
 }  // namespace
 
@@ -346,13 +344,6 @@ void Receiver::renew_clock_bound(std::int64_t now_ns) noexcept {
   writer_.set_clock_bound(prober_.get_estimator().get_bound(now_ns + kClockBoundHorizonNs));
 }
 
-// The first missing update is no older than the newest origin time in the segment.
-bool Receiver::is_hole_overdue(std::int64_t now_ns) const noexcept {
-  const StreamState& state = writer_.get_state();
-  return is_recovering() && now_ns - (state.origin_time_ns + state.clock_bound.offset_ns) >=
-                                std::min(kMaxHoleAgeNs, context_.config.max_age_ns);
-}
-
 void Receiver::write_in_order(std::int64_t now_ns) noexcept {
   const StreamState& state = writer_.get_state();
   renew_clock_bound(now_ns);
@@ -360,7 +351,7 @@ void Receiver::write_in_order(std::int64_t now_ns) noexcept {
   if (heartbeat_sequence_ <= state.next_sequence && heartbeat_origin_ns_ > state.origin_time_ns) {
     writer_.append_heartbeat(heartbeat_origin_ns_);
   }
-  writer_.set_flags(is_hole_overdue(now_ns) ? kInLossFlag : 0);
+  writer_.set_flags(is_recovering() ? kInLossFlag : 0);
   writer_.commit();
   context_.counters[Counter::kSequence].set(state.next_sequence - 1);
   if (highest_sequence_ - state.next_sequence > window_.get_capacity()) start_snapshot();
@@ -384,8 +375,6 @@ void Receiver::poll_snapshot(std::int64_t now_ns) noexcept {
 }
 
 void Receiver::poll(std::int64_t now_ns) noexcept {
-  if (is_synchronized_ && (writer_.get_state().flags & kInLossFlag) == 0 && is_hole_overdue(now_ns))
-    write_in_order(now_ns);
   // Over a saturated link, the smaller transfer ends the outage sooner.
   if (is_synchronized_ &&
       requester_.get_overrun_size() > writer_.get_state().instrument_count * sizeof(InstrumentState))

@@ -119,7 +119,6 @@ class Receiver {
   void start_snapshot() noexcept;
   [[nodiscard]] std::uint64_t get_minimum_snapshot_sequence() const noexcept;
   void renew_clock_bound(std::int64_t now_ns) noexcept;
-  [[nodiscard]] bool is_hole_overdue(std::int64_t now_ns) const noexcept;
   void poll_snapshot(std::int64_t now_ns) noexcept;
   void poll_repairs(std::uint64_t first_sequence, std::int64_t now_ns) noexcept;
   void write_in_order(std::int64_t now_ns) noexcept;
