@@ -138,16 +138,45 @@ TEST(FixedRecordFile, RejectsDamageWithItsLocation) {
   EXPECT_THAT([&] { decode_bytes(valid, 2); }, throws_error("instrument_count=3 exceeds max_instruments=2"));
 }
 
-// Release 0.1.0 wrote each file from the generator, and converted it to the CSV beside it.
-TEST(StoredFiles, OfVersion1GiveTheRowsThatTheirReleaseRead) {
-  for (const std::string name : {"version_1.feed", "version_1.recording"}) {
-    const std::string bytes = read_stored_file(name);
-    const std::string expected = encode_trace(decode_bytes(read_stored_file(name + ".csv")), write_csv_feed);
-    EXPECT_GT(std::ranges::count(expected, '\n'), 50);
-    EXPECT_EQ(encode_trace(decode_bytes(bytes), write_csv_feed), expected) << name;
-    const std::string upgraded = encode_trace(read_all(*open_bytes(bytes)), write_binary_feed);
-    EXPECT_EQ(encode_trace(decode_bytes(upgraded), write_csv_feed), expected) << name;
+// The updates other than definitions, each with its symbol and the fields that every release's CSV has.
+std::vector<std::string> describe_rows(const TraceBlock& block) {
+  std::vector<std::string> rows;
+  std::map<std::uint32_t, Symbol> symbols;
+  for (const Update& update : block.updates) {
+    if (update.kind == UpdateKind::kFeedGap) {
+      rows.emplace_back("feed_gap");
+    } else if (update.kind == UpdateKind::kDefinition) {
+      symbols[update.instrument_id] = update.symbol;
+    } else {
+      rows.push_back(fmt::format("{} {} {} {}", symbols.at(update.instrument_id).get_text(), update.source_time_ns,
+                                 static_cast<int>(update.kind), fmt::join(update.payload_words, " ")));
+    }
   }
+  return rows;
+}
+
+// Releases 0.1.0 and 0.2.0 wrote versions 1 and 2 from the generator, and converted each file to the CSV beside it.
+// The recording of version 2 has two parts, a stale period and a second epoch.
+TEST(StoredFiles, GiveTheRowsThatTheirReleaseRead) {
+  const std::string directory = FURLONG_SOURCE_DIRECTORY "/tests/feed/stored/";
+  for (const std::string name : {"version_1.feed", "version_1.recording", "version_2.feed", "version_2.recording"}) {
+    const std::vector paths{directory + name + (name == "version_2.recording" ? ".0*" : "")};
+    const auto expected = describe_rows(decode_bytes(read_stored_file(name + ".csv")));
+    EXPECT_GT(expected.size(), 50U);
+    EXPECT_EQ(describe_rows(decode_paths(paths)), expected) << name;
+    const std::string rewritten = encode_trace(read_all(*open_files(find_input_files(paths), {})), write_binary_feed);
+    EXPECT_EQ(describe_rows(decode_bytes(rewritten)), expected) << name;
+  }
+}
+
+TEST(BinaryFile, RangeHasTheFeedPositionOfTheLastSnapshotHoweverManyUpdatesFollowedIt) {
+  TraceBlock block;
+  block.append(0, make_position_marker(kSnapshotBeginMarker, {{1, 1}, 10}));
+  block.append(0, make_definition(0, 0, make_symbol("A")));
+  block.append(0, make_snapshot_end_marker({7, 500}, std::nullopt));
+  for (int time_ns = 0; time_ns < 100; ++time_ns) block.append(time_ns, make_trade(0, 0, {1, 1}));
+  const TraceBlock range = read_all(*open_bytes(encode_trace(block, write_binary_feed), {.begin_time = {{50}}}));
+  EXPECT_THAT(range.updates, testing::Contains(make_snapshot_end_marker({7, 500}, std::nullopt)));
 }
 
 TEST(Replay, StreamsAFileThatExceedsItsBuffer) {

@@ -52,7 +52,6 @@ void MarketTable::apply_special(const Update& entry) {
     sequence_offset_ = get_marker_position(entry).sequence - entry_count_;
   } else if (entry.kind == UpdateKind::kFeedGap) {
     feed_gap_ = {++entry_count_};
-    feed_sequence_offset_ += get_missing_count(entry) - 1;
   } else {
     apply_update(entry);
   }
@@ -86,8 +85,7 @@ void MarketTable::set_state(std::uint32_t instrument_id, const InstrumentState& 
 void MarketTable::set_positions(const ReaderPosition& position, const FeedPosition& feed_position) noexcept {
   epoch_ = position.epoch;
   sequence_offset_ = position.sequence - entry_count_;
-  feed_session_id_ = feed_position.session_id;
-  feed_sequence_offset_ = feed_position.next_sequence - position.sequence;
+  feed_position_ = feed_position;
 }
 
 void MarketTable::emit_instrument(std::uint32_t instrument_id, const EmitFunction& emit) const {

@@ -53,9 +53,8 @@ class MarketTable {
     return static_cast<std::uint32_t>(states_.size());
   }
   [[nodiscard]] ReaderPosition get_position() const noexcept { return {epoch_, entry_count_ + sequence_offset_}; }
-  [[nodiscard]] FeedPosition get_feed_position() const noexcept {
-    return {feed_session_id_, get_position().sequence + feed_sequence_offset_};
-  }
+  // That of the last snapshot. Updates do not tell the feed's sequence, because a message has any number of them.
+  [[nodiscard]] FeedPosition get_feed_position() const noexcept { return feed_position_; }
   void set_positions(const ReaderPosition& position, const FeedPosition& feed_position) noexcept;
   [[nodiscard]] bool has_feed_gap() const noexcept { return feed_gap_.sequence != 0; }
   [[nodiscard]] bool has_displaced_symbols() const noexcept { return displaced_symbols_ != 0; }
@@ -78,8 +77,7 @@ class MarketTable {
   detail::FeedGapMark feed_gap_;
   Epoch epoch_;
   std::uint64_t sequence_offset_ = 0;  // The stream sequence minus entry_count_, modulo 2^64.
-  std::uint64_t feed_session_id_ = 0;
-  std::uint64_t feed_sequence_offset_ = 1;  // The next feed sequence minus the stream sequence.
+  FeedPosition feed_position_;
   std::optional<ReaderPosition> snapshot_position_;
   bool is_live_ = true;
 };
