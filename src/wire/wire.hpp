@@ -6,6 +6,7 @@
 #include <cstring>
 #include <span>
 
+#include "core/unaligned.hpp"
 #include "furlong/detail/user_values.hpp"
 #include "furlong/instrument_state.hpp"
 #include "segment/stream_state.hpp"
@@ -170,14 +171,6 @@ void write_checksum(std::span<std::byte> datagram) noexcept;
 
 // A pseudorandom value for each (seed, index).
 [[nodiscard]] std::uint64_t derive_secret(std::uint64_t seed, std::uint64_t index) noexcept;
-
-// Datagrams have no alignment.
-template <typename Value>
-[[nodiscard]] inline Value read_unaligned(std::span<const std::byte> bytes, std::size_t offset = 0) noexcept {
-  Value value;
-  std::memcpy(&value, bytes.data() + offset, sizeof(value));
-  return value;
-}
 
 // A datagram that passed MessageDecoder.
 struct Message {

@@ -22,12 +22,12 @@ TEST(LiveFormat, HasTheDocumentedLayout) {
   const std::array updates{make_trade(9, 1, {2, 3})};
   const auto bytes = encode_message({7, 8, 0, updates});
   EXPECT_THAT(
-      (load_value<std::array<std::uint32_t, 18>>(bytes, 0)),
+      (read_unaligned<std::array<std::uint32_t, 18>>(bytes, 0)),
       testing::ElementsAre(0x4652'5546, testing::_, 0x1'0001, 5, 7, 0, 8, 0, 9, 0x0102, 1, 0, 2, 0, 3, 0, 0, 0));
   FeedDatagram datagram;
   ASSERT_EQ(decode_feed_datagram(bytes, kStreamId, datagram), FeedDropReason::kNone);
   EXPECT_EQ(datagram.get_end_sequence(), 9U);
-  EXPECT_EQ(load_value<Update>(datagram.update_bytes, 0), updates[0]);
+  EXPECT_EQ(read_unaligned<Update>(datagram.update_bytes, 0), updates[0]);
 }
 
 TEST(LiveFormat, DropsEveryBitFlipAndTruncation) {

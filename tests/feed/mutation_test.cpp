@@ -94,11 +94,11 @@ void mutate_bytes(std::string& bytes, std::mt19937_64& random) {
 void repair_checksums(std::string& text) {
   const auto bytes = std::as_bytes(std::span(text));
   if (!text.starts_with("FURL") || text.size() < sizeof(BlockFileHeader) || text[8] != kBlockFormatVersion) return;
-  auto file_header = load_value<BlockFileHeader>(bytes, 0);
+  auto file_header = read_unaligned<BlockFileHeader>(bytes, 0);
   file_header.checksum = compute_header_checksum(file_header);
   std::memcpy(text.data(), &file_header, sizeof(file_header));
   for (std::size_t offset = sizeof(file_header); offset + sizeof(BlockHeader) <= text.size();) {
-    auto header = load_value<BlockHeader>(bytes, offset);
+    auto header = read_unaligned<BlockHeader>(bytes, offset);
     if (header.payload_size > text.size() - offset - sizeof(header)) return;
     header.payload_checksum = compute_file_checksum(bytes.subspan(offset + sizeof(header), header.payload_size));
     header.checksum = compute_header_checksum(header, offset + file_header.checksum);

@@ -16,7 +16,7 @@ constexpr std::size_t kScanSize = 4096;
 BlockFileTrace::BlockFileTrace(ByteStream stream, const FileOptions& options)
     : stream_(std::move(stream)),
       report_warning_(options.report_warning),
-      header_(load_value<BlockFileHeader>(stream_.peek_bytes(sizeof(header_)), 0)),
+      header_(read_unaligned<BlockFileHeader>(stream_.peek_bytes(sizeof(header_)), 0)),
       is_recording_(stream_.starts_with(kRecordingMagic)),
       validator_(options.max_instruments, "max_instruments") {
   if (header_.checksum != compute_header_checksum(header_)) stream_.throw_error("damaged: wrong header checksum");
@@ -35,7 +35,7 @@ bool BlockFileTrace::is_continuation_of(const BlockFileTrace& previous) const no
 std::optional<BlockHeader> BlockFileTrace::peek_block_header() {
   const auto bytes = stream_.peek_available(sizeof(BlockHeader));
   if (bytes.size() != sizeof(BlockHeader)) return std::nullopt;
-  const auto header = load_value<BlockHeader>(bytes, 0);
+  const auto header = read_unaligned<BlockHeader>(bytes, 0);
   const bool is_valid = header.checksum == compute_header_checksum(header, stream_.get_offset() + header_.checksum) &&
                         header.type >= BlockType::kEntries && header.type <= BlockType::kEnd &&
                         header.entry_count <= kMaxBlockEntryCount && header.keyframe_offset <= stream_.get_offset() &&

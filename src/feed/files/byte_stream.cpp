@@ -27,7 +27,7 @@ gzFile open_source(const std::string& path) {
 
 // pzstd starts a file with a skippable frame.
 bool is_zstd(std::span<const std::byte> bytes) {
-  const auto magic = bytes.size() < 4 ? 0 : load_value<std::uint32_t>(bytes, 0);
+  const auto magic = bytes.size() < 4 ? 0 : read_unaligned<std::uint32_t>(bytes, 0);
   return magic == ZSTD_MAGICNUMBER || (magic & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START;
 }
 

@@ -8,8 +8,9 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <type_traits>
 #include <vector>
+
+#include "core/unaligned.hpp"
 
 struct gzFile_s;  // NOLINT(readability-identifier-naming): zlib fixes the name.
 struct ZSTD_DCtx_s;
@@ -25,15 +26,6 @@ struct InputFile {
   // Throws std::runtime_error with the file's name and `message`.
   [[noreturn]] void throw_error(std::string_view message) const;
 };
-
-// Reads a value at any alignment. The caller checks the bounds.
-template <typename Value>
-requires std::is_trivially_copyable_v<Value>
-[[nodiscard]] Value load_value(std::span<const std::byte> bytes, std::size_t offset) noexcept {
-  Value value;
-  std::memcpy(&value, bytes.data() + offset, sizeof(value));
-  return value;
-}
 
 [[nodiscard]] inline std::string_view view_text(std::span<const std::byte> bytes) noexcept {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};

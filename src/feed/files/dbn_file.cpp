@@ -136,7 +136,7 @@ constexpr Quote kEmptyQuote{kNoPrice, kNoPrice, 0, 0};
 
 // A level starts with the layout of a Quote.
 Quote load_level(Bytes record, std::size_t level_index) {
-  const auto quote = load_value<Quote>(record, sizeof(TickRecord) + level_index * kLevelSize);
+  const auto quote = read_unaligned<Quote>(record, sizeof(TickRecord) + level_index * kLevelSize);
   return {quote.bid_price, quote.ask_price, convert_size(quote.bid_size), convert_size(quote.ask_size)};
 }
 
@@ -176,7 +176,7 @@ class DbnTrace final : public BufferedTrace {
                       "schema mbp-1, tbbo, trades, status or definition",
                       *skipped_type_));
     }
-    header_ = load_value<RecordHeader>(stream_.peek_bytes(sizeof(RecordHeader)), 0);
+    header_ = read_unaligned<RecordHeader>(stream_.peek_bytes(sizeof(RecordHeader)), 0);
     require_size(sizeof(RecordHeader));
     const Bytes record = stream_.peek_bytes(get_record_size());
     decode_record(record);
@@ -203,7 +203,7 @@ class DbnTrace final : public BufferedTrace {
         return decode_status(record);
       case kDefinition:
         require_size(sizeof(RecordHeader) + sizeof(std::int64_t));
-        set_times(load_value<std::int64_t>(record, sizeof(RecordHeader)));
+        set_times(read_unaligned<std::int64_t>(record, sizeof(RecordHeader)));
         name_instrument(record, metadata_.version == 3 ? 238 : 200);
         resolve_id(Content::kOther);
         return;
@@ -221,7 +221,7 @@ class DbnTrace final : public BufferedTrace {
   // A record's book precedes its trade. A book that the source marks as unreliable becomes an empty quote.
   void decode_tick(Bytes record, bool has_book, bool may_trade) {
     require_size(has_book ? kBookRecordSize : sizeof(TickRecord));
-    const auto tick = load_value<TickRecord>(record, 0);
+    const auto tick = read_unaligned<TickRecord>(record, 0);
     set_times(tick.receive_time_ns);
     const bool is_trade = may_trade && tick.action == 'T' && tick.price != kNoPrice;
     const std::uint8_t last_flags =
@@ -261,7 +261,7 @@ class DbnTrace final : public BufferedTrace {
 
   void decode_imbalance(Bytes record) {
     require_size(sizeof(ImbalanceRecord));
-    const auto imbalance = load_value<ImbalanceRecord>(record, 0);
+    const auto imbalance = read_unaligned<ImbalanceRecord>(record, 0);
     set_times(imbalance.receive_time_ns);
     const std::uint32_t id = resolve_id(Content::kImbalance);
     const std::uint32_t size = convert_size(imbalance.imbalance_size);
@@ -274,7 +274,7 @@ class DbnTrace final : public BufferedTrace {
 
   void decode_status(Bytes record) {
     require_size(sizeof(StatusRecord));
-    const auto status_record = load_value<StatusRecord>(record, 0);
+    const auto status_record = read_unaligned<StatusRecord>(record, 0);
     set_times(status_record.receive_time_ns);
     const std::uint32_t id = resolve_id(Content::kStatus);
     if (const auto status = convert_status(status_record))
@@ -286,7 +286,7 @@ class DbnTrace final : public BufferedTrace {
     constexpr std::size_t kCodeOffset = 318;
     constexpr std::uint8_t kSkippedRecordsAfterSlowReading = 7;
     constexpr std::uint8_t kReplayDataAgedOut = 8;
-    const auto code = record.size() > kCodeOffset ? load_value<std::uint8_t>(record, kCodeOffset) : 0;
+    const auto code = record.size() > kCodeOffset ? read_unaligned<std::uint8_t>(record, kCodeOffset) : 0;
     const std::string text = parse_dbn_symbol(record.subspan(sizeof(RecordHeader)));
     if (code != kSkippedRecordsAfterSlowReading && code != kReplayDataAgedOut &&
         strcasestr(text.c_str(), "skip") == nullptr)

@@ -16,7 +16,7 @@ constexpr std::size_t kFixedSize = 112;
 constexpr std::uint8_t kInstrumentIdSymbology = 0;
 constexpr std::uint8_t kParentSymbology = 4;
 
-std::uint32_t read_count(ByteStream& stream) { return load_value<std::uint32_t>(stream.read_bytes(4), 0); }
+std::uint32_t read_count(ByteStream& stream) { return read_unaligned<std::uint32_t>(stream.read_bytes(4), 0); }
 
 // Reads a date written as the number YYYYMMDD.
 std::int64_t read_day(ByteStream& stream) {
@@ -63,18 +63,18 @@ const DbnSymbolInterval* DbnMetadata::find_interval(std::uint32_t instrument_id,
 
 DbnMetadata read_dbn_metadata(ByteStream& stream) {
   const auto prelude = stream.peek_bytes(kPreludeSize);
-  DbnMetadata metadata{.version = load_value<std::uint8_t>(prelude, 3)};
+  DbnMetadata metadata{.version = read_unaligned<std::uint8_t>(prelude, 3)};
   if (metadata.version < 1 || metadata.version > 3) {
     stream.throw_error(fmt::format("DBN version {} is not supported; versions 1 to 3 are", metadata.version));
   }
-  const std::uint64_t end_offset = kPreludeSize + load_value<std::uint32_t>(prelude, 4);
+  const std::uint64_t end_offset = kPreludeSize + read_unaligned<std::uint32_t>(prelude, 4);
 
   const auto fixed = stream.read_bytes(kFixedSize);
   const std::size_t symbology_offset = metadata.version == 1 ? 58 : 50;
-  const auto input_symbology = load_value<std::uint8_t>(fixed, symbology_offset);
-  const auto output_symbology = load_value<std::uint8_t>(fixed, symbology_offset + 1);
-  metadata.symbol_width = metadata.version == 1 ? 22 : load_value<std::uint16_t>(fixed, 53);
-  stream.skip_bytes(load_value<std::uint32_t>(fixed, 108));  // The schema definition.
+  const auto input_symbology = read_unaligned<std::uint8_t>(fixed, symbology_offset);
+  const auto output_symbology = read_unaligned<std::uint8_t>(fixed, symbology_offset + 1);
+  metadata.symbol_width = metadata.version == 1 ? 22 : read_unaligned<std::uint16_t>(fixed, 53);
+  stream.skip_bytes(read_unaligned<std::uint32_t>(fixed, 108));  // The schema definition.
   for (int list = 0; list < 3; ++list) stream.skip_bytes(read_count(stream) * metadata.symbol_width);
   for (std::uint32_t count = read_count(stream); count != 0; --count) {
     read_mapping(stream, input_symbology, output_symbology, metadata);

@@ -144,7 +144,7 @@ ColumnHeader encode_column(std::span<const std::uint64_t> values, std::byte* byt
 bool decode_column(std::span<const std::byte>& bytes, std::span<std::uint64_t> values) noexcept {
   const std::size_t count = values.size();
   if (bytes.size() < sizeof(ColumnHeader)) return false;
-  const auto header = load_value<ColumnHeader>(bytes, 0);
+  const auto header = read_unaligned<ColumnHeader>(bytes, 0);
   const std::size_t size = get_column_size(header, count);
   if (header.exponent >= kPowersOfTen.size() || header.width >= kMaxSignificands.size() || size > bytes.size())
     return false;
@@ -161,9 +161,9 @@ bool decode_column(std::span<const std::byte>& bytes, std::span<std::uint64_t> v
     values[index] = extend_sign(significands[index] >> 1U ^ (0 - (significands[index] & 1U))) * power;
   }
   for (; offset != size; offset += kExceptionSize) {
-    const auto index = load_value<std::uint16_t>(bytes, offset);
+    const auto index = read_unaligned<std::uint16_t>(bytes, offset);
     if (index >= count) return false;
-    values[index] = load_value<std::uint64_t>(bytes, offset + sizeof(index));
+    values[index] = read_unaligned<std::uint64_t>(bytes, offset + sizeof(index));
   }
   bytes = bytes.subspan(size);
   return true;

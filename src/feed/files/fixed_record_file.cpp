@@ -35,7 +35,7 @@ class FixedRecordTrace final : public BufferedTrace {
  public:
   FixedRecordTrace(ByteStream stream, std::uint32_t max_instruments)
       : stream_(std::move(stream)),
-        header_(load_value<FixedHeader>(stream_.read_bytes(sizeof(header_)), 0)),
+        header_(read_unaligned<FixedHeader>(stream_.read_bytes(sizeof(header_)), 0)),
         validator_(header_.instrument_count, "the header's instrument_count") {
     const InputFile& file = stream_.get_file();
     if (header_.record_size != sizeof(FixedRecord)) {
@@ -53,7 +53,7 @@ class FixedRecordTrace final : public BufferedTrace {
     const auto bytes = stream_.read_bytes(entries.size() * sizeof(FixedRecord));
     if (!bytes.empty() && header_.checksum != 0) checksum_ = compute_file_checksum(bytes, checksum_);
     for (std::size_t index = 0; index < entries.size(); ++index, ++index_) {
-      const auto record = load_value<FixedRecord>(bytes, index * sizeof(FixedRecord));
+      const auto record = read_unaligned<FixedRecord>(bytes, index * sizeof(FixedRecord));
       validate_record(record);
       entries.times_ns[index] = record.scheduled_time_ns;
       entries.updates[index] = record.update;

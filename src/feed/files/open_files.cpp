@@ -28,7 +28,7 @@ std::unique_ptr<Trace> open_stream(ByteStream stream, const FileOptions& options
                                    const std::shared_ptr<DbnSymbolRouter>& router) {
   if (stream.starts_with(kDbnMagic)) return open_dbn_trace(std::move(stream), options, router);
   if (!is_native_format(stream)) return open_csv_trace(std::move(stream), options);
-  const auto version = load_value<std::uint32_t>(stream.peek_bytes(12), 8);
+  const auto version = read_unaligned<std::uint32_t>(stream.peek_bytes(12), 8);
   if (version == kBlockFormatVersion) return std::make_unique<BlockFileTrace>(std::move(stream), options);
   if (version != 1) stream.get_file().throw_error(fmt::format("unsupported version={}; expected 1 or 2", version));
   if (stream.starts_with(kRecordingMagic)) return open_recording_v1_trace(std::move(stream), options);

@@ -74,7 +74,7 @@ class RecordingV1Trace final : public BufferedTrace {
  public:
   RecordingV1Trace(ByteStream stream, FileOptions options) : stream_(std::move(stream)), options_(std::move(options)) {
     const auto header = stream_.read_bytes(kFileHeaderSize);
-    wall_clock_offset_ns_ = load_value<std::uint64_t>(header, 24) - load_value<std::uint64_t>(header, 16);
+    wall_clock_offset_ns_ = read_unaligned<std::uint64_t>(header, 24) - read_unaligned<std::uint64_t>(header, 16);
   }
 
  private:
@@ -93,7 +93,7 @@ class RecordingV1Trace final : public BufferedTrace {
     entry_offset_ = stream_.get_offset();
     const auto bytes = stream_.peek_available(kMaxEntrySize + kSectorSize);
     if (bytes.empty()) return false;
-    const auto type = load_value<EntryType>(bytes, 0);
+    const auto type = read_unaligned<EntryType>(bytes, 0);
     std::size_t size = sizeof(EntryHeader);
     if (type != EntryType::kStatus) size += type == EntryType::kState ? sizeof(StateBody) : sizeof(Update);
     if (type > EntryType::kStatus) throw_entry_error(fmt::format("unexpected entry type {}", static_cast<int>(type)));
@@ -105,7 +105,7 @@ class RecordingV1Trace final : public BufferedTrace {
       return false;
     }
     std::ranges::copy(stream_.read_bytes(size), entry_bytes_.begin());
-    entry_ = load_value<EntryHeader>(entry_bytes_, 0);
+    entry_ = read_unaligned<EntryHeader>(entry_bytes_, 0);
     return true;
   }
 
@@ -146,7 +146,8 @@ class RecordingV1Trace final : public BufferedTrace {
   void decode_status(std::int64_t previous_time_ns) {
     const bool is_live = entry_.detail == EntryHeader::kLiveStatus;
     const auto next = stream_.peek_available(sizeof(EntryHeader));
-    if (!is_live && next.size() == sizeof(EntryHeader) && load_value<EntryHeader>(next, 0).time_ns == entry_.time_ns) {
+    if (!is_live && next.size() == sizeof(EntryHeader) &&
+        read_unaligned<EntryHeader>(next, 0).time_ns == entry_.time_ns) {
       entry_.time_ns = previous_time_ns;
     }
     emit_entry(make_freshness_marker(is_live));
@@ -214,7 +215,7 @@ class RecordingV1Trace final : public BufferedTrace {
 
   template <typename Body>
   Body load_body() const {
-    return load_value<Body>(entry_bytes_, sizeof(EntryHeader));
+    return read_unaligned<Body>(entry_bytes_, sizeof(EntryHeader));
   }
 
   [[noreturn]] void throw_entry_error(std::string_view message) const {

@@ -61,19 +61,30 @@ class RangeTrace final : public BufferedTrace {
   std::optional<MarketTable> table_;
 };
 
-class DeferringTrace final : public BufferedTrace {
+// Passes each entry of its input to Filter::convert_entry.
+template <typename Filter>
+class FilteredTrace : public BufferedTrace {
  public:
-  DeferringTrace(std::unique_ptr<Trace> input, std::size_t max_deferred_count)
-      : input_(std::move(input)), max_deferred_count_(max_deferred_count) {}
-
-  std::int64_t get_start_time_ns() override { return input_.get_trace().get_start_time_ns(); }
+  std::int64_t get_start_time_ns() final { return input_.get_trace().get_start_time_ns(); }
 
  private:
-  bool decode_next() override {
+  friend Filter;
+
+  explicit FilteredTrace(std::unique_ptr<Trace> input) : input_(std::move(input)) {}
+
+  bool decode_next() final {
     if (!input_.has_entry()) return false;
-    for (; input_.has_buffered_entry(); input_.advance()) convert_entry(input_.get_entry());
+    for (; input_.has_buffered_entry(); input_.advance()) static_cast<Filter*>(this)->convert_entry(input_.get_entry());
     return true;
   }
+
+  TraceCursor input_;
+};
+
+class DeferringTrace final : public FilteredTrace<DeferringTrace> {
+ public:
+  DeferringTrace(std::unique_ptr<Trace> input, std::size_t max_deferred_count)
+      : FilteredTrace(std::move(input)), max_deferred_count_(max_deferred_count) {}
 
   void convert_entry(const Update& entry) {
     const auto emit = [this](const Update& update) { append_entry(input_.get_time_ns(), update); };
@@ -92,25 +103,16 @@ class DeferringTrace final : public BufferedTrace {
     deferred_.clear();
   }
 
-  TraceCursor input_;
+ private:
   std::size_t max_deferred_count_;
   MarketTable table_;
   std::vector<Update> deferred_;
 };
 
-class FlatTrace final : public BufferedTrace {
+class FlatTrace final : public FilteredTrace<FlatTrace> {
  public:
   FlatTrace(std::unique_ptr<Trace> input, std::function<void()> on_stale_period)
-      : input_(std::move(input)), on_stale_period_(std::move(on_stale_period)) {}
-
-  std::int64_t get_start_time_ns() override { return input_.get_trace().get_start_time_ns(); }
-
- private:
-  bool decode_next() override {
-    if (!input_.has_entry()) return false;
-    for (; input_.has_buffered_entry(); input_.advance()) convert_entry(input_.get_entry());
-    return true;
-  }
+      : FilteredTrace(std::move(input)), on_stale_period_(std::move(on_stale_period)) {}
 
   void convert_entry(const Update& entry) {
     if (entry.kind == UpdateKind::kFeedGap) {
@@ -133,6 +135,7 @@ class FlatTrace final : public BufferedTrace {
     }
   }
 
+ private:
   void convert_freshness(const Update& marker) {
     if (!on_stale_period_) return append_entry(input_.get_time_ns(), marker);
     if (stale_since_ns_ < input_.get_time_ns()) on_stale_period_();
@@ -160,7 +163,6 @@ class FlatTrace final : public BufferedTrace {
     restate_instrument(id, state, [this](const Update& update) { append_entry(input_.get_time_ns(), update); });
   }
 
-  TraceCursor input_;
   std::function<void()> on_stale_period_;
   std::int64_t stale_since_ns_ = kMaxScheduledTimeNs;
   std::vector<std::uint8_t> is_defined_;  // Since the last snapshot.

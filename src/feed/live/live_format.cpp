@@ -41,7 +41,7 @@ std::size_t encode_feed_datagram(const FeedMessage& message, std::uint64_t strea
 FeedDropReason decode_feed_datagram(std::span<const std::byte> bytes, std::uint64_t stream_id,
                                     FeedDatagram& datagram) noexcept {
   if (bytes.size() < sizeof(FeedDatagramHeader)) return FeedDropReason::kMalformed;
-  const auto header = load_value<FeedDatagramHeader>(bytes, 0);
+  const auto header = read_unaligned<FeedDatagramHeader>(bytes, 0);
   if (header.magic != kFeedDatagramMagic) return FeedDropReason::kMalformed;
   if (header.version != kFeedDatagramVersion) return FeedDropReason::kVersion;
   if (header.update_count > kMaxFeedDatagramUpdates || bytes.size() != get_feed_datagram_size(header.update_count)) {
