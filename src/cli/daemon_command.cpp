@@ -27,9 +27,16 @@ void supervise_daemon(const std::string& command, const HostArguments& arguments
   }
   supervisor.start_service(std::move(service));
   bool is_ready = false;
+  constexpr std::int64_t kExtensionIntervalNs = 30 * kSecondNs;
+  std::int64_t next_extension_ns = get_time_ns() + kExtensionIntervalNs;
   while (supervisor.handle_events() != Supervisor::Event::kStop) {
-    if (supervisor.is_every_daemon_ready())
+    if (supervisor.is_every_daemon_ready()) {
       notifier.send_state(std::exchange(is_ready, true) ? "WATCHDOG=1" : "READY=1");
+    } else if (get_time_ns() >= next_extension_ns) {
+      // This process decides whether the start takes too long, not systemd's TimeoutStartSec.
+      notifier.send_state("EXTEND_TIMEOUT_USEC=90000000");
+      next_extension_ns = get_time_ns() + kExtensionIntervalNs;
+    }
   }
   notifier.send_state("STOPPING=1");
 }

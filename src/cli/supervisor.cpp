@@ -19,10 +19,12 @@
 #include "config/config.hpp"
 #include "config/config_values.hpp"
 #include "furlong/clock.hpp"
+#include "os/process_status.hpp"
 
 namespace furlong {
 namespace {
 
+// It starts again for a daemon that has used CPU time since, as one does that loads a large file.
 constexpr std::int64_t kStartTimeoutNs = 60 * kSecondNs;
 constexpr std::int64_t kStopTimeoutNs = 5 * kSecondNs;
 constexpr std::int64_t kShortRunNs = kSecondNs;
@@ -47,8 +49,39 @@ bool depends_on_terminal() {
          FileDescriptor(open("/dev/tty", O_RDONLY | O_CLOEXEC | O_NONBLOCK)).is_open();
 }
 
+// PR_SET_PDEATHSIG does not reach a script's children. The kernel sends this process group SIGKILL once the pipe's
+// write end is closed, which includes any exit of the supervisor.
+void bind_group_lifetime(int read_descriptor) {
+  fcntl(read_descriptor, F_SETOWN, -getpid());
+  fcntl(read_descriptor, F_SETSIG, SIGKILL);
+  fcntl(read_descriptor, F_SETFL, O_ASYNC);
+  fcntl(read_descriptor, F_SETFD, 0);
+}
+
+// Returns whether any child remains.
+bool reap_children() {
+  pid_t result = 1;
+  while (result > 0) result = waitpid(-1, nullptr, WNOHANG);
+  return result == 0;
+}
+
+// Returns once they have exited, and so have released the writer lock and their ports.
+void kill_descendants() {
+  const std::int64_t deadline_ns = get_time_ns() + kStopTimeoutNs;
+  while (reap_children() && get_time_ns() < deadline_ns) {
+    for (const ProcessStatus& process : find_descendants(getpid())) kill(process.process_id, SIGKILL);
+    poll(nullptr, 0, 1);
+  }
+}
+
+std::uint64_t measure_cpu_ticks(pid_t process_id) {
+  std::uint64_t cpu_ticks = read_process_status(process_id).value_or(ProcessStatus{}).cpu_ticks;
+  for (const ProcessStatus& process : find_descendants(process_id)) cpu_ticks += process.cpu_ticks;
+  return cpu_ticks;
+}
+
 [[noreturn]] void execute_child(std::string executable_path, std::vector<std::string> arguments, pid_t parent_id,
-                                bool is_own_executable) {
+                                const FileDescriptor& lifetime_pipe) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent_id) _exit(EXIT_FAILURE);
   setpgid(0, 0);  // Keeps the terminal's signals away, so that only the supervisor stops the child.
@@ -56,10 +89,11 @@ bool depends_on_terminal() {
   sigset_t blocked_signals;
   sigemptyset(&blocked_signals);
   // Until the child handles it. Another program would not unblock it.
-  if (is_own_executable) {
+  if (!lifetime_pipe.is_open()) {
     sigaddset(&blocked_signals, SIGHUP);
   } else {
     std::signal(SIGHUP, SIG_IGN);
+    bind_group_lifetime(lifetime_pipe.get());
   }
   sigprocmask(SIG_SETMASK, &blocked_signals, nullptr);
   std::vector<char*> pointers{executable_path.data()};
@@ -94,25 +128,29 @@ Supervisor::Supervisor(std::int64_t watchdog_timeout_ns, StopMode stop_mode)
   setenv("NOTIFY_SOCKET", notification_socket_.get_address().c_str(), 1);
   setenv("WATCHDOG_USEC", std::to_string(watchdog_timeout_ns / kMicrosecondNs).c_str(), 1);
   unsetenv("WATCHDOG_PID");
+  prctl(PR_SET_CHILD_SUBREAPER, 1);  // An orphan stays a descendant.
 }
 
 Supervisor::~Supervisor() {
-  std::erase_if(services_, [](const Service& service) { return service.process_id == 0; });
   for (const Service& service : services_) {
-    kill(service.process_id, stop_signal_);
-    kill(service.process_id, SIGCONT);
+    send_signal(service, stop_signal_);
+    send_signal(service, SIGCONT);
   }
   const std::int64_t deadline_ns = get_time_ns() + kStopTimeoutNs;
-  while (!services_.empty() && get_time_ns() < deadline_ns) {
+  while (reap_children() && get_time_ns() < deadline_ns) {
     (void)wait_for_event(deadline_ns);
     read_notifications();
-    std::erase_if(services_, [](const Service& service) { return waitpid(service.process_id, nullptr, WNOHANG) != 0; });
   }
-  for (const Service& service : services_) {
-    spdlog::warn("{} did not stop within {}; killing it", service.definition.name, format_duration(kStopTimeoutNs));
-    kill(service.process_id, SIGKILL);
-    waitpid(service.process_id, nullptr, 0);
+  for (const ProcessStatus& process : find_descendants(getpid())) {
+    spdlog::warn("process_id={} did not stop within {}; killing it", process.process_id,
+                 format_duration(kStopTimeoutNs));
   }
+  kill_descendants();
+}
+
+void Supervisor::send_signal(const Service& service, int signal_number) {
+  // Its process group, because a shell forwards no signal to its children.
+  if (service.process_id != 0 && kill(-service.process_id, signal_number) != 0) kill(service.process_id, signal_number);
 }
 
 void Supervisor::start_service(ServiceDefinition definition) {
@@ -123,16 +161,22 @@ void Supervisor::stop_service(const std::string& name) {
   for (Service& service : services_) {
     if (service.definition.name != name) continue;
     service.is_stopping = true;
-    if (service.process_id != 0) kill(service.process_id, SIGINT);
+    send_signal(service, SIGINT);
   }
 }
 
 void Supervisor::spawn_process(Service& service) {
   const pid_t parent_id = getpid();
-  const pid_t process_id = fork();
-  if (process_id == 0)
-    execute_child(service.definition.program.empty() ? executable_path_ : service.definition.program,
-                  service.definition.arguments, parent_id, service.definition.program.empty());
+  const std::string& program = service.definition.program;
+  std::array pipe_ends{-1, -1};
+  const pid_t process_id = program.empty() || pipe2(pipe_ends.data(), O_CLOEXEC) == 0 ? fork() : -1;
+  const FileDescriptor read_end(pipe_ends[0]);
+  if (process_id == 0) {
+    execute_child(program.empty() ? executable_path_ : program, service.definition.arguments, parent_id, read_end);
+  }
+  service.lifetime_pipe = FileDescriptor(pipe_ends[1]);
+  service.is_ready = false;
+  service.cpu_ticks = 0;
   service.start_time_ns = get_time_ns();
   if (process_id < 0) {
     spdlog::error("cannot start {}: {}; retrying", service.definition.name, std::strerror(errno));
@@ -158,15 +202,16 @@ Supervisor::Event Supervisor::handle_events() {
   const std::int64_t now_ns = get_time_ns();
   const bool was_suspended = now_ns - deadline_ns > watchdog_timeout_ns_ / 4;
   read_notifications();
+  int wait_status = 0;
+  for (pid_t process_id = 0; (process_id = waitpid(-1, &wait_status, WNOHANG)) > 0;) {
+    const auto service = std::ranges::find(services_, process_id, &Service::process_id);
+    if (service != services_.end()) handle_exit(*service, wait_status);
+  }
   for (Service& service : services_) {
-    int wait_status = 0;
-    if (service.process_id != 0 && waitpid(service.process_id, &wait_status, WNOHANG) > 0) {
-      handle_exit(service, wait_status);
-    }
     // While this process or the whole machine was suspended, a healthy daemon could not report.
     if (was_suspended) service.deadline_ns = std::max(service.deadline_ns, now_ns + watchdog_timeout_ns_);
     if (now_ns >= service.deadline_ns) handle_deadline(service);
-    if (event == Event::kReload && service.process_id != 0 && !service.is_stopping) kill(service.process_id, SIGHUP);
+    if (event == Event::kReload && !service.is_stopping) send_signal(service, SIGHUP);
   }
   return event;
 }
@@ -189,11 +234,27 @@ Supervisor::Event Supervisor::wait_for_event(std::int64_t deadline_ns) {
 
 void Supervisor::read_notifications() {
   while (const auto notification = notification_socket_.receive_notification()) {
-    const auto service = std::ranges::find(services_, notification->process_id, &Service::process_id);
-    if (notification->process_id == 0 || service == services_.end()) continue;
-    service->was_ready = service->was_ready || notification->state == "READY=1";
-    service->deadline_ns =
-        get_time_ns() + (notification->state == "STOPPING=1" ? kStopTimeoutNs : watchdog_timeout_ns_);
+    for (Service& service : services_) {
+      if (service.process_id == 0 || notification->process_id == 0) continue;
+      // A script's child, such as systemd-notify, may have exited already. Then only its user identifies it.
+      const bool is_from_program =
+          !service.definition.program.empty() &&
+          (notification->user_id == geteuid() || getpgid(notification->process_id) == service.process_id);
+      if (is_from_program || notification->process_id == service.process_id)
+        handle_notification(service, *notification);
+    }
+  }
+}
+
+void Supervisor::handle_notification(Service& service, const Notification& notification) const {
+  const std::int64_t now_ns = get_time_ns();
+  if (notification.find_value("READY") == "1") service.was_ready = service.is_ready = true;
+  if (notification.find_value("STOPPING") == "1") {
+    service.deadline_ns = now_ns + kStopTimeoutNs;
+  } else if (service.is_ready) {
+    service.deadline_ns = now_ns + watchdog_timeout_ns_;
+  } else if (service.definition.is_daemon) {
+    service.deadline_ns = now_ns + kStartTimeoutNs;
   }
 }
 
@@ -201,6 +262,10 @@ void Supervisor::handle_exit(Service& service, int wait_status) {
   const std::string event = fmt::format("{} {}", service.definition.name, describe_exit(wait_status));
   service.process_id = 0;
   service.deadline_ns = kNoDeadlineNs;
+  if (!service.definition.program.empty()) {
+    kill_descendants();
+    read_notifications();  // Discards theirs, which would count for the next run.
+  }
   if (WIFEXITED(wait_status) && wait_status != 0 && !service.was_ready && service.definition.is_start_failure_fatal) {
     if (WEXITSTATUS(wait_status) == EX_CONFIG) throw ConfigError(event);
     throw std::runtime_error(event);
@@ -222,8 +287,16 @@ void Supervisor::handle_deadline(Service& service) {
     spawn_process(service);
     return;
   }
+  if (!service.is_ready) {
+    const std::uint64_t cpu_ticks = measure_cpu_ticks(service.process_id);
+    if (std::exchange(service.cpu_ticks, cpu_ticks) != cpu_ticks) {
+      spdlog::info("{} is still starting", service.definition.name);
+      service.deadline_ns = get_time_ns() + kStartTimeoutNs;
+      return;
+    }
+  }
   spdlog::error("{} missed its watchdog deadline; killing process_id={}", service.definition.name, service.process_id);
-  kill(service.process_id, SIGKILL);
+  send_signal(service, SIGKILL);
   service.deadline_ns = kNoDeadlineNs;
 }
 

@@ -19,7 +19,9 @@ struct ServiceDefinition {
   // only after a failure.
   bool is_daemon = true;
   bool is_start_failure_fatal = true;
-  std::string program;  // Empty: this executable.
+  // Empty: this executable. Another program may be a script, so its service comprises every descendant of the
+  // supervisor, which must have no other service.
+  std::string program;
 };
 
 // Runs subcommands of this executable as child processes, which the kernel kills if the supervisor dies.
@@ -51,17 +53,22 @@ class Supervisor {
 
   struct Service {
     ServiceDefinition definition;
-    pid_t process_id = 0;  // 0 while it is not running.
-    bool was_ready = false;
+    pid_t process_id = 0;      // 0 while it is not running.
+    bool was_ready = false;    // In any run.
+    bool is_ready = false;     // In this run.
     bool is_stopping = false;  // It is not restarted.
     int short_run_count = 0;   // Consecutive.
     std::int64_t start_time_ns = 0;
     std::int64_t deadline_ns = kNoDeadlineNs;  // Of the watchdog while it runs, and otherwise of the restart.
+    std::uint64_t cpu_ticks = 0;               // At the last start deadline of this run.
+    FileDescriptor lifetime_pipe;              // Closing it kills another program's process group.
   };
 
+  static void send_signal(const Service& service, int signal_number);
   void spawn_process(Service& service);
   [[nodiscard]] Event wait_for_event(std::int64_t deadline_ns);
   void read_notifications();
+  void handle_notification(Service& service, const Notification& notification) const;
   void handle_exit(Service& service, int wait_status);
   void handle_deadline(Service& service);
 

@@ -24,8 +24,12 @@ struct TopOptions {
   bool is_json = false;
 };
 
-HostSample take_sample(const SegmentSelection& segment, const std::optional<SegmentView>& view) {
-  return {view ? read_head_with_retries(*view) : std::nullopt, get_time_ns(),
+// It maps the segment for this call alone. A mapping keeps a removed segment's memory, which the next writer may need.
+HostSample take_sample(const SegmentSelection& segment) {
+  FileSegmentProvider provider(segment.directory, segment.stream);
+  const std::optional<SegmentView> view = provider.find_new_segment();
+  return {view ? std::optional(view->get_geometry()) : std::nullopt,
+          view ? read_head_with_retries(*view) : std::nullopt, get_time_ns(),
           read_statistics(segment.directory, segment.stream)};
 }
 
@@ -50,25 +54,20 @@ void run_top(TopOptions& options) {
     fmt::print("{}\n", format_processes_json(read_statistics(segment.directory, segment.stream)));
     return;
   }
-  FileSegmentProvider provider(segment.directory, segment.stream);
-  std::optional<SegmentView> view = provider.find_new_segment();
-  if (!view) {
+  HostSample previous = take_sample(segment);
+  if (!previous.geometry) {
     throw std::runtime_error(fmt::format("no segment: path={}; start the host's publisher or receiver",
                                          get_stream_path(segment.directory, segment.stream, ".segment")));
   }
   const std::atomic<bool>& is_stop_requested = install_stop_handler();
   const bool is_redrawn = !options.is_once && isatty(STDOUT_FILENO) != 0;
-  HostSample previous = take_sample(segment, view);
   do {
     const timespec interval{options.interval_ns / kSecondNs, options.interval_ns % kSecondNs};
     nanosleep(&interval, nullptr);
     if (is_stop_requested) break;
-    if (provider.release_removed_segment()) view.reset();
-    if (const auto new_view = provider.find_new_segment()) view = new_view;
-    HostSample current = take_sample(segment, view);
-    const std::string report = fmt::format(
-        "stream {}  directory {}\n{}", segment.stream, segment.directory,
-        format_host_report(segment.cluster, view ? view->get_geometry() : SegmentGeometry{}, previous, current));
+    HostSample current = take_sample(segment);
+    const std::string report = fmt::format("stream {}  directory {}\n{}", segment.stream, segment.directory,
+                                           format_host_report(segment.cluster, previous, current));
     if (is_redrawn) {
       redraw_terminal(report);
     } else {

@@ -69,8 +69,10 @@ std::string format_reader(const ProcessStatistics& reader, const HostSample& pre
                      describe_stale_reason(reason, before, after));
 }
 
-std::string format_segment(const SegmentGeometry& geometry, const HostSample& previous, const HostSample& current) {
-  if (!current.head) return "the segment has no state yet: its writer waits for a publisher or a snapshot\n";
+std::string format_segment(const HostSample& previous, const HostSample& current) {
+  if (!current.geometry || !current.head)
+    return "the segment has no state yet: its writer waits for a publisher or a snapshot\n";
+  const SegmentGeometry& geometry = *current.geometry;
   const StreamState& head = *current.head;
   const bool is_same_epoch = previous.head && previous.head->epoch == head.epoch;
   const std::uint64_t update_count = is_same_epoch ? head.next_sequence - previous.head->next_sequence : 0;
@@ -134,8 +136,7 @@ std::string format_daemon(const ClusterConfig& cluster, const ProcessStatistics&
 
 }  // namespace
 
-std::string format_host_report(const ClusterConfig& cluster, const SegmentGeometry& geometry,
-                               const HostSample& previous, const HostSample& current) {
+std::string format_host_report(const ClusterConfig& cluster, const HostSample& previous, const HostSample& current) {
   std::string readers = fmt::format(kReaderRow, "READER", "PID", "STATUS", "LAG", "UPDATES/S", "GAPS", "STALES", "P50",
                                     "P99", "P99.9", "STALE REASON");
   std::string daemons;
@@ -147,7 +148,7 @@ std::string format_host_report(const ClusterConfig& cluster, const SegmentGeomet
     }
   }
   return fmt::format(
-      "{}{}\n{}{}", format_segment(geometry, previous, current),
+      "{}{}\n{}{}", format_segment(previous, current),
       find_writer(current.processes) != nullptr ? "" : "NO WRITER: this host's publisher or receiver is not running\n",
       readers, daemons);
 }

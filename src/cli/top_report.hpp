@@ -12,14 +12,15 @@ namespace furlong {
 
 // One observation of a host.
 struct HostSample {
-  std::optional<StreamState> head;  // Read before the processes, so a reader's lag is never overstated.
+  std::optional<SegmentGeometry> geometry;  // Empty without a segment.
+  std::optional<StreamState> head;          // Read before the processes, so a reader's lag is never overstated.
   std::int64_t time_ns = 0;
   std::vector<ProcessStatistics> processes;
 };
 
 // Rates and latency percentiles cover the time between the samples. `cluster` supplies host names, and may be empty.
-[[nodiscard]] std::string format_host_report(const ClusterConfig& cluster, const SegmentGeometry& geometry,
-                                             const HostSample& previous, const HostSample& current);
+[[nodiscard]] std::string format_host_report(const ClusterConfig& cluster, const HostSample& previous,
+                                             const HostSample& current);
 
 // An array with the role, name, process id and counters of each process.
 [[nodiscard]] std::string format_processes_json(const std::vector<ProcessStatistics>& processes);

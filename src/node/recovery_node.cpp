@@ -1,11 +1,13 @@
 #include <future>
 
 #include "metrics/statistics_file.hpp"
+#include "node/host_diagnosis.hpp"
 #include "node/host_sockets.hpp"
 #include "node/idle.hpp"
 #include "node/node.hpp"
 #include "node/node_context.hpp"
 #include "node/node_monitor.hpp"
+#include "os/logger.hpp"
 #include "protocol/recovery/recovery_loop.hpp"
 
 namespace furlong {
@@ -17,17 +19,46 @@ StatisticsFile create_statistics_file(const ClusterConfig& config, const HostCon
   return {host.directory, config.stream, Role::kRecovery, host.name};
 }
 
+// A segment that no writer has open may be left from another configuration or release, and the next writer replaces it.
+// Only a running writer's segment that the server cannot use is an error.
+class ServedSegmentProvider final : public SegmentProvider {
+ public:
+  ServedSegmentProvider(const ClusterConfig& config, const HostConfig& host)
+      : directory_(host.directory), stream_(config.stream), provider_(directory_, stream_) {
+    try {
+      if (const auto file = SegmentFile::open_for_reader(directory_, stream_)) {
+        validate_segment(file->get_view(), config);
+      }
+    } catch (const std::runtime_error& error) {
+      get_logger()->warn("waiting for the host's writer to replace the segment: {}", error.what());
+      is_waiting_ = true;
+    }
+  }
+
+  std::optional<SegmentView> find_new_segment() override {
+    is_waiting_ = is_waiting_ && find_writer(read_statistics(directory_, stream_)) == nullptr;
+    return is_waiting_ ? std::nullopt : provider_.find_new_segment();
+  }
+  bool release_removed_segment() noexcept override { return provider_.release_removed_segment(); }
+
+ private:
+  std::string directory_;
+  std::string stream_;
+  FileSegmentProvider provider_;
+  bool is_waiting_ = false;
+};
+
 // A server for one host list. It has no state that hosts do not request again, so a reload replaces it whole.
 struct ServerInstance {
   ServerInstance(ClusterConfig cluster, const HostConfig& host, Transport& transport, Counters& counters)
       : config(std::move(cluster)),
-        provider(host.directory, config.stream),
+        provider(config, host),
         server(make_host_context(config, host, transport, counters), provider),
         loop({config, transport, clock, counters}, server) {}
 
   ClusterConfig config;
   HostClock clock;
-  FileSegmentProvider provider;
+  ServedSegmentProvider provider;
   RecoveryServer server;
   RecoveryLoop loop;
 };

@@ -4,9 +4,11 @@
 
 #include <array>
 #include <cerrno>
+#include <climits>
 #include <cstddef>
 #include <cstdlib>
 #include <cstring>
+#include <sstream>
 
 #include "furlong/clock.hpp"
 
@@ -44,6 +46,15 @@ void ServiceNotifier::send_state(std::string_view state) const noexcept {
   TEMP_FAILURE_RETRY(sendto(socket_.get(), state.data(), state.size(), MSG_NOSIGNAL, address, address_length_));
 }
 
+std::optional<std::string> Notification::find_value(std::string_view name) const {
+  const std::string prefix = std::string(name) + "=";
+  std::istringstream lines(state);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with(prefix)) return line.substr(prefix.size());
+  }
+  return std::nullopt;
+}
+
 NotificationSocket::NotificationSocket() : socket_(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)) {
   const int is_enabled = 1;
   sockaddr_un address{.sun_family = AF_UNIX};
@@ -58,18 +69,18 @@ NotificationSocket::NotificationSocket() : socket_(socket(AF_UNIX, SOCK_DGRAM | 
 }
 
 std::optional<Notification> NotificationSocket::receive_notification() const {
-  std::array<char, 512> state{};
+  std::array<char, PIPE_BUF> state{};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
   iovec buffer{state.data(), state.size()};
   msghdr message{.msg_iov = &buffer, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
   const ssize_t size = recvmsg(socket_.get(), &message, 0);
   if (size < 0) return std::nullopt;
-  ucred credentials{};
+  ucred credentials{.uid = static_cast<uid_t>(-1)};
   const cmsghdr* header = CMSG_FIRSTHDR(&message);
   if (header != nullptr && header->cmsg_type == SCM_CREDENTIALS) {
     std::memcpy(&credentials, CMSG_DATA(header), sizeof credentials);
   }
-  return Notification{credentials.pid, std::string(state.data(), static_cast<std::size_t>(size))};
+  return Notification{credentials.pid, credentials.uid, std::string(state.data(), static_cast<std::size_t>(size))};
 }
 
 }  // namespace furlong

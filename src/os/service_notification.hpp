@@ -32,8 +32,13 @@ class ServiceNotifier {
 };
 
 struct Notification {
-  pid_t process_id = 0;  // Verified by the kernel.
-  std::string state;
+  // Verified by the kernel.
+  pid_t process_id = 0;
+  uid_t user_id = static_cast<uid_t>(-1);
+  std::string state;  // Lines of NAME=VALUE.
+
+  // Empty if no line assigns `name`.
+  [[nodiscard]] std::optional<std::string> find_value(std::string_view name) const;
 };
 
 class NotificationSocket {

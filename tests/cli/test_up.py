@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import socket
+from pathlib import Path
 
 import pytest
 
@@ -99,6 +100,35 @@ def test_wiped_segment_is_replaced(cluster):
     for host in ("gamma", "alpha"):
         (cluster.directory / host / "furlong-demo.segment").unlink()
         cluster.wait_for_fresh_price(host)
+
+
+def test_top_holds_no_memory_of_a_removed_segment(cluster):
+    supervisor = cluster.start_cluster()
+    top = cluster.start_command("top", "--config", cluster.config_path, "--host", "gamma", "--interval", "3s")
+    wait_for_output(top, "READER")
+    supervisor.terminate()
+    assert supervisor.wait(TIMEOUT_SECONDS) == 0
+    assert not list(cluster.directory.glob("gamma/*.segment"))
+    assert ".segment" not in Path(f"/proc/{top.pid}/maps").read_text()
+
+
+@pytest.mark.parametrize("is_old_writer_running", [False, True])
+def test_recovery_server_refuses_only_a_running_writers_larger_segment(cluster, is_old_writer_running):
+    old_writer = cluster.start_daemon("publisher", "alpha")
+    wait_for_output(old_writer, "running")
+    if not is_old_writer_running:
+        old_writer.kill()
+        old_writer.wait(TIMEOUT_SECONDS)
+    cluster.edit_config("max_instruments = 4096", "max_instruments = 2048")
+    server = cluster.start_daemon("recovery", "alpha")
+    wait_for_output(server, "segment_max_instruments=4096 max_instruments=2048")
+    if is_old_writer_running:
+        assert server.wait(TIMEOUT_SECONDS) == 1
+        return
+    cluster.start_daemon("publisher", "alpha")
+    cluster.start_daemon("receiver", "gamma")
+    cluster.start_command("feed", cluster.config_path, "--sleep")
+    cluster.wait_for_fresh_price("gamma")
 
 
 def test_bad_feed_file_stops_start(cluster):

@@ -10,7 +10,17 @@ namespace {
 // How long requests wait for budget or for this host's own repair before the next look.
 constexpr std::int64_t kPendingPollIntervalNs = 100 * kMicrosecondNs;
 
-// No snapshot of such a segment could be built, and hosts would wait for one forever.
+// A publisher host's server serves every other host, and the other servers serve the plain hosts.
+bool has_spinning_client(const HostContext& context) noexcept {
+  const HostConfig& own_host = context.get_host();
+  return std::ranges::any_of(context.config.hosts, [&](const HostConfig& host) {
+    return &host != &own_host && host.idle_strategy == IdleStrategy::kSpin &&
+           (own_host.is_publisher || !host.is_recovery);
+  });
+}
+
+}  // namespace
+
 void validate_segment(const SegmentView& view, const ClusterConfig& config) {
   const std::uint32_t segment_max_instruments = view.get_geometry().max_instruments;
   if (segment_max_instruments <= config.max_instruments &&
@@ -23,17 +33,6 @@ void validate_segment(const SegmentView& view, const ClusterConfig& config) {
       " segment_user_kind_count=" + std::to_string(view.get_geometry().user_kind_count) +
       " user_kind_count=" + std::to_string(config.user_kind_count) + "; restart both with the same file");
 }
-
-// A publisher host's server serves every other host, and the other servers serve the plain hosts.
-bool has_spinning_client(const HostContext& context) noexcept {
-  const HostConfig& own_host = context.get_host();
-  return std::ranges::any_of(context.config.hosts, [&](const HostConfig& host) {
-    return &host != &own_host && host.idle_strategy == IdleStrategy::kSpin &&
-           (own_host.is_publisher || !host.is_recovery);
-  });
-}
-
-}  // namespace
 
 RecoveryServer::RecoveryServer(const HostContext& context, SegmentProvider& provider)
     : context_(context),

@@ -7,6 +7,9 @@
 
 namespace furlong {
 
+// Throws std::runtime_error if no snapshot of the segment could be built, for which hosts would wait forever.
+void validate_segment(const SegmentView& view, const ClusterConfig& config);
+
 // Serves repairs from its host's ring, snapshots from its table, and clock probes. It also tells the publishers how
 // far the stream has advanced here, and the highest epoch that any host follows.
 //
