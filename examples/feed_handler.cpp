@@ -16,7 +16,7 @@ namespace {
 class SyntheticFeed {
  public:
   // The next event, or a heartbeat if none is due. It is valid until the next call.
-  furlong::FeedMessage receive_message() {
+  furlong::FeedBatch receive_message() {
     const std::int64_t poll_time_ns = furlong::get_time_ns();
     const std::uint64_t first_sequence = 1 + next_event_index_ * kUpdatesPerEvent;
     if (next_event_index_ > get_current_event_index()) {

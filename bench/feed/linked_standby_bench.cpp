@@ -55,11 +55,11 @@ void run_handler(Publisher& publisher, const Schedule& schedule) {
       was_active = publisher.is_active();
     }
     if (elapsed_ns < 0) {
-      static_cast<void>(publisher.publish(FeedMessage{1, 1, schedule.start_ns + elapsed_ns, {}}));
+      static_cast<void>(publisher.publish(FeedBatch{1, 1, schedule.start_ns + elapsed_ns, {}}));
     } else if (elapsed_ns >= due_ns) {
       const std::uint64_t first_sequence = index + 1;
       for (Update& update : updates) update = generate_update(index++);
-      static_cast<void>(publisher.publish(FeedMessage{1, first_sequence, schedule.start_ns + due_ns, updates}));
+      static_cast<void>(publisher.publish(FeedBatch{1, first_sequence, schedule.start_ns + due_ns, updates}));
     }
     publisher.poll();
   }

@@ -44,7 +44,7 @@ struct Receiver {
 
   void receive_until(const std::stop_token& stop, std::int64_t start_time_ns) {
     while (!stop.stop_requested()) {
-      const FeedMessage* message = source->poll(get_time_ns());
+      const FeedBatch* message = source->poll(get_time_ns());
       if (message == nullptr || message->updates.empty() || message->first_sequence <= update_count) continue;
       const std::int64_t now_ns = get_time_ns();
       ages_ns.push_back(now_ns - start_time_ns - message->updates[message->updates.size() / 2].source_time_ns);
@@ -80,7 +80,7 @@ bool run_benchmark(double rate, std::uint32_t receiver_count, bool is_multicast)
 
   std::uint64_t digest = 0;
   while (!source.is_finished()) {
-    const FeedMessage* message = source.poll(get_time_ns());
+    const FeedBatch* message = source.poll(get_time_ns());
     if (message == nullptr) continue;
     sender.send(*message);
     digest = extend_digest(digest, message->updates);

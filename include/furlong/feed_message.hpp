@@ -6,16 +6,50 @@
 
 #include "furlong/update.hpp"
 
+// What a sequenced feed states. docs/publishing.md explains the calls, and docs/feeds.md has the rules.
+//
+// session_start_ns  When the source's numbering began, in nanoseconds since 1970. The same for every handler of the
+//                   feed, and later for each new numbering.
+// sequence          The source's own number of a message. A session starts at 1, with no instruments.
+// feed_time_ns      When the source first produced the message, in nanoseconds since 1970 on the source's clock. It is
+//                   the same in every copy, and never decreases with the sequence: pass the running maximum of times
+//                   that jitter.
+// arrival_time_ns   On get_time_ns(): no later than the arrival, at this host, of this message and of any later one.
 namespace furlong {
 
-// Consecutive updates of a sequenced upstream feed. Without updates it is a feed heartbeat, and first_sequence is the
-// sequence that the next update will have.
+inline constexpr std::int64_t kNoFeedTime = 0;
+
+// One message of the source. Pass every message, also one that yields no update.
 struct FeedMessage {
-  std::uint64_t session_id = 0;      // Another session starts a new epoch with no instruments.
-  std::uint64_t first_sequence = 1;  // A repeat is ignored, other content is a restart, and a jump is a feed gap.
-  // On get_time_ns(): no later than the arrival, at this host, of this message and of any later one. Freshness counts
-  // from this time, so it must not be the time at which a queued message was dequeued.
+  std::int64_t session_start_ns = 0;
+  std::uint64_t sequence = 0;
+  std::int64_t feed_time_ns = kNoFeedTime;
   std::int64_t arrival_time_ns = 0;
+  std::span<const Update> updates;
+};
+
+// Consecutive messages that have one update each, and all the same feed time. Without updates it is a heartbeat.
+struct FeedBatch {
+  std::int64_t session_start_ns = 0;
+  std::uint64_t first_sequence = 0;
+  std::int64_t feed_time_ns = kNoFeedTime;
+  std::int64_t arrival_time_ns = 0;
+  std::span<const Update> updates;
+};
+
+// The source's statement that it has sent nothing from next_sequence on.
+struct FeedHeartbeat {
+  std::int64_t session_start_ns = 0;
+  std::uint64_t next_sequence = 0;
+  std::int64_t feed_time_ns = kNoFeedTime;  // Without one, a delay before the arrival is invisible.
+  std::int64_t arrival_time_ns = 0;
+};
+
+// Current values from a snapshot channel or from the handler's own book, exact after every message below next_sequence.
+// They take no sequence, and make nothing fresh. A trade among them adds no volume.
+struct FeedRestatement {
+  std::int64_t session_start_ns = 0;
+  std::uint64_t next_sequence = 0;
   std::span<const Update> updates;
 };
 
@@ -31,7 +65,10 @@ enum class [[nodiscard]] PublishResult : std::uint8_t {
   kInvalidSequence,
   kInvalidArrivalTime,
   kSupersededSession,
-  kOutOfSequence,  // It counts only if the feed continues from there.
+  kOutOfSequence,  // A heartbeat or a restatement that is not at the feed's position.
+  kInvalidSessionStart,
+  kInvalidFeedTime,
+  kFeedConflict,  // Nothing more of this session is published, unless an operator resets the feed.
 };
 // clang-format on
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "furlong/clock.hpp"
 #include "furlong/feed_message.hpp"
@@ -38,20 +39,26 @@ class Publisher {
   Publisher& operator=(Publisher&&) noexcept;
   ~Publisher();  // Sends what is already published.
 
-  // For a sequenced feed that every publisher receives. Failover then loses no state.
-  PublishResult publish(const FeedMessage& message) noexcept;
+  // For a sequenced feed that every publisher receives, so that a failover loses nothing. A repeat is ignored, so a
+  // handler may replay its session from the start, and a jump in the sequence is a feed gap. Without a message or a
+  // heartbeat for max_age, every reader is stale.
+  PublishResult publish_message(const FeedMessage& message) noexcept;
+  PublishResult publish_batch(const FeedBatch& batch) noexcept;
+  PublishResult publish_heartbeat(const FeedHeartbeat& heartbeat) noexcept;
+  // Makes fields valid again after a feed gap or a late start. Readers get only the updates that change something.
+  PublishResult publish_restatement(const FeedRestatement& restatement) noexcept;
 
-  // For a feed without sequence numbers: this object is then its own feed session. After the overload above, it
-  // returns kInvalidSequence. arrival_time_ns is as in FeedMessage. A refused call is a feed gap.
+  // For a feed without sequence numbers: this object is then its own feed session. After any of the four calls above,
+  // it returns kInvalidSequence. arrival_time_ns is as in FeedMessage. A refused call is a feed gap.
   PublishResult publish(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept;
   PublishResult publish(const Update& update, std::int64_t arrival_time_ns) noexcept {
     return publish(std::span(&update, 1), arrival_time_ns);
   }
-  // States that the feed was alive and fully published at arrival_time_ns. Without an update or a heartbeat for
-  // max_age, every reader is stale. It is cheap enough to call in a spin loop.
+  // States that such a feed was alive and fully published at arrival_time_ns. It is cheap enough to call in a spin
+  // loop. In a sequenced feed it states nothing, and only polls.
   void publish_heartbeat(std::int64_t arrival_time_ns) noexcept;
-  // States that the feed lost updates. In a sequenced feed, heartbeats are then ignored until a message has advanced
-  // the sequence, as they are after a refused message.
+
+  // States that the feed lost updates that no jump in a sequence will show.
   void publish_feed_gap() noexcept;
 
   // Does the periodic work without a heartbeat. Returns whether there was any.
@@ -64,9 +71,11 @@ class Publisher {
   static void request_reload() noexcept;
 
   [[nodiscard]] bool is_active() const noexcept;
-  // True if this publisher is active, or could take over now without losing state. Before its first update, it only has
-  // to follow an active one.
+  // True if this publisher is active, or if a takeover now would continue the stream. Before the first update of an
+  // unsequenced feed, it only has to follow an active one.
   [[nodiscard]] bool is_ready() const noexcept;
+  // Why is_ready() is false, or an empty string.
+  [[nodiscard]] std::string_view describe_readiness() const noexcept;
   [[nodiscard]] Epoch get_epoch() const noexcept;
   // The last sequence of get_epoch() in this host's segment.
   [[nodiscard]] std::uint64_t get_sequence() const noexcept;

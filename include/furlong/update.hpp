@@ -30,10 +30,13 @@ struct Epoch {
   friend auto operator<=>(const Epoch&, const Epoch&) = default;
 };
 
-// A position in the upstream feed. Each update takes one sequence, and a session starts at 1 with no instruments.
+// A position in the upstream feed. A session starts at sequence 1 with no instruments.
 struct FeedPosition {
+  // The session's start in nanoseconds since 1970. With the top bit set, one publisher's private session of a file or
+  // of a feed without sequences.
   std::uint64_t session_id = 0;
-  std::uint64_t next_sequence = 1;
+  std::uint64_t next_sequence = 1;       // Follows the last message that had an update, or the last feed gap.
+  std::uint64_t extra_update_count = 0;  // How many updates of that message are included after its first.
   friend bool operator==(const FeedPosition&, const FeedPosition&) = default;
 };
 

@@ -32,7 +32,7 @@ void furlong_publisher_close(FurlongPublisher* publisher) noexcept { delete publ
 FurlongPublishResult furlong_publisher_publish_message(FurlongPublisher* publisher,
                                                        const FurlongFeedMessage* message) noexcept {
   return static_cast<FurlongPublishResult>(
-      publisher->instance.publish(FeedMessage{.session_id = message->session_id,
+      publisher->instance.publish(FeedBatch{.session_id = message->session_id,
                                               .first_sequence = message->first_sequence,
                                               .arrival_time_ns = message->arrival_time_ns,
                                               .updates = view_updates(message->updates, message->update_count)}));

@@ -18,7 +18,7 @@ Finding listen_to_lines(const FeedConfig& feed, const ClusterConfig& cluster, co
   UdpSource source(feed, cluster, host, counters.get());
   PublishResult refusal = PublishResult::kAccepted;
   for (const std::int64_t end_ns = get_time_ns() + kListenDurationNs; get_time_ns() < end_ns;) {
-    const FeedMessage* const message = source.poll(get_time_ns());
+    const FeedBatch* const message = source.poll(get_time_ns());
     if (message == nullptr) {
       if (!source.has_backlog()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
       continue;

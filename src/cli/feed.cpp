@@ -65,7 +65,7 @@ void send_feed(PacedSource& source, FeedSender& sender, const FeedOptions& optio
   while (!is_stop_requested) {
     const std::int64_t now_ns = get_time_ns();
     if (options.duration_ns != 0 && now_ns - start_ns >= options.duration_ns) break;
-    const FeedMessage* message = source.poll(now_ns);
+    const FeedBatch* message = source.poll(now_ns);
     if (message == nullptr) {
       idler.wait();
       continue;

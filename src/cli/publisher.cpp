@@ -61,7 +61,7 @@ class PublisherDaemon {
       is_source_started_ = true;
     }
     // publish does the periodic work itself, so poll and its clock read are left to the iterations without a message.
-    const FeedMessage* const message =
+    const FeedBatch* const message =
         prefetcher_ ? prefetcher_->poll(*source_, now_ns, !publisher_.is_active()) : source_->poll(now_ns);
     if (message != nullptr) {
       const PublishResult result = publisher_.publish(*message);

@@ -12,7 +12,7 @@ inline constexpr std::int64_t kFeedHeartbeatIntervalNs = 100 * kMicrosecondNs;
 // The input of a publisher:
 //
 //   if (publisher.is_ready()) source.start(now_ns);
-//   if (const FeedMessage* message = source.poll(now_ns)) publisher.publish(*message);
+//   if (const FeedBatch* message = source.poll(now_ns)) publisher.publish(*message);
 class FeedSource {
  public:
   virtual ~FeedSource() = default;
@@ -22,7 +22,7 @@ class FeedSource {
 
   // The next message or heartbeat, valid until the next call; null if there is none yet. `now_ns` is a get_time_ns()
   // value read before the call. Never blocks or allocates.
-  [[nodiscard]] virtual const FeedMessage* poll(std::int64_t now_ns) = 0;
+  [[nodiscard]] virtual const FeedBatch* poll(std::int64_t now_ns) = 0;
 
   // True if a poll that returned null left input unread. The caller must then poll again instead of sleeping.
   [[nodiscard]] virtual bool has_backlog() const noexcept { return false; }

@@ -21,7 +21,7 @@ void PacedSource::start(std::int64_t now_ns) noexcept {
   is_started_ = true;
 }
 
-const FeedMessage* PacedSource::poll(std::int64_t now_ns) {
+const FeedBatch* PacedSource::poll(std::int64_t now_ns) {
   while (is_started_) {
     if (begin_ >= max_message_size_) {
       std::copy_n(block_.times_ns.data() + begin_, end_ - begin_, block_.times_ns.begin());
@@ -66,7 +66,7 @@ std::size_t PacedSource::find_due_end(std::int64_t elapsed_ns) {
   return index;
 }
 
-const FeedMessage* PacedSource::yield_message(std::int64_t arrival_time_ns, std::size_t count) noexcept {
+const FeedBatch* PacedSource::yield_message(std::int64_t arrival_time_ns, std::size_t count) noexcept {
   message_.first_sequence = next_sequence_;
   if (is_live_) message_.arrival_time_ns = arrival_time_ns;
   message_.updates = std::span(block_.updates).subspan(begin_, count);

@@ -24,7 +24,7 @@ class PacedSource final : public FeedSource {
   PacedSource(std::unique_ptr<Trace> trace, const PacingOptions& options);
 
   void start(std::int64_t now_ns) noexcept override;
-  [[nodiscard]] const FeedMessage* poll(std::int64_t now_ns) override;
+  [[nodiscard]] const FeedBatch* poll(std::int64_t now_ns) override;
   [[nodiscard]] bool is_finished() const noexcept override { return is_trace_finished_ && begin_ == end_; }
 
   [[nodiscard]] std::uint64_t get_session_id() const noexcept { return message_.session_id; }
@@ -36,7 +36,7 @@ class PacedSource final : public FeedSource {
 
   bool read_more();
   [[nodiscard]] std::size_t find_due_end(std::int64_t elapsed_ns);
-  [[nodiscard]] const FeedMessage* yield_message(std::int64_t arrival_time_ns, std::size_t count) noexcept;
+  [[nodiscard]] const FeedBatch* yield_message(std::int64_t arrival_time_ns, std::size_t count) noexcept;
 
   std::unique_ptr<Trace> trace_;
   std::size_t max_message_size_;
@@ -49,7 +49,7 @@ class PacedSource final : public FeedSource {
   std::uint64_t next_sequence_ = 1;
   std::int64_t next_heartbeat_ns_ = 0;
   bool is_live_ = true;
-  FeedMessage message_;
+  FeedBatch message_;
 };
 
 }  // namespace furlong

@@ -29,7 +29,7 @@ void FeedPrefetcher::stop_thread() noexcept {
   thread_.join();
 }
 
-const FeedMessage* FeedPrefetcher::poll(FeedSource& source, std::int64_t now_ns, bool should_prefetch) noexcept {
+const FeedBatch* FeedPrefetcher::poll(FeedSource& source, std::int64_t now_ns, bool should_prefetch) noexcept {
   // Loaded before write_count_, so that after kCaller the count includes the thread's last message.
   const Owner owner = owner_.load(std::memory_order_acquire);
   if (should_prefetch && owner == Owner::kCaller) {
@@ -65,7 +65,7 @@ void FeedPrefetcher::run_thread() noexcept {
 bool FeedPrefetcher::prefetch_message() noexcept {
   const std::uint64_t write_count = write_count_.load(std::memory_order_relaxed);
   if (write_count - release_count_.load(std::memory_order_acquire) == kQueueCapacity) return false;
-  const FeedMessage* const message = source_->poll(get_time_ns());
+  const FeedBatch* const message = source_->poll(get_time_ns());
   if (message == nullptr) return false;
   QueuedMessage& queued = queue_[write_count % kQueueCapacity];
   queued.updates.assign(message->updates.begin(), message->updates.end());

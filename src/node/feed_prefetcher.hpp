@@ -26,7 +26,7 @@ class FeedPrefetcher {
 
   // As source.poll. `should_prefetch` selects the thread that polls it from now on. `source` must be the same in every
   // call, and outlive this object.
-  [[nodiscard]] const FeedMessage* poll(FeedSource& source, std::int64_t now_ns, bool should_prefetch) noexcept;
+  [[nodiscard]] const FeedBatch* poll(FeedSource& source, std::int64_t now_ns, bool should_prefetch) noexcept;
 
  private:
   // Lets the thread keep reading while the caller works through a backlog of the stream. The source's socket buffers
@@ -37,7 +37,7 @@ class FeedPrefetcher {
   enum class Owner : std::uint32_t { kCaller, kThread, kReleasing, kStopped };
 
   struct alignas(64) QueuedMessage {
-    FeedMessage message;
+    FeedBatch message;
     std::vector<Update> updates;
   };
 

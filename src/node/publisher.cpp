@@ -48,7 +48,7 @@ class Publisher::Implementation {
     is_constructed_ = true;
   }
 
-  PublishResult publish(const FeedMessage& message) noexcept {
+  PublishResult publish(const FeedBatch& message) noexcept {
     const std::int64_t now_ns = estimate_time_ns(message.arrival_time_ns, message.updates.size());
     const PublishResult result = core_.publish(message, now_ns);
     loop_.on_feed_message(now_ns);
@@ -56,7 +56,7 @@ class Publisher::Implementation {
     return result;
   }
 
-  PublishResult publish_sequenced(const FeedMessage& message) noexcept {
+  PublishResult publish_sequenced(const FeedBatch& message) noexcept {
     is_sequenced_ = true;
     return publish(message);
   }
@@ -124,7 +124,7 @@ class Publisher::Implementation {
   WriterHost host_;
   PublisherCore core_;
   PublisherLoop loop_;
-  // In a session of this object's own, until the first FeedMessage makes the feed a sequenced one.
+  // In a session of this object's own, until the first FeedBatch makes the feed a sequenced one.
   FeedPosition next_position_{.session_id = generate_random_seed()};
   bool is_sequenced_ = false;
   std::int64_t clock_reading_ns_ = kNoTimeNs;
@@ -150,7 +150,7 @@ Publisher::Publisher(Publisher&&) noexcept = default;
 Publisher& Publisher::operator=(Publisher&&) noexcept = default;
 Publisher::~Publisher() = default;
 
-PublishResult Publisher::publish(const FeedMessage& message) noexcept {
+PublishResult Publisher::publish(const FeedBatch& message) noexcept {
   return implementation_->publish_sequenced(message);
 }
 

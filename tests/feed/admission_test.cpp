@@ -44,7 +44,7 @@ class FeedAdmissionTest : public testing::TestWithParam<bool> {
 
   void send_at(FeedPosition position, const Updates& updates) {
     now_ns_ += kMicrosecondNs;
-    const FeedMessage message{position.session_id, position.next_sequence, now_ns_, updates};
+    const FeedBatch message{position.session_id, position.next_sequence, now_ns_, updates};
     if (!GetParam()) return admit_message(message);
     std::vector<std::byte> bytes(get_feed_datagram_size(updates.size()));
     encode_feed_datagram(message, 1, bytes);
@@ -52,7 +52,7 @@ class FeedAdmissionTest : public testing::TestWithParam<bool> {
     ASSERT_EQ(decode_feed_datagram(bytes, 1, datagram), FeedDropReason::kNone);
     for (std::size_t line_index = 0; line_index < 2; now_ns_ += kMicrosecondNs) {
       if (arbiter_.add_datagram(datagram, now_ns_, now_ns_, line_index) == LineArbiter::Result::kConsumed) ++line_index;
-      while (const FeedMessage* const ordered = arbiter_.take_message(now_ns_)) admit_message(*ordered);
+      while (const FeedBatch* const ordered = arbiter_.take_message(now_ns_)) admit_message(*ordered);
     }
   }
   void send(const Updates& updates) {
@@ -72,7 +72,7 @@ class FeedAdmissionTest : public testing::TestWithParam<bool> {
       send(updates);
     }
   }
-  void admit_message(const FeedMessage& message) {
+  void admit_message(const FeedBatch& message) {
     const PublishResult result = admission_.admit_message(message, now_ns_);
     if (result != PublishResult::kAccepted) last_refusal_ = result;
   }

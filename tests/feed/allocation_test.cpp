@@ -28,7 +28,7 @@ TEST(FeedDataPath, DoesNotAllocate) {
     std::size_t received_count = 0;
     for (source->start(0); !source->is_finished();) {
       sender.send(*source->poll(kMaxScheduledTimeNs));
-      while (const FeedMessage* message = receiver.poll(get_time_ns())) received_count += message->updates.size();
+      while (const FeedBatch* message = receiver.poll(get_time_ns())) received_count += message->updates.size();
     }
     EXPECT_EQ(scenario::get_allocation_count(), setup_count);
     EXPECT_GT(received_count, 0U);

@@ -34,7 +34,7 @@ class LineArbiterTest : public testing::Test {
   // Each message as "session:first+count@arrival ".
   std::string take_all(std::int64_t scanned_ns) {
     std::string text;
-    while (const FeedMessage* message = arbiter_.take_message(scanned_ns)) {
+    while (const FeedBatch* message = arbiter_.take_message(scanned_ns)) {
       text += fmt::format("{}:{}+{}@{} ", message->session_id, message->first_sequence, message->updates.size(),
                           message->arrival_time_ns);
     }
@@ -172,7 +172,7 @@ TEST(LineArbiter, DeliversWhatEitherLineCarriedAndNoArrivalTimeIsLaterThanAHeldU
     std::map<std::uint64_t, std::int64_t> pending;  // The first arrival of each sequence that is not yet delivered.
     std::uint64_t next_sequence = 1;
     const auto take_messages = [&](std::int64_t scanned_ns) {
-      while (const FeedMessage* message = arbiter.take_message(scanned_ns)) {
+      while (const FeedBatch* message = arbiter.take_message(scanned_ns)) {
         if (message->first_sequence < next_sequence && message->updates.empty()) continue;
         ASSERT_GE(message->first_sequence, next_sequence);
         for (const auto& [sequence, time_ns] : pending) ASSERT_LE(message->arrival_time_ns, time_ns) << sequence;

@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::uint64_t kStreamId = 0xAAAA'AAAA'0000'0005;
 
-std::vector<std::byte> encode_message(const FeedMessage& message) {
+std::vector<std::byte> encode_message(const FeedBatch& message) {
   std::vector<std::byte> bytes(get_feed_datagram_size(message.updates.size()));
   EXPECT_EQ(encode_feed_datagram(message, kStreamId, bytes), bytes.size());
   return bytes;

@@ -60,7 +60,7 @@ TEST(PacedSource, ArrivalTimesAreTheScheduledTimesAtAnyPollingRate) {
     const auto get_due_time_ns = [&](std::size_t index) { return 5000 + expected.times_ns[index] / 2; };
     std::vector<Update> updates;
     for (std::int64_t now_ns = 0; !source.is_finished(); now_ns += static_cast<std::int64_t>(random() % max_step_ns)) {
-      const FeedMessage* message = source.poll(now_ns);
+      const FeedBatch* message = source.poll(now_ns);
       if (message == nullptr || message->updates.empty()) {
         ASSERT_TRUE(updates.size() == expected.updates.size() || get_due_time_ns(updates.size()) > now_ns);
         continue;

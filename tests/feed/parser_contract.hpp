@@ -41,7 +41,7 @@ inline ContractResult check_file_contract(std::string_view bytes) {
     std::int64_t time_ns = 0;
     std::uint64_t next_sequence = 1;
     while (!source.is_finished()) {
-      const FeedMessage* message = source.poll(2 * kMaxScheduledTimeNs);
+      const FeedBatch* message = source.poll(2 * kMaxScheduledTimeNs);
       if (message == nullptr) continue;
       if (message->first_sequence < next_sequence) return {"a sequence repeats"};
       if (message->arrival_time_ns < time_ns) return {"time decreases"};
@@ -90,7 +90,7 @@ inline ContractResult check_datagram_contract(std::string_view bytes) {
     for (bool is_pending = true; is_pending;) {
       if (++now_ns > deadline_ns) return {"a datagram waits beyond the hold timeout"};
       is_pending = arbiter.add_datagram(datagram, now_ns, now_ns) == LineArbiter::Result::kRetry;
-      while (const FeedMessage* message = arbiter.take_message(now_ns)) {
+      while (const FeedBatch* message = arbiter.take_message(now_ns)) {
         static_cast<void>(admission.admit_message(*message, now_ns));
         if (!sink.get_violation().empty()) return {sink.get_violation()};
         result.is_accepted = true;

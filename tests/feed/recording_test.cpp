@@ -107,7 +107,7 @@ std::int64_t measure_max_replay_age_ns(const std::string& recording) {
   std::int64_t arrival_time_ns = 0;
   std::int64_t max_age_ns = 0;
   for (std::int64_t now_ns = 1; now_ns < 5 * kSecondNs; now_ns += kMillisecondNs) {
-    while (const FeedMessage* message = source->poll(now_ns)) arrival_time_ns = message->arrival_time_ns;
+    while (const FeedBatch* message = source->poll(now_ns)) arrival_time_ns = message->arrival_time_ns;
     max_age_ns = std::max(max_age_ns, now_ns - arrival_time_ns);
   }
   return max_age_ns;

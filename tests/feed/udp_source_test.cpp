@@ -26,7 +26,7 @@ class UdpSourceTest : public testing::TestWithParam<std::uint32_t> {
     return FeedSender(options);
   }
 
-  FeedMessage get_range(std::size_t begin, std::size_t end) const {
+  FeedBatch get_range(std::size_t begin, std::size_t end) const {
     return {1, begin + 1, 0, std::span(updates_).subspan(begin, end - begin)};
   }
 
@@ -35,7 +35,7 @@ class UdpSourceTest : public testing::TestWithParam<std::uint32_t> {
     const std::int64_t deadline_ns = get_time_ns() + 20 * kSecondNs;
     while (!is_done()) {
       ASSERT_LT(get_time_ns(), deadline_ns);
-      if (const FeedMessage* message = source_->poll(get_time_ns())) {
+      if (const FeedBatch* message = source_->poll(get_time_ns())) {
         received_.insert(received_.end(), message->updates.begin(), message->updates.end());
         last_message_ = *message;
       }
@@ -50,7 +50,7 @@ class UdpSourceTest : public testing::TestWithParam<std::uint32_t> {
   std::unique_ptr<Counters> counters_ = std::make_unique<Counters>();
   std::unique_ptr<UdpSource> source_;
   std::vector<Update> received_;
-  FeedMessage last_message_;
+  FeedBatch last_message_;
 };
 
 TEST_P(UdpSourceTest, CarriesAFeedOnBothLines) {

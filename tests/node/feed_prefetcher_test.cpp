@@ -13,7 +13,7 @@ namespace {
 // Numbers its updates in source_time_ns, and reuses one buffer, as a real source does.
 class CountingSource final : public FeedSource {
  public:
-  const FeedMessage* poll(std::int64_t /*now_ns*/) override {
+  const FeedBatch* poll(std::int64_t /*now_ns*/) override {
     EXPECT_FALSE(is_polling_.exchange(true)) << "two threads are inside the source";
     ++(std::this_thread::get_id() == creator_id_ ? direct_poll_count : prefetch_poll_count);
     message_.first_sequence += updates_.size();
@@ -35,7 +35,7 @@ class CountingSource final : public FeedSource {
   std::atomic<bool> is_polling_{false};
   std::minstd_rand random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp,bugprone-random-generator-seed): reproducible.
   std::vector<Update> updates_;
-  FeedMessage message_{.session_id = 1, .first_sequence = 1};
+  FeedBatch message_{.session_id = 1, .first_sequence = 1};
 };
 
 TEST(FeedPrefetcher, KeepsEveryMessageInOrderWhileTheSourceChangesThreads) {
@@ -45,7 +45,7 @@ TEST(FeedPrefetcher, KeepsEveryMessageInOrderWhileTheSourceChangesThreads) {
   for (int phase = 0; phase < 120; ++phase) {
     // Some phases end before the queue is empty or the thread has reacted, and others long after.
     for (int message_count = 0; message_count < phase % 7 * 9 + 1;) {
-      const FeedMessage* const message = prefetcher.poll(source, 0, phase % 2 == 0);
+      const FeedBatch* const message = prefetcher.poll(source, 0, phase % 2 == 0);
       if (message == nullptr) {
         std::this_thread::yield();
         continue;

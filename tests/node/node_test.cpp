@@ -306,7 +306,7 @@ TEST_P(NodeTest, HeartbeatContinuesASequencedFeed) {
   Publisher publisher(config_, "alpha");
   const std::array updates{make_definition(0, 0, Symbol::parse("IBM").value_or(Symbol{})),
                            make_trade(0, 0, {kPriceScale, 5})};
-  ASSERT_EQ(publisher.publish(FeedMessage{7, 1, get_time_ns() - 10 * kSecondNs, updates}), PublishResult::kAccepted);
+  ASSERT_EQ(publisher.publish(FeedBatch{7, 1, get_time_ns() - 10 * kSecondNs, updates}), PublishResult::kAccepted);
   const Epoch epoch = publisher.get_epoch();
   publisher.publish_heartbeat(get_time_ns());
   EXPECT_EQ(publisher.publish(updates[1], get_time_ns()), PublishResult::kInvalidSequence);
@@ -320,13 +320,13 @@ TEST_P(NodeTest, HeartbeatDoesNotFollowALossInASequencedFeed) {
     const std::array updates{make_definition(0, 0, Symbol::parse("IBM").value_or(Symbol{})),
                              make_trade(0, 0, {kPriceScale, 5})};
     const auto publish_old_update = [&](std::size_t index) {
-      return publisher.publish(FeedMessage{is_refusal ? 7U : 8U, index + 1, get_time_ns() - 10 * kSecondNs,
+      return publisher.publish(FeedBatch{is_refusal ? 7U : 8U, index + 1, get_time_ns() - 10 * kSecondNs,
                                            std::span(updates).subspan(index, 1)});
     };
     ASSERT_EQ(publish_old_update(0), PublishResult::kAccepted);
     const Epoch epoch = publisher.get_epoch();
     if (is_refusal) {
-      ASSERT_EQ(publisher.publish(FeedMessage{7, 2, get_time_ns() + 900 * kMillisecondNs, std::span(updates).last(1)}),
+      ASSERT_EQ(publisher.publish(FeedBatch{7, 2, get_time_ns() + 900 * kMillisecondNs, std::span(updates).last(1)}),
                 PublishResult::kInvalidArrivalTime);
     } else {
       publisher.publish_feed_gap();

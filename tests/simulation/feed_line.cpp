@@ -71,14 +71,14 @@ bool FeedLine::handle_item(const FeedItem& item, std::int64_t now_ns) {
       updates[0].kind == UpdateKind::kTrade) {
     ++updates[0].trade.size;
   }
-  const FeedMessage message{item.position.session_id, item.position.next_sequence,
+  const FeedBatch message{item.position.session_id, item.position.next_sequence,
                             host_.get_local_time_ns(item.arrival_ns), updates};
   if (is_udp_) return arbitrate_message(message, host_.get_local_time_ns(now_ns));
   host_.deliver_feed(message);
   return true;
 }
 
-bool FeedLine::arbitrate_message(const FeedMessage& message, std::int64_t local_now_ns) {
+bool FeedLine::arbitrate_message(const FeedBatch& message, std::int64_t local_now_ns) {
   if (!arbiter_) arbiter_.emplace(kHoldTimeoutNs, kArbiterWindowSize);
   std::vector<std::byte> bytes(get_feed_datagram_size(message.updates.size()));
   encode_feed_datagram(message, kStreamId, bytes);
@@ -90,7 +90,7 @@ bool FeedLine::arbitrate_message(const FeedMessage& message, std::int64_t local_
 }
 
 void FeedLine::drain_arbiter(std::int64_t scanned_ns) {
-  while (const FeedMessage* const message = arbiter_->take_message(scanned_ns)) host_.deliver_feed(*message);
+  while (const FeedBatch* const message = arbiter_->take_message(scanned_ns)) host_.deliver_feed(*message);
 }
 
 }  // namespace furlong::simulation

@@ -53,7 +53,7 @@ class FeedLine {
   void receive_item(const FeedItem& item);
   // These return false if the message must be offered again.
   [[nodiscard]] bool handle_item(const FeedItem& item, std::int64_t now_ns);
-  [[nodiscard]] bool arbitrate_message(const FeedMessage& message, std::int64_t local_now_ns);
+  [[nodiscard]] bool arbitrate_message(const FeedBatch& message, std::int64_t local_now_ns);
   void drain_arbiter(std::int64_t scanned_ns);
 
   const FeedModel& feed_;

@@ -72,7 +72,7 @@ HostContext Host::start_thread(Thread& thread, Port control_port) {
   return {config_, index_, *thread.transport, *counters_, random_.draw_word()};
 }
 
-void Host::deliver_feed(const FeedMessage& message) {
+void Host::deliver_feed(const FeedBatch& message) {
   if (!publisher_ || feed_queue_.size() >= kFeedQueueCapacity) return;
   feed_queue_.push_back({message, {message.updates.begin(), message.updates.end()}});
 }
@@ -126,7 +126,7 @@ void Host::step(std::int64_t true_ns) {
 void Host::step_publisher(std::int64_t now_ns) {
   if (requests_handovers && random_.draw_percent(1)) publisher_->request_handover(now_ns);
   for (; !feed_queue_.empty() && !publisher_->is_listening(now_ns); feed_queue_.pop_front()) {
-    FeedMessage message = feed_queue_.front().message;
+    FeedBatch message = feed_queue_.front().message;
     message.updates = feed_queue_.front().updates;
     if (stamps_dequeue_time) message.arrival_time_ns = now_ns;
     const PublishResult result = publisher_->publish(message, now_ns);

@@ -51,7 +51,7 @@ class Host final : public TimeSource {
   [[nodiscard]] std::vector<StreamState> take_started_epochs() { return std::exchange(started_epochs_, {}); }
 
   void deliver(const Packet& packet);
-  void deliver_feed(const FeedMessage& message);
+  void deliver_feed(const FeedBatch& message);
   void step(std::int64_t true_ns);
 
   void stop_writer(std::int64_t restart_ns);
@@ -75,7 +75,7 @@ class Host final : public TimeSource {
  private:
   class Provider;
   struct QueuedFeedMessage {
-    FeedMessage message;
+    FeedBatch message;
     std::vector<Update> updates;
   };
 

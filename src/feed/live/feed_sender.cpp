@@ -47,7 +47,7 @@ FeedSender::FeedSender(const FeedSenderOptions& options)
                .multicast_ttl = options.multicast_ttl,
                .send_buffer_bytes = options.send_buffer_bytes}) {}
 
-void FeedSender::send(const FeedMessage& message) noexcept {
+void FeedSender::send(const FeedBatch& message) noexcept {
   std::size_t sent_count = 0;
   do {
     const std::size_t batch_end = std::min(sent_count + batch_size_, message.updates.size());

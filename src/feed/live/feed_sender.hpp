@@ -31,7 +31,7 @@ class FeedSender {
   explicit FeedSender(const FeedSenderOptions& options);
 
   // A message of any size; without updates, a heartbeat. Its arrival time is not sent.
-  void send(const FeedMessage& message) noexcept;
+  void send(const FeedBatch& message) noexcept;
 
   // The most updates that one system call carries. Messages of this size give the highest rate.
   [[nodiscard]] std::size_t get_batch_size() const noexcept { return batch_size_; }

@@ -82,11 +82,11 @@ LineArbiter::Result LineArbiter::order_datagram(const FeedDatagram& datagram, st
   return Result::kConsumed;
 }
 
-const FeedMessage* LineArbiter::take_message(std::int64_t scanned_ns) noexcept {
+const FeedBatch* LineArbiter::take_message(std::int64_t scanned_ns) noexcept {
   return std::exchange(has_forwarded_message_, false) ? &forwarded_message_ : take_ordered_message(scanned_ns);
 }
 
-const FeedMessage* LineArbiter::take_ordered_message(std::int64_t scanned_ns) noexcept {
+const FeedBatch* LineArbiter::take_ordered_message(std::int64_t scanned_ns) noexcept {
   while (mark_begin_ != mark_end_) {
     const Mark mark = marks_[mark_begin_ % kMaxMarkCount];
     if (const std::size_t count = count_run(true, kMaxMessageSize); count != 0) {

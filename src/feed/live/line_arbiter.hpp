@@ -35,7 +35,7 @@ class LineArbiter {
   // The next message, valid until the next call of either function; null if there is none. Every datagram that arrived
   // before scanned_ns has been offered, except those queued behind a kRetry. Holds time out on that clock, so a paused
   // caller does not skip what is waiting in a socket.
-  [[nodiscard]] const FeedMessage* take_message(std::int64_t scanned_ns) noexcept;
+  [[nodiscard]] const FeedBatch* take_message(std::int64_t scanned_ns) noexcept;
 
  private:
   static constexpr std::size_t kMaxMarkCount = 4096;
@@ -64,7 +64,7 @@ class LineArbiter {
                                       std::int64_t now_ns) noexcept;
   void forward_updates(const FeedDatagram& datagram, std::uint64_t end_sequence,
                        std::int64_t arrival_bound_ns) noexcept;
-  [[nodiscard]] const FeedMessage* take_ordered_message(std::int64_t scanned_ns) noexcept;
+  [[nodiscard]] const FeedBatch* take_ordered_message(std::int64_t scanned_ns) noexcept;
   void restart_order(std::uint64_t session_id) noexcept;
   void add_mark(const Mark& mark) noexcept;
   void store_updates(const FeedDatagram& datagram) noexcept;
@@ -86,12 +86,12 @@ class LineArbiter {
   std::uint64_t mark_begin_ = 0;
   std::uint64_t mark_end_ = 0;
   std::optional<Heartbeat> heartbeat_;
-  FeedMessage message_;
+  FeedBatch message_;
   std::int64_t last_ordered_ns_ = 0;
 
   std::vector<RecentDatagram> recent_datagrams_;  // By first sequence.
   std::vector<Update> forwarded_updates_;
-  FeedMessage forwarded_message_;
+  FeedBatch forwarded_message_;
   bool has_forwarded_message_ = false;
   std::uint32_t waiting_lines_ = 0;  // A bit for each line that got kRetry because of a forwarded message.
 };

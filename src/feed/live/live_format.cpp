@@ -24,7 +24,7 @@ std::string_view describe_reason(FeedDropReason reason) noexcept {
                               "its source address is not in feed.sender_addresses"});
 }
 
-std::size_t encode_feed_datagram(const FeedMessage& message, std::uint64_t stream_id,
+std::size_t encode_feed_datagram(const FeedBatch& message, std::uint64_t stream_id,
                                  std::span<std::byte> bytes) noexcept {
   const FeedDatagramHeader header{.update_count = static_cast<std::uint16_t>(message.updates.size()),
                                   .stream_id = static_cast<std::uint32_t>(stream_id),

@@ -48,7 +48,7 @@ enum class FeedDropReason : std::uint8_t { kNone, kMalformed, kVersion, kChecksu
 }
 
 // Writes `message` as one datagram at the start of `bytes`, which must hold it, and returns its size.
-std::size_t encode_feed_datagram(const FeedMessage& message, std::uint64_t stream_id,
+std::size_t encode_feed_datagram(const FeedBatch& message, std::uint64_t stream_id,
                                  std::span<std::byte> bytes) noexcept;
 
 // Sets `datagram` and returns kNone if `bytes` is valid for this stream.

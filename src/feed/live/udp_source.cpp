@@ -68,8 +68,8 @@ std::int64_t UdpSource::update_arrival_bound_ns() noexcept {
 }
 
 // The lines take turns, so that neither starves the other, and a message is returned before the other line is read.
-const FeedMessage* UdpSource::poll(std::int64_t now_ns) noexcept {
-  const FeedMessage* message = arbiter_.take_message(get_scanned_time_ns(now_ns));
+const FeedBatch* UdpSource::poll(std::int64_t now_ns) noexcept {
+  const FeedBatch* message = arbiter_.take_message(get_scanned_time_ns(now_ns));
   for (std::size_t count = 0; message == nullptr && count < lines_.size(); ++count) {
     read_line(lines_[next_line_index_], now_ns);
     next_line_index_ = (next_line_index_ + 1) % lines_.size();

@@ -24,7 +24,7 @@ class UdpSource final : public FeedSource {
   // `counters` may be null. Throws std::runtime_error.
   UdpSource(const FeedConfig& config, const ClusterConfig& cluster, const HostConfig& host, Counters* counters);
 
-  [[nodiscard]] const FeedMessage* poll(std::int64_t now_ns) noexcept override;
+  [[nodiscard]] const FeedBatch* poll(std::int64_t now_ns) noexcept override;
   [[nodiscard]] bool has_backlog() const noexcept override;
   [[nodiscard]] bool check_input() override;
 

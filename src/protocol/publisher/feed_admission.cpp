@@ -57,7 +57,7 @@ PublishResult check_update(const Update& update, const FeedLimits& limits) noexc
   return replacement;
 }
 
-[[nodiscard]] std::uint64_t get_end_sequence(const FeedMessage& message) noexcept {
+[[nodiscard]] std::uint64_t get_end_sequence(const FeedBatch& message) noexcept {
   return message.first_sequence + message.updates.size();
 }
 
@@ -65,7 +65,7 @@ PublishResult check_update(const Update& update, const FeedLimits& limits) noexc
   return arrival_time_ns <= now_ns + kMaxArrivalLeadNs && arrival_time_ns > -kMaxTimeNs;
 }
 
-[[nodiscard]] PublishResult validate_header(const FeedMessage& message, std::int64_t now_ns) noexcept {
+[[nodiscard]] PublishResult validate_header(const FeedBatch& message, std::int64_t now_ns) noexcept {
   if (message.first_sequence == 0 || message.first_sequence >= kMaxSequence - message.updates.size()) {
     return PublishResult::kInvalidSequence;
   }
@@ -82,7 +82,7 @@ FeedAdmission::FeedAdmission(const ClusterConfig& config, Counters& counters, Fe
       counters_(counters),
       sink_(sink) {}
 
-PublishResult FeedAdmission::admit_message(const FeedMessage& message, std::int64_t now_ns) noexcept {
+PublishResult FeedAdmission::admit_message(const FeedBatch& message, std::int64_t now_ns) noexcept {
   if (const PublishResult result = validate_header(message, now_ns); result != PublishResult::kAccepted) [[unlikely]] {
     counters_[Counter::kUpdatesRejected].add(message.updates.size());
     if (!is_current(message.session_id) || !message.updates.empty() || message.first_sequence != next_sequence_) {
@@ -96,7 +96,7 @@ PublishResult FeedAdmission::admit_message(const FeedMessage& message, std::int6
     return publish_updates(message.updates, origin_time_ns);
   }
   is_last_message_published_ = false;
-  const FeedMessage timed{message.session_id, message.first_sequence, origin_time_ns, message.updates};
+  const FeedBatch timed{message.session_id, message.first_sequence, origin_time_ns, message.updates};
   if (completes_opening(timed)) return follow_message(timed);
   if (is_next) return publish_message(timed);
   if (!is_current(message.session_id)) return admit_other_session(timed);
@@ -123,7 +123,7 @@ const FeedAdmission::SupersededSession* FeedAdmission::find_superseded(std::uint
 }
 
 template <typename History>
-Match FeedAdmission::compare(const History& history, const FeedMessage& message) const noexcept {
+Match FeedAdmission::compare(const History& history, const FeedBatch& message) const noexcept {
   Match match = Match::kUnknown;
   std::uint64_t sequence = message.first_sequence;
   for (const Update& update : message.updates) {
@@ -133,21 +133,21 @@ Match FeedAdmission::compare(const History& history, const FeedMessage& message)
   return match;
 }
 
-bool FeedAdmission::continues_opening(const FeedMessage& message) const noexcept {
+bool FeedAdmission::continues_opening(const FeedBatch& message) const noexcept {
   return message.first_sequence == 1 || (candidate_.has_opening() && candidate_.is_continued_by(message));
 }
 
-bool FeedAdmission::was_heard_from_start(const FeedMessage& message) const noexcept {
+bool FeedAdmission::was_heard_from_start(const FeedBatch& message) const noexcept {
   return message.first_sequence == 1 ||
          (candidate_.has_session(message.session_id) && candidate_.was_heard_from_start());
 }
 
-bool FeedAdmission::may_be_earlier_session(const FeedMessage& message) const noexcept {
+bool FeedAdmission::may_be_earlier_session(const FeedBatch& message) const noexcept {
   return session_ && message.session_id < session_->feed_id && !was_heard_from_start(message);
 }
 
 // Everything from sequence 1 to the admitted position is a complete state, whether it is a replay or a restart.
-bool FeedAdmission::completes_opening(const FeedMessage& message) const noexcept {
+bool FeedAdmission::completes_opening(const FeedBatch& message) const noexcept {
   return last_gap_.next_sequence != 0 && is_current(message.session_id) && continues_opening(message) &&
          get_end_sequence(message) >= next_sequence_;
 }
@@ -161,7 +161,7 @@ bool FeedAdmission::is_restart_pending(std::int64_t arrival_time_ns) const noexc
 
 // The middle of a session, with nothing to compare, is more often a replayed capture or a late sender than a restart
 // whose opening was lost. The exception is a return from one message with a wrong sequence.
-std::int64_t FeedAdmission::get_confirmation_timeout_ns(const FeedMessage& message) const noexcept {
+std::int64_t FeedAdmission::get_confirmation_timeout_ns(const FeedBatch& message) const noexcept {
   const bool is_after_outlier = next_sequence_ - last_gap_.next_sequence <= kMaxOutlierUpdateCount &&
                                 last_gap_.next_sequence != 0 &&
                                 message.first_sequence >= last_gap_.first_missing_sequence;
@@ -172,7 +172,7 @@ std::int64_t FeedAdmission::get_confirmation_timeout_ns(const FeedMessage& messa
   return is_unproven ? FeedFloor::kTimeoutNs : confirmation_timeout_ns_;
 }
 
-PublishResult FeedAdmission::admit_other_session(const FeedMessage& message) noexcept {
+PublishResult FeedAdmission::admit_other_session(const FeedBatch& message) noexcept {
   const bool has_state = next_sequence_ != 1 || superseded_count_ != 0;
   const bool may_be_outlier =
       message.updates.empty() && message.first_sequence > kMaxPlausibleJump && !candidate_.is_continued_by(message);
@@ -188,7 +188,7 @@ PublishResult FeedAdmission::admit_other_session(const FeedMessage& message) noe
                                                                             : defer_message(message);
 }
 
-PublishResult FeedAdmission::admit_superseded_session(const FeedMessage& message) noexcept {
+PublishResult FeedAdmission::admit_superseded_session(const FeedBatch& message) noexcept {
   // Another opening under a superseded id is a new session.
   if (continues_opening(message)) {
     const FeedHistory::OpeningSample& opening = find_superseded(message.session_id)->opening;
@@ -205,7 +205,7 @@ PublishResult FeedAdmission::admit_superseded_session(const FeedMessage& message
   return PublishResult::kSupersededSession;
 }
 
-PublishResult FeedAdmission::admit_jump(const FeedMessage& message) noexcept {
+PublishResult FeedAdmission::admit_jump(const FeedBatch& message) noexcept {
   const bool may_predate_restart =
       message.session_id == previous_end_.session_id && get_end_sequence(message) <= previous_end_.next_sequence;
   const bool is_suspect = message.updates.empty()
@@ -216,7 +216,7 @@ PublishResult FeedAdmission::admit_jump(const FeedMessage& message) noexcept {
                                                                       : follow_message(message);
 }
 
-PublishResult FeedAdmission::admit_regression(const FeedMessage& message) noexcept {
+PublishResult FeedAdmission::admit_regression(const FeedBatch& message) noexcept {
   const Match match = compare(history_, message);
   if (match == Match::kDifferent) {
     const bool may_predate_restart =
@@ -233,7 +233,7 @@ PublishResult FeedAdmission::admit_regression(const FeedMessage& message) noexce
   return PublishResult::kAccepted;
 }
 
-PublishResult FeedAdmission::defer_message(const FeedMessage& message) noexcept {
+PublishResult FeedAdmission::defer_message(const FeedBatch& message) noexcept {
   const bool is_opening = continues_opening(message);
   // A stray message must not displace the opening of a session that is about to be confirmed.
   const bool is_candidate_protected =
@@ -260,10 +260,10 @@ PublishResult FeedAdmission::defer_message(const FeedMessage& message) noexcept 
   return PublishResult::kOutOfSequence;
 }
 
-PublishResult FeedAdmission::follow_message(const FeedMessage& message) noexcept {
-  const FeedMessage retained = candidate_.is_continued_by(message) && candidate_.reconcile_overlap(message)
+PublishResult FeedAdmission::follow_message(const FeedBatch& message) noexcept {
+  const FeedBatch retained = candidate_.is_continued_by(message) && candidate_.reconcile_overlap(message)
                                    ? candidate_.get_message()
-                                   : FeedMessage{};
+                                   : FeedBatch{};
   if (!is_current(message.session_id) || message.first_sequence <= next_sequence_ || completes_opening(message)) {
     has_opening_ = was_heard_from_start(message);
     start_session(message.session_id);
@@ -297,7 +297,7 @@ void FeedAdmission::start_session(std::uint64_t feed_id) noexcept {
   sink_.start_session(session_->published_id);
 }
 
-PublishResult FeedAdmission::publish_message(const FeedMessage& message) noexcept {
+PublishResult FeedAdmission::publish_message(const FeedBatch& message) noexcept {
   // A session that was under way when it was first heard, and has a lower id, started before the current one.
   if (const std::uint64_t other_id = candidate_.get_message().session_id;
       candidate_.has_session(other_id) && other_id < message.session_id && !candidate_.was_heard_from_start() &&

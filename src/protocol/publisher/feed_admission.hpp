@@ -32,7 +32,7 @@ class FeedAdmission {
   FeedAdmission(const ClusterConfig& config, Counters& counters, FeedSink& sink);
 
   // An arrival time shortly after now_ns is lowered to it, and a later one is refused.
-  PublishResult admit_message(const FeedMessage& message, std::int64_t now_ns) noexcept;
+  PublishResult admit_message(const FeedBatch& message, std::int64_t now_ns) noexcept;
   // A heartbeat that names no position: the feed is where its last message left it. It keeps the state fresh only if
   // that is the admitted position.
   void admit_heartbeat(std::int64_t arrival_time_ns, std::int64_t now_ns) noexcept;
@@ -75,25 +75,25 @@ class FeedAdmission {
   }
   [[nodiscard]] const SupersededSession* find_superseded(std::uint64_t feed_id) const noexcept;
   template <typename History>
-  [[nodiscard]] FeedHistory::Match compare(const History& history, const FeedMessage& message) const noexcept;
-  [[nodiscard]] bool was_heard_from_start(const FeedMessage& message) const noexcept;
-  [[nodiscard]] bool may_be_earlier_session(const FeedMessage& message) const noexcept;
-  [[nodiscard]] bool continues_opening(const FeedMessage& message) const noexcept;
-  [[nodiscard]] bool completes_opening(const FeedMessage& message) const noexcept;
+  [[nodiscard]] FeedHistory::Match compare(const History& history, const FeedBatch& message) const noexcept;
+  [[nodiscard]] bool was_heard_from_start(const FeedBatch& message) const noexcept;
+  [[nodiscard]] bool may_be_earlier_session(const FeedBatch& message) const noexcept;
+  [[nodiscard]] bool continues_opening(const FeedBatch& message) const noexcept;
+  [[nodiscard]] bool completes_opening(const FeedBatch& message) const noexcept;
   [[nodiscard]] bool is_restart_pending(std::int64_t arrival_time_ns) const noexcept;
-  [[nodiscard]] std::int64_t get_confirmation_timeout_ns(const FeedMessage& message) const noexcept;
+  [[nodiscard]] std::int64_t get_confirmation_timeout_ns(const FeedBatch& message) const noexcept;
 
-  PublishResult admit_other_session(const FeedMessage& message) noexcept;
-  PublishResult admit_superseded_session(const FeedMessage& message) noexcept;
-  PublishResult admit_jump(const FeedMessage& message) noexcept;
-  PublishResult admit_regression(const FeedMessage& message) noexcept;
+  PublishResult admit_other_session(const FeedBatch& message) noexcept;
+  PublishResult admit_superseded_session(const FeedBatch& message) noexcept;
+  PublishResult admit_jump(const FeedBatch& message) noexcept;
+  PublishResult admit_regression(const FeedBatch& message) noexcept;
   // Adds the message to the candidate, and follows that once it has lasted for the confirmation timeout.
-  PublishResult defer_message(const FeedMessage& message) noexcept;
-  PublishResult follow_message(const FeedMessage& message) noexcept;
+  PublishResult defer_message(const FeedBatch& message) noexcept;
+  PublishResult follow_message(const FeedBatch& message) noexcept;
   void start_session(std::uint64_t feed_id) noexcept;
 
   // `message` is of the current session, and does not end before next_sequence_.
-  PublishResult publish_message(const FeedMessage& message) noexcept;
+  PublishResult publish_message(const FeedBatch& message) noexcept;
   PublishResult publish_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept;
   PublishResult publish_with_replacements(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept;
   void publish_valid_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept;

@@ -26,7 +26,7 @@ class FeedCandidate {
   }
 
   // A message that does not continue the others replaces them.
-  void add_message(const FeedMessage& message) noexcept {
+  void add_message(const FeedBatch& message) noexcept {
     if (!has_session(message.session_id)) {
       restart_timer();
       first_arrival_ns_ = message.arrival_time_ns;
@@ -51,7 +51,7 @@ class FeedCandidate {
 
   // For a message that continues the others. If it contradicts them, the feed has restarted again, and only those
   // updates remain that it has sent since. False if that leaves a hole before the message.
-  [[nodiscard]] bool reconcile_overlap(const FeedMessage& message) noexcept {
+  [[nodiscard]] bool reconcile_overlap(const FeedBatch& message) noexcept {
     const std::uint64_t offset = message.first_sequence - first_message_.first_sequence;
     if (offset == updates_.size()) return true;
     const bool is_replay = message.first_sequence == 1 || message.first_sequence == replay_end_;
@@ -69,7 +69,7 @@ class FeedCandidate {
     return has_messages_ && first_message_.session_id == session_id;
   }
   [[nodiscard]] bool has_opening() const noexcept { return has_messages_ && first_message_.first_sequence == 1; }
-  [[nodiscard]] bool is_continued_by(const FeedMessage& message) const noexcept {
+  [[nodiscard]] bool is_continued_by(const FeedBatch& message) const noexcept {
     return has_session(message.session_id) && message.first_sequence >= first_message_.first_sequence &&
            message.first_sequence <= get_end_sequence();
   }
@@ -85,13 +85,13 @@ class FeedCandidate {
     return first_message_.first_sequence + updates_.size();
   }
   // All retained updates, with the arrival time of the first.
-  [[nodiscard]] FeedMessage get_message() const noexcept {
+  [[nodiscard]] FeedBatch get_message() const noexcept {
     return {first_message_.session_id, first_message_.first_sequence, first_message_.arrival_time_ns, updates_};
   }
 
  private:
   bool has_messages_ = false;
-  FeedMessage first_message_;
+  FeedBatch first_message_;
   std::optional<std::int64_t> timer_start_ns_;
   std::uint64_t replay_end_ = 1;  // How far the retained updates have been sent again.
   bool was_heard_from_start_ = false;

@@ -28,7 +28,7 @@ class PublisherCore final : private FeedSink {
 
   PublisherCore(const HostContext& context, SegmentWriter& writer, Options options, std::int64_t now_ns);
 
-  PublishResult publish(const FeedMessage& message, std::int64_t now_ns) noexcept {
+  PublishResult publish(const FeedBatch& message, std::int64_t now_ns) noexcept {
     return admission_.admit_message(message, now_ns);
   }
   [[nodiscard]] FeedAdmission& get_admission() noexcept { return admission_; }

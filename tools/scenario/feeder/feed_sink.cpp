@@ -15,7 +15,7 @@ class PublisherSink final : public FeedSink {
  public:
   explicit PublisherSink(const PublisherOptions& options) : publisher_(options) {}
 
-  void send(const FeedMessage& message) override {
+  void send(const FeedBatch& message) override {
     const PublishResult result = publisher_.publish(message);
     if (result == PublishResult::kAccepted) return;
     throw std::runtime_error("publish failed: first_sequence=" + std::to_string(message.first_sequence) + ": " +
@@ -36,7 +36,7 @@ class UdpSink final : public FeedSink {
  public:
   UdpSink(const FeedSenderOptions& options, std::int64_t max_age_ns) : sender_(options), max_age_ns_(max_age_ns) {}
 
-  void send(const FeedMessage& message) override { sender_.send(message); }
+  void send(const FeedBatch& message) override { sender_.send(message); }
 
   [[nodiscard]] std::size_t get_max_batch_size() const override { return sender_.get_batch_size(); }
   [[nodiscard]] std::int64_t get_heartbeat_interval_ns() const override {

@@ -16,7 +16,7 @@ class FeedSink {
   virtual ~FeedSink() = default;
 
   // Throws std::runtime_error if the message is refused.
-  virtual void send(const FeedMessage& message) = 0;
+  virtual void send(const FeedBatch& message) = 0;
   // Called when there is nothing to send.
   virtual void poll() {}
 
