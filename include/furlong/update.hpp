@@ -35,8 +35,8 @@ struct FeedPosition {
   // The session's start in nanoseconds since 1970. With the top bit set, one publisher's private session of a file or
   // of a feed without sequences.
   std::uint64_t session_id = 0;
-  std::uint64_t next_sequence = 1;       // Follows the last message that had an update, or the last feed gap.
-  std::uint64_t extra_update_count = 0;  // How many updates of that message are included after its first.
+  std::uint64_t next_sequence = 1;         // Every message below it is included.
+  std::uint64_t partial_update_count = 0;  // So are this many updates of that message, if it has more.
   friend bool operator==(const FeedPosition&, const FeedPosition&) = default;
 };
 
@@ -188,7 +188,7 @@ struct Update {
   std::uint32_t instrument_id = 0;  // Dense, chosen by the feed, and below the stream's max_instruments.
   UpdateKind kind{};
   std::uint8_t flags = 0;
-  std::uint16_t reserved = 0;
+  std::uint16_t reserved = 0;  // Furlong replaces it.
   std::int64_t source_time_ns = 0;  // The source's own timestamp. Furlong carries it and never interprets it.
   union {
     std::array<std::uint64_t, 3> payload_words{};

@@ -87,7 +87,7 @@ enum class Counter : std::uint8_t {
   kStaleReason,
   kStaleTimeNs,
   // Publisher
-  kFeedRestarts,
+  kFeedResets,
   kFeedMessagesIgnored,
   // Writers
   kInvalidInstruments,

@@ -89,6 +89,9 @@ struct ClusterConfig {
   [[nodiscard]] std::vector<std::uint32_t> get_live_groups() const {
     return mirror_group != 0 ? std::vector{live_group, mirror_group} : std::vector{live_group};
   }
+  [[nodiscard]] std::int64_t count_publishers() const noexcept {
+    return std::ranges::count_if(hosts, &HostConfig::is_publisher);
+  }
   [[nodiscard]] bool has_standby_mirror() const noexcept {
     return mirror_group != 0 && mirror_source == MirrorSource::kStandby;
   }

@@ -10,12 +10,16 @@ bool is_valid_time(std::int64_t time_ns) noexcept {
   return time_ns == kNoTimeNs || (time_ns > -kMaxTimeNs && time_ns < kMaxTimeNs);
 }
 
+bool is_valid_feed_time(std::int64_t time_ns) noexcept {
+  return time_ns == kNoTimeNs || (time_ns >= 0 && time_ns < kMaxFeedTimeNs);
+}
+
 bool is_valid_sequence(std::uint64_t sequence) noexcept { return sequence != 0 && sequence < kMaxSequence; }
 
 bool is_valid_status(const StatusMessage& status) noexcept {
-  const auto& [continuations, times, session] = status.epoch_start;
+  const auto& [continuations, times] = status.epoch_start;
   if (!is_valid_time(times.first_origin_time_ns) || !is_valid_time(times.clock_shift_ns) ||
-      !is_valid_time(times.session_start_ns) ||
+      !is_valid_feed_time(status.feed_mark.feed_time_ns) || !is_valid_feed_time(status.feed_mark.clock_offset_ns) ||
       std::ranges::max(continuations, {}, &Continuation::first_sequence).first_sequence >= kMaxSequence) {
     return false;
   }

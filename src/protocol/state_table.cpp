@@ -74,7 +74,8 @@ void StateTable::apply_special(const Update& update) noexcept {
   state_.advance(record);
 }
 
-void StateTable::set_epoch(const Epoch& epoch) noexcept {
+void StateTable::start_epoch(const Epoch& epoch, std::uint64_t next_feed_sequence) noexcept {
+  state_.set_feed_position({state_.feed_session_id, next_feed_sequence});
   state_.epoch = epoch;
   state_.origin_time_ns = kNoTimeNs;  // The content has no known age until the next feed message.
 }

@@ -24,11 +24,10 @@ class StateTable {
   void reset(std::uint64_t feed_session_id, std::uint64_t first_sequence = 1) noexcept;
   // False if the segment has no table or the copy raced with its writer. The content is then garbage.
   [[nodiscard]] bool copy_from(const SegmentView& view) noexcept;
-  // Gives `updates` the next sequences.
+  // Gives `updates` the next sequences. It does not follow their feed steps.
   void apply(std::span<const Update> updates) noexcept;
-  // Makes this the state before the first update of `epoch`. The numbering continues, and with it the lineage.
-  void set_epoch(const Epoch& epoch) noexcept;
-  void set_session_id(std::uint64_t feed_session_id) noexcept { state_.feed_session_id = feed_session_id; }
+  // Makes this the state before the first update of `epoch`, as of next_feed_sequence. The numbering continues.
+  void start_epoch(const Epoch& epoch, std::uint64_t next_feed_sequence) noexcept;
 
  private:
   friend class SegmentView;  // The sink of SegmentView::copy_table:

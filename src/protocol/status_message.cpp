@@ -12,10 +12,24 @@ StatusMessage describe_segment(const std::optional<StreamState>& head, const Epo
   status.next_sequence = head->next_sequence;
   status.origin_time_ns = head->origin_time_ns;
   status.feed_position = head->get_feed_position();
-  status.complete_from = head->get_complete_from();
+  status.complete_from = head->complete_from;
+  status.feed_mark = head->feed_mark;
+  status.feed_mark.clock_offset_ns = kNoTimeNs;
   status.epoch_start = head->epoch_start;
   status.flags = head->flags;
   return status;
+}
+
+FeedMark merge_feed_mark(const ClusterConfig& config, const FeedMark& own, const StatusMessage& status,
+                         std::int64_t now_ns) noexcept {
+  FeedMark mark = status.feed_mark;
+  if (mark.next_sequence < own.next_sequence) return own;
+  if (mark.clock_offset_ns != kNoTimeNs) mark.clock_offset_ns -= get_slow_time_ns(config, now_ns);
+  // A delayed status gives a lower offset, and so does a step back of the source's clock, which is far larger.
+  if (mark.clock_offset_ns == kNoTimeNs || mark.clock_offset_ns > own.clock_offset_ns - config.feed_clock_tolerance_ns) {
+    mark.clock_offset_ns = std::max(mark.clock_offset_ns, own.clock_offset_ns);
+  }
+  return mark;
 }
 
 void answer_probe(const HostContext& context, const Message& probe, const std::optional<StreamState>& head,
@@ -28,6 +42,9 @@ void answer_probe(const HostContext& context, const Message& probe, const std::o
   if (head && head->clock_bound.is_known()) {
     status.publisher_time_ns = get_latest_publisher_time_ns(head->clock_bound, now_ns, context.config.clock_drift_ppm);
     status.bound_age_ns = std::max<std::int64_t>(0, now_ns - head->clock_bound.measured_ns);
+  }
+  if (head && head->feed_mark.clock_offset_ns != kNoTimeNs) {
+    status.feed_mark.clock_offset_ns = head->feed_mark.clock_offset_ns + get_slow_time_ns(context.config, now_ns);
   }
   context.send_message(probe.host_index, Port::kWriter, status);
 }

@@ -10,6 +10,15 @@ namespace furlong {
 [[nodiscard]] StatusMessage describe_segment(const std::optional<StreamState>& head,
                                              const Epoch& highest_epoch) noexcept;
 
+// A local time on a clock that no feed's clock is slower than. FeedMark::clock_offset_ns is relative to it.
+[[nodiscard]] inline std::int64_t get_slow_time_ns(const ClusterConfig& config, std::int64_t time_ns) noexcept {
+  return time_ns - time_ns / 1'000'000 * config.clock_drift_ppm;
+}
+
+// `own`, or the mark of `status` if that is newer. `status` is of the epoch whose segment has `own`.
+[[nodiscard]] FeedMark merge_feed_mark(const ClusterConfig& config, const FeedMark& own, const StatusMessage& status,
+                                       std::int64_t now_ns) noexcept;
+
 // Makes `status`, which describes `head`, the answer to `probe` and sends it.
 void answer_probe(const HostContext& context, const Message& probe, const std::optional<StreamState>& head,
                   StatusMessage status, std::int64_t now_ns) noexcept;

@@ -71,6 +71,47 @@ std::optional<StreamState> SegmentView::read_head() const noexcept {
   return state;
 }
 
+StreamState SegmentView::read_last_state() const noexcept {
+  StreamState state = read_checkpoint().value_or(StreamState{});
+  const std::uint64_t cursor = load_cursor();
+  // A failed replay means foreign damage. The checkpoint is then the best available state.
+  if (!replay_to_cursor(state, [](const Record&) { return true; }) || state.ring_position > load_cursor()) {
+    state.ring_position = cursor;
+  }
+  // Readers can have delivered the complete slots of a commit that the writer did not finish.
+  Record record;
+  while (state.ring_position - cursor < geometry_.ring_slots &&
+         poll_record(state.ring_position, record) == SlotStatus::kValid) {
+    state.advance(record);
+  }
+  return state;
+}
+
+// Subtracts the steps up to the next known position, which is a feed gap or the end of the ring.
+std::optional<FeedPosition> SegmentView::find_feed_position(std::uint64_t ring_position) const noexcept {
+  const StreamState last = read_last_state();
+  if (ring_position < last.install_ring_position || ring_position > last.ring_position) return std::nullopt;
+  FeedPosition result = last.get_feed_position();
+  if (ring_position == last.ring_position) return result;
+  Record record;
+  std::uint64_t advance = 0;
+  for (std::uint64_t position = ring_position; position != last.ring_position; ++position) {
+    if (!read_record(position, record)) return std::nullopt;
+    if (record.update.kind == UpdateKind::kFeedGap) {
+      result.next_sequence = record.update.feed_gap.first_missing_sequence;
+      break;
+    }
+    if (!is_control(record.update.kind)) advance += get_feed_advance(record.update.reserved);
+  }
+  result = {result.session_id, result.next_sequence - advance};
+  for (; ring_position != last.install_ring_position && read_record(ring_position - 1, record); --ring_position) {
+    if (is_control(record.update.kind)) continue;
+    if (!is_partial_step(record.update.reserved)) break;
+    ++result.partial_update_count;
+  }
+  return result;
+}
+
 // A control record has the sequence of the update after it, so the update is the last record with its sequence.
 std::optional<std::uint64_t> SegmentView::find_ring_position(const StreamState& head,
                                                              std::uint64_t sequence) const noexcept {

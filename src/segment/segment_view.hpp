@@ -132,6 +132,12 @@ class SegmentView : public SegmentLayout {
   // The state at the cursor. Empty if the segment has no usable table, or if the attempt raced with the writer.
   [[nodiscard]] std::optional<StreamState> read_head() const noexcept;
 
+  // The newest state that any reader can have seen, whether or not the segment has a table or a writer.
+  [[nodiscard]] StreamState read_last_state() const noexcept;
+
+  // The feed position before the record at ring_position. Empty if the attempt raced with the writer.
+  [[nodiscard]] std::optional<FeedPosition> find_feed_position(std::uint64_t ring_position) const noexcept;
+
   // The ring position of the update with `sequence`, if the ring has it between the last install and `head`.
   [[nodiscard]] std::optional<std::uint64_t> find_ring_position(const StreamState& head,
                                                                 std::uint64_t sequence) const noexcept;

@@ -37,12 +37,7 @@ SegmentWriter::SegmentWriter(std::span<std::byte> memory)
 
 void SegmentWriter::recover_state() noexcept {
   const std::uint64_t old_cursor = load_cursor();
-  state_ = read_checkpoint().value_or(StreamState{});
-  // A failed replay means foreign damage. The checkpoint is then the best available fence.
-  static_cast<void>(replay_to_cursor(state_, [](const Record&) { return true; }));
-  state_.ring_position = old_cursor;
-  // Readers can have delivered the complete slots of a commit that the dead writer did not finish.
-  for (Record record; poll_record(state_.ring_position, record) == SlotStatus::kValid;) state_.advance(record);
+  state_ = read_last_state();
   cursor_ = table_position_ = state_.ring_position;
   write_index_lines(old_cursor, cursor_);
 }
@@ -99,7 +94,10 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
       store_user_value(instrument_id, kind_index, user_values.get_value(instrument_id, kind_index));
     });
   }
-  state_ = {position, cursor_, cursor_, clock_bound, flags, epoch_start, cursor_};
+  const bool is_same_session =
+      position.feed_session_id == state_.feed_session_id && get_reset_count(position.epoch) == get_reset_count(state_.epoch);
+  const FeedMark feed_mark = is_same_session ? state_.feed_mark : FeedMark{};
+  state_ = {position, cursor_, cursor_, clock_bound, flags, epoch_start, cursor_, 0, feed_mark};
   table_feed_gap_ = position.feed_gap;
   table_instrument_count_ = position.instrument_count;
   directory_.synchronize(entries.size(), [&](std::uint32_t instrument_id) { return entries[instrument_id].symbol; });
@@ -147,10 +145,8 @@ void SegmentWriter::continue_in_epoch(const Epoch& epoch, const EpochStart& epoc
   Update update{.kind = kEpochRecord, .source_time_ns = clock_bound.offset_ns};
   update.payload_words = {epoch.counter, epoch.incarnation, static_cast<std::uint64_t>(clock_bound.valid_until_ns)};
   append_record(update, origin_time_ns);
-  append_control(kEpochTimesRecord, std::bit_cast<std::array<std::uint64_t, 3>>(epoch_start.times));
-  append_control(kSessionRecord,
-                 {epoch_start.session.superseded_session_id,
-                  epoch_start.session.has_opening | std::uint64_t{epoch_start.session.restart_count} << 32U, 0});
+  append_control(kEpochTimesRecord, {static_cast<std::uint64_t>(epoch_start.times.first_origin_time_ns),
+                                     static_cast<std::uint64_t>(epoch_start.times.clock_shift_ns), 0});
   update = {.kind = kContinuationRecord};
   for (const Continuation& continuation : epoch_start.continuations) {
     update.payload_words = std::bit_cast<std::array<std::uint64_t, 3>>(continuation);
@@ -169,6 +165,14 @@ void SegmentWriter::set_flags(std::uint64_t flags) noexcept {
   if (flags != state_.flags) append_control(kFlagsRecord, {flags, 0, 0});
 }
 
+void SegmentWriter::set_feed_mark(const FeedMark& mark) noexcept {
+  if (mark == state_.feed_mark) return;
+  Update update{.kind = kFeedMarkRecord, .source_time_ns = mark.feed_time_ns};
+  update.payload_words = {mark.next_sequence, mark.first_empty_sequence,
+                          static_cast<std::uint64_t>(mark.clock_offset_ns)};
+  append_record(update, state_.origin_time_ns);
+}
+
 void SegmentWriter::append_control(UpdateKind kind, const std::array<std::uint64_t, 3>& payload_words) noexcept {
   Update update{.kind = kind};
   update.payload_words = payload_words;
@@ -176,7 +180,7 @@ void SegmentWriter::append_control(UpdateKind kind, const std::array<std::uint64
 }
 
 void SegmentWriter::append_unindexed_record(const Update& update, std::int64_t origin_time_ns) noexcept {
-  const SymbolDirectory::Resolution resolution =
+  SymbolDirectory::Resolution resolution =
       directory_.resolve_update(update, state_.displaced_symbols, [&](std::uint32_t instrument_id) {
         if (instrument_id >= state_.instrument_count) return InstrumentState{};
         flush_table();
@@ -185,6 +189,7 @@ void SegmentWriter::append_unindexed_record(const Update& update, std::int64_t o
   if (resolution.displaced_symbols != 0) append_control(kDisplacementRecord, {resolution.displaced_symbols, 0, 0});
   const std::uint64_t position = state_.ring_position;
   const bool is_known_id = update.instrument_id < state_.instrument_count;
+  resolution.update.reserved = update.reserved;
   write_slot(resolution.update, origin_time_ns);
   staged_keys_[position % kStagedCount] = 0;
   state_.advance(get_staged(position));

@@ -36,7 +36,7 @@ class SegmentWriter : public SegmentView {
 
   // The functions below need a table. Readers that follow the ring see a record at once.
 
-  // Gives each update, which the caller has validated, the next sequence. Clears its reserved field.
+  // Gives each update, which the caller has validated, the next sequence. Its reserved field is its feed step.
   void append_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept;
   // The same for updates with an origin time each. get_update(index) returns a struct like TimedUpdate,
   // whose update should not be a fresh copy: see pack_record.
@@ -74,6 +74,7 @@ class SegmentWriter : public SegmentView {
                          std::int64_t origin_time_ns) noexcept;
   void set_clock_bound(const ClockBound& clock_bound) noexcept;
   void set_flags(std::uint64_t flags) noexcept;
+  void set_feed_mark(const FeedMark& mark) noexcept;
 
   // Adds the appended records to the cursor, the id index and the table. A long batch forces a commit.
   void commit() noexcept;
@@ -98,9 +99,7 @@ class SegmentWriter : public SegmentView {
   template <std::size_t Width>
   [[nodiscard]] static WordLine<Width> pack_record(const WordLine<Width>& update,
                                                    const WordLine<Width>& numbers) noexcept {
-    static_assert(offsetof(Update, reserved) == 6);
-    constexpr std::uint64_t kAll = ~std::uint64_t{0};
-    return (update & WordLine<Width>::make({kAll >> 16U, kAll, kAll, kAll, kAll, kAll, kAll, kAll})) | numbers;
+    return update | numbers;
   }
   template <std::size_t Width>
   [[nodiscard]] static WordLine<Width> pack_numbers(std::uint64_t sequence, std::int64_t origin_time_ns) noexcept {
@@ -141,6 +140,7 @@ class SegmentWriter : public SegmentView {
                                            pack_numbers<Width>(0, timed.origin_time_ns) | sequence);
       slots[count].write(stamp, record);
       stage_record(record, instrument_id, kind, staged[count], keys[count], table);
+      state_.apply_feed_step(timed.update.reserved, state_.next_sequence + count);
       stamp.advance();
       sequence += pack_numbers<Width>(1, 0);
     }
@@ -176,6 +176,7 @@ class SegmentWriter : public SegmentView {
         [[likely]] {
       write_slot(update, origin_time_ns);
       state_.skip_plain(position, sequence, origin_time_ns);
+      state_.apply_feed_step(update.reserved, sequence);
     } else {
       append_unindexed_record(update, origin_time_ns);
     }

@@ -6,6 +6,7 @@
 
 #include "furlong/detail/apply_update.hpp"
 #include "furlong/update.hpp"
+#include "segment/feed_order.hpp"
 
 namespace furlong {
 
@@ -31,9 +32,25 @@ inline constexpr UpdateKind kInterruptRecord{131};   // What follows does not co
 // record on, so it has the new clock offset as its source time. The payload is the Epoch, then valid_until_ns.
 inline constexpr UpdateKind kEpochRecord{132};
 inline constexpr UpdateKind kContinuationRecord{133};  // The payload is EpochStart::continuations[flags].
-inline constexpr UpdateKind kEpochTimesRecord{134};    // The payload is an EpochTimes.
-inline constexpr UpdateKind kSessionRecord{135};       // The payload starts with a SessionHistory.
+inline constexpr UpdateKind kEpochTimesRecord{134};    // The payload starts with an EpochTimes.
+inline constexpr UpdateKind kFeedMarkRecord{135};      // The source time and the payload are a FeedMark.
 inline constexpr UpdateKind kDisplacementRecord{136};  // Its first word has bits for StreamPosition::displaced_symbols.
+
+// In a stream, Update::reserved is the update's feed step. It is 0 for the only update of the feed's next message.
+inline constexpr std::uint16_t kRestatementStep = 0xFFFF;  // The update belongs to no message.
+inline constexpr std::uint64_t kMaxSkippedMessageCount = 0x7FFE;
+
+// For an update that follows skipped_count messages without any. is_partial: its message has further updates.
+[[nodiscard]] inline std::uint16_t make_feed_step(std::uint64_t skipped_count, bool is_partial) noexcept {
+  return static_cast<std::uint16_t>(2 * skipped_count + (is_partial ? 1 : 0));
+}
+// The number of feed sequences that an update with `step` completes.
+[[nodiscard]] inline std::uint64_t get_feed_advance(std::uint16_t step) noexcept {
+  return step == kRestatementStep ? 0 : step / 2U + 1 - step % 2U;
+}
+[[nodiscard]] inline bool is_partial_step(std::uint16_t step) noexcept {
+  return step % 2U != 0 && step != kRestatementStep;
+}
 
 [[nodiscard]] inline bool is_control(UpdateKind kind) noexcept { return kind >= kHeartbeatRecord; }
 
@@ -90,16 +107,21 @@ struct EpochTimes {
   std::int64_t first_origin_time_ns = kNoTimeNs;  // Of a continuation. None of its updates is older.
   // A lower bound of (the previous epoch's clock - this one), at some time after first_origin_time_ns.
   std::int64_t clock_shift_ns = kNoTimeNs;
-  std::int64_t session_start_ns = kNoTimeNs;  // When the feed session's first message arrived, if that is known.
 };
 
-// Added to a feed's session id for each time that the feed restarts under that id.
-inline constexpr std::uint64_t kSessionRestartIncrement = std::uint64_t{1} << 48U;
+// What the active publisher lately knew about its feed session. Statuses carry it to every host, so that a standby or a
+// restarted publisher judges its own feed in the same way.
+struct FeedMark {
+  // As next_sequence: the feed has contradicted itself. The mark then stays until the session ends.
+  static constexpr std::uint64_t kConflictSequence = ~std::uint64_t{0};
 
-struct SessionHistory {
-  std::uint64_t superseded_session_id = 0;  // Of a feed session that this one replaced, or 0.
-  std::uint32_t has_opening = 0;            // 1 if a publisher saw this session start.
-  std::uint32_t restart_count = 0;          // How many kSessionRestartIncrement the session id includes.
+  std::int64_t feed_time_ns = 0;  // Of the message before next_sequence.
+  std::uint64_t next_sequence = 0;
+  std::uint64_t first_empty_sequence = 0;    // The messages from here to next_sequence had no update.
+  std::int64_t clock_offset_ns = kNoTimeNs;  // FeedDelay's, for this host's clock.
+
+  [[nodiscard]] bool is_conflict() const noexcept { return next_sequence == kConflictSequence; }
+  friend bool operator==(const FeedMark&, const FeedMark&) = default;
 };
 
 // What a host needs to know about an epoch before it enters it. Constant.
@@ -107,7 +129,6 @@ struct EpochStart {
   // Its own, then those of the epochs before it, for a host that has missed them.
   std::array<Continuation, 4> continuations;
   EpochTimes times;
-  SessionHistory session;
 
   [[nodiscard]] bool is_continuation() const noexcept { return continuations[0].previous_epoch != Epoch{}; }
   [[nodiscard]] std::uint64_t get_first_sequence() const noexcept { return continuations[0].first_sequence; }
@@ -124,14 +145,34 @@ struct StreamPosition {
   std::uint64_t instrument_count = 0;  // The highest id of any update, plus one.
   std::uint64_t displaced_symbols =
       0;  // SymbolDirectory::get_filter_bits of each symbol whose id another one has taken.
+  // The table includes every message from this feed sequence on. Of two tables at one feed position, the one with the
+  // lower value has every valid field of the other.
+  std::uint64_t complete_from = 1;
+  // The last message of which only some updates were included, and their number.
+  std::uint64_t partial_feed_sequence = 0;
+  std::uint64_t partial_update_count = 0;
 
   [[nodiscard]] FeedPosition get_feed_position() const noexcept {
-    return {feed_session_id, next_sequence + feed_sequence_offset};
+    const std::uint64_t feed_sequence = next_sequence + feed_sequence_offset;
+    return {feed_session_id, feed_sequence, feed_sequence == partial_feed_sequence ? partial_update_count : 0};
   }
-  // The table includes every feed update from this feed sequence on. Of two tables at one feed position, the one with
-  // the lower value has every valid field of the other.
-  [[nodiscard]] std::uint64_t get_complete_from() const noexcept {
-    return feed_gap.sequence == 0 ? 1 : feed_gap.sequence + 1 + feed_sequence_offset;
+  void set_feed_position(const FeedPosition& position) noexcept {
+    feed_session_id = position.session_id;
+    feed_sequence_offset = position.next_sequence - next_sequence;
+    partial_feed_sequence = position.next_sequence;
+    partial_update_count = position.partial_update_count;
+  }
+  [[nodiscard]] StateVersion get_version() const noexcept { return {get_reset_count(epoch), get_feed_position()}; }
+
+  // Accounts for the feed step of the update with `sequence`, in any order relative to next_sequence.
+  void apply_feed_step(std::uint16_t step, std::uint64_t sequence) noexcept {
+    if (step == 0) [[likely]]
+      return;
+    feed_sequence_offset += get_feed_advance(step) - 1;
+    if (!is_partial_step(step)) return;
+    const std::uint64_t feed_sequence = sequence + 1 + feed_sequence_offset;
+    partial_update_count = feed_sequence == partial_feed_sequence ? partial_update_count + 1 : 1;
+    partial_feed_sequence = feed_sequence;
   }
 };
 
@@ -149,8 +190,17 @@ struct StreamState : StreamPosition {
   EpochStart epoch_start;
   std::uint64_t epoch_ring_position = 0;         // The records before it have the origin times of earlier epochs.
   std::uint64_t invalidation_ring_position = 0;  // After the last update that invalidated a single instrument.
+  FeedMark feed_mark;
 
-  // Accounts for a plain record at `position`, and for the plain records before it.
+  // The latest feed position whose state the table is known to be.
+  [[nodiscard]] FeedPosition get_known_feed_position() const noexcept {
+    const FeedPosition position = get_feed_position();
+    const bool has_empty_messages = feed_mark.first_empty_sequence <= position.next_sequence &&
+                                    position.next_sequence < feed_mark.next_sequence && !feed_mark.is_conflict();
+    return has_empty_messages ? FeedPosition{feed_session_id, feed_mark.next_sequence} : position;
+  }
+
+  // Accounts for a plain record at `position`, and for the plain records before it, except for their feed steps.
   void skip_plain(std::uint64_t position, std::uint64_t sequence, std::int64_t record_origin_time_ns) noexcept {
     ring_position = position + 1;
     next_sequence = sequence + 1;
@@ -158,12 +208,13 @@ struct StreamState : StreamPosition {
   }
 
   // Accounts for the record at ring_position. Plain records may be skipped, by increasing ring_position alone, if a
-  // later record is then passed here.
+  // later record is then passed here. The feed position is then wrong; SegmentView::find_feed_position has it.
   void advance(const Record& record) noexcept {
     const Update& update = record.update;
     ++ring_position;
     origin_time_ns = record.origin_time_ns;
     next_sequence = record.sequence + (is_control(update.kind) ? 0 : 1);
+    apply_feed_step(update.reserved, record.sequence);
     if (is_plain(update.kind) && update.instrument_id < instrument_count) [[likely]]
       return;
     if (has_instrument(update)) {
@@ -171,7 +222,8 @@ struct StreamState : StreamPosition {
       instrument_count = std::max<std::uint64_t>(instrument_count, update.instrument_id + std::uint64_t{1});
     } else if (update.kind == UpdateKind::kFeedGap) {
       feed_gap = {record.sequence};
-      feed_sequence_offset = update.feed_gap.next_sequence - next_sequence;
+      complete_from = update.feed_gap.next_sequence;
+      set_feed_position({feed_session_id, complete_from});
     } else if (update.kind == kClockBoundRecord) {
       clock_bound = std::bit_cast<ClockBound>(update.payload_words);
     } else if (update.kind == kDisplacementRecord) {
@@ -187,10 +239,11 @@ struct StreamState : StreamPosition {
     } else if (update.kind == kContinuationRecord) {
       epoch_start.continuations[update.flags % epoch_start.continuations.size()] =
           std::bit_cast<Continuation>(update.payload_words);
-    } else if (update.kind == kSessionRecord) {
-      epoch_start.session = std::bit_cast<SessionHistory>(std::array{update.payload_words[0], update.payload_words[1]});
+    } else if (update.kind == kFeedMarkRecord) {
+      feed_mark = {update.source_time_ns, update.payload_words[0], update.payload_words[1],
+                   static_cast<std::int64_t>(update.payload_words[2])};
     } else if (update.kind == kEpochTimesRecord) {
-      epoch_start.times = std::bit_cast<EpochTimes>(update.payload_words);
+      epoch_start.times = std::bit_cast<EpochTimes>(std::array{update.payload_words[0], update.payload_words[1]});
     }
   }
 };

@@ -27,11 +27,14 @@ constexpr unsigned kDelayUnitBits = 6;
 constexpr std::uint64_t kPriceMask = (std::uint64_t{1} << kExtendedShift) - 1;
 constexpr std::int64_t kMaxDelay = 0xFFFF;
 // Its third word.
-constexpr std::uint64_t kTimeOffsetBias = 1U << 31U;
+constexpr unsigned kTimeOffsetBits = 28;
+constexpr unsigned kStepShift = 32 + kTimeOffsetBits;  // The feed step plus 1, which makes a restatement's 0.
+constexpr std::uint64_t kTimeOffsetBias = 1U << (kTimeOffsetBits - 1);
 // An Update's first word.
 constexpr unsigned kUpdateKindShift = 8 * offsetof(Update, kind);
 constexpr unsigned kUpdateFlagsShift = 8 * offsetof(Update, flags);
-constexpr std::uint64_t kUpdateHeaderMask = (std::uint64_t{1} << 8 * offsetof(Update, reserved)) - 1;
+constexpr unsigned kUpdateStepShift = 8 * offsetof(Update, reserved);
+constexpr std::uint64_t kUpdateHeaderMask = (std::uint64_t{1} << kUpdateStepShift) - 1;
 constexpr std::uint64_t kQuoteKind = static_cast<std::uint64_t>(UpdateKind::kQuote);
 
 static_assert(kWireRecordSize == sizeof(RecordWords) && kWireRecordSize == sizeof(Update::payload_words));
@@ -48,17 +51,18 @@ inline unsigned encode_group(const RecordLine* updates, std::size_t last_lane, B
   const auto& [first_word, source_time_ns, price, second_word, sizes, sequence, origin_time_ns, unused] =
       source.columns;
   const Vector header = (first_word - (kQuoteKind << kUpdateKindShift)) & kUpdateHeaderMask;
+  const Vector step = (first_word + (std::uint64_t{1} << kUpdateStepShift)) >> kUpdateStepShift;
   const Vector trade_bit = header >> kUpdateKindShift & 1U;
   const Vector difference = second_word - (price & (trade_bit - 1));  // An ask minus its bid, or a trade's size.
   const Vector time_offset = source_time_ns + (kTimeOffsetBias - static_cast<std::uint64_t>(base.source_time_ns));
   const Vector delay = (origin_time_ns - static_cast<std::uint64_t>(base.origin_time_ns)) >> kDelayUnitBits;
   WordColumns<Width, 3>{{(header & kIdMask) | trade_bit << kTradeShift | header >> kUpdateFlagsShift << kFlagsShift |
                              (sizes & kSizeMask) << kBidSizeShift | sizes >> 32U << kAskSizeShift,
-                         price | delay << kDelayShift, difference | time_offset << 32U}}
+                         price | delay << kDelayShift, difference | time_offset << 32U | step << kStepShift}}
       .store_rows(records);
   const Vector excess = (header & ~(kIdMask | std::uint64_t{1} << kUpdateKindShift | kFlagsMask << kUpdateFlagsShift)) |
                         (sizes & ~(kSizeMask << 32U | kSizeMask)) | price >> kExtendedShift |
-                        (difference | time_offset) >> 32U | delay >> (64 - kDelayShift);
+                        difference >> 32U | time_offset >> kTimeOffsetBits | step >> (64 - kStepShift) | delay >> (64 - kDelayShift);
   return get_top_bits(excess | -excess);
 }
 
@@ -76,8 +80,8 @@ inline DecodeSummary decode_group(const std::byte* records, std::size_t last_lan
   const Vector price = price_word & kPriceMask;
   WordColumns<Width, sizeof(TimedUpdate) / 8>{
       {instrument_id | (trade_bit + kQuoteKind) << kUpdateKindShift |
-           (identity & kFlagsMask << kFlagsShift) << (kUpdateFlagsShift - kFlagsShift),
-       (offsets >> 32U) + (static_cast<std::uint64_t>(base.source_time_ns) - kTimeOffsetBias), price,
+           (identity & kFlagsMask << kFlagsShift) << (kUpdateFlagsShift - kFlagsShift) | ((offsets >> kStepShift) - 1) << kUpdateStepShift,
+       (offsets >> 32U & (2 * kTimeOffsetBias - 1)) + (static_cast<std::uint64_t>(base.source_time_ns) - kTimeOffsetBias), price,
        (offsets & 0xFFFF'FFFFU) + (price & (trade_bit - 1)),
        (identity >> kBidSizeShift & kSizeMask) | identity >> kAskSizeShift << 32U,
        (price_word >> kDelayShift << kDelayUnitBits) + static_cast<std::uint64_t>(base.origin_time_ns)}}
@@ -108,7 +112,7 @@ inline void encode_extended(const Record& source, const BaseTimes& base, std::ui
   // Rounded down and saturating, which can only make the update older.
   const auto delay = static_cast<std::uint64_t>(
       std::clamp<std::int64_t>((source.origin_time_ns - base.origin_time_ns) >> kDelayUnitBits, 0, kMaxDelay));
-  const RecordWords words{*reinterpret_cast<const PayloadWord*>(&source.update) & kUpdateHeaderMask,
+  const RecordWords words{*reinterpret_cast<const PayloadWord*>(&source.update),
                           extension_index | std::uint64_t{1} << kExtendedShift | delay << kDelayShift,
                           static_cast<std::uint64_t>(source.update.source_time_ns)};
   // By words: one copy would load them from the stack, and wait for their stores.

@@ -31,11 +31,6 @@ std::uint64_t compute_table_checksum(std::span<const InstrumentState> entries,
   return checksum;
 }
 
-std::uint64_t get_lineage(const StreamPosition& position) noexcept {
-  return derive_secret(derive_secret(position.feed_session_id, position.feed_sequence_offset),
-                       position.feed_gap.sequence);
-}
-
 std::uint64_t derive_secret(std::uint64_t seed, std::uint64_t index) noexcept {
   const std::array<std::uint64_t, 3> input{seed, index, ~seed};
   return XXH3_64bits(input.data(), sizeof(input));

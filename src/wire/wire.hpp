@@ -17,7 +17,7 @@
 namespace furlong {
 
 inline constexpr std::uint16_t kWireMagic = 0x4C46;  // "FL"
-inline constexpr std::uint8_t kWireFormatVersion = 3;
+inline constexpr std::uint8_t kWireFormatVersion = 4;
 
 // Sequences, epoch counters and the magnitudes of times are below this, so that their sums do not overflow.
 inline constexpr std::uint64_t kMaxSequence = std::uint64_t{1} << 62U;
@@ -54,7 +54,7 @@ struct DataHeader {
 
 // kSnapshotChunk. It settles the ids [first_instrument_id, end_instrument_id). Of those, the entries whose sequence is
 // at least base_sequence follow, each with its id in its last four reserved bytes. A host has the others already if its
-// own table is of the same lineage and has reached base_sequence.
+// own table is a state of the same epoch and has reached base_sequence.
 struct ChunkHeader {
   static constexpr std::size_t kEntryIdOffset = offsetof(InstrumentState, reserved);
   static constexpr std::size_t kEntryIdSize = sizeof(InstrumentState::reserved);
@@ -72,16 +72,13 @@ struct ChunkHeader {
 [[nodiscard]] std::uint64_t compute_table_checksum(std::span<const InstrumentState> entries,
                                                    const detail::UserValueTable& user_values = {}) noexcept;
 
-// Tables of one lineage are states of one feed session, numbered alike and with the same last feed gap, in any epoch.
-[[nodiscard]] std::uint64_t get_lineage(const StreamPosition& position) noexcept;
-
-// The table that a host already has.
+// The table that a host already has: the state of `epoch` before next_sequence.
 struct TableVersion {
-  std::uint64_t lineage = 0;
+  Epoch epoch;
   std::uint64_t next_sequence = 0;  // 0 if it has none.
 
   [[nodiscard]] bool precedes(const StreamPosition& position) const noexcept {
-    return lineage == get_lineage(position) && next_sequence <= position.next_sequence;
+    return epoch == position.epoch && next_sequence <= position.next_sequence;
   }
 };
 
@@ -110,7 +107,7 @@ struct ProbeMessage {
   std::uint64_t cookie = 0;  // For a relay.
   ProbePurpose purpose = ProbePurpose::kClock;
   std::uint8_t loss_percent = 0;
-  std::array<std::uint8_t, 230> padding{};
+  std::array<std::uint8_t, 246> padding{};
 };
 
 enum class StatusReason : std::uint8_t {
@@ -129,8 +126,9 @@ struct StatusMessage {
   std::uint64_t next_sequence = 1;
   std::int64_t origin_time_ns = kNoTimeNs;
   FeedPosition feed_position;
-  std::uint64_t complete_from = 1;  // StreamPosition::get_complete_from.
+  std::uint64_t complete_from = 1;  // StreamPosition::complete_from.
   EpochStart epoch_start;
+  FeedMark feed_mark;  // Only kProbeReply has its clock_offset_ns, for a clock that read 0 at the reply.
   std::uint64_t flags = 0;  // StreamState::flags.
   std::uint64_t cookie = 0;
   std::uint64_t subject = 0;
@@ -160,8 +158,8 @@ struct RequestMessage {
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
-static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 128);
-static_assert(sizeof(ProbeMessage) == 288 && sizeof(StatusMessage) == 288 && sizeof(RequestMessage) == 536);
+static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 152);
+static_assert(sizeof(ProbeMessage) == 304 && sizeof(StatusMessage) == 304 && sizeof(RequestMessage) == 544);
 
 // `datagram` has at least a WireHeader.
 // XXH3-64.
@@ -202,7 +200,7 @@ class DataMessage {
   [[nodiscard]] Range get_range() const noexcept {
     return {header_.first_sequence, header_.first_sequence + updates_.size()};
   }
-  // Those from first_sequence on, which is in get_range(). Every consumer clears or replaces their reserved field.
+  // Those from first_sequence on, which is in get_range().
   [[nodiscard]] std::span<const TimedUpdate> get_updates(std::uint64_t first_sequence) const noexcept {
     return updates_.subspan(first_sequence - header_.first_sequence);
   }

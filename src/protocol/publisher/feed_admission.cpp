@@ -1,370 +1,255 @@
 #include "protocol/publisher/feed_admission.hpp"
 
 #include <algorithm>
-#include <utility>
 
 #include "furlong/instrument_state.hpp"
-#include "protocol/receiver/feed_floor.hpp"
+#include "segment/invalid_update.hpp"
 
 namespace furlong {
 namespace {
 
-using Match = FeedHistory::Match;
+using Numbering = UpdateRun::Numbering;
 
 // Allows for a handler that converts its times from another clock.
 constexpr std::int64_t kMaxArrivalLeadNs = 100 * kMicrosecondNs;
-constexpr std::uint64_t kMaxOutlierUpdateCount = 256;  // What a datagram of 9000 bytes holds.
 
-PublishResult check_update(const Update& update, const FeedLimits& limits) noexcept {
-  const bool is_unconfigured = is_user_kind(update.kind) && get_user_kind_index(update.kind) >= limits.user_kind_count;
-  return is_unconfigured ? PublishResult::kInvalidKind : validate_update(update, limits.max_instruments);
+PublishResult check_update(const Update& update, const ClusterConfig& config) noexcept {
+  const bool is_unconfigured = is_user_kind(update.kind) && get_user_kind_index(update.kind) >= config.user_kind_count;
+  return is_unconfigured ? PublishResult::kInvalidKind : validate_update(update, config.max_instruments);
 }
 
-[[nodiscard]] inline bool is_valid(const Update& update, const FeedLimits& limits) noexcept {
-  const bool is_price = update.kind == UpdateKind::kQuote || update.kind == UpdateKind::kTrade;
-  if (is_price && update.instrument_id < limits.max_instruments) [[likely]]
-    return true;
-  return check_update(update, limits) == PublishResult::kAccepted;
+// True if the sink can take `updates` as they are.
+inline bool are_publishable(std::span<const Update> updates, const ClusterConfig& config) noexcept {
+  const std::uint32_t max_instruments = config.max_instruments;
+  return std::ranges::all_of(updates, [&](const Update& update) {
+    // The kind minus that of a quote, with the reserved field above it.
+    const std::uint32_t kind_offset =
+        (read_unaligned<std::uint32_t>(std::as_bytes(std::span(&update, 1)), offsetof(Update, kind)) & 0xFFFF'00FFU) - 1;
+    if (kind_offset <= 1 && update.instrument_id < max_instruments) [[likely]]
+      return true;
+    return update.reserved == 0 && check_update(update, config) == PublishResult::kAccepted;
+  });
 }
 
-[[nodiscard]] inline std::size_t count_valid_prefix(std::span<const Update> updates,
-                                                    const FeedLimits& limits) noexcept {
-  std::size_t count = 0;
-  while (count != updates.size() && is_valid(updates[count], limits)) ++count;
-  return count;
-}
-
-// The update that takes the sequence of an invalid one, and invalidates what that could have changed.
-[[nodiscard]] Update make_replacement(const Update& update, const FeedLimits& limits) noexcept {
-  // Bytes after a symbol's NUL leave no doubt about what was meant.
-  const std::optional<Symbol> symbol =
-      update.kind == UpdateKind::kDefinition ? Symbol::parse(update.symbol.get_text()) : std::nullopt;
-  if (symbol && update.instrument_id < limits.max_instruments) {
-    Update definition = update;
-    definition.symbol = *symbol;
-    return definition;
-  }
-  if (update.instrument_id < limits.max_instruments && !is_user_kind(update.kind)) {
-    return make_invalidation(update.instrument_id, update.source_time_ns,
-                             update.kind == UpdateKind::kStatus ? kStatusValid : kAllFieldsValid);
-  }
-  // No state has that id or kind, but the symbol of a definition may be moving there.
-  Update replacement = make_invalidation(0, update.source_time_ns, 0);
-  if (symbol) {
-    replacement.flags |= detail::kBySymbolFlag;
-    replacement.symbol = *symbol;
-  }
-  return replacement;
-}
-
-[[nodiscard]] std::uint64_t get_end_sequence(const FeedBatch& message) noexcept {
-  return message.first_sequence + message.updates.size();
-}
-
-[[nodiscard]] bool is_past(std::int64_t arrival_time_ns, std::int64_t now_ns) noexcept {
-  return arrival_time_ns <= now_ns + kMaxArrivalLeadNs && arrival_time_ns > -kMaxTimeNs;
-}
-
-[[nodiscard]] PublishResult validate_header(const FeedBatch& message, std::int64_t now_ns) noexcept {
-  if (message.first_sequence == 0 || message.first_sequence >= kMaxSequence - message.updates.size()) {
-    return PublishResult::kInvalidSequence;
-  }
-  return is_past(message.arrival_time_ns, now_ns) ? PublishResult::kAccepted : PublishResult::kInvalidArrivalTime;
+// Feed times never decrease with the sequence. The messages [first_sequence, end_sequence) have feed_time_ns.
+inline bool contradicts(const FeedMark& mark, std::uint64_t first_sequence, std::uint64_t end_sequence,
+                        std::int64_t feed_time_ns, std::int64_t tolerance_ns) noexcept {
+  return (first_sequence < mark.next_sequence && feed_time_ns - mark.feed_time_ns > tolerance_ns) ||
+         (end_sequence >= mark.next_sequence && mark.feed_time_ns - feed_time_ns > tolerance_ns);
 }
 
 }  // namespace
 
-FeedAdmission::FeedAdmission(const ClusterConfig& config, Counters& counters, FeedSink& sink)
-    : limits_{config.max_instruments, config.user_kind_count},
-      max_age_ns_(config.max_age_ns),
-      // A live session has several messages in max_age. The minimum outlasts a descheduled sender.
-      confirmation_timeout_ns_(std::clamp(config.max_age_ns, 100 * kMillisecondNs, kSecondNs)),
+FeedAdmission::FeedAdmission(const ClusterConfig& config, const PublisherClocks& clocks, const StreamState& stream,
+                             Counters& counters, FeedSink& sink) noexcept
+    : config_(config),
+      clocks_(clocks),
+      stream_(stream),
       counters_(counters),
-      sink_(sink) {}
+      sink_(sink),
+      delay_(config, clocks),
+      reset_count_(get_reset_count(stream.epoch)) {}
 
-PublishResult FeedAdmission::admit_message(const FeedBatch& message, std::int64_t now_ns) noexcept {
-  if (const PublishResult result = validate_header(message, now_ns); result != PublishResult::kAccepted) [[unlikely]] {
-    counters_[Counter::kUpdatesRejected].add(message.updates.size());
-    if (!is_current(message.session_id) || !message.updates.empty() || message.first_sequence != next_sequence_) {
-      report_loss();
+PublishResult FeedAdmission::admit_message(const FeedMessage& message, std::int64_t now_ns) noexcept {
+  return admit_numbered(
+      {message.session_start_ns, message.sequence, message.feed_time_ns, message.arrival_time_ns, message.updates}, 1,
+      now_ns);
+}
+
+PublishResult FeedAdmission::admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept {
+  if (!batch.updates.empty()) return admit_numbered(batch, batch.updates.size(), now_ns);
+  return admit_heartbeat({batch.session_start_ns, batch.first_sequence, batch.feed_time_ns, batch.arrival_time_ns},
+                         now_ns);
+}
+
+// `call` is one message, or has one update for each.
+PublishResult FeedAdmission::admit_numbered(const FeedBatch& call, std::uint64_t message_count,
+                                            std::int64_t now_ns) noexcept {
+  const std::uint64_t end_sequence = call.first_sequence + message_count;
+  const bool has_feed_time = call.feed_time_ns != kNoFeedTime || is_private_session(call.session_start_ns);
+  PublishResult result = validate_call(call, now_ns);
+  if (result == PublishResult::kAccepted && !has_feed_time) result = PublishResult::kInvalidFeedTime;
+  if (result != PublishResult::kAccepted) [[unlikely]] {
+    counters_[Counter::kUpdatesRejected].add(call.updates.size());
+    // No later message need show the loss, since the handler may use the sequence again.
+    if (static_cast<std::uint64_t>(call.session_start_ns) == position_.session_id && !call.updates.empty()) {
+      report_loss(now_ns);
     }
     return result;
   }
-  const std::int64_t origin_time_ns = std::min(message.arrival_time_ns, now_ns);
-  const bool is_next = is_current(message.session_id) && message.first_sequence == next_sequence_;
-  if (is_next && is_last_message_published_) [[likely]] {
-    return publish_updates(message.updates, origin_time_ns);
+  result = enter_position(call, end_sequence, now_ns);
+  if (result != PublishResult::kAccepted || end_sequence <= position_.next_sequence) return result;
+
+  measure_times(call, now_ns);
+  newest_.feed_time_ns = call.feed_time_ns;
+  newest_.next_sequence = end_sequence;
+  const std::uint64_t sequence = std::exchange(position_.next_sequence, end_sequence);
+  std::span<const Update> updates = call.updates.subspan(sequence - call.first_sequence);
+  if (message_count == 1 && updates.size() > 1) {
+    result = publish_run({sequence, Numbering::kPartial, updates.first(updates.size() - 1)});
+    updates = updates.last(1);
   }
-  is_last_message_published_ = false;
-  const FeedBatch timed{message.session_id, message.first_sequence, origin_time_ns, message.updates};
-  if (completes_opening(timed)) return follow_message(timed);
-  if (is_next) return publish_message(timed);
-  if (!is_current(message.session_id)) return admit_other_session(timed);
-  return message.first_sequence > next_sequence_ ? admit_jump(timed) : admit_regression(timed);
-}
-
-void FeedAdmission::admit_heartbeat(std::int64_t arrival_time_ns, std::int64_t now_ns) noexcept {
-  if (has_unpublished_loss_ || !is_past(arrival_time_ns, now_ns)) return;
-  const std::int64_t origin_time_ns = std::min(arrival_time_ns, now_ns);
-  if (heartbeat_target_ == HeartbeatTarget::kAdmitted) {
-    sink_.apply_updates(next_sequence_, {}, origin_time_ns);
-  } else if (heartbeat_target_ == HeartbeatTarget::kCandidate) {
-    static_cast<void>(
-        defer_message({candidate_.get_message().session_id, candidate_.get_end_sequence(), origin_time_ns, {}}));
+  if (!updates.empty()) result = std::max(result, publish_run({sequence, Numbering::kOneEach, updates}));
+  // A handler that forwards a gap as an update means that updates are missing.
+  if (result != PublishResult::kAccepted && std::ranges::count(call.updates, UpdateKind::kFeedGap, &Update::kind) != 0) {
+    report_loss(now_ns);
   }
-}
-
-const FeedAdmission::SupersededSession* FeedAdmission::find_superseded(std::uint64_t feed_id) const noexcept {
-  for (std::uint64_t age = 1; age <= std::min<std::uint64_t>(superseded_count_, kMaxSupersededCount); ++age) {
-    const SupersededSession& session = superseded_[(superseded_count_ - age) % kMaxSupersededCount];
-    if (session.feed_id == feed_id) return &session;
-  }
-  return nullptr;
-}
-
-template <typename History>
-Match FeedAdmission::compare(const History& history, const FeedBatch& message) const noexcept {
-  Match match = Match::kUnknown;
-  std::uint64_t sequence = message.first_sequence;
-  for (const Update& update : message.updates) {
-    const Update published = is_valid(update, limits_) ? update : make_replacement(update, limits_);
-    match = std::max(match, history.compare(sequence++, published));
-  }
-  return match;
-}
-
-bool FeedAdmission::continues_opening(const FeedBatch& message) const noexcept {
-  return message.first_sequence == 1 || (candidate_.has_opening() && candidate_.is_continued_by(message));
-}
-
-bool FeedAdmission::was_heard_from_start(const FeedBatch& message) const noexcept {
-  return message.first_sequence == 1 ||
-         (candidate_.has_session(message.session_id) && candidate_.was_heard_from_start());
-}
-
-bool FeedAdmission::may_be_earlier_session(const FeedBatch& message) const noexcept {
-  return session_ && message.session_id < session_->feed_id && !was_heard_from_start(message);
-}
-
-// Everything from sequence 1 to the admitted position is a complete state, whether it is a replay or a restart.
-bool FeedAdmission::completes_opening(const FeedBatch& message) const noexcept {
-  return last_gap_.next_sequence != 0 && is_current(message.session_id) && continues_opening(message) &&
-         get_end_sequence(message) >= next_sequence_;
-}
-
-// True while the feed sends an opening that there is no history to compare with. A late line is then still in the
-// earlier run.
-bool FeedAdmission::is_restart_pending(std::int64_t arrival_time_ns) const noexcept {
-  return !has_opening_ && session_ && candidate_.has_session(session_->feed_id) && candidate_.has_opening() &&
-         arrival_time_ns - candidate_.get_last_arrival_ns() < confirmation_timeout_ns_;
-}
-
-// The middle of a session, with nothing to compare, is more often a replayed capture or a late sender than a restart
-// whose opening was lost. The exception is a return from one message with a wrong sequence.
-std::int64_t FeedAdmission::get_confirmation_timeout_ns(const FeedBatch& message) const noexcept {
-  const bool is_after_outlier = next_sequence_ - last_gap_.next_sequence <= kMaxOutlierUpdateCount &&
-                                last_gap_.next_sequence != 0 &&
-                                message.first_sequence >= last_gap_.first_missing_sequence;
-  const bool is_unproven =
-      is_current(message.session_id)
-          ? message.first_sequence < next_sequence_ && !was_heard_from_start(message) && !is_after_outlier
-          : may_be_earlier_session(message) && find_superseded(message.session_id) == nullptr;
-  return is_unproven ? FeedFloor::kTimeoutNs : confirmation_timeout_ns_;
-}
-
-PublishResult FeedAdmission::admit_other_session(const FeedBatch& message) noexcept {
-  const bool has_state = next_sequence_ != 1 || superseded_count_ != 0;
-  const bool may_be_outlier =
-      message.updates.empty() && message.first_sequence > kMaxPlausibleJump && !candidate_.is_continued_by(message);
-  if (!has_state && may_be_outlier) return defer_message(message);
-  if (!has_state && !may_be_earlier_session(message)) return follow_message(message);
-  // A successor that has had only heartbeats has shown no newer state, so its predecessor may return.
-  if (find_superseded(message.session_id) != nullptr) {
-    const bool may_return = next_sequence_ == 1 && message.session_id == previous_end_.session_id;
-    return may_return ? defer_message(message) : admit_superseded_session(message);
-  }
-  // A sender that is started by mistake, and stopped before its first update, must not end a live session.
-  return message.session_id > session_->feed_id && !message.updates.empty() ? follow_message(message)
-                                                                            : defer_message(message);
-}
-
-PublishResult FeedAdmission::admit_superseded_session(const FeedBatch& message) noexcept {
-  // Another opening under a superseded id is a new session.
-  if (continues_opening(message)) {
-    const FeedHistory::OpeningSample& opening = find_superseded(message.session_id)->opening;
-    const Match match = message.session_id == previous_end_.session_id ? compare(previous_history_, message)
-                                                                       : compare(opening, message);
-    if (match == Match::kDifferent) return follow_message(message);
-    if (opening.is_empty()) return defer_message(message);
-    if (heartbeat_target_ != HeartbeatTarget::kCandidate) candidate_.add_message(message);
-  }
-  // One late duplicate changes nothing, but a handler that keeps getting only these has lost the current session.
-  superseded_since_ns_ = superseded_since_ns_.value_or(message.arrival_time_ns);
-  if (message.arrival_time_ns - *superseded_since_ns_ > max_age_ns_) heartbeat_target_ = HeartbeatTarget::kNone;
-  counters_[Counter::kFeedMessagesIgnored].add();
-  return PublishResult::kSupersededSession;
-}
-
-PublishResult FeedAdmission::admit_jump(const FeedBatch& message) noexcept {
-  const bool may_predate_restart =
-      message.session_id == previous_end_.session_id && get_end_sequence(message) <= previous_end_.next_sequence;
-  const bool is_suspect = message.updates.empty()
-                              ? may_predate_restart || message.first_sequence - next_sequence_ > kMaxPlausibleJump
-                              : may_predate_restart && compare(previous_history_, message) == Match::kSame;
-  // One that arrived before a published update may be older than it, whatever its sequence says.
-  return is_suspect || message.arrival_time_ns < last_origin_time_ns_ ? defer_message(message)
-                                                                      : follow_message(message);
-}
-
-PublishResult FeedAdmission::admit_regression(const FeedBatch& message) noexcept {
-  const Match match = compare(history_, message);
-  if (match == Match::kDifferent) {
-    const bool may_predate_restart =
-        message.session_id == previous_end_.session_id && compare(previous_history_, message) == Match::kSame;
-    return may_predate_restart ? defer_message(message) : follow_message(message);
-  }
-  if (get_end_sequence(message) > next_sequence_) return publish_message(message);
-  // A replay from sequence 1 is a repeat while it catches up, and a restart once it idles below the admitted position.
-  const bool is_repeat = match == Match::kSame || history_.covers(message.first_sequence);
-  if (message.updates.empty() ? continues_opening(message) || !is_repeat : !is_repeat) {
-    return defer_message(message);
-  }
-  if (continues_opening(message)) candidate_.add_message(message);
-  return PublishResult::kAccepted;
-}
-
-PublishResult FeedAdmission::defer_message(const FeedBatch& message) noexcept {
-  const bool is_opening = continues_opening(message);
-  // A stray message must not displace the opening of a session that is about to be confirmed.
-  const bool is_candidate_protected =
-      !is_opening && candidate_.has_opening() && !candidate_.has_session(message.session_id) &&
-      message.arrival_time_ns - candidate_.get_last_arrival_ns() < confirmation_timeout_ns_;
-  if (!is_candidate_protected) {
-    // Isolated messages never add up to the timeout.
-    if (message.arrival_time_ns - candidate_.get_last_arrival_ns() > std::max(confirmation_timeout_ns_, max_age_ns_))
-      candidate_.restart_timer();
-    const bool may_be_outlier = message.updates.empty() && !candidate_.is_continued_by(message);
-    candidate_.add_message(message);
-    if (!may_be_outlier && candidate_.get_duration_ns() >= get_confirmation_timeout_ns(message))
-      return follow_message(message);
-    const bool is_new_session =
-        is_opening && find_superseded(message.session_id) == nullptr && !is_current(message.session_id);
-    heartbeat_target_ = is_new_session ? HeartbeatTarget::kCandidate : HeartbeatTarget::kNone;
-  }
-  if (is_opening) return PublishResult::kAccepted;
-  // After a gap or a late start, the slower line has a few of these.
-  if (!is_current(message.session_id) || message.first_sequence > next_sequence_ ||
-      candidate_.get_duration_ns() > max_age_ns_) {
-    counters_[Counter::kFeedMessagesIgnored].add();
-  }
-  return PublishResult::kOutOfSequence;
-}
-
-PublishResult FeedAdmission::follow_message(const FeedBatch& message) noexcept {
-  const FeedBatch retained = candidate_.is_continued_by(message) && candidate_.reconcile_overlap(message)
-                                   ? candidate_.get_message()
-                                   : FeedBatch{};
-  if (!is_current(message.session_id) || message.first_sequence <= next_sequence_ || completes_opening(message)) {
-    has_opening_ = was_heard_from_start(message);
-    start_session(message.session_id);
-  }
-  candidate_.clear();
-  PublishResult result = PublishResult::kAccepted;
-  if (!retained.updates.empty() && retained.first_sequence >= next_sequence_) result = publish_message(retained);
-  const bool is_new = get_end_sequence(message) > next_sequence_ || message.first_sequence == next_sequence_;
-  return is_new ? publish_message(message) : result;
-}
-
-void FeedAdmission::start_session(std::uint64_t feed_id) noexcept {
-  if (session_ && next_sequence_ != 1) {
-    superseded_[superseded_count_++ % kMaxSupersededCount] = {*session_, FeedHistory::OpeningSample(history_)};
-    previous_end_ = {session_->feed_id, next_sequence_};
-    std::swap(history_, previous_history_);
-  }
-  // A session that awaited confirmation started before this one too.
-  if (const std::uint64_t other_id = candidate_.get_message().session_id;
-      candidate_.has_session(other_id) && other_id != feed_id && !is_current(other_id) && has_opening_ &&
-      find_superseded(other_id) == nullptr) {
-    superseded_[superseded_count_++ % kMaxSupersededCount] = {{other_id, other_id}, {}};
-  }
-  const Session* const earlier = find_superseded(feed_id);
-  if (earlier != nullptr) counters_[Counter::kFeedRestarts].add();
-  session_ = {feed_id, earlier != nullptr ? earlier->published_id + kSessionRestartIncrement : feed_id};
-  next_sequence_ = 1;
-  has_unpublished_loss_ = false;
-  last_gap_ = {};
-  history_.clear();
-  sink_.start_session(session_->published_id);
-}
-
-PublishResult FeedAdmission::publish_message(const FeedBatch& message) noexcept {
-  // A session that was under way when it was first heard, and has a lower id, started before the current one.
-  if (const std::uint64_t other_id = candidate_.get_message().session_id;
-      candidate_.has_session(other_id) && other_id < message.session_id && !candidate_.was_heard_from_start() &&
-      find_superseded(other_id) == nullptr && candidate_.get_age_ns() >= confirmation_timeout_ns_) {
-    superseded_[superseded_count_++ % kMaxSupersededCount] = {{other_id, other_id}, {}};
-  }
-  // The opening of another session is kept, because its sender can outlive the current one.
-  const bool may_be_late_line = is_restart_pending(message.arrival_time_ns);
-  const std::int64_t origin_time_ns =
-      may_be_late_line && message.arrival_time_ns - candidate_.get_last_arrival_ns() < max_age_ns_ / 2
-          ? candidate_.get_last_arrival_ns() - candidate_.get_age_ns()
-          : message.arrival_time_ns;
-  if (candidate_.has_session(message.session_id) && !may_be_late_line) candidate_.clear();
-  if (!candidate_.has_opening()) candidate_.discard_updates();
-  candidate_.restart_timer();
-  superseded_since_ns_.reset();
-  heartbeat_target_ = HeartbeatTarget::kAdmitted;
-  if (has_unpublished_loss_ && get_end_sequence(message) == next_sequence_) return PublishResult::kAccepted;
-  has_unpublished_loss_ = false;
-  is_last_message_published_ = !may_be_late_line;
-  if (message.first_sequence > next_sequence_) publish_gap(message.first_sequence, origin_time_ns);
-  return publish_updates(message.updates.subspan(next_sequence_ - message.first_sequence), origin_time_ns);
-}
-
-inline PublishResult FeedAdmission::publish_updates(std::span<const Update> updates,
-                                                    std::int64_t origin_time_ns) noexcept {
-  if (count_valid_prefix(updates, limits_) != updates.size()) [[unlikely]] {
-    return publish_with_replacements(updates, origin_time_ns);
-  }
-  publish_valid_updates(updates, origin_time_ns);
-  return PublishResult::kAccepted;
-}
-
-PublishResult FeedAdmission::publish_with_replacements(std::span<const Update> updates,
-                                                       std::int64_t origin_time_ns) noexcept {
-  const PublishResult result = check_update(updates[count_valid_prefix(updates, limits_)], limits_);
-  while (!updates.empty()) {
-    if (const std::size_t valid_count = count_valid_prefix(updates, limits_); valid_count != 0) {
-      publish_valid_updates(updates.first(valid_count), origin_time_ns);
-      updates = updates.subspan(valid_count);
-      continue;
-    }
-    counters_[Counter::kUpdatesRejected].add();
-    if (updates.front().kind == UpdateKind::kFeedGap) {
-      publish_gap(next_sequence_ + 1, origin_time_ns);
-    } else {
-      const Update replacement = make_replacement(updates.front(), limits_);
-      publish_valid_updates({&replacement, 1}, origin_time_ns);
-    }
-    updates = updates.subspan(1);
-  }
+  sink_.confirm_position(end_sequence, times_);
   return result;
 }
 
-inline void FeedAdmission::publish_valid_updates(std::span<const Update> updates,
-                                                 std::int64_t origin_time_ns) noexcept {
-  const std::uint64_t first_sequence = std::exchange(next_sequence_, next_sequence_ + updates.size());
-  sink_.apply_updates(first_sequence, updates, origin_time_ns);
-  last_origin_time_ns_ = origin_time_ns;
-  history_.record(first_sequence, updates);  // After the sink, so that it adds no latency.
+PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std::int64_t now_ns) noexcept {
+  const FeedBatch call{heartbeat.session_start_ns, heartbeat.next_sequence, heartbeat.feed_time_ns,
+                       heartbeat.arrival_time_ns};
+  if (const PublishResult result = validate_call(call, now_ns); result != PublishResult::kAccepted) return result;
+  const FeedPosition position{static_cast<std::uint64_t>(call.session_start_ns), call.first_sequence};
+  // Such a position discards no state: there is none yet, or the host's segment has all of it. A private session's
+  // heartbeats come from this process, so its jumps are true.
+  const bool may_move = is_private_session(position.session_id) || is_confirmed_by_stream(position) ||
+                        (is_empty(position) && is_empty(position_) &&
+                         (position_.session_id == 0 || is_private_session(position_.session_id)));
+  if (position != position_ && (!may_move || is_earlier(position, position_))) [[unlikely]] {
+    return is_earlier(position, position_) && position.session_id == position_.session_id
+               ? PublishResult::kAccepted
+               : PublishResult::kOutOfSequence;
+  }
+  const PublishResult result = enter_position(call, call.first_sequence, now_ns);
+  if (result != PublishResult::kAccepted) return result;
+  measure_times(call, now_ns);
+  sink_.confirm_position(position_.next_sequence, times_);
+  return result;
 }
 
-void FeedAdmission::publish_gap(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept {
-  Update update{.kind = UpdateKind::kFeedGap};
-  update.payload_words = {std::exchange(next_sequence_, next_sequence), next_sequence, 0};
-  last_gap_ = update.feed_gap;
-  sink_.apply_gap(update, origin_time_ns);
+PublishResult FeedAdmission::admit_restatement(const FeedRestatement& restatement, std::int64_t now_ns) noexcept {
+  const FeedBatch call{restatement.session_start_ns, restatement.next_sequence, kNoFeedTime, now_ns};
+  PublishResult result = validate_call(call, now_ns);
+  if (result != PublishResult::kAccepted || restatement.updates.empty()) return result;
+  result = enter_position(call, call.first_sequence, now_ns);
+  if (result != PublishResult::kAccepted) return result;
+  if (call.first_sequence != position_.next_sequence) return PublishResult::kOutOfSequence;
+  result = publish_copies({call.first_sequence, Numbering::kRestated, restatement.updates});
+  sink_.confirm_position(position_.next_sequence, times_);
+  return result;
+}
+
+void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
+  if (position_.session_id != 0) sink_.apply_gap(position_.next_sequence, now_ns);
+}
+
+void FeedAdmission::reset(std::uint64_t reset_count, std::int64_t now_ns) noexcept {
+  reset_count_ = reset_count;
+  reset_ns_ = now_ns;
+  enter_session({}, now_ns);
+}
+
+FeedMark FeedAdmission::make_mark() const noexcept {
+  if (has_conflict()) return {.next_sequence = FeedMark::kConflictSequence};
+  FeedMark mark = newest_.next_sequence >= stream_.feed_mark.next_sequence ? newest_ : stream_.feed_mark;
+  if (mark.next_sequence == newest_.next_sequence) mark.first_empty_sequence = stream_.get_feed_position().next_sequence;
+  mark.clock_offset_ns = delay_.get_clock_offset_ns();
+  return mark;
+}
+
+inline PublishResult FeedAdmission::validate_call(const FeedBatch& call, std::int64_t now_ns) const noexcept {
+  if (call.first_sequence == 0 || call.first_sequence >= kMaxSequence - call.updates.size()) {
+    return PublishResult::kInvalidSequence;
+  }
+  if (call.arrival_time_ns > now_ns + kMaxArrivalLeadNs || call.arrival_time_ns <= -kMaxTimeNs) {
+    return PublishResult::kInvalidArrivalTime;
+  }
+  if (is_private_session(call.session_start_ns)) return PublishResult::kAccepted;
+  // A session that is under way does not depend on the wall clock.
+  const auto session_id = static_cast<std::uint64_t>(call.session_start_ns);
+  if (session_id == 0 || (session_id != position_.session_id && !is_stream_in(session_id) &&
+                          !is_possible_session_start(call.session_start_ns, clocks_.get_wall_time_ns()))) {
+    return PublishResult::kInvalidSessionStart;
+  }
+  const bool is_valid_time = call.feed_time_ns >= call.session_start_ns && call.feed_time_ns < kMaxFeedTimeNs;
+  return is_valid_time || call.feed_time_ns == kNoFeedTime ? PublishResult::kAccepted : PublishResult::kInvalidFeedTime;
+}
+
+inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::uint64_t end_sequence,
+                                                   std::int64_t now_ns) noexcept {
+  const FeedPosition first{static_cast<std::uint64_t>(call.session_start_ns), call.first_sequence};
+  if (first.session_id != position_.session_id) [[unlikely]] {
+    const FeedPosition end{first.session_id, end_sequence};
+    const bool is_superseded =
+        is_earlier(end, position_) || (!is_empty(end) && !is_stream_in(first.session_id) &&
+                                       !StateVersion{reset_count_, end}.may_replace(stream_.get_version()));
+    if (is_superseded || (call.arrival_time_ns < reset_ns_ && !is_private_session(first.session_id))) {
+      counters_[Counter::kFeedMessagesIgnored].add();
+      return PublishResult::kSupersededSession;
+    }
+    enter_session(first, now_ns);
+  }
+  has_conflict_ = has_conflict() || (end_sequence != call.first_sequence && is_contradiction(call, end_sequence));
+  if (has_conflict_) [[unlikely]]
+    return PublishResult::kFeedConflict;
+  if (first.next_sequence > position_.next_sequence) [[unlikely]] {
+    position_ = first;
+    sink_.apply_gap(first.next_sequence, now_ns);
+  }
+  return PublishResult::kAccepted;
+}
+
+void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now_ns) noexcept {
+  position_ = position;
+  newest_ = {};
+  times_ = {};
+  has_conflict_ = false;
+  delay_.reset();
+  sink_.start_session(now_ns);
+}
+
+// Another handler's running maximum can differ by the jitter of the source's times.
+inline bool FeedAdmission::is_contradiction(const FeedBatch& call, std::uint64_t end_sequence) const noexcept {
+  if (is_private_session(position_.session_id)) return false;
+  return contradicts(newest_, call.first_sequence, end_sequence, call.feed_time_ns, 0) ||
+         (is_stream_in(position_.session_id) && contradicts(stream_.feed_mark, call.first_sequence, end_sequence,
+                                                            call.feed_time_ns, config_.max_feed_delay_ns));
+}
+
+bool FeedAdmission::is_confirmed_by_stream(const FeedPosition& position) const noexcept {
+  return is_stream_in(position.session_id) && position.next_sequence == stream_.get_known_feed_position().next_sequence;
+}
+
+inline void FeedAdmission::measure_times(const FeedBatch& call, std::int64_t now_ns) noexcept {
+  const std::int64_t arrival_ns = std::min(call.arrival_time_ns, now_ns);
+  excess_delay_ns_ = 0;
+  if (call.feed_time_ns != kNoFeedTime && !is_private_session(position_.session_id)) {
+    if (is_stream_in(position_.session_id)) delay_.add_mark(stream_.feed_mark);
+    excess_delay_ns_ = delay_.measure_excess_ns(call.feed_time_ns, arrival_ns);
+  }
+  // A message is no older than its predecessor.
+  times_ = {std::max(times_.arrival_ns, arrival_ns), std::max(times_.origin_ns, arrival_ns - excess_delay_ns_)};
+}
+
+inline PublishResult FeedAdmission::publish_run(const UpdateRun& run) noexcept {
+  if (!are_publishable(run.updates, config_)) [[unlikely]]
+    return publish_copies(run);
+  sink_.apply_updates(run, times_.origin_ns);
+  return PublishResult::kAccepted;
+}
+
+PublishResult FeedAdmission::publish_copies(UpdateRun run) noexcept {
+  PublishResult result = PublishResult::kAccepted;
+  for (std::span<const Update> rest = run.updates; !rest.empty(); rest = rest.subspan(run.updates.size())) {
+    const auto copies = std::span(copies_).first(std::min(rest.size(), copies_.size()));
+    std::ranges::transform(rest.first(copies.size()), copies.begin(), [&](Update update) {
+      if (const PublishResult error = check_update(update, config_); error != PublishResult::kAccepted) {
+        if (result == PublishResult::kAccepted) result = error;
+        counters_[Counter::kUpdatesRejected].add();
+        update = make_replacement(update, config_.max_instruments);
+      }
+      update.reserved = 0;
+      if (run.numbering == Numbering::kRestated) update.flags |= kRefreshFlag;
+      return update;
+    });
+    run.updates = copies;
+    sink_.apply_updates(run, times_.origin_ns);
+    if (run.numbering == Numbering::kOneEach) run.first_sequence += copies.size();
+  }
+  return result;
 }
 
 }  // namespace furlong

@@ -3,22 +3,40 @@
 #include <cstdint>
 #include <span>
 
-#include "furlong/update.hpp"
+#include "segment/stream_state.hpp"
 
 namespace furlong {
 
-// Takes an admitted feed: valid updates, each sequence once and in order, with every discontinuity explicit.
+// Valid updates whose reserved field is 0.
+struct UpdateRun {
+  // The values are the feed steps of an update that follows no empty message.
+  enum class Numbering : std::uint16_t {
+    kOneEach = 0,                  // Each update is the last of a message, from first_sequence on.
+    kPartial = 1,                  // They belong to the message first_sequence, which has more.
+    kRestated = kRestatementStep,  // They precede that message.
+  };
+
+  std::uint64_t first_sequence = 0;
+  Numbering numbering = Numbering::kOneEach;
+  std::span<const Update> updates;
+};
+
+struct FeedTimes {
+  std::int64_t arrival_ns = kNoTimeNs;
+  std::int64_t origin_ns = kNoTimeNs;  // The arrival less the feed's excess delay. It never decreases in a session.
+};
+
+// Takes an admitted feed: each message once and in order, with every discontinuity explicit.
 class FeedSink {
  public:
   virtual ~FeedSink() = default;
 
-  // The feed is at sequence 1 with no instruments. A call of apply_gap or apply_updates follows at once.
-  virtual void start_session(std::uint64_t session_id) noexcept = 0;
-  // `feed_gap` has the kind kFeedGap.
-  virtual void apply_gap(const Update& feed_gap, std::int64_t origin_time_ns) noexcept = 0;
-  // Without updates, it is a heartbeat.
-  virtual void apply_updates(std::uint64_t first_sequence, std::span<const Update> updates,
-                             std::int64_t origin_time_ns) noexcept = 0;
+  // The feed is at FeedAdmission::get_position, with no instruments. Any earlier messages of the session are missing.
+  virtual void start_session(std::int64_t now_ns) noexcept = 0;
+  virtual void apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept = 0;
+  virtual void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept = 0;
+  // Ends each call, also one without updates: the state is exact as of next_sequence and times.origin_ns.
+  virtual void confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept = 0;
 };
 
 }  // namespace furlong

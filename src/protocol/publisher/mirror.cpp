@@ -2,74 +2,74 @@
 
 #include <algorithm>
 
-#include "protocol/publisher/feed_history.hpp"
+#include "protocol/publisher/feed_writer.hpp"
 
 namespace furlong {
 
 void Mirror::on_grant(const StatusMessage& status) noexcept {
-  select_epoch(status.header.epoch);
-  evidence_.granted_sequence = std::min(evidence_.granted_sequence, status.next_sequence);
+  if (std::exchange(epoch_, status.header.epoch) != status.header.epoch) {
+    granted_sequence_ = kMaxSequence;
+    active_end_sequence_ = 0;
+    uncompared_.clear();
+  }
+  granted_sequence_ = std::min(granted_sequence_, status.next_sequence);
 }
 
-void Mirror::on_stream_data(const DataMessage& data) noexcept {
+void Mirror::compare_data(const DataMessage& data) noexcept {
   const StreamState& state = writer_.get_state();
-  const Range range = data.get_range();
-  select_epoch(state.epoch);
-  if (range.is_empty() || evidence_.pending_sample ||
-      std::min(range.begin, state.next_sequence) < evidence_.granted_sequence ||
-      state.feed_session_id != standby_.get_feed_position().session_id) {
-    return;
-  }
-  const Sample sample{range.end - 1 + state.feed_sequence_offset, data.get_updates(range.begin).back()};
-  if (sample.feed_sequence >= standby_.get_feed_position().next_sequence) {
-    evidence_.pending_sample = sample;
-    return;
-  }
-  // The own feed was first, so an old origin time shows a stall of the active publisher, not a new lag.
-  evidence_.feed_shift_ns = std::max(evidence_.feed_shift_ns, compare_sample(sample));
-}
-
-std::int64_t Mirror::compare_sample(const Sample& sample) noexcept {
+  if (state.epoch != epoch_) return;
+  active_end_sequence_ = std::max(active_end_sequence_, data.get_range().end);
+  const Range range = data.get_range().intersect({granted_sequence_, state.next_sequence});
+  if (range.is_empty() || uncompared_.is_empty() || range.end <= uncompared_.get_ranges().front().begin) return;
+  uncompared_.remove(range);
+  // The retained feed is in the cache, but it restarts at a gap. The ring has every update that was written.
   const RetainedFeed& feed = standby_.get_retained_feed();
-  if (sample.feed_sequence < feed.get_range().begin) return kNoTimeNs;
-  const TimedUpdate& own = feed.get_update(sample.feed_sequence);
-  if (get_update_digest(own.update) != get_update_digest(sample.published.update) ||
-      own.update.source_time_ns != sample.published.update.source_time_ns) {
-    evidence_.is_diverged = true;
+  std::optional<std::uint64_t> index = feed.find_index({0, range.begin + state.feed_sequence_offset});
+  if (index && *index + range.get_size() > feed.get_indexes().end) index.reset();
+  std::optional<std::uint64_t> position = index ? std::nullopt : writer_.find_ring_position(state, range.begin);
+  Record record;
+  for (const TimedUpdate& published : data.get_updates(range.begin).first(range.get_size())) {
+    while (position && writer_.read_record((*position)++, record) && is_control(record.update.kind)) {
+    }
+    if (!index && !position) return;
+    const Update& own = index ? feed.get_entry((*index)++).update : record.update;
+    if (!has_same_content(published.update, own)) differing_epoch_ = epoch_;
   }
-  return sample.published.origin_time_ns - own.origin_time_ns;
 }
 
-std::optional<std::int64_t> Mirror::find_origin_shift_ns(const ClockBound& clock_shift) noexcept {
-  if (auto& sample = evidence_.pending_sample;
-      sample && sample->feed_sequence < standby_.get_feed_position().next_sequence) {
-    evidence_.feed_shift_ns = compare_sample(*sample);
-    sample.reset();
+void Mirror::request_lost_copies(const ServerDirectory& servers, std::int64_t now_ns) noexcept {
+  const std::optional<std::uint32_t> root = servers.get_root();
+  if (now_ns < next_request_ns_ || !root || writer_.get_state().epoch != epoch_) return;
+  RequestMessage request{{.type = MessageType::kRepairRequest, .epoch = epoch_}, servers.get_cookie(*root)};
+  const std::uint64_t ring_slots = std::min(writer_.get_geometry().ring_slots, context_.config.hosts[*root].ring_slots);
+  uncompared_.remove({0, active_end_sequence_ - std::min(active_end_sequence_, ring_slots)});
+  for (const Range& range : uncompared_.get_ranges()) {
+    if (range.begin >= active_end_sequence_ || request.range_count == request.ranges.size()) break;
+    request.ranges[request.range_count++] = range.intersect({0, active_end_sequence_});
   }
-  const StreamState& state = writer_.get_state();
-  if (state.epoch != evidence_.epoch || state.next_sequence < evidence_.granted_sequence || evidence_.is_diverged ||
-      !clock_shift.is_known() || clock_shift.offset_ns - evidence_.feed_shift_ns > max_lag_ns_ ||
-      !standby_.can_continue()) {
-    return std::nullopt;
-  }
-  return std::min(clock_shift.offset_ns, evidence_.feed_shift_ns);
+  if (request.range_count == 0) return;
+  next_request_ns_ = now_ns + 2 * servers.get_round_trip_ns(*root) + context_.config.max_age_ns / 4;
+  context_.send_message(*root, Port::kRecovery, request);
 }
 
-std::uint64_t Mirror::write_updates(std::span<const Update> newest, std::int64_t arrival_time_ns,
-                                    std::int64_t shift_ns) noexcept {
+std::optional<std::uint64_t> Mirror::find_first_index() const noexcept {
   const StreamState& state = writer_.get_state();
-  const RetainedFeed& feed = standby_.get_retained_feed();
+  if (state.epoch != epoch_ || state.next_sequence < granted_sequence_ || has_difference()) return std::nullopt;
+  return standby_.find_continuation();
+}
+
+std::uint64_t Mirror::write_updates(std::uint64_t first_index, std::int64_t shift_ns) noexcept {
+  const StreamState& state = writer_.get_state();
+  const std::uint64_t first_sequence = state.next_sequence;
+  if (first_index == standby_.get_retained_feed().get_indexes().end) return 0;
+  writer_.commit();
+  standby_.compare_with_stream(1);
+  if (standby_.get_comparator().is_diverged()) return 0;
   // An update is no older than its predecessor.
-  const auto convert_time = [&](std::int64_t time_ns) { return std::max(time_ns + shift_ns, state.origin_time_ns); };
-  Range missing{state.get_feed_position().next_sequence, feed.get_range().end};
-  const std::uint64_t update_count = missing.get_size();
-  for (; missing.get_size() > newest.size(); ++missing.begin) {
-    const TimedUpdate& timed = feed.get_update(missing.begin);
-    writer_.append_update(timed.update, convert_time(timed.origin_time_ns));
-  }
-  writer_.append_updates(newest.last(missing.get_size()), convert_time(arrival_time_ns));
-  standby_.skip_comparison();  // compare_sample takes its place.
-  return update_count;
+  write_retained(writer_, standby_.get_retained_feed(), first_index, shift_ns, state.origin_time_ns);
+  standby_.skip_comparison();
+  uncompared_.add({first_sequence, state.next_sequence});
+  return state.next_sequence - first_sequence;
 }
 
 }  // namespace furlong

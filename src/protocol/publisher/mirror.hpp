@@ -2,7 +2,9 @@
 
 #include <optional>
 
+#include "protocol/host_context.hpp"
 #include "protocol/publisher/standby_state.hpp"
+#include "protocol/receiver/server_directory.hpp"
 
 namespace furlong {
 
@@ -12,50 +14,37 @@ namespace furlong {
 // Both publishers give a number the same content, because a grant (kMirrorGrantFlag) promises that the rest of the
 // epoch is the feed at a constant offset: the active publisher ends the epoch before it writes a feed gap. A standby
 // with a gap of its own writes nothing until the stream has passed it. journal/mirroring.md has the alternatives.
+//
+// A feed can still give the two publishers different content, so each update that it writes is later compared with the
+// active publisher's copy, which it requests if the live one is lost.
 class Mirror {
  public:
-  Mirror(const ClusterConfig& config, StandbyState& standby, SegmentWriter& writer) noexcept
-      : max_lag_ns_(config.max_age_ns / 4), standby_(standby), writer_(writer) {}
+  Mirror(const HostContext& context, StandbyState& standby, SegmentWriter& writer)
+      : context_(context), standby_(standby), writer_(writer) {}
 
-  // Call it when the own feed starts a session.
-  void reset() noexcept { evidence_ = {}; }
   // `status` has kMirrorGrantFlag, and is of the followed epoch.
   void on_grant(const StatusMessage& status) noexcept;
-  // `data` is from the active publisher, and of the segment's epoch.
-  void on_stream_data(const DataMessage& data) noexcept;
+  // `data` is from the active publisher's host, and of the segment's epoch.
+  void compare_data(const DataMessage& data) noexcept;
+  void request_lost_copies(const ServerDirectory& servers, std::int64_t now_ns) noexcept;
+  // Hosts may now have different tables in the segment's epoch, so that epoch must end.
+  [[nodiscard]] bool has_difference() const noexcept { return differing_epoch_ == writer_.get_state().epoch; }
 
-  // What to add to an arrival time to get an origin time that is not too late: it includes the lag of the own feed.
-  // Empty while the standby must not write. `clock_shift` bounds (the epoch's clock - the local clock) from below.
-  [[nodiscard]] std::optional<std::int64_t> find_origin_shift_ns(const ClockBound& clock_shift) noexcept;
-  // Appends the retained updates that the segment lacks, and returns their number. `newest` are the last retained ones.
-  std::uint64_t write_updates(std::span<const Update> newest, std::int64_t arrival_time_ns,
-                              std::int64_t shift_ns) noexcept;
+  // The first retained update that the segment lacks. Empty while the standby must not write.
+  [[nodiscard]] std::optional<std::uint64_t> find_first_index() const noexcept;
+  // Appends those from first_index on, and returns their number. shift_ns converts their times to the epoch's clock.
+  std::uint64_t write_updates(std::uint64_t first_index, std::int64_t shift_ns) noexcept;
 
  private:
-  struct Sample {
-    std::uint64_t feed_sequence = 0;
-    TimedUpdate published;
-  };
-  // What is known about one epoch.
-  struct Evidence {
-    Epoch epoch;
-    std::uint64_t granted_sequence = kMaxSequence;  // The epoch has no feed gap from here on.
-    std::optional<Sample> pending_sample;           // The own feed has yet to reach it.
-    std::int64_t feed_shift_ns = kNoTimeNs;         // A sample's origin time minus its own arrival time.
-    bool is_diverged = false;
-  };
-
-  void select_epoch(const Epoch& epoch) noexcept {
-    if (evidence_.epoch != epoch) evidence_ = {epoch};
-  }
-  // Compares a sample with the own feed. Returns its shift, or kNoTimeNs if the update is not retained.
-  [[nodiscard]] std::int64_t compare_sample(const Sample& sample) noexcept;
-
-  // A later feed is not mirrored: its first copies would make readers stale, although the second ones are fresh.
-  std::int64_t max_lag_ns_;
+  HostContext context_;
   StandbyState& standby_;
   SegmentWriter& writer_;
-  Evidence evidence_;
+  Epoch epoch_;
+  std::uint64_t granted_sequence_ = kMaxSequence;  // The epoch has no feed gap from here on.
+  std::uint64_t active_end_sequence_ = 0;          // How far the active publisher is known to have published.
+  RangeSet uncompared_{4096};                      // The sequences that it wrote.
+  std::int64_t next_request_ns_ = kNoTimeNs;
+  std::optional<Epoch> differing_epoch_;
 };
 
 }  // namespace furlong

@@ -5,6 +5,8 @@ namespace {
 
 // Between two calls of update_source_times, a quiet market adds fewer heartbeats than this.
 constexpr std::uint64_t kMaxSearchCount = 64;
+// The check reads both tables, which delays the standby's own readers.
+constexpr std::int64_t kCheckIntervalNs = 5 * kMillisecondNs;
 
 bool is_market_event(const Update& update) noexcept {
   return (update.kind == UpdateKind::kQuote || update.kind == UpdateKind::kTrade) && (update.flags & kRefreshFlag) == 0;
@@ -14,8 +16,8 @@ bool is_market_event(const Update& update) noexcept {
 
 void ParallelSession::update_source_times() noexcept {
   const RetainedFeed& feed = standby_.get_retained_feed();
-  for (std::uint64_t age = 1; age <= std::min(kMaxSearchCount, feed.get_range().get_size()); ++age) {
-    const Update& update = feed.get_update(feed.get_range().end - age).update;
+  for (std::uint64_t age = 1; age <= std::min(kMaxSearchCount, feed.get_indexes().get_size()); ++age) {
+    const Update& update = feed.get_entry(feed.get_indexes().end - age).update;
     if (!is_market_event(update)) continue;
     own_source_time_ns_ = update.source_time_ns;
     break;
@@ -30,11 +32,35 @@ void ParallelSession::update_source_times() noexcept {
   }
 }
 
+// A feed that started after the stream's last data is its successor, and has nothing to catch up with.
+bool ParallelSession::is_parallel() const noexcept {
+  const StreamState& state = writer_.get_state();
+  const std::uint64_t own_id = standby_.get_feed_position().session_id;
+  return writer_.has_table() && state.feed_session_id != own_id && is_private_session(state.feed_session_id | own_id) &&
+         start_ns_ < get_data_time_ns();
+}
+
+std::int64_t ParallelSession::get_data_time_ns() const noexcept {
+  const StreamState& state = writer_.get_state();
+  return state.clock_bound.is_known() ? state.origin_time_ns + state.clock_bound.offset_ns : kMaxTimeNs;
+}
+
+bool ParallelSession::reconcile(std::int64_t timeout_ns, std::int64_t now_ns) noexcept {
+  if (now_ns < next_check_ns_) return false;
+  next_check_ns_ = now_ns + kCheckIntervalNs;
+  update_source_times();
+  const std::int64_t data_time_ns = writer_.get_state().clock_bound.is_known() ? get_data_time_ns() : start_ns_;
+  if (covers_segment(data_time_ns - timeout_ns)) return true;
+  if (own_source_time_ns_ < stream_source_time_ns_ || now_ns - data_time_ns < timeout_ns) return false;
+  standby_.invalidate_table();
+  return true;
+}
+
 bool ParallelSession::covers_segment(std::int64_t status_cutoff_ns) noexcept {
   std::fill(has_new_status_.begin(), has_new_status_.end(), false);
   const RetainedFeed& feed = standby_.get_retained_feed();
-  for (Range range = feed.get_range(); !range.is_empty(); --range.end) {
-    const auto& [update, origin_time_ns] = feed.get_update(range.end - 1);
+  for (Range range = feed.get_indexes(); !range.is_empty(); --range.end) {
+    const auto& [update, origin_time_ns] = static_cast<const TimedUpdate&>(feed.get_entry(range.end - 1));
     if (origin_time_ns <= status_cutoff_ns) break;
     if (update.kind == UpdateKind::kStatus) has_new_status_[update.instrument_id] = true;
   }

@@ -2,14 +2,15 @@
 
 #include <utility>
 
+#include "protocol/publisher/feed_writer.hpp"
 #include "protocol/status_message.hpp"
 
 namespace furlong {
 namespace {
 
 // Reading a whole table delays the standby's own readers, so a lossy feed must not cause one copy for each gap.
-constexpr std::int64_t kResynchronizationIntervalNs = 100 * kMillisecondNs;
-// A request that no standby took up must not surprise one that starts later.
+constexpr std::int64_t kTableReadIntervalNs = 100 * kMillisecondNs;
+// A handover request expires after this time, so a later standby ignores it.
 constexpr std::int64_t kHandoverTimeoutNs = kSecondNs;
 // A held gap only delays the report that nothing is valid. After one that no standby could avoid, the next ones are
 // probably upstream of both too. The hold must outlast a round trip, which a usable max_age does.
@@ -18,7 +19,7 @@ constexpr std::int64_t kMaxGapHoldNs = 50 * kMillisecondNs;
 constexpr std::int64_t kGapHoldIntervalNs = 200 * kMillisecondNs;
 // Slots bypass the cache, so the comparison reads them in batches that overlap the misses.
 constexpr std::uint64_t kComparisonBatchSize = 256;
-constexpr std::int64_t kComparisonIntervalNs = kMillisecondNs;
+constexpr std::int64_t kMaintenanceIntervalNs = kMillisecondNs;
 // A feed gap after a grant costs an epoch, so a lossy feed gets no grant.
 constexpr std::int64_t kGrantDelayNs = 2 * kSecondNs;
 
@@ -27,289 +28,380 @@ constexpr std::int64_t kGrantDelayNs = 2 * kSecondNs;
 PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, Options options, std::int64_t now_ns)
     : context_(context),
       writer_(writer),
-      options_(std::move(options)),
+      clocks_{std::move(options.get_time_ns), std::move(options.get_wall_time_ns)},
       decoder_(context.config, context.counters),
       receiver_(context, writer),
-      policy_(context, receiver_),
-      standby_(context.config, writer, options_.first_sequence),
-      mirror_(context.config, standby_, writer),
-      admission_(context.config, context.counters, *this),
-      session_(context, writer, receiver_.get_feed_floor(), standby_, admission_),
+      monitor_(context, receiver_),
+      standby_(context.config, writer, options.first_sequence, options.is_feed_shared),
+      parallel_session_(standby_, writer),
+      mirror_(context, standby_, writer),
+      admission_(context.config, clocks_, writer.get_state(), context.counters, *this),
+      is_sole_(context.config.count_publishers() == 1),
       heartbeat_interval_ns_(std::min(context.config.max_age_ns / 8, kMillisecondNs)),
       clock_shift_(context.config.clock_drift_ppm) {
-  if (is_sole() && std::ranges::count_if(context.config.hosts, &HostConfig::is_recovery) > 1) {
+  if (is_sole_ && std::ranges::count_if(context.config.hosts, &HostConfig::is_recovery) > 1) {
     listening_end_ns_ = now_ns + get_election_timeout_ns(context.config);
   }
+  set_readiness(StandbyReadiness::kNoStream);
 }
 
-void PublisherCore::start_session(std::uint64_t session_id) noexcept {
-  const FeedPosition position = is_writing_ ? writer_.get_state().get_feed_position() : standby_.get_feed_position();
-  session_.start_session(session_id, position.next_sequence != 1);
-  standby_.start_session(session_id);
-  mirror_.reset();
-  is_writing_ = false;
-  held_gap_.reset();
-  feed_arrival_ns_ = kNoTimeNs;
+void PublisherCore::start_session(std::int64_t now_ns) noexcept {
+  standby_.start_session(admission_.get_version());
+  parallel_session_.start_session(now_ns);
+  if (is_active()) start_epoch(now_ns);
 }
 
-void PublisherCore::apply_gap(const Update& feed_gap, std::int64_t origin_time_ns) noexcept {
-  const bool is_first = session_.note_first_arrival(origin_time_ns);
-  // A standby that starts in mid-session has missed nothing that the stream lacks.
-  if (!is_first || session_.has_predecessor() || is_sole()) context_.counters[Counter::kFeedGaps].add();
-  if (is_first && is_active_) start_epoch(origin_time_ns);
-  if (held_gap_) write_held_gap();
-  if (is_writing_ && (is_sole() || origin_time_ns < next_gap_hold_ns_)) {
-    revoke_mirror_grant(origin_time_ns);
-    write_updates({&feed_gap, 1}, origin_time_ns);
-    return;
-  }
-  if (std::exchange(is_writing_, false)) {
-    held_gap_ = feed_gap;
-    held_gap_ns_ = origin_time_ns;
+void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
+  context_.counters[Counter::kFeedGaps].add();
+  if (role_ == Role::kHoldingGap) release_held_gap(now_ns);
+  if (role_ == Role::kActive) {
+    if (is_sole_ || now_ns - gap_hold_start_ns_ < kGapHoldIntervalNs) return write_gap(next_sequence, now_ns);
+    gap_hold_start_ns_ = now_ns;
+    set_role(Role::kHoldingGap);
     writer_.set_flags(kOriginFlag | kHandoverFlag | kInLossFlag);
-    writer_.commit();
-    standby_.restart_from_segment();
+    standby_.restart_from_segment(next_sequence);
   }
-  standby_.apply_gap(feed_gap);
+  standby_.apply_gap(next_sequence);
 }
 
-void PublisherCore::apply_updates(std::uint64_t /*first_sequence*/, std::span<const Update> updates,
-                                  std::int64_t origin_time_ns) noexcept {
-  if (!is_writing_) [[unlikely]] {
-    has_feed_update_ = has_feed_update_ || !updates.empty();
-    session_.note_first_arrival(origin_time_ns);
-    if (is_sole() && !is_active_) session_.adopt_restart_count(true);
-    // A sole publisher's first message is delivered, unless it must first be compared with the segment.
-    const bool is_new_session =
-        !writer_.has_table() || writer_.get_state().feed_session_id != standby_.get_feed_position().session_id;
-    if (is_active_ ? !held_gap_ : is_sole() && is_new_session && !session_.is_below_floor(origin_time_ns))
-      start_epoch(origin_time_ns);
-    if (held_gap_ && !standby_.can_write_later(updates.size())) write_held_gap();
+void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept {
+  if (role_ == Role::kHoldingGap &&
+      standby_.get_retained_feed().get_indexes().get_size() + run.updates.size() > standby_.get_max_write_count()) [[unlikely]] {
+    release_held_gap(clocks_.get_time_ns());
   }
-  feed_arrival_ns_ = std::max(feed_arrival_ns_, origin_time_ns);
-  if (is_writing_) [[likely]] {
-    write_updates(updates, origin_time_ns);
+  if (role_ != Role::kActive) [[unlikely]] {
+    // With no other publisher to wait for, a new session's first message is delivered.
+    const bool is_new_session = is_sole_ && admission_.get_position().session_id != writer_.get_state().feed_session_id;
+    if (!is_new_session || !try_take_over(clocks_.get_time_ns())) return standby_.apply_updates(run, origin_time_ns);
+  }
+  write_run(writer_, run, origin_time_ns);
+  context_.counters[Counter::kUpdatesPublished].add(run.updates.size());
+}
+
+void PublisherCore::confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept {
+  if (role_ == Role::kActive) [[likely]] {
+    write_heartbeat(times.origin_ns);
+    writer_.commit();
+    context_.counters[Counter::kSequence].set(writer_.get_state().next_sequence - 1);
     return;
   }
-  standby_.apply_updates(updates, origin_time_ns);
-  if (context_.config.has_standby_mirror()) mirror_updates(updates, origin_time_ns);
-  if (is_sole()) static_cast<void>(try_take_over(origin_time_ns));
+  standby_.confirm_sequence(next_sequence);
+  if (context_.config.has_standby_mirror()) mirror_updates(times);
+  if (is_sole_ && !is_below_floor()) try_take_over(clocks_.get_time_ns());
 }
 
-void PublisherCore::write_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept {
-  if (updates.empty()) {
-    if (origin_time_ns - writer_.get_state().origin_time_ns < heartbeat_interval_ns_) return;
+inline void PublisherCore::write_heartbeat(std::int64_t origin_time_ns) noexcept {
+  if (origin_time_ns - writer_.get_state().origin_time_ns >= heartbeat_interval_ns_) {
     writer_.append_heartbeat(origin_time_ns);
   }
-  writer_.append_updates(updates, origin_time_ns);
-  writer_.commit();
-  context_.counters[Counter::kUpdatesPublished].add(updates.size());
-  context_.counters[Counter::kSequence].set(writer_.get_state().next_sequence - 1);
 }
 
-void PublisherCore::write_held_gap() noexcept {
-  revoke_mirror_grant(held_gap_ns_);
-  writer_.append_update(std::exchange(held_gap_, std::nullopt).value_or(Update{}), held_gap_ns_);
-  writer_.set_flags(kOriginFlag);
-  context_.counters[Counter::kUpdatesPublished].add(1 + standby_.write_retained_updates());
-  writer_.commit();
-  next_gap_hold_ns_ = held_gap_ns_ + kGapHoldIntervalNs;
-  is_writing_ = true;
-}
-
-void PublisherCore::mirror_updates(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
+void PublisherCore::write_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
   const StreamState& state = writer_.get_state();
-  const bool is_in_epoch = is_following() && receiver_.is_synchronized() && clock_shift_epoch_ == state.epoch;
-  const auto shift_ns =
-      is_in_epoch ? mirror_.find_origin_shift_ns(clock_shift_.get_bound(arrival_time_ns)) : std::nullopt;
-  is_mirroring_ = shift_ns.has_value();
+  next_grant_ns_ = now_ns + kGrantDelayNs;
+  // A standby may have given the gap's number to an update, so the gap starts an epoch that continues this one.
+  if (granted_epoch_ == state.epoch) {
+    writer_.set_flags(state.flags & ~kMirrorGrantFlag);
+    continue_segment(state.origin_time_ns, 0);
+  }
+  writer_.append_update(make_gap_update(state.get_feed_position().next_sequence, next_sequence), state.origin_time_ns);
+  writer_.commit();
+}
+
+void PublisherCore::release_held_gap(std::int64_t now_ns) noexcept {
+  const RetainedFeed& feed = standby_.get_retained_feed();
+  write_gap(feed.get_sequences().begin, now_ns);
+  writer_.set_flags(kOriginFlag);
+  write_retained(writer_, feed, feed.get_indexes().begin);
+  context_.counters[Counter::kUpdatesPublished].add(feed.get_indexes().get_size());
+  writer_.commit();
+  set_role(Role::kActive);
+}
+
+void PublisherCore::mirror_updates(const FeedTimes& times) noexcept {
+  const ClockBound shift = clock_shift_.get_bound(times.arrival_ns);
+  const bool is_in_epoch = role_ == Role::kFollowing && receiver_.is_synchronized() &&
+                           clock_shift_epoch_ == writer_.get_state().epoch && shift.is_known();
+  const std::optional<std::uint64_t> first_index = is_in_epoch ? mirror_.find_first_index() : std::nullopt;
+  is_mirroring_ = first_index.has_value();
   context_.counters[Counter::kIsMirroring].set(is_mirroring_ ? 1 : 0);
-  if (!shift_ns) return;
-  receiver_.write_own_copy(arrival_time_ns, [&, origin_shift_ns = *shift_ns] {
-    context_.counters[Counter::kUpdatesMirrored].add(mirror_.write_updates(updates, arrival_time_ns, origin_shift_ns));
-    const std::int64_t origin_time_ns = arrival_time_ns + origin_shift_ns;
-    if (origin_time_ns - state.origin_time_ns >= heartbeat_interval_ns_) writer_.append_heartbeat(origin_time_ns);
+  if (!first_index) return;
+  receiver_.write_own_copy(times.arrival_ns, [&, index = *first_index] {
+    context_.counters[Counter::kUpdatesMirrored].add(mirror_.write_updates(index, shift.offset_ns));
+    if (!standby_.get_comparator().is_diverged()) write_heartbeat(times.origin_ns + shift.offset_ns);
   });
 }
 
-// A standby may have given the gap's number to an update, so the gap starts an epoch that continues this one.
-void PublisherCore::revoke_mirror_grant(std::int64_t now_ns) noexcept {
-  next_grant_ns_ = now_ns + kGrantDelayNs;
+void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
+  const auto visit_message = [&](const Message& message) { on_message(message, now_ns); };
+  if (role_ != Role::kFollowing) {
+    decoder_.visit_messages(batch, source, visit_message);
+    if (highest_epoch_ <= std::max(writer_.get_state().epoch, receiver_.get_epoch())) return;
+    if (is_active()) step_down(now_ns);
+    set_role(Role::kFollowing);
+    receiver_.follow(highest_epoch_);
+  }
+  receiver_.on_datagrams(batch, source, now_ns, visit_message);
+  highest_epoch_ = std::max(highest_epoch_, receiver_.get_epoch());
+  if (get_reset_count(highest_epoch_) > admission_.get_version().reset_count) [[unlikely]] {
+    admission_.reset(get_reset_count(highest_epoch_), now_ns);
+  }
+  // The publisher's clock had passed the newest origin time when that reached this host.
   const StreamState& state = writer_.get_state();
-  if (granted_epoch_ != state.epoch) return;
-  EpochStart start = state.epoch_start;
-  std::shift_right(start.continuations.begin(), start.continuations.end(), 1);
-  start.continuations[0] = {state.epoch, state.next_sequence};
-  start.times.first_origin_time_ns = state.origin_time_ns;
-  start.times.clock_shift_ns = 0;
-  allocate_epoch();
-  writer_.set_flags(state.flags & ~kMirrorGrantFlag);
-  writer_.continue_in_epoch(highest_epoch_, start, kOwnClockBound, start.times.first_origin_time_ns);
+  if (std::exchange(clock_shift_epoch_, state.epoch) != state.epoch) clock_shift_.reset();
+  if (state.origin_time_ns != kNoTimeNs) clock_shift_.add_sample(now_ns, 2 * now_ns - state.origin_time_ns, 0);
+  if (mirror_.has_difference()) [[unlikely]] {
+    standby_.invalidate_table();
+    takeover_reason_ = TakeoverReason::kSilence;
+    try_take_over(now_ns);
+  }
+}
+
+void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noexcept {
+  if (message.type <= MessageType::kRepair && context_.config.has_standby_mirror()) on_active_data(message, now_ns);
+  if (message.type != MessageType::kStatus) return;
+  const auto status = message.read<StatusMessage>();
+  highest_epoch_ = std::max({highest_epoch_, message.epoch, status.highest_epoch});
+  if (message.host_index == context_.host_index) monitor_.on_own_server_heard(now_ns);
+  if ((status.flags & kMirrorGrantFlag) != 0 && message.epoch == receiver_.get_epoch()) mirror_.on_grant(status);
+  if (!is_active()) monitor_.on_stream_status(status, get_standby_status(now_ns), now_ns);
 }
 
 // Other hosts also advance through the mirror, so only the active publisher's own datagrams show that it runs.
-void PublisherCore::on_live_data(const Message& message, std::int64_t now_ns) noexcept {
+void PublisherCore::on_active_data(const Message& message, std::int64_t now_ns) noexcept {
+  if (role_ != Role::kFollowing || !receiver_.is_synchronized() || message.epoch != writer_.get_state().epoch) return;
   const DataMessage data(message);
-  if (data.get_header().publisher_address == 0 || !is_following() || !receiver_.is_synchronized() ||
-      message.epoch != clock_shift_epoch_ || message.epoch != writer_.get_state().epoch) {
-    return;
-  }
-  mirror_.on_stream_data(data);
+  const bool is_live = message.type == MessageType::kLive;
+  if (is_live ? data.get_header().publisher_address == 0 : message.host_index != receiver_.get_root()) return;
+  mirror_.compare_data(data);
+  const std::int64_t origin_time_ns = data.get_header().base.origin_time_ns;
+  if (!is_live || message.epoch != clock_shift_epoch_) return;
+  if (origin_time_ns != kNoTimeNs) clock_shift_.add_sample(now_ns, 2 * now_ns - origin_time_ns, 0);
+  if (!is_mirroring_) return;
   StreamState published = writer_.get_state();
   published.next_sequence = data.get_range().end;
-  published.origin_time_ns = data.get_header().base.origin_time_ns;
+  published.origin_time_ns = origin_time_ns;
   published.flags = kOriginFlag;
-  if (published.origin_time_ns != kNoTimeNs) clock_shift_.add_sample(now_ns, 2 * now_ns - published.origin_time_ns, 0);
-  if (is_mirroring_) policy_.on_stream_status(describe_segment(published, {}), get_standby_status(now_ns), now_ns);
-}
-
-void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
-  const auto on_message = [&](const Message& message) {
-    if (message.type == MessageType::kStatus) on_status(message, now_ns);
-    if (message.type == MessageType::kLive && context_.config.has_standby_mirror()) on_live_data(message, now_ns);
-  };
-  if (!is_following()) {
-    bool has_message = false;
-    decoder_.visit_messages(batch, source, [&](const Message& message) {
-      has_message = true;
-      on_message(message);
-    });
-    if (!has_message || highest_epoch_ <= std::max(writer_.get_state().epoch, receiver_.get_epoch())) return;
-    if (is_active_) step_down(now_ns);
-    is_awaiting_feed_ = false;
-    receiver_.follow(highest_epoch_);
-  }
-  receiver_.on_datagrams(batch, source, now_ns, on_message);
-  measure_clock_shift(now_ns);
-}
-
-void PublisherCore::on_status(const Message& message, std::int64_t now_ns) noexcept {
-  const auto status = message.read<StatusMessage>();
-  highest_epoch_ = std::max({highest_epoch_, message.epoch, status.highest_epoch});
-  // Another host's announcement does not show that this one can reach it.
-  if (message.host_index == context_.host_index || status.reason != StatusReason::kAnnouncement) {
-    policy_.on_host_heard(message.host_index, now_ns);
-  }
-  if ((status.flags & kMirrorGrantFlag) != 0 && message.epoch == receiver_.get_epoch()) mirror_.on_grant(status);
-  if (!is_active_) policy_.on_stream_status(status, get_standby_status(now_ns), now_ns);
-}
-
-// The publisher's clock had passed the newest origin time when that reached this host.
-void PublisherCore::measure_clock_shift(std::int64_t now_ns) noexcept {
-  const StreamState& state = writer_.get_state();
-  if (std::exchange(clock_shift_epoch_, state.epoch) != state.epoch) clock_shift_.reset();
-  if (state.origin_time_ns == kNoTimeNs) return;
-  const std::int64_t shift_ns = state.origin_time_ns - now_ns;
-  clock_shift_.add_sample(now_ns, now_ns - shift_ns, 0);
+  monitor_.on_stream_status(describe_segment(published, {}), get_standby_status(now_ns), now_ns);
 }
 
 void PublisherCore::poll(std::int64_t now_ns) noexcept {
-  if (is_active_) {
-    poll_active(now_ns);
-  } else {
-    poll_standby(now_ns);
-  }
+  const FeedTimes& times = admission_.get_times();
+  context_.counters[Counter::kFeedConflict].set(admission_.has_conflict() ? 1 : 0);
+  context_.counters[Counter::kFeedExcessDelayNs].set(admission_.get_excess_delay_ns());
+  if (is_active()) return poll_active(now_ns);
+  if (role_ == Role::kFollowing) receiver_.poll(now_ns);
+  if (times.arrival_ns != kNoTimeNs && !is_sole_) return poll_standby(now_ns);
+  // An old segment keeps a publisher without any update from starting an epoch, so that must not wait for one.
+  const FeedPosition& position = admission_.get_position();
+  const bool is_awaiting_update = is_private_session(position.session_id) && is_empty(position) && is_below_floor();
+  set_readiness(is_awaiting_update          ? StandbyReadiness::kReady
+                : admission_.has_conflict() ? StandbyReadiness::kFeedConflict
+                                            : StandbyReadiness::kFeedSilent);
 }
 
 void PublisherCore::poll_active(std::int64_t now_ns) noexcept {
-  const std::int64_t hold_ns = std::clamp(context_.config.max_age_ns, kMinGapHoldNs, kMaxGapHoldNs);
-  if (held_gap_ && now_ns - held_gap_ns_ >= hold_ns) write_held_gap();
-  if (held_gap_) return;
-  const bool is_granted = context_.config.has_standby_mirror() && now_ns >= next_grant_ns_;
-  if (is_granted) granted_epoch_ = writer_.get_state().epoch;
-  writer_.set_flags(kOriginFlag | (now_ns < handover_end_ns_ ? kHandoverFlag : 0) |
-                    (is_granted ? kMirrorGrantFlag : 0));
+  const ClusterConfig& config = context_.config;
+  if (role_ == Role::kHoldingGap) {
+    if (now_ns - gap_hold_start_ns_ < std::clamp(config.max_age_ns, kMinGapHoldNs, kMaxGapHoldNs)) return;
+    release_held_gap(now_ns);
+    write_heartbeat(admission_.get_times().origin_ns);
+  }
+  if (!is_private_session(admission_.get_position().session_id)) writer_.set_feed_mark(admission_.make_mark());
+  std::uint64_t flags = kOriginFlag | (now_ns < handover_end_ns_ ? kHandoverFlag : 0);
+  if (admission_.has_conflict()) {
+    flags |= kFeedConflictFlag;
+  } else if (now_ns - admission_.get_times().origin_ns > config.max_age_ns) {
+    flags |= now_ns - admission_.get_times().arrival_ns > config.max_age_ns ? kFeedSilentFlag : kFeedLateFlag;
+  }
+  if (config.has_standby_mirror() && now_ns >= next_grant_ns_) {
+    granted_epoch_ = writer_.get_state().epoch;
+    flags |= kMirrorGrantFlag;
+  }
+  writer_.set_flags(flags);
   writer_.commit();
 }
 
 void PublisherCore::request_handover(std::int64_t now_ns) noexcept {
-  if (!is_active_) return;
+  if (!is_active()) return;
   handover_end_ns_ = now_ns + kHandoverTimeoutNs;
   poll_active(now_ns);
 }
 
+void PublisherCore::reset_feed(std::int64_t now_ns) noexcept {
+  const std::uint64_t reset_count = get_reset_count(std::max(highest_epoch_, writer_.get_state().epoch)) + 1;
+  highest_epoch_ = {reset_count << kResetCountShift};
+  admission_.reset(reset_count, now_ns);
+  if (!is_active()) start_epoch(now_ns);
+  context_.counters[Counter::kFeedResets].add();
+}
+
 void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
-  if (is_following()) receiver_.poll(now_ns);
-  if (!session_.has_message() || is_sole()) return;
-  if (now_ns >= next_comparison_ns_) {
-    next_comparison_ns_ = now_ns + kComparisonIntervalNs;
-    session_.adopt_restart_count(false);
-    standby_.compare_with_stream(1);
-    session_.measure_feed_lag(now_ns);
-    if (standby_.can_resynchronize() && now_ns >= next_table_read_ns_) {
-      next_table_read_ns_ = now_ns + kResynchronizationIntervalNs;
-      standby_.resynchronize_from_segment();
-    }
-  } else {
-    standby_.compare_with_stream(kComparisonBatchSize);
+  const ClusterConfig& config = context_.config;
+  const bool is_maintenance_due = now_ns >= next_maintenance_ns_;
+  standby_.compare_with_stream(is_maintenance_due ? 1 : kComparisonBatchSize);
+  if (is_maintenance_due) {
+    next_maintenance_ns_ = now_ns + kMaintenanceIntervalNs;
+    measure_feed_lag(now_ns);
+    if (now_ns >= next_table_read_ns_ && standby_.reconcile_tables()) next_table_read_ns_ = now_ns + kTableReadIntervalNs;
   }
+  if (is_mirroring_) mirror_.request_lost_copies(receiver_.get_servers(), now_ns);
+
   const StandbyStatus status = get_standby_status(now_ns);
-  is_awaiting_feed_ = policy_.is_takeover_due(status, now_ns) && !try_take_over(now_ns);
-  is_standby_ready_ = !is_active_ && policy_.is_ready(status, now_ns);
-  context_.counters[Counter::kIsStandbyReady].set(is_standby_ready_ ? 1 : 0);
+  const StreamHealth health = monitor_.measure_health(status, now_ns);
+  const auto count_earlier_publishers = [&](std::optional<std::uint32_t> excluded_index) {
+    return std::ranges::count_if(std::views::iota(0U, context_.host_index), [&](std::uint32_t index) {
+      return config.hosts[index].is_publisher && index != excluded_index;
+    });
+  };
+  const std::uint64_t end_index = standby_.get_retained_feed().get_indexes().end;
+  const std::uint64_t backlog_limit = std::min(standby_.get_max_write_count(), config.get_reorder_window_size()) / 2;
+  const Candidate candidate{.completeness = monitor_.compare_completeness(status),
+                            .can_continue = status.can_continue && receiver_.is_synchronized(),
+                            .is_backlog_full = end_index - find_continuation().value_or(end_index) > backlog_limit,
+                            .is_first_publisher = count_earlier_publishers(std::nullopt) == 0,
+                            .rank = count_earlier_publishers(receiver_.get_root())};
+  set_readiness(measure_readiness(status, candidate));
+  const TakeoverPlan plan = plan_takeover(config, health, candidate, {backoff_level_, now_ns - displacement_ns_});
+  if (plan.delay_ns != 0 || !status.is_feed_live) return set_role(Role::kFollowing);
+  takeover_reason_ = plan.reason;
+  if (!try_take_over(now_ns)) set_role(Role::kAwaitingFeed);
+}
+
+// Progress is the feed sequence, or the source time if the stream has a parallel session.
+void PublisherCore::measure_feed_lag(std::int64_t now_ns) noexcept {
+  if (parallel_session_.is_parallel()) {
+    parallel_session_.update_source_times();
+    feed_lag_.add_sample(parallel_session_.get_own_source_time_ns(), parallel_session_.get_stream_source_time_ns(),
+                         now_ns);
+    return;
+  }
+  const auto own_sequence = static_cast<std::int64_t>(admission_.get_position().next_sequence);
+  const FeedPosition stream = writer_.get_state().get_feed_position();
+  const bool is_same_session = stream.session_id == admission_.get_position().session_id;
+  feed_lag_.add_sample(own_sequence,
+                       !is_below_floor() ? own_sequence
+                       : is_same_session ? static_cast<std::int64_t>(stream.next_sequence) + 1
+                                         : std::numeric_limits<std::int64_t>::max(),
+                       now_ns);
+}
+
+// With a mirror, a higher epoch may have ended the segment's because hosts differ in it.
+std::optional<std::uint64_t> PublisherCore::find_continuation() const noexcept {
+  const bool may_be_split =
+      context_.config.has_standby_mirror() && (mirror_.has_difference() || highest_epoch_ > writer_.get_state().epoch);
+  return may_be_split ? std::nullopt : standby_.find_continuation();
 }
 
 StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexcept {
-  StandbyStatus status = session_.get_standby_status(now_ns);
-  status.feed_arrival_ns = feed_arrival_ns_;
-  status.is_mirroring = is_mirroring_;
-  return status;
+  const std::int64_t timeout_ns = get_election_timeout_ns(context_.config);
+  const FeedTimes& times = admission_.get_times();
+  return {.feed_position = standby_.get_feed_position(),
+          .feed_arrival_ns = times.arrival_ns,
+          .feed_origin_ns = times.origin_ns,
+          .complete_from = standby_.get_complete_from(),
+          .is_feed_live = now_ns - times.arrival_ns <= std::max(timeout_ns, context_.config.max_age_ns) &&
+                          !admission_.has_conflict(),
+          .can_continue = find_continuation().has_value(),
+          .is_below_floor = is_below_floor(),
+          .is_lagging = feed_lag_.get_lag_ns(now_ns) > timeout_ns,
+          .is_mirroring = is_mirroring_};
+}
+
+StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status,
+                                                  const Candidate& candidate) const noexcept {
+  using enum StandbyReadiness;
+  const bool is_private = is_private_session(status.feed_position.session_id);
+  const bool has_stream = receiver_.is_synchronized() && monitor_.has_any_epoch_advanced();
+  // A handler or a file may wait for this before its first update.
+  if (is_private && is_empty(status.feed_position)) return has_stream || status.is_below_floor ? kReady : kNoStream;
+  if (admission_.has_conflict()) return kFeedConflict;
+  if (!status.is_feed_live) return kFeedSilent;
+  if (!has_stream) return kNoStream;
+  if (status.is_lagging || admission_.get_excess_delay_ns() > context_.config.max_age_ns) return kFeedBehind;
+  if (is_private) return candidate.completeness == Completeness::kLess ? kStateIncomplete : kReady;
+  const StreamComparator& comparator = standby_.get_comparator();
+  if (comparator.is_diverged() || comparator.has_other_details()) return kFeedDiffers;
+  if (!standby_.is_segment_verified()) return kFeedUnverified;
+  if (candidate.completeness == Completeness::kLess) return kStateIncomplete;
+  return !candidate.is_backlog_full && (status.can_continue || status.is_below_floor) ? kReady : kStreamBehind;
 }
 
 bool PublisherCore::try_take_over(std::int64_t now_ns) noexcept {
-  if (!session_.prepare_takeover(now_ns)) return false;
+  if (is_below_floor() || admission_.has_conflict()) return false;
+  if (parallel_session_.is_parallel() && !parallel_session_.reconcile(get_election_timeout_ns(context_.config), now_ns))
+    return false;
+  standby_.compare_with_stream(1);
+  if (!find_continuation()) standby_.reconcile_tables();
   start_epoch(now_ns);
   return true;
 }
 
 void PublisherCore::allocate_epoch() noexcept {
-  const std::uint64_t highest_counter = std::max(highest_epoch_.counter, receiver_.get_epoch().counter);
-  const std::uint64_t counter = std::max(highest_counter + 1, options_.get_wall_time_ms());
+  const Epoch highest = std::max({highest_epoch_, receiver_.get_epoch(), writer_.get_state().epoch});
+  const auto wall_time_ms = static_cast<std::uint64_t>(std::max<std::int64_t>(clocks_.get_wall_time_ns(), 0) / 1'000'000);
+  const std::uint64_t counter =
+      std::max(highest.counter + 1, (get_reset_count(highest) << kResetCountShift) + wall_time_ms);
   highest_epoch_ = {counter, derive_secret(~context_.random_seed, counter)};
   context_.counters[Counter::kEpochCounter].set(counter);
 }
 
-void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
-  allocate_epoch();
+void PublisherCore::continue_segment(std::int64_t first_origin_time_ns, std::int64_t clock_shift_ns) noexcept {
   const StreamState& state = writer_.get_state();
-  EpochStart start = session_.make_epoch_start();
-  if (!is_active_ && standby_.can_continue()) {
-    const FeedPosition position = state.get_feed_position();
-    start.continuations = state.epoch_start.continuations;
-    std::shift_right(start.continuations.begin(), start.continuations.end(), 1);
-    start.continuations[0] = {state.epoch, state.next_sequence};
-    start.times.first_origin_time_ns =
-        position == standby_.get_feed_position()
-            ? feed_arrival_ns_
-            : standby_.get_retained_feed().get_update(position.next_sequence).origin_time_ns;
-    if (clock_shift_epoch_ == state.epoch) start.times.clock_shift_ns = clock_shift_.get_bound(now_ns).offset_ns;
-    writer_.continue_in_epoch(highest_epoch_, start, kOwnClockBound, start.times.first_origin_time_ns);
+  EpochStart start{state.epoch_start.continuations, {first_origin_time_ns, clock_shift_ns}};
+  std::shift_right(start.continuations.begin(), start.continuations.end(), 1);
+  start.continuations[0] = {state.epoch, state.next_sequence};
+  allocate_epoch();
+  writer_.continue_in_epoch(highest_epoch_, start, kOwnClockBound, first_origin_time_ns);
+}
+
+void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
+  const RetainedFeed& feed = standby_.get_retained_feed();
+  const std::int64_t origin_time_ns = admission_.get_times().origin_ns;
+  if (const std::optional<std::uint64_t> index = is_active() ? std::nullopt : find_continuation()) {
+    const bool has_shift = clock_shift_epoch_ == writer_.get_state().epoch;
+    continue_segment(*index == feed.get_indexes().end ? origin_time_ns : feed.get_entry(*index).origin_time_ns,
+                     has_shift ? clock_shift_.get_bound(now_ns).offset_ns : kNoTimeNs);
     writer_.set_flags(kOriginFlag);
-    context_.counters[Counter::kUpdatesPublished].add(standby_.write_retained_updates());
+    write_retained(writer_, feed, *index);
+    context_.counters[Counter::kUpdatesPublished].add(feed.get_indexes().end - *index);
   } else {
-    if (standby_.can_resynchronize()) standby_.resynchronize_from_segment();
-    receiver_.get_feed_floor().on_install(session_.get_candidate(now_ns), now_ns);
-    standby_.install_table(highest_epoch_, start);
+    allocate_epoch();
+    standby_.install_table(highest_epoch_);
+    if (writer_.get_state().feed_gap.sequence != 0) context_.counters[Counter::kFeedGaps].add();
   }
-  if (feed_arrival_ns_ > state.origin_time_ns) writer_.append_heartbeat(feed_arrival_ns_);
+  if (origin_time_ns > writer_.get_state().origin_time_ns) writer_.append_heartbeat(origin_time_ns);
   writer_.commit();
-  if (!std::exchange(is_active_, true)) handover_end_ns_ = kNoTimeNs;
-  is_writing_ = has_feed_update_ = true;
+  if (!is_active()) handover_end_ns_ = kNoTimeNs;
+  set_role(Role::kActive);
+  set_readiness(StandbyReadiness::kReady);
   is_mirroring_ = false;
   context_.counters[Counter::kIsMirroring].set(0);
-  context_.counters[Counter::kIsActive].set(1);
   context_.counters[Counter::kTakeovers].add();
 }
 
 void PublisherCore::step_down(std::int64_t now_ns) noexcept {
-  if (!held_gap_ && now_ns >= handover_end_ns_) policy_.on_displacement(now_ns);
+  if (role_ == Role::kActive && now_ns >= handover_end_ns_) {
+    backoff_level_ = raise_backoff_level({backoff_level_, now_ns - displacement_ns_}, takeover_reason_);
+    displacement_ns_ = now_ns;
+  }
   writer_.set_flags(writer_.get_state().flags & kInLossFlag);  // Stops the sender.
   writer_.commit();
-  if (std::exchange(is_writing_, false)) standby_.restart_from_segment();
-  held_gap_.reset();
-  is_active_ = false;
-  context_.counters[Counter::kIsActive].set(0);
+  if (role_ == Role::kActive) standby_.restart_from_segment(admission_.get_position().next_sequence);
+  set_role(Role::kFollowing);
+  set_readiness(StandbyReadiness::kNoStream);
   context_.counters[Counter::kStepDowns].add();
+}
+
+void PublisherCore::set_role(Role role) noexcept {
+  role_ = role;
+  context_.counters[Counter::kIsActive].set(is_active() ? 1 : 0);
+}
+
+void PublisherCore::set_readiness(StandbyReadiness readiness) noexcept {
+  readiness_ = readiness;
+  context_.counters[Counter::kStandbyReadiness].set(static_cast<std::uint64_t>(readiness));
+  context_.counters[Counter::kIsStandbyReady].set(is_ready() && !is_active() ? 1 : 0);
 }
 
 }  // namespace furlong

@@ -1,20 +1,18 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 
-#include "furlong/feed_message.hpp"
+#include "metrics/standby_readiness.hpp"
 #include "protocol/publisher/feed_admission.hpp"
-#include "protocol/publisher/feed_session.hpp"
 #include "protocol/publisher/mirror.hpp"
-#include "protocol/publisher/takeover_policy.hpp"
+#include "protocol/publisher/parallel_session.hpp"
+#include "protocol/publisher/stream_monitor.hpp"
 #include "protocol/receiver/receiver.hpp"
 
 namespace furlong {
 
-// The publishing thread's state machine. Active, it numbers the feed into the segment. As a standby, it is a Receiver
-// that also follows the feed and takes over when its TakeoverPolicy says so, and its own feed has reached what its host
-// has had.
+// The publishing thread's state machine: it gives the admitted feed to the segment or to a StandbyState, as its role
+// says, and changes the role.
 //
 // Its transport is the Port::kWriter socket. As a standby it needs the Receiver's three sockets and regular polls, also
 // between publish calls. While active it sends nothing, and needs only the Port::kWriter socket and a poll about once
@@ -22,32 +20,31 @@ namespace furlong {
 class PublisherCore final : private FeedSink {
  public:
   struct Options {
-    std::function<std::uint64_t()> get_wall_time_ms;  // A floor for epoch counters, which survives a total restart.
-    std::uint64_t first_sequence = 1;                 // Of each feed session.
+    std::function<std::int64_t()> get_time_ns;
+    std::function<std::int64_t()> get_wall_time_ns;
+    std::uint64_t first_sequence = 1;  // Of each feed session.
+    bool is_feed_shared = false;       // Every publisher gets the same updates, as from a UDP feed.
   };
 
   PublisherCore(const HostContext& context, SegmentWriter& writer, Options options, std::int64_t now_ns);
 
-  PublishResult publish(const FeedBatch& message, std::int64_t now_ns) noexcept {
-    return admission_.admit_message(message, now_ns);
-  }
   [[nodiscard]] FeedAdmission& get_admission() noexcept { return admission_; }
   void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept;
   bool on_live_socket_drained(std::int64_t now_ns) noexcept {
-    return is_following() && receiver_.on_live_socket_drained(now_ns);
+    return role_ == Role::kFollowing && receiver_.on_live_socket_drained(now_ns);
   }
   bool write_held_updates(std::int64_t now_ns) noexcept {
-    return is_following() && receiver_.write_held_updates(now_ns);
+    return role_ == Role::kFollowing && receiver_.write_held_updates(now_ns);
   }
   void poll(std::int64_t now_ns) noexcept;
   void request_handover(std::int64_t now_ns) noexcept;
+  // Starts an empty epoch that makes every publisher, host and reader forget its feed position.
+  void reset_feed(std::int64_t now_ns) noexcept;
 
-  [[nodiscard]] bool is_active() const noexcept { return is_active_; }
-  // A standby is ready while it could take over at once, and before its first feed update if it follows the stream.
-  [[nodiscard]] bool is_ready() const noexcept {
-    return is_active_ || (!is_sole() && receiver_.is_synchronized() &&
-                          (has_feed_update_ ? is_standby_ready_ : policy_.has_seen_progress()));
-  }
+  [[nodiscard]] bool is_active() const noexcept { return role_ >= Role::kActive; }
+  // As of the last poll.
+  [[nodiscard]] StandbyReadiness get_readiness() const noexcept { return readiness_; }
+  [[nodiscard]] bool is_ready() const noexcept { return readiness_ == StandbyReadiness::kReady; }
   // A sole publisher becomes active at its first feed message. Before that it asks the recovery servers for the last
   // epoch and its state: poll until this is false, before the first publish.
   [[nodiscard]] bool is_listening(std::int64_t now_ns) const noexcept {
@@ -56,66 +53,75 @@ class PublisherCore final : private FeedSink {
   [[nodiscard]] const Receiver& get_receiver() const noexcept { return receiver_; }
 
  private:
-  [[nodiscard]] bool is_sole() const noexcept { return policy_.is_sole_publisher(); }
-  [[nodiscard]] bool is_following() const noexcept { return !is_active_ && !is_awaiting_feed_; }
-  void start_session(std::uint64_t session_id) noexcept override;
-  void apply_gap(const Update& feed_gap, std::int64_t origin_time_ns) noexcept override;
-  void apply_updates(std::uint64_t first_sequence, std::span<const Update> updates,
-                     std::int64_t origin_time_ns) noexcept override;
-  void write_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept;
-  void write_held_gap() noexcept;
-  void mirror_updates(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept;
-  // Call it before the active publisher writes a feed gap.
-  void revoke_mirror_grant(std::int64_t now_ns) noexcept;
-  void on_live_data(const Message& message, std::int64_t now_ns) noexcept;
-  void on_status(const Message& message, std::int64_t now_ns) noexcept;
+  enum class Role : std::uint8_t {
+    kFollowing,     // A Receiver writes the segment, and the feed goes to standby_.
+    kAwaitingFeed,  // A takeover is due, so the segment stays where it is until the feed has reached it.
+    kActive,        // The feed goes to the segment.
+    kHoldingGap,    // It goes to standby_, while a standby has the chance to continue without the feed gap.
+  };
+
+  void start_session(std::int64_t now_ns) noexcept override;
+  void apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept override;
+  void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept override;
+  void confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept override;
+  void write_heartbeat(std::int64_t origin_time_ns) noexcept;
+  void write_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept;
+  void release_held_gap(std::int64_t now_ns) noexcept;
+  void mirror_updates(const FeedTimes& times) noexcept;
+
+  void on_message(const Message& message, std::int64_t now_ns) noexcept;
+  void on_active_data(const Message& message, std::int64_t now_ns) noexcept;
   void poll_active(std::int64_t now_ns) noexcept;
   void poll_standby(std::int64_t now_ns) noexcept;
-  void measure_clock_shift(std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool is_below_floor() const noexcept {
+    return !admission_.get_version().may_replace(writer_.get_state().get_version());
+  }
+  void measure_feed_lag(std::int64_t now_ns) noexcept;
+  [[nodiscard]] std::optional<std::uint64_t> find_continuation() const noexcept;
   [[nodiscard]] StandbyStatus get_standby_status(std::int64_t now_ns) const noexcept;
+  [[nodiscard]] StandbyReadiness measure_readiness(const StandbyStatus& status, const Candidate& candidate) const noexcept;
+
   // False if its feed has yet to reach the state that its host has had.
-  [[nodiscard]] bool try_take_over(std::int64_t now_ns) noexcept;
+  bool try_take_over(std::int64_t now_ns) noexcept;
   void allocate_epoch() noexcept;  // Into highest_epoch_.
+  void continue_segment(std::int64_t first_origin_time_ns, std::int64_t clock_shift_ns) noexcept;
   void start_epoch(std::int64_t now_ns) noexcept;
   void step_down(std::int64_t now_ns) noexcept;
+  void set_role(Role role) noexcept;
+  void set_readiness(StandbyReadiness readiness) noexcept;
 
   HostContext context_;
   SegmentWriter& writer_;
-  Options options_;
+  PublisherClocks clocks_;
   MessageDecoder decoder_;
   Receiver receiver_;
-  TakeoverPolicy policy_;
+  StreamMonitor monitor_;
   StandbyState standby_;
+  ParallelSession parallel_session_;
   Mirror mirror_;
   FeedAdmission admission_;
-  FeedSession session_;
-
-  bool is_active_ = false;
-  bool is_writing_ = false;  // The feed goes to the segment, as opposed to standby_.
-  // A takeover is due, so the segment stays where it is until the feed has reached it.
-  bool is_awaiting_feed_ = false;
-  bool is_standby_ready_ = false;
-  bool has_feed_update_ = false;
-  Epoch highest_epoch_;
+  bool is_sole_;
   std::int64_t heartbeat_interval_ns_;
+
+  Role role_ = Role::kFollowing;
+  StandbyReadiness readiness_ = StandbyReadiness::kNoStream;
+  Epoch highest_epoch_;
   std::int64_t listening_end_ns_ = kNoTimeNs;
   std::int64_t handover_end_ns_ = kNoTimeNs;
+  std::int64_t gap_hold_start_ns_ = kNoTimeNs;
+  std::int64_t next_maintenance_ns_ = kNoTimeNs;
+  std::int64_t next_table_read_ns_ = kNoTimeNs;
 
-  // An active publisher's feed gap, while a standby has the chance to continue without it.
-  std::optional<Update> held_gap_;
-  std::int64_t held_gap_ns_ = kNoTimeNs;
-  std::int64_t next_gap_hold_ns_ = kNoTimeNs;
+  TakeoverReason takeover_reason_ = TakeoverReason::kSilence;  // Of its last epoch.
+  std::uint32_t backoff_level_ = 0;
+  std::int64_t displacement_ns_ = kNoTimeNs;
+  LagMeter feed_lag_;
 
   bool is_mirroring_ = false;  // As of the last feed message.
   Epoch granted_epoch_;        // The last one in which this publisher set kMirrorGrantFlag.
   std::int64_t next_grant_ns_ = kNoTimeNs;
-
-  std::int64_t feed_arrival_ns_ = kNoTimeNs;  // Of the current session's newest message.
-
   ClockEstimator clock_shift_;  // Bounds (the clock of the segment's epoch - the local clock).
   Epoch clock_shift_epoch_;
-  std::int64_t next_comparison_ns_ = kNoTimeNs;
-  std::int64_t next_table_read_ns_ = kNoTimeNs;
 };
 
 }  // namespace furlong

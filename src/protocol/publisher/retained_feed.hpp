@@ -1,53 +1,98 @@
 #pragma once
 
-#include <span>
+#include <optional>
+#include <ranges>
 
 #include "os/page_population.hpp"
-#include "segment/stream_state.hpp"
+#include "protocol/publisher/feed_sink.hpp"
 #include "wire/range_set.hpp"
 
 namespace furlong {
 
-// The newest updates of a publisher's own feed since its last gap, with their arrival times, by feed sequence.
+// The newest updates of a publisher's own feed since its last gap, restatements included. Indexes only rise.
 class RetainedFeed {
  public:
+  // Its update's reserved field is its UpdateRun::Numbering.
+  struct Entry : TimedUpdate {
+    std::uint64_t feed_sequence = 0;
+
+    [[nodiscard]] bool is_restated() const noexcept { return update.reserved == kRestatementStep; }
+  };
+
   // `capacity` is a power of two. Without should_populate, the first pass over the buffer stalls at each huge page.
   explicit RetainedFeed(std::uint64_t capacity, bool should_populate = false)
-      : capacity_(capacity), updates_(capacity, should_populate) {}
+      : capacity_(capacity), entries_(capacity, should_populate) {}
 
-  void restart(std::uint64_t next_sequence) noexcept { first_sequence_ = next_sequence_ = next_sequence; }
-
-  void append(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept {
-    for (const Update& update : updates) {
-      __builtin_prefetch(&updates_[get_index(next_sequence_ + kPrefetchDistance)], 1);
-      updates_[get_index(next_sequence_++)] = {update, origin_time_ns};
+  void restart(std::uint64_t next_sequence) noexcept {
+    first_index_ = end_index_;
+    first_sequence_ = update_end_sequence_ = next_sequence_ = next_sequence;
+  }
+  void append(const UpdateRun& run, std::int64_t origin_time_ns) noexcept {
+    const std::uint64_t increment = run.numbering == UpdateRun::Numbering::kOneEach ? 1 : 0;
+    std::uint64_t sequence = run.first_sequence;
+    std::uint64_t index = end_index_;
+    Entry* const entries = &entries_[0];
+    const std::uint64_t mask = capacity_ - 1;
+    for (const Update& update : run.updates) {
+      __builtin_prefetch(&entries[(index + kPrefetchDistance) & mask], 1);
+      Entry& entry = entries[index++ & mask];
+      entry = {{update, origin_time_ns}, sequence};
+      entry.update.reserved = static_cast<std::uint16_t>(run.numbering);
+      sequence += increment;
     }
+    end_index_ = index;
+    if (increment != 0) update_end_sequence_ = sequence;
   }
+  void confirm_sequence(std::uint64_t next_sequence) noexcept { next_sequence_ = next_sequence; }
 
-  [[nodiscard]] Range get_range() const noexcept {
-    return {next_sequence_ - std::min(next_sequence_ - first_sequence_, capacity_), next_sequence_};
+  [[nodiscard]] Range get_indexes() const noexcept {
+    return {end_index_ - std::min(end_index_ - first_index_, capacity_), end_index_};
   }
-  // True if it has every update from `sequence` to the feed's position, which is not before it.
-  [[nodiscard]] bool covers(std::uint64_t sequence) const noexcept {
-    return get_range().begin <= sequence && sequence <= next_sequence_;
+  // `index` is in get_indexes().
+  [[nodiscard]] const Entry& get_entry(std::uint64_t index) const noexcept {
+    return entries_.get_data()[index & (capacity_ - 1)];
   }
-  // `sequence` is in get_range().
-  [[nodiscard]] const TimedUpdate& get_update(std::uint64_t sequence) const noexcept {
-    return updates_.get_data()[get_index(sequence)];
+  // The messages of which it has every update.
+  [[nodiscard]] Range get_sequences() const noexcept {
+    const std::uint64_t begin = get_indexes().begin;
+    return {begin == first_index_ ? first_sequence_ : get_entry(begin).feed_sequence + 1, next_sequence_};
+  }
+  // Follows the last message that had an update.
+  [[nodiscard]] std::uint64_t get_update_end_sequence() const noexcept { return update_end_sequence_; }
+
+  // The first entry that a state at `position` lacks. Empty unless it has every update from there to its end.
+  [[nodiscard]] std::optional<std::uint64_t> find_index(const FeedPosition& position) const noexcept {
+    const Range sequences = get_sequences();
+    if (position.next_sequence < sequences.begin ||
+        position.next_sequence + (position.partial_update_count != 0 ? 1 : 0) > sequences.end) {
+      return std::nullopt;
+    }
+    // Exact for a feed with one update a message, which saves the search its cache misses.
+    const std::uint64_t distance = update_end_sequence_ - position.next_sequence;
+    const auto is_before = [&](std::uint64_t index) { return get_entry(index).feed_sequence < position.next_sequence; };
+    std::uint64_t index = end_index_ - distance;
+    if (distance >= get_indexes().get_size() || !is_before(index - 1) || (distance != 0 && is_before(index))) {
+      const auto indexes = std::views::iota(get_indexes().begin, end_index_);
+      index = get_indexes().begin + (std::ranges::partition_point(indexes, is_before) - indexes.begin());
+    }
+    for (std::uint64_t count = position.partial_update_count; count != 0; ++index) {
+      if (index == end_index_ || get_entry(index).update.reserved == 0) return std::nullopt;
+      if (!get_entry(index).is_restated()) --count;
+    }
+    return index;
   }
 
  private:
   // A store that misses the cache holds up the feed handler's own stores.
   static constexpr std::uint64_t kPrefetchDistance = 32;
 
-  [[nodiscard]] std::uint64_t get_index(std::uint64_t sequence) const noexcept {
-    return (sequence - first_sequence_) & (capacity_ - 1);
-  }
-
   std::uint64_t capacity_;
+  std::uint64_t first_index_ = 0;
+  std::uint64_t end_index_ = 0;
   std::uint64_t first_sequence_ = 1;
+  std::uint64_t update_end_sequence_ = 1;
   std::uint64_t next_sequence_ = 1;
-  UninitializedArray<TimedUpdate> updates_;
+  UninitializedArray<Entry> entries_;
 };
 
 }  // namespace furlong

@@ -119,7 +119,9 @@ void Sender::follow_head() noexcept {
 void Sender::start_epoch(StreamState& state) const noexcept {
   if (state.epoch_start.is_continuation()) {
     state.ring_position = state.epoch_ring_position;
+    const FeedPosition position = view_.find_feed_position(state.ring_position).value_or(state.get_feed_position());
     state.next_sequence = state.epoch_start.get_first_sequence();
+    state.set_feed_position(position);
     state.origin_time_ns = state.epoch_start.times.first_origin_time_ns;
   }
   StatusMessage status = describe_segment(state, {});
@@ -231,6 +233,7 @@ void Sender::add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_ti
         [&](auto width) { return copy_plain_updates<width>(lap, prefetch_count, end_time_ns, records_); });
     count = encoder_.add_updates(std::span(records_).first(count));
     if (count == 0) return;
+    for (const Record& record : std::span(records_).first(count)) state_->apply_feed_step(record.update.reserved, record.sequence);
     const Record& last = records_[count - 1];
     state_->skip_plain(state_->ring_position + count - 1, last.sequence, last.origin_time_ns);
     has_new_heartbeat_ = false;

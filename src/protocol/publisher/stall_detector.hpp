@@ -10,18 +10,31 @@ namespace furlong {
 // What the election needs to know about a standby.
 struct StandbyStatus {
   FeedPosition feed_position;
-  std::optional<std::uint64_t> previous_session_id;
   std::int64_t feed_arrival_ns = kNoTimeNs;  // Of the newest feed message.
+  std::int64_t feed_origin_ns = kNoTimeNs;   // The same, less the feed's excess delay.
   std::uint64_t complete_from = 1;           // Of the epoch that it would start.
+  bool is_feed_live = false;                 // It has lately had a message or a heartbeat, and has no conflict.
   bool can_continue = false;                 // That epoch would cost readers no gap.
-  bool is_below_floor = false;               // Its feed has yet to reach a position that its host has had.
+  bool is_below_floor = false;               // Its feed has yet to reach the position of its host's segment.
   bool is_lagging = false;                   // Its feed trails the stream by more than a moment.
   bool is_mirroring = false;                 // The progress of other hosts may be its own work.
+};
 
-  [[nodiscard]] bool precedes(const FeedPosition& stream, const FeedPosition& own) const noexcept {
-    return stream.session_id == own.session_id ? stream.next_sequence < own.next_sequence
-                                               : stream.session_id == previous_session_id;
+// Measures how long ago the stream was where a standby's own feed is now.
+class LagMeter {
+ public:
+  void add_sample(std::int64_t own_progress, std::int64_t stream_progress, std::int64_t now_ns) noexcept {
+    if (own_progress < std::min(target_, stream_progress)) return;
+    reached_ns_ = own_progress >= stream_progress ? now_ns : target_ns_;
+    target_ = stream_progress;
+    target_ns_ = now_ns;
   }
+  [[nodiscard]] std::int64_t get_lag_ns(std::int64_t now_ns) const noexcept { return now_ns - reached_ns_; }
+
+ private:
+  std::int64_t target_ = kNoTimeNs;  // The stream's progress at target_ns_.
+  std::int64_t target_ns_ = kNoTimeNs;
+  std::int64_t reached_ns_ = kNoTimeNs;  // The latest such time whose progress the feed has reached.
 };
 
 // Measures for how long the stream has lacked something that a standby's own feed has delivered.
@@ -33,7 +46,7 @@ class StallDetector {
 
   void on_progress(const StatusMessage& stream, const StandbyStatus& own) noexcept {
     if (stream.origin_time_ns <= newest_origin_ns_ && stream.next_sequence <= newest_sequence_) return;
-    if (requires_catch_up_ && own.precedes(stream.feed_position, target_)) return;
+    if (requires_catch_up_ && is_earlier(stream.feed_position, target_)) return;
     newest_origin_ns_ = std::max(newest_origin_ns_, stream.origin_time_ns);
     newest_sequence_ = std::max(newest_sequence_, stream.next_sequence);
     stream_position_ = stream.feed_position;
@@ -57,7 +70,7 @@ class StallDetector {
       *stall_ns_ += duration_ns;
     } else if (own.is_below_floor) {
       restart(own);
-    } else if (stream_position_ && own.precedes(*stream_position_, own.feed_position)) {
+    } else if (stream_position_ && is_earlier(*stream_position_, own.feed_position)) {
       stall_ns_ = 0;
     } else if (!first_arrival_ns_) {
       if (own.feed_arrival_ns > restart_arrival_ns_) first_arrival_ns_ = own.feed_arrival_ns;

@@ -3,6 +3,8 @@
 #include <exception>
 #include <utility>
 
+#include "protocol/publisher/feed_writer.hpp"
+
 namespace furlong {
 namespace {
 
@@ -10,37 +12,35 @@ constexpr std::uint64_t kMinCatchUpDistance = 2048;
 
 }  // namespace
 
-StandbyState::StandbyState(const ClusterConfig& config, SegmentWriter& writer, std::uint64_t first_sequence)
+StandbyState::StandbyState(const ClusterConfig& config, SegmentWriter& writer, std::uint64_t first_sequence,
+                           bool is_feed_shared)
     : writer_(writer),
       table_(config.max_instruments, config.user_kind_count),
-      retained_(config.retained_feed_updates, std::ranges::count_if(config.hosts, &HostConfig::is_publisher) > 1),
+      retained_(config.retained_feed_updates, config.count_publishers() > 1),
       first_sequence_(first_sequence),
       max_write_count_(std::min(config.retained_feed_updates, writer.get_geometry().ring_slots / 4 * 3)),
-      max_pending_count_(config.retained_feed_updates) {}
+      max_pending_count_(config.retained_feed_updates),
+      is_feed_shared_(is_feed_shared) {}
 
 bool StandbyState::is_catching_up() const noexcept {
-  const std::uint64_t own = retained_.get_range().end;
+  const std::uint64_t own = retained_.get_update_end_sequence();
   const std::uint64_t stream = writer_.get_state().get_feed_position().next_sequence;
   return std::max(own, stream) - std::min(own, stream) > kMinCatchUpDistance && is_segment_usable();
 }
 
 void StandbyState::replay_updates(std::uint64_t max_count) noexcept {
-  const std::uint64_t begin = table_.get_position().get_feed_position().next_sequence;
-  for (Range range{begin, begin + std::min(max_count, get_pending_count())}; !range.is_empty();) {
-    const auto batch = std::span(batch_).first(std::min<std::uint64_t>(batch_.size(), range.get_size()));
-    for (Update& update : batch) update = retained_.get_update(range.begin++).update;
+  for (std::uint64_t count = std::min(max_count, get_pending_count()); count != 0;) {
+    const auto batch = std::span(batch_).first(std::min<std::uint64_t>(batch_.size(), count));
+    for (Update& update : batch) update = retained_.get_entry(table_index_++).update;
     table_.apply(batch);
+    count -= batch.size();
   }
 }
 
 void StandbyState::skip_by_copying() noexcept {
-  const StreamState& segment = writer_.get_state();
-  const std::uint64_t copy_cost = kMinCatchUpDistance + 2 * segment.instrument_count;  // In updates.
-  if (segment.get_feed_position().next_sequence > table_.get_position().get_feed_position().next_sequence + copy_cost &&
-      get_match_count() != 0 && can_extend_segment()) {
-    copy_table();
-    has_copied_stream_ = true;
-  }
+  const std::uint64_t copy_cost = kMinCatchUpDistance + 2 * writer_.get_state().instrument_count;  // In updates.
+  if (get_pending_count() <= copy_cost) return;
+  if (const auto index = find_extension(); index && *index > table_index_ + copy_cost) copy_table(*index);
 }
 
 void StandbyState::apply_pending_updates() noexcept {
@@ -48,108 +48,132 @@ void StandbyState::apply_pending_updates() noexcept {
   replay_updates(kMaxSequence);
 }
 
-void StandbyState::apply_long_run(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept {
+void StandbyState::apply_special_run(UpdateRun run, std::int64_t origin_time_ns) noexcept {
+  const auto is_unknown_symbol = [&](const Update& update) {
+    return update.kind == UpdateKind::kDefinition &&
+           (!is_segment_usable() || update.instrument_id >= writer_.get_state().instrument_count ||
+            writer_.peek_symbol(update.instrument_id) != update.symbol);
+  };
+  if (run.numbering == UpdateRun::Numbering::kRestated && std::ranges::any_of(run.updates, is_unknown_symbol)) {
+    has_unchecked_symbols_ = true;
+  }
   skip_by_copying();
-  while (!updates.empty()) {
-    const auto part = updates.first(std::min<std::uint64_t>(updates.size(), max_pending_count_));
-    replay_updates(kTableBatchSize + part.size());
-    retained_.append(part, origin_time_ns);
-    updates = updates.subspan(part.size());
+  for (std::span<const Update> rest = run.updates; !rest.empty(); rest = rest.subspan(run.updates.size())) {
+    run.updates = rest.first(std::min<std::uint64_t>(rest.size(), max_pending_count_));
+    replay_updates(kTableBatchSize + run.updates.size());
+    retained_.append(run, origin_time_ns);
+    if (run.numbering == UpdateRun::Numbering::kOneEach) run.first_sequence += run.updates.size();
   }
 }
 
-void StandbyState::start_session(std::uint64_t session_id) noexcept {
-  table_.reset(session_id, first_sequence_);
+void StandbyState::start_session(const StateVersion& version) noexcept {
+  reset_count_ = version.reset_count;
+  table_.reset(version.position.session_id, first_sequence_);
   retained_.restart(1);
+  table_index_ = retained_.get_indexes().end;
   comparator_ = {};
-  has_copied_stream_ = false;
+  own_install_position_.reset();
+  has_copied_stream_ = has_unchecked_symbols_ = false;
+  if (!is_empty(version.position)) apply_gap(version.position.next_sequence);
 }
 
-void StandbyState::apply_gap(const Update& feed_gap) noexcept {
+void StandbyState::apply_gap(std::uint64_t next_sequence) noexcept {
   compare_with_stream(1);
   apply_pending_updates();
-  table_.apply({&feed_gap, 1});
-  retained_.restart(feed_gap.feed_gap.next_sequence);
+  table_.apply(std::array{make_gap_update(next_sequence, next_sequence)});
+  retained_.restart(next_sequence);
 }
 
 void StandbyState::invalidate_table() noexcept {
-  Update update{.kind = UpdateKind::kFeedGap};
-  update.feed_gap = {get_feed_position().next_sequence, get_feed_position().next_sequence};
   apply_pending_updates();
-  table_.apply({&update, 1});
+  table_.apply(std::array{make_gap_update(retained_.get_sequences().end, retained_.get_sequences().end)});
 }
 
-void StandbyState::restart_from_segment() noexcept {
+void StandbyState::restart_from_segment(std::uint64_t next_sequence) noexcept {
   own_install_position_ = writer_.get_state().install_ring_position;
-  copy_table();
-  retained_.restart(table_.get_position().get_feed_position().next_sequence);
+  retained_.restart(writer_.get_state().get_feed_position().next_sequence);
+  retained_.confirm_sequence(next_sequence);
+  copy_table(retained_.get_indexes().end);
+  comparator_ = {};
+  skip_comparison();
+  has_copied_stream_ = has_unchecked_symbols_ = false;
 }
 
 void StandbyState::compare_with_stream(std::uint64_t min_count) noexcept {
   if (!is_segment_usable()) return;
   comparator_.compare_updates(retained_, writer_, min_count);
-  if (is_diverged() && std::exchange(has_copied_stream_, false)) invalidate_table();
+  discard_foreign_table();
+}
+
+// With the ids of another handler, only what its own feed has stated since counts.
+void StandbyState::discard_foreign_table() noexcept {
+  if (!comparator_.is_diverged() || !std::exchange(has_copied_stream_, false)) return;
+  const Range sequences = retained_.get_sequences();
+  table_.reset(get_feed_position().session_id, table_.get_position().next_sequence);
+  table_.apply(std::array{make_gap_update(sequences.begin, sequences.begin)});
+  table_index_ = retained_.find_index({0, sequences.begin}).value_or(retained_.get_indexes().end);
+}
+
+bool StandbyState::reconcile_tables() noexcept {
+  if (!is_segment_usable()) return false;
+  const bool is_compared = !is_segment_verified() && retained_.get_indexes().get_size() != 0;
+  if (is_compared) {
+    compare_with_stream(1);
+    if (comparator_.compare_symbols(get_table(), retained_, writer_)) has_unchecked_symbols_ = false;
+    discard_foreign_table();
+  }
+  const std::optional<std::uint64_t> index = find_extension();
+  if (!index || writer_.get_state().complete_from == table_.get_position().complete_from) return is_compared;
+  copy_table(*index);
+  return true;
 }
 
 bool StandbyState::is_segment_usable() const noexcept {
-  return writer_.has_table() && writer_.get_state().feed_session_id == get_feed_position().session_id && !is_diverged();
+  const StreamState& segment = writer_.get_state();
+  return writer_.has_table() && segment.feed_session_id == get_feed_position().session_id &&
+         get_reset_count(segment.epoch) == reset_count_ && !comparator_.is_diverged();
 }
 
-// Without a compared update, the segment may be that of a handler which assigns other ids.
 bool StandbyState::is_segment_verified() const noexcept {
   const StreamState& segment = writer_.get_state();
-  return is_segment_usable() && (get_match_count() != 0 || segment.get_feed_position().next_sequence == 1 ||
-                                 segment.install_ring_position == own_install_position_);
+  return is_segment_usable() && !has_unchecked_symbols_ &&
+         (is_feed_shared_ || comparator_.has_match() || segment.instrument_count == 0 ||
+          segment.install_ring_position == own_install_position_);
 }
 
 std::uint64_t StandbyState::get_complete_from() const noexcept {
   const StreamState& segment = writer_.get_state();
-  const std::uint64_t own = table_.get_position().get_complete_from();
+  const std::uint64_t own = table_.get_position().complete_from;
   const bool is_covered =
-      is_segment_verified() && segment.get_feed_position().next_sequence >= retained_.get_range().begin;
-  return is_covered ? std::min(own, segment.get_complete_from()) : own;
+      is_segment_verified() && segment.get_known_feed_position().next_sequence >= retained_.get_sequences().begin;
+  return is_covered ? std::min(own, segment.complete_from) : own;
 }
 
-bool StandbyState::can_extend_segment() const noexcept {
+std::optional<std::uint64_t> StandbyState::find_extension() const noexcept {
   const StreamState& segment = writer_.get_state();
-  return is_segment_verified() && retained_.covers(segment.get_feed_position().next_sequence) &&
-         segment.get_complete_from() <= table_.get_position().get_complete_from();
+  if (!is_segment_verified() || segment.complete_from > table_.get_position().complete_from) return std::nullopt;
+  const std::optional<std::uint64_t> index = retained_.find_index(segment.get_feed_position());
+  return index ? index : retained_.find_index(segment.get_known_feed_position());
 }
 
-bool StandbyState::can_continue() const noexcept {
-  const std::uint64_t update_count =
-      get_feed_position().next_sequence - writer_.get_state().get_feed_position().next_sequence;
-  return can_extend_segment() && update_count <= max_write_count_;
+std::optional<std::uint64_t> StandbyState::find_continuation() const noexcept {
+  const std::optional<std::uint64_t> index = find_extension();
+  return index && retained_.get_indexes().end - *index <= max_write_count_ ? index : std::nullopt;
 }
 
-bool StandbyState::can_resynchronize() const noexcept {
-  return can_extend_segment() && writer_.get_state().get_complete_from() < table_.get_position().get_complete_from();
-}
-
-void StandbyState::resynchronize_from_segment() noexcept {
-  copy_table();
-  has_copied_stream_ = true;
-  replay_updates(kMaxSequence);
-}
-
-void StandbyState::copy_table() noexcept {
+void StandbyState::copy_table(std::uint64_t next_index) noexcept {
   // The copy cannot race with the writer, which is this thread. If it fails, the shared memory was damaged, and a
   // restart is the only safe way on.
+  writer_.commit();
   if (!table_.copy_from(writer_)) std::terminate();
+  table_index_ = next_index;
+  has_copied_stream_ = true;
 }
 
-std::uint64_t StandbyState::write_retained_updates() noexcept {
-  const std::uint64_t begin = writer_.get_state().get_feed_position().next_sequence;
-  writer_.append_updates(retained_.get_range().end - begin, [&](std::uint64_t index) -> const TimedUpdate& {
-    return retained_.get_update(begin + index);
-  });
-  return retained_.get_range().end - begin;
-}
-
-void StandbyState::install_table(const Epoch& epoch, const EpochStart& epoch_start) noexcept {
+void StandbyState::install_table(const Epoch& epoch) noexcept {
   apply_pending_updates();
-  table_.set_epoch(epoch);
-  writer_.install(table_.get_position(), table_.get_entries(), kOwnClockBound, kOriginFlag, epoch_start,
+  table_.start_epoch(epoch, retained_.get_sequences().end);
+  writer_.install(table_.get_position(), table_.get_entries(), kOwnClockBound, kOriginFlag, {},
                   table_.get_user_values());
 }
 

@@ -1,39 +1,48 @@
 #pragma once
 
 #include "protocol/publisher/retained_feed.hpp"
+#include "protocol/state_table.hpp"
 #include "segment/segment_writer.hpp"
 
 namespace furlong {
 
-// Compares one session of a standby's own feed with the stream in its host's ring, whichever of them is ahead.
+// Source times and flags may differ. An invalidation stands for a bad update, and says nothing about its id or content.
+[[nodiscard]] inline bool has_same_content(const Update& left, const Update& right) noexcept {
+  if (left.kind != right.kind || left.kind == UpdateKind::kInvalidation) [[unlikely]]
+    return left.kind == right.kind;
+  // A handler may leave the bytes after a status uninitialized.
+  return left.instrument_id == right.instrument_id &&
+         (std::bit_cast<Symbol>(left.payload_words) == std::bit_cast<Symbol>(right.payload_words) ||
+          (left.kind == UpdateKind::kStatus && left.status == right.status));
+}
+
+// Compares one session of a standby's own feed with the stream in its host's segment, whichever of them is ahead. The
+// segment must have a table in that session.
 class StreamComparator {
  public:
-  StreamComparator() = default;
-  explicit StreamComparator(std::uint64_t first_feed_sequence) noexcept : next_sequence_(first_feed_sequence) {}
-
-  // Compares the updates that both have and that it has not seen, if there are at least min_count. While they are far
-  // apart, it compares only a sample, and only for a min_count of 1. The segment must have a table in the feed's
-  // session.
+  // Compares every update that both have and that it has not seen, if the ring has at least min_count new records.
   void compare_updates(const RetainedFeed& feed, const SegmentWriter& writer, std::uint64_t min_count) noexcept;
-
-  void skip_to(std::uint64_t feed_sequence) noexcept {
-    next_sequence_ = feed_sequence;
-    ring_position_ = 0;
-  }
+  // Compares the symbol of each id that both tables know. `table` has all of `feed`, and compare_updates came just
+  // before. False if the distance between the two leaves the result open.
+  [[nodiscard]] bool compare_symbols(const StateTable& table, const RetainedFeed& feed, SegmentWriter& writer) noexcept;
+  // Continues after the segment's records, which are this feed's own.
+  void skip_records(const StreamState& segment) noexcept;
 
   // The two feed handlers normalize differently, so neither may continue the other's table.
   [[nodiscard]] bool is_diverged() const noexcept { return is_diverged_; }
-  [[nodiscard]] std::uint64_t get_match_count() const noexcept { return match_count_; }
+  // Only the source times or flags differ, which costs a snapshot on the hosts that are ahead of a takeover.
+  [[nodiscard]] bool has_other_details() const noexcept { return has_other_details_; }
+  // An update or a symbol has shown that both give an instrument the same id.
+  [[nodiscard]] bool has_match() const noexcept { return has_match_; }
 
  private:
-  // For updates that the ring does not have, as after a snapshot. Only the newest ones are compared.
-  void compare_with_table(const RetainedFeed& feed, const SegmentWriter& writer, const Range& range) noexcept;
+  void compare_update(const Update& published, const Update& own) noexcept;
 
   bool is_diverged_ = false;
-  bool has_compared_table_ = false;
-  std::uint64_t match_count_ = 0;
-  std::uint64_t next_sequence_ = 0;  // Of the feed.
-  std::uint64_t ring_position_ = 0;  // At or before that update, with only control records between.
+  bool has_other_details_ = false;
+  bool has_match_ = false;
+  std::uint64_t ring_position_ = 0;
+  FeedPosition position_;  // The stream's, before that record.
 };
 
 }  // namespace furlong

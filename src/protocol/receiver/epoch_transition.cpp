@@ -12,7 +12,7 @@ constexpr std::int64_t kMaxQueryIntervalNs = 8 * kMillisecondNs;
 constexpr std::int64_t kIncompleteTableDelayFactor = 3;
 
 bool is_identical(const Update& left, const Update& right) noexcept {
-  return left.instrument_id == right.instrument_id && left.kind == right.kind && left.flags == right.flags &&
+  return left.instrument_id == right.instrument_id && left.kind == right.kind && left.flags == right.flags && left.reserved == right.reserved &&
          left.source_time_ns == right.source_time_ns && left.payload_words == right.payload_words;
 }
 
@@ -20,7 +20,7 @@ bool is_identical(const Update& left, const Update& right) noexcept {
 
 EpochTransition::EpochTransition(const HostContext& context, SegmentWriter& writer,
                                  const ServerDirectory& servers) noexcept
-    : context_(context), writer_(writer), servers_(servers), floor_(writer) {
+    : context_(context), writer_(writer), servers_(servers) {
   begin(writer.get_state().epoch);
 }
 
@@ -47,7 +47,10 @@ void EpochTransition::require_snapshot() noexcept {
 bool EpochTransition::on_status(const StatusMessage& status, std::int64_t now_ns) noexcept {
   if (method_ != Method::kRepair) epoch_start_ = status.epoch_start;
   if (method_ != Method::kUndecided) return false;
-  if (plan_repair()) {
+  if (const std::optional<std::uint64_t> common_end = find_common_end(); common_end && can_repair_) {
+    const StreamState& state = writer_.get_state();
+    next_sequence_ = *common_end;
+    entry_sequence_ = std::max(state.next_sequence, state.epoch == epoch_ ? 0 : epoch_start_.get_first_sequence());
     method_ = Method::kRepair;
   } else if (plan_snapshot(status, now_ns)) {
     method_ = Method::kSnapshot;
@@ -55,28 +58,29 @@ bool EpochTransition::on_status(const StatusMessage& status, std::int64_t now_ns
   return method_ != Method::kUndecided;
 }
 
-bool EpochTransition::plan_repair() noexcept {
+std::optional<std::uint64_t> EpochTransition::find_common_end() const noexcept {
   const StreamState& state = writer_.get_state();
-  next_sequence_ = entry_sequence_ = state.next_sequence;
-  if (!can_repair_) return false;
-  if (state.epoch == epoch_) return true;  // A restarted writer has resumed the segment.
+  std::uint64_t end = state.next_sequence;
+  if (state.epoch == epoch_) return end;
   // The two epochs agree below every first sequence on their paths from the last epoch that both continue.
-  std::uint64_t own_end = state.next_sequence;
   Epoch ancestor = state.epoch;
   for (const Continuation& own : state.epoch_start.continuations) {
     const auto common = std::ranges::find(epoch_start_.continuations, ancestor, &Continuation::previous_epoch);
     if (ancestor != Epoch{} && common != epoch_start_.continuations.end()) {
-      next_sequence_ = own_end;
       for (const Continuation& continuation : std::span(epoch_start_.continuations.begin(), common + 1)) {
-        next_sequence_ = std::min(next_sequence_, continuation.first_sequence);
+        end = std::min(end, continuation.first_sequence);
       }
-      entry_sequence_ = std::max(state.next_sequence, epoch_start_.get_first_sequence());
-      return true;
+      return end;
     }
     ancestor = own.previous_epoch;
-    own_end = std::min(own_end, own.first_sequence);
+    end = std::min(end, own.first_sequence);
   }
-  return false;
+  return std::nullopt;
+}
+
+TableVersion EpochTransition::get_table_version() const noexcept {
+  const std::uint64_t next_sequence = writer_.get_state().next_sequence;
+  return writer_.has_table() && find_common_end() == next_sequence ? TableVersion{epoch_, next_sequence} : TableVersion{};
 }
 
 // Each update is delivered with the epoch that published it, also if this host never followed that epoch. Epochs only
@@ -91,42 +95,29 @@ void EpochTransition::enter_skipped_epoch() noexcept {
     epoch = previous_epoch;
   }
   if (epoch == segment_epoch) return;
-  EpochStart start{.times = epoch == epoch_ ? epoch_start_.times : EpochTimes{}, .session = epoch_start_.session};
+  EpochStart start{.times = epoch == epoch_ ? epoch_start_.times : EpochTimes{}};
   std::ranges::copy(continuations, start.continuations.begin());
-  floor_.on_continuation();
   writer_.continue_in_epoch(epoch, start, {}, start.times.first_origin_time_ns);  // Without a bound, nothing is fresh.
 }
 
 void EpochTransition::enter_epoch(const ClockBound& clock_bound, std::int64_t origin_time_ns) noexcept {
-  floor_.on_continuation();
   writer_.continue_in_epoch(epoch_, epoch_start_, clock_bound, origin_time_ns);
 }
 
 bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t now_ns) noexcept {
   const std::int64_t first_status_ns = first_status_ns_.value_or(now_ns);
   first_status_ns_ = first_status_ns;
-  if (writer_.has_table() && status.complete_from > writer_.get_state().get_complete_from() &&
+  if (writer_.has_table() && status.complete_from > writer_.get_state().complete_from &&
       now_ns - first_status_ns < kIncompleteTableDelayFactor * get_announcement_interval_ns(context_.config)) {
     return false;
   }
-  const std::uint64_t feed_sequence = status.feed_position.next_sequence;
-  const std::uint64_t floor_sequence =
-      floor_.get_minimum_sequence({status.feed_position, get_session_age_ns(status.origin_time_ns),
-                                   epoch_start_.session.has_opening != 0, epoch_start_.session.restart_count},
-                                  now_ns);
-  if (feed_sequence < floor_sequence) return false;
-  if (floor_sequence != 0) {
-    // Feed and stream sequences advance together only since the last feed gap.
-    const std::uint64_t excess = feed_sequence - std::max(floor_sequence, status.complete_from);
-    minimum_snapshot_sequence_ = status.next_sequence - std::min(excess, status.next_sequence);
-  }
-  return true;
+  return StateVersion{get_reset_count(epoch_), status.feed_position}.may_replace(writer_.get_state().get_version());
 }
 
-std::optional<std::int64_t> EpochTransition::get_session_age_ns(std::int64_t origin_time_ns) const noexcept {
-  const EpochTimes& times = epoch_start_.times;
-  if (times.session_start_ns == kNoTimeNs) return std::nullopt;
-  return std::max({origin_time_ns, times.first_origin_time_ns, times.session_start_ns}) - times.session_start_ns;
+bool EpochTransition::accept_snapshot(const StreamPosition& position) noexcept {
+  if (position.get_version().may_replace(writer_.get_state().get_version())) return true;
+  minimum_snapshot_sequence_ = std::max(minimum_snapshot_sequence_, position.next_sequence + 1);
+  return false;
 }
 
 void EpochTransition::poll(std::int64_t now_ns) noexcept {
@@ -175,12 +166,6 @@ ClockBound EpochTransition::convert_clock_bound(std::int64_t now_ns) const noexc
   // Doubled, because this estimate of the elapsed time lacks the drift itself.
   bound.offset_ns -= 2 * get_max_drift_ns(now_ns - bound.offset_ns - times.first_origin_time_ns, drift_ppm);
   return bound;
-}
-
-void EpochTransition::install_snapshot(const StreamPosition& position, std::span<const InstrumentState> entries,
-                                       const detail::UserValueTable& user_values, std::int64_t now_ns) noexcept {
-  floor_.on_install({position.get_feed_position(), get_session_age_ns(position.origin_time_ns)}, now_ns);
-  writer_.install(position, entries, {}, kInLossFlag, epoch_start_, user_values);
 }
 
 }  // namespace furlong

@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "protocol/receiver/feed_floor.hpp"
 #include "protocol/receiver/reorder_window.hpp"
 #include "protocol/receiver/server_directory.hpp"
 
@@ -12,7 +11,7 @@ namespace furlong {
 //
 // A host that is behind the continuation's first sequence repairs up to it. One that is ahead compares the updates that
 // it has from the old epoch with the new one's, and enters the epoch at its own sequence if they are identical. So its
-// table is always exactly the publisher's. Every other host takes a snapshot, once the FeedFloor permits it.
+// table is always exactly the publisher's. Every other host takes a snapshot, but never one at an earlier feed position.
 class EpochTransition {
  public:
   enum class Method : std::uint8_t { kUndecided, kRepair, kSnapshot };
@@ -37,23 +36,23 @@ class EpochTransition {
 
   // For kSnapshot.
   [[nodiscard]] std::uint64_t get_minimum_snapshot_sequence() const noexcept { return minimum_snapshot_sequence_; }
-  void install_snapshot(const StreamPosition& position, std::span<const InstrumentState> entries,
-                        const detail::UserValueTable& user_values, std::int64_t now_ns) noexcept;
+  // False, and raises that minimum, for a snapshot that would take the segment back.
+  [[nodiscard]] bool accept_snapshot(const StreamPosition& position) noexcept;
+  // The segment's table, if it is a state of the followed epoch.
+  [[nodiscard]] TableVersion get_table_version() const noexcept;
 
   [[nodiscard]] Method get_method() const noexcept { return method_; }
   [[nodiscard]] const EpochStart& get_epoch_start() const noexcept { return epoch_start_; }
-  [[nodiscard]] FeedFloor& get_floor() noexcept { return floor_; }
 
  private:
-  [[nodiscard]] bool plan_repair() noexcept;
+  // The sequence below which the segment and the followed epoch agree. Empty if they have no common epoch.
+  [[nodiscard]] std::optional<std::uint64_t> find_common_end() const noexcept;
   void enter_skipped_epoch() noexcept;
   [[nodiscard]] bool plan_snapshot(const StatusMessage& status, std::int64_t now_ns) noexcept;
-  [[nodiscard]] std::optional<std::int64_t> get_session_age_ns(std::int64_t origin_time_ns) const noexcept;
 
   HostContext context_;
   SegmentWriter& writer_;
   const ServerDirectory& servers_;
-  FeedFloor floor_;
 
   Epoch epoch_;
   EpochStart epoch_start_;

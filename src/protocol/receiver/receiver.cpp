@@ -15,8 +15,6 @@ constexpr std::int64_t kLiveSilenceNs = 15 * kMillisecondNs;
 // A full window takes 7 ms to write, in which the live socket could overflow and cause the next hole. This is more than
 // a batch holds, so the window shrinks even behind a backlog.
 constexpr std::uint64_t kMaxReleaseCount = 2048;
-// A standby that mirrors still needs the active publisher's progress, clock and content.
-constexpr std::int64_t kDuplicateSampleIntervalNs = 100 * kMicrosecondNs;
 
 }  // namespace
 
@@ -110,7 +108,7 @@ void Receiver::start_snapshot() noexcept {
   writer_.flush_table();
 }
 
-bool Receiver::skip_duplicate(std::span<const std::byte> datagram, std::int64_t now_ns) noexcept {
+bool Receiver::skip_duplicate(std::span<const std::byte> datagram) noexcept {
   if (!is_synchronized_ || datagram.size() < sizeof(DataHeader)) return false;
   const auto header = read_unaligned<DataHeader>(datagram);
   if (header.header.type != MessageType::kLive || header.header.epoch != epoch_ ||
@@ -123,10 +121,8 @@ bool Receiver::skip_duplicate(std::span<const std::byte> datagram, std::int64_t 
   }
   // Origin times are lower bounds, and a publisher with a backlog on one feed line has a loose one.
   if (header.base.origin_time_ns > writer_.get_state().origin_time_ns + context_.config.max_age_ns / 16) return false;
-  if (is_from_active && now_ns >= next_duplicate_sample_ns_ && context_.get_host().is_publisher) {
-    next_duplicate_sample_ns_ = now_ns + kDuplicateSampleIntervalNs;
-    return false;
-  }
+  // A standby that mirrors compares the active publisher's copy with its own.
+  if (is_from_active && context_.get_host().is_publisher && context_.config.has_standby_mirror()) return false;
   context_.counters[Counter::kDuplicateDatagrams].add();
   return true;
 }
@@ -248,7 +244,11 @@ std::uint64_t Receiver::get_minimum_snapshot_sequence() const noexcept {
 }
 
 void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
-  if (!is_entering_by(Method::kSnapshot) || !assembler_.add_chunk(message, get_minimum_snapshot_sequence())) return;
+  assembler_.set_base(transition_.get_table_version());
+  if (!is_entering_by(Method::kSnapshot) || !transition_.accept_snapshot(message.read<ChunkHeader>().position) ||
+      !assembler_.add_chunk(message, get_minimum_snapshot_sequence())) {
+    return;
+  }
   last_recovery_ns_ = now_ns;
   snapshot_requester_.on_progress(message.host_index, get_chunk_range(message.bytes), now_ns);
   const StreamPosition position = assembler_.get_position().value_or(StreamPosition{});
@@ -258,7 +258,7 @@ void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
     start_snapshot();
     return;
   }
-  transition_.install_snapshot(position, assembler_.get_entries(), assembler_.get_user_values(), now_ns);
+  writer_.install(position, assembler_.get_entries(), {}, kInLossFlag, transition_.get_epoch_start(), assembler_.get_user_values());
   snapshot_requester_.finish_transfer();
   finish_transition();
   context_.counters[Counter::kSnapshotsInstalled].add();
@@ -292,6 +292,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
       if (const ClockBound bound = transition_.convert_clock_bound(now_ns); bound.is_known()) prober_.add_bound(bound);
     }
   }
+  if (is_synchronized_) writer_.set_feed_mark(merge_feed_mark(context_.config, writer_.get_state().feed_mark, status, now_ns));
   if (live_drained_ns_ - last_live_ns_ > kLiveSilenceNs && !has_live_data_) {
     observe_heartbeat(status.next_sequence, status.origin_time_ns);
   }
@@ -363,6 +364,7 @@ void Receiver::poll_repairs(std::uint64_t first_sequence, std::int64_t now_ns) n
 }
 
 void Receiver::poll_snapshot(std::int64_t now_ns) noexcept {
+  assembler_.set_base(transition_.get_table_version());
   snapshot_requester_.poll_snapshot(epoch_, assembler_, get_minimum_snapshot_sequence(), now_ns);
   const std::optional<StreamPosition>& position = assembler_.get_position();
   if (!position || !snapshot_requester_.is_paced()) {

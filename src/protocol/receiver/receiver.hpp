@@ -42,7 +42,7 @@ class Receiver {
           on_message(message);
         },
         [&](std::span<const std::byte> datagram) {
-          return context_.config.mirror_group != 0 && skip_duplicate(datagram, now_ns);
+          return context_.config.mirror_group != 0 && skip_duplicate(datagram);
         });
     finish_batch(now_ns);
   }
@@ -84,7 +84,7 @@ class Receiver {
   [[nodiscard]] std::int64_t get_last_recovery_ns() const noexcept { return last_recovery_ns_; }
   // This host's segment, as a witness reports it.
   [[nodiscard]] StatusMessage describe_stream(std::int64_t now_ns) const noexcept;
-  [[nodiscard]] FeedFloor& get_feed_floor() noexcept { return transition_.get_floor(); }
+  [[nodiscard]] const ServerDirectory& get_servers() const noexcept { return servers_; }
 
  private:
   static constexpr std::int64_t kMinBacklogAgeNs = kMillisecondNs;
@@ -103,7 +103,7 @@ class Receiver {
     return is_synchronized_ && find_hole() != writer_.get_state().next_sequence;
   }
   // True, and counted, for live data that another path has already delivered. `datagram` is not validated.
-  [[nodiscard]] bool skip_duplicate(std::span<const std::byte> datagram, std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool skip_duplicate(std::span<const std::byte> datagram) noexcept;
   void handle_message(const Message& message, std::int64_t now_ns) noexcept;
   void on_live(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool store_updates(const DataMessage& data, std::int64_t now_ns) noexcept;
@@ -152,7 +152,6 @@ class Receiver {
   // The newest heartbeat, which counts once everything before its sequence is written.
   std::uint64_t heartbeat_sequence_ = 0;
   std::int64_t heartbeat_origin_ns_ = kNoTimeNs;
-  std::int64_t next_duplicate_sample_ns_ = kNoTimeNs;
   std::int64_t last_live_ns_ = kNoTimeNs;
   std::int64_t live_drained_ns_ = kNoTimeNs;
   std::int64_t last_recovery_ns_ = kNoTimeNs;

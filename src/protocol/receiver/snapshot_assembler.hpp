@@ -17,10 +17,8 @@ class SnapshotAssembler {
         entries_(writer.get_geometry().max_instruments),
         user_values_(writer.get_geometry().max_instruments, writer.get_geometry().user_kind_count) {}
 
-  [[nodiscard]] TableVersion get_base() const noexcept {
-    if (!writer_.has_table() || is_base_refuted_) return {};
-    return {get_lineage(writer_.get_state()), writer_.get_state().next_sequence};
-  }
+  [[nodiscard]] TableVersion get_base() const noexcept { return is_base_refuted_ ? TableVersion{} : base_; }
+  void set_base(const TableVersion& base) noexcept { base_ = base; }
 
   void reset() noexcept {
     position_.reset();
@@ -63,8 +61,8 @@ class SnapshotAssembler {
     return true;
   }
 
-  // For a complete snapshot. False if the host's table was not what its lineage claims, as when a feed reuses a session
-  // id. The next snapshot is then a full one.
+  // For a complete snapshot. False if the host's table was not that of the epoch, as after a mirror
+  // that differed. The next snapshot is then a full one.
   [[nodiscard]] bool verify() noexcept {
     is_base_refuted_ = expected_checksum_ && compute_table_checksum(get_entries(), user_values_) != expected_checksum_;
     return !is_base_refuted_;
@@ -88,6 +86,7 @@ class SnapshotAssembler {
   UninitializedArray<InstrumentState> entries_;
   detail::UserValueTable user_values_;
   std::optional<std::uint64_t> expected_checksum_;  // Set if any entry came from the host's own table.
+  TableVersion base_;  // What the table in writer_ is.
   bool is_base_refuted_ = false;
   RangeSet received_{4096};
   std::uint32_t server_index_ = 0;

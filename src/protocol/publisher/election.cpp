@@ -1,0 +1,79 @@
+#include "protocol/publisher/election.hpp"
+
+#include <array>
+
+namespace furlong {
+namespace {
+
+// In election timeouts.
+constexpr std::int64_t kIncompleteFactor = 3;  // Lets a standby that would lose no state go first.
+constexpr std::int64_t kStartFactor = 5;       // Lets the first publisher of the configuration win a common start.
+constexpr std::int64_t kStalenessFactor = 6;
+constexpr std::int64_t kUndeliveredFactor = 8;
+
+// By backoff level: the time from a displacement to the next takeover from a publisher that may still be running.
+constexpr std::array<std::int64_t, 6> kBackoffNs{0, 0, 400 * kMillisecondNs, 4 * kSecondNs, 16 * kSecondNs,
+                                                 64 * kSecondNs};
+constexpr std::uint32_t kLongBackoffLevel = 3;
+constexpr std::int64_t kBackoffMemoryNs = 10 * kSecondNs;
+
+std::uint32_t get_level(const Backoff& backoff) noexcept {
+  return backoff.elapsed_ns < kBackoffNs[backoff.level] + kBackoffMemoryNs ? backoff.level : 0;
+}
+
+}  // namespace
+
+TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stream, const Candidate& candidate,
+                           const Backoff& backoff) noexcept {
+  if (candidate.completeness == Completeness::kMore) return {TakeoverReason::kMoreComplete, 0};
+  const std::int64_t election_timeout_ns = get_election_timeout_ns(config);
+  const std::uint32_t level = get_level(backoff);
+  const bool is_complete = candidate.completeness == Completeness::kSame;
+  const bool is_late_starter =
+      !candidate.is_first_publisher && !stream.has_any_epoch_advanced && !candidate.can_continue;
+
+  TakeoverPlan plan{TakeoverReason::kSilence, kBackoffNs.back() + 1000 * election_timeout_ns};
+  const auto consider = [&](TakeoverReason reason, std::int64_t delay_ns) {
+    if (delay_ns < plan.delay_ns && plan.delay_ns != 0) plan = {reason, std::max<std::int64_t>(delay_ns, 0)};
+  };
+  // Standbys wait in the order of the configuration, so that they rarely start epochs at the same time.
+  const auto get_wait_ns = [&](std::int64_t factor, std::int64_t unit_ns) {
+    return factor * unit_ns + candidate.rank * unit_ns / 2 + (is_late_starter ? kStartFactor * election_timeout_ns : 0);
+  };
+  if (stream.handover_ns) {
+    consider(TakeoverReason::kHandover,
+             candidate.rank * std::min(config.takeover_timeout_ns / 2, 5 * kMillisecondNs) - *stream.handover_ns);
+  }
+
+  // A displaced publisher that still runs shows that stalls exceed takeover_timeout on these machines.
+  std::int64_t silence_unit_ns = election_timeout_ns;
+  if (candidate.can_continue && stream.has_any_epoch_advanced) {
+    silence_unit_ns = std::min(config.takeover_timeout_ns << (candidate.is_backlog_full ? 0 : 2 * level), silence_unit_ns);
+  }
+  // An epoch that advanced and then stopped has failed. One that never did may only be out of this host's reach.
+  const std::int64_t silence_backoff_ns = stream.has_epoch_advanced ? 0 : kBackoffNs[std::min(level, kLongBackoffLevel)];
+  consider(TakeoverReason::kSilence,
+           std::max(get_wait_ns(is_complete ? 1 : kIncompleteFactor, silence_unit_ns) - stream.silence_ns,
+                    silence_backoff_ns - backoff.elapsed_ns));
+
+  const auto consider_preemption = [&](TakeoverReason reason, std::int64_t factor, std::int64_t duration_ns) {
+    consider(reason,
+             std::max(get_wait_ns(factor, election_timeout_ns) - duration_ns, kBackoffNs[level] - backoff.elapsed_ns));
+  };
+  // A silent stream also lags and reaches nobody, but that is no other reason.
+  if (stream.silence_ns >= election_timeout_ns / 2) return plan;
+  if (is_complete) {
+    consider_preemption(TakeoverReason::kLag, 1, stream.lag_ns);
+    consider_preemption(TakeoverReason::kStaleness, kStalenessFactor, stream.staleness_ns);
+  }
+  consider_preemption(TakeoverReason::kUndelivered, kUndeliveredFactor, stream.undelivered_ns);
+  return plan;
+}
+
+// A takeover from a running publisher that was undone did not help, and another one soon would not either.
+std::uint32_t raise_backoff_level(const Backoff& backoff, TakeoverReason own_reason) noexcept {
+  const std::uint32_t min_level = own_reason > TakeoverReason::kSilence ? kLongBackoffLevel : 1;
+  return std::clamp<std::uint32_t>(get_level(backoff) + 1, min_level, kBackoffNs.size() - 1);
+}
+
+}  // namespace furlong

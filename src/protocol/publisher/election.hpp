@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "protocol/cluster_config.hpp"
+
+// When a standby starts an epoch. Only availability depends on it: two live epochs both carry true prices.
+// docs/architecture.md has the table of delays.
+namespace furlong {
+
+// The unit of every delay except that of a continuation after silence. The others cost a snapshot, or rest on slower
+// evidence, so a short takeover_timeout does not shorten them.
+[[nodiscard]] inline std::int64_t get_election_timeout_ns(const ClusterConfig& config) noexcept {
+  return std::max(config.takeover_timeout_ns, 50 * kMillisecondNs);
+}
+
+// For how long the stream has failed in each way while the standby's own feed went on.
+struct StreamHealth {
+  std::int64_t silence_ns = 0;              // No host has seen it advance.
+  std::int64_t lag_ns = 0;                  // It has trailed the standby's feed.
+  std::int64_t staleness_ns = 0;            // No other host has been fresh.
+  std::int64_t undelivered_ns = 0;          // Only its publisher's host has seen it advance.
+  std::optional<std::int64_t> handover_ns;  // Its publisher has asked for a takeover that this standby can give.
+  bool has_any_epoch_advanced = false;      // Since this process started.
+  bool has_epoch_advanced = false;          // The current one.
+};
+
+// Of the epoch that the standby would start, relative to the stream.
+enum class Completeness : std::uint8_t { kLess, kSame, kMore };
+
+struct Candidate {
+  Completeness completeness = Completeness::kSame;
+  bool can_continue = false;    // Its epoch would cost readers no gap.
+  bool is_backlog_full = false;  // That will not hold for as long again as the stream has been silent.
+  bool is_first_publisher = false;
+  std::int64_t rank = 0;  // How many other standbys the configuration lists earlier.
+};
+
+// Grows with each displacement that a publisher did not ask for, which shows that takeovers do not help here.
+struct Backoff {
+  std::uint32_t level = 0;
+  std::int64_t elapsed_ns = 0;  // Since the last displacement.
+};
+
+enum class TakeoverReason : std::uint8_t { kHandover, kMoreComplete, kSilence, kLag, kStaleness, kUndelivered };
+
+struct TakeoverPlan {
+  TakeoverReason reason = TakeoverReason::kSilence;
+  std::int64_t delay_ns = 0;  // From now, if the failure lasts. 0: the takeover is due.
+  friend bool operator==(const TakeoverPlan&, const TakeoverPlan&) = default;
+};
+
+// The earliest takeover of a standby whose own feed is live.
+[[nodiscard]] TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stream,
+                                         const Candidate& candidate, const Backoff& backoff) noexcept;
+
+// The level after a displacement. own_reason is that of the epoch that was displaced.
+[[nodiscard]] std::uint32_t raise_backoff_level(const Backoff& backoff, TakeoverReason own_reason) noexcept;
+
+}  // namespace furlong

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <functional>
+#include <utility>
+
+#include "protocol/cluster_config.hpp"
+#include "protocol/status_message.hpp"
+
+namespace furlong {
+
+struct PublisherClocks {
+  std::function<std::int64_t()> get_time_ns;
+  std::function<std::int64_t()> get_wall_time_ns;
+};
+
+// Measures how much later than at its best one feed session arrives, wherever it was held.
+//
+// A message proves that the source's clock has reached its feed time. The best such proof, as an offset from a local
+// clock that runs slow by the drift limit, stays a lower bound of the source's clock for ever.
+class FeedDelay {
+ public:
+  FeedDelay(const ClusterConfig& config, const PublisherClocks& clocks) noexcept : config_(config), clocks_(clocks) {}
+
+  void reset() noexcept { state_ = {}; }
+  // kNoTimeNs until a message has agreed with the wall clock, or a mark has been added.
+  [[nodiscard]] std::int64_t get_clock_offset_ns() const noexcept { return state_.offset_ns; }
+  // `mark` is of this session.
+  void add_mark(const FeedMark& mark) noexcept {
+    if (mark.feed_time_ns > state_.step_time_ns) state_.offset_ns = std::max(state_.offset_ns, mark.clock_offset_ns);
+  }
+
+  // The delay beyond the best one plus max_feed_delay_ns, or 0. arrival_ns may be too early, which gives a lower delay
+  // and the same origin time.
+  [[nodiscard]] std::int64_t measure_excess_ns(std::int64_t feed_time_ns, std::int64_t arrival_ns) noexcept {
+    const std::int64_t delay_ns = get_slow_time_ns(config_, arrival_ns) + state_.offset_ns - feed_time_ns;
+    if (delay_ns >= -kMinImprovementNs && delay_ns <= config_.max_feed_delay_ns) [[likely]] {
+      state_.feed_time_ns = feed_time_ns;
+      state_.has_stood_still = false;
+      return 0;
+    }
+    return measure_with_clocks(feed_time_ns, arrival_ns);
+  }
+
+ private:
+  static constexpr std::int64_t kMinImprovementNs = 20 * kMicrosecondNs;  // A smaller one is not worth a clock reading.
+
+  struct State {
+    std::int64_t offset_ns = kNoTimeNs;
+    std::int64_t feed_time_ns = 0;  // The newest.
+    bool has_stood_still = false;   // It came again after it was late.
+    std::int64_t step_time_ns = 0;  // The first feed time after the last step back of the source's clock.
+  };
+
+  [[nodiscard]] std::int64_t measure_with_clocks(std::int64_t feed_time_ns, std::int64_t arrival_ns) noexcept {
+    const std::int64_t wall_delay_ns = clocks_.get_wall_time_ns() - feed_time_ns;
+    const std::int64_t now_ns = clocks_.get_time_ns();
+    // A running maximum stands still after a step back, which no delay explains, and then resumes at the true time.
+    const bool is_same_time = std::exchange(state_.feed_time_ns, feed_time_ns) == feed_time_ns;
+    if (std::exchange(state_.has_stood_still, is_same_time) && !is_same_time &&
+        std::abs(wall_delay_ns) <= config_.max_feed_delay_ns) {
+      state_.offset_ns = kNoTimeNs;
+      state_.step_time_ns = feed_time_ns;
+    }
+    std::int64_t delay_ns = wall_delay_ns - config_.feed_clock_tolerance_ns - (now_ns - arrival_ns);
+    if (state_.offset_ns != kNoTimeNs || wall_delay_ns <= config_.feed_clock_tolerance_ns) {
+      state_.offset_ns = std::max(state_.offset_ns, feed_time_ns - get_slow_time_ns(config_, now_ns));
+      delay_ns = get_slow_time_ns(config_, arrival_ns) + state_.offset_ns - feed_time_ns;
+    }
+    return std::clamp<std::int64_t>(delay_ns - config_.max_feed_delay_ns, 0, kMaxTimeNs / 2);
+  }
+
+  const ClusterConfig& config_;
+  const PublisherClocks& clocks_;
+  State state_;
+};
+
+}  // namespace furlong

@@ -1,0 +1,111 @@
+#include "protocol/publisher/stream_monitor.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::uint32_t kWitnessCount = 4;
+
+}  // namespace
+
+void StreamMonitor::track_epoch(const StandbyStatus& own) noexcept {
+  if (epoch_ == receiver_.get_epoch()) return;
+  epoch_ = receiver_.get_epoch();
+  for (StallDetector* detector : {&silence_, &lag_, &undelivered_, &staleness_}) detector->start_epoch(own);
+  has_epoch_advanced_ = false;
+  handover_request_ns_ = kNoTimeNs;
+}
+
+void StreamMonitor::on_stream_status(const StatusMessage& status, const StandbyStatus& own,
+                                     std::int64_t now_ns) noexcept {
+  track_epoch(own);
+  if (status.header.epoch != epoch_ || epoch_ == Epoch{}) return;
+  if (stream_.header.epoch != epoch_) {
+    stream_ = status;
+  } else if (status.next_sequence > stream_.next_sequence || status.origin_time_ns > stream_.origin_time_ns) {
+    stream_ = status;
+    has_any_epoch_advanced_ = has_epoch_advanced_ = true;
+  }
+  if (!own.is_mirroring || (status.flags & kOriginFlag) != 0) silence_.on_progress(status, own);
+  lag_.on_progress(status, own);
+  if ((status.flags & kOriginFlag) == 0) undelivered_.on_progress(status, own);
+  if (status.is_fresh != 0) staleness_.on_progress(status, own);
+  if ((status.flags & kHandoverFlag) != 0) {
+    if (now_ns - std::exchange(handover_request_ns_, now_ns) >= election_timeout_ns_)
+      first_handover_request_ns_ = now_ns;
+    held_gap_position_ = (status.flags & kInLossFlag) != 0 ? std::optional(status.feed_position) : std::nullopt;
+  }
+}
+
+Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const noexcept {
+  const FeedPosition& position = own.feed_position;
+  const bool is_same_session = stream_.feed_position.session_id == position.session_id;
+  if (own.complete_from > (is_same_session ? stream_.complete_from : 1)) return Completeness::kLess;
+  if (stream_.header.epoch != epoch_ || own.complete_from >= stream_.complete_from) return Completeness::kSame;
+  // Until its own feed has passed the stream's gap, it may turn out to have the same one.
+  const bool has_passed_gap = is_same_session ? position.next_sequence > stream_.complete_from
+                                              : !is_empty(position) && !own.is_lagging && !own.is_below_floor;
+  return has_passed_gap ? Completeness::kMore : Completeness::kSame;
+}
+
+bool StreamMonitor::can_serve_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept {
+  return now_ns - handover_request_ns_ < election_timeout_ns_ && !own.is_lagging &&
+         compare_completeness(own) != Completeness::kLess &&
+         (!held_gap_position_ || is_earlier(*held_gap_position_, own.feed_position));
+}
+
+void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns) noexcept {
+  // Time during which this process did not run says nothing about the stream.
+  const std::int64_t elapsed_ns = std::min(now_ns - std::exchange(last_check_ns_, now_ns), election_timeout_ns_ / 5);
+  if (own.is_feed_live) {
+    const std::int64_t timeout_ns = own.can_continue ? context_.config.takeover_timeout_ns : election_timeout_ns_;
+    silence_.add_time(std::min(elapsed_ns, timeout_ns / 5), own, timeout_ns / 2);
+    lag_.add_time(elapsed_ns, own, election_timeout_ns_ / 2);
+    undelivered_.add_time(elapsed_ns, own, election_timeout_ns_ / 2);
+  }
+  if (now_ns - own.feed_origin_ns <= context_.config.max_age_ns / 2) staleness_.add_time(elapsed_ns, own, 0);
+
+  const StatusMessage segment = receiver_.describe_stream(now_ns);
+  if (receiver_.is_synchronized()) on_stream_status(segment, own, now_ns);
+  // A new epoch helps the other hosts only if this host's server is up, and if they are not merely waiting: for a
+  // slow transfer, or for a more complete stream to reach their feed position.
+  const bool is_server_down = now_ns - own_server_heard_ns_ > election_timeout_ns_;
+  const bool is_incomplete = compare_completeness(own) == Completeness::kLess;
+  const bool is_stream_awaited = is_incomplete && is_earlier(stream_.feed_position, segment.feed_position);
+  const bool is_recovering = now_ns - receiver_.get_last_recovery_ns() < election_timeout_ns_;
+  if (is_server_down || is_stream_awaited || is_recovering) undelivered_.restart(own);
+  if (is_server_down || is_incomplete || !receiver_.is_synchronized()) staleness_.restart(own);
+}
+
+// This host may be the only one that has lost the stream, and the servers announce too rarely for a short timeout.
+void StreamMonitor::probe_witnesses(std::int64_t now_ns) noexcept {
+  const std::int64_t silence_ns = silence_.get_stall_ns();
+  const bool is_silent = silence_ns >= context_.config.takeover_timeout_ns / 3;
+  const std::int64_t stall_ns = std::max({lag_.get_stall_ns(), undelivered_.get_stall_ns(), staleness_.get_stall_ns()});
+  if (!is_silent && stall_ns < election_timeout_ns_ / 3) return;
+  const std::int64_t interval_ns =
+      is_silent ? std::min(silence_ns, election_timeout_ns_) / 4 : election_timeout_ns_ / 10;
+  if (now_ns - witness_probe_ns_ < interval_ns) return;
+  witness_probe_ns_ = now_ns;
+  ProbeMessage probe{.purpose = ProbePurpose::kWitness};
+  probe.header.epoch = epoch_;
+  const auto host_count = static_cast<std::uint32_t>(context_.config.hosts.size());
+  for (std::uint32_t count = 0; count < std::min(kWitnessCount, host_count); ++count) {
+    witness_index_ = (witness_index_ + 1) % host_count;
+    if (witness_index_ != context_.host_index) context_.send_message(witness_index_, Port::kWriter, probe);
+  }
+}
+
+StreamHealth StreamMonitor::measure_health(const StandbyStatus& own, std::int64_t now_ns) noexcept {
+  track_epoch(own);
+  measure_stalls(own, now_ns);
+  if (own.is_feed_live) probe_witnesses(now_ns);
+  return {silence_.get_stall_ns(),
+          lag_.get_stall_ns(),
+          staleness_.get_stall_ns(),
+          undelivered_.get_stall_ns(),
+          can_serve_handover(own, now_ns) ? std::optional(now_ns - first_handover_request_ns_) : std::nullopt,
+          has_any_epoch_advanced_,
+          has_epoch_advanced_};
+}
+
+}  // namespace furlong

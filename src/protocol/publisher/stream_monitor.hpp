@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/host_context.hpp"
+#include "protocol/publisher/election.hpp"
+#include "protocol/publisher/stall_detector.hpp"
+#include "protocol/receiver/receiver.hpp"
+
+namespace furlong {
+
+// Measures the stream for the election, from a standby's own segment and from what other hosts report of theirs.
+class StreamMonitor {
+ public:
+  StreamMonitor(const HostContext& context, const Receiver& receiver) noexcept
+      : context_(context), receiver_(receiver), election_timeout_ns_(get_election_timeout_ns(context.config)) {}
+
+  // Any host's view of its segment.
+  void on_stream_status(const StatusMessage& status, const StandbyStatus& own, std::int64_t now_ns) noexcept;
+  void on_own_server_heard(std::int64_t now_ns) noexcept { own_server_heard_ns_ = now_ns; }
+  // Call it after draining the sockets. It may send probes to other hosts.
+  [[nodiscard]] StreamHealth measure_health(const StandbyStatus& own, std::int64_t now_ns) noexcept;
+
+  [[nodiscard]] Completeness compare_completeness(const StandbyStatus& own) const noexcept;
+  [[nodiscard]] bool has_any_epoch_advanced() const noexcept { return has_any_epoch_advanced_; }
+
+ private:
+  void track_epoch(const StandbyStatus& own) noexcept;
+  void measure_stalls(const StandbyStatus& own, std::int64_t now_ns) noexcept;
+  void probe_witnesses(std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool can_serve_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept;
+
+  HostContext context_;
+  const Receiver& receiver_;
+  std::int64_t election_timeout_ns_;
+
+  Epoch epoch_;
+  StatusMessage stream_;  // The most advanced report of the newest epoch that has had one.
+  bool has_any_epoch_advanced_ = false;
+  bool has_epoch_advanced_ = false;
+  StallDetector silence_{false};  // Counts progress reported by any host.
+  StallDetector lag_{true};
+  // Leaves out the active publisher's host, which may be publishing to hosts that it cannot give a snapshot.
+  StallDetector undelivered_{false};
+  StallDetector staleness_{false};  // Counts only the other hosts, and only while they are fresh.
+  std::int64_t last_check_ns_ = kNoTimeNs;
+  std::int64_t own_server_heard_ns_ = kNoTimeNs;
+
+  std::int64_t first_handover_request_ns_ = kNoTimeNs;
+  std::int64_t handover_request_ns_ = kNoTimeNs;
+  std::optional<FeedPosition> held_gap_position_;  // The active publisher's own, if it asks because of a feed gap.
+
+  std::uint32_t witness_index_ = 0;
+  std::int64_t witness_probe_ns_ = kNoTimeNs;
+};
+
+}  // namespace furlong

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <tuple>
+
+#include "furlong/clock.hpp"
+#include "furlong/update.hpp"
+
+// The one order of states, which publishers, hosts and readers all enforce without a timeout.
+namespace furlong {
+
+// A private session is one publisher's own numbering of a file, of the generator or of a feed without sequences.
+inline constexpr std::uint64_t kPrivateSessionFlag = std::uint64_t{1} << 63U;
+
+[[nodiscard]] constexpr bool is_private_session(std::uint64_t session_id) noexcept {
+  return (session_id & kPrivateSessionFlag) != 0;
+}
+// As FeedBatch::session_start_ns.
+[[nodiscard]] constexpr std::int64_t make_private_session(std::uint64_t random_seed) noexcept {
+  return static_cast<std::int64_t>(random_seed | kPrivateSessionFlag);
+}
+
+inline constexpr std::int64_t kMaxFeedTimeNs = std::int64_t{1} << 62U;
+
+// After the year 2000, and at most a second ahead. A wrong start in the future would outrank the true sessions.
+[[nodiscard]] constexpr bool is_possible_session_start(std::int64_t start_ns, std::int64_t wall_time_ns) noexcept {
+  return start_ns >= 946'684'800 * kSecondNs && start_ns - kSecondNs <= wall_time_ns;
+}
+
+[[nodiscard]] constexpr bool is_empty(const FeedPosition& position) noexcept {
+  return position.next_sequence == 1 && position.partial_update_count == 0;
+}
+
+// Only an update discards state, so an empty state precedes every other. Two private sessions have no order at all.
+[[nodiscard]] constexpr bool is_earlier(const FeedPosition& position, const FeedPosition& other) noexcept {
+  if (position.session_id == other.session_id) {
+    return std::tie(position.next_sequence, position.partial_update_count) <
+           std::tie(other.next_sequence, other.partial_update_count);
+  }
+  if (is_empty(other) || is_private_session(position.session_id & other.session_id)) return false;
+  return is_empty(position) ||
+         (position.session_id < other.session_id && !is_private_session(other.session_id));
+}
+
+// The high bits of an epoch's counter count an operator's resets of the feed, so a reset reaches every process that
+// hears of the epoch. The low bits hold the wall clock in milliseconds until the year 2527.
+inline constexpr unsigned kResetCountShift = 44;
+
+[[nodiscard]] constexpr std::uint64_t get_reset_count(const Epoch& epoch) noexcept {
+  return epoch.counter >> kResetCountShift;
+}
+
+// Which of two states is the later one.
+struct StateVersion {
+  std::uint64_t reset_count = 0;
+  FeedPosition position;
+
+  [[nodiscard]] constexpr bool may_replace(const StateVersion& current) const noexcept {
+    return reset_count > current.reset_count || !is_earlier(position, current.position);
+  }
+};
+
+}  // namespace furlong
