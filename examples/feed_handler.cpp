@@ -1,4 +1,5 @@
-// A feed handler for a sequenced feed. Run it on each publisher host: one is active, and the others stand by.
+// The smallest feed handler for a sequenced feed; itch/ has one for a real exchange.
+// Run it on each publisher host: one is active, and the others stand by.
 // SIGINT and SIGTERM hand over first. Usage: feed_handler CONFIG [HOST]
 
 #include <furlong/publisher.hpp>
@@ -8,58 +9,82 @@
 #include <csignal>
 #include <exception>
 #include <iostream>
+#include <vector>
 
 namespace {
 
-// Stands in for an exchange, with ten quotes a second for each of IBM and BAC. Content and sequence are functions of
-// the wall clock, so every host gets the same feed. Each event restates its instrument, as a refresh cycle would.
+constexpr std::array kSymbols{"IBM", "BAC"};  // The index is the instrument_id.
+constexpr std::int64_t kSessionDurationNs = 24 * 3600 * furlong::kSecondNs;
+constexpr std::int64_t kMessageIntervalNs = 100 * furlong::kMillisecondNs;
+
+std::int64_t get_wall_time_ns() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+void log_refusal(furlong::PublishResult result) {
+  if (result != furlong::PublishResult::kAccepted) std::cerr << furlong::describe_result(result) << '\n';
+}
+
+// Stands in for an exchange with one session a day, whose ten messages a second each quote IBM and BAC. Content and
+// sequence are functions of the wall clock, so every host gets the same feed.
 class SyntheticFeed {
  public:
-  // The next event, or a heartbeat if none is due. It is valid until the next call.
-  furlong::FeedBatch receive_message() {
+  // Publishes the next message, or the feed's heartbeat if none is due.
+  void publish_next_message(furlong::Publisher& publisher) {
     const std::int64_t poll_time_ns = furlong::get_time_ns();
-    const std::uint64_t first_sequence = 1 + next_event_index_ * kUpdatesPerEvent;
-    if (next_event_index_ > get_current_event_index()) {
+    const std::int64_t wall_time_ns = get_wall_time_ns();
+    if (wall_time_ns < feed_time_ns_ + kMessageIntervalNs) {
       empty_time_ns_ = poll_time_ns;
-      return {kSessionId, first_sequence, empty_time_ns_, {}};
+      log_refusal(
+          publisher.publish_heartbeat({get_session_start_ns(), get_sequence() + 1, wall_time_ns, poll_time_ns}));
+      return;
     }
-    normalize_event(next_event_index_++);
-    // A message arrived after the queue was last found empty. The present time would hide a backlog.
-    return {kSessionId, first_sequence, empty_time_ns_, updates_};
+    feed_time_ns_ += kMessageIntervalNs;
+    // The message arrived after the queue was last found empty. The present time would hide a backlog.
+    const std::vector<furlong::Update> updates = get_sequence() == 1 ? make_state() : make_quotes();
+    log_refusal(
+        publisher.publish_message({get_session_start_ns(), get_sequence(), feed_time_ns_, empty_time_ns_, updates}));
+    if (feed_time_ns_ % furlong::kSecondNs == 0) restate_instruments(publisher);
+  }
+
+  // Supplies what a late start or a feed gap has missed.
+  void restate_instruments(furlong::Publisher& publisher) const {
+    log_refusal(publisher.publish_restatement({get_session_start_ns(), get_sequence() + 1, make_state()}));
   }
 
  private:
-  static constexpr std::array kSymbols{"IBM", "BAC"};  // The index is the instrument_id.
-  static constexpr std::uint64_t kSessionId = 1;
-  static constexpr std::uint64_t kUpdatesPerEvent = 4;
-
-  static std::uint64_t get_current_event_index() {
-    return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(50);
+  [[nodiscard]] std::int64_t get_session_start_ns() const { return feed_time_ns_ - feed_time_ns_ % kSessionDurationNs; }
+  [[nodiscard]] std::uint64_t get_sequence() const {
+    return 1 + feed_time_ns_ % kSessionDurationNs / kMessageIntervalNs;
   }
 
-  void normalize_event(std::uint64_t event_index) {
+  [[nodiscard]] std::vector<furlong::Update> make_quotes() const {
     constexpr furlong::Price kCent = furlong::kPriceScale / 100;
-    const auto id = static_cast<std::uint32_t>(event_index % kSymbols.size());
-    const auto time_ns = static_cast<std::int64_t>(event_index) * 50 * furlong::kMillisecondNs;
-    const furlong::Price bid_price = static_cast<furlong::Price>(10'000 + event_index % 7) * kCent;
-    updates_ = {furlong::make_definition(id, time_ns, furlong::Symbol::parse(kSymbols[id]).value()),
-                furlong::make_status(id, time_ns, furlong::TradingStatus::kTrading),
-                furlong::make_trade_summary(id, 0, {{furlong::kNoPrice, 0}, 0}),
-                furlong::make_quote(id, time_ns, {bid_price, bid_price + kCent, 100, 200})};
+    std::vector<furlong::Update> updates;
+    for (std::uint32_t id = 0; id < kSymbols.size(); ++id) {
+      const furlong::Price bid_price = static_cast<furlong::Price>(10'000 + (get_sequence() + id) % 7) * kCent;
+      updates.push_back(furlong::make_quote(id, feed_time_ns_, {bid_price, bid_price + kCent, 100, 200}));
+    }
+    return updates;
   }
 
-  std::uint64_t next_event_index_ = get_current_event_index() - 1;
+  [[nodiscard]] std::vector<furlong::Update> make_state() const {
+    std::vector<furlong::Update> updates;
+    for (const furlong::Update& quote : make_quotes()) {
+      const std::uint32_t id = quote.instrument_id;
+      updates.push_back(furlong::make_definition(id, feed_time_ns_, furlong::Symbol::parse(kSymbols[id]).value()));
+      updates.push_back(furlong::make_status(id, feed_time_ns_, furlong::TradingStatus::kTrading));
+      updates.push_back(furlong::make_trade_summary(id, 0, {{furlong::kNoPrice, 0}, 0}));
+      updates.push_back(quote);
+    }
+    return updates;
+  }
+
   std::int64_t empty_time_ns_ = furlong::get_time_ns();
-  std::array<furlong::Update, kUpdatesPerEvent> updates_;
+  std::int64_t feed_time_ns_ = get_wall_time_ns() / kMessageIntervalNs * kMessageIntervalNs;  // Of the last message.
 };
 
 volatile std::sig_atomic_t is_stop_requested = 0;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
-
-void publish_next_message(SyntheticFeed& feed, furlong::Publisher& publisher) {
-  const furlong::PublishResult result = publisher.publish(feed.receive_message());
-  if (result != furlong::PublishResult::kAccepted) std::cerr << furlong::describe_result(result) << '\n';
-  publisher.poll();
-}
 
 }  // namespace
 
@@ -71,13 +96,14 @@ int main(int argc, char** argv) try {
   for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, [](int) { is_stop_requested = 1; });
   furlong::Publisher publisher({.config_path = argv[1], .host = argc == 3 ? argv[2] : ""});
   SyntheticFeed feed;
+  feed.restate_instruments(publisher);
   while (is_stop_requested == 0) {
-    publish_next_message(feed, publisher);
+    feed.publish_next_message(publisher);
     if (publisher.is_segment_removed()) return 1;  // A restart creates it again.
   }
   publisher.request_handover();
   const std::int64_t deadline_ns = furlong::get_time_ns() + furlong::kSecondNs;
-  while (publisher.is_active() && furlong::get_time_ns() < deadline_ns) publish_next_message(feed, publisher);
+  while (publisher.is_active() && furlong::get_time_ns() < deadline_ns) feed.publish_next_message(publisher);
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';
   return 1;

@@ -306,7 +306,8 @@ const char* furlong_get_trading_status_name(FurlongTradingStatus status) FURLONG
 
 typedef struct FurlongPublisher FurlongPublisher;
 
-// Never repeat a call because of its result: the valid updates beside an invalid one are published.
+// Never repeat a call because of its result. After the four results that name an invalid update, the call's other
+// updates were published. After the later ones, nothing was.
 typedef enum FurlongPublishResult {
   FURLONG_PUBLISH_ACCEPTED,
   FURLONG_PUBLISH_INVALID_KIND,
@@ -317,16 +318,50 @@ typedef enum FurlongPublishResult {
   FURLONG_PUBLISH_INVALID_ARRIVAL_TIME,
   FURLONG_PUBLISH_SUPERSEDED_SESSION,
   FURLONG_PUBLISH_OUT_OF_SEQUENCE,
+  FURLONG_PUBLISH_INVALID_SESSION_START,
+  FURLONG_PUBLISH_INVALID_FEED_TIME,
+  FURLONG_PUBLISH_FEED_CONFLICT,
 } FurlongPublishResult;
 
-// Consecutive updates of a sequenced upstream feed, or its heartbeat if update_count is 0.
+// feed_message.hpp defines the fields of the next four structs. session_start_ns and feed_time_ns are in nanoseconds
+// since 1970, and arrival_time_ns is on furlong_get_time_ns(). `updates` may be NULL if update_count is 0.
+#define FURLONG_NO_FEED_TIME INT64_C(0)
+
+// One message of the source. Pass every message, also one that yields no update.
 typedef struct FurlongFeedMessage {
-  uint64_t session_id;
-  uint64_t first_sequence;
-  int64_t arrival_time_ns;  // On furlong_get_time_ns(): when the message reached this host, not when it was dequeued.
+  int64_t session_start_ns;
+  uint64_t sequence;
+  int64_t feed_time_ns;
+  int64_t arrival_time_ns;
   const FurlongUpdate* updates;
   size_t update_count;
 } FurlongFeedMessage;
+
+// Consecutive messages that have one update each, and all the same feed time. Without updates it is a heartbeat.
+typedef struct FurlongFeedBatch {
+  int64_t session_start_ns;
+  uint64_t first_sequence;
+  int64_t feed_time_ns;
+  int64_t arrival_time_ns;
+  const FurlongUpdate* updates;
+  size_t update_count;
+} FurlongFeedBatch;
+
+// The source's statement that it has sent nothing from next_sequence on.
+typedef struct FurlongFeedHeartbeat {
+  int64_t session_start_ns;
+  uint64_t next_sequence;
+  int64_t feed_time_ns;  // Or FURLONG_NO_FEED_TIME.
+  int64_t arrival_time_ns;
+} FurlongFeedHeartbeat;
+
+// Current values that are exact after every message below next_sequence. They take no sequence, and make nothing fresh.
+typedef struct FurlongFeedRestatement {
+  int64_t session_start_ns;
+  uint64_t next_sequence;
+  const FurlongUpdate* updates;
+  size_t update_count;
+} FurlongFeedRestatement;
 
 // `host` may be NULL if the file has one publisher host. Returns NULL on failure, and then fills `error` unless that is
 // NULL. Call one of the publish functions or furlong_publisher_poll continuously from then on.
@@ -336,12 +371,22 @@ FurlongPublisher* furlong_publisher_open(const char* config_path, const char* ho
 void furlong_publisher_close(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 
 // For a sequenced feed that every publisher receives.
-FurlongPublishResult furlong_publisher_publish_message(FurlongPublisher* publisher,
-                                                       const FurlongFeedMessage* message) FURLONG_NOEXCEPT;
-// For a feed without sequence numbers. After furlong_publisher_publish_message, it is refused.
+FurlongPublishResult furlong_publisher_publish_feed_message(FurlongPublisher* publisher,
+                                                            const FurlongFeedMessage* message) FURLONG_NOEXCEPT;
+FurlongPublishResult furlong_publisher_publish_feed_batch(FurlongPublisher* publisher,
+                                                          const FurlongFeedBatch* batch) FURLONG_NOEXCEPT;
+FurlongPublishResult furlong_publisher_publish_feed_heartbeat(FurlongPublisher* publisher,
+                                                              const FurlongFeedHeartbeat* heartbeat) FURLONG_NOEXCEPT;
+FurlongPublishResult furlong_publisher_publish_feed_restatement(
+    FurlongPublisher* publisher, const FurlongFeedRestatement* restatement) FURLONG_NOEXCEPT;
+
+// For a feed without sequence numbers. After any of the four calls above, it is refused.
 FurlongPublishResult furlong_publisher_publish(FurlongPublisher* publisher, const FurlongUpdate* updates,
                                                size_t update_count, int64_t arrival_time_ns) FURLONG_NOEXCEPT;
+// In a sequenced feed it states nothing, and only polls.
 void furlong_publisher_publish_heartbeat(FurlongPublisher* publisher, int64_t arrival_time_ns) FURLONG_NOEXCEPT;
+
+// States that the feed lost updates that no jump in a sequence will show.
 void furlong_publisher_publish_feed_gap(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 
 // Does the periodic work without a heartbeat. Returns whether there was any.
@@ -350,6 +395,8 @@ void furlong_publisher_request_handover(FurlongPublisher* publisher) FURLONG_NOE
 void furlong_publisher_request_reload(void) FURLONG_NOEXCEPT;
 bool furlong_publisher_is_active(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 bool furlong_publisher_is_ready(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
+// A static sentence that says why the publisher is not ready, or an empty string.
+const char* furlong_publisher_describe_readiness(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 // True once the segment file was removed or replaced. This host's readers then need a new publisher.
 bool furlong_publisher_is_segment_removed(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 FurlongEpoch furlong_publisher_get_epoch(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;

@@ -29,13 +29,41 @@ FurlongPublisher* furlong_publisher_open(const char* config_path, const char* ho
 
 void furlong_publisher_close(FurlongPublisher* publisher) noexcept { delete publisher; }
 
-FurlongPublishResult furlong_publisher_publish_message(FurlongPublisher* publisher,
-                                                       const FurlongFeedMessage* message) noexcept {
+FurlongPublishResult furlong_publisher_publish_feed_message(FurlongPublisher* publisher,
+                                                            const FurlongFeedMessage* message) noexcept {
   return static_cast<FurlongPublishResult>(
-      publisher->instance.publish(FeedBatch{.session_id = message->session_id,
-                                              .first_sequence = message->first_sequence,
-                                              .arrival_time_ns = message->arrival_time_ns,
-                                              .updates = view_updates(message->updates, message->update_count)}));
+      publisher->instance.publish_message({.session_start_ns = message->session_start_ns,
+                                           .sequence = message->sequence,
+                                           .feed_time_ns = message->feed_time_ns,
+                                           .arrival_time_ns = message->arrival_time_ns,
+                                           .updates = view_updates(message->updates, message->update_count)}));
+}
+
+FurlongPublishResult furlong_publisher_publish_feed_batch(FurlongPublisher* publisher,
+                                                          const FurlongFeedBatch* batch) noexcept {
+  return static_cast<FurlongPublishResult>(
+      publisher->instance.publish_batch({.session_start_ns = batch->session_start_ns,
+                                         .first_sequence = batch->first_sequence,
+                                         .feed_time_ns = batch->feed_time_ns,
+                                         .arrival_time_ns = batch->arrival_time_ns,
+                                         .updates = view_updates(batch->updates, batch->update_count)}));
+}
+
+FurlongPublishResult furlong_publisher_publish_feed_heartbeat(FurlongPublisher* publisher,
+                                                              const FurlongFeedHeartbeat* heartbeat) noexcept {
+  return static_cast<FurlongPublishResult>(
+      publisher->instance.publish_heartbeat({.session_start_ns = heartbeat->session_start_ns,
+                                             .next_sequence = heartbeat->next_sequence,
+                                             .feed_time_ns = heartbeat->feed_time_ns,
+                                             .arrival_time_ns = heartbeat->arrival_time_ns}));
+}
+
+FurlongPublishResult furlong_publisher_publish_feed_restatement(FurlongPublisher* publisher,
+                                                                const FurlongFeedRestatement* restatement) noexcept {
+  return static_cast<FurlongPublishResult>(publisher->instance.publish_restatement(
+      {.session_start_ns = restatement->session_start_ns,
+       .next_sequence = restatement->next_sequence,
+       .updates = view_updates(restatement->updates, restatement->update_count)}));
 }
 
 FurlongPublishResult furlong_publisher_publish(FurlongPublisher* publisher, const FurlongUpdate* updates,
@@ -63,6 +91,12 @@ void furlong_publisher_request_handover(FurlongPublisher* publisher) noexcept {
 bool furlong_publisher_is_active(const FurlongPublisher* publisher) noexcept { return publisher->instance.is_active(); }
 
 bool furlong_publisher_is_ready(const FurlongPublisher* publisher) noexcept { return publisher->instance.is_ready(); }
+
+// describe_readiness returns views of string literals, which are NUL-terminated. An empty view may have no data.
+const char* furlong_publisher_describe_readiness(const FurlongPublisher* publisher) noexcept {
+  const std::string_view text = publisher->instance.describe_readiness();
+  return text.empty() ? "" : text.data();
+}
 
 bool furlong_publisher_is_segment_removed(const FurlongPublisher* publisher) noexcept {
   return publisher->instance.is_segment_removed();

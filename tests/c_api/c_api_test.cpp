@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
@@ -281,26 +282,93 @@ TEST_F(StreamTest, LappedSubscriberGetsAGapAndASnapshot) {
   EXPECT_THAT(events_.changed_instruments, ElementsAre(1));
 }
 
-TEST_F(StreamTest, SequenceJumpIsAFeedGap) {
-  const auto publish_message = [&](std::uint64_t first_sequence, const std::vector<FurlongUpdate>& updates) {
-    const FurlongFeedMessage message{7, first_sequence, furlong_get_time_ns(), updates.data(), updates.size()};
-    EXPECT_EQ(furlong_publisher_publish_message(publisher_, &message), FURLONG_PUBLISH_ACCEPTED);
-  };
-  poll_until([&] {
-    publish_message(1, {});
-    return furlong_publisher_is_ready(publisher_);
-  });
-  publish_message(1, {make_definition(0, "IBM"), make_quote(0)});
-  open_subscriber(0);
-  publish_message(10, {make_quote(0)});
+// A sequenced feed whose message 1 defines and quotes IBM, which has the subscriber's handle 1.
+class SequencedStreamTest : public StreamTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(StreamTest::SetUp());
+    EXPECT_STRNE(furlong_publisher_describe_readiness(publisher_), "");
+    poll_until([&] {
+      EXPECT_EQ(publish_heartbeat(1), FURLONG_PUBLISH_ACCEPTED);
+      return furlong_publisher_is_ready(publisher_);
+    });
+    EXPECT_STREQ(furlong_publisher_describe_readiness(publisher_), "");
+    ASSERT_EQ(publish_message(1, {make_definition(0, "IBM"), make_quote(0)}), FURLONG_PUBLISH_ACCEPTED);
+    open_subscriber(0);
+  }
+
+  static std::int64_t get_wall_time_ns() {
+    return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  }
+
+  FurlongPublishResult publish_message(std::uint64_t sequence, const std::vector<FurlongUpdate>& updates,
+                                       std::int64_t feed_time_ns = get_wall_time_ns()) {
+    const FurlongFeedMessage message{session_start_ns_,     sequence,       feed_time_ns,
+                                     furlong_get_time_ns(), updates.data(), updates.size()};
+    return furlong_publisher_publish_feed_message(publisher_, &message);
+  }
+
+  FurlongPublishResult publish_heartbeat(std::uint64_t next_sequence) {
+    const FurlongFeedHeartbeat heartbeat{session_start_ns_, next_sequence, FURLONG_NO_FEED_TIME, furlong_get_time_ns()};
+    return furlong_publisher_publish_feed_heartbeat(publisher_, &heartbeat);
+  }
+
+  FurlongPublishResult publish_restatement(std::uint64_t next_sequence, const std::vector<FurlongUpdate>& updates) {
+    const FurlongFeedRestatement restatement{session_start_ns_, next_sequence, updates.data(), updates.size()};
+    return furlong_publisher_publish_feed_restatement(publisher_, &restatement);
+  }
+
+  bool has_fresh_quote() {
+    FurlongQuote quote{};
+    return furlong_subscriber_get_fresh_quote(subscriber_, 1, &quote);
+  }
+
+  std::int64_t session_start_ns_ = get_wall_time_ns() - 1'000'000'000;
+};
+
+TEST_F(SequencedStreamTest, MessageTakesOneSequenceAndBatchOneForEachUpdate) {
+  const std::vector updates{make_quote(0), make_quote(0)};
+  EXPECT_EQ(publish_message(2, {}), FURLONG_PUBLISH_ACCEPTED);
+  EXPECT_EQ(publish_message(3, updates), FURLONG_PUBLISH_ACCEPTED);
+  const FurlongFeedBatch batch{session_start_ns_, 4, get_wall_time_ns(), furlong_get_time_ns(), updates.data(), 2};
+  EXPECT_EQ(furlong_publisher_publish_feed_batch(publisher_, &batch), FURLONG_PUBLISH_ACCEPTED);
+  EXPECT_EQ(publish_heartbeat(5), FURLONG_PUBLISH_OUT_OF_SEQUENCE);
+  EXPECT_EQ(publish_heartbeat(6), FURLONG_PUBLISH_ACCEPTED);
+  poll_until_current();
+  EXPECT_EQ(events_.updates.size(), 4);
+  EXPECT_TRUE(events_.gaps.empty());
+}
+
+TEST_F(SequencedStreamTest, SequenceJumpIsAFeedGapThatARestatementRepairs) {
+  EXPECT_EQ(publish_message(10, {make_quote(0)}), FURLONG_PUBLISH_ACCEPTED);
   poll_until_current();
   ASSERT_EQ(events_.gaps.size(), 1);
   EXPECT_EQ(events_.gaps[0].cause, FURLONG_GAP_FEED_GAP);
-  EXPECT_EQ(events_.gaps[0].first_missing_feed_sequence, 3);
+  EXPECT_EQ(events_.gaps[0].first_missing_feed_sequence, 2);
   EXPECT_EQ(events_.gaps[0].next_feed_sequence, 10);
-  FurlongQuote quote{};
-  EXPECT_FALSE(furlong_subscriber_get_fresh_quote(subscriber_, 1, &quote));
+  EXPECT_FALSE(has_fresh_quote());
   EXPECT_FALSE(furlong_delivery_is_fresh(&events_.deliveries.back()));
+
+  const std::vector state{make_definition(0, "IBM"), make_update(0, FURLONG_KIND_STATUS), make_quote(0)};
+  EXPECT_EQ(publish_restatement(10, state), FURLONG_PUBLISH_OUT_OF_SEQUENCE);
+  EXPECT_EQ(publish_restatement(11, state), FURLONG_PUBLISH_ACCEPTED);
+  poll_until([&] { return has_fresh_quote(); });
+}
+
+TEST_F(SequencedStreamTest, WrongUseIsRefusedWithItsCause) {
+  const auto expect_refusal = [](FurlongPublishResult result, FurlongPublishResult expected, const char* text) {
+    EXPECT_EQ(result, expected);
+    EXPECT_THAT(furlong_describe_publish_result(result), HasSubstr(text));
+  };
+  const FurlongUpdate quote = make_quote(0);
+  expect_refusal(furlong_publisher_publish(publisher_, &quote, 1, furlong_get_time_ns()),
+                 FURLONG_PUBLISH_INVALID_SEQUENCE, "sequence");
+  expect_refusal(publish_message(2, {quote}, furlong_get_time_ns()), FURLONG_PUBLISH_INVALID_FEED_TIME, "feed_time_ns");
+  expect_refusal(publish_message(1, {quote}), FURLONG_PUBLISH_FEED_CONFLICT, "reset");
+  --session_start_ns_;
+  expect_refusal(publish_message(2, {quote}), FURLONG_PUBLISH_SUPERSEDED_SESSION, "session");
+  session_start_ns_ = 7;
+  expect_refusal(publish_message(2, {quote}), FURLONG_PUBLISH_INVALID_SESSION_START, "session_start_ns");
 }
 
 TEST_F(StreamTest, PublisherReportsARemovedSegment) {
