@@ -13,7 +13,7 @@
 #include <map>
 #include <thread>
 
-#include "cli/handover_pipe.hpp"
+#include "node/control_pipe.hpp"
 #include "config/config.hpp"
 #include "furlong/subscriber.hpp"
 #include "metrics/statistics_file.hpp"
@@ -73,7 +73,7 @@ void measure_event(const ClusterConfig& cluster, std::string_view event, std::ve
   for (Reader& reader : readers) waiting.emplace_back(&reader)->last_live_ns = get_time_ns();
   const Epoch old_epoch = readers.front().subscriber.get_epoch();
   if (event == "handover") {
-    HandoverPipe::send_request(cluster, *active.host);
+    ControlPipe::send_request(cluster, *active.host, kHandoverRequest);
   } else {
     kill(active.process_id, event == "SIGTERM" ? SIGTERM : SIGKILL);
   }

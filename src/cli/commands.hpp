@@ -20,5 +20,6 @@ void add_publisher_command(CLI::App& app);
 void add_receiver_command(CLI::App& app);
 void add_recovery_command(CLI::App& app);
 void add_handover_command(CLI::App& app);
+void add_reset_feed_command(CLI::App& app);
 
 }  // namespace furlong

@@ -41,6 +41,7 @@ bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live) noexcep
   const std::uint64_t cursor = view_ ? view_->load_cursor() : 0;
   const bool is_idle = std::exchange(checked_cursor_, cursor) == cursor;
   if (is_live && !is_idle) return false;
+  if (view_ && !is_behind_earlier_segments()) version_ = view_->read_last_state().get_version();
   // A mapping keeps a removed file's memory allocated, and the next writer may need it. While the old writer still
   // writes, its prices are good.
   const bool is_released = is_idle && provider_->release_removed_segment();
@@ -52,6 +53,11 @@ bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live) noexcep
     error_ = error.what();
     return is_released;
   }
+}
+
+bool SegmentAttachment::is_behind_earlier_segments() const noexcept {
+  const std::optional<StreamState> state = view_ ? std::optional(view_->read_last_state()) : std::nullopt;
+  return !state || state->epoch == Epoch{} || !state->get_version().may_replace(version_);
 }
 
 void SegmentAttachment::reject_segment(const std::exception& error) noexcept {

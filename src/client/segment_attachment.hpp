@@ -32,6 +32,8 @@ class SegmentAttachment {
   [[nodiscard]] bool is_real_time() const noexcept { return is_real_time_; }
   // Why the current segment is not attached. Empty if it is.
   [[nodiscard]] std::string describe_problem() const;
+  // True until the segment has reached the feed position of those that it replaced.
+  [[nodiscard]] bool is_behind_earlier_segments() const noexcept;
 
  private:
   void publish_counters();
@@ -44,6 +46,7 @@ class SegmentAttachment {
   bool is_real_time_;
   std::optional<SegmentView> view_;
   std::uint64_t checked_cursor_ = 0;
+  StateVersion version_;  // The latest of any segment, as of the last check that could replace it.
   std::int64_t next_check_ns_ = kNoTimeNs;
   std::string error_;
 

@@ -25,12 +25,6 @@ constexpr std::int64_t kFastPollNs = 20 * kMicrosecondNs;
 // A conflating poll ends after this much time in callbacks, which bounds what they add to the age of a state.
 constexpr std::int64_t kMaxChangeDeliveryNs = 20 * kMicrosecondNs;
 
-bool may_precede(const SegmentView& view, const FeedPosition& position) noexcept {
-  const std::optional<StreamState> head = view.read_head();
-  return !head || (head->feed_session_id == position.session_id &&
-                   head->get_feed_position().next_sequence < position.next_sequence);
-}
-
 bool is_segment_fresh(const SegmentView& view, std::int64_t max_age_ns, std::int64_t now_ns) noexcept {
   const std::optional<StreamState> head = view.read_head();
   if (!head || !head->clock_bound.is_known()) return false;
@@ -232,15 +226,14 @@ PollStep SubscriberCore::recover() noexcept {
   const bool accepts_lower_epoch = batch_.status != Status::kLive &&
                                    now_ns_ - status_.get_stale_since_ns() >= kLowerEpochDelayNs &&
                                    is_segment_fresh(*view, batch_.max_age_ns, start_ns);
-  // It has also forgotten its feed position, so it can follow a publisher whose feed is late. A feed that restarted
-  // under its session id looks the same, so this wait has the same limit.
-  const bool is_behind = has_new_segment_ && may_precede(*view, previous.get_feed_position());
+  // It has also forgotten its feed position, so it can follow a publisher whose feed is late.
+  const bool is_behind = has_new_segment_ && segment_.is_behind_earlier_segments();
   if (subscription_.has_additions()) {
     subscription_.follow_all_additions();
     snapshot_.reserve(view->get_geometry().max_instruments);
   }
   const std::optional<StreamState> state =
-      is_behind && !accepts_lower_epoch ? std::nullopt : snapshot_.take(*view, previous, accepts_lower_epoch);
+      is_behind ? std::nullopt : snapshot_.take(*view, previous, accepts_lower_epoch);
   batch_.user_values = state && view->get_geometry().user_kind_count != 0 ? &table_.get_user_values() : nullptr;
   publish_instruments();
   now_ns_ = batch_.clock();

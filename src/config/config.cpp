@@ -136,7 +136,11 @@ Config parse_config(std::string_view text, const std::string& path) {
   read_recovery(root.get_table("recovery"), cluster);
   read_failover(root.get_table("failover"), cluster);
   ConfigTable feed_table = root.get_table("feed");
-  config.has_feed_table = root.has_key("feed");
+  feed_table.read_duration("max_delay", cluster.max_feed_delay_ns, {0, 60 * kSecondNs});
+  feed_table.read_duration("clock_tolerance", cluster.feed_clock_tolerance_ns, {0, 3600 * kSecondNs});
+  // A linked handler's file may have these two keys alone.
+  const std::size_t shared_key_count = feed_table.has_key("max_delay") + feed_table.has_key("clock_tolerance");
+  config.has_feed_table = root.has_key("feed") && (shared_key_count == 0 || feed_table.get_key_count() > shared_key_count);
   if (config.has_feed_table) config.feed = read_feed(std::move(feed_table), cluster.max_instruments);
   config.feed.user_kind_count = cluster.user_kind_count;
   config.metrics = read_metrics(root.get_table("metrics"), cluster);
@@ -174,7 +178,7 @@ const HostConfig& find_host(const ClusterConfig& cluster, const std::string& nam
 }
 
 const HostConfig& find_publisher_host(const ClusterConfig& cluster, const std::string& name) {
-  if (name.empty() && std::ranges::count_if(cluster.hosts, &HostConfig::is_publisher) == 1) {
+  if (name.empty() && cluster.count_publishers() == 1) {
     return *std::ranges::find_if(cluster.hosts, &HostConfig::is_publisher);
   }
   if (!name.empty() && find_host(cluster, name).is_publisher) return find_host(cluster, name);
@@ -183,7 +187,7 @@ const HostConfig& find_publisher_host(const ClusterConfig& cluster, const std::s
 }
 
 bool has_standby_host(const ClusterConfig& cluster) {
-  return std::ranges::count_if(cluster.hosts, &HostConfig::is_publisher) > 1;
+  return cluster.count_publishers() > 1;
 }
 
 std::string describe_host_address(const ClusterConfig& cluster, std::uint32_t address) {

@@ -16,13 +16,21 @@ std::string_view describe_result(PublishResult result) noexcept {
     case PublishResult::kInvalidStatus:
       return "status must be a TradingStatus value";
     case PublishResult::kInvalidSequence:
-      return "first_sequence must be at least 1 and below 2^62, and a sequenced feed must number every update";
+      return "a sequence must be at least 1 and below 2^62, and a sequenced feed must number every message";
     case PublishResult::kInvalidArrivalTime:
       return "arrival_time_ns must be a past time on furlong::get_time_ns()";
     case PublishResult::kSupersededSession:
-      return "session_id was superseded by a later session; stop its sender, or restart that with a new session_id";
+      return "a session with a later session_start_ns has begun; stop this source, or run `furlong reset-feed` if that "
+             "session was a mistake";
     case PublishResult::kOutOfSequence:
-      return "session_id and first_sequence neither continue the feed nor repeat it";
+      return "a heartbeat or a restatement must have the feed's session_start_ns and next sequence";
+    case PublishResult::kInvalidSessionStart:
+      return "session_start_ns must be a past wall-clock time in nanoseconds since 1970";
+    case PublishResult::kInvalidFeedTime:
+      return "feed_time_ns must be a time in nanoseconds since 1970, and not before session_start_ns";
+    case PublishResult::kFeedConflict:
+      return "feed_time_ns must not decrease with the sequence, so the source has probably restarted under the same "
+             "session_start_ns; restart it with a later one, or run `furlong reset-feed`";
   }
   return "invalid result";
 }

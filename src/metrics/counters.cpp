@@ -107,6 +107,10 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
     {kRecoveryOverruns, "recovery_overruns", "Transfers that overran the link and were then paced", kTotal, kWriters},
     {kRedundantCopies, "redundant_copies", "Earlier sends that each live send repeats against loss", kGauge,
      kPublisher},
+    {kFeedConflict, "feed_conflict", "1 while the feed's session has contradicted itself", kGauge, kPublisher},
+    {kFeedExcessDelayNs, "feed_excess_delay_ns", "Age that the feed's delay adds to its last message", kGauge,
+     kPublisher},
+    {kStandbyReadiness, "standby_readiness", "Why a takeover would not continue the stream, or 0", kGauge, kPublisher},
 });
 static_assert(kDescriptions.size() <= Counters::kCapacity);
 

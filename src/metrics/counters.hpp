@@ -105,6 +105,9 @@ enum class Counter : std::uint8_t {
   kRecoveryOverruns,
   // Publisher
   kRedundantCopies,
+  kFeedConflict,
+  kFeedExcessDelayNs,
+  kStandbyReadiness,
 };
 
 struct CounterDescription {

@@ -48,7 +48,7 @@ constexpr auto kLogRules = std::to_array<LogRule>({
     {kFeedDatagramsDropped, kWarning, kErrorIntervalNs, "dropped invalid upstream datagrams"},
     {kUpdatesRejected, kWarning, kErrorIntervalNs,
      "the feed has invalid updates; check max_instruments and user_kind_count"},
-    {kFeedRestarts, kWarning, kErrorIntervalNs, "the feed restarted under a session id that it had used"},
+    {kFeedResets, kWarning, kErrorIntervalNs, "an operator reset the feed"},
     {kFeedMessagesIgnored, kWarning, kErrorIntervalNs,
      "ignored feed messages of a superseded session or out of sequence; check for a second sender"},
     {kSenderJumps, kWarning, kErrorIntervalNs, "the sender thread was lapped, so every host needs a snapshot"},

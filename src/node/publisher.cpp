@@ -1,25 +1,10 @@
 #include "furlong/publisher.hpp"
 
-#include <atomic>
-#include <chrono>
-#include <stdexcept>
-#include <thread>
-
 #include "config/config.hpp"
-#include "node/idle.hpp"
-#include "node/node_monitor.hpp"
-#include "node/sender_thread.hpp"
-#include "node/writer_host.hpp"
-#include "os/service_notification.hpp"
-#include "protocol/publisher/publisher_loop.hpp"
+#include "node/publisher_node.hpp"
 
 namespace furlong {
 namespace {
-
-std::uint64_t get_wall_time_ms() {
-  const auto time = std::chrono::system_clock::now().time_since_epoch();
-  return std::max<std::int64_t>(std::chrono::duration_cast<std::chrono::milliseconds>(time).count(), 0);
-}
 
 // Nothing shows that two feed handlers normalize alike, so neither may publish under the other's numbers.
 ClusterConfig load_linked_config(const std::string& path) {
@@ -30,128 +15,78 @@ ClusterConfig load_linked_config(const std::string& path) {
 
 }  // namespace
 
-class Publisher::Implementation {
+class Publisher::Implementation : public PublisherNode {
  public:
-  Implementation(const ClusterConfig& config, const HostConfig& host, bool notifies_supervisor)
-      : host_(config, host, Role::kPublisher),
-        core_(host_.get_context(), host_.get_writer(), {.get_wall_time_ms = get_wall_time_ms}, get_time_ns()),
-        loop_(host_.get_loop_context(), core_),
-        sender_thread_(host_.get_context(), host_.get_reloader(), host_.get_segment_file().get_view()),
-        monitor_(host_.get_statistics_file(), host_.get_reloader(),
-                 {&host_.get_writer_socket(), &sender_thread_.get_socket()}, &host_.get_segment_file(),
-                 [this, notifies_supervisor] { run_periodic_task(notifies_supervisor); }) {
-    pin_thread(host.writer_cpu, "writer_cpu");
-    while (core_.is_listening(get_time_ns())) {
-      if (!poll()) std::this_thread::sleep_for(std::chrono::microseconds(100));
-    }
-    has_progress_ = false;  // The watchdog starts at the handler's first call, after the rest of its set-up.
-    is_constructed_ = true;
-  }
+  using PublisherNode::PublisherNode;
 
-  PublishResult publish(const FeedBatch& message) noexcept {
-    const std::int64_t now_ns = estimate_time_ns(message.arrival_time_ns, message.updates.size());
-    const PublishResult result = core_.publish(message, now_ns);
-    loop_.on_feed_message(now_ns);
-    has_progress_.store(true, std::memory_order_relaxed);
-    return result;
-  }
-
-  PublishResult publish_sequenced(const FeedBatch& message) noexcept {
+  template <auto Admit, typename Call>
+  PublishResult publish_sequenced(const Call& call, std::int64_t arrival_time_ns, std::size_t update_count) noexcept {
+    // A negative start would pass as a private session.
+    if (call.session_start_ns < 0) [[unlikely]]
+      return PublishResult::kInvalidSessionStart;
     is_sequenced_ = true;
-    return publish(message);
-  }
-
-  void publish_heartbeat(std::int64_t arrival_time_ns) noexcept {
-    if (is_sequenced_) {
-      core_.get_admission().admit_heartbeat(arrival_time_ns, estimate_time_ns(arrival_time_ns));
-      poll();
-    } else {
-      static_cast<void>(publish_unsequenced({}, arrival_time_ns));
-    }
-  }
-
-  // A sequenced feed's next message shows the extent of the loss.
-  void publish_feed_gap() noexcept {
-    if (is_sequenced_) {
-      core_.get_admission().report_loss();
-      return;
-    }
-    ++next_position_.next_sequence;
-    publish_heartbeat(get_time_ns());
+    return admit_call(arrival_time_ns, update_count,
+                      [&](FeedAdmission& admission, std::int64_t now_ns) { return (admission.*Admit)(call, now_ns); });
   }
 
   // Refused updates take their sequences too, which makes them a feed gap.
   PublishResult publish_unsequenced(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
-    const std::uint64_t first_sequence = is_sequenced_ ? 0 : next_position_.next_sequence;
-    next_position_.next_sequence += updates.size();
-    return publish({next_position_.session_id, first_sequence, arrival_time_ns, updates});
+    if (is_sequenced_) [[unlikely]] {
+      if (!updates.empty()) publish_feed_gap();
+      poll();
+      return PublishResult::kInvalidSequence;
+    }
+    const std::uint64_t first_sequence = std::exchange(next_sequence_, next_sequence_ + updates.size());
+    return publish_batch({private_session_, first_sequence, kNoFeedTime, arrival_time_ns, updates});
   }
 
-  bool poll() noexcept {
-    has_progress_.store(true, std::memory_order_relaxed);
-    return loop_.poll();
+  void publish_feed_gap() noexcept {
+    // An unsequenced feed has no session before its first call.
+    if (!is_sequenced_) static_cast<void>(publish_batch({private_session_, ++next_sequence_, kNoFeedTime, get_time_ns()}));
+    else
+      static_cast<void>(admit_call(get_time_ns(), 0, [](FeedAdmission& admission, std::int64_t now_ns) {
+        admission.report_loss(now_ns);
+        return PublishResult::kAccepted;
+      }));
   }
-
-  [[nodiscard]] PublisherCore& get_core() noexcept { return core_; }
-  [[nodiscard]] const WriterHost& get_host() const noexcept { return host_; }
-  [[nodiscard]] const NodeMonitor& get_monitor() const noexcept { return monitor_; }
 
  private:
-  // On the monitor's thread.
-  void run_periodic_task(bool notifies_supervisor) noexcept {
-    host_.follow_interfaces();
-    sender_thread_.follow_interfaces();
-    if (!notifies_supervisor || !is_constructed_ || !has_progress_.exchange(false, std::memory_order_relaxed)) return;
-    notifier_.send_state(std::exchange(is_ready_reported_, true) ? "WATCHDOG=1" : "READY=1");
-  }
-
-  // Reading the clock costs more than publishing an update. An arrival time is never in the future, so one that is
-  // shortly after the last reading is a better estimate than that reading, and a wrong one errs by at most the limit.
-  std::int64_t estimate_time_ns(std::int64_t arrival_time_ns, std::size_t update_count = 0) noexcept {
-    constexpr std::int64_t kMaxEstimateNs = 5 * kMicrosecondNs;
-    constexpr std::uint32_t kMaxEstimateCount = 64;
-    constexpr std::uint32_t kMaxBacklogCount = 8;  // Of calls, and of the updates of each.
-    ++estimate_count_;
-    if ((arrival_time_ns > clock_reading_ns_ - kMaxEstimateNs ||
-         (!core_.is_active() && estimate_count_ < kMaxBacklogCount && update_count <= kMaxBacklogCount)) &&
-        arrival_time_ns < clock_reading_ns_ + kMaxEstimateNs && estimate_count_ < kMaxEstimateCount) [[likely]] {
-      return std::max(arrival_time_ns, clock_reading_ns_);
-    }
-    estimate_count_ = 0;
-    return clock_reading_ns_ = get_time_ns();
-  }
-
-  WriterHost host_;
-  PublisherCore core_;
-  PublisherLoop loop_;
-  // In a session of this object's own, until the first FeedBatch makes the feed a sequenced one.
-  FeedPosition next_position_{.session_id = generate_random_seed()};
+  std::int64_t private_session_ = make_private_session(generate_random_seed());
+  std::uint64_t next_sequence_ = 1;
   bool is_sequenced_ = false;
-  std::int64_t clock_reading_ns_ = kNoTimeNs;
-  std::uint32_t estimate_count_ = 0;
-  std::atomic<bool> has_progress_ = false;
-  std::atomic<bool> is_constructed_ = false;
-  bool is_ready_reported_ = false;
-  ServiceNotifier notifier_;
-  SenderThread sender_thread_;
-  NodeMonitor monitor_;
 };
 
 Publisher::Publisher(const PublisherOptions& options) {
   const ClusterConfig config = load_linked_config(options.config_path);
-  implementation_ =
-      std::make_unique<Implementation>(config, find_publisher_host(config, options.host), options.notifies_supervisor);
+  implementation_ = std::make_unique<Implementation>(config, find_publisher_host(config, options.host),
+                                                     PublisherNode::Options{options.notifies_supervisor});
 }
 
 Publisher::Publisher(const ClusterConfig& config, const std::string& host)
-    : implementation_(std::make_unique<Implementation>(config, find_publisher_host(config, host), false)) {}
+    : implementation_(
+          std::make_unique<Implementation>(config, find_publisher_host(config, host), PublisherNode::Options{})) {}
 
 Publisher::Publisher(Publisher&&) noexcept = default;
 Publisher& Publisher::operator=(Publisher&&) noexcept = default;
 Publisher::~Publisher() = default;
 
-PublishResult Publisher::publish(const FeedBatch& message) noexcept {
-  return implementation_->publish_sequenced(message);
+PublishResult Publisher::publish_message(const FeedMessage& message) noexcept {
+  return implementation_->publish_sequenced<&FeedAdmission::admit_message>(message, message.arrival_time_ns,
+                                                                           message.updates.size());
+}
+
+PublishResult Publisher::publish_batch(const FeedBatch& batch) noexcept {
+  return implementation_->publish_sequenced<&FeedAdmission::admit_batch>(batch, batch.arrival_time_ns,
+                                                                         batch.updates.size());
+}
+
+PublishResult Publisher::publish_heartbeat(const FeedHeartbeat& heartbeat) noexcept {
+  return implementation_->publish_sequenced<&FeedAdmission::admit_heartbeat>(heartbeat, heartbeat.arrival_time_ns, 0);
+}
+
+PublishResult Publisher::publish_restatement(const FeedRestatement& restatement) noexcept {
+  return implementation_->publish_sequenced<&FeedAdmission::admit_restatement>(restatement, get_time_ns(),
+                                                                               restatement.updates.size());
 }
 
 PublishResult Publisher::publish(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
@@ -159,14 +94,14 @@ PublishResult Publisher::publish(std::span<const Update> updates, std::int64_t a
 }
 
 void Publisher::publish_heartbeat(std::int64_t arrival_time_ns) noexcept {
-  implementation_->publish_heartbeat(arrival_time_ns);
+  static_cast<void>(implementation_->publish_unsequenced({}, arrival_time_ns));
 }
 
 void Publisher::publish_feed_gap() noexcept { implementation_->publish_feed_gap(); }
 
 bool Publisher::poll() noexcept { return implementation_->poll(); }
 
-void Publisher::request_handover() noexcept { implementation_->get_core().request_handover(get_time_ns()); }
+void Publisher::request_handover() noexcept { implementation_->request_handover(); }
 
 void Publisher::request_reload() noexcept { ReloadListener::request_reload(); }
 
@@ -174,13 +109,17 @@ bool Publisher::is_active() const noexcept { return implementation_->get_core().
 
 bool Publisher::is_ready() const noexcept { return implementation_->get_core().is_ready(); }
 
+std::string_view Publisher::describe_readiness() const noexcept {
+  return furlong::describe_readiness(implementation_->get_core().get_readiness());
+}
+
 Epoch Publisher::get_epoch() const noexcept { return implementation_->get_host().get_writer().get_state().epoch; }
 
 std::uint64_t Publisher::get_sequence() const noexcept {
   return implementation_->get_host().get_writer().get_state().next_sequence - 1;
 }
 
-bool Publisher::is_segment_removed() const noexcept { return implementation_->get_monitor().is_segment_removed(); }
+bool Publisher::is_segment_removed() const noexcept { return implementation_->is_segment_removed(); }
 
 Counters& Publisher::get_counters() noexcept { return implementation_->get_host().get_context().counters; }
 

@@ -138,7 +138,7 @@ void remove_unused_stream_files(const std::string& directory, const std::string&
   const FileDescriptor lock(open(get_stream_path(directory, stream, ".lock").c_str(), O_RDWR | kOpenFlags));
   if (lock.is_open() ? flock(lock.get(), LOCK_EX | LOCK_NB) != 0 : errno != ENOENT) return;
   if (!read_statistics(directory, stream).empty()) return;
-  for (const char* suffix : {".segment", ".handover", ".statistics", ".lock"}) {
+  for (const char* suffix : {".segment", ".control", ".statistics", ".lock"}) {
     std::filesystem::remove_all(get_stream_path(directory, stream, suffix));
   }
 }

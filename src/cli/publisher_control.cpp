@@ -1,0 +1,110 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <memory>
+#include <thread>
+
+#include "cli/commands.hpp"
+#include "cli/duration_option.hpp"
+#include "cli/host_selection.hpp"
+#include "config/config.hpp"
+#include "metrics/statistics_file.hpp"
+#include "node/control_pipe.hpp"
+#include "transport/udp/address.hpp"
+
+namespace furlong {
+namespace {
+
+struct ControlOptions {
+  HostArguments host;
+  std::int64_t timeout_ns = 3 * kSecondNs;
+};
+
+std::unique_ptr<Counters> find_publisher_counters(const ClusterConfig& cluster, const HostConfig& host) {
+  std::vector<ProcessStatistics> processes = read_statistics(host.directory, cluster.stream);
+  const auto publisher = std::ranges::find(processes, Role::kPublisher, &ProcessStatistics::role);
+  return publisher != processes.end() ? std::move(publisher->counters) : nullptr;
+}
+
+std::uint64_t read_publisher_counter(const ClusterConfig& cluster, const HostConfig& host, Counter counter) {
+  const std::unique_ptr<Counters> counters = find_publisher_counters(cluster, host);
+  if (!counters) {
+    throw std::runtime_error(
+        fmt::format(R"(no publisher of host "{}" is running: directory={})", host.name, host.directory));
+  }
+  return (*counters)[counter].get();
+}
+
+// False if `counter` keeps its value for timeout_ns.
+bool send_and_await_change(const ClusterConfig& cluster, const HostConfig& host, std::uint8_t request, Counter counter,
+                           std::int64_t timeout_ns) {
+  const std::uint64_t value = read_publisher_counter(cluster, host, counter);
+  ControlPipe::send_request(cluster, host, request);
+  const std::int64_t deadline_ns = get_time_ns() + timeout_ns;
+  while (read_publisher_counter(cluster, host, counter) == value) {
+    if (get_time_ns() > deadline_ns) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+  return true;
+}
+
+// Among several hosts on this machine, the default is the active publisher's.
+const HostConfig& select_publisher(const ClusterConfig& cluster, const std::string& name) {
+  for (const HostConfig& host : cluster.hosts) {
+    if (!name.empty() || !host.is_publisher || !find_interface(host.address)) continue;
+    const std::unique_ptr<Counters> counters = find_publisher_counters(cluster, host);
+    if (counters && (*counters)[Counter::kIsActive].get() != 0) return host;
+  }
+  return find_publisher_host(cluster, select_host(cluster, name).name);
+}
+
+void run_handover(const ControlOptions& options) {
+  const ClusterConfig cluster = load_config(options.host.config_path).cluster;
+  if (!has_standby_host(cluster)) {
+    throw ConfigError(fmt::format("{}: a handover needs a second publisher host", options.host.config_path));
+  }
+  const HostConfig& host = select_publisher(cluster, options.host.host_name);
+  if (read_publisher_counter(cluster, host, Counter::kIsActive) == 0) {
+    fmt::print("host {} is already a standby\n", host.name);
+    return;
+  }
+  if (!send_and_await_change(cluster, host, kHandoverRequest, Counter::kIsActive, options.timeout_ns)) {
+    throw std::runtime_error(fmt::format(
+        R"(no standby took over within {}, and host "{}" is still active; check the standby with `furlong top`)",
+        format_duration(options.timeout_ns), host.name));
+  }
+  fmt::print("host {} handed over, and is now a standby\n", host.name);
+}
+
+void run_feed_reset(const ControlOptions& options) {
+  const ClusterConfig cluster = load_config(options.host.config_path).cluster;
+  const HostConfig& host = select_publisher(cluster, options.host.host_name);
+  if (!send_and_await_change(cluster, host, kFeedResetRequest, Counter::kFeedResets, options.timeout_ns)) {
+    throw std::runtime_error(fmt::format(R"(the publisher of host "{}" did not answer within {}; it resets the feed when it runs again)",
+                                         host.name, format_duration(options.timeout_ns)));
+  }
+  fmt::print("host {} reset the feed; every host now accepts the next session that it publishes\n", host.name);
+}
+
+}  // namespace
+
+void add_handover_command(CLI::App& app) {
+  const auto options = std::make_shared<ControlOptions>();
+  CLI::App& command =
+      *app.add_subcommand("handover", "Make the active publisher on this machine hand over to a standby");
+  add_host_arguments(command, options->host);
+  add_duration_option(command, "--timeout", options->timeout_ns, "How long to wait for the standby");
+  command.callback([options] { run_handover(*options); });
+}
+
+void add_reset_feed_command(CLI::App& app) {
+  const auto options = std::make_shared<ControlOptions>();
+  CLI::App& command = *app.add_subcommand(
+      "reset-feed", "Make every host forget its prices and feed position, after a feed conflict or a wrong session");
+  add_host_arguments(command, options->host);
+  add_duration_option(command, "--timeout", options->timeout_ns, "How long to wait for the publisher");
+  command.callback([options] { run_feed_reset(*options); });
+}
+
+}  // namespace furlong

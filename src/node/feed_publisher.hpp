@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "config/config.hpp"
+#include "node/feed_prefetcher.hpp"
+#include "node/idle.hpp"
+#include "node/publisher_node.hpp"
+
+namespace furlong {
+
+// The loop of `furlong publisher`: it passes the configured feed to a PublisherNode.
+class FeedPublisher {
+ public:
+  // Loads a feed file, so that neither its errors nor its loading time affect the stream. The arguments must outlive it.
+  FeedPublisher(const Config& config, const HostConfig& host);
+
+  // Opens the segment and the sockets, and pins the calling thread. Call it before the functions below.
+  void start();
+  // The critical path: it neither allocates nor logs. Throws std::runtime_error if the segment file was removed.
+  void poll_feed();
+  // Polls until a standby has taken over, for at most a second.
+  void hand_over();
+  // For another thread: logs refusals. False if the feed has to be opened again.
+  [[nodiscard]] bool check_feed();
+
+ private:
+  const Config& config_;
+  const HostConfig& host_;
+  bool is_feed_shared_;
+  std::int64_t private_session_ = make_private_session(generate_random_seed());
+  std::unique_ptr<PublisherNode> node_;
+  std::unique_ptr<FeedSource> source_;  // It may refer to the node's counters.
+  std::unique_ptr<FeedPrefetcher> prefetcher_;
+  Idler idler_;
+  bool is_source_started_ = false;
+  std::atomic<PublishResult> last_rejection_{PublishResult::kAccepted};
+  PublishResult logged_rejection_ = PublishResult::kAccepted;
+};
+
+}  // namespace furlong

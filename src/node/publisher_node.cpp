@@ -1,0 +1,55 @@
+#include "node/publisher_node.hpp"
+
+#include <chrono>
+#include <thread>
+
+#include "feed/wall_clock.hpp"
+#include "node/idle.hpp"
+
+namespace furlong {
+
+PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host, const Options& options)
+    : host_(config, host, Role::kPublisher),
+      control_pipe_(config, host),
+      core_(host_.get_context(), host_.get_writer(),
+            {.get_time_ns = get_time_ns, .get_wall_time_ns = get_wall_time_ns, .is_feed_shared = options.is_feed_shared},
+            get_time_ns()),
+      loop_(host_.get_loop_context(), core_),
+      sender_thread_(host_.get_context(), host_.get_reloader(), host_.get_segment_file().get_view()),
+      monitor_(host_.get_statistics_file(), host_.get_reloader(),
+               {&host_.get_writer_socket(), &sender_thread_.get_socket()}, &host_.get_segment_file(),
+               [this, options] { run_periodic_task(options.notifies_supervisor); }) {
+  pin_thread(host.writer_cpu, "writer_cpu");
+  while (core_.is_listening(get_time_ns())) {
+    if (!poll()) std::this_thread::sleep_for(std::chrono::microseconds(100));
+  }
+  has_progress_ = false;  // The watchdog starts at the handler's first call, after the rest of its set-up.
+  is_constructed_ = true;
+}
+
+PublishResult PublisherNode::publish_batch(const FeedBatch& batch) noexcept {
+  return admit_call(batch.arrival_time_ns, batch.updates.size(),
+                    [&](FeedAdmission& admission, std::int64_t now_ns) { return admission.admit_batch(batch, now_ns); });
+}
+
+bool PublisherNode::poll() noexcept {
+  finish_call();
+  return loop_.poll();
+}
+
+void PublisherNode::serve_requests() noexcept {
+  const std::uint8_t requests = requests_.exchange(0);
+  if ((requests & kFeedResetRequest) != 0) core_.reset_feed(get_time_ns());
+  if ((requests & kHandoverRequest) != 0) request_handover();
+}
+
+// On the monitor's thread.
+void PublisherNode::run_periodic_task(bool notifies_supervisor) noexcept {
+  host_.follow_interfaces();
+  sender_thread_.follow_interfaces();
+  requests_ |= control_pipe_.receive_requests();
+  if (!notifies_supervisor || !is_constructed_ || !has_progress_.exchange(false, std::memory_order_relaxed)) return;
+  notifier_.send_state(std::exchange(is_ready_reported_, true) ? "WATCHDOG=1" : "READY=1");
+}
+
+}  // namespace furlong

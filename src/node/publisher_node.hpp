@@ -1,0 +1,83 @@
+#pragma once
+
+#include <atomic>
+
+#include "node/control_pipe.hpp"
+#include "node/node_monitor.hpp"
+#include "node/sender_thread.hpp"
+#include "node/writer_host.hpp"
+#include "os/service_notification.hpp"
+#include "protocol/publisher/publisher_loop.hpp"
+
+namespace furlong {
+
+// A PublisherCore with its segment, sockets and threads, for `furlong publisher` and a linked handler alike. One thread
+// calls it.
+class PublisherNode {
+ public:
+  struct Options {
+    bool notifies_supervisor = false;
+    bool is_feed_shared = false;  // As in PublisherCore::Options.
+  };
+
+  // Throws std::runtime_error.
+  PublisherNode(const ClusterConfig& config, const HostConfig& host, const Options& options);
+
+  // Runs admit(FeedAdmission&, now_ns), and then the periodic work if that is due.
+  template <typename Admit>
+  PublishResult admit_call(std::int64_t arrival_time_ns, std::size_t update_count, Admit admit) noexcept {
+    const std::int64_t now_ns = estimate_time_ns(arrival_time_ns, update_count);
+    const PublishResult result = admit(core_.get_admission(), now_ns);
+    loop_.on_feed_message(now_ns);
+    finish_call();
+    return result;
+  }
+  PublishResult publish_batch(const FeedBatch& batch) noexcept;
+  bool poll() noexcept;
+  void request_handover() noexcept { core_.request_handover(get_time_ns()); }
+
+  [[nodiscard]] const PublisherCore& get_core() const noexcept { return core_; }
+  [[nodiscard]] const WriterHost& get_host() const noexcept { return host_; }
+  [[nodiscard]] bool is_segment_removed() const noexcept { return monitor_.is_segment_removed(); }
+
+ private:
+  void finish_call() noexcept {
+    has_progress_.store(true, std::memory_order_relaxed);
+    if (requests_.load(std::memory_order_relaxed) != 0) [[unlikely]]
+      serve_requests();
+  }
+  void serve_requests() noexcept;
+  void run_periodic_task(bool notifies_supervisor) noexcept;
+
+  // Reading the clock costs more than publishing an update. An arrival time is never in the future, so one that is
+  // shortly after the last reading is a better estimate than that reading, and a wrong one errs by at most the limit.
+  std::int64_t estimate_time_ns(std::int64_t arrival_time_ns, std::size_t update_count) noexcept {
+    constexpr std::int64_t kMaxEstimateNs = 5 * kMicrosecondNs;
+    constexpr std::uint32_t kMaxEstimateCount = 64;
+    constexpr std::uint32_t kMaxBacklogCount = 8;  // Of calls, and of the updates of each.
+    ++estimate_count_;
+    if ((arrival_time_ns > clock_reading_ns_ - kMaxEstimateNs ||
+         (!core_.is_active() && estimate_count_ < kMaxBacklogCount && update_count <= kMaxBacklogCount)) &&
+        arrival_time_ns < clock_reading_ns_ + kMaxEstimateNs && estimate_count_ < kMaxEstimateCount) [[likely]] {
+      return std::max(arrival_time_ns, clock_reading_ns_);
+    }
+    estimate_count_ = 0;
+    return clock_reading_ns_ = get_time_ns();
+  }
+
+  WriterHost host_;
+  ControlPipe control_pipe_;
+  PublisherCore core_;
+  PublisherLoop loop_;
+  std::int64_t clock_reading_ns_ = kNoTimeNs;
+  std::uint32_t estimate_count_ = 0;
+  std::atomic<std::uint8_t> requests_ = 0;
+  std::atomic<bool> has_progress_ = false;
+  std::atomic<bool> is_constructed_ = false;
+  bool is_ready_reported_ = false;
+  ServiceNotifier notifier_;
+  SenderThread sender_thread_;
+  NodeMonitor monitor_;
+};
+
+}  // namespace furlong
