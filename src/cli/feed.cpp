@@ -10,8 +10,10 @@
 #include "cli/duration_option.hpp"
 #include "cli/stop_signal.hpp"
 #include "config/config.hpp"
+#include "feed/feed_clock.hpp"
 #include "feed/feed_factory.hpp"
-#include "feed/live/feed_sender.hpp"
+#include "feed/live/line_sender.hpp"
+#include "feed/wall_clock.hpp"
 #include "node/idle.hpp"
 
 namespace furlong {
@@ -41,25 +43,27 @@ std::uint32_t select_address(const Config& config, const std::string& text) {
                                 text.empty() ? "any address of this machine" : escape_text(text)));
 }
 
-void report_totals(const PacedSource& source, const FeedSender& sender, std::int64_t max_lag_ns) {
+void report_totals(const PacedSource& source, const LineSender& sender, std::int64_t max_lag_ns) {
   const SocketStatistics& statistics = sender.get_statistics();
   spdlog::info("stopped: next_sequence={} max_lag={} sends_blocked={} send_errors={}", source.get_next_sequence(),
                format_duration(max_lag_ns), statistics.sends_blocked.get(), statistics.send_errors.get());
 }
 
 // Errors are otherwise only counted, and a feed that reaches nobody would look healthy.
-void report_first_error(const FeedSender& sender, bool& is_reported) {
+void report_first_error(const LineSender& sender, bool& is_reported) {
   if (is_reported || sender.get_statistics().send_errors.get() == 0) return;
   is_reported = true;
   spdlog::warn("a send failed, and further failures are only counted: {}",
                std::generic_category().message(static_cast<int>(sender.get_statistics().last_send_errno.get())));
 }
 
-void send_feed(PacedSource& source, FeedSender& sender, const FeedOptions& options) {
+void send_feed(PacedSource& source, LineSender& sender, const FeedOptions& options) {
   const std::atomic<bool>& is_stop_requested = install_stop_handler();
   const Idler idler(options.should_sleep ? IdleStrategy::kSleep : IdleStrategy::kSpin, kIdleSleepNs);
   const std::int64_t start_ns = get_time_ns() + options.start_delay_ns;
   source.start(start_ns);
+  const std::int64_t session_start_ns = get_wall_time_ns();
+  FeedClock clock(session_start_ns, get_time_ns());
   std::int64_t max_lag_ns = 0;
   bool is_error_reported = false;
   while (!is_stop_requested) {
@@ -70,7 +74,8 @@ void send_feed(PacedSource& source, FeedSender& sender, const FeedOptions& optio
       idler.wait();
       continue;
     }
-    sender.send(*message);
+    sender.send({session_start_ns, message->first_sequence, clock.get_feed_time_ns(message->arrival_time_ns), 0,
+                 message->updates});
     report_first_error(sender, is_error_reported);
     max_lag_ns = std::max(max_lag_ns, now_ns - message->arrival_time_ns);
     if (options.should_exit_at_end && source.is_finished()) break;
@@ -86,17 +91,15 @@ void run_feed(const FeedOptions& options) {
         R"({}: `furlong feed` needs a [feed] table with source = "udp", line_a and sender_addresses)", config.path));
   }
   if (!options.file_path.empty()) feed.path = options.file_path;
-  FeedSenderOptions sender_options = make_sender_options(feed, config.cluster);
+  LineSenderOptions sender_options = make_sender_options(feed, config.cluster);
   sender_options.source_address = select_address(config, options.address);
-  FeedSender sender(sender_options);
+  LineSender sender(sender_options);
   const TraceUse use = options.should_exit_at_end ? TraceUse::kReplay : TraceUse::kEndlessReplay;
   PacedSource source(make_trace(feed, config.cluster.max_instruments, use),
-                     {.session_id = feed.session_id,
-                      .start_time_ns = feed.start_time_ns,
-                      .max_message_size = sender.get_batch_size()});
+                     {.start_time_ns = feed.start_time_ns, .max_message_size = sender.get_batch_size()});
   pin_thread(options.cpu, "--cpu");
-  spdlog::info("sending {}: session_id={} source_address={} destination_count={}",
-               feed.path.empty() ? "generated prices" : escape_text(feed.path), source.get_session_id(),
+  spdlog::info("sending {}: source_address={} destination_count={}",
+               feed.path.empty() ? "generated prices" : escape_text(feed.path),
                format_address(sender_options.source_address), sender_options.destinations.size());
   send_feed(source, sender, options);
 }

@@ -45,7 +45,9 @@ void read_replay(ConfigTable& table, FeedConfig& feed) {
   std::int64_t refresh_cycle_ns = 0;
   table.read_duration("refresh_cycle", refresh_cycle_ns, kAnyDuration);
   if (table.has_key("refresh_cycle")) feed.refresh_cycle_ns = refresh_cycle_ns;
-  table.read_integer("session_id", feed.session_id, kAnyInteger);
+  if (table.has_key("session_id")) {
+    table.reject_value("session_id", "was removed, because each run needs a later session start; delete this line");
+  }
   table.read_duration("start_time", feed.start_time_ns, kAnyDuration);
 }
 

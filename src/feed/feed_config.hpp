@@ -50,7 +50,6 @@ struct FeedConfig {
   std::int64_t replay_duration_ns = 0;  // Nonzero: replaces `speed`, so that the file takes this long.
   // The period in which every instrument is restated. 0: no refresh. Default: one second for kUdp, else no refresh.
   std::optional<std::int64_t> refresh_cycle_ns;
-  std::uint64_t session_id = 0;    // 0: the wall clock in nanoseconds.
   std::int64_t start_time_ns = 0;  // The get_time_ns() of scheduled time 0. 0: when the source is started.
 
   // A multicast group, one publisher's address, or 0.0.0.0 for the address of each publisher host. Port 0: no line.

@@ -101,9 +101,8 @@ std::unique_ptr<Trace> make_trace(const FeedConfig& config, std::uint32_t max_in
 }
 
 std::unique_ptr<PacedSource> make_paced_source(const FeedConfig& config, std::uint32_t max_instruments) {
-  return std::make_unique<PacedSource>(
-      make_trace(config, max_instruments, TraceUse::kReplay),
-      PacingOptions{.session_id = config.session_id, .start_time_ns = config.start_time_ns});
+  return std::make_unique<PacedSource>(make_trace(config, max_instruments, TraceUse::kReplay),
+                                       PacingOptions{.start_time_ns = config.start_time_ns});
 }
 
 std::unique_ptr<FeedSource> make_feed_source(const FeedConfig& config, const ClusterConfig& cluster,

@@ -33,7 +33,7 @@ enum class TraceUse : std::uint8_t {
 [[nodiscard]] std::unique_ptr<Trace> make_file_trace(const FeedConfig& config, std::span<const InputFile> files,
                                                      FileOptions options, TraceUse use);
 
-// Plays that trace with the configured session id and start time.
+// Plays that trace with the configured start time.
 [[nodiscard]] std::unique_ptr<PacedSource> make_paced_source(const FeedConfig& config, std::uint32_t max_instruments);
 
 }  // namespace furlong

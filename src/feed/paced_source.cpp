@@ -1,8 +1,9 @@
 #include "feed/paced_source.hpp"
 
 #include <algorithm>
+#include <random>
 
-#include "feed/wall_clock.hpp"
+#include "segment/feed_order.hpp"
 
 namespace furlong {
 
@@ -11,8 +12,8 @@ PacedSource::PacedSource(std::unique_ptr<Trace> trace, const PacingOptions& opti
       max_message_size_(options.max_message_size),
       start_time_ns_(options.start_time_ns),
       is_started_(options.start_time_ns != 0),
-      block_(2 * max_message_size_ + kReadSize) {
-  message_.session_id = options.session_id != 0 ? options.session_id : static_cast<std::uint64_t>(get_wall_time_ns());
+      block_(2 * max_message_size_ + kReadSize),
+      message_{.session_start_ns = make_private_session(std::uint64_t{std::random_device()()} << 32U ^ get_time_ns())} {
   read_more();
 }
 

@@ -10,13 +10,12 @@ namespace furlong {
 
 struct PacingOptions {
   double speed = 1;
-  std::uint64_t session_id = 0;    // 0: the wall clock in nanoseconds, so that a later session has a higher id.
   std::int64_t start_time_ns = 0;  // 0: the time of start(). Otherwise start() is not needed.
   std::size_t max_message_size = 256;
 };
 
 // Plays a trace open-loop: an update is due at start time + scheduled time / speed, however late the caller is. A
-// message holds the updates that are due, and its arrival time is the due time of the first.
+// message holds the updates that are due, and its arrival time is the due time of the first. The session is private.
 // The trace has no snapshots. While it is stale there are no heartbeats, and messages keep the arrival time of the last
 // live one, so readers are stale too.
 class PacedSource final : public FeedSource {
@@ -27,7 +26,6 @@ class PacedSource final : public FeedSource {
   [[nodiscard]] const FeedBatch* poll(std::int64_t now_ns) override;
   [[nodiscard]] bool is_finished() const noexcept override { return is_trace_finished_ && begin_ == end_; }
 
-  [[nodiscard]] std::uint64_t get_session_id() const noexcept { return message_.session_id; }
   [[nodiscard]] std::uint64_t get_next_sequence() const noexcept { return next_sequence_; }
 
  private:

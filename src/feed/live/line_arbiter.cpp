@@ -1,161 +1,152 @@
 #include "feed/live/line_arbiter.hpp"
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
 
+#include "segment/feed_order.hpp"
+
 namespace furlong {
+namespace {
 
-LineArbiter::LineArbiter(std::int64_t hold_timeout_ns, std::size_t window_size)
-    : hold_timeout_ns_(hold_timeout_ns),
-      updates_(window_size),
-      is_present_(window_size),
-      marks_(kMaxMarkCount),
-      recent_datagrams_(kRecentDatagramCount),
-      forwarded_updates_(kMaxFeedDatagramUpdates) {}
+std::uint64_t get_end_sequence(const FeedBatch& batch) noexcept { return batch.first_sequence + batch.updates.size(); }
 
-LineArbiter::Result LineArbiter::add_datagram(const FeedDatagram& datagram, std::int64_t arrival_bound_ns,
-                                              std::int64_t now_ns, std::size_t line_index) noexcept {
-  const std::uint32_t line_bit = 1U << line_index;
-  RecentDatagram& recent = recent_datagrams_[datagram.first_sequence % kRecentDatagramCount];
-  const bool is_copy = recent.checksum == datagram.checksum && recent.lines != 0 && (recent.lines & line_bit) == 0;
-  const bool is_discontinuous =
-      !is_copy && (datagram.session_id != message_.session_id || datagram.first_sequence < next_sequence_);
-  // A forwarded datagram keeps its position among the others.
-  if (has_forwarded_message_ || (is_discontinuous && has_ordered_message())) [[unlikely]] {
-    waiting_lines_ |= line_bit;
-    return Result::kRetry;
+// True if `later` has a later feed time than `earlier`, but not only higher sequences.
+bool is_misordered(const FeedBatch& earlier, const FeedBatch& later) noexcept {
+  return later.feed_time_ns > earlier.feed_time_ns && later.first_sequence < get_end_sequence(earlier);
+}
+
+}  // namespace
+
+bool LineArbiter::Session::is_contradicted_by(const FeedBatch& datagram) const noexcept {
+  return datagram.feed_time_ns > feed_time_ns
+             ? datagram.first_sequence < next_sequence
+             : datagram.feed_time_ns < feed_time_ns && get_end_sequence(datagram) > next_sequence;
+}
+
+// That includes a heartbeat from before the last released update.
+bool LineArbiter::Session::is_repeat(const FeedBatch& datagram) const noexcept {
+  return datagram.first_sequence < next_sequence && get_end_sequence(datagram) <= next_sequence &&
+         datagram.feed_time_ns <= feed_time_ns;
+}
+
+// The held datagrams agree with each other, so the overlapping ones and one on each side decide.
+bool LineArbiter::Session::holds_contradiction_of(const FeedBatch& datagram) const noexcept {
+  auto entry = held.upper_bound(datagram.first_sequence);
+  for (entry = entry == held.begin() ? entry : std::prev(entry); entry != held.end(); ++entry) {
+    if (is_misordered(entry->second.batch, datagram) || is_misordered(datagram, entry->second.batch)) return true;
+    if (entry->first >= get_end_sequence(datagram)) break;
   }
-  waiting_lines_ &= ~line_bit;
-  if (is_discontinuous && !can_order(datagram) &&
-      (datagram.session_id > message_.session_id ||
-       arrival_bound_ns - last_ordered_ns_ > kRestartHoldCount * hold_timeout_ns_)) [[unlikely]] {
-    restart_order(datagram.session_id);
+  return false;
+}
+
+LineArbiter::LineArbiter(std::int64_t hold_timeout_ns, std::function<std::int64_t()> get_wall_time_ns,
+                         std::size_t capacity)
+    : hold_timeout_ns_(hold_timeout_ns), get_wall_time_ns_(std::move(get_wall_time_ns)), free_nodes_(capacity) {
+  HeldDatagrams nodes;
+  for (HeldDatagrams::node_type& node : free_nodes_) node = nodes.extract(nodes.emplace());
+}
+
+bool LineArbiter::is_repeat(const FeedBatch& datagram) const noexcept {
+  const auto* const session = std::ranges::find(sessions_, datagram.session_start_ns, &Session::start_ns);
+  return session != sessions_.end() && session->is_repeat(datagram);
+}
+
+LineArbiter::Result LineArbiter::add_datagram(const FeedBatch& datagram, std::int64_t now_ns) noexcept {
+  auto* session = std::ranges::find(sessions_, datagram.session_start_ns, &Session::start_ns);
+  const bool has_timed_updates =
+      !datagram.updates.empty() && datagram.feed_time_ns >= datagram.session_start_ns && datagram.session_start_ns != 0;
+  if (session == sessions_.end() && has_timed_updates &&
+      is_possible_session_start(datagram.session_start_ns, get_wall_time_ns_())) [[unlikely]] {
+    session = std::ranges::min_element(sessions_, {}, &Session::last_use_ns);
+    if (!session->held.empty()) return Result::kRetry;
+    *session = {.start_ns = datagram.session_start_ns};
   }
-  if (can_order(datagram)) {
-    if (order_datagram(datagram, arrival_bound_ns, now_ns) == Result::kRetry) return Result::kRetry;
-    if (!is_copy && datagram.first_sequence < next_sequence_)
-      forward_updates(datagram, next_sequence_, arrival_bound_ns);
-  } else if (!is_copy) {
-    forward_updates(datagram, datagram.get_end_sequence(), arrival_bound_ns);
+  if (session != sessions_.end()) {
+    session->last_use_ns = now_ns;
+    if (session->is_repeat(datagram)) return Result::kConsumed;
+    if (has_timed_updates) return order_datagram(*session, datagram, now_ns);
   }
-  if (!datagram.update_bytes.empty()) recent = {datagram.checksum, is_copy ? recent.lines | line_bit : line_bit};
+  message_ = datagram;
+  has_message_ = true;
+  if (session != sessions_.end() && !session->held.empty()) {
+    message_.arrival_time_ns = session->held.begin()->second.batch.arrival_time_ns;
+  }
   return Result::kConsumed;
 }
 
-bool LineArbiter::has_ordered_message() const noexcept {
-  return is_present_[get_index(next_sequence_)] != 0 ||
-         (mark_begin_ == mark_end_ && heartbeat_ && heartbeat_->next_sequence == next_sequence_);
-}
-
-bool LineArbiter::can_order(const FeedDatagram& datagram) const noexcept {
-  return datagram.session_id == message_.session_id &&
-         (datagram.first_sequence >= next_sequence_ || datagram.get_end_sequence() > next_sequence_);
-}
-
-void LineArbiter::forward_updates(const FeedDatagram& datagram, std::uint64_t end_sequence,
-                                  std::int64_t arrival_bound_ns) noexcept {
-  const auto updates = std::span(forwarded_updates_).first(end_sequence - datagram.first_sequence);
-  std::ranges::copy(datagram.update_bytes.first(updates.size_bytes()), std::as_writable_bytes(updates).begin());
-  const bool is_holding = mark_begin_ != mark_end_;
-  forwarded_message_ = {datagram.session_id, datagram.first_sequence,
-                        is_holding ? marks_[mark_begin_ % kMaxMarkCount].arrival_bound_ns : arrival_bound_ns, updates};
-  has_forwarded_message_ = true;
-}
-
-LineArbiter::Result LineArbiter::order_datagram(const FeedDatagram& datagram, std::int64_t arrival_bound_ns,
+LineArbiter::Result LineArbiter::order_datagram(Session& session, const FeedBatch& datagram,
                                                 std::int64_t now_ns) noexcept {
-  last_ordered_ns_ = now_ns;
-  const std::uint64_t end_sequence = datagram.get_end_sequence();
-  if (datagram.update_bytes.empty()) {
-    add_mark({end_sequence, arrival_bound_ns, now_ns});
-    if (end_sequence == known_end_sequence_) heartbeat_ = {end_sequence, arrival_bound_ns};
-  } else if (end_sequence > next_sequence_ + updates_.size()) {
-    add_mark({datagram.first_sequence, arrival_bound_ns, now_ns});  // Starts the timeout that will make space.
+  if (session.is_contradicted_by(datagram)) [[unlikely]] {
+    while (!session.held.empty()) free_first_held(session);
+    session.next_sequence = datagram.first_sequence;
+  } else if (!session.held.empty() && session.holds_contradiction_of(datagram)) [[unlikely]] {
+    // Discarding them instead could join two numberings without a gap.
+    session.is_flushing = true;
     return Result::kRetry;
-  } else if (end_sequence > next_sequence_) {
-    // An empty ring restarts at index 0, so that a feed without loss uses only a few cache lines.
-    if (known_end_sequence_ == next_sequence_) ring_base_sequence_ = next_sequence_;
-    add_mark({end_sequence, arrival_bound_ns, now_ns});
-    store_updates(datagram);
+  }
+  if (datagram.first_sequence > session.next_sequence) return hold_datagram(session, datagram, now_ns);
+  release_updates(session, datagram);
+  return Result::kConsumed;
+}
+
+LineArbiter::Result LineArbiter::hold_datagram(Session& session, const FeedBatch& datagram,
+                                               std::int64_t now_ns) noexcept {
+  if (datagram.updates.size() > free_nodes_.size() * kMaxHeldSize) return Result::kRetry;
+  for (std::size_t offset = 0; offset < datagram.updates.size(); offset += kMaxHeldSize) {
+    const auto updates = datagram.updates.subspan(offset, std::min(kMaxHeldSize, datagram.updates.size() - offset));
+    const std::uint64_t sequence = datagram.first_sequence + offset;
+    const auto next = session.held.upper_bound(sequence);
+    if (next != session.held.begin() && get_end_sequence(std::prev(next)->second.batch) >= sequence + updates.size()) {
+      continue;
+    }
+    HeldDatagrams::node_type& node = free_nodes_.back();
+    HeldDatagram& entry = node.mapped();
+    node.key() = sequence;
+    std::ranges::copy(updates, entry.updates.begin());
+    const bool is_last = next == session.held.end();
+    entry.batch = {datagram.session_start_ns, sequence, datagram.feed_time_ns,
+                   (is_last ? datagram : next->second.batch).arrival_time_ns,
+                   std::span(entry.updates).first(updates.size())};
+    entry.hold_start_ns = is_last ? now_ns : next->second.hold_start_ns;
+    session.held.insert(next, std::move(node));
+    free_nodes_.pop_back();
   }
   return Result::kConsumed;
 }
 
 const FeedBatch* LineArbiter::take_message(std::int64_t scanned_ns) noexcept {
-  return std::exchange(has_forwarded_message_, false) ? &forwarded_message_ : take_ordered_message(scanned_ns);
-}
-
-const FeedBatch* LineArbiter::take_ordered_message(std::int64_t scanned_ns) noexcept {
-  while (mark_begin_ != mark_end_) {
-    const Mark mark = marks_[mark_begin_ % kMaxMarkCount];
-    if (const std::size_t count = count_run(true, kMaxMessageSize); count != 0) {
-      const std::size_t index = get_index(next_sequence_);
-      message_ = {message_.session_id, next_sequence_, mark.arrival_bound_ns,
-                  std::span(updates_).subspan(index, count)};
-      std::fill_n(&is_present_[index], count, 0);
-      advance_to(next_sequence_ + count);
-      return &message_;
+  for (Session& session : sessions_) {
+    while (!has_message_ && !session.held.empty()) {
+      const auto& [sequence, entry] = *session.held.begin();
+      const bool is_expired = session.is_flushing || scanned_ns - entry.hold_start_ns >= hold_timeout_ns_;
+      if (sequence > session.next_sequence && !is_expired) break;
+      if (get_end_sequence(entry.batch) > session.next_sequence) release_updates(session, entry.batch);
+      free_first_held(session);  // Its updates stay valid until the next add_datagram.
     }
-    if (waiting_lines_ != 0 || scanned_ns - mark.receive_time_ns < hold_timeout_ns_) return nullptr;
-    skip_missing(mark.end_sequence);
   }
-  if (!heartbeat_ || heartbeat_->next_sequence != next_sequence_) return nullptr;
-  message_ = {message_.session_id, next_sequence_, heartbeat_->arrival_bound_ns, {}};
-  heartbeat_.reset();
-  return &message_;
+  return std::exchange(has_message_, false) ? &message_ : nullptr;
 }
 
-// A datagram from the middle of a session is then held like any other after a hole.
-void LineArbiter::restart_order(std::uint64_t session_id) noexcept {
-  if (mark_begin_ != mark_end_) std::ranges::fill(is_present_, 0);
-  message_.session_id = session_id;
-  next_sequence_ = known_end_sequence_ = 1;
-  mark_begin_ = mark_end_;
-  heartbeat_.reset();
-}
-
-// A datagram that does not raise the end needs no mark: an older mark outlasts it.
-void LineArbiter::add_mark(const Mark& mark) noexcept {
-  if (mark.end_sequence <= known_end_sequence_) return;
-  known_end_sequence_ = mark.end_sequence;
-  Mark& newest = marks_[(mark_end_ - 1) % kMaxMarkCount];
-  const std::uint64_t count = mark_end_ - mark_begin_;
-  if (count == kMaxMarkCount || (count != 0 && newest.receive_time_ns == mark.receive_time_ns)) {
-    newest = {mark.end_sequence, newest.arrival_bound_ns, mark.receive_time_ns};
-  } else {
-    marks_[mark_end_++ % kMaxMarkCount] = mark;
+void LineArbiter::forget_positions() noexcept {
+  for (Session& session : sessions_) {
+    session.next_sequence = 1;
+    session.feed_time_ns = 0;
   }
 }
 
-void LineArbiter::store_updates(const FeedDatagram& datagram) noexcept {
-  const std::uint64_t end_sequence = datagram.get_end_sequence();
-  for (std::uint64_t sequence = std::max(datagram.first_sequence, next_sequence_); sequence != end_sequence;) {
-    const std::size_t index = get_index(sequence);
-    const std::size_t count = std::min<std::uint64_t>(end_sequence - sequence, updates_.size() - index);
-    std::memcpy(static_cast<void*>(&updates_[index]),
-                &datagram.update_bytes[(sequence - datagram.first_sequence) * sizeof(Update)], count * sizeof(Update));
-    std::fill_n(&is_present_[index], count, 1);
-    sequence += count;
-  }
+void LineArbiter::release_updates(Session& session, const FeedBatch& datagram) noexcept {
+  message_ = datagram;
+  message_.first_sequence = std::max(datagram.first_sequence, session.next_sequence);
+  message_.updates = datagram.updates.subspan(message_.first_sequence - datagram.first_sequence);
+  if (!session.held.empty()) message_.arrival_time_ns = session.held.begin()->second.batch.arrival_time_ns;
+  has_message_ = true;
+  session.next_sequence = get_end_sequence(datagram);
+  session.feed_time_ns = datagram.feed_time_ns;
 }
 
-void LineArbiter::advance_to(std::uint64_t sequence) noexcept {
-  next_sequence_ = sequence;
-  while (mark_begin_ != mark_end_ && marks_[mark_begin_ % kMaxMarkCount].end_sequence <= sequence) ++mark_begin_;
-}
-
-std::size_t LineArbiter::count_run(bool is_present, std::uint64_t limit) const noexcept {
-  const std::size_t index = get_index(next_sequence_);
-  const std::size_t count = std::min<std::uint64_t>(limit, updates_.size() - index);
-  const auto* const end = static_cast<const std::uint8_t*>(std::memchr(&is_present_[index], is_present ? 0 : 1, count));
-  return end == nullptr ? count : static_cast<std::size_t>(end - &is_present_[index]);
-}
-
-// Advances to the first update that is held, but not beyond end_sequence. Two runs cover the whole ring.
-void LineArbiter::skip_missing(std::uint64_t end_sequence) noexcept {
-  for (int run = 0; run < 2; ++run) advance_to(next_sequence_ + count_run(false, end_sequence - next_sequence_));
-  if (is_present_[get_index(next_sequence_)] == 0) advance_to(end_sequence);
+void LineArbiter::free_first_held(Session& session) noexcept {
+  free_nodes_.push_back(session.held.extract(session.held.begin()));
+  if (session.held.empty()) session.is_flushing = false;
 }
 
 }  // namespace furlong

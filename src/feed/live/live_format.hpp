@@ -12,7 +12,7 @@ namespace furlong {
 
 // The live feed's datagram of docs/feeds.md: this header, then update_count updates.
 inline constexpr std::array<char, 4> kFeedDatagramMagic{'F', 'U', 'R', 'F'};
-inline constexpr std::uint16_t kFeedDatagramVersion = 1;
+inline constexpr std::uint16_t kFeedDatagramVersion = 2;
 inline constexpr std::size_t kMaxFeedDatagramUpdates = 1636;  // What the largest UDP payload holds.
 
 struct FeedDatagramHeader {
@@ -21,24 +21,22 @@ struct FeedDatagramHeader {
   std::uint16_t version = kFeedDatagramVersion;
   std::uint16_t update_count = 0;
   std::uint32_t stream_id = 0;  // The low half of get_stream_id().
-  std::uint64_t session_id = 0;
+  std::int64_t session_start_ns = 0;
   std::uint64_t first_sequence = 0;
+  std::int64_t feed_time_ns = 0;
 };
-static_assert(sizeof(FeedDatagramHeader) == 32);
+static_assert(sizeof(FeedDatagramHeader) == 40);
 
-// An intact datagram. Its updates may be misaligned, and are not validated.
-struct FeedDatagram {
-  std::uint64_t session_id = 0;
-  std::uint64_t first_sequence = 0;
-  std::span<const std::byte> update_bytes;
-  std::uint32_t checksum = 0;
-
-  [[nodiscard]] std::uint64_t get_end_sequence() const noexcept {
-    return first_sequence + update_bytes.size() / sizeof(Update);
-  }
+enum class FeedDropReason : std::uint8_t {
+  kNone,
+  kMalformed,
+  kVersion1,
+  kVersion,
+  kChecksum,
+  kStream,
+  kSessionStart,
+  kSender
 };
-
-enum class FeedDropReason : std::uint8_t { kNone, kMalformed, kVersion, kChecksum, kStream, kSender };
 
 // The cause, and the remedy where there is one.
 [[nodiscard]] std::string_view describe_reason(FeedDropReason reason) noexcept;
@@ -51,8 +49,14 @@ enum class FeedDropReason : std::uint8_t { kNone, kMalformed, kVersion, kChecksu
 std::size_t encode_feed_datagram(const FeedBatch& message, std::uint64_t stream_id,
                                  std::span<std::byte> bytes) noexcept;
 
-// Sets `datagram` and returns kNone if `bytes` is valid for this stream.
+// Sets `datagram`, which then refers to `bytes`, and returns kNone if `bytes` is valid for this stream. Neither its
+// updates nor its times are validated, and its arrival time is 0.
 [[nodiscard]] FeedDropReason decode_feed_datagram(std::span<const std::byte> bytes, std::uint64_t stream_id,
-                                                  FeedDatagram& datagram) noexcept;
+                                                  FeedBatch& datagram) noexcept;
+
+// The two steps of decode_feed_datagram, so that a repeat can be dropped before its updates are read.
+[[nodiscard]] FeedDropReason decode_feed_header(std::span<const std::byte> bytes, std::uint64_t stream_id,
+                                                FeedBatch& datagram) noexcept;
+[[nodiscard]] bool has_valid_feed_checksum(std::span<const std::byte> bytes) noexcept;
 
 }  // namespace furlong

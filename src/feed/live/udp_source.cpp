@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/stream_name.hpp"
+#include "feed/wall_clock.hpp"
 #include "os/logger.hpp"
 
 namespace furlong {
@@ -25,7 +26,7 @@ UdpSource::UdpSource(const FeedConfig& config, const ClusterConfig& cluster, con
     : stream_id_(get_stream_id(cluster.stream)),
       sender_addresses_(config.sender_addresses),
       counters_(counters),
-      arbiter_(config.hold_timeout_ns) {
+      arbiter_(config.hold_timeout_ns, get_wall_time_ns) {
   open_line(config.line_a, select_address("line_a_interface", config.line_a_interface, host),
             cluster.socket_buffer_bytes);
   if (config.line_b.port == 0) return;
@@ -61,56 +62,61 @@ bool UdpSource::check_input() {
   return true;
 }
 
-std::int64_t UdpSource::update_arrival_bound_ns() noexcept {
-  const std::int64_t bound_ns = std::min(lines_.front().arrival_bound_ns, lines_.back().arrival_bound_ns);
-  if (bound_ns != data_bound_ns_) previous_data_bound_ns_ = std::exchange(data_bound_ns_, bound_ns);
-  return can_read_empty_with_data_ ? previous_data_bound_ns_ : bound_ns;
-}
-
-// The lines take turns, so that neither starves the other, and a message is returned before the other line is read.
+// The lines take turns of one receive call, so that neither starves the other.
 const FeedBatch* UdpSource::poll(std::int64_t now_ns) noexcept {
-  const FeedBatch* message = arbiter_.take_message(get_scanned_time_ns(now_ns));
-  for (std::size_t count = 0; message == nullptr && count < lines_.size(); ++count) {
-    read_line(lines_[next_line_index_], now_ns);
-    next_line_index_ = (next_line_index_ + 1) % lines_.size();
-    message = arbiter_.take_message(get_scanned_time_ns(now_ns));
+  if (is_reset_requested_.load(std::memory_order_relaxed) && is_reset_requested_.exchange(false)) [[unlikely]] {
+    arbiter_.forget_positions();
   }
-  return message;
+  for (std::size_t turn_count = 0;;) {
+    if (const FeedBatch* const message = arbiter_.take_message(get_scanned_time_ns(now_ns))) return message;
+    if (Line& line = lines_[line_index_]; !line.batches.empty() && !line.is_blocked) {
+      offer_datagrams(line, now_ns);
+      continue;
+    }
+    if (turn_count++ == lines_.size()) return nullptr;
+    line_index_ = line_index_ + 1 == lines_.size() ? 0 : line_index_ + 1;
+    read_line(lines_[line_index_], now_ns);
+  }
 }
 
 bool UdpSource::has_backlog() const noexcept { return !std::ranges::all_of(lines_, &Line::is_drained); }
 
 void UdpSource::read_line(Line& line, std::int64_t now_ns) noexcept {
-  if (line.batches.empty()) {
-    const ReceiveResult result = line.socket->receive();
-    line.batches = result.batches;
-    line.is_drained = result.is_drained;
-    if (result.is_drained) line.next_arrival_bound_ns = std::max(line.next_arrival_bound_ns, now_ns);
-  }
-  for (; !line.batches.empty(); line.batches = line.batches.subspan(1), line.batch_offset = 0) {
-    const auto& [batch, source] = line.batches.front();
-    for (; line.batch_offset < batch.bytes.size(); line.batch_offset += batch.datagram_size) {
-      const std::size_t size = std::min(batch.datagram_size, batch.bytes.size() - line.batch_offset);
-      if (!offer_datagram(line, batch.bytes.subspan(line.batch_offset, size), source, now_ns)) return;
-    }
-  }
-  line.arrival_bound_ns = line.next_arrival_bound_ns;
+  line.is_blocked = false;
+  if (!line.batches.empty()) return;
+  const ReceiveResult result = line.socket->receive();
+  line.batches = result.batches;
+  line.is_drained = result.is_drained;
+  if (result.is_drained) line.next_arrival_bound_ns = std::max(line.next_arrival_bound_ns, now_ns);
+  if (line.batches.empty()) line.arrival_bound_ns = line.next_arrival_bound_ns;
 }
 
-bool UdpSource::offer_datagram(const Line& line, std::span<const std::byte> bytes, const Endpoint& source,
-                               std::int64_t now_ns) noexcept {
-  FeedDatagram datagram;
-  FeedDropReason reason = std::ranges::find(sender_addresses_, source.address) != sender_addresses_.end()
-                              ? decode_feed_datagram(bytes, stream_id_, datagram)
-                              : FeedDropReason::kSender;
-  if (reason == FeedDropReason::kNone) [[likely]] {
-    const std::int64_t arrival_bound_ns = update_arrival_bound_ns();
-    const LineArbiter::Result result = arbiter_.add_datagram(datagram, arrival_bound_ns, now_ns, &line - lines_.data());
-    if (result == LineArbiter::Result::kConsumed) increment_counter(line.datagram_counter);
-    return result == LineArbiter::Result::kConsumed;
+// Up to the first that is not a repeat.
+void UdpSource::offer_datagrams(Line& line, std::int64_t now_ns) noexcept {
+  for (bool is_new = false; !is_new && !line.batches.empty();) {
+    const auto& [batch, source] = line.batches.front();
+    const auto bytes =
+        batch.bytes.subspan(line.batch_offset, std::min(batch.datagram_size, batch.bytes.size() - line.batch_offset));
+    FeedBatch datagram;
+    FeedDropReason reason = std::ranges::find(sender_addresses_, source.address) != sender_addresses_.end()
+                                ? decode_feed_header(bytes, stream_id_, datagram)
+                                : FeedDropReason::kSender;
+    is_new = reason == FeedDropReason::kNone && !arbiter_.is_repeat(datagram);
+    if (is_new && !has_valid_feed_checksum(bytes)) reason = FeedDropReason::kChecksum;
+    if (reason == FeedDropReason::kNone) [[likely]] {
+      datagram.arrival_time_ns = std::min(lines_.front().arrival_bound_ns, lines_.back().arrival_bound_ns);
+      line.is_blocked = is_new && arbiter_.add_datagram(datagram, now_ns) == LineArbiter::Result::kRetry;
+      if (line.is_blocked) return;
+      increment_counter(line.datagram_counter);
+    } else {
+      count_drop(reason, source);
+    }
+    line.batch_offset += bytes.size();
+    if (line.batch_offset != batch.bytes.size()) continue;
+    line.batch_offset = 0;
+    line.batches = line.batches.subspan(1);
   }
-  count_drop(reason, source);
-  return true;
+  if (line.batches.empty()) line.arrival_bound_ns = line.next_arrival_bound_ns;
 }
 
 // Only the first drop for each reason is logged, which bounds the time that logging takes from the publishing thread.
@@ -125,7 +131,7 @@ void UdpSource::count_drop(FeedDropReason reason, const Endpoint& source) noexce
 std::int64_t UdpSource::get_scanned_time_ns(std::int64_t now_ns) const noexcept {
   std::int64_t scanned_ns = now_ns;
   for (const Line& line : lines_) {
-    if (line.batches.empty()) scanned_ns = std::min(scanned_ns, line.arrival_bound_ns);
+    if (!line.is_blocked) scanned_ns = std::min(scanned_ns, line.arrival_bound_ns);
   }
   return scanned_ns;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -8,6 +9,7 @@
 #include "feed/feed_config.hpp"
 #include "feed/feed_source.hpp"
 #include "feed/live/line_arbiter.hpp"
+#include "feed/live/live_format.hpp"
 #include "metrics/counters.hpp"
 #include "protocol/cluster_config.hpp"
 #include "transport/udp/udp_socket.hpp"
@@ -18,7 +20,7 @@ namespace furlong {
 //
 // A message's arrival time is the start of the last receive call that found the socket drained, the earlier of the two
 // lines'. Unlike a kernel timestamp it is on get_time_ns(), so a step of the wall clock cannot make a price look fresh.
-// Where a socket can read empty while the host holds a datagram, it is the arrival time of the previous data instead.
+// A delay below the socket shows in the feed time.
 class UdpSource final : public FeedSource {
  public:
   // `counters` may be null. Throws std::runtime_error.
@@ -27,6 +29,7 @@ class UdpSource final : public FeedSource {
   [[nodiscard]] const FeedBatch* poll(std::int64_t now_ns) noexcept override;
   [[nodiscard]] bool has_backlog() const noexcept override;
   [[nodiscard]] bool check_input() override;
+  void request_reset() noexcept override { is_reset_requested_ = true; }
 
   [[nodiscard]] std::size_t get_line_count() const noexcept { return lines_.size(); }
   [[nodiscard]] const NetworkInterface& get_interface(std::size_t line_index) const {
@@ -44,20 +47,18 @@ class UdpSource final : public FeedSource {
     Counter datagram_counter{};
     std::int64_t arrival_bound_ns = 0;  // No later than the arrival of any datagram that the arbiter has not consumed.
     std::unique_ptr<UdpSocket> socket;
-    std::span<const ReceivedBatch> batches;  // Not empty between polls only while the arbiter has no space.
+    std::span<const ReceivedBatch> batches;  // Received, and not yet consumed by the arbiter.
     std::size_t batch_offset = 0;
     std::int64_t next_arrival_bound_ns = 0;  // Applies once `batches` is consumed.
+    bool is_blocked = false;                 // The arbiter returned kRetry in its last turn.
     bool is_drained = true;                  // As of the last receive call.
     bool is_coalescing = false;
     NetworkInterface interface;
   };
 
   void open_line(const Endpoint& endpoint, std::uint32_t interface_address, int buffer_bytes);
-  [[nodiscard]] std::int64_t update_arrival_bound_ns() noexcept;
   void read_line(Line& line, std::int64_t now_ns) noexcept;
-  // Returns false if the arbiter has no space.
-  [[nodiscard]] bool offer_datagram(const Line& line, std::span<const std::byte> bytes, const Endpoint& source,
-                                    std::int64_t now_ns) noexcept;
+  void offer_datagrams(Line& line, std::int64_t now_ns) noexcept;
   void increment_counter(Counter counter) const noexcept {
     if (counters_ != nullptr) (*counters_)[counter].add();
   }
@@ -68,11 +69,9 @@ class UdpSource final : public FeedSource {
   std::vector<std::uint32_t> sender_addresses_;
   Counters* counters_;
   LineArbiter arbiter_;
+  std::atomic<bool> is_reset_requested_{false};
   std::vector<Line> lines_;
-  std::size_t next_line_index_ = 0;
-  bool can_read_empty_with_data_ = !get_offloads().has_queue_size;  // A socket accelerator can.
-  std::int64_t data_bound_ns_ = get_time_ns();  // The bound of the newest datagram, and the different one before it.
-  std::int64_t previous_data_bound_ns_ = data_bound_ns_;
+  std::size_t line_index_ = 0;  // Whose turn it is.
   std::array<std::uint64_t, static_cast<std::size_t>(FeedDropReason::kSender) + 1> drop_counts_{};
 };
 

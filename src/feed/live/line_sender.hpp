@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -12,7 +13,7 @@
 
 namespace furlong {
 
-struct FeedSenderOptions {
+struct LineSenderOptions {
   std::string stream;
   std::uint32_t source_address = 0;    // It also selects the interface.
   std::vector<Endpoint> destinations;  // Each gets every datagram.
@@ -22,20 +23,21 @@ struct FeedSenderOptions {
 };
 
 // Both lines of `feed`, from its first sender address.
-[[nodiscard]] FeedSenderOptions make_sender_options(const FeedConfig& feed, const ClusterConfig& cluster);
+[[nodiscard]] LineSenderOptions make_sender_options(const FeedConfig& feed, const ClusterConfig& cluster);
 
-// Sends messages as the live feed. Like an exchange it never waits: what meets a full send buffer is lost on that line.
-class FeedSender {
+// Sends batches as live feed datagrams, with the session start, sequence and feed time that they have. Each destination
+// has its own socket, and nothing waits: what meets a full send buffer is lost for that destination alone.
+class LineSender {
  public:
   // Throws std::invalid_argument or std::runtime_error.
-  explicit FeedSender(const FeedSenderOptions& options);
+  explicit LineSender(const LineSenderOptions& options);
 
   // A message of any size; without updates, a heartbeat. Its arrival time is not sent.
   void send(const FeedBatch& message) noexcept;
 
   // The most updates that one system call carries. Messages of this size give the highest rate.
   [[nodiscard]] std::size_t get_batch_size() const noexcept { return batch_size_; }
-  [[nodiscard]] const SocketStatistics& get_statistics() const noexcept { return socket_.get_statistics(); }
+  [[nodiscard]] const SocketStatistics& get_statistics() const noexcept { return sockets_.front()->get_statistics(); }
 
  private:
   std::uint64_t stream_id_;
@@ -43,7 +45,7 @@ class FeedSender {
   std::size_t datagram_update_count_;
   std::size_t batch_size_;
   std::vector<std::byte> buffer_;
-  UdpSocket socket_;
+  std::vector<std::unique_ptr<UdpSocket>> sockets_;  // In the order of destinations_.
 };
 
 }  // namespace furlong
