@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "simulation/feed_faults.hpp"
+
 namespace furlong::simulation {
 namespace {
 
 constexpr std::int64_t kMaxFailoverNs = 500 * kMillisecondNs;
+constexpr std::int64_t kMaxFeedFaultNs = 200 * kMillisecondNs;
 constexpr std::uint32_t kLivePortMask = 1;
 
 // Of the readers on hosts without a publisher.
@@ -73,9 +76,7 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
     }
   }
   if (!has_ended()) world.truth.report_liveness_violation("P5: no takeover" + world.describe_readers());
-  // Other content cannot be continued, and the gap of a symbol change is reported as that of an epoch that it spans.
-  using enum FaultKind;
-  if (count_gaps(world) != gap_count && !world.kinds.contains_any({kDifferentIds, kDifferentTimes, kSymbolMoves})) {
+  if (count_gaps(world) != gap_count) {
     world.write_log("a reader had a gap");
     world.truth.report_liveness_violation("P8: a gap although a standby was ready");
   }
@@ -88,8 +89,12 @@ std::int64_t run_clean_failovers(World& world, std::int64_t end_ns) {
   std::int64_t max_failover_ns = 0;
   while (world.now_ns < end_ns) {
     world.run_for(world.random.draw(1, world.random.choose({1, 100}) * kMillisecondNs));
+    if (world.random.draw_percent(50)) {
+      const std::int64_t fault_end_ns = start_random_feed_fault(world, std::min(end_ns, world.now_ns + kMaxFeedFaultNs));
+      world.run_for(fault_end_ns - world.now_ns);
+    }
     const std::optional<Epoch> epoch = world.find_settled_epoch();
-    if (!epoch || world.count_ready_standbys() + 1 != world.feed_lines.size() ||
+    if (!epoch || world.feed_operator.is_reset_pending() || world.count_ready_standbys() + 1 != world.feed_lines.size() ||
         world.hosts[world.truth.epoch_hosts.at(*epoch)]->get_active_epoch() != epoch) {
       continue;
     }

@@ -89,6 +89,7 @@ std::string disturb_feed(World& world, std::uint32_t host_index, std::int64_t en
       world.feed_silence_end_ns = end_ns;
       return "silent feed";
     case 3:
+      if (world.kinds.contains(FaultKind::kUnsequencedFeed)) return "nothing";
       world.feed.start_session();
       return "new feed session";
     default:
@@ -116,9 +117,12 @@ std::string disturb_others(World& world, std::uint32_t host_index, std::int64_t 
     case 3:
       reader.slow_until_ns = end_ns;
       return "slow a reader";
-    case 4:
-      host.wall_offset_ms += world.random.choose({-3'600'000, 3'600'000});
-      return "step the wall clock";
+    case 4: {
+      const std::int64_t step_ms = world.random.choose({-3'600'000, 3'600'000});
+      host.wall_offset_ms += step_ms;
+      world.schedule(end_ns, [&host, step_ms] { host.wall_offset_ms -= step_ms; });
+      return fmt::format("the wall clock is wrong: step_ms={}", step_ms);
+    }
     default:
       world.burst_end_ns = std::min(end_ns, world.now_ns + 20 * kMillisecondNs);
       world.burst_size = world.random.choose({10, 40, 150});
@@ -157,9 +161,8 @@ std::string start_constant_fault(World& world, std::int64_t end_ns) {
                      other_mask & 0xFFU, port_mask & 0x1FU, direction != 0, direction != 1);
 }
 
-std::string start_random_fault(World& world, std::int64_t latest_end_ns) {
+std::string start_random_fault(World& world, std::int64_t latest_end_ns, bool is_harsh) {
   Random& random = world.random;
-  const bool is_harsh = world.truth.allows_feed_gaps;
   const std::int64_t max_duration_ms = is_harsh ? random.choose({3, 30, 200, 1500}) : 5;
   const std::int64_t end_ns = std::min(latest_end_ns, world.now_ns + random.draw(0, max_duration_ms * kMillisecondNs));
   const std::uint32_t publisher_index = random.draw_index(world.feed_lines.size());

@@ -1,13 +1,15 @@
 #pragma once
 
-#include <string>
-
 #include "simulation/world.hpp"
 
 namespace furlong::simulation {
 
-// Draws a kind of fault of the feed's sender or lines. If world.kinds has it, starts one that ends by latest_end_ns and
-// describes it; otherwise returns an empty string.
-std::string start_random_feed_fault(World& world, std::int64_t latest_end_ns);
+// Draws a kind of fault of the feed's sender or lines. If world.kinds has it, starts and logs one that ends by
+// latest_end_ns. Returns when its last item has reached every publisher, or 0 without a fault. One after which a
+// publisher may lack a part of the feed sets world.truth.allows_feed_gaps.
+std::int64_t start_random_feed_fault(World& world, std::int64_t latest_end_ns);
+
+// Starts some of the faults in world.kinds whose effect does not vary until end_ns.
+void start_constant_feed_faults(World& world, std::int64_t end_ns);
 
 }  // namespace furlong::simulation

@@ -1,130 +1,72 @@
 #pragma once
 
-#include <map>
-#include <optional>
-#include <string>
-#include <vector>
+#include <deque>
 
-#include "furlong/instrument_state.hpp"
-#include "simulation/fault_kind.hpp"
-#include "simulation/random.hpp"
+#include "furlong/clock.hpp"
+#include "simulation/feed_run.hpp"
 
 namespace furlong::simulation {
 
-inline constexpr std::uint32_t kUserKindCount = 2;
-inline constexpr std::uint8_t kBuiltInFields =
-    kDefinitionValid | kStatusValid | kQuoteValid | kTradeValid | kVolumeValid;
-inline constexpr std::uint8_t kAllFields = 127;
-// The model has a validity bit for each user kind.
-[[nodiscard]] constexpr std::uint8_t get_user_field(std::uint32_t kind_index) { return 32U << kind_index; }
+// What a correct wall clock shows when the simulation's time is 0.
+inline constexpr std::int64_t kWallOriginNs = 1'800'000'000 * kSecondNs;
 
-// A symbol's state as the upstream feed means it. It shares no code with the product's apply_update.
-struct TrueState {
-  std::uint8_t existing_fields = 0;  // The validity bits of the fields that have a value.
-  // Those that a publisher with the whole feed may hold invalid, because of a malformed or an early update.
-  std::uint8_t optional_fields = 0;
-  TradingStatus status = TradingStatus::kUnspecified;
-  Quote quote{};
-  Trade last_trade{kNoPrice, 0};
-  std::int64_t trade_time_ns = 0;
-  std::uint64_t volume = 0;
-  std::array<std::int64_t, kUserKindCount> user_values{};
-
-  [[nodiscard]] bool is_defined() const { return (existing_fields & kDefinitionValid) != 0; }
-  // The validity bits of the fields that exist here, and are absent or have another value in `other`.
-  [[nodiscard]] std::uint8_t find_different_fields(const TrueState& other) const;
+// A position in the FeedModel: before the update at `index` of a run.
+struct Cursor {
+  std::uint32_t run_index = 0;
+  std::uint64_t index = 0;
+  friend bool operator==(const Cursor&, const Cursor&) = default;
 };
 
-struct FeedEntry {
-  static constexpr std::uint32_t kNoSymbol = 0xFFFF'FFFF;  // An instrument that does not fit max_instruments.
-
-  Update update;  // As sent.
-  std::uint32_t symbol_index = kNoSymbol;
-  bool is_applicable = true;  // False if it is malformed or precedes its definition.
-};
-
-// One execution of the feed's sender, which numbers its updates from 1. Several can have the same session id.
-struct FeedRun {
-  std::uint64_t session_id = 0;
-  std::uint64_t begin_index = 0;
-  std::map<std::uint64_t, std::uint64_t> span_indexes;     // By sequence 1 and by each sequence that follows a jump.
-  std::map<std::uint64_t, std::uint64_t> outlier_indexes;  // By the wrong sequence of a heartbeat.
-};
-
-// Generates the upstream feed and remembers all of it. Updates have one index that continues across runs.
+// The upstream source: its clock, and every run of its sender and of stray senders.
 class FeedModel {
  public:
-  FeedModel(Random& random, std::uint32_t max_instruments, FaultKinds kinds);
-
-  // Starts a run: ids are shuffled, and every symbol is undefined again. The default id is above all earlier ones.
-  void start_session(std::optional<std::uint64_t> session_id = std::nullopt);
-  void generate_event();
-  void generate_refresh();
-  void skip_sequences(std::uint64_t sequence_count);
-  // The position of a heartbeat whose sequence is `error` too high.
-  [[nodiscard]] FeedPosition generate_outlier(std::uint64_t error);
-  // From now on, no update makes a field invalid.
-  void stop_defining() { is_defining_ = false; }
-
-  [[nodiscard]] static std::string get_symbol(std::uint32_t symbol_index) { return "S" + std::to_string(symbol_index); }
-  [[nodiscard]] std::uint32_t get_symbol_count() const { return static_cast<std::uint32_t>(history_.size()); }
-  [[nodiscard]] std::uint64_t get_size() const { return entries_.size(); }
-  [[nodiscard]] const FeedEntry& get_entry(std::uint64_t index) const { return entries_[index]; }
-  [[nodiscard]] const std::vector<FeedRun>& get_runs() const { return runs_; }
-  [[nodiscard]] std::uint32_t get_run_index() const { return static_cast<std::uint32_t>(runs_.size() - 1); }
-  [[nodiscard]] std::uint64_t get_end_index(std::uint32_t run_index) const {
-    return run_index == get_run_index() ? get_size() : runs_[run_index + 1].begin_index;
+  // now_ns is the simulation's time, and must outlive this object.
+  FeedModel(Random& random, std::uint32_t max_instruments, FaultKinds kinds, const std::int64_t& now_ns)
+      : random_(random), max_instruments_(max_instruments), kinds_(kinds), now_ns_(now_ns) {
+    run_index_ = add_run(kWallOriginNs - 3600 * kSecondNs);
   }
+
+  // Restarts the feed's sender: ids are shuffled, and every symbol is undefined again.
+  void start_session() { start_session(std::max(get_clock_ns(), get_run().get_session_start_ns() + 1)); }
+  void start_session(std::int64_t session_start_ns);
+  // Returns the index of a new run, which is not the feed's.
+  [[nodiscard]] std::uint32_t add_run(std::int64_t session_start_ns);
+  [[nodiscard]] FeedItem take_item(std::uint32_t run_index) {
+    return runs_[run_index].take_item(get_clock_ns(), now_ns_);
+  }
+
+  [[nodiscard]] std::int64_t get_clock_ns() const { return kWallOriginNs + now_ns_ + clock_error_ns; }
+  [[nodiscard]] std::uint32_t get_run_count() const { return static_cast<std::uint32_t>(runs_.size()); }
+  [[nodiscard]] std::uint32_t get_run_index() const { return run_index_; }  // Of the feed's sender.
+  [[nodiscard]] FeedRun& get_run() { return runs_[run_index_]; }
+  [[nodiscard]] FeedRun& get_run(std::uint32_t run_index) { return runs_[run_index]; }
+  [[nodiscard]] const FeedRun& get_run() const { return runs_[run_index_]; }
+  [[nodiscard]] const FeedRun& get_run(std::uint32_t run_index) const { return runs_[run_index]; }
+  [[nodiscard]] std::uint32_t get_symbol_count() const { return get_run().get_symbol_count(); }
   [[nodiscard]] FaultKinds get_fault_kinds() const { return kinds_; }
-  [[nodiscard]] FeedPosition get_position() const;
+  [[nodiscard]] bool has_reused_session() const { return has_reused_session_; }
   // Whether a feed gap can hide that an id has another symbol.
   [[nodiscard]] bool can_reassign_ids() const {
-    return kinds_.contains_any(
-        {FaultKind::kSymbolMoves, FaultKind::kRestartSameId, FaultKind::kBadUpdates, FaultKind::kDifferentIds});
+    using enum FaultKind;
+    return has_reused_session_ || kinds_.contains_any({kSymbolMoves, kBadUpdates, kManyBadUpdates, kDifferentIds});
   }
 
+  // Every cursor that `position` can mean. There are several if runs have the same session start.
+  [[nodiscard]] std::vector<Cursor> find_cursors(const FeedPosition& position) const;
+  [[nodiscard]] bool is_earlier(const Cursor& cursor, const Cursor& other) const;
   // `update` as the feed handler on a publisher's host passes it on.
   [[nodiscard]] Update normalize_update(Update update, std::uint32_t host_index) const;
-  // The index of the update with `sequence`. Empty if the run never reached it.
-  [[nodiscard]] std::optional<std::uint64_t> find_index(std::uint32_t run_index, std::uint64_t sequence) const;
-  // The state before the update at `index`.
-  [[nodiscard]] TrueState get_state(std::uint32_t symbol_index, std::uint32_t run_index, std::uint64_t index) const;
-  // By symbol index: the validity bits that the updates [begin_index, end_index) of the last run justify alone.
-  [[nodiscard]] std::vector<std::uint8_t> get_stated_fields(std::uint64_t begin_index, std::uint64_t end_index) const;
+
+  std::int64_t clock_error_ns = 0;
 
  private:
-  struct Version {
-    std::uint64_t update_index;
-    TrueState state;
-  };
-
-  [[nodiscard]] TrueState get_last_state(std::uint32_t symbol_index) const {
-    return get_state(symbol_index, get_run_index(), get_size());
-  }
-  [[nodiscard]] bool draw_mistake(FaultKind kind, std::int64_t mean_interval) {
-    return is_defining_ && kinds_.contains(kind) && random_.draw(1, mean_interval) == 1;
-  }
-  [[nodiscard]] Update make_symbol_definition(std::uint32_t symbol_index) const;
-  // Applies a random quote, trade or status to `state`.
-  [[nodiscard]] Update draw_market_update(std::uint32_t instrument_id, TrueState& state);
-  void append_entry(const FeedEntry& entry, const TrueState& state);
-  void define_symbol(std::uint32_t symbol_index, TrueState state);
-  void move_symbol(std::uint32_t symbol_index);
-  void generate_bad_update(std::uint32_t symbol_index);
-
   Random& random_;
+  std::uint32_t max_instruments_;
   FaultKinds kinds_;
-  std::uint64_t highest_session_id_ = 1'000'000;
-  std::vector<FeedRun> runs_;
-  std::size_t displacement_run_count_ = 0;  // runs_.size() when a symbol last lost its id.
-  std::vector<std::uint32_t> ids_;          // By symbol index; the unused ids follow.
-  std::vector<FeedEntry> entries_;
-  std::vector<std::vector<Version>> history_;  // By symbol index.
-  std::uint32_t refresh_index_ = 0;
-  bool is_defining_ = true;
+  const std::int64_t& now_ns_;
+  std::deque<FeedRun> runs_;
+  std::uint32_t run_index_ = 0;
+  bool has_reused_session_ = false;
 };
-
-// The validity bits that an update of `kind` restores.
-[[nodiscard]] std::uint8_t get_restated_fields(UpdateKind kind);
 
 }  // namespace furlong::simulation

@@ -8,7 +8,6 @@ namespace {
 // Passes in one step. A writer can drain full queues, and a sending thread gets a few send calls.
 constexpr int kMaxWriterPassCount = 64;
 constexpr int kMaxSendingPassCount = 4;
-constexpr std::size_t kFeedQueueCapacity = 1500;
 
 std::span<std::byte> get_bytes(SegmentMemory& memory) { return std::as_writable_bytes(std::span(memory)); }
 
@@ -72,9 +71,35 @@ HostContext Host::start_thread(Thread& thread, Port control_port) {
   return {config_, index_, *thread.transport, *counters_, random_.draw_word()};
 }
 
-void Host::deliver_feed(const FeedBatch& message) {
-  if (!publisher_ || feed_queue_.size() >= kFeedQueueCapacity) return;
-  feed_queue_.push_back({message, {message.updates.begin(), message.updates.end()}});
+void Host::publish(const FeedBatch& batch) { finish_call(publisher_->get_admission().admit_batch(batch, read_time_ns())); }
+
+void Host::publish(const FeedMessage& message) {
+  finish_call(publisher_->get_admission().admit_message(message, read_time_ns()));
+}
+
+void Host::publish(const FeedHeartbeat& heartbeat) {
+  finish_call(publisher_->get_admission().admit_heartbeat(heartbeat, read_time_ns()));
+}
+
+void Host::publish(const FeedRestatement& restatement) {
+  finish_call(publisher_->get_admission().admit_restatement(restatement, read_time_ns()));
+}
+
+void Host::report_feed_loss() {
+  publisher_->get_admission().report_loss(read_time_ns());
+  finish_call(PublishResult::kAccepted);
+}
+
+void Host::reset_feed() {
+  publisher_->reset_feed(read_time_ns());
+  observe_segment();
+}
+
+void Host::finish_call(PublishResult result) {
+  if (result == PublishResult::kInvalidSequence) throw std::runtime_error("a publishing call refused a valid sequence");
+  observe_segment();
+  publisher_loop_->on_feed_message(read_time_ns());
+  observe_segment();
 }
 
 void Host::start_writer(std::int64_t now_ns) {
@@ -88,16 +113,17 @@ void Host::start_writer(std::int64_t now_ns) {
     initialize_segment(get_bytes(*segment_), geometry);
   }
   SegmentWriter& writer = writer_.emplace(get_bytes(*segment_));
+  ++process_count_;
   if (!config_.hosts[index_].is_publisher) {
     receiver_ = std::make_unique<Receiver>(start_thread(writer_thread, Port::kWriter), writer);
     receiver_loop_ = std::make_unique<ReceiverLoop<Receiver>>(make_loop_context(writer_thread), *receiver_, *receiver_);
     return;
   }
-  const auto get_wall_time_ms = [this] {
-    return static_cast<std::uint64_t>(wall_offset_ms + true_ns_ / kMillisecondNs);
-  };
-  publisher_ = std::make_unique<PublisherCore>(start_thread(writer_thread, Port::kWriter), writer,
-                                               PublisherCore::Options{get_wall_time_ms, first_sequence_}, now_ns);
+  const PublisherCore::Options options{.get_time_ns = [this] { return read_time_ns(); },
+                                       .get_wall_time_ns = [this] { return get_wall_time_ns(); },
+                                       .first_sequence = first_sequence_,
+                                       .is_feed_shared = is_feed_shared};
+  publisher_ = std::make_unique<PublisherCore>(start_thread(writer_thread, Port::kWriter), writer, options, now_ns);
   sender_ = std::make_unique<Sender>(start_thread(sender_thread, Port::kSender), writer);
   publisher_loop_ = std::make_unique<PublisherLoop>(make_loop_context(writer_thread), *publisher_);
   sender_loop_ = std::make_unique<SenderLoop>(make_loop_context(sender_thread), *sender_);
@@ -125,26 +151,27 @@ void Host::step(std::int64_t true_ns) {
 
 void Host::step_publisher(std::int64_t now_ns) {
   if (requests_handovers && random_.draw_percent(1)) publisher_->request_handover(now_ns);
-  for (; !feed_queue_.empty() && !publisher_->is_listening(now_ns); feed_queue_.pop_front()) {
-    FeedBatch message = feed_queue_.front().message;
-    message.updates = feed_queue_.front().updates;
-    if (stamps_dequeue_time) message.arrival_time_ns = now_ns;
-    const PublishResult result = publisher_->publish(message, now_ns);
-    if (result == PublishResult::kInvalidSequence || result == PublishResult::kInvalidArrivalTime) {
-      throw std::runtime_error("publish refused a valid first_sequence and arrival_time_ns");
-    }
-    note_epoch();
-    publisher_loop_->on_feed_message(now_ns);
-    note_epoch();
-  }
-  for (int count = 0; count < kMaxWriterPassCount && publisher_loop_->poll(); ++count) note_epoch();
-  note_epoch();
+  for (int count = 0; count < kMaxWriterPassCount && publisher_loop_->poll(); ++count) observe_segment();
+  observe_segment();
 }
 
-void Host::note_epoch() {
+void Host::observe_segment() {
+  const StreamState& state = get_stream_state();
   const Epoch epoch = get_active_epoch();
-  if (std::exchange(last_active_epoch_, epoch) != epoch && epoch != Epoch{}) {
-    started_epochs_.push_back(writer_->get_state());
+  const Epoch previous_epoch = std::exchange(last_active_epoch_, epoch);
+  if (previous_epoch != epoch && epoch != Epoch{}) started_epochs_.push_back(state);
+  std::uint64_t position = std::exchange(observed_ring_position_, state.ring_position);
+  if (!records_insertions || epoch == Epoch{}) return;
+  const std::uint64_t epoch_position = std::max(state.epoch_ring_position, state.install_ring_position);
+  if (previous_epoch == Epoch{}) position = epoch_position;
+  for (Record record; position < state.ring_position; ++position) {
+    if (!writer_ || writer_->poll_record(position, record) != SlotStatus::kValid) continue;
+    // The replacement of a malformed update has that update's source time.
+    const bool is_placeholder = detail::is_placeholder(record.update) && record.update.source_time_ns == 0;
+    if (!is_control(record.update.kind) && record.update.kind != UpdateKind::kFeedGap &&
+        (record.update.reserved == kRestatementStep || is_placeholder)) {
+      insertions_.push_back({position < epoch_position ? previous_epoch : epoch, record.sequence});
+    }
   }
 }
 
@@ -154,6 +181,8 @@ void Host::stop_writer(std::int64_t restart_ns) {
 }
 
 void Host::crash_writer(std::int64_t restart_ns) {
+  last_position_ = get_position();
+  last_active_epoch_ = {};
   sender_loop_.reset();
   publisher_loop_.reset();
   receiver_loop_.reset();
@@ -163,7 +192,6 @@ void Host::crash_writer(std::int64_t restart_ns) {
   writer_.reset();
   writer_thread = {};
   sender_thread = {};
-  feed_queue_.clear();
   writer_start_ns_ = restart_ns;
 }
 
@@ -176,6 +204,15 @@ void Host::crash_server(std::int64_t restart_ns) {
 
 void Host::save_segment() { saved_segment_ = segment_ ? std::make_shared<SegmentMemory>(*segment_) : nullptr; }
 
-void Host::restore_saved_segment() { segment_ = std::move(saved_segment_); }
+void Host::wipe_segment() {
+  segment_.reset();
+  last_position_ = {};
+  ++segment_count_;
+}
+
+void Host::restore_saved_segment() {
+  wipe_segment();
+  segment_ = std::move(saved_segment_);
+}
 
 }  // namespace furlong::simulation

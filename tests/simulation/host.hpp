@@ -1,13 +1,13 @@
 #pragma once
 
-#include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
 
-#include <functional>
 #include "protocol/publisher/publisher_loop.hpp"
 #include "protocol/publisher/sender_loop.hpp"
 #include "protocol/recovery/recovery_loop.hpp"
+#include "simulation/feed_model.hpp"
 #include "simulation/transport.hpp"
 
 namespace furlong::simulation {
@@ -26,6 +26,12 @@ struct Thread {
 // One machine: a clock, a segment and the real state machines and loops of its daemons.
 class Host final : public TimeSource {
  public:
+  // A sequence that the active publisher gave to a restated update or a placeholder.
+  struct Insertion {
+    Epoch epoch;
+    std::uint64_t sequence = 0;
+  };
+
   Host(const ClusterConfig& config, std::uint32_t index, Network& network, Random& random,
        std::uint64_t first_sequence);
 
@@ -33,6 +39,8 @@ class Host final : public TimeSource {
     return clock_offset_ns_ + true_ns + true_ns * clock_drift_ppm / 1'000'000;
   }
   [[nodiscard]] std::int64_t read_time_ns() const noexcept override { return get_local_time_ns(true_ns_); }
+  [[nodiscard]] std::int64_t get_wall_error_ns() const { return wall_offset_ms * kMillisecondNs; }
+  [[nodiscard]] std::int64_t get_wall_time_ns() const { return kWallOriginNs + true_ns_ + get_wall_error_ns(); }
   // `on_new_segment` is called for the first segment, and for each one that replaces it after a wipe or a restore.
   [[nodiscard]] std::unique_ptr<SegmentProvider> make_provider(std::function<void()> on_new_segment = [] {}) const;
   [[nodiscard]] PublisherCore* get_publisher() const { return publisher_.get(); }
@@ -42,23 +50,38 @@ class Host final : public TimeSource {
   }  // NOLINT(bugprone-unchecked-optional-access)
   // Of the active publisher here, or zero.
   [[nodiscard]] Epoch get_active_epoch() const;
-  // Of its segment, or 0 without a writer.
-  [[nodiscard]] std::uint64_t get_feed_sequence() const {
-    return writer_ ? writer_->get_state().get_feed_position().next_sequence : 0;
-  }
+  // Of its segment, as its writer last had it.
+  [[nodiscard]] const StreamPosition& get_position() const { return writer_ ? writer_->get_state() : last_position_; }
+  [[nodiscard]] std::uint64_t get_reset_count() const { return furlong::get_reset_count(get_position().epoch); }
+  [[nodiscard]] std::uint64_t get_process_count() const { return process_count_; }  // Of its writer.
+  [[nodiscard]] std::uint64_t get_segment_count() const { return segment_count_; }
   [[nodiscard]] const Counters& get_counters() const { return *counters_; }  // Of all its daemons.
   // The segment's state after each epoch start here since the last call.
   [[nodiscard]] std::vector<StreamState> take_started_epochs() { return std::exchange(started_epochs_, {}); }
+  // Since the last call. It needs records_insertions, and a ring that one publishing call does not lap.
+  [[nodiscard]] std::vector<Insertion> take_insertions() { return std::exchange(insertions_, {}); }
 
   void deliver(const Packet& packet);
-  void deliver_feed(const FeedBatch& message);
+  void set_time(std::int64_t true_ns) { true_ns_ = true_ns; }
   void step(std::int64_t true_ns);
+
+  [[nodiscard]] bool can_publish() const {
+    return publisher_ && true_ns_ >= writer_thread.paused_until_ns && !publisher_->is_listening(read_time_ns());
+  }
+  // These need can_publish().
+  void publish(const FeedBatch& batch);
+  void publish(const FeedMessage& message);
+  void publish(const FeedHeartbeat& heartbeat);
+  void publish(const FeedRestatement& restatement);
+  void report_feed_loss();
+  void reset_feed();
+  [[nodiscard]] bool take_message_loss() { return std::exchange(loses_next_message, false); }
 
   void stop_writer(std::int64_t restart_ns);
   void crash_writer(std::int64_t restart_ns);
   void crash_server(std::int64_t restart_ns);
   // These need a crashed writer.
-  void wipe_segment() { segment_.reset(); }
+  void wipe_segment();
   void restore_saved_segment();
   void reset_clock() { clock_offset_ns_ = random_.draw(0, 1'000'000 * kSecondNs); }
   void save_segment();
@@ -67,17 +90,15 @@ class Host final : public TimeSource {
   Thread sender_thread;
   Thread server_thread;
   std::int64_t clock_drift_ppm = 0;
-  std::int64_t wall_offset_ms = 1'800'000'000'000;
-  // Planted bugs.
-  bool stamps_dequeue_time = false;
+  std::int64_t wall_offset_ms = 0;  // The error of its wall clock.
+  bool is_feed_shared = false;
+  bool records_insertions = false;
+  bool loses_next_message = false;  // Its feed handler cannot pass on the next message with an update.
+  // A planted bug.
   bool requests_handovers = false;
 
  private:
   class Provider;
-  struct QueuedFeedMessage {
-    FeedBatch message;
-    std::vector<Update> updates;
-  };
 
   // Opens the thread's transport.
   [[nodiscard]] HostContext start_thread(Thread& thread, Port control_port);
@@ -86,7 +107,8 @@ class Host final : public TimeSource {
   }
   void start_writer(std::int64_t now_ns);
   void step_publisher(std::int64_t now_ns);
-  void note_epoch();
+  void finish_call(PublishResult result);
+  void observe_segment();
 
   const ClusterConfig& config_;
   std::uint32_t index_;
@@ -98,7 +120,11 @@ class Host final : public TimeSource {
   std::unique_ptr<Counters> counters_ = std::make_unique<Counters>();
   std::shared_ptr<SegmentMemory> segment_;
   std::shared_ptr<SegmentMemory> saved_segment_;
-  std::deque<QueuedFeedMessage> feed_queue_;
+  StreamPosition last_position_;
+  std::uint64_t process_count_ = 0;
+  std::uint64_t segment_count_ = 0;
+  std::uint64_t observed_ring_position_ = 0;
+  std::vector<Insertion> insertions_;
   Epoch last_active_epoch_;
   std::vector<StreamState> started_epochs_;
 

@@ -34,15 +34,14 @@ class ParallelSessions : public testing::Test {
   void publish_updates(std::uint32_t host_index) {
     Handler& handler = handlers_[host_index];
     Host& host = *hosts_[host_index];
-    if (host.get_publisher() == nullptr || now_ns_ < handler.start_ns) return;
+    host.set_time(now_ns_);
+    if (!host.can_publish() || now_ns_ < handler.start_ns) return;
     const std::int64_t time_ns = now_ns_ - handler.delay_ns;
     std::vector<Update> updates;
     if (handler.next_sequence == 1) updates.push_back(make_definition(0, time_ns, {{'A'}}));
     if (time_ns == 100 * kMillisecondNs) updates.push_back(make_trade(0, time_ns, {1, 5000}));
     updates.push_back(make_quote(0, time_ns, {time_ns, time_ns + 1, 1, 1}));
-    const std::int64_t local_ns = host.get_local_time_ns(now_ns_);
-    ASSERT_EQ(host.get_publisher()->publish({host_index + 1, handler.next_sequence, local_ns, updates}, local_ns),
-              PublishResult::kAccepted);
+    host.publish(FeedBatch{make_private_session(host_index), handler.next_sequence, kNoFeedTime, host.read_time_ns(), updates});
     handler.next_sequence += updates.size();
   }
 

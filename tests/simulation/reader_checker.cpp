@@ -12,9 +12,6 @@ constexpr std::uint8_t kFreshnessFields = kDefinitionValid | kStatusValid;  // N
 constexpr std::uint8_t kWriterFlags =
     detail::kMovedSymbolFlag | detail::kUnknownStatusFlag | detail::kUnknownVolumeFlag;
 constexpr int kMaxAdditionStepCount = 40;  // In which the reader is live without a backlog.
-constexpr std::uint64_t kMaxCommonPrefixSize = 3;
-// A publisher counts the restarts of a session in the higher bits of its id.
-constexpr std::uint64_t kSessionIdMask = (std::uint64_t{1} << 48U) - 1;
 
 thread_local std::int64_t reader_time_ns = 0;  // The clock of the reader that is running.
 
@@ -30,6 +27,7 @@ TrueState get_valid_values(const Subscriber& subscriber, InstrumentHandle instru
                    .quote = state.quote,
                    .last_trade = state.last_trade,
                    .volume = state.volume};
+  values.quote.bid_size %= kSizeAlteration;  // check_agreement judges that.
   for (std::uint32_t index = 0; index < kUserKindCount && state.has_valid(kUserValuesValid); ++index) {
     const std::optional<UserValue> value = subscriber.get_last_user_value(instrument, index);
     if (!value) continue;
@@ -37,6 +35,14 @@ TrueState get_valid_values(const Subscriber& subscriber, InstrumentHandle instru
     values.user_values[index] = value->payload.decode<std::int64_t>();
   }
   return values;
+}
+
+bool is_same_update(Update update, const Update& expected) {
+  if (update.kind == UpdateKind::kDefinition) update.flags &= ~kWriterFlags;
+  if (update.kind == UpdateKind::kQuote) update.quote.bid_size %= kSizeAlteration;
+  update.reserved = 0;
+  // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison): the feed zeroes unused bytes.
+  return std::memcmp(&update, &expected, sizeof(update)) == 0;
 }
 
 std::uint8_t get_missing_fields(const TrueState& expected, const TrueState& reported) {
@@ -76,7 +82,7 @@ SubscriberOptions ReaderChecker::draw_options() {
   for (std::uint32_t index = 0; index < truth_.feed.get_symbol_count(); ++index) {
     is_bound_.push_back(false);
     is_subscribed_.push_back(!is_filtered || index == 1 || random_.draw_percent(20));
-    if (is_filtered && is_subscribed_.back()) options.symbols.push_back(FeedModel::get_symbol(index));
+    if (is_filtered && is_subscribed_.back()) options.symbols.push_back(get_symbol(index));
   }
   return options;
 }
@@ -88,11 +94,11 @@ std::size_t ReaderChecker::poll_subscriber() {
 void ReaderChecker::change_subscription() {
   const std::uint32_t index = random_.draw_index(is_subscribed_.size());
   if (is_subscribed_[index] || added_symbols_.erase(index) != 0) {
-    require(subscriber_.unsubscribe(FeedModel::get_symbol(index)), "unsubscribe did not find a subscribed symbol");
+    require(subscriber_.unsubscribe(get_symbol(index)), "unsubscribe did not find a subscribed symbol");
     is_subscribed_[index] = false;
     changed_symbols_.erase(index);
   } else {
-    subscriber_.subscribe(FeedModel::get_symbol(index));
+    subscriber_.subscribe(get_symbol(index));
     added_symbols_.insert(index);
     is_bound_[index] = false;
     addition_step_count_ = 0;
@@ -110,44 +116,36 @@ std::uint32_t ReaderChecker::get_symbol_index(InstrumentHandle instrument) const
 }
 
 TrueState ReaderChecker::get_reported_state(std::uint32_t symbol_index) const {
-  const auto instrument = subscriber_.find_instrument(FeedModel::get_symbol(symbol_index));
+  const auto instrument = subscriber_.find_instrument(get_symbol(symbol_index));
   return instrument ? get_valid_values(subscriber_, *instrument, subscriber_.get_last_state(*instrument)) : TrueState{};
 }
 
-ReaderChecker::Cursor ReaderChecker::get_cursor(std::uint32_t run_index) const {
-  const std::optional<std::uint64_t> index = truth_.feed.find_index(run_index, feed_position_.next_sequence);
-  require(index.has_value(), "P1: a feed position past the end of its session");
-  return {run_index, *index};
+bool ReaderChecker::has_session_after(std::int64_t session_start_ns) const {
+  return static_cast<std::int64_t>(session_id_) > session_start_ns &&
+         std::ranges::any_of(candidates_, [](const Cursor& cursor) { return cursor.index != 0; });
 }
 
 const FeedEntry& ReaderChecker::get_next_entry(const Cursor& cursor) const {
-  require(cursor.index < truth_.feed.get_end_index(cursor.run_index), "P1: a sequence beyond the feed");
-  return truth_.feed.get_entry(cursor.index);
+  const FeedRun& run = truth_.feed.get_run(cursor.run_index);
+  require(cursor.index < run.get_size(), "P1: a sequence beyond the feed");
+  return run.get_entry(cursor.index);
 }
 
 void ReaderChecker::set_feed_position(const FeedPosition& position) {
-  feed_position_ = position;
-  candidate_runs_.clear();
-  for (std::uint32_t index = 0; index < truth_.feed.get_runs().size(); ++index) {
-    if (truth_.feed.get_runs()[index].session_id == (position.session_id & kSessionIdMask) &&
-        truth_.feed.find_index(index, position.next_sequence)) {
-      candidate_runs_.push_back(index);
-    }
-  }
-  require(!candidate_runs_.empty(), "P1: a feed position that never existed");
+  session_id_ = position.session_id;
+  candidates_ = truth_.feed.find_cursors(position);
+  require(!candidates_.empty(), "P1: a feed position that never existed");
 }
 
 template <typename Check>
 void ReaderChecker::check_candidates(const Check& check) {
-  // Two runs can begin with the same updates, and a publisher rightly takes those for repeats.
-  if (feed_position_.next_sequence <= kMaxCommonPrefixSize + 1) set_feed_position(feed_position_);
-  for (auto run = candidate_runs_.begin(); run != candidate_runs_.end();) {
+  for (auto cursor = candidates_.begin(); cursor != candidates_.end();) {
     try {
-      check(get_cursor(*run));
-      ++run;
+      check(*cursor);
+      ++cursor;
     } catch (const std::runtime_error&) {
-      if (candidate_runs_.size() == 1) throw;
-      run = candidate_runs_.erase(run);
+      if (candidates_.size() == 1) throw;
+      cursor = candidates_.erase(cursor);
     }
   }
 }
@@ -175,7 +173,7 @@ void ReaderChecker::step(std::int64_t true_ns) {
 
 // An update can change a symbol without being delivered for it.
 void ReaderChecker::check_sampled_symbol() {
-  if (feed_position_.next_sequence == host_.get_feed_sequence() && ++addition_step_count_ > kMaxAdditionStepCount) {
+  if (next_sequence_ == host_.get_position().next_sequence && ++addition_step_count_ > kMaxAdditionStepCount) {
     for (const std::uint32_t index : std::exchange(added_symbols_, {})) is_subscribed_[index] = true;
   }
   const std::uint32_t index = sampled_symbol_index_++ % truth_.feed.get_symbol_count();
@@ -184,13 +182,13 @@ void ReaderChecker::check_sampled_symbol() {
     check_state(index, cursor);
     const std::uint8_t fields = get_missing_fields(get_true_state(index, cursor), get_reported_state(index));
     // A table cannot show what a gap hid of an instrument that it did not have.
-    const auto instrument = subscriber_.find_instrument(FeedModel::get_symbol(index));
+    const auto instrument = subscriber_.find_instrument(get_symbol(index));
     const bool is_loss_known =
         (fields & kDefinitionValid) != 0 && instrument && subscriber_.get_last_state(*instrument).is_defined != 0;
     if (fields == 0 || has_loss_event_ || (has_loss_flag_ && !is_loss_known)) return;
     throw std::runtime_error(
         fmt::format("P7: live with an incomplete state, and no feed gap was reported: symbol={} fields={:#x}",
-                    FeedModel::get_symbol(index), fields));
+                    get_symbol(index), fields));
   });
 }
 
@@ -203,37 +201,56 @@ void ReaderChecker::continue_epoch(const Epoch& epoch) {
 
 void ReaderChecker::skip_unsubscribed(std::uint64_t sequence) {
   require(sequence >= next_sequence_, "P2: a sequence went back");
-  for (; next_sequence_ < sequence; ++next_sequence_, ++feed_position_.next_sequence) {
+  while (next_sequence_ < sequence) {
+    if (truth_.is_inserted(epoch_, next_sequence_)) {
+      advance_sequence(true);
+      continue;
+    }
     check_candidates([&](const Cursor& cursor) {
-      const auto& [update, symbol_index, is_applicable] = get_next_entry(cursor);
+      const auto& [update, symbol_index, is_applicable, feed_sequence] = get_next_entry(cursor);
       if (!is_applicable || !is_subscribed_[symbol_index]) return;
       if (subscriber_.is_conflating()) {
-        if (is_bound_[symbol_index] && candidate_runs_.size() == 1) changed_symbols_.insert(symbol_index);
+        if (is_bound_[symbol_index] && candidates_.size() == 1) changed_symbols_.insert(symbol_index);
         return;
       }
       // After a feed gap, a subscriber cannot know the symbol of an id whose definition was missed.
       if (truth_.allows_feed_gaps && update.kind != UpdateKind::kDefinition && !is_bound_[symbol_index]) return;
       throw std::runtime_error(fmt::format("P2: a subscribed update was skipped silently: symbol={} kind={} index={}",
-                                           FeedModel::get_symbol(symbol_index), static_cast<int>(update.kind),
+                                           get_symbol(symbol_index), static_cast<int>(update.kind),
                                            cursor.index));
     });
+    advance_sequence(false);
   }
+}
+
+void ReaderChecker::advance_sequence(bool is_inserted) {
+  ++next_sequence_;
+  for (Cursor& cursor : candidates_) cursor.index += is_inserted ? 0 : 1;
+}
+
+void ReaderChecker::note_reset() {
+  const std::uint64_t reset_count = std::min(get_reset_count(epoch_), truth_.reset_count);
+  if (reset_count <= reset_count_) return;
+  reset_count_ = reset_count;
+  newest_fresh_cursor_.reset();
+  next_trade_indexes_.clear();
 }
 
 void ReaderChecker::note_bindings() {
   for (std::uint32_t index = 0; index < is_bound_.size(); ++index) {
-    const auto instrument = subscriber_.find_instrument(FeedModel::get_symbol(index));
+    const auto instrument = subscriber_.find_instrument(get_symbol(index));
     const InstrumentState state = instrument ? subscriber_.get_last_state(*instrument) : InstrumentState{};
     is_bound_[index] = truth_.feed.can_reassign_ids() ? state.has_valid(kDefinitionValid) : state.is_defined != 0;
   }
 }
 
 void ReaderChecker::check_numbering() {
-  require(truth_.numbering[epoch_].try_emplace(next_sequence_, feed_position_).first->second == feed_position_,
+  const Cursor& cursor = candidates_.front();
+  require(candidates_.size() > 1 ||
+              truth_.epochs.at(epoch_).cursors.try_emplace(next_sequence_, cursor).first->second == cursor,
           "P1: two readers saw different content for one number");
   truth_.digest =
-      (truth_.digest + feed_position_.next_sequence + static_cast<std::uint64_t>(true_ns_) + epoch_.incarnation) *
-      0x100'0000'01B3;
+      (truth_.digest + cursor.index + static_cast<std::uint64_t>(true_ns_) + epoch_.incarnation) * 0x100'0000'01B3;
 }
 
 void ReaderChecker::on_update(const Update& update, const Delivery& delivery) {
@@ -241,9 +258,12 @@ void ReaderChecker::on_update(const Update& update, const Delivery& delivery) {
   continue_epoch(delivery.epoch);
   skip_unsubscribed(delivery.sequence);
   if (update.kind == UpdateKind::kDefinition) finish_addition(delivery.instrument);
-  check_candidates([&](const Cursor& cursor) { check_content(update, delivery, cursor); });
-  ++next_sequence_;
-  ++feed_position_.next_sequence;
+  const bool is_inserted = truth_.is_inserted(epoch_, next_sequence_);
+  check_candidates([&](const Cursor& cursor) {
+    is_inserted ? check_restatement(update, delivery, cursor) : check_content(update, delivery, cursor);
+  });
+  if (update.kind == UpdateKind::kTrade && (update.flags & kRefreshFlag) == 0) check_trade_order(candidates_.front());
+  advance_sequence(is_inserted);
   if (next_sequence_ % 8 == 0) check_numbering();
   if (delivery.is_fresh()) check_freshness();
 }
@@ -276,25 +296,50 @@ void ReaderChecker::check_content(const Update& update, const Delivery& delivery
   Update expected = truth_.feed.normalize_update(entry.update, truth_.epoch_hosts.at(epoch_));
   // A host that leaves an abandoned epoch gets the predecessor's updates under this one, with that handler's times.
   if (truth_.feed.get_fault_kinds().contains(FaultKind::kDifferentTimes) &&
-      delivery.sequence < truth_.first_sequences[epoch_]) {
+      delivery.sequence < truth_.epochs.at(epoch_).first_sequence) {
     expected.source_time_ns = update.source_time_ns;
   }
-  if (update.kind == UpdateKind::kDefinition) expected.flags |= update.flags & kWriterFlags;
-  // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison): the feed zeroes unused bytes.
-  require(std::memcmp(&update, &expected, sizeof(update)) == 0, "P1: an update differs from the feed");
+  require(is_same_update(update, expected), "P1: an update differs from the feed");
+  check_delivered_state(entry.is_applicable ? entry.symbol_index : FeedEntry::kNoSymbol, update, delivery, next);
+}
+
+void ReaderChecker::check_restatement(const Update& update, const Delivery& delivery, const Cursor& cursor) {
+  std::vector<Update> updates;
+  for (std::uint32_t symbol_index = 0; symbol_index < is_subscribed_.size(); ++symbol_index) {
+    updates.clear();
+    truth_.feed.get_run(cursor.run_index).restate_symbol(symbol_index, cursor.index, updates);
+    for (const Update& restated : updates) {
+      Update expected = truth_.feed.normalize_update(restated, truth_.epoch_hosts.at(epoch_));
+      if (delivery.sequence < truth_.epochs.at(epoch_).first_sequence) expected.source_time_ns = update.source_time_ns;
+      if (!is_same_update(update, expected)) continue;
+      check_delivered_state(symbol_index, update, delivery, cursor);
+      return;
+    }
+  }
+  throw std::runtime_error("P1: a restated update is not a current value");
+}
+
+void ReaderChecker::check_trade_order(const Cursor& cursor) {
+  std::uint64_t& next_index = next_trade_indexes_[cursor.run_index];
+  require(cursor.index >= next_index, "P2: a trade was delivered twice, or after a later one");
+  next_index = cursor.index + 1;
+}
+
+void ReaderChecker::check_delivered_state(std::uint32_t symbol_index, const Update& update, const Delivery& delivery,
+                                          const Cursor& next) {
   const InstrumentState state = subscriber_.get_last_state(delivery.instrument);
   if (truth_.feed.can_reassign_ids() && !state.has_valid(kDefinitionValid)) {
     require(!delivery.is_fresh(), "P7: a fresh update of an id whose symbol is unknown");
     return;
   }
-  require(entry.is_applicable && is_subscribed_[entry.symbol_index] &&
-              subscriber_.get_symbol(delivery.instrument) == FeedModel::get_symbol(entry.symbol_index),
+  require(symbol_index != FeedEntry::kNoSymbol && is_subscribed_[symbol_index] &&
+              subscriber_.get_symbol(delivery.instrument) == get_symbol(symbol_index),
           "P1: an update under the wrong handle");
   const TrueState reported = get_valid_values(subscriber_, delivery.instrument, state);
-  check_values(entry.symbol_index, next, reported);
-  is_bound_[entry.symbol_index] = true;
+  check_values(symbol_index, next, reported);
+  is_bound_[symbol_index] = true;
   // However much was lost before, the update that states a field makes it valid at once.
-  const unsigned fields = get_restated_fields(update.kind) & get_true_state(entry.symbol_index, next).existing_fields;
+  const unsigned fields = get_restated_fields(update.kind) & get_true_state(symbol_index, next).existing_fields;
   if ((fields & ~reported.existing_fields) != 0) {
     truth_.report_liveness_violation("P7: a restated field is not valid");
   }
@@ -311,14 +356,22 @@ void ReaderChecker::on_gap(const Gap& gap) {
     open_gap_ = gap;
     return;
   }
-  if (!std::exchange(truth_.allows_feed_gaps, true)) {
-    truth_.report_liveness_violation("P7: a feed gap although one publisher always had the whole feed");
-  }
-  require(gap.feed_gap.first_missing_sequence == feed_position_.next_sequence, "P2: a feed gap with the wrong range");
+  report_feed_gap();
+  check_candidates([&](const Cursor& cursor) {
+    const FeedRun& run = truth_.feed.get_run(cursor.run_index);
+    require(run.find_index({session_id_, gap.feed_gap.first_missing_sequence}) == cursor.index ||
+                truth_.feed.get_fault_kinds().contains(FaultKind::kReportedLosses),
+            "P2: a feed gap with the wrong range");
+  });
   ++next_sequence_;
-  set_feed_position({feed_position_.session_id, gap.feed_gap.next_sequence});
+  set_feed_position({session_id_, gap.feed_gap.next_sequence});
   note_bindings();
   check_all_states();
+}
+
+void ReaderChecker::report_feed_gap() const {
+  if (std::exchange(truth_.allows_feed_gaps, true)) return;
+  truth_.report_liveness_violation("P7: a feed gap although one publisher always had the whole feed");
 }
 
 void ReaderChecker::on_snapshot(const Snapshot& snapshot) {
@@ -334,14 +387,11 @@ void ReaderChecker::on_snapshot(const Snapshot& snapshot) {
     const bool has_waited =
         status_ == Status::kBlind || true_ns_ - stale_since_ns_.value_or(true_ns_) > 499 * kMillisecondNs;
     require(snapshot.epoch > epoch_ || (has_waited && has_new_segment_), "P2: the epoch went back");
-    // A host that lost its segment knows neither the order of sessions, nor a late feed from a restarted one.
-    if (has_new_segment_ && (has_waited || snapshot.feed_position.session_id != feed_position_.session_id)) {
-      newest_fresh_cursor_ = {};
-    }
   }
-  const auto previous = candidate_runs_.size() == 1 ? std::optional(get_cursor(candidate_runs_[0])) : std::nullopt;
+  const auto previous = candidates_.size() == 1 ? std::optional(candidates_.front()) : std::nullopt;
   open_gap_.reset();
   epoch_ = snapshot.epoch;
+  note_reset();
   has_new_segment_ = false;
   has_loss_flag_ = snapshot.follows_feed_gap;
   next_sequence_ = snapshot.sequence + 1;
@@ -353,27 +403,32 @@ void ReaderChecker::on_snapshot(const Snapshot& snapshot) {
   if (previous && !truth_.allows_feed_gaps) check_changes(snapshot, *previous);
 }
 
-// Within an epoch both sequences advance together, except at a feed gap, which only a reported gap may hide.
+// Within an epoch each sequence is the feed's next update or an insertion, except at a feed gap, which only a reported
+// gap may hide.
 void ReaderChecker::check_feed_position(const Snapshot& snapshot) const {
-  const std::uint64_t expected_sequence = feed_position_.next_sequence + (snapshot.sequence + 1 - next_sequence_);
-  const std::uint64_t sequence = snapshot.feed_position.next_sequence;
-  require(snapshot.feed_position.session_id == feed_position_.session_id &&
-              (sequence == expected_sequence || (open_gap_ && sequence > expected_sequence)),
-          "P2: the snapshot's feed position does not match its sequence");
-  if (sequence != expected_sequence && !std::exchange(truth_.allows_feed_gaps, true)) {
-    truth_.report_liveness_violation("P7: a feed gap although one publisher always had the whole feed");
+  std::uint64_t update_count = snapshot.sequence + 1 - next_sequence_;
+  for (std::uint64_t sequence = next_sequence_; truth_.has_insertions && sequence <= snapshot.sequence; ++sequence) {
+    if (truth_.is_inserted(epoch_, sequence)) --update_count;
   }
+  const std::vector<Cursor> cursors = truth_.feed.find_cursors(snapshot.feed_position);
+  const auto is_expected = [&](const Cursor& cursor) {
+    return std::ranges::count(candidates_, Cursor{cursor.run_index, cursor.index - update_count}) != 0;
+  };
+  if (std::ranges::any_of(cursors, is_expected)) return;
+  require(snapshot.feed_position.session_id == session_id_ && open_gap_ && snapshot.follows_feed_gap,
+          "P2: the snapshot's feed position does not match its sequence");
+  report_feed_gap();
 }
 
 void ReaderChecker::check_changes(const Snapshot& snapshot, const Cursor& previous) const {
-  const Cursor cursor = get_cursor(candidate_runs_.back());
+  const Cursor& cursor = candidates_.back();
   for (std::uint32_t index = 0; index < is_subscribed_.size(); ++index) {
     const TrueState before = get_true_state(index, previous);
     const TrueState after = get_true_state(index, cursor);
     const unsigned changed_fields = (before.is_defined() ? before.find_different_fields(after) : 0U) |
                                     (after.is_defined() ? after.find_different_fields(before) : 0U);
     if (!is_subscribed_[index] || (changed_fields & ~(before.optional_fields & after.optional_fields)) == 0) continue;
-    const auto instrument = subscriber_.find_instrument(FeedModel::get_symbol(index));
+    const auto instrument = subscriber_.find_instrument(get_symbol(index));
     require(instrument && std::ranges::count(snapshot.changed_instruments, *instrument) == 1,
             "P4: a changed instrument is not reported");
   }
@@ -400,28 +455,28 @@ void ReaderChecker::check_values(std::uint32_t symbol_index, const Cursor& curso
   if (wrong_fields != 0 && (reported.is_defined() || !truth_.feed.can_reassign_ids())) {
     throw std::runtime_error(
         fmt::format("P4: a valid field differs from the true state: symbol={} fields={:#x} index={}",
-                    FeedModel::get_symbol(symbol_index), wrong_fields, cursor.index));
+                    get_symbol(symbol_index), wrong_fields, cursor.index));
   }
   if (get_missing_fields(expected, reported) != 0 && !std::exchange(truth_.allows_feed_gaps, true)) {
     truth_.report_liveness_violation(fmt::format("P7: a field was lost: symbol={} fields={:#x} index={}",
-                                                 FeedModel::get_symbol(symbol_index),
+                                                 get_symbol(symbol_index),
                                                  get_missing_fields(expected, reported), cursor.index));
   }
 }
 
 void ReaderChecker::check_completeness(std::uint64_t begin_index, const char* violation) {
-  if (candidate_runs_.empty() || candidate_runs_.back() != truth_.feed.get_run_index()) {
+  if (candidates_.empty() || candidates_.back().run_index != truth_.feed.get_run_index()) {
     truth_.report_liveness_violation("P4: a reader does not follow the feed's last run");
     return;
   }
-  const Cursor cursor = get_cursor(candidate_runs_.back());
-  const std::vector<std::uint8_t> stated_fields = truth_.feed.get_stated_fields(begin_index, cursor.index);
+  const Cursor cursor = candidates_.back();
+  const std::vector<std::uint8_t> stated_fields = truth_.feed.get_run().get_stated_fields(begin_index, cursor.index);
   for (std::uint32_t index = 0; index < is_subscribed_.size(); ++index) {
     const unsigned fields =
         stated_fields[index] & get_missing_fields(get_true_state(index, cursor), get_reported_state(index));
     if (!is_subscribed_[index] || fields == 0) continue;
     truth_.report_liveness_violation(
-        fmt::format("{}: symbol={} fields={:#x}", violation, FeedModel::get_symbol(index), fields));
+        fmt::format("{}: symbol={} fields={:#x}", violation, get_symbol(index), fields));
   }
   if (status_ == Status::kLive) check_all_states();
 }
@@ -429,40 +484,48 @@ void ReaderChecker::check_completeness(std::uint64_t begin_index, const char* vi
 void ReaderChecker::check_freshness() {
   ++truth_.fresh_answer_count;
   check_candidates([&](const Cursor& cursor) {
-    check_age(cursor);
-    if (cursor < newest_fresh_cursor_) check_monotonicity(cursor);
+    truth_.ages.check_age(cursor, truth_.epoch_hosts.at(epoch_), truth_.has_standby_mirror, true_ns_);
+    if (newest_fresh_cursor_ && truth_.feed.is_earlier(cursor, *newest_fresh_cursor_)) check_monotonicity(cursor);
   });
-  if (feed_position_.next_sequence == 1) return;  // An empty state has no value to go back from.
-  newest_fresh_cursor_ = std::max(newest_fresh_cursor_, get_cursor(candidate_runs_.front()));
+  const Cursor& cursor = candidates_.front();
+  // An empty state has no value to go back from.
+  if (cursor.index != 0 && (!newest_fresh_cursor_ || truth_.feed.is_earlier(*newest_fresh_cursor_, cursor))) {
+    newest_fresh_cursor_ = cursor;
+  }
 }
 
-void ReaderChecker::check_age(const Cursor& cursor) const {
-  const std::vector<std::int64_t>& arrivals_ns = truth_.arrivals_ns[truth_.epoch_hosts.at(epoch_)];
-  if (cursor.index >= arrivals_ns.size() || true_ns_ - arrivals_ns[cursor.index] <= truth_.max_age_ns) return;
-  const auto is_recent = [&](const auto& times_ns) { return true_ns_ - times_ns[cursor.index] <= truth_.max_age_ns; };
-  if (truth_.has_standby_mirror && std::ranges::any_of(truth_.arrivals_ns, is_recent)) return;
-  // A publisher that has never heard of a later run takes this one for the feed. Monotonicity covers the others.
-  const auto superseded = truth_.superseded_arrivals_ns.find(cursor.run_index);
-  if (superseded != truth_.superseded_arrivals_ns.end() && true_ns_ - superseded->second <= truth_.max_age_ns) return;
-  throw std::runtime_error(fmt::format("P6: fresh at age_ns={}", true_ns_ - arrivals_ns[cursor.index]));
+void ReaderChecker::check_agreement() {
+  for (Truth::Alteration& alteration : truth_.alterations) {
+    if (true_ns_ <= alteration.deadline_ns) continue;
+    const auto instrument = subscriber_.find_instrument(get_symbol(alteration.symbol_index));
+    const std::optional<Quote> quote = instrument ? subscriber_.get_fresh_quote(*instrument) : std::nullopt;
+    if (!quote || quote->bid_price != alteration.bid_price) continue;
+    const bool is_altered = quote->bid_size >= kSizeAlteration;
+    require(alteration.is_altered.try_emplace(epoch_, is_altered).first->second == is_altered,
+            "P1: readers of one epoch keep different fresh quotes");
+  }
 }
 
 void ReaderChecker::check_monotonicity(const Cursor& cursor) const {
+  const Cursor newest = newest_fresh_cursor_.value_or(cursor);
   for (std::uint32_t index = 0; index < is_subscribed_.size(); ++index) {
     const TrueState reported = get_reported_state(index);
     if ((reported.existing_fields & kFreshnessFields) != kFreshnessFields ||
-        reported.find_different_fields(get_true_state(index, newest_fresh_cursor_)) == 0) {
+        reported.find_different_fields(get_true_state(index, newest)) == 0) {
       continue;
     }
-    throw std::runtime_error(fmt::format("P6: a fresh value went back in time: symbol={} index={} earlier_index={}",
-                                         FeedModel::get_symbol(index), cursor.index, newest_fresh_cursor_.index));
+    throw std::runtime_error(fmt::format("P6: a fresh value went back in time: symbol={} index={}:{} earlier_index={}:{}",
+                                         get_symbol(index), cursor.run_index, cursor.index, newest.run_index, newest.index));
   }
 }
 
 void ReaderChecker::check_fresh_query() {
-  const bool is_live = subscriber_.get_status() == Status::kLive;
-  if (is_live) check_freshness();
-  require(is_live || !subscriber_.get_fresh_quote({0}), "P6: a fresh quote while not live");
+  is_live_ = subscriber_.get_status() == Status::kLive;
+  if (is_live_) {
+    check_freshness();
+    check_agreement();
+  }
+  require(is_live_ || !subscriber_.get_fresh_quote({0}), "P6: a fresh quote while not live");
 }
 
 }  // namespace furlong::simulation

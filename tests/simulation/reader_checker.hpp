@@ -19,6 +19,9 @@ class ReaderChecker {
   void check_completeness(std::uint64_t begin_index, const char* violation);
 
   [[nodiscard]] Status get_status() const { return status_; }
+  // As of its last query, which can be later than its last poll.
+  [[nodiscard]] bool is_live() const { return is_live_; }
+  [[nodiscard]] bool has_session_after(std::int64_t session_start_ns) const;
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   // Except for those that the feed's own content causes.
   [[nodiscard]] std::uint64_t get_gap_count() const { return gap_count_; }
@@ -28,13 +31,6 @@ class ReaderChecker {
   std::int64_t slow_until_ns = 0;
 
  private:
-  // A position in the FeedModel.
-  struct Cursor {
-    std::uint32_t run_index = 0;
-    std::uint64_t index = 0;
-    friend auto operator<=>(const Cursor&, const Cursor&) = default;
-  };
-
   template <bool kIsConflating>
   struct Handler;
 
@@ -50,23 +46,28 @@ class ReaderChecker {
   void finish_addition(InstrumentHandle instrument);
   [[nodiscard]] std::uint32_t get_symbol_index(InstrumentHandle instrument) const;
   [[nodiscard]] TrueState get_true_state(std::uint32_t symbol_index, const Cursor& cursor) const {
-    return truth_.feed.get_state(symbol_index, cursor.run_index, cursor.index);
+    return truth_.feed.get_run(cursor.run_index).get_state(symbol_index, cursor.index);
   }
   // Its existing_fields are the valid ones.
   [[nodiscard]] TrueState get_reported_state(std::uint32_t symbol_index) const;
-  [[nodiscard]] Cursor get_cursor(std::uint32_t run_index) const;
   [[nodiscard]] const FeedEntry& get_next_entry(const Cursor& cursor) const;
 
   void set_feed_position(const FeedPosition& position);
-  // Calls check(cursor) for each candidate run, and drops those for which it throws, except for the last one.
+  // Calls check(cursor) for each candidate, and drops those for which it throws, except for the last one.
   template <typename Check>
   void check_candidates(const Check& check);
   void continue_epoch(const Epoch& epoch);
   void skip_unsubscribed(std::uint64_t sequence);
+  void advance_sequence(bool is_inserted);
   void note_bindings();
+  void note_reset();
 
   void check_numbering();
   void check_content(const Update& update, const Delivery& delivery, const Cursor& cursor);
+  void check_restatement(const Update& update, const Delivery& delivery, const Cursor& cursor);
+  void check_delivered_state(std::uint32_t symbol_index, const Update& update, const Delivery& delivery,
+                             const Cursor& next);
+  void check_trade_order(const Cursor& cursor);
   void check_values(std::uint32_t symbol_index, const Cursor& cursor, const TrueState& reported);
   void check_state(std::uint32_t symbol_index, const Cursor& cursor) {
     check_values(symbol_index, cursor, get_reported_state(symbol_index));
@@ -75,8 +76,9 @@ class ReaderChecker {
   void check_sampled_symbol();
   void check_changes(const Snapshot& snapshot, const Cursor& previous) const;
   void check_feed_position(const Snapshot& snapshot) const;
+  void report_feed_gap() const;
   void check_freshness();
-  void check_age(const Cursor& cursor) const;
+  void check_agreement();
   void check_monotonicity(const Cursor& cursor) const;
   void check_fresh_query();
 
@@ -97,10 +99,13 @@ class ReaderChecker {
   std::int64_t true_ns_ = 0;
   Epoch epoch_;
   std::uint64_t next_sequence_ = 0;
-  FeedPosition feed_position_;
-  // The runs with feed_position_'s session id that explain every event since the last snapshot or feed gap, ascending.
-  std::vector<std::uint32_t> candidate_runs_;
-  Cursor newest_fresh_cursor_;
+  std::uint64_t session_id_ = 0;
+  std::vector<Cursor> candidates_;  // Those that explain every event since the last snapshot or feed gap.
+  bool is_live_ = false;
+  // These start again when the operator resets the feed.
+  std::uint64_t reset_count_ = 0;
+  std::optional<Cursor> newest_fresh_cursor_;
+  std::map<std::uint32_t, std::uint64_t> next_trade_indexes_;  // By run index: after the last delivered trade.
   std::uint32_t sampled_symbol_index_ = 0;
   std::optional<Gap> open_gap_;
   std::uint64_t gap_count_ = 0;

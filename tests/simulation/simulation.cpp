@@ -11,38 +11,47 @@
 namespace furlong::simulation {
 namespace {
 
+using enum FaultKind;
+
+// What only the shipped feed handler, only a linked one, and only a sequenced feed can have.
+constexpr FaultKinds kUdpKinds{kUdpFeed, kTwoLines, kDifferentDatagram};
+constexpr FaultKinds kLinkedKinds{kVariableMessages, kRewinds,      kLateJoins,      kTimedRestatements, kUntimedHeartbeats,
+                                  kReportedLosses,   kDifferentIds, kDifferentTimes, kUnsequencedFeed};
+constexpr FaultKinds kSequencedKinds{kReusedSession, kEarlierSession, kWrongSession, kImpossibleSession, kStrayHeartbeats,
+    kOldSession, kOutlierSequence, kSourceClockSteps, kVariableMessages, kRewinds, kLateJoins, kTimedRestatements,
+    kUntimedHeartbeats, kReportedLosses};
+
 constexpr std::int64_t kFaultsEndNs = 1600 * kMillisecondNs;
 constexpr std::int64_t kConstantFaultHalfNs = 1500 * kMillisecondNs;
-constexpr std::int64_t kFeedFaultDrawsPerSecond = 12;
+constexpr std::int64_t kFeedFaultDrawsPerSecond = 24;
 constexpr std::int64_t kCrashIntervalNs = 320 * kMillisecondNs;
 constexpr std::int64_t kMaxFailoverNs = 500 * kMillisecondNs;
+constexpr std::int64_t kSettlingNs = 50 * kMillisecondNs;  // For the items that the lines still hold.
 constexpr std::int64_t kStableNs = 300 * kMillisecondNs;
 constexpr std::int64_t kRefreshCycleNs = 150 * kMillisecondNs;  // An upper bound.
 
 ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) {
   ClusterConfig config{.stream = "simulation", .max_instruments = random.choose({8U, 24U, 60U})};
   config.max_age_ns = random.choose({3, 5, 20}) * kMillisecondNs;
-  if (kinds.contains(FaultKind::kRareHeartbeats)) config.max_age_ns = 250 * kMillisecondNs;
+  if (kinds.contains(kRareHeartbeats)) config.max_age_ns = 250 * kMillisecondNs;
   config.transport = random.draw_percent(65) ? TransportKind::kMulticast : TransportKind::kUnicast;
-  if (kinds.contains(FaultKind::kMirror)) {
+  if (kinds.contains(kMirror)) {
     config.transport = TransportKind::kMulticast;
     config.mirror_group = config.repair_group + 1;
-    if (!kinds.contains(FaultKind::kDifferentIds) && !kinds.contains(FaultKind::kDifferentTimes)) {
-      config.mirror_source = MirrorSource::kStandby;
-    }
+    config.mirror_source = kinds.contains(kUdpFeed) ? MirrorSource::kStandby : MirrorSource::kActive;
   }
-  if (kinds.contains(FaultKind::kUserKinds)) config.user_kind_count = kUserKindCount;
+  if (kinds.contains(kUserKinds)) config.user_kind_count = kUserKindCount;
   config.mtu = random.choose({576U, 1500U});
   config.reorder_window_updates = random.choose({128U, 1024U, 8192U});
   // A small buffer would cause gaps in a clean failover, and would overflow at each message of a rare feed.
-  const bool is_clean = kinds.contains(FaultKind::kCleanFailovers);
-  const bool has_large_buffers = is_clean || kinds.contains(FaultKind::kRareHeartbeats);
+  const bool is_clean = kinds.contains(kCleanFailovers);
+  const bool has_large_buffers = is_clean || kinds.contains(kRareHeartbeats);
   if (has_large_buffers) config.reorder_window_updates = 8192;
   config.retained_feed_updates = needs_standby ? 1U << 14U : random.choose({16U, 1U << 14U});
   config.host_repair_bytes_per_second = random.choose({2'000'000U, 600'000'000U});
   config.takeover_timeout_ns = random.choose({3, 50}) * kMillisecondNs;
   // A shorter one than the default for this max_age would be below the difference between two lines' delays.
-  if (kinds.contains(FaultKind::kRareHeartbeats)) config.takeover_timeout_ns = 50 * kMillisecondNs;
+  if (kinds.contains(kRareHeartbeats)) config.takeover_timeout_ns = 50 * kMillisecondNs;
   config.clock_drift_ppm = random.choose({200, 900});
   const std::int64_t publisher_count = is_clean        ? random.draw(2, 3)
                                        : needs_standby ? 2
@@ -56,21 +65,35 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
                             .is_recovery = index < server_count,
                             .is_relay = index >= publisher_count && index < publisher_count + relay_count,
                             .ring_slots = has_large_buffers ? 8192U : random.choose({16U, 64U, 512U, 4096U})});
+    // The checker finds restated updates and placeholders in the publishers' rings.
+    if (index < publisher_count && kinds.contains_any({kVariableMessages, kLateJoins, kTimedRestatements})) {
+      config.hosts.back().ring_slots = std::max<std::uint64_t>(config.hosts.back().ring_slots, 1024);
+    }
   }
   return config;
 }
 
 void plant_bug(World& world, PlantedBug bug) {
   for (const auto& host : world.hosts) {
-    host->stamps_dequeue_time =
-        bug == PlantedBug::kDequeueTimeAsArrival || bug == PlantedBug::kMissedDeadlineThenDequeueTime;
     host->requests_handovers = bug == PlantedBug::kEndlessHandovers;
     if (bug == PlantedBug::kDeadServers) host->crash_server(100 * kSecondNs);
   }
-  for (FeedLine& line : world.feed_lines) line.drops_received_messages = bug == PlantedBug::kHandlerDropsMessages;
+  for (FeedLine& line : world.feed_lines) {
+    line.planted_bug = bug == PlantedBug::kMissedDeadlineThenDequeueTime ? PlantedBug::kDequeueTimeAsArrival : bug;
+  }
   if (bug == PlantedBug::kMissedDeadlineThenDequeueTime) world.truth.report_liveness_violation("a missed deadline");
   if (bug == PlantedBug::kExcessiveDrift) world.hosts.back()->clock_drift_ppm = -300'000;
-  if (bug == PlantedBug::kAlteredTrade) world.feed_lines.back().alters_trades = true;
+  if (bug == PlantedBug::kAbsentOperator) world.feed_operator.suspend_until(100 * kSecondNs);
+}
+
+void draw_feed_paths(World& world) {
+  const std::int64_t max_wall_error_ms = world.kinds.contains(kSourceClockSteps) ? 1 : world.random.choose({0, 30});
+  for (std::size_t index = 0; index < world.feed_lines.size(); ++index) {
+    FeedLine& line = world.feed_lines[index];
+    if (world.kinds.contains(kUnequalLines)) line.base_delay_ns = world.random.choose({0, 0, 1, 4, 20}) * kMillisecondNs;
+    if (line.links.size() > 1) line.links.back().skew_ns = world.random.draw(0, kMillisecondNs);
+    world.hosts[index]->wall_offset_ms = world.random.draw(-max_wall_error_ms, max_wall_error_ms);
+  }
 }
 
 void log_topology(World& world) {
@@ -80,71 +103,80 @@ void log_topology(World& world) {
     if (world.kinds.contains(static_cast<FaultKind>(index))) kind_names += fmt::format(" {}", kFaultKindNames[index]);
   }
   world.write_log("fault kinds:" + kind_names);
-  for (const FeedLine& line : world.feed_lines)
-    world.write_log(fmt::format("feed base_delay_ns={}", line.base_delay_ns));
+  for (std::size_t index = 0; index < world.feed_lines.size(); ++index) {
+    const FeedLine& line = world.feed_lines[index];
+    world.write_log(fmt::format("feed base_delay_ns={} skew_ns={} wall_offset_ms={}", line.base_delay_ns,
+                                line.links.back().skew_ns, world.hosts[index]->wall_offset_ms));
+  }
   for (const HostConfig& host : config.hosts) {
     world.write_log(fmt::format("publisher={} recovery={} relay={} ring_slots={}", host.is_publisher, host.is_recovery,
                                 host.is_relay, host.ring_slots));
   }
-  world.write_log(fmt::format("multicast={} max_age_ns={} window={} host_budget={}",
+  world.write_log(fmt::format("multicast={} max_age_ns={} takeover_timeout_ns={} window={} retained={} host_budget={}",
                               config.transport == TransportKind::kMulticast, config.max_age_ns,
-                              config.get_reorder_window_size(), config.host_repair_bytes_per_second));
+                              config.takeover_timeout_ns, config.get_reorder_window_size(), config.retained_feed_updates, config.host_repair_bytes_per_second));
 }
-
-// Crashes the active publisher whenever the last crash is well in the past, and times each takeover.
-class CrashSchedule {
- public:
-  void advance(World& world, Outcome& outcome) {
-    const std::optional<Epoch> epoch = world.find_settled_epoch();
-    if (crashed_epoch_) {
-      outcome.max_failover_ns = std::max(outcome.max_failover_ns, world.now_ns - crash_ns_);
-      if (outcome.max_failover_ns > kMaxFailoverNs && world.truth.liveness_violation.empty()) {
-        world.truth.report_liveness_violation("P5: no takeover" + world.describe_readers());
-      }
-      if (epoch > crashed_epoch_) crashed_epoch_.reset();
-    } else if (epoch && world.now_ns - crash_ns_ > kCrashIntervalNs) {
-      // A rare feed may not have had an update yet that the restarted standby could compare.
-      if (world.kinds.contains(FaultKind::kRareHeartbeats) && world.count_ready_standbys() == 0) return;
-      const std::uint32_t host_index = world.truth.epoch_hosts.at(*epoch);
-      world.hosts[host_index]->crash_writer(world.now_ns + world.random.draw(0, 20 * kMillisecondNs));
-      world.write_log(fmt::format("host={} crash the active publisher", host_index));
-      crashed_epoch_ = epoch;
-      crash_ns_ = world.now_ns;
-    }
-  }
-
- private:
-  std::optional<Epoch> crashed_epoch_;
-  std::int64_t crash_ns_ = 0;
-};
 
 bool draw_event(Random& random, std::int64_t events_per_second) {
   return random.draw(0, kSecondNs / World::kMeanStepNs) < events_per_second;
 }
 
-void run_random_faults(World& world, Outcome& outcome) {
+void run_random_faults(World& world) {
   const std::int64_t faults_per_second = world.random.choose({3, 10, 40});
-  CrashSchedule crashes;
-  while (world.now_ns < kFaultsEndNs) {
-    if (draw_event(world.random, faults_per_second)) world.write_log(start_random_fault(world, kFaultsEndNs));
-    if (!world.truth.allows_feed_gaps) {
-      crashes.advance(world, outcome);
-    } else if (draw_event(world.random, kFeedFaultDrawsPerSecond)) {
-      const std::string description = start_random_feed_fault(world, kFaultsEndNs);
-      if (!description.empty()) world.write_log(description);
-    }
-    world.step();
+  for (; world.now_ns < kFaultsEndNs; world.step()) {
+    if (draw_event(world.random, faults_per_second)) world.write_log(start_random_fault(world, kFaultsEndNs, true));
+    if (draw_event(world.random, kFeedFaultDrawsPerSecond)) start_random_feed_fault(world, kFaultsEndNs);
   }
+}
+
+// Crashes the active publisher whenever the last crash is well in the past, among mild faults and one feed fault at a
+// time. Returns the longest takeover, which counts from the end of a feed fault that the crash falls into.
+std::int64_t run_crashes(World& world) {
+  const std::int64_t faults_per_second = world.random.choose({3, 10, 40});
+  std::optional<Epoch> crashed_epoch;
+  std::int64_t crash_ns = 0;
+  std::int64_t feed_fault_end_ns = 0;
+  std::int64_t max_failover_ns = 0;
+  for (; world.now_ns < kFaultsEndNs; world.step()) {
+    if (draw_event(world.random, faults_per_second)) world.write_log(start_random_fault(world, kFaultsEndNs, false));
+    if (world.now_ns > feed_fault_end_ns + kSettlingNs && !crashed_epoch && draw_event(world.random, kFeedFaultDrawsPerSecond)) {
+      feed_fault_end_ns = start_random_feed_fault(world, std::min(kFaultsEndNs, world.now_ns + kCrashIntervalNs));
+    }
+    const std::optional<Epoch> epoch = world.find_settled_epoch();
+    if (crashed_epoch) {
+      const std::int64_t start_ns = std::max({crash_ns, feed_fault_end_ns, world.feed_operator.get_last_reset_ns()});
+      max_failover_ns = std::max(max_failover_ns, world.now_ns - start_ns);
+      if (max_failover_ns > kMaxFailoverNs && world.truth.liveness_violation.empty()) {
+        world.truth.report_liveness_violation("P5: no takeover" + world.describe_readers());
+      }
+      if (epoch > crashed_epoch) crashed_epoch.reset();
+    } else if (epoch && world.now_ns - crash_ns > kCrashIntervalNs) {
+      // A rare or quiet feed may not have had an update yet that the restarted standby could compare.
+      if (world.kinds.contains_any({kRareHeartbeats, kQuietMarket}) && world.count_ready_standbys() == 0) continue;
+      const std::uint32_t host_index = world.truth.epoch_hosts.at(*epoch);
+      world.hosts[host_index]->crash_writer(world.now_ns + world.random.draw(0, 20 * kMillisecondNs));
+      world.write_log(fmt::format("host={} crash the active publisher", host_index));
+      crashed_epoch = epoch;
+      crash_ns = world.now_ns;
+    }
+  }
+  return max_failover_ns;
 }
 
 // The publishers have the first half of the faults' duration to agree on their roles.
 void run_constant_faults(World& world) {
-  world.run_for(world.random.draw(0, 400 * kMillisecondNs));
+  const std::int64_t start_ns = world.random.draw(0, 400 * kMillisecondNs);
+  for (; world.now_ns < start_ns; world.step()) {
+    if (draw_event(world.random, kFeedFaultDrawsPerSecond)) start_random_feed_fault(world, start_ns);
+  }
   const std::int64_t end_ns = world.now_ns + 2 * kConstantFaultHalfNs;
   for (std::int64_t count = world.random.draw(1, 3); count > 0; --count) {
     world.write_log(fmt::format("until_ms={} {}", end_ns / kMillisecondNs, start_constant_fault(world, end_ns)));
   }
-  world.run_for(kConstantFaultHalfNs);
+  start_constant_feed_faults(world, end_ns);
+  world.run_for(kConstantFaultHalfNs / 3);
+  world.feed_operator.suspend_until(end_ns);
+  world.run_for(end_ns - kConstantFaultHalfNs - world.now_ns);
   const std::size_t earlier_epoch_count = world.truth.epoch_hosts.size();
   world.run_for(end_ns - world.now_ns);
   if (const std::size_t count = world.truth.epoch_hosts.size() - earlier_epoch_count; count > 1) {
@@ -153,30 +185,27 @@ void run_constant_faults(World& world) {
   }
 }
 
-// A run whose id is not above all earlier ones, and whose opening a publisher missed, looks like an earlier run's
-// sender that still runs. The product then prefers being blind, for a limited time.
-std::int64_t get_recovery_timeout_ns(const World& world) {
-  const auto runs = std::span(world.feed.get_runs());
-  const auto highest_run = std::ranges::max_element(runs, {}, &FeedRun::session_id);
-  const auto has_followed = [&](const FeedLine& line) {
-    return line.has_followed_since(static_cast<std::uint32_t>(highest_run - runs.begin()));
-  };
-  const bool is_ambiguous = highest_run + 1 != runs.end() && !std::ranges::all_of(world.feed_lines, has_followed);
-  return kSecondNs + (is_ambiguous ? FeedFloor::kTimeoutNs : 0);
-}
-
-// Returns false at the deadline.
+// The second counts from the end of the faults, or from the one reset that they may need. Returns false after it.
 bool wait_until_stable(World& world, Outcome& outcome) {
-  const std::int64_t start_ns = world.now_ns;
+  FeedOperator& feed_operator = world.feed_operator;
+  feed_operator.suspend_until(world.now_ns + kSettlingNs);
+  const std::uint64_t max_reset_count = feed_operator.get_reset_count() + 1;
+  std::int64_t start_ns = world.now_ns;
+  std::int64_t unstable_ns = start_ns;
   std::optional<Epoch> settled_epoch;
-  while (world.now_ns - start_ns - outcome.recovery_ns < kStableNs &&
-         outcome.recovery_ns <= get_recovery_timeout_ns(world)) {
+  while (world.now_ns - unstable_ns < kStableNs && outcome.recovery_ns <= kSecondNs) {
     world.step();
+    if (feed_operator.get_reset_count() > max_reset_count) {
+      world.truth.report_liveness_violation("P4: one reset of the feed was not enough" + world.describe_readers());
+      return false;
+    }
+    start_ns = std::max(start_ns, feed_operator.get_last_reset_ns());
     const std::optional<Epoch> epoch = world.find_settled_epoch();
-    if (!epoch || epoch != settled_epoch) outcome.recovery_ns = world.now_ns - start_ns;
+    if (!epoch || epoch != settled_epoch || feed_operator.is_reset_pending()) unstable_ns = world.now_ns;
+    outcome.recovery_ns = unstable_ns - start_ns;
     settled_epoch = epoch;
   }
-  return outcome.recovery_ns <= get_recovery_timeout_ns(world);
+  return outcome.recovery_ns <= kSecondNs;
 }
 
 void check_recovery(World& world, Outcome& outcome) {
@@ -186,7 +215,7 @@ void check_recovery(World& world, Outcome& outcome) {
     return;
   }
   // After a feed gap, even a new instrument needs a refresh, so the last definitions get one more cycle.
-  world.feed.stop_defining();
+  world.feed.get_run().stop_defining();
   const std::optional<Epoch> epoch = world.find_settled_epoch();
   for (const std::int64_t end_ns = world.now_ns + kRefreshCycleNs; world.now_ns < end_ns;) {
     world.step();
@@ -195,15 +224,15 @@ void check_recovery(World& world, Outcome& outcome) {
   }
   for (const auto& reader : world.readers) {
     for (const FeedLine& line : world.feed_lines) {
-      const std::optional<std::uint64_t> index = line.get_first_contiguous_index();
+      const FeedHandler* const handler = line.get_handler();
+      const auto index = handler != nullptr ? handler->get_first_contiguous_index() : std::nullopt;
       if (index) reader->check_completeness(*index, "P7: a field stays invalid although a running publisher has it");
     }
-    if (!world.kinds.contains(FaultKind::kNoRefresh)) reader->check_completeness(0, "P7: a refreshed field is invalid");
+    if (!world.kinds.contains(kNoRefresh) || (world.kinds.contains(kTimedRestatements) && !world.kinds.contains(kRareHeartbeats))) {
+      reader->check_completeness(0, "P7: a refreshed field is invalid");
+    }
   }
-  // The fallback to a full snapshot would otherwise hide a wrong difference. It is needed only where two tables at one
-  // feed position can differ.
-  using enum FaultKind;
-  if (world.kinds.contains_any({kRestartSameId, kDifferentIds, kDifferentTimes})) return;
+  // The fallback to a full snapshot would otherwise hide a wrong difference.
   for (const auto& host : world.hosts) {
     if (host->get_counters()[Counter::kSnapshotsRefused].get() != 0)
       truth.report_liveness_violation("a snapshot was refused");
@@ -212,39 +241,43 @@ void check_recovery(World& world, Outcome& outcome) {
 
 }  // namespace
 
+FaultKinds resolve_fault_kinds(FaultKinds kinds) {
+  if (kinds.contains(kUnsequencedFeed)) kinds.erase(kSequencedKinds);
+  if (kinds.contains_any(kLinkedKinds)) kinds.erase(kUdpKinds);
+  if (kinds.contains_any(kUdpKinds)) kinds.insert(kUdpFeed);
+  if (kinds.contains(kDifferentDatagram)) kinds.insert(kMirror);
+  return kinds;
+}
+
 FaultKinds draw_fault_kinds(std::uint64_t seed, FaultKinds excluded) {
   Random random(~seed);
   const std::int64_t percent = random.choose({10, 25, 50});
   FaultKinds kinds;
   for (std::size_t index = 0; index < kFaultKindNames.size(); ++index) {
     const auto kind = static_cast<FaultKind>(index);
-    const bool replaces_random_faults = kind == FaultKind::kConstantFaults || kind == FaultKind::kCleanFailovers;
-    // A publisher that has just started cannot order two sessions if ids can fall and earlier sessions can reappear.
-    // Nor can it tell another handler's ids from those of a restart.
-    using enum FaultKind;
-    const bool is_undecidable = (kind == kOldSession && kinds.contains(kLowerSessionId)) ||
-                                (kind == kDifferentIds && kinds.contains(kRestartSameId));
-    if (random.draw_percent(replaces_random_faults ? 10 : percent) && !excluded.contains(kind) && !is_undecidable) {
-      kinds.insert(kind);
-    }
+    const bool is_rare = FaultKinds{kConstantFaults, kCleanFailovers, kUnsequencedFeed}.contains(kind);
+    if (random.draw_percent(is_rare ? 10 : percent)) kinds.insert(kind);
   }
+  const bool is_udp = random.draw_percent(45) && !excluded.contains(kUdpFeed);
+  kinds.erase(is_udp ? kLinkedKinds : kUdpKinds);
+  if (is_udp) kinds.insert(kUdpFeed);
+  kinds.erase(excluded);
   return kinds;
 }
 
 Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug) {
-  const bool has_constant_faults = kinds.contains(FaultKind::kConstantFaults);
-  const bool has_clean_failovers = kinds.contains(FaultKind::kCleanFailovers);
+  kinds = resolve_fault_kinds(kinds);
+  const bool has_constant_faults = kinds.contains(kConstantFaults);
+  const bool has_clean_failovers = kinds.contains(kCleanFailovers);
   const bool is_failover_run = (seed % 4 == 0 || has_clean_failovers) && !has_constant_faults;
   Random random(seed);
   ClusterConfig config = draw_config(random, is_failover_run, kinds);
   if (bug == PlantedBug::kShortRetention) config.retained_feed_updates = 16;
-  // A restarted standby with other ids cannot get its state from the stream.
-  World world(random, std::move(config), !is_failover_run || kinds.contains(FaultKind::kDifferentIds), kinds);
+  // A restarted standby with other ids or its own session cannot get its state from the stream.
+  World world(random, std::move(config), !is_failover_run || kinds.contains_any({kDifferentIds, kUnsequencedFeed}), kinds);
   world.truth.has_standby_mirror = world.config.has_standby_mirror();
   world.truth.defers_liveness_violations = true;
-  if (kinds.contains(FaultKind::kUnequalLines)) {
-    for (FeedLine& line : world.feed_lines) line.base_delay_ns = world.random.choose({0, 0, 1, 4, 20}) * kMillisecondNs;
-  }
+  draw_feed_paths(world);
   log_topology(world);
   plant_bug(world, bug);
   Outcome outcome;
@@ -253,8 +286,10 @@ Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug) {
       run_constant_faults(world);
     } else if (has_clean_failovers) {
       outcome.max_failover_ns = run_clean_failovers(world, kFaultsEndNs);
+    } else if (is_failover_run) {
+      outcome.max_failover_ns = run_crashes(world);
     } else {
-      run_random_faults(world, outcome);
+      run_random_faults(world);
     }
     check_recovery(world, outcome);
     outcome.violation = world.truth.liveness_violation;

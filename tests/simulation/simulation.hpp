@@ -4,21 +4,9 @@
 #include <string>
 
 #include "simulation/fault_kind.hpp"
+#include "simulation/planted_bug.hpp"
 
 namespace furlong::simulation {
-
-// Faults that break an assumption of the product, to show that the checks notice.
-enum class PlantedBug : std::uint8_t {
-  kNone,
-  kDequeueTimeAsArrival,
-  kExcessiveDrift,
-  kAlteredTrade,
-  kDeadServers,
-  kShortRetention,
-  kHandlerDropsMessages,
-  kEndlessHandovers,
-  kMissedDeadlineThenDequeueTime,
-};
 
 struct Outcome {
   // Empty if every promise held. A wrong answer ends the run, and replaces an earlier liveness violation.
@@ -35,6 +23,10 @@ struct Outcome {
 // A random subset of the kinds that are not in `excluded`. Subsets find more than the full set does, in which one kind
 // often prevents the state that another one needs.
 [[nodiscard]] FaultKinds draw_fault_kinds(std::uint64_t seed, FaultKinds excluded = {});
+
+// Adds the kinds that `kinds` need, and removes those that the feed's path cannot have. A kind that needs a linked
+// handler replaces kUdpFeed.
+[[nodiscard]] FaultKinds resolve_fault_kinds(FaultKinds kinds);
 
 // Runs the real state machines and the real Subscriber on a simulated network and clock. The arguments determine
 // everything.

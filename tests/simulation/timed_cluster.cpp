@@ -50,7 +50,10 @@ void TimedCluster::generate_feed() {
                           ? make_definition(id, now_ns_, Symbol::parse("S" + std::to_string(id)).value_or(Symbol{}))
                           : make_trade(id, now_ns_, {1, 1}));
   }
-  hosts_.front()->deliver_feed({1, first_sequence, hosts_.front()->get_local_time_ns(now_ns_), updates});
+  Host& host = *hosts_.front();
+  host.set_time(now_ns_);
+  if (!host.can_publish()) return;
+  host.publish(FeedBatch{kWallOriginNs, first_sequence, host.get_wall_time_ns(), host.read_time_ns(), updates});
 }
 
 void TimedCluster::enqueue_packet(Packet packet) {

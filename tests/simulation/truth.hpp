@@ -1,35 +1,51 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <stdexcept>
 #include <string>
 #include <vector>
 
-#include "simulation/feed_model.hpp"
+#include "simulation/age_checker.hpp"
 
 namespace furlong::simulation {
 
 // What all readers of a run are checked against.
 struct Truth {
+  struct EpochRecord {
+    Epoch previous_epoch;  // Zero unless it is a continuation, which has that epoch's sequences below first_sequence.
+    std::uint64_t first_sequence = 0;
+    std::set<std::uint64_t> inserted_sequences;  // Of restated updates and placeholders, which no message has.
+    std::map<std::uint64_t, Cursor> cursors;     // Before some sequences, as the first reader there saw them.
+  };
+  // A quote of which one publisher got another version.
+  struct Alteration {
+    std::uint32_t symbol_index = 0;
+    Price bid_price = 0;
+    std::int64_t deadline_ns = 0;          // From then on, all readers of an epoch have the same version or none.
+    std::map<Epoch, bool> is_altered;  // The version that was first fresh after the deadline.
+  };
+
   // For a missed deadline or a missing value, as opposed to a wrong answer, which is always thrown.
   void report_liveness_violation(const std::string& violation) {
     if (!defers_liveness_violations) throw std::runtime_error(violation);
     if (liveness_violation.empty()) liveness_violation = violation;
   }
+  [[nodiscard]] bool is_inserted(Epoch epoch, std::uint64_t sequence) const {
+    while (has_insertions && sequence < epochs.at(epoch).first_sequence) epoch = epochs.at(epoch).previous_epoch;
+    return has_insertions && epochs.at(epoch).inserted_sequences.contains(sequence);
+  }
 
   const FeedModel& feed;
-  std::int64_t max_age_ns = 0;
+  AgeChecker ages;
   bool allows_feed_gaps = true;
   bool defers_liveness_violations = false;  // The run then continues, so that they cannot hide a wrong answer.
   std::string liveness_violation;           // The first one.
   std::map<Epoch, std::uint32_t> epoch_hosts;
-  std::map<Epoch, std::uint64_t> first_sequences;  // Of each continuation.
-  // By host index and update index: when the update reached that publisher's host, or would have if not lost.
-  std::vector<std::vector<std::int64_t>> arrivals_ns;
-  // By run index: the latest arrival of a message that was sent after the run was superseded.
-  std::map<std::uint32_t, std::int64_t> superseded_arrivals_ns;
-  // By epoch and sequence: the feed position that follows it, as the first reader there saw it.
-  std::map<Epoch, std::map<std::uint64_t, FeedPosition>> numbering;
+  std::map<Epoch, EpochRecord> epochs;
+  bool has_insertions = false;
+  std::vector<Alteration> alterations;
+  std::uint64_t reset_count = 0;  // The highest one that the operator has started.
   // A standby that mirrors is a publisher too. One that is cut off cannot know that its feed has just become late.
   bool has_standby_mirror = false;
   std::uint64_t digest = 0;  // Of every event that any reader saw.

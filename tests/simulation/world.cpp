@@ -5,27 +5,46 @@
 #include <stdexcept>
 
 namespace furlong::simulation {
+namespace {
+
+// The reset count, and the counter's milliseconds since the simulation's start.
+std::string describe_epoch(const Epoch& epoch) {
+  if (epoch == Epoch{}) return "none";
+  const auto wall_ms = static_cast<std::int64_t>(epoch.counter % (std::uint64_t{1} << kResetCountShift));
+  return fmt::format("{}/{}", get_reset_count(epoch), wall_ms - kWallOriginNs / kMillisecondNs);
+}
+
+std::string describe_position(const FeedPosition& position) {
+  const auto start_ns = static_cast<double>(static_cast<std::int64_t>(position.session_id - kWallOriginNs));
+  const std::string session = position.session_id == 0 || is_private_session(position.session_id)
+                                  ? fmt::format("{:x}", position.session_id)
+                                  : fmt::format("{:.2f}ms", start_ns / 1e6);
+  return fmt::format("session={} feed_sequence={}+{}", session, position.next_sequence, position.partial_update_count);
+}
+
+}  // namespace
 
 World::World(const Random& generator, ClusterConfig cluster, bool allows_feed_gaps, FaultKinds fault_kinds)
     : random(generator),
       config(std::move(cluster)),
       kinds(fault_kinds),
-      feed(random, config.max_instruments, kinds),
-      truth{feed, config.max_age_ns, allows_feed_gaps},
+      feed(random, config.max_instruments, kinds, now_ns),
+      truth{feed, AgeChecker(config), allows_feed_gaps},
       network(config, random) {
+  using enum FaultKind;
+  truth.has_insertions = kinds.contains_any({kVariableMessages, kLateJoins, kTimedRestatements});
   const auto first_sequence = random.choose<std::uint64_t>({1, (std::uint64_t{1} << 32U) - 300});
   for (std::uint32_t index = 0; index < config.hosts.size(); ++index) {
     Host& host = *hosts.emplace_back(std::make_unique<Host>(config, index, network, random, first_sequence));
     host.clock_drift_ppm = random.choose({-1, 1}) * (config.clock_drift_ppm / 2 - 1);
+    host.is_feed_shared = kinds.contains(kUdpFeed) || config.has_standby_mirror();
+    host.records_insertions = truth.has_insertions;
     for (std::uint32_t count = 0; count < kReadersPerHost; ++count) {
       readers.push_back(std::make_unique<ReaderChecker>(truth, host, random));
     }
     host.step(0);
-    if (config.hosts[index].is_publisher) {
-      feed_lines.emplace_back(feed, host, index, random, kinds.contains(FaultKind::kUdpFeed));
-    }
+    if (config.hosts[index].is_publisher) feed_lines.emplace_back(FeedHandler::Context{truth, host, index, random});
   }
-  truth.arrivals_ns.resize(feed_lines.size());
 }
 
 void World::write_log(const std::string& text) {
@@ -40,70 +59,79 @@ void World::step() {
   if (!truth.liveness_violation.empty() && !std::exchange(has_logged_violation_, true))
     write_log("a liveness violation");
   now_ns += random.draw(kMeanStepNs / 2, 3 * kMeanStepNs / 2);
+  while (!actions_.empty() && actions_.begin()->first <= now_ns) actions_.extract(actions_.begin()).mapped()();
   generate_feed();
-  run_old_sender();
-  for (std::uint32_t index = 0; index < hosts.size(); ++index) {
-    network.advance(now_ns, [&](const Packet& packet) { hosts[packet.host_index]->deliver(packet); });
-    if (index < feed_lines.size()) feed_lines[index].deliver_items(now_ns);
-    hosts[index]->step(now_ns);
-    for (const StreamState& state : hosts[index]->take_started_epochs()) record_epoch(index, state);
-  }
+  run_stray_senders();
+  for (const auto& host : hosts) host->set_time(now_ns);
+  feed_operator.step(*this);
+  for (std::uint32_t index = 0; index < hosts.size(); ++index) step_host(index);
   for (std::size_t index = 0; index < readers.size(); ++index) {
     try {
       readers[index]->step(now_ns);
     } catch (const std::exception&) {
       write_log(fmt::format("host={} reader={} epoch={} has a violation", index / kReadersPerHost, index,
-                            readers[index]->get_epoch().counter));
+                            describe_epoch(readers[index]->get_epoch())));
       throw;
     }
   }
 }
 
+void World::step_host(std::uint32_t host_index) {
+  network.advance(now_ns, [&](const Packet& packet) { hosts[packet.host_index]->deliver(packet); });
+  Host& host = *hosts[host_index];
+  if (host_index >= feed_lines.size()) {
+    host.step(now_ns);
+    return;
+  }
+  feed_lines[host_index].deliver_items(now_ns);
+  host.step(now_ns);
+  for (const StreamState& state : host.take_started_epochs()) record_epoch(host_index, state);
+  for (const auto& [epoch, sequence] : host.take_insertions()) truth.epochs[epoch].inserted_sequences.insert(sequence);
+  const ReaderChecker& reader = *readers[std::size_t{host_index} * kReadersPerHost];
+  const bool is_live = reader.is_live() && host.can_publish();
+  truth.ages.record_liveness(host_index, is_live ? std::optional(truth.epoch_hosts.at(reader.get_epoch())) : std::nullopt,
+                             now_ns);
+}
+
 void World::record_epoch(std::uint32_t host_index, const StreamState& state) {
   if (!truth.epoch_hosts.emplace(state.epoch, host_index).second) throw std::runtime_error("P1: an epoch was reused");
   const Continuation& continuation = state.epoch_start.continuations[0];
-  write_log(
-      fmt::format("host={} starts epoch={} session_id={:x} feed_sequence={} complete_from={} continues={}:{}",
-                  host_index, state.epoch.counter, state.feed_session_id, state.get_feed_position().next_sequence,
-                  state.get_complete_from(), continuation.previous_epoch.counter,
-                  state.epoch_start.is_continuation() ? continuation.first_sequence + state.feed_sequence_offset : 0));
-  if (state.epoch_start.is_continuation()) truth.first_sequences[state.epoch] = continuation.first_sequence;
+  truth.epochs[state.epoch].previous_epoch = continuation.previous_epoch;
+  truth.epochs[state.epoch].first_sequence = state.epoch_start.is_continuation() ? continuation.first_sequence : 0;
+  write_log(fmt::format("host={} starts epoch={} {} complete_from={} sequence={} continues={}:{}", host_index,
+                        describe_epoch(state.epoch), describe_position(state.get_feed_position()), state.complete_from,
+                        state.next_sequence, describe_epoch(continuation.previous_epoch), continuation.first_sequence));
 }
 
 void World::generate_feed() {
   if ((now_ns >= feed_silence_start_ns && now_ns < feed_silence_end_ns) || now_ns < next_feed_message_ns_) return;
-  FeedItem item{feed.get_position(), feed.get_run_index(), feed.get_size()};
-  const std::int64_t event_count = now_ns < burst_end_ns ? burst_size : random.draw(-1, 2);
-  for (std::int64_t count = 0; count < event_count; ++count) feed.generate_event();
-  if (++feed_step_count_ % 8 == 0) feed.generate_refresh();
-  if (kinds.contains(FaultKind::kRareHeartbeats)) {
-    next_feed_message_ns_ = now_ns + 40 * kMillisecondNs;
-    const std::uint32_t refresh_count = feed_step_count_ % 2 == 0 ? feed.get_symbol_count() : 0;
-    for (std::uint32_t count = 0; count < refresh_count; ++count) feed.generate_refresh();
+  FeedRun& run = feed.get_run();
+  const bool is_rare = kinds.contains(FaultKind::kRareHeartbeats);
+  if (is_rare) next_feed_message_ns_ = now_ns + 40 * kMillisecondNs;
+  if (now_ns >= quiet_market_end_ns) {
+    const std::int64_t event_count = now_ns < burst_end_ns ? burst_size : random.draw(-1, 2);
+    for (std::int64_t count = 0; count < event_count; ++count) run.generate_event();
+    if (++feed_step_count_ % 8 == 0) run.generate_refresh();
+    const std::uint32_t refresh_count = is_rare && feed_step_count_ % 2 == 0 ? feed.get_symbol_count() : 0;
+    for (std::uint32_t count = 0; count < refresh_count; ++count) run.generate_refresh();
   }
-  item.end_index = feed.get_size();
-  send_feed_item(item);
+  if (kinds.contains(FaultKind::kVariableMessages) && random.draw_percent(30)) run.generate_empty_messages(1);
+  send_feed_item(feed.take_item(feed.get_run_index()));
 }
 
-void World::run_old_sender() {
-  if (now_ns < old_sender.start_ns || now_ns >= old_sender.end_ns) return;
-  FeedItem item = old_sender.remainder;
-  item.end_index = std::min(item.end_index, item.begin_index + 1);
-  old_sender.remainder.position.next_sequence += item.end_index - item.begin_index;
-  old_sender.remainder.begin_index = item.end_index;
-  send_feed_item(item);
+void World::run_stray_senders() {
+  std::erase_if(stray_senders, [&](const StraySender& sender) { return now_ns >= sender.end_ns; });
+  for (const StraySender& sender : stray_senders) {
+    if (sender.has_updates && random.draw_percent(70)) feed.get_run(sender.run_index).generate_event();
+    if (sender.has_updates && random.draw_percent(10)) feed.get_run(sender.run_index).generate_refresh();
+    send_feed_item(feed.take_item(sender.run_index));
+  }
 }
 
-void World::send_feed_item(const FeedItem& item) {
-  for (std::size_t index = 0; index < feed_lines.size(); ++index) {
-    const std::int64_t arrival_ns = feed_lines[index].send_item(item, now_ns);
-    if (item.is_superseded) {
-      std::int64_t& latest_ns = truth.superseded_arrivals_ns[item.run_index];
-      latest_ns = std::max(latest_ns, arrival_ns);
-    } else {
-      truth.arrivals_ns[index].resize(item.end_index, arrival_ns);
-    }
-  }
+std::int64_t World::send_feed_item(const FeedItem& item) {
+  std::int64_t arrival_ns = 0;
+  for (FeedLine& line : feed_lines) arrival_ns = std::max(arrival_ns, line.send_item(item));
+  return arrival_ns;
 }
 
 std::optional<Epoch> World::find_settled_epoch() const {
@@ -129,19 +157,21 @@ std::string World::describe_readers() const {
   std::string text;
   for (std::size_t index = 0; index < readers.size(); index += kReadersPerHost) {
     readers[index]->step(now_ns);
-    text += fmt::format("\n  host={} epoch={} {}", index / kReadersPerHost, readers[index]->get_epoch().counter,
-                        readers[index]->describe_staleness());
+    const StreamPosition& position = hosts[index / kReadersPerHost]->get_position();
+    text += fmt::format("\n  host={} epoch={} {} reader_epoch={} {}", index / kReadersPerHost,
+                        describe_epoch(position.epoch), describe_position(position.get_feed_position()),
+                        describe_epoch(readers[index]->get_epoch()), readers[index]->describe_staleness());
   }
   for (std::size_t index = 0; index < feed_lines.size(); ++index) {
     PublisherCore* const publisher = hosts[index]->get_publisher();
     if (publisher == nullptr) continue;
-    const FeedPosition position = publisher->get_admission().get_position();
-    text += fmt::format("\n  publisher={} is_active={} session_id={:x} feed_sequence={} has_opening={}", index,
-                        publisher->is_active(), position.session_id, position.next_sequence,
-                        publisher->get_admission().has_opening());
+    text += fmt::format("\n  publisher={} is_active={} is_ready={} has_conflict={} {}", index, publisher->is_active(),
+                        publisher->is_ready(), publisher->get_admission().has_conflict(),
+                        describe_position(publisher->get_admission().get_position()));
   }
-  return text + fmt::format("\n  feed session_id={:x} feed_sequence={}", feed.get_position().session_id,
-                            feed.get_position().next_sequence);
+  const FeedRun& run = feed.get_run();
+  return text + "\n  feed " +
+         describe_position({static_cast<std::uint64_t>(run.get_session_start_ns()), run.get_next_sequence()});
 }
 
 }  // namespace furlong::simulation

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "simulation/feed_line.hpp"
+#include "simulation/feed_operator.hpp"
 #include "simulation/reader_checker.hpp"
 
 namespace furlong::simulation {
@@ -15,11 +18,11 @@ struct World {
   static constexpr std::uint32_t kReadersPerHost = 2;
   static constexpr std::int64_t kMeanStepNs = 250 * kMicrosecondNs;
 
-  // The sender of a superseded run. It sends one of `remainder`'s updates in each step, and then heartbeats.
-  struct OldSender {
-    FeedItem remainder;
-    std::int64_t start_ns = 0;
+  // The sender of a run that is not the feed's. It sends an item in each step.
+  struct StraySender {
+    std::uint32_t run_index = 0;
     std::int64_t end_ns = 0;
+    bool has_updates = true;
   };
 
   // The publisher hosts must come first in `cluster`.
@@ -27,13 +30,17 @@ struct World {
 
   void step();
   void run_for(std::int64_t duration_ns);
-  void send_feed_item(const FeedItem& item);
+  // Returns the time at which the last publisher's host gets it.
+  std::int64_t send_feed_item(const FeedItem& item);
+  // Runs `action` at the start of the first step from time_ns on.
+  void schedule(std::int64_t time_ns, std::function<void()> action) { actions_.emplace(time_ns, std::move(action)); }
   // The epoch of the only active publisher, if every reader is live in it.
   [[nodiscard]] std::optional<Epoch> find_settled_epoch() const;
   [[nodiscard]] std::size_t count_ready_standbys() const;
   [[nodiscard]] std::string describe_readers() const;
   void write_log(const std::string& text);
 
+  std::int64_t now_ns = 0;
   Random random;
   ClusterConfig config;
   FaultKinds kinds;
@@ -43,8 +50,9 @@ struct World {
   std::vector<std::unique_ptr<Host>> hosts;
   std::vector<FeedLine> feed_lines;                     // By host index.
   std::vector<std::unique_ptr<ReaderChecker>> readers;  // kReadersPerHost for each host in turn.
-  OldSender old_sender;
-  std::int64_t now_ns = 0;
+  FeedOperator feed_operator;
+  std::vector<StraySender> stray_senders;
+  std::int64_t quiet_market_end_ns = 0;
   std::int64_t feed_silence_start_ns = 0;
   std::int64_t feed_silence_end_ns = 0;
   std::int64_t burst_end_ns = 0;
@@ -54,8 +62,10 @@ struct World {
  private:
   void record_epoch(std::uint32_t host_index, const StreamState& state);
   void generate_feed();
-  void run_old_sender();
+  void run_stray_senders();
+  void step_host(std::uint32_t host_index);
 
+  std::multimap<std::int64_t, std::function<void()>> actions_;
   bool has_logged_violation_ = false;
   std::uint64_t feed_step_count_ = 0;
   std::int64_t next_feed_message_ns_ = 0;

@@ -1,0 +1,142 @@
+#include "simulation/age_checker.hpp"
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+
+#include "furlong/feed_message.hpp"
+
+namespace furlong::simulation {
+namespace {
+
+constexpr std::int64_t kNeverNs = -1'000'000 * kSecondNs;
+// A publisher may drop single items as repeats, so a delay counts as known only once a block of items has had it.
+constexpr int kMinBlockSize = 4;
+constexpr std::int64_t kMinBlockNs = 5 * kMillisecondNs;
+// A host that is live for this long has been told what its publisher knew before.
+constexpr std::int64_t kCarryNs = 100 * kMillisecondNs;
+
+std::vector<std::int64_t>& open_run(std::vector<std::vector<std::int64_t>>& times_ns, std::uint32_t run_index) {
+  if (run_index >= times_ns.size()) times_ns.resize(run_index + 1);
+  return times_ns[run_index];
+}
+
+// A state after the last recorded one is no newer than that.
+std::int64_t get_time_ns(const std::vector<std::vector<std::int64_t>>& times_ns, const Cursor& cursor) {
+  if (cursor.run_index >= times_ns.size() || times_ns[cursor.run_index].empty()) return kNeverNs;
+  const std::vector<std::int64_t>& run_times_ns = times_ns[cursor.run_index];
+  return run_times_ns[std::min(cursor.index, run_times_ns.size() - 1)];
+}
+
+}  // namespace
+
+void AgeChecker::record_arrival(std::uint32_t host_index, const FeedItem& item) {
+  std::vector<std::int64_t>& times_ns = open_run(publishers_[host_index].arrivals_ns, item.run_index);
+  if (!item.is_true || item.end_index + 1 < times_ns.size()) return;
+  if (!times_ns.empty()) times_ns.back() = item.arrival_ns;
+  times_ns.resize(item.end_index + 1, item.arrival_ns);
+}
+
+void AgeChecker::record_rewind(std::uint32_t host_index, std::uint32_t run_index) {
+  open_run(publishers_[host_index].arrivals_ns, run_index).clear();
+}
+
+std::optional<std::int64_t> AgeChecker::get_delay_ns(const std::optional<Delay>& known, const Delay& sample) const {
+  if (!known || known->run_index != sample.run_index || known->standstill_count != sample.standstill_count) {
+    return std::nullopt;
+  }
+  // The clocks drift, and a publisher must also allow for the opposite drift.
+  return known->delay_ns + std::abs(sample.measured_ns - known->measured_ns) * 2 * config_.clock_drift_ppm / 1'000'000;
+}
+
+void AgeChecker::learn_delay(Publisher& publisher, const Delay& sample) {
+  if (!get_delay_ns(publisher.block_delay, sample)) {
+    publisher.block_delay = sample;
+    publisher.block_size = 0;
+  }
+  Delay block = publisher.block_delay.value_or(sample);
+  block.delay_ns = std::max(block.delay_ns, sample.delay_ns);
+  publisher.block_delay = block;
+  if (++publisher.block_size < kMinBlockSize || sample.measured_ns - block.measured_ns < kMinBlockNs) return;
+  if (block.delay_ns <= get_delay_ns(publisher.own_delay, block).value_or(block.delay_ns)) publisher.own_delay = block;
+  publisher.block_delay.reset();
+}
+
+void AgeChecker::record_delivery(std::uint32_t host_index, const FeedItem& item, std::int64_t wall_error_ns,
+ std::int64_t now_ns) {
+  Publisher& publisher = publishers_[host_index];
+  if (!item.is_true || item.session_start_ns < publisher.latest_session_start_ns) return;
+  // A publisher whose wall clock is far behind must take a true session start for a wrong one.
+  const bool is_refused = item.session_start_ns > kWallOriginNs + item.arrival_ns + wall_error_ns + kSecondNs;
+  if (!item.is_heartbeat() && !is_refused) publisher.latest_session_start_ns = item.session_start_ns;
+  std::int64_t bound_ns = item.arrival_ns;
+  if (item.feed_time_ns != kNoFeedTime) {
+    const std::int64_t feed_time_ns = item.feed_time_ns - kWallOriginNs;
+    const Delay sample{item.run_index, item.standstill_count, now_ns - feed_time_ns, now_ns};
+    const Delay tolerated{item.run_index, item.standstill_count, config_.feed_clock_tolerance_ns + std::abs(wall_error_ns)};
+    std::int64_t best_delay_ns = get_delay_ns(tolerated, sample).value_or(0);
+    for (const std::optional<Delay>& known : {publisher.own_delay, publisher.carried_delay}) {
+      best_delay_ns = std::min(best_delay_ns, get_delay_ns(known, sample).value_or(best_delay_ns));
+    }
+    bound_ns = std::min(bound_ns, feed_time_ns + best_delay_ns + config_.max_feed_delay_ns);
+    if (!is_refused && !item.is_heartbeat()) learn_delay(publisher, sample);
+  }
+  std::vector<std::int64_t>& bounds_ns = open_run(source_bounds_ns_, item.run_index);
+  if (item.end_index >= bounds_ns.size()) {
+    if (!bounds_ns.empty()) bounds_ns.back() = std::max(bounds_ns.back(), bound_ns);
+    bounds_ns.resize(item.end_index + 1, std::max(bound_ns, bounds_ns.empty() ? kNeverNs : bounds_ns.back()));
+  }
+  // What vouches for a state also vouches for the later ones, which restatements and other publishers can reach.
+  for (std::uint64_t index = item.begin_index; index < bounds_ns.size() && bounds_ns[index] < bound_ns; ++index) {
+    bounds_ns[index] = bound_ns;
+  }
+}
+
+void AgeChecker::record_liveness(std::uint32_t host_index, std::optional<std::uint32_t> active_index,
+                                 std::int64_t now_ns) {
+  Publisher& publisher = publishers_[host_index];
+  if (active_index && active_index == publisher.active_index) {
+    if (now_ns - publisher.pending_since_ns < kCarryNs) return;
+    publisher.carried_delay = publisher.pending_delay;
+  }
+  publisher.active_index = active_index;
+  publisher.pending_since_ns = now_ns;
+  publisher.pending_delay = active_index ? publishers_[*active_index].own_delay : std::nullopt;
+}
+
+void AgeChecker::forget_process(std::uint32_t host_index) {
+  Publisher& publisher = publishers_[host_index];
+  publisher.latest_session_start_ns = 0;
+  publisher.block_delay = publisher.own_delay = std::nullopt;
+  publisher.active_index.reset();
+}
+
+void AgeChecker::forget_segment(std::uint32_t host_index) {
+  forget_process(host_index);
+  publishers_[host_index].carried_delay.reset();
+}
+
+void AgeChecker::check_arrival_age(const Cursor& cursor, std::uint32_t active_index, bool is_mirrored,
+                                   std::int64_t now_ns) const {
+  const auto is_recent = [&](const Publisher& publisher) {
+    return now_ns - get_time_ns(publisher.arrivals_ns, cursor) <= config_.max_age_ns;
+  };
+  if (is_recent(publishers_[active_index])) return;
+  // Until a later update reaches the active publisher's host, its predecessor's statement also counts.
+  const Times& arrivals_ns = publishers_[active_index].arrivals_ns;
+  const bool is_newest = cursor.run_index >= arrivals_ns.size() || cursor.index + 1 >= arrivals_ns[cursor.run_index].size();
+  if ((is_mirrored || is_newest) && std::ranges::any_of(publishers_, is_recent)) return;
+  throw std::runtime_error(fmt::format("P6: fresh at age_ns={} run={} index={}",
+                                       now_ns - get_time_ns(arrivals_ns, cursor), cursor.run_index, cursor.index));
+}
+
+void AgeChecker::check_age(const Cursor& cursor, std::uint32_t active_index, bool is_mirrored,
+                           std::int64_t now_ns) const {
+  check_arrival_age(cursor, active_index, is_mirrored, now_ns);
+  const std::int64_t age_ns = now_ns - get_time_ns(source_bounds_ns_, cursor);
+  if (age_ns <= config_.max_age_ns) return;
+  throw std::runtime_error(fmt::format("P6: fresh although late or superseded at the source: age_ns={} run={} index={}",
+                                       age_ns, cursor.run_index, cursor.index));
+}
+
+}  // namespace furlong::simulation

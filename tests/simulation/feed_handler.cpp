@@ -1,0 +1,169 @@
+#include "simulation/feed_handler.hpp"
+
+#include "feed/live/live_format.hpp"
+
+namespace furlong::simulation {
+namespace {
+
+constexpr std::int64_t kHoldTimeoutNs = 2 * kMillisecondNs;
+constexpr std::size_t kArbiterCapacity = 128;
+constexpr std::uint64_t kStreamId = 1;
+
+}  // namespace
+
+FeedHandler::FeedHandler(const Context& context, PlantedBug planted_bug)
+    : context_(context),
+      planted_bug_(planted_bug),
+      uses_batches_(!has_kind(FaultKind::kVariableMessages) &&
+                    (has_kind(FaultKind::kUnsequencedFeed) || context.random.draw_percent(70))),
+      private_session_(make_private_session(context.random.draw_word())) {
+  if (!has_kind(FaultKind::kUdpFeed)) return;
+  arbiter_.emplace(kHoldTimeoutNs, [&host = context_.host] { return host.get_wall_time_ns(); }, kArbiterCapacity);
+}
+
+std::optional<std::uint64_t> FeedHandler::get_first_contiguous_index() const {
+  const auto progress = progress_.find(context_.truth.feed.get_run_index());
+  return progress != progress_.end() ? std::optional(progress->second.first_contiguous_index) : std::nullopt;
+}
+
+FeedBatch FeedHandler::make_batch(const FeedItem& item, std::int64_t now_ns) {
+  const FeedModel& feed = context_.truth.feed;
+  const FeedRun& run = feed.get_run(item.run_index);
+  updates_.clear();
+  for (std::uint64_t index = item.begin_index; index < item.end_index; ++index) {
+    updates_.push_back(feed.normalize_update(run.get_entry(index).update, context_.host_index));
+  }
+  if (item.has_altered_quote) updates_.back().quote.bid_size += kSizeAlteration;
+  if (planted_bug_ == PlantedBug::kAlteredTrade && context_.host.get_active_epoch() == Epoch{} && !updates_.empty() &&
+      updates_[0].kind == UpdateKind::kTrade) {
+    ++updates_[0].trade.size;
+  }
+  const std::int64_t arrival_ns = planted_bug_ == PlantedBug::kDequeueTimeAsArrival ? now_ns : item.arrival_ns;
+  FeedBatch batch{item.session_start_ns, item.first_sequence, item.feed_time_ns,
+                  context_.host.get_local_time_ns(arrival_ns), updates_};
+  if (planted_bug_ == PlantedBug::kArrivalAsFeedTime) batch.feed_time_ns = kWallOriginNs + item.arrival_ns;
+  if (has_kind(FaultKind::kUnsequencedFeed)) batch.session_start_ns = private_session_;
+  return batch;
+}
+
+bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
+  FeedItem delivered = item;
+  if (has_kind(FaultKind::kUnsequencedFeed)) delivered.feed_time_ns = kNoFeedTime;
+  const FeedBatch batch = make_batch(delivered, now_ns);
+  context_.truth.ages.record_delivery(context_.host_index, delivered, context_.host.get_wall_error_ns(), now_ns);
+  if (planted_bug_ == PlantedBug::kHandlerDropsMessages && context_.random.draw_percent(1)) {
+    record_progress(item);
+  } else if (arbiter_) {
+    if (!arbitrate_datagram(batch, now_ns)) return false;
+    record_progress(item);
+  } else if (item.end_index > item.begin_index && item.is_true && context_.host.take_message_loss()) {
+    lose_item(item, batch);
+  } else {
+    publish_item(item, batch);
+  }
+  return true;
+}
+
+void FeedHandler::record_progress(const FeedItem& item) {
+  if (!item.is_true || item.is_heartbeat()) return;
+  // A publisher whose wall clock is far behind refuses a session that it does not have yet.
+  if (context_.host.get_wall_error_ns() < -kSecondNs) forget_feed();
+  Progress& progress = progress_[item.run_index];
+  if (item.end_sequence <= progress.end_sequence) return;
+  // A publisher cannot know that a jump at the start of a run skipped no update.
+  if (item.first_sequence != progress.end_sequence) {
+    progress.first_contiguous_index = std::max<std::uint64_t>(item.begin_index, 1);
+  }
+  progress.end_sequence = item.end_sequence;
+  progress.end_index = item.end_index;
+  last_run_index_ = item.run_index;
+}
+
+bool FeedHandler::arbitrate_datagram(const FeedBatch& batch, std::int64_t now_ns) {
+  datagram_.resize(get_feed_datagram_size(batch.updates.size()));
+  encode_feed_datagram(batch, kStreamId, datagram_);
+  FeedBatch datagram;
+  if (decode_feed_datagram(datagram_, kStreamId, datagram) != FeedDropReason::kNone) return true;
+  datagram.arrival_time_ns = batch.arrival_time_ns;
+  const LineArbiter::Result result = arbiter_->add_datagram(datagram, context_.host.get_local_time_ns(now_ns));
+  drain_arbiter(batch.arrival_time_ns);
+  return result != LineArbiter::Result::kRetry;
+}
+
+void FeedHandler::drain_arbiter(std::int64_t scanned_ns) {
+  while (const FeedBatch* const batch = arbiter_->take_message(scanned_ns)) context_.host.publish(*batch);
+}
+
+void FeedHandler::publish_item(const FeedItem& item, const FeedBatch& batch) {
+  const auto progress = progress_.find(item.run_index);
+  const bool has_missed_messages =
+      item.is_true && item.first_sequence > (progress != progress_.end() ? progress->second.end_sequence : 1);
+  if (has_missed_messages && !item.is_heartbeat() && has_kind(FaultKind::kLateJoins)) {
+    restate_symbols({item.run_index, item.begin_index}, item.first_sequence, 0, context_.truth.feed.get_symbol_count());
+  }
+  if (uses_batches_) {
+    context_.host.publish(batch);
+  } else if (item.is_heartbeat()) {
+    context_.host.publish(
+        FeedHeartbeat{batch.session_start_ns, batch.first_sequence, batch.feed_time_ns, batch.arrival_time_ns});
+  } else {
+    publish_messages(item, batch);
+  }
+  record_progress(item);
+}
+
+void FeedHandler::publish_messages(const FeedItem& item, const FeedBatch& batch) {
+  const FeedRun& run = context_.truth.feed.get_run(item.run_index);
+  std::uint64_t index = item.begin_index;
+  for (std::uint64_t sequence = item.first_sequence; sequence < item.end_sequence; ++sequence) {
+    const std::uint64_t begin_index = index;
+    while (index < item.end_index && run.get_entry(index).sequence == sequence) ++index;
+    context_.host.publish(FeedMessage{batch.session_start_ns, sequence, batch.feed_time_ns, batch.arrival_time_ns,
+                                      batch.updates.subspan(begin_index - item.begin_index, index - begin_index)});
+  }
+}
+
+// Either the calls are refused, or the handler passes the messages without their updates and reports that.
+void FeedHandler::lose_item(const FeedItem& item, FeedBatch batch) {
+  if (context_.random.draw_percent(40)) {
+    batch.arrival_time_ns += kSecondNs;
+    publish_messages(item, batch);
+  } else {
+    FeedItem empty_item = item;
+    empty_item.end_index = item.begin_index;
+    publish_messages(empty_item, batch);
+    if (planted_bug_ != PlantedBug::kUnreportedLoss) context_.host.report_feed_loss();
+  }
+  last_run_index_.reset();
+}
+
+void FeedHandler::restate_symbols(const Cursor& cursor, std::uint64_t next_sequence, std::uint32_t first_symbol_index,
+                                  std::uint32_t symbol_count) {
+  const FeedModel& feed = context_.truth.feed;
+  const FeedRun& run = feed.get_run(cursor.run_index);
+  const std::uint64_t index = planted_bug_ == PlantedBug::kOldRestatement ? cursor.index / 2 : cursor.index;
+  std::vector<Update> updates;
+  for (std::uint32_t offset = 0; offset < symbol_count; ++offset) {
+    run.restate_symbol(first_symbol_index + offset, index, updates);
+  }
+  for (Update& update : updates) update = feed.normalize_update(update, context_.host_index);
+  context_.host.publish(FeedRestatement{run.get_session_start_ns(), next_sequence, updates});
+}
+
+void FeedHandler::poll(std::int64_t now_ns) {
+  const std::int64_t local_now_ns = context_.host.get_local_time_ns(now_ns);
+  if (arbiter_) drain_arbiter(local_now_ns);
+  const auto progress = last_run_index_ ? progress_.find(*last_run_index_) : progress_.end();
+  if (progress == progress_.end()) return;
+  const auto& [run_index, position] = *progress;
+  if (planted_bug_ == PlantedBug::kInventedHeartbeats) {
+    context_.host.publish(FeedHeartbeat{context_.truth.feed.get_run(run_index).get_session_start_ns(),
+                                        position.end_sequence, kNoFeedTime, local_now_ns});
+  }
+  if (!has_kind(FaultKind::kTimedRestatements) || now_ns < next_restatement_ns_) return;
+  next_restatement_ns_ = now_ns + context_.random.draw(0, 3 * kMillisecondNs);
+  restate_symbols({run_index, position.end_index}, position.end_sequence,
+                  restated_symbol_index_++ % context_.truth.feed.get_symbol_count(), 1);
+}
+
+}  // namespace furlong::simulation

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "feed/live/line_arbiter.hpp"
+#include "simulation/host.hpp"
+#include "simulation/planted_bug.hpp"
+#include "simulation/truth.hpp"
+
+namespace furlong::simulation {
+
+// Turns feed items into publishing calls, for the lifetime of one publisher's process.
+class FeedHandler {
+ public:
+  struct Context {
+    Truth& truth;
+    Host& host;
+    std::uint32_t host_index;
+    Random& random;
+  };
+
+  FeedHandler(const Context& context, PlantedBug planted_bug);
+
+  // Returns false if the item must be offered again.
+  [[nodiscard]] bool handle_item(const FeedItem& item, std::int64_t now_ns);
+  // Call it after the items of each step.
+  void poll(std::int64_t now_ns);
+  void forget_feed() { progress_.clear(); }
+
+  // The publisher got every update of the feed's run from this index on. Empty if it got none.
+  [[nodiscard]] std::optional<std::uint64_t> get_first_contiguous_index() const;
+
+ private:
+  struct Progress {
+    std::uint64_t end_sequence = 1;
+    std::uint64_t end_index = 0;
+    std::uint64_t first_contiguous_index = 0;
+  };
+
+  [[nodiscard]] bool has_kind(FaultKind kind) const { return context_.truth.feed.get_fault_kinds().contains(kind); }
+  [[nodiscard]] FeedBatch make_batch(const FeedItem& item, std::int64_t now_ns);
+  [[nodiscard]] bool arbitrate_datagram(const FeedBatch& batch, std::int64_t now_ns);
+  void drain_arbiter(std::int64_t scanned_ns);
+  void record_progress(const FeedItem& item);
+  void publish_item(const FeedItem& item, const FeedBatch& batch);
+  void publish_messages(const FeedItem& item, const FeedBatch& batch);
+  void lose_item(const FeedItem& item, FeedBatch batch);
+  void restate_symbols(const Cursor& cursor, std::uint64_t next_sequence, std::uint32_t first_symbol_index,
+                       std::uint32_t symbol_count);
+
+  Context context_;
+  PlantedBug planted_bug_;
+  bool uses_batches_;
+  std::int64_t private_session_;
+  std::optional<LineArbiter> arbiter_;
+  std::vector<Update> updates_;
+  std::vector<std::byte> datagram_;
+  std::map<std::uint32_t, Progress> progress_;  // By run index.
+  std::optional<std::uint32_t> last_run_index_;
+  std::int64_t next_restatement_ns_ = 0;
+  std::uint32_t restated_symbol_index_ = 0;
+};
+
+}  // namespace furlong::simulation

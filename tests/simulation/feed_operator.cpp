@@ -1,0 +1,61 @@
+#include "simulation/feed_operator.hpp"
+
+#include <fmt/format.h>
+
+#include "simulation/world.hpp"
+
+namespace furlong::simulation {
+namespace {
+
+constexpr std::int64_t kResetEffectNs = 300 * kMillisecondNs;  // How long the operator waits for a reset to work.
+
+bool has_conflict(const World& world) {
+  return std::ranges::any_of(world.hosts, [](const auto& host) {
+    return host->get_publisher() != nullptr && host->get_publisher()->get_admission().has_conflict();
+  });
+}
+
+bool has_wrong_session(const World& world) {
+  const std::int64_t session_start_ns = world.feed.get_run().get_session_start_ns();
+  const auto is_wrong = [&](const FeedPosition& position) {
+    return static_cast<std::int64_t>(position.session_id) > session_start_ns && position.next_sequence != 1;
+  };
+  const auto is_host_wrong = [&](const auto& host) {
+    return is_wrong(host->get_position().get_feed_position()) ||
+           (host->get_publisher() != nullptr && is_wrong(host->get_publisher()->get_admission().get_position()));
+  };
+  return std::ranges::any_of(world.hosts, is_host_wrong) ||
+         std::ranges::any_of(world.readers, [&](const auto& reader) { return reader->has_session_after(session_start_ns); });
+}
+
+}  // namespace
+
+void FeedOperator::step(World& world) {
+  const bool is_conflict = has_conflict(world);
+  if (is_conflict && !world.feed.has_reused_session()) {
+    world.truth.report_liveness_violation("a feed conflict without a reused session start");
+  }
+  if (!is_conflict && (world.feed.get_run_count() == 1 || !has_wrong_session(world))) {
+    reset_due_ns_.reset();
+  } else if (!reset_due_ns_) {
+    reset_due_ns_ = world.now_ns + world.random.draw(10 * kMillisecondNs, 200 * kMillisecondNs);
+  } else if (world.now_ns >= std::max(*reset_due_ns_, suspended_until_ns_)) {
+    reset_feed(world);
+  }
+}
+
+void FeedOperator::reset_feed(World& world) {
+  const std::uint32_t host_index = world.random.draw_index(world.feed_lines.size());
+  Host& host = *world.hosts[host_index];
+  if (!host.can_publish()) return;
+  world.write_log(fmt::format("host={} the operator resets the feed", host_index));
+  host.reset_feed();
+  world.truth.reset_count = std::max(world.truth.reset_count, host.get_reset_count());
+  for (FeedLine& line : world.feed_lines) line.forget_feed();
+  ++reset_count_;
+  last_reset_ns_ = world.now_ns;
+  reset_due_ns_.reset();
+  suspend_until(world.now_ns + kResetEffectNs);
+}
+
+}  // namespace furlong::simulation

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+
+namespace furlong::simulation {
+
+// Faults that break an assumption of the product, to show that the checks notice.
+enum class PlantedBug : std::uint8_t {
+  kNone,
+  kDequeueTimeAsArrival,
+  kExcessiveDrift,
+  kAlteredTrade,  // By a standby's handler.
+  kDeadServers,
+  kShortRetention,
+  kHandlerDropsMessages,
+  kEndlessHandovers,
+  kMissedDeadlineThenDequeueTime,
+  kArrivalAsFeedTime,
+  kInventedHeartbeats,
+  kResetAtRewind,
+  kUnreportedLoss,
+  kOldRestatement,
+  kAbsentOperator,
+};
+
+}  // namespace furlong::simulation
