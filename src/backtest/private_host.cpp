@@ -61,7 +61,6 @@ StreamPosition PrivateHost::choose_position(const MarketTable& table, bool is_af
   const ReaderPosition recorded = table.get_position();
   StreamPosition position{.epoch = std::max(recorded.epoch, Epoch{current.epoch.counter + 1, 0}),
                           .next_sequence = std::min(recorded.sequence, kMaxFeedSequence / 2) + 1,
-                          .feed_session_id = table.get_feed_position().session_id,
                           .instrument_count = table.get_instrument_count()};
   if (std::exchange(recorded_epoch_, recorded.epoch) == recorded.epoch && writer_.has_table()) {
     position.epoch = current.epoch;
@@ -69,7 +68,7 @@ StreamPosition PrivateHost::choose_position(const MarketTable& table, bool is_af
     if (table.has_feed_gap()) position.feed_gap = current.feed_gap;
   }
   if (table.has_feed_gap() && position.feed_gap.sequence == 0) position.feed_gap = {position.next_sequence - 1};
-  position.feed_sequence_offset = table.get_feed_position().next_sequence - position.next_sequence;
+  position.set_feed_position(table.get_feed_position());
   return position;
 }
 

@@ -1,6 +1,5 @@
 // Mistakes of a feed and of its operator. Each runs as a linked handler's calls, and as datagrams on two lines.
 
-#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <memory>
@@ -14,12 +13,10 @@
 namespace furlong {
 namespace {
 
-using testing::ElementsAre;
 using Updates = std::vector<Update>;
 
 constexpr std::uint32_t kMaxInstruments = 8;
-constexpr std::uint64_t kSession = 5;
-constexpr std::uint64_t kRestartedSession = kSession + kSessionRestartIncrement;
+constexpr std::int64_t kSession = CheckingFeedSink::kWallOffsetNs;
 constexpr std::uint64_t kFarSequence = 1'000'000'000'000;
 
 Update make_symbol(std::uint32_t instrument_id, std::string_view symbol) {
@@ -42,21 +39,20 @@ class FeedAdmissionTest : public testing::TestWithParam<bool> {
   }
   void TearDown() override { EXPECT_EQ(sink_.get_violation(), ""); }
 
-  void send_at(FeedPosition position, const Updates& updates) {
+  [[nodiscard]] std::int64_t get_wall_time_ns() const { return sink_.clocks.get_wall_time_ns(); }
+  // The source produced it age_ns ago.
+  void send_at(FeedPosition position, const Updates& updates, std::int64_t age_ns = 0) {
     now_ns_ += kMicrosecondNs;
-    const FeedBatch message{position.session_id, position.next_sequence, now_ns_, updates};
-    if (!GetParam()) return admit_message(message);
-    std::vector<std::byte> bytes(get_feed_datagram_size(updates.size()));
-    encode_feed_datagram(message, 1, bytes);
-    FeedDatagram datagram;
-    ASSERT_EQ(decode_feed_datagram(bytes, 1, datagram), FeedDropReason::kNone);
+    const FeedBatch batch{static_cast<std::int64_t>(position.session_id), position.next_sequence,
+                          get_wall_time_ns() - age_ns, now_ns_, updates};
+    if (!GetParam()) return admit_batch(batch);
     for (std::size_t line_index = 0; line_index < 2; now_ns_ += kMicrosecondNs) {
-      if (arbiter_.add_datagram(datagram, now_ns_, now_ns_, line_index) == LineArbiter::Result::kConsumed) ++line_index;
-      while (const FeedBatch* const ordered = arbiter_.take_message(now_ns_)) admit_message(*ordered);
+      if (arbiter_.add_datagram(batch, now_ns_) == LineArbiter::Result::kConsumed) ++line_index;
+      while (const FeedBatch* const ordered = arbiter_.take_message(now_ns_)) admit_batch(*ordered);
     }
   }
-  void send(const Updates& updates) {
-    send_at(position_, updates);
+  void send(const Updates& updates, std::int64_t age_ns = 0) {
+    send_at(position_, updates, age_ns);
     position_.next_sequence += updates.size();
   }
   void send_heartbeats(int duration_ms) {
@@ -65,15 +61,8 @@ class FeedAdmissionTest : public testing::TestWithParam<bool> {
       send({});
     }
   }
-  void send_many_bids(std::uint64_t update_count, Price first_price) {
-    for (Price price = first_price; price < first_price + static_cast<Price>(update_count);) {
-      Updates updates(32);
-      for (Update& update : updates) update = make_bid(0, price++);
-      send(updates);
-    }
-  }
-  void admit_message(const FeedBatch& message) {
-    const PublishResult result = admission_.admit_message(message, now_ns_);
+  void admit_batch(const FeedBatch& batch) {
+    const PublishResult result = admission_.admit_batch(batch, now_ns_);
     if (result != PublishResult::kAccepted) last_refusal_ = result;
   }
 
@@ -97,13 +86,12 @@ class FeedAdmissionTest : public testing::TestWithParam<bool> {
     return state ? std::optional(state->volume) : std::nullopt;
   }
 
-  std::int64_t now_ns_ = kSecondNs;
+  CheckingFeedSink sink_{kMaxInstruments};
+  std::int64_t& now_ns_ = sink_.now_ns;
+  FeedAdmission& admission_ = sink_.admission;
   FeedPosition position_{kSession, 1};
   PublishResult last_refusal_ = PublishResult::kAccepted;
-  std::unique_ptr<Counters> counters_ = std::make_unique<Counters>();
-  CheckingFeedSink sink_{kMaxInstruments};
-  FeedAdmission admission_{{.max_instruments = kMaxInstruments}, *counters_, sink_};
-  LineArbiter arbiter_{2 * kMillisecondNs, 4096};
+  LineArbiter arbiter_{2 * kMillisecondNs, sink_.clocks.get_wall_time_ns};
 };
 
 TEST_P(FeedAdmissionTest, LatestDefinitionEndsTheOtherIdOfItsSymbol) {
@@ -157,7 +145,7 @@ TEST_P(FeedAdmissionTest, RefreshedTradeAddsNoVolumeAndAnOverflowInvalidatesIt) 
 TEST_P(FeedAdmissionTest, IdOverTheLimitAffectsNoOtherInstrument) {
   send({make_bid(0, 101), make_bid(kMaxInstruments, 1), make_bid(1, 15)});
   EXPECT_EQ(last_refusal_, PublishResult::kInvalidInstrumentId);
-  EXPECT_EQ((*counters_)[Counter::kUpdatesRejected].get(), 1U);
+  EXPECT_EQ((*sink_.counters)[Counter::kUpdatesRejected].get(), 1U);
   EXPECT_EQ(get_fresh_bid("IBM"), 101);
   EXPECT_EQ(get_fresh_bid("BAC"), 15);
   EXPECT_EQ(sink_.get_table().get_position().next_sequence, position_.next_sequence);
@@ -193,224 +181,114 @@ TEST_P(FeedAdmissionTest, UpdateOfTheKindFeedGapInvalidatesEverything) {
   EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
 }
 
-TEST_P(FeedAdmissionTest, RestartUnderTheSameIdIsFollowedAtOnce) {
-  position_ = {kSession, 1};
+TEST_P(FeedAdmissionTest, LaterSessionReplacesTheStateAndTheEarlierOneNeverReturns) {
+  const FeedPosition old_position = std::exchange(position_, {kSession + 1, 1});
   send(make_opening(0, "BAC", 15));
-  send(make_opening(1, "IBM", 101));
-  send({make_bid(0, 16)});
-  EXPECT_EQ(get_fresh_bid("IBM"), 101);
-  EXPECT_EQ(get_fresh_bid("BAC"), 16);
-  EXPECT_THAT(sink_.get_session_ids(), ElementsAre(kSession, kRestartedSession));
-}
-
-TEST_P(FeedAdmissionTest, RestartKeepsAnOpeningThatLookedLikeARepeat) {
-  position_ = {kSession, 1};
-  send(make_opening(0, "IBM", 100));
-  send(make_opening(1, "BAC", 15));
-  EXPECT_EQ(get_fresh_bid("IBM"), 100);
+  now_ns_ += 3600 * kSecondNs;
+  admit_batch({kSession, old_position.next_sequence, get_wall_time_ns(), now_ns_, Updates{make_bid(0, 101)}});
+  EXPECT_EQ(last_refusal_, PublishResult::kSupersededSession);
+  send_at({kSession, 1}, make_opening(0, "IBM", 102));
+  send_heartbeats(5);
   EXPECT_EQ(get_fresh_bid("BAC"), 15);
-}
-
-TEST_P(FeedAdmissionTest, RestartThatIdlesAfterTheSameOpeningIsFollowed) {
-  position_ = {kSession, 1};
-  send(make_opening(0, "IBM", 100));
-  send_heartbeats(50);
-  EXPECT_EQ(get_fresh_bid("BAC"), std::nullopt);
-  send_heartbeats(60);
-  EXPECT_EQ(get_fresh_bid("IBM"), 100);
-  EXPECT_EQ(get_fresh_bid("BAC"), std::nullopt);
-}
-
-TEST_P(FeedAdmissionTest, RestartIsNoticedLongAfterItsLostOpening) {
-  send_many_bids(2 * FeedHistory::kOpeningCount, 1000);
-  position_.next_sequence = FeedHistory::kOpeningCount + 5;
-  send_many_bids(FeedHistory::kSampleInterval, 1);
-  EXPECT_THAT(sink_.get_session_ids(), ElementsAre(kSession, kRestartedSession));
   EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
 }
 
-TEST_P(FeedAdmissionTest, LateMessagesFromBeforeARestartChangeNothing) {
-  position_ = {kSession, 1};
-  send({make_symbol(0, "BAC"), make_bid(0, 15)});
-  send_at({kSession, 4}, make_opening(1, "BAC", 14));
-  send_at({kSession, 7}, {});
-  send_at({kSession, 1}, make_opening(0, "IBM", 100));
-  send_heartbeats(200);
-  EXPECT_EQ(get_fresh_bid("BAC"), 15);
-  EXPECT_THAT(sink_.get_session_ids(), ElementsAre(kSession, kRestartedSession));
+TEST_P(FeedAdmissionTest, ReusedSessionStartIsAConflictUntilAResetOrALaterSession) {
+  for (const bool is_reset : {true, false}) {
+    position_.next_sequence = is_reset ? 1 : 2;
+    for (int count = 0; count < 4; ++count) send(make_opening(0, "BAC", 15));
+    send_heartbeats(50);
+    EXPECT_TRUE(admission_.has_conflict());
+    EXPECT_EQ(get_fresh_bid("BAC"), std::nullopt);
+    if (is_reset) {
+      admission_.reset(1, now_ns_);
+      arbiter_.forget_positions();
+    }
+    position_ = {kSession + (is_reset ? 0UL : 1UL), 1};
+    send(make_opening(0, "BAC", 16));
+    EXPECT_EQ(get_fresh_bid("BAC"), 16);
+  }
 }
 
-TEST_P(FeedAdmissionTest, SlowReplayFromTheStartNeverMovesTheStateBack) {
-  constexpr std::uint64_t kPartCount = FeedHistory::kOpeningCount / 16;
-  send_many_bids(32 * kPartCount, 0);
-  position_ = {kSession, 1};
-  SetUp();
-  for (Price part = 0; part < 32; ++part, now_ns_ += 50 * kMillisecondNs)
-    send_many_bids(kPartCount, part * Price{kPartCount});
-  send({make_bid(0, 7)});
-  EXPECT_EQ(get_fresh_bid("IBM"), 7);
-  EXPECT_THAT(sink_.get_session_ids(), ElementsAre(kSession));
+TEST_P(FeedAdmissionTest, ReplayFromTheStartChangesNothing) {
+  send({make_bid(0, 101), make_trade(0, 0, {101, 500})});
+  now_ns_ += kSecondNs;
+  send_at({kSession, 1}, make_opening(0, "IBM", 100), now_ns_ - kSecondNs);
+  send_at({kSession, 8}, {make_trade(0, 0, {101, 500})}, now_ns_ - kSecondNs);
+  EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
+  send_heartbeats(1);
+  EXPECT_EQ(get_fresh_bid("IBM"), 101);
+  EXPECT_EQ(get_fresh_volume("IBM"), 500U);
 }
 
-TEST_P(FeedAdmissionTest, OneHeartbeatWithAWrongSequenceOrSessionLosesNoState) {
-  for (const FeedPosition& position : {FeedPosition{kSession, kFarSequence}, {kSession, 1}, {99, 7}, {99, 1}, {1, 7}}) {
-    send_at(position, {});
-    send_heartbeats(200);
+TEST_P(FeedAdmissionTest, HeartbeatOfAnotherPositionNeitherVouchesNorDiscards) {
+  for (const FeedPosition position : {FeedPosition{kSession + 1, 1}, FeedPosition{kSession + 1, 7},
+                                      FeedPosition{kSession, 2}, FeedPosition{kSession, kFarSequence}}) {
+    for (int count = 0; count < 30; ++count, now_ns_ += kSecondNs) {
+      send_at(position, {});
+      EXPECT_TRUE(count == 0 || !get_fresh_bid("IBM"));
+    }
+    send_heartbeats(1);
     EXPECT_EQ(get_fresh_bid("IBM"), 100);
   }
-  EXPECT_THAT(sink_.get_session_ids(), ElementsAre(kSession));
 }
 
-TEST_P(FeedAdmissionTest, FeedThatStaysFarAheadHasAGap) {
+TEST_P(FeedAdmissionTest, JumpIsAGapThatARestatementRepairsWithoutASequence) {
   position_.next_sequence = kFarSequence;
-  send_heartbeats(110);
+  send({make_bid(0, 101)});
+  send_heartbeats(5);
+  EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
+  const Updates opening = make_opening(0, "IBM", 102);
+  EXPECT_EQ(admission_.admit_restatement({kSession, kFarSequence, opening}, now_ns_), PublishResult::kOutOfSequence);
+  EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
+  EXPECT_EQ(admission_.admit_restatement({kSession, kFarSequence + 1, opening}, now_ns_), PublishResult::kAccepted);
+  EXPECT_EQ(get_fresh_bid("IBM"), 102);
   EXPECT_EQ(admission_.get_position(), position_);
-  EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
 }
 
-TEST_P(FeedAdmissionTest, FeedIsFollowedBackAfterOneUpdateFarAhead) {
-  send_at({kSession, kFarSequence}, {make_bid(0, 1)});
-  send(make_opening(0, "IBM", 101));
-  send_heartbeats(120);
-  EXPECT_EQ(get_fresh_bid("IBM"), 101);
-}
-
-TEST_P(FeedAdmissionTest, SupersededSessionIsNotAdoptedAgain) {
-  send_at({kSession + 1, 1}, make_opening(0, "IBM", 200));
-  position_ = {kSession, 1};
-  SetUp();
-  send_heartbeats(3000);
-  send(make_opening(0, "IBM", 100));
-  EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
-  EXPECT_EQ(last_refusal_, PublishResult::kSupersededSession);
-  EXPECT_THAT(sink_.get_session_ids(), ElementsAre(kSession, kSession + 1));
-}
-
-TEST_P(FeedAdmissionTest, NewOpeningUnderThePreviousIdIsANewSession) {
-  send_at({kSession + 1, 1}, make_opening(0, "IBM", 200));
-  send_at({kSession, 1}, make_opening(0, "IBM", 300));
-  EXPECT_EQ(get_fresh_bid("IBM"), 300);
-}
-
-TEST_P(FeedAdmissionTest, NewOpeningUnderAnyEarlierIdIsANewSession) {
-  send_at({kSession + 1, 1}, make_opening(0, "IBM", 200));
-  send_at({kSession + 2, 1}, make_opening(0, "IBM", 300));
-  position_ = {kSession, 1};
-  send(make_opening(0, "IBM", 100));
-  EXPECT_EQ(get_fresh_bid("IBM"), 300);
-  send(make_opening(1, "BAC", 15));
-  EXPECT_EQ(get_fresh_bid("IBM"), 100);
-  EXPECT_EQ(get_fresh_bid("BAC"), 15);
-}
-
-TEST_P(FeedAdmissionTest, CaptureFromBeforeALateJoinIsNoRestart) {
-  position_ = {kSession + 1, 50'000};
-  send_many_bids(512, 0);
-  send_heartbeats(10);
-  position_.next_sequence = 900;
-  send_heartbeats(500);
-  send(make_opening(0, "IBM", 50));
-  EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
-}
-
-TEST_P(FeedAdmissionTest, LateLineNeitherConfirmsAnEarlierRunNorDiscardsTheNewOpening) {
-  position_ = {kSession + 1, 900};
-  send(make_opening(0, "IBM", 200));
-  send_heartbeats(10);
-  send_at({kSession + 1, 1}, make_opening(1, "IBM", 300));
-  for (int index = 0; index < 200; ++index, now_ns_ += 200 * kMicrosecondNs) {
-    send_at({kSession + 1, 4}, {});
-    send({});
+TEST_P(FeedAdmissionTest, ImpossibleSessionStartChangesNothing) {
+  for (const std::int64_t start_ns : {std::int64_t{0}, std::int64_t{20270108}, kSession + 60 * kSecondNs}) {
+    admit_batch({start_ns, 1, get_wall_time_ns(), now_ns_, make_opening(0, "BAC", 15)});
+    EXPECT_EQ(std::exchange(last_refusal_, {}), PublishResult::kInvalidSessionStart);
+    send_at({static_cast<std::uint64_t>(start_ns), 1}, make_opening(0, "BAC", 15));
+    send({make_bid(0, start_ns)});
+    EXPECT_EQ(get_fresh_bid("IBM"), start_ns);
   }
-  EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
-  position_.next_sequence = 4;
-  send_heartbeats(110);
-  EXPECT_EQ(get_fresh_bid("IBM"), 300);
 }
 
-TEST_P(FeedAdmissionTest, ReplayFromTheStartRepairsAFeedGap) {
-  ++position_.next_sequence;
-  send_heartbeats(5);
-  position_ = {kSession, 1};
-  SetUp();
-  send({make_bid(0, 101)});
-  send_heartbeats(5);
-  EXPECT_EQ(get_fresh_bid("IBM"), 101);
+TEST_P(FeedAdmissionTest, DelayBeyondMaxDelayAddsToTheAge) {
+  now_ns_ += kSecondNs;
+  send({make_bid(0, 101)}, 300 * kMillisecondNs);
+  EXPECT_NEAR(now_ns_ - sink_.get_origin_time_ns(), 295 * kMillisecondNs, kMillisecondNs);
+  send({make_bid(0, 102)}, 4 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_bid("IBM"), 102);
 }
 
-TEST_P(FeedAdmissionTest, LateDuplicateOfAnEarlierSessionLosesNoState) {
+TEST_P(FeedAdmissionTest, SessionWithoutABestDelayIsJudgedByTheWallClock) {
+  now_ns_ += 60 * kSecondNs;
   position_ = {kSession + 1, 1};
-  send(make_opening(0, "IBM", 200));
-  for (const std::uint64_t session_id : {kSession, kSession - 1}) {
-    send_at({session_id, 1}, make_opening(0, "IBM", 100));
-    send_heartbeats(200);
-    EXPECT_EQ(get_fresh_bid("IBM"), 200);
-  }
-}
-
-TEST_P(FeedAdmissionTest, LowerSessionIsAdoptedWithItsOpeningOnceItAloneIsLive) {
-  send_at({2, 1}, make_opening(1, "IBM", 200));
-  for (int index = 0; index < 300; ++index) {
-    send_at({2, 4}, {});
-    send_heartbeats(1);
-  }
-  EXPECT_EQ(get_fresh_bid("IBM"), 100);
-  position_ = {2, 4};
-  send_heartbeats(110);
-  EXPECT_EQ(get_fresh_bid("IBM"), 200);
-}
-
-TEST_P(FeedAdmissionTest, LowerSessionWithoutAnOpeningIsAdoptedOnlyAfterTenSeconds) {
-  position_ = {2, 50};
-  send(make_opening(1, "IBM", 200));
-  send_heartbeats(9900);
+  send(make_opening(0, "IBM", 101), 30 * kSecondNs);
+  send({make_bid(0, 102)}, 200 * kMillisecondNs);
   EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
-  send_heartbeats(200);
-  EXPECT_EQ(get_fresh_bid("IBM"), 200);
+  send({make_bid(0, 103)}, 50 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_bid("IBM"), 103);
 }
 
-TEST_P(FeedAdmissionTest, JumpThatArrivedBeforeThePublishedUpdatesIsNotFollowed) {
-  const std::int64_t arrival_time_ns = now_ns_;
-  send({make_bid(0, 101)});
-  admit_message({kSession, kFarSequence, arrival_time_ns, make_opening(0, "IBM", 100)});
-  EXPECT_EQ(get_fresh_bid("IBM"), 101);
-}
-
-TEST_P(FeedAdmissionTest, SecondRestartReplacesAnOpeningThatAwaitsConfirmation) {
-  send_at({2, 1}, make_opening(0, "IBM", 200));
-  position_ = {2, 1};
-  send(make_opening(0, "BAC", 20));
-  send({make_bid(0, 21)});
-  send_heartbeats(120);
-  EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
-  EXPECT_EQ(get_fresh_bid("BAC"), 21);
-}
-
-TEST_P(FeedAdmissionTest, EarlierSessionThatRanBesideTheCurrentOneIsSuperseded) {
-  for (int index = 0; index < 300; ++index) {
-    send_at({2, 900}, {});
-    send_heartbeats(1);
+TEST_P(FeedAdmissionTest, MessagesYieldAnyNumberOfUpdatesOnce) {
+  for (const std::size_t trade_count : {0, 2, 1, 0, 100}) {
+    const Updates trades(trade_count, make_trade(0, 0, {100, 1}));
+    const FeedMessage message{kSession, position_.next_sequence++, get_wall_time_ns(), now_ns_, trades};
+    EXPECT_EQ(admission_.admit_message(message, now_ns_), PublishResult::kAccepted);
+    EXPECT_EQ(admission_.admit_message(message, now_ns_), PublishResult::kAccepted);
   }
-  position_ = {2, 900};
-  send_heartbeats(2000);
-  send(make_opening(0, "IBM", 50));
-  EXPECT_THAT(sink_.get_session_ids(), ElementsAre(kSession));
+  EXPECT_EQ(get_fresh_volume("IBM"), 103U);
 }
 
-TEST_P(FeedAdmissionTest, HeartbeatWithoutAPositionRenewsNoFreshnessWhileMessagesAreIgnored) {
-  send_at({kSession + 1, 1}, make_opening(0, "IBM", 200));
-  for (const std::optional<Price> expected_bid : {std::optional<Price>(200), std::optional<Price>()}) {
-    send({make_bid(0, 101)});
-    now_ns_ += 2 * kMillisecondNs;
-    admission_.admit_heartbeat(now_ns_, now_ns_);
-    EXPECT_EQ(get_fresh_bid("IBM"), expected_bid);
-  }
-}
-
-TEST_P(FeedAdmissionTest, FutureArrivalTimeIsRefusedAndNoHeartbeatHidesThat) {
-  const Updates updates{make_bid(0, 101)};
-  admit_message({kSession, position_.next_sequence, now_ns_ + kMillisecondNs, updates});
+TEST_P(FeedAdmissionTest, RefusedUpdateIsAGapEvenIfItsSequenceIsUsedAgain) {
+  const Updates halt{make_status(0, 0, TradingStatus::kHalted)};
+  admit_batch({kSession, position_.next_sequence, get_wall_time_ns(), now_ns_ + kMillisecondNs, halt});
   EXPECT_EQ(last_refusal_, PublishResult::kInvalidArrivalTime);
+  send({make_bid(0, 101)});
   send_heartbeats(2);
   EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
 }

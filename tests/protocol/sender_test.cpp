@@ -27,7 +27,7 @@ class SenderTest : public testing::Test, public DatagramSink {
   }
 
   void publish(const std::vector<Update>& updates, std::int64_t time_ns) {
-    ASSERT_EQ(core.publish({1, next_sequence, time_ns, updates}, time_ns), PublishResult::kAccepted);
+    ASSERT_EQ(core.get_admission().admit_batch({make_private_session(1), next_sequence, kNoFeedTime, time_ns, updates}, time_ns), PublishResult::kAccepted);
     next_sequence += updates.size();
   }
 
@@ -42,7 +42,7 @@ class SenderTest : public testing::Test, public DatagramSink {
   HostContext context{config, 0, *this, counters, 1};
   test_support::MemorySegment segment{{.max_instruments = 16, .ring_slots = 64, .max_age_ns = kSecondNs}};
   SegmentWriter writer{segment.get_bytes()};
-  PublisherCore core{context, writer, {.get_wall_time_ms = [] { return std::uint64_t{1}; }}, 0};
+  PublisherCore core{context, writer, {[] { return std::int64_t{0}; }, [] { return kMillisecondNs; }}, 0};
   Sender sender{context, writer};
   std::uint64_t next_sequence = 1;
   std::vector<std::uint64_t> batch_sizes;

@@ -2,55 +2,67 @@
 
 #include <cstdint>
 #include <string_view>
-#include <vector>
+#include <memory>
 
-#include "furlong/feed_message.hpp"
-#include "protocol/publisher/feed_sink.hpp"
+#include "protocol/publisher/feed_admission.hpp"
+#include "protocol/publisher/feed_writer.hpp"
 #include "protocol/state_table.hpp"
 
 namespace furlong {
 
-// Applies an admitted feed to a table, and checks the contract of FeedSink.
-class CheckingFeedSink final : public FeedSink {
+// A FeedAdmission whose output is applied to a table, and checked against the contract of FeedSink.
+class CheckingFeedSink final : private FeedSink {
  public:
-  explicit CheckingFeedSink(std::uint32_t max_instruments)
-      : max_instruments_(max_instruments), table_(max_instruments) {}
+  static constexpr std::int64_t kWallOffsetNs = 1'800'000'000 * kSecondNs;
 
-  void start_session(std::uint64_t session_id) noexcept override {
-    session_ids_.push_back(session_id);
-    table_.reset(session_id);
-  }
-  void apply_gap(const Update& feed_gap, std::int64_t /*origin_time_ns*/) noexcept override {
-    check_sequence(feed_gap.feed_gap.first_missing_sequence);
-    if (feed_gap.feed_gap.next_sequence <= feed_gap.feed_gap.first_missing_sequence) violation_ = "a sequence repeats";
-    table_.apply({&feed_gap, 1});
-  }
-  void apply_updates(std::uint64_t first_sequence, std::span<const Update> updates,
-                     std::int64_t origin_time_ns) noexcept override {
-    check_sequence(first_sequence);
-    for (const Update& update : updates) {
-      if (validate_update(update, max_instruments_) != PublishResult::kAccepted) violation_ = "an update is invalid";
-    }
-    if (violation_.empty()) table_.apply(updates);
-    origin_time_ns_ = origin_time_ns;
-  }
+  explicit CheckingFeedSink(std::uint32_t max_instruments)
+      : config{.max_instruments = max_instruments}, table_(max_instruments) {}
 
   [[nodiscard]] std::string_view get_violation() const noexcept { return violation_; }
-  [[nodiscard]] const std::vector<std::uint64_t>& get_session_ids() const noexcept { return session_ids_; }
   [[nodiscard]] const StateTable& get_table() const noexcept { return table_; }
   // The newest origin time at which the table is known to be current.
   [[nodiscard]] std::int64_t get_origin_time_ns() const noexcept { return origin_time_ns_; }
 
+  std::int64_t now_ns = kSecondNs;
+  ClusterConfig config;
+  PublisherClocks clocks{[this] { return now_ns; }, [this] { return kWallOffsetNs + now_ns; }};
+  StreamState stream;
+  std::unique_ptr<Counters> counters = std::make_unique<Counters>();
+  FeedAdmission admission{config, clocks, stream, *counters, *this};
+
  private:
-  void check_sequence(std::uint64_t sequence) noexcept {
-    if (session_ids_.empty() || sequence != table_.get_position().get_feed_position().next_sequence) {
-      violation_ = "a sequence is out of order";
+  void start_session(std::int64_t /*now_ns*/) noexcept override {
+    table_.reset(admission.get_position().session_id);
+    origin_time_ns_ = kNoTimeNs;
+    next_sequence_ = 1;
+    if (admission.get_position().next_sequence != 1) apply_gap(admission.get_position().next_sequence, now_ns);
+  }
+  void apply_gap(std::uint64_t next_sequence, std::int64_t /*now_ns*/) noexcept override {
+    table_.apply(std::array{make_gap_update(next_sequence_, next_sequence)});
+    advance_to(next_sequence);
+  }
+  void apply_updates(const UpdateRun& run, std::int64_t /*origin_time_ns*/) noexcept override {
+    if (run.first_sequence != next_sequence_) violation_ = "a sequence is out of order";
+    if (run.numbering == UpdateRun::Numbering::kOneEach) next_sequence_ += run.updates.size();
+    for (const Update& update : run.updates) {
+      if (update.reserved != 0 || validate_update(update, config.max_instruments) != PublishResult::kAccepted) {
+        violation_ = "an update is invalid";
+      }
     }
+    if (violation_.empty()) table_.apply(run.updates);
+  }
+  void confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept override {
+    advance_to(next_sequence);
+    if (times.origin_ns < origin_time_ns_) violation_ = "an origin time decreases";
+    origin_time_ns_ = times.origin_ns;
+  }
+  void advance_to(std::uint64_t sequence) noexcept {
+    if (next_sequence_ == 0 || sequence < next_sequence_) violation_ = "a sequence repeats";
+    next_sequence_ = sequence;
   }
 
-  std::uint32_t max_instruments_;
   StateTable table_;
-  std::vector<std::uint64_t> session_ids_;
+  std::uint64_t next_sequence_ = 0;
   std::int64_t origin_time_ns_ = kNoTimeNs;
   std::string_view violation_;
 };
