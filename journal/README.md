@@ -25,6 +25,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A filtered subscriber's snapshot](filtered-snapshots.md)
 - [Replay or snapshot, as lag grows](replay-or-snapshot.md)
 - [Conflation in the subscriber](conflation.md)
+- [A price that expires in a callback, and one invalid instrument](expiry-and-invalid-instruments.md)
 - [Adding a symbol to a running subscriber](changing-subscriptions.md)
 - [Last values of user-defined kinds](user-defined-kinds.md)
 - [The cost of a Python callback](python-callbacks.md)

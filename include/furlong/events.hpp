@@ -48,7 +48,7 @@ struct Delivery {
 struct Change : Delivery {
   std::uint64_t first_sequence = 0;  // 0 if update_count is 0.
   std::uint64_t update_count = 0;
-  std::uint64_t kind_bits = 0;  // get_kind_bit of each merged update. Every kind after a snapshot or request_change.
+  std::uint64_t kind_bits = 0;  // get_kind_bit of each merged update. Every kind after a snapshot, request or expiry.
   // A snapshot replaced the state since the previous change. The merged updates are those after that snapshot.
   bool includes_snapshot = false;
 

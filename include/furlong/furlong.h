@@ -22,6 +22,7 @@ extern "C" {
 #define FURLONG_NO_PRICE INT64_MAX               // An absent side, or no trade yet.
 #define FURLONG_NEVER_FRESH_NS INT64_MIN
 #define FURLONG_UNKNOWN_SEQUENCE UINT64_MAX
+#define FURLONG_POLL_FAILED SIZE_MAX
 #define FURLONG_MAX_SYMBOL_LENGTH 24
 #define FURLONG_USER_PAYLOAD_SIZE 24
 #define FURLONG_PRICE_TEXT_SIZE 22  // The longest formatted price and its NUL.
@@ -193,7 +194,7 @@ typedef struct FurlongChange {
   FurlongDelivery delivery;
   uint64_t first_sequence;
   uint64_t update_count;
-  uint64_t kind_bits;  // Bit 1 << kind for each merged update. Every kind after a snapshot or a request.
+  uint64_t kind_bits;  // Bit 1 << kind for each merged update. Every kind after a snapshot, request or expiry.
   bool includes_snapshot;
 } FurlongChange;
 
@@ -217,8 +218,8 @@ typedef struct FurlongSnapshot {
   size_t changed_instrument_count;
 } FurlongSnapshot;
 
-// Each callback may be NULL. Its arguments are valid until it returns. It may query the subscriber and change its
-// subscription, but must not poll or close it, and must return normally.
+// Each callback may be NULL. Its arguments are valid until it returns. It may query the subscriber, change its
+// subscription or close it. It must return normally: after a longjmp, every poll fails.
 typedef struct FurlongHandler {
   void* context;
   void (*on_update)(void* context, const FurlongUpdate* update, const FurlongDelivery* delivery);
@@ -232,12 +233,15 @@ typedef struct FurlongHandler {
 // failure: the subscriber is stale until it appears.
 FurlongSubscriber* furlong_subscriber_open(const FurlongSubscriberOptions* options,
                                            FurlongError* error) FURLONG_NOEXCEPT;
-// `subscriber` may be NULL.
+// `subscriber` may be NULL. In a callback, no other callback follows, and the poll frees the subscriber.
 void furlong_subscriber_close(FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
 
 // Delivers a bounded batch of events and returns the number of updates in it. Never blocks. `handler` may be NULL.
+// Inside a callback, or if `handler` has only the other mode's one of on_update and on_change, it reads nothing and
+// returns FURLONG_POLL_FAILED. It writes the reason to standard error once, and furlong_subscriber_describe_staleness
+// gives it until the next poll.
 size_t furlong_subscriber_poll(FurlongSubscriber* subscriber, const FurlongHandler* handler) FURLONG_NOEXCEPT;
-// Polls until it has delivered what was pending at the call.
+// Polls until it has delivered what was pending at the call. It fails in the same cases.
 size_t furlong_subscriber_poll_pending(FurlongSubscriber* subscriber, const FurlongHandler* handler) FURLONG_NOEXCEPT;
 // How long an event loop may block before its next poll.
 int64_t furlong_subscriber_get_poll_timeout_ns(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;

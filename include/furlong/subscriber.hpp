@@ -17,6 +17,9 @@ namespace furlong {
 
 class SegmentProvider;
 class SubscriberCore;
+namespace python {
+class PythonSubscriber;
+}
 
 enum class WaitStrategy : std::uint8_t { kSpin, kSleep };
 
@@ -52,13 +55,14 @@ class Subscriber {
 
   // Delivers a bounded batch of events and returns the number of updates in it. Never blocks. `handler` defines any of
   //   on_update(const Update&, const Delivery&), on_gap(const Gap&), on_snapshot(const Snapshot&), on_status(Status).
-  // The state includes an update when its callback runs. A callback may query the subscriber, but not poll it.
-  // If a callback throws, the next poll continues with the event after it.
+  // The state includes an update when its callback runs. A callback may query the subscriber; polling it throws
+  // std::logic_error. If a callback throws, the next poll continues with the event after it. If an update expires
+  // before its callback returns, or the state after it before the next poll or wait, on_status(kStale) follows.
   //
   // With `conflate`, it reads every pending update first, and then calls on_change(const InstrumentState&, const
   // Change&) for changed instruments, oldest change first, for about 20 us. It returns the number of those calls.
-  // Fields that are not valid are empty in that state. Throws std::invalid_argument if `handler` has only the other
-  // mode's callback.
+  // Fields that are not valid are empty in that state. A change that expires before its callback returns is repeated
+  // once the subscriber is live. Throws std::invalid_argument if `handler` has only the other mode's callback.
   template <typename Handler>
   std::size_t poll(Handler&& handler);
   // Polls until it has delivered what was pending at the call, for a program that polls from a timer or an event loop.
@@ -146,7 +150,8 @@ class Subscriber {
   [[nodiscard]] std::uint64_t get_sequence() const noexcept { return get_batch().sequence; }
   [[nodiscard]] bool is_conflating() const noexcept { return batch_->is_conflating; }
   // With `conflate`: queues a subscribed instrument for on_change although it has not changed. A program can thus
-  // spread work on many instruments, such as quoting again after kStale, over later polls.
+  // spread work on many instruments, such as quoting again after kStale, over later polls. If on_change requests an
+  // instrument that was just reported, the request waits until the subscriber is live and has read newer data.
   void request_change(InstrumentHandle instrument);
   // With `conflate`: how many instruments are waiting for on_change. The next that many calls are for different ones.
   [[nodiscard]] std::size_t get_pending_change_count() const noexcept;
@@ -157,10 +162,26 @@ class Subscriber {
   [[nodiscard]] std::string describe_staleness() const;
 
  private:
+  friend class python::PythonSubscriber;
+
+  // Ends a poll, also one whose callback threw.
+  struct PollFinisher {
+    void operator()(Subscriber* subscriber) const noexcept {
+      subscriber->batch_->is_polling = false;
+      if (subscriber->batch_->is_delivering_change) [[unlikely]]
+        subscriber->finish_change();
+    }
+  };
+
   // Advances to the next step of the current poll and fills *batch_ for it.
   [[nodiscard]] detail::PollStep advance_poll() noexcept;
 
+  void finish_change() noexcept;
+  // For a client that hands events to the program after the poll: they expired before the program was done with them.
+  void report_expiry(std::span<const InstrumentHandle> changed_instruments) noexcept;
+
   [[noreturn]] void throw_wrong_callback() const;
+  [[noreturn]] static void throw_nested_poll();
 
   template <typename Handler>
   std::size_t deliver_updates(Handler& handler);
@@ -191,6 +212,8 @@ std::size_t Subscriber::poll(Handler&& handler) {
   if constexpr (detail::HandlesUpdates<Handler> != detail::HandlesChanges<Handler>) {
     if (batch_->is_conflating != detail::HandlesChanges<Handler>) throw_wrong_callback();
   }
+  if (std::exchange(batch_->is_polling, true)) throw_nested_poll();
+  const std::unique_ptr<Subscriber, PollFinisher> finishes_on_exit(this);
   std::size_t update_count = 0;
   for (;;) {
     switch (advance_poll()) {
@@ -240,7 +263,7 @@ std::size_t Subscriber::deliver_updates(Handler& handler) {
   const auto apply_updates = [](detail::PollBatch* owner) { owner->apply_delivered_updates(); };
   const std::unique_ptr<detail::PollBatch, decltype(apply_updates)> applies_on_exit(&batch, apply_updates);
   const detail::PendingUpdate* const begin = batch.updates.data() + batch.next_update_index;
-  const detail::PendingUpdate* const end = batch.updates.data() + batch.update_count;
+  const detail::PendingUpdate* const end = batch.updates.data() + batch.end_update_index;
   const bool is_all_valid = batch.is_all_valid;
   const detail::DeadlineRule deadline_rule = batch.deadline_rule;
   Delivery delivery{.epoch = batch.epoch, .clock = batch.clock};
@@ -249,11 +272,7 @@ std::size_t Subscriber::deliver_updates(Handler& handler) {
     delivery.sequence = pending.sequence;
     delivery.instrument = pending.instrument;
     delivery.fresh_until_ns = deadline_rule.get_deadline(pending.origin_time_ns);
-    if (!is_all_valid) [[unlikely]] {
-      batch.apply_through(pending);
-      const InstrumentState& state = batch.instruments[pending.instrument.index].state;
-      if (!state.has_valid(detail::kRequiredFields)) delivery.fresh_until_ns = kNeverFreshNs;
-    }
+    if (!is_all_valid && batch.is_invalid_after(pending)) delivery.fresh_until_ns = kNeverFreshNs;
     if constexpr (detail::HandlesUpdates<Handler>) handler.on_update(pending.update, std::as_const(delivery));
   }
   return static_cast<std::size_t>(end - begin);

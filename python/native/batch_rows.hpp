@@ -106,4 +106,30 @@ inline void fill_row(const InstrumentState& state, const Change& change, ChangeR
          .volume = state.volume};
 }
 
+// These remove the values from the row of an invalid instrument. An update invalidates the fields that it changed.
+inline void mask_row(UpdateRow& row) noexcept {
+  const auto kind = static_cast<UpdateKind>(row.kind);
+  if (kind == UpdateKind::kDefinition || kind == UpdateKind::kInvalidation) return;
+  std::uint16_t invalid_fields = kTradeValid | kVolumeValid;
+  if (kind == UpdateKind::kQuote) invalid_fields = kQuoteValid;
+  if (kind == UpdateKind::kStatus) invalid_fields = kStatusValid;
+  if (is_user_kind(kind)) invalid_fields = kUserValuesValid;
+  row = {.sequence = row.sequence,
+         .fresh_until_ns = row.fresh_until_ns,
+         .source_time_ns = row.source_time_ns,
+         .instrument = row.instrument,
+         .kind = static_cast<std::uint8_t>(UpdateKind::kInvalidation),
+         .flags = row.flags,
+         .invalid_fields = invalid_fields};
+}
+
+inline void mask_row(ChangeRow& row) noexcept {
+  const Change change{{.sequence = row.sequence, .instrument = {row.instrument}},
+                      row.first_sequence,
+                      row.update_count,
+                      row.kind_bits,
+                      row.includes_snapshot};
+  fill_row(InstrumentState{}, change, row);
+}
+
 }  // namespace furlong::python

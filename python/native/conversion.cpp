@@ -38,7 +38,7 @@ class CachedEnum {
   py::object get_member(Value value) {
     static_assert(sizeof(Value) == 1);
     const auto index = static_cast<std::uint8_t>(value);
-    if (!members_[index]) members_[index] = get_type(name_)(index).release();
+    if (!members_[index]) members_[index] = call_object(get_type(name_), index).release();
     return py::reinterpret_borrow<py::object>(members_[index]);
   }
 
@@ -56,7 +56,9 @@ py::object check_result(PyObject* result) {
   return py::reinterpret_steal<py::object>(result);
 }
 
-py::object get_type(const char* name) { return py::module_::import("furlong._types").attr(name); }
+py::object get_type(const char* name) {
+  return check_result(call_interpreter([] { return PyImport_ImportModule("furlong._types"); })).attr(name);
+}
 
 py::object to_python(std::string_view text) {
   return check_result(PyUnicode_DecodeUTF8(text.data(), static_cast<Py_ssize_t>(text.size()), "surrogateescape"));
@@ -136,24 +138,25 @@ py::object to_python(const UserValue& value) {
 
 py::object to_python(const InstrumentState& state) {
   static CachedType type("InstrumentState");
-  return type.get_class()(state.sequence, convert_valid_fields(state.valid_fields), to_python(state.status),
-                          to_python(state.quote), state.quote_time_ns, to_python(state.last_trade), state.trade_time_ns,
-                          state.volume);
+  return call_object(type.get_class(), state.sequence, convert_valid_fields(state.valid_fields),
+                     to_python(state.status), to_python(state.quote), state.quote_time_ns, to_python(state.last_trade),
+                     state.trade_time_ns, state.volume);
 }
 
 py::object to_python(const Gap& gap) {
   const FeedGap feed_gap = gap.cause == GapCause::kFeedGap ? gap.feed_gap : FeedGap{};
-  const py::object range_type = py::module_::import("builtins").attr("range");
-  return get_type("Gap")(get_type("GapCause")(static_cast<int>(gap.cause)), to_python(gap.epoch), gap.first_sequence,
-                         gap.last_sequence == kUnknownSequence ? py::none() : to_python(gap.last_sequence),
-                         range_type(feed_gap.first_missing_sequence, feed_gap.next_sequence));
+  const py::object range_type = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(&PyRange_Type));
+  return call_object(get_type("Gap"), call_object(get_type("GapCause"), static_cast<int>(gap.cause)),
+                     to_python(gap.epoch), gap.first_sequence,
+                     gap.last_sequence == kUnknownSequence ? py::none() : to_python(gap.last_sequence),
+                     range_type(feed_gap.first_missing_sequence, feed_gap.next_sequence));
 }
 
 py::object to_python(const Snapshot& snapshot) {
   py::list changed_instruments;
   for (const InstrumentHandle instrument : snapshot.changed_instruments) changed_instruments.append(instrument.index);
-  return get_type("Snapshot")(to_python(snapshot.epoch), snapshot.sequence, snapshot.feed_position.session_id,
-                              snapshot.feed_position.next_sequence, changed_instruments);
+  return call_object(get_type("Snapshot"), to_python(snapshot.epoch), snapshot.sequence,
+                     snapshot.feed_position.session_id, snapshot.feed_position.next_sequence, changed_instruments);
 }
 
 }  // namespace furlong::python

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cxxabi.h>
 #include <pybind11/pybind11.h>
+#include <unistd.h>
 
 #include <cstdint>
 #include <optional>
@@ -18,6 +20,24 @@ namespace py = pybind11;
 
 // Owns the new reference that a function of the C API returned, or throws its error.
 py::object check_result(PyObject* result);
+
+// Wraps each call that can release the GIL, which any Python code can. An interpreter that is exiting ends a daemon
+// thread with pthread_exit when it asks for the GIL again. Unwinding the callers would release Python objects without
+// the GIL, so the thread blocks here until the process has exited. `function` must own no Python object at that call.
+template <typename Function>
+decltype(auto) call_interpreter(Function function) {
+  try {
+    return function();
+  } catch (const abi::__forced_unwind&) {
+    for (;;) pause();
+  }
+}
+
+template <typename... Arguments>
+py::object call_object(py::handle callable, Arguments&&... arguments) {
+  const py::tuple tuple = py::make_tuple(std::forward<Arguments>(arguments)...);
+  return check_result(call_interpreter([&] { return PyObject_CallObject(callable.ptr(), tuple.ptr()); }));
+}
 
 // The class `name` of furlong._types.
 py::object get_type(const char* name);

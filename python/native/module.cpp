@@ -24,19 +24,19 @@ std::unique_ptr<PythonSubscriber> create_subscriber(
     const std::optional<std::filesystem::path>& directory, const std::string& name, std::int64_t max_age_ns,
     std::int64_t max_lag_ns, bool replay_until_lapped, const py::object& wait_strategy, std::int64_t sleep_interval_ns,
     const std::optional<std::vector<py::str>>& prefixes, bool starts_empty, bool conflate) {
-  return std::make_unique<PythonSubscriber>(
-      SubscriberOptions{.stream = stream,
-                        .symbols = encode_symbols(symbols),
-                        .directory = directory.value_or(""),
-                        .name = name,
-                        .max_age_ns = max_age_ns,
-                        .max_lag_ns = max_lag_ns,
-                        .replay_until_lapped = replay_until_lapped,
-                        .wait_strategy = static_cast<WaitStrategy>(get_type("WaitStrategy")(wait_strategy).cast<int>()),
-                        .sleep_interval_ns = sleep_interval_ns,
-                        .prefixes = encode_symbols(prefixes, "prefixes"),
-                        .starts_empty = starts_empty,
-                        .conflate = conflate});
+  return std::make_unique<PythonSubscriber>(SubscriberOptions{
+      .stream = stream,
+      .symbols = encode_symbols(symbols),
+      .directory = directory.value_or(""),
+      .name = name,
+      .max_age_ns = max_age_ns,
+      .max_lag_ns = max_lag_ns,
+      .replay_until_lapped = replay_until_lapped,
+      .wait_strategy = static_cast<WaitStrategy>(call_object(get_type("WaitStrategy"), wait_strategy).cast<int>()),
+      .sleep_interval_ns = sleep_interval_ns,
+      .prefixes = encode_symbols(prefixes, "prefixes"),
+      .starts_empty = starts_empty,
+      .conflate = conflate});
 }
 
 // Each makes a Python method from a const member function of Subscriber.
@@ -59,16 +59,21 @@ py::object query_user_value(const PythonSubscriber& self, std::int64_t instrumen
 }
 
 template <typename Row>
-void declare_batch(py::module_& module, const char* name, const char* help, const char* array_name) {
+void declare_batch(py::module_& module, const char* name, const char* help, const std::string& array_name) {
   using Self = Batch<Row>;
-  const auto is_fresh = [](const Self& self) { return self.clock() <= self.fresh_until_ns; };
   py::class_<Self>(module, name, help)
-      .def_readonly(array_name, &Self::rows, "A structured array, which the program may keep.")
-      .def_property_readonly("epoch", [](const Self& self) { return to_python(self.epoch); })
-      .def_readonly("event", &Self::event, "The Gap, Snapshot or Status that came after the rows, or None.")
-      .def_readonly("fresh_until_ns", &Self::fresh_until_ns,
-                    "The minimum over the rows. NEVER_FRESH_NS if there are none, or if event is a Gap.")
-      .def("is_fresh", is_fresh, "Whether every row is fresh. Reads the clock.");
+      .def_property_readonly(array_name.c_str(), &Self::get_rows,
+                             "A structured array, which the program may keep. If the batch can be fresh, the rows of "
+                             "invalid instruments have no values.")
+      .def_property_readonly(("unmasked_" + array_name).c_str(), &Self::get_unmasked_rows,
+                             "The same rows with all of their values, which is_fresh does not vouch for.")
+      .def_property_readonly("epoch", &Self::get_epoch)
+      .def_property_readonly("event", &Self::get_event,
+                             "The Gap, Snapshot or Status that came after the rows, or None.")
+      .def_property_readonly("fresh_until_ns", &Self::get_fresh_until_ns,
+                             "The minimum over the rows of valid instruments. NEVER_FRESH_NS if there are none, or if "
+                             "event is a Gap.")
+      .def("is_fresh", &Self::is_fresh, "Whether every value in the rows is fresh. Reads the clock.");
 }
 
 void declare_batches(py::module_& module) {

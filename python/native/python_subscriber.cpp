@@ -1,7 +1,5 @@
 #include "python_subscriber.hpp"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <limits>
 #include <stdexcept>
@@ -28,16 +26,22 @@ class ScopedFlag {
   bool& flag_;
 };
 
+void call_callback(const py::object& callback, const py::object& argument) {
+  PyObject* const result = call_interpreter([&] { return PyObject_CallOneArg(callback.ptr(), argument.ptr()); });
+  if (result == nullptr) throw py::error_already_set();
+  call_interpreter([&] { Py_DECREF(result); });  // It can run a finalizer.
+}
+
 struct CallbackHandler {
   const Callbacks& callbacks;
 
   void on_update(const Update& update, const Delivery& delivery) const {
     if (callbacks.on_update.is_none()) return;
-    check_result(PyObject_CallOneArg(callbacks.on_update.ptr(), make_update(update, delivery).ptr()));
+    call_callback(callbacks.on_update, make_update(update, delivery));
   }
   void on_change(const InstrumentState& state, const Change& change) const {
     if (callbacks.on_change.is_none()) return;
-    check_result(PyObject_CallOneArg(callbacks.on_change.ptr(), make_change(state, change).ptr()));
+    call_callback(callbacks.on_change, make_change(state, change));
   }
   void on_gap(const Gap& gap) const { invoke_callback(callbacks.on_gap, gap); }
   void on_snapshot(const Snapshot& snapshot) const { invoke_callback(callbacks.on_snapshot, snapshot); }
@@ -45,78 +49,9 @@ struct CallbackHandler {
 
   template <typename Event>
   static void invoke_callback(const py::object& callback, const Event& event) {
-    if (!callback.is_none()) callback(to_python(event));
+    if (!callback.is_none()) call_callback(callback, to_python(event));
   }
 };
-
-// Thrown to leave a poll early; the next poll continues after the last delivered event. The subscriber's state is
-// therefore exactly that at the end of the batch.
-struct BatchComplete : std::exception {};
-
-template <typename Row>
-struct BatchHandler {
-  const Subscriber& subscriber;
-  std::vector<Row>& rows;
-  std::size_t max_count;
-  bool& is_live_unreported;
-  Epoch epoch;
-  std::int64_t fresh_until_ns = std::numeric_limits<std::int64_t>::max();
-  py::object event = py::none();
-  ClockFunction clock = &get_time_ns;
-
-  void on_update(const Update& update, const Delivery& delivery) {
-    if constexpr (std::is_same_v<Row, UpdateRow>) fill_row(update, delivery, rows.emplace_back());
-    finish_row(delivery);
-  }
-  void on_change(const InstrumentState& state, const Change& change) {
-    // An instrument that changes again is queued behind those that are pending now.
-    if (rows.empty()) max_count = std::min(max_count, subscriber.get_pending_change_count() + 1);
-    if constexpr (std::is_same_v<Row, ChangeRow>) fill_row(state, change, rows.emplace_back());
-    finish_row(change);
-  }
-  void finish_row(const Delivery& delivery) {
-    epoch = delivery.epoch;
-    clock = delivery.clock;
-    fresh_until_ns = std::min(fresh_until_ns, delivery.fresh_until_ns);
-    if (rows.size() == max_count) throw BatchComplete();
-  }
-  void on_gap(const Gap& gap) {
-    fresh_until_ns = kNeverFreshNs;
-    complete_batch(gap);
-  }
-  void on_snapshot(const Snapshot& snapshot) { complete_batch(snapshot); }
-  // A subscriber that is catching up becomes live at a lag of max_age. Returning to Python at that point would make it
-  // stale again, and so hold it at that lag.
-  void on_status(Status status) {
-    is_live_unreported = status == Status::kLive;
-    if (!is_live_unreported) complete_batch(status);
-  }
-
-  template <typename Event>
-  void complete_batch(const Event& final_event) {
-    event = to_python(final_event);
-    throw BatchComplete();
-  }
-};
-
-// The constructor that takes a pointer would have NumPy copy the rows, which it does one field at a time.
-template <typename Row>
-py::array_t<Row> make_array(const std::vector<Row>& rows) {
-  // The stride is explicit: pybind11 below 2.12 takes the default from a field of the dtype that NumPy 2 has moved.
-  py::array_t<Row> array({rows.size()}, {sizeof(Row)});
-  std::ranges::copy(rows, array.mutable_data());
-  return array;
-}
-
-// An interpreter that is exiting ends a daemon thread here with pthread_exit. Unwinding its stack would release Python
-// objects without the GIL, so the thread blocks until the process has exited.
-void reacquire_gil(PyThreadState* thread_state) {
-  try {
-    PyEval_RestoreThread(thread_state);
-  } catch (...) {
-    for (;;) pause();
-  }
-}
 
 std::int64_t compute_deadline_ns(std::int64_t timeout_ns) {
   if (timeout_ns < 0) throw py::value_error("timeout_ns=" + std::to_string(timeout_ns) + " must not be negative");
@@ -139,6 +74,7 @@ std::size_t PythonSubscriber::poll(const Callbacks& callbacks) {
   if (const bool has_on_change = !callbacks.on_change.is_none(); has_on_change == callbacks.on_update.is_none()) {
     check_mode(has_on_change, has_on_change ? "on_change" : "on_update");
   }
+  report_expired_batch();
   const CallbackHandler handler{callbacks};
   if (std::exchange(is_live_unreported_, false)) handler.on_status(Status::kLive);
   return subscriber_->poll_pending(handler);
@@ -147,6 +83,7 @@ std::size_t PythonSubscriber::poll(const Callbacks& callbacks) {
 void PythonSubscriber::wait(std::int64_t timeout_ns) {
   check_idle();
   const ScopedFlag busy(is_busy_);
+  report_expired_batch();
   wait_until(compute_deadline_ns(timeout_ns));
 }
 
@@ -168,6 +105,7 @@ Batch<Row> PythonSubscriber::read_rows(std::vector<Row>& rows, std::int64_t time
   check_idle();
   const ScopedFlag busy(is_busy_);
   const std::int64_t deadline_ns = compute_deadline_ns(timeout_ns);
+  report_expired_batch();
   rows.clear();
   // poll_pending stops at a change of epoch, so the rows have one.
   BatchHandler<Row> handler{.subscriber = *subscriber_,
@@ -183,11 +121,17 @@ Batch<Row> PythonSubscriber::read_rows(std::vector<Row>& rows, std::int64_t time
   } catch (const BatchComplete&) {  // NOLINT(bugprone-empty-catch): it only ends the loop.
   }
   if (handler.event.is_none() && std::exchange(is_live_unreported_, false)) handler.event = to_python(Status::kLive);
-  return {.rows = make_array(rows),
-          .epoch = handler.epoch,
-          .event = std::move(handler.event),
-          .fresh_until_ns = rows.empty() ? kNeverFreshNs : handler.fresh_until_ns,
-          .clock = handler.clock};
+  has_batch_expired_ = std::make_shared<bool>(false);
+  return {std::move(handler), has_batch_expired_};
+}
+
+void PythonSubscriber::report_expired_batch() {
+  const std::shared_ptr<bool> has_expired = std::move(has_batch_expired_);
+  if (!has_expired || !*has_expired) return;
+  std::vector<InstrumentHandle> instruments;
+  instruments.reserve(change_rows_.size());
+  for (const ChangeRow& row : change_rows_) instruments.push_back({row.instrument});
+  subscriber_->report_expiry(instruments);
 }
 
 void PythonSubscriber::close() {
@@ -234,7 +178,7 @@ bool PythonSubscriber::wait_until(std::int64_t deadline_ns) {
       PyThreadState* const thread_state = PyEval_SaveThread();
       subscriber_->wait(interval_end_ns - now_ns);
       has_work = get_time_ns() < interval_end_ns;
-      reacquire_gil(thread_state);
+      call_interpreter([&] { PyEval_RestoreThread(thread_state); });
     }
     if (PyErr_CheckSignals() != 0) throw py::error_already_set();
     if (has_work) return true;

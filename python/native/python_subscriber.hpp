@@ -1,26 +1,14 @@
 #pragma once
 
-#include <pybind11/numpy.h>
-
 #include <cstdint>
 #include <memory>
 #include <vector>
 
-#include "batch_rows.hpp"
+#include "batch.hpp"
 #include "conversion.hpp"
 #include "furlong/subscriber.hpp"
 
 namespace furlong::python {
-
-// Updates or changes of one epoch, and the event that followed them, if any.
-template <typename Row>
-struct Batch {
-  py::array_t<Row> rows;
-  Epoch epoch;
-  py::object event;
-  std::int64_t fresh_until_ns;  // The minimum over the rows; kNeverFreshNs without any, or before a gap.
-  ClockFunction clock;
-};
 
 // Each is a callable or None.
 struct Callbacks {
@@ -57,6 +45,8 @@ class PythonSubscriber {
  private:
   template <typename Row>
   Batch<Row> read_rows(std::vector<Row>& rows, std::int64_t timeout_ns, std::int64_t max_count);
+  // Tells the subscriber if the program found the last batch expired.
+  void report_expired_batch();
   // Raises ValueError unless the subscriber has that mode, which `feature` needs.
   void check_mode(bool is_conflating, const char* feature) const;
   // Waits until poll has work, but at most until deadline_ns. Returns false if the deadline has passed.
@@ -66,9 +56,10 @@ class PythonSubscriber {
   bool is_real_time_ = false;
   std::vector<UpdateRow> update_rows_;  // These two are reused.
   std::vector<ChangeRow> change_rows_;
-  bool is_live_unreported_ = false;  // read_batch has deferred a change to kLive.
-  bool is_busy_ = false;             // poll, wait or read_batch is running.
-  bool is_waiting_ = false;          // A thread is using subscriber_ without the GIL.
+  std::shared_ptr<bool> has_batch_expired_;  // Shared with the last batch, if nothing was read since.
+  bool is_live_unreported_ = false;          // read_batch has deferred a change to kLive.
+  bool is_busy_ = false;                     // poll, wait or read_batch is running.
+  bool is_waiting_ = false;                  // A thread is using subscriber_ without the GIL.
 };
 
 }  // namespace furlong::python

@@ -1,13 +1,20 @@
 #include "furlong/subscriber.hpp"
 
 #include <bit>
+#include <cstdio>
 #include <new>
 #include <optional>
+#include <utility>
 
 #include "c_api/conversion.hpp"
 
 struct FurlongSubscriber {
   furlong::Subscriber instance;
+  FurlongHandler handler{};  // Of the running poll.
+  bool is_polling = false;
+  bool is_closed = false;            // By a callback. The poll frees it.
+  const char* poll_error = nullptr;  // Why the last poll was refused.
+  const char* logged_poll_error = nullptr;
 };
 
 namespace furlong::c_api {
@@ -63,7 +70,7 @@ SubscriberOptions convert_options(const FurlongSubscriberOptions* options) {
 
 // The pointer casts are sound because the layouts are equal and only the caller's code reads through them.
 struct HandlerAdapter {
-  FurlongHandler handler;
+  const FurlongHandler& handler;  // NOLINT(cppcoreguidelines-avoid-const-or-ref-data-members)
 
   void on_update(const Update& update, const Delivery& delivery) const {
     if (handler.on_update == nullptr) return;
@@ -102,6 +109,33 @@ struct HandlerAdapter {
   }
 };
 
+const char* find_poll_error(const FurlongSubscriber& subscriber, const FurlongHandler& handler) noexcept {
+  if (subscriber.is_polling) return "a poll is already running on this subscriber; a callback may only query it";
+  const bool has_on_change = handler.on_change != nullptr;
+  if (has_on_change == (handler.on_update != nullptr) || has_on_change == subscriber.instance.is_conflating()) {
+    return nullptr;
+  }
+  return detail::describe_wrong_callback(subscriber.instance.is_conflating());
+}
+
+// Calls poll(instance, adapter) unless the call is invalid.
+template <typename Poll>
+std::size_t run_poll(FurlongSubscriber* subscriber, const FurlongHandler* optional_handler, Poll poll) noexcept {
+  const FurlongHandler handler = optional_handler != nullptr ? *optional_handler : FurlongHandler{};
+  const char* const error = subscriber->poll_error = find_poll_error(*subscriber, handler);
+  if (error != nullptr) [[unlikely]] {
+    // Most programs ignore the result of a poll.
+    if (std::exchange(subscriber->logged_poll_error, error) != error) std::fprintf(stderr, "furlong: %s\n", error);
+    return FURLONG_POLL_FAILED;
+  }
+  subscriber->handler = handler;
+  subscriber->is_polling = true;
+  const std::size_t update_count = poll(subscriber->instance, HandlerAdapter{subscriber->handler});
+  subscriber->is_polling = false;
+  if (subscriber->is_closed) delete subscriber;
+  return update_count;
+}
+
 template <typename Value, typename Result>
 bool store_if_present(const std::optional<Value>& value, Result* result) noexcept {
   if (!value) return false;
@@ -133,14 +167,23 @@ FurlongSubscriber* furlong_subscriber_open(const FurlongSubscriberOptions* optio
   return create_handle<FurlongSubscriber>(error, [&] { return Subscriber(convert_options(options)); });
 }
 
-void furlong_subscriber_close(FurlongSubscriber* subscriber) noexcept { delete subscriber; }
+void furlong_subscriber_close(FurlongSubscriber* subscriber) noexcept {
+  if (subscriber != nullptr && subscriber->is_polling) {
+    subscriber->handler = {};
+    subscriber->is_closed = true;
+  } else {
+    delete subscriber;
+  }
+}
 
 size_t furlong_subscriber_poll(FurlongSubscriber* subscriber, const FurlongHandler* handler) noexcept {
-  return subscriber->instance.poll(HandlerAdapter{handler != nullptr ? *handler : FurlongHandler{}});
+  return run_poll(subscriber, handler,
+                  [](Subscriber& instance, HandlerAdapter adapter) { return instance.poll(adapter); });
 }
 
 size_t furlong_subscriber_poll_pending(FurlongSubscriber* subscriber, const FurlongHandler* handler) noexcept {
-  return subscriber->instance.poll_pending(HandlerAdapter{handler != nullptr ? *handler : FurlongHandler{}});
+  return run_poll(subscriber, handler,
+                  [](Subscriber& instance, HandlerAdapter adapter) { return instance.poll_pending(adapter); });
 }
 
 int64_t furlong_subscriber_get_poll_timeout_ns(const FurlongSubscriber* subscriber) noexcept {
@@ -265,6 +308,7 @@ int64_t furlong_subscriber_get_max_age_ns(const FurlongSubscriber* subscriber) n
 
 const char* furlong_subscriber_describe_staleness(const FurlongSubscriber* subscriber, char* text,
                                                   size_t text_size) noexcept {
+  if (subscriber->poll_error != nullptr) return copy_text(subscriber->poll_error, text, text_size);
   try {
     return copy_text(subscriber->instance.describe_staleness(), text, text_size);
   } catch (const std::exception& exception) {

@@ -23,6 +23,11 @@ void clear_invalid_fields(InstrumentState& state) noexcept {
 
 }  // namespace
 
+void ChangeQueue::grow(std::size_t instrument_count) {
+  entries_.resize(instrument_count);
+  deferred_handles_.reserve(entries_.capacity());
+}
+
 inline ChangeQueue::Entry& ChangeQueue::enqueue(std::uint32_t handle) noexcept {
   Entry& entry = entries_[handle];
   if (entry.kind_bits != 0) return entry;
@@ -46,25 +51,40 @@ void ChangeQueue::add_updates(std::span<const detail::PendingUpdate> updates) no
 }
 
 void ChangeQueue::add_snapshot(std::span<const InstrumentHandle> instruments) noexcept {
-  for (const InstrumentHandle instrument : instruments) {
-    Entry& entry = enqueue(instrument.index);
-    entry = {.kind_bits = kSnapshotKinds, .next_handle = entry.next_handle};
-  }
+  for (const InstrumentHandle instrument : instruments) enqueue(instrument.index).reset_change(kSnapshotKinds);
 }
 
 void ChangeQueue::merge_queued_into_snapshot() noexcept {
   for (std::uint32_t handle = first_handle_; handle != kListEnd; handle = entries_[handle].next_handle) {
     Entry& entry = entries_[handle];
-    if (entry.kind_bits != 0) entry = {.kind_bits = kSnapshotKinds, .next_handle = entry.next_handle};
+    if (entry.kind_bits != 0) entry.reset_change(kSnapshotKinds);
   }
 }
 
 void ChangeQueue::add_request(std::uint32_t handle) noexcept { enqueue(handle).kind_bits |= kRequestKinds; }
 
+void ChangeQueue::defer_request(std::uint32_t handle) noexcept {
+  entries_[handle].is_deferred = true;
+  if (!std::exchange(entries_[handle].is_in_deferred_handles, true)) deferred_handles_.push_back(handle);
+  deferral_round_ = round_;
+}
+
 void ChangeQueue::remove(std::uint32_t handle) noexcept {
-  if (handle >= entries_.size() || entries_[handle].kind_bits == 0) return;
-  entries_[handle] = {.next_handle = entries_[handle].next_handle};
-  --size_;
+  if (handle >= entries_.size()) return;
+  Entry& entry = entries_[handle];
+  if (entry.kind_bits != 0) --size_;
+  entry.reset_change(0);
+  entry.is_deferred = false;
+}
+
+void ChangeQueue::begin_delivery(std::int64_t fresh_until_ns, bool is_live) noexcept {
+  if (std::exchange(round_fresh_until_ns_, fresh_until_ns) != fresh_until_ns) ++round_;
+  if (!is_live || round_ == deferral_round_) return;
+  for (const std::uint32_t handle : deferred_handles_) {
+    entries_[handle].is_in_deferred_handles = false;
+    if (std::exchange(entries_[handle].is_deferred, false)) add_request(handle);
+  }
+  deferred_handles_.clear();
 }
 
 void ChangeQueue::pop(detail::PollBatch& batch) noexcept {
@@ -72,9 +92,12 @@ void ChangeQueue::pop(detail::PollBatch& batch) noexcept {
   Entry entry;
   while (entry.kind_bits == 0) {
     handle = first_handle_;
-    entry = std::exchange(entries_[handle], {});
-    first_handle_ = entry.next_handle;
+    entry = entries_[handle];
+    entries_[handle].reset_change(0);
+    first_handle_ = std::exchange(entries_[handle].next_handle, kUnlinked);
   }
+  if (std::exchange(entries_[handle].is_deferred, false)) entry.kind_bits |= kRequestKinds;
+  entries_[handle].reported_round = round_;
   --size_;
   if (first_handle_ != kListEnd) {
     __builtin_prefetch(&entries_[first_handle_]);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "furlong/detail/poll_batch.hpp"
 #include "os/huge_page_allocator.hpp"
@@ -10,11 +11,14 @@ namespace furlong {
 
 // The instruments whose changes a conflating subscriber has not delivered. Each is queued once, in the order of its
 // first undelivered update, so a busy instrument cannot delay another by more than one callback.
+//
+// A round lasts while the subscriber's deadline is unchanged. Repeating a change within its round would give the
+// program nothing new, and could go on forever, so a repetition is deferred to a later round.
 class ChangeQueue {
  public:
   // Handles must be below instrument_count. It allocates only if that exceeds every earlier value.
   void reserve(std::size_t instrument_count) {
-    if (instrument_count > entries_.size()) entries_.resize(instrument_count);
+    if (instrument_count > entries_.size()) grow(instrument_count);
   }
 
   void add_updates(std::span<const detail::PendingUpdate> updates) noexcept;
@@ -23,7 +27,15 @@ class ChangeQueue {
   // A snapshot replaced the state of every instrument that is queued.
   void merge_queued_into_snapshot() noexcept;
   void add_request(std::uint32_t handle) noexcept;
+  // Requests `handle` in the next round that is live, unless it is reported before that.
+  void defer_request(std::uint32_t handle) noexcept;
   void remove(std::uint32_t handle) noexcept;
+
+  // Precedes the changes of each poll.
+  void begin_delivery(std::int64_t fresh_until_ns, bool is_live) noexcept;
+  [[nodiscard]] bool is_reported_in_round(std::uint32_t handle) const noexcept {
+    return entries_[handle].reported_round == round_;
+  }
 
   [[nodiscard]] std::size_t get_size() const noexcept { return size_; }
   // Removes the first change, which must exist, and describes it in batch.change and batch.changed_state.
@@ -37,18 +49,31 @@ class ChangeQueue {
 
   // A removed instrument stays linked, with kind_bits == 0.
   struct Entry {
+    void reset_change(std::uint64_t new_kind_bits) noexcept {
+      kind_bits = new_kind_bits;
+      first_sequence = update_count = 0;
+    }
+
     std::uint64_t kind_bits = 0;
     std::uint64_t first_sequence = 0;
     std::uint32_t update_count = 0;
     std::uint32_t next_handle = kUnlinked;
+    std::uint32_t reported_round = 0;  // After round_ wraps, a match only defers a request by one round.
+    bool is_deferred = false;
+    bool is_in_deferred_handles = false;
   };
 
+  void grow(std::size_t instrument_count);
   Entry& enqueue(std::uint32_t handle) noexcept;
 
   HugePageVector<Entry> entries_;  // By handle.
   std::uint32_t first_handle_ = kListEnd;
   std::uint32_t last_handle_ = kListEnd;
   std::size_t size_ = 0;
+  std::vector<std::uint32_t> deferred_handles_;
+  std::int64_t round_fresh_until_ns_ = kNeverFreshNs;
+  std::uint32_t round_ = 1;
+  std::uint32_t deferral_round_ = 0;  // Of the last call of defer_request.
 };
 
 }  // namespace furlong

@@ -42,12 +42,17 @@ void InstrumentTable::reserve_handles(std::size_t capacity) {
   instruments_.reserve(capacity);
   ids_.reserve(capacity);
   user_values_.reserve_rows(instruments_.capacity());
+  invalid_handle_words_.resize(instruments_.capacity() / 64 + 1);
   if (is_filtered_) is_followed_.resize(instruments_.capacity());
   // A filtered snapshot looks up mostly absent symbols, which a sparser table rejects without a comparison.
   const std::size_t buckets_per_handle = is_filtered_ ? 4 : 2;
   buckets_.assign(std::bit_ceil(buckets_per_handle * instruments_.capacity()), kNone);
   for (std::uint32_t handle = 0; handle < instruments_.size(); ++handle)
     index_symbol(handle, instruments_[handle].symbol);
+}
+
+void InstrumentTable::set_all_handles_invalid(bool is_invalid) noexcept {
+  std::ranges::fill(invalid_handle_words_, is_invalid ? ~std::uint64_t{0} : 0);
 }
 
 std::uint32_t InstrumentTable::add_handle(const Symbol& symbol) {

@@ -30,6 +30,9 @@ class InstrumentTable {
   [[nodiscard]] detail::UserValueTable& get_user_values() noexcept { return user_values_; }
   [[nodiscard]] std::size_t get_instrument_count() const noexcept { return instruments_.size(); }
 
+  [[nodiscard]] detail::InvalidHandles get_invalid_handles() noexcept { return {invalid_handle_words_.data()}; }
+  void set_all_handles_invalid(bool is_invalid) noexcept;
+
   // With a filter. Its max_key is max_instruments + 1.
   [[nodiscard]] const KeySet& get_needed_keys() const noexcept { return needed_keys_; }
   [[nodiscard]] SymbolFingerprints& get_fingerprints() noexcept { return fingerprints_; }
@@ -89,6 +92,7 @@ class InstrumentTable {
   HugePageVector<std::uint32_t> ids_;      // By handle.
   HugePageVector<std::uint32_t> handles_;  // By id.
   detail::UserValueTable user_values_;     // By handle.
+  std::vector<std::uint64_t> invalid_handle_words_;
   KeySet needed_keys_;
   SymbolFingerprints fingerprints_;
   std::vector<bool> is_followed_;  // By handle, with a filter.

@@ -17,6 +17,12 @@ Subscriber::~Subscriber() = default;
 
 detail::PollStep Subscriber::advance_poll() noexcept { return core_->advance_poll(); }
 
+void Subscriber::finish_change() noexcept { core_->finish_change(); }
+
+void Subscriber::report_expiry(std::span<const InstrumentHandle> changed_instruments) noexcept {
+  core_->report_expiry(changed_instruments);
+}
+
 void Subscriber::wait(std::int64_t timeout_ns) noexcept { core_->wait(timeout_ns); }
 
 bool Subscriber::has_work() const noexcept { return core_->has_work(); }
@@ -24,8 +30,11 @@ bool Subscriber::has_work() const noexcept { return core_->has_work(); }
 std::int64_t Subscriber::get_poll_timeout_ns() const noexcept { return core_->get_poll_timeout_ns(); }
 
 void Subscriber::throw_wrong_callback() const {
-  throw std::invalid_argument(batch_->is_conflating ? "the handler has on_update and no on_change, but conflate=true"
-                                                    : "the handler has on_change and no on_update, but conflate=false");
+  throw std::invalid_argument(detail::describe_wrong_callback(batch_->is_conflating));
+}
+
+void Subscriber::throw_nested_poll() {
+  throw std::logic_error("poll is already running on this subscriber; a callback may only query it");
 }
 
 InstrumentHandle Subscriber::subscribe(std::string_view symbol) {

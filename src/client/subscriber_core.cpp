@@ -80,6 +80,7 @@ void SubscriberCore::adopt_segment() {
   snapshot_.reserve(geometry.max_instruments);
   if (batch_.is_conflating && !table_.is_filtered()) changes_.reserve(geometry.max_instruments);
   batch_.max_age_ns = options_.max_age_ns != 0 ? options_.max_age_ns : geometry.max_age_ns;
+  expiry_.configure(batch_.max_age_ns, segment_.is_real_time());
   lateness_.configure(options_, batch_.max_age_ns, geometry.max_instruments);
   get_counter(Counter::kEpochCounter).set(batch_.epoch.counter);
 }
@@ -94,17 +95,22 @@ void SubscriberCore::check_segment(std::int64_t now_ns) noexcept {
 }
 
 PollStep SubscriberCore::advance_poll() noexcept {
+  const bool has_delivered_events = stage_ != Stage::kBegin;
   PollStep step = PollStep::kDone;
   while (step == PollStep::kDone) {
     switch (stage_) {
+      case Stage::kBegin:
+        stage_ = Stage::kRead;
+        step = begin_poll();
+        if (step != PollStep::kDone) return step;
+        [[fallthrough]];
       case Stage::kRead:
         stage_ = Stage::kDeliver;
-        begin_poll();
         step = read_batch();
         break;
       case Stage::kDeliver:
         if (batch_.next_update_index < batch_.update_count) {
-          if (!batch_.is_conflating) return PollStep::kUpdates;
+          if (!batch_.is_conflating) return prepare_updates();
           merge_batch();
         }
         if (batch_.update_count != 0) metrics_.record_batch(now_ns_, poll_update_count_ == 0);
@@ -134,16 +140,18 @@ PollStep SubscriberCore::advance_poll() noexcept {
         step = report_status();
         break;
       case Stage::kDeliverChanges:
-        if (changes_.get_size() != 0 && prepare_change()) return PollStep::kChange;
+        if (batch_.is_conflating && prepare_change()) return PollStep::kChange;
         changes_end_ns_ = kNoTimeNs;
-        stage_ = Stage::kRead;
+        // The program can act on the events until its next poll or wait.
+        if (has_delivered_events) expiry_.record_deadline(batch_.fresh_until_ns);
+        stage_ = Stage::kBegin;
         return PollStep::kDone;
     }
   }
   return step;
 }
 
-void SubscriberCore::begin_poll() noexcept {
+PollStep SubscriberCore::begin_poll() noexcept {
   now_ns_ = batch_.clock();
   get_counter(Counter::kLastPollTimeNs).set(now_ns_);
   status_.record_poll(now_ns_);
@@ -156,6 +164,39 @@ void SubscriberCore::begin_poll() noexcept {
     poll_update_limit_ = view->get_geometry().ring_slots;
   poll_end_position_ = reader_.get_state().ring_position + poll_update_limit_;
   poll_update_count_ = 0;
+  // Reading first could hide that the deadline had passed, and a program that found a price expired would wait for its
+  // next change.
+  return expiry_.check_expiry(now_ns_) ? report_stale() : PollStep::kDone;
+}
+
+PollStep SubscriberCore::report_stale() noexcept {
+  if (batch_.status != Status::kLive) return PollStep::kDone;
+  batch_.fresh_until_ns = kNeverFreshNs;
+  expiry_.clear_deadline();
+  status_.set_status(Status::kStale, now_ns_);
+  return PollStep::kStatus;
+}
+
+// True if the subscriber is live, and what it delivered expired before something with deadline_ns followed.
+inline bool SubscriberCore::check_expiry_before(std::int64_t deadline_ns) noexcept {
+  if (batch_.status != Status::kLive || !expiry_.is_check_due(deadline_ns)) [[likely]]
+    return false;
+  now_ns_ = batch_.clock();
+  return expiry_.check_expiry(now_ns_);
+}
+
+inline PollStep SubscriberCore::prepare_updates() noexcept {
+  const std::int64_t origin_time_ns = batch_.updates[batch_.next_update_index].origin_time_ns;
+  if (check_expiry_before(batch_.deadline_rule.get_deadline(origin_time_ns))) return report_stale();
+  batch_.end_update_index = batch_.status == Status::kLive ? expiry_.record_updates(batch_) : batch_.update_count;
+  return PollStep::kUpdates;
+}
+
+void SubscriberCore::report_expiry(std::span<const InstrumentHandle> changed_instruments) noexcept {
+  expiry_.record_deadline(kNeverFreshNs);
+  for (const InstrumentHandle instrument : changed_instruments) {
+    if (table_.is_followed(instrument.index)) changes_.defer_request(instrument.index);
+  }
 }
 
 inline bool SubscriberCore::can_read_more() const noexcept {
@@ -183,11 +224,8 @@ inline PollStep SubscriberCore::read_batch() noexcept {
       fresh_until_ns = reader_.get_fresh_until_ns();
     }
   }
-  if (now_ns_ <= fresh_until_ns || batch_.status != Status::kLive) return PollStep::kDone;
   // The program hears that it is stale before it gets the late updates.
-  batch_.fresh_until_ns = kNeverFreshNs;
-  status_.set_status(Status::kStale, now_ns_);
-  return PollStep::kStatus;
+  return now_ns_ <= fresh_until_ns ? PollStep::kDone : report_stale();
 }
 
 void SubscriberCore::merge_batch() noexcept {
@@ -200,25 +238,41 @@ void SubscriberCore::merge_batch() noexcept {
 void SubscriberCore::request_change(std::uint32_t handle) {
   if (!batch_.is_conflating || handle >= table_.get_instrument_count() || !table_.is_followed(handle)) return;
   changes_.reserve(table_.get_instrument_count());
+  if (batch_.is_delivering_change && changes_.is_reported_in_round(handle)) return changes_.defer_request(handle);
   changes_.add_request(handle);
 }
 
 bool SubscriberCore::prepare_change() noexcept {
+  if (batch_.is_delivering_change) finish_change();
   // A failed snapshot leaves states that are not exact, and an interrupted read some that are not the latest.
   if (gap_cause_ || (is_read_interrupted_ && has_new_records())) return false;
-  if (changes_end_ns_ != kNoTimeNs) {
-    if (batch_.clock() > changes_end_ns_) return false;
-  } else if (changes_.get_size() > 1) {
-    changes_end_ns_ = batch_.clock() + std::min(kMaxChangeDeliveryNs, batch_.max_age_ns / 8);
+  if (changes_end_ns_ == kNoTimeNs) {
+    changes_.begin_delivery(batch_.fresh_until_ns, batch_.status == Status::kLive);
+    if (changes_.get_size() > 1) now_ns_ = batch_.clock();
+    changes_end_ns_ = now_ns_ + std::min(kMaxChangeDeliveryNs, batch_.max_age_ns / 8);
   }
+  if (changes_.get_size() == 0 || now_ns_ > changes_end_ns_) return false;
   changes_.pop(batch_);
+  batch_.is_delivering_change = true;
   return true;
+}
+
+void SubscriberCore::finish_change() noexcept {
+  batch_.is_delivering_change = false;
+  now_ns_ = batch_.clock();
+  const std::uint32_t handle = batch_.change.instrument.index;
+  // An invalid instrument is reported when the feed restates it.
+  if (now_ns_ > batch_.change.fresh_until_ns && batch_.changed_state.has_valid(detail::kRequiredFields) &&
+      table_.is_followed(handle)) {
+    changes_.defer_request(handle);
+  }
 }
 
 PollStep SubscriberCore::finish_batch() noexcept {
   is_read_interrupted_ = has_feed_gap_ || reader_.get_state().epoch != batch_.epoch;
   publish_position();
   if (!std::exchange(has_feed_gap_, false)) return PollStep::kDone;
+  table_.set_all_handles_invalid(true);
   metrics_.record_gap();
   return PollStep::kGap;
 }
@@ -261,6 +315,7 @@ PollStep SubscriberCore::recover() noexcept {
   reader_.start(*view, *state, batch_.max_age_ns);
   batch_.is_all_valid = snapshot_.is_all_valid();
   publish_position();
+  publish_snapshot_validity();
   prepare_snapshot_event(snapshot_.get_changed_instruments());
   stage_ = Stage::kReportSnapshot;
   if (previous.epoch == Epoch{} || batch_.gap.first_sequence > batch_.gap.last_sequence) return PollStep::kDone;
@@ -293,6 +348,9 @@ PollStep SubscriberCore::add_instruments() noexcept {
     return detail::is_incomplete(batch_.instruments[instrument.index].state, batch_.feed_gap);
   });
   if (may_have_unreported_loss_) batch_.is_all_valid = false;
+  for (const InstrumentHandle instrument : added_instruments) {
+    batch_.invalid_handles.update(instrument.index, batch_.instruments[instrument.index].state, batch_.feed_gap);
+  }
   prepare_snapshot_event(added_instruments);
   stage_ = Stage::kReportSnapshot;
   return PollStep::kDone;
@@ -325,11 +383,21 @@ void SubscriberCore::publish_position() noexcept {
 }
 
 void SubscriberCore::publish_instruments() noexcept {
+  batch_.invalid_handles = table_.get_invalid_handles();
   batch_.instruments = table_.get_instruments().data();
   batch_.instrument_count = static_cast<std::uint32_t>(table_.get_instruments().size());
 }
 
+void SubscriberCore::publish_snapshot_validity() noexcept {
+  table_.set_all_handles_invalid(false);
+  if (batch_.is_all_valid || batch_.is_conflating) return;
+  for (std::uint32_t handle = 0; handle < batch_.instrument_count; ++handle) {
+    batch_.invalid_handles.update(handle, batch_.instruments[handle].state, batch_.feed_gap);
+  }
+}
+
 PollStep SubscriberCore::report_status() noexcept {
+  if (check_expiry_before(batch_.fresh_until_ns)) return report_stale();
   // now_ns_ predates the callbacks. That can only delay a change to stale until the next poll, where it comes first.
   if (batch_.status != Status::kLive) now_ns_ = batch_.clock();
   if (!status_.update_status(now_ns_)) return PollStep::kDone;
@@ -338,7 +406,7 @@ PollStep SubscriberCore::report_status() noexcept {
 }
 
 bool SubscriberCore::has_undelivered_events() const noexcept {
-  if (stage_ != Stage::kRead) return true;
+  if (stage_ != Stage::kBegin) return true;
   return !gap_cause_ &&
          (changes_.get_size() != 0 || (subscription_.has_additions() && batch_.clock() >= next_addition_ns_));
 }
@@ -347,6 +415,7 @@ bool SubscriberCore::has_work() const noexcept {
   if (has_undelivered_events() || has_new_records()) return true;
   const std::int64_t now_ns = batch_.clock();
   if (get_status(now_ns) != batch_.status) return true;
+  if (batch_.status == Status::kLive && expiry_.has_expired(now_ns)) return true;
   if (batch_.status != Status::kLive && segment_.is_check_due(now_ns)) return true;
   return gap_cause_ && segment_.get_view() && lateness_.can_take_snapshot(now_ns);
 }
@@ -362,6 +431,8 @@ std::int64_t SubscriberCore::get_poll_timeout_ns() const noexcept {
 void SubscriberCore::wait(std::int64_t timeout_ns) noexcept {
   if (has_undelivered_events() || (reader_.may_have_backlog() && has_new_records()) || !segment_.is_real_time()) return;
   std::int64_t now_ns = batch_.clock();
+  if (batch_.status == Status::kLive && expiry_.has_expired(now_ns)) return;
+  expiry_.clear_deadline();
   const std::int64_t deadline_ns = now_ns + std::clamp<std::int64_t>(timeout_ns, 0, kMaxAgeLimitNs);
   while (now_ns < deadline_ns) {
     if (options_.wait_strategy == WaitStrategy::kSleep) {

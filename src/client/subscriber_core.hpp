@@ -8,6 +8,7 @@
 #include "client/batch_reader.hpp"
 #include "client/change_queue.hpp"
 #include "client/delivery_metrics.hpp"
+#include "client/expiry_monitor.hpp"
 #include "client/instrument_table.hpp"
 #include "client/lateness_policy.hpp"
 #include "client/local_snapshot.hpp"
@@ -26,6 +27,9 @@ class SubscriberCore {
   SubscriberCore(const SubscriberOptions& options, std::unique_ptr<SegmentProvider> provider);
 
   [[nodiscard]] detail::PollStep advance_poll() noexcept;
+  // Follows the callback of a kChange step.
+  void finish_change() noexcept;
+  void report_expiry(std::span<const InstrumentHandle> changed_instruments) noexcept;
   void wait(std::int64_t timeout_ns) noexcept;
   [[nodiscard]] bool has_work() const noexcept;
   [[nodiscard]] std::int64_t get_poll_timeout_ns() const noexcept;
@@ -47,6 +51,7 @@ class SubscriberCore {
 
  private:
   enum class Stage : std::uint8_t {
+    kBegin,
     kRead,
     kDeliver,
     kRecover,
@@ -56,7 +61,10 @@ class SubscriberCore {
     kDeliverChanges
   };
 
-  void begin_poll() noexcept;
+  [[nodiscard]] detail::PollStep begin_poll() noexcept;
+  [[nodiscard]] detail::PollStep report_stale() noexcept;
+  [[nodiscard]] detail::PollStep prepare_updates() noexcept;
+  [[nodiscard]] bool check_expiry_before(std::int64_t deadline_ns) noexcept;
   [[nodiscard]] bool can_read_more() const noexcept;
   [[nodiscard]] detail::PollStep read_batch() noexcept;
   void merge_batch() noexcept;
@@ -73,6 +81,7 @@ class SubscriberCore {
   [[nodiscard]] std::size_t get_incomplete_count() const noexcept;
   void publish_position() noexcept;
   void publish_instruments() noexcept;
+  void publish_snapshot_validity() noexcept;
   void check_segment(std::int64_t now_ns) noexcept;
   void adopt_segment();
 
@@ -84,13 +93,14 @@ class SubscriberCore {
   LocalSnapshot snapshot_{table_};
   LatenessPolicy lateness_;
   ChangeQueue changes_;
+  ExpiryMonitor expiry_;
   detail::PollBatch batch_;
   std::optional<GapCause> gap_cause_ = GapCause::kHostRecovery;  // Set from a gap until its snapshot.
   StaleDiagnosis diagnosis_{segment_, reader_, gap_cause_};
   StatusTracker status_{batch_, segment_, reader_, diagnosis_};
   DeliveryMetrics metrics_{batch_, segment_};
 
-  Stage stage_ = Stage::kRead;
+  Stage stage_ = Stage::kBegin;
   bool may_have_unreported_loss_ = false;  // As of the last snapshot.
   bool has_new_segment_ = false;           // The last snapshot was of another segment.
   std::int64_t now_ns_ = 0;

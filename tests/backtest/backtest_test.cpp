@@ -57,6 +57,31 @@ std::size_t visit_updates(Backtest& backtest, Function function) {
   return backtest.run_to_end(UpdateHandler<Function>{function});
 }
 
+TEST(ScriptedBacktest, EndsIfOnChangeRequestsEachChangeThatIsNotFresh) {
+  ScriptedBacktest script({.conflate = true});
+  struct {
+    Subscriber* subscriber;
+    std::vector<bool> answers;
+    void on_change(const InstrumentState&, const Change& change) {
+      answers.push_back(change.is_fresh());
+      if (answers.size() < 100 && !change.is_fresh()) subscriber->request_change(change.instrument);
+    }
+  } handler{&script.get_subscriber()};
+  script.add_quote("IBM", {1, 2, 3, 4});
+  script.run_to_end(handler);
+  handler.answers.clear();
+  script.set_stale(true);
+  script.add_quote("IBM", {5, 6, 7, 8});
+  script.add_delay(kMillisecondNs);
+  script.set_stale(false);
+  script.run_to_end(handler);
+  EXPECT_THAT(std::exchange(handler.answers, {}), ElementsAre(false, true));
+  script.add_feed_gap();
+  script.add_quote("IBM", {5, 6, 7, 8});
+  script.run_to_end(handler);
+  EXPECT_THAT(handler.answers, testing::AllOf(testing::SizeIs(testing::Lt(3)), testing::Contains(false)));
+}
+
 TEST(ScriptedBacktest, DeliversUpdatesStalenessAndGapsOnItsOwnClock) {
   ScriptedBacktest script({.symbols = {"IBM", "BAC"}});
   EventLog log(script);

@@ -201,6 +201,42 @@ TEST_F(StreamTest, ConflatesUpdates) {
   EXPECT_EQ(furlong_subscriber_get_pending_change_count(subscriber_), 1U);
 }
 
+TEST_F(StreamTest, RefusesAHandlerOfTheOtherModeAndLosesNothing) {
+  start_stream();
+  const FurlongHandler change_handler{.on_change = [](void*, const FurlongInstrumentState*, const FurlongChange*) {}};
+  publish_updates({make_quote(0)});
+  testing::internal::CaptureStderr();
+  EXPECT_EQ(furlong_subscriber_poll(subscriber_, &change_handler), FURLONG_POLL_FAILED);
+  EXPECT_EQ(furlong_subscriber_poll_pending(subscriber_, &change_handler), FURLONG_POLL_FAILED);
+  EXPECT_EQ(testing::internal::GetCapturedStderr(),
+            "furlong: the handler has on_change and no on_update, but conflate=false\n");
+  std::array<char, 256> text{};
+  EXPECT_THAT(furlong_subscriber_describe_staleness(subscriber_, text.data(), text.size()),
+              HasSubstr("conflate=false"));
+  EXPECT_EQ(furlong_subscriber_poll_pending(subscriber_, nullptr), 1U);
+  EXPECT_STREQ(furlong_subscriber_describe_staleness(subscriber_, text.data(), text.size()), "");
+
+  furlong_subscriber_close(subscriber_);
+  const FurlongSubscriberOptions options{.stream = "c", .directory = directory_.c_str(), .conflate = true};
+  subscriber_ = furlong_subscriber_open(&options, nullptr);
+  const FurlongHandler update_handler = events_.make_handler();
+  EXPECT_EQ(furlong_subscriber_poll(subscriber_, &update_handler), FURLONG_POLL_FAILED);
+}
+
+TEST_F(StreamTest, CallbackCannotPollButCanClose) {
+  start_stream();
+  publish_updates({make_quote(0), make_quote(0)});
+  const FurlongHandler handler{.context = static_cast<void*>(&subscriber_),
+                               .on_update = [](void* context, const FurlongUpdate*, const FurlongDelivery*) {
+                                 FurlongSubscriber*& subscriber = *static_cast<FurlongSubscriber**>(context);
+                                 ASSERT_NE(subscriber, nullptr);
+                                 EXPECT_EQ(furlong_subscriber_poll(subscriber, nullptr), FURLONG_POLL_FAILED);
+                                 furlong_subscriber_close(std::exchange(subscriber, nullptr));
+                               }};
+  furlong_subscriber_poll_pending(subscriber_, &handler);
+  EXPECT_EQ(subscriber_, nullptr);
+}
+
 TEST_F(StreamTest, DeliversUpdatesAndAnswersQueries) {
   start_stream();
   FurlongUpdate trade = make_update(0, FURLONG_KIND_TRADE);

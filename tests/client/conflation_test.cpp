@@ -84,6 +84,43 @@ TEST_F(Conflation, RequestRepeatsAStateThatWasNotFresh) {
   EXPECT_THAT(drain(), ElementsAre("live", "change BAC 5..5 count=1", "change IBM 0..4 count=0"));
 }
 
+TEST_F(Conflation, RequestsFromOnChangeWaitForNewerData) {
+  subscribe({.conflate = true});
+  log.after_event = [&](const std::string&) {
+    ASSERT_LT(log.lines.size(), 100U);
+    for (const std::uint32_t index : {0, 1}) subscriber->request_change({index});
+  };
+  host.publish_quotes(0, 1);
+  EXPECT_THAT(drain(), ElementsAre("change IBM 4..4 count=1", "change BAC 0..2 count=0"));
+  EXPECT_FALSE(subscriber->has_work());
+  test_time_ns += kMicrosecondNs;
+  host.publish_heartbeat();
+  EXPECT_THAT(drain(), ElementsAre("change IBM 0..4 count=0", "change BAC 0..2 count=0"));
+}
+
+TEST_F(Conflation, PollEndsIfOnChangeRequestsEachChangeThatIsNotFresh) {
+  subscribe({.conflate = true});
+  int call_count = 0;
+  const ChangeHandler handler{[&](const InstrumentState&, const Change& change) {
+    if (++call_count < 100 && !change.is_fresh()) subscriber->request_change(change.instrument);
+  }};
+  host.publish_quotes(0, 1);
+  test_time_ns += 2 * kMaxAgeNs;
+  EXPECT_EQ(subscriber->poll_pending(handler), 1U);
+  host.publish_heartbeat();
+  EXPECT_EQ(subscriber->poll_pending(handler), 1U);
+  EXPECT_FALSE(subscriber->has_work());
+}
+
+TEST_F(Conflation, PollFromACallbackThrowsAndLosesNothing) {
+  for (const bool conflate : {false, true}) {
+    subscribe({.conflate = conflate});
+    log.after_event = [&](const std::string&) { EXPECT_THROW(subscriber->poll(log), std::logic_error); };
+    host.publish_batch({make_quote(0, 0, kQuote), make_quote(1, 0, kQuote)});
+    EXPECT_THAT(drain(), testing::SizeIs(2));
+  }
+}
+
 TEST_F(Conflation, ContinuesAfterACallbackThrows) {
   subscribe({.conflate = true});
   host.publish_quotes(0, 1);

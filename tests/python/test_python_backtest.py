@@ -81,3 +81,32 @@ def test_misuse_raises_and_nothing_outlives_its_clock(ticks_path):
     subscriber = Backtest(ticks_path).subscriber
     gc.collect()
     assert subscriber.get_time_ns() == START_NS
+
+
+def test_run_ends_if_on_change_always_requests_its_instrument():
+    script = ScriptedBacktest(["IBM"], conflate=True)
+    changes = []
+
+    def request_again(change):
+        changes.append(change)
+        assert len(changes) < 100
+        script.subscriber.request_change(change.instrument)
+
+    script.add_quote("IBM", 1, 2)
+    script.add_delay(1000)
+    script.add_quote("IBM", 3, 4)
+    script.run_to_end(on_change=request_again)
+    assert changes[-1].quote.bid_price == 3
+
+
+def test_instrument_without_a_restated_status_leaves_a_batch_fresh():
+    script = ScriptedBacktest(["IBM", "BAC"])
+    script.add_feed_gap()
+    script.add_status("BAC", furlong.TradingStatus.TRADING)
+    script.add_quote("IBM", 1, 2)
+    script.run_to_end()
+    script.add_quote("IBM", 3, 4)
+    script.add_quote("BAC", 5, 6)
+    assert script.advance_clock()
+    batch = script.subscriber.read_batch()
+    assert batch.is_fresh() and batch.updates["bid_price"].tolist() == [furlong.NO_PRICE, 5]

@@ -143,19 +143,33 @@ def test_batch_stride_does_not_depend_on_the_dtype_layout(publisher, subscriber)
     assert batch.updates["sequence"].tolist() == [3, 4, 5, 6, 7]
 
 
-@pytest.mark.parametrize("method", ["wait", "read_batch"])
-def test_interpreter_exits_while_a_daemon_thread_waits(build_directory, tmp_path, method):
+@pytest.mark.parametrize(
+    "call",
+    [
+        "subscriber.wait()",
+        "subscriber.read_batch()",
+        "script.add_quote('A', 1, 2); script.run_to_end(on_update=block)",
+        "script.add_feed_gap(); script.run_to_end(on_gap=block)",
+        "changes.add_quote('A', 1, 2); changes.advance_clock(); changes.subscriber.poll(on_change=block)",
+        "script.add_quote('A', 1, 2); script.run_to_end(on_update=lambda update: SlowFinalizer())",
+        "script.subscriber.get_last_state(0)",
+    ],
+)
+def test_interpreter_exits_while_a_daemon_thread_is_in_a_call(build_directory, tmp_path, call):
     program = f"""if True:
-        import sys, threading, time, furlong
+        import sys, threading, time, furlong, furlong.backtest
         class SlowFinalizer:
             def __del__(self, sleep=time.sleep):
                 sleep(0.2)
-        def wait_forever(subscriber):
+        def block(event, sleep=time.sleep):
+            sleep(0.1)
+        def call_forever(subscriber, script, changes):
             while True:
-                subscriber.{method}()
+                {call}
         sys.modules["slow_finalizer"] = SlowFinalizer()
         subscriber = furlong.Subscriber("python", directory={str(tmp_path)!r})
-        threading.Thread(target=wait_forever, args=[subscriber], daemon=True).start()
+        scripts = [furlong.backtest.ScriptedBacktest(["A"], conflate=conflate) for conflate in (False, True)]
+        threading.Thread(target=call_forever, args=[subscriber, *scripts], daemon=True).start()
         time.sleep(0.05)
         """
     environment = os.environ | {"PYTHONPATH": str(build_directory / "python")}
@@ -200,6 +214,68 @@ def test_change_batches_merge_updates(publisher, conflating_subscriber, max_coun
         rows += batch.changes[fields].tolist()
     absent = furlong.NO_PRICE
     assert rows == [(IBM, 3, 7, 3, 4, -5, 7, absent, 0, 0), (BAC, 4, 6, 2, 0, absent, 0, 8, 100, 2**40)]
+
+
+def test_invalid_instrument_leaves_a_batch_fresh_and_has_no_value_in_it(publisher, subscriber):
+    publisher.publish(
+        make_invalidation(IBM_ID, furlong.ValidField.STATUS),
+        make_quote(IBM_ID, 1, 2),
+        make_quote(BAC_ID, 3, 4),
+        make_trade(IBM_ID, 5, 6),
+        make_status(IBM_ID, furlong.TradingStatus.TRADING),
+        make_quote(IBM_ID, 7, 8),
+    )
+    batch = subscriber.read_batch(TIMEOUT_NS)
+    assert batch.is_fresh()
+    absent, kind, field = furlong.NO_PRICE, furlong.UpdateKind, furlong.ValidField
+    assert batch.updates[["sequence", "instrument", "kind", "invalid_fields", "bid_price", "price"]].tolist() == [
+        (3, IBM, kind.INVALIDATION, field.STATUS, absent, absent),
+        (4, IBM, kind.INVALIDATION, field.QUOTE, absent, absent),
+        (5, BAC, kind.QUOTE, 0, 3, absent),
+        (6, IBM, kind.INVALIDATION, field.TRADE | field.VOLUME, absent, absent),
+        (7, IBM, kind.STATUS, 0, absent, absent),
+        (8, IBM, kind.QUOTE, 0, 7, absent),
+    ]
+    assert batch.unmasked_updates[["bid_price", "price"]].tolist()[1:4] == [(1, absent), (3, absent), (absent, 5)]
+    assert batch.updates["bid_price"][1] == absent
+
+
+def test_invalid_instrument_leaves_a_change_batch_fresh_and_has_no_value_in_it(publisher, conflating_subscriber):
+    publisher.publish(
+        make_invalidation(IBM_ID, furlong.ValidField.STATUS), make_quote(IBM_ID, 1, 2), make_quote(BAC_ID, 3, 4)
+    )
+    batch = conflating_subscriber.read_changes(TIMEOUT_NS)
+    assert batch.is_fresh()
+    fields = ["instrument", "update_count", "bid_price"]
+    assert batch.changes[fields].tolist() == [(IBM, 2, furlong.NO_PRICE), (BAC, 1, 3)]
+    assert batch.changes["valid_fields"][0] == 0
+    assert batch.unmasked_changes[fields].tolist() == [(IBM, 2, 1), (BAC, 1, 3)]
+
+
+@pytest.mark.parametrize("conflate", [False, True])
+def test_batch_that_is_found_expired_is_followed_by_stale_and_its_changes_repeat(publisher, tmp_path, conflate):
+    max_age_s = 0.5
+    subscriber = furlong.Subscriber(
+        "python", ["IBM"], directory=tmp_path, max_age_ns=int(max_age_s * 1e9), conflate=conflate
+    )
+
+    def read_until(condition):
+        deadline_ns = furlong.get_time_ns() + TIMEOUT_NS
+        while True:
+            assert furlong.get_time_ns() < deadline_ns
+            publisher.publish_heartbeat()
+            batch = subscriber.read_changes() if conflate else subscriber.read_batch()
+            if condition(batch, batch.changes if conflate else batch.updates):
+                return batch
+
+    read_until(lambda batch, rows: batch.event is furlong.Status.LIVE)
+    publisher.publish(make_quote(IBM_ID, 1, 2))
+    expired_batch = read_until(lambda batch, rows: 1 in rows["bid_price"])
+    time.sleep(1.5 * max_age_s)
+    assert not expired_batch.is_fresh()
+    read_until(lambda batch, rows: batch.event is furlong.Status.STALE)
+    if conflate:
+        read_until(lambda batch, rows: rows[["update_count", "bid_price"]].tolist() == [(0, 1)] and batch.is_fresh())
 
 
 @pytest.mark.parametrize("method", ["poll", "read_batch", "read_changes"])

@@ -43,6 +43,7 @@ class CheckingReader {
     if (texts.erase(text) != 0) {
       require(is_prefix ? subscriber_.unsubscribe_prefix(text) : subscriber_.unsubscribe(text), "a removal failed");
       std::erase_if(changes_, [&](const auto& entry) { return !is_requested(entry.first); });
+      std::erase_if(expired_symbols_, [&](const std::string& symbol) { return !is_requested(symbol); });
       for (const std::string& symbol : get_all_symbols()) {
         if (!is_requested(symbol)) awaited_symbols_.erase(symbol);
       }
@@ -68,6 +69,7 @@ class CheckingReader {
       if (is_at_end_of(epoch) && status_ == Status::kLive && subscriber_.get_poll_timeout_ns() != 0) {
         awaited_symbols_.clear();
         require(changes_.empty(), "a change was never delivered");
+        require(expired_symbols_.empty(), "an expired change was never repeated");
         return check_exact_states();
       }
       test_time_ns += 100 * kMicrosecondNs;
@@ -90,6 +92,9 @@ class CheckingReader {
     const InstrumentState state = epoch_->get_state(expected.update.instrument_id, sequence_);
     require(subscriber_.get_symbol(delivery.instrument) == state.symbol.get_text(), "an update has the wrong handle");
     require(subscriber_.get_last_state(delivery.instrument) == state, "the state is wrong in on_update");
+    require(!state.has_valid(kDefinitionValid | kStatusValid) ||
+                delivery.fresh_until_ns == subscriber_.get_fresh_until_ns(),
+            "an update of a valid instrument does not have the subscriber's deadline");
     if (delivery.fresh_until_ns == kNeverFreshNs) return;
     require(state.has_valid(kDefinitionValid | kStatusValid), "an update of an invalid instrument can be fresh");
     const std::int64_t max_age_ns = subscriber_.get_max_age_ns();
@@ -114,6 +119,9 @@ class CheckingReader {
     require(change.fresh_until_ns ==
                 (state.has_valid(kDefinitionValid | kStatusValid) ? subscriber_.get_fresh_until_ns() : kNeverFreshNs),
             "a change has the wrong deadline");
+    const bool is_repeated = expired_symbols_.erase(symbol) != 0;
+    if (state.has_valid(kDefinitionValid | kStatusValid) && !change.is_fresh()) expired_symbols_.insert(symbol);
+    if (is_repeated) changes_[symbol].kind_bits |= ~std::uint64_t{1};
     const auto expected = changes_.extract(symbol);
     if (!require(!expected.empty(), "an instrument was delivered without a change")) return;
     const auto get_fields = [](const Change& any) {
@@ -339,6 +347,7 @@ class CheckingReader {
   bool is_state_ahead_ = false;            // Queries in on_gap already see the snapshot.
   std::span<const InstrumentHandle> added_instruments_;
   std::map<std::string, Change> changes_;  // Not delivered yet.
+  std::set<std::string> expired_symbols_;  // Their last change was not fresh.
   ClockFunction clock_;
   Subscriber subscriber_;
 

@@ -43,6 +43,25 @@ struct alignas(64) SubscribedInstrument {
 };
 static_assert(sizeof(SubscribedInstrument) == 128);
 
+// A bit for each handle, set if its instrument lacks one of kRequiredFields.
+struct InvalidHandles {
+  std::uint64_t* words = nullptr;
+
+  [[nodiscard]] bool contains(std::uint32_t handle) const noexcept {
+    return (words[handle / 64] >> (handle % 64) & 1U) != 0;
+  }
+  void update(std::uint32_t handle, const InstrumentState& state, const FeedGapMark& gap) const noexcept {
+    const bool is_invalid = (get_valid_fields(state, gap) & kRequiredFields) != kRequiredFields;
+    words[handle / 64] &= ~(std::uint64_t{1} << (handle % 64));
+    words[handle / 64] |= std::uint64_t{is_invalid} << (handle % 64);
+  }
+};
+
+// True for the kinds of update that can change one of kRequiredFields.
+[[nodiscard]] inline bool changes_required_fields(UpdateKind kind) noexcept {
+  return kind == UpdateKind::kStatus || kind == UpdateKind::kDefinition || kind == UpdateKind::kInvalidation;
+}
+
 struct PollBatch {
   static constexpr std::uint32_t kMaxUpdateCount = 64;
 
@@ -51,16 +70,20 @@ struct PollBatch {
       nullptr;  // The same. Null if the stream has no user-defined kinds, or after a failed snapshot.
   std::uint32_t instrument_count = 0;
   std::uint32_t next_update_index = 0;
+  std::uint32_t end_update_index = 0;  // Of the updates that a kUpdates step delivers.
   std::uint32_t update_count = 0;
   Status status = Status::kStale;
   bool is_conflating = false;
+  bool is_polling = false;
+  bool is_delivering_change = false;  // From a kChange step until its callback has ended.
   Epoch epoch;
   std::uint64_t sequence = 0;
   std::int64_t fresh_until_ns = kNeverFreshNs;
   std::int64_t max_age_ns = 0;
   FeedGapMark feed_gap;
   ClockFunction clock = &get_time_ns;
-  bool is_all_valid = false;  // There was no feed gap, and every defined instrument has kRequiredFields.
+  bool is_all_valid = false;       // There was no feed gap, and every defined instrument has kRequiredFields.
+  InvalidHandles invalid_handles;  // Empty while is_all_valid. Not maintained with is_conflating.
   // During a callback, its update, until the instruments' states and the fields above include it and those before it.
   const PendingUpdate* unapplied_update = nullptr;
   DeadlineRule deadline_rule;  // For `updates`.
@@ -73,6 +96,15 @@ struct PollBatch {
   // Precedes every query.
   void apply_delivered_updates() noexcept {
     if (unapplied_update != nullptr) apply_through(*unapplied_update);
+  }
+  // Whether the instrument lacks one of kRequiredFields after `pending`, the update whose callback is next.
+  [[nodiscard]] bool is_invalid_after(const PendingUpdate& pending) noexcept {
+    const std::uint32_t handle = pending.instrument.index;
+    if (changes_required_fields(pending.update.kind)) [[unlikely]] {
+      apply_through(pending);
+      invalid_handles.update(handle, instruments[handle].state, feed_gap);
+    }
+    return invalid_handles.contains(handle);
   }
   // Applies the updates from next_update_index to `last`.
   [[gnu::noinline]] void apply_through(const PendingUpdate& last) noexcept {
@@ -114,6 +146,11 @@ template <typename Handler>
 concept HandlesStatus = requires(Handler& handler, Status status) {
   handler.on_status(status);
 };
+
+[[nodiscard]] inline const char* describe_wrong_callback(bool is_conflating) noexcept {
+  return is_conflating ? "the handler has on_update and no on_change, but conflate=true"
+                       : "the handler has on_change and no on_update, but conflate=false";
+}
 
 // False for a handler without callbacks, and for one with a callback that its parameter types would exclude silently.
 template <typename Handler>

@@ -84,7 +84,8 @@ void Recorder::on_change(const InstrumentState& state, const Change& change) {
   if (change.epoch > epoch_) append_continuation(change.epoch);
   std::int64_t now_ns = read_clock_ns();
   update_count_ += change.update_count;
-  if (!change.includes_snapshot && change.has_kind(UpdateKind::kQuote) && state.has_valid(kQuoteValid)) {
+  if (change.update_count != 0 && !change.includes_snapshot && change.has_kind(UpdateKind::kQuote) &&
+      state.has_valid(kQuoteValid)) {
     header_.latencies[static_cast<std::size_t>(state.quote_time_ns & kBurstBit)].record(now_ns - state.quote_time_ns,
                                                                                         1);
   }

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <limits>
+#include <utility>
+
+#include "furlong/detail/poll_batch.hpp"
+
+namespace furlong {
+
+// Detects that an update expired before its callback returned, without a clock reading for each callback. It keeps the
+// earliest deadline that was delivered since the last reading, and asks for the next reading before that is more than
+// a tolerance behind. An expiry is never missed, and is reported at most that tolerance early.
+class ExpiryMonitor {
+ public:
+  // In a backtest callbacks take no time, so nothing expires in one.
+  void configure(std::int64_t max_age_ns, bool is_real_time) noexcept {
+    is_enabled_ = is_real_time;
+    tolerance_ns_ = max_age_ns / kTolerancesPerMaxAge;
+  }
+
+  // True if check_expiry must precede the delivery of something with deadline_ns.
+  [[nodiscard]] bool is_check_due(std::int64_t deadline_ns) const noexcept {
+    return deadline_ns > deadline_ns_ && get_distance_ns(deadline_ns_, deadline_ns) > tolerance_ns_;
+  }
+  // True if something that was recorded since clear_deadline has expired at now_ns.
+  [[nodiscard]] bool has_expired(std::int64_t now_ns) const noexcept { return now_ns > deadline_ns_; }
+  void clear_deadline() noexcept { deadline_ns_ = kNoDeadlineNs; }
+  // Both of those.
+  [[nodiscard]] bool check_expiry(std::int64_t now_ns) noexcept {
+    return now_ns > std::exchange(deadline_ns_, kNoDeadlineNs);
+  }
+  void record_deadline(std::int64_t deadline_ns) noexcept {
+    if (is_enabled_) deadline_ns_ = std::min(deadline_ns_, deadline_ns);
+  }
+
+  // Records the batch's next update, and returns the end index of the updates that need no check between them.
+  [[nodiscard]] std::uint32_t record_updates(const detail::PollBatch& batch) noexcept {
+    const auto get_deadline = [&](std::uint32_t index) {
+      return batch.deadline_rule.get_deadline(batch.updates[index].origin_time_ns);
+    };
+    record_deadline(get_deadline(batch.next_update_index));
+    if (!is_check_due(get_deadline(batch.update_count - 1))) [[likely]]
+      return batch.update_count;
+    std::uint32_t end_index = batch.next_update_index + 1;
+    while (end_index < batch.update_count && !is_check_due(get_deadline(end_index))) ++end_index;
+    return end_index;
+  }
+
+ private:
+  static constexpr std::int64_t kNoDeadlineNs = std::numeric_limits<std::int64_t>::max();
+  static constexpr std::int64_t kTolerancesPerMaxAge = 16;
+
+  // Unsigned, because a deadline can be kNeverFreshNs.
+  [[nodiscard]] static std::uint64_t get_distance_ns(std::int64_t earlier_ns, std::int64_t later_ns) noexcept {
+    return static_cast<std::uint64_t>(later_ns) - static_cast<std::uint64_t>(earlier_ns);
+  }
+
+  bool is_enabled_ = false;
+  std::uint64_t tolerance_ns_ = 0;
+  std::int64_t deadline_ns_ = kNoDeadlineNs;
+};
+
+}  // namespace furlong
