@@ -160,6 +160,9 @@ class Subscriber {
   [[nodiscard]] std::int64_t get_time_ns() const noexcept { return batch_->clock(); }
   // Why the subscriber is not live, or lacks the state of an instrument, for logs. Otherwise empty.
   [[nodiscard]] std::string describe_staleness() const;
+  // The cause of the current stale period so far or, while live, of the last one: a name such as "feed_silent". Unlike
+  // describe_staleness at the start of a period, it includes the evidence that came later.
+  [[nodiscard]] std::string_view get_stale_cause() const noexcept;
 
  private:
   friend class python::PythonSubscriber;

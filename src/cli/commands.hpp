@@ -9,6 +9,7 @@ namespace furlong {
 // CLI::RuntimeError.
 void add_tail_command(CLI::App& app);
 void add_top_command(CLI::App& app);
+void add_events_command(CLI::App& app);
 void add_metrics_command(CLI::App& app);
 void add_targets_command(CLI::App& app);
 void add_feed_command(CLI::App& app);

@@ -21,6 +21,7 @@ void add_commands(CLI::App& app) {
   add_recovery_command(app);
   add_tail_command(app);
   add_top_command(app);
+  add_events_command(app);
   add_doctor_command(app);
   add_handover_command(app);
   add_metrics_command(app);

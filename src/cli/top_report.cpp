@@ -9,6 +9,7 @@
 #include "config/config.hpp"
 #include "config/config_values.hpp"
 #include "furlong/events.hpp"
+#include "segment/stream_diagnosis.hpp"
 #include "transport/udp/address.hpp"
 
 namespace furlong {
@@ -24,17 +25,22 @@ std::string format_rate(std::uint64_t count, std::int64_t elapsed_ns) {
 }
 
 // The upper bound of the bucket that holds the quantile of the latencies recorded between the two samples.
-std::string format_latency(const Counters& previous, const Counters& current, double quantile) {
+std::optional<std::int64_t> find_latency_ns(const Counters& previous, const Counters& current, double quantile) {
   std::array<std::uint64_t, Counters::kLatencyBucketCount> counts{};
   for (std::size_t index = 0; index < counts.size(); ++index) {
     counts[index] = current.latency_buckets[index].get() - previous.latency_buckets[index].get();
   }
   std::partial_sum(counts.begin(), counts.end(), counts.begin());
-  if (counts.back() == 0) return "-";
+  if (counts.back() == 0) return std::nullopt;
   const auto bucket = std::ranges::find_if(counts, [&](std::uint64_t count) {
     return static_cast<double>(count) >= quantile * static_cast<double>(counts.back());
   });
-  return "<" + format_duration(std::int64_t{1} << (bucket - counts.begin()));
+  return std::int64_t{1} << (bucket - counts.begin());
+}
+
+std::string format_latency(const Counters& previous, const Counters& current, double quantile) {
+  const std::optional<std::int64_t> latency_ns = find_latency_ns(previous, current, quantile);
+  return latency_ns ? "<" + format_duration(*latency_ns) : "-";
 }
 
 // A reader that is live now but was stale during the interval keeps its reason.
@@ -77,12 +83,15 @@ std::string format_segment(const HostSample& previous, const HostSample& current
   const bool is_same_epoch = previous.head && previous.head->epoch == head.epoch;
   const std::uint64_t update_count = is_same_epoch ? head.next_sequence - previous.head->next_sequence : 0;
   const bool is_age_known = head.clock_bound.is_known() && head.origin_time_ns != kNoTimeNs;
+  const StaleReason reason = get_age_ns(head, current.time_ns) > geometry.max_age_ns
+                                 ? diagnose_stream(head, geometry.max_age_ns, current.time_ns)
+                                 : StaleReason::kNone;
   return fmt::format(
       "epoch {}  sequence {}  updates/s {}  instruments {} of {}  age {} (max_age {}){}\n", head.epoch.counter,
       head.next_sequence - 1, format_rate(update_count, current.time_ns - previous.time_ns), head.instrument_count,
-      geometry.max_instruments,
-      is_age_known ? format_duration(current.time_ns - head.origin_time_ns - head.clock_bound.offset_ns) : "unknown",
-      format_duration(geometry.max_age_ns), (head.flags & kInLossFlag) != 0 ? "  RECOVERING LOSS" : "");
+      geometry.max_instruments, is_age_known ? format_duration(get_age_ns(head, current.time_ns)) : "unknown",
+      format_duration(geometry.max_age_ns),
+      reason != StaleReason::kNone ? fmt::format("  STALE: {}", get_name(reason)) : "");
 }
 
 // The counters that are not zero, wrapped at kLineWidth.
@@ -134,6 +143,20 @@ std::string format_daemon(const ClusterConfig& cluster, const ProcessStatistics&
                      format_requesting_hosts(cluster, counters));
 }
 
+// Since the reader attached.
+void add_reader_totals(nlohmann::ordered_json& entry, const Counters& counters) {
+  static const auto kZeroCounters = std::make_unique<Counters>();
+  for (const auto& [name, quantile] : {std::pair("p50_ns", 0.5), {"p99_ns", 0.99}, {"p999_ns", 0.999}}) {
+    const std::optional<std::int64_t> latency_ns = find_latency_ns(*kZeroCounters, counters, quantile);
+    entry["latency"][name] = latency_ns ? nlohmann::ordered_json(*latency_ns) : nullptr;
+  }
+  for (std::size_t index = 1; index < kStaleReasonCount; ++index) {
+    const StaleTotals& totals = counters.stale_totals[index];
+    entry["stale_periods"][std::string(get_name(static_cast<StaleReason>(index)))] = {
+        {"count", totals.period_count.get()}, {"duration_ns", totals.duration_ns.get()}};
+  }
+}
+
 }  // namespace
 
 std::string format_host_report(const ClusterConfig& cluster, const HostSample& previous, const HostSample& current) {
@@ -161,6 +184,7 @@ std::string format_processes_json(const std::vector<ProcessStatistics>& processe
     if (process.role == Role::kReader) {
       entry["stale_reason"] =
           get_name(diagnose_reader(*process.counters, find_writer(processes) != nullptr, get_time_ns()));
+      add_reader_totals(entry, *process.counters);
     }
     for (const CounterDescription& description : get_counter_descriptions()) {
       if (!is_maintained_by(description, process.role)) continue;

@@ -120,7 +120,12 @@ void run_up(const UpOptions& options) {
   if (!supervise_cluster(config, hosts, options)) return;
   // Segments are memory, and files or directories of this user would keep another user from running the cluster.
   for (const HostConfig& host : hosts) remove_unused_stream_files(host.directory, config.cluster.stream);
-  for (const std::string& directory : created_directories) rmdir(directory.c_str());
+  // The event histories stay, so whoever could have created a directory may use it.
+  for (const std::filesystem::path directory : created_directories) {
+    std::error_code error;
+    const std::filesystem::perms mode = std::filesystem::status(directory / "..", error).permissions();
+    if (!error) std::filesystem::permissions(directory, mode, error);
+  }
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include "client/batch_reader.hpp"
@@ -8,26 +8,55 @@
 
 namespace furlong {
 
-// Counts what a subscriber delivers, and how late.
+// Counts what a subscriber delivers or skips, and the age of each such update. A poll with callbacks costs one more
+// reading of the clock, after them (journal/stale-causes.md).
 class DeliveryMetrics {
  public:
   DeliveryMetrics(const detail::PollBatch& batch, const SegmentAttachment& segment) noexcept
       : batch_(batch), segment_(segment) {}
 
-  // Follows the callbacks of batch.updates, which is not empty. `now_ns` predates them.
-  void record_batch(std::int64_t now_ns, bool is_first_of_poll) noexcept {
-    Counters& counters = segment_.get_counters();
-    counters[Counter::kUpdatesDelivered].add(batch_.update_count);
-    const std::int64_t deadline_ns = batch_.deadline_rule.get_deadline(batch_.updates[0].origin_time_ns);
-    if (!is_first_of_poll || deadline_ns <= kNoTimeNs / 2) return;
-    counters.record_latency(std::max<std::int64_t>(0, now_ns + get_allowed_age_ns(batch_.max_age_ns) - deadline_ns));
+  // Follows the callbacks of batch.updates, which is not empty. Their poll began at poll_ns, and reads at most
+  // poll_update_limit updates.
+  void record_batch(std::int64_t poll_ns, std::uint64_t poll_update_limit) noexcept;
+  // Follows the last record_batch of a poll.
+  void finish_updates(std::int64_t poll_ns) noexcept;
+  // Precedes any callback but on_update.
+  void record_callback() noexcept { has_other_callbacks_ = true; }
+  void finish_poll() noexcept {
+    if (!has_other_callbacks_) return;
+    has_other_callbacks_ = false;
+    callbacks_end_ns_ = batch_.clock();
   }
-  // Precedes the callback of batch.gap.
-  void record_gap() noexcept { segment_.get_counters()[Counter::kGaps].add(); }
+  void record_callbacks_end(std::int64_t now_ns) noexcept { callbacks_end_ns_ = now_ns; }
+  [[nodiscard]] std::int64_t get_callbacks_end_ns() const noexcept { return callbacks_end_ns_; }
+
+  // Follows the first snapshot.
+  void start_sample(const StreamState& state, std::int64_t now_ns) noexcept;
+  // These precede the callback of batch.gap. The second is for a gap that ends with the snapshot of `state`.
+  void record_gap(std::int64_t now_ns, std::int64_t duration_ns = 0, std::uint64_t skipped_count = 0) noexcept;
+  void record_skipped_updates(const StreamState& previous, const StreamState& state, bool is_filtered,
+                              std::int64_t now_ns) noexcept;
 
  private:
+  // What passed between gaps, to estimate what a gap skipped.
+  struct Sample {
+    double delivered_count = 0;
+    double sequence_count = 0;
+    double duration_ns = 0;
+  };
+
   const detail::PollBatch& batch_;
   const SegmentAttachment& segment_;
+  std::int64_t callbacks_end_ns_ = kNoTimeNs;
+  bool has_other_callbacks_ = false;
+  // The ages, at the poll's start, of the updates that wait for finish_updates.
+  std::uint64_t pending_count_ = 0;
+  std::array<std::int64_t, detail::PollBatch::kMaxUpdateCount> pending_ages_ns_{};
+
+  std::uint64_t delivered_count_ = 0;  // Since the last snapshot, which the next two describe.
+  std::uint64_t snapshot_sequence_ = 0;
+  std::int64_t snapshot_ns_ = 0;
+  Sample sample_;
 };
 
 }  // namespace furlong

@@ -30,6 +30,8 @@ class SegmentAttachment {
   [[nodiscard]] const std::optional<SegmentView>& get_view() const noexcept { return view_; }
   [[nodiscard]] Counters& get_counters() const noexcept { return *counters_; }
   [[nodiscard]] bool is_real_time() const noexcept { return is_real_time_; }
+  // Whether the host's writer has just seen this process stopped by a signal or a debugger. One system call.
+  [[nodiscard]] bool was_stopped() const noexcept { return statistics_file_ && statistics_file_->was_stopped(); }
   // Why the current segment is not attached. Empty if it is.
   [[nodiscard]] std::string describe_problem() const;
 

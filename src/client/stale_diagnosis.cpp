@@ -1,24 +1,25 @@
 #include "client/stale_diagnosis.hpp"
 
+#include "segment/stream_diagnosis.hpp"
+
 namespace furlong {
 
-StaleReason StaleDiagnosis::get_reason() const noexcept {
-  if (gap_cause_ == GapCause::kLapped || gap_cause_ == GapCause::kLate) return StaleReason::kSlowReader;
-  if (gap_cause_) return StaleReason::kNoSnapshot;
-  const StreamState& state = reader_.get_state();
-  if ((state.flags & kInLossFlag) != 0) return StaleReason::kPacketLoss;
-  if (!state.clock_bound.is_known()) return StaleReason::kNoClockBound;
-  return reader_.has_new_records() ? StaleReason::kSlowReader : StaleReason::kNoData;
+StaleReason StaleDiagnosis::diagnose(std::int64_t now_ns) const noexcept {
+  const std::optional<SegmentView>& view = segment_.get_view();
+  if (!view) return StaleReason::kNoSnapshot;
+  const std::optional<StreamState> head = is_behind() ? view->read_head() : reader_.get_state();
+  const bool is_slow = !gap_cause_ || gap_cause_ == GapCause::kLapped || gap_cause_ == GapCause::kLate;
+  if (!head) return is_slow ? StaleReason::kNoData : StaleReason::kNoSnapshot;
+  const std::int64_t age_ns = get_age_ns(*head, now_ns);
+  if (age_ns <= get_allowed_age_ns(batch_.max_age_ns))
+    return is_slow ? StaleReason::kSlowReader : StaleReason::kNoSnapshot;
+  return diagnose_stream(*head, view->get_geometry().max_age_ns, now_ns);
 }
 
-std::string StaleDiagnosis::describe_reason(std::int64_t max_age_ns) const {
+std::string StaleDiagnosis::format_reason(StaleReason reason) const {
   if (std::string problem = segment_.describe_problem(); !problem.empty()) return problem;
-  if (gap_cause_) return "waiting for a snapshot of the host's segment";
-  const StaleReason reason = get_reason();
-  if (reason == StaleReason::kPacketLoss) return "the host is recovering lost updates";
-  if (reason == StaleReason::kNoClockBound) return "the host has no bound on the publisher's clock";
-  if (reader_.measure_lag().duration_ns > max_age_ns) return "the subscriber is behind the host's writer";
-  return "no update or heartbeat within max_age_ns=" + std::to_string(max_age_ns);
+  return std::string(describe_reason(reason)) + ": reason=" + std::string(get_name(reason)) +
+         " max_age_ns=" + std::to_string(batch_.max_age_ns);
 }
 
 }  // namespace furlong

@@ -1,21 +1,26 @@
 #include "client/status_tracker.hpp"
 
-#include <utility>
+#include <algorithm>
+
+#include "segment/stream_diagnosis.hpp"
 
 namespace furlong {
 namespace {
 
 // Short of one second, so that a subscriber that polls every few milliseconds reports blind by that deadline.
 constexpr std::int64_t kBlindTimeoutNs = 980 * kMillisecondNs;
+// A diagnosis can stall the writer, so most polls keep the last one.
+constexpr std::int64_t kMinDiagnosisIntervalNs = 100 * kMicrosecondNs;
+constexpr std::int64_t kMaxDiagnosisIntervalNs = 5 * kMillisecondNs;
 
 }  // namespace
 
+StatusTracker::~StatusTracker() {
+  if (batch_.status != Status::kLive) end_period();
+}
+
 bool StatusTracker::update_status_not_live(std::int64_t now_ns) noexcept {
-  if (batch_.status != Status::kLive) {
-    segment_.get_counters()[Counter::kStaleTimeNs].add(now_ns - std::exchange(stale_counted_until_ns_, now_ns));
-  }
   const Status status = get_status(now_ns);
-  if (status != Status::kLive) publish_stale_reason();
   // Hysteresis. A subscriber that is catching up and barely fresh would be stale again after its own on_status
   // callback, and so on at every poll, without ever gaining on the writer. It ends where stale would become blind.
   const bool can_withhold_live = batch_.status == Status::kBlind ||
@@ -32,11 +37,16 @@ bool StatusTracker::update_status_not_live(std::int64_t now_ns) noexcept {
 void StatusTracker::set_status(Status status, std::int64_t now_ns) noexcept {
   Counters& counters = segment_.get_counters();
   if (status == Status::kStale) {
-    stale_since_ns_ = stale_counted_until_ns_ = now_ns;
-    publish_stale_reason();
+    stale_since_ns_ = now_ns;
+    // A subscriber that was paused learns only now that it has been stale since its deadline.
+    begin_period(std::min(std::max(last_deadline_ns_, previous_poll_ns_), now_ns));
+    record_stale_poll(now_ns);
     counters[Counter::kStaleTransitions].add();
   } else if (status == Status::kBlind) {
     counters[Counter::kBlindTransitions].add();
+  } else {
+    account_until(now_ns);
+    end_period();
   }
   counters[Counter::kReaderStatus].set(static_cast<std::uint64_t>(status));
   batch_.status = status;
@@ -48,8 +58,63 @@ Status StatusTracker::get_status(std::int64_t now_ns) const noexcept {
   return is_timer_running && now_ns - stale_since_ns_ >= kBlindTimeoutNs ? Status::kBlind : Status::kStale;
 }
 
-void StatusTracker::publish_stale_reason() noexcept {
-  segment_.get_counters()[Counter::kStaleReason].set(static_cast<std::uint64_t>(diagnosis_.get_reason()));
+StaleReason StatusTracker::get_reason(std::int64_t now_ns) const noexcept {
+  const StaleReason reason = diagnosis_.diagnose(now_ns);
+  if (reason == StaleReason::kSlowReader && was_absent()) {
+    const bool was_in_callbacks = 2 * (callbacks_end_ns_ - previous_poll_ns_) > poll_ns_ - previous_poll_ns_;
+    // A process cannot tell a stop signal during a callback from a slow callback, but the host's writer sees it.
+    return was_in_callbacks && !segment_.was_stopped() ? reason : StaleReason::kNotPolling;
+  }
+  // A writer that runs would have written a flag or a clock bound by now.
+  const bool is_writer_idle =
+      reason == StaleReason::kNoData && segment_.is_real_time() && batch_.status != Status::kLive &&
+      reader_.get_state().ring_position == ring_position_ && !diagnosis_.is_behind() &&
+      now_ns - last_record_ns_ > get_diagnosis_age_ns(segment_.get_view()->get_geometry().max_age_ns);
+  return is_writer_idle ? StaleReason::kNoWriter : reason;
+}
+
+void StatusTracker::begin_period(std::int64_t start_ns) noexcept {
+  period_.begin(start_ns);
+  period_epoch_ = batch_.epoch;
+  accounted_until_ns_ = last_record_ns_ = start_ns;
+  reason_ = StaleReason::kNone;
+}
+
+void StatusTracker::end_period() noexcept {
+  // The wait for the first snapshot is no incident unless it is long.
+  if (last_deadline_ns_ == kNoTimeNs && !period_.is_reported()) return;
+  Counters& counters = segment_.get_counters();
+  period_.end(counters);
+  counters[Counter::kStaleReason].set(static_cast<std::uint64_t>(period_.get_cause()));
+}
+
+void StatusTracker::record_stale_poll(std::int64_t now_ns) noexcept {
+  if (stale_since_ns_ == kNoTimeNs) {  // The first poll starts the timeout from stale to blind.
+    stale_since_ns_ = previous_poll_ns_ = now_ns;
+    begin_period(now_ns);
+  }
+  const StreamState& state = reader_.get_state();
+  const std::int64_t interval_ns = std::clamp(batch_.max_age_ns / 4, kMinDiagnosisIntervalNs, kMaxDiagnosisIntervalNs);
+  if (reason_ != StaleReason::kNone && now_ns - diagnosis_ns_ < interval_ns && state.flags == diagnosed_flags_) return;
+  const StaleReason reason = get_reason(now_ns);
+  // A diagnosis holds until the next, except that the time without any poll is explained only afterwards.
+  if (reason_ == StaleReason::kNone || was_absent()) reason_ = reason;
+  account_until(now_ns);
+  reason_ = reason;
+  diagnosis_ns_ = now_ns;
+  diagnosed_flags_ = state.flags;
+  if (std::exchange(ring_position_, state.ring_position) != state.ring_position) last_record_ns_ = now_ns;
+  segment_.get_counters()[Counter::kStaleReason].set(static_cast<std::uint64_t>(reason));
+}
+
+void StatusTracker::account_until(std::int64_t now_ns) noexcept {
+  if (const Epoch epoch = std::exchange(period_epoch_, batch_.epoch); epoch != batch_.epoch && epoch != Epoch{}) {
+    period_.record_epoch_change();
+  }
+  const std::int64_t duration_ns = now_ns - std::exchange(accounted_until_ns_, now_ns);
+  Counters& counters = segment_.get_counters();
+  counters[Counter::kStaleTimeNs].add(duration_ns);
+  period_.add_time(reason_, duration_ns, counters);
 }
 
 }  // namespace furlong

@@ -1,21 +1,33 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "client/stale_diagnosis.hpp"
+#include "client/stale_period.hpp"
 
 namespace furlong {
 
-// Derives a subscriber's status from its deadline, keeps the reported one in batch.status, and counts its changes.
+// Derives a subscriber's status from its deadline, keeps the reported one in batch.status, and accounts for the time in
+// which it is not live.
 class StatusTracker {
  public:
   StatusTracker(detail::PollBatch& batch, const SegmentAttachment& segment, const BatchReader& reader,
                 const StaleDiagnosis& diagnosis) noexcept
       : batch_(batch), segment_(segment), reader_(reader), diagnosis_(diagnosis) {}
+  StatusTracker(const StatusTracker&) = delete;
+  StatusTracker& operator=(const StatusTracker&) = delete;
+  ~StatusTracker();
 
-  // The first poll starts the timeout from stale to blind.
-  void record_poll(std::int64_t now_ns) noexcept {
-    if (stale_since_ns_ == kNoTimeNs) stale_since_ns_ = stale_counted_until_ns_ = now_ns;
+  // Starts a poll. `callbacks_end_ns` is when the last poll that had callbacks finished them.
+  void record_poll(std::int64_t now_ns, std::int64_t callbacks_end_ns) noexcept {
+    previous_poll_ns_ = std::exchange(poll_ns_, now_ns);
+    callbacks_end_ns_ = callbacks_end_ns;
+    if (batch_.status == Status::kLive) [[likely]] {
+      last_deadline_ns_ = batch_.fresh_until_ns;
+    } else {
+      record_stale_poll(now_ns);
+    }
   }
   // Ends a poll. True if it changed batch.status, which the program must then be told.
   [[nodiscard]] bool update_status(std::int64_t now_ns) noexcept {
@@ -26,17 +38,37 @@ class StatusTracker {
   [[nodiscard]] Status get_status(std::int64_t now_ns) const noexcept;
   // When a poll first found the subscriber not live.
   [[nodiscard]] std::int64_t get_stale_since_ns() const noexcept { return stale_since_ns_; }
+  // Why the subscriber is not live at now_ns.
+  [[nodiscard]] StaleReason get_reason(std::int64_t now_ns) const noexcept;
+  [[nodiscard]] StaleReason get_period_cause() const noexcept { return period_.get_cause(); }
 
  private:
   [[nodiscard]] bool update_status_not_live(std::int64_t now_ns) noexcept;
-  void publish_stale_reason() noexcept;
+  void begin_period(std::int64_t start_ns) noexcept;
+  void end_period() noexcept;
+  void record_stale_poll(std::int64_t now_ns) noexcept;
+  void account_until(std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool was_absent() const noexcept { return poll_ns_ - previous_poll_ns_ > batch_.max_age_ns / 2; }
 
   detail::PollBatch& batch_;
   const SegmentAttachment& segment_;
   const BatchReader& reader_;
   const StaleDiagnosis& diagnosis_;
+  std::int64_t poll_ns_ = kNoTimeNs;
+  std::int64_t previous_poll_ns_ = kNoTimeNs;
+  std::int64_t callbacks_end_ns_ = kNoTimeNs;
+  std::int64_t last_deadline_ns_ = kNoTimeNs;  // At the start of the last live poll.
   std::int64_t stale_since_ns_ = kNoTimeNs;
-  std::int64_t stale_counted_until_ns_ = kNoTimeNs;
+
+  // While not live:
+  StalePeriod period_;
+  Epoch period_epoch_;
+  std::int64_t accounted_until_ns_ = kNoTimeNs;
+  StaleReason reason_ = StaleReason::kNone;  // The last diagnosis.
+  std::int64_t diagnosis_ns_ = kNoTimeNs;
+  std::uint64_t diagnosed_flags_ = 0;
+  std::uint64_t ring_position_ = 0;
+  std::int64_t last_record_ns_ = kNoTimeNs;  // When a diagnosis last found another ring_position_.
 };
 
 }  // namespace furlong

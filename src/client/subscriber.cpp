@@ -81,6 +81,8 @@ std::string_view Subscriber::get_symbol(InstrumentHandle instrument) const noexc
 
 std::int64_t Subscriber::get_max_age_ns() const noexcept { return core_->get_max_age_ns(); }
 
+std::string_view Subscriber::get_stale_cause() const noexcept { return get_name(core_->get_stale_cause()); }
+
 std::string Subscriber::describe_staleness() const {
   batch_->apply_delivered_updates();
   return core_->describe_staleness();

@@ -113,7 +113,7 @@ PollStep SubscriberCore::advance_poll() noexcept {
           if (!batch_.is_conflating) return prepare_updates();
           merge_batch();
         }
-        if (batch_.update_count != 0) metrics_.record_batch(now_ns_, poll_update_count_ == 0);
+        if (batch_.update_count != 0) metrics_.record_batch(now_ns_, poll_update_limit_);
         poll_update_count_ += std::exchange(batch_.update_count, 0);
         if (subscription_.has_removals()) [[unlikely]]
           apply_subscription();
@@ -144,6 +144,7 @@ PollStep SubscriberCore::advance_poll() noexcept {
         changes_end_ns_ = kNoTimeNs;
         // The program can act on the events until its next poll or wait.
         if (has_delivered_events) expiry_.record_deadline(batch_.fresh_until_ns);
+        metrics_.finish_poll();
         stage_ = Stage::kBegin;
         return PollStep::kDone;
     }
@@ -154,7 +155,7 @@ PollStep SubscriberCore::advance_poll() noexcept {
 PollStep SubscriberCore::begin_poll() noexcept {
   now_ns_ = batch_.clock();
   get_counter(Counter::kLastPollTimeNs).set(now_ns_);
-  status_.record_poll(now_ns_);
+  status_.record_poll(now_ns_, metrics_.get_callbacks_end_ns());
   if (segment_.is_check_due(now_ns_)) check_segment(now_ns_);
   lateness_.record_poll(now_ns_, reader_.may_have_backlog());
   if (!gap_cause_ && lateness_.check_lateness(reader_, now_ns_)) gap_cause_ = GapCause::kLate;
@@ -174,6 +175,7 @@ PollStep SubscriberCore::report_stale() noexcept {
   batch_.fresh_until_ns = kNeverFreshNs;
   expiry_.clear_deadline();
   status_.set_status(Status::kStale, now_ns_);
+  metrics_.record_callback();
   return PollStep::kStatus;
 }
 
@@ -260,6 +262,7 @@ bool SubscriberCore::prepare_change() noexcept {
 void SubscriberCore::finish_change() noexcept {
   batch_.is_delivering_change = false;
   now_ns_ = batch_.clock();
+  metrics_.record_callbacks_end(now_ns_);
   const std::uint32_t handle = batch_.change.instrument.index;
   // An invalid instrument is reported when the feed restates it.
   if (now_ns_ > batch_.change.fresh_until_ns && batch_.changed_state.has_valid(detail::kRequiredFields) &&
@@ -269,11 +272,12 @@ void SubscriberCore::finish_change() noexcept {
 }
 
 PollStep SubscriberCore::finish_batch() noexcept {
+  if (poll_update_count_ != 0) metrics_.finish_updates(now_ns_);
   is_read_interrupted_ = has_feed_gap_ || reader_.get_state().epoch != batch_.epoch;
   publish_position();
   if (!std::exchange(has_feed_gap_, false)) return PollStep::kDone;
   table_.set_all_handles_invalid(true);
-  metrics_.record_gap();
+  metrics_.record_gap(now_ns_);
   return PollStep::kGap;
 }
 
@@ -318,9 +322,10 @@ PollStep SubscriberCore::recover() noexcept {
   publish_snapshot_validity();
   prepare_snapshot_event(snapshot_.get_changed_instruments());
   stage_ = Stage::kReportSnapshot;
+  if (previous.epoch == Epoch{}) metrics_.start_sample(*state, now_ns_);
   if (previous.epoch == Epoch{} || batch_.gap.first_sequence > batch_.gap.last_sequence) return PollStep::kDone;
   changes_.merge_queued_into_snapshot();
-  metrics_.record_gap();
+  metrics_.record_skipped_updates(previous, *state, table_.is_filtered(), now_ns_);
   return PollStep::kGap;
 }
 
@@ -328,7 +333,7 @@ PollStep SubscriberCore::report_incomplete_state() noexcept {
   if (!may_have_unreported_loss_ || batch_.is_all_valid || get_incomplete_count() == 0) return PollStep::kDone;
   const std::uint64_t sequence = batch_.feed_gap.sequence != 0 ? batch_.feed_gap.sequence : batch_.sequence;
   batch_.gap = {GapCause::kFeedGap, batch_.epoch, sequence, sequence};
-  metrics_.record_gap();
+  metrics_.record_gap(now_ns_);
   return PollStep::kGap;
 }
 
@@ -360,6 +365,7 @@ void SubscriberCore::prepare_snapshot_event(std::span<const InstrumentHandle> ch
   const StreamState& state = reader_.get_state();
   batch_.snapshot = {state.epoch, state.next_sequence - 1, state.get_feed_position(), changed_instruments,
                      state.feed_gap.sequence != 0};
+  metrics_.record_callback();
   if (!batch_.is_conflating) return;
   changes_.reserve(table_.get_instrument_count());
   changes_.add_snapshot(changed_instruments);
@@ -402,6 +408,7 @@ PollStep SubscriberCore::report_status() noexcept {
   if (batch_.status != Status::kLive) now_ns_ = batch_.clock();
   if (!status_.update_status(now_ns_)) return PollStep::kDone;
   if (batch_.status == Status::kLive) lateness_.record_live();
+  metrics_.record_callback();
   return PollStep::kStatus;
 }
 
@@ -452,7 +459,8 @@ void SubscriberCore::wait(std::int64_t timeout_ns) noexcept {
 }
 
 std::string SubscriberCore::describe_staleness() const {
-  if (get_status(batch_.clock()) != Status::kLive) return diagnosis_.describe_reason(batch_.max_age_ns);
+  const std::int64_t now_ns = batch_.clock();
+  if (get_status(now_ns) != Status::kLive) return diagnosis_.format_reason(status_.get_reason(now_ns));
   const std::size_t incomplete_count = get_incomplete_count();
   if (incomplete_count == 0) return {};
   return "instruments are invalid after a feed gap or an invalid update, until the feed restates them: "

@@ -39,6 +39,7 @@ class SubscriberCore {
   [[nodiscard]] Status get_status(std::int64_t now_ns) const noexcept { return status_.get_status(now_ns); }
   [[nodiscard]] std::int64_t get_max_age_ns() const noexcept { return batch_.max_age_ns; }
   [[nodiscard]] std::string describe_staleness() const;
+  [[nodiscard]] StaleReason get_stale_cause() const noexcept { return status_.get_period_cause(); }
   void request_change(std::uint32_t handle);
   [[nodiscard]] std::size_t get_pending_change_count() const noexcept { return changes_.get_size(); }
 
@@ -96,7 +97,7 @@ class SubscriberCore {
   ExpiryMonitor expiry_;
   detail::PollBatch batch_;
   std::optional<GapCause> gap_cause_ = GapCause::kHostRecovery;  // Set from a gap until its snapshot.
-  StaleDiagnosis diagnosis_{segment_, reader_, gap_cause_};
+  StaleDiagnosis diagnosis_{batch_, segment_, reader_, gap_cause_};
   StatusTracker status_{batch_, segment_, reader_, diagnosis_};
   DeliveryMetrics metrics_{batch_, segment_};
 

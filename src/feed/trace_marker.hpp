@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string_view>
 
 #include "furlong/events.hpp"
 #include "furlong/update.hpp"
@@ -30,8 +31,16 @@ struct ReaderPosition {
   friend bool operator==(const ReaderPosition&, const ReaderPosition&) = default;
 };
 
-[[nodiscard]] inline Update make_freshness_marker(bool is_live) noexcept {
-  return {.kind = is_live ? kLiveMarker : kStaleMarker};
+// `stale_cause` is that of the stale period that a live marker ends, or that a stale marker continues.
+[[nodiscard]] inline Update make_freshness_marker(bool is_live, std::string_view stale_cause = {}) noexcept {
+  Update marker{.kind = is_live ? kLiveMarker : kStaleMarker};
+  marker.symbol = Symbol::parse(stale_cause).value_or(Symbol{});
+  return marker;
+}
+
+// Empty if the marker has none. It refers to `marker`.
+[[nodiscard]] inline std::string_view get_stale_cause(const Update& marker) noexcept {
+  return marker.symbol.get_text();
 }
 
 // `kind` is kPositionMarker or kSnapshotBeginMarker.

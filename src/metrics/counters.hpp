@@ -1,11 +1,15 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <bit>
 #include <cstdint>
 #include <span>
 #include <string_view>
+
+#include "metrics/reader_events.hpp"
+#include "metrics/stale_reason.hpp"
 
 namespace furlong {
 
@@ -143,6 +147,12 @@ struct HostCounters {
   SharedValue budget_exhaustions;
 };
 
+// A reader's stale periods of one cause.
+struct StaleTotals {
+  SharedValue period_count;
+  SharedValue duration_ns;
+};
+
 // One process's counters. They live in its statistics file, or in private memory in tests.
 struct Counters {
   static constexpr std::size_t kCapacity = 160;
@@ -153,16 +163,19 @@ struct Counters {
   struct alignas(64) PaddedValue : SharedValue {};
 
   std::array<PaddedValue, kCapacity> values;
-  // A reader's age of the first update of each batch. Bucket i counts ages below 2^i ns and at least 2^(i-1) ns.
+  // A reader's updates by their age at delivery. Bucket i counts ages below 2^i ns and at least 2^(i-1) ns.
   std::array<SharedValue, kLatencyBucketCount> latency_buckets;
+  std::array<StaleTotals, kStaleReasonCount> stale_totals;
+  ReaderEventRing events;
   std::array<HostCounters, kMaxHostCount> hosts;  // In configuration order; address 0 ends the list.
 
   [[nodiscard]] SharedValue& operator[](Counter counter) noexcept { return values[static_cast<std::size_t>(counter)]; }
   [[nodiscard]] const SharedValue& operator[](Counter counter) const noexcept {
     return values[static_cast<std::size_t>(counter)];
   }
-  void record_latency(std::uint64_t latency_ns) noexcept {
-    latency_buckets[std::min<std::size_t>(std::bit_width(latency_ns), kLatencyBucketCount - 1)].add();
+  [[nodiscard]] static std::size_t get_latency_bucket(std::int64_t latency_ns) noexcept {
+    constexpr std::int64_t kMaxLatencyNs = std::int64_t{1} << (kLatencyBucketCount - 2);
+    return std::bit_width(static_cast<std::uint64_t>(std::clamp<std::int64_t>(latency_ns, 0, kMaxLatencyNs)));
   }
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <string_view>
 
@@ -7,22 +8,47 @@
 
 namespace furlong {
 
-// Why a reader is not live: the value of Counter::kStaleReason. Append only.
+// Why a reader is not live. Statistics files and recordings store these values: append only.
 enum class StaleReason : std::uint8_t {
   kNone,
-  kNoSnapshot,    // The host's segment has no table that the reader can copy.
-  kPacketLoss,    // The host is recovering lost updates.
-  kNoClockBound,  // The host has no bound on the publisher's clock.
-  kSlowReader,    // The reader is behind its host's writer.
-  kNoData,        // The host's newest update or heartbeat is older than the reader's max_age.
-  // Only an observer detects these.
+  kNoSnapshot,
+  kPacketLoss,
+  kNoClockBound,
+  kSlowReader,
+  kNoData,
   kNoWriter,
   kNotPolling,
+  kHostLink,
+  kPublisher,
+  kFeedSilent,
+  kFeedLate,
+  kFeedConflict,
 };
 
+inline constexpr std::size_t kStaleReasonCount = static_cast<std::size_t>(StaleReason::kFeedConflict) + 1;
+
 [[nodiscard]] inline std::string_view get_name(StaleReason reason) noexcept {
-  return select_name(reason, {"none", "no_snapshot", "packet_loss", "no_clock_bound", "slow_reader", "no_data",
-                              "no_writer", "not_polling"});
+  return select_name(reason,
+                     {"none", "no_snapshot", "packet_loss", "no_clock_bound", "slow_reader", "no_data", "no_writer",
+                      "not_polling", "host_link", "publisher", "feed_silent", "feed_late", "feed_conflict"});
+}
+
+[[nodiscard]] inline std::string_view describe_reason(StaleReason reason) noexcept {
+  return select_name(reason, {
+                                 "",
+                                 "waiting for a snapshot of the host's segment",
+                                 "the host is recovering lost updates",
+                                 "the host has no bound on the publisher's clock",
+                                 "the subscriber's callbacks are too slow, so it is behind the host's writer",
+                                 "no update or heartbeat arrived in time",
+                                 "the host's writer is stopped or paused",
+                                 "the subscriber was paused or did not poll",
+                                 "the stream does not reach this host",
+                                 "the publisher has crashed or is paused",
+                                 "the publisher runs, but its feed is silent",
+                                 "the feed reaches the publisher late",
+                                 "the feed contradicted itself",
+                             });
 }
 
 }  // namespace furlong

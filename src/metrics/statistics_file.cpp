@@ -15,12 +15,13 @@
 #include <random>
 
 #include "furlong/clock.hpp"
+#include "os/process_status.hpp"
 #include "os/stream_path.hpp"
 
 namespace furlong {
 
 struct StatisticsPage {
-  static constexpr std::uint64_t kMagic = 0x3254'5347'4C52'5546;  // "FURLGST2"; the digit is the format version.
+  static constexpr std::uint64_t kMagic = 0x3354'5347'4C52'5546;  // "FURLGST3"; the digit is the format version.
 
   std::uint64_t magic = kMagic;
   std::int64_t start_time_ns = 0;
@@ -28,6 +29,8 @@ struct StatisticsPage {
   Role role{};
   std::array<char, 51> name{};
   Counters counters;
+
+  [[nodiscard]] std::string get_name() const { return {name.begin(), std::ranges::find(name, '\0')}; }
 };
 
 namespace {
@@ -61,6 +64,16 @@ std::unique_ptr<StatisticsPage> read_page(const FileDescriptor& descriptor) {
                         page->magic == StatisticsPage::kMagic && page->role <= Role::kRecovery;
   return is_valid ? std::move(page) : nullptr;
 }
+
+// Reads part of the Counters, so that a reader's other cache lines stay with it. Zero after a failure.
+template <typename Value>
+Value read_field(const FileDescriptor& descriptor, std::size_t offset) noexcept {
+  Value value{};
+  const auto file_offset = static_cast<off_t>(offsetof(StatisticsPage, counters) + offset);
+  return pread(descriptor.get(), &value, sizeof(value), file_offset) == sizeof(value) ? value : Value{};
+}
+
+std::string get_stop_marker_path(const std::string& path) { return path + ".stopped"; }
 
 bool write_page(const FileDescriptor& descriptor, const StatisticsPage& page) noexcept {
   return pwrite(descriptor.get(), &page, sizeof(page), 0) == sizeof(page);
@@ -116,6 +129,8 @@ StatisticsFile::~StatisticsFile() {
 
 Counters& StatisticsFile::get_counters() noexcept { return page_->counters; }
 
+Role StatisticsFile::get_role() const noexcept { return page_->role; }
+
 bool StatisticsFile::restore() noexcept {
   if (is_linked(descriptor_)) return true;
   if (get_time_ns() < next_attempt_ns_) return false;
@@ -128,10 +143,13 @@ bool StatisticsFile::restore() noexcept {
   }
 }
 
+bool StatisticsFile::was_stopped() const noexcept { return access(stop_marker_path_.c_str(), F_OK) == 0; }
+
 void StatisticsFile::create_file() {
   visit_live_files(directory_path_, [](const auto&...) {});  // Bounds the files that killed processes leave.
   // A new name each time, because StatisticsMirror may have taken the last one.
   path_ = directory_path_ + "/" + std::to_string(getpid()) + "-" + std::to_string(std::random_device{}()) + ".counters";
+  stop_marker_path_ = get_stop_marker_path(path_);
   FileDescriptor descriptor = create_locked_file(path_, *page_);
   // A mapping of the locked descriptor would hold the lock too.
   const FileDescriptor unlocked_descriptor(open(path_.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
@@ -149,17 +167,67 @@ StatisticsMirror::StatisticsMirror(const std::string& directory, const std::stri
     : directory_path_(get_stream_path(directory, stream, ".statistics")) {}
 
 void StatisticsMirror::scan_directory() {
-  std::erase_if(files_, [](const auto& entry) { return flock(entry.second.original.get(), LOCK_SH | LOCK_NB) == 0; });
+  std::error_code error;
+  scanned_write_time_ = std::filesystem::last_write_time(directory_path_, error);
+  std::erase_if(files_, [](const auto& entry) {
+    const bool is_dead = flock(entry.second.original.get(), LOCK_SH | LOCK_NB) == 0;
+    if (is_dead) unlink(get_stop_marker_path(entry.first).c_str());
+    return is_dead;
+  });
   visit_live_files(directory_path_, [&](FileDescriptor& descriptor, const std::string& path) {
     if (files_.contains(path)) return;
     const auto page = read_page(descriptor);
-    if (page && page->role == Role::kReader) files_[path].original = std::move(descriptor);
+    if (!page || page->role != Role::kReader) return;
+    files_[path] = {.original = std::move(descriptor), .name = page->get_name(), .process_id = page->process_id};
   });
   for (auto& [path, file] : files_) {
     if (is_linked(file.original) || is_linked(file.copy)) continue;
     const auto page = read_page(file.original);
     file.copy = page ? create_locked_file(path, *page) : FileDescriptor();
     if (file.copy.is_open()) file.copy.set_close_on_fork();
+  }
+}
+
+bool StatisticsMirror::has_directory_changed() const noexcept {
+  std::error_code error;
+  return std::filesystem::last_write_time(directory_path_, error) != scanned_write_time_;
+}
+
+std::vector<ReaderEventBatch> StatisticsMirror::read_events() {
+  constexpr std::size_t kCountOffset = offsetof(Counters, events.count);
+  constexpr std::uint64_t kCapacity = ReaderEventRing::kCapacity;
+  std::vector<ReaderEventBatch> batches;
+  for (auto& [path, file] : files_) {
+    const auto end_index = read_field<std::uint64_t>(file.original, kCountOffset);
+    if (end_index <= file.next_event_index) continue;
+    std::atomic_thread_fence(std::memory_order_acquire);  // Pairs with the store in ReaderEventRing::append.
+    const auto events = read_field<decltype(ReaderEventRing::events)>(file.original, offsetof(Counters, events.events));
+    // The reader may have overwritten the oldest ones during that copy.
+    const std::uint64_t count = std::max(end_index, read_field<std::uint64_t>(file.original, kCountOffset));
+    ReaderEventBatch batch{std::filesystem::path(path).stem(), file.name, file.process_id,
+                           std::max(file.next_event_index, count - std::min(count, kCapacity - 1))};
+    for (std::uint64_t index = batch.first_index; index < end_index; ++index) {
+      batch.events.push_back(events[index % kCapacity]);
+    }
+    file.next_event_index = end_index;
+    batches.push_back(std::move(batch));
+  }
+  return batches;
+}
+
+void StatisticsMirror::mark_stopped_readers() {
+  constexpr std::int64_t kMinPauseNs = 20 * kMillisecondNs;
+  constexpr std::size_t kPollTimeOffset =
+      offsetof(Counters, values) + static_cast<std::size_t>(Counter::kLastPollTimeNs) * sizeof(Counters::PaddedValue);
+  for (auto& [path, file] : files_) {
+    const bool is_paused = read_field<std::int64_t>(file.original, kPollTimeOffset) < get_time_ns() - kMinPauseNs;
+    const char state = is_paused ? read_process_status(file.process_id).value_or(ProcessStatus{}).state : 'R';
+    if (state == 'T' || state == 't') {
+      mknod(get_stop_marker_path(path).c_str(), S_IFREG | 0640, 0);
+      file.marker_call_count = 2;
+    } else if (file.marker_call_count != 0 && --file.marker_call_count == 0) {
+      unlink(get_stop_marker_path(path).c_str());
+    }
   }
 }
 
@@ -178,9 +246,8 @@ std::vector<ProcessStatistics> read_statistics(const std::string& directory, con
     if (!page) return;
     auto counters = std::make_unique<Counters>();
     std::memcpy(static_cast<void*>(counters.get()), &page->counters, sizeof(Counters));
-    processes.push_back({page->role, page->process_id,
-                         std::string(page->name.begin(), std::ranges::find(page->name, '\0')), std::move(counters),
-                         path.stem(), page->start_time_ns});
+    processes.push_back(
+        {page->role, page->process_id, page->get_name(), std::move(counters), path.stem(), page->start_time_ns});
   });
   std::ranges::sort(processes, {}, &ProcessStatistics::process_id);
   return processes;

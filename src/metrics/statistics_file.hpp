@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <map>
 #include <memory>
 #include <string>
@@ -27,38 +28,62 @@ class StatisticsFile {
 
   // The address stays the same across restore.
   [[nodiscard]] Counters& get_counters() noexcept;
+  [[nodiscard]] Role get_role() const noexcept;
 
   // Creates the file if it is missing, at most once a second after a failure. Returns whether it exists, in which case
   // the call is one system call.
   bool restore() noexcept;
+  // Whether StatisticsMirror::mark_stopped_readers has marked this process. One system call.
+  [[nodiscard]] bool was_stopped() const noexcept;
 
  private:
   void create_file();
 
   std::string directory_path_;
   std::string path_;
+  std::string stop_marker_path_;
   FileDescriptor descriptor_;
   std::unique_ptr<StatisticsPage, void (*)(StatisticsPage*)> page_;
   std::int64_t next_attempt_ns_ = 0;
 };
 
-// Keeps readers visible whose files were deleted, as logind's RemoveIPC does when their user logs out. A live reader
-// makes no system call, so it cannot notice. The host's writer holds each file open, and publishes a copy instead.
+// The events that one reader has appended since the last call.
+struct ReaderEventBatch {
+  std::string id;  // As in ProcessStatistics.
+  std::string name;
+  int process_id = 0;
+  std::uint64_t first_index = 0;  // Counts the reader's events from 0.
+  std::vector<ReaderEvent> events;
+};
+
+// The host's writer holds each reader's file open, and so can read its last events after it has exited. It also keeps
+// readers visible whose files were deleted, as logind's RemoveIPC does when their user logs out: a live reader makes no
+// system call, so it cannot notice, and the writer publishes a copy instead.
 class StatisticsMirror {
  public:
   StatisticsMirror(const std::string& directory, const std::string& stream);
 
   // Opens the files of new readers, closes those of dead ones, and creates a copy of each deleted one.
   void scan_directory();
+  [[nodiscard]] bool has_directory_changed() const noexcept;
   void refresh_copies();
+  // Starts with all that each reader's ring still has.
+  [[nodiscard]] std::vector<ReaderEventBatch> read_events();
+  // Creates a marker file for each reader that is stopped, and removes it at the second call that finds it running.
+  void mark_stopped_readers();
 
  private:
   struct ReaderFile {
     FileDescriptor original;
     FileDescriptor copy;
+    std::string name;
+    int process_id = 0;
+    std::uint64_t next_event_index = 0;
+    int marker_call_count = 1;  // Until its marker is removed. An earlier writer may have left one.
   };
 
   std::string directory_path_;
+  std::filesystem::file_time_type scanned_write_time_;
   std::map<std::string, ReaderFile> files_;  // By path.
 };
 

@@ -6,17 +6,10 @@
 
 #include "config/config.hpp"
 #include "furlong/events.hpp"
+#include "segment/stream_diagnosis.hpp"
 #include "wire/wire.hpp"
 
 namespace furlong {
-namespace {
-
-// Large if the origin time or the clock bound is unknown.
-std::int64_t get_age_ns(const StreamState& head, std::int64_t now_ns) noexcept {
-  return now_ns - head.origin_time_ns - head.clock_bound.offset_ns;
-}
-
-}  // namespace
 
 std::optional<StreamState> read_head_with_retries(const SegmentView& view) noexcept {
   constexpr int kMaxAttemptCount = 16;  // An attempt fails if it races with the writer's checkpoint.
@@ -37,9 +30,7 @@ StaleReason diagnose_segment(const SegmentView& view) noexcept {
   const std::optional<StreamState> head = read_head_with_retries(view);
   if (!head) return StaleReason::kNoSnapshot;
   if (get_age_ns(*head, now_ns) <= view.get_geometry().max_age_ns) return StaleReason::kNone;
-  if ((head->flags & kInLossFlag) != 0) return StaleReason::kPacketLoss;
-  if (!head->clock_bound.is_known()) return StaleReason::kNoClockBound;
-  return StaleReason::kNoData;
+  return diagnose_stream(*head, view.get_geometry().max_age_ns, now_ns);
 }
 
 StaleReason diagnose_reader(const Counters& counters, bool has_writer, std::int64_t now_ns) noexcept {
@@ -48,6 +39,11 @@ StaleReason diagnose_reader(const Counters& counters, bool has_writer, std::int6
   }
   if (static_cast<Status>(counters[Counter::kReaderStatus].get()) == Status::kLive) return StaleReason::kNone;
   return has_writer ? static_cast<StaleReason>(counters[Counter::kStaleReason].get()) : StaleReason::kNoWriter;
+}
+
+std::string_view describe_readiness(const Counters& counters) noexcept {
+  if (counters[Counter::kIsActive].get() != 0) return "active";
+  return counters[Counter::kIsStandbyReady].get() != 0 ? "ready" : "not_ready";
 }
 
 std::string describe_wire_format_mismatch(const ClusterConfig& cluster, const Counters& counters) {

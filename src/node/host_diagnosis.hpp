@@ -24,6 +24,9 @@ namespace furlong {
 // Why the reader with these counters is not live at now_ns.
 [[nodiscard]] StaleReason diagnose_reader(const Counters& counters, bool has_writer, std::int64_t now_ns) noexcept;
 
+// Of a publisher: "active", "ready", or why it is a standby that is not ready.
+[[nodiscard]] std::string_view describe_readiness(const Counters& counters) noexcept;
+
 // Names the last host that sent this daemon another wire format. Empty if none did.
 [[nodiscard]] std::string describe_wire_format_mismatch(const ClusterConfig& cluster, const Counters& counters);
 

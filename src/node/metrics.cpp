@@ -100,7 +100,8 @@ void add_counter(SampleSet& samples, const CounterDescription& description, cons
 void add_latency_histogram(SampleSet& samples, const Counters& counters, const Labels& labels) {
   constexpr int kFirstBucketIndex = 10;  // 1.024 us
   constexpr int kLastBucketIndex = 30;   // 1.07 s
-  constexpr std::string_view kHelp = "Age of the first update of each batch; the sum is estimated from the buckets";
+  constexpr std::string_view kHelp =
+      "Age of each update at its delivery, or at the snapshot that replaced it; the sum is estimated";
   auto& histogram = samples.add_sample("reader_latency_seconds", kHelp, MetricType::Histogram, labels).histogram;
   for (int index = 0; index < static_cast<int>(Counters::kLatencyBucketCount); ++index) {
     const std::uint64_t count = counters.latency_buckets[index].get();
@@ -112,6 +113,17 @@ void add_latency_histogram(SampleSet& samples, const Counters& counters, const L
     }
   }
   histogram.bucket.push_back({histogram.sample_count, std::numeric_limits<double>::infinity()});
+}
+
+// Every reason has a sample from the start, or else increase() would miss the first period of each.
+void add_stale_totals(SampleSet& samples, const Counters& counters, const Labels& reader_labels) {
+  for (std::size_t index = 1; index < kStaleReasonCount; ++index) {
+    const StaleTotals& totals = counters.stale_totals[index];
+    const Labels labels = add_label(reader_labels, "reason", std::string(get_name(static_cast<StaleReason>(index))));
+    samples.add_total("reader_stale_periods", "Stale periods, by their cause", labels, totals.period_count);
+    samples.add_sample("reader_stale_seconds_total", "Duration of those periods", MetricType::Counter, labels)
+        .counter.value = static_cast<double>(totals.duration_ns.get()) * kSecondsPerNs;
+  }
 }
 
 class StatisticsCollector final : public prometheus::Collectable {
@@ -191,6 +203,7 @@ class StatisticsCollector final : public prometheus::Collectable {
       labels.push_back({"process_id", std::to_string(process.process_id)});
       labels.push_back({"reader_id", escape_text(process.id)});
       add_latency_histogram(samples, *process.counters, labels);
+      add_stale_totals(samples, *process.counters, labels);
       const StaleReason reason = diagnose_reader(*process.counters, has_writer, get_time_ns());
       if (reason != StaleReason::kNone) {
         samples.add_gauge("reader_stale_reason", "1, with the reason, while the reader is not live",

@@ -80,9 +80,8 @@ std::string describe_staleness(const SegmentView& view) {
   if (reason == StaleReason::kPacketLoss)
     return "lost updates are not recovered; check the recovery servers and the MTU";
   if (reason == StaleReason::kNoClockBound) return "no recovery server answers clock probes";
-  return fmt::format(
-      "no update or heartbeat within max_age_ns={}; check the feed, the publisher and the path of live data",
-      view.get_geometry().max_age_ns);
+  return fmt::format("{}: reason={} max_age_ns={}", describe_reason(reason), get_name(reason),
+                     view.get_geometry().max_age_ns);
 }
 
 }  // namespace
@@ -98,6 +97,10 @@ NodeMonitor::NodeMonitor(StatisticsFile& statistics_file, HostListReloader& relo
       segment_file_(segment_file),
       periodic_task_(std::move(periodic_task)),
       log_states_(kLogRules.size()) {
+  if (segment_file_ != nullptr) {
+    events_.emplace(reloader.get_config(), reloader.get_host(), statistics_file.get_role(), counters_,
+                    segment_file_->get_view(), statistics_mirror_);
+  }
   const BlockedSignals blocked_signals;
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run_checks(stop_token); });
 }
@@ -111,6 +114,7 @@ void NodeMonitor::run_checks(const std::stop_token& stop_token) {
     stop_condition.wait_for(lock, stop_token, kCheckInterval, [] { return false; });
     total_socket_statistics();
     log_changes();
+    if (events_) events_->collect_events();
     if (stop_token.stop_requested()) return;
     if (periodic_task_) periodic_task_();
     reloader_.reload_if_requested();
@@ -126,9 +130,10 @@ void NodeMonitor::run_checks(const std::stop_token& stop_token) {
 
 void NodeMonitor::maintain_statistics_files() {
   statistics_mirror_.refresh_copies();
-  if (check_count_++ % kStatisticsIntervalCheckCount != 0) return;
+  statistics_mirror_.mark_stopped_readers();
+  const bool is_due = check_count_++ % kStatisticsIntervalCheckCount == 0;
   try {
-    if (!statistics_file_.restore()) {
+    if (is_due && !statistics_file_.restore()) {
       const ClusterConfig& config = reloader_.get_config();
       const std::string& directory = reloader_.get_host().directory;
       if (check_count_ % kStaleLogIntervalCheckCount == 1) {
@@ -138,7 +143,9 @@ void NodeMonitor::maintain_statistics_files() {
         create_statistics_directory(directory, config.stream, config.segment_group);
       }
     }
-    if (segment_file_ != nullptr) statistics_mirror_.scan_directory();
+    if (segment_file_ != nullptr && (is_due || statistics_mirror_.has_directory_changed())) {
+      statistics_mirror_.scan_directory();
+    }
   } catch (const std::runtime_error& error) {
     get_logger()->debug("cannot restore the statistics files: {}", error.what());
   }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "metrics/statistics_file.hpp"
+#include "node/event_collector.hpp"
 #include "node/host_list_reloader.hpp"
 #include "node/invalid_instrument_counter.hpp"
 #include "segment/segment_file.hpp"
@@ -18,7 +19,8 @@ namespace furlong {
 
 // A thread that does a node's slow work ten times a second, so that the polling threads neither log nor touch the
 // filesystem. It logs changes of the counters, a bounded number of lines a second, totals the sockets' statistics,
-// reloads the hosts, restores deleted statistics files, and checks that the segment file still exists and is fresh.
+// reloads the hosts, writes the event history, restores deleted statistics files, and checks that the segment file
+// still exists and is fresh.
 class NodeMonitor {
  public:
   // The arguments outlive the monitor. `segment_file` is null for a node that is not the writer.
@@ -50,6 +52,7 @@ class NodeMonitor {
   std::function<void()> periodic_task_;
   std::vector<LogState> log_states_;
   InvalidInstrumentCounter invalid_instruments_;
+  std::optional<EventCollector> events_;  // Of a writer.
   int last_send_errno_ = 0;
   std::uint64_t stale_check_count_ = 0;  // Consecutive.
   bool is_staleness_logged_ = false;

@@ -69,6 +69,10 @@ FileDescriptor take_writer_lock(const std::string& path) {
                            "; stop that publisher or receiver, or give this host another directory");
 }
 
+std::string get_history_path(const std::string& directory, const std::string& stream, uid_t user_id) {
+  return get_stream_path(directory, stream, "." + std::to_string(user_id) + ".events");
+}
+
 // A removed segment occupies memory until its readers notice the removal and unmap it.
 void wait_for_free_space(const std::filesystem::path& directory, std::size_t required_bytes) {
   const std::int64_t deadline_ns = get_time_ns() + 500 * kMillisecondNs;
@@ -132,6 +136,26 @@ void create_statistics_directory(const std::string& directory, const std::string
   const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | kOpenFlags));
   if (!descriptor.is_open()) throw_errno("cannot open the statistics directory: path=" + path);
   set_permissions(descriptor, path, find_group_id(group), kStatisticsDirectoryMode);
+}
+
+FileDescriptor open_history_for_writer(const std::string& directory, const std::string& stream,
+                                       const std::string& group) {
+  const std::string path = get_history_path(directory, stream, geteuid());
+  FileDescriptor descriptor(open(path.c_str(), O_RDWR | O_CREAT | kOpenFlags, 0600));
+  if (!descriptor.is_open()) throw_errno("cannot open the event history: path=" + path);
+  set_permissions(descriptor, path, find_group_id(group), kSegmentMode);
+  return descriptor;
+}
+
+FileDescriptor open_history_for_reader(const std::string& directory, const std::string& stream) {
+  struct stat status {};
+  const bool has_segment = lstat(get_stream_path(directory, stream, ".segment").c_str(), &status) == 0;
+  const std::string path = get_history_path(directory, stream, has_segment ? status.st_uid : geteuid());
+  FileDescriptor descriptor(open(path.c_str(), O_RDONLY | kOpenFlags));
+  if (!descriptor.is_open()) {
+    throw_errno("cannot open the event history (the host's writer creates it for segment_group): path=" + path);
+  }
+  return descriptor;
 }
 
 void remove_unused_stream_files(const std::string& directory, const std::string& stream) {

@@ -15,8 +15,15 @@ namespace furlong {
 // Creates `directory` and the stream's statistics directory in it. An empty `group` means the process's own.
 void create_statistics_directory(const std::string& directory, const std::string& stream, const std::string& group);
 
-// Removes the stream's files from `directory`, unless a daemon or a reader uses them. A paused reader keeps a removed
-// segment's memory allocated, whereas the next writer reuses a segment that still has its name.
+// The host's event history outlives the other files, so its name has the user id of its writer, and it is no obstacle
+// to another user's daemons. The first function creates it. The second opens that of the segment's owner or, without a
+// segment, the caller's own. Both throw std::runtime_error.
+[[nodiscard]] FileDescriptor open_history_for_writer(const std::string& directory, const std::string& stream,
+                                                     const std::string& group);
+[[nodiscard]] FileDescriptor open_history_for_reader(const std::string& directory, const std::string& stream);
+
+// Removes the stream's other files from `directory`, unless a daemon or a reader uses them. A paused reader keeps a
+// removed segment's memory allocated, whereas the next writer reuses a segment that still has its name.
 void remove_unused_stream_files(const std::string& directory, const std::string& stream);
 
 // A mapped segment file. A file is complete before it gets its name, and its size never changes.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "feed/wall_clock.hpp"
+#include "metrics/stale_reason.hpp"
 #include "os/blocked_signals.hpp"
 
 namespace furlong {
@@ -43,7 +44,8 @@ void Recorder::flush() {
 }
 
 void Recorder::finish() {
-  if (totals_.snapshot_count != 0) append_entry(poll_time_ns_, make_freshness_marker(is_live_));
+  if (totals_.snapshot_count != 0)
+    append_entry(poll_time_ns_, make_freshness_marker(is_live_, is_live_ ? "" : get_stale_cause()));
   flush();
   queue_.close();
   writing_.get();
@@ -107,11 +109,21 @@ void Recorder::on_snapshot(const Snapshot& snapshot) {
 }
 
 void Recorder::on_status(Status status) {
-  if (status != Status::kLive) record_freshness(false, poll_time_ns_);
+  if (status == Status::kLive) return;
+  record_freshness(false, poll_time_ns_);
+  is_stale_reported_ = true;
 }
 
 void Recorder::record_freshness(bool is_live, std::int64_t time_ns) {
-  if (std::exchange(is_live_, is_live) != is_live) append_entry(time_ns, make_freshness_marker(is_live));
+  if (std::exchange(is_live_, is_live) == is_live) return;
+  append_entry(time_ns, make_freshness_marker(is_live, is_live ? get_stale_cause() : ""));
+  is_stale_reported_ = false;
+}
+
+// The subscriber reports no status if its deadline passed between two polls and the second one renewed it.
+std::string_view Recorder::get_stale_cause() const noexcept {
+  if (is_stale_reported_) return subscriber_.get_stale_cause();
+  return totals_.snapshot_count > 1 || totals_.update_count != 0 ? get_name(StaleReason::kNotPolling) : "";
 }
 
 std::int64_t Recorder::get_fresh_until_ns() const noexcept {

@@ -48,6 +48,7 @@ class Recorder {
   static constexpr std::size_t kMaxQueuedBlockCount = 512;  // 96 MiB.
 
   void append_entry(std::int64_t time_ns, const Update& entry);
+  [[nodiscard]] std::string_view get_stale_cause() const noexcept;
   void record_freshness(bool is_live, std::int64_t time_ns);
   [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept;
   void submit_block();
@@ -61,6 +62,7 @@ class Recorder {
   std::int64_t next_flush_ns_ = 0;
   ReaderPosition position_;
   std::optional<GapCause> gap_cause_;  // From a gap until its snapshot.
+  bool is_stale_reported_ = false;     // By the subscriber, since the last freshness marker.
   bool is_live_ = false;
   Totals totals_;
   TraceBlock block_;
