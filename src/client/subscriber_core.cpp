@@ -337,6 +337,9 @@ std::size_t SubscriberCore::get_incomplete_count() const noexcept {
 PollStep SubscriberCore::add_instruments() noexcept {
   const std::optional<SegmentView>& view = segment_.get_view();
   if (!subscription_.has_additions() || !view || now_ns_ < next_addition_ns_) return PollStep::kDone;
+  // The reader skips feed steps. If the ring no longer has them, its next read finds a gap.
+  const std::optional<FeedPosition> feed_position = view->find_feed_position(reader_.get_state().ring_position);
+  if (!feed_position) return PollStep::kDone;
   const Subscription::Progress progress = subscription_.advance_additions(*view, reader_.get_state().ring_position);
   if (progress == Subscription::Progress::kFailed) next_addition_ns_ = batch_.clock() + kAdditionRetryNs;
   if (progress != Subscription::Progress::kAdded) return PollStep::kDone;
@@ -350,6 +353,7 @@ PollStep SubscriberCore::add_instruments() noexcept {
     batch_.invalid_handles.update(instrument.index, batch_.instruments[instrument.index].state, batch_.feed_gap);
   }
   prepare_snapshot_event(added_instruments);
+  batch_.snapshot.feed_position = *feed_position;
   stage_ = Stage::kReportSnapshot;
   return PollStep::kDone;
 }

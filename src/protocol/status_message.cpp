@@ -22,13 +22,15 @@ StatusMessage describe_segment(const std::optional<StreamState>& head, const Epo
 
 FeedMark merge_feed_mark(const ClusterConfig& config, const FeedMark& own, const StatusMessage& status,
                          std::int64_t now_ns) noexcept {
-  FeedMark mark = status.feed_mark;
-  if (mark.next_sequence < own.next_sequence) return own;
-  if (mark.clock_offset_ns != kNoTimeNs) mark.clock_offset_ns -= get_slow_time_ns(config, now_ns);
-  // A delayed status gives a lower offset, and so does a step back of the source's clock, which is far larger.
-  if (mark.clock_offset_ns == kNoTimeNs || mark.clock_offset_ns > own.clock_offset_ns - config.feed_clock_tolerance_ns) {
-    mark.clock_offset_ns = std::max(mark.clock_offset_ns, own.clock_offset_ns);
+  FeedMark mark = status.feed_mark.next_sequence < own.next_sequence ? own : status.feed_mark;
+  mark.clock_offset_ns = own.clock_offset_ns;
+  const std::int64_t source_time_ns = status.feed_mark.clock_offset_ns;
+  if (source_time_ns == kNoTimeNs) return mark;
+  // The reply was made between the probe and now. Only the publisher knows of a step back of the source's clock.
+  if ((status.flags & kOriginFlag) != 0) {
+    mark.clock_offset_ns = std::min(mark.clock_offset_ns, source_time_ns - get_slow_time_ns(config, status.probe_time_ns));
   }
+  mark.clock_offset_ns = std::max(mark.clock_offset_ns, source_time_ns - get_slow_time_ns(config, now_ns));
   return mark;
 }
 

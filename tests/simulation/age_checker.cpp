@@ -31,14 +31,16 @@ std::int64_t get_time_ns(const std::vector<std::vector<std::int64_t>>& times_ns,
 }  // namespace
 
 void AgeChecker::record_arrival(std::uint32_t host_index, const FeedItem& item) {
+  std::uint64_t& newest_index = publishers_[host_index].newest_indexes[item.run_index];
+  if (!item.is_true || item.end_index < newest_index) return;
   std::vector<std::int64_t>& times_ns = open_run(publishers_[host_index].arrivals_ns, item.run_index);
-  if (!item.is_true || item.end_index + 1 < times_ns.size()) return;
-  if (!times_ns.empty()) times_ns.back() = item.arrival_ns;
-  times_ns.resize(item.end_index + 1, item.arrival_ns);
+  times_ns.resize(std::max(times_ns.size(), item.end_index + 1));
+  std::ranges::fill(std::span(times_ns).first(item.end_index + 1).subspan(newest_index), item.arrival_ns);
+  newest_index = item.end_index;
 }
 
 void AgeChecker::record_rewind(std::uint32_t host_index, std::uint32_t run_index) {
-  open_run(publishers_[host_index].arrivals_ns, run_index).clear();
+  publishers_[host_index].newest_indexes[run_index] = 0;
 }
 
 std::optional<std::int64_t> AgeChecker::get_delay_ns(const std::optional<Delay>& known, const Delay& sample) const {

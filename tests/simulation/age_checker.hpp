@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -42,6 +43,7 @@ class AgeChecker {
   };
   struct Publisher {
     Times arrivals_ns;
+    std::map<std::uint32_t, std::uint64_t> newest_indexes;  // By run index: after the newest item that arrived.
     std::int64_t latest_session_start_ns = 0;  // Of the messages that its process got.
     std::optional<Delay> block_delay;          // The worst one of the current block of items.
     int block_size = 0;

@@ -114,6 +114,7 @@ void Host::start_writer(std::int64_t now_ns) {
   }
   SegmentWriter& writer = writer_.emplace(get_bytes(*segment_));
   ++process_count_;
+  last_segment_epoch_ = writer.get_state().epoch;
   if (!config_.hosts[index_].is_publisher) {
     receiver_ = std::make_unique<Receiver>(start_thread(writer_thread, Port::kWriter), writer);
     receiver_loop_ = std::make_unique<ReceiverLoop<Receiver>>(make_loop_context(writer_thread), *receiver_, *receiver_);
@@ -159,7 +160,10 @@ void Host::observe_segment() {
   const StreamState& state = get_stream_state();
   const Epoch epoch = get_active_epoch();
   const Epoch previous_epoch = std::exchange(last_active_epoch_, epoch);
-  if (previous_epoch != epoch && epoch != Epoch{}) started_epochs_.push_back(state);
+  // One pass can both start an epoch and end it, which leaves the publisher's own clock bound in the segment.
+  if (std::exchange(last_segment_epoch_, state.epoch) != state.epoch && state.clock_bound.valid_until_ns == kMaxTimeNs) {
+    started_epochs_.push_back(state);
+  }
   std::uint64_t position = std::exchange(observed_ring_position_, state.ring_position);
   if (!records_insertions || epoch == Epoch{}) return;
   const std::uint64_t epoch_position = std::max(state.epoch_ring_position, state.install_ring_position);

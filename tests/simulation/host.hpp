@@ -126,6 +126,7 @@ class Host final : public TimeSource {
   std::uint64_t observed_ring_position_ = 0;
   std::vector<Insertion> insertions_;
   Epoch last_active_epoch_;
+  Epoch last_segment_epoch_;
   std::vector<StreamState> started_epochs_;
 
   std::int64_t writer_start_ns_ = 0;

@@ -228,10 +228,11 @@ void ReaderChecker::advance_sequence(bool is_inserted) {
   for (Cursor& cursor : candidates_) cursor.index += is_inserted ? 0 : 1;
 }
 
-void ReaderChecker::note_reset() {
+// Two private sessions have no order (journal/simulation-exemptions.md).
+void ReaderChecker::note_reset(std::uint64_t session_id) {
   const std::uint64_t reset_count = std::min(get_reset_count(epoch_), truth_.reset_count);
-  if (reset_count <= reset_count_) return;
-  reset_count_ = reset_count;
+  if (reset_count <= reset_count_ && (session_id == session_id_ || !is_private_session(session_id))) return;
+  reset_count_ = std::max(reset_count_, reset_count);
   newest_fresh_cursor_.reset();
   next_trade_indexes_.clear();
 }
@@ -391,7 +392,7 @@ void ReaderChecker::on_snapshot(const Snapshot& snapshot) {
   const auto previous = candidates_.size() == 1 ? std::optional(candidates_.front()) : std::nullopt;
   open_gap_.reset();
   epoch_ = snapshot.epoch;
-  note_reset();
+  note_reset(snapshot.feed_position.session_id);
   has_new_segment_ = false;
   has_loss_flag_ = snapshot.follows_feed_gap;
   next_sequence_ = snapshot.sequence + 1;
@@ -499,7 +500,7 @@ void ReaderChecker::check_agreement() {
     if (true_ns_ <= alteration.deadline_ns) continue;
     const auto instrument = subscriber_.find_instrument(get_symbol(alteration.symbol_index));
     const std::optional<Quote> quote = instrument ? subscriber_.get_fresh_quote(*instrument) : std::nullopt;
-    if (!quote || quote->bid_price != alteration.bid_price) continue;
+    if (!quote || subscriber_.get_last_state(*instrument).quote_time_ns != alteration.source_time_ns) continue;
     const bool is_altered = quote->bid_size >= kSizeAlteration;
     require(alteration.is_altered.try_emplace(epoch_, is_altered).first->second == is_altered,
             "P1: readers of one epoch keep different fresh quotes");

@@ -47,7 +47,8 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
   const bool is_clean = kinds.contains(kCleanFailovers);
   const bool has_large_buffers = is_clean || kinds.contains(kRareHeartbeats);
   if (has_large_buffers) config.reorder_window_updates = 8192;
-  config.retained_feed_updates = needs_standby ? 1U << 14U : random.choose({16U, 1U << 14U});
+  // The retained feed must cover the permanent difference between two publishers' lines.
+  config.retained_feed_updates = needs_standby || kinds.contains(kUnequalLines) ? 1U << 14U : random.choose({16U, 1U << 14U});
   config.host_repair_bytes_per_second = random.choose({2'000'000U, 600'000'000U});
   config.takeover_timeout_ns = random.choose({3, 50}) * kMillisecondNs;
   // A shorter one than the default for this max_age would be below the difference between two lines' delays.

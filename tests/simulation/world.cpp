@@ -165,8 +165,7 @@ std::string World::describe_readers() const {
   for (std::size_t index = 0; index < feed_lines.size(); ++index) {
     PublisherCore* const publisher = hosts[index]->get_publisher();
     if (publisher == nullptr) continue;
-    text += fmt::format("\n  publisher={} is_active={} is_ready={} has_conflict={} {}", index, publisher->is_active(),
-                        publisher->is_ready(), publisher->get_admission().has_conflict(),
+    text += fmt::format("\n  publisher={} is_active={} readiness={} excess_delay_ns={} has_conflict={} {}", index, publisher->is_active(), get_name(publisher->get_readiness()), publisher->get_admission().get_excess_delay_ns(), publisher->get_admission().has_conflict(),
                         describe_position(publisher->get_admission().get_position()));
   }
   const FeedRun& run = feed.get_run();

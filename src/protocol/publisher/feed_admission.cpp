@@ -182,6 +182,7 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
     }
     enter_session(first, now_ns);
   }
+  if (is_stream_in(position_.session_id)) delay_.add_mark(stream_.feed_mark);
   has_conflict_ = has_conflict() || (end_sequence != call.first_sequence && is_contradiction(call, end_sequence));
   if (has_conflict_) [[unlikely]]
     return PublishResult::kFeedConflict;
@@ -217,7 +218,6 @@ inline void FeedAdmission::measure_times(const FeedBatch& call, std::int64_t now
   const std::int64_t arrival_ns = std::min(call.arrival_time_ns, now_ns);
   excess_delay_ns_ = 0;
   if (call.feed_time_ns != kNoFeedTime && !is_private_session(position_.session_id)) {
-    if (is_stream_in(position_.session_id)) delay_.add_mark(stream_.feed_mark);
     excess_delay_ns_ = delay_.measure_excess_ns(call.feed_time_ns, arrival_ns);
   }
   // A message is no older than its predecessor.

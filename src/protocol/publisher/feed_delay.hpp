@@ -25,17 +25,19 @@ class FeedDelay {
 
   void reset() noexcept { state_ = {}; }
   // kNoTimeNs until a message has agreed with the wall clock, or a mark has been added.
-  [[nodiscard]] std::int64_t get_clock_offset_ns() const noexcept { return state_.offset_ns; }
+  [[nodiscard]] std::int64_t get_clock_offset_ns() const noexcept { return state_.is_anchored ? state_.offset_ns : kNoTimeNs; }
   // `mark` is of this session.
   void add_mark(const FeedMark& mark) noexcept {
-    if (mark.feed_time_ns > state_.step_time_ns) state_.offset_ns = std::max(state_.offset_ns, mark.clock_offset_ns);
+    if (state_.has_stepped || mark.clock_offset_ns == kNoTimeNs) return;
+    state_.offset_ns = std::max(state_.offset_ns, mark.clock_offset_ns);
+    state_.is_anchored = true;
   }
 
   // The delay beyond the best one plus max_feed_delay_ns, or 0. arrival_ns may be too early, which gives a lower delay
   // and the same origin time.
   [[nodiscard]] std::int64_t measure_excess_ns(std::int64_t feed_time_ns, std::int64_t arrival_ns) noexcept {
     const std::int64_t delay_ns = get_slow_time_ns(config_, arrival_ns) + state_.offset_ns - feed_time_ns;
-    if (delay_ns >= -kMinImprovementNs && delay_ns <= config_.max_feed_delay_ns) [[likely]] {
+    if (state_.is_anchored && delay_ns >= -kMinImprovementNs && delay_ns <= config_.max_feed_delay_ns) [[likely]] {
       state_.feed_time_ns = feed_time_ns;
       state_.has_stood_still = false;
       return 0;
@@ -48,26 +50,27 @@ class FeedDelay {
 
   struct State {
     std::int64_t offset_ns = kNoTimeNs;
-    std::int64_t feed_time_ns = 0;  // The newest.
-    bool has_stood_still = false;   // It came again after it was late.
-    std::int64_t step_time_ns = 0;  // The first feed time after the last step back of the source's clock.
+    bool is_anchored = false;       // Until then, every message may have been late.
+    std::int64_t feed_time_ns = 0;  // The newest that was not late.
+    bool has_stood_still = false;   // The last message had it again, and was late.
+    bool has_stepped = false;       // The source's clock has stepped back, so a mark may be from before that.
   };
 
   [[nodiscard]] std::int64_t measure_with_clocks(std::int64_t feed_time_ns, std::int64_t arrival_ns) noexcept {
     const std::int64_t wall_delay_ns = clocks_.get_wall_time_ns() - feed_time_ns;
     const std::int64_t now_ns = clocks_.get_time_ns();
     // A running maximum stands still after a step back, which no delay explains, and then resumes at the true time.
-    const bool is_same_time = std::exchange(state_.feed_time_ns, feed_time_ns) == feed_time_ns;
+    const bool is_same_time = state_.feed_time_ns == feed_time_ns;
     if (std::exchange(state_.has_stood_still, is_same_time) && !is_same_time &&
         std::abs(wall_delay_ns) <= config_.max_feed_delay_ns) {
-      state_.offset_ns = kNoTimeNs;
-      state_.step_time_ns = feed_time_ns;
+      state_ = {.has_stepped = true};
     }
-    std::int64_t delay_ns = wall_delay_ns - config_.feed_clock_tolerance_ns - (now_ns - arrival_ns);
-    if (state_.offset_ns != kNoTimeNs || wall_delay_ns <= config_.feed_clock_tolerance_ns) {
-      state_.offset_ns = std::max(state_.offset_ns, feed_time_ns - get_slow_time_ns(config_, now_ns));
-      delay_ns = get_slow_time_ns(config_, arrival_ns) + state_.offset_ns - feed_time_ns;
-    }
+    state_.is_anchored = state_.is_anchored || wall_delay_ns <= config_.feed_clock_tolerance_ns;
+    state_.offset_ns = std::max(state_.offset_ns, feed_time_ns - get_slow_time_ns(config_, now_ns));
+    const std::int64_t delay_ns =
+        std::max(get_slow_time_ns(config_, arrival_ns) + state_.offset_ns - feed_time_ns,
+                 state_.is_anchored ? 0 : wall_delay_ns - config_.feed_clock_tolerance_ns - (now_ns - arrival_ns));
+    if (delay_ns <= config_.max_feed_delay_ns) state_.feed_time_ns = feed_time_ns;
     return std::clamp<std::int64_t>(delay_ns - config_.max_feed_delay_ns, 0, kMaxTimeNs / 2);
   }
 

@@ -151,7 +151,6 @@ void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& sou
   if (std::exchange(clock_shift_epoch_, state.epoch) != state.epoch) clock_shift_.reset();
   if (state.origin_time_ns != kNoTimeNs) clock_shift_.add_sample(now_ns, 2 * now_ns - state.origin_time_ns, 0);
   if (mirror_.has_difference()) [[unlikely]] {
-    standby_.invalidate_table();
     takeover_reason_ = TakeoverReason::kSilence;
     try_take_over(now_ns);
   }
@@ -333,6 +332,7 @@ bool PublisherCore::try_take_over(std::int64_t now_ns) noexcept {
     return false;
   standby_.compare_with_stream(1);
   if (!find_continuation()) standby_.reconcile_tables();
+  if (mirror_.has_difference()) standby_.invalidate_table();
   start_epoch(now_ns);
   return true;
 }
