@@ -24,6 +24,17 @@ class TimingRules : public SyntheticRun {
     feeder.append(SendsRecord{1}, std::span<const SendGroup>(sends));
   }
 
+  static void append_times(RecordAppender& records, std::uint64_t last_feed_count, std::int64_t time_ns) {
+    TimeSamples samples(true);
+    samples.record_time(1, last_feed_count, time_ns);
+    samples.append_to(records);
+  }
+
+  RecordAppender& add_tap() {
+    const std::string path = directory / ("tap" + std::to_string(taps.size()));
+    return taps.emplace_back(run.tap_record_paths.emplace_back(path), TapHeader{});
+  }
+
   void add_publisher_window(std::int64_t begin_ms, std::uint32_t update_count, std::int64_t latency_ns) {
     const std::int64_t begin_ns = kStartNs + begin_ms * kMillisecondNs;
     const std::array buckets{
@@ -31,6 +42,8 @@ class TimingRules : public SyntheticRun {
     feeder.append(PublisherWindowRecord{begin_ns, begin_ns + kPublisherWindowNs, update_count},
                   std::span<const BucketCount>(buckets));
   }
+
+  std::deque<RecordWriter<TapHeader>> taps;
 };
 
 TEST_F(TimingRules, LimitsAgeOfQueryToMaxAge) {
@@ -160,14 +173,50 @@ TEST_F(TimingRules, MeasuresLiveFractionWithoutPausedTime) {
 }
 
 TEST_F(TimingRules, MeasuresLatencyFromSendOfUdpFeed) {
-  TimeSamples samples(true);
-  samples.record_time(1, 200, kStartNs);
-  samples.append_to(feeder);
-  samples.record_time(1, kUpdateCount, kStartNs + 20);
-  samples.append_to(add_live_reader().records);
+  use_udp_feed({});
+  append_times(feeder, 200, kStartNs);
+  append_times(add_live_reader().records, kUpdateCount, kStartNs + 20);
   EXPECT_EQ(finish_and_check_run(), Rules{});
   EXPECT_EQ(report["local_arrival_p999_ns"], 20);
   EXPECT_EQ(report["histograms"]["local_arrival"]["count"], 3);
+}
+
+TEST_F(TimingRules, MeasuresLatencyFromFirstArrivalAtAnyPublisherHost) {
+  use_udp_feed({});
+  append_times(feeder, kUpdateCount, kStartNs);
+  append_times(add_tap(), kUpdateCount, kStartNs + 15);
+  append_times(add_tap(), kUpdateCount, kStartNs + 12);
+  append_times(add_live_reader().records, kUpdateCount, kStartNs + 20);
+  append_times(add_live_reader().records, kUpdateCount, kStartNs + 90);
+  EXPECT_EQ(finish_and_check_run(), Rules{});
+  EXPECT_EQ(report["local_arrival_worst_p999_ns"], 78);
+  EXPECT_EQ(report["local_send_worst_p999_ns"], 90);
+  add_tap();  // It dropped a datagram, and so has no times.
+  check_run();
+  EXPECT_EQ(report["local_arrival_worst_p999_ns"], 90);
+}
+
+TEST_F(TimingRules, CountsArrivalLatencyOfLostUpdateUntilItsSnapshot) {
+  use_udp_feed({});
+  append_times(feeder, kUpdateCount, kStartNs);
+  SyntheticReader& reader = add_live_reader(100);
+  reader.recover_at(500);
+  append_times(reader.records, 100, kStartNs + 20);
+  EXPECT_EQ(finish_and_check_run(), Rules{});
+  EXPECT_EQ(report["histograms"]["local_arrival"]["count"], 500 / TimeSamples::kStride);
+  EXPECT_NEAR(report["local_arrival_worst_p999_ns"].get<double>(), 500.0 * kSpacingNs, 10.0 * kSpacingNs);
+}
+
+TEST_F(TimingRules, CountsAgeFromFasterLine) {
+  const std::int64_t late_time_ns = kStartNs + 20 * kMillisecondNs;
+  use_udp_feed({{late_time_ns, late_time_ns, kUpdateCount}});
+  report_fresh_query(add_live_reader(50), late_time_ns);
+  EXPECT_EQ(finish_and_check_run(), Rules{});
+  RecordWriter<FeederHeader> line_b(run.feeder_record_paths.emplace_back(directory / "line_b"), feeder.get_header());
+  line_b.get_header().line_index = 1;
+  const std::array sends{SendGroup{kStartNs, kStartNs, kUpdateCount}};
+  line_b.append(SendsRecord{1}, std::span<const SendGroup>(sends));
+  EXPECT_EQ(check_run(), Rules{"fresh_age"});
 }
 
 TEST_F(TimingRules, RejectsMissingFailover) {

@@ -27,5 +27,9 @@ furlong_add_scenario_part(checker furlong_scenario_records_library fmt::fmt nloh
 furlong_add_scenario_part(reader furlong_scenario_records_library furlong::client)
 furlong_add_scenario_part(feeder furlong_scenario_records_library furlong::node nlohmann_json::nlohmann_json)
 
+add_executable(furlong_scenario_tap tap/main.cpp)
+target_link_libraries(furlong_scenario_tap PRIVATE furlong_scenario_records_library furlong::os CLI11::CLI11)
+add_dependencies(furlong_scenario_tools furlong_scenario_tap)
+
 add_executable(furlong_impairment impairment/main.cpp)
 target_link_libraries(furlong_impairment PRIVATE furlong::core CLI11::CLI11)

@@ -93,6 +93,15 @@ def test_fault_scenario_has_no_violation(run_scenario, name):
     assert 0 < report["max_fresh_age_ns"] <= report["max_age_ns"]
 
 
+def test_deployed_measures_every_sample_from_its_arrival(run_scenario):
+    report, _ = run_scenario("deployed", "--set=workload.duration=1s")
+    for side in ("local", "remote"):
+        from_arrival, from_send = (report["histograms"][f"{side}_{origin}"] for origin in ("arrival", "send"))
+        assert from_arrival["count"] == from_send["count"] >= 4 * (report["published_count"] // 61)
+        assert 0 < from_arrival["p50_ns"] < from_send["p50_ns"]
+        assert report[f"{side}_arrival_worst_p999_ns"] >= from_arrival["p50_ns"]
+
+
 def test_paused_reader_is_stale_in_the_timeline_during_its_pause(run_scenario):
     report, _ = run_scenario("lapped-reader", "--set=faults.0.count=1", "--set=faults.0.duration=600ms",
                              "--set=workload.duration=1500ms", "--set=requirements.gap_count.min=0")

@@ -19,7 +19,7 @@ const FeederHeader& open_feeders(const RunDescription& run, std::deque<RecordFil
   return *furthest;
 }
 
-// Feeders that record sends run one after another, in the order of RunDescription::feeder_record_paths.
+// The feeders of one line run one after another, in the order of RunDescription::feeder_record_paths.
 void add_sends(const RecordFile<FeederHeader>& feeder, std::vector<SendGroup>& sends) {
   bool is_complete = false;
   for (const RecordView& view : feeder.get_records()) {
@@ -36,6 +36,18 @@ void add_sends(const RecordFile<FeederHeader>& feeder, std::vector<SendGroup>& s
                    static_cast<std::uint64_t>(header.feed_count)});
 }
 
+std::optional<TimeSamples> load_arrival_times(const RunDescription& run) {
+  if (run.tap_record_paths.empty()) return std::nullopt;
+  TimeSamples samples(true);
+  for (const std::string& path : run.tap_record_paths) {
+    const RecordFile<TapHeader> tap(path);
+    const std::span times_ns = find_time_samples(tap.get_records());
+    if (times_ns.empty()) return std::nullopt;
+    samples.merge_times(times_ns);
+  }
+  return samples;
+}
+
 }  // namespace
 
 FeedHistory::FeedHistory(const RunDescription& run)
@@ -44,9 +56,14 @@ FeedHistory::FeedHistory(const RunDescription& run)
       schedule_(parse_feed_file(file_, run.feed_path), header_.trace_options),
       feed_delay_ns_(run.feed_delay_ns),
       allows_feed_gaps_(run.allows_feed_gaps.value_or(header_.mode == FeederMode::kUdp || feeders_.size() > 1 ||
-                                                      header_.discarded_count > 0)) {
+                                                      header_.discarded_count > 0)),
+      send_times_(header_.mode == FeederMode::kUdp),
+      arrival_times_(load_arrival_times(run)) {
   if (header_.mode != FeederMode::kApi) {
-    for (const RecordFile<FeederHeader>& feeder : feeders_) add_sends(feeder, sends_);
+    for (const RecordFile<FeederHeader>& feeder : feeders_) {
+      add_sends(feeder, sends_by_line_[feeder.get_header().line_index]);
+      send_times_.merge_times(find_time_samples(feeder.get_records()));
+    }
   }
   const std::span instruments = schedule_.get_instruments();
   for (std::uint32_t instrument_id = 0; instrument_id < instruments.size(); ++instrument_id) {
@@ -65,12 +82,16 @@ std::int64_t FeedHistory::get_age_origin_ns(std::uint64_t feed_count, std::int64
     // An update arrives at its scheduled time, however late the feeder gets to it.
     return feed_count < schedule_.get_update_count() ? make_cursor(feed_count).get_time_ns() : kNoEndNs;
   }
-  const auto next_update = std::partition_point(sends_.begin(), sends_.end(),
-                                                [&](const SendGroup& group) { return group.feed_count <= feed_count; });
-  const auto next_send = std::partition_point(sends_.begin(), sends_.end(),
-                                              [&](const SendGroup& group) { return group.begin_time_ns <= time_ns; });
-  std::int64_t origin_ns = next_update != sends_.end() ? next_update->end_time_ns : kNoEndNs;
-  if (next_send != sends_.begin()) origin_ns = std::min(origin_ns, std::prev(next_send)->end_time_ns);
+  std::int64_t origin_ns = kNoEndNs;
+  std::optional<std::int64_t> last_send_ns;
+  for (const auto& [line_index, sends] : sends_by_line_) {
+    const auto next_update = std::ranges::upper_bound(sends, feed_count, {}, &SendGroup::feed_count);
+    const auto next_send = std::ranges::upper_bound(sends, time_ns, {}, &SendGroup::begin_time_ns);
+    if (next_update != sends.end()) origin_ns = std::min(origin_ns, next_update->end_time_ns);
+    if (next_send != sends.begin())
+      last_send_ns = std::max(last_send_ns.value_or(0), std::prev(next_send)->end_time_ns);
+  }
+  origin_ns = std::min(origin_ns, last_send_ns.value_or(kNoEndNs));
   return origin_ns == kNoEndNs ? kNoEndNs : origin_ns + feed_delay_ns_;
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 #include <string_view>
 #include <unordered_map>
@@ -10,6 +11,7 @@
 #include "scenario/checker/run_description.hpp"
 #include "scenario/records/feed_schedule.hpp"
 #include "scenario/records/record_file.hpp"
+#include "scenario/records/time_samples.hpp"
 
 namespace furlong::scenario {
 
@@ -35,6 +37,15 @@ class FeedHistory {
   // if the feed was silent, of its last message. kNoEndNs if neither is known.
   [[nodiscard]] std::int64_t get_age_origin_ns(std::uint64_t feed_count, std::int64_t time_ns) const noexcept;
 
+  // When the send of the first copy began. Empty without a UDP feed.
+  [[nodiscard]] std::span<const std::int64_t> get_send_times_ns() const noexcept { return send_times_.get_times_ns(); }
+  // When the first copy arrived at a publisher's host. Without complete taps these are the send times, which are
+  // earlier.
+  [[nodiscard]] std::span<const std::int64_t> get_arrival_times_ns() const noexcept {
+    return arrival_times_ ? arrival_times_->get_times_ns() : get_send_times_ns();
+  }
+  [[nodiscard]] bool has_arrival_times() const noexcept { return arrival_times_.has_value(); }
+
  private:
   std::deque<RecordFile<FeederHeader>> feeders_;
   const FeederHeader& header_;
@@ -42,7 +53,9 @@ class FeedHistory {
   FeedSchedule schedule_;
   std::int64_t feed_delay_ns_;
   bool allows_feed_gaps_;
-  std::vector<SendGroup> sends_;
+  std::map<std::uint64_t, std::vector<SendGroup>> sends_by_line_;
+  TimeSamples send_times_;
+  std::optional<TimeSamples> arrival_times_;
   std::unordered_map<std::string_view, std::uint32_t> instrument_ids_;
 };
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "scenario/records/time_samples.hpp"
+#include "scenario/checker/sampled_latency.hpp"
 
 namespace furlong::scenario {
 namespace {
@@ -37,42 +37,50 @@ void add_latency_group(const std::string& name, const std::vector<Histogram>& re
   histograms[name] = describe_histogram(total);
 }
 
-// From the start of the feeder's first send, which precedes the arrival at any publisher's host.
-Histogram measure_arrival_latency(const ReaderHistory& reader, const FeedHistory& feed) {
-  const std::span delivery_times_ns = find_time_samples(reader.file.get_records());
-  const std::span send_times_ns = find_time_samples(feed.get_feeders().front().get_records());
-  Histogram histogram;
-  for (std::size_t index = 0; index < std::min(delivery_times_ns.size(), send_times_ns.size()); ++index) {
-    if (delivery_times_ns[index] == 0 || send_times_ns[index] == 0) continue;
-    histogram.record(delivery_times_ns[index] - send_times_ns[index]);
+// The histograms of several readers, over all updates and over those of bursts.
+struct LatencyGroup {
+  std::vector<Histogram> totals;
+  std::vector<Histogram> bursts;
+
+  // `latencies` is indexed by kBurstBit.
+  void add_reader(const std::array<Histogram, 2>& latencies) {
+    Histogram total = latencies[0];
+    total.add(latencies[1]);
+    if (total.get_count() != 0) totals.push_back(total);
+    if (latencies[kBurstBit].get_count() != 0) bursts.push_back(latencies[kBurstBit]);
   }
-  return histogram;
-}
+
+  void add_to_report(const std::string& name, Json& report, Json& histograms) const {
+    add_latency_group(name, totals, report, histograms);
+    add_latency_group(name + "_burst", bursts, report, histograms);
+  }
+};
 
 void add_latency_figures(const CheckedRun& checked, Json& report, Json& histograms) {
   if (checked.feed.get_header().mode == FeederMode::kApiUnpaced) return;
   std::uint64_t late_fresh_count = 0;
   std::uint64_t delivered_count = 0;
   for (const bool is_remote : {false, true}) {
-    std::vector<Histogram> totals;
-    std::vector<Histogram> bursts;
-    std::vector<Histogram> from_arrival;
+    LatencyGroup from_schedule;
+    LatencyGroup from_arrival;
+    LatencyGroup from_send;
     std::vector<Histogram> added_ages;
     for (const auto& [history, timing] : checked.readers) {
       const ReaderHeader& header = history->get_header();
       if (history->description.is_targeted || (header.is_remote != 0) != is_remote) continue;
       late_fresh_count += header.late_fresh_count;
       delivered_count += header.latencies[0].get_count() + header.latencies[1].get_count();
-      if (const Histogram total = timing.get_total_latency(); total.get_count() != 0) totals.push_back(total);
-      if (timing.latencies[kBurstBit].get_count() != 0) bursts.push_back(timing.latencies[kBurstBit]);
-      const Histogram arrival = measure_arrival_latency(*history, checked.feed);
-      if (arrival.get_count() != 0) from_arrival.push_back(arrival);
+      from_schedule.add_reader(timing.latencies);
+      from_arrival.add_reader(measure_sampled_latency(*history, checked.feed, checked.feed.get_arrival_times_ns()));
+      if (checked.feed.has_arrival_times()) {
+        from_send.add_reader(measure_sampled_latency(*history, checked.feed, checked.feed.get_send_times_ns()));
+      }
       if (header.added_age.get_count() != 0) added_ages.push_back(header.added_age);
     }
     const std::string name = is_remote ? "remote" : "local";
-    add_latency_group(name, totals, report, histograms);
-    add_latency_group(name + "_burst", bursts, report, histograms);
-    add_latency_group(name + "_arrival", from_arrival, report, histograms);
+    from_schedule.add_to_report(name, report, histograms);
+    from_arrival.add_to_report(name + "_arrival", report, histograms);
+    from_send.add_to_report(name + "_send", report, histograms);
     add_latency_group(name + "_added_age", added_ages, report, histograms);
   }
   if (delivered_count == 0) return;

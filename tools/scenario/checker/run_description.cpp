@@ -58,6 +58,7 @@ RunDescription parse_run(const json& object, const std::filesystem::path& direct
                      .checks_epoch_stability = object.value("checks_epoch_stability", true),
                      .complete_feed_since_ns = find_value<std::int64_t>(object, "complete_feed_since_ns")};
   for (const json& path : object.at("feeders")) run.feeder_record_paths.push_back(resolve_path(path));
+  for (const json& path : get_list(object, "taps")) run.tap_record_paths.push_back(resolve_path(path));
   for (const json& reader : object.at("readers")) {
     run.readers.push_back({reader.at("name"), reader.value("host", ""), resolve_path(reader.at("record")),
                            reader.value("is_targeted", false), reader.value("is_killed", false)});

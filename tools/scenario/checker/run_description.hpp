@@ -58,6 +58,7 @@ struct RunDescription {
   bool checks_epoch_stability = true;
   // From this time to the end, one publisher ran and got the whole feed.
   std::optional<std::int64_t> complete_feed_since_ns;
+  std::vector<std::string> tap_record_paths;  // One for each publisher's host, or none.
   std::vector<ReaderDescription> readers;
   std::vector<Fault> faults;
   std::vector<PublisherInterval> publisher_intervals;

@@ -2,11 +2,11 @@
 
 #include <arpa/inet.h>
 
-#include <charconv>
 #include <stdexcept>
 
 #include "feed/live/feed_sender.hpp"
 #include "furlong/publisher.hpp"
+#include "scenario/records/process.hpp"
 
 namespace furlong::scenario {
 namespace {
@@ -54,16 +54,6 @@ std::uint32_t parse_address(const std::string& text) {
   return ntohl(address.s_addr);
 }
 
-Endpoint parse_endpoint(const std::string& text) {
-  const std::size_t separator_index = text.find(':');
-  Endpoint endpoint{parse_address(text.substr(0, separator_index))};
-  const char* const end = text.data() + text.size();
-  if (std::from_chars(text.data() + (separator_index + 1), end, endpoint.port).ptr != end || endpoint.port == 0) {
-    throw std::runtime_error("--udp must be ADDRESS:PORT: udp=" + text);
-  }
-  return endpoint;
-}
-
 }  // namespace
 
 std::unique_ptr<FeedSink> make_publisher_sink(const std::string& config_path, const std::string& host) {
@@ -75,7 +65,10 @@ std::unique_ptr<FeedSink> make_udp_sink(const UdpSinkOptions& options, std::int6
                                    .source_address = parse_address(options.source_address),
                                    .mtu = options.mtu,
                                    .send_buffer_bytes = 16 << 20};
-  for (const std::string& text : options.destinations) sender_options.destinations.push_back(parse_endpoint(text));
+  for (const std::string& text : options.destinations) {
+    const sockaddr_in endpoint = parse_endpoint(text);
+    sender_options.destinations.push_back({ntohl(endpoint.sin_addr.s_addr), ntohs(endpoint.sin_port)});
+  }
   return std::make_unique<UdpSink>(sender_options, max_age_ns);
 }
 

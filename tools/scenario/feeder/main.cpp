@@ -21,6 +21,7 @@ struct CommandOptions {
   std::vector<std::uint64_t> update_indexes;
   std::int64_t clock_offset_ns = 0;
   std::int64_t max_age_ns = kMillisecondNs;
+  std::optional<std::uint64_t> line_index;
   int cpu = -1;
   bool is_unpaced = false;
   bool should_describe = false;
@@ -48,6 +49,7 @@ void add_options(CLI::App& app, CommandOptions& options) {
   app.add_option("--udp", options.udp.destinations, "Sends the live feed to ADDRESS:PORT")
       ->excludes(config)
       ->needs(stream);
+  app.add_option("--line-index", options.line_index, "This feeder sends one line, and others send the rest");
   app.add_option("--source-address", options.udp.source_address, "The live feed's source address");
   app.add_option("--mtu", options.udp.mtu, "The live feed's MTU");
   app.add_option("--max-age-ns", options.max_age_ns, "The stream's max_age")->check(CLI::PositiveNumber);
@@ -83,6 +85,7 @@ void run_feeder(const FeedSchedule& schedule, CommandOptions& options) {
   RecordWriter<FeederHeader> records(options.record_path,
                                      {.clock_offset_ns = options.clock_offset_ns,
                                       .mode = is_udp ? FeederMode::kUdp : api_mode,
+                                      .line_index = options.line_index.value_or(0),
                                       .trace_options = options.trace},
                                      kReservedRecordSize);
   const std::unique_ptr<FeedSink> sink =

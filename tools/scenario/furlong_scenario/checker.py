@@ -8,7 +8,7 @@ from .cluster import Cluster
 from .injector import FAILOVER_LIMIT_NS, FaultEvent
 from .report import Report, add_violation
 from .system import MILLISECOND_NS, SECOND_NS, ScenarioError, get_time_ns
-from .topology import FEED_HOST, get_max_age_ns, get_takeover_timeout_ns
+from .topology import get_max_age_ns, get_takeover_timeout_ns
 
 MIN_STALL_FREE_TIMEOUT_NS = 50 * MILLISECOND_NS
 RESUME_TIME_NS = 5 * MILLISECOND_NS  # After a pause, until a publisher's full socket accepts the feed again.
@@ -55,7 +55,7 @@ def find_complete_feed_time_ns(cluster: Cluster, events: Sequence[FaultEvent]) -
         return None
     times_ns = []
     for plan in cluster.topology.list_processes("publisher"):
-        names = {plan.name, plan.host_name, f"{FEED_HOST}/feeder"}
+        names = {plan.name, plan.host_name, *(feeder.name for feeder in cluster.topology.list_processes("feeder"))}
         own_events = [event for event in events if event.kind in ("feed_gap", "overload") or names & {*event.targets}]
         end_times_ns = [
             event.end_ns + (RESUME_TIME_NS if event.kind == "pause" else SECOND_NS)
@@ -91,6 +91,7 @@ def describe_run(cluster: Cluster, events: Sequence[FaultEvent]) -> Report:
             for incarnation in feeder.incarnations
             if incarnation.record_path.exists()
         ],
+        "taps": [tap.incarnations[0].record_path.name for tap in cluster.taps],
         "max_age_ns": get_max_age_ns(cluster.scenario),
         "feed_delay_ns": max(
             (series.delay_ns for series in feed_series if series.kind in ("delay", "reorder")), default=0

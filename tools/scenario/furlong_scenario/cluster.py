@@ -11,7 +11,7 @@ from typing import Any
 
 import tomli_w
 
-from .hosts import connect_hosts, create_host
+from .hosts import Host, connect_hosts, create_host
 from .link_faults import FEED_PORT_OFFSETS
 from .placement import Placement, place_processes
 from .processes import Incarnation, Process, Word
@@ -24,6 +24,7 @@ STREAM = "scenario"
 DEFAULT_BASE_PORT = 14_600
 MAX_CLOCK_OFFSET_NS = 1000 * SECOND_NS
 NOISE_FLOOR_DURATION_NS = 500 * MILLISECOND_NS
+FEED_GROUPS = ("239.255.71.1", "239.255.71.2")
 
 
 @dataclass(frozen=True)
@@ -45,6 +46,10 @@ def choose_symbols(reader: ReaderGroup, symbols: list[str], generator: random.Ra
     return generator.sample(symbols, min(count, len(symbols)))
 
 
+def make_recording_options(host: Host, incarnation: Incarnation) -> list[str]:
+    return [f"--record={incarnation.record_path}", f"--clock-offset-ns={host.clock_offset_ns}"]
+
+
 class Cluster:
     def __init__(self, scenario: Scenario, topology: Topology, trace: Trace, options: RunOptions, directory: Path):
         self.scenario = scenario
@@ -57,7 +62,10 @@ class Cluster:
         self.crashes: list[str] = []
         self.base_port: int = scenario.cluster.get("network", {}).get("base_port", DEFAULT_BASE_PORT)
         self.placements = defaultdict(Placement, place_processes(topology) if options.is_pinned else {})
-        self.is_udp_feed = scenario.workload.input == "udp"
+        self.is_udp_feed = scenario.workload.input != "api"
+        self.is_multicast_feed = scenario.workload.input == "multicast"
+        addresses = FEED_GROUPS if self.is_multicast_feed else ("0.0.0.0", "0.0.0.0")
+        self.lines = [f"{address}:{self.base_port + offset}" for address, offset in zip(addresses, FEED_PORT_OFFSETS)]
 
         generator = random.Random(f"{scenario.seed} clocks")
         self.hosts = {
@@ -80,6 +88,11 @@ class Cluster:
         self.readers = [self.processes[plan.name] for plan in topology.list_processes("reader")]
         self.feeders = [
             self.processes[plan.name] for plan in topology.list_processes("feeder" if self.is_udp_feed else "publisher")
+        ]
+        self.taps = [
+            Process(f"{name}/tap", directory, partial(self.make_tap_command, name), self.record_crash)
+            for name in topology.list_hosts("publisher")
+            if self.is_multicast_feed
         ]
 
     def get_program(self, name: str) -> str:
@@ -107,7 +120,7 @@ class Cluster:
         config.setdefault("max_instruments", max(1 << 17, self.trace.max_instrument_id + 1))
         config.setdefault("metrics", {"base_port": 0})
         if self.is_udp_feed:
-            line_a, line_b = (f"0.0.0.0:{self.base_port + offset}" for offset in FEED_PORT_OFFSETS)
+            line_a, line_b = self.lines
             config.setdefault("feed", {}).update(
                 source="udp", line_a=line_a, line_b=line_b, sender_addresses=[self.hosts[FEED_HOST].address]
             )
@@ -116,7 +129,7 @@ class Cluster:
 
     def make_command(self, plan: ProcessPlan, incarnation: Incarnation) -> list[str]:
         host = self.hosts[plan.host_name]
-        recording = [f"--record={incarnation.record_path}", f"--clock-offset-ns={host.clock_offset_ns}"]
+        recording = make_recording_options(host, incarnation)
         if plan.role == "reader":
             command = [*self.make_reader_command(plan, incarnation), *recording]
         elif plan.role == "feeder" or (plan.role == "publisher" and not self.is_udp_feed):
@@ -124,6 +137,11 @@ class Cluster:
         else:
             command = [self.get_program("furlong"), plan.role, str(self.config_path), f"--host={plan.host_name}"]
         return host.wrap_command(command)
+
+    def make_tap_command(self, host_name: str, incarnation: Incarnation) -> list[str]:
+        host = self.hosts[host_name]
+        command = [self.get_program("furlong_scenario_tap"), *(f"--line={line}" for line in self.lines)]
+        return host.wrap_command(command + make_recording_options(host, incarnation))
 
     def make_feeder_command(self, plan: ProcessPlan) -> list[str]:
         command = [self.get_program("furlong_scenario_feeder"), *self.trace.feeder_options]
@@ -139,6 +157,9 @@ class Cluster:
             f"--source-address={self.hosts[FEED_HOST].address}",
             f"--max-age-ns={get_max_age_ns(self.scenario)}",
         ]
+        if self.is_multicast_feed:
+            line_index = self.topology.list_processes("feeder").index(plan)
+            return [*command, f"--line-index={line_index}", f"--udp={self.lines[line_index]}"]
         return command + [
             f"--udp={self.hosts[name].address}:{self.base_port + offset}"
             for offset in FEED_PORT_OFFSETS
@@ -158,7 +179,7 @@ class Cluster:
             command += [f"--cpu={cpu}", f"--noise-floor-ns={NOISE_FLOOR_DURATION_NS}"]
         if plan.host_name != self.local_host:
             command.append("--remote")
-        if self.is_udp_feed and plan.reader.wait == "spin":
+        if self.is_multicast_feed or (self.is_udp_feed and plan.reader.wait == "spin"):
             command.append("--sample-delivery-times")
         command += [f"--sleep-interval-ns={plan.reader.sleep_interval_ns}", f"--max-lag-ns={plan.reader.max_lag_ns}"]
         if plan.reader.replay_until_lapped:

@@ -50,7 +50,7 @@ async def start_processes(cluster: Cluster, faults: Sequence[Fault]) -> None:
     for fault in faults:
         for name in fault.targets if fault.series.kind == "start_late" else ():
             cluster.processes[name].hold_count += 1
-    for process in sorted(cluster.processes.values(), key=lambda process: "/reader" in process.name):
+    for process in sorted([*cluster.taps, *cluster.processes.values()], key=lambda process: "/reader" in process.name):
         process.start()
     pending = await wait_until_each(
         cluster, cluster.feeders, lambda feeder: feeder.read_word(Word.STATE) == FEEDER_READY, START_TIMEOUT_NS
@@ -132,7 +132,7 @@ async def run_workload(cluster: Cluster, faults: Sequence[Fault]) -> tuple[Injec
     byte_counts = link_faults.read_byte_counts()
     await stop_processes(cluster, cluster.readers)
     measurements = measure_processes(cluster, first_usage, last_usage) | measure_network(cluster, byte_counts)
-    await stop_processes(cluster, list(cluster.processes.values()))
+    await stop_processes(cluster, [*cluster.taps, *cluster.processes.values()])
     return injector, measurements
 
 

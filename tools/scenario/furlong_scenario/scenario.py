@@ -90,7 +90,7 @@ class Workload(Model):
     speed: float = Field(1, gt=0, le=1e9)
     fit_feed: StrictBool = False
     refresh_cycle_ns: int = 0
-    input: Literal["api", "udp"] = "api"
+    input: Literal["api", "udp", "multicast"] = "api"
     unpaced: StrictBool = False
 
 

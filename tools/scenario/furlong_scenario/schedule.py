@@ -59,8 +59,8 @@ def check_faults(scenario: Scenario, topology: Topology) -> None:
                 f"faults[{index}].at: {series.at_ns} ns is not below workload.duration, "
                 f"{scenario.workload.duration_ns} ns"
             )
-        if "feed" in series.traffic and scenario.workload.input != "udp":
-            raise ScenarioError(f'faults[{index}].traffic: "feed" requires workload.input = "udp"')
+        if "feed" in series.traffic and scenario.workload.input == "api":
+            raise ScenarioError(f'faults[{index}].traffic: "feed" requires workload.input = "udp" or "multicast"')
         if series.at_update is not None and scenario.workload.unpaced:
             raise ScenarioError(f"faults[{index}].at_update: an unpaced workload has no schedule; use the key at")
         if series.update_delay_ns and any("/reader" not in name for name in match_names(series.processes, candidates)):

@@ -13,7 +13,8 @@ SUMMARY_KEYS = """
     host_count reader_count published_count published_rate burst_rate max_rate fault_count gap_count snapshot_count
     local_p50_ns local_p999_ns local_worst_p999_ns local_burst_p999_ns
     remote_p50_ns remote_p999_ns remote_worst_p999_ns remote_burst_p999_ns noise_floor_p999_ns
-    local_arrival_p50_ns local_arrival_p999_ns remote_arrival_p50_ns remote_arrival_p999_ns
+    local_arrival_p50_ns local_arrival_p999_ns local_arrival_worst_p999_ns
+    remote_arrival_p50_ns remote_arrival_p999_ns remote_arrival_worst_p999_ns
     remote_added_age_p50_ns min_live_fraction max_stale_count undelivered_update_count
     max_fresh_age_ns max_age_ns late_fresh_fraction recovery_p50_ns recovery_max_ns blind_reader_seconds
     publisher_rate_ratio publisher_latency_ratio publisher_control_latency_ratio publisher_unpaced_rate_ratio
@@ -27,8 +28,8 @@ HISTOGRAM_TITLES = {
     "local_burst": "Latency on the publisher's host, in bursts",
     "remote": "Latency on other hosts",
     "remote_burst": "Latency on other hosts, in bursts",
-    "local_arrival": "Latency on the publisher's host, from the feed's send",
-    "remote_arrival": "Latency on other hosts, from the feed's send",
+    "local_arrival": "Latency on the publisher's host, from the feed's arrival",
+    "remote_arrival": "Latency on other hosts, from the feed's arrival",
     "publisher": "Scheduled time to the publisher's commit",
     "feeder": "Scheduled time to the end of the feed's send",
     "noise_floor": "Delay in an empty spin loop",

@@ -8,6 +8,7 @@ from .scenario import MAX_HOST_COUNT, HostGroup, ReaderGroup, Scenario, parse_du
 from .system import MILLISECOND_NS, ScenarioError
 
 FEED_HOST = "feed"
+FEEDER_NAMES: dict[str, list[str]] = {"api": [], "udp": ["feeder"], "multicast": ["feeder-a", "feeder-b"]}  # By input.
 UNPINNED_CORE_COUNT = 2  # For the runner, the kernel and every sleeping process.
 SCALED_RATE_PER_CORE = 100_000
 SCALED_MAX_AGE_NS = 50 * MILLISECOND_NS
@@ -17,7 +18,7 @@ Role = Literal["publisher", "receiver", "recovery", "reader", "feeder"]
 
 @dataclass(frozen=True)
 class ProcessPlan:
-    name: str  # HOST/publisher, HOST/receiver, HOST/recovery, HOST/readerINDEX or feed/feeder.
+    name: str  # HOST/publisher, HOST/receiver, HOST/recovery, HOST/readerINDEX or feed/feeder*.
     host_name: str
     role: Role
     spinning_thread_count: int
@@ -76,9 +77,9 @@ def plan_topology(scenario: Scenario) -> Topology:
     processes = [
         process for name in hosts for process in plan_processes(name, hosts[name], is_server_spinning(name, hosts))
     ]
-    if scenario.workload.input == "udp":
-        is_spinning = any(group.idle == "spin" for group in scenario.hosts)
-        processes.append(ProcessPlan(f"{FEED_HOST}/feeder", FEED_HOST, "feeder", int(is_spinning)))
+    is_spinning = any(group.idle == "spin" for group in scenario.hosts)
+    for name in FEEDER_NAMES[scenario.workload.input]:
+        processes.append(ProcessPlan(f"{FEED_HOST}/{name}", FEED_HOST, "feeder", int(is_spinning)))
     topology = Topology(hosts, {process.name: process for process in processes})
     if not topology.list_hosts("publisher"):
         raise ScenarioError('hosts: at least one [[hosts]] table needs roles = ["publisher"]')

@@ -11,9 +11,10 @@
 // of the trace, which is the feed sequence of the last of them.
 namespace furlong::scenario {
 
-// "FLREAD" and "FLFEED", then a 16-bit format version.
+// "FLREAD", "FLFEED" and "FLTAPS", then a 16-bit format version.
 inline constexpr std::int64_t kReaderMagic = 0x0001'4441'4552'4C46;
 inline constexpr std::int64_t kFeederMagic = 0x0001'4445'4546'4C46;
+inline constexpr std::int64_t kTapMagic = 0x0001'5350'4154'4C46;
 
 // The feeder puts an update's scheduled time in source_time_ns, with this bit set if it belongs to a burst.
 inline constexpr std::int64_t kBurstBit = 1;
@@ -79,8 +80,8 @@ struct ContinuationRecord {
   DeliveryTotals totals;
 };
 
-// Followed by a time for every `stride`th feed count, from 0 on: when the feeder began to send that update, or when the
-// reader's callback got it. 0 if it did not.
+// Followed by a time for every `stride`th feed count, from 0 on: when the feeder began to send that update, when it
+// arrived at a tap's host, or when the reader's callback got it. 0 if it did not.
 struct TimeSamplesRecord {
   static constexpr RecordType kType = RecordType::kTimeSamples;
   std::uint64_t stride = 0;
@@ -239,6 +240,7 @@ struct FeederHeader {
   std::array<std::int64_t, 9> reserved_words{};
 
   FeederMode mode{};
+  std::uint64_t line_index = 0;  // Feeders of different lines run at the same time.
   TraceOptions trace_options;
   std::int64_t start_time_ns = 0;
   std::int64_t last_send_time_ns = 0;    // When the last send began.
@@ -246,6 +248,10 @@ struct FeederHeader {
   std::uint64_t discarded_count = 0;
   std::uint64_t burst_update_count = 0;
   std::int64_t burst_elapsed_ns = 0;
+};
+
+struct TapHeader {
+  std::int64_t magic = kTapMagic;
 };
 
 }  // namespace furlong::scenario
