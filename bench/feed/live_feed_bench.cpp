@@ -12,13 +12,14 @@
 #include <vector>
 
 #include "feed/feed_factory.hpp"
-#include "feed/live/feed_sender.hpp"
+#include "feed/live/line_sender.hpp"
 
 namespace furlong {
 namespace {
 
 constexpr std::uint32_t kFirstAddress = 0x7F00'4601;
 constexpr std::uint32_t kGroup = 0xEFFF'4664;
+constexpr std::int64_t kSessionStartNs = 1'700'000'000 * kSecondNs;
 constexpr std::int64_t kDurationNs = 3 * kSecondNs;
 
 std::uint64_t extend_digest(std::uint64_t digest, std::span<const Update> updates) {
@@ -66,7 +67,7 @@ bool run_benchmark(double rate, std::uint32_t receiver_count, bool is_multicast)
                         .line_a = {is_multicast ? kGroup : 0, 24'710},
                         .line_b = {is_multicast ? kGroup : 0, 24'711},
                         .sender_addresses = {kFirstAddress}};
-  FeedSender sender(make_sender_options(feed, cluster));
+  LineSender sender(make_sender_options(feed, cluster));
   const std::int64_t start_time_ns = get_time_ns() + 200 * kMillisecondNs;
   PacedSource source(make_trace(feed, cluster.max_instruments, TraceUse::kReplay),
                      {.start_time_ns = start_time_ns, .max_message_size = sender.get_batch_size()});
@@ -82,7 +83,8 @@ bool run_benchmark(double rate, std::uint32_t receiver_count, bool is_multicast)
   while (!source.is_finished()) {
     const FeedBatch* message = source.poll(get_time_ns());
     if (message == nullptr) continue;
-    sender.send(*message);
+    sender.send(
+        {kSessionStartNs, message->first_sequence, kSessionStartNs + message->arrival_time_ns, 0, message->updates});
     digest = extend_digest(digest, message->updates);
   }
   const std::uint64_t sent_count = source.get_next_sequence() - 1;

@@ -10,13 +10,14 @@ from pathlib import Path
 from furlong_scenario.system import SECOND_NS, get_time_ns, get_wall_clock_offset_ns
 
 from .cluster import Cluster
-from .episodes import NON_LETHAL_KINDS, PUBLISHER_TIMEOUT_NS, EpisodeRunner
+from .episodes import NON_LETHAL_KINDS, EpisodeRunner
 from .faults import Episode
 from .operator_faults import OperatorFaultFactory
 from .plan import FEEDER_NAME, RECORDER_NAME, Plan
 from .rules import MIN_RESOURCE_SPAN_NS, Violation, get_settle_time_ns
 
 SETTLE_MARGIN_NS = SECOND_NS // 10
+START_TIMEOUT_NS = 10 * SECOND_NS
 
 
 class Driver:
@@ -57,7 +58,7 @@ class Driver:
         for name in self.factory.random.sample([*names, FEEDER_NAME], len(names) + 1):
             self.cluster.start_process(name)
         self.cluster.wait_for_interpreters()
-        self.cluster.wait_for_publishers(PUBLISHER_TIMEOUT_NS)
+        self.cluster.wait_for_publishers(START_TIMEOUT_NS)
         episode.end_ns = get_time_ns() + SECOND_NS  # The feeder starts with a second of heartbeats.
         self.finish_episode(episode)
 

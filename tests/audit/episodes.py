@@ -17,7 +17,6 @@ NON_LETHAL_KINDS = [kind for kind in EPISODE_KINDS if kind == "kill_readers" or 
     ("kill", "wipe", "reboot", "terminate", "restart", "repeat", "rolling", "degraded"))]
 DEGRADED_KINDS = ["kill_active", "wipe_active", "reboot_active", "pause_active", "hand_over", "kill_receiver",
                   "wipe_receiver", "cut_off_receiver", "shared_outage", "kill_standby", "kill_both_publishers"]
-PUBLISHER_TIMEOUT_NS = 10 * SECOND_NS
 
 
 class EpisodeRunner:
@@ -29,7 +28,8 @@ class EpisodeRunner:
 
     def find_publishers(self) -> bool:
         """Waits for an active publisher and a ready standby, and tells the factory which is which."""
-        host_names = self.cluster.wait_for_publishers(PUBLISHER_TIMEOUT_NS)
+        timeout_ns = self.profile.recovery_deadline_ns + self.profile.get_refresh_cycle_ns()
+        host_names = self.cluster.wait_for_publishers(timeout_ns)
         if host_names:
             self.factory.active, self.factory.standby = map(self.factory.plan.find_host, host_names)
         return bool(host_names)
@@ -49,6 +49,8 @@ class EpisodeRunner:
             time.sleep(max(0.0, origin_s + time_s - time.monotonic()))
             start_ns = start_ns or get_time_ns()
             action()
+        for fault in faults:
+            fault.repair()
         self.cluster.wait_for_interpreters()
         return start_ns, get_time_ns()
 

@@ -36,6 +36,7 @@ class Fault:
     start: Callable[[], object]
     end: Callable[[], object] = lambda: None
     duration_s: float | None = None  # None: random.
+    repair: Callable[[], object] = lambda: None  # What an operator does once all overlapping faults have ended.
 
 
 class FaultFactory:

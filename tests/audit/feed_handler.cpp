@@ -39,7 +39,7 @@ class LineReader {
   }
 
   // Null if the line has no valid datagram. The result stays the same until release_message.
-  const FurlongFeedMessage* peek_message() {
+  const FurlongFeedBatch* peek_message() {
     while (!has_message_) {
       const std::int64_t now_ns = furlong::get_time_ns();
       const ssize_t size = recv(descriptor_, &datagram_, sizeof datagram_, 0);
@@ -50,7 +50,8 @@ class LineReader {
       const DatagramHeader& header = datagram_.header;
       has_message_ = static_cast<std::size_t>(size) == sizeof header + header.update_count * sizeof(FurlongUpdate) &&
                      header.checksum == compute_checksum(&datagram_, size);
-      message_ = {header.session_id, header.sequence, empty_time_ns_, datagram_.updates.data(), header.update_count};
+      message_ = {header.session_start_ns, header.sequence,          header.feed_time_ns,
+                  empty_time_ns_,          datagram_.updates.data(), header.update_count};
     }
     return &message_;
   }
@@ -60,13 +61,13 @@ class LineReader {
  private:
   struct Datagram {
     DatagramHeader header;
-    std::array<FurlongUpdate, 36> updates;
+    std::array<FurlongUpdate, kMaxDatagramUpdateCount> updates;
   };
 
   int descriptor_;  // Closed at the exit of the process.
   std::int64_t empty_time_ns_ = furlong::get_time_ns();
   Datagram datagram_{};
-  FurlongFeedMessage message_{};
+  FurlongFeedBatch message_{};
   bool has_message_ = false;
 };
 
@@ -106,10 +107,10 @@ class FeedHandler {
     }
   }
 
-  [[nodiscard]] bool must_hold(const FurlongFeedMessage& message, LineReader& other_line) const {
-    if (message.first_sequence <= (message.session_id == session_id_ ? next_sequence_ : 1)) return false;
+  [[nodiscard]] bool must_hold(const FurlongFeedBatch& message, LineReader& other_line) const {
+    if (message.first_sequence <= (message.session_start_ns == session_start_ns_ ? next_sequence_ : 1)) return false;
     const std::int64_t now_ns = furlong::get_time_ns();
-    const FurlongFeedMessage* other = other_line.peek_message();
+    const FurlongFeedBatch* other = other_line.peek_message();
     return other != nullptr ? other->first_sequence < message.first_sequence
                             : now_ns - message.arrival_time_ns < kHoldTimeoutNs;
   }
@@ -117,7 +118,7 @@ class FeedHandler {
   void publish_next_messages() {
     bool has_published = false;
     for (std::size_t index = 0; index < lines_.size(); ++index) {
-      const FurlongFeedMessage* message = lines_[index].peek_message();
+      const FurlongFeedBatch* message = lines_[index].peek_message();
       if (message == nullptr || must_hold(*message, lines_[1 - index])) continue;
       publish_message(*message);
       lines_[index].release_message();
@@ -128,21 +129,21 @@ class FeedHandler {
     }
   }
 
-  void publish_message(FurlongFeedMessage message) {
+  void publish_message(FurlongFeedBatch message) {
     const std::uint64_t end_sequence = message.first_sequence + message.update_count;
-    const bool is_restart = message.session_id != session_id_ || message.first_sequence == 1;
+    const bool is_restart = message.session_start_ns != session_start_ns_ || message.first_sequence == 1;
     next_sequence_ = is_restart ? end_sequence : std::max(next_sequence_, end_sequence);
-    session_id_ = message.session_id;
+    session_start_ns_ = message.session_start_ns;
     if (message.arrival_time_ns < wrong_clock_end_ns_) {
-      message.arrival_time_ns = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+      message.arrival_time_ns = read_wall_clock_ns();
     }
-    furlong_publisher_publish_message(publisher_.get(), &message);  // A careless handler ignores the result.
+    furlong_publisher_publish_feed_batch(publisher_.get(), &message);  // A careless handler ignores the result.
   }
 
   std::unique_ptr<FurlongPublisher, decltype(&furlong_publisher_close)> publisher_;
   std::array<LineReader, 2> lines_;
   bool is_sleeping_;
-  std::uint64_t session_id_ = 0;
+  std::int64_t session_start_ns_ = 0;
   std::uint64_t next_sequence_ = 1;
   std::int64_t wrong_clock_end_ns_ = 0;
 };

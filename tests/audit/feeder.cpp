@@ -18,8 +18,9 @@
 namespace audit {
 namespace {
 
-constexpr std::size_t kMaxMessageUpdates = 1400;                       // One send has at most 64 datagrams and 64 KiB.
-constexpr std::array<std::size_t, 2> kUpdatesPerDatagram{36, 31};      // The lines divide the updates differently.
+constexpr std::size_t kMaxMessageUpdates = 1400;  // One send has at most 64 datagrams and 64 KiB.
+constexpr std::array<std::size_t, 2> kUpdatesPerDatagram{kMaxDatagramUpdateCount,
+                                                         31};          // The lines divide the updates differently.
 constexpr std::int64_t kMaxLatenessNs = 20 * furlong::kMillisecondNs;  // Beyond it, the schedule is postponed.
 constexpr std::uint64_t kOmittedUpdateCount = 5000;
 
@@ -46,14 +47,16 @@ class Line {
   }
 
   // Without updates it sends a heartbeat.
-  void send_message(std::uint64_t session_id, std::uint64_t sequence, std::span<const furlong::Update> updates) {
+  void send_message(std::int64_t session_start_ns, std::uint64_t sequence, std::int64_t feed_time_ns,
+                    std::span<const furlong::Update> updates) {
     std::size_t size = 0;
     do {
       const auto part = updates.first(std::min(updates.size(), updates_per_datagram_));
       const DatagramHeader header{.update_count = static_cast<std::uint16_t>(part.size()),
                                   .stream_hash = stream_hash_,
-                                  .session_id = session_id,
-                                  .sequence = sequence};
+                                  .session_start_ns = session_start_ns,
+                                  .sequence = sequence,
+                                  .feed_time_ns = feed_time_ns};
       char* datagram = buffer_.data() + size;
       std::memcpy(datagram, &header, sizeof header);
       std::memcpy(datagram + sizeof header, part.data(), part.size_bytes());
@@ -114,7 +117,8 @@ void run_feeder(const Options& options) {
   FeedLog log(options.record_path, options.max_age_ns / 50);
   std::vector<furlong::Update> updates;
   updates.reserve(kMaxMessageUpdates);
-  std::uint64_t session_id = 1;
+  std::int64_t session_start_ns = read_wall_clock_ns();
+  std::int64_t feed_time_ns = session_start_ns;
   std::uint64_t sequence = 1;
   std::uint64_t sent_count = 0;
   const std::int64_t first_start_ns = furlong::get_time_ns() + furlong::kSecondNs;  // Heartbeats come first.
@@ -126,22 +130,24 @@ void run_feeder(const Options& options) {
       if (options.is_sleeping) std::this_thread::sleep_for(std::chrono::nanoseconds(next_send_ns - now_ns));
       continue;
     }
+    feed_time_ns = std::max(feed_time_ns, read_wall_clock_ns());
     if (pending_signal == SIGUSR1) {
       sequence += kOmittedUpdateCount;
       pending_signal = 0;
     } else if (pending_signal == SIGUSR2) {
-      ++session_id;
+      session_start_ns = ++feed_time_ns;
       sequence = 1;
       start_ns = now_ns;
       pending_signal = 0;
     }
     start_ns = std::max(start_ns, now_ns - model.get_scheduled_time_ns(sequence) - kMaxLatenessNs);
+    const auto session_id = static_cast<std::uint64_t>(session_start_ns);
     updates.clear();
     while (updates.size() < kMaxMessageUpdates &&
            start_ns + model.get_scheduled_time_ns(sequence + updates.size()) <= now_ns) {
       updates.push_back(model.make_update(session_id, sequence + updates.size()));
     }
-    for (Line& line : lines) line.send_message(session_id, sequence, updates);
+    for (Line& line : lines) line.send_message(session_start_ns, sequence, feed_time_ns, updates);
     log.add_message({session_id, updates.empty() ? sequence : sequence + 1, furlong::get_time_ns()});
     sequence += updates.size();
     sent_count += updates.size();

@@ -8,6 +8,7 @@
 #include <xxhash.h>
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <string>
 #include <system_error>
@@ -17,13 +18,20 @@ namespace audit {
 struct DatagramHeader {
   std::array<char, 4> magic{'F', 'U', 'R', 'F'};
   std::uint32_t checksum = 0;
-  std::uint16_t version = 1;
+  std::uint16_t version = 2;
   std::uint16_t update_count = 0;
   std::uint32_t stream_hash = 0;
-  std::uint64_t session_id = 0;
+  std::int64_t session_start_ns = 0;
   std::uint64_t sequence = 0;
+  std::int64_t feed_time_ns = 0;
 };
-static_assert(sizeof(DatagramHeader) == 32);
+static_assert(sizeof(DatagramHeader) == 40);
+
+inline constexpr std::size_t kMaxDatagramUpdateCount = 35;  // At an MTU of 1500.
+
+[[nodiscard]] inline std::int64_t read_wall_clock_ns() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
 
 [[nodiscard]] inline std::uint32_t compute_checksum(const void* datagram, std::size_t size) noexcept {
   return static_cast<std::uint32_t>(XXH3_64bits(static_cast<const char*>(datagram) + 8, size - 8));

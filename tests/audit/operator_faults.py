@@ -3,10 +3,13 @@
 import shutil
 import signal
 import subprocess
+import time
 from dataclasses import replace
 
+from furlong_scenario.system import SECOND_NS
+
 from .faults import Episode, Fault, FaultFactory
-from .mistakes.feed_mistakes import FEED_MISTAKE_KINDS, HARMLESS_MISTAKES, MAX_MISTAKE_DURATION_S
+from .mistakes.feed_mistakes import CONTRADICTING_MISTAKES, FEED_MISTAKE_KINDS, HARMLESS_MISTAKES, MAX_MISTAKE_DURATION_S
 from .mistakes.feeder import MISTAKE_SIGNALS
 from .plan import FEEDER_NAME, RECORDER_NAME, Host, Plan
 
@@ -119,6 +122,16 @@ class OperatorFaultFactory(FaultFactory):
         return Fault(episode, [host.get_writer_name()],
                      lambda: self.cluster.send_signal(host.get_writer_name(), signal.SIGUSR2), duration_s=0.3)
 
+    def reset_feed(self) -> None:
+        """Once, on either publisher's host. It is repeated only while it fails, as it does during a restart."""
+        host = self.random.choice([self.active, self.standby])
+        deadline_s = time.monotonic() + self.plan.profile.recovery_deadline_ns / SECOND_NS
+        while (result := self.cluster.run_furlong(host.name, "reset-feed")).returncode != 0:
+            if time.monotonic() > deadline_s:
+                self.unexpected_exits.append(f"reset-feed on {host.name} exit_status={result.returncode}")
+                return
+            time.sleep(0.05)
+
     def make_fault(self, kind: str) -> Fault:
         if kind not in FEED_MISTAKE_KINDS:
             return super().make_fault(kind)
@@ -126,7 +139,8 @@ class OperatorFaultFactory(FaultFactory):
         return Fault(Episode(kind) if kind in HARMLESS_MISTAKES else self.describe_outage(kind),
                      [FEEDER_NAME, *(["feed lines"] if "line" in kind else [])],
                      lambda: self.cluster.send_signal(FEEDER_NAME, MISTAKE_SIGNALS[kind]),
-                     duration_s=MAX_MISTAKE_DURATION_S)
+                     duration_s=MAX_MISTAKE_DURATION_S,
+                     repair=self.reset_feed if kind in CONTRADICTING_MISTAKES else lambda: None)
 
 
 FAULT_KINDS = [name.removeprefix("make_") for name in [*vars(FaultFactory), *vars(OperatorFaultFactory)]

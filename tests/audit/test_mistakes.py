@@ -5,7 +5,7 @@ import pytest
 from audit import rules
 from audit.plan import Plan
 
-FAULTS = ["restart_with_same_id", "swap_ids", "rename_symbol", "send_unknown_values", "use_wall_clock", "hand_over",
+FAULTS = ["restart_with_same_start", "swap_ids", "rename_symbol", "send_unknown_values", "use_wall_clock", "hand_over",
           "reload_wrong_file"]
 READER = "edge0.reader0"
 

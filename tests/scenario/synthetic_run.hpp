@@ -18,6 +18,7 @@
 namespace furlong::scenario {
 
 inline constexpr std::int64_t kStartNs = 1000 * kSecondNs;
+inline constexpr std::int64_t kSessionStartNs = 1'700'000'000 * kSecondNs;
 inline constexpr std::int64_t kSpacingNs = 10 * kMicrosecondNs;
 inline constexpr std::uint32_t kInstrumentCount = 4;
 inline constexpr std::uint64_t kUpdateCount = 1000;
@@ -119,7 +120,7 @@ class SyntheticReader {
   }
 
   void append_state(StateReason reason) {
-    StateRecord record{get_time(), reason, epoch, sequence, {kFeedSessionId, feed_count + 1}, totals};
+    StateRecord record{get_time(), reason, epoch, sequence, {kSessionStartNs, feed_count + 1}, totals};
     std::vector<std::uint8_t> tail{changed_bitmap};
     for (const std::uint32_t instrument_id : instrument_ids_) {
       const InstrumentState& state = states.at(instrument_id);
@@ -210,6 +211,7 @@ class SyntheticRun : public testing::Test {
   RecordWriter<FeederHeader> feeder{directory / "feeder",
                                     {.state = static_cast<std::int64_t>(FeederState::kFinished),
                                      .feed_count = kUpdateCount,
+                                     .session_start_ns = kSessionStartNs,
                                      .start_time_ns = kStartNs}};
   std::deque<SyntheticReader> readers;
   Json report;

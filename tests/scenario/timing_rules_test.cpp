@@ -172,6 +172,28 @@ TEST_F(TimingRules, MeasuresLiveFractionWithoutPausedTime) {
   EXPECT_DOUBLE_EQ(report["min_live_fraction"], 70.0 / 80);
 }
 
+TEST_F(TimingRules, CountsBlindTimeAfterFeederDiedBeforeItsFirstUpdate) {
+  ASSERT_EQ(feeder.get_header().last_update_time_ns, 0);
+  SyntheticReader& reader = add_live_reader();
+  report_status_at(reader, 1, Status::kBlind);
+  reader.time_ns = kStartNs + kSecondNs;
+  finish_and_check_run();
+  EXPECT_NEAR(report["min_live_fraction"].get<double>(), 0.1, 0.001);
+}
+
+TEST_F(TimingRules, HasNoLiveFractionWithoutRunningReader) {
+  report_status_at(add_reader(), 20, Status::kBlind);
+  check_run();
+  EXPECT_FALSE(report.contains("min_live_fraction"));
+  EXPECT_TRUE(report["readers"][0]["live_fraction"].is_null());
+}
+
+TEST_F(TimingRules, RejectsSnapshotOfOtherSession) {
+  add_live_reader();
+  ++feeder.get_header().session_start_ns;
+  EXPECT_EQ(finish_and_check_run(), Rules{"unpublished_position"});
+}
+
 TEST_F(TimingRules, MeasuresLatencyFromSendOfUdpFeed) {
   use_udp_feed({});
   append_times(feeder, 200, kStartNs);

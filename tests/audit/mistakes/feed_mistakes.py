@@ -4,17 +4,23 @@ import time
 from collections.abc import Iterator
 from typing import TypeVar
 
-from furlong_scenario.system import MILLISECOND_NS
+from furlong_scenario.system import MILLISECOND_NS, SECOND_NS
 
 from .market import DEFINITION, EVENT_FIELDS, QUOTE, REFRESH_FLAG, STATUS, Session, encode_datagram
-from .sender import FIRST_SESSION_ID, Sender
+from .sender import Sender
 
 MAX_INSTRUMENTS = 131_072  # The default.
 MAX_MISTAKE_DURATION_S = 1.0
 Variant = TypeVar("Variant")
 Steps = Iterator[float]
 # No reader may notice these.
-HARMLESS_MISTAKES = ["repeat_trade_as_refresh", "delay_line_b", "quote_id_above_limit"]
+HARMLESS_MISTAKES = ["repeat_trade_as_refresh", "delay_line_b", "quote_id_above_limit", "send_stray_session",
+                     "misnumber_heartbeats", "replay_capture"]
+# These give a sequence two meanings or return to an earlier session. Only `furlong reset-feed` ends their effect.
+CONTRADICTING_MISTAKES = ["restart_with_same_start", "restart_with_earlier_start", "restart_with_reused_start",
+                          "restart_with_same_opening", "restart_without_opening", "reuse_sequences",
+                          "start_second_sender_with_same_start", "restart_with_late_line_and_same_start",
+                          "misnumber_datagram"]
 
 
 class FeedMistakes:
@@ -24,7 +30,7 @@ class FeedMistakes:
         self.sender = sender
         self.market = sender.market
         self.random = sender.market.random
-        self.session_ids = [FIRST_SESSION_ID]
+        self.session_starts_ns = [self.session.start_ns]
 
     @property
     def session(self) -> Session:
@@ -38,25 +44,25 @@ class FeedMistakes:
     def choose_delay(self) -> float:
         return self.choose_variant([0, 0.005, 0.06, 0.3])
 
-    def make_higher_id(self) -> int:
-        return max(self.session_ids) + 10
+    def make_later_start(self) -> int:
+        return max(time.time_ns(), max(self.session_starts_ns) + 1)
 
-    def start_session(self, session_id: int, keeps_ids: bool = False, keeps_previous: bool = False) -> None:
-        session = Session(self.market, session_id)
+    def start_session(self, start_ns: int, keeps_ids: bool = False, keeps_previous: bool = False) -> None:
+        session = Session(self.market, start_ns)
         if keeps_ids:
             session.ids = dict(self.session.ids)
-        if session_id <= self.session.session_id:
-            # A publisher that never heard the earlier run could not tell its replay from a restart.
+        if start_ns <= self.session.start_ns:
+            # After a reset, a replay of the previous run would be another contradiction.
             self.sender.capture.clear()
-        self.session_ids.append(session_id)
+        self.session_starts_ns.append(start_ns)
         self.sender.sessions = [*(self.sender.sessions if keeps_previous else []), session]
         session.add_opening()
 
-    def restart_sender(self, session_id: int, keeps_ids: bool = False) -> Steps:
+    def restart_sender(self, start_ns: int, keeps_ids: bool = False) -> Steps:
         """The market moves while the sender is down."""
         self.session.is_muted = True
         yield self.choose_delay()
-        self.start_session(session_id, keeps_ids)
+        self.start_session(start_ns, keeps_ids)
 
     def change_all_fields(self, symbol: str) -> None:
         for field in EVENT_FIELDS:
@@ -70,9 +76,10 @@ class FeedMistakes:
         self.session.ids[new_symbol] = self.session.ids.pop(old_symbol)
         return new_symbol
 
-    def send_stray_datagram(self, session_id: int, sequence: int, updates: list[bytes]) -> None:
+    def send_stray_datagram(self, start_ns: int, sequence: int, updates: list[bytes]) -> None:
+        datagram = encode_datagram(start_ns, sequence, max(start_ns, self.session.advance_feed_time()), updates)
         for line_index in self.choose_variant([[0], [1], [0, 1]]):
-            self.sender.send_datagram(line_index, encode_datagram(session_id, sequence, updates))
+            self.sender.send_datagram(line_index, datagram)
 
     def play_capture(self) -> Steps:
         datagrams = list(self.sender.capture)[self.random.randrange(len(self.sender.capture)):][:240]
@@ -87,37 +94,37 @@ class FeedMistakes:
         yield 0
         self.session.is_muted = False
 
-    def run_restart_with_higher_id(self) -> Steps:
-        self.start_session(self.make_higher_id())
+    def run_restart_with_later_start(self) -> Steps:
+        self.start_session(self.make_later_start())
         yield 0
 
-    def run_restart_with_same_id(self) -> Steps:
-        yield from self.restart_sender(self.session.session_id)
+    def run_restart_with_same_start(self) -> Steps:
+        yield from self.restart_sender(self.session.start_ns)
 
-    def run_restart_with_lower_id(self) -> Steps:
-        yield from self.restart_sender(min(self.session_ids) - 10)
+    def run_restart_with_earlier_start(self) -> Steps:
+        yield from self.restart_sender(min(self.session_starts_ns) - SECOND_NS)
 
-    def run_restart_with_earlier_id(self) -> Steps:
-        yield from self.restart_sender(self.choose_variant(self.session_ids[-4:]))
+    def run_restart_with_reused_start(self) -> Steps:
+        yield from self.restart_sender(self.choose_variant(self.session_starts_ns[-4:]))
 
     def run_restart_with_same_opening(self) -> Steps:
         """A crash loop: the definitions at the start of each run are identical."""
         for _ in range(2):
-            yield from self.restart_sender(self.session.session_id, keeps_ids=True)
+            yield from self.restart_sender(self.session.start_ns, keeps_ids=True)
             yield 0.05
 
     def run_restart_without_opening(self) -> Steps:
-        """The restart under the same id is lost, and the feed returns below or above its previous sequence."""
-        self.start_session(self.make_higher_id())
+        """The restart under the same session start is lost, and the feed returns below or above its previous sequence."""
+        self.start_session(self.make_later_start())
         yield 0.1
-        self.start_session(self.session.session_id)
+        self.start_session(self.session.start_ns)
         self.session.is_muted = True
         yield self.choose_variant([0, 0.06, 0.3])
         self.session.is_muted = False
 
-    def run_start_second_sender(self) -> Steps:
+    def start_second_sender(self, start_ns: int) -> Steps:
         """Both send the true market, with different instrument ids, until the operator stops the older one."""
-        self.start_session(self.choose_variant([self.session.session_id, self.make_higher_id()]), keeps_previous=True)
+        self.start_session(start_ns, keeps_previous=True)
         yield 0.2
         self.session.is_muted = True
         yield self.choose_delay()
@@ -125,6 +132,12 @@ class FeedMistakes:
         yield 0.2
         del self.sender.sessions[0]
         self.sender.capture.clear()
+
+    def run_start_second_sender(self) -> Steps:
+        yield from self.start_second_sender(self.make_later_start())
+
+    def run_start_second_sender_with_same_start(self) -> Steps:
+        yield from self.start_second_sender(self.session.start_ns)
 
     def run_replay_capture(self) -> Steps:
         yield from self.play_capture()
@@ -139,12 +152,18 @@ class FeedMistakes:
         yield 0.7
         self.sender.line_b_delay_ns = 0
 
-    def run_restart_with_late_line(self) -> Steps:
+    def restart_with_late_line(self, keeps_start: bool) -> Steps:
         self.sender.line_b_delay_ns = self.choose_variant([5, 50, 200]) * MILLISECOND_NS
         yield 0.25
-        self.start_session(self.choose_variant([self.session.session_id, self.make_higher_id()]))
+        self.start_session(self.session.start_ns if keeps_start else self.make_later_start())
         yield 0.4
         self.sender.line_b_delay_ns = 0
+
+    def run_restart_with_late_line(self) -> Steps:
+        yield from self.restart_with_late_line(keeps_start=False)
+
+    def run_restart_with_late_line_and_same_start(self) -> Steps:
+        yield from self.restart_with_late_line(keeps_start=True)
 
     def run_reuse_sequences(self) -> Steps:
         """The sender fails over to a backup that is a few sequences behind."""
@@ -166,13 +185,13 @@ class FeedMistakes:
     def run_misnumber_datagram(self) -> Steps:
         self.session.add_refresh(self.market.choose_symbol())
         sequence = self.session.next_sequence + self.choose_variant([20, 10**5, 2**32])
-        self.send_stray_datagram(self.session.session_id, sequence, self.session.unsent_updates)
+        self.send_stray_datagram(self.session.start_ns, sequence, self.session.unsent_updates)
         yield 0
 
     def run_send_stray_session(self) -> Steps:
         """Another sender starts, sends one heartbeat and exits."""
-        self.session_ids.append(self.make_higher_id())
-        self.send_stray_datagram(self.session_ids[-1], self.choose_variant([1, 500]), [])
+        self.session_starts_ns.append(self.make_later_start())
+        self.send_stray_datagram(self.session_starts_ns[-1], self.choose_variant([1, 500]), [])
         yield 0
 
     def run_move_symbol(self) -> Steps:

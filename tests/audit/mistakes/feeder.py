@@ -45,7 +45,7 @@ def generate_mistakes(sender: Sender, pending_kinds: deque[str]) -> Steps:
 
 def run_feeder(options: argparse.Namespace) -> None:
     kinds = {number: kind for kind, number in MISTAKE_SIGNALS.items()}
-    kinds |= {signal.SIGUSR1: "omit_updates", signal.SIGUSR2: "restart_with_higher_id"}
+    kinds |= {signal.SIGUSR1: "omit_updates", signal.SIGUSR2: "restart_with_later_start"}
     pending_kinds: deque[str] = deque()
     stop_signals: list[int] = []
     for number in kinds:

@@ -4,6 +4,7 @@ import ctypes
 import itertools
 import random
 import struct
+import time
 from collections.abc import Iterator
 from functools import reduce
 
@@ -28,8 +29,8 @@ def format_value(value: Value) -> str:
     return ",".join(map(str, value)) or ABSENT
 
 
-def encode_datagram(session_id: int, sequence: int, updates: list[bytes]) -> bytes:
-    body = struct.pack("<HHIQQ", 1, len(updates), STREAM_HASH, session_id, sequence) + b"".join(updates)
+def encode_datagram(start_ns: int, sequence: int, feed_time_ns: int, updates: list[bytes]) -> bytes:
+    body = struct.pack("<HHIqQq", 2, len(updates), STREAM_HASH, start_ns, sequence, feed_time_ns) + b"".join(updates)
     return b"FURF" + struct.pack("<I", compute_xxh3(body, len(body))) + body
 
 
@@ -78,9 +79,9 @@ class Market:
 class Session:
     """One sender's numbering of the market. Each has its own instrument ids."""
 
-    def __init__(self, market: Market, session_id: int) -> None:
+    def __init__(self, market: Market, start_ns: int) -> None:
         self.market = market
-        self.session_id = session_id
+        self.start_ns = self.feed_time_ns = start_ns
         self.next_sequence = 1  # Of unsent_updates[0].
         self.unsent_updates: list[bytes] = []
         self.ids = dict(zip(market.values, market.random.sample(range(len(SYMBOLS)), len(market.values))))
@@ -122,11 +123,17 @@ class Session:
     def find_free_id(self) -> int:
         return self.market.random.choice(sorted(set(range(len(SYMBOLS))) - set(self.ids.values())))
 
+    def advance_feed_time(self) -> int:
+        self.feed_time_ns = max(self.feed_time_ns, time.time_ns())
+        return self.feed_time_ns
+
     def take_datagrams(self) -> Iterator[tuple[int, bytes]]:
         """Yields (line index, datagram) for the unsent updates, or for a heartbeat."""
         updates, self.unsent_updates = self.unsent_updates, []
         sequence = self.next_sequence + (0 if updates else self.heartbeat_error)
         self.next_sequence += len(updates)
-        for line_index, count in enumerate(() if self.is_muted else (36, 31)):
+        feed_time_ns = self.advance_feed_time()
+        for line_index, count in enumerate(() if self.is_muted else (35, 31)):
             for index in range(0, len(updates) or 1, count):
-                yield line_index, encode_datagram(self.session_id, sequence + index, updates[index:index + count])
+                part = updates[index:index + count]
+                yield line_index, encode_datagram(self.start_ns, sequence + index, feed_time_ns, part)

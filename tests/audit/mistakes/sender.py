@@ -2,6 +2,7 @@
 
 import argparse
 import socket
+import time
 from collections import deque
 from contextlib import suppress
 
@@ -9,14 +10,13 @@ from furlong_scenario.system import get_time_ns
 
 from .market import Market, Session
 
-FIRST_SESSION_ID = 10**9
 CAPTURE_DATAGRAM_COUNT = 20_000
 
 
 class Sender:
     def __init__(self, options: argparse.Namespace) -> None:
         self.market = Market(options.seed)
-        self.sessions = [Session(self.market, FIRST_SESSION_ID)]  # The last one is the current one.
+        self.sessions = [Session(self.market, time.time_ns())]  # The last one is the current one.
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.socket.bind((options.source, 0))
         endpoints = [text.split(":") for text in options.destination]

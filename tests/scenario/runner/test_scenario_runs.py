@@ -102,6 +102,14 @@ def test_deployed_measures_every_sample_from_its_arrival(run_scenario):
         assert report[f"{side}_arrival_worst_p999_ns"] >= from_arrival["p50_ns"]
 
 
+def test_only_linked_handler_survives_its_restart_between_updates(run_scenario):
+    """At this rate, its first call is a heartbeat that is ahead of its segment."""
+    fault = 'faults=[{kind="kill", processes=["source/publisher"], at="1s", duration="300ms"}]'
+    report, _ = run_scenario("low-rate", f"--set={fault}", "--set=workload.duration=3s", "--set=workload.rate=200",
+                             "--set=workload.instruments=10", "--set=workload.refresh_cycle=500ms")
+    assert 0.2 < report["min_live_fraction"] < 0.95
+
+
 def test_paused_reader_is_stale_in_the_timeline_during_its_pause(run_scenario):
     report, _ = run_scenario("lapped-reader", "--set=faults.0.count=1", "--set=faults.0.duration=600ms",
                              "--set=workload.duration=1500ms", "--set=requirements.gap_count.min=0")

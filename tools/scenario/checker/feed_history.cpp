@@ -77,6 +77,17 @@ std::optional<std::uint32_t> FeedHistory::find_instrument_id(const Symbol& symbo
   return iterator != instrument_ids_.end() ? std::optional(iterator->second) : std::nullopt;
 }
 
+std::int64_t FeedHistory::get_workload_end_ns() const noexcept {
+  std::int64_t end_ns = header_.start_time_ns + header_.trace_options.duration_ns;
+  if (header_.mode != FeederMode::kApiUnpaced && schedule_.get_update_count() != 0) {
+    end_ns = make_cursor(schedule_.get_update_count() - 1).get_time_ns();
+  }
+  for (const RecordFile<FeederHeader>& feeder : feeders_) {
+    end_ns = std::max(end_ns, feeder.get_header().last_update_time_ns);
+  }
+  return end_ns;
+}
+
 std::int64_t FeedHistory::get_age_origin_ns(std::uint64_t feed_count, std::int64_t time_ns) const noexcept {
   if (header_.mode == FeederMode::kApi) {
     // An update arrives at its scheduled time, however late the feeder gets to it.

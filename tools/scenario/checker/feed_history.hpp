@@ -27,6 +27,8 @@ class FeedHistory {
   [[nodiscard]] std::uint64_t get_published_count() const noexcept {
     return static_cast<std::uint64_t>(header_.feed_count);
   }
+  // When the last update was published, or was due if no feeder lived to publish it.
+  [[nodiscard]] std::int64_t get_workload_end_ns() const noexcept;
   [[nodiscard]] bool allows_feed_gaps() const noexcept { return allows_feed_gaps_; }
   [[nodiscard]] FeedSchedule::Cursor make_cursor(std::uint64_t index) const noexcept {
     return {schedule_, header_.start_time_ns, index};

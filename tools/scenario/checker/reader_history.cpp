@@ -195,7 +195,7 @@ class HistoryParser {
 
   void begin_run(const StateRecord& snapshot) {
     const FeedPosition& position = snapshot.feed_position;
-    if (position.session_id != kFeedSessionId) {
+    if (position.session_id != static_cast<std::uint64_t>(feed_.get_header().session_start_ns)) {
       add_violation(kUnpublishedRule, fmt::format("a snapshot has session_id={}", position.session_id));
     }
     history_.mappings.push_back(

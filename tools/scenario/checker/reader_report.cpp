@@ -84,7 +84,7 @@ Json describe_reader(const CheckedRun& checked, const CheckedReader& reader) {
           {"gap_count", count_events(history, EventKind::kGap)},
           {"snapshot_count", count_events(history, EventKind::kSnapshot)},
           {"stale_count", count_events(history, EventKind::kStale)},
-          {"live_fraction", reader.timing.live_fraction.value_or(1)},
+          {"live_fraction", reader.timing.live_fraction ? Json(*reader.timing.live_fraction) : Json()},
           {"fresh_query_count", header.fresh_query_count},
           {"checked_fresh_answer_count", history.fresh_answers.size()},
           {"final_missing_field_count", has_final_state ? history.states.back().missing_field_count : 0},

@@ -117,22 +117,23 @@ void add_recovery_figures(const CheckedRun& checked, Json& report, Json& histogr
 }
 
 void add_liveness_figures(const CheckedRun& checked, Json& report) {
-  double min_live_fraction = 1;
+  std::optional<double> min_live_fraction;
   std::ptrdiff_t max_stale_count = 0;
   std::uint64_t undelivered_update_count = 0;
   const FeederHeader& feeder = checked.feed.get_header();
+  const std::int64_t end_ns = checked.feed.get_workload_end_ns();
   for (const auto& [history, timing] : checked.readers) {
-    min_live_fraction = std::min(min_live_fraction, timing.live_fraction.value_or(1));
+    if (timing.live_fraction) min_live_fraction = std::min(min_live_fraction.value_or(1), *timing.live_fraction);
     undelivered_update_count = std::max(undelivered_update_count, timing.undelivered_update_count);
     // A reader starts stale, which is no change.
     const auto first_live = std::ranges::find(history->events, EventKind::kLive, &ReaderEvent::kind);
     const auto is_change_to_stale = [&](const ReaderEvent& event) {
       return event.kind == EventKind::kStale && event.time.time_ns >= feeder.start_time_ns &&
-             event.time.time_ns <= feeder.last_update_time_ns;
+             event.time.time_ns <= end_ns;
     };
     max_stale_count = std::max(max_stale_count, std::count_if(first_live, history->events.end(), is_change_to_stale));
   }
-  report["min_live_fraction"] = min_live_fraction;
+  if (min_live_fraction) report["min_live_fraction"] = *min_live_fraction;
   report["max_stale_count"] = max_stale_count;
   report["undelivered_update_count"] = undelivered_update_count;
 }

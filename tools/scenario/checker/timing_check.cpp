@@ -151,7 +151,7 @@ class TimingCheck {
   [[nodiscard]] std::vector<TimeRange> list_running_ranges() const {
     const ReaderDescription& description = reader_.description;
     const std::int64_t end_ns =
-        std::min(feed_.get_header().last_update_time_ns, description.is_killed ? reader_.last_time.time_ns : kNoEndNs);
+        std::min(feed_.get_workload_end_ns(), description.is_killed ? reader_.last_time.time_ns : kNoEndNs);
     std::int64_t begin_ns =
         std::max(get_start_time_ns(), reader_.events.empty() ? kNoEndNs : reader_.events.front().time.time_ns);
     std::vector<TimeRange> ranges;

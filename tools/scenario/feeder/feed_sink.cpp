@@ -4,7 +4,7 @@
 
 #include <stdexcept>
 
-#include "feed/live/feed_sender.hpp"
+#include "feed/live/line_sender.hpp"
 #include "furlong/publisher.hpp"
 #include "scenario/records/process.hpp"
 
@@ -16,9 +16,12 @@ class PublisherSink final : public FeedSink {
   explicit PublisherSink(const PublisherOptions& options) : publisher_(options) {}
 
   void send(const FeedBatch& message) override {
-    const PublishResult result = publisher_.publish(message);
-    if (result == PublishResult::kAccepted) return;
-    throw std::runtime_error("publish failed: first_sequence=" + std::to_string(message.first_sequence) + ": " +
+    const PublishResult result = publisher_.publish_batch(message);
+    // A feeder that joins a running trace, or that discarded updates, has heartbeats ahead of the publisher's position.
+    if (result == PublishResult::kAccepted || (result == PublishResult::kOutOfSequence && message.updates.empty())) {
+      return;
+    }
+    throw std::runtime_error("publish_batch failed: first_sequence=" + std::to_string(message.first_sequence) + ": " +
                              std::string(describe_result(result)));
   }
   void poll() override { publisher_.poll(); }
@@ -34,7 +37,7 @@ class PublisherSink final : public FeedSink {
 
 class UdpSink final : public FeedSink {
  public:
-  UdpSink(const FeedSenderOptions& options, std::int64_t max_age_ns) : sender_(options), max_age_ns_(max_age_ns) {}
+  UdpSink(const LineSenderOptions& options, std::int64_t max_age_ns) : sender_(options), max_age_ns_(max_age_ns) {}
 
   void send(const FeedBatch& message) override { sender_.send(message); }
 
@@ -44,7 +47,7 @@ class UdpSink final : public FeedSink {
   }
 
  private:
-  FeedSender sender_;
+  LineSender sender_;
   std::int64_t max_age_ns_;
 };
 
@@ -61,7 +64,7 @@ std::unique_ptr<FeedSink> make_publisher_sink(const std::string& config_path, co
 }
 
 std::unique_ptr<FeedSink> make_udp_sink(const UdpSinkOptions& options, std::int64_t max_age_ns) {
-  FeedSenderOptions sender_options{.stream = options.stream,
+  LineSenderOptions sender_options{.stream = options.stream,
                                    .source_address = parse_address(options.source_address),
                                    .mtu = options.mtu,
                                    .send_buffer_bytes = 16 << 20};

@@ -5,6 +5,14 @@
 #include <utility>
 
 namespace furlong::scenario {
+namespace {
+
+// The updates of one batch have one feed time, so a feed time that follows the schedule needs a coarse resolution.
+constexpr std::int64_t kFeedTimeResolutionNs = kMillisecondNs;
+
+std::int64_t truncate_time_ns(std::int64_t time_ns) noexcept { return time_ns - time_ns % kFeedTimeResolutionNs; }
+
+}  // namespace
 
 Feeder::Feeder(const FeedSchedule& schedule, FeedSink& sink, RecordWriter<FeederHeader>& records,
                const FeederOptions& options)
@@ -80,7 +88,10 @@ void Feeder::send_due_updates() {
   // A local copy stays in registers while the loop stores to batch_.
   FeedSchedule::Cursor cursor = cursor_;
   const std::size_t max_count = std::min<std::uint64_t>(batch_.size(), end_index_ - cursor.get_index());
-  const std::int64_t due_time_ns = is_paced_ ? now_ns_ : INT64_MAX;
+  std::int64_t due_time_ns = is_paced_ ? now_ns_ : INT64_MAX;
+  if (!options_.is_only_source) {
+    due_time_ns = std::min(due_time_ns, truncate_time_ns(cursor.get_time_ns()) + kFeedTimeResolutionNs - 1);
+  }
   Update* const batch = batch_.data();
   std::size_t count = 0;
   for (; count < max_count && cursor.get_time_ns() <= due_time_ns; cursor.advance()) {
@@ -134,11 +145,17 @@ void Feeder::run_idle_step() {
   if (now_ns_ - window_.begin_time_ns >= kPublisherWindowNs) append_window();
 }
 
+std::int64_t Feeder::get_feed_time_ns(std::int64_t arrival_time_ns) const noexcept {
+  const std::int64_t time_ns = options_.is_only_source ? now_ns_ : truncate_time_ns(arrival_time_ns);
+  return std::max(time_ns + options_.wall_clock_offset_ns, header_.session_start_ns);
+}
+
 void Feeder::send_message(std::span<const Update> updates, std::int64_t arrival_time_ns) {
   const std::int64_t begin_time_ns = now_ns_;
   const std::uint64_t feed_count = cursor_.get_index();
   header_.last_send_time_ns = begin_time_ns;
-  sink_.send({kFeedSessionId, feed_count - updates.size() + 1, arrival_time_ns + clock_offset_ns_, updates});
+  sink_.send({header_.session_start_ns, feed_count - updates.size() + 1, get_feed_time_ns(arrival_time_ns),
+              arrival_time_ns + clock_offset_ns_, updates});
   read_clock();
   if (header_.mode == FeederMode::kApi) return;  // The schedule gives the arrival times.
   send_times_.record_time(feed_count - updates.size() + 1, feed_count, begin_time_ns);

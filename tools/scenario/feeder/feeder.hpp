@@ -14,6 +14,10 @@ struct FeederOptions {
   // If set, the feeder joins a trace that has this start, at the update that is due. Otherwise the runner sets
   // FeederHeader::requested_start_time_ns.
   std::int64_t start_time_ns = 0;
+  std::int64_t wall_clock_offset_ns = 0;  // The feed's wall clock minus the oracle's clock.
+  // Whether no other feeder sends these updates. The feed time is then the time of the send, and otherwise a function
+  // of the schedule, on which all feeders agree.
+  bool is_only_source = false;
   std::int64_t idle_sleep_ns = 0;         // 0: spin.
   std::int64_t min_send_interval_ns = 0;  // For a network that limits packets rather than bytes.
   // The error of the recorded send times, which makes the checker underestimate an age by as much.
@@ -37,6 +41,7 @@ class Feeder {
   void send_due_updates();
   void record_batch(std::span<const Update> updates, std::int64_t previous_update_time_ns) noexcept;
   void run_idle_step();
+  [[nodiscard]] std::int64_t get_feed_time_ns(std::int64_t arrival_time_ns) const noexcept;
   void send_message(std::span<const Update> updates, std::int64_t arrival_time_ns);
   void append_window();
   void append_sends(bool is_last);

@@ -22,6 +22,8 @@ struct CommandOptions {
   std::int64_t clock_offset_ns = 0;
   std::int64_t max_age_ns = kMillisecondNs;
   std::optional<std::uint64_t> line_index;
+  std::optional<std::int64_t> session_start_ns;
+  std::optional<std::int64_t> wall_clock_offset_ns;
   int cpu = -1;
   bool is_unpaced = false;
   bool should_describe = false;
@@ -38,6 +40,9 @@ void add_options(CLI::App& app, CommandOptions& options) {
   app.add_option("--record", options.record_path, "The record file to create");
   app.add_option("--clock-offset-ns", options.clock_offset_ns, "This process's clock minus the oracle's");
   app.add_option("--start-time-ns", options.feeder.start_time_ns, "Joins a trace that starts or started at this time");
+  app.add_option("--session-start-ns", options.session_start_ns, "The feed session to continue; default: a new one");
+  app.add_option("--wall-clock-offset-ns", options.wall_clock_offset_ns,
+                 "The wall clock minus the oracle's; all feeders of a session need the same");
   app.add_option("--min-send-interval-ns", options.feeder.min_send_interval_ns,
                  "Sleeps this long after a send, unless late");
   app.add_option("--idle-sleep-ns", options.feeder.idle_sleep_ns, "Sleeps this long when nothing is due");
@@ -82,11 +87,17 @@ void run_feeder(const FeedSchedule& schedule, CommandOptions& options) {
   }
   const FeederMode api_mode = options.is_unpaced ? FeederMode::kApiUnpaced : FeederMode::kApi;
   const std::atomic<bool>& is_stop_requested = install_stop_flag();
+  const std::int64_t own_wall_offset_ns = measure_wall_clock_offset_ns();
+  const std::int64_t session_start_ns = options.session_start_ns.value_or(get_time_ns() + own_wall_offset_ns);
+  options.feeder.wall_clock_offset_ns =
+      options.wall_clock_offset_ns.value_or(own_wall_offset_ns + options.clock_offset_ns);
+  options.feeder.is_only_source = is_udp ? !options.line_index : options.is_unpaced;
   RecordWriter<FeederHeader> records(options.record_path,
                                      {.clock_offset_ns = options.clock_offset_ns,
                                       .mode = is_udp ? FeederMode::kUdp : api_mode,
                                       .line_index = options.line_index.value_or(0),
-                                      .trace_options = options.trace},
+                                      .trace_options = options.trace,
+                                      .session_start_ns = session_start_ns},
                                      kReservedRecordSize);
   const std::unique_ptr<FeedSink> sink =
       is_udp ? make_udp_sink(options.udp, options.max_age_ns) : make_publisher_sink(options.config_path, options.host);

@@ -3,6 +3,7 @@
 import copy
 import json
 import random
+import time
 from collections import defaultdict
 from dataclasses import dataclass
 from functools import partial
@@ -16,7 +17,7 @@ from .link_faults import FEED_PORT_OFFSETS
 from .placement import Placement, place_processes
 from .processes import Incarnation, Process, Word
 from .scenario import ReaderGroup, Scenario
-from .system import MILLISECOND_NS, SECOND_NS, ScenarioError, run_command
+from .system import MILLISECOND_NS, SECOND_NS, ScenarioError, get_wall_clock_offset_ns, run_command
 from .topology import FEED_HOST, ProcessPlan, Topology, get_max_age_ns
 from .trace import Trace
 
@@ -58,6 +59,10 @@ class Cluster:
         self.options = options
         self.directory = directory
         self.start_time_ns = 0
+        self.session_options = [
+            f"--session-start-ns={time.time_ns()}",
+            f"--wall-clock-offset-ns={get_wall_clock_offset_ns()}",
+        ]
         self.local_host = topology.list_hosts("publisher")[0]  # The active publisher's, when the workload starts.
         self.crashes: list[str] = []
         self.base_port: int = scenario.cluster.get("network", {}).get("base_port", DEFAULT_BASE_PORT)
@@ -144,7 +149,7 @@ class Cluster:
         return host.wrap_command(command + make_recording_options(host, incarnation))
 
     def make_feeder_command(self, plan: ProcessPlan) -> list[str]:
-        command = [self.get_program("furlong_scenario_feeder"), *self.trace.feeder_options]
+        command = [self.get_program("furlong_scenario_feeder"), *self.trace.feeder_options, *self.session_options]
         if self.start_time_ns:
             command.append(f"--start-time-ns={self.start_time_ns}")
         if not plan.spinning_thread_count:

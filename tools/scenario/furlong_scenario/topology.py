@@ -83,6 +83,8 @@ def plan_topology(scenario: Scenario) -> Topology:
     topology = Topology(hosts, {process.name: process for process in processes})
     if not topology.list_hosts("publisher"):
         raise ScenarioError('hosts: at least one [[hosts]] table needs roles = ["publisher"]')
+    if scenario.workload.unpaced and len(topology.list_hosts("publisher")) > 1:
+        raise ScenarioError("workload.unpaced: two unpaced handlers have different feed times; use one publisher")
     if not topology.list_processes("reader"):
         raise ScenarioError("hosts: at least one [[hosts.readers]] table is required")
     return topology

@@ -227,8 +227,6 @@ struct TraceOptions {
 enum class FeederMode : std::int64_t { kApi, kApiUnpaced, kUdp };
 enum class FeederState : std::int64_t { kStarting, kReady, kRunning, kFinished };
 
-inline constexpr std::uint64_t kFeedSessionId = 0x5CE7'A210;
-
 struct FeederHeader {
   std::int64_t magic = kFeederMagic;
   std::int64_t state = static_cast<std::int64_t>(FeederState::kStarting);
@@ -242,6 +240,7 @@ struct FeederHeader {
   FeederMode mode{};
   std::uint64_t line_index = 0;  // Feeders of different lines run at the same time.
   TraceOptions trace_options;
+  std::int64_t session_start_ns = 0;  // On the wall clock.
   std::int64_t start_time_ns = 0;
   std::int64_t last_send_time_ns = 0;    // When the last send began.
   std::int64_t last_update_time_ns = 0;  // When the last update was committed or sent.
