@@ -81,8 +81,9 @@ void run_feed_reset(const ControlOptions& options) {
   const ClusterConfig cluster = load_config(options.host.config_path).cluster;
   const HostConfig& host = select_publisher(cluster, options.host.host_name);
   if (!send_and_await_change(cluster, host, kFeedResetRequest, Counter::kFeedResets, options.timeout_ns)) {
-    throw std::runtime_error(fmt::format(R"(the publisher of host "{}" did not answer within {}; it resets the feed when it runs again)",
-                                         host.name, format_duration(options.timeout_ns)));
+    throw std::runtime_error(
+        fmt::format(R"(the publisher of host "{}" did not answer within {}; it resets the feed when it runs again)",
+                    host.name, format_duration(options.timeout_ns)));
   }
   fmt::print("host {} reset the feed; every host now accepts the next session that it publishes\n", host.name);
 }

@@ -140,7 +140,8 @@ Config parse_config(std::string_view text, const std::string& path) {
   feed_table.read_duration("clock_tolerance", cluster.feed_clock_tolerance_ns, {0, 3600 * kSecondNs});
   // A linked handler's file may have these two keys alone.
   const std::size_t shared_key_count = feed_table.has_key("max_delay") + feed_table.has_key("clock_tolerance");
-  config.has_feed_table = root.has_key("feed") && (shared_key_count == 0 || feed_table.get_key_count() > shared_key_count);
+  config.has_feed_table =
+      root.has_key("feed") && (shared_key_count == 0 || feed_table.get_key_count() > shared_key_count);
   if (config.has_feed_table) config.feed = read_feed(std::move(feed_table), cluster.max_instruments);
   config.feed.user_kind_count = cluster.user_kind_count;
   config.metrics = read_metrics(root.get_table("metrics"), cluster);
@@ -186,9 +187,7 @@ const HostConfig& find_publisher_host(const ClusterConfig& cluster, const std::s
                                 cluster.stream, list_host_names(cluster, true)));
 }
 
-bool has_standby_host(const ClusterConfig& cluster) {
-  return cluster.count_publishers() > 1;
-}
+bool has_standby_host(const ClusterConfig& cluster) { return cluster.count_publishers() > 1; }
 
 std::string describe_host_address(const ClusterConfig& cluster, std::uint32_t address) {
   const auto host = std::ranges::find(cluster.hosts, address, &HostConfig::address);

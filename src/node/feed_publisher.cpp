@@ -14,23 +14,17 @@ FeedPublisher::FeedPublisher(const Config& config, const HostConfig& host)
 
 void FeedPublisher::start() {
   const ClusterConfig& cluster = config_.cluster;
-  // A standby's sender is idle unless it mirrors, so its core is free for the feed. A sleeping host has no such core.
-  if (is_feed_shared_ && has_standby_host(cluster) && !cluster.has_standby_mirror() &&
-      host_.idle_strategy == IdleStrategy::kSpin) {
-    prefetcher_ = std::make_unique<FeedPrefetcher>(host_.sender_cpu);
-  }
   node_ = std::make_unique<PublisherNode>(cluster, host_, PublisherNode::Options{.is_feed_shared = is_feed_shared_});
   if (!source_) source_ = make_feed_source(config_.feed, cluster, host_, &node_->get_host().get_context().counters);
 }
 
 void FeedPublisher::poll_feed() {
   const std::int64_t now_ns = get_time_ns();
-  if (!is_source_started_ && node_->get_core().is_ready()) [[unlikely]] {
+  if (!is_source_started_ && node_->is_ready()) [[unlikely]] {
     source_->start(now_ns);
     is_source_started_ = true;
   }
-  const FeedBatch* const polled =
-      prefetcher_ ? prefetcher_->poll(*source_, now_ns, !node_->get_core().is_active()) : source_->poll(now_ns);
+  const FeedBatch* const polled = source_->poll(now_ns);
   // publish_batch does the periodic work itself, so poll and its clock read are left to the iterations without a batch.
   if (polled != nullptr) {
     FeedBatch batch = *polled;
@@ -40,18 +34,18 @@ void FeedPublisher::poll_feed() {
     if (result != PublishResult::kAccepted && result != PublishResult::kOutOfSequence) {
       last_rejection_.store(result, std::memory_order_relaxed);
     }
-  } else if (!node_->poll() && (prefetcher_ || !source_->has_backlog())) {
+  } else if (!node_->poll() && !source_->has_backlog()) {
     idler_.wait();
   }
   if (node_->is_segment_removed()) throw std::runtime_error("the segment was removed: directory=" + host_.directory);
 }
 
 void FeedPublisher::hand_over() {
-  if (!node_->get_core().is_active()) return;
+  if (!node_->is_active()) return;
   node_->request_handover();
   const std::int64_t deadline_ns = get_time_ns() + kSecondNs;
-  while (node_->get_core().is_active() && get_time_ns() < deadline_ns) poll_feed();
-  if (node_->get_core().is_active()) {
+  while (node_->is_active() && get_time_ns() < deadline_ns) poll_feed();
+  if (node_->is_active()) {
     get_logger()->warn("no standby took over within 1s; stopping without a handover");
   } else {
     get_logger()->info("handed over to a standby");

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "config/config.hpp"
-#include "node/feed_prefetcher.hpp"
+#include "feed/feed_source.hpp"
 #include "node/idle.hpp"
 #include "node/publisher_node.hpp"
 
@@ -13,7 +13,8 @@ namespace furlong {
 // The loop of `furlong publisher`: it passes the configured feed to a PublisherNode.
 class FeedPublisher {
  public:
-  // Loads a feed file, so that neither its errors nor its loading time affect the stream. The arguments must outlive it.
+  // Loads a feed file, so that neither its errors nor its loading time affect the stream. The arguments must outlive
+  // it.
   FeedPublisher(const Config& config, const HostConfig& host);
 
   // Opens the segment and the sockets, and pins the calling thread. Call it before the functions below.
@@ -32,7 +33,6 @@ class FeedPublisher {
   std::int64_t private_session_ = make_private_session(generate_random_seed());
   std::unique_ptr<PublisherNode> node_;
   std::unique_ptr<FeedSource> source_;  // It may refer to the node's counters.
-  std::unique_ptr<FeedPrefetcher> prefetcher_;
   Idler idler_;
   bool is_source_started_ = false;
   std::atomic<PublishResult> last_rejection_{PublishResult::kAccepted};

@@ -42,7 +42,8 @@ class Publisher::Implementation : public PublisherNode {
 
   void publish_feed_gap() noexcept {
     // An unsequenced feed has no session before its first call.
-    if (!is_sequenced_) static_cast<void>(publish_batch({private_session_, ++next_sequence_, kNoFeedTime, get_time_ns()}));
+    if (!is_sequenced_)
+      static_cast<void>(publish_batch({private_session_, ++next_sequence_, kNoFeedTime, get_time_ns()}));
     else
       static_cast<void>(admit_call(get_time_ns(), 0, [](FeedAdmission& admission, std::int64_t now_ns) {
         admission.report_loss(now_ns);
@@ -105,19 +106,17 @@ void Publisher::request_handover() noexcept { implementation_->request_handover(
 
 void Publisher::request_reload() noexcept { ReloadListener::request_reload(); }
 
-bool Publisher::is_active() const noexcept { return implementation_->get_core().is_active(); }
+bool Publisher::is_active() const noexcept { return implementation_->is_active(); }
 
-bool Publisher::is_ready() const noexcept { return implementation_->get_core().is_ready(); }
+bool Publisher::is_ready() const noexcept { return implementation_->is_ready(); }
 
 std::string_view Publisher::describe_readiness() const noexcept {
-  return furlong::describe_readiness(implementation_->get_core().get_readiness());
+  return furlong::describe_readiness(implementation_->get_readiness());
 }
 
-Epoch Publisher::get_epoch() const noexcept { return implementation_->get_host().get_writer().get_state().epoch; }
+Epoch Publisher::get_epoch() const noexcept { return implementation_->read_position().epoch; }
 
-std::uint64_t Publisher::get_sequence() const noexcept {
-  return implementation_->get_host().get_writer().get_state().next_sequence - 1;
-}
+std::uint64_t Publisher::get_sequence() const noexcept { return implementation_->read_position().next_sequence - 1; }
 
 bool Publisher::is_segment_removed() const noexcept { return implementation_->is_segment_removed(); }
 

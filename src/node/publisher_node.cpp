@@ -11,11 +11,14 @@ namespace furlong {
 PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host, const Options& options)
     : host_(config, host, Role::kPublisher),
       control_pipe_(config, host),
-      core_(host_.get_context(), host_.get_writer(),
-            {.get_time_ns = get_time_ns, .get_wall_time_ns = get_wall_time_ns, .is_feed_shared = options.is_feed_shared},
-            get_time_ns()),
+      core_(
+          host_.get_context(), host_.get_writer(),
+          {.get_time_ns = get_time_ns, .get_wall_time_ns = get_wall_time_ns, .is_feed_shared = options.is_feed_shared},
+          get_time_ns()),
       loop_(host_.get_loop_context(), core_),
-      sender_thread_(host_.get_context(), host_.get_reloader(), host_.get_segment_file().get_view()),
+      follower_(host_.get_loop_context(), core_),
+      uses_follower_(config.count_publishers() > 1 && !config.has_standby_mirror()),
+      sender_thread_(host_.get_context(), host_.get_reloader(), host_.get_segment_file().get_view(), follower_),
       monitor_(host_.get_statistics_file(), host_.get_reloader(),
                {&host_.get_writer_socket(), &sender_thread_.get_socket()}, &host_.get_segment_file(),
                [this, options] { run_periodic_task(options.notifies_supervisor); }) {
@@ -25,22 +28,38 @@ PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host
   }
   has_progress_ = false;  // The watchdog starts at the handler's first call, after the rest of its set-up.
   is_constructed_ = true;
+  start_follower();
 }
 
 PublishResult PublisherNode::publish_batch(const FeedBatch& batch) noexcept {
-  return admit_call(batch.arrival_time_ns, batch.updates.size(),
-                    [&](FeedAdmission& admission, std::int64_t now_ns) { return admission.admit_batch(batch, now_ns); });
+  return admit_call(batch.arrival_time_ns, batch.updates.size(), [&](FeedAdmission& admission, std::int64_t now_ns) {
+    return admission.admit_batch(batch, now_ns);
+  });
 }
 
 bool PublisherNode::poll() noexcept {
-  finish_call();
-  return loop_.poll();
+  begin_call();
+  if (follower_.is_running()) return false;
+  const bool has_work = loop_.poll();
+  start_follower();
+  return has_work;
+}
+
+void PublisherNode::request_handover() noexcept {
+  const std::unique_lock lock = follower_.lock_core();
+  core_.request_handover(get_time_ns());
+}
+
+StreamPosition PublisherNode::read_position() noexcept {
+  const std::unique_lock lock = follower_.lock_core();
+  return static_cast<const StreamPosition&>(host_.get_writer().get_state());
 }
 
 void PublisherNode::serve_requests() noexcept {
   const std::uint8_t requests = requests_.exchange(0);
+  const std::unique_lock lock = follower_.lock_core();
   if ((requests & kFeedResetRequest) != 0) core_.reset_feed(get_time_ns());
-  if ((requests & kHandoverRequest) != 0) request_handover();
+  if ((requests & kHandoverRequest) != 0) core_.request_handover(get_time_ns());
 }
 
 // On the monitor's thread.

@@ -5,6 +5,7 @@
 #include "node/control_pipe.hpp"
 #include "node/node_monitor.hpp"
 #include "node/sender_thread.hpp"
+#include "node/stream_follower.hpp"
 #include "node/writer_host.hpp"
 #include "os/service_notification.hpp"
 #include "protocol/publisher/publisher_loop.hpp"
@@ -27,21 +28,33 @@ class PublisherNode {
   template <typename Admit>
   PublishResult admit_call(std::int64_t arrival_time_ns, std::size_t update_count, Admit admit) noexcept {
     const std::int64_t now_ns = estimate_time_ns(arrival_time_ns, update_count);
+    begin_call();
+    const std::unique_lock lock = follower_.lock_core();
     const PublishResult result = admit(core_.get_admission(), now_ns);
-    loop_.on_feed_message(now_ns);
-    finish_call();
+    if (!lock) {
+      loop_.on_feed_message(now_ns);
+      start_follower();
+    }
     return result;
   }
   PublishResult publish_batch(const FeedBatch& batch) noexcept;
   bool poll() noexcept;
-  void request_handover() noexcept { core_.request_handover(get_time_ns()); }
+  void request_handover() noexcept;
 
-  [[nodiscard]] const PublisherCore& get_core() const noexcept { return core_; }
+  [[nodiscard]] bool is_active() const noexcept { return !follower_.is_running() && core_.is_active(); }
+  [[nodiscard]] StandbyReadiness get_readiness() const noexcept { return follower_.get_readiness(); }
+  [[nodiscard]] bool is_ready() const noexcept { return get_readiness() == StandbyReadiness::kReady; }
+  [[nodiscard]] std::uint64_t get_reset_count() const noexcept { return follower_.get_reset_count(); }
+  [[nodiscard]] StreamPosition read_position() noexcept;
   [[nodiscard]] const WriterHost& get_host() const noexcept { return host_; }
   [[nodiscard]] bool is_segment_removed() const noexcept { return monitor_.is_segment_removed(); }
 
  private:
-  void finish_call() noexcept {
+  void start_follower() noexcept {
+    if (!core_.is_active() && uses_follower_) [[unlikely]]
+      follower_.start();
+  }
+  void begin_call() noexcept {
     has_progress_.store(true, std::memory_order_relaxed);
     if (requests_.load(std::memory_order_relaxed) != 0) [[unlikely]]
       serve_requests();
@@ -57,7 +70,7 @@ class PublisherNode {
     constexpr std::uint32_t kMaxBacklogCount = 8;  // Of calls, and of the updates of each.
     ++estimate_count_;
     if ((arrival_time_ns > clock_reading_ns_ - kMaxEstimateNs ||
-         (!core_.is_active() && estimate_count_ < kMaxBacklogCount && update_count <= kMaxBacklogCount)) &&
+         (!is_active() && estimate_count_ < kMaxBacklogCount && update_count <= kMaxBacklogCount)) &&
         arrival_time_ns < clock_reading_ns_ + kMaxEstimateNs && estimate_count_ < kMaxEstimateCount) [[likely]] {
       return std::max(arrival_time_ns, clock_reading_ns_);
     }
@@ -69,6 +82,9 @@ class PublisherNode {
   ControlPipe control_pipe_;
   PublisherCore core_;
   PublisherLoop loop_;
+  StreamFollower follower_;
+  // A mirror needs the sender thread, and a sole publisher takes over in a feed call.
+  bool uses_follower_;
   std::int64_t clock_reading_ns_ = kNoTimeNs;
   std::uint32_t estimate_count_ = 0;
   std::atomic<std::uint8_t> requests_ = 0;

@@ -34,8 +34,9 @@ void check_affinity(const HostConfig& host) {
 }  // namespace
 
 SenderThread::SenderThread(const HostContext& publisher_context, const HostListReloader& reloader,
-                           const SegmentView& view)
+                           const SegmentView& view, StreamFollower& follower)
     : reloader_(reloader),
+      follower_(follower),
       config_(publisher_context.config),
       transport_(open_host_transport(publisher_context.config, publisher_context.get_host(), Port::kSender)),
       context_(make_host_context(config_, publisher_context.get_host(), *transport_, publisher_context.counters)),
@@ -57,6 +58,14 @@ void SenderThread::run_sender(const std::stop_token& stop_token) noexcept {
       continue;
     }
     const bool has_sent = loop_.poll();
+    if (follower_.is_running()) {
+      // The Sender only has to stay near the head of the ring.
+      const std::int64_t end_ns = get_time_ns() + std::chrono::nanoseconds(kStandbySleep).count();
+      while (follower_.is_running() && get_time_ns() < end_ns) {
+        if (!follower_.run_pass() && follower_.is_running()) idler.wait();
+      }
+      continue;
+    }
     // A mirror is inactive for one pass at a takeover. A sleep there can lose its core for a time slice.
     if (!sender_.is_active() && !context_.config.has_standby_mirror()) {
       std::this_thread::sleep_for(kStandbySleep);

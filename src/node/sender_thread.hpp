@@ -4,16 +4,18 @@
 #include <thread>
 
 #include "node/host_list_reloader.hpp"
+#include "node/stream_follower.hpp"
 #include "protocol/publisher/sender_loop.hpp"
 #include "transport/udp/udp_transport.hpp"
 
 namespace furlong {
 
-// Runs a publisher's Sender. The destructor first sends what is committed, for at most a second.
+// Runs a publisher's Sender, or its StreamFollower. The destructor first sends what is committed, for at most a second.
 class SenderThread {
  public:
   // `publisher_context` is the publishing thread's. Throws std::runtime_error.
-  SenderThread(const HostContext& publisher_context, const HostListReloader& reloader, const SegmentView& view);
+  SenderThread(const HostContext& publisher_context, const HostListReloader& reloader, const SegmentView& view,
+               StreamFollower& follower);
 
   [[nodiscard]] const UdpSocket& get_socket() const noexcept { return transport_->get_control_socket(); }
   void follow_interfaces() noexcept { transport_->follow_interfaces(); }
@@ -23,6 +25,7 @@ class SenderThread {
   void send_remainder() noexcept;
 
   const HostListReloader& reloader_;
+  StreamFollower& follower_;
   ClusterConfig config_;
   std::unique_ptr<UdpTransport> transport_;
   HostClock clock_;

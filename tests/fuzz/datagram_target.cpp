@@ -144,7 +144,8 @@ class HostUnderTest {
         provider_(host_.segment.get_bytes()),
         reader_(host_.segment.get_bytes(), {}) {
     if (host_.context.get_host().is_publisher) {
-      publisher_.emplace(host_.context, host_.writer, PublisherCore::Options{[] { return test_time_ns; }, [] { return 0; }}, test_time_ns);
+      publisher_.emplace(host_.context, host_.writer,
+                         PublisherCore::Options{[] { return test_time_ns; }, [] { return 0; }}, test_time_ns);
       sender_.emplace(host_.context, host_.writer);
     } else {
       receiver_.emplace(host_.context, host_.writer);
@@ -189,7 +190,9 @@ class HostUnderTest {
       for (Update& update : updates) update = input_.read_update(kFuzzMaxInstruments);
       if (call_count == 1 && input_.read_one_in(16)) feed_sequence_ += input_.read_below(8);
       test_time_ns += 10 * kMillisecondNs;
-      require(publisher_->get_admission().admit_batch({make_private_session(1), feed_sequence_, kNoFeedTime, test_time_ns, updates}, test_time_ns) == PublishResult::kAccepted,
+      require(publisher_->get_admission().admit_batch(
+                  {make_private_session(1), feed_sequence_, kNoFeedTime, test_time_ns, updates}, test_time_ns) ==
+                  PublishResult::kAccepted,
               "a valid feed message is accepted");
       feed_sequence_ += updates.size();
       poll_processes();

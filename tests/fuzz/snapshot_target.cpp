@@ -21,7 +21,9 @@ std::vector<Source> read_sources(FuzzInput& input) {
   table.start_epoch({1, 0}, 1);
   std::vector<Source> sources(1 + input.read_below(4));
   for (Source& source : sources) {
-    if (input.read_one_in(4)) table.start_epoch({table.get_position().epoch.counter + 1, 0}, table.get_position().get_feed_position().next_sequence);
+    if (input.read_one_in(4))
+      table.start_epoch({table.get_position().epoch.counter + 1, 0},
+                        table.get_position().get_feed_position().next_sequence);
     for (std::uint32_t count = input.read_below(24); count != 0; --count) {
       table.apply(std::array{input.read_update(kFuzzMaxInstruments)});
     }

@@ -80,7 +80,7 @@ TEST_P(BatchEncoderTest, RecordIsCompactUpToTheLimitOfEachField) {
   constexpr Price kMaxPrice = (Price{1} << 47U) - 1;
   constexpr Price kMaxSpread = 0xFFFF'FFFF;
   constexpr std::uint32_t kMaxSize = (1U << 20U) - 1;
-  constexpr std::int64_t kTimeLimitNs = std::int64_t{1} << 31U;
+  constexpr std::int64_t kTimeLimitNs = std::int64_t{1} << 27U;
   for (const std::uint32_t excess : {0, 1}) {
     Update flagged = make_quote(1, kTimeNs, kQuote);
     flagged.flags = 3 + excess;

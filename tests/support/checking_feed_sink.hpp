@@ -1,8 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <string_view>
 #include <memory>
+#include <string_view>
 
 #include "protocol/publisher/feed_admission.hpp"
 #include "protocol/publisher/feed_writer.hpp"
