@@ -1,5 +1,8 @@
 cmake_minimum_required(VERSION 3.22)
-project(furlong VERSION 0.2.0 DESCRIPTION "Market data fan-out" LANGUAGES C CXX)
+file(STRINGS include/furlong/version.h furlong_version_line REGEX "define FURLONG_VERSION ")
+string(REGEX MATCH "[0-9.]+" furlong_version "${furlong_version_line}")
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS include/furlong/version.h)
+project(furlong VERSION ${furlong_version} DESCRIPTION "Market data fan-out" LANGUAGES C CXX)
 
 include(CMakeDependentOption)
 option(FURLONG_BUILD_NODE "Build the daemons and the publishing library (needs third-party libraries)"

@@ -1,6 +1,7 @@
 """Shared fixtures. The build under test is $FURLONG_BUILD_DIRECTORY, or else build/release."""
 
 import os
+import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -32,6 +33,14 @@ def build_directory():
 @pytest.fixture(scope="session")
 def furlong_binary():
     return BUILD_DIRECTORY / "bin" / "furlong"
+
+
+@pytest.fixture(scope="session")
+def prefix(build_directory, tmp_path_factory):
+    """An installation that was moved afterwards, so that it can hold no absolute path."""
+    directory = tmp_path_factory.mktemp("install")
+    subprocess.run(["cmake", "--install", build_directory, "--prefix", directory / "original"], check=True)
+    return (directory / "original").rename(directory / "prefix")
 
 
 @pytest.fixture

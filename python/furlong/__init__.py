@@ -11,6 +11,7 @@ from furlong._native import (
     ChangeBatch,
     Subscriber,
     Update,
+    __version__,
     format_price,
     get_time_ns,
 )
@@ -60,6 +61,7 @@ __all__ = [
     "UserValue",
     "ValidField",
     "WaitStrategy",
+    "__version__",
     "format_price",
     "get_time_ns",
 ]

@@ -24,6 +24,7 @@ from furlong._types import (
 
 CHANGE_DTYPE: Final[np.dtype[np.void]]
 NEVER_FRESH_NS: Final[int]
+__version__: str
 NO_PRICE: Final[int]
 PRICE_SCALE: Final[int]
 UPDATE_DTYPE: Final[np.dtype[np.void]]

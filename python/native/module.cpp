@@ -7,6 +7,7 @@
 
 #include "backtest_type.hpp"
 #include "change_type.hpp"
+#include "furlong/version.h"
 #include "python_subscriber.hpp"
 #include "update_type.hpp"
 
@@ -185,6 +186,7 @@ void declare_subscriber(py::module_& module) {
 }
 
 void declare_module(py::module_& module) {
+  module.attr("__version__") = furlong_get_version();
   module.attr("NEVER_FRESH_NS") = kNeverFreshNs;
   module.attr("NO_PRICE") = kNoPrice;
   module.attr("PRICE_SCALE") = kPriceScale;

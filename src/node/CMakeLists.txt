@@ -3,4 +3,3 @@ find_package(Threads REQUIRED)
 
 furlong_add_component(node furlong::config Threads::Threads)
 target_link_libraries(furlong_node PRIVATE prometheus-cpp::pull)
-set_source_files_properties(version.cpp PROPERTIES COMPILE_DEFINITIONS FURLONG_VERSION="${PROJECT_VERSION}")

@@ -5,7 +5,8 @@ namespace furlong {
 std::optional<std::uint64_t> InvalidInstrumentCounter::count_instruments(const SegmentView& view) {
   const std::optional<StreamState> head = view.copy_table(*this);
   if (!head) return std::nullopt;
-  std::uint64_t invalid_count = 0;
+  // A publisher that starts after a feed gap, with no host's table to copy, has lost an unknown number of instruments.
+  std::uint64_t invalid_count = head->feed_gap.sequence != 0 && head->instrument_count == 0 ? 1 : 0;
   for (const auto& [instrument_id, entry] : entries_) {
     const bool is_incomplete = detail::is_incomplete(entry, head->feed_gap);
     is_complete_[instrument_id] = !is_incomplete && entry.is_defined != 0;

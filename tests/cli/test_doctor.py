@@ -1,7 +1,8 @@
 import re
-import subprocess
 
 import pytest
+
+from support.namespaces import run_in_namespaces
 
 pytestmark = pytest.mark.sanitize
 
@@ -43,11 +44,7 @@ def test_strict_fails_for_warning(cluster):
 
 def run_doctor_in_namespaces(cluster, script):
     doctor = [cluster.furlong_binary, "doctor", "cluster.toml", "--host", "gamma", "--noise-duration", "1ms"]
-    command = ["unshare", "--map-root-user", "--net", "--mount", "sh", "-c", script, "sh", *doctor]
-    result = subprocess.run(command, cwd=cluster.directory, capture_output=True, text=True)
-    if result.returncode == 77 or result.stderr.startswith("unshare:"):
-        pytest.skip(f"cannot set up the namespaces: {result.stderr}")
-    return result
+    return run_in_namespaces(script, doctor, cluster.directory)
 
 
 def test_small_mtu_and_small_filesystem_are_errors(cluster):

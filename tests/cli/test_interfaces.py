@@ -1,13 +1,13 @@
 """Real daemons in a network namespace with its own interfaces and routes."""
 
 import re
-import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
 from support.loopback_cluster import TIMEOUT_SECONDS
+from support.namespaces import run_in_namespaces
 
 
 def run_daemon_on_interface(cluster, script, role, host, feed_keys='source = "generator"'):
@@ -15,15 +15,11 @@ def run_daemon_on_interface(cluster, script, role, host, feed_keys='source = "ge
     cluster.edit_config('address = "127.0.0.', 'address = "10.202.0.')
     cluster.replace_feed_table(f"[feed]\n{feed_keys}\ninstrument_count = 10\nrate = 100\n")
     setup = """
-        PATH=$PATH:/usr/sbin:/sbin
         add_interface() { ip link add data type veth peer name peer && ip link set data up; }
         ip link set lo up && add_interface || exit 77
     """
     daemon = ["timeout", str(TIMEOUT_SECONDS), cluster.furlong_binary, role, "cluster.toml", "--host", host]
-    command = ["unshare", "--map-root-user", "--net", "--mount", "sh", "-c", setup + script, "sh", *daemon]
-    result = subprocess.run(command, cwd=cluster.directory, capture_output=True, text=True, timeout=2 * TIMEOUT_SECONDS)
-    if result.returncode == 77 or result.stderr.startswith("unshare:"):
-        pytest.skip(f"cannot set up the namespaces: {result.stderr}")
+    run_in_namespaces(setup + script, daemon, cluster.directory)
     return (cluster.directory / "daemon.log").read_text()
 
 

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from support.loopback_cluster import TIMEOUT_SECONDS, wait_for_output, wait_until
+from support.namespaces import run_in_namespaces
 
 
 def list_open_files(process_id):
@@ -71,9 +72,6 @@ def test_receiver_restarts_on_a_full_filesystem_and_removes_temporary_files(clus
         ls gamma/furlong-demo.statistics
         kill $! && wait
     """
-    command = ["unshare", "--map-root-user", "--net", "--mount", "sh", "-c", script, "sh", cluster.furlong_binary]
-    result = subprocess.run(command, cwd=cluster.directory, capture_output=True, text=True, timeout=2 * TIMEOUT_SECONDS)
-    if result.returncode == 77 or result.stderr.startswith("unshare:"):
-        pytest.skip(f"cannot set up the namespaces: {result.stderr}")
+    result = run_in_namespaces(script, [cluster.furlong_binary], cluster.directory)
     assert '"role":"receiver"' in result.stdout, (cluster.directory / "second.log").read_text()
     assert ".new" not in result.stdout

@@ -12,6 +12,8 @@ from pathlib import Path
 
 import pytest
 
+from support.namespaces import require_sandbox_command
+
 TIMEOUT_SECONDS = 60
 STRATEGY_QUOTE = r"^quote IBM (99\.99|100|100\.0\d) 100\.0\d$"
 C_READER_QUOTE = r"^IBM bid=100(\.0\d)? ask=100\.0\d fresh$"
@@ -81,14 +83,6 @@ class Stream:
 
 
 @pytest.fixture(scope="module")
-def prefix(build_directory, tmp_path_factory):
-    """An installation that was moved afterwards, so that it can hold no absolute path."""
-    directory = tmp_path_factory.mktemp("install")
-    run_command("cmake", "--install", build_directory, "--prefix", directory / "original")
-    return (directory / "original").rename(directory / "prefix")
-
-
-@pytest.fixture(scope="module")
 def examples(prefix, tmp_path_factory):
     """The directory of the installed examples' programs, built with find_package."""
     directory = tmp_path_factory.mktemp("examples")
@@ -132,7 +126,7 @@ def test_find_package_serves_a_project_without_cpp(prefix, examples, tmp_path):
     (tmp_path / "CMakeLists.txt").write_text(f"""
         cmake_minimum_required(VERSION 3.22)
         project(consumer C)
-        find_package(furlong 0.2 REQUIRED COMPONENTS c)
+        find_package(furlong 0.3 REQUIRED COMPONENTS c)
         add_executable(reader {prefix}/share/doc/furlong/examples/reader.c)
         target_link_libraries(reader PRIVATE furlong::c)
         """)
@@ -164,6 +158,23 @@ def test_pkg_config(prefix, tmp_path):
     reader = compile_example(prefix, prefix / "lib", "reader.c", "furlong-c", tmp_path)
     Stream(tmp_path).check_reader(feed_handler, [strategy, "example", "IBM"], STRATEGY_QUOTE)
     Stream(tmp_path).check_reader(feed_handler, [reader, "example", "IBM"], C_READER_QUOTE)
+
+
+def test_every_library_and_package_has_the_same_version(prefix, source_directory, build_directory, tmp_path):
+    version = re.search('^version = "(.*)"', (source_directory / "pyproject.toml").read_text(), re.MULTILINE)[1]
+    (tmp_path / "version.c").write_text("""
+        #include <furlong/version.h>
+        #include <stdio.h>
+        int main(void) { printf("%s %s", FURLONG_VERSION, furlong_get_version()); }
+        """)
+    for package in ("furlong", "furlong-c", "furlong-publisher"):
+        program = compile_example(prefix, prefix / "lib", "version.c", package, tmp_path, tmp_path)
+        assert run_command(program) == f"{version} {version}"
+    for name in ("c", "publisher"):
+        assert "T furlong_get_version" in run_command("nm", "-D", prefix / f"lib/libfurlong_{name}.so.{version}")
+    assert run_command(prefix / "bin/furlong", "--version").startswith(f"furlong {version} ")
+    script = "import furlong; print(furlong.__version__)"
+    assert run_command(sys.executable, "-c", script, cwd=build_directory / "python") == version + "\n"
 
 
 def test_backtest_example_links_with_find_package_and_pkg_config(prefix, examples, tmp_path):
@@ -225,9 +236,7 @@ def debian_root(build_directory, tmp_path_factory):
     for program in ("dpkg-shlibdeps", "systemd-sysusers"):
         if shutil.which(program) is None:
             pytest.skip(f"{program} is not installed")
-    as_root = [] if os.geteuid() == 0 else ["unshare", "--map-root-user"]
-    if subprocess.run([*as_root, "true"]).returncode != 0:
-        pytest.skip("dpkg needs root or an unprivileged user namespace")
+    as_root = [] if os.geteuid() == 0 else require_sandbox_command()
     directory = tmp_path_factory.mktemp("debian")
     run_command("cpack", "--config", build_directory / "CPackConfig.cmake", "-B", directory)
     (package,) = directory.glob("furlong_*.deb")
