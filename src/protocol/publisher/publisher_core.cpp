@@ -135,8 +135,9 @@ void PublisherCore::mirror_updates(const FeedTimes& times) noexcept {
 void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
   const auto visit_message = [&](const Message& message) { on_message(message, now_ns); };
   if (role_ != Role::kFollowing) {
+    const Epoch known_epoch = std::max({highest_epoch_, writer_.get_state().epoch, receiver_.get_epoch()});
     decoder_.visit_messages(batch, source, visit_message);
-    if (highest_epoch_ <= std::max(writer_.get_state().epoch, receiver_.get_epoch())) return;
+    if (highest_epoch_ <= known_epoch) return;
     if (is_active()) step_down(now_ns);
     set_role(Role::kFollowing);
     receiver_.follow(highest_epoch_);
