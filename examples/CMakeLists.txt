@@ -16,6 +16,8 @@ add_executable(reader reader.c)
 target_link_libraries(reader PRIVATE furlong::c)
 
 if(TARGET furlong::publisher)
+  add_executable(feed_sender feed_sender.c)
+  target_link_libraries(feed_sender PRIVATE furlong::publisher furlong::c)
   add_executable(feed_handler feed_handler.cpp)
   target_link_libraries(feed_handler PRIVATE furlong::publisher)
 endif()

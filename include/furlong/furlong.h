@@ -409,6 +409,23 @@ uint64_t furlong_publisher_get_sequence(const FurlongPublisher* publisher) FURLO
 // A static sentence that states the violated rule.
 const char* furlong_describe_publish_result(FurlongPublishResult result) FURLONG_NOEXCEPT;
 
+// ---- Feed sender ----
+
+// It mirrors feed_sender.hpp, and is in libfurlong_publisher.
+typedef struct FurlongFeedSender FurlongFeedSender;
+
+// `address` may be NULL. Returns NULL on failure, and then fills `error` unless that is NULL.
+FurlongFeedSender* furlong_feed_sender_open(const char* config_path, const char* address,
+                                            FurlongError* error) FURLONG_NOEXCEPT;
+// `sender` may be NULL.
+void furlong_feed_sender_close(FurlongFeedSender* sender) FURLONG_NOEXCEPT;
+FurlongPublishResult furlong_feed_sender_send(FurlongFeedSender* sender, const FurlongUpdate* updates,
+                                              size_t update_count, int64_t arrival_time_ns) FURLONG_NOEXCEPT;
+void furlong_feed_sender_send_heartbeat(FurlongFeedSender* sender, int64_t arrival_time_ns) FURLONG_NOEXCEPT;
+void furlong_feed_sender_report_feed_gap(FurlongFeedSender* sender) FURLONG_NOEXCEPT;
+void furlong_feed_sender_end_session(FurlongFeedSender* sender) FURLONG_NOEXCEPT;
+uint64_t furlong_feed_sender_get_failed_send_count(const FurlongFeedSender* sender) FURLONG_NOEXCEPT;
+
 // NOLINTEND(modernize-redundant-void-arg)
 
 #ifdef __cplusplus

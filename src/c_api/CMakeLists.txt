@@ -16,6 +16,6 @@ target_link_libraries(furlong_c PRIVATE furlong::client)
 
 if(FURLONG_BUILD_NODE)
   # The publishing library, for both C and C++.
-  furlong_add_shared_library(publisher publisher.cpp)
+  furlong_add_shared_library(publisher publisher.cpp feed_sender.cpp)
   target_link_libraries(furlong_publisher PUBLIC furlong::core PRIVATE furlong::node)
 endif()

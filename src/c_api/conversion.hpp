@@ -2,11 +2,13 @@
 
 #include <cstddef>
 #include <exception>
+#include <span>
 #include <stdexcept>
 #include <string>
 #include <string_view>
 
 #include "furlong/furlong.h"
+#include "furlong/update.hpp"
 
 // Shared by the two libraries of the C API. layout.cpp asserts that the C and C++ types match.
 namespace furlong::c_api {
@@ -22,6 +24,12 @@ inline const char* copy_text(std::string_view source, char* text, std::size_t te
 [[nodiscard]] inline std::string get_required_text(const char* text, const std::string& parameter_name) {
   if (text == nullptr) throw std::invalid_argument(parameter_name + " is NULL");
   return text;
+}
+
+// The layouts are equal, and only the caller's code writes through the C type.
+[[nodiscard]] inline std::span<const Update> view_updates(const FurlongUpdate* updates,
+                                                          std::size_t update_count) noexcept {
+  return {reinterpret_cast<const Update*>(updates), update_count};
 }
 
 // Returns the result of `function`, or a zero result with the message of its exception in `error`.

@@ -12,15 +12,6 @@ struct FurlongPublisher {
 using namespace furlong;
 using namespace furlong::c_api;
 
-namespace {
-
-// The layouts are equal, and only the caller's code writes through the C type.
-std::span<const Update> view_updates(const FurlongUpdate* updates, std::size_t update_count) noexcept {
-  return {reinterpret_cast<const Update*>(updates), update_count};
-}
-
-}  // namespace
-
 FurlongPublisher* furlong_publisher_open(const char* config_path, const char* host, FurlongError* error) noexcept {
   return create_handle<FurlongPublisher>(error, [&] {
     return Publisher({.config_path = get_required_text(config_path, "config_path"), .host = get_optional_text(host)});

@@ -3,23 +3,20 @@
 
 #include <algorithm>
 #include <memory>
-#include <stdexcept>
-#include <system_error>
 
 #include "cli/commands.hpp"
 #include "cli/duration_option.hpp"
 #include "cli/stop_signal.hpp"
 #include "config/config.hpp"
-#include "feed/feed_clock.hpp"
 #include "feed/feed_factory.hpp"
-#include "feed/live/line_sender.hpp"
-#include "feed/wall_clock.hpp"
+#include "furlong/feed_sender.hpp"
 #include "node/idle.hpp"
 
 namespace furlong {
 namespace {
 
 constexpr std::int64_t kIdleSleepNs = 50 * kMicrosecondNs;
+constexpr std::size_t kMaxMessageSize = 1500;  // About what one system call carries.
 
 struct FeedOptions {
   std::string config_path;
@@ -32,40 +29,13 @@ struct FeedOptions {
   int cpu = -1;
 };
 
-// An empty `text` selects the first sender address that this machine has.
-std::uint32_t select_address(const Config& config, const std::string& text) {
-  const auto& addresses = config.feed.sender_addresses;
-  const auto address = std::ranges::find_if(addresses, [&](std::uint32_t candidate) {
-    return text.empty() ? find_interface(candidate).has_value() : format_address(candidate) == text;
-  });
-  if (address != addresses.end()) return *address;
-  throw ConfigError(fmt::format("{}: feed.sender_addresses does not contain {}", config.path,
-                                text.empty() ? "any address of this machine" : escape_text(text)));
-}
-
-void report_totals(const PacedSource& source, const LineSender& sender, std::int64_t max_lag_ns) {
-  const SocketStatistics& statistics = sender.get_statistics();
-  spdlog::info("stopped: next_sequence={} max_lag={} sends_blocked={} send_errors={}", source.get_next_sequence(),
-               format_duration(max_lag_ns), statistics.sends_blocked.get(), statistics.send_errors.get());
-}
-
-// Errors are otherwise only counted, and a feed that reaches nobody would look healthy.
-void report_first_error(const LineSender& sender, bool& is_reported) {
-  if (is_reported || sender.get_statistics().send_errors.get() == 0) return;
-  is_reported = true;
-  spdlog::warn("a send failed, and further failures are only counted: {}",
-               std::generic_category().message(static_cast<int>(sender.get_statistics().last_send_errno.get())));
-}
-
-void send_feed(PacedSource& source, LineSender& sender, const FeedOptions& options) {
+void send_feed(PacedSource& source, FeedSender& sender, const FeedOptions& options) {
   const std::atomic<bool>& is_stop_requested = install_stop_handler();
   const Idler idler(options.should_sleep ? IdleStrategy::kSleep : IdleStrategy::kSpin, kIdleSleepNs);
   const std::int64_t start_ns = get_time_ns() + options.start_delay_ns;
   source.start(start_ns);
-  const std::int64_t session_start_ns = get_wall_time_ns();
-  FeedClock clock(session_start_ns, get_time_ns());
   std::int64_t max_lag_ns = 0;
-  bool is_error_reported = false;
+  std::uint64_t expected_sequence = 1;
   while (!is_stop_requested) {
     const std::int64_t now_ns = get_time_ns();
     if (options.duration_ns != 0 && now_ns - start_ns >= options.duration_ns) break;
@@ -74,33 +44,27 @@ void send_feed(PacedSource& source, LineSender& sender, const FeedOptions& optio
       idler.wait();
       continue;
     }
-    sender.send({session_start_ns, message->first_sequence, clock.get_feed_time_ns(message->arrival_time_ns), 0,
-                 message->updates});
-    report_first_error(sender, is_error_reported);
+    if (message->first_sequence != expected_sequence) sender.report_feed_gap();
+    expected_sequence = source.get_next_sequence();
+    static_cast<void>(sender.send(message->updates, message->arrival_time_ns));  // A trace has only valid updates.
     max_lag_ns = std::max(max_lag_ns, now_ns - message->arrival_time_ns);
     if (options.should_exit_at_end && source.is_finished()) break;
   }
-  report_totals(source, sender, max_lag_ns);
+  spdlog::info("stopped: next_sequence={} max_lag={} failed_sends={}", sender.get_position().next_sequence,
+               format_duration(max_lag_ns), sender.get_failed_send_count());
 }
 
 void run_feed(const FeedOptions& options) {
+  // The trace has the refresh cycle, so that each run has the same sequences, and a stale part has no refresh.
+  FeedSender sender({.config_path = options.config_path, .address = options.address, .sends_refreshes = false});
   Config config = load_config(options.config_path);
   FeedConfig& feed = config.feed;
-  if (feed.source != FeedSourceKind::kUdp) {
-    throw ConfigError(fmt::format(
-        R"({}: `furlong feed` needs a [feed] table with source = "udp", line_a and sender_addresses)", config.path));
-  }
   if (!options.file_path.empty()) feed.path = options.file_path;
-  LineSenderOptions sender_options = make_sender_options(feed, config.cluster);
-  sender_options.source_address = select_address(config, options.address);
-  LineSender sender(sender_options);
   const TraceUse use = options.should_exit_at_end ? TraceUse::kReplay : TraceUse::kEndlessReplay;
   PacedSource source(make_trace(feed, config.cluster.max_instruments, use),
-                     {.start_time_ns = feed.start_time_ns, .max_message_size = sender.get_batch_size()});
+                     {.start_time_ns = feed.start_time_ns, .max_message_size = kMaxMessageSize});
   pin_thread(options.cpu, "--cpu");
-  spdlog::info("sending {}: source_address={} destination_count={}",
-               feed.path.empty() ? "generated prices" : escape_text(feed.path),
-               format_address(sender_options.source_address), sender_options.destinations.size());
+  spdlog::info("sending {}", feed.path.empty() ? "generated prices" : escape_text(feed.path));
   send_feed(source, sender, options);
 }
 

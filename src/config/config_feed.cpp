@@ -58,6 +58,7 @@ void read_lines(ConfigTable& table, FeedConfig& feed) {
   table.read_string("line_b_interface", feed.line_b_interface);
   table.read_addresses("sender_addresses", feed.sender_addresses);
   table.read_duration("hold_timeout", feed.hold_timeout_ns, kAnyDuration);
+  if (table.has_key("session_file")) table.read_path("session_file", feed.session_file.emplace());
 }
 
 }  // namespace

@@ -36,6 +36,8 @@ struct GeneratorConfig {
   std::uint32_t max_listing_count = 1000;
 };
 
+inline constexpr std::int64_t kDefaultRefreshCycleNs = kSecondNs;  // Of a live feed.
+
 enum class FeedSourceKind : std::uint8_t { kGenerator, kFile, kUdp };
 
 // The [feed] table. With kUdp, the generator and file keys describe what `furlong feed` sends.
@@ -59,6 +61,7 @@ struct FeedConfig {
   std::string line_b_interface;
   std::vector<std::uint32_t> sender_addresses;        // Datagrams from any other address are dropped.
   std::int64_t hold_timeout_ns = 2 * kMillisecondNs;  // How long a missing datagram may be late on both lines.
+  std::optional<std::string> session_file;            // Where a sender keeps its last session start.
 };
 
 // Throw std::invalid_argument with the key, its value and the allowed range.

@@ -55,7 +55,7 @@ MeasuredTrace make_generator(GeneratorConfig config, std::uint32_t max_instrumen
 }
 
 std::int64_t get_refresh_cycle_ns(const FeedConfig& config) {
-  return config.refresh_cycle_ns.value_or(config.source == FeedSourceKind::kUdp ? kSecondNs : 0);
+  return config.refresh_cycle_ns.value_or(config.source == FeedSourceKind::kUdp ? kDefaultRefreshCycleNs : 0);
 }
 
 std::unique_ptr<Trace> schedule_trace(MeasuredTrace input, const FeedConfig& config, TraceUse use) {

@@ -30,8 +30,8 @@ class FeedSource {
   // Another thread than the polling one calls it a few times a second. False if the source has to be opened again.
   [[nodiscard]] virtual bool check_input() { return true; }
 
-  // Any thread calls it when an operator has reset the feed. The source forgets which sequences it has yielded.
-  virtual void request_reset() noexcept {}
+  // For an operator's reset of the feed: no sequence counts as yielded any more.
+  virtual void forget_positions() noexcept {}
 
   // True once a finite source has yielded its last update. It keeps yielding heartbeats.
   [[nodiscard]] virtual bool is_finished() const noexcept { return false; }

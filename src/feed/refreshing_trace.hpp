@@ -2,9 +2,8 @@
 
 #include <cstdint>
 #include <memory>
-#include <vector>
 
-#include "feed/files/market_table.hpp"
+#include "feed/refresh_cycle.hpp"
 #include "feed/trace.hpp"
 
 namespace furlong {
@@ -22,27 +21,20 @@ class RefreshingTrace final : public Trace {
 
  private:
   void read_input();
-  [[nodiscard]] bool is_refresh_due() const noexcept;
-  void apply_input(const Update& update);
   void refresh_next_instrument();
 
   std::unique_ptr<Trace> input_;
-  double cycle_ns_;
   bool is_endless_;
   TraceBlock block_{64};
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
   bool is_input_finished_ = false;
-  bool is_inside_event_ = false;
 
-  MarketTable table_;
-  std::vector<std::uint32_t> defined_ids_;
+  RefreshCycle cycle_;
   TraceBlock refresh_;  // The current refresh event.
   std::size_t refresh_read_index_ = 0;
-  std::size_t refresh_index_ = 0;
   std::size_t final_refresh_count_ = 0;
   std::int64_t last_time_ns_ = 0;
-  double cycle_position_ns_ = 0;  // The scheduled time of the last refresh.
 };
 
 }  // namespace furlong

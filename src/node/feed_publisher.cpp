@@ -24,12 +24,14 @@ void FeedPublisher::poll_feed() {
     source_->start(now_ns);
     is_source_started_ = true;
   }
+  if (const std::uint64_t reset_count = node_->get_reset_count(); reset_count != reset_count_) [[unlikely]] {
+    reset_count_ = reset_count;
+    source_->forget_positions();
+  }
   const FeedBatch* const polled = source_->poll(now_ns);
   // publish_batch does the periodic work itself, so poll and its clock read are left to the iterations without a batch.
   if (polled != nullptr) {
-    FeedBatch batch = *polled;
-    if (!is_feed_shared_) batch.session_start_ns = make_private_session(private_session_ ^ batch.session_start_ns);
-    const PublishResult result = node_->publish_batch(batch);
+    const PublishResult result = node_->publish_batch(*polled);
     // The monitor logs those out of sequence if they persist.
     if (result != PublishResult::kAccepted && result != PublishResult::kOutOfSequence) {
       last_rejection_.store(result, std::memory_order_relaxed);

@@ -30,7 +30,7 @@ class FeedPublisher {
   const Config& config_;
   const HostConfig& host_;
   bool is_feed_shared_;
-  std::int64_t private_session_ = make_private_session(generate_random_seed());
+  std::uint64_t reset_count_ = 0;
   std::unique_ptr<PublisherNode> node_;
   std::unique_ptr<FeedSource> source_;  // It may refer to the node's counters.
   Idler idler_;

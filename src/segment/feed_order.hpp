@@ -23,8 +23,11 @@ inline constexpr std::uint64_t kPrivateSessionFlag = std::uint64_t{1} << 63U;
 inline constexpr std::int64_t kMaxFeedTimeNs = std::int64_t{1} << 62U;
 
 // After the year 2000, and at most a second ahead. A wrong start in the future would outrank the true sessions.
-[[nodiscard]] constexpr bool is_possible_session_start(std::int64_t start_ns, std::int64_t wall_time_ns) noexcept {
-  return start_ns >= 946'684'800 * kSecondNs && start_ns - kSecondNs <= wall_time_ns;
+// After a step back of the wall clock, a sender counts up from its previous start, so those values are possible too.
+[[nodiscard]] constexpr bool is_possible_session_start(std::int64_t start_ns, std::int64_t wall_time_ns,
+                                                       std::int64_t previous_start_ns = 0) noexcept {
+  return start_ns >= 946'684'800 * kSecondNs &&
+         (start_ns - kSecondNs <= wall_time_ns || start_ns - kMillisecondNs <= previous_start_ns);
 }
 
 [[nodiscard]] constexpr bool is_empty(const FeedPosition& position) noexcept {
@@ -38,8 +41,7 @@ inline constexpr std::int64_t kMaxFeedTimeNs = std::int64_t{1} << 62U;
            std::tie(other.next_sequence, other.partial_update_count);
   }
   if (is_empty(other) || is_private_session(position.session_id & other.session_id)) return false;
-  return is_empty(position) ||
-         (position.session_id < other.session_id && !is_private_session(other.session_id));
+  return is_empty(position) || (position.session_id < other.session_id && !is_private_session(other.session_id));
 }
 
 // The high bits of an epoch's counter count an operator's resets of the feed, so a reset reaches every process that

@@ -110,18 +110,3 @@ START_FEED = f"""
 def test_doctor_hears_a_feed_only_on_the_interface_of_its_line(cluster, key, expected_pattern):
     script = START_FEED + '"$@" --noise-duration 1ms > daemon.log'
     assert re.search(expected_pattern, run_daemon_on_interface(cluster, script, "doctor", "alpha", UDP_FEED_KEYS + key))
-
-
-def test_feed_socket_stops_coalescing_when_its_interface_starts_to_hold_datagrams(cluster):
-    """A file stands in for the setting, which needs privileges."""
-    script = """
-        "$@" 2> daemon.log &
-        until grep -qs -e "became active" -e furlong: daemon.log; do sleep 0.02; done
-        echo 200000 > value && mount --bind value /sys/class/net/market/gro_flush_timeout || { kill $!; exit 77; }
-        while kill -0 $! && ! grep -qs gro_flush_timeout daemon.log; do sleep 0.02; done
-        kill $! && wait $!
-    """
-    cluster.remove_standby()
-    feed_keys = UDP_FEED_KEYS + 'line_a_interface = "market"'
-    log = run_daemon_on_interface(cluster, START_FEED + script, "publisher", "alpha", feed_keys)
-    assert "interface=market has a gro_flush_timeout, so the feed is read without UDP_GRO" in log

@@ -35,6 +35,7 @@ def test_wall_clock_step_causes_no_takeover_no_false_freshness_and_no_lower_epoc
     }
     step_wall_clock("+1h")
     cluster.edit_config('takeover_timeout = "200ms"', 'takeover_timeout = "1s"')
+    cluster.edit_config("[feed]\n", '[feed]\nsession_file = "feed-session"\n')
     publishers = {host: cluster.start_daemon("publisher", host, environment) for host in ("alpha", "beta")}
     for role, host in (("recovery", "alpha"), ("recovery", "beta"), ("receiver", "gamma")):
         cluster.start_daemon(role, host, environment)
@@ -60,7 +61,7 @@ def test_wall_clock_step_causes_no_takeover_no_false_freshness_and_no_lower_epoc
     step_wall_clock("-2h")
     wait_for_output(tail, "blind")
 
-    start_feed()  # Its session id is three hours lower than that of its predecessor.
+    start_feed()  # Its wall clock is three hours before its predecessor's session start.
     wait_until(lambda: get_epoch_counter() > second_counter, "the new session starts a higher epoch")
     for host in (standby_host, "gamma"):
         cluster.wait_for_fresh_price(host)

@@ -1,5 +1,5 @@
 #include "feed/files/csv_file.hpp"
-#include "feed/live/feed_sender.hpp"
+#include "feed/live/line_sender.hpp"
 #include "feed/live/udp_source.hpp"
 #include "feed/trace_helpers.hpp"
 #include "scenario/reader/process_probes.hpp"
@@ -20,14 +20,16 @@ TEST(FeedDataPath, DoesNotAllocate) {
     const auto source = make_paced_source(config, 1000);
     UdpSource receiver({.line_a = {0, find_free_ports()[0]}, .sender_addresses = {kLoopback}}, cluster,
                        cluster.hosts[0], nullptr);
-    FeedSender sender(
+    LineSender sender(
         {.stream = "test", .source_address = kLoopback, .destinations = {receiver.get_local_endpoint(0)}});
     const std::uint64_t setup_count = scenario::get_allocation_count();
     ASSERT_GT(setup_count, initial_count);
 
     std::size_t received_count = 0;
     for (source->start(0); !source->is_finished();) {
-      sender.send(*source->poll(kMaxScheduledTimeNs));
+      FeedBatch batch = *source->poll(kMaxScheduledTimeNs);
+      batch.session_start_ns = batch.feed_time_ns = 1'700'000'000 * kSecondNs;
+      sender.send(batch);
       while (const FeedBatch* message = receiver.poll(get_time_ns())) received_count += message->updates.size();
     }
     EXPECT_EQ(scenario::get_allocation_count(), setup_count);

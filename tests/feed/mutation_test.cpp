@@ -55,7 +55,8 @@ std::string make_datagram_sample() {
   for (const std::size_t index : {0, 6, 3, 3, 12, 14, 9}) {
     std::string bytes(get_feed_datagram_size(index % 7 == 0 ? 0 : 3), '\0');
     const auto updates = std::span(block.updates).subspan(index, index % 7 == 0 ? 0 : 3);
-    encode_feed_datagram({1, index + 1, 0, updates}, kContractStreamId, std::as_writable_bytes(std::span(bytes)));
+    encode_feed_datagram({kContractTimeNs, index + 1, kContractTimeNs, 0, updates}, kContractStreamId,
+                         std::as_writable_bytes(std::span(bytes)));
     sample += std::string{static_cast<char>(bytes.size()), '\0'} + bytes;
   }
   return sample;

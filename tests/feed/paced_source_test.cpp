@@ -3,6 +3,7 @@
 #include "feed/files/block_writer.hpp"
 #include "feed/refreshing_trace.hpp"
 #include "feed/trace_helpers.hpp"
+#include "segment/feed_order.hpp"
 
 namespace furlong {
 namespace {
@@ -14,7 +15,8 @@ TraceBlock make_block(std::initializer_list<std::int64_t> times_ns) {
 }
 
 auto is_message(std::uint64_t first_sequence, std::int64_t arrival_time_ns, std::size_t size) {
-  return testing::Pointee(testing::FieldsAre(testing::_, first_sequence, arrival_time_ns, testing::SizeIs(size)));
+  return testing::Pointee(
+      testing::FieldsAre(testing::_, first_sequence, kNoFeedTime, arrival_time_ns, testing::SizeIs(size)));
 }
 
 TEST(PacedSource, YieldsOnlyHeartbeatsUntilStarted) {
@@ -56,7 +58,7 @@ TEST(PacedSource, ArrivalTimesAreTheScheduledTimesAtAnyPollingRate) {
   const TraceBlock expected = generate_trace(config);
   for (const std::uint64_t max_step_ns : {300, 20'000, 3'000'000}) {
     std::mt19937_64 random(max_step_ns);
-    PacedSource source(std::make_unique<Generator>(config), {.speed = 2, .session_id = 7, .start_time_ns = 5000});
+    PacedSource source(std::make_unique<Generator>(config), {.speed = 2, .start_time_ns = 5000});
     const auto get_due_time_ns = [&](std::size_t index) { return 5000 + expected.times_ns[index] / 2; };
     std::vector<Update> updates;
     for (std::int64_t now_ns = 0; !source.is_finished(); now_ns += static_cast<std::int64_t>(random() % max_step_ns)) {
@@ -65,7 +67,7 @@ TEST(PacedSource, ArrivalTimesAreTheScheduledTimesAtAnyPollingRate) {
         ASSERT_TRUE(updates.size() == expected.updates.size() || get_due_time_ns(updates.size()) > now_ns);
         continue;
       }
-      ASSERT_EQ(message->session_id, 7U);
+      ASSERT_TRUE(is_private_session(message->session_start_ns));
       ASSERT_THAT(message, is_message(updates.size() + 1, get_due_time_ns(updates.size()), message->updates.size()));
       updates.insert(updates.end(), message->updates.begin(), message->updates.end());
       ASSERT_LE(get_due_time_ns(updates.size() - 1), now_ns);

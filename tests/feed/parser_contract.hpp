@@ -11,6 +11,7 @@
 #include "feed/feed_factory.hpp"
 #include "feed/files/trace_filters.hpp"
 #include "feed/live/line_arbiter.hpp"
+#include "feed/live/live_format.hpp"
 #include "feed/memory_file.hpp"
 #include "feed/refreshing_trace.hpp"
 #include "protocol/publisher/feed_admission.hpp"
@@ -20,6 +21,7 @@ namespace furlong {
 
 inline constexpr std::uint32_t kContractMaxInstruments = 64;
 inline constexpr std::uint64_t kContractStreamId = 5;
+inline constexpr std::int64_t kContractTimeNs = CheckingFeedSink::kWallOffsetNs;
 
 // What a parser did with arbitrary bytes.
 struct ContractResult {
@@ -37,7 +39,7 @@ inline ContractResult check_file_contract(std::string_view bytes) {
     auto trace = flatten_snapshots(open_bytes(bytes, {.max_instruments = kContractMaxInstruments}));
     PacedSource source(
         std::make_unique<RefreshingTrace>(std::move(trace), kMaxScheduledTimeNs, kContractMaxInstruments),
-        {.session_id = 1, .start_time_ns = 1});
+        {.start_time_ns = 1});
     std::int64_t time_ns = 0;
     std::uint64_t next_sequence = 1;
     while (!source.is_finished()) {
@@ -74,24 +76,22 @@ inline std::string take_datagram(std::string_view& bytes) {
 // Any datagrams yield only valid updates, in sequence order within a session, and none waits for space without end.
 inline ContractResult check_datagram_contract(std::string_view bytes) {
   constexpr std::int64_t kHoldNs = 3;
-  LineArbiter arbiter(kHoldNs, 16);
   ContractResult result;
   CheckingFeedSink sink(kContractMaxInstruments);
-  const auto counters = std::make_unique<Counters>();
-  FeedAdmission admission({.max_instruments = kContractMaxInstruments}, *counters, sink);
-  std::int64_t now_ns = 0;
+  LineArbiter arbiter(kHoldNs, sink.clocks.get_wall_time_ns, 2);
+  std::int64_t& now_ns = sink.now_ns;
   while (bytes.size() >= 2) {
     const std::string datagram_bytes = take_datagram(bytes);
-    FeedDatagram datagram;
+    FeedBatch datagram;
     if (decode_feed_datagram(std::as_bytes(std::span(datagram_bytes)), kContractStreamId, datagram) !=
         FeedDropReason::kNone)
       continue;
     const std::int64_t deadline_ns = now_ns + kHoldNs + 2;
     for (bool is_pending = true; is_pending;) {
       if (++now_ns > deadline_ns) return {"a datagram waits beyond the hold timeout"};
-      is_pending = arbiter.add_datagram(datagram, now_ns, now_ns) == LineArbiter::Result::kRetry;
+      is_pending = arbiter.add_datagram(datagram, now_ns) == LineArbiter::Result::kRetry;
       while (const FeedBatch* message = arbiter.take_message(now_ns)) {
-        static_cast<void>(admission.admit_message(*message, now_ns));
+        static_cast<void>(sink.admission.admit_batch(*message, now_ns));
         if (!sink.get_violation().empty()) return {sink.get_violation()};
         result.is_accepted = true;
       }

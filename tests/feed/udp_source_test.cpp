@@ -2,13 +2,15 @@
 
 #include <thread>
 
-#include "feed/live/feed_sender.hpp"
+#include "feed/live/line_sender.hpp"
 #include "feed/trace_helpers.hpp"
+#include "segment/feed_order.hpp"
 
 namespace furlong {
 namespace {
 
 constexpr std::uint32_t kSenderAddress = 0x7F00'0002;
+constexpr std::int64_t kStartNs = 1'700'000'000 * kSecondNs;
 
 // The parameter is the address of both lines.
 class UdpSourceTest : public testing::TestWithParam<std::uint32_t> {
@@ -20,14 +22,14 @@ class UdpSourceTest : public testing::TestWithParam<std::uint32_t> {
     source_ = std::make_unique<UdpSource>(feed_, cluster_, cluster_.hosts[0], counters_.get());
   }
 
-  FeedSender make_line_sender(std::size_t line_index) const {
-    FeedSenderOptions options = make_sender_options(feed_, cluster_);
+  LineSender make_line_sender(std::size_t line_index) const {
+    LineSenderOptions options = make_sender_options(feed_, cluster_);
     options.destinations = {options.destinations.at(line_index)};
-    return FeedSender(options);
+    return LineSender(options);
   }
 
   FeedBatch get_range(std::size_t begin, std::size_t end) const {
-    return {1, begin + 1, 0, std::span(updates_).subspan(begin, end - begin)};
+    return {kStartNs, begin + 1, kStartNs, 0, std::span(updates_).subspan(begin, end - begin)};
   }
 
   template <typename Predicate>
@@ -54,7 +56,7 @@ class UdpSourceTest : public testing::TestWithParam<std::uint32_t> {
 };
 
 TEST_P(UdpSourceTest, CarriesAFeedOnBothLines) {
-  FeedSender sender(make_sender_options(feed_, cluster_));
+  LineSender sender(make_sender_options(feed_, cluster_));
   for (std::size_t end = 2000; end <= updates_.size(); end += 2000) {
     sender.send(get_range(end - 2000, end));
     poll_until([&] { return received_.size() == end; });
@@ -70,12 +72,14 @@ TEST_P(UdpSourceTest, APauseNeitherLosesWhatOneLineHoldsNorMakesItLookNew) {
   std::this_thread::sleep_for(std::chrono::nanoseconds(2 * feed_.hold_timeout_ns));
   poll_until([&] { return !received_.empty(); });
   EXPECT_EQ(last_message_.first_sequence, 1U);
-  EXPECT_EQ(received_.size(), 200U);
+  EXPECT_LE(last_message_.arrival_time_ns, arrival_time_ns);
+  poll_until([&] { return received_.size() == 200; });
+  EXPECT_TRUE(std::ranges::equal(received_, get_range(0, 200).updates));
   EXPECT_LE(last_message_.arrival_time_ns, arrival_time_ns);
 }
 
 TEST_P(UdpSourceTest, ReportsABacklogWhileItHoldsUpdatesAndASocketIsNotDrained) {
-  FeedSender sender = make_line_sender(1);
+  LineSender sender = make_line_sender(1);
   for (std::size_t index = 1; index <= 100; ++index) sender.send(get_range(index, index + 1));
   const SharedValue& datagram_count = (*counters_)[Counter::kFeedLineBDatagrams];
   poll_until([&] { return datagram_count.get() != 0; });
@@ -88,29 +92,31 @@ TEST_P(UdpSourceTest, ArrivalTimeFollowsTheLastDrainedReceive) {
   const std::int64_t drained_time_ns = get_time_ns();
   EXPECT_EQ(source_->poll(drained_time_ns), nullptr);
   make_line_sender(1).send(get_range(0, 0));
-  poll_until([&] { return last_message_.session_id != 0; });
+  poll_until([&] { return last_message_.session_start_ns != 0; });
   EXPECT_GE(last_message_.arrival_time_ns, drained_time_ns);
   EXPECT_EQ((*counters_)[Counter::kFeedLineADatagrams].get(), 0U);
   EXPECT_EQ((*counters_)[Counter::kFeedLineBDatagrams].get(), 1U);
 }
 
 TEST_P(UdpSourceTest, LossOnBothLinesIsAJumpEvenBeyondTheWindow) {
-  make_line_sender(0).send({1, 1'000'000, 0, std::span(updates_).first(100)});
+  make_line_sender(0).send({kStartNs, 1'000'000, kStartNs, 0, std::span(updates_).first(100)});
   poll_until([&] { return received_.size() == 100; });
   EXPECT_EQ(last_message_.first_sequence + last_message_.updates.size(), 1'000'100U);
 }
 
 TEST_P(UdpSourceTest, CountsAndDropsWhatIsNotItsFeed) {
-  FeedSenderOptions options = make_sender_options(feed_, cluster_);
+  LineSenderOptions options = make_sender_options(feed_, cluster_);
   UdpSocket({.host_address = kSenderAddress, .local_endpoint = {kSenderAddress, 0}})
       .send(options.destinations[0], {std::as_bytes(std::span("text"))});
   options.stream = "other";
-  FeedSender(options).send({9, 1});
+  LineSender(options).send({kStartNs, 1, kStartNs});
   options.stream = cluster_.stream;
+  LineSender(options).send({make_private_session(1), 1, kStartNs, 0, std::span(updates_).first(1)});
   options.source_address = kSenderAddress + 1;
-  FeedSender(options).send({9, 1});
-  poll_until([&] { return (*counters_)[Counter::kFeedDatagramsDropped].get() == 5; });
-  EXPECT_EQ(last_message_.session_id, 0U);
+  LineSender(options).send({kStartNs, 1, kStartNs});
+  poll_until([&] { return (*counters_)[Counter::kFeedDatagramsDropped].get() == 7; });
+  EXPECT_EQ(source_->get_drop_count(FeedDropReason::kSessionStart), 2U);
+  EXPECT_EQ(last_message_.session_start_ns, 0);
   EXPECT_EQ(source_->get_drop_count(FeedDropReason::kMalformed), 1U);
   EXPECT_EQ(source_->get_drop_count(FeedDropReason::kStream), 2U);
   EXPECT_EQ(source_->get_drop_count(FeedDropReason::kSender), 2U);

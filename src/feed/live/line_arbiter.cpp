@@ -51,12 +51,16 @@ bool LineArbiter::is_repeat(const FeedBatch& datagram) const noexcept {
   return session != sessions_.end() && session->is_repeat(datagram);
 }
 
+bool LineArbiter::is_possible_start(std::int64_t start_ns) const noexcept {
+  const std::int64_t latest_start_ns = std::ranges::max_element(sessions_, {}, &Session::start_ns)->start_ns;
+  return is_possible_session_start(start_ns, get_wall_time_ns_(), latest_start_ns);
+}
+
 LineArbiter::Result LineArbiter::add_datagram(const FeedBatch& datagram, std::int64_t now_ns) noexcept {
   auto* session = std::ranges::find(sessions_, datagram.session_start_ns, &Session::start_ns);
   const bool has_timed_updates =
       !datagram.updates.empty() && datagram.feed_time_ns >= datagram.session_start_ns && datagram.session_start_ns != 0;
-  if (session == sessions_.end() && has_timed_updates &&
-      is_possible_session_start(datagram.session_start_ns, get_wall_time_ns_())) [[unlikely]] {
+  if (session == sessions_.end() && has_timed_updates && is_possible_start(datagram.session_start_ns)) [[unlikely]] {
     session = std::ranges::min_element(sessions_, {}, &Session::last_use_ns);
     if (!session->held.empty()) return Result::kRetry;
     *session = {.start_ns = datagram.session_start_ns};

@@ -69,6 +69,7 @@ class LineArbiter {
     [[nodiscard]] bool holds_contradiction_of(const FeedBatch& datagram) const noexcept;
   };
 
+  [[nodiscard]] bool is_possible_start(std::int64_t start_ns) const noexcept;
   [[nodiscard]] Result order_datagram(Session& session, const FeedBatch& datagram, std::int64_t now_ns) noexcept;
   [[nodiscard]] Result hold_datagram(Session& session, const FeedBatch& datagram, std::int64_t now_ns) noexcept;
   void release_updates(Session& session, const FeedBatch& datagram) noexcept;

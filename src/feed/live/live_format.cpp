@@ -64,8 +64,9 @@ FeedDropReason decode_feed_header(std::span<const std::byte> bytes, std::uint64_
     return FeedDropReason::kMalformed;
   }
   if (header.stream_id != static_cast<std::uint32_t>(stream_id)) return FeedDropReason::kStream;
-  if (header.session_start_ns <= 0 || header.feed_time_ns < header.session_start_ns ||
-      header.feed_time_ns >= kMaxFeedTimeNs) {
+  // Admission compares a new session's start with this host's wall clock.
+  if (!is_possible_session_start(header.session_start_ns, header.feed_time_ns) ||
+      header.feed_time_ns < header.session_start_ns || header.feed_time_ns >= kMaxFeedTimeNs) {
     return FeedDropReason::kSessionStart;
   }
   const auto* const updates = reinterpret_cast<const Update*>(bytes.subspan(sizeof(header)).data());

@@ -39,11 +39,9 @@ void UdpSource::open_line(const Endpoint& endpoint, std::uint32_t interface_addr
   Line& line = lines_.emplace_back(Line{lines_.empty() ? Counter::kFeedLineADatagrams : Counter::kFeedLineBDatagrams});
   line.arrival_bound_ns = line.next_arrival_bound_ns = get_time_ns();
   line.interface = find_interface(interface_address).value_or(NetworkInterface{});
-  line.is_coalescing = !has_gro_flush_timeout(line.interface);
   line.socket = std::make_unique<UdpSocket>(
       SocketOptions{.host_address = interface_address,
                     .local_endpoint = {endpoint.address != 0 ? endpoint.address : interface_address, endpoint.port},
-                    .is_coalescing_allowed = line.is_coalescing,
                     .receive_buffer_bytes = buffer_bytes});
 }
 
@@ -53,20 +51,12 @@ bool UdpSource::check_input() {
       get_logger()->error("the feed's interface={} was replaced", line.interface.name);
       return false;
     }
-    if (!line.is_coalescing || !has_gro_flush_timeout(line.interface)) continue;
-    get_logger()->info("interface={} has a gro_flush_timeout, so the feed is read without UDP_GRO",
-                       line.interface.name);
-    line.is_coalescing = false;
-    line.socket->disable_coalescing();
   }
   return true;
 }
 
 // The lines take turns of one receive call, so that neither starves the other.
 const FeedBatch* UdpSource::poll(std::int64_t now_ns) noexcept {
-  if (is_reset_requested_.load(std::memory_order_relaxed) && is_reset_requested_.exchange(false)) [[unlikely]] {
-    arbiter_.forget_positions();
-  }
   for (std::size_t turn_count = 0;;) {
     if (const FeedBatch* const message = arbiter_.take_message(get_scanned_time_ns(now_ns))) return message;
     if (Line& line = lines_[line_index_]; !line.batches.empty() && !line.is_blocked) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -29,7 +28,7 @@ class UdpSource final : public FeedSource {
   [[nodiscard]] const FeedBatch* poll(std::int64_t now_ns) noexcept override;
   [[nodiscard]] bool has_backlog() const noexcept override;
   [[nodiscard]] bool check_input() override;
-  void request_reset() noexcept override { is_reset_requested_ = true; }
+  void forget_positions() noexcept override { arbiter_.forget_positions(); }
 
   [[nodiscard]] std::size_t get_line_count() const noexcept { return lines_.size(); }
   [[nodiscard]] const NetworkInterface& get_interface(std::size_t line_index) const {
@@ -52,7 +51,6 @@ class UdpSource final : public FeedSource {
     std::int64_t next_arrival_bound_ns = 0;  // Applies once `batches` is consumed.
     bool is_blocked = false;                 // The arbiter returned kRetry in its last turn.
     bool is_drained = true;                  // As of the last receive call.
-    bool is_coalescing = false;
     NetworkInterface interface;
   };
 
@@ -69,7 +67,6 @@ class UdpSource final : public FeedSource {
   std::vector<std::uint32_t> sender_addresses_;
   Counters* counters_;
   LineArbiter arbiter_;
-  std::atomic<bool> is_reset_requested_{false};
   std::vector<Line> lines_;
   std::size_t line_index_ = 0;  // Whose turn it is.
   std::array<std::uint64_t, static_cast<std::size_t>(FeedDropReason::kSender) + 1> drop_counts_{};

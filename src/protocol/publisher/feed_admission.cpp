@@ -10,21 +10,14 @@ namespace {
 
 using Numbering = UpdateRun::Numbering;
 
-// Allows for a handler that converts its times from another clock.
-constexpr std::int64_t kMaxArrivalLeadNs = 100 * kMicrosecondNs;
-
-PublishResult check_update(const Update& update, const ClusterConfig& config) noexcept {
-  const bool is_unconfigured = is_user_kind(update.kind) && get_user_kind_index(update.kind) >= config.user_kind_count;
-  return is_unconfigured ? PublishResult::kInvalidKind : validate_update(update, config.max_instruments);
-}
-
 // True if the sink can take `updates` as they are.
 inline bool are_publishable(std::span<const Update> updates, const ClusterConfig& config) noexcept {
   const std::uint32_t max_instruments = config.max_instruments;
   return std::ranges::all_of(updates, [&](const Update& update) {
     // The kind minus that of a quote, with the reserved field above it.
     const std::uint32_t kind_offset =
-        (read_unaligned<std::uint32_t>(std::as_bytes(std::span(&update, 1)), offsetof(Update, kind)) & 0xFFFF'00FFU) - 1;
+        (read_unaligned<std::uint32_t>(std::as_bytes(std::span(&update, 1)), offsetof(Update, kind)) & 0xFFFF'00FFU) -
+        1;
     if (kind_offset <= 1 && update.instrument_id < max_instruments) [[likely]]
       return true;
     return update.reserved == 0 && check_update(update, config) == PublishResult::kAccepted;
@@ -91,7 +84,8 @@ PublishResult FeedAdmission::admit_numbered(const FeedBatch& call, std::uint64_t
   }
   if (!updates.empty()) result = std::max(result, publish_run({sequence, Numbering::kOneEach, updates}));
   // A handler that forwards a gap as an update means that updates are missing.
-  if (result != PublishResult::kAccepted && std::ranges::count(call.updates, UpdateKind::kFeedGap, &Update::kind) != 0) {
+  if (result != PublishResult::kAccepted &&
+      std::ranges::count(call.updates, UpdateKind::kFeedGap, &Update::kind) != 0) {
     report_loss(now_ns);
   }
   sink_.confirm_position(end_sequence, times_);
@@ -145,7 +139,8 @@ void FeedAdmission::reset(std::uint64_t reset_count, std::int64_t now_ns) noexce
 FeedMark FeedAdmission::make_mark() const noexcept {
   if (has_conflict()) return {.next_sequence = FeedMark::kConflictSequence};
   FeedMark mark = newest_.next_sequence >= stream_.feed_mark.next_sequence ? newest_ : stream_.feed_mark;
-  if (mark.next_sequence == newest_.next_sequence) mark.first_empty_sequence = stream_.get_feed_position().next_sequence;
+  if (mark.next_sequence == newest_.next_sequence)
+    mark.first_empty_sequence = stream_.get_feed_position().next_sequence;
   mark.clock_offset_ns = delay_.get_clock_offset_ns();
   return mark;
 }
@@ -154,14 +149,15 @@ inline PublishResult FeedAdmission::validate_call(const FeedBatch& call, std::in
   if (call.first_sequence == 0 || call.first_sequence >= kMaxSequence - call.updates.size()) {
     return PublishResult::kInvalidSequence;
   }
-  if (call.arrival_time_ns > now_ns + kMaxArrivalLeadNs || call.arrival_time_ns <= -kMaxTimeNs) {
+  if (!is_valid_arrival_time(call.arrival_time_ns, now_ns)) {
     return PublishResult::kInvalidArrivalTime;
   }
   if (is_private_session(call.session_start_ns)) return PublishResult::kAccepted;
   // A session that is under way does not depend on the wall clock.
   const auto session_id = static_cast<std::uint64_t>(call.session_start_ns);
   if (session_id == 0 || (session_id != position_.session_id && !is_stream_in(session_id) &&
-                          !is_possible_session_start(call.session_start_ns, clocks_.get_wall_time_ns()))) {
+                          !is_possible_session_start(call.session_start_ns, clocks_.get_wall_time_ns(),
+                                                     static_cast<std::int64_t>(stream_.feed_session_id)))) {
     return PublishResult::kInvalidSessionStart;
   }
   const bool is_valid_time = call.feed_time_ns >= call.session_start_ns && call.feed_time_ns < kMaxFeedTimeNs;

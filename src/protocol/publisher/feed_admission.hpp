@@ -10,6 +10,16 @@
 
 namespace furlong {
 
+inline PublishResult check_update(const Update& update, const ClusterConfig& config) noexcept {
+  const bool is_unconfigured = is_user_kind(update.kind) && get_user_kind_index(update.kind) >= config.user_kind_count;
+  return is_unconfigured ? PublishResult::kInvalidKind : validate_update(update, config.max_instruments);
+}
+
+// The lead allows for a handler that converts its times from another clock.
+[[nodiscard]] inline bool is_valid_arrival_time(std::int64_t arrival_time_ns, std::int64_t now_ns) noexcept {
+  return arrival_time_ns <= now_ns + 100 * kMicrosecondNs && arrival_time_ns > -kMaxTimeNs;
+}
+
 // The one place that checks what a feed states, for every kind of feed. It keeps no history and has no timer.
 // docs/feeds.md has the rules, and journal/feed-order.md the reasons.
 class FeedAdmission {

@@ -91,21 +91,6 @@ bool is_interface_replaced(const NetworkInterface& interface) noexcept {
   return index != 0 && index != interface.index;
 }
 
-bool has_gro_flush_timeout(const NetworkInterface& interface) {
-  // A VLAN or a bond receives through the interfaces below it.
-  for (std::vector<std::filesystem::path> paths{"/sys/class/net/" + interface.name}; !paths.empty();) {
-    const std::filesystem::path path = paths.back();
-    paths.pop_back();
-    std::uint64_t timeout_ns = 0;
-    if (std::ifstream(path / "gro_flush_timeout") >> timeout_ns && timeout_ns != 0) return true;
-    std::error_code error;
-    for (const auto& entry : std::filesystem::directory_iterator(path, error)) {
-      if (entry.path().filename().string().starts_with("lower_")) paths.push_back(entry.path());
-    }
-  }
-  return false;
-}
-
 std::optional<std::uint32_t> find_path_mtu(std::uint32_t source_address, const Endpoint& destination) {
   const FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   const sockaddr_in source = to_socket_address({source_address, 0});

@@ -41,9 +41,6 @@ struct NetworkInterface {
 // and the multicast interface are tied to the old index.
 [[nodiscard]] bool is_interface_replaced(const NetworkInterface& interface) noexcept;
 
-// True if the kernel holds the interface's datagrams in order to coalesce later ones with them.
-[[nodiscard]] bool has_gro_flush_timeout(const NetworkInterface& interface);
-
 // The MTU of the kernel's route from `source_address` to `destination`. Empty if there is no route. It sends nothing.
 [[nodiscard]] std::optional<std::uint32_t> find_path_mtu(std::uint32_t source_address, const Endpoint& destination);
 

@@ -88,7 +88,7 @@ Endpoint configure_socket(int descriptor, const SocketOptions& options) {
   const NetworkInterface interface = select_interface(options);
   set_buffer_size(descriptor, kReceiveBuffer, options.receive_buffer_bytes);
   set_buffer_size(descriptor, kSendBuffer, options.send_buffer_bytes);
-  if (options.is_coalescing_allowed && get_offloads().has_coalescing) {
+  if (get_offloads().has_coalescing) {
     set_option(descriptor, SOL_UDP, UDP_GRO, 1, "UDP_GRO");
   }
   set_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO, "IP_MTU_DISCOVER");

@@ -89,11 +89,6 @@ void UdpSocket::follow_interface() noexcept try {
   get_logger()->error(error.what());
 }
 
-void UdpSocket::disable_coalescing() noexcept {
-  const int is_enabled = 0;
-  setsockopt(descriptor_.get(), SOL_UDP, UDP_GRO, &is_enabled, sizeof is_enabled);
-}
-
 std::size_t UdpSocket::send(const Endpoint& destination, const DatagramBatch& batch) noexcept {
   const std::size_t datagram_size = batch.datagram_size == 0 ? batch.bytes.size() : batch.datagram_size;
   std::size_t consumed_size = 0;

@@ -33,8 +33,7 @@ struct SocketOptions {
   // For a group socket: filter out what host_address sends. The kernel caches the route for this host's own sends to
   // the group only while every member socket on the interface does so.
   bool is_own_source_blocked = false;
-  bool is_coalescing_allowed = true;  // Whether to use UDP_GRO where it works.
-  int receive_buffer_bytes = 0;       // 0 keeps the kernel's default.
+  int receive_buffer_bytes = 0;  // 0 keeps the kernel's default.
   int send_buffer_bytes = 0;
 };
 
@@ -71,10 +70,9 @@ class UdpSocket final : public DatagramSink {
   void set_membership(bool is_member) noexcept;
   // Counts in `other`'s statistics from now on. One thread must use both sockets.
   void share_statistics(const UdpSocket& other) noexcept { statistics_ = other.statistics_; }
-  // Any thread may call these two. The first moves the membership and the multicast sends to an interface that has
+  // Any thread may call it. It moves the membership and the multicast sends to an interface that has
   // replaced the socket's, once that has host_address.
   void follow_interface() noexcept;
-  void disable_coalescing() noexcept;
   void set_close_on_fork() { descriptor_.set_close_on_fork(); }
 
   [[nodiscard]] int get_descriptor() const noexcept { return descriptor_.get(); }

@@ -1,0 +1,64 @@
+// Sends lines of standard input as the live feed of one instrument, until the input ends:
+//   (echo 182.01 182.04; sleep 10) | feed_sender cluster.toml IBM
+#include <furlong/furlong.h>
+#include <poll.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+// Parses one price with at most four decimal places, and advances `text`.
+static bool parse_price(char** text, int64_t* price) {
+  const char* const start = *text;
+  const double value = strtod(start, text);
+  if (*text == start || !(value > 0 && value < 1e9)) return false;
+  *price = ((int64_t)(value * 20000) + 1) / 2 * (FURLONG_PRICE_SCALE / 10000);
+  return true;
+}
+
+static void send_update(FurlongFeedSender* sender, FurlongUpdate update, int64_t arrival_time_ns) {
+  update.flags = FURLONG_FLAG_END_OF_EVENT;
+  const FurlongPublishResult result = furlong_feed_sender_send(sender, &update, 1, arrival_time_ns);
+  if (result != FURLONG_PUBLISH_ACCEPTED) fprintf(stderr, "%s\n", furlong_describe_publish_result(result));
+}
+
+static FurlongUpdate parse_quote(char* line) {
+  FurlongUpdate update = {.kind = FURLONG_KIND_QUOTE, .quote = {.bid_size = 100, .ask_size = 100}};
+  if (parse_price(&line, &update.quote.bid_price) && parse_price(&line, &update.quote.ask_price)) return update;
+  fputs("expected a bid and an ask; the quote is invalid until the next line\n", stderr);
+  update = (FurlongUpdate){.kind = FURLONG_KIND_INVALIDATION};
+  update.invalid_fields = FURLONG_VALID_QUOTE;
+  return update;
+}
+
+int main(int argc, char** argv) {
+  if (argc != 3 || strlen(argv[2]) > FURLONG_MAX_SYMBOL_LENGTH) {
+    fputs("usage: feed_sender CONFIG SYMBOL\n", stderr);
+    return 2;
+  }
+  FurlongError error;
+  FurlongFeedSender* const sender = furlong_feed_sender_open(argv[1], NULL, &error);
+  if (sender == NULL) {
+    fprintf(stderr, "%s\n", error.message);
+    return 1;
+  }
+  // The last time at which the input was empty. Whatever is read later arrived after it.
+  int64_t empty_time_ns = furlong_get_time_ns();
+  FurlongUpdate definition = {.kind = FURLONG_KIND_DEFINITION};
+  memcpy(definition.symbol, argv[2], strlen(argv[2]));
+  send_update(sender, definition, empty_time_ns);
+
+  setvbuf(stdin, NULL, _IONBF, 0);  // poll does not see buffered lines.
+  for (char line[256];;) {
+    const int64_t now_ns = furlong_get_time_ns();
+    if (poll(&(struct pollfd){.fd = 0, .events = POLLIN}, 1, 0) == 0) {
+      empty_time_ns = now_ns;
+      furlong_feed_sender_send_heartbeat(sender, empty_time_ns);
+    } else if (fgets(line, sizeof(line), stdin) != NULL) {
+      send_update(sender, parse_quote(line), empty_time_ns);
+    } else {
+      break;
+    }
+  }
+  furlong_feed_sender_close(sender);
+  return 0;
+}

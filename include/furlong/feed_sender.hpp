@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "furlong/clock.hpp"
+#include "furlong/feed_message.hpp"
+#include "furlong/update.hpp"
+
+namespace furlong {
+
+struct FeedSenderOptions {
+  std::string config_path;      // The cluster's TOML file, with feed.source = "udp".
+  std::string address;          // One of feed.sender_addresses. Empty: the first that this machine has.
+  bool sends_refreshes = true;  // Turn it off if the updates have their own refresh cycle.
+};
+
+// Sends the live feed to every publisher, on lines A and B. It numbers the updates, stamps the session start and the
+// feed times, and restates every instrument once per feed.refresh_cycle. docs/feeds.md has the format.
+//
+// Call it from one thread. It has no thread of its own, so a program that hangs makes every reader stale. No call
+// waits for the network. arrival_time_ns is on get_time_ns(): no later than the arrival, at this host, of the call's
+// input and of any later input. A backlog therefore counts as age.
+class FeedSender {
+ public:
+  // Throws std::runtime_error for a bad configuration or a socket error.
+  explicit FeedSender(const FeedSenderOptions& options);
+  FeedSender(FeedSender&&) noexcept;
+  FeedSender& operator=(FeedSender&&) noexcept;
+  ~FeedSender();
+
+  // The first call of either function starts a session, which has no instruments. Its first update supersedes every
+  // earlier session. An invalid update is sent too, and invalidates what it could have changed. After
+  // kInvalidArrivalTime nothing was sent, and the updates are a feed gap.
+  PublishResult send(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept;
+  PublishResult send(const Update& update, std::int64_t arrival_time_ns) noexcept {
+    return send(std::span(&update, 1), arrival_time_ns);
+  }
+  // States that the input was alive and fully sent at arrival_time_ns. Call it several times per max_age while there
+  // is no update. It is cheap enough for a spin loop.
+  void send_heartbeat(std::int64_t arrival_time_ns) noexcept {
+    static_cast<void>(send(std::span<const Update>(), arrival_time_ns));
+  }
+
+  // States that the input lost updates. Every field is invalid until the program sends it again.
+  void report_feed_gap() noexcept;
+  // For a new trading day: forgets every instrument, so that the next call starts a later session.
+  void end_session() noexcept;
+
+  // Its session_id is the session start, or 0 between sessions.
+  [[nodiscard]] FeedPosition get_position() const noexcept;
+  // System calls, on either line, that failed or met a full send buffer. The first failure is also logged.
+  [[nodiscard]] std::uint64_t get_failed_send_count() const noexcept;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace furlong

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+namespace furlong {
+
+// Stamps a sender's session starts and feed times. Neither follows a step back of the wall clock. Every other time
+// parameter is on get_time_ns().
+class SessionClock {
+ public:
+  // The file at `path` carries the last session start to the next process. If it is unusable, that is only logged.
+  SessionClock(std::string path, std::int64_t max_slew_ppm, std::function<std::int64_t()> get_wall_offset_ns);
+
+  // Returns the wall clock at time_ns, or the previous session start plus 1 if that is later.
+  [[nodiscard]] std::int64_t start_session(std::int64_t time_ns);
+  // It never decreases within a session, and is at least the session start.
+  [[nodiscard]] std::int64_t get_feed_time_ns(std::int64_t time_ns) noexcept;
+
+ private:
+  struct State {
+    std::int64_t session_start_ns = 0;
+    std::int64_t offset_ns = 0;  // The feed time minus get_time_ns().
+  };
+
+  std::string path_;
+  std::int64_t max_slew_ppm_;
+  std::function<std::int64_t()> get_wall_offset_ns_;
+  State state_;
+  std::int64_t adjustment_time_ns_ = 0;
+  std::int64_t feed_time_ns_ = 0;
+};
+
+// The wall clock minus get_time_ns(). A preemption between the two readings only lowers it.
+[[nodiscard]] std::int64_t get_wall_offset_ns() noexcept;
+
+}  // namespace furlong

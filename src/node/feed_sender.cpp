@@ -1,0 +1,158 @@
+#include "furlong/feed_sender.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+#include <system_error>
+#include <utility>
+#include <vector>
+
+#include "config/config.hpp"
+#include "config/config_values.hpp"
+#include "feed/feed_source.hpp"
+#include "feed/live/line_sender.hpp"
+#include "feed/live/session_clock.hpp"
+#include "feed/refresh_cycle.hpp"
+#include "os/logger.hpp"
+#include "protocol/publisher/feed_admission.hpp"
+#include "segment/invalid_update.hpp"
+
+namespace furlong {
+namespace {
+
+// An empty address_text selects the first sender address that this machine has.
+LineSenderOptions select_lines(const Config& config, const std::string& address_text) {
+  if (config.feed.source != FeedSourceKind::kUdp) {
+    throw ConfigError(fmt::format(
+        R"({}: a feed sender needs a [feed] table with source = "udp", line_a and sender_addresses)", config.path));
+  }
+  const auto& addresses = config.feed.sender_addresses;
+  const auto address = std::ranges::find_if(addresses, [&](std::uint32_t candidate) {
+    return address_text.empty() ? find_interface(candidate).has_value() : format_address(candidate) == address_text;
+  });
+  if (address == addresses.end()) {
+    throw ConfigError(fmt::format("{}: feed.sender_addresses does not contain {}", config.path,
+                                  address_text.empty() ? "any address of this machine" : escape_text(address_text)));
+  }
+  LineSenderOptions options = make_sender_options(config.feed, config.cluster);
+  options.source_address = *address;
+  return options;
+}
+
+}  // namespace
+
+class FeedSender::Implementation {
+ public:
+  Implementation(const Config& config, const FeedSenderOptions& options)
+      : cluster_(config.cluster),
+        lines_(select_lines(config, options.address)),
+        clock_(config.feed.session_file.value_or("/dev/shm/furlong-" + cluster_.stream + ".feed-session"),
+               cluster_.clock_drift_ppm / 2, get_wall_offset_ns),
+        refresh_cycle_ns_(options.sends_refreshes ? config.feed.refresh_cycle_ns.value_or(kDefaultRefreshCycleNs) : 0) {
+    buffer_.reserve(2 * lines_.get_batch_size());
+    end_session();
+  }
+
+  PublishResult send(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
+    if (updates.empty() && arrival_time_ns < time_ns_ + kFeedHeartbeatIntervalNs) return PublishResult::kAccepted;
+    const std::int64_t now_ns = get_time_ns();
+    if (!is_valid_arrival_time(arrival_time_ns, now_ns)) [[unlikely]] {
+      if (!updates.empty()) report_feed_gap();
+      return PublishResult::kInvalidArrivalTime;
+    }
+    time_ns_ = std::max(time_ns_, std::min(arrival_time_ns, now_ns));
+    if (session_start_ns_ == 0) [[unlikely]] {
+      session_start_ns_ = clock_.start_session(time_ns_);
+      get_logger()->info("started a feed session: session_start_ns={}", session_start_ns_);
+    }
+    // Refreshes share the updates' system call.
+    collect_refreshes(lines_.get_batch_size() - std::min(updates.size(), lines_.get_batch_size() / 2));
+    const std::size_t copied_count =
+        buffer_.empty() ? 0 : std::min(updates.size(), buffer_.capacity() - buffer_.size());
+    std::ranges::copy(updates.first(copied_count), std::back_inserter(buffer_));
+    if (!buffer_.empty()) send_batch(buffer_);
+    if (buffer_.empty() || copied_count != updates.size()) send_batch(updates.subspan(copied_count));
+    return apply_updates(updates);
+  }
+
+  // The jump in the sequence shows the gap, also if the next datagrams are lost.
+  void report_feed_gap() noexcept {
+    ++next_sequence_;
+    if (refresh_cycle_) refresh_cycle_->apply_entry(make_feed_gap(0), time_ns_);
+  }
+
+  void end_session() {
+    session_start_ns_ = 0;
+    next_sequence_ = 1;
+    if (refresh_cycle_ns_ != 0) refresh_cycle_.emplace(refresh_cycle_ns_, cluster_.max_instruments);
+  }
+
+  [[nodiscard]] FeedPosition get_position() const noexcept {
+    return {static_cast<std::uint64_t>(session_start_ns_), next_sequence_};
+  }
+  [[nodiscard]] std::uint64_t get_failed_send_count() const noexcept {
+    return lines_.get_statistics().send_errors.get() + lines_.get_statistics().sends_blocked.get();
+  }
+
+ private:
+  void collect_refreshes(std::size_t update_limit) noexcept {
+    buffer_.clear();
+    if (!refresh_cycle_) return;
+    refresh_cycle_->skip_missed_cycles(time_ns_);
+    while (buffer_.size() < update_limit && refresh_cycle_->is_refresh_due(time_ns_)) {
+      refresh_cycle_->refresh_instrument([this](const Update& update) { buffer_.push_back(update); });
+    }
+  }
+
+  void send_batch(std::span<const Update> updates) noexcept {
+    lines_.send({session_start_ns_, next_sequence_, clock_.get_feed_time_ns(time_ns_), 0, updates});
+    next_sequence_ += updates.size();
+    const SocketStatistics& statistics = lines_.get_statistics();
+    if (statistics.send_errors.get() != 0 && !std::exchange(is_error_logged_, true)) [[unlikely]] {
+      get_logger()->warn("a send failed, and further failures are only counted: {}",
+                         std::generic_category().message(static_cast<int>(statistics.last_send_errno.get())));
+    }
+  }
+
+  // As a publisher does, so that a refresh never restates a value that an invalid update could have changed.
+  PublishResult apply_updates(std::span<const Update> updates) noexcept {
+    PublishResult first_error = PublishResult::kAccepted;
+    for (const Update& update : updates) {
+      const PublishResult result = check_update(update, cluster_);
+      if (first_error == PublishResult::kAccepted) first_error = result;
+      if (!refresh_cycle_) continue;
+      const bool is_applicable = result == PublishResult::kAccepted || update.kind == UpdateKind::kFeedGap;
+      refresh_cycle_->apply_entry(is_applicable ? update : make_replacement(update, cluster_.max_instruments),
+                                  time_ns_);
+    }
+    return first_error;
+  }
+
+  ClusterConfig cluster_;
+  LineSender lines_;
+  SessionClock clock_;
+  std::int64_t refresh_cycle_ns_;
+  std::optional<RefreshCycle> refresh_cycle_;
+  std::vector<Update> buffer_;
+  std::int64_t session_start_ns_ = 0;
+  std::uint64_t next_sequence_ = 1;
+  std::int64_t time_ns_ = 0;  // The latest arrival time that was sent.
+  bool is_error_logged_ = false;
+};
+
+FeedSender::FeedSender(const FeedSenderOptions& options)
+    : implementation_(std::make_unique<Implementation>(load_config(options.config_path), options)) {}
+FeedSender::FeedSender(FeedSender&&) noexcept = default;
+FeedSender& FeedSender::operator=(FeedSender&&) noexcept = default;
+FeedSender::~FeedSender() = default;
+
+PublishResult FeedSender::send(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
+  return implementation_->send(updates, arrival_time_ns);
+}
+void FeedSender::report_feed_gap() noexcept { implementation_->report_feed_gap(); }
+void FeedSender::end_session() noexcept { implementation_->end_session(); }
+FeedPosition FeedSender::get_position() const noexcept { return implementation_->get_position(); }
+std::uint64_t FeedSender::get_failed_send_count() const noexcept { return implementation_->get_failed_send_count(); }
+
+}  // namespace furlong

@@ -1,0 +1,121 @@
+#include "furlong/feed_sender.hpp"
+
+#include <fmt/format.h>
+
+#include "config/config.hpp"
+#include "feed/files/market_table.hpp"
+#include "feed/live/udp_source.hpp"
+#include "feed/trace_helpers.hpp"
+#include "feed/wall_clock.hpp"
+
+namespace furlong {
+namespace {
+
+using testing::ElementsAre;
+
+// Its arrival times start a minute ago, so that a test advances them without waiting.
+class FeedSenderTest : public testing::Test {
+ protected:
+  std::string write_config() {
+    const auto ports = find_free_ports();
+    return directory_.write_file("cluster.toml", fmt::format(R"(stream = "test"
+max_instruments = 2000
+network.socket_buffer_bytes = 200_000
+hosts = [{{ name = "alpha", address = "127.0.0.1", roles = ["publisher"] }}]
+[feed]
+source = "udp"
+line_a = "0.0.0.0:{}"
+line_b = "0.0.0.0:{}"
+sender_addresses = ["127.0.0.1"]
+session_file = "session"
+)",
+                                                             ports[0], ports[1]));
+  }
+
+  // Returns the updates that arrive, including those behind a jump.
+  std::vector<Update> send(const std::vector<Update>& updates, std::int64_t elapsed_ns) {
+    result_ = sender_.send(updates, time_ns_ += elapsed_ns);
+    std::vector<Update> received;
+    batches_.clear();
+    for (int poll_count = 0; poll_count < 10; ++poll_count) {
+      while (const FeedBatch* batch = source_.poll(poll_time_ns_ += kMillisecondNs)) {
+        batches_.push_back(*batch);
+        received.insert(received.end(), batch->updates.begin(), batch->updates.end());
+      }
+    }
+    return received;
+  }
+
+  std::vector<UpdateKind> get_refreshed_kinds() {
+    std::vector<UpdateKind> kinds;
+    for (const Update& update : send({}, kSecondNs)) kinds.push_back(update.kind);
+    return kinds;
+  }
+
+  TemporaryDirectory directory_;
+  Config config_ = load_config(write_config());
+  std::unique_ptr<Counters> counters_ = std::make_unique<Counters>();
+  UdpSource source_{config_.feed, config_.cluster, config_.cluster.hosts[0], counters_.get()};
+  FeedSender sender_{{.config_path = config_.path}};
+  std::int64_t poll_time_ns_ = get_time_ns();
+  std::int64_t time_ns_ = poll_time_ns_ - 60 * kSecondNs;
+  std::vector<Update> opening_{make_definition(0, 0, make_symbol("IBM")), make_quote(0, 0, {1, 2, 3, 4})};
+  PublishResult result_{};
+  std::vector<FeedBatch> batches_;
+};
+
+TEST_F(FeedSenderTest, StampsTheArrivalTimeOnBothLinesAndLimitsHeartbeats) {
+  EXPECT_EQ(send(opening_, 0), opening_);
+  const FeedBatch first = batches_.at(0);
+  EXPECT_EQ(first.feed_time_ns, first.session_start_ns);
+  EXPECT_GE(get_wall_time_ns() - first.feed_time_ns, 59 * kSecondNs);
+  send({}, kFeedHeartbeatIntervalNs - 1);
+  EXPECT_THAT(batches_, testing::IsEmpty());
+  send({}, 1);
+  EXPECT_THAT(batches_,
+              ElementsAre(testing::FieldsAre(first.session_start_ns, 3, first.feed_time_ns + kFeedHeartbeatIntervalNs,
+                                             testing::_, testing::IsEmpty())));
+  EXPECT_EQ((*counters_)[Counter::kFeedLineADatagrams].get(), 2U);
+  EXPECT_EQ((*counters_)[Counter::kFeedLineBDatagrams].get(), 2U);
+}
+
+TEST_F(FeedSenderTest, OneRefreshCycleHasTheWholeState) {
+  const std::vector<Update> updates = generate_trace({.instrument_count = 1000, .update_count = 20'000}).updates;
+  std::vector<Update> received;
+  for (auto begin = updates.begin(); begin != updates.end(); begin += 2000) {
+    std::ranges::copy(send({begin, begin + 2000}, 300 * kMillisecondNs), std::back_inserter(received));
+  }
+  EXPECT_TRUE(compute_state(received) == compute_state(updates));
+  EXPECT_GT(std::erase_if(received, [](const Update& update) { return (update.flags & kRefreshFlag) != 0; }), 4000U);
+  EXPECT_TRUE(received == updates);
+  received = {make_feed_gap(0)};
+  for (int index = 0; index < 101; ++index)
+    std::ranges::copy(send({}, 10 * kMillisecondNs), std::back_inserter(received));
+  EXPECT_TRUE(compute_state(received) == compute_state(updates));
+}
+
+TEST_F(FeedSenderTest, RestatesNothingThatAnInvalidUpdateOrAGapCouldHaveChanged) {
+  using enum UpdateKind;
+  send(opening_, 0);
+  EXPECT_THAT(get_refreshed_kinds(), ElementsAre(kDefinition, kStatus, kQuote, kTradeSummary));
+  EXPECT_THAT(send({make_status(0, 0, TradingStatus{99}), make_quote(UINT32_MAX, 0, {})}, 1), testing::SizeIs(2));
+  EXPECT_EQ(result_, PublishResult::kInvalidStatus);
+  EXPECT_THAT(get_refreshed_kinds(), ElementsAre(kDefinition, kQuote, kTradeSummary));
+
+  const std::uint64_t sequence = sender_.get_position().next_sequence;
+  EXPECT_EQ(sender_.send(opening_[1], get_wall_time_ns()), PublishResult::kInvalidArrivalTime);
+  EXPECT_THAT(get_refreshed_kinds(), testing::IsEmpty());
+  EXPECT_GT(batches_.at(0).first_sequence, sequence);
+}
+
+TEST_F(FeedSenderTest, TheNextSessionIsLaterAndHasNoInstruments) {
+  send(opening_, 0);
+  const FeedBatch first = batches_.at(0);
+  sender_.end_session();
+  EXPECT_THAT(get_refreshed_kinds(), testing::IsEmpty());
+  EXPECT_GT(batches_.at(0).session_start_ns, first.session_start_ns);
+  EXPECT_EQ(batches_.at(0).first_sequence, 1U);
+}
+
+}  // namespace
+}  // namespace furlong

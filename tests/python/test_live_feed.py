@@ -1,0 +1,273 @@
+"""Faults of a live feed's sender and lines, with two publisher daemons and a reader on each of three hosts."""
+
+import itertools
+import json
+import struct
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import furlong
+import pytest
+
+from support.live_feed import FeedLines, FeedSession, encode_instrument
+from support.loopback_cluster import HOST_NAMES, TIMEOUT_SECONDS, LoopbackCluster, wait_until
+
+MILLISECOND_NS = 1_000_000
+# max_age, the default feed.max_delay, and a bound of the best delay on loopback.
+MAX_FRESH_AGE_NS = (50 + 5 + 1) * MILLISECOND_NS
+PUBLISHER_HOSTS = ("alpha", "beta")
+
+
+class Market:
+    """Sends a higher bid in each step, and checks every reader's fresh bid against the time that it was replaced."""
+
+    def __init__(self, cluster: LoopbackCluster) -> None:
+        self.cluster = cluster
+        ports = [cluster.base_port + 10, cluster.base_port + 9]
+        cluster.edit_config("[feed]\n", f'[feed]\nline_b = "0.0.0.0:{ports[1]}"\nsession_file = "session"\n')
+        self.publishers = {host: cluster.start_daemon("publisher", host) for host in PUBLISHER_HOSTS}
+        for role, host in (("recovery", "alpha"), ("recovery", "beta"), ("receiver", "gamma")):
+            cluster.start_daemon(role, host)
+        self.readers = {
+            host: furlong.Subscriber("demo", ["IBM"], directory=cluster.directory / host) for host in HOST_NAMES
+        }
+        self.lines = FeedLines(["127.0.0.1", "127.0.0.2"], ports)
+        self.session = FeedSession(self.lines)
+        self.actions: list[Callable[[], object]] = [self.send_quote]
+        self.quote_times_ns: list[int] = []  # By bid.
+        self.newest_bids = dict.fromkeys(HOST_NAMES, -1)
+        self.fresh_bids: dict[str, int] = {}
+
+    def send_quote(self) -> None:
+        self.session.send_updates(encode_instrument("IBM", len(self.quote_times_ns)))
+        self.quote_times_ns.append(time.monotonic_ns())
+
+    def run_step(self) -> None:
+        for action in self.actions:
+            action()
+        time.sleep(0.002)
+        self.fresh_bids = {}
+        for host, reader in self.readers.items():
+            reader.poll()
+            now_ns = time.monotonic_ns()
+            if quote := reader.get_fresh_quote(0):
+                bid = quote.bid_price
+                assert self.newest_bids[host] <= bid < len(self.quote_times_ns), f"a wrong bid is fresh on {host}"
+                if bid + 1 < len(self.quote_times_ns):
+                    assert now_ns - self.quote_times_ns[bid + 1] <= MAX_FRESH_AGE_NS, f"an old bid is fresh on {host}"
+                self.fresh_bids[host] = self.newest_bids[host] = bid
+
+    def run_for(self, seconds: float) -> None:
+        end_time = time.monotonic() + seconds
+        while time.monotonic() < end_time:
+            self.run_step()
+
+    def run_until(self, condition: Callable[[], object], timeout_seconds: float = TIMEOUT_SECONDS) -> None:
+        deadline = time.monotonic() + timeout_seconds
+        self.run_step()
+        while not condition():
+            assert time.monotonic() < deadline, self.get_stale_reasons()
+            self.run_step()
+
+    def expect_live(self, timeout_seconds: float = 1) -> None:
+        """Waits until every reader has a fresh bid that is at least that of the next step."""
+        start_time = time.monotonic()
+        self.run_step()
+        bid = len(self.quote_times_ns) - 1
+        self.run_until(lambda: all(self.fresh_bids.get(host, -1) >= bid for host in HOST_NAMES), timeout_seconds)
+        print(f"live after {1000 * (time.monotonic() - start_time):.0f} ms")
+
+    def get_stale_reasons(self) -> list[str]:
+        return [reader.describe_staleness() for reader in self.readers.values()]
+
+    def expect_stale(self, reason: str) -> None:
+        self.run_until(lambda: not self.fresh_bids and all(reason in text for text in self.get_stale_reasons()), 1)
+
+    def run_command(self, *arguments: object) -> str:
+        process = self.cluster.start_command(*arguments)
+        self.run_until(lambda: process.poll() is not None)
+        assert process.returncode == 0
+        return process.log_path.read_text()
+
+    def get_counter(self, host: str, name: str) -> int:
+        processes = json.loads(self.run_command("top", "--config", self.cluster.config_path, "--host", host, "--json"))
+        return sum(process["counters"][name] for process in processes if process["role"] == "publisher")
+
+    def sum_counters(self, name: str) -> int:
+        return sum(self.get_counter(host, name) for host in PUBLISHER_HOSTS)
+
+    def wait_for_standby(self) -> None:
+        self.run_until(lambda: self.sum_counters("is_active") == self.sum_counters("is_standby_ready") == 1)
+
+    def expect_line_b_fills_losses(self) -> None:
+        gap_count = self.sum_counters("feed_gaps")
+        for _ in range(50):
+            # Line B's copy leaves after line A's next datagram.
+            self.lines.delays_ns = [None, MILLISECOND_NS]
+            self.send_quote()
+            self.lines.delays_ns = [0, 0]
+            self.run_step()
+        self.expect_live()
+        assert self.sum_counters("feed_gaps") == gap_count
+
+
+@pytest.fixture
+def market(cluster: LoopbackCluster) -> Iterator[Market]:
+    cluster.edit_config("[feed]\n", '[feed]\nhold_timeout = "40ms"\n')  # Longer than a step.
+    market = Market(cluster)
+    market.expect_live(TIMEOUT_SECONDS)
+    market.wait_for_standby()
+    yield market
+    market.lines.socket.close()
+    for reader in market.readers.values():
+        reader.close()
+
+
+@pytest.mark.parametrize("pause_seconds", [0, 1.5], ids=["restart", "next_day"])
+def test_later_session_is_live_at_once(market: Market, pause_seconds: float) -> None:
+    for _ in range(2):
+        market.actions = []
+        market.run_for(pause_seconds)
+        market.session = FeedSession(market.lines)
+        market.actions = [lambda: market.session.send_updates([])]
+        market.run_for(pause_seconds / 5)
+        assert not (pause_seconds and market.fresh_bids)
+        market.actions = [market.send_quote]
+        market.expect_live()
+        market.expect_line_b_fills_losses()
+
+
+def test_reused_session_start_is_a_conflict_until_a_reset(market: Market) -> None:
+    for _ in range(2):
+        old_sequence = market.session.next_sequence
+        market.session = FeedSession(market.lines, market.session.start_ns)
+        market.expect_stale("reset-feed")
+        while market.session.next_sequence < old_sequence + 100:
+            market.run_step()
+            assert not market.fresh_bids
+        market.run_command("reset-feed", market.cluster.config_path)
+        market.expect_live()
+        market.wait_for_standby()
+        market.expect_line_b_fills_losses()
+
+
+def test_reset_undoes_a_wrong_position(market: Market) -> None:
+    other = FeedSession(market.lines, market.session.start_ns)
+    other.next_sequence, other.clock_error_ns = 2**40, 3_600_000 * MILLISECOND_NS
+    market.actions = []
+    other.send_updates(encode_instrument("BAC", -1))
+    market.run_for(0.2)
+    market.actions = [market.send_quote]
+    market.run_for(0.1)
+    assert not market.fresh_bids
+    market.run_command("reset-feed", market.cluster.config_path)
+    market.expect_live()
+    market.wait_for_standby()
+    market.expect_line_b_fills_losses()
+
+
+def test_old_sender_is_ignored_by_running_and_restarted_publishers(market: Market) -> None:
+    old_session, market.session = market.session, FeedSession(market.lines)
+    market.actions.append(lambda: old_session.send_updates(encode_instrument("IBM", -2)))
+    market.expect_live()
+    market.expect_line_b_fills_losses()
+    del market.actions[0]
+    for host in PUBLISHER_HOSTS:
+        market.publishers[host].kill()
+        market.publishers[host].wait()
+        market.cluster.start_daemon("publisher", host)
+    market.run_for(1.5)
+    assert not market.fresh_bids
+    market.actions.append(market.send_quote)
+    market.expect_live()
+
+
+def test_heartbeats_of_another_session_or_position_do_not_disturb_arbitration(market: Market) -> None:
+    later, ahead = FeedSession(market.lines), FeedSession(market.lines, market.session.start_ns)
+    ahead.next_sequence = 2**40
+    market.actions += [lambda: later.send_updates([]), lambda: ahead.send_updates([])]
+    market.expect_line_b_fills_losses()
+    restart_publishers_in_turn(market)
+    del market.actions[1:]
+    market.expect_line_b_fills_losses()
+
+
+@pytest.mark.parametrize("start_ns", [2**62, 2**62 - 2**40, -5, 7], ids=["2^62", "future", "private", "counter"])
+def test_impossible_session_start_is_counted_and_changes_nothing(market: Market, start_ns: int) -> None:
+    epoch = market.readers["gamma"].get_epoch()
+    FeedSession(market.lines, start_ns).send_updates(encode_instrument("IBM", -2))
+    market.expect_line_b_fills_losses()
+    assert market.sum_counters("feed_datagrams_dropped") + market.sum_counters("updates_rejected") / 3 == 4
+    assert market.readers["gamma"].get_epoch() == epoch
+
+
+def test_format_1_is_refused_with_the_upgrade_step(market: Market) -> None:
+    market.lines.send_datagram(struct.pack("<4sIHHIQQ", b"FURF", 0, 1, 0, 0, 1, 1))
+    market.run_until(lambda: "upgrade its sender to format 2" in market.publishers["alpha"].log_path.read_text())
+    market.expect_live()
+
+
+def restart_publishers_in_turn(market: Market) -> None:
+    for host in PUBLISHER_HOSTS * 2:
+        publisher = market.publishers[host]
+        publisher.kill()
+        market.run_until(lambda: publisher.poll() is not None)  # noqa: B023
+        market.run_for(0.06)
+        market.expect_live()
+        market.publishers[host] = market.cluster.start_daemon("publisher", host)
+        market.run_until(lambda: market.get_counter(host, "is_standby_ready"))  # noqa: B023
+
+
+def test_publishers_restart_in_turn_while_the_feed_has_only_heartbeats(market: Market) -> None:
+    market.actions = [lambda: market.session.send_updates([])]
+    restart_publishers_in_turn(market)
+    market.actions = [market.send_quote]
+    market.expect_live()
+    assert market.sum_counters("feed_gaps") == 0
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_feed_that_is_held_before_the_socket_is_not_fresh(market: Market, has_failover: bool) -> None:
+    active_host = "alpha" if market.get_counter("alpha", "is_active") else "beta"
+    # The delay grows slowly, so that the sockets are never silent for max_age.
+    for delay_ms in itertools.chain(range(0, 300, 3), [300] * 100):
+        market.lines.delays_ns = [delay_ms * MILLISECOND_NS] * 2
+        market.run_step()
+    if has_failover:
+        market.publishers[active_host].kill()
+    market.run_for(1)
+    assert not market.fresh_bids
+    market.lines.delays_ns = [0, 0]
+    market.expect_live()
+
+
+def test_step_back_of_the_source_clock_is_stale_only_for_its_length(market: Market) -> None:
+    market.session.clock_error_ns = 300 * MILLISECOND_NS
+    market.expect_line_b_fills_losses()
+    market.session.clock_error_ns = 0
+    market.run_for(0.3)
+    market.expect_live(0.7)
+
+
+def test_example_sender_supersedes_a_session_and_refreshes(market: Market, build_directory: Path) -> None:
+    def has_bid(bid_price: int | None) -> bool:
+        while reader.poll():
+            pass
+        quote = reader.get_fresh_quote(0)
+        return (quote and quote.bid_price) == bid_price
+
+    reader = market.readers["gamma"]
+    command = [build_directory / "bin" / "feed_sender", market.cluster.config_path, "IBM"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0) as sender:
+        for line, bid_price in ((b"1.25 2\n", 1_250_000_000), (b"text\n", None), (b"182.01 183\n", 182_010_000_000)):
+            sender.stdin.write(line)
+            wait_until(lambda: has_bid(bid_price), f"the bid is {bid_price}")  # noqa: B023
+        for publisher in market.publishers.values():
+            publisher.kill()
+            publisher.wait()
+        sender.stdin.write(b"7 8\n")
+        market.cluster.start_daemon("publisher", "alpha")
+        wait_until(lambda: has_bid(7_000_000_000), "a refresh restates the missed quote")
+    assert sender.returncode == 0
