@@ -13,6 +13,7 @@
 
 #include "feed/feed_factory.hpp"
 #include "feed/live/line_sender.hpp"
+#include "scenario/records/histogram.hpp"
 
 namespace furlong {
 namespace {
@@ -27,29 +28,25 @@ std::uint64_t extend_digest(std::uint64_t digest, std::span<const Update> update
   return digest;
 }
 
-std::string format_percentiles(std::vector<std::int64_t>& values_ns) {
-  std::ranges::sort(values_ns);
-  const auto get_percentile_us = [&](std::size_t per_mille) {
-    return static_cast<double>(values_ns.at(values_ns.size() * per_mille / 1000)) / 1e3;
-  };
-  return fmt::format("p50 {:.1f} p90 {:.1f} p99 {:.1f} us", get_percentile_us(500), get_percentile_us(900),
-                     get_percentile_us(990));
+std::string format_percentiles(const scenario::Histogram& histogram) {
+  return fmt::format("p50_ns={} p90_ns={} p99_ns={}", histogram.get_percentile_ns(0.5),
+                     histogram.get_percentile_ns(0.9), histogram.get_percentile_ns(0.99));
 }
 
 struct Receiver {
   std::unique_ptr<FeedSource> source;
   std::uint64_t update_count = 0;
   std::uint64_t digest = 0;
-  std::vector<std::int64_t> ages_ns;
-  std::vector<std::int64_t> apparent_ages_ns;
+  scenario::Histogram ages;
+  scenario::Histogram apparent_ages;
 
   void receive_until(const std::stop_token& stop, std::int64_t start_time_ns) {
     while (!stop.stop_requested()) {
       const FeedBatch* message = source->poll(get_time_ns());
       if (message == nullptr || message->updates.empty() || message->first_sequence <= update_count) continue;
       const std::int64_t now_ns = get_time_ns();
-      ages_ns.push_back(now_ns - start_time_ns - message->updates[message->updates.size() / 2].source_time_ns);
-      apparent_ages_ns.push_back(now_ns - message->arrival_time_ns);
+      ages.record(now_ns - start_time_ns - message->updates[message->updates.size() / 2].source_time_ns);
+      apparent_ages.record(now_ns - message->arrival_time_ns);
       digest = extend_digest(digest, message->updates);
       update_count += message->updates.size();
     }
@@ -94,7 +91,7 @@ bool run_benchmark(double rate, std::uint32_t receiver_count, bool is_multicast)
   threads.clear();
   for (Receiver& receiver : receivers) {
     fmt::print("lost {}; age {}; apparent age {}\n", sent_count - receiver.update_count,
-               format_percentiles(receiver.ages_ns), format_percentiles(receiver.apparent_ages_ns));
+               format_percentiles(receiver.ages), format_percentiles(receiver.apparent_ages));
   }
   return std::ranges::all_of(receivers, [&](const Receiver& receiver) { return receiver.digest == digest; });
 }

@@ -17,17 +17,8 @@ namespace {
 
 constexpr std::size_t kMaxStageCount = 4;
 
-// Each core is the first stage of one pipeline.
 void print_pipelines(const std::vector<Stalls>& cores, std::size_t stage_count, std::int64_t cost_ns) {
-  std::vector<std::int64_t> results_ns(cores.size());
-  std::vector<std::jthread> threads;
-  for (std::size_t first = 0; first < cores.size(); ++first) {
-    std::vector<Stage> stages;
-    while (stages.size() < stage_count) stages.emplace_back(cores[(first + stages.size()) % cores.size()]);
-    threads.emplace_back([&, first, stages] { results_ns[first] = compute_p999_ns(stages, cost_ns); });
-  }
-  threads.clear();
-  std::ranges::sort(results_ns);
+  const std::vector<std::int64_t> results_ns = compute_pipeline_p999s_ns(cores, stage_count, cost_ns);
   std::printf("stage_count=%zu cost_ns=%ld median_p999_ns=%ld worst_p999_ns=%ld\n", stage_count, cost_ns,
               results_ns[results_ns.size() / 2], results_ns.back());
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <thread>
 #include <vector>
 
 #include "common/cpu.hpp"
@@ -61,6 +62,21 @@ inline std::int64_t compute_p999_ns(std::vector<Stage> stages, std::int64_t cost
     latencies.record(time_ns - origin_ns);
   }
   return latencies.get_percentile_ns(0.999);
+}
+
+// Each core is the first stage of one pipeline. The result is sorted.
+inline std::vector<std::int64_t> compute_pipeline_p999s_ns(std::span<const Stalls> cores, std::size_t stage_count,
+                                                           std::int64_t cost_ns) {
+  std::vector<std::int64_t> results_ns(cores.size());
+  std::vector<std::jthread> threads;
+  for (std::size_t first = 0; first < cores.size(); ++first) {
+    std::vector<Stage> stages;
+    while (stages.size() < stage_count) stages.emplace_back(cores[(first + stages.size()) % cores.size()]);
+    threads.emplace_back([&, first, stages] { results_ns[first] = compute_p999_ns(stages, cost_ns); });
+  }
+  threads.clear();
+  std::ranges::sort(results_ns);
+  return results_ns;
 }
 
 }  // namespace furlong::bench

@@ -1,82 +1,38 @@
-// Says which thread was stalled, and why, for each update above a local reader's p99.9. Empty spin loops run beside the
-// publisher and the readers, so the stalls of the machine and of the product are compared in the same seconds.
+// Says which thread was stalled, and why, for each update above a reader's p99.9, and how much of the p99.9 the stalls
+// do not explain. Empty spin loops run beside the product, so both meet the machine's stalls in the same seconds.
+//
+//   tail_attribution                          A linked publisher and local readers; latency from the schedule.
+//   scripts/with-hosts 2 tail_attribution     A multicast feed, local and remote readers; latency from the feed's send.
 
-#include <fmt/format.h>
-#include <sys/resource.h>
-
-#include <map>
 #include <thread>
 
 #include "common/processes.hpp"
 #include "common/workload.hpp"
+#include "feed/live/line_sender.hpp"
 #include "furlong/publisher.hpp"
 #include "furlong/subscriber.hpp"
-#include "protocol/cluster_config.hpp"
-#include "tail/stalls.hpp"
+#include "node/feed_publisher.hpp"
+#include "node/node.hpp"
+#include "scenario/records/process.hpp"
+#include "tail/tail_report.hpp"
 
 namespace furlong::bench {
 namespace {
 
-constexpr std::size_t kEmptyLoopCount = 4;
+constexpr std::size_t kEmptyLoopCount = 6;
+constexpr std::size_t kNetworkThreadCount = 4;  // The feed, the sender, the recovery server and the receiver.
 constexpr std::int64_t kWarmUpNs = 200 * kMillisecondNs;
-constexpr std::int64_t kLongStallNs = 15 * kMicrosecondNs;  // Longer than any poll or publish call that is not stalled.
-
-// The stalls of the calling thread, each with its cause. Times are relative to the start of the measurement.
-class StallLog {
- public:
-  StallLog() {
-    stalls.reserve(kCapacity);
-    causes.reserve(kCapacity);
-  }
-
-  void observe_time(std::int64_t now_ns) {
-    const std::int64_t previous_ns = std::exchange(previous_ns_, now_ns);
-    if (now_ns - previous_ns < kLongStallNs) return;
-    const char* const cause = find_cause();
-    if (previous_ns < 0) return;
-    stalls.push_back({previous_ns, now_ns});
-    causes.push_back(cause);
-  }
-
-  // The stall that covers most of the interval, as its overlap and its cause.
-  [[nodiscard]] std::pair<std::int64_t, const char*> find_overlap(std::int64_t begin_ns, std::int64_t end_ns) const {
-    std::pair<std::int64_t, const char*> longest{0, ""};
-    for (auto stall = std::ranges::upper_bound(stalls, begin_ns, {}, &Stall::end_ns);
-         stall != stalls.end() && stall->begin_ns < end_ns; ++stall) {
-      const std::int64_t overlap_ns = std::min(stall->end_ns, end_ns) - std::max(stall->begin_ns, begin_ns);
-      if (overlap_ns > longest.first) longest = {overlap_ns, causes[stall - stalls.begin()]};
-    }
-    return longest;
-  }
-
-  Stalls stalls;
-  std::vector<const char*> causes;
-
- private:
-  static constexpr std::size_t kCapacity = 1U << 14U;
-
-  const char* find_cause() {
-    const rusage previous = usage_;
-    getrusage(RUSAGE_THREAD, &usage_);
-    if (usage_.ru_nivcsw != previous.ru_nivcsw) return "preempted";
-    if (usage_.ru_nvcsw != previous.ru_nvcsw) return "blocked";
-    return usage_.ru_minflt != previous.ru_minflt ? "page_fault" : "interrupt_or_hypervisor";
-  }
-
-  std::int64_t previous_ns_ = -kSecondNs * 1000;
-  rusage usage_{};
-};
-
-struct ReaderLog {
-  StallLog stall_log;
-  scenario::Histogram latencies;
-  Stalls late_updates;  // From the scheduled time to the end of the poll, for a sample of the late updates.
-};
+constexpr std::int64_t kOpeningNs = 600 * kMillisecondNs;  // Before the measurement.
+constexpr int kPublisherHost = 0;
+constexpr int kRemoteHost = 1;
+constexpr int kFeedHost = 2;
 
 void run_reader(Subscriber& subscriber, std::int64_t start_ns, ReaderLog& log) {
   struct Handler {
     void on_update(const Update& update, const Delivery& /*delivery*/) { times_ns.push_back(update.source_time_ns); }
+    void on_gap(const Gap& /*gap*/) { ++gap_count; }
     std::vector<std::int64_t> times_ns;
+    std::uint64_t gap_count = 0;
   } handler;
   log.late_updates.resize(1U << 20U);  // Takes the page faults now.
   log.late_updates.clear();
@@ -85,6 +41,8 @@ void run_reader(Subscriber& subscriber, std::int64_t start_ns, ReaderLog& log) {
     subscriber.poll(handler);
     now_ns = get_time_ns() - start_ns;
     log.stall_log.observe_time(now_ns);
+    if (now_ns < 0) handler.gap_count = 0;
+    log.gap_count = handler.gap_count;
     for (const std::int64_t time_ns : handler.times_ns) {
       if (time_ns <= 0) continue;
       log.latencies.record(now_ns - time_ns);
@@ -93,11 +51,20 @@ void run_reader(Subscriber& subscriber, std::int64_t start_ns, ReaderLog& log) {
   }
 }
 
-void run_publisher(Publisher& publisher, const Workload& workload, std::int64_t start_ns, StallLog& log) {
-  std::array<Update, 64> batch{};
+// Passes heartbeats, the definitions and the workload to `send`. An update's source time is where its latency starts.
+template <typename Send>
+void run_feed(const Options& options, std::int64_t start_ns, StallLog& log, const Send& send) {
+  const Workload workload(options);
+  const bool is_udp = !options.network_namespaces.empty();
+  const std::int64_t heartbeat_interval_ns = is_udp ? kFeedHeartbeatIntervalNs : 0;
+  const std::int64_t wall_start_ns = start_ns + scenario::measure_wall_clock_offset_ns();
+  std::int64_t last_send_ns = get_time_ns() - start_ns;
+  const std::int64_t session_start_ns = wall_start_ns + last_send_ns;
+  std::vector<Update> batch(is_udp ? 1024 : options.max_batch_size);
   std::uint64_t index = 0;
   std::uint64_t schedule = 0;
   const auto get_due_ns = [&] {
+    if (index < options.instrument_count) return static_cast<std::int64_t>(index) * kMicrosecondNs - kOpeningNs;
     return static_cast<std::int64_t>(schedule >> Workload::kTimeFractionBits) - kWarmUpNs;
   };
   for (std::int64_t now_ns = 0; now_ns < kDurationNs;) {
@@ -105,115 +72,153 @@ void run_publisher(Publisher& publisher, const Workload& workload, std::int64_t 
     log.observe_time(now_ns);
     std::size_t size = 0;
     for (; size < batch.size() && get_due_ns() <= now_ns; ++size, ++index) {
-      workload.write_update(index, get_due_ns(), batch[size]);
+      if (index < options.instrument_count) [[unlikely]] {
+        batch[size] = make_definition(index, 0, Symbol::parse(std::to_string(index)).value_or(Symbol{}));
+        continue;
+      }
+      workload.write_update(index, is_udp ? now_ns : get_due_ns(), batch[size]);
       schedule += workload.get_gap(index);
     }
-    if (publisher.publish(std::span(batch).first(size), start_ns + now_ns) != PublishResult::kAccepted) {
-      throw std::runtime_error(fmt::format("publish failed: index={}", index));
+    if (size == 0 && now_ns - last_send_ns < heartbeat_interval_ns) continue;
+    last_send_ns = now_ns;
+    send(FeedBatch{session_start_ns, index - size + 1, wall_start_ns + now_ns, start_ns + now_ns,
+                   std::span(batch).first(size)});
+  }
+}
+
+class Benchmark {
+ public:
+  explicit Benchmark(const Options& options) : options_(options), readers_(options.reader_count) {
+    if (cpus_.size() < 1 + readers_.size() + kEmptyLoopCount + (is_udp_ ? kNetworkThreadCount : 0)) {
+      throw std::runtime_error(
+          fmt::format("cpu_count={} is too low for reader_count={}", cpus_.size(), readers_.size()));
     }
-  }
-}
-
-// Adds each of the reader's updates above its p99.9 to the count of its cause.
-void attribute_tail(const ReaderLog& reader, const StallLog& publisher, std::map<std::string, double>& counts) {
-  const std::int64_t p999_ns = reader.latencies.get_percentile_ns(0.999);
-  for (const auto& [begin_ns, end_ns] : reader.late_updates) {
-    if (end_ns - begin_ns <= p999_ns) continue;
-    const auto [own_ns, own_cause] = reader.stall_log.find_overlap(begin_ns, end_ns);
-    const auto [publisher_ns, publisher_cause] = publisher.find_overlap(begin_ns, end_ns);
-    if (own_ns == 0 && publisher_ns == 0) {
-      ++counts["no_stall"];
-    } else {
-      ++counts[own_ns > publisher_ns ? fmt::format("reader_{}", own_cause)
-                                     : fmt::format("publisher_{}", publisher_cause)];
+    if (is_udp_ && options.get_host_count() <= kFeedHost) {
+      throw std::runtime_error(
+          fmt::format("namespace_count={} is too low; use scripts/with-hosts 2", options.get_host_count()));
     }
-  }
-}
-
-void print_causes(std::string_view name, std::span<const ReaderLog> readers, const StallLog& publisher) {
-  std::map<std::string, double> counts;
-  for (const ReaderLog& reader : readers) attribute_tail(reader, publisher, counts);
-  double total_count = 0;
-  for (const auto& [cause, count] : counts) total_count += count;
-  fmt::print("{}:", name);
-  for (const auto& [cause, count] : counts) fmt::print(" {}={:.1f}%", cause, 100 * count / total_count);
-  fmt::print("\n");
-}
-
-double get_stall_rate(const Stalls& stalls) {
-  const auto is_long = [](const Stall& stall) { return stall.end_ns - stall.begin_ns >= kLongStallNs; };
-  return static_cast<double>(std::ranges::count_if(stalls, is_long)) * kSecondNs / kDurationNs;
-}
-
-void print_report(std::vector<ReaderLog>& readers, const StallLog& publisher, std::span<const Stalls> empty_loops) {
-  std::ranges::sort(readers, {}, [](const ReaderLog& reader) { return reader.latencies.get_percentile_ns(0.999); });
-  for (const auto& [name, reader] : {std::pair{"median", &readers[readers.size() / 2]}, {"worst", &readers.back()}}) {
-    fmt::print("{} reader: p999_ns={} p999_of_stalls_alone_ns={} stall_rate={}\n", name,
-               reader->latencies.get_percentile_ns(0.999),
-               compute_p999_ns({Stage(publisher.stalls), Stage(reader->stall_log.stalls)}, 0),
-               get_stall_rate(reader->stall_log.stalls));
-  }
-  fmt::print("publisher: stall_rate={}\n", get_stall_rate(publisher.stalls));
-  for (std::size_t index = 0; index < empty_loops.size(); index += 2) {
-    fmt::print("two empty loops: p999_of_stalls_alone_ns={} stall_rate={}\n",
-               compute_p999_ns({Stage(empty_loops[index]), Stage(empty_loops[index + 1])}, 0),
-               get_stall_rate(empty_loops[index]));
-  }
-  print_causes("above p99.9, all readers", readers, publisher);
-  print_causes("above p99.9, worst reader", std::span(readers).last(1), publisher);
-}
-
-void run_benchmark(const Options& options) {
-  const std::vector<int> cpus = list_cpus_descending();
-  std::vector<ReaderLog> readers(options.reader_count);
-  if (cpus.size() < 1 + readers.size() + kEmptyLoopCount) {
-    throw std::runtime_error(fmt::format("cpu_count={} is too low for reader_count={}", cpus.size(), readers.size()));
-  }
-  const Workload workload(options);
-  const SharedMemoryDirectory directory("/dev/shm");
-  const HostConfig host{.name = "host",
-                        .address = 0x7F40'0000U + getpid(),
-                        .is_publisher = true,
-                        .is_recovery = true,
-                        .directory = directory.get_host_path(0),
-                        .ring_slots = 1U << 21U};
-  Publisher publisher(ClusterConfig{.stream = "bench", .hosts = {host}}, host.name);
-  for (std::uint32_t id = 0; id < options.instrument_count; ++id) {
-    const Update update = make_definition(id, 0, Symbol::parse(std::to_string(id)).value_or(Symbol{}));
-    static_cast<void>(publisher.publish({&update, 1}, get_time_ns()));
+    config_.cluster.stream = "bench";
+    for (int host = 0; host <= (is_udp_ ? kRemoteHost : kPublisherHost); ++host) {
+      config_.cluster.hosts.push_back({.name = std::to_string(host),
+                                       .address = get_address(host),
+                                       .is_publisher = host == kPublisherHost,
+                                       .is_recovery = host == kPublisherHost,
+                                       .directory = directory_.get_host_path(host),
+                                       .ring_slots = 1U << 21U});
+    }
+    config_.feed = {.source = FeedSourceKind::kUdp,
+                    .line_a = {0xEFFF'4701, 14'610},
+                    .line_b = {0xEFFF'4702, 14'611},
+                    .sender_addresses = {get_address(kFeedHost)}};
   }
 
-  const std::int64_t start_ns = get_time_ns() + kSecondNs;
-  std::array<Stalls, kEmptyLoopCount> empty_loops;
-  StallLog publisher_log;
-  std::vector<std::jthread> threads;
-  threads.reserve(cpus.size());
-  for (ReaderLog& log : readers) {
-    threads.emplace_back([&, cpu = cpus[1 + threads.size()]] {
+  void run() {
+    const std::span local_readers = std::span(readers_).first(readers_.size() / (is_udp_ ? 2 : 1));
+    const std::span remote_readers = std::span(readers_).subspan(local_readers.size());
+    for (ReaderLog& log : local_readers) start_reader(kPublisherHost, log);
+    for (ReaderLog& log : remote_readers) start_reader(kRemoteHost, log);
+    for (Stalls& stalls : empty_loops_) {
+      threads_.emplace_back([&, cpu = take_cpu()] { stalls = record_stalls(cpu, start_ns_); });
+    }
+    is_udp_ ? start_daemons() : start_linked_publisher();
+    threads_.clear();
+    if (std::ranges::any_of(
+            readers_, [](const ReaderLog& log) { return log.latencies.get_count() == 0 || log.gap_count != 0; })) {
+      throw std::runtime_error("a reader had a gap or no update, so its latency is unknown");
+    }
+    print_report("local", local_readers, {{"publisher", &publisher_log_}}, empty_loops_);
+    if (!is_udp_) return;
+    print_report("remote", remote_readers,
+                 {{"publisher", &publisher_log_}, {"sender", nullptr}, {"receiver", &receiver_log_}}, empty_loops_);
+  }
+
+ private:
+  [[nodiscard]] std::uint32_t get_address(int host) const {
+    if (!is_udp_) return 0x7F40'0000U + getpid();
+    return ntohl(scenario::parse_endpoint(Options::get_host_address(host) + ":1").sin_addr.s_addr);
+  }
+
+  int take_cpu() { return cpus_.at(used_cpu_count_++); }
+
+  void start_thread(int host, std::function<void()> run_thread) {
+    threads_.emplace_back([this, host, cpu = take_cpu(), run_thread = std::move(run_thread)] {
+      enter_host_namespace(options_, host);
       pin_thread(cpu);
-      Subscriber subscriber({.stream = "bench", .directory = host.directory});
-      run_reader(subscriber, start_ns, log);
+      run_thread();
     });
   }
-  for (Stalls& stalls : empty_loops) {
-    threads.emplace_back([&, cpu = cpus[1 + threads.size()]] { stalls = record_stalls(cpu, start_ns); });
+
+  template <typename Poll>
+  void poll_until_end(StallLog& log, const Poll& poll) const {
+    for (std::int64_t now_ns = get_time_ns() - start_ns_; now_ns < kDurationNs; now_ns = get_time_ns() - start_ns_) {
+      log.observe_time(now_ns);
+      poll();
+    }
   }
-  pin_thread(cpus[0]);
-  run_publisher(publisher, workload, start_ns, publisher_log);
-  threads.clear();
-  print_report(readers, publisher_log, empty_loops);
-}
+
+  void start_reader(int host, ReaderLog& log) {
+    start_thread(host, [this, host, &log] {
+      Subscriber subscriber({.stream = config_.cluster.stream, .directory = directory_.get_host_path(host)});
+      run_reader(subscriber, start_ns_, log);
+    });
+  }
+
+  void start_linked_publisher() {
+    // It is created here, so that its sender thread does not inherit the publishing thread's CPU.
+    start_thread(kPublisherHost, [this, publisher = std::make_shared<Publisher>(config_.cluster, "")] {
+      run_feed(options_, start_ns_, publisher_log_,
+               [&](const FeedBatch& batch) { static_cast<void>(publisher->publish_batch(batch)); });
+    });
+  }
+
+  void start_daemons() {
+    config_.cluster.hosts[kPublisherHost].sender_cpu = take_cpu();
+    start_thread(kPublisherHost, [this] {
+      FeedPublisher publisher(config_, config_.cluster.hosts[kPublisherHost]);
+      publisher.start();
+      poll_until_end(publisher_log_, [&] { publisher.poll_feed(); });
+    });
+    start_thread(kPublisherHost, [this] {
+      const auto server = make_recovery_node(config_.cluster, config_.cluster.hosts[kPublisherHost]);
+      while (get_time_ns() < start_ns_ + kDurationNs) server->poll();
+    });
+    start_thread(kRemoteHost, [this] {
+      const auto receiver = make_receiver_node(config_.cluster, config_.cluster.hosts[kRemoteHost]);
+      poll_until_end(receiver_log_, [&] { receiver->poll(); });
+    });
+    start_thread(kFeedHost, [this] {
+      LineSender sender(make_sender_options(config_.feed, config_.cluster));
+      StallLog log;
+      run_feed(options_, start_ns_, log, [&](const FeedBatch& batch) { sender.send(batch); });
+    });
+  }
+
+  const Options& options_;
+  const bool is_udp_ = !options_.network_namespaces.empty();
+  const std::vector<int> cpus_ = list_cpus_descending();
+  const SharedMemoryDirectory directory_{"/dev/shm"};
+  const std::int64_t start_ns_ = get_time_ns() + 2 * kSecondNs;
+  std::size_t used_cpu_count_ = 0;
+  Config config_;
+  std::vector<ReaderLog> readers_;
+  std::array<Stalls, kEmptyLoopCount> empty_loops_;
+  StallLog publisher_log_;
+  StallLog receiver_log_;
+  std::vector<std::jthread> threads_;
+};
 
 }  // namespace
 }  // namespace furlong::bench
 
 int main(int argument_count, char** arguments) try {
   furlong::bench::Options options;
-  CLI::App app("Attributes the latency above p99.9 on the publisher's host to the stalls of each thread");
+  CLI::App app("Attributes the latency above p99.9 to the stalls of each thread, and computes the product's share");
   app.add_option("--rate", options.rate, "Updates/s")->check(CLI::Range(1e3, 1e8));
-  app.add_option("--readers", options.reader_count)->check(CLI::Range(1, 1000));
+  app.add_option("--readers", options.reader_count, "Over both hosts")->check(CLI::Range(2, 1000));
+  app.add_option("--namespaces", options.network_namespaces, "Of the publisher, the remote host and the feed")
+      ->delimiter(',');
   CLI11_PARSE(app, argument_count, arguments);
-  furlong::bench::run_benchmark(options);
+  furlong::bench::Benchmark(options).run();
   return 0;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());

@@ -25,6 +25,7 @@ class PublisherSink final : public FeedSink {
                              std::string(describe_result(result)));
   }
   void poll() override { publisher_.poll(); }
+  void request_handover() override { publisher_.request_handover(); }
 
   [[nodiscard]] bool is_ready() const override { return publisher_.is_ready(); }
   [[nodiscard]] bool is_active() const override { return publisher_.is_active(); }

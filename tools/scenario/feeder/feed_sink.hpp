@@ -19,6 +19,7 @@ class FeedSink {
   virtual void send(const FeedBatch& message) = 0;
   // Called when there is nothing to send.
   virtual void poll() {}
+  virtual void request_handover() {}
 
   [[nodiscard]] virtual bool is_ready() const { return true; }
   [[nodiscard]] virtual bool is_active() const { return false; }

@@ -1,6 +1,7 @@
 #include "scenario/feeder/feeder.hpp"
 
 #include <chrono>
+#include <optional>
 #include <thread>
 #include <utility>
 
@@ -31,7 +32,15 @@ Feeder::Feeder(const FeedSchedule& schedule, FeedSink& sink, RecordWriter<Feeder
 }
 
 void Feeder::run(const std::atomic<bool>& is_stop_requested) {
-  const auto should_run = [&] { return !is_stop_requested.load(std::memory_order_relaxed); };
+  std::optional<std::int64_t> stop_time_ns;
+  const auto should_run = [&] {
+    if (!is_stop_requested.load(std::memory_order_relaxed)) return true;
+    if (!stop_time_ns) {
+      stop_time_ns = now_ns_ + options_.handover_timeout_ns;
+      if (options_.handover_timeout_ns > 0) sink_.request_handover();
+    }
+    return sink_.is_active() && now_ns_ < *stop_time_ns;
+  };
   read_clock();
   window_.begin_time_ns = now_ns_;
   while (should_run() && options_.start_time_ns == 0 && load_word(header_.requested_start_time_ns) == 0) {

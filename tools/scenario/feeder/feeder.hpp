@@ -18,6 +18,7 @@ struct FeederOptions {
   // Whether no other feeder sends these updates. The feed time is then the time of the send, and otherwise a function
   // of the schedule, on which all feeders agree.
   bool is_only_source = false;
+  std::int64_t handover_timeout_ns = 0;   // How long an active publisher waits for a standby after a stop request.
   std::int64_t idle_sleep_ns = 0;         // 0: spin.
   std::int64_t min_send_interval_ns = 0;  // For a network that limits packets rather than bytes.
   // The error of the recorded send times, which makes the checker underestimate an age by as much.

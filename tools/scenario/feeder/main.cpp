@@ -46,6 +46,8 @@ void add_options(CLI::App& app, CommandOptions& options) {
   app.add_option("--min-send-interval-ns", options.feeder.min_send_interval_ns,
                  "Sleeps this long after a send, unless late");
   app.add_option("--idle-sleep-ns", options.feeder.idle_sleep_ns, "Sleeps this long when nothing is due");
+  app.add_option("--handover-timeout-ns", options.feeder.handover_timeout_ns,
+                 "Hands over at SIGTERM, for at most this long");
   app.add_option("--cpu", options.cpu, "The CPU to run on");
   CLI::Option* const config = app.add_option("--config", options.config_path, "Publishes in this process");
   app.add_option("--host", options.host, "The publisher's host");

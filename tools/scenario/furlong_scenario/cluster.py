@@ -150,6 +150,8 @@ class Cluster:
 
     def make_feeder_command(self, plan: ProcessPlan) -> list[str]:
         command = [self.get_program("furlong_scenario_feeder"), *self.trace.feeder_options, *self.session_options]
+        if not self.is_udp_feed and len(self.topology.list_hosts("publisher")) > 1:
+            command.append(f"--handover-timeout-ns={SECOND_NS}")
         if self.start_time_ns:
             command.append(f"--start-time-ns={self.start_time_ns}")
         if not plan.spinning_thread_count:
