@@ -72,11 +72,12 @@ class Market:
             self.run_step()
 
     def expect_live(self, timeout_seconds: float = 1) -> None:
-        """Waits until every reader has a fresh bid that is at least that of the next step."""
+        """Waits until every host with a writer has a fresh bid that is at least that of the next step."""
         start_time = time.monotonic()
         self.run_step()
         bid = len(self.quote_times_ns) - 1
-        self.run_until(lambda: all(self.fresh_bids.get(host, -1) >= bid for host in HOST_NAMES), timeout_seconds)
+        hosts = ["gamma", *(host for host, publisher in self.publishers.items() if publisher.poll() is None)]
+        self.run_until(lambda: all(self.fresh_bids.get(host, -1) >= bid for host in hosts), timeout_seconds)
         print(f"live after {1000 * (time.monotonic() - start_time):.0f} ms")
 
     def get_stale_reasons(self) -> list[str]:
@@ -143,7 +144,7 @@ def test_reused_session_start_is_a_conflict_until_a_reset(market: Market) -> Non
     for _ in range(2):
         old_sequence = market.session.next_sequence
         market.session = FeedSession(market.lines, market.session.start_ns)
-        market.expect_stale("reset-feed")
+        market.expect_stale("reason=feed_conflict")
         while market.session.next_sequence < old_sequence + 100:
             market.run_step()
             assert not market.fresh_bids
@@ -177,7 +178,7 @@ def test_old_sender_is_ignored_by_running_and_restarted_publishers(market: Marke
     for host in PUBLISHER_HOSTS:
         market.publishers[host].kill()
         market.publishers[host].wait()
-        market.cluster.start_daemon("publisher", host)
+        market.publishers[host] = market.cluster.start_daemon("publisher", host)
     market.run_for(1.5)
     assert not market.fresh_bids
     market.actions.append(market.send_quote)
