@@ -28,7 +28,7 @@ class EpochModel {
   // `initial_states` are indexed by id. Sequence 0 denotes them.
   EpochModel(Epoch epoch, std::vector<InstrumentState> initial_states, std::int64_t start_time_ns)
       : epoch_(epoch), newest_time_ns_(start_time_ns) {
-    events_.push_back({.origin_time_ns = start_time_ns});
+    events_.push_back({.origin_time_ns = start_time_ns, .next_feed_sequence = 1 + initial_states.size()});
     for (InstrumentState& state : initial_states) {
       state.sequence = 0;
       state.user_kinds = 0;
