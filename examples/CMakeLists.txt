@@ -20,6 +20,7 @@ if(TARGET furlong::publisher)
   target_link_libraries(feed_sender PRIVATE furlong::publisher furlong::c)
   add_executable(feed_handler feed_handler.cpp)
   target_link_libraries(feed_handler PRIVATE furlong::publisher)
+  add_subdirectory(itch)
 endif()
 
 if(TARGET furlong::backtest)

@@ -1,0 +1,57 @@
+// Turns one session's TotalView-ITCH 5.0 messages into Furlong's updates. The stock locate code is the instrument_id,
+// so every handler uses the same ids. The updates depend only on the messages, and never on when the handler started.
+#pragma once
+
+#include <furlong/update.hpp>
+
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "order_book.hpp"
+
+namespace itch {
+
+// Each returned span is valid until the next call.
+class Normalizer {
+ public:
+  // has_all_trades is false after a snapshot, which has the orders but no trades.
+  Normalizer(std::int64_t midnight_ns, bool has_all_trades)
+      : midnight_ns_(midnight_ns), has_all_trades_(has_all_trades) {}
+
+  // Most messages yield no update, or a quote. An execution yields a trade, and then a quote if the best prices change.
+  // Throws std::runtime_error for a message that is truncated or contradicts the book.
+  std::span<const furlong::Update> apply_message(std::string_view message);
+
+  // Every field of one instrument that this object knows. Empty for an id without a definition.
+  std::span<const furlong::Update> restate_instrument(std::uint32_t instrument_id);
+  // Every id with a definition is below it.
+  [[nodiscard]] std::uint32_t get_instrument_count() const { return instruments_.size(); }
+
+ private:
+  struct Instrument {
+    std::optional<furlong::Symbol> symbol;
+    char trading_state = 'H';  // An instrument without a trading action counts as halted.
+    bool has_operational_halt = false;
+    OrderBook book;
+    std::int64_t quote_time_ns = 0;
+    furlong::TradeSummary trades{{furlong::kNoPrice, 0}, 0};
+    std::int64_t trade_time_ns = 0;
+  };
+
+  void apply_system_event(char event_code);
+  void apply_instrument_message(std::string_view message, std::uint32_t id);
+  void apply_order_message(std::string_view message, std::uint32_t id);
+  void add_trade(std::uint32_t id, const furlong::Trade& trade, char message_type, furlong::Side aggressor_side);
+  void add_status(std::uint32_t id);
+
+  std::int64_t midnight_ns_;
+  bool has_all_trades_;
+  bool is_closed_ = false;
+  std::int64_t time_ns_ = 0;  // Of the last message.
+  std::vector<Instrument> instruments_;
+  std::vector<furlong::Update> updates_;
+};
+
+}  // namespace itch

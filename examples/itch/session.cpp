@@ -1,0 +1,85 @@
+#include "session.hpp"
+
+#include <iostream>
+
+namespace itch {
+
+Session::Session(furlong::Publisher& publisher, std::string_view name, const SessionDiscovery& discovery,
+                 const SnapshotServer* snapshot_server, std::int64_t arrival_time_ns)
+    : publisher_(publisher),
+      name_(name),
+      times_(discovery.get_times().value()),
+      normalizer_(times_.midnight_ns, snapshot_server == nullptr),
+      sequencer_(std::bind_front(&Session::publish_message, this)) {
+  sequencer_.announce_messages(discovery.get_end_sequence(), arrival_time_ns);
+  if (snapshot_server != nullptr) {
+    snapshot_client_.emplace(*snapshot_server, name, furlong::get_time_ns());
+  } else {
+    sequencer_.start_delivery(1);  // The publisher drops whatever the stream already has.
+  }
+}
+
+void Session::add_packet(const MoldPacket& packet, std::int64_t arrival_time_ns) {
+  check_repeated_packet(packet);
+  sequencer_.add_packet(packet, arrival_time_ns);
+  // Only the exchange can state that nothing has happened. Its heartbeats have no timestamp.
+  if (packet.is_heartbeat() && packet.first_sequence == sequencer_.get_next_sequence()) {
+    log_refusal(publisher_.publish_heartbeat({.session_start_ns = times_.start_ns,
+                                              .next_sequence = packet.first_sequence,
+                                              .arrival_time_ns = arrival_time_ns}));
+  }
+}
+
+void Session::run_periodic_work(std::int64_t now_ns, std::int64_t restatement_period_ns) {
+  if (snapshot_client_) return receive_snapshot(now_ns);
+  const std::uint32_t instrument_count = normalizer_.get_instrument_count();
+  if (now_ns < next_restatement_time_ns_ || instrument_count == 0 || sequencer_.find_hole()) return;
+  next_restatement_time_ns_ = now_ns + restatement_period_ns / instrument_count;
+  restated_instrument_id_ = (restated_instrument_id_ + 1) % instrument_count;
+  restate_instrument(restated_instrument_id_, sequencer_.get_next_sequence());
+}
+
+void Session::publish_message(std::uint64_t sequence, std::string_view message, std::int64_t arrival_time_ns) {
+  feed_time_ns_ = std::max(feed_time_ns_, times_.midnight_ns + read_timestamp_ns(message));
+  log_refusal(publisher_.publish_message({.session_start_ns = times_.start_ns,
+                                          .sequence = sequence,
+                                          .feed_time_ns = feed_time_ns_,
+                                          .arrival_time_ns = arrival_time_ns,
+                                          .updates = normalizer_.apply_message(message)}));
+}
+
+void Session::restate_instrument(std::uint32_t instrument_id, std::uint64_t next_sequence) {
+  const std::span<const furlong::Update> updates = normalizer_.restate_instrument(instrument_id);
+  if (!updates.empty()) log_refusal(publisher_.publish_restatement({times_.start_ns, next_sequence, updates}));
+}
+
+void Session::receive_snapshot(std::int64_t now_ns) {
+  const std::optional<std::uint64_t> next_sequence =
+      snapshot_client_->receive_messages([&](std::string_view message) { normalizer_.apply_message(message); }, now_ns);
+  if (!next_sequence) return;
+  snapshot_client_.reset();
+  for (std::uint32_t id = 0; id < normalizer_.get_instrument_count(); ++id) restate_instrument(id, *next_sequence);
+  sequencer_.start_delivery(*next_sequence);
+}
+
+// The sequencer drops repeats, so the publisher cannot see that the exchange has begun again under the same name. After
+// a restart, the handler finds the new message 1 and with it a later session.
+void Session::check_repeated_packet(const MoldPacket& packet) const {
+  constexpr std::int64_t kMaxTimestampJitterNs = 100 * furlong::kMillisecondNs;
+  if (packet.first_sequence >= sequencer_.get_next_sequence() || feed_time_ns_ == furlong::kNoFeedTime) return;
+  packet.visit_messages([&](std::uint64_t sequence, std::string_view message) {
+    if (sequence == packet.first_sequence &&
+        times_.midnight_ns + read_timestamp_ns(message) > feed_time_ns_ + kMaxTimestampJitterNs) {
+      throw std::runtime_error("sequence=" + std::to_string(sequence) + " was sent again with a later timestamp");
+    }
+  });
+}
+
+// At most one line a second, because the same cause usually affects every call.
+void Session::log_refusal(furlong::PublishResult result) {
+  if (result == furlong::PublishResult::kAccepted || furlong::get_time_ns() < next_log_time_ns_) return;
+  next_log_time_ns_ = furlong::get_time_ns() + furlong::kSecondNs;
+  std::cerr << "refused: " << furlong::describe_result(result) << '\n';
+}
+
+}  // namespace itch

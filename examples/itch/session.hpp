@@ -1,0 +1,49 @@
+// Publishes one session of the exchange. Every call that gives Furlong data is here.
+#pragma once
+
+#include <furlong/publisher.hpp>
+
+#include "normalizer.hpp"
+#include "sequencer.hpp"
+#include "session_discovery.hpp"
+#include "snapshot_client.hpp"
+
+namespace itch {
+
+class Session {
+ public:
+  // Starts from a snapshot if snapshot_server is not null, and otherwise from message 1.
+  Session(furlong::Publisher& publisher, std::string_view name, const SessionDiscovery& discovery,
+          const SnapshotServer* snapshot_server, std::int64_t arrival_time_ns);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+
+  // These two throw std::runtime_error if the books cannot be right.
+  void add_packet(const MoldPacket& packet, std::int64_t arrival_time_ns);
+  // Receives the snapshot. After that, it restates every instrument once in each restatement_period_ns.
+  void run_periodic_work(std::int64_t now_ns, std::int64_t restatement_period_ns);
+
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+  [[nodiscard]] std::int64_t get_start_ns() const { return times_.start_ns; }
+  [[nodiscard]] std::optional<Sequencer::Hole> find_hole() const { return sequencer_.find_hole(); }
+
+ private:
+  void publish_message(std::uint64_t sequence, std::string_view message, std::int64_t arrival_time_ns);
+  void restate_instrument(std::uint32_t instrument_id, std::uint64_t next_sequence);
+  void receive_snapshot(std::int64_t now_ns);
+  void check_repeated_packet(const MoldPacket& packet) const;
+  void log_refusal(furlong::PublishResult result);
+
+  furlong::Publisher& publisher_;
+  std::string name_;
+  SessionTimes times_;
+  Normalizer normalizer_;
+  Sequencer sequencer_;
+  std::optional<SnapshotClient> snapshot_client_;
+  std::int64_t feed_time_ns_ = furlong::kNoFeedTime;  // The running maximum of the messages' times.
+  std::uint32_t restated_instrument_id_ = 0;
+  std::int64_t next_restatement_time_ns_ = 0;
+  std::int64_t next_log_time_ns_ = 0;
+};
+
+}  // namespace itch

@@ -1,0 +1,230 @@
+"""Faults of two ITCH handlers and of their feed. Each function that takes a Cluster runs in a sandbox."""
+
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from furlong_scenario.sandbox import SandboxUnavailableError, call_in_sandbox
+from furlong_scenario.system import MILLISECOND_NS
+
+from .checker import compute_vwap, find_violations, list_trades, select_records
+from .cluster import MAX_AGE_NS, MAX_FEED_DELAY_NS, PUBLISHER_HOSTS, REMOTE_HOST, Cluster, Result, run_case
+from .market import SYMBOLS
+
+# The age excludes the feed's best delay: the least time that the test exchange needs to encode and send a message.
+MAX_TRUE_AGE_NS = MAX_AGE_NS + MAX_FEED_DELAY_NS + MILLISECOND_NS
+LATE_FEED_ROLE = "its feed is late, or has not reached the stream"
+Runner = Callable[..., Result]
+
+
+@pytest.fixture
+def run_cluster(furlong_binary: Path, tmp_path: Path) -> Iterator[Runner]:
+    def run_in_sandbox(case: Callable[[Cluster], None], handler_name: str = "itch_handler") -> Result:
+        try:
+            return call_in_sandbox(run_case, case, furlong_binary, furlong_binary.with_name(handler_name), tmp_path)
+        except SandboxUnavailableError as error:
+            pytest.skip(str(error))
+
+    yield run_in_sandbox
+    for path in sorted([*tmp_path.glob("*.log"), *tmp_path.glob("*-handler.out")]):
+        print(path.name, path.read_text()[-3000:], sep="\n")
+
+
+def assert_no_violation(result: Result) -> None:
+    for host_name, records in result.records.items():
+        assert find_violations(result.history, records, MAX_TRUE_AGE_NS) == {}, f"host={host_name}"
+
+
+def assert_no_gap(result: Result, host_names: Sequence[str] = (REMOTE_HOST,)) -> None:
+    assert_no_violation(result)
+    for host_name in host_names:
+        assert select_records(result.records[host_name], "gap") == [], f"host={host_name}"
+        assert list_trades(result.records[host_name]) == result.history.trades, f"host={host_name}"
+
+
+def count_epochs(result: Result) -> int:
+    return len(select_records(result.records[REMOTE_HOST], "epoch"))
+
+
+def lose_packets(cluster: Cluster) -> None:
+    cluster.open_market()
+    for link in cluster.links.values():
+        link.loss_probability = 0.1
+    cluster.run_for(2)
+
+
+def test_messages_with_0_1_or_2_updates_give_one_epoch_and_every_trade_once(run_cluster: Runner) -> None:
+    result = run_cluster(lose_packets)
+    assert result.history.update_counts == {0, 1, 2}
+    assert result.request_count > 0
+    assert_no_gap(result, list(result.records))
+    assert count_epochs(result) == 1
+    trades = list_trades(result.records[REMOTE_HOST])
+    for symbol in SYMBOLS:
+        assert compute_vwap(trades, symbol) == compute_vwap(result.history.trades, symbol)
+
+
+def fail_over_and_hand_back(cluster: Cluster) -> None:
+    cluster.open_market()
+    cluster.kill_handler("alpha")
+    cluster.wait_for_role("beta", "active")
+    cluster.start_handler("alpha")
+    cluster.wait_for_role("alpha", "ready")
+    cluster.handlers["beta"].terminate()
+    assert cluster.wait_for_exit("beta") == 0
+
+
+def test_handlers_that_restate_by_their_own_timers_fail_over_without_a_gap(run_cluster: Runner) -> None:
+    result = run_cluster(fail_over_and_hand_back)
+    assert_no_gap(result)
+    assert count_epochs(result) == 3
+
+
+def crash_and_restart(cluster: Cluster, host_names: Sequence[str], uses_snapshot: bool = False) -> None:
+    cluster.open_market(sorted(host_names))
+    cluster.run_for(1.5)
+    for name in sorted(host_names, reverse=True):
+        cluster.kill_handler(name)
+    cluster.run_for(0.3)
+    for name in host_names:
+        cluster.start_handler(name, uses_snapshot)
+    cluster.wait_until_fresh(("quote", "status") if uses_snapshot else ("quote", "status", "volume"))
+    if len(host_names) > 1:
+        cluster.wait_for_standby()
+
+
+@pytest.mark.parametrize("host_names", [PUBLISHER_HOSTS, PUBLISHER_HOSTS[::-1]], ids="-".join)
+def test_both_handlers_crash_and_replay_the_session(run_cluster: Runner, host_names: Sequence[str]) -> None:
+    assert_no_gap(run_cluster(partial(crash_and_restart, host_names=host_names)))
+
+
+def test_both_handlers_crash_and_restart_from_a_snapshot(run_cluster: Runner) -> None:
+    result = run_cluster(partial(crash_and_restart, host_names=PUBLISHER_HOSTS, uses_snapshot=True))
+    assert_no_violation(result)
+    assert result.snapshot_count == 2
+    assert {"kind": "gap", "cause": "FEED_GAP"} in result.records[REMOTE_HOST]
+
+
+def join_from_a_snapshot(cluster: Cluster, is_trading: bool) -> None:
+    cluster.open_market(["alpha"])
+    cluster.exchange.is_trading = is_trading
+    cluster.start_handler("beta", uses_snapshot=True)
+    cluster.wait_for_role("beta", "ready")
+    cluster.run_for(0.5)
+    cluster.kill_handler("alpha")
+    cluster.wait_for_role("beta", "active")
+    cluster.exchange.is_trading = True
+    cluster.wait_until_fresh()
+
+
+@pytest.mark.parametrize("is_trading", [True, False])
+def test_handler_that_joins_from_a_snapshot_takes_over_without_a_gap(run_cluster: Runner, is_trading: bool) -> None:
+    result = run_cluster(partial(join_from_a_snapshot, is_trading=is_trading))
+    assert result.snapshot_count == 1
+    assert_no_gap(result)
+    assert count_epochs(result) == 2
+
+
+def hold_feed(cluster: Cluster, host_names: Sequence[str] = PUBLISHER_HOSTS) -> None:
+    """First the link releases everything at once, and then it stays 300 ms late for a while."""
+    cluster.open_market(host_names)
+    for duration_seconds in (0.3, 1.0):
+        for link in cluster.links.values():
+            link.delay_seconds = 0.3
+        cluster.run_for(duration_seconds)
+        for link in cluster.links.values():
+            link.delay_seconds = 0
+        assert cluster.wait_until_fresh() < 1
+
+
+def test_feed_that_is_held_for_300_ms_is_not_fresh(run_cluster: Runner) -> None:
+    assert_no_gap(run_cluster(hold_feed))
+
+
+def fail_over_to_a_late_feed(cluster: Cluster, is_late_from_start: bool) -> None:
+    cluster.open_market(["alpha"] if is_late_from_start else PUBLISHER_HOSTS)
+    cluster.links["beta"].delay_seconds = 2
+    if is_late_from_start:
+        cluster.start_handler("beta", uses_snapshot=True)
+    cluster.run_for(2.2)
+    cluster.wait_for_role("beta", LATE_FEED_ROLE)
+    cluster.kill_handler("alpha")
+    cluster.run_for(3)
+    cluster.links["beta"].delay_seconds = 0
+    assert cluster.wait_until_fresh() < 1
+
+
+@pytest.mark.parametrize("is_late_from_start", [False, True])
+def test_standby_with_a_feed_2_s_late_is_neither_ready_nor_fresh(run_cluster: Runner, is_late_from_start: bool) -> None:
+    assert_no_gap(run_cluster(partial(fail_over_to_a_late_feed, is_late_from_start=is_late_from_start)))
+
+
+def restart_during_heartbeats(cluster: Cluster, uses_snapshot: bool) -> None:
+    cluster.open_market()
+    cluster.exchange.is_trading = False
+    cluster.run_for(0.3)
+    for name, other_name in (PUBLISHER_HOSTS, PUBLISHER_HOSTS[::-1]):
+        cluster.kill_handler(name)
+        cluster.wait_for_role(other_name, "active")
+        cluster.start_handler(name, uses_snapshot)
+        cluster.wait_for_role(name, "ready")
+    cluster.wait_until_fresh()
+    cluster.exchange.is_trading = True
+
+
+@pytest.mark.parametrize("uses_snapshot", [False, True])
+def test_handlers_restart_in_turn_while_the_feed_has_only_heartbeats(run_cluster: Runner, uses_snapshot: bool) -> None:
+    assert_no_gap(run_cluster(partial(restart_during_heartbeats, uses_snapshot=uses_snapshot)))
+
+
+def send_only_heartbeats(cluster: Cluster) -> None:
+    """Then the lines fail, just before trading resumes."""
+    cluster.open_market()
+    role_count = len(cluster.list_roles("beta"))
+    cluster.exchange.is_trading = False
+    cluster.run_for(2.5)
+    cluster.wait_until_fresh()
+    assert cluster.list_roles("beta")[role_count - 1 :] == ["ready"], cluster.list_roles("beta")
+    for link in cluster.links.values():
+        link.loss_probability = 1
+    cluster.exchange.is_trading = True
+    cluster.run_for(0.5)
+    for link in cluster.links.values():
+        link.loss_probability = 0
+
+
+def test_one_second_heartbeats_keep_the_roles_and_hide_no_outage(run_cluster: Runner) -> None:
+    result = run_cluster(send_only_heartbeats)
+    assert_no_gap(result)
+    assert count_epochs(result) == 1
+
+
+def start_next_session(cluster: Cluster, is_name_reused: bool) -> None:
+    cluster.open_market()
+    cluster.exchange.start_session(cluster.exchange.session_name if is_name_reused else b"000000001A")
+    if is_name_reused:
+        assert [cluster.wait_for_exit(name) for name in PUBLISHER_HOSTS] == [1, 1]
+        for name in PUBLISHER_HOSTS:
+            cluster.start_handler(name)
+    cluster.run_for(0.1)
+    assert cluster.wait_until_fresh() < 0.9
+    cluster.wait_for_standby()
+
+
+@pytest.mark.parametrize("is_name_reused", [False, True])
+def test_next_session_replaces_the_state(run_cluster: Runner, is_name_reused: bool) -> None:
+    result = run_cluster(partial(start_next_session, is_name_reused=is_name_reused))
+    assert_no_violation(result)
+    assert {"kind": "gap", "cause": "EPOCH_CHANGE"} in result.records[REMOTE_HOST]
+
+
+@pytest.mark.parametrize(
+    "case, expected_rules", [(hold_feed, {"old_value"}), (crash_and_restart, {"old_value", "repeated_trade"})]
+)
+def test_checker_finds_a_handler_that_states_its_own_times(
+    run_cluster: Runner, case: Callable[..., None], expected_rules: set[str]
+) -> None:
+    result = run_cluster(partial(case, host_names=["alpha"]), "itch_handler_with_planted_bug")
+    assert expected_rules <= set(find_violations(result.history, result.records[REMOTE_HOST], MAX_TRUE_AGE_NS))
