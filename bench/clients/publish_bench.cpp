@@ -1,6 +1,7 @@
 // Measures unpaced publishing through the C++ and the C interface, and checks every instrument's volume afterwards.
 // Usage: clients_publish_bench examples/example.toml
 
+#include <chrono>
 #include <cstdio>
 #include <memory>
 #include <stdexcept>
@@ -27,6 +28,8 @@ struct CppInterface {
   bool publish(std::span<const Update> updates) {
     return publisher.publish(updates, get_time_ns()) == PublishResult::kAccepted;
   }
+  bool publish_message(const FeedMessage& message) { return publisher.publish_message(message) == PublishResult::kAccepted; }
+  bool publish_batch(const FeedBatch& batch) { return publisher.publish_batch(batch) == PublishResult::kAccepted; }
 };
 
 struct CInterface {
@@ -41,11 +44,41 @@ struct CInterface {
       furlong_publisher_publish_heartbeat(publisher.get(), furlong_get_time_ns());
     }
   }
+  static const FurlongUpdate* get_data(std::span<const Update> updates) {
+    return reinterpret_cast<const FurlongUpdate*>(updates.data());
+  }
   [[nodiscard]] bool publish(std::span<const Update> updates) const {
-    return furlong_publisher_publish(publisher.get(), reinterpret_cast<const FurlongUpdate*>(updates.data()),
-                                     updates.size(), furlong_get_time_ns()) == FURLONG_PUBLISH_ACCEPTED;
+    return furlong_publisher_publish(publisher.get(), get_data(updates), updates.size(), furlong_get_time_ns()) == FURLONG_PUBLISH_ACCEPTED;
+  }
+  [[nodiscard]] bool publish_message(const FeedMessage& message) const {
+    const FurlongFeedMessage copy{message.session_start_ns, message.sequence, message.feed_time_ns, message.arrival_time_ns, get_data(message.updates), message.updates.size()};
+    return furlong_publisher_publish_feed_message(publisher.get(), &copy) == FURLONG_PUBLISH_ACCEPTED;
+  }
+  [[nodiscard]] bool publish_batch(const FeedBatch& batch) const {
+    const FurlongFeedBatch copy{batch.session_start_ns, batch.first_sequence, batch.feed_time_ns, batch.arrival_time_ns, get_data(batch.updates), batch.updates.size()};
+    return furlong_publisher_publish_feed_batch(publisher.get(), &copy) == FURLONG_PUBLISH_ACCEPTED;
   }
 };
+
+enum class Call : std::uint8_t { kUnsequenced, kMessage, kBatch };
+constexpr std::array kCallNames{"publish", "publish_message", "publish_batch"};
+
+struct Workload {
+  Call call;
+  std::uint16_t min_update_count;  // Of one call, uniformly distributed.
+  std::uint16_t max_update_count;
+};
+
+// The update count of each call of one pass through at most kTradeCount trades.
+std::vector<std::uint16_t> draw_update_counts(const Workload& workload) {
+  std::mt19937 engine(std::random_device{}());
+  std::uniform_int_distribution distribution(workload.min_update_count, workload.max_update_count);
+  std::vector<std::uint16_t> counts;
+  for (std::size_t sum = 0; sum + workload.max_update_count <= kTradeCount && counts.size() < kTradeCount;) {
+    sum += counts.emplace_back(distribution(engine));
+  }
+  return counts;
+}
 
 void check_volumes(std::span<const Update> trades, std::uint64_t pass_count) {
   std::vector<std::uint64_t> volumes(kInstrumentCount);
@@ -63,22 +96,47 @@ void check_volumes(std::span<const Update> trades, std::uint64_t pass_count) {
   }
 }
 
+// Like a handler, a sequenced workload reads the clock once for each packet.
 template <typename Interface>
-void measure_interface(const char* config_path, std::span<const Update> trades, std::size_t batch_size) {
+void measure_interface(const char* config_path, std::span<const Update> trades, const Workload& workload) {
+  constexpr std::uint64_t kPacketMessageCount = 32;
+  const std::vector<std::uint16_t> update_counts = draw_update_counts(workload);
   Interface interface(config_path);
-  bool is_accepted = interface.publish(make_definitions());
+  const std::int64_t session_start_ns = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  const std::int64_t wall_offset_ns = session_start_ns - get_time_ns();
+  bool is_accepted = workload.call == Call::kUnsequenced ? interface.publish(make_definitions())
+      : interface.publish_batch({session_start_ns, 1, session_start_ns, get_time_ns(), make_definitions()});
+  std::uint64_t sequence = kInstrumentCount + 1;
+  std::uint64_t packet_end_sequence = 0;
   const std::int64_t start_ns = get_time_ns();
+  std::int64_t time_ns = start_ns;
   std::uint64_t pass_count = 0;
+  std::size_t trade_count = 0;  // Of one pass.
   for (; get_time_ns() - start_ns < kDurationNs; ++pass_count) {
-    for (std::size_t index = 0; index < trades.size(); index += batch_size) {
-      is_accepted &= interface.publish(trades.subspan(index, batch_size));
+    trade_count = 0;
+    for (const std::size_t update_count : update_counts) {
+      const std::span<const Update> updates = trades.subspan(trade_count, update_count);
+      trade_count += update_count;
+      if (sequence >= packet_end_sequence) {
+        packet_end_sequence = sequence + kPacketMessageCount;
+        time_ns = get_time_ns();
+      }
+      if (workload.call == Call::kUnsequenced) {
+        is_accepted &= interface.publish(updates);
+      } else if (workload.call == Call::kMessage) {
+        is_accepted &= interface.publish_message({session_start_ns, sequence++, time_ns + wall_offset_ns, time_ns, updates});
+      } else {
+        is_accepted &= interface.publish_batch({session_start_ns, sequence, time_ns + wall_offset_ns, time_ns, updates});
+        sequence += update_count;
+      }
     }
   }
-  const auto elapsed_ns = static_cast<double>(get_time_ns() - start_ns);
+  const auto pass_ns = static_cast<double>(get_time_ns() - start_ns) / static_cast<double>(pass_count);
   if (!is_accepted) throw std::runtime_error("the publisher refused an update");
-  check_volumes(trades, pass_count);
-  std::printf("%-3s batch_size=%-3zu %6.1fM updates/s\n", Interface::kName, batch_size,
-              static_cast<double>(pass_count * trades.size()) * 1e3 / elapsed_ns);
+  check_volumes(trades.first(trade_count), pass_count);
+  std::printf("%-3s %-15s update_count=%3d..%-3d %7.1f ns/call %6.1fM updates/s\n", Interface::kName,
+              kCallNames.at(static_cast<std::size_t>(workload.call)), workload.min_update_count, workload.max_update_count,
+              pass_ns / static_cast<double>(update_counts.size()), static_cast<double>(trade_count) * 1e3 / pass_ns);
 }
 
 }  // namespace
@@ -87,9 +145,10 @@ int main(int argc, char** argv) try {
   if (argc != 2) throw std::invalid_argument("usage: clients_publish_bench examples/example.toml");
   std::vector<Update> trades;
   for (const std::uint32_t id : draw_instrument_ids(kTradeCount)) trades.push_back(make_trade(id, 0, {id, id + 1}));
-  for (const std::size_t batch_size : {1, 16, 256}) {
-    measure_interface<CInterface>(argv[1], trades, batch_size);
-    measure_interface<CppInterface>(argv[1], trades, batch_size);
+  using enum Call;
+  for (const Workload& workload : std::initializer_list<Workload>{{kUnsequenced, 1, 1}, {kUnsequenced, 16, 16}, {kUnsequenced, 256, 256}, {kMessage, 0, 0}, {kMessage, 1, 1}, {kMessage, 2, 2}, {kMessage, 0, 2}, {kBatch, 8, 8}, {kBatch, 36, 36}, {kBatch, 256, 256}}) {
+    measure_interface<CInterface>(argv[1], trades, workload);
+    measure_interface<CppInterface>(argv[1], trades, workload);
   }
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());

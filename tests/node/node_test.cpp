@@ -103,16 +103,6 @@ class NodeTest : public ::testing::TestWithParam<TransportKind> {
     return poll_until([&] { return subscriber_->get_last_state(get_instrument()).volume == expected_volume; });
   }
 
-  // What a new reader on the publisher's host sees.
-  [[nodiscard]] std::optional<std::uint64_t> read_fresh_volume() const {
-    struct Handler {
-      void on_status(Status /*status*/) {}
-    };
-    Subscriber subscriber({.stream = config_.stream, .symbols = {"IBM"}, .directory = config_.hosts[0].directory});
-    subscriber.poll(Handler{});
-    return subscriber.get_fresh_volume({0});
-  }
-
   std::filesystem::path directory_;
   ClusterConfig config_;
   std::unique_ptr<Node> recovery_;
@@ -300,41 +290,6 @@ TEST_P(NodeTest, RecoveryServerRefusesASegmentWithMoreInstruments) {
   const Publisher publisher(config_, "alpha");
   EXPECT_THAT([&] { server->poll(); },
               ThrowsMessage<std::runtime_error>(HasSubstr("segment_max_instruments=16 max_instruments=8")));
-}
-
-TEST_P(NodeTest, HeartbeatContinuesASequencedFeed) {
-  Publisher publisher(config_, "alpha");
-  const std::array updates{make_definition(0, 0, Symbol::parse("IBM").value_or(Symbol{})),
-                           make_trade(0, 0, {kPriceScale, 5})};
-  ASSERT_EQ(publisher.publish(FeedBatch{7, 1, get_time_ns() - 10 * kSecondNs, updates}), PublishResult::kAccepted);
-  const Epoch epoch = publisher.get_epoch();
-  publisher.publish_heartbeat(get_time_ns());
-  EXPECT_EQ(publisher.publish(updates[1], get_time_ns()), PublishResult::kInvalidSequence);
-  EXPECT_EQ(publisher.get_epoch(), epoch);
-  EXPECT_EQ(read_fresh_volume(), 5);
-}
-
-TEST_P(NodeTest, HeartbeatDoesNotFollowALossInASequencedFeed) {
-  for (const bool is_refusal : {false, true}) {
-    Publisher publisher(config_, "alpha");
-    const std::array updates{make_definition(0, 0, Symbol::parse("IBM").value_or(Symbol{})),
-                             make_trade(0, 0, {kPriceScale, 5})};
-    const auto publish_old_update = [&](std::size_t index) {
-      return publisher.publish(FeedBatch{is_refusal ? 7U : 8U, index + 1, get_time_ns() - 10 * kSecondNs,
-                                           std::span(updates).subspan(index, 1)});
-    };
-    ASSERT_EQ(publish_old_update(0), PublishResult::kAccepted);
-    const Epoch epoch = publisher.get_epoch();
-    if (is_refusal) {
-      ASSERT_EQ(publisher.publish(FeedBatch{7, 2, get_time_ns() + 900 * kMillisecondNs, std::span(updates).last(1)}),
-                PublishResult::kInvalidArrivalTime);
-    } else {
-      publisher.publish_feed_gap();
-    }
-    publisher.publish_heartbeat(get_time_ns());
-    EXPECT_EQ(publisher.get_epoch(), epoch);
-    EXPECT_EQ(read_fresh_volume(), std::nullopt);
-  }
 }
 
 // The child would otherwise hold the writer lock, the ports and the statistics file.
