@@ -270,6 +270,10 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
 
 // Progress is the feed sequence, or the source time if the stream has a parallel session.
 void PublisherCore::measure_feed_lag(std::int64_t now_ns) noexcept {
+  if (const ClockBound shift = clock_shift_.get_bound(now_ns); shift.is_known()) {
+    const std::int64_t arrival_ns = admission_.get_times().arrival_ns + shift.offset_ns;
+    heartbeat_lag_.add_sample(arrival_ns + get_election_timeout_ns(context_.config), writer_.get_state().origin_time_ns, now_ns);
+  }
   if (parallel_session_.is_parallel()) {
     parallel_session_.update_source_times();
     feed_lag_.add_sample(parallel_session_.get_own_source_time_ns(), parallel_session_.get_stream_source_time_ns(),
@@ -316,7 +320,9 @@ StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status,
   // A handler or a file may wait for this before its first update.
   if (is_private && is_empty(status.feed_position)) return has_stream || status.is_below_floor ? kReady : kNoStream;
   if (admission_.has_conflict()) return kFeedConflict;
-  if (!status.is_feed_live) return kFeedSilent;
+  // In a quiet market, the stream has had no later heartbeat either.
+  const bool has_missed_heartbeat = heartbeat_lag_.get_lag_ns(next_maintenance_ns_) > get_election_timeout_ns(context_.config);
+  if (!status.is_feed_live && (is_private || has_missed_heartbeat)) return kFeedSilent;
   if (!has_stream) return kNoStream;
   if (status.is_lagging || admission_.get_excess_delay_ns() > context_.config.max_age_ns) return kFeedBehind;
   if (is_private) return candidate.completeness == Completeness::kLess ? kStateIncomplete : kReady;

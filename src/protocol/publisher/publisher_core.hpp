@@ -116,6 +116,7 @@ class PublisherCore final : private FeedSink {
   std::uint32_t backoff_level_ = 0;
   std::int64_t displacement_ns_ = kNoTimeNs;
   LagMeter feed_lag_;
+  LagMeter heartbeat_lag_;  // Progress is the time of the last message or heartbeat, on the active publisher's clock.
 
   bool is_mirroring_ = false;  // As of the last feed message.
   Epoch granted_epoch_;        // The last one in which this publisher set kMirrorGrantFlag.

@@ -70,6 +70,7 @@ void StandbyState::start_session(const StateVersion& version) noexcept {
   reset_count_ = version.reset_count;
   table_.reset(version.position.session_id, first_sequence_);
   retained_.restart(1);
+  loss_sequence_ = 0;
   table_index_ = retained_.get_indexes().end;
   comparator_ = {};
   own_install_position_.reset();
@@ -81,6 +82,7 @@ void StandbyState::apply_gap(std::uint64_t next_sequence) noexcept {
   compare_with_stream(1);
   apply_pending_updates();
   table_.apply(std::array{make_gap_update(next_sequence, next_sequence)});
+  if (next_sequence == retained_.get_sequences().end) loss_sequence_ = next_sequence;
   retained_.restart(next_sequence);
 }
 
@@ -145,13 +147,14 @@ std::uint64_t StandbyState::get_complete_from() const noexcept {
   const StreamState& segment = writer_.get_state();
   const std::uint64_t own = table_.get_position().complete_from;
   const bool is_covered =
-      is_segment_verified() && segment.get_known_feed_position().next_sequence >= retained_.get_sequences().begin;
+      is_segment_verified() && segment.get_known_feed_position().next_sequence >= std::max(retained_.get_sequences().begin, loss_sequence_ + 1);
   return is_covered ? std::min(own, segment.complete_from) : own;
 }
 
 std::optional<std::uint64_t> StandbyState::find_extension() const noexcept {
   const StreamState& segment = writer_.get_state();
   if (!is_segment_verified() || segment.complete_from > table_.get_position().complete_from) return std::nullopt;
+  if (segment.get_known_feed_position().next_sequence <= loss_sequence_) return std::nullopt;
   const std::optional<std::uint64_t> index = retained_.find_index(segment.get_feed_position());
   return index ? index : retained_.find_index(segment.get_known_feed_position());
 }

@@ -96,6 +96,8 @@ class StandbyState {
   std::uint64_t max_pending_count_;
   bool is_feed_shared_;
   std::uint64_t reset_count_ = 0;
+  // Follows a loss that no missing sequence shows. Only a segment beyond this sequence can have the lost updates.
+  std::uint64_t loss_sequence_ = 0;
   std::optional<std::uint64_t> own_install_position_;  // Of the segment when this publisher last wrote it.
   bool has_copied_stream_ = false;      // The table has entries that another publisher's feed handler made.
   bool has_unchecked_symbols_ = false;  // It has restated a definition that the segment did not have then.

@@ -72,7 +72,10 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
 bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFeed& feed,
                                        SegmentWriter& writer) noexcept {
   // The one that is ahead may have changed a symbol since the position that both have reached.
-  const std::optional<std::uint64_t> first_index = feed.find_index(position_);
+  std::optional<std::uint64_t> first_index = feed.find_index(position_);
+  if (!first_index && ring_position_ == writer.get_state().ring_position) {
+    first_index = feed.find_index(writer.get_state().get_known_feed_position());
+  }
   if (!first_index || !writer.has_same_symbols_since(ring_position_)) return false;
   const auto is_redefined = [&](std::uint32_t instrument_id) {
     return std::ranges::any_of(std::views::iota(*first_index, feed.get_indexes().end), [&](std::uint64_t index) {
