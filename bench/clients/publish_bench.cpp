@@ -28,7 +28,9 @@ struct CppInterface {
   bool publish(std::span<const Update> updates) {
     return publisher.publish(updates, get_time_ns()) == PublishResult::kAccepted;
   }
-  bool publish_message(const FeedMessage& message) { return publisher.publish_message(message) == PublishResult::kAccepted; }
+  bool publish_message(const FeedMessage& message) {
+    return publisher.publish_message(message) == PublishResult::kAccepted;
+  }
   bool publish_batch(const FeedBatch& batch) { return publisher.publish_batch(batch) == PublishResult::kAccepted; }
 };
 
@@ -48,14 +50,17 @@ struct CInterface {
     return reinterpret_cast<const FurlongUpdate*>(updates.data());
   }
   [[nodiscard]] bool publish(std::span<const Update> updates) const {
-    return furlong_publisher_publish(publisher.get(), get_data(updates), updates.size(), furlong_get_time_ns()) == FURLONG_PUBLISH_ACCEPTED;
+    return furlong_publisher_publish(publisher.get(), get_data(updates), updates.size(), furlong_get_time_ns()) ==
+           FURLONG_PUBLISH_ACCEPTED;
   }
   [[nodiscard]] bool publish_message(const FeedMessage& message) const {
-    const FurlongFeedMessage copy{message.session_start_ns, message.sequence, message.feed_time_ns, message.arrival_time_ns, get_data(message.updates), message.updates.size()};
+    const FurlongFeedMessage copy{message.session_start_ns, message.sequence,          message.feed_time_ns,
+                                  message.arrival_time_ns,  get_data(message.updates), message.updates.size()};
     return furlong_publisher_publish_feed_message(publisher.get(), &copy) == FURLONG_PUBLISH_ACCEPTED;
   }
   [[nodiscard]] bool publish_batch(const FeedBatch& batch) const {
-    const FurlongFeedBatch copy{batch.session_start_ns, batch.first_sequence, batch.feed_time_ns, batch.arrival_time_ns, get_data(batch.updates), batch.updates.size()};
+    const FurlongFeedBatch copy{batch.session_start_ns, batch.first_sequence,    batch.feed_time_ns,
+                                batch.arrival_time_ns,  get_data(batch.updates), batch.updates.size()};
     return furlong_publisher_publish_feed_batch(publisher.get(), &copy) == FURLONG_PUBLISH_ACCEPTED;
   }
 };
@@ -102,10 +107,13 @@ void measure_interface(const char* config_path, std::span<const Update> trades, 
   constexpr std::uint64_t kPacketMessageCount = 32;
   const std::vector<std::uint16_t> update_counts = draw_update_counts(workload);
   Interface interface(config_path);
-  const std::int64_t session_start_ns = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  const std::int64_t session_start_ns =
+      std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
   const std::int64_t wall_offset_ns = session_start_ns - get_time_ns();
-  bool is_accepted = workload.call == Call::kUnsequenced ? interface.publish(make_definitions())
-      : interface.publish_batch({session_start_ns, 1, session_start_ns, get_time_ns(), make_definitions()});
+  bool is_accepted =
+      workload.call == Call::kUnsequenced
+          ? interface.publish(make_definitions())
+          : interface.publish_batch({session_start_ns, 1, session_start_ns, get_time_ns(), make_definitions()});
   std::uint64_t sequence = kInstrumentCount + 1;
   std::uint64_t packet_end_sequence = 0;
   const std::int64_t start_ns = get_time_ns();
@@ -124,9 +132,11 @@ void measure_interface(const char* config_path, std::span<const Update> trades, 
       if (workload.call == Call::kUnsequenced) {
         is_accepted &= interface.publish(updates);
       } else if (workload.call == Call::kMessage) {
-        is_accepted &= interface.publish_message({session_start_ns, sequence++, time_ns + wall_offset_ns, time_ns, updates});
+        is_accepted &=
+            interface.publish_message({session_start_ns, sequence++, time_ns + wall_offset_ns, time_ns, updates});
       } else {
-        is_accepted &= interface.publish_batch({session_start_ns, sequence, time_ns + wall_offset_ns, time_ns, updates});
+        is_accepted &=
+            interface.publish_batch({session_start_ns, sequence, time_ns + wall_offset_ns, time_ns, updates});
         sequence += update_count;
       }
     }
@@ -135,8 +145,9 @@ void measure_interface(const char* config_path, std::span<const Update> trades, 
   if (!is_accepted) throw std::runtime_error("the publisher refused an update");
   check_volumes(trades.first(trade_count), pass_count);
   std::printf("%-3s %-15s update_count=%3d..%-3d %7.1f ns/call %6.1fM updates/s\n", Interface::kName,
-              kCallNames.at(static_cast<std::size_t>(workload.call)), workload.min_update_count, workload.max_update_count,
-              pass_ns / static_cast<double>(update_counts.size()), static_cast<double>(trade_count) * 1e3 / pass_ns);
+              kCallNames.at(static_cast<std::size_t>(workload.call)), workload.min_update_count,
+              workload.max_update_count, pass_ns / static_cast<double>(update_counts.size()),
+              static_cast<double>(trade_count) * 1e3 / pass_ns);
 }
 
 }  // namespace
@@ -146,7 +157,16 @@ int main(int argc, char** argv) try {
   std::vector<Update> trades;
   for (const std::uint32_t id : draw_instrument_ids(kTradeCount)) trades.push_back(make_trade(id, 0, {id, id + 1}));
   using enum Call;
-  for (const Workload& workload : std::initializer_list<Workload>{{kUnsequenced, 1, 1}, {kUnsequenced, 16, 16}, {kUnsequenced, 256, 256}, {kMessage, 0, 0}, {kMessage, 1, 1}, {kMessage, 2, 2}, {kMessage, 0, 2}, {kBatch, 8, 8}, {kBatch, 36, 36}, {kBatch, 256, 256}}) {
+  for (const Workload& workload : std::initializer_list<Workload>{{kUnsequenced, 1, 1},
+                                                                  {kUnsequenced, 16, 16},
+                                                                  {kUnsequenced, 256, 256},
+                                                                  {kMessage, 0, 0},
+                                                                  {kMessage, 1, 1},
+                                                                  {kMessage, 2, 2},
+                                                                  {kMessage, 0, 2},
+                                                                  {kBatch, 8, 8},
+                                                                  {kBatch, 36, 36},
+                                                                  {kBatch, 256, 256}}) {
     measure_interface<CInterface>(argv[1], trades, workload);
     measure_interface<CppInterface>(argv[1], trades, workload);
   }

@@ -368,7 +368,7 @@ TEST_F(SequencedStreamTest, MessageTakesOneSequenceAndBatchOneForEachUpdate) {
   EXPECT_EQ(publish_message(3, updates), FURLONG_PUBLISH_ACCEPTED);
   const FurlongFeedBatch batch{session_start_ns_, 4, get_wall_time_ns(), furlong_get_time_ns(), updates.data(), 2};
   EXPECT_EQ(furlong_publisher_publish_feed_batch(publisher_, &batch), FURLONG_PUBLISH_ACCEPTED);
-  EXPECT_EQ(publish_heartbeat(5), FURLONG_PUBLISH_OUT_OF_SEQUENCE);
+  EXPECT_EQ(publish_heartbeat(7), FURLONG_PUBLISH_OUT_OF_SEQUENCE);
   EXPECT_EQ(publish_heartbeat(6), FURLONG_PUBLISH_ACCEPTED);
   poll_until_current();
   EXPECT_EQ(events_.updates.size(), 4);

@@ -7,6 +7,7 @@ import sys
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from itertools import product
 from pathlib import Path
 
 from furlong_scenario.hosts import connect_hosts, create_host
@@ -153,7 +154,7 @@ class Cluster:
     def wait_until_fresh(self, fields: Sequence[str] = ("quote", "status", "volume")) -> float:
         """Return the seconds until each symbol's fields have been fresh on each host that has a writer."""
         start_ns = time.time_ns()
-        keys = [(name, symbol, field) for name in (*self.handlers, REMOTE_HOST) for symbol in SYMBOLS for field in fields]
+        keys = list(product((*self.handlers, REMOTE_HOST), SYMBOLS, fields))
         self.wait_until(lambda: all(self.fresh_times_ns.get(key, 0) > start_ns for key in keys), f"{fields} are fresh")
         return (time.time_ns() - start_ns) / SECOND_NS
 
@@ -184,7 +185,7 @@ class Cluster:
 
 
 def run_case(case: Callable[[Cluster], None], furlong_binary: Path, handler_binary: Path, directory: Path) -> Result:
-    """Call it in a sandbox, whose end stops every process. After `case`, the readers must catch up with the exchange."""
+    """Call it in a sandbox, whose end stops every process. After `case`, the readers must catch up."""
     cluster = Cluster(furlong_binary, handler_binary, directory)
     case(cluster)
     exchange = cluster.exchange

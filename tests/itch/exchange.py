@@ -1,11 +1,11 @@
 """A test exchange: MoldUDP64 lines, a re-request server and a GLIMPSE server. Each handler's host has its own link."""
 
+import heapq
 import random
 import select
 import socket
 import struct
 import time
-from collections import deque
 from dataclasses import dataclass, field
 
 from .market import History, Market
@@ -17,6 +17,7 @@ PASSWORD = "test"
 MESSAGE_INTERVAL_SECONDS = 0.0005
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 MAX_PACKET_MESSAGE_COUNT = 30
+RETRANSMISSION_DELAY_SECONDS = 0.004  # Makes a rewind last longer than an election.
 HEADER = struct.Struct(">10sQH")
 
 Endpoint = tuple[str, int]
@@ -24,12 +25,12 @@ Endpoint = tuple[str, int]
 
 @dataclass
 class Link:
-    """The path of the lines and of the retransmissions to one host. It keeps their order."""
+    """The path of the lines and of the retransmissions to one host."""
 
     lines: tuple[Endpoint, Endpoint]
     delay_seconds: float = 0.0
     loss_probability: float = 0.0
-    queue: deque[tuple[float, bytes, Endpoint]] = field(default_factory=deque)  # With the time of each send.
+    queue: list[tuple[float, bytes, Endpoint]] = field(default_factory=list)  # A heap, by the time of the send.
 
 
 class Exchange:
@@ -68,7 +69,7 @@ class Exchange:
             self.send_next_packet()
         for link in self.links.values():
             while link.queue and link.queue[0][0] + link.delay_seconds <= time.monotonic():
-                self.socket.sendto(*link.queue.popleft()[1:])
+                self.socket.sendto(*heapq.heappop(link.queue)[1:])
         sockets = [self.socket, self.snapshot_listener, *self.snapshot_connections]
         for readable_socket in select.select(sockets, [], [], MESSAGE_INTERVAL_SECONDS)[0]:
             if readable_socket is self.socket:
@@ -83,9 +84,9 @@ class Exchange:
         messages = self.market.messages[index : index + min(max_count, MAX_PACKET_MESSAGE_COUNT)]
         return HEADER.pack(self.session_name, first_sequence, len(messages)) + encode_blocks(messages)
 
-    def send_packet(self, link: Link, packet: bytes, endpoint: Endpoint) -> None:
+    def send_packet(self, link: Link, packet: bytes, endpoint: Endpoint, delay_seconds: float = 0) -> None:
         if self.random.random() >= link.loss_probability:
-            link.queue.append((time.monotonic(), packet, endpoint))
+            heapq.heappush(link.queue, (time.monotonic() + delay_seconds, packet, endpoint))
 
     def send_next_packet(self) -> None:
         packet = self.encode_packet(self.sent_message_count + 1, MAX_PACKET_MESSAGE_COUNT)
@@ -100,7 +101,8 @@ class Exchange:
         session_name, first_sequence, message_count = HEADER.unpack(request)
         if session_name == self.session_name and first_sequence <= self.sent_message_count:
             self.request_count += 1
-            self.send_packet(self.links[endpoint[0]], self.encode_packet(first_sequence, message_count), endpoint)
+            packet = self.encode_packet(first_sequence, message_count)
+            self.send_packet(self.links[endpoint[0]], packet, endpoint, RETRANSMISSION_DELAY_SECONDS)
 
     def serve_snapshot(self, connection: socket.socket) -> None:
         credentials = f"{USERNAME:6}{PASSWORD:10}".encode()

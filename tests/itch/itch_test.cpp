@@ -80,7 +80,8 @@ TEST(NormalizerTest, ThrowsForAMessageThatIsTruncatedOrContradictsTheBook) {
       encode_message('A', encode_integer(7, 8) + 'B' + encode_integer(100, 4) + "IBM     " + encode_integer(1, 4));
   normalizer.apply_message(order);
   const auto expect_error = [&](const std::string& message, const char* expected_text) {
-    EXPECT_THAT([&] { normalizer.apply_message(message); }, ThrowsMessage<std::runtime_error>(HasSubstr(expected_text)));
+    EXPECT_THAT([&] { normalizer.apply_message(message); },
+                ThrowsMessage<std::runtime_error>(HasSubstr(expected_text)));
   };
   for (std::size_t size = 0; size < order.size(); ++size) expect_error(order.substr(0, size), "truncated");
   expect_error(order, "order_reference=7 is already in the book");

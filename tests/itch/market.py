@@ -109,7 +109,7 @@ class Market:
             self.toggle_halt(instrument)
             return
         quote, trade_count = instrument.compute_quote(), len(self.history.trades)
-        code = self.random.choice([b"X", b"D", b"U", b"Y", *([b"E", b"E", b"C", b"P", b"Q"] if self.allows_trades else [])])
+        code = self.random.choice("XDUYEECPQ" if self.allows_trades else "XDUY").encode()
         if len(instrument.orders) <= self.random.randrange(MAX_ORDER_COUNT):
             body = instrument.encode_order(self.create_order(instrument, self.random.choice([b"B", b"S"])))
             code, attribution = self.random.choice([(b"A", b""), (b"F", b"MPID")])
@@ -163,7 +163,9 @@ class Market:
             body = struct.pack(">Q8sIQc", size, instrument.encode_symbol(), price, len(self.messages), b"H")
         self.add_message(code, instrument, body, (price, size))
 
-    def add_message(self, code: bytes, instrument: Instrument, body: bytes, trade: tuple[int, int] | None = None) -> None:
+    def add_message(
+        self, code: bytes, instrument: Instrument, body: bytes, trade: tuple[int, int] | None = None
+    ) -> None:
         """`trade` is a price and a size."""
         time_ns = time.time_ns()
         self.source_time_ns = time_ns - self.random.randrange(MAX_TIMESTAMP_JITTER_NS)
@@ -172,7 +174,8 @@ class Market:
             instrument.volume += trade[1]
             self.history.trades.append(Trade(self.source_time_ns, instrument.symbol, trade[0] * PRICE_FACTOR, trade[1]))
         status = "HALTED" if instrument.is_halted else "TRADING"
-        self.history.states[instrument.symbol].append(State(time_ns, instrument.compute_quote(), status, instrument.volume))
+        state = State(time_ns, instrument.compute_quote(), status, instrument.volume)
+        self.history.states[instrument.symbol].append(state)
 
     def encode_message(self, code: bytes, locate_code: int, body: bytes) -> bytes:
         timestamp = (self.source_time_ns - self.midnight_ns).to_bytes(6, "big")

@@ -16,6 +16,7 @@ from .market import SYMBOLS
 # The age excludes the feed's best delay: the least time that the test exchange needs to encode and send a message.
 MAX_TRUE_AGE_NS = MAX_AGE_NS + MAX_FEED_DELAY_NS + MILLISECOND_NS
 LATE_FEED_ROLE = "its feed is late, or has not reached the stream"
+SILENT_FEED_ROLE = "its feed has no message, and no heartbeat at its position"
 Runner = Callable[..., Result]
 
 
@@ -182,11 +183,9 @@ def test_handlers_restart_in_turn_while_the_feed_has_only_heartbeats(run_cluster
 def send_only_heartbeats(cluster: Cluster) -> None:
     """Then the lines fail, just before trading resumes."""
     cluster.open_market()
-    role_count = len(cluster.list_roles("beta"))
     cluster.exchange.is_trading = False
     cluster.run_for(2.5)
     cluster.wait_until_fresh()
-    assert cluster.list_roles("beta")[role_count - 1 :] == ["ready"], cluster.list_roles("beta")
     for link in cluster.links.values():
         link.loss_probability = 1
     cluster.exchange.is_trading = True
@@ -195,10 +194,27 @@ def send_only_heartbeats(cluster: Cluster) -> None:
         link.loss_probability = 0
 
 
-def test_one_second_heartbeats_keep_the_roles_and_hide_no_outage(run_cluster: Runner) -> None:
+def test_one_second_heartbeats_keep_the_epoch_and_hide_no_outage(run_cluster: Runner) -> None:
     result = run_cluster(send_only_heartbeats)
     assert_no_gap(result)
     assert count_epochs(result) == 1
+
+
+def check_readiness_between_heartbeats(cluster: Cluster) -> None:
+    cluster.open_market()
+    role_count = len(cluster.list_roles("beta"))
+    cluster.exchange.is_trading = False
+    cluster.run_for(2.5)
+    assert cluster.list_roles("beta")[role_count - 1 :] == ["ready"], cluster.list_roles("beta")
+    cluster.links["beta"].loss_probability = 1
+    cluster.run_for(2.2)
+    assert cluster.list_roles("beta")[role_count:] == [SILENT_FEED_ROLE], cluster.list_roles("beta")
+    cluster.links["beta"].loss_probability = 0
+    cluster.exchange.is_trading = True
+
+
+def test_standby_stays_ready_in_a_quiet_market_until_it_misses_a_heartbeat(run_cluster: Runner) -> None:
+    assert_no_gap(run_cluster(check_readiness_between_heartbeats))
 
 
 def start_next_session(cluster: Cluster, is_name_reused: bool) -> None:

@@ -61,7 +61,8 @@ class LinkedFeedTest : public ::testing::Test {
       nodes_.push_back(host.is_publisher ? make_recovery_node(config, host) : make_receiver_node(config, host));
       if (host.is_publisher) publishers_.emplace_back(config, host.name);
     }
-    subscriber_.emplace(SubscriberOptions{.stream = "test", .symbols = {"IBM"}, .directory = config.hosts[2].directory});
+    subscriber_.emplace(
+        SubscriberOptions{.stream = "test", .symbols = {"IBM"}, .directory = config.hosts[2].directory});
   }
 
   // Both handlers get the feed's heartbeats meanwhile.
