@@ -38,6 +38,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Where the 7 µs of one send goes](send-cost.md)
 - [UDP sockets: what the kernel does, and what `UdpSocket` does about it](udp-sockets.md)
 - [Running without UDP offloads](socket-accelerators.md)
+- [Sending and arbitrating live feed format 2](live-feed-sender.md)
 - [One loop for each role, over a two-way transport](host-loop.md)
 - [A relay joins what it receives before it forwards it](relay-batching.md)
 - [Leaving a slow relay](relay-selection.md)

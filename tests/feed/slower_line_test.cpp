@@ -11,8 +11,8 @@
 namespace furlong {
 namespace {
 
-// One update every 100 us, with up to 50 us of jitter. Line A fails after a second. Returns the times since then at which
-// the excess delay crossed max_age.
+// One update every 100 us, with up to 50 us of jitter. Line A fails after a second. Returns the times since then at
+// which the excess delay crossed max_age.
 std::vector<std::int64_t> find_freshness_changes(std::int64_t line_b_delay_ns, unsigned line_a_loss_percent,
                                                  std::int64_t duration_ns) {
   CheckingFeedSink sink(1);

@@ -72,9 +72,10 @@ TEST_F(FeedSenderTest, StampsTheArrivalTimeOnBothLinesAndLimitsHeartbeats) {
   send({}, kFeedHeartbeatIntervalNs - 1);
   EXPECT_THAT(batches_, testing::IsEmpty());
   send({}, 1);
+  EXPECT_EQ(batches_.size(), 2U);
   EXPECT_THAT(batches_,
-              ElementsAre(testing::FieldsAre(first.session_start_ns, 3, first.feed_time_ns + kFeedHeartbeatIntervalNs,
-                                             testing::_, testing::IsEmpty())));
+              testing::Each(testing::FieldsAre(first.session_start_ns, 3, first.feed_time_ns + kFeedHeartbeatIntervalNs,
+                                               testing::_, testing::IsEmpty())));
   EXPECT_EQ((*counters_)[Counter::kFeedLineADatagrams].get(), 2U);
   EXPECT_EQ((*counters_)[Counter::kFeedLineBDatagrams].get(), 2U);
 }

@@ -16,9 +16,9 @@ compute_xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
 compute_xxh3.argtypes, compute_xxh3.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint32
 
 
-def encode_datagram(stream: str, session_start_ns: int, sequence: int, feed_time_ns: int, updates: list[bytes]) -> bytes:
+def encode_datagram(stream: str, start_ns: int, sequence: int, feed_time_ns: int, updates: list[bytes]) -> bytes:
     stream_id = reduce(lambda value, byte: (value ^ byte) * 0x100000001B3, stream.encode(), 0xCBF29CE484222325) % 2**32
-    body = struct.pack("<HHIqQq", 2, len(updates), stream_id, session_start_ns, sequence, feed_time_ns)
+    body = struct.pack("<HHIqQq", 2, len(updates), stream_id, start_ns, sequence, feed_time_ns)
     body += b"".join(updates)
     return b"FURF" + struct.pack("<I", compute_xxh3(body, len(body))) + body
 

@@ -20,14 +20,13 @@ std::uint32_t compute_feed_checksum(std::span<const std::byte> datagram) noexcep
 }  // namespace
 
 std::string_view describe_reason(FeedDropReason reason) noexcept {
-  return select_name(reason,
-                     {"none", "its magic number, size or sequence is not that of a feed datagram",
-                      "it has live feed format 1; upgrade its sender to format 2, which adds the session start and "
-                      "the feed time (CHANGELOG.md, 0.3.0)",
-                      "its format version is not 2", "its checksum is wrong",
-                      "it belongs to another stream; the sender must use the same stream name",
-                      "its session start is not a past time in nanoseconds since 1970, or its feed time is before that",
-                      "its source address is not in feed.sender_addresses"});
+  return select_name(
+      reason,
+      {"none", "its magic number, size or sequence is not that of a feed datagram",
+       "it has live feed format 1; upgrade its sender to format 2 (CHANGELOG.md, 0.3.0)", "its format version is not 2",
+       "its checksum is wrong", "it belongs to another stream; the sender must use the same stream name",
+       "its session start is not a past time in nanoseconds since 1970, or its feed time is before that",
+       "its source address is not in feed.sender_addresses"});
 }
 
 std::size_t encode_feed_datagram(const FeedBatch& message, std::uint64_t stream_id,

@@ -20,7 +20,7 @@ constexpr std::int64_t kAdjustmentIntervalNs = 100 * kMillisecondNs;
 // Any user may create a file in a directory such as /dev/shm, and a wrong path must not damage another file.
 bool is_session_file(int descriptor, off_t expected_size) noexcept {
   struct stat status {};
-  return fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) && status.st_uid == geteuid() &&
+  return descriptor >= 0 && fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) && status.st_uid == geteuid() &&
          status.st_nlink == 1 && (status.st_size == 0 || status.st_size == expected_size);
 }
 

@@ -1,0 +1,51 @@
+# Sending and arbitrating live feed format 2
+
+**Problem.** ff4d157's arbiter chose one session and compared content to detect restarts. A second sender's heartbeats stopped line B from
+filling line A's losses, and in 7 of 50,000 seeds an old run's held updates were released into a new one. Each firm also had to write its own sender.
+
+## The arbiter chooses nothing
+
+It orders up to four sessions separately, and admission alone decides which counts. A heartbeat passes without changing anything. A datagram
+whose feed time contradicts released updates passes too, so admission sees the conflict.
+
+- If a datagram contradicts only *held* updates, those are released first. Discarding them could join two numberings without a gap.
+- One wrong datagram with a far sequence and a far time makes the true feed look like a late line. No rule undoes that, so a reset reaches the arbiter too.
+- The `gro_flush_timeout` check and the accelerator's arrival rule are deleted. With the feed delayed by up to 300 ms before the socket, also
+  through a failover, no reader has a fresh price older than `max_age` + `max_delay` + 1 ms for the best delay (`test_live_feed.py`).
+
+## Does the excess delay flap?
+
+| Case | Result |
+|---|---|
+| 698,387 real ticks in 20 s through `furlong feed`, sleeping daemons, `max_age` 10 ms | No stale period on three hosts, and the exact final state |
+| Line A loses 10%, then fails; B is 4.9 ms slower (virtual time) | The excess delay never exceeds `max_age` |
+| Line A fails; B is 8 ms slower, `max_age` 1 ms (virtual time) | Stale for 10 s. It can then flap for under 0.5 s, while the allowance crosses the jitter |
+| The library's wall clock steps by -1 h to +2 h (virtual time) | No added age |
+| Another sender's clock steps back by 300 ms | Live again when its clock has caught up |
+
+## The sender's clock
+
+The feed time is `get_time_ns()` plus an offset. It follows the wall clock forward at once, and back at half of `clock_drift_ppm`. A fixed offset
+would be 4 s wrong after a day at 50 ppm, and a running maximum of the wall clock is stale for the length of a step.
+
+A file carries the session start across a restart. That alone was not enough: if all clocks step back, the previous start plus 1 lies in the
+publishers' future. They now also accept a start up to 1 ms after their stream's. A sender whose clock is behind, but not before its previous start,
+is stale with `feed_late` until the clock is corrected. Continuing the old clock then too would preserve every forward error.
+
+The library has no heartbeat thread, because that would vouch for a program that hangs.
+
+## From the socket to admission
+
+`feed_receive_bench N`, both lines on loopback, on a quiet 32-vCPU AMD EPYC; five alternating runs, in ns an update. It includes the empty
+receive calls that end each turn, and excludes admission.
+
+| Updates a send | ff4d157: median | Range | 141db9a: median | Range |
+|---|---|---|---|---|
+| 1 | 3,216 | 3,196-3,256 | 3,226 | 3,206-4,639 |
+| 35 | 105 | 104-106 | 125 | 98-140 |
+| 1,500 | 16.3 | 16.3-16.8 | 11.2 | 11.1-11.4 |
+
+Two changes were measured only together: updates in order are not copied, and a repeat is dropped by its header before the checksum.
+The floor is the receive calls, 3.2 µs a turn, plus the kernel's copy of 80 bytes an update: about 6 ns at 1,500, assuming 20 GB/s.
+Small sends are at that floor. The worse median at 35 is unexplained; three pairs on a busy machine had the new code ahead each time.
+In the profile at 1,500, the kernel's copy is 1.6 times the three largest functions of decoding and arbitration together.
