@@ -34,7 +34,9 @@ void AgeChecker::record_arrival(std::uint32_t host_index, const FeedItem& item) 
   std::uint64_t& newest_index = publishers_[host_index].newest_indexes[item.run_index];
   if (!item.is_true || item.end_index < newest_index) return;
   std::vector<std::int64_t>& times_ns = open_run(publishers_[host_index].arrivals_ns, item.run_index);
-  times_ns.resize(std::max(times_ns.size(), item.end_index + 1));
+  times_ns.resize(std::max(times_ns.size(), item.end_index + 1), times_ns.empty() ? kNeverNs : times_ns.back());
+  times_ns[item.end_index] = item.arrival_ns;
+  if (item.is_heartbeat()) return;  // One that is ahead could be an outlier, so it ends no state.
   std::ranges::fill(std::span(times_ns).first(item.end_index + 1).subspan(newest_index), item.arrival_ns);
   newest_index = item.end_index;
 }
@@ -70,7 +72,6 @@ void AgeChecker::record_delivery(std::uint32_t host_index, const FeedItem& item,
   if (!item.is_true || item.session_start_ns < publisher.latest_session_start_ns) return;
   // A publisher whose wall clock is far behind must take a true session start for a wrong one.
   const bool is_refused = item.session_start_ns > kWallOriginNs + item.arrival_ns + wall_error_ns + kSecondNs;
-  if (!item.is_heartbeat() && !is_refused) publisher.latest_session_start_ns = item.session_start_ns;
   std::int64_t bound_ns = item.arrival_ns;
   if (item.feed_time_ns != kNoFeedTime) {
     const std::int64_t feed_time_ns = item.feed_time_ns - kWallOriginNs;
@@ -92,6 +93,11 @@ void AgeChecker::record_delivery(std::uint32_t host_index, const FeedItem& item,
   for (std::uint64_t index = item.begin_index; index < bounds_ns.size() && bounds_ns[index] < bound_ns; ++index) {
     bounds_ns[index] = bound_ns;
   }
+}
+
+void AgeChecker::record_session(std::uint32_t host_index, std::int64_t session_start_ns) {
+  std::int64_t& latest_ns = publishers_[host_index].latest_session_start_ns;
+  latest_ns = std::max(latest_ns, session_start_ns);
 }
 
 void AgeChecker::record_liveness(std::uint32_t host_index, std::optional<std::uint32_t> active_index,
@@ -126,7 +132,8 @@ void AgeChecker::check_arrival_age(const Cursor& cursor, std::uint32_t active_in
   if (is_recent(publishers_[active_index])) return;
   // Until a later update reaches the active publisher's host, its predecessor's statement also counts.
   const Times& arrivals_ns = publishers_[active_index].arrivals_ns;
-  const bool is_newest = cursor.run_index >= arrivals_ns.size() || cursor.index + 1 >= arrivals_ns[cursor.run_index].size();
+  const auto& newest_indexes = publishers_[active_index].newest_indexes;
+  const bool is_newest = !newest_indexes.contains(cursor.run_index) || cursor.index >= newest_indexes.at(cursor.run_index);
   if ((is_mirrored || is_newest) && std::ranges::any_of(publishers_, is_recent)) return;
   throw std::runtime_error(fmt::format("P6: fresh at age_ns={} run={} index={}",
                                        now_ns - get_time_ns(arrivals_ns, cursor), cursor.run_index, cursor.index));

@@ -21,6 +21,8 @@ class AgeChecker {
   void record_rewind(std::uint32_t host_index, std::uint32_t run_index);
   // The host's publisher got the item, while its wall clock was ahead by wall_error_ns.
   void record_delivery(std::uint32_t host_index, const FeedItem& item, std::int64_t wall_error_ns, std::int64_t now_ns);
+  // A message of that session has left the line arbiter, so no earlier session counts there any more.
+  void record_session(std::uint32_t host_index, std::int64_t session_start_ns);
   // Call it in each step. active_index is the publisher in whose epoch the host is live, if any.
   void record_liveness(std::uint32_t host_index, std::optional<std::uint32_t> active_index, std::int64_t now_ns);
   // What the publisher learned ends with its process, and what the stream carried with its segment.

@@ -16,7 +16,8 @@ FeedHandler::FeedHandler(const Context& context, PlantedBug planted_bug)
       planted_bug_(planted_bug),
       uses_batches_(!has_kind(FaultKind::kVariableMessages) &&
                     (has_kind(FaultKind::kUnsequencedFeed) || context.random.draw_percent(70))),
-      private_session_(make_private_session(context.random.draw_word())) {
+      private_session_(make_private_session(context.random.draw_word())),
+      reset_count_(context.host.get_publisher()->get_admission().get_version().reset_count) {
   if (!has_kind(FaultKind::kUdpFeed)) return;
   arbiter_.emplace(kHoldTimeoutNs, [&host = context_.host] { return host.get_wall_time_ns(); }, kArbiterCapacity);
 }
@@ -91,7 +92,15 @@ bool FeedHandler::arbitrate_datagram(const FeedBatch& batch, std::int64_t now_ns
 }
 
 void FeedHandler::drain_arbiter(std::int64_t scanned_ns) {
-  while (const FeedBatch* const batch = arbiter_->take_message(scanned_ns)) context_.host.publish(*batch);
+  while (const FeedBatch* const batch = arbiter_->take_message(scanned_ns)) {
+    if (!batch->updates.empty()) record_session(batch->session_start_ns);
+    context_.host.publish(*batch);
+  }
+}
+
+void FeedHandler::record_session(std::int64_t session_start_ns) {
+  if (session_start_ns > context_.host.get_wall_time_ns() + kSecondNs) return;
+  context_.truth.ages.record_session(context_.host_index, session_start_ns);
 }
 
 void FeedHandler::publish_item(const FeedItem& item, const FeedBatch& batch) {
@@ -101,6 +110,7 @@ void FeedHandler::publish_item(const FeedItem& item, const FeedBatch& batch) {
   if (has_missed_messages && !item.is_heartbeat() && has_kind(FaultKind::kLateJoins)) {
     restate_symbols({item.run_index, item.begin_index}, item.first_sequence, 0, context_.truth.feed.get_symbol_count());
   }
+  if (!item.is_heartbeat()) record_session(batch.session_start_ns);
   if (uses_batches_) {
     context_.host.publish(batch);
   } else if (item.is_heartbeat()) {
@@ -152,6 +162,8 @@ void FeedHandler::restate_symbols(const Cursor& cursor, std::uint64_t next_seque
 
 void FeedHandler::poll(std::int64_t now_ns) {
   const std::int64_t local_now_ns = context_.host.get_local_time_ns(now_ns);
+  const std::uint64_t reset_count = context_.host.get_publisher()->get_admission().get_version().reset_count;
+  if (std::exchange(reset_count_, reset_count) != reset_count && arbiter_) arbiter_->forget_positions();
   if (arbiter_) drain_arbiter(local_now_ns);
   const auto progress = last_run_index_ ? progress_.find(*last_run_index_) : progress_.end();
   if (progress == progress_.end()) return;

@@ -43,6 +43,7 @@ class FeedHandler {
   [[nodiscard]] FeedBatch make_batch(const FeedItem& item, std::int64_t now_ns);
   [[nodiscard]] bool arbitrate_datagram(const FeedBatch& batch, std::int64_t now_ns);
   void drain_arbiter(std::int64_t scanned_ns);
+  void record_session(std::int64_t session_start_ns);
   void record_progress(const FeedItem& item);
   void publish_item(const FeedItem& item, const FeedBatch& batch);
   void publish_messages(const FeedItem& item, const FeedBatch& batch);
@@ -54,6 +55,7 @@ class FeedHandler {
   PlantedBug planted_bug_;
   bool uses_batches_;
   std::int64_t private_session_;
+  std::uint64_t reset_count_;
   std::optional<LineArbiter> arbiter_;
   std::vector<Update> updates_;
   std::vector<std::byte> datagram_;

@@ -153,6 +153,12 @@ void ReaderChecker::check_candidates(const Check& check) {
 void ReaderChecker::step(std::int64_t true_ns) {
   true_ns_ = true_ns;
   reader_time_ns = host_.get_local_time_ns(true_ns);
+  // An empty state is also the start of each later run with that session start.
+  if (truth_.feed.has_reused_session() && std::ranges::count(candidates_, 0U, &Cursor::index) != 0) {
+    for (const Cursor& cursor : truth_.feed.find_cursors({session_id_, 1})) {
+      if (cursor.run_index > candidates_.back().run_index) candidates_.push_back(cursor);
+    }
+  }
   check_fresh_query();  // Also while paused: this is the query that follows the pause, before any poll.
   if (true_ns < paused_until_ns || (true_ns < slow_until_ns && !random_.draw_percent(5))) return;
   if (status_ == Status::kStale && !stale_since_ns_) stale_since_ns_ = true_ns;
@@ -231,8 +237,8 @@ void ReaderChecker::advance_sequence(bool is_inserted) {
 // Two private sessions have no order (journal/simulation-exemptions.md).
 void ReaderChecker::note_reset(std::uint64_t session_id) {
   const std::uint64_t reset_count = std::min(get_reset_count(epoch_), truth_.reset_count);
-  if (reset_count <= reset_count_ && (session_id == session_id_ || !is_private_session(session_id))) return;
-  reset_count_ = std::max(reset_count_, reset_count);
+  const bool is_reset = std::exchange(reset_count_, reset_count) < reset_count;
+  if (!is_reset && (session_id == session_id_ || !is_private_session(session_id))) return;
   newest_fresh_cursor_.reset();
   next_trade_indexes_.clear();
 }
