@@ -76,7 +76,8 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
     }
   }
   if (!has_ended()) world.truth.report_liveness_violation("P5: no takeover" + world.describe_readers());
-  if (count_gaps(world) != gap_count) {
+  // P8 needs a sequenced feed.
+  if (count_gaps(world) != gap_count && !world.kinds.contains(FaultKind::kUnsequencedFeed)) {
     world.write_log("a reader had a gap");
     world.truth.report_liveness_violation("P8: a gap although a standby was ready");
   }

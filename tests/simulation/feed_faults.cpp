@@ -108,7 +108,8 @@ std::string send_empty_messages(World& world) {
 // The clock is corrected so early that feed times have resumed by end_ns.
 std::string step_source_clock(World& world, std::int64_t end_ns) {
   const std::int64_t max_step_ns = std::min((end_ns - world.now_ns) / 2, 400 * kMillisecondNs);
-  if (world.feed.clock_error_ns != 0) return "nothing";
+  if (world.now_ns <= world.last_clock_step_end_ns) return "nothing";
+  world.last_clock_step_end_ns = end_ns;
   const std::int64_t step_ns = world.random.draw(-max_step_ns, max_step_ns);
   world.feed.clock_error_ns = step_ns;
   const std::int64_t correction_ns = world.random.draw(world.now_ns, end_ns - std::abs(step_ns));

@@ -15,6 +15,19 @@ bool has_conflict(const World& world) {
   });
 }
 
+// A publisher that did not see a step back of the source's clock must take it for a delay.
+bool has_unexplained_delay(const World& world) {
+  if (!world.last_clock_step_end_ns || world.now_ns < *world.last_clock_step_end_ns) return false;
+  const std::int64_t min_delay_ns = std::ranges::min_element(world.feed_lines, {}, &FeedLine::base_delay_ns)->base_delay_ns;
+  for (std::size_t index = 0; index < world.feed_lines.size(); ++index) {
+    const FeedLine& line = world.feed_lines[index];
+    if (!world.hosts[index]->can_publish() || world.now_ns < line.delay_end_ns + line.delay_ns) continue;
+    const std::int64_t excess_ns = line.base_delay_ns - min_delay_ns - world.config.max_feed_delay_ns + kMillisecondNs;
+    if (world.hosts[index]->get_publisher()->get_admission().get_excess_delay_ns() > std::max<std::int64_t>(excess_ns, 0)) return true;
+  }
+  return false;
+}
+
 bool has_wrong_session(const World& world) {
   const std::int64_t session_start_ns = world.feed.get_run().get_session_start_ns();
   const auto is_wrong = [&](const FeedPosition& position) {
@@ -35,7 +48,7 @@ void FeedOperator::step(World& world) {
   if (is_conflict && !world.feed.has_reused_session()) {
     world.truth.report_liveness_violation("a feed conflict without a reused session start");
   }
-  if (!is_conflict && (world.feed.get_run_count() == 1 || !has_wrong_session(world))) {
+  if (!is_conflict && !has_unexplained_delay(world) && (world.feed.get_run_count() == 1 || !has_wrong_session(world))) {
     reset_due_ns_.reset();
   } else if (!reset_due_ns_) {
     reset_due_ns_ = world.now_ns + world.random.draw(10 * kMillisecondNs, 200 * kMillisecondNs);
@@ -50,6 +63,7 @@ void FeedOperator::reset_feed(World& world) {
   if (!host.can_publish()) return;
   world.write_log(fmt::format("host={} the operator resets the feed", host_index));
   host.reset_feed();
+  world.truth.allows_feed_gaps = true;
   world.truth.reset_count = std::max(world.truth.reset_count, host.get_reset_count());
   for (FeedLine& line : world.feed_lines) line.forget_feed();
   ++reset_count_;

@@ -8,7 +8,8 @@ namespace furlong::simulation {
 
 struct World;
 
-// Resets the feed some time after a publisher has a conflict, or after any process has followed a wrong session.
+// Resets the feed some time after a publisher has a conflict or mistakes a step of the source's clock for a delay, or
+// after any process has followed a wrong session.
 class FeedOperator {
  public:
   void step(World& world);

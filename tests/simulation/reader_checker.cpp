@@ -352,13 +352,21 @@ void ReaderChecker::check_delivered_state(std::uint32_t symbol_index, const Upda
   }
 }
 
+bool ReaderChecker::is_at_symbol_change() const {
+  const auto [run_index, index] = candidates_.back();
+  const FeedRun& run = truth_.feed.get_run(run_index);
+  return truth_.feed.can_reassign_ids() && index < run.get_size() &&
+         run.get_entry(index).update.kind == UpdateKind::kDefinition && truth_.epochs.at(subscriber_.get_epoch()).first_sequence != 0;
+}
+
 void ReaderChecker::on_gap(const Gap& gap) {
   has_loss_event_ = gap.cause == GapCause::kFeedGap || (has_loss_event_ && gap.cause != GapCause::kEpochChange);
   if (gap.is_part_of_snapshot()) return;  // The snapshot has the validity of each field.
   require(!open_gap_, "P2: a gap between a gap and its snapshot");
-  if (gap.cause != GapCause::kSymbolChange && !gap.is_part_of_snapshot()) ++gap_count_;
   continue_epoch(gap.epoch);
   skip_unsubscribed(gap.first_sequence);
+  // The snapshot after a change of symbol may be of a later epoch, which is then the gap's cause.
+  if (gap.cause != GapCause::kSymbolChange && (gap.cause != GapCause::kEpochChange || !is_at_symbol_change())) ++gap_count_;
   if (gap.cause != GapCause::kFeedGap) {
     open_gap_ = gap;
     return;

@@ -52,6 +52,8 @@ class ReaderChecker {
   [[nodiscard]] TrueState get_reported_state(std::uint32_t symbol_index) const;
   [[nodiscard]] const FeedEntry& get_next_entry(const Cursor& cursor) const;
 
+  [[nodiscard]] bool is_at_symbol_change() const;
+
   void set_feed_position(const FeedPosition& position);
   // Calls check(cursor) for each candidate, and drops those for which it throws, except for the last one.
   template <typename Check>

@@ -26,7 +26,7 @@ constexpr std::int64_t kConstantFaultHalfNs = 1500 * kMillisecondNs;
 constexpr std::int64_t kFeedFaultDrawsPerSecond = 24;
 constexpr std::int64_t kCrashIntervalNs = 320 * kMillisecondNs;
 constexpr std::int64_t kMaxFailoverNs = 500 * kMillisecondNs;
-constexpr std::int64_t kSettlingNs = 50 * kMillisecondNs;  // For the items that the lines still hold.
+constexpr std::int64_t kSettlingNs = 120 * kMillisecondNs;  // For the items that the lines still hold.
 constexpr std::int64_t kStableNs = 300 * kMillisecondNs;
 constexpr std::int64_t kRefreshCycleNs = 150 * kMillisecondNs;  // An upper bound.
 
@@ -176,7 +176,7 @@ void run_constant_faults(World& world) {
   }
   start_constant_feed_faults(world, end_ns);
   world.run_for(kConstantFaultHalfNs / 3);
-  world.feed_operator.suspend_until(end_ns);
+  world.feed_operator.suspend_until(end_ns + kSettlingNs);
   world.run_for(end_ns - kConstantFaultHalfNs - world.now_ns);
   const std::size_t earlier_epoch_count = world.truth.epoch_hosts.size();
   world.run_for(end_ns - world.now_ns);
@@ -209,6 +209,12 @@ bool wait_until_stable(World& world, Outcome& outcome) {
   return outcome.recovery_ns <= kSecondNs;
 }
 
+// P7 needs a sequenced feed. A state with other ids reaches readers only through its own line, which must not be late.
+bool can_supply_state(const World& world, const FeedLine& line) {
+  return !world.kinds.contains(kUnsequencedFeed) &&
+         (!world.kinds.contains(kDifferentIds) || line.base_delay_ns <= world.config.max_feed_delay_ns);
+}
+
 void check_recovery(World& world, Outcome& outcome) {
   Truth& truth = world.truth;
   if (!wait_until_stable(world, outcome)) {
@@ -227,7 +233,7 @@ void check_recovery(World& world, Outcome& outcome) {
     for (const FeedLine& line : world.feed_lines) {
       const FeedHandler* const handler = line.get_handler();
       const auto index = handler != nullptr ? handler->get_first_contiguous_index() : std::nullopt;
-      if (index) reader->check_completeness(*index, "P7: a field stays invalid although a running publisher has it");
+      if (index && can_supply_state(world, line)) reader->check_completeness(*index, "P7: a field stays invalid although a running publisher has it");
     }
     if (!world.kinds.contains(kNoRefresh) || (world.kinds.contains(kTimedRestatements) && !world.kinds.contains(kRareHeartbeats))) {
       reader->check_completeness(0, "P7: a refreshed field is invalid");

@@ -52,6 +52,7 @@ struct World {
   std::vector<std::unique_ptr<ReaderChecker>> readers;  // kReadersPerHost for each host in turn.
   FeedOperator feed_operator;
   std::vector<StraySender> stray_senders;
+  std::optional<std::int64_t> last_clock_step_end_ns;  // Of the source.
   std::int64_t quiet_market_end_ns = 0;
   std::int64_t feed_silence_start_ns = 0;
   std::int64_t feed_silence_end_ns = 0;

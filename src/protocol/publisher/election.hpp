@@ -24,6 +24,7 @@ struct StreamHealth {
   std::optional<std::int64_t> handover_ns;  // Its publisher has asked for a takeover that this standby can give.
   bool has_any_epoch_advanced = false;      // Since this process started.
   bool has_epoch_advanced = false;          // The current one.
+  bool is_feed_late = false;                // Its publisher says that its own feed causes the staleness.
 };
 
 // Of the epoch that the standby would start, relative to the stream.

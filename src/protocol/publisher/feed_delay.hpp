@@ -29,7 +29,7 @@ class FeedDelay {
   // `mark` is of this session.
   void add_mark(const FeedMark& mark) noexcept {
     if (state_.has_stepped || mark.clock_offset_ns == kNoTimeNs) return;
-    state_.offset_ns = std::max(state_.offset_ns, mark.clock_offset_ns);
+    state_.offset_ns = std::max(state_.own_offset_ns, mark.clock_offset_ns);
     state_.is_anchored = true;
   }
 
@@ -49,7 +49,8 @@ class FeedDelay {
   static constexpr std::int64_t kMinImprovementNs = 20 * kMicrosecondNs;  // A smaller one is not worth a clock reading.
 
   struct State {
-    std::int64_t offset_ns = kNoTimeNs;
+    std::int64_t own_offset_ns = kNoTimeNs;
+    std::int64_t offset_ns = kNoTimeNs;  // With the newest mark.
     bool is_anchored = false;       // Until then, every message may have been late.
     std::int64_t feed_time_ns = 0;  // The newest that was not late.
     bool has_stood_still = false;   // The last message had it again, and was late.
@@ -66,7 +67,8 @@ class FeedDelay {
       state_ = {.has_stepped = true};
     }
     state_.is_anchored = state_.is_anchored || wall_delay_ns <= config_.feed_clock_tolerance_ns;
-    state_.offset_ns = std::max(state_.offset_ns, feed_time_ns - get_slow_time_ns(config_, now_ns));
+    state_.own_offset_ns = std::max(state_.own_offset_ns, feed_time_ns - get_slow_time_ns(config_, now_ns));
+    state_.offset_ns = std::max(state_.offset_ns, state_.own_offset_ns);
     const std::int64_t delay_ns =
         std::max(get_slow_time_ns(config_, arrival_ns) + state_.offset_ns - feed_time_ns,
                  state_.is_anchored ? 0 : wall_delay_ns - config_.feed_clock_tolerance_ns - (now_ns - arrival_ns));

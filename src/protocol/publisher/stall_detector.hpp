@@ -17,6 +17,7 @@ struct StandbyStatus {
   bool can_continue = false;                 // That epoch would cost readers no gap.
   bool is_below_floor = false;               // Its feed has yet to reach the position of its host's segment.
   bool is_lagging = false;                   // Its feed trails the stream by more than a moment.
+  bool can_supply_state = true;              // Its epoch would be fresh, or let a timely standby copy its table.
   bool is_mirroring = false;                 // The progress of other hosts may be its own work.
 };
 
@@ -46,6 +47,7 @@ class StallDetector {
 
   void on_progress(const StatusMessage& stream, const StandbyStatus& own) noexcept {
     if (stream.origin_time_ns <= newest_origin_ns_ && stream.next_sequence <= newest_sequence_) return;
+    if (is_earlier(own.feed_position, target_)) target_ = own.feed_position;  // After a reset of the feed.
     if (requires_catch_up_ && is_earlier(stream.feed_position, target_)) return;
     newest_origin_ns_ = std::max(newest_origin_ns_, stream.origin_time_ns);
     newest_sequence_ = std::max(newest_sequence_, stream.next_sequence);

@@ -11,7 +11,7 @@ void StreamMonitor::track_epoch(const StandbyStatus& own) noexcept {
   if (epoch_ == receiver_.get_epoch()) return;
   epoch_ = receiver_.get_epoch();
   for (StallDetector* detector : {&silence_, &lag_, &undelivered_, &staleness_}) detector->start_epoch(own);
-  has_epoch_advanced_ = false;
+  has_epoch_advanced_ = is_feed_late_ = false;
   handover_request_ns_ = kNoTimeNs;
 }
 
@@ -28,6 +28,7 @@ void StreamMonitor::on_stream_status(const StatusMessage& status, const StandbyS
   if (!own.is_mirroring || (status.flags & kOriginFlag) != 0) silence_.on_progress(status, own);
   lag_.on_progress(status, own);
   if ((status.flags & kOriginFlag) == 0) undelivered_.on_progress(status, own);
+  if ((status.flags & kOriginFlag) != 0) is_feed_late_ = (status.flags & kFeedLateFlag) != 0;
   if (status.is_fresh != 0) staleness_.on_progress(status, own);
   if ((status.flags & kHandoverFlag) != 0) {
     if (now_ns - std::exchange(handover_request_ns_, now_ns) >= election_timeout_ns_)
@@ -44,7 +45,7 @@ Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const
   // Until its own feed has passed the stream's gap, it may turn out to have the same one.
   const bool has_passed_gap = is_same_session ? position.next_sequence > stream_.complete_from
                                               : !is_empty(position) && !own.is_lagging && !own.is_below_floor;
-  return has_passed_gap ? Completeness::kMore : Completeness::kSame;
+  return has_passed_gap && own.can_supply_state ? Completeness::kMore : Completeness::kSame;
 }
 
 bool StreamMonitor::can_serve_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept {
@@ -73,7 +74,7 @@ void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns
   const bool is_stream_awaited = is_incomplete && is_earlier(stream_.feed_position, segment.feed_position);
   const bool is_recovering = now_ns - receiver_.get_last_recovery_ns() < election_timeout_ns_;
   if (is_server_down || is_stream_awaited || is_recovering) undelivered_.restart(own);
-  if (is_server_down || is_incomplete || !receiver_.is_synchronized()) staleness_.restart(own);
+  if (is_server_down || !receiver_.is_synchronized()) staleness_.restart(own);
 }
 
 // This host may be the only one that has lost the stream, and the servers announce too rarely for a short timeout.
@@ -105,7 +106,8 @@ StreamHealth StreamMonitor::measure_health(const StandbyStatus& own, std::int64_
           undelivered_.get_stall_ns(),
           can_serve_handover(own, now_ns) ? std::optional(now_ns - first_handover_request_ns_) : std::nullopt,
           has_any_epoch_advanced_,
-          has_epoch_advanced_};
+          has_epoch_advanced_,
+          is_feed_late_};
 }
 
 }  // namespace furlong

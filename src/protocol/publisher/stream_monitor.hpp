@@ -38,6 +38,7 @@ class StreamMonitor {
   StatusMessage stream_;  // The most advanced report of the newest epoch that has had one.
   bool has_any_epoch_advanced_ = false;
   bool has_epoch_advanced_ = false;
+  bool is_feed_late_ = false;
   StallDetector silence_{false};  // Counts progress reported by any host.
   StallDetector lag_{true};
   // Leaves out the active publisher's host, which may be publishing to hosts that it cannot give a snapshot.
