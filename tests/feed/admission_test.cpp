@@ -211,10 +211,11 @@ TEST_P(FeedAdmissionTest, ReusedSessionStartIsAConflictUntilAResetOrALaterSessio
 }
 
 TEST_P(FeedAdmissionTest, ReplayFromTheStartChangesNothing) {
+  const std::int64_t trade_ns = now_ns_;
   send({make_bid(0, 101), make_trade(0, 0, {101, 500})});
   now_ns_ += kSecondNs;
   send_at({kSession, 1}, make_opening(0, "IBM", 100), now_ns_ - kSecondNs);
-  send_at({kSession, 8}, {make_trade(0, 0, {101, 500})}, now_ns_ - kSecondNs);
+  send_at({kSession, 8}, {make_trade(0, 0, {101, 500})}, now_ns_ - trade_ns);
   EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
   send_heartbeats(1);
   EXPECT_EQ(get_fresh_bid("IBM"), 101);
