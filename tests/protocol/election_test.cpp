@@ -1,0 +1,81 @@
+#include "protocol/publisher/election.hpp"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace furlong {
+namespace {
+
+using enum TakeoverReason;
+using enum Completeness;
+
+constexpr std::int64_t kMs = kMillisecondNs;
+
+struct ElectionCase {
+  const char* name;
+  StreamHealth stream;
+  Candidate candidate;
+  Backoff backoff;
+  TakeoverPlan expected;
+};
+
+StreamHealth mark_advanced(StreamHealth stream) {
+  stream.has_any_epoch_advanced = stream.has_epoch_advanced = true;
+  return stream;
+}
+
+TEST(TakeoverPlan, FollowsTheTableOfDelays) {
+  const ClusterConfig config{.takeover_timeout_ns = 4 * kMs};
+  const StreamHealth healthy = mark_advanced({});
+  const StreamHealth silent = mark_advanced({.silence_ns = kMs});
+  const StreamHealth lagging = mark_advanced({.lag_ns = 49 * kMs});
+  const StreamHealth stale = mark_advanced({.staleness_ns = 299 * kMs});
+  const StreamHealth undelivered = mark_advanced({.undelivered_ns = 399 * kMs});
+  const StreamHealth handover = mark_advanced({.handover_ns = 0});
+  const StreamHealth unreachable{.silence_ns = kSecondNs, .has_any_epoch_advanced = true};
+  const Candidate ready{.can_continue = true};
+  const std::vector<ElectionCase> cases{
+      {"healthy", healthy, ready, {}, {kSilence, 4 * kMs}},
+      {"silence", silent, ready, {}, {kSilence, 3 * kMs}},
+      {"overdue", mark_advanced({.silence_ns = kSecondNs}), ready, {}, {kSilence, 0}},
+      {"second rank", silent, {.can_continue = true, .rank = 1}, {}, {kSilence, 5 * kMs}},
+      {"needs a snapshot", silent, {}, {}, {kSilence, 49 * kMs}},
+      {"incomplete", silent, {kLess}, {}, {kSilence, 149 * kMs}},
+      {"more complete", healthy, {kMore}, {5, 0}, {kMoreComplete, 0}},
+      {"handover", handover, ready, {5, 0}, {kHandover, 0}},
+      {"handover, second rank", handover, {.rank = 1}, {}, {kHandover, 2 * kMs}},
+      {"common start, first", {}, {.is_first_publisher = true}, {}, {kSilence, 50 * kMs}},
+      {"common start, other", {}, {}, {}, {kSilence, 300 * kMs}},
+      {"restart on its segment", {}, ready, {}, {kSilence, 50 * kMs}},
+      {"lag", lagging, ready, {}, {kLag, kMs}},
+      {"lag, incomplete", lagging, {kLess}, {}, {kSilence, 150 * kMs}},
+      {"lag from silence", mark_advanced({.silence_ns = 30 * kMs, .lag_ns = 49 * kMs}), {}, {}, {kSilence, 20 * kMs}},
+      {"stale", stale, ready, {}, {kStaleness, kMs}},
+      {"stale, incomplete", stale, {kLess}, {}, {kSilence, 150 * kMs}},
+      {"undelivered, incomplete", undelivered, {kLess}, {}, {kUndelivered, kMs}},
+      {"displaced once", silent, ready, {1, kSecondNs}, {kSilence, 15 * kMs}},
+      {"displaced twice", silent, ready, {2, kSecondNs}, {kSilence, 49 * kMs}},
+      {"displaced long ago", silent, ready, {2, 11 * kSecondNs}, {kSilence, 3 * kMs}},
+      {"buffers end the backoff", silent, {.can_continue = true, .is_backlog_full = true}, {5, 0}, {kSilence, 3 * kMs}},
+      {"preemption in the backoff", lagging, {}, {3, 3990 * kMs}, {kLag, 10 * kMs}},
+      {"unreachable epoch", unreachable, ready, {2, 100 * kMs}, {kSilence, 300 * kMs}},
+      {"unreachable epoch, limit", unreachable, ready, {5, kSecondNs}, {kSilence, 3 * kSecondNs}},
+  };
+  for (const ElectionCase& row : cases) {
+    const TakeoverPlan plan = plan_takeover(config, row.stream, row.candidate, row.backoff);
+    EXPECT_EQ(plan.reason, row.expected.reason) << row.name;
+    EXPECT_EQ(plan.delay_ns, row.expected.delay_ns) << row.name;
+  }
+}
+
+TEST(TakeoverPlan, BackoffRisesWithEachDisplacementAndExpires) {
+  EXPECT_EQ(raise_backoff_level({}, kSilence), 1U);
+  EXPECT_EQ(raise_backoff_level({1, kSecondNs}, kSilence), 2U);
+  EXPECT_EQ(raise_backoff_level({}, kLag), 3U);
+  EXPECT_EQ(raise_backoff_level({5, 70 * kSecondNs}, kLag), 5U);
+  EXPECT_EQ(raise_backoff_level({5, 75 * kSecondNs}, kSilence), 1U);
+}
+
+}  // namespace
+}  // namespace furlong
