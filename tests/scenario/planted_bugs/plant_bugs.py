@@ -18,9 +18,10 @@ SLOT = "src/segment/slot.hpp"
 SUBSCRIBER = "include/furlong/subscriber.hpp"
 CHANGE_QUEUE = "src/client/change_queue.cpp"
 PATCHES = (
-    # Not a bug: it is the effect of a reader that is descheduled inside a slot, made frequent.
+    # Not a bug: it is the effect of a reader that is descheduled inside a slot, made frequent. It slows only the
+    # copies for delivery: with slow probes of skipped updates' ages too, the reader is lapped before it delivers any.
     Patch("slow_slot_copy", SLOT, "WordLine<Width> line = load",
-          "if ({is_active}) spin_for_planted_bug(); {original}"),
+          "if ({is_active} && sizeof(Target) > sizeof(Record)) spin_for_planted_bug(); {original}"),
     Patch("no_second_version_check", SEQLOCK, "fence_shared(std::memory_order_acquire);",
           "if ({is_active}) return true; {original}"),
     # The lap tags are the other half of a slot's check after the copy.
