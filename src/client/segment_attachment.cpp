@@ -41,7 +41,11 @@ bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live) noexcep
   const std::uint64_t cursor = view_ ? view_->load_cursor() : 0;
   const bool is_idle = std::exchange(checked_cursor_, cursor) == cursor;
   if (is_live && !is_idle) return false;
-  if (view_ && !is_behind_earlier_segments()) version_ = view_->read_last_state().get_version();
+  if (view_ && !is_behind_earlier_segments()) {
+    // A wiped host can learn of an old reset again, which must not count a second time.
+    const StateVersion version = view_->read_last_state().get_version();
+    version_ = {std::max(version_.reset_count, version.reset_count), version.position};
+  }
   // A mapping keeps a removed file's memory allocated, and the next writer may need it. While the old writer still
   // writes, its prices are good.
   const bool is_released = is_idle && provider_->release_removed_segment();

@@ -115,6 +115,7 @@ void AgeChecker::record_liveness(std::uint32_t host_index, std::optional<std::ui
 void AgeChecker::forget_process(std::uint32_t host_index) {
   Publisher& publisher = publishers_[host_index];
   publisher.latest_session_start_ns = 0;
+  publisher.newest_indexes.clear();
   publisher.block_delay = publisher.own_delay = std::nullopt;
   publisher.active_index.reset();
 }

@@ -17,7 +17,7 @@ TEST_F(Election, StandbyWithALateFeedDoesNotTakePricesBackAfterAPartition) {
   EXPECT_EQ(count_gaps(), 0U);
 }
 
-TEST_F(Election, StandbyWithALateFeedIsNotReadyAndWaitsForItAfterACrash) {
+TEST_F(Election, StandbyWithALateFeedIsNotReadyAndMakesNothingFreshAfterACrash) {
   delay_feed(kStandby, 300 * kMillisecondNs);
   world_.run_for(400 * kMillisecondNs);
   for (int step = 0; step < 2000; ++step) {
@@ -25,7 +25,9 @@ TEST_F(Election, StandbyWithALateFeedIsNotReadyAndWaitsForItAfterACrash) {
     ASSERT_FALSE(world_.hosts[kStandby]->get_publisher()->is_ready());
   }
   world_.hosts[kPrimary]->crash_writer(kNeverNs);
-  EXPECT_NEAR(wait_until_live(get_successor(first_epoch_)), 350e6, 50e6);
+  expect_nothing_fresh_for(kSecondNs);
+  delay_feed(kStandby, 0);
+  EXPECT_NEAR(wait_until_live(get_successor(first_epoch_)), 300e6, 10e6);
   EXPECT_EQ(count_gaps(), 0U);
 }
 
@@ -36,7 +38,10 @@ TEST_F(Election, StandbyWithALateFeedDoesNotReturnToASupersededSession) {
   world_.run_for(50 * kMillisecondNs);
   const Epoch epoch = world_.hosts[kPrimary]->get_active_epoch();
   world_.hosts[kPrimary]->crash_writer(kNeverNs);
-  EXPECT_NEAR(wait_until_live(get_successor(epoch)), 350e6, 60e6);
+  expect_nothing_fresh_for(kSecondNs);
+  delay_feed(kStandby, 0);
+  EXPECT_NEAR(wait_until_live(get_successor(epoch)), 300e6, 10e6);
+  EXPECT_EQ(get_count(kStandby, Counter::kTakeovers), 1U);
 }
 
 TEST_F(Election, PausedStandbyReplacesAPublisherThatRestartedWithoutState) {

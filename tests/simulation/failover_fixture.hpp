@@ -37,6 +37,13 @@ class FailoverFixture : public ClusterFixture {
   void expect_settled_on(std::uint32_t host_index) const {
     EXPECT_EQ(world_.find_settled_epoch(), world_.hosts[host_index]->get_active_epoch()) << world_.log;
   }
+  // It starts after max_age.
+  void expect_nothing_fresh_for(std::int64_t duration_ns) {
+    world_.run_for(world_.config.max_age_ns + kMillisecondNs);
+    const std::uint64_t fresh_answer_count = world_.truth.fresh_answer_count;
+    world_.run_for(duration_ns);
+    EXPECT_EQ(world_.truth.fresh_answer_count, fresh_answer_count) << world_.log;
+  }
   void expect_complete_state() const {
     for (const auto& reader : world_.readers) reader->check_completeness(0, "a field is invalid");
   }

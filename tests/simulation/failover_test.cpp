@@ -120,6 +120,7 @@ TEST(DeltaSnapshot, TableThatIsNotWhatItsLineageClaimsIsRefused) {
 
   BatchEncoder encoder(config);
   SnapshotAssembler assembler(writer);
+  assembler.set_base({writer.get_state().epoch, writer.get_state().next_sequence});
   for (const std::uint64_t trade_size : {100, 200}) {
     const StateTable table = make_table(trade_size);
     const DatagramBatch chunk =

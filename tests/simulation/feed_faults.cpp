@@ -178,8 +178,7 @@ std::string crash_during_pause(World& world, std::int64_t end_ns) {
   return "restart the active publisher, and pause the standbys for at most 300 ms";
 }
 
-std::string start_fault(World& world, FaultKind kind, std::int64_t end_ns) {
-  const std::uint32_t host_index = world.random.draw_index(world.feed_lines.size());
+std::string start_fault(World& world, FaultKind kind, std::uint32_t host_index, std::int64_t end_ns) {
   switch (kind) {
     case kQuietMarket:
       world.quiet_market_end_ns = end_ns;
@@ -222,15 +221,15 @@ std::string start_fault(World& world, FaultKind kind, std::int64_t end_ns) {
   }
 }
 
-void start_logged_fault(World& world, FaultKind kind, std::int64_t end_ns) {
+}  // namespace
+
+void start_feed_fault(World& world, FaultKind kind, std::uint32_t host_index, std::int64_t end_ns) {
   if (!kLosslessKinds.contains(kind)) world.truth.allows_feed_gaps = true;
   const std::uint64_t sequence = world.feed.get_run().get_next_sequence();
-  const std::string description = start_fault(world, kind, end_ns);
+  const std::string description = start_fault(world, kind, host_index, end_ns);
   world.write_log(fmt::format("until_ms={} feed_sequence={} {}: {}", end_ns / kMillisecondNs, sequence,
                               kFaultKindNames[static_cast<std::size_t>(kind)], description));
 }
-
-}  // namespace
 
 std::int64_t start_random_feed_fault(World& world, std::int64_t latest_end_ns) {
   const FaultKind kind =
@@ -240,14 +239,14 @@ std::int64_t start_random_feed_fault(World& world, std::int64_t latest_end_ns) {
   if (!world.kinds.contains(kind) || latest_end_ns <= world.now_ns) return 0;
   const std::int64_t duration_ns = world.random.draw(0, world.random.choose({30, 400, 2000}) * kMillisecondNs);
   const std::int64_t end_ns = std::min(latest_end_ns, world.now_ns + duration_ns);
-  start_logged_fault(world, kind, end_ns);
+  start_feed_fault(world, kind, world.random.draw_index(world.feed_lines.size()), end_ns);
   const bool is_rare = world.kinds.contains(kRareHeartbeats);
   return end_ns + std::ranges::max_element(world.feed_lines, {}, &FeedLine::base_delay_ns)->base_delay_ns + (is_rare ? 40 * kMillisecondNs : 0) + 4 * kMillisecondNs;
 }
 
 void start_constant_feed_faults(World& world, std::int64_t end_ns) {
   for (const FaultKind kind : {kQuietMarket, kTwoLines, kWrongSession, kStrayHeartbeats, kOldSession, kReusedSession}) {
-    if (world.kinds.contains(kind) && world.random.draw_percent(30)) start_logged_fault(world, kind, end_ns);
+    if (world.kinds.contains(kind) && world.random.draw_percent(30)) start_feed_fault(world, kind, world.random.draw_index(world.feed_lines.size()), end_ns);
   }
 }
 

@@ -48,6 +48,11 @@ FeedBatch FeedHandler::make_batch(const FeedItem& item, std::int64_t now_ns) {
 }
 
 bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
+  if (!item.is_heartbeat() && continues_other_run(item)) {
+    progress_[item.run_index].first_contiguous_index = item.end_index;
+    context_.truth.allows_feed_gaps = true;
+    return true;
+  }
   FeedItem delivered = item;
   if (has_kind(FaultKind::kUnsequencedFeed)) delivered.feed_time_ns = kNoFeedTime;
   const FeedBatch batch = make_batch(delivered, now_ns);
@@ -66,7 +71,7 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
 }
 
 void FeedHandler::record_progress(const FeedItem& item) {
-  if (!item.is_true || item.is_heartbeat()) return;
+  if (!item.is_true || item.is_heartbeat() || context_.host.get_local_time_ns(item.arrival_ns) < forgotten_until_ns_) return;
   // A publisher whose wall clock is far behind refuses a session that it does not have yet.
   if (context_.host.get_wall_error_ns() < -kSecondNs) forget_feed();
   Progress& progress = progress_[item.run_index];
@@ -93,14 +98,31 @@ bool FeedHandler::arbitrate_datagram(const FeedBatch& batch, std::int64_t now_ns
 
 void FeedHandler::drain_arbiter(std::int64_t scanned_ns) {
   while (const FeedBatch* const batch = arbiter_->take_message(scanned_ns)) {
-    if (!batch->updates.empty()) record_session(batch->session_start_ns);
+    if (!batch->updates.empty()) record_session(*batch);
     context_.host.publish(*batch);
   }
 }
 
-void FeedHandler::record_session(std::int64_t session_start_ns) {
-  if (session_start_ns > context_.host.get_wall_time_ns() + kSecondNs) return;
-  context_.truth.ages.record_session(context_.host_index, session_start_ns);
+void FeedHandler::record_session(const FeedBatch& batch) {
+  if (batch.session_start_ns > context_.host.get_wall_time_ns() + kSecondNs || batch.arrival_time_ns < forgotten_until_ns_) return;
+  context_.truth.ages.record_session(context_.host_index, batch.session_start_ns);
+}
+
+// True if the first item that a publisher gets of a run has exactly the session start and the sequence at which an
+// earlier run left its host. No program can detect that (journal/simulation-exemptions.md).
+bool FeedHandler::continues_other_run(const FeedItem& item) const {
+  const FeedModel& feed = context_.truth.feed;
+  if (!feed.has_reused_session() || item.first_sequence == 1 || progress_.contains(item.run_index)) return false;
+  const FeedPosition position{static_cast<std::uint64_t>(item.session_start_ns), item.first_sequence};
+  if (position != context_.host.get_stream_state().get_known_feed_position() &&
+      position != context_.host.get_publisher()->get_admission().get_position()) {
+    return false;
+  }
+  return std::ranges::any_of(std::views::iota(0U, item.run_index), [&](std::uint32_t run_index) {
+    const FeedRun& run = feed.get_run(run_index);
+    return run.get_session_start_ns() == item.session_start_ns &&
+           std::ranges::binary_search(run.get_sent_items(), item.first_sequence, {}, &FeedItem::end_sequence);
+  });
 }
 
 void FeedHandler::publish_item(const FeedItem& item, const FeedBatch& batch) {
@@ -110,7 +132,7 @@ void FeedHandler::publish_item(const FeedItem& item, const FeedBatch& batch) {
   if (has_missed_messages && !item.is_heartbeat() && has_kind(FaultKind::kLateJoins)) {
     restate_symbols({item.run_index, item.begin_index}, item.first_sequence, 0, context_.truth.feed.get_symbol_count());
   }
-  if (!item.is_heartbeat()) record_session(batch.session_start_ns);
+  if (!item.is_heartbeat()) record_session(batch);
   if (uses_batches_) {
     context_.host.publish(batch);
   } else if (item.is_heartbeat()) {

@@ -27,7 +27,10 @@ class FeedHandler {
   [[nodiscard]] bool handle_item(const FeedItem& item, std::int64_t now_ns);
   // Call it after the items of each step.
   void poll(std::int64_t now_ns);
-  void forget_feed() { progress_.clear(); }
+  void forget_feed() {
+    progress_.clear();
+    forgotten_until_ns_ = context_.host.read_time_ns();
+  }
 
   // The publisher got every update of the feed's run from this index on. Empty if it got none.
   [[nodiscard]] std::optional<std::uint64_t> get_first_contiguous_index() const;
@@ -43,7 +46,8 @@ class FeedHandler {
   [[nodiscard]] FeedBatch make_batch(const FeedItem& item, std::int64_t now_ns);
   [[nodiscard]] bool arbitrate_datagram(const FeedBatch& batch, std::int64_t now_ns);
   void drain_arbiter(std::int64_t scanned_ns);
-  void record_session(std::int64_t session_start_ns);
+  [[nodiscard]] bool continues_other_run(const FeedItem& item) const;
+  void record_session(const FeedBatch& batch);
   void record_progress(const FeedItem& item);
   void publish_item(const FeedItem& item, const FeedBatch& batch);
   void publish_messages(const FeedItem& item, const FeedBatch& batch);
@@ -56,6 +60,7 @@ class FeedHandler {
   bool uses_batches_;
   std::int64_t private_session_;
   std::uint64_t reset_count_;
+  std::int64_t forgotten_until_ns_ = 0;  // A local arrival time.
   std::optional<LineArbiter> arbiter_;
   std::vector<Update> updates_;
   std::vector<std::byte> datagram_;

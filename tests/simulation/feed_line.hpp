@@ -39,6 +39,7 @@ class FeedLine {
   std::int64_t loss_percent = 0;
   std::int64_t loss_end_ns = 0;
   std::vector<Link> links;
+  std::int64_t rewind_percent = 70;  // Of restarts, with FaultKind::kRewinds.
   PlantedBug planted_bug = PlantedBug::kNone;
 
  private:

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "simulation/world.hpp"
+#include "simulation/feed_faults.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -150,14 +150,27 @@ TEST_F(Mirroring, CostsOneEpochForManyGapsUpstreamOfBothPublishers) {
   EXPECT_GT(get_count(kStandby, Counter::kUpdatesMirrored), mirrored_count);
 }
 
+TEST_F(Mirroring, DatagramThatDiffersAtTheStandbyEndsTheEpochWithinMaxAge) {
+  world_.truth.allows_feed_gaps = world_.truth.has_standby_mirror = true;
+  world_.feed_lines[kPrimary].base_delay_ns = 2 * kMillisecondNs;
+  world_.run_for(20 * kMillisecondNs);
+  start_feed_fault(world_, FaultKind::kDifferentDatagram, kStandby, world_.now_ns);
+  world_.run_for(world_.config.max_age_ns);
+  EXPECT_EQ(get_count(kStandby, Counter::kTakeovers), 1U);
+  world_.run_for(200 * kMillisecondNs);
+  EXPECT_GT(world_.find_settled_epoch(), first_epoch_);
+  for (const auto& reader : world_.readers) EXPECT_GT(reader->get_gap_count(), 0U);
+}
+
 class MirroringWithALongMaxAge : public Mirroring {
  protected:
   MirroringWithALongMaxAge() : Mirroring(MirrorSource::kStandby, {}, 20 * kMillisecondNs) {}
 };
 
 // The path's delay is below max_age, and its sum with the lag above.
-TEST_F(MirroringWithALongMaxAge, AddsTheLagOfTheStandbysFeedToItsAges) {
-  world_.feed_lines[kStandby].base_delay_ns = 4 * kMillisecondNs;
+TEST_F(MirroringWithALongMaxAge, AddsTheExcessDelayOfTheStandbysFeedToItsAges) {
+  world_.truth.has_standby_mirror = true;
+  world_.feed_lines[kStandby].base_delay_ns = world_.config.max_feed_delay_ns + 4 * kMillisecondNs;
   world_.run_for(50 * kMillisecondNs);
   world_.hosts[kPrimary]->crash_writer(kForeverNs);
   world_.network.impair({.end_ns = kForeverNs, .destination_mask = 1U << kLastHost, .delay_ns = 18 * kMillisecondNs});

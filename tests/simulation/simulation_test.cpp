@@ -86,6 +86,34 @@ TEST(Simulation, MissedDeadlineDoesNotHideWrongAnswer) {
   EXPECT_TRUE(is_caught(PlantedBug::kMissedDeadlineThenDequeueTime, 1, "P6: fresh at"));
 }
 
+TEST(Simulation, CatchesArrivalTimeAsFeedTime) {
+  EXPECT_TRUE(is_caught(PlantedBug::kArrivalAsFeedTime, 1, "P6: fresh although late", {FaultKind::kLateFeed}));
+}
+
+TEST(Simulation, CatchesHeartbeatsThatTheSourceDidNotSend) {
+  EXPECT_TRUE(is_caught(PlantedBug::kInventedHeartbeats, 1, "P6: fresh at"));
+}
+
+TEST(Simulation, CatchesReplayedTrades) {
+  EXPECT_TRUE(is_caught(PlantedBug::kResetAtRewind, 1, "P2: a trade was delivered twice", {FaultKind::kRewinds}));
+}
+
+TEST(Simulation, CatchesFreshValueThatGoesBack) {
+  EXPECT_TRUE(is_caught(PlantedBug::kResetAtRewind, 1, "P6: a fresh value went back", {FaultKind::kRewinds, FaultKind::kWrongSession, FaultKind::kRareHeartbeats}));
+}
+
+TEST(Simulation, CatchesUnreportedLoss) {
+  EXPECT_TRUE(is_caught(PlantedBug::kUnreportedLoss, 1, "P1: an update differs", {FaultKind::kReportedLosses}));
+}
+
+TEST(Simulation, CatchesRestatementOfAnOldValue) {
+  EXPECT_TRUE(is_caught(PlantedBug::kOldRestatement, 1, "P1: a restated update", {FaultKind::kLateJoins}));
+}
+
+TEST(Simulation, CatchesConflictThatNobodyResets) {
+  EXPECT_TRUE(is_caught(PlantedBug::kAbsentOperator, 1, "P4: not live", {FaultKind::kReusedSession}));
+}
+
 TEST(Simulation, CatchesHostsThatNeverRecover) { EXPECT_TRUE(is_caught(PlantedBug::kDeadServers, 1, "P4: not live")); }
 
 }  // namespace

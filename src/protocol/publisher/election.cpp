@@ -67,7 +67,7 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
     consider_preemption(TakeoverReason::kStaleness, kStalenessFactor, stream.staleness_ns);
   }
   if (stream.is_feed_late) {
-    consider(TakeoverReason::kStaleness, get_wait_ns(kStalenessFactor, election_timeout_ns) - stream.staleness_ns);
+    consider(TakeoverReason::kStaleness, get_wait_ns(is_complete ? 1 : kIncompleteFactor, election_timeout_ns) - stream.staleness_ns);
   }
   consider_preemption(TakeoverReason::kUndelivered, kUndeliveredFactor, stream.undelivered_ns);
   return plan;

@@ -194,6 +194,7 @@ void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now
   newest_ = {};
   times_ = {};
   has_conflict_ = false;
+  excess_delay_ns_ = 0;
   delay_.reset();
   sink_.start_session(now_ns);
 }
@@ -212,12 +213,13 @@ bool FeedAdmission::is_confirmed_by_stream(const FeedPosition& position) const n
 
 inline void FeedAdmission::measure_times(const FeedBatch& call, std::int64_t now_ns) noexcept {
   const std::int64_t arrival_ns = std::min(call.arrival_time_ns, now_ns);
-  excess_delay_ns_ = 0;
+  std::int64_t origin_ns = arrival_ns;
   if (call.feed_time_ns != kNoFeedTime && !is_private_session(position_.session_id)) {
     excess_delay_ns_ = delay_.measure_excess_ns(call.feed_time_ns, arrival_ns);
+    origin_ns -= excess_delay_ns_;
   }
   // A message is no older than its predecessor.
-  times_ = {std::max(times_.arrival_ns, arrival_ns), std::max(times_.origin_ns, arrival_ns - excess_delay_ns_)};
+  times_ = {std::max(times_.arrival_ns, arrival_ns), std::max(times_.origin_ns, origin_ns)};
 }
 
 inline PublishResult FeedAdmission::publish_run(const UpdateRun& run) noexcept {

@@ -55,7 +55,8 @@ void Mirror::request_lost_copies(const ServerDirectory& servers, std::int64_t no
 std::optional<std::uint64_t> Mirror::find_first_index() const noexcept {
   const StreamState& state = writer_.get_state();
   if (state.epoch != epoch_ || state.next_sequence < granted_sequence_ || has_difference()) return std::nullopt;
-  return standby_.find_continuation();
+  const StreamComparator& comparator = standby_.get_comparator();
+  return comparator.has_match() && !comparator.has_other_details() ? standby_.find_continuation() : std::nullopt;
 }
 
 std::uint64_t Mirror::write_updates(std::uint64_t first_index, std::int64_t shift_ns) noexcept {

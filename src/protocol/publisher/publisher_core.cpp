@@ -162,6 +162,7 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
   if (message.type != MessageType::kStatus) return;
   const auto status = message.read<StatusMessage>();
   highest_epoch_ = std::max({highest_epoch_, message.epoch, status.highest_epoch});
+  if (status.epoch_start.continuations[0].previous_epoch == writer_.get_state().epoch) continuing_epoch_ = message.epoch;
   if (message.host_index == context_.host_index) monitor_.on_own_server_heard(now_ns);
   if ((status.flags & kMirrorGrantFlag) != 0 && message.epoch == receiver_.get_epoch()) mirror_.on_grant(status);
   if (!is_active()) monitor_.on_stream_status(status, get_standby_status(now_ns), now_ns);
@@ -293,7 +294,7 @@ void PublisherCore::measure_feed_lag(std::int64_t now_ns) noexcept {
 // With a mirror, a higher epoch may have ended the segment's because hosts differ in it.
 std::optional<std::uint64_t> PublisherCore::find_continuation() const noexcept {
   const bool may_be_split =
-      context_.config.has_standby_mirror() && (mirror_.has_difference() || highest_epoch_ > writer_.get_state().epoch);
+      context_.config.has_standby_mirror() && (mirror_.has_difference() || highest_epoch_ > std::max(writer_.get_state().epoch, continuing_epoch_));
   return may_be_split ? std::nullopt : standby_.find_continuation();
 }
 

@@ -106,6 +106,7 @@ class PublisherCore final : private FeedSink {
   Role role_ = Role::kFollowing;
   StandbyReadiness readiness_ = StandbyReadiness::kNoStream;
   Epoch highest_epoch_;
+  Epoch continuing_epoch_;  // The last one that was known to continue the segment's.
   std::int64_t listening_end_ns_ = kNoTimeNs;
   std::int64_t handover_end_ns_ = kNoTimeNs;
   std::int64_t gap_hold_start_ns_ = kNoTimeNs;

@@ -34,6 +34,8 @@ void StreamMonitor::on_stream_status(const StatusMessage& status, const StandbyS
     if (now_ns - std::exchange(handover_request_ns_, now_ns) >= election_timeout_ns_)
       first_handover_request_ns_ = now_ns;
     held_gap_position_ = (status.flags & kInLossFlag) != 0 ? std::optional(status.feed_position) : std::nullopt;
+  } else if ((status.flags & kOriginFlag) != 0) {
+    handover_request_ns_ = kNoTimeNs;
   }
 }
 
@@ -51,7 +53,7 @@ Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const
 bool StreamMonitor::can_serve_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept {
   return now_ns - handover_request_ns_ < election_timeout_ns_ && !own.is_lagging &&
          compare_completeness(own) != Completeness::kLess &&
-         (!held_gap_position_ || is_earlier(*held_gap_position_, own.feed_position));
+         (!held_gap_position_ || (is_earlier(*held_gap_position_, own.feed_position) && own.complete_from <= held_gap_position_->next_sequence));
 }
 
 void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns) noexcept {

@@ -1,0 +1,172 @@
+// The rules of docs/feeds.md in a cluster. The readers' checks throw on any wrong, old or repeated value.
+
+#include "simulation/failover_fixture.hpp"
+#include "simulation/feed_faults.hpp"
+
+namespace furlong::simulation {
+namespace {
+
+using enum FaultKind;
+using FeedOrder = FailoverFixture<>;
+
+TEST_F(FeedOrder, WipedHostDoesNotTakeItsReadersBackToALateFeed) {
+  world_.truth.allows_feed_gaps = true;
+  delay_feed(kStandby, 400 * kMillisecondNs);
+  world_.run_for(500 * kMillisecondNs);
+  isolate_host(kStandby, 600 * kMillisecondNs);
+  world_.run_for(600 * kMillisecondNs);
+  const Epoch late_epoch = world_.hosts[kStandby]->get_active_epoch();
+  ASSERT_GT(late_epoch, first_epoch_);
+
+  constexpr std::uint32_t kSide = 1U << kStandby | 1U << kFirstPlainHost;
+  world_.network.impair({kNeverNs, kSide, ~kSide, Impairment::kAll, 100});
+  world_.network.impair({kNeverNs, ~kSide, kSide, Impairment::kAll, 100});
+  world_.hosts[kFirstPlainHost]->crash_writer(world_.now_ns + 5 * kMillisecondNs);
+  world_.hosts[kFirstPlainHost]->wipe_segment();
+  world_.run_for(300 * kMillisecondNs);
+  EXPECT_EQ(world_.hosts[kFirstPlainHost]->get_position().epoch, late_epoch);
+  EXPECT_EQ(get_plain_readers().front()->get_epoch(), first_epoch_);
+  world_.run_for(200 * kMillisecondNs);
+  EXPECT_EQ(get_plain_readers().front()->get_epoch(), late_epoch);
+}
+
+TEST_F(FeedOrder, HeldFeedIsStaleUntilItIsTimelyAgain) {
+  for (const std::uint32_t host_index : {kPrimary, kStandby}) delay_feed(host_index, 20 * kMillisecondNs);
+  expect_nothing_fresh_for(500 * kMillisecondNs);
+  for (const std::uint32_t host_index : {kPrimary, kStandby}) delay_feed(host_index, 0);
+  EXPECT_LT(wait_until_live(first_epoch_), 25 * kMillisecondNs);
+  EXPECT_EQ(get_total(Counter::kTakeovers), 1U);
+}
+
+TEST_F(FeedOrder, CorrectedSourceClockNeedsNoResetAlsoAfterARestart) {
+  world_.feed.clock_error_ns = 50 * kMillisecondNs;
+  world_.run_for(200 * kMillisecondNs);
+  world_.hosts[kStandby]->crash_writer(world_.now_ns + 100 * kMillisecondNs);
+  world_.feed.clock_error_ns = 0;
+  world_.run_for(55 * kMillisecondNs);
+  EXPECT_TRUE(are_plain_readers_live(first_epoch_));
+  world_.run_for(300 * kMillisecondNs);
+  world_.hosts[kPrimary]->crash_writer(kNeverNs);
+  EXPECT_LT(wait_until_live(get_successor(first_epoch_)), 80 * kMillisecondNs);
+  EXPECT_EQ(world_.feed_operator.get_reset_count(), 0U);
+}
+
+TEST_F(FeedOrder, OneWayLinkFailureCausesNoRepeatedElections) {
+  world_.network.impair({kNeverNs, 1U << kPrimary, ~(1U << kPrimary), Impairment::kAll, 100});
+  world_.run_for(5 * kSecondNs);
+  EXPECT_TRUE(are_plain_readers_live(get_successor(first_epoch_)));
+  EXPECT_EQ(get_total(Counter::kTakeovers), 2U);
+}
+
+template <typename Fixture>
+class AnyFeedPath : public Fixture {};
+using FeedPaths = testing::Types<FeedOrder, FailoverFixture<keep_config, kUdpFeed, kTwoLines>>;
+TYPED_TEST_SUITE(AnyFeedPath, FeedPaths);
+
+TYPED_TEST(AnyFeedPath, ReusedSessionStartIsStaleUntilOneReset) {
+  World& world = this->world_;
+  world.feed_operator.suspend_until(world.now_ns + 2 * kSecondNs);
+  world.feed.start_session(world.feed.get_run().get_session_start_ns());
+  this->expect_nothing_fresh_for(1900 * kMillisecondNs);
+  world.run_for(150 * kMillisecondNs);
+  const std::optional<Epoch> epoch = world.find_settled_epoch();
+  EXPECT_GT(epoch, this->first_epoch_);
+  world.run_for(kSecondNs);
+  EXPECT_EQ(world.find_settled_epoch(), epoch);
+  EXPECT_EQ(world.feed_operator.get_reset_count(), 1U);
+}
+
+TYPED_TEST(AnyFeedPath, StrayHeartbeatsAndImpossibleSessionsDisturbNobody) {
+  World& world = this->world_;
+  for (const FaultKind kind : {kStrayHeartbeats, kImpossibleSession, kOutlierSequence}) {
+    start_feed_fault(world, kind, 0, world.now_ns + 100 * kMillisecondNs);
+    for (int step = 0; step < 500; ++step) {
+      world.step();
+      ASSERT_EQ(world.find_settled_epoch(), this->first_epoch_);
+    }
+  }
+}
+
+using UdpFeed = FailoverFixture<keep_config, kUdpFeed>;
+
+TEST_F(UdpFeed, PublishersThatRestartInTurnInAQuietMarketKeepTheState) {
+  world_.quiet_market_end_ns = world_.now_ns + 1500 * kMillisecondNs;
+  for (const std::uint32_t host_index : {kPrimary, kStandby}) {
+    world_.run_for(500 * kMillisecondNs);
+    world_.hosts[host_index]->crash_writer(world_.now_ns + 100 * kMillisecondNs);
+  }
+  world_.run_for(600 * kMillisecondNs);
+  expect_settled_on(kPrimary);
+  expect_complete_state();
+  EXPECT_EQ(count_gaps(), 0U);
+}
+
+TEST_F(FeedOrder, LinkedStandbyThatHasShownNoInstrumentIdIsNotReady) {
+  world_.quiet_market_end_ns = world_.now_ns + 500 * kMillisecondNs;
+  world_.hosts[kStandby]->crash_writer(world_.now_ns + 100 * kMillisecondNs);
+  world_.run_for(490 * kMillisecondNs);
+  EXPECT_EQ(world_.hosts[kStandby]->get_publisher()->get_readiness(), StandbyReadiness::kFeedUnverified);
+  world_.run_for(30 * kMillisecondNs);
+  EXPECT_TRUE(world_.hosts[kStandby]->get_publisher()->is_ready());
+}
+
+using RewindingHandlers = FailoverFixture<keep_config, kRewinds>;
+
+TEST_F(RewindingHandlers, RebuildTheStateWithoutRepeatingATrade) {
+  world_.truth.allows_feed_gaps = true;
+  for (const std::uint32_t host_index : {kPrimary, kStandby}) {
+    world_.feed_lines[host_index].rewind_percent = 100;
+    world_.hosts[host_index]->crash_writer(world_.now_ns + 10 * kMillisecondNs);
+  }
+  world_.run_for(500 * kMillisecondNs);
+  EXPECT_GT(world_.find_settled_epoch(), first_epoch_);
+  expect_complete_state();
+}
+
+using RestatingHandlers = FailoverFixture<keep_config, kVariableMessages, kLateJoins, kTimedRestatements>;
+
+TEST_F(RestatingHandlers, LateJoinerBecomesReadyAndContinuesTheStream) {
+  world_.hosts[kStandby]->crash_writer(world_.now_ns + 100 * kMillisecondNs);
+  world_.hosts[kStandby]->wipe_segment();
+  world_.run_for(400 * kMillisecondNs);
+  EXPECT_TRUE(world_.hosts[kStandby]->get_publisher()->is_ready());
+  world_.hosts[kPrimary]->crash_writer(kNeverNs);
+  EXPECT_LT(wait_until_live(get_successor(first_epoch_)), 80 * kMillisecondNs);
+  EXPECT_EQ(count_gaps(), 0U);
+}
+
+using HandlersWithOtherIdsAndBadUpdates = FailoverFixture<keep_config, kDifferentIds, kManyBadUpdates>;
+
+TEST_F(HandlersWithOtherIdsAndBadUpdates, NeverCountAsMatching) {
+  for (int restart_count = 0; restart_count < 30; ++restart_count) {
+    world_.hosts[kStandby]->crash_writer(world_.now_ns);
+    for (int step = 0; step < 100; ++step) {
+      world_.step();
+      ASSERT_FALSE(world_.hosts[kStandby]->get_publisher()->is_ready());
+    }
+  }
+}
+
+void shorten_timeout_and_retention(ClusterConfig& config) {
+  config.takeover_timeout_ns = 3 * kMillisecondNs;
+  config.retained_feed_updates = 1024;
+}
+using BusyFeed = FailoverFixture<shorten_timeout_and_retention>;
+
+TEST_F(BusyFeed, CrashAfterPausesIsTakenOverWithinTheRetainedFeed) {
+  const auto get_active_host = [&]() -> Host& { return *world_.hosts[world_.truth.epoch_hosts.rbegin()->second]; };
+  for (int count = 0; count < 6; ++count) {
+    get_active_host().writer_thread.paused_until_ns = world_.now_ns + 80 * kMillisecondNs;
+    world_.run_for(200 * kMillisecondNs);
+  }
+  world_.burst_size = 10;  // The retained feed then covers 25 ms.
+  world_.burst_end_ns = kNeverNs;
+  world_.run_for(50 * kMillisecondNs);
+  const Epoch epoch = get_active_host().get_active_epoch();
+  get_active_host().crash_writer(kNeverNs);
+  EXPECT_LT(wait_until_live(get_successor(epoch)), 25 * kMillisecondNs);
+  EXPECT_EQ(count_gaps(), 0U);
+}
+
+}  // namespace
+}  // namespace furlong::simulation
