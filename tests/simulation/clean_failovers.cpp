@@ -54,6 +54,7 @@ void end_epoch(World& world, std::uint32_t host_index, std::int64_t min_duration
 std::int64_t run_failover(World& world, const Epoch& epoch) {
   const std::uint32_t host_index = world.truth.epoch_hosts.at(epoch);
   const std::uint64_t gap_count = count_gaps(world);
+  const StreamPosition before = world.hosts[host_index]->get_position();
   lose_last_datagrams(world, host_index);
   bool fails_again = world.feed_lines.size() > 2 && world.random.draw_percent(50);
   // If the first publisher returned at once, it could succeed the second one with a snapshot and an empty ring.
@@ -76,8 +77,10 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
     }
   }
   if (!has_ended()) world.truth.report_liveness_violation("P5: no takeover" + world.describe_readers());
-  // P8 needs a sequenced feed.
-  if (count_gaps(world) != gap_count && !world.kinds.contains(FaultKind::kUnsequencedFeed)) {
+  // P8 needs a sequenced feed. A reset or a more complete table costs a gap with or without a failover.
+  const StreamPosition& after = world.hosts.back()->get_position();
+  const bool is_replaced = get_reset_count(after.epoch) > get_reset_count(epoch) || after.complete_from < before.complete_from;
+  if (count_gaps(world) != gap_count && !is_replaced && !world.kinds.contains(FaultKind::kUnsequencedFeed)) {
     world.write_log("a reader had a gap");
     world.truth.report_liveness_violation("P8: a gap although a standby was ready");
   }

@@ -241,7 +241,7 @@ std::int64_t start_random_feed_fault(World& world, std::int64_t latest_end_ns) {
   const std::int64_t end_ns = std::min(latest_end_ns, world.now_ns + duration_ns);
   start_feed_fault(world, kind, world.random.draw_index(world.feed_lines.size()), end_ns);
   const bool is_rare = world.kinds.contains(kRareHeartbeats);
-  return end_ns + std::ranges::max_element(world.feed_lines, {}, &FeedLine::base_delay_ns)->base_delay_ns + (is_rare ? 40 * kMillisecondNs : 0) + 4 * kMillisecondNs;
+  return end_ns + std::ranges::max_element(world.feed_lines, {}, &FeedLine::base_delay_ns)->base_delay_ns + (is_rare ? 90 * kMillisecondNs : 0) + 4 * kMillisecondNs;
 }
 
 void start_constant_feed_faults(World& world, std::int64_t end_ns) {

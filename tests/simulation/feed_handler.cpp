@@ -112,7 +112,7 @@ void FeedHandler::record_session(const FeedBatch& batch) {
 // earlier run left its host. No program can detect that (journal/simulation-exemptions.md).
 bool FeedHandler::continues_other_run(const FeedItem& item) const {
   const FeedModel& feed = context_.truth.feed;
-  if (!feed.has_reused_session() || item.first_sequence == 1 || progress_.contains(item.run_index)) return false;
+  if (!feed.has_reused_session() || item.first_sequence == 1 || (progress_.contains(item.run_index) && progress_.at(item.run_index).end_sequence != 1)) return false;
   const FeedPosition position{static_cast<std::uint64_t>(item.session_start_ns), item.first_sequence};
   if (position != context_.host.get_stream_state().get_known_feed_position() &&
       position != context_.host.get_publisher()->get_admission().get_position()) {
@@ -163,8 +163,13 @@ void FeedHandler::lose_item(const FeedItem& item, FeedBatch batch) {
   } else {
     FeedItem empty_item = item;
     empty_item.end_index = item.begin_index;
-    publish_messages(empty_item, batch);
+    // The report precedes the messages, which would otherwise vouch for the state. It applies to the current session.
     if (planted_bug_ != PlantedBug::kUnreportedLoss) context_.host.report_feed_loss();
+    const FeedPosition position{static_cast<std::uint64_t>(batch.session_start_ns), batch.first_sequence};
+    if (context_.host.get_publisher()->get_admission().get_position() == position) {
+      publish_messages(empty_item, batch);
+      if (planted_bug_ != PlantedBug::kUnreportedLoss) context_.host.report_feed_loss();
+    }
   }
   last_run_index_.reset();
 }

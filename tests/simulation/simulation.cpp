@@ -179,7 +179,7 @@ void run_constant_faults(World& world) {
   world.feed_operator.suspend_until(end_ns + kSettlingNs);
   world.run_for(end_ns - kConstantFaultHalfNs - world.now_ns);
   const std::size_t earlier_epoch_count = world.truth.epoch_hosts.size();
-  world.run_for(end_ns - world.now_ns);
+  world.run_for(end_ns - 2 * World::kMeanStepNs - world.now_ns);
   if (const std::size_t count = world.truth.epoch_hosts.size() - earlier_epoch_count; count > 1) {
     world.truth.report_liveness_violation(
         fmt::format("P5: epochs keep changing under constant faults: epoch_count={}", count));

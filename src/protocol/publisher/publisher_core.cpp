@@ -301,7 +301,7 @@ std::optional<std::uint64_t> PublisherCore::find_continuation() const noexcept {
 StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexcept {
   const std::int64_t timeout_ns = get_election_timeout_ns(context_.config);
   const FeedTimes& times = admission_.get_times();
-  const bool is_lagging = feed_lag_.get_lag_ns(now_ns) > timeout_ns;
+  const bool can_be_copied = receiver_.is_synchronized() && standby_.is_segment_verified();
   return {.feed_position = standby_.get_feed_position(),
           .feed_arrival_ns = times.arrival_ns,
           .feed_origin_ns = times.origin_ns,
@@ -310,9 +310,8 @@ StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexc
                           !admission_.has_conflict(),
           .can_continue = find_continuation().has_value(),
           .is_below_floor = is_below_floor(),
-          .is_lagging = is_lagging,
-          .can_supply_state = admission_.get_excess_delay_ns() < context_.config.max_age_ns / 2 ||
-                              !(is_lagging || standby_.get_comparator().is_diverged()),
+          .is_lagging = feed_lag_.get_lag_ns(now_ns) > timeout_ns,
+          .can_supply_state = admission_.get_excess_delay_ns() < std::max(context_.config.max_age_ns / 2, can_be_copied ? timeout_ns : 0),
           .is_mirroring = is_mirroring_};
 }
 
