@@ -86,5 +86,6 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Checking every update without disturbing the measurement](scenario-oracle.md)
 - [Deterministic simulation](simulation.md)
 - [Simulating a feed that misbehaves](simulated-feed-faults.md)
+- [What the simulation's checkers allow](simulation-exemptions.md)
 - [Checking the segment and the subscriber](checking-shared-memory.md)
 - [Model-checking epochs, and fuzzing the parsers](epoch-model-and-fuzzing.md)

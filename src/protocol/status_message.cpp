@@ -31,7 +31,8 @@ FeedMark merge_feed_mark(const ClusterConfig& config, const FeedMark& own, const
   if (source_time_ns == kNoTimeNs || (!is_newer && own.clock_offset_ns != kNoTimeNs)) return mark;
   // The reply was made between the probe and now. Only the publisher knows of a step back of the source's clock.
   if (is_origin) {
-    mark.clock_offset_ns = std::min(mark.clock_offset_ns, source_time_ns - get_slow_time_ns(config, status.probe_time_ns));
+    mark.clock_offset_ns =
+        std::min(mark.clock_offset_ns, source_time_ns - get_slow_time_ns(config, status.probe_time_ns));
   }
   mark.clock_offset_ns = std::max(mark.clock_offset_ns, source_time_ns - get_slow_time_ns(config, now_ns));
   return mark;

@@ -15,6 +15,8 @@ constexpr int kMinBlockSize = 4;
 constexpr std::int64_t kMinBlockNs = 5 * kMillisecondNs;
 // A host that is live for this long has been told what its publisher knew before.
 constexpr std::int64_t kCarryNs = 100 * kMillisecondNs;
+constexpr std::int64_t kCarryLatencyNs = 750 * kMicrosecondNs;  // Two steps, which the receiver cannot measure.
+constexpr std::int64_t kResolutionNs = 21 * kMicrosecondNs;     // Of a publisher's best delay.
 
 std::vector<std::int64_t>& open_run(std::vector<std::vector<std::int64_t>>& times_ns, std::uint32_t run_index) {
   if (run_index >= times_ns.size()) times_ns.resize(run_index + 1);
@@ -50,7 +52,8 @@ std::optional<std::int64_t> AgeChecker::get_delay_ns(const std::optional<Delay>&
     return std::nullopt;
   }
   // The clocks drift, and a publisher must also allow for the opposite drift.
-  return known->delay_ns + std::abs(sample.measured_ns - known->measured_ns) * 2 * config_.clock_drift_ppm / 1'000'000;
+  return known->delay_ns + kResolutionNs +
+         std::abs(sample.measured_ns - known->measured_ns) * 2 * config_.clock_drift_ppm / 1'000'000;
 }
 
 void AgeChecker::learn_delay(Publisher& publisher, const Delay& sample) {
@@ -67,7 +70,7 @@ void AgeChecker::learn_delay(Publisher& publisher, const Delay& sample) {
 }
 
 void AgeChecker::record_delivery(std::uint32_t host_index, const FeedItem& item, std::int64_t wall_error_ns,
- std::int64_t now_ns) {
+                                 std::int64_t now_ns) {
   Publisher& publisher = publishers_[host_index];
   if (!item.is_true || item.session_start_ns < publisher.latest_session_start_ns) return;
   // A publisher whose wall clock is far behind must take a true session start for a wrong one.
@@ -112,6 +115,7 @@ void AgeChecker::record_liveness(std::uint32_t host_index, std::optional<std::ui
   publisher.active_index = active_index;
   publisher.pending_since_ns = now_ns;
   publisher.pending_delay = active_index ? publishers_[*active_index].own_delay : std::nullopt;
+  if (publisher.pending_delay) publisher.pending_delay->delay_ns += kCarryLatencyNs;
 }
 
 void AgeChecker::forget_process(std::uint32_t host_index) {
@@ -136,7 +140,8 @@ void AgeChecker::check_arrival_age(const Cursor& cursor, std::uint32_t active_in
   // Until a later update reaches the active publisher's host, its predecessor's statement also counts.
   const Times& arrivals_ns = publishers_[active_index].arrivals_ns;
   const auto& newest_indexes = publishers_[active_index].newest_indexes;
-  const bool is_newest = !newest_indexes.contains(cursor.run_index) || cursor.index >= newest_indexes.at(cursor.run_index);
+  const bool is_newest =
+      !newest_indexes.contains(cursor.run_index) || cursor.index >= newest_indexes.at(cursor.run_index);
   if ((is_mirrored || is_newest) && std::ranges::any_of(publishers_, is_recent)) return;
   throw std::runtime_error(fmt::format("P6: fresh at age_ns={} run={} index={}",
                                        now_ns - get_time_ns(arrivals_ns, cursor), cursor.run_index, cursor.index));

@@ -46,8 +46,8 @@ class AgeChecker {
   struct Publisher {
     Times arrivals_ns;
     std::map<std::uint32_t, std::uint64_t> newest_indexes;  // By run index: after the newest item that arrived.
-    std::int64_t latest_session_start_ns = 0;  // Of the messages that its process got.
-    std::optional<Delay> block_delay;          // The worst one of the current block of items.
+    std::int64_t latest_session_start_ns = 0;               // Of the messages that its process got.
+    std::optional<Delay> block_delay;                       // The worst one of the current block of items.
     int block_size = 0;
     std::optional<Delay> own_delay;
     std::optional<Delay> carried_delay;
@@ -65,7 +65,7 @@ class AgeChecker {
   std::vector<Publisher> publishers_;  // By host index.
   // By run index. A delay that was accepted while a wall clock was behind stays the best known one.
   std::map<std::uint32_t, std::int64_t> max_wall_errors_ns_;
-  Times source_bounds_ns_;             // Feed time plus the allowed delay, for the most lenient publisher.
+  Times source_bounds_ns_;  // Feed time plus the allowed delay, for the most lenient publisher.
 };
 
 }  // namespace furlong::simulation

@@ -79,7 +79,8 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
   if (!has_ended()) world.truth.report_liveness_violation("P5: no takeover" + world.describe_readers());
   // P8 needs a sequenced feed. A reset or a more complete table costs a gap with or without a failover.
   const StreamPosition& after = world.hosts.back()->get_position();
-  const bool is_replaced = get_reset_count(after.epoch) > get_reset_count(epoch) || after.complete_from < before.complete_from;
+  const bool is_replaced =
+      get_reset_count(after.epoch) > get_reset_count(epoch) || after.complete_from < before.complete_from;
   if (count_gaps(world) != gap_count && !is_replaced && !world.kinds.contains(FaultKind::kUnsequencedFeed)) {
     world.write_log("a reader had a gap");
     world.truth.report_liveness_violation("P8: a gap although a standby was ready");
@@ -94,11 +95,13 @@ std::int64_t run_clean_failovers(World& world, std::int64_t end_ns) {
   while (world.now_ns < end_ns) {
     world.run_for(world.random.draw(1, world.random.choose({1, 100}) * kMillisecondNs));
     if (world.random.draw_percent(50)) {
-      const std::int64_t fault_end_ns = start_random_feed_fault(world, std::min(end_ns, world.now_ns + kMaxFeedFaultNs));
+      const std::int64_t fault_end_ns =
+          start_random_feed_fault(world, std::min(end_ns, world.now_ns + kMaxFeedFaultNs));
       world.run_for(fault_end_ns - world.now_ns);
     }
     const std::optional<Epoch> epoch = world.find_settled_epoch();
-    if (!epoch || world.feed_operator.is_reset_pending() || world.count_ready_standbys() + 1 != world.feed_lines.size() ||
+    if (!epoch || world.feed_operator.is_reset_pending() ||
+        world.count_ready_standbys() + 1 != world.feed_lines.size() ||
         world.hosts[world.truth.epoch_hosts.at(*epoch)]->get_active_epoch() != epoch) {
       continue;
     }

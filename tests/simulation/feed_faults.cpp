@@ -8,7 +8,7 @@ namespace {
 using enum FaultKind;
 
 // In a failover, these leave one publisher with the whole feed.
-constexpr FaultKinds kLosslessKinds{kQuietMarket,     kTwoLines,        kImpossibleSession, kStrayHeartbeats,
+constexpr FaultKinds kLosslessKinds{kQuietMarket,     kTwoLines,         kImpossibleSession, kStrayHeartbeats,
                                     kOutlierSequence, kVariableMessages, kSourceClockSteps};
 
 FeedItem take_item(World& world) { return world.feed.take_item(world.feed.get_run_index()); }
@@ -19,9 +19,11 @@ void silence_feed(World& world, std::int64_t start_ns, std::int64_t end_ns) {
 }
 
 std::string restart_feed(World& world, std::int64_t session_start_ns, std::int64_t end_ns) {
-  if (world.random.draw_percent(50)) silence_feed(world, world.now_ns, std::min(end_ns, world.now_ns + 100 * kMillisecondNs));
+  if (world.random.draw_percent(50))
+    silence_feed(world, world.now_ns, std::min(end_ns, world.now_ns + 100 * kMillisecondNs));
   world.feed.start_session(session_start_ns);
-  return fmt::format("run={} silent_until_ms={}", world.feed.get_run_index(), world.feed_silence_end_ns / kMillisecondNs);
+  return fmt::format("run={} silent_until_ms={}", world.feed.get_run_index(),
+                     world.feed_silence_end_ns / kMillisecondNs);
 }
 
 std::int64_t find_earliest_session_start_ns(const FeedModel& feed) {
@@ -69,7 +71,8 @@ std::string send_impossible_session(World& world) {
   const std::vector<FeedItem>& items = world.feed.get_run().get_sent_items();
   if (items.empty()) return "nothing";
   FeedItem item = items[world.random.draw_index(items.size())];
-  item.session_start_ns = world.random.choose<std::int64_t>({0, 7, std::int64_t{1} << 62U, kWallOriginNs + 86'400 * kSecondNs});
+  item.session_start_ns =
+      world.random.choose<std::int64_t>({0, 7, std::int64_t{1} << 62U, kWallOriginNs + 86'400 * kSecondNs});
   item.feed_time_ns = std::max(item.session_start_ns, world.feed.get_clock_ns());
   item.is_true = false;
   item.send_ns = world.now_ns;
@@ -159,10 +162,11 @@ std::string alter_datagram(World& world, std::uint32_t host_index) {
     item.has_altered_quote = index == host_index;
     arrival_ns = std::max(arrival_ns, world.feed_lines[index].send_item(item));
   }
-  constexpr std::int64_t kRoundTripNs = 8 * World::kMeanStepNs;
-  const std::int64_t deadline_ns = arrival_ns + world.config.max_age_ns + kRoundTripNs;
-  world.truth.alterations.push_back({symbol_index, run.get_entry(item.end_index - 1).update.source_time_ns, deadline_ns});
-  world.schedule(std::min(deadline_ns, world.now_ns + 300 * kMillisecondNs) + 20 * kMillisecondNs, [&run] { run.resume_symbol(); });
+  const std::int64_t deadline_ns = arrival_ns + world.config.max_age_ns + World::kRoundTripNs;
+  world.truth.alterations.push_back(
+      {symbol_index, run.get_entry(item.end_index - 1).update.source_time_ns, deadline_ns});
+  world.schedule(std::min(deadline_ns, world.now_ns + 300 * kMillisecondNs) + 20 * kMillisecondNs,
+                 [&run] { run.resume_symbol(); });
   return fmt::format("host={} symbol={} feed_sequence={}", host_index, get_symbol(symbol_index), item.first_sequence);
 }
 
@@ -232,21 +236,23 @@ void start_feed_fault(World& world, FaultKind kind, std::uint32_t host_index, st
 }
 
 std::int64_t start_random_feed_fault(World& world, std::int64_t latest_end_ns) {
-  const FaultKind kind =
-      world.random.choose({kQuietMarket, kUnequalLines, kReportedLosses, kLateFeed, kTwoLines, kTwoLines, kDifferentDatagram,
-                           kReusedSession, kEarlierSession, kWrongSession, kStrayHeartbeats, kImpossibleSession, kOldSession,
-                           kSequenceJumps, kOutlierSequence, kSourceClockSteps, kVariableMessages, kPausedStandby});
+  const FaultKind kind = world.random.choose(
+      {kQuietMarket, kUnequalLines, kReportedLosses, kLateFeed, kTwoLines, kTwoLines, kDifferentDatagram,
+       kReusedSession, kEarlierSession, kWrongSession, kStrayHeartbeats, kImpossibleSession, kOldSession,
+       kSequenceJumps, kOutlierSequence, kSourceClockSteps, kVariableMessages, kPausedStandby});
   if (!world.kinds.contains(kind) || latest_end_ns <= world.now_ns) return 0;
   const std::int64_t duration_ns = world.random.draw(0, world.random.choose({30, 400, 2000}) * kMillisecondNs);
   const std::int64_t end_ns = std::min(latest_end_ns, world.now_ns + duration_ns);
   start_feed_fault(world, kind, world.random.draw_index(world.feed_lines.size()), end_ns);
   const bool is_rare = world.kinds.contains(kRareHeartbeats);
-  return end_ns + std::ranges::max_element(world.feed_lines, {}, &FeedLine::base_delay_ns)->base_delay_ns + (is_rare ? 90 * kMillisecondNs : 0) + 4 * kMillisecondNs;
+  return end_ns + std::ranges::max_element(world.feed_lines, {}, &FeedLine::base_delay_ns)->base_delay_ns +
+         (is_rare ? 90 * kMillisecondNs : 0) + 4 * kMillisecondNs;
 }
 
 void start_constant_feed_faults(World& world, std::int64_t end_ns) {
   for (const FaultKind kind : {kQuietMarket, kTwoLines, kWrongSession, kStrayHeartbeats, kOldSession, kReusedSession}) {
-    if (world.kinds.contains(kind) && world.random.draw_percent(30)) start_feed_fault(world, kind, world.random.draw_index(world.feed_lines.size()), end_ns);
+    if (world.kinds.contains(kind) && world.random.draw_percent(30))
+      start_feed_fault(world, kind, world.random.draw_index(world.feed_lines.size()), end_ns);
   }
 }
 

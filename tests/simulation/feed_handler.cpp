@@ -19,7 +19,8 @@ FeedHandler::FeedHandler(const Context& context, PlantedBug planted_bug)
       private_session_(make_private_session(context.random.draw_word())),
       reset_count_(context.host.get_publisher()->get_admission().get_version().reset_count) {
   if (!has_kind(FaultKind::kUdpFeed)) return;
-  arbiter_.emplace(kHoldTimeoutNs, [&host = context_.host] { return host.get_wall_time_ns(); }, kArbiterCapacity);
+  arbiter_.emplace(
+      kHoldTimeoutNs, [&host = context_.host] { return host.get_wall_time_ns(); }, kArbiterCapacity);
 }
 
 std::optional<std::uint64_t> FeedHandler::get_first_contiguous_index() const {
@@ -71,7 +72,8 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
 }
 
 void FeedHandler::record_progress(const FeedItem& item) {
-  if (!item.is_true || item.is_heartbeat() || context_.host.get_local_time_ns(item.arrival_ns) < forgotten_until_ns_) return;
+  if (!item.is_true || item.is_heartbeat() || context_.host.get_local_time_ns(item.arrival_ns) < forgotten_until_ns_)
+    return;
   // A publisher whose wall clock is far behind refuses a session that it does not have yet.
   if (context_.host.get_wall_error_ns() < -kSecondNs) forget_feed();
   Progress& progress = progress_[item.run_index];
@@ -104,7 +106,9 @@ void FeedHandler::drain_arbiter(std::int64_t scanned_ns) {
 }
 
 void FeedHandler::record_session(const FeedBatch& batch) {
-  if (batch.session_start_ns > context_.host.get_wall_time_ns() + kSecondNs || batch.arrival_time_ns < forgotten_until_ns_) return;
+  if (batch.session_start_ns > context_.host.get_wall_time_ns() + kSecondNs ||
+      batch.arrival_time_ns < forgotten_until_ns_)
+    return;
   context_.truth.ages.record_session(context_.host_index, batch.session_start_ns);
 }
 
@@ -112,7 +116,9 @@ void FeedHandler::record_session(const FeedBatch& batch) {
 // earlier run left its host. No program can detect that (journal/simulation-exemptions.md).
 bool FeedHandler::continues_other_run(const FeedItem& item) const {
   const FeedModel& feed = context_.truth.feed;
-  if (!feed.has_reused_session() || item.first_sequence == 1 || (progress_.contains(item.run_index) && progress_.at(item.run_index).end_sequence != 1)) return false;
+  if (!feed.has_reused_session() || item.first_sequence == 1 ||
+      (progress_.contains(item.run_index) && progress_.at(item.run_index).end_sequence != 1))
+    return false;
   const FeedPosition position{static_cast<std::uint64_t>(item.session_start_ns), item.first_sequence};
   if (position != context_.host.get_stream_state().get_known_feed_position() &&
       position != context_.host.get_publisher()->get_admission().get_position()) {

@@ -17,8 +17,9 @@ std::int64_t FeedLine::send_item(FeedItem item) {
   const std::int64_t common_arrival_ns = item.send_ns + base_delay_ns + (item.send_ns < delay_end_ns ? delay_ns : 0);
   std::int64_t last_arrival_ns = 0;
   for (Link& link : links) {
-    item.arrival_ns = std::max(common_arrival_ns + link.skew_ns + (item.send_ns < link.fault_end_ns ? link.delay_ns : 0),
-                               link.items.empty() ? 0 : link.items.back().arrival_ns);
+    item.arrival_ns =
+        std::max(common_arrival_ns + link.skew_ns + (item.send_ns < link.fault_end_ns ? link.delay_ns : 0),
+                 link.items.empty() ? 0 : link.items.back().arrival_ns);
     link.items.push_back(item);
     last_arrival_ns = std::max(last_arrival_ns, item.arrival_ns);
   }

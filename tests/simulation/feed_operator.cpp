@@ -18,12 +18,15 @@ bool has_conflict(const World& world) {
 // A publisher that did not see a step back of the source's clock must take it for a delay.
 bool has_unexplained_delay(const World& world) {
   if (!world.last_clock_step_end_ns || world.now_ns < *world.last_clock_step_end_ns) return false;
-  const std::int64_t min_delay_ns = std::ranges::min_element(world.feed_lines, {}, &FeedLine::base_delay_ns)->base_delay_ns;
+  const std::int64_t min_delay_ns =
+      std::ranges::min_element(world.feed_lines, {}, &FeedLine::base_delay_ns)->base_delay_ns;
   for (std::size_t index = 0; index < world.feed_lines.size(); ++index) {
     const FeedLine& line = world.feed_lines[index];
     if (!world.hosts[index]->can_publish() || world.now_ns < line.delay_end_ns + line.delay_ns) continue;
     const std::int64_t excess_ns = line.base_delay_ns - min_delay_ns - world.config.max_feed_delay_ns + kMillisecondNs;
-    if (world.hosts[index]->get_publisher()->get_admission().get_excess_delay_ns() > std::max<std::int64_t>(excess_ns, 0)) return true;
+    if (world.hosts[index]->get_publisher()->get_admission().get_excess_delay_ns() >
+        std::max<std::int64_t>(excess_ns, 0))
+      return true;
   }
   return false;
 }
@@ -38,7 +41,7 @@ bool has_wrong_session(const World& world) {
            (host->get_publisher() != nullptr && is_wrong(host->get_publisher()->get_admission().get_position()));
   };
   return std::ranges::any_of(world.hosts, is_host_wrong) ||
-         std::ranges::any_of(world.readers, [&](const auto& reader) { return reader->has_session_after(session_start_ns); });
+         std::ranges::any_of(world.readers, [](const auto& reader) { return reader->follows_wrong_run(); });
 }
 
 }  // namespace

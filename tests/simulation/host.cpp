@@ -71,7 +71,9 @@ HostContext Host::start_thread(Thread& thread, Port control_port) {
   return {config_, index_, *thread.transport, *counters_, random_.draw_word()};
 }
 
-void Host::publish(const FeedBatch& batch) { finish_call(publisher_->get_admission().admit_batch(batch, read_time_ns())); }
+void Host::publish(const FeedBatch& batch) {
+  finish_call(publisher_->get_admission().admit_batch(batch, read_time_ns()));
+}
 
 void Host::publish(const FeedMessage& message) {
   finish_call(publisher_->get_admission().admit_message(message, read_time_ns()));
@@ -161,7 +163,8 @@ void Host::observe_segment() {
   const Epoch epoch = get_active_epoch();
   const Epoch previous_epoch = std::exchange(last_active_epoch_, epoch);
   // One pass can both start an epoch and end it, which leaves the publisher's own clock bound in the segment.
-  if (std::exchange(last_segment_epoch_, state.epoch) != state.epoch && state.clock_bound.valid_until_ns == kMaxTimeNs) {
+  if (std::exchange(last_segment_epoch_, state.epoch) != state.epoch &&
+      state.clock_bound.valid_until_ns == kMaxTimeNs) {
     started_epochs_.push_back(state);
   }
   std::uint64_t position = std::exchange(observed_ring_position_, state.ring_position);

@@ -48,6 +48,7 @@ class Network {
  public:
   Network(const ClusterConfig& config, Random& random) : config_(config), random_(random) {}
 
+  [[nodiscard]] bool is_impaired() const { return !impairments_.empty(); }
   void impair(const Impairment& impairment) { impairments_.push_back(impairment); }
   std::size_t send(std::uint32_t source_index, Port source_port, const Endpoint& destination, DatagramBatch batch);
   // Moves the true time to now_ns and hands over the packets that are due.

@@ -41,7 +41,8 @@ class ParallelSessions : public testing::Test {
     if (handler.next_sequence == 1) updates.push_back(make_definition(0, time_ns, {{'A'}}));
     if (time_ns == 100 * kMillisecondNs) updates.push_back(make_trade(0, time_ns, {1, 5000}));
     updates.push_back(make_quote(0, time_ns, {time_ns, time_ns + 1, 1, 1}));
-    host.publish(FeedBatch{make_private_session(host_index), handler.next_sequence, kNoFeedTime, host.read_time_ns(), updates});
+    host.publish(
+        FeedBatch{make_private_session(host_index), handler.next_sequence, kNoFeedTime, host.read_time_ns(), updates});
     handler.next_sequence += updates.size();
   }
 

@@ -120,9 +120,13 @@ TrueState ReaderChecker::get_reported_state(std::uint32_t symbol_index) const {
   return instrument ? get_valid_values(subscriber_, *instrument, subscriber_.get_last_state(*instrument)) : TrueState{};
 }
 
-bool ReaderChecker::has_session_after(std::int64_t session_start_ns) const {
-  return static_cast<std::int64_t>(session_id_) > session_start_ns &&
-         std::ranges::any_of(candidates_, [](const Cursor& cursor) { return cursor.index != 0; });
+bool ReaderChecker::follows_wrong_run() const {
+  const FeedModel& feed = truth_.feed;
+  return std::ranges::any_of(candidates_, [&](const Cursor& cursor) {
+    const bool is_other_run = cursor.run_index != feed.get_run_index() && (candidates_.size() == 1 || !is_live_);
+    return is_other_run && cursor.index != 0 &&
+           feed.get_run(cursor.run_index).get_session_start_ns() >= feed.get_run().get_session_start_ns();
+  });
 }
 
 const FeedEntry& ReaderChecker::get_next_entry(const Cursor& cursor) const {
@@ -222,8 +226,7 @@ void ReaderChecker::skip_unsubscribed(std::uint64_t sequence) {
       // After a feed gap, a subscriber cannot know the symbol of an id whose definition was missed.
       if (truth_.allows_feed_gaps && update.kind != UpdateKind::kDefinition && !is_bound_[symbol_index]) return;
       throw std::runtime_error(fmt::format("P2: a subscribed update was skipped silently: symbol={} kind={} index={}",
-                                           get_symbol(symbol_index), static_cast<int>(update.kind),
-                                           cursor.index));
+                                           get_symbol(symbol_index), static_cast<int>(update.kind), cursor.index));
     });
     advance_sequence(false);
   }
@@ -356,7 +359,8 @@ bool ReaderChecker::is_at_symbol_change() const {
   const auto [run_index, index] = candidates_.back();
   const FeedRun& run = truth_.feed.get_run(run_index);
   return truth_.feed.can_reassign_ids() && index < run.get_size() &&
-         run.get_entry(index).update.kind == UpdateKind::kDefinition && truth_.epochs.at(subscriber_.get_epoch()).first_sequence != 0;
+         run.get_entry(index).update.kind == UpdateKind::kDefinition &&
+         truth_.epochs.at(subscriber_.get_epoch()).first_sequence != 0;
 }
 
 void ReaderChecker::on_gap(const Gap& gap) {
@@ -366,7 +370,8 @@ void ReaderChecker::on_gap(const Gap& gap) {
   continue_epoch(gap.epoch);
   skip_unsubscribed(gap.first_sequence);
   // The snapshot after a change of symbol may be of a later epoch, which is then the gap's cause.
-  if (gap.cause != GapCause::kSymbolChange && (gap.cause != GapCause::kEpochChange || !is_at_symbol_change())) ++gap_count_;
+  if (gap.cause != GapCause::kSymbolChange && (gap.cause != GapCause::kEpochChange || !is_at_symbol_change()))
+    ++gap_count_;
   if (gap.cause != GapCause::kFeedGap) {
     open_gap_ = gap;
     return;
@@ -474,8 +479,8 @@ void ReaderChecker::check_values(std::uint32_t symbol_index, const Cursor& curso
   }
   if (get_missing_fields(expected, reported) != 0 && !std::exchange(truth_.allows_feed_gaps, true)) {
     truth_.report_liveness_violation(fmt::format("P7: a field was lost: symbol={} fields={:#x} index={}",
-                                                 get_symbol(symbol_index),
-                                                 get_missing_fields(expected, reported), cursor.index));
+                                                 get_symbol(symbol_index), get_missing_fields(expected, reported),
+                                                 cursor.index));
   }
 }
 
@@ -490,8 +495,7 @@ void ReaderChecker::check_completeness(std::uint64_t begin_index, const char* vi
     const unsigned fields =
         stated_fields[index] & get_missing_fields(get_true_state(index, cursor), get_reported_state(index));
     if (!is_subscribed_[index] || fields == 0) continue;
-    truth_.report_liveness_violation(
-        fmt::format("{}: symbol={} fields={:#x}", violation, get_symbol(index), fields));
+    truth_.report_liveness_violation(fmt::format("{}: symbol={} fields={:#x}", violation, get_symbol(index), fields));
   }
   if (status_ == Status::kLive) check_all_states();
 }
@@ -529,8 +533,9 @@ void ReaderChecker::check_monotonicity(const Cursor& cursor) const {
         reported.find_different_fields(get_true_state(index, newest)) == 0) {
       continue;
     }
-    throw std::runtime_error(fmt::format("P6: a fresh value went back in time: symbol={} index={}:{} earlier_index={}:{}",
-                                         get_symbol(index), cursor.run_index, cursor.index, newest.run_index, newest.index));
+    throw std::runtime_error(
+        fmt::format("P6: a fresh value went back in time: symbol={} index={}:{} earlier_index={}:{}", get_symbol(index),
+                    cursor.run_index, cursor.index, newest.run_index, newest.index));
   }
 }
 

@@ -21,7 +21,8 @@ class ReaderChecker {
   [[nodiscard]] Status get_status() const { return status_; }
   // As of its last query, which can be later than its last poll.
   [[nodiscard]] bool is_live() const { return is_live_; }
-  [[nodiscard]] bool has_session_after(std::int64_t session_start_ns) const;
+  // Its position is in a run that the feed's own does not supersede.
+  [[nodiscard]] bool follows_wrong_run() const;
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   // Except for those that the feed's own content causes.
   [[nodiscard]] std::uint64_t get_gap_count() const { return gap_count_; }

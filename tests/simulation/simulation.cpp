@@ -15,11 +15,13 @@ using enum FaultKind;
 
 // What only the shipped feed handler, only a linked one, and only a sequenced feed can have.
 constexpr FaultKinds kUdpKinds{kUdpFeed, kTwoLines, kDifferentDatagram};
-constexpr FaultKinds kLinkedKinds{kVariableMessages, kRewinds,      kLateJoins,      kTimedRestatements, kUntimedHeartbeats,
-                                  kReportedLosses,   kDifferentIds, kDifferentTimes, kUnsequencedFeed};
-constexpr FaultKinds kSequencedKinds{kReusedSession, kEarlierSession, kWrongSession, kImpossibleSession, kStrayHeartbeats,
-    kOldSession, kOutlierSequence, kSourceClockSteps, kVariableMessages, kRewinds, kLateJoins, kTimedRestatements,
-    kUntimedHeartbeats, kReportedLosses};
+constexpr FaultKinds kLinkedKinds{kVariableMessages,  kRewinds,           kLateJoins,
+                                  kTimedRestatements, kUntimedHeartbeats, kReportedLosses,
+                                  kDifferentIds,      kDifferentTimes,    kUnsequencedFeed};
+constexpr FaultKinds kSequencedKinds{kReusedSession,     kEarlierSession, kWrongSession,    kImpossibleSession,
+                                     kStrayHeartbeats,   kOldSession,     kOutlierSequence, kSourceClockSteps,
+                                     kVariableMessages,  kRewinds,        kLateJoins,       kTimedRestatements,
+                                     kUntimedHeartbeats, kReportedLosses};
 
 constexpr std::int64_t kFaultsEndNs = 1600 * kMillisecondNs;
 constexpr std::int64_t kConstantFaultHalfNs = 1500 * kMillisecondNs;
@@ -48,7 +50,8 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
   const bool has_large_buffers = is_clean || kinds.contains(kRareHeartbeats);
   if (has_large_buffers) config.reorder_window_updates = 8192;
   // The retained feed must cover the permanent difference between two publishers' lines.
-  config.retained_feed_updates = needs_standby || kinds.contains(kUnequalLines) ? 1U << 14U : random.choose({16U, 1U << 14U});
+  config.retained_feed_updates =
+      needs_standby || kinds.contains(kUnequalLines) ? 1U << 14U : random.choose({16U, 1U << 14U});
   config.host_repair_bytes_per_second = random.choose({2'000'000U, 600'000'000U});
   config.takeover_timeout_ns = random.choose({3, 50}) * kMillisecondNs;
   // A shorter one than the default for this max_age would be below the difference between two lines' delays.
@@ -91,7 +94,8 @@ void draw_feed_paths(World& world) {
   const std::int64_t max_wall_error_ms = world.kinds.contains(kSourceClockSteps) ? 1 : world.random.choose({0, 30});
   for (std::size_t index = 0; index < world.feed_lines.size(); ++index) {
     FeedLine& line = world.feed_lines[index];
-    if (world.kinds.contains(kUnequalLines)) line.base_delay_ns = world.random.choose({0, 0, 1, 4, 20}) * kMillisecondNs;
+    if (world.kinds.contains(kUnequalLines))
+      line.base_delay_ns = world.random.choose({0, 0, 1, 4, 20}) * kMillisecondNs;
     if (line.links.size() > 1) line.links.back().skew_ns = world.random.draw(0, kMillisecondNs);
     world.hosts[index]->wall_offset_ms = world.random.draw(-max_wall_error_ms, max_wall_error_ms);
   }
@@ -115,7 +119,8 @@ void log_topology(World& world) {
   }
   world.write_log(fmt::format("multicast={} max_age_ns={} takeover_timeout_ns={} window={} retained={} host_budget={}",
                               config.transport == TransportKind::kMulticast, config.max_age_ns,
-                              config.takeover_timeout_ns, config.get_reorder_window_size(), config.retained_feed_updates, config.host_repair_bytes_per_second));
+                              config.takeover_timeout_ns, config.get_reorder_window_size(),
+                              config.retained_feed_updates, config.host_repair_bytes_per_second));
 }
 
 bool draw_event(Random& random, std::int64_t events_per_second) {
@@ -140,7 +145,8 @@ std::int64_t run_crashes(World& world) {
   std::int64_t max_failover_ns = 0;
   for (; world.now_ns < kFaultsEndNs; world.step()) {
     if (draw_event(world.random, faults_per_second)) world.write_log(start_random_fault(world, kFaultsEndNs, false));
-    if (world.now_ns > feed_fault_end_ns + kSettlingNs && !crashed_epoch && draw_event(world.random, kFeedFaultDrawsPerSecond)) {
+    if (world.now_ns > feed_fault_end_ns + kSettlingNs && !crashed_epoch &&
+        draw_event(world.random, kFeedFaultDrawsPerSecond)) {
       feed_fault_end_ns = start_random_feed_fault(world, std::min(kFaultsEndNs, world.now_ns + kCrashIntervalNs));
     }
     const std::optional<Epoch> epoch = world.find_settled_epoch();
@@ -233,9 +239,11 @@ void check_recovery(World& world, Outcome& outcome) {
     for (const FeedLine& line : world.feed_lines) {
       const FeedHandler* const handler = line.get_handler();
       const auto index = handler != nullptr ? handler->get_first_contiguous_index() : std::nullopt;
-      if (index && can_supply_state(world, line)) reader->check_completeness(*index, "P7: a field stays invalid although a running publisher has it");
+      if (index && can_supply_state(world, line))
+        reader->check_completeness(*index, "P7: a field stays invalid although a running publisher has it");
     }
-    if (!world.kinds.contains(kNoRefresh) || (world.kinds.contains(kTimedRestatements) && !world.kinds.contains(kRareHeartbeats))) {
+    if (!world.kinds.contains(kNoRefresh) ||
+        (world.kinds.contains(kTimedRestatements) && !world.kinds.contains(kRareHeartbeats))) {
       reader->check_completeness(0, "P7: a refreshed field is invalid");
     }
   }
@@ -281,7 +289,8 @@ Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug) {
   ClusterConfig config = draw_config(random, is_failover_run, kinds);
   if (bug == PlantedBug::kShortRetention) config.retained_feed_updates = 16;
   // A restarted standby with other ids or its own session cannot get its state from the stream.
-  World world(random, std::move(config), !is_failover_run || kinds.contains_any({kDifferentIds, kUnsequencedFeed}), kinds);
+  World world(random, std::move(config), !is_failover_run || kinds.contains_any({kDifferentIds, kUnsequencedFeed}),
+              kinds);
   world.truth.has_standby_mirror = world.config.has_standby_mirror();
   world.truth.defers_liveness_violations = true;
   draw_feed_paths(world);

@@ -99,7 +99,8 @@ TEST(Simulation, CatchesReplayedTrades) {
 }
 
 TEST(Simulation, CatchesFreshValueThatGoesBack) {
-  EXPECT_TRUE(is_caught(PlantedBug::kResetAtRewind, 1, "P6: a fresh value went back", {FaultKind::kRewinds, FaultKind::kWrongSession, FaultKind::kRareHeartbeats}));
+  EXPECT_TRUE(is_caught(PlantedBug::kResetAtRewind, 1, "P6: a fresh value went back",
+                        {FaultKind::kRewinds, FaultKind::kWrongSession, FaultKind::kRareHeartbeats}));
 }
 
 TEST(Simulation, CatchesUnreportedLoss) {

@@ -22,7 +22,7 @@ struct Truth {
   struct Alteration {
     std::uint32_t symbol_index = 0;
     std::int64_t source_time_ns = 0;
-    std::int64_t deadline_ns = 0;          // From then on, all readers of an epoch have the same version or none.
+    std::int64_t deadline_ns = 0;      // From then on, all readers of an epoch have the same version or none.
     std::map<Epoch, bool> is_altered;  // The version that was first fresh after the deadline.
   };
 

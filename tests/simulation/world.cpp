@@ -64,6 +64,7 @@ void World::step() {
   run_stray_senders();
   for (const auto& host : hosts) host->set_time(now_ns);
   feed_operator.step(*this);
+  postpone_agreements();
   for (std::uint32_t index = 0; index < hosts.size(); ++index) step_host(index);
   for (std::size_t index = 0; index < readers.size(); ++index) {
     try {
@@ -73,6 +74,18 @@ void World::step() {
                             describe_epoch(readers[index]->get_epoch())));
       throw;
     }
+  }
+}
+
+// A standby that cannot hear the active publisher must mirror as after a crash, and has nothing to compare.
+void World::postpone_agreements() {
+  const auto is_running = [&](const auto& host) {
+    return host->can_publish() && now_ns >= host->sender_thread.paused_until_ns;
+  };
+  if (!network.is_impaired() && std::ranges::all_of(std::span(hosts).first(feed_lines.size()), is_running)) return;
+  for (Truth::Alteration& alteration : truth.alterations) {
+    if (now_ns > alteration.deadline_ns) continue;
+    alteration.deadline_ns = std::max(alteration.deadline_ns, now_ns + config.max_age_ns + kRoundTripNs);
   }
 }
 
@@ -89,8 +102,8 @@ void World::step_host(std::uint32_t host_index) {
   for (const auto& [epoch, sequence] : host.take_insertions()) truth.epochs[epoch].inserted_sequences.insert(sequence);
   const ReaderChecker& reader = *readers[std::size_t{host_index} * kReadersPerHost];
   const bool is_live = reader.is_live() && host.can_publish();
-  truth.ages.record_liveness(host_index, is_live ? std::optional(truth.epoch_hosts.at(reader.get_epoch())) : std::nullopt,
-                             now_ns);
+  truth.ages.record_liveness(host_index,
+                             is_live ? std::optional(truth.epoch_hosts.at(reader.get_epoch())) : std::nullopt, now_ns);
 }
 
 void World::record_epoch(std::uint32_t host_index, const StreamState& state) {
@@ -165,7 +178,9 @@ std::string World::describe_readers() const {
   for (std::size_t index = 0; index < feed_lines.size(); ++index) {
     PublisherCore* const publisher = hosts[index]->get_publisher();
     if (publisher == nullptr) continue;
-    text += fmt::format("\n  publisher={} is_active={} readiness={} excess_delay_ns={} has_conflict={} {}", index, publisher->is_active(), get_name(publisher->get_readiness()), publisher->get_admission().get_excess_delay_ns(), publisher->get_admission().has_conflict(),
+    text += fmt::format("\n  publisher={} is_active={} readiness={} excess_delay_ns={} has_conflict={} {}", index,
+                        publisher->is_active(), get_name(publisher->get_readiness()),
+                        publisher->get_admission().get_excess_delay_ns(), publisher->get_admission().has_conflict(),
                         describe_position(publisher->get_admission().get_position()));
   }
   const FeedRun& run = feed.get_run();

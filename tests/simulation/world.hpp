@@ -17,6 +17,7 @@ namespace furlong::simulation {
 struct World {
   static constexpr std::uint32_t kReadersPerHost = 2;
   static constexpr std::int64_t kMeanStepNs = 250 * kMicrosecondNs;
+  static constexpr std::int64_t kRoundTripNs = 8 * kMeanStepNs;  // An upper bound.
 
   // The sender of a run that is not the feed's. It sends an item in each step.
   struct StraySender {
@@ -62,6 +63,7 @@ struct World {
 
  private:
   void record_epoch(std::uint32_t host_index, const StreamState& state);
+  void postpone_agreements();
   void generate_feed();
   void run_stray_senders();
   void step_host(std::uint32_t host_index);

@@ -12,8 +12,8 @@ constexpr std::int64_t kStalenessFactor = 6;
 constexpr std::int64_t kUndeliveredFactor = 8;
 
 // By backoff level: the time from a displacement to the next takeover from a publisher that may still be running.
-constexpr std::array<std::int64_t, 6> kBackoffNs{0, 0, 400 * kMillisecondNs, 4 * kSecondNs, 16 * kSecondNs,
-                                                 64 * kSecondNs};
+constexpr std::array<std::int64_t, 6> kBackoffNs{
+    0, 0, 400 * kMillisecondNs, 4 * kSecondNs, 16 * kSecondNs, 64 * kSecondNs};
 constexpr std::uint32_t kLongBackoffLevel = 3;
 constexpr std::int64_t kBackoffMemoryNs = 10 * kSecondNs;
 
@@ -48,10 +48,12 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
   // A displaced publisher that still runs shows that stalls exceed takeover_timeout on these machines.
   std::int64_t silence_unit_ns = election_timeout_ns;
   if (candidate.can_continue && stream.has_any_epoch_advanced) {
-    silence_unit_ns = std::min(config.takeover_timeout_ns << (candidate.is_backlog_full ? 0 : 2 * level), silence_unit_ns);
+    silence_unit_ns =
+        std::min(config.takeover_timeout_ns << (candidate.is_backlog_full ? 0 : 2 * level), silence_unit_ns);
   }
   // An epoch that advanced and then stopped has failed. One that never did may only be out of this host's reach.
-  const std::int64_t silence_backoff_ns = stream.has_epoch_advanced ? 0 : kBackoffNs[std::min(level, kLongBackoffLevel)];
+  const std::int64_t silence_backoff_ns =
+      stream.has_epoch_advanced ? 0 : kBackoffNs[std::min(level, kLongBackoffLevel)];
   consider(TakeoverReason::kSilence,
            std::max(get_wait_ns(is_complete ? 1 : kIncompleteFactor, silence_unit_ns) - stream.silence_ns,
                     silence_backoff_ns - backoff.elapsed_ns));
@@ -67,7 +69,8 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
     consider_preemption(TakeoverReason::kStaleness, kStalenessFactor, stream.staleness_ns);
   }
   if (stream.is_feed_late) {
-    consider(TakeoverReason::kStaleness, get_wait_ns(is_complete ? 1 : kIncompleteFactor, election_timeout_ns) - stream.staleness_ns);
+    consider(TakeoverReason::kStaleness,
+             get_wait_ns(is_complete ? 1 : kIncompleteFactor, election_timeout_ns) - stream.staleness_ns);
   }
   consider_preemption(TakeoverReason::kUndelivered, kUndeliveredFactor, stream.undelivered_ns);
   return plan;

@@ -32,7 +32,7 @@ enum class Completeness : std::uint8_t { kLess, kSame, kMore };
 
 struct Candidate {
   Completeness completeness = Completeness::kSame;
-  bool can_continue = false;    // Its epoch would cost readers no gap.
+  bool can_continue = false;     // Its epoch would cost readers no gap.
   bool is_backlog_full = false;  // That will not hold for as long again as the stream has been silent.
   bool is_first_publisher = false;
   std::int64_t rank = 0;  // How many other standbys the configuration lists earlier.

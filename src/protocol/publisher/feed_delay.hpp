@@ -25,7 +25,9 @@ class FeedDelay {
 
   void reset() noexcept { state_ = {}; }
   // kNoTimeNs until a message has agreed with the wall clock, or a mark has been added.
-  [[nodiscard]] std::int64_t get_clock_offset_ns() const noexcept { return state_.is_anchored ? state_.offset_ns : kNoTimeNs; }
+  [[nodiscard]] std::int64_t get_clock_offset_ns() const noexcept {
+    return state_.is_anchored ? state_.offset_ns : kNoTimeNs;
+  }
   // `mark` is of this session.
   void add_mark(const FeedMark& mark) noexcept {
     if (state_.has_stepped || mark.clock_offset_ns == kNoTimeNs) return;
@@ -51,10 +53,10 @@ class FeedDelay {
   struct State {
     std::int64_t own_offset_ns = kNoTimeNs;
     std::int64_t offset_ns = kNoTimeNs;  // With the newest mark.
-    bool is_anchored = false;       // Until then, every message may have been late.
-    std::int64_t feed_time_ns = 0;  // The newest that was not late.
-    bool has_stood_still = false;   // The last message had it again, and was late.
-    bool has_stepped = false;       // The source's clock has stepped back, so a mark may be from before that.
+    bool is_anchored = false;            // Until then, every message may have been late.
+    std::int64_t feed_time_ns = 0;       // The newest that was not late.
+    bool has_stood_still = false;        // The last message had it again, and was late.
+    bool has_stepped = false;            // The source's clock has stepped back, so a mark may be from before that.
   };
 
   [[nodiscard]] std::int64_t measure_with_clocks(std::int64_t feed_time_ns, std::int64_t arrival_ns) noexcept {

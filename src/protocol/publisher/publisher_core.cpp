@@ -65,8 +65,8 @@ void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) 
 }
 
 void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept {
-  if (role_ == Role::kHoldingGap &&
-      standby_.get_retained_feed().get_indexes().get_size() + run.updates.size() > standby_.get_max_write_count()) [[unlikely]] {
+  if (role_ == Role::kHoldingGap && standby_.get_retained_feed().get_indexes().get_size() + run.updates.size() >
+                                        standby_.get_max_write_count()) [[unlikely]] {
     release_held_gap(clocks_.get_time_ns());
   }
   if (role_ != Role::kActive) [[unlikely]] {
@@ -162,7 +162,8 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
   if (message.type != MessageType::kStatus) return;
   const auto status = message.read<StatusMessage>();
   highest_epoch_ = std::max({highest_epoch_, message.epoch, status.highest_epoch});
-  if (status.epoch_start.continuations[0].previous_epoch == writer_.get_state().epoch) continuing_epoch_ = message.epoch;
+  if (status.epoch_start.continuations[0].previous_epoch == writer_.get_state().epoch)
+    continuing_epoch_ = message.epoch;
   if (message.host_index == context_.host_index) monitor_.on_own_server_heard(now_ns);
   if ((status.flags & kMirrorGrantFlag) != 0 && message.epoch == receiver_.get_epoch()) mirror_.on_grant(status);
   if (!is_active()) monitor_.on_stream_status(status, get_standby_status(now_ns), now_ns);
@@ -212,7 +213,8 @@ void PublisherCore::poll_active(std::int64_t now_ns) noexcept {
   std::uint64_t flags = kOriginFlag | (now_ns < handover_end_ns_ ? kHandoverFlag : 0);
   if (admission_.has_conflict()) {
     flags |= kFeedConflictFlag;
-  } else if (now_ns - admission_.get_times().origin_ns > config.max_age_ns) {
+  } else if (std::max(now_ns - admission_.get_times().origin_ns, admission_.get_excess_delay_ns()) >
+             config.max_age_ns) {
     flags |= now_ns - admission_.get_times().arrival_ns > config.max_age_ns ? kFeedSilentFlag : kFeedLateFlag;
   }
   if (config.has_standby_mirror() && now_ns >= next_grant_ns_) {
@@ -244,7 +246,8 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   if (is_maintenance_due) {
     next_maintenance_ns_ = now_ns + kMaintenanceIntervalNs;
     measure_feed_lag(now_ns);
-    if (now_ns >= next_table_read_ns_ && standby_.reconcile_tables()) next_table_read_ns_ = now_ns + kTableReadIntervalNs;
+    if (now_ns >= next_table_read_ns_ && standby_.reconcile_tables())
+      next_table_read_ns_ = now_ns + kTableReadIntervalNs;
   }
   if (is_mirroring_) mirror_.request_lost_copies(receiver_.get_servers(), now_ns);
 
@@ -273,7 +276,8 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
 void PublisherCore::measure_feed_lag(std::int64_t now_ns) noexcept {
   if (const ClockBound shift = clock_shift_.get_bound(now_ns); shift.is_known()) {
     const std::int64_t arrival_ns = admission_.get_times().arrival_ns + shift.offset_ns;
-    heartbeat_lag_.add_sample(arrival_ns + get_election_timeout_ns(context_.config), writer_.get_state().origin_time_ns, now_ns);
+    heartbeat_lag_.add_sample(arrival_ns + get_election_timeout_ns(context_.config), writer_.get_state().origin_time_ns,
+                              now_ns);
   }
   if (parallel_session_.is_parallel()) {
     parallel_session_.update_source_times();
@@ -294,7 +298,8 @@ void PublisherCore::measure_feed_lag(std::int64_t now_ns) noexcept {
 // With a mirror, a higher epoch may have ended the segment's because hosts differ in it.
 std::optional<std::uint64_t> PublisherCore::find_continuation() const noexcept {
   const bool may_be_split =
-      context_.config.has_standby_mirror() && (mirror_.has_difference() || highest_epoch_ > std::max(writer_.get_state().epoch, continuing_epoch_));
+      context_.config.has_standby_mirror() &&
+      (mirror_.has_difference() || highest_epoch_ > std::max(writer_.get_state().epoch, continuing_epoch_));
   return may_be_split ? std::nullopt : standby_.find_continuation();
 }
 
@@ -304,14 +309,15 @@ StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexc
   const bool can_be_copied = receiver_.is_synchronized() && standby_.is_segment_verified();
   return {.feed_position = standby_.get_feed_position(),
           .feed_arrival_ns = times.arrival_ns,
-          .feed_origin_ns = times.origin_ns,
+          .feed_origin_ns = times.arrival_ns - admission_.get_excess_delay_ns(),
           .complete_from = standby_.get_complete_from(),
           .is_feed_live = now_ns - times.arrival_ns <= std::max(timeout_ns, context_.config.max_age_ns) &&
                           !admission_.has_conflict(),
           .can_continue = find_continuation().has_value(),
           .is_below_floor = is_below_floor(),
           .is_lagging = feed_lag_.get_lag_ns(now_ns) > timeout_ns,
-          .can_supply_state = admission_.get_excess_delay_ns() < std::max(context_.config.max_age_ns / 2, can_be_copied ? timeout_ns : 0),
+          .can_supply_state = admission_.get_excess_delay_ns() <
+                              std::max(context_.config.max_age_ns / 2, can_be_copied ? timeout_ns : 0),
           .is_mirroring = is_mirroring_};
 }
 
@@ -324,7 +330,8 @@ StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status,
   if (is_private && is_empty(status.feed_position)) return has_stream || status.is_below_floor ? kReady : kNoStream;
   if (admission_.has_conflict()) return kFeedConflict;
   // In a quiet market, the stream has had no later heartbeat either.
-  const bool has_missed_heartbeat = heartbeat_lag_.get_lag_ns(next_maintenance_ns_) > get_election_timeout_ns(context_.config);
+  const bool has_missed_heartbeat =
+      heartbeat_lag_.get_lag_ns(next_maintenance_ns_) > get_election_timeout_ns(context_.config);
   if (!status.is_feed_live && (is_private || has_missed_heartbeat)) return kFeedSilent;
   if (!has_stream) return kNoStream;
   if (status.is_lagging || admission_.get_excess_delay_ns() > context_.config.max_age_ns) return kFeedBehind;
@@ -349,7 +356,8 @@ bool PublisherCore::try_take_over(std::int64_t now_ns) noexcept {
 
 void PublisherCore::allocate_epoch() noexcept {
   const Epoch highest = std::max({highest_epoch_, receiver_.get_epoch(), writer_.get_state().epoch});
-  const auto wall_time_ms = static_cast<std::uint64_t>(std::max<std::int64_t>(clocks_.get_wall_time_ns(), 0) / 1'000'000);
+  const auto wall_time_ms =
+      static_cast<std::uint64_t>(std::max<std::int64_t>(clocks_.get_wall_time_ns(), 0) / 1'000'000);
   const std::uint64_t counter =
       std::max(highest.counter + 1, (get_reset_count(highest) << kResetCountShift) + wall_time_ms);
   highest_epoch_ = {counter, derive_secret(~context_.random_seed, counter)};

@@ -79,7 +79,8 @@ class PublisherCore final : private FeedSink {
   void measure_feed_lag(std::int64_t now_ns) noexcept;
   [[nodiscard]] std::optional<std::uint64_t> find_continuation() const noexcept;
   [[nodiscard]] StandbyStatus get_standby_status(std::int64_t now_ns) const noexcept;
-  [[nodiscard]] StandbyReadiness measure_readiness(const StandbyStatus& status, const Candidate& candidate) const noexcept;
+  [[nodiscard]] StandbyReadiness measure_readiness(const StandbyStatus& status,
+                                                   const Candidate& candidate) const noexcept;
 
   // False if its feed has yet to reach the state that its host has had.
   bool try_take_over(std::int64_t now_ns) noexcept;

@@ -1,5 +1,7 @@
 #include "protocol/publisher/stream_comparator.hpp"
 
+#include <utility>
+
 namespace furlong {
 namespace {
 
@@ -29,8 +31,10 @@ inline void StreamComparator::compare_update(const Update& published, const Upda
 void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWriter& writer,
                                        std::uint64_t min_count) noexcept {
   const StreamState& segment = writer.get_state();
-  if (ring_position_ < segment.install_ring_position ||
-      segment.ring_position - ring_position_ >= writer.get_geometry().ring_slots) {
+  const bool is_new_table = ring_position_ < segment.install_ring_position;
+  // The table of another epoch may have another handler's ids.
+  if (std::exchange(epoch_, segment.epoch) != segment.epoch && is_new_table) has_match_ = false;
+  if (is_new_table || segment.ring_position - ring_position_ >= writer.get_geometry().ring_slots) {
     skip_records(segment);
   }
   if (segment.ring_position - ring_position_ < min_count) return;
@@ -64,7 +68,8 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
       compare_update(update, own);
       is_diverged_ = is_diverged_ || is_partial != (own.reserved != 0);
     } else {  // Only a placeholder has no counterpart.
-      is_diverged_ = !detail::is_placeholder(update) || (*index != end_index && feed.get_entry(*index).feed_sequence < sequence);
+      is_diverged_ =
+          !detail::is_placeholder(update) || (*index != end_index && feed.get_entry(*index).feed_sequence < sequence);
     }
   }
 }

@@ -41,6 +41,7 @@ class StreamComparator {
   bool is_diverged_ = false;
   bool has_other_details_ = false;
   bool has_match_ = false;
+  Epoch epoch_;
   std::uint64_t ring_position_ = 0;
   FeedPosition position_;  // The stream's, before that record.
 };

@@ -29,7 +29,7 @@ void StreamMonitor::on_stream_status(const StatusMessage& status, const StandbyS
   lag_.on_progress(status, own);
   if ((status.flags & kOriginFlag) == 0) undelivered_.on_progress(status, own);
   if ((status.flags & kOriginFlag) != 0) is_feed_late_ = (status.flags & kFeedLateFlag) != 0;
-  if (status.is_fresh != 0) staleness_.on_progress(status, own);
+  if (status.is_fresh != 0 && !is_feed_late_) staleness_.on_progress(status, own);
   if ((status.flags & kHandoverFlag) != 0) {
     if (now_ns - std::exchange(handover_request_ns_, now_ns) >= election_timeout_ns_)
       first_handover_request_ns_ = now_ns;
@@ -53,7 +53,8 @@ Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const
 bool StreamMonitor::can_serve_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept {
   return now_ns - handover_request_ns_ < election_timeout_ns_ && !own.is_lagging &&
          compare_completeness(own) != Completeness::kLess &&
-         (!held_gap_position_ || (is_earlier(*held_gap_position_, own.feed_position) && own.complete_from <= held_gap_position_->next_sequence));
+         (!held_gap_position_ || (is_earlier(*held_gap_position_, own.feed_position) &&
+                                  own.complete_from <= held_gap_position_->next_sequence));
 }
 
 void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns) noexcept {

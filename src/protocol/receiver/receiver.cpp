@@ -75,7 +75,8 @@ void Receiver::continue_epoch(std::int64_t now_ns) noexcept {
                      held.update.kind == UpdateKind::kFeedGap ? start.times.first_origin_time_ns : held.origin_time_ns);
       }
     }
-    if (origin_time_ns == kNoTimeNs) return;
+    // A restatement can precede the publisher's first origin time.
+    if (origin_time_ns == kNoTimeNs && window_.find_hole(state.next_sequence) == state.next_sequence) return;
     transition_.enter_epoch(prober_.get_estimator().get_bound(now_ns + kClockBoundHorizonNs), origin_time_ns);
   }
   finish_transition();
@@ -258,7 +259,8 @@ void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
     start_snapshot();
     return;
   }
-  writer_.install(position, assembler_.get_entries(), {}, kInLossFlag, transition_.get_epoch_start(), assembler_.get_user_values());
+  writer_.install(position, assembler_.get_entries(), {}, kInLossFlag, transition_.get_epoch_start(),
+                  assembler_.get_user_values());
   snapshot_requester_.finish_transfer();
   finish_transition();
   context_.counters[Counter::kSnapshotsInstalled].add();
@@ -292,7 +294,8 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
       if (const ClockBound bound = transition_.convert_clock_bound(now_ns); bound.is_known()) prober_.add_bound(bound);
     }
   }
-  if (is_synchronized_) writer_.set_feed_mark(merge_feed_mark(context_.config, writer_.get_state().feed_mark, status, now_ns));
+  if (is_synchronized_)
+    writer_.set_feed_mark(merge_feed_mark(context_.config, writer_.get_state().feed_mark, status, now_ns));
   if (live_drained_ns_ - last_live_ns_ > kLiveSilenceNs && !has_live_data_) {
     observe_heartbeat(status.next_sequence, status.origin_time_ns);
   }

@@ -1,0 +1,69 @@
+# What the simulation's checkers allow
+
+## Problem
+
+The checkers of 0.2.0 excused cases in which the product was wrong. Each exemption had to go, or rest on two histories that no program can
+tell apart.
+
+## Removed
+
+| Exemption of 0.2.0 | Now |
+|---|---|
+| Two pairs of kinds were never combined | All combine, within what a UDP, a linked or an unsequenced feed can have |
+| Monotonicity started again at a wipe | It lasts for the reader's life, and covers repeated trades |
+| 11 s for P4 | 1 s |
+| Refused snapshots were ignored for three kinds | Any refusal fails the run |
+| P8 was skipped for three kinds | It holds for every sequenced feed whose standbys say ready |
+| No feed faults in failover and constant-fault runs | They have them |
+
+## Indistinguishable histories
+
+| Allowance | One history | The other |
+|---|---|---|
+| A restart under a reused session start is not delivered exactly at the old position | Messages 1 to 8, a pause, message 9 | Messages 1 to 8, a restart whose messages 1 to 8 are lost, its message 9 |
+| No order between private sessions | The standby's handler is behind the stream | It is ahead, and the prices returned to the same values |
+| A heartbeat that is ahead ends no state | Messages were lost | The heartbeat's sequence is wrong, and the other line is right |
+| A step back of the source's clock may need a reset | The clock was 50 ms ahead, and was corrected while the publisher got nothing | The wall clock is 50 ms behind, and the feed became 50 ms late in that time |
+| A wall clock that was behind loosens the session's tolerance | The first messages were late while the wall clock was behind | They were timely, and the wall clock has since stepped ahead |
+| Differing copies under a mirror count only once the publishers hear each other | The active publisher crashed, which the mirror must hide | It is cut off, and serves other hosts another quote |
+| A restarted linked standby is not ready in a quiet market | Its handler has the stream's ids | It has others, and has passed no update |
+
+## Other allowances
+
+These follow from a promise's terms or from a choice, not from such a pair.
+
+- P7 and P8 are promised only for a sequenced feed.
+- P8 does not count the gap of a reset, of a more complete table or of a change of symbol. Each has that gap without a failover.
+- A complete state with other ids, on a line that is too late to be fresh, does not replace a fresh incomplete one.
+- The simulated operator resets the feed whenever a publisher is still late after a step of the source's clock, even one that saw the
+  step. `CorrectedSourceClockNeedsNoResetAlsoAfterARestart` covers recovery without a reset.
+- The best delay has a resolution of 21 µs, and loses up to 750 µs of simulated latency when the stream carries it.
+- With `unequal_lines`, the retained feed covers the difference between the lines.
+
+## What the new checkers found
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A late feed was fresh | Two late messages with one feed time looked like a step of the source's clock | Only a time that was first timely can stand still |
+| The same after a restart | A restatement started the epoch before the best delay was read from the segment | Every call reads it |
+| Other ids were continued | A match with one epoch's table also counted for the next one's | A new epoch's table needs a new match |
+| A wiped host took a reader back | The reader forgot its reset count, so an old reset counted twice | It keeps the highest one |
+| A mirror's differing quote spread | The takeover copied the table that it had just invalidated | It invalidates last |
+| An added symbol had a wrong feed position | A filtered reader skips feed steps | The position comes from the ring |
+| Hosts never entered an epoch | Its first update was a restatement without an origin time | A held update suffices |
+| Readers stayed stale beside a timely standby | An incomplete standby never replaced a late publisher | The publisher's own late flag permits it |
+| Needless takeovers | A lag target from before a reset; a handover request that had ended | Both are dropped |
+| An obsolete best delay never went away | Hosts renewed it for each other | It only moves away from the publisher |
+
+A wrong guess: the lag meter and the comparator can say whether a late standby should supply its state. Both start again when it
+steps down, so it displaced the timely publisher at once, every 170 ms. Its own excess delay decides now.
+
+## Replaced tests
+
+| Test of 0.2.0 | Its rule | Now |
+|---|---|---|
+| `StandbyWithALateFeedIsNotReadyAndWaitsForItAfterACrash` | Live once the late feed reaches the stream | `...AndMakesNothingFreshAfterACrash`: nothing is fresh until the feed is timely |
+| `StandbyWithALateFeedDoesNotReturnToASupersededSession` | The same | The same, and only one takeover |
+| `StandbyWhoseFeedTrailsTheStreamAcceptsAHandover` | Live with a feed 10 ms late and a `max_age` of 3 ms | 4 ms, within `feed.max_delay`; 10 ms is stale |
+| `AddsTheLagOfTheStandbysFeedToItsAges` | The mirror measured its lag behind the stream | `AddsTheExcessDelayOfTheStandbysFeedToItsAges`: the same 4 ms, beyond `feed.max_delay` |
+| Kinds `restart_same_id`, `lower_session_id` | The restart was inferred from its content | `reused_session`, `earlier_session`: stale until a reset |
