@@ -106,3 +106,16 @@ was 633 and 2,994 ms in run 14.
 
 The `content` reports of run 16 were for definitions. The publisher marks one that follows lost updates in its reserved flags, and the digest compared those with the
 feed's. `feed-gap-in-opening` gave the same reports on one machine, and none once the digest left those three bits out.
+
+## At 1M updates/s
+
+The same machines and faults, with 8 vCPUs for each publisher, one feed line and the batched feed of run 17. The feed is a constant 1M/s with a `burstiness` of 0.3, for 60 s.
+
+| Run | Commit | Mean rate | Epochs | Feed updates lost | Failover, ms | Result |
+|---|---|---|---|---|---|---|
+| 19 | 952b502 | 519k/s | 3 | 0 | 179 | 1,180 P5 reports for a failover that was not due |
+| 20 | 1bf3c82 | 1,017k/s | 3 | 0 | 108, 92 | No violation |
+
+Run 19 repeated a file of 10 s, which ends with another 10 s of its refresh cycle, so half of the run was nearly idle. Its first power loss hit a standby: that publisher had
+handed over after a feed gap in the opening. Run 20 plays a file of 60 s once, so it has one opening, where run 18 repeated it. Only the five partitioned hosts had a gap.
+The median reader was live 99.7% of the time, with a p50 of 10 ms and a p99 of 33 ms. The checker's allowance for P6 was 48 ms.

@@ -9,7 +9,8 @@ from dataclasses import replace
 from furlong_scenario.system import SECOND_NS
 
 from .faults import Episode, Fault, FaultFactory
-from .mistakes.feed_mistakes import CONTRADICTING_MISTAKES, FEED_MISTAKE_KINDS, HARMLESS_MISTAKES, MAX_MISTAKE_DURATION_S
+from .mistakes.feed_mistakes import (CONTRADICTING_MISTAKES, FEED_MISTAKE_KINDS, HARMLESS_MISTAKES,
+                                     MAX_MISTAKE_DURATION_S)
 from .mistakes.feeder import MISTAKE_SIGNALS
 from .plan import FEEDER_NAME, RECORDER_NAME, Host, Plan
 

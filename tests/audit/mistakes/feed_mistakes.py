@@ -114,7 +114,7 @@ class FeedMistakes:
             yield 0.05
 
     def run_restart_without_opening(self) -> Steps:
-        """The restart under the same session start is lost, and the feed returns below or above its previous sequence."""
+        """The restart under the same start is lost, and the feed returns below or above its previous sequence."""
         self.start_session(self.make_later_start())
         yield 0.1
         self.start_session(self.session.start_ns)
