@@ -5,8 +5,9 @@
 #include "feed/files/csv_file.hpp"
 #include "feed/files/csv_rows.hpp"
 #include "feed/files/decimal.hpp"
+#include "feed/files/market_table.hpp"
 #include "feed/files/timestamp.hpp"
-#include "feed/trace_helpers.hpp"
+#include "feed/recorded_stream.hpp"
 
 namespace furlong {
 namespace {
@@ -52,7 +53,7 @@ TEST(CsvRows, SplitsAnUnquotedRowAsLibcsvDoes) {
     CsvRows rows(ByteStream(MemoryFile(text).get_input()));
     std::array<std::vector<std::string>, 3> fields;
     for (auto& row_fields : fields) {
-      ASSERT_TRUE(rows.read_row());
+      ASSERT_TRUE(&row_fields == fields.data() ? rows.read_row_with_any_separator() : rows.read_row());
       for (std::size_t index = 0; index < rows.get_field_count(); ++index)
         row_fields.emplace_back(rows.get_field(index));
     }
@@ -82,6 +83,9 @@ TEST(Csv, ReadsCommonVariantsAlike) {
            "Time NS,SYMBOL,Kind,Price,Size\n1,A b,TRADE,2.50,3.0\n",
            "\n,,,,\ntime_ns,symbol,kind,price,size\n\n , ,,,\n1,A b,trade,2.5,3\n\n",
            "size, price, venue, kind, symbol, time_ns\n\"3\", 2.5 ,\"x,\ny\", trade,\"A b\",1\n",
+           "Ticks of Monday, January 8\n\ntime_ns;symbol;kind;price;size\n1;A b;trade;2.5;3\n",
+           "sep=;\n# Exported: 2024-01-08\ntime_ns;symbol;kind;price;size\n1;A b;trade;2.5;3\n",
+           "time_ns,symbol,kind,price,size\n\xEF\xBB\xBFtime_ns,symbol,kind,price,size\n1,A b,trade,2.5,3\n",
        }) {
     EXPECT_EQ(decode_bytes(text).updates, expected.updates) << text;
   }
@@ -116,7 +120,10 @@ TEST(Csv, ErrorsNameTheFileLineColumnAndValue) {
 }
 
 TEST(Csv, RejectsABadHeader) {
-  EXPECT_THAT([] { decode_bytes("Ticks of Monday\ntime_ns,symbol,kind\n"); }, throws_error("no title above it"));
+  EXPECT_THAT([] { decode_bytes("when,symbol,kind\n1,A,trade\n"); }, throws_error("a header with a column named time"));
+  EXPECT_THAT(
+      [] { decode_bytes(fmt::format("{}\n{}", fmt::join(std::vector<std::string>(1000, "1,A"), "\n"), kHeader)); },
+      throws_error("none of the first 21 rows"));
   EXPECT_THAT([] { decode_bytes("time_ns,symbol,kind,Symbol\n"); },
               throws_error("column 4: the header names symbol twice"));
   EXPECT_THAT([] { decode_bytes("PK\x03\x04"); }, throws_error("ZIP"));
@@ -222,10 +229,134 @@ TEST(Csv, RoundTripsTradeDetailsInvalidationsAndUserKinds) {
   block.append(0, make_invalidation(0, 0, kQuoteValid));
   block.append(0, make_user_update(0, 0, 15, Quote{0x1F, -1, 2, 0xAB00'0000}));
   const std::string text = encode_trace(block, write_csv_feed);
-  EXPECT_THAT(text, testing::EndsWith(",0x1f00000000000000ffffffffffffffff02000000000000ab\n"));
-  EXPECT_THAT([&] { decode_bytes(text.substr(0, text.size() - 2) + "g"); }, throws_error("48 hexadecimal digits"));
+  EXPECT_THAT(text, testing::EndsWith(",0x1f00000000000000ffffffffffffffff02000000000000ab,\n"));
+  EXPECT_THAT([&] { decode_bytes(text.substr(0, text.size() - 3) + "g,"); }, throws_error("48 hexadecimal digits"));
   EXPECT_THAT(text, testing::HasSubstr(",sell,7,65535,"));
   EXPECT_EQ(decode_bytes(text).updates, block.updates);
+}
+
+// As a publisher has it, which gives each symbol one id.
+std::string describe_published_state(std::span<const Update> updates) {
+  MarketTable table;
+  for (const Update& update : updates) table.apply_entry(update);
+  MarketState states;
+  for (std::uint32_t id = 0; id < table.get_instrument_count(); ++id) {
+    if (table.is_defined(id)) states[std::string(table.get_state(id).symbol.get_text())] = table.get_state(id);
+  }
+  return describe_valid_fields(states);
+}
+
+Update make_random_update(std::mt19937_64& random, std::int64_t time_ns) {
+  const auto id = static_cast<std::uint32_t>(random() % 3);
+  const Trade trade{static_cast<Price>(1 + random() % 2), 100};
+  const std::array updates{make_definition(id, time_ns, make_symbol(std::string(1, "ABCD"[random() % 4]))),
+                           make_definition(id, time_ns, make_symbol(std::string(1, "ABCD"[id]))),
+                           make_quote(id, time_ns, {static_cast<Price>(random() % 3), 5, 0, 1}),
+                           make_trade(id, time_ns, trade),
+                           make_status(id, time_ns, static_cast<TradingStatus>(random() % 6)),
+                           make_trade_summary(id, time_ns, {trade, random() % 1000}),
+                           make_invalidation(id, time_ns, random() % 32)};
+  Update update = random() % 30 == 0 ? make_feed_gap(time_ns) : updates[random() % updates.size()];
+  update.flags |= random() % 2 * kRefreshFlag;
+  return update;
+}
+
+TEST(Csv, KeepsTheValidFieldsOfAnyTraceAfterEachUpdate) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    std::mt19937_64 random(seed);
+    TraceBlock block;
+    while (block.updates.size() < 40)
+      block.append(0, make_random_update(random, std::ssize(block.updates) * kSecondNs));
+    for (std::size_t size = block.updates.size(); size > 0; size -= 1 + random() % std::min<std::size_t>(size, 8)) {
+      block.resize(size);
+      const std::string text = encode_trace(block, write_csv_feed);
+      ASSERT_EQ(describe_published_state(decode_bytes(text).updates), describe_published_state(block.updates))
+          << "seed=" << seed << "\n"
+          << text;
+    }
+  }
+}
+
+TEST(Csv, KeepsFlagsAndNeverMakesAMissedHaltValid) {
+  TraceBlock block;
+  block.append(0, make_definition(0, 1, make_symbol("A")));
+  block.updates.back().flags |= detail::kUnknownStatusFlag;
+  block.append(0, make_quote(0, 1, {1, 2, 3, 4}));
+  block.updates.back().flags = 0;
+  block.append(0, make_trade(0, 1, {1, 500}));
+  block.append(0, block.updates.back());
+  block.updates.back().flags |= kRefreshFlag;
+  block.append(0, make_definition(1, 1, make_symbol("NEVER_QUOTED")));
+  const std::string text = encode_trace(block, write_csv_feed);
+  EXPECT_EQ(decode_bytes(text).updates, block.updates);
+  EXPECT_EQ(text.find(",trade,"), text.rfind(",trade,"));
+}
+
+TEST(Csv, SchedulesFromTheFirstRowAfterARestatedState) {
+  const TraceBlock block =
+      decode_bytes("time_ns,symbol,price,size,update_flags\n0,A,1,1,3\n500,B,1,1,3\n9000,A,2,1,\n9010,A,3,1,\n");
+  EXPECT_THAT(block.times_ns, testing::ElementsAre(0, 0, 0, 0, 0, 10));
+}
+
+TEST(Csv, RefusesNewestFirstRowsOfEveryKind) {
+  const std::string payload = "0x" + std::string(47, '0');
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"trade_summary,,2,1,20,", "trade_summary,,1,1,10,"},
+      {"trade_summary,,1,1,20,", "trade_summary,,1,1,10,"},
+      {"trade,,2,1,,", "trade_summary,,1,1,10,"},
+      {"trade_summary,,2,1,20,", "trade,,1,1,,"},
+      {"user_0,,,,," + payload + "2", "user_0,,,,," + payload + "1"},
+      {"invalidation,,,,,", "quote,1,,,,"},
+      {"feed_gap,,,,,", "feed_gap,,,,,"}};
+  for (const auto& [newer, older] : cases) {
+    for (const std::string unit : {"s", "ms"}) {
+      const std::string header = fmt::format("time_{},symbol,kind,bid_price,price,size,volume,payload\n", unit);
+      const std::string reversed = fmt::format("{}9,A,{}\n1,A,{}\n", header, newer, older);
+      EXPECT_THAT([&] { decode_bytes(reversed); }, throws_error("oldest first")) << newer;
+      EXPECT_FALSE(decode_bytes(fmt::format("{}1,A,{}\n9,A,{}\n", header, older, newer)).updates.empty());
+    }
+  }
+  EXPECT_THAT([] { decode_bytes("time_s,symbol,bid_price\n1,A,1\n2,A,2\n30,A,2\n10,A,3\n"); },
+              throws_error("oldest first"));
+}
+
+TEST(Csv, ReadsPriceZeroWithSizeZeroAsNoPrice) {
+  std::vector<std::string> warnings;
+  const std::string rows =
+      "1,A,quote,0,0,0.00,5,,,\n1,A,quote,0,,2,0,,,\n1,A,trade,,,,,0,0,\n1,A,trade,,,,,0,7,\n1,A,trade_summary,,,,,0,0,"
+      "0\n";
+  const std::string header = "time_ns,symbol,kind,bid_price,bid_size,ask_price,ask_size,price,size,volume\n";
+  EXPECT_THAT(decode_trace(open_bytes(header + rows, collect_warnings(warnings))).updates,
+              testing::ElementsAre(testing::_, make_quote(0, 1, {kNoPrice, 0, 0, 5}),
+                                   make_quote(0, 1, {0, 2 * kPriceScale, 0, 0}), make_trade(0, 1, {0, 7}),
+                                   make_trade_summary(0, 1, {{kNoPrice, 0}, 0})));
+  EXPECT_THAT(warnings,
+              testing::ElementsAre(testing::HasSubstr("line 3, column 4"), testing::HasSubstr("line 4, column 8")));
+}
+
+TEST(Csv, ReadsASizeWithAnExponentUnlessItMayBeRounded) {
+  const auto read_size = [](const char* text) {
+    return decode_bytes(fmt::format("time_ns,symbol,price,size\n1,A,1,{}\n", text)).updates.back().trade.size;
+  };
+  for (const char* text : {"1e+05", "1E+05", "1.0E5", "1.000000000000000000e+05", "1.00000E+05"})
+    EXPECT_EQ(read_size(text), 100'000U) << text;
+  EXPECT_EQ(read_size("1.25e+09"), 1'250'000'000U);
+  for (const char* text : {"1.38E+12", "1.23457e+06"})
+    EXPECT_THAT([&] { read_size(text); }, throws_error("may be rounded")) << text;
+}
+
+TEST(Csv, ReadsEveryRowWhateverAVendorWritesInTheOptionalColumns) {
+  std::vector<std::string> warnings;
+  const std::string text =
+      "time_ns,symbol,kind,price,size,aggressor_side,venue_id,condition_flags,payload,payload\n"
+      "1,A,trade,1,1,B,XNYS,@F,x,y\n1,A,trade,1,2,?,XNAS,70000,,\n1,A,trade,1,3,s,7,9,,\n";
+  EXPECT_THAT(decode_trace(open_bytes(text, collect_warnings(warnings))).updates,
+              testing::ElementsAre(testing::_, make_trade(0, 1, {kPriceScale, 1}, {0, Side::kBuy, 0}),
+                                   make_trade(0, 1, {kPriceScale, 2}),
+                                   make_trade(0, 1, {kPriceScale, 3}, {9, Side::kSell, 7})));
+  EXPECT_THAT(warnings, testing::ElementsAre(testing::HasSubstr(R"(condition_flags="@F")"),
+                                             testing::HasSubstr(R"(venue_id="XNYS")"),
+                                             testing::HasSubstr(R"(aggressor_side="?")")));
 }
 
 }  // namespace

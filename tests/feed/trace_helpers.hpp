@@ -57,6 +57,10 @@ inline TraceBlock decode_bytes(std::string_view bytes, std::uint32_t max_instrum
   return decode_trace(open_bytes(bytes, {.max_instruments = max_instruments}));
 }
 
+inline FileOptions collect_warnings(std::vector<std::string>& warnings) {
+  return {.report_warning = [&warnings](std::string_view text) { warnings.emplace_back(text); }};
+}
+
 inline TraceBlock decode_paths(const std::vector<std::string>& paths, const FileOptions& options = {}) {
   return decode_trace(open_files(find_input_files(paths), options));
 }

@@ -29,11 +29,15 @@ enum class CsvColumn : std::uint8_t {
   kConditionFlags,
   kInvalidFields,
   kPayload,
+  kUpdateFlags,
 };
 
-inline constexpr std::array<std::string_view, 16> kCsvColumnNames{
-    "time_ns", "symbol", "kind",   "bid_price",      "bid_size", "ask_price",       "ask_size",       "price",
-    "size",    "status", "volume", "aggressor_side", "venue_id", "condition_flags", "invalid_fields", "payload"};
+inline constexpr std::array<std::string_view, 17> kCsvColumnNames{
+    "time_ns",  "symbol",          "kind",           "bid_price", "bid_size",    "ask_price",
+    "ask_size", "price",           "size",           "status",    "volume",      "aggressor_side",
+    "venue_id", "condition_flags", "invalid_fields", "payload",   "update_flags"};
+
+inline constexpr std::uint8_t kCsvFlags = kEndOfEventFlag | kRefreshFlag;  // Those of the column update_flags.
 
 inline constexpr std::array<std::string_view, 3> kCsvSideNames{"", "buy", "sell"};
 
@@ -46,8 +50,8 @@ inline constexpr std::string_view kCsvGuardedCharacters = "=+-@\t\r'";
 // The feed CSV of docs/feeds.md. Opening and reading throw std::runtime_error with the file, line and column.
 [[nodiscard]] std::unique_ptr<Trace> open_csv_trace(ByteStream stream, const FileOptions& options);
 
-// Writes the rest of `trace`, which has no markers, with source times as time_ns, and commits the file. Returns the
-// number of data rows.
+// Writes the rest of `trace`, which has no markers, with source times as time_ns, and commits the file. After each
+// update, the rows so far give each symbol the same valid fields. Returns the number of data rows.
 std::uint64_t write_csv_feed(Trace& trace, OutputFile& output);
 
 }  // namespace furlong

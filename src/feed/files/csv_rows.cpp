@@ -42,10 +42,7 @@ CsvRows::CsvRows(ByteStream stream) : stream_(std::move(stream)), parser_(new cs
     get_file().throw_error(
         "the file is a ZIP, bzip2 or xz archive; decompress it into a pipe, or save the spreadsheet as CSV");
   }
-  if (fill_window() && rest_.starts_with(kByteOrderMark)) rest_.remove_prefix(kByteOrderMark.size());
   csv_init(parser_.get(), CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
-  separator_ = find_separator(rest_.substr(0, kMaxRowSize));
-  csv_set_delim(parser_.get(), static_cast<unsigned char>(separator_));
   row_text_.reserve(2 * kMaxRowSize + 1);  // A row is refused after the line that takes it past kMaxRowSize.
 }
 
@@ -59,9 +56,17 @@ bool CsvRows::fill_window() {
   return !rest_.empty();
 }
 
+bool CsvRows::read_row_with_any_separator() {
+  if (!fill_window()) return false;
+  separator_ = find_separator(rest_.substr(0, kMaxRowSize));
+  csv_set_delim(parser_.get(), static_cast<unsigned char>(separator_));
+  return read_row();
+}
+
 bool CsvRows::read_row() {
   while (fill_window()) {
     row_line_number_ = next_line_number_;
+    if (rest_.starts_with(kByteOrderMark)) rest_.remove_prefix(kByteOrderMark.size());  // Also in concatenated files.
     if (!split_unquoted_row()) parse_quoted_row();
     if (!std::ranges::all_of(fields_, &std::string_view::empty)) return true;
   }
@@ -133,9 +138,12 @@ void CsvRows::add_field(void* bytes, std::size_t size, void* self) noexcept {
 
 void CsvRows::end_row(int /*terminator*/, void* self) noexcept { static_cast<CsvRows*>(self)->is_row_complete_ = true; }
 
+std::string CsvRows::format_location(std::size_t line_number, std::size_t field_index) const {
+  return fmt::format("{}: line {}, column {}", get_file().name, line_number, field_index + 1);
+}
+
 void CsvRows::throw_error(std::size_t field_index, std::string_view message) const {
-  throw std::runtime_error(
-      fmt::format("{}: line {}, column {}: {}", get_file().name, row_line_number_, field_index + 1, message));
+  throw std::runtime_error(fmt::format("{}: {}", format_location(row_line_number_, field_index), message));
 }
 
 }  // namespace furlong

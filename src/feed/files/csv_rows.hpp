@@ -12,20 +12,25 @@ struct csv_parser;  // NOLINT(readability-identifier-naming): libcsv fixes the n
 
 namespace furlong {
 
-// The rows of a CSV file. The separator is the comma, semicolon, tab or bar that is most frequent in the first line
-// that has one. Rows without any value are skipped. A row with quotes is parsed by libcsv; any other needs no copy.
+// The rows of a CSV file. Rows without any value are skipped. A row with quotes is parsed by libcsv; any other needs no
+// copy.
 class CsvRows {
  public:
   explicit CsvRows(ByteStream stream);
 
   // Returns false at the end of the file. Throws std::runtime_error for bad quoting.
   bool read_row();
+  // The same, after setting the separator to the comma, semicolon, tab or bar that is most frequent in the next line
+  // that has one.
+  bool read_row_with_any_separator();
 
   [[nodiscard]] std::size_t get_field_count() const noexcept { return fields_.size(); }
   [[nodiscard]] std::string_view get_field(std::size_t index) const noexcept { return fields_[index]; }
   [[nodiscard]] const InputFile& get_file() const noexcept { return stream_.get_file(); }
   [[nodiscard]] std::size_t get_line_number() const noexcept { return row_line_number_; }
-  // Throws std::runtime_error with the file, the line and column field_index + 1.
+  // The file, the line and column field_index + 1.
+  [[nodiscard]] std::string format_location(std::size_t line_number, std::size_t field_index) const;
+  // Throws std::runtime_error with the location in the current row.
   [[noreturn]] void throw_error(std::size_t field_index, std::string_view message) const;
 
  private:

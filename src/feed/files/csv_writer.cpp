@@ -2,10 +2,14 @@
 #include <fmt/compile.h>
 #include <fmt/format.h>
 
+#include <optional>
+#include <stdexcept>
 #include <string>
-#include <vector>
+#include <utility>
 
 #include "feed/files/csv_file.hpp"
+#include "feed/files/market_table.hpp"
+#include "feed/files/symbol_index.hpp"
 
 namespace furlong {
 namespace {
@@ -19,18 +23,26 @@ std::string format_symbol(const Symbol& symbol) {
   return quoted;
 }
 
+// Price 0 with size 0 would be read as an absent side.
+std::string format_side_size(Price price, std::uint32_t size) {
+  return price == 0 && size == 0 ? "" : fmt::to_string(size);
+}
+
 // The fields from `kind` to the last one that the kind uses. Returns that column.
 CsvColumn format_values(const Update& update, fmt::memory_buffer& row) {
   const auto output = fmt::appender(row);
   if (update.kind == UpdateKind::kQuote) {
     const Quote& quote = update.quote;
-    fmt::format_to(output, FMT_COMPILE("quote,{},{},{},{}"), format_price(quote.bid_price), quote.bid_size,
-                   format_price(quote.ask_price), quote.ask_size);
+    fmt::format_to(output, FMT_COMPILE("quote,{},{},{},{}"), format_price(quote.bid_price),
+                   format_side_size(quote.bid_price, quote.bid_size), format_price(quote.ask_price),
+                   format_side_size(quote.ask_price, quote.ask_size));
     return CsvColumn::kAskSize;
   }
   if (update.kind == UpdateKind::kTrade) {
     const auto& [trade, details] = update.trade_report;
-    fmt::format_to(output, FMT_COMPILE("trade,,,,,{},{}"), format_price(trade.price), trade.size);
+    // A restated trade adds no volume, also for a program that does not know update_flags.
+    const std::string_view kind = (update.flags & kRefreshFlag) != 0 ? "trade_summary" : "trade";
+    fmt::format_to(output, FMT_COMPILE("{},,,,,{},{}"), kind, format_price(trade.price), trade.size);
     if (details == TradeDetails{}) return CsvColumn::kSize;
     const auto side = static_cast<std::size_t>(details.aggressor_side);
     fmt::format_to(output, ",,,{},{},{}", side < kCsvSideNames.size() ? kCsvSideNames[side] : "", details.venue,
@@ -50,6 +62,12 @@ CsvColumn format_values(const Update& update, fmt::memory_buffer& row) {
     fmt::format_to(output, "invalidation,,,,,,,,,,,,{}", update.invalid_fields & kAllFieldsValid);
     return CsvColumn::kInvalidFields;
   }
+  if (update.kind == UpdateKind::kDefinition) {
+    const int fields = ((update.flags & detail::kUnknownStatusFlag) != 0 ? kStatusValid : 0) |
+                       ((update.flags & detail::kUnknownVolumeFlag) != 0 ? kVolumeValid : 0);
+    fmt::format_to(output, "definition,,,,,,,,,,,,{}", fields);
+    return CsvColumn::kInvalidFields;
+  }
   if (is_user_kind(update.kind)) {
     fmt::format_to(output, "user_{},,,,,,,,,,,,,0x{:02x}", get_user_kind_index(update.kind),
                    fmt::join(std::bit_cast<std::array<std::uint8_t, sizeof(UserPayload)>>(update.user_payload), ""));
@@ -59,34 +77,101 @@ CsvColumn format_values(const Update& update, fmt::memory_buffer& row) {
   return CsvColumn::kKind;
 }
 
+// A trace has ids, which can change their symbols. A CSV has only symbols, and its reader defines each at its first
+// row. So this class follows both, and adds the rows that keep them equal.
+class CsvWriter {
+ public:
+  explicit CsvWriter(OutputFile& output) : output_(output) {
+    const std::string header = fmt::format("{}\n", fmt::join(kCsvColumnNames, ","));
+    output.append(std::as_bytes(std::span(header)));
+  }
+
+  void write_update(const Update& update) {
+    if (update.kind == UpdateKind::kFeedGap) {
+      table_.apply_entry(update);
+      symbols_.invalidate_definitions();
+      return write_row({}, update);
+    }
+    const std::uint32_t id = update.instrument_id;
+    const InstrumentState previous = table_.is_defined(id) ? table_.get_state(id) : InstrumentState{};
+    if (update.kind == UpdateKind::kDefinition) return write_definition(previous, table_.apply_update(update));
+    table_.apply_entry(update);
+    if (previous.is_defined == 0 || detail::is_placeholder(update)) return;  // It changes no instrument.
+    if (!previous.has_valid(kDefinitionValid) && use_symbol(previous.symbol).needs_definition)
+      write_row(previous.symbol, make_invalidation(id, update.source_time_ns, kDefinitionValid));
+    write_row(previous.symbol, update);
+  }
+
+  // Returns the number of data rows.
+  std::uint64_t finish() {
+    flush_definition();
+    output_.commit();
+    return row_count_;
+  }
+
+ private:
+  void write_definition(const InstrumentState& previous, const Update& definition) {
+    const bool is_repeated = previous.symbol == definition.symbol;
+    if (is_repeated && previous.has_valid(kDefinitionValid)) return;
+    const Update invalidation = make_invalidation(0, definition.source_time_ns, kAllFieldsValid);
+    if (!is_repeated && previous.valid_fields != 0) write_row(previous.symbol, invalidation);
+    const SymbolIndex::Entry entry = use_symbol(definition.symbol);
+    if (!is_repeated && !entry.is_new) {  // The symbol starts anew, but a CSV's reader would keep its state.
+      write_row(definition.symbol, invalidation);
+      return table_.emit_instrument(definition.instrument_id, [&](Update update) {
+        update.source_time_ns = definition.source_time_ns;
+        write_row(definition.symbol, update);
+      });
+    }
+    if (!entry.needs_definition || detail::may_invalidate_instrument(definition))
+      return write_row(definition.symbol, definition);
+    flush_definition();
+    pending_definition_ = definition;
+  }
+
+  SymbolIndex::Entry use_symbol(const Symbol& symbol) {
+    if (const auto entry = symbols_.find_or_add(symbol)) return *entry;
+    throw std::runtime_error(fmt::format("the input has more than {} symbols", symbols_.get_max_instruments()));
+  }
+
+  void flush_definition() {
+    if (const auto definition = std::exchange(pending_definition_, std::nullopt))
+      append_row(definition->symbol, *definition);
+  }
+
+  void write_row(const Symbol& symbol, const Update& update) {
+    if (pending_definition_ && pending_definition_->symbol == symbol) pending_definition_.reset();
+    flush_definition();
+    append_row(symbol, update);
+  }
+
+  void append_row(const Symbol& symbol, const Update& update) {
+    row_.clear();
+    fmt::format_to(fmt::appender(row_), FMT_COMPILE("{},{},"), update.source_time_ns,
+                   symbol == Symbol{} ? "" : format_symbol(symbol));
+    auto column = static_cast<std::size_t>(format_values(update, row_));
+    while (++column != kCsvColumnNames.size()) row_.push_back(',');
+    if (const int flags = update.flags & kCsvFlags; flags != kEndOfEventFlag)
+      row_.push_back(static_cast<char>('0' + flags));
+    row_.push_back('\n');
+    output_.append(std::as_bytes(std::span(row_.data(), row_.size())));
+    ++row_count_;
+  }
+
+  OutputFile& output_;
+  MarketTable table_;
+  SymbolIndex symbols_{kMaxFeedInstruments};  // As the reader will have them.
+  std::optional<Update> pending_definition_;  // It needs no row if the next row has its symbol.
+  fmt::memory_buffer row_;
+  std::uint64_t row_count_ = 0;
+};
+
 }  // namespace
 
 std::uint64_t write_csv_feed(Trace& trace, OutputFile& output) {
-  const std::string header = fmt::format("{}\n", fmt::join(kCsvColumnNames, ","));
-  output.append(std::as_bytes(std::span(header)));
-  std::vector<std::string> symbols;  // By id, as written. Empty if undefined.
-  fmt::memory_buffer row;
-  std::uint64_t row_count = 0;
-  visit_trace(trace, [&](std::int64_t /*time_ns*/, const Update& update) {
-    const std::uint32_t id = update.instrument_id;
-    if (update.kind == UpdateKind::kDefinition) {
-      if (id >= symbols.size()) symbols.resize(id + 1);
-      symbols[id] = format_symbol(update.symbol);
-      return;
-    }
-    const bool is_gap = update.kind == UpdateKind::kFeedGap;
-    if (!is_gap && (id >= symbols.size() || symbols[id].empty())) return;  // It would change no state.
-    row.clear();
-    fmt::format_to(fmt::appender(row), FMT_COMPILE("{},{},"), update.source_time_ns,
-                   is_gap ? std::string_view() : symbols[id]);
-    auto column = static_cast<std::size_t>(format_values(update, row));
-    while (++column != kCsvColumnNames.size()) row.push_back(',');
-    row.push_back('\n');
-    output.append(std::as_bytes(std::span(row.data(), row.size())));
-    ++row_count;
-  });
-  output.commit();
-  return row_count;
+  CsvWriter writer(output);
+  visit_trace(trace, [&](std::int64_t /*time_ns*/, const Update& update) { writer.write_update(update); });
+  return writer.finish();
 }
 
 }  // namespace furlong

@@ -101,7 +101,9 @@ void MarketTable::emit_snapshot(const EmitFunction& emit, std::optional<GapCause
     const std::uint8_t invalid_fields =
         is_defined(id) ? defined_fields & ~state.valid_fields : detail::get_missed_fields(state);
     if (invalid_fields != 0) {  // The definition alone would make them valid.
-      if (is_defined(id)) restate_instrument(id, {.valid_fields = kDefinitionValid, .symbol = state.symbol}, emit);
+      Update definition = make_definition(id, 0, state.symbol);
+      definition.flags |= kRefreshFlag | get_unknown_field_flags(invalid_fields);
+      if (is_defined(id)) emit(definition);
       emit(make_invalidation(id, state.quote_time_ns, invalid_fields));
       state.valid_fields &= ~kDefinitionValid;
     }

@@ -18,6 +18,12 @@ using EmitFunction = std::function<void(const Update&)>;
 // What a definition makes valid in a session that has had no feed gap.
 inline constexpr std::uint8_t kInitialFields = kDefinitionValid | kStatusValid | kVolumeValid;
 
+// The flags of a definition that leaves these of kInitialFields invalid.
+[[nodiscard]] constexpr std::uint8_t get_unknown_field_flags(std::uint8_t fields) noexcept {
+  return ((fields & kStatusValid) != 0 ? detail::kUnknownStatusFlag : 0) |
+         ((fields & kVolumeValid) != 0 ? detail::kUnknownVolumeFlag : 0);
+}
+
 // Emits the valid fields of `state` as one refresh event: definition, status, quote, trade summary, user values.
 void restate_instrument(std::uint32_t instrument_id, const InstrumentState& state, const EmitFunction& emit,
                         const detail::UserValueTable& user_values = {});

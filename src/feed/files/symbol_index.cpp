@@ -10,11 +10,16 @@ namespace furlong {
 std::optional<SymbolIndex::Entry> SymbolIndex::find_or_add(const Symbol& symbol) {
   if (2 * std::size_t{symbol_count_} >= buckets_.size()) grow_table();
   Bucket& bucket = find_bucket(symbol);
-  if (bucket.symbol != symbol) {
+  const bool is_new = bucket.symbol != symbol;
+  if (is_new) {
     if (symbol_count_ == max_instruments_) return std::nullopt;
     bucket = {symbol, symbol_count_++, 0};
   }
-  return Entry{bucket.instrument_id, std::exchange(bucket.generation, generation_) != generation_};
+  return Entry{bucket.instrument_id, std::exchange(bucket.generation, generation_) != generation_, is_new};
+}
+
+void SymbolIndex::prefetch_symbol(const Symbol& symbol) const noexcept {
+  __builtin_prefetch(&buckets_[XXH3_64bits(&symbol, sizeof(symbol)) & (buckets_.size() - 1)], 1);
 }
 
 SymbolIndex::Bucket& SymbolIndex::find_bucket(const Symbol& symbol) noexcept {

@@ -14,12 +14,14 @@ class SymbolIndex {
   struct Entry {
     std::uint32_t instrument_id;
     bool needs_definition;  // This is the first use, or the first since invalidate_definitions().
+    bool is_new;            // This is the first use.
   };
 
   explicit SymbolIndex(std::uint32_t max_instruments) : max_instruments_(max_instruments) {}
 
   // Empty if the id would reach max_instruments.
   [[nodiscard]] std::optional<Entry> find_or_add(const Symbol& symbol);
+  void prefetch_symbol(const Symbol& symbol) const noexcept;
   // For a feed gap.
   void invalidate_definitions() noexcept { ++generation_; }
   [[nodiscard]] std::uint32_t get_max_instruments() const noexcept { return max_instruments_; }
