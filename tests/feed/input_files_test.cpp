@@ -54,6 +54,18 @@ TEST(InputFiles, RejectTruncatedOrDamagedGzip) {
               throws_error("gzip: incorrect data check"));
 }
 
+TEST(InputFiles, ReadEveryLaterMemberOrFrameOrFail) {
+  for (const auto compress : {compress_gzip, compress_zstd}) {
+    const std::string first = compress("time_ns,symbol,price,size\n1,A,182,1\n");
+    const std::string second = compress("2,A,183,10\n");
+    EXPECT_EQ(compute_state(decode_bytes(first + compress("") + second).updates).at("A").volume, 11U);
+    for (const std::string& damaged : {flip_bit(second, 0), flip_bit(second, 8), second.substr(0, 1),
+                                       std::string(second.size(), '\0'), std::string("2,A,183,10\n")}) {
+      EXPECT_THAT([&] { decode_bytes(first + damaged); }, throws_error("input: uncompressed byte"));
+    }
+  }
+}
+
 TEST(InputFiles, AreMergedByTimeAndSymbol) {
   const TemporaryDirectory directory;
   const std::string trades = directory.write_file("a.csv", "time_ns,symbol,price,size\n20,B,1,5\n40,A,2,6\n");

@@ -3,11 +3,13 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
-#include <zlib.h>
 #include <zstd.h>
+#define ZLIB_CONST
+#include <zlib.h>
 
 #include <algorithm>
 #include <bit>
+#include <cerrno>
 #include <filesystem>
 #include <new>
 #include <stdexcept>
@@ -21,8 +23,13 @@ static_assert(std::endian::native == std::endian::little, "the feed formats are 
 
 constexpr std::size_t kChunkSize = 1U << 16U;
 
-gzFile open_source(const std::string& path) {
-  return path == "-" ? gzdopen(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "rb") : gzopen(path.c_str(), "rbe");
+int open_source(const std::string& path) {
+  return path == "-" ? fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0) : open(path.c_str(), O_RDONLY | O_CLOEXEC);
+}
+
+void destroy_gzip(z_stream* stream) {
+  inflateEnd(stream);
+  std::default_delete<z_stream>()(stream);
 }
 
 // pzstd starts a file with a skippable frame.
@@ -43,15 +50,24 @@ void InputFile::throw_error(std::string_view message) const {
 }
 
 ByteStream::ByteStream(InputFile file)
-    : file_(std::move(file)), source_(open_source(file_.path), gzclose), decompressor_(nullptr, ZSTD_freeDCtx) {
-  if (!source_) throw std::system_error(errno, std::generic_category(), file_.name);
+    : file_(std::move(file)),
+      source_(open_source(file_.path)),
+      zstd_(nullptr, ZSTD_freeDCtx),
+      gzip_(nullptr, destroy_gzip) {
+  if (!source_.is_open()) throw std::system_error(errno, std::generic_category(), file_.name);
   if (is_zstd(peek_available(4))) {
-    decompressor_.reset(ZSTD_createDCtx());
-    if (!decompressor_) throw std::bad_alloc();
+    zstd_.reset(ZSTD_createDCtx());
+    if (!zstd_) throw std::bad_alloc();
+  } else if (starts_with("\x1F\x8B")) {
+    gzip_.reset(new z_stream{});
+    if (inflateInit2(gzip_.get(), 16 + MAX_WBITS) != Z_OK) throw std::bad_alloc();  // 16 selects the gzip header.
+  } else if (file_.can_reopen()) {
+    seekable_size_ = std::filesystem::file_size(file_.path);
+  }
+  if (is_compressed()) {
     compressed_buffer_.swap(buffer_);
     compressed_ = std::exchange(available_, {});
-  } else if (file_.can_reopen() && gzdirect(source_.get()) != 0) {
-    seekable_size_ = std::filesystem::file_size(file_.path);
+    is_source_finished_ = false;
   }
   if (is_at_end()) file_.throw_error("the file is empty");
 }
@@ -63,7 +79,7 @@ void ByteStream::fill_buffer(std::size_t size) {
   buffer_.resize(std::max(buffer_.size(), size + kChunkSize));
   while (filled_size < size && !is_source_finished_) {
     const auto space = std::span(buffer_).subspan(filled_size, std::max(size - filled_size, kChunkSize));
-    const std::size_t count = decompressor_ ? decompress_source(space) : read_source(space);
+    const std::size_t count = is_compressed() ? decompress_source(space) : read_source(space);
     filled_size += count;
     is_source_finished_ = count == 0;
   }
@@ -71,28 +87,46 @@ void ByteStream::fill_buffer(std::size_t size) {
 }
 
 std::size_t ByteStream::read_source(std::span<std::byte> bytes) {
-  const int count = gzread(source_.get(), bytes.data(), static_cast<unsigned>(bytes.size()));
-  if (count > 0) return static_cast<std::size_t>(count);
-  int status = Z_OK;
-  const std::string_view message = gzerror(source_.get(), &status);  // The path, ": " and the reason.
-  if (status == Z_OK) return 0;
-  if (status == Z_BUF_ERROR) throw_error("the gzip stream is truncated");
-  throw_error(fmt::format("{}{}", status == Z_ERRNO ? "cannot read" : "gzip",
-                          message.substr(std::min(message.rfind(": "), message.size()))));
+  const ssize_t count = read(source_.get(), bytes.data(), bytes.size());
+  if (count < 0) throw_error("cannot read: " + std::generic_category().message(errno));
+  return static_cast<std::size_t>(count);
 }
 
+// Whatever follows a frame must be another frame. zlib's gzread would take a damaged header for the end of the file.
 std::size_t ByteStream::decompress_source(std::span<std::byte> bytes) {
-  ZSTD_outBuffer output{bytes.data(), bytes.size(), 0};
-  while (output.pos == 0) {
+  std::size_t count = 0;
+  while (count == 0) {
     if (compressed_.empty()) compressed_ = std::span(compressed_buffer_).first(read_source(compressed_buffer_));
-    if (compressed_.empty() && !is_inside_frame_) break;
-    ZSTD_inBuffer input{compressed_.data(), compressed_.size(), 0};
-    const std::size_t result = ZSTD_decompressStream(decompressor_.get(), &output, &input);
-    if (ZSTD_isError(result) != 0) throw_error(fmt::format("zstd: {}", ZSTD_getErrorName(result)));
-    is_inside_frame_ = result != 0;
-    if (is_inside_frame_ && input.pos + output.pos == 0) throw_error("the zstd frame is truncated");
-    compressed_ = compressed_.subspan(input.pos);
+    const bool is_input_finished = compressed_.empty();
+    if (is_input_finished && !is_inside_frame_) break;
+    count = gzip_ ? decompress_gzip(bytes) : decompress_zstd(bytes);
+    if (is_input_finished && count == 0 && is_inside_frame_)
+      throw_error(gzip_ ? "the gzip stream is truncated" : "the zstd frame is truncated");
   }
+  return count;
+}
+
+std::size_t ByteStream::decompress_gzip(std::span<std::byte> bytes) {
+  if (!is_inside_frame_) inflateReset(gzip_.get());
+  gzip_->next_in = reinterpret_cast<const Bytef*>(compressed_.data());
+  gzip_->avail_in = static_cast<uInt>(compressed_.size());
+  gzip_->next_out = reinterpret_cast<Bytef*>(bytes.data());
+  gzip_->avail_out = static_cast<uInt>(bytes.size());
+  const int result = inflate(gzip_.get(), Z_NO_FLUSH);
+  if (result < Z_OK && result != Z_BUF_ERROR)
+    throw_error(fmt::format("gzip: {}", gzip_->msg != nullptr ? gzip_->msg : zError(result)));
+  is_inside_frame_ = result != Z_STREAM_END;
+  compressed_ = compressed_.last(gzip_->avail_in);
+  return bytes.size() - gzip_->avail_out;
+}
+
+std::size_t ByteStream::decompress_zstd(std::span<std::byte> bytes) {
+  ZSTD_outBuffer output{bytes.data(), bytes.size(), 0};
+  ZSTD_inBuffer input{compressed_.data(), compressed_.size(), 0};
+  const std::size_t result = ZSTD_decompressStream(zstd_.get(), &output, &input);
+  if (ZSTD_isError(result) != 0) throw_error(fmt::format("zstd: {}", ZSTD_getErrorName(result)));
+  is_inside_frame_ = result != 0;
+  compressed_ = compressed_.subspan(input.pos);
   return output.pos;
 }
 
@@ -110,15 +144,14 @@ bool ByteStream::skip_zeros_to_end() {
 }
 
 void ByteStream::seek_to(std::uint64_t offset) {
-  if (gzseek(source_.get(), static_cast<z_off_t>(offset), SEEK_SET) < 0) throw_error("cannot seek");
+  if (lseek(source_.get(), static_cast<off_t>(offset), SEEK_SET) < 0) throw_error("cannot seek");
   available_ = {};
   offset_ = offset;
   is_source_finished_ = false;
 }
 
 void ByteStream::throw_error(std::string_view message) const {
-  const bool is_compressed = decompressor_ || gzdirect(source_.get()) == 0;
-  file_.throw_error(fmt::format("{}byte {}: {}", is_compressed ? "uncompressed " : "", offset_, message));
+  file_.throw_error(fmt::format("{}byte {}: {}", is_compressed() ? "uncompressed " : "", offset_, message));
 }
 
 }  // namespace furlong

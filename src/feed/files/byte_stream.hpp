@@ -11,8 +11,9 @@
 #include <vector>
 
 #include "core/unaligned.hpp"
+#include "os/mapping.hpp"
 
-struct gzFile_s;  // NOLINT(readability-identifier-naming): zlib fixes the name.
+struct z_stream_s;  // NOLINT(readability-identifier-naming): zlib fixes the name.
 struct ZSTD_DCtx_s;
 
 namespace furlong {
@@ -77,19 +78,24 @@ class ByteStream {
   // Each returns the number of bytes that it stored: 0 only at the end.
   [[nodiscard]] std::size_t read_source(std::span<std::byte> bytes);
   [[nodiscard]] std::size_t decompress_source(std::span<std::byte> bytes);
+  // Each consumes some of compressed_, and returns the number of bytes that it stored, which may be 0.
+  [[nodiscard]] std::size_t decompress_gzip(std::span<std::byte> bytes);
+  [[nodiscard]] std::size_t decompress_zstd(std::span<std::byte> bytes);
+  [[nodiscard]] bool is_compressed() const noexcept { return gzip_ || zstd_; }
 
   InputFile file_;
-  std::unique_ptr<gzFile_s, int (*)(gzFile_s*)> source_;  // zlib passes anything but gzip through unchanged.
+  FileDescriptor source_;
   std::optional<std::uint64_t> seekable_size_;
   std::vector<std::byte> buffer_;
   std::span<const std::byte> available_;
   std::uint64_t offset_ = 0;
   bool is_source_finished_ = false;
 
-  std::unique_ptr<ZSTD_DCtx_s, std::size_t (*)(ZSTD_DCtx_s*)> decompressor_;
+  std::unique_ptr<ZSTD_DCtx_s, std::size_t (*)(ZSTD_DCtx_s*)> zstd_;
+  std::unique_ptr<z_stream_s, void (*)(z_stream_s*)> gzip_;
   std::vector<std::byte> compressed_buffer_;
   std::span<const std::byte> compressed_;
-  bool is_inside_frame_ = false;
+  bool is_inside_frame_ = false;  // Or inside a gzip member.
 };
 
 }  // namespace furlong
