@@ -71,6 +71,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [The generator and open-loop pacing](feed-generator.md)
 - [Feed files and recordings](feed-files-and-recordings.md)
 - [Version 2 of feed files and recordings](file-format-2.md)
+- [Continuing a recording, and merging DBN files](continuing-recordings.md)
 - [Backtests](backtests.md)
 
 ## Building and operating

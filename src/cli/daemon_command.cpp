@@ -5,18 +5,13 @@
 
 #include "cli/host_selection.hpp"
 #include "cli/stop_signal.hpp"
-#include "cli/supervisor.hpp"
 #include "node/logging.hpp"
 
 namespace furlong {
 namespace {
 
-// systemd's restart timer has an accuracy of 250 ms, which is half of the time that a host's readers may be stale.
 void supervise_daemon(const std::string& command, const HostArguments& arguments,
                       const std::vector<std::string>& handler_command) {
-  configure_logging("supervisor");
-  const ServiceNotifier notifier;  // Before the Supervisor replaces the environment variables.
-  Supervisor supervisor(kSecondNs, Supervisor::StopMode::kForwardSignal);
   ServiceDefinition service{command, {command}};
   if (!arguments.host_name.empty()) service.arguments.push_back("--host=" + arguments.host_name);
   service.arguments.insert(service.arguments.end(), {"--", arguments.config_path});
@@ -25,6 +20,16 @@ void supervise_daemon(const std::string& command, const HostArguments& arguments
     service.program = handler_command.front();
     service.arguments.assign(handler_command.begin() + 1, handler_command.end());
   }
+  supervise_service(std::move(service));
+}
+
+}  // namespace
+
+// systemd's restart timer has an accuracy of 250 ms, which is half of the time that a host's readers may be stale.
+void supervise_service(ServiceDefinition service) {
+  configure_logging("supervisor");
+  const ServiceNotifier notifier;  // Before the Supervisor replaces the environment variables.
+  Supervisor supervisor(kSecondNs, Supervisor::StopMode::kForwardSignal);
   supervisor.start_service(std::move(service));
   bool is_ready = false;
   constexpr std::int64_t kExtensionIntervalNs = 30 * kSecondNs;
@@ -40,8 +45,6 @@ void supervise_daemon(const std::string& command, const HostArguments& arguments
   }
   notifier.send_state("STOPPING=1");
 }
-
-}  // namespace
 
 void add_daemon_command(CLI::App& app, const std::string& name, const std::string& description,
                         const DaemonFunction& run_daemon) {

@@ -5,9 +5,13 @@
 #include <functional>
 #include <string>
 
+#include "cli/supervisor.hpp"
 #include "config/config.hpp"
 
 namespace furlong {
+
+// Implements --supervise: runs `service` as a child process until a stop signal arrives.
+void supervise_service(ServiceDefinition service);
 
 // Runs until is_stop_requested is set. host_name is empty without --host.
 using DaemonFunction =

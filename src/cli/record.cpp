@@ -7,21 +7,26 @@
 #include <vector>
 
 #include "cli/commands.hpp"
+#include "cli/daemon_command.hpp"
 #include "cli/duration_option.hpp"
 #include "cli/host_selection.hpp"
 #include "cli/stop_signal.hpp"
 #include "feed/files/recorder.hpp"
+#include "os/service_notification.hpp"
 
 namespace furlong {
 namespace {
 
 constexpr std::int64_t kCatchUpTimeoutNs = 200 * kMillisecondNs;
+constexpr std::int64_t kWatchdogIntervalNs = 100 * kMillisecondNs;
+constexpr std::int64_t kSupervisedRotateIntervalNs = 3600 * kSecondNs;
 
 struct RecordOptions {
   SegmentSelection segment;
   RecordingOptions recording;
   std::vector<std::string> symbols;
   std::int64_t duration_ns = 0;
+  bool is_supervised = false;
 };
 
 void record_until_stopped(Subscriber& subscriber, Recorder& recorder, const RecordOptions& options,
@@ -53,9 +58,18 @@ void run_record(RecordOptions& options) {
                          .name = "furlong record",
                          .replay_until_lapped = true,
                          .wait_strategy = WaitStrategy::kSleep});
+  const ServiceNotifier notifier;
+  options.recording.report_liveness = [&notifier, next_report_ns = std::int64_t{0}]() mutable {
+    if (get_time_ns() < next_report_ns) return;
+    notifier.send_state("WATCHDOG=1");
+    next_report_ns = get_time_ns() + kWatchdogIntervalNs;
+  };
   Recorder recorder(subscriber, options.recording);
+  notifier.send_state("READY=1");
   try {
     record_until_stopped(subscriber, recorder, options, is_stop_requested);
+    recorder.flush();
+    notifier.send_state("STOPPING=1");
     recorder.finish();
   } catch (const std::system_error& error) {
     throw std::runtime_error(fmt::format("{}; what was written until then can be replayed", error.what()));
@@ -67,13 +81,28 @@ void run_record(RecordOptions& options) {
     throw std::runtime_error("the recording is empty: " + subscriber.describe_staleness());
 }
 
+void supervise_recorder(RecordOptions& options) {
+  resolve_segment_selection(options.segment);  // Once, so that every restart records the same stream.
+  const RecordingOptions& recording = options.recording;
+  const bool is_rotated = recording.rotate_size_bytes != 0 || recording.rotate_interval_ns != 0;
+  ServiceDefinition service{
+      "record",
+      {"record", "--stream=" + options.segment.stream, "--directory=" + options.segment.directory,
+       fmt::format("--rotate-size={}", recording.rotate_size_bytes),
+       fmt::format("--rotate-interval={}ns", is_rotated ? recording.rotate_interval_ns : kSupervisedRotateIntervalNs),
+       "--", recording.path}};
+  service.arguments.insert(service.arguments.end(), options.symbols.begin(), options.symbols.end());
+  supervise_service(std::move(service));
+}
+
 }  // namespace
 
 void add_record_command(CLI::App& app) {
   const auto options = std::make_shared<RecordOptions>();
   CLI::App& command =
       *app.add_subcommand("record", "Write what a reader on this host sees to a file that replays as a feed");
-  command.add_option("output", options->recording.path, "The recording to create")->required();
+  command.add_option("output", options->recording.path, "The recording to create, or to continue if it has parts")
+      ->required();
   command.add_option("symbols", options->symbols, "Default: every instrument");
   add_segment_options(command, options->segment);
   add_duration_option(command, "--duration", options->duration_ns, "Exit after this time");
@@ -84,7 +113,11 @@ void add_record_command(CLI::App& app) {
       ->transform(CLI::AsSizeValue(true));
   add_duration_option(command, "--rotate-interval", options->recording.rotate_interval_ns,
                       "The same, each for this time");
-  command.callback([options] { run_record(*options); });
+  command
+      .add_flag("--supervise", options->is_supervised,
+                "Run it as a child process, and restart that at once if it exits or freezes. Default parts: hourly")
+      ->excludes("--overwrite", "--duration");
+  command.callback([options] { options->is_supervised ? supervise_recorder(*options) : run_record(*options); });
 }
 
 }  // namespace furlong

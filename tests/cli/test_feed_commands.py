@@ -1,6 +1,8 @@
 """furlong convert, feed and record, with real publishers."""
 
 import csv
+import os
+import re
 import shutil
 import signal
 import struct
@@ -208,3 +210,22 @@ def test_rotated_recording_converts_whole_by_range_and_from_a_pipe(cluster):
     subprocess.run(command, input=parts[-1].read_bytes(), check=True)
     assert compute_file_state(cluster, output_path) == expected
     assert "OUTPUT is a recording" in cluster.run_command("convert", *parts, "--overwrite", expected_status=1).stderr
+
+
+def test_supervised_recorder_continues_after_a_crash_and_a_freeze(cluster):
+    start_sole_publisher(cluster, 'source = "generator"\ninstrument_count = 20\nrate = 20000')
+    path = cluster.directory / "day"
+    arguments = ["record", path, "SYM1", "--config", cluster.config_path, "--host", "alpha", "--supervise"]
+    supervisor = cluster.start_command(*arguments)
+    for part_number, fault in enumerate([signal.SIGKILL, signal.SIGSTOP, None], start=1):
+        part = path.with_suffix(f".{part_number:06}")
+        wait_until(lambda part=part: part.exists() and part.stat().st_size > 2000, f"{part} has updates")
+        if fault:
+            os.kill(int(re.findall(r"started record: process_id=(\d+)", supervisor.log_path.read_text())[-1]), fault)
+    assert "another recorder is writing" in cluster.run_command(*arguments, expected_status=1).stderr
+    supervisor.terminate()
+    assert supervisor.wait(TIMEOUT_SECONDS) == 0
+    expected = compute_file_state(cluster, max(cluster.directory.glob("day.*")))
+    assert list(expected) == ["SYM1"]
+    assert compute_file_state(cluster, f"{path}.*") == expected
+    assert (cluster.directory / "state.csv").read_text().count("feed_gap") >= 2

@@ -67,7 +67,7 @@ TEST(BinaryFile, RejectsEveryFlippedBitAndEveryTruncation) {
 TEST(BinaryFile, RejectsAMissingBlockAndJoinedFiles) {
   std::string bytes = encode_trace(generate_trace({.instrument_count = 3, .update_count = 9000}), write_binary_feed);
   EXPECT_THAT([&] { decode_bytes(bytes + bytes); }, throws_error("data follows the end block"));
-  EXPECT_THAT([&] { decode_bytes(bytes, 2); }, throws_error("instrument_id=2 must be below max_instruments=2"));
+  EXPECT_THAT([&] { decode_bytes(bytes, 2); }, throws_error("more instruments at one time than max_instruments=2"));
   const std::size_t offset = bytes.find(kBlockMagic, sizeof(BlockFileHeader) + 1);
   bytes.erase(offset, bytes.find(kBlockMagic, offset + 1) - offset);
   EXPECT_THAT([&] { decode_bytes(bytes); }, throws_error(fmt::format("byte {}: damaged", offset)));

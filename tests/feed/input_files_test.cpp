@@ -78,6 +78,8 @@ TEST(InputFiles, AreMergedByTimeAndSymbol) {
                   make_quote(1, 30, {3 * kPriceScale, 4 * kPriceScale}), make_trade(0, 40, {2 * kPriceScale, 6})));
   EXPECT_THAT(block.times_ns, ElementsAre(0, 0, 10, 10, 20, 30));
   EXPECT_THAT([&] { decode_paths({trades, directory.get_path("*.csv")}); }, throws_error("named twice"));
+  const std::string compressed_copy = directory.write_file("a.csv.gz", compress_gzip(read_file(trades)));
+  EXPECT_THAT([&] { decode_paths({trades, compressed_copy}); }, throws_error("it repeats the rows of"));
   const std::string binary = directory.write_file("feed", encode_trace(block, write_binary_feed));
   EXPECT_THAT([&] { decode_paths({trades, binary}); }, throws_error("cannot be combined"));
   EXPECT_THAT(

@@ -51,7 +51,8 @@ class RecordedStream {
                      .directory = directory_.get_path(),
                      .replay_until_lapped = true,
                      .clock = []() noexcept { return get_clock_ns(); }}),
-        recorder_(subscriber_, {.path = get_path(), .rotate_size_bytes = rotate_size_bytes}) {
+        recorder_(subscriber_,
+                  {.path = get_path(), .rotate_size_bytes = rotate_size_bytes, .read_wall_clock = read_wall_clock}) {
     start_session(seed);
   }
 
@@ -101,6 +102,9 @@ class RecordedStream {
     static std::int64_t time_ns = kSecondNs;
     return time_ns;
   }
+
+  // It is 100 ppm faster than the subscriber's clock.
+  static std::int64_t read_wall_clock() noexcept { return get_clock_ns() + get_clock_ns() / 10'000; }
 
   // Polls until the recorder has seen everything, and returns the file.
   std::string record_all() {

@@ -181,7 +181,7 @@ TEST(Recording, RotatesWithoutLosingAnUpdateAndEachPartStandsAlone) {
       describe_valid_fields(compute_state(decode_paths({rotated.get_path() + ".*"}, {.begin_time = middle}).updates)),
       expected);
   EXPECT_THAT([&] { RecordingOutput({.path = rotated.get_path(), .rotate_interval_ns = 1}, 0); },
-              throws_error("the file exists"));
+              throws_error("another recorder is writing"));
 }
 
 }  // namespace

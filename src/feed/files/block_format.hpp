@@ -17,7 +17,7 @@ struct BlockFileHeader {
   std::array<char, 8> magic{};
   std::uint32_t version = kBlockFormatVersion;
   std::uint32_t part_number = 0;   // From 1 in a rotated recording; otherwise 0.
-  std::int64_t start_time_ns = 0;  // Entry time 0 on the file's clock. Equal in all parts of a recording.
+  std::int64_t start_time_ns = 0;  // Entry time 0 on the file's clock. Equal in the parts of one recorder run.
   std::array<std::uint32_t, 9> reserved{};
   std::uint32_t checksum = 0;
 };

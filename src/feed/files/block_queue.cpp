@@ -1,5 +1,6 @@
 #include "feed/files/block_queue.hpp"
 
+#include <chrono>
 #include <utility>
 
 namespace furlong {
@@ -14,6 +15,12 @@ bool BlockQueue::push_block(TraceBlock& block) {
   lock.unlock();
   has_changed_.notify_all();
   return true;
+}
+
+bool BlockQueue::wait_for_space(std::int64_t timeout_ns) {
+  std::unique_lock lock(mutex_);
+  return has_changed_.wait_for(lock, std::chrono::nanoseconds(timeout_ns),
+                               [&] { return is_closed_ || blocks_.size() < max_block_count_; });
 }
 
 bool BlockQueue::pop_block(TraceBlock& block) {

@@ -18,6 +18,8 @@ class BlockQueue {
 
   // Waits for space, and leaves `block` with unspecified entries. Returns false if the queue is closed.
   [[nodiscard]] bool push_block(TraceBlock& block);
+  // Returns false if push_block would still wait after timeout_ns.
+  [[nodiscard]] bool wait_for_space(std::int64_t timeout_ns);
   // Waits for a block. Returns false if the queue is closed and empty.
   [[nodiscard]] bool pop_block(TraceBlock& block);
   // Where either operation would return false, it throws `error` if that is not null.

@@ -18,7 +18,7 @@ BlockFileTrace::BlockFileTrace(ByteStream stream, const FileOptions& options)
       report_warning_(options.report_warning),
       header_(read_unaligned<BlockFileHeader>(stream_.peek_bytes(sizeof(header_)), 0)),
       is_recording_(stream_.starts_with(kRecordingMagic)),
-      validator_(options.max_instruments, "max_instruments") {
+      validator_(kMaxFeedInstruments, "the format's limit") {
   if (header_.checksum != compute_header_checksum(header_)) stream_.throw_error("damaged: wrong header checksum");
   stream_.read_bytes(sizeof(header_));
   if (!is_recording_) return;
@@ -56,30 +56,55 @@ std::optional<BlockHeader> BlockFileTrace::find_block_header(std::uint64_t begin
   return std::nullopt;
 }
 
-void BlockFileTrace::skip_toward(std::int64_t time_ns) {
-  const std::optional<std::uint64_t> file_size = stream_.get_seekable_size();
-  if (!file_size) return;
-  std::uint64_t keyframe_offset = sizeof(header_);
-  for (std::uint64_t low = sizeof(header_), high = *file_size; low < high;) {
+// Leaves the stream at the last block whose first entry time is below end_time_ns, or else at the first block.
+std::optional<BlockHeader> BlockFileTrace::find_last_block(std::int64_t end_time_ns) {
+  std::optional<BlockHeader> last_header;
+  std::uint64_t last_offset = sizeof(header_);
+  for (std::uint64_t low = sizeof(header_), high = stream_.get_seekable_size().value_or(0); low < high;) {
     const std::uint64_t middle = low + (high - low) / 2;
     const std::optional<BlockHeader> header = find_block_header(middle, high);
-    if (header && header->time_ns < first_time_ns_ + time_ns) {
-      keyframe_offset = header->keyframe_offset;
-      low = stream_.get_offset() + sizeof(BlockHeader) + header->payload_size;
+    if (header && header->time_ns < end_time_ns) {
+      last_header = header;
+      last_offset = stream_.get_offset();
+      low = last_offset + sizeof(BlockHeader) + header->payload_size;
     } else {
       high = middle;
     }
   }
-  stream_.seek_to(keyframe_offset);
+  stream_.seek_to(last_offset);
+  return last_header;
+}
+
+void BlockFileTrace::skip_toward(std::int64_t time_ns) {
+  if (!stream_.get_seekable_size()) return;
+  if (const auto header = find_last_block(first_time_ns_ + time_ns)) stream_.seek_to(header->keyframe_offset);
+}
+
+// A block's times do not depend on earlier blocks.
+std::int64_t BlockFileTrace::find_end_time_ns() {
+  const BlockHeader header = find_last_block(kMaxScheduledTimeNs).value_or(BlockHeader{});
+  const auto payload = header.entry_count != 0 ? peek_payload(header) : std::nullopt;
+  TraceBlock block(header.entry_count);
+  decoder_.clear_history();
+  const bool is_complete = payload && decoder_.decode_block(*payload, header.time_ns, block.get_buffer());
+  return add_times(header_.start_time_ns,
+                   std::max<std::int64_t>(0, is_complete ? block.times_ns.back() : header.time_ns));
+}
+
+// Empty if the payload is incomplete or has a wrong checksum.
+std::optional<std::span<const std::byte>> BlockFileTrace::peek_payload(const BlockHeader& header) {
+  const auto payload = stream_.peek_available(sizeof(header) + header.payload_size).subspan(sizeof(header));
+  const bool is_valid =
+      payload.size() == header.payload_size && header.payload_checksum == compute_file_checksum(payload);
+  return is_valid ? std::optional(payload) : std::nullopt;
 }
 
 bool BlockFileTrace::decode_next() {
   if (is_finished_) return false;
   const std::optional<BlockHeader> header = peek_block_header();
+  const auto payload = header ? peek_payload(*header) : std::nullopt;
   const std::size_t size = sizeof(BlockHeader) + (header ? header->payload_size : 0);
-  const auto bytes = stream_.peek_available(size);
-  if (!header || bytes.size() != size ||
-      header->payload_checksum != compute_file_checksum(bytes.subspan(sizeof(BlockHeader)))) {
+  if (!header || !payload) {
     finish_at_invalid_block(size);
     return false;
   }
@@ -87,7 +112,7 @@ bool BlockFileTrace::decode_next() {
   needs_keyframe_ &= header->type == BlockType::kKeyframe;
   if (header->type == BlockType::kEntries || needs_keyframe_) {
     if (has_new_type) decoder_.clear_history();
-    decode_entries(*header, bytes.subspan(sizeof(BlockHeader)));
+    decode_entries(*header, *payload);
   }
   stream_.read_bytes(size);
   is_finished_ = header->type == BlockType::kEnd;

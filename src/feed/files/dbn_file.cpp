@@ -4,11 +4,16 @@
 
 #include <cstring>
 #include <limits>
+#include <map>
 #include <optional>
+#include <queue>
+#include <tuple>
 #include <unordered_map>
 #include <utility>
 
-#include "feed/files/dbn_metadata.hpp"
+#include "feed/files/dbn_reader.hpp"
+#include "feed/files/dbn_symbol_router.hpp"
+#include "feed/files/dbn_trade_filter.hpp"
 #include "feed/files/symbol_index.hpp"
 #include "furlong/clock.hpp"
 
@@ -19,38 +24,12 @@ using Bytes = std::span<const std::byte>;
 
 constexpr std::int64_t kDayNs = 86'400 * kSecondNs;
 
-enum class RecordType : std::uint8_t {
-  kTrade = 0x00,
-  kMbp1 = 0x01,  // Also TBBO.
-  kMbp10 = 0x0A,
-  kStatus = 0x12,
-  kDefinition = 0x13,
-  kImbalance = 0x14,
-  kError = 0x15,
-  kSymbolMapping = 0x16,
-  kConsolidatedMbp1 = 0xB1,
-  kConsolidatedBboSecond = 0xC0,
-  kConsolidatedBboMinute = 0xC1,
-  kConsolidatedTbbo = 0xC2,
-  kBboSecond = 0xC3,
-  kBboMinute = 0xC4,
-};
-
-struct RecordHeader {
-  std::uint8_t word_count;
-  RecordType type;
-  std::uint16_t publisher_id;
-  std::uint32_t instrument_id;
-  std::int64_t event_time_ns;  // Negative if undefined.
-};
-static_assert(sizeof(RecordHeader) == 16);
-
 // A trade record, and the start of each book record.
 struct TickRecord {
   static constexpr std::uint8_t kLastFlag = 0x80;
   static constexpr std::uint8_t kBadBookFlag = 0x04;
 
-  RecordHeader header;
+  DbnRecordHeader header;
   Price price;
   std::uint32_t size;
   char action;
@@ -65,7 +44,7 @@ constexpr std::size_t kLevelSize = 32;
 constexpr std::size_t kBookRecordSize = sizeof(TickRecord) + kLevelSize;
 
 struct StatusRecord {
-  RecordHeader header;
+  DbnRecordHeader header;
   std::int64_t receive_time_ns;
   std::uint16_t action;
   std::array<std::uint16_t, 2> unused;
@@ -74,7 +53,7 @@ struct StatusRecord {
 static_assert(sizeof(StatusRecord) == 32);
 
 struct ImbalanceRecord {
-  RecordHeader header;
+  DbnRecordHeader header;
   std::int64_t receive_time_ns;
   Price reference_price;
   std::int64_t auction_time_ns;
@@ -142,12 +121,15 @@ Quote load_level(Bytes record, std::size_t level_index) {
 
 class DbnTrace final : public BufferedTrace {
  public:
-  DbnTrace(ByteStream stream, const FileOptions& options, std::shared_ptr<DbnSymbolRouter> router)
-      : stream_(std::move(stream)),
-        metadata_(read_dbn_metadata(stream_)),
-        router_(std::move(router)),
+  DbnTrace(std::vector<DbnInput> inputs, const FileOptions& options)
+      : inputs_(std::move(inputs)),
+        sources_(inputs_.size()),
         symbols_(options.max_instruments),
-        user_kind_count_(options.user_kind_count) {}
+        user_kind_count_(options.user_kind_count),
+        report_warning_(options.report_warning) {
+    for (std::size_t index = 0; index < inputs_.size(); ++index)
+      order_.emplace(inputs_[index].stream ? 0 : scan_file(inputs_[index].file), index);
+  }
 
  private:
   using Content = DbnContract::Content;
@@ -168,62 +150,118 @@ class DbnTrace final : public BufferedTrace {
     std::int64_t day = 0;
   };
 
-  bool decode_next() override {
-    if (stream_.is_at_end()) {
-      if (!bindings_.empty() || !skipped_type_) return false;
-      stream_.throw_error(
+  // An open file.
+  struct Source {
+    DbnReader reader;
+    std::uint32_t section_index = 0;  // The two maps belong to it.
+    std::unordered_map<std::uint32_t, RecordSymbol> record_symbols;
+    std::unordered_map<std::uint64_t, Binding> bindings;
+    std::optional<std::uint8_t> skipped_type;
+    bool has_usable_record = false;
+  };
+  using NextRecord = std::pair<std::int64_t, std::size_t>;                     // Its time and its input's index.
+  using DefinitionKey = std::tuple<std::int64_t, std::uint32_t, std::string>;  // Day, instrument id and dataset.
+
+  // Returns the file's first time. The definitions that open it also name other files' earlier records of their day,
+  // so such a file has its turn at the start of that day.
+  static std::int64_t scan_file(const InputFile& file) {
+    DbnReader reader{ByteStream(file)};
+    while (reader.get_time_ns() == 0 && reader.read_record()) {
+    }
+    const bool is_definition = reader.get_header().type == DbnRecordType::kDefinition;
+    return is_definition ? reader.get_time_ns() / kDayNs * kDayNs - 1 : reader.get_time_ns();
+  }
+
+  void open_source() {
+    DbnInput& input = inputs_[source_index_];
+    if (!input.stream) {
+      DbnReader reader{ByteStream(input.file)};
+      while (reader.read_record() && reader.get_header().type == DbnRecordType::kDefinition)
+        definitions_.try_emplace(get_definition_key(reader), reader.parse_symbol());
+    }
+    sources_[source_index_] =
+        std::make_unique<Source>(Source{DbnReader(input.stream ? std::move(*input.stream) : ByteStream(input.file))});
+  }
+
+  static DefinitionKey get_definition_key(const DbnReader& reader) {
+    return {reader.get_time_ns() / kDayNs, reader.get_header().instrument_id, reader.get_metadata().dataset};
+  }
+
+  // The current record is consumed only here, so that its updates precede an error in the next one.
+  void advance_source() {
+    if (source_->reader.read_record()) return order_.emplace(source_->reader.get_time_ns(), source_index_);
+    if (!source_->has_usable_record && source_->skipped_type) {
+      throw_error(
           fmt::format("the file has no quote, trade, status or definition record (it has rtype {:#04x}); use the "
                       "schema mbp-1, tbbo, trades, status or definition",
-                      *skipped_type_));
+                      *source_->skipped_type));
     }
-    header_ = read_unaligned<RecordHeader>(stream_.peek_bytes(sizeof(RecordHeader)), 0);
-    require_size(sizeof(RecordHeader));
-    const Bytes record = stream_.peek_bytes(get_record_size());
-    decode_record(record);
-    stream_.read_bytes(record.size());
+    sources_[source_index_].reset();
+    source_ = nullptr;
+  }
+
+  bool decode_next() override {
+    if (source_ != nullptr) advance_source();
+    if (order_.empty()) return false;
+    std::tie(receive_time_ns_, source_index_) = order_.top();
+    order_.pop();
+    const bool has_record = sources_[source_index_] != nullptr;
+    if (!has_record) {
+      definitions_.erase(definitions_.begin(), definitions_.lower_bound({receive_time_ns_ / kDayNs - 1, 0, ""}));
+      open_source();
+    }
+    source_ = sources_[source_index_].get();
+    if (has_record) decode_record();
     return true;
   }
 
-  void decode_record(Bytes record) {
-    using enum RecordType;
+  void decode_record() {
+    const DbnReader& reader = source_->reader;
+    if (std::exchange(source_->section_index, reader.get_section_index()) != reader.get_section_index()) {
+      source_->record_symbols.clear();
+      source_->bindings.clear();
+    }
+    header_ = reader.get_header();
+    if (header_.event_time_ns < 0) header_.event_time_ns = receive_time_ns_;
+    using enum DbnRecordType;
     switch (header_.type) {
       case kTrade:
-        return decode_tick(record, false, true);
+        return decode_tick(false, true);
       case kMbp1:
       case kMbp10:
       case kConsolidatedMbp1:
       case kConsolidatedTbbo:
-        return decode_tick(record, true, true);
+        return decode_tick(true, true);
       case kConsolidatedBboSecond:
       case kConsolidatedBboMinute:
       case kBboSecond:
       case kBboMinute:
-        return decode_tick(record, true, false);
+        return decode_tick(true, false);
       case kStatus:
-        return decode_status(record);
+        return decode_status();
       case kDefinition:
-        require_size(sizeof(RecordHeader) + sizeof(std::int64_t));
-        set_times(read_unaligned<std::int64_t>(record, sizeof(RecordHeader)));
-        name_instrument(record, metadata_.version == 3 ? 238 : 200);
+        name_instrument();
+        definitions_[get_definition_key(reader)] = reader.parse_symbol();
         resolve_id(Content::kOther);
         return;
       case kImbalance:
-        if (user_kind_count_ > kImbalanceKindIndex) return decode_imbalance(record);
+        if (user_kind_count_ > kImbalanceKindIndex) return decode_imbalance();
         break;
       case kError:
-        return decode_error(record);
+        return decode_error();
       case kSymbolMapping:
-        return name_instrument(record, metadata_.version == 1 ? 38 : 89);
+        return name_instrument();
     }
-    skipped_type_ = static_cast<std::uint8_t>(header_.type);
+    source_->skipped_type = static_cast<std::uint8_t>(header_.type);
   }
 
   // A record's book precedes its trade. A book that the source marks as unreliable becomes an empty quote.
-  void decode_tick(Bytes record, bool has_book, bool may_trade) {
-    require_size(has_book ? kBookRecordSize : sizeof(TickRecord));
+  void decode_tick(bool has_book, bool may_trade) {
+    const Bytes record = source_->reader.get_record(has_book ? kBookRecordSize : sizeof(TickRecord));
     const auto tick = read_unaligned<TickRecord>(record, 0);
-    set_times(tick.receive_time_ns);
-    const bool is_trade = may_trade && tick.action == 'T' && tick.price != kNoPrice;
+    const bool has_trade = may_trade && tick.action == 'T' && tick.price != kNoPrice;
+    const auto [is_new_trade, is_new_book] =
+        has_trade ? filter_trade(tick, has_book) : DbnTradeFilter::Result{false, true};
     const std::uint8_t last_flags =
         (tick.flags & TickRecord::kLastFlag) != 0 || !has_book || !may_trade ? kEndOfEventFlag : 0;
     const Quote quote = has_book ? load_level(record, 0) : kEmptyQuote;
@@ -233,12 +271,12 @@ class DbnTrace final : public BufferedTrace {
     if (has_prices ||
         (has_book && !get_binding().contract->has_foreign_book(header_.publisher_id, is_consolidated()))) {
       const bool is_bad_book = (tick.flags & TickRecord::kBadBookFlag) != 0;
-      if (header_.type == RecordType::kMbp10 && user_kind_count_ != 0) decode_levels(record, id, is_bad_book);
+      if (header_.type == DbnRecordType::kMbp10 && user_kind_count_ != 0) decode_levels(id, is_bad_book);
       Update update = make_quote(id, header_.event_time_ns, is_bad_book ? kEmptyQuote : quote);
-      update.flags = is_trade ? 0 : last_flags;
-      emit_update(receive_time_ns_, update);
+      update.flags = is_new_trade ? 0 : last_flags;
+      if (is_new_book) emit_update(receive_time_ns_, update);
     }
-    if (is_trade) {
+    if (is_new_trade) {
       Update update = make_trade(id, header_.event_time_ns, {tick.price, convert_size(tick.size)},
                                  {0, convert_side(tick.side), header_.publisher_id});
       update.flags = last_flags;
@@ -246,9 +284,15 @@ class DbnTrace final : public BufferedTrace {
     }
   }
 
+  DbnTradeFilter::Result filter_trade(const TickRecord& tick, bool has_book) {
+    return trade_filter_.add_trade(
+        {receive_time_ns_, header_.event_time_ns, tick.price, tick.size, header_.instrument_id, header_.publisher_id},
+        {static_cast<std::uint32_t>(source_index_), source_->section_index, header_.type}, has_book);
+  }
+
   // Only the levels that differ from the instrument's previous record.
-  void decode_levels(Bytes record, std::uint32_t id, bool is_bad_book) {
-    require_size(sizeof(TickRecord) + kLevelCount * kLevelSize);
+  void decode_levels(std::uint32_t id, bool is_bad_book) {
+    const Bytes record = source_->reader.get_record(sizeof(TickRecord) + kLevelCount * kLevelSize);
     const auto [book, is_new] = books_.try_emplace(id);
     for (std::uint32_t index = 0; index < std::min(kLevelCount, user_kind_count_); ++index) {
       const Quote level = is_bad_book ? kEmptyQuote : load_level(record, index);
@@ -259,58 +303,45 @@ class DbnTrace final : public BufferedTrace {
     }
   }
 
-  void decode_imbalance(Bytes record) {
-    require_size(sizeof(ImbalanceRecord));
-    const auto imbalance = read_unaligned<ImbalanceRecord>(record, 0);
-    set_times(imbalance.receive_time_ns);
+  void decode_imbalance() {
+    const auto imbalance = load_record<ImbalanceRecord>();
     const std::uint32_t id = resolve_id(Content::kImbalance);
     const std::uint32_t size = convert_size(imbalance.imbalance_size);
-    if (!std::in_range<std::int32_t>(size))
-      stream_.throw_error(fmt::format("total_imbalance_qty={} must be below 2^31", size));
+    if (!std::in_range<std::int32_t>(size)) throw_error(fmt::format("total_imbalance_qty={} must be below 2^31", size));
     const ImbalanceValue value{imbalance.reference_price, imbalance.clearing_price, convert_size(imbalance.paired_size),
                                (imbalance.side == 'A' ? -1 : 1) * static_cast<std::int32_t>(size)};
     emit_update(receive_time_ns_, make_user_update(id, header_.event_time_ns, kImbalanceKindIndex, value));
   }
 
-  void decode_status(Bytes record) {
-    require_size(sizeof(StatusRecord));
-    const auto status_record = read_unaligned<StatusRecord>(record, 0);
-    set_times(status_record.receive_time_ns);
+  void decode_status() {
+    const auto status_record = load_record<StatusRecord>();
     const std::uint32_t id = resolve_id(Content::kStatus);
     if (const auto status = convert_status(status_record))
       emit_update(receive_time_ns_, make_status(id, header_.event_time_ns, *status));
   }
 
   // The gateway of a live session reports the records that it left out. Older ones have no code, only the text.
-  void decode_error(Bytes record) {
+  void decode_error() {
     constexpr std::size_t kCodeOffset = 318;
     constexpr std::uint8_t kSkippedRecordsAfterSlowReading = 7;
     constexpr std::uint8_t kReplayDataAgedOut = 8;
+    const Bytes record = source_->reader.get_record(sizeof(DbnRecordHeader));
     const auto code = record.size() > kCodeOffset ? read_unaligned<std::uint8_t>(record, kCodeOffset) : 0;
-    const std::string text = parse_dbn_symbol(record.subspan(sizeof(RecordHeader)));
+    const std::string text = parse_dbn_symbol(record.subspan(sizeof(DbnRecordHeader)));
     if (code != kSkippedRecordsAfterSlowReading && code != kReplayDataAgedOut &&
         strcasestr(text.c_str(), "skip") == nullptr)
       return;
-    set_times(-1);
     symbols_.invalidate_definitions();
     books_.clear();
     has_feed_gap_ = true;
     emit_update(receive_time_ns_, make_feed_gap(header_.event_time_ns));
   }
 
-  // Either time stands in for the other if that is undefined.
-  void set_times(std::int64_t receive_time_ns) {
-    if (receive_time_ns < 0) receive_time_ns = header_.event_time_ns;
-    if (receive_time_ns >= 0) receive_time_ns_ = receive_time_ns;
-    if (header_.event_time_ns < 0) header_.event_time_ns = receive_time_ns_;
-  }
-
-  void name_instrument(Bytes record, std::size_t symbol_offset) {
-    require_size(symbol_offset + metadata_.symbol_width);
-    std::string symbol = parse_dbn_symbol(record.subspan(symbol_offset, metadata_.symbol_width));
+  void name_instrument() {
+    std::string symbol = source_->reader.parse_symbol();
     if (symbol.empty()) return;
-    record_symbols_[header_.instrument_id] = {std::move(symbol),
-                                              std::max(receive_time_ns_, header_.event_time_ns) / kDayNs};
+    source_->record_symbols[header_.instrument_id] = {std::move(symbol),
+                                                      std::max(receive_time_ns_, header_.event_time_ns) / kDayNs};
     ++naming_count_;
   }
 
@@ -321,8 +352,7 @@ class DbnTrace final : public BufferedTrace {
     const Symbol& symbol = is_plain ? binding.plain_symbol : binding.suffixed_symbol;
     const auto entry = symbols_.find_or_add(symbol);
     if (!entry)
-      stream_.throw_error(
-          fmt::format("the file has more symbols than max_instruments={}", symbols_.get_max_instruments()));
+      throw_error(fmt::format("the file has more symbols than max_instruments={}", symbols_.get_max_instruments()));
     const std::uint32_t id = entry->instrument_id;
     if (!entry->needs_definition) return id;
     emit_update(receive_time_ns_, make_definition(id, header_.event_time_ns, symbol));
@@ -335,10 +365,12 @@ class DbnTrace final : public BufferedTrace {
 
   const Binding& get_binding() {
     const std::int64_t day = receive_time_ns_ / kDayNs;
-    Binding& binding = bindings_[std::uint64_t{header_.publisher_id} << 32U | header_.instrument_id];
+    Binding& binding = source_->bindings[std::uint64_t{header_.publisher_id} << 32U | header_.instrument_id];
     if (binding.day == day && binding.naming_count == naming_count_) return binding;
     const std::string name = find_name(day);
-    DbnContract& contract = router_->get_contract(name, header_.instrument_id);
+    DbnContract& contract = router_.get_contract(name, header_.instrument_id);
+    if (!Symbol::parse(name)) warn_of_numeric_symbol("a name of more than 24 bytes");
+    source_->has_usable_record = true;
     const auto make_symbol = [&](const std::string& suffix) {
       return Symbol::parse(name + suffix).value_or(Symbol::parse(contract.short_name + suffix).value_or(Symbol{}));
     };
@@ -346,50 +378,65 @@ class DbnTrace final : public BufferedTrace {
     return binding;
   }
 
-  // A record's symbol holds until the metadata maps the id anew.
-  std::string find_name(std::int64_t day) const {
-    const auto named = record_symbols_.find(header_.instrument_id);
-    const DbnSymbolInterval* const interval = metadata_.find_interval(header_.instrument_id, day);
-    if (named == record_symbols_.end())
-      return interval != nullptr ? interval->symbol : std::to_string(header_.instrument_id);
+  // A record's symbol holds until the metadata maps the id anew. Another file's definition holds only for its day,
+  // because many datasets assign their ids daily.
+  std::string find_name(std::int64_t day) {
+    const auto named = source_->record_symbols.find(header_.instrument_id);
+    const DbnSymbolInterval* const interval = source_->reader.get_metadata().find_interval(header_.instrument_id, day);
+    if (named == source_->record_symbols.end()) {
+      if (interval != nullptr) return interval->symbol;
+      const auto definition = definitions_.find(get_definition_key(source_->reader));
+      if (definition != definitions_.end() && !definition->second.empty()) return definition->second;
+      warn_of_numeric_symbol("no symbol mapping, and no definition of that UTC day in any input");
+      return std::to_string(header_.instrument_id);
+    }
     const bool is_mapped_anew =
         interval != nullptr && interval->begin_day > named->second.day && interval->begin_day <= day;
     return is_mapped_anew ? interval->symbol : named->second.symbol;
   }
 
   bool is_consolidated() const {
-    return (header_.type >= RecordType::kConsolidatedMbp1 && header_.type <= RecordType::kConsolidatedTbbo) ||
+    return (header_.type >= DbnRecordType::kConsolidatedMbp1 && header_.type <= DbnRecordType::kConsolidatedTbbo) ||
            is_consolidated_publisher(header_.publisher_id);
   }
 
-  void require_size(std::size_t size) const {
-    if (get_record_size() >= size) return;
-    stream_.throw_error(fmt::format("a record of rtype {:#04x} has {} bytes, but needs at least {}",
-                                    static_cast<int>(header_.type), get_record_size(), size));
+  void warn_of_numeric_symbol(std::string_view cause) {
+    if (std::exchange(has_numeric_symbol_, true)) return;
+    report_warning_(fmt::format("{}: instrument_id={} has {}; the symbol of such an instrument is its id",
+                                inputs_[source_index_].file.name, header_.instrument_id, cause));
   }
 
-  std::size_t get_record_size() const { return std::size_t{4} * header_.word_count; }
+  template <typename Record>
+  Record load_record() const {
+    return read_unaligned<Record>(source_->reader.get_record(sizeof(Record)), 0);
+  }
 
-  ByteStream stream_;
-  DbnMetadata metadata_;
-  std::shared_ptr<DbnSymbolRouter> router_;
+  [[noreturn]] void throw_error(std::string_view message) const { source_->reader.get_stream().throw_error(message); }
+
+  std::vector<DbnInput> inputs_;
+  std::vector<std::unique_ptr<Source>> sources_;  // Null unless the input is open.
+  std::priority_queue<NextRecord, std::vector<NextRecord>, std::greater<>> order_;
+  std::map<DefinitionKey, std::string> definitions_;
+  DbnSymbolRouter router_;
+  DbnTradeFilter trade_filter_;
   SymbolIndex symbols_;
   std::uint32_t user_kind_count_;
   std::unordered_map<std::uint32_t, std::array<Quote, kLevelCount>> books_;  // By dense id.
-  std::unordered_map<std::uint32_t, RecordSymbol> record_symbols_;
+  std::function<void(std::string_view)> report_warning_;
   std::uint64_t naming_count_ = 0;
   bool has_feed_gap_ = false;
-  std::unordered_map<std::uint64_t, Binding> bindings_;
-  std::optional<std::uint8_t> skipped_type_;
-  RecordHeader header_{};  // Of the current record.
+  bool has_numeric_symbol_ = false;
+  // Of the current record.
+  std::size_t source_index_ = 0;
+  Source* source_ = nullptr;
+  DbnRecordHeader header_{};
   std::int64_t receive_time_ns_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<Trace> open_dbn_trace(ByteStream stream, const FileOptions& options,
-                                      std::shared_ptr<DbnSymbolRouter> router) {
-  return std::make_unique<DbnTrace>(std::move(stream), options, std::move(router));
+std::unique_ptr<Trace> open_dbn_trace(std::vector<DbnInput> inputs, const FileOptions& options) {
+  return std::make_unique<DbnTrace>(std::move(inputs), options);
 }
 
 }  // namespace furlong

@@ -67,9 +67,10 @@ DbnMetadata read_dbn_metadata(ByteStream& stream) {
   if (metadata.version < 1 || metadata.version > 3) {
     stream.throw_error(fmt::format("DBN version {} is not supported; versions 1 to 3 are", metadata.version));
   }
-  const std::uint64_t end_offset = kPreludeSize + read_unaligned<std::uint32_t>(prelude, 4);
+  const std::uint64_t end_offset = stream.get_offset() + kPreludeSize + read_unaligned<std::uint32_t>(prelude, 4);
 
   const auto fixed = stream.read_bytes(kFixedSize);
+  metadata.dataset = parse_dbn_symbol(fixed.subspan(kPreludeSize, 16));
   const std::size_t symbology_offset = metadata.version == 1 ? 58 : 50;
   const auto input_symbology = read_unaligned<std::uint8_t>(fixed, symbology_offset);
   const auto output_symbology = read_unaligned<std::uint8_t>(fixed, symbology_offset + 1);

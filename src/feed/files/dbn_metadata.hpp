@@ -4,12 +4,15 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <string_view>
 #include <unordered_map>
 #include <vector>
 
 #include "feed/files/byte_stream.hpp"
 
 namespace furlong {
+
+inline constexpr std::string_view kDbnMagic = "DBN";
 
 // The symbol of an instrument id on the days [begin_day, end_day), counted from 1970-01-01.
 struct DbnSymbolInterval {
@@ -20,6 +23,7 @@ struct DbnSymbolInterval {
 
 struct DbnMetadata {
   std::uint8_t version = 0;
+  std::string dataset;  // An instrument id has a meaning only within it.
   std::size_t symbol_width = 0;
   std::unordered_map<std::uint32_t, std::vector<DbnSymbolInterval>> symbols;  // By the file's instrument id.
 

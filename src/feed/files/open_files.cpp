@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <stdexcept>
 #include <utility>
@@ -14,19 +15,21 @@
 #include "feed/files/dbn_file.hpp"
 #include "feed/files/fixed_record_file.hpp"
 #include "feed/files/input_sequence.hpp"
+#include "feed/files/recording_parts.hpp"
 #include "feed/files/recording_v1.hpp"
 #include "feed/files/trace_filters.hpp"
 
 namespace furlong {
 namespace {
 
+constexpr std::size_t kComparedSize = 1U << 16U;
+
 bool is_native_format(ByteStream& stream) {
   return stream.starts_with(kBinaryFeedMagic) || stream.starts_with(kRecordingMagic);
 }
 
-std::unique_ptr<Trace> open_stream(ByteStream stream, const FileOptions& options,
-                                   const std::shared_ptr<DbnSymbolRouter>& router) {
-  if (stream.starts_with(kDbnMagic)) return open_dbn_trace(std::move(stream), options, router);
+// For any format but DBN.
+std::unique_ptr<Trace> open_stream(ByteStream stream, const FileOptions& options) {
   if (!is_native_format(stream)) return open_csv_trace(std::move(stream), options);
   const auto version = read_unaligned<std::uint32_t>(stream.peek_bytes(12), 8);
   if (version == kBlockFormatVersion) return std::make_unique<BlockFileTrace>(std::move(stream), options);
@@ -45,28 +48,58 @@ void reject_duplicates(std::span<const InputFile> files) {
   }
 }
 
+// The file is opened again in its turn, unless it is a pipe or the only one.
+TraceInput make_input(const InputFile& file, std::unique_ptr<Trace> trace, bool stays_open,
+                      const FileOptions& options) {
+  const std::int64_t start_time_ns = trace->get_start_time_ns();
+  if (!stays_open) return {file, start_time_ns, [=] { return open_stream(ByteStream(file), options); }};
+  return {file, start_time_ns,
+          [owner = std::make_shared<std::unique_ptr<Trace>>(std::move(trace))] { return std::move(*owner); }};
+}
+
+std::unique_ptr<Trace> combine_inputs(std::vector<TraceInput> inputs, bool is_native, std::uint32_t max_instruments) {
+  std::ranges::stable_sort(inputs, {}, &TraceInput::start_time_ns);
+  const bool is_single = inputs.size() == 1;
+  if (!is_native) return is_single ? inputs.front().open_trace() : merge_inputs(std::move(inputs), max_instruments);
+  std::string name = inputs.front().file.name + (is_single ? "" : " to " + inputs.back().file.name);
+  return limit_instrument_ids(is_single ? inputs.front().open_trace() : concatenate_inputs(std::move(inputs)),
+                              max_instruments, std::move(name));
+}
+
 std::unique_ptr<Trace> combine_files(std::span<const InputFile> files, const FileOptions& options) {
-  const auto router = std::make_shared<DbnSymbolRouter>();
-  if (files.size() == 1) return open_stream(ByteStream(files.front()), options, router);
   reject_duplicates(files);
   std::vector<TraceInput> inputs;
-  bool is_native = false;
+  std::vector<DbnInput> dbn_inputs;
+  std::map<std::uint64_t, std::string> csv_names;  // By the checksum of the first kComparedSize bytes.
+  std::optional<bool> is_native;
   for (const InputFile& file : files) {
+    if (files.size() > 1 && is_unwritten_part(file.path)) {
+      options.report_warning(file.name + ": the recorder did not finish; this part holds nothing and is skipped");
+      continue;
+    }
     ByteStream stream(file);
-    if (inputs.empty()) is_native = is_native_format(stream);
+    if (!is_native) is_native = is_native_format(stream);
     if (is_native != is_native_format(stream)) {
       file.throw_error("recordings and binary feed files cannot be combined with CSV or DBN files");
     }
-    // A file is opened again in its turn, so this reading of its first record must not assign a symbol.
-    const bool can_reopen = file.can_reopen();
-    const auto trace = std::make_shared<std::unique_ptr<Trace>>(
-        open_stream(std::move(stream), options, can_reopen ? std::make_shared<DbnSymbolRouter>() : router));
-    const auto open_trace = [=] { return *trace ? std::move(*trace) : open_stream(ByteStream(file), options, router); };
-    inputs.push_back({file, (*trace)->get_start_time_ns(), open_trace});
-    if (can_reopen) trace->reset();
+    const bool stays_open = files.size() == 1 || !file.can_reopen();
+    if (stream.starts_with(kDbnMagic)) {
+      dbn_inputs.push_back({file, stays_open ? std::optional(std::move(stream)) : std::nullopt});
+      continue;
+    }
+    if (files.size() == 1 && !*is_native) return open_stream(std::move(stream), options);
+    const std::uint64_t checksum = compute_file_checksum(stream.peek_available(*is_native ? 0 : kComparedSize));
+    inputs.push_back(make_input(file, open_stream(std::move(stream), options), stays_open, options));
+    // Files without rows have start time 0, and may be equal.
+    if (!*is_native && inputs.back().start_time_ns != 0 && !csv_names.emplace(checksum, file.name).second)
+      file.throw_error(fmt::format("it repeats the rows of {}; name only one of them", csv_names[checksum]));
   }
-  std::ranges::stable_sort(inputs, {}, &TraceInput::start_time_ns);
-  return is_native ? concatenate_inputs(std::move(inputs)) : merge_inputs(std::move(inputs), options.max_instruments);
+  if (!is_native) files.front().throw_error("every part of the recording is empty");
+  if (!dbn_inputs.empty()) {
+    const InputFile file = dbn_inputs.front().file;
+    inputs.push_back(make_input(file, open_dbn_trace(std::move(dbn_inputs), options), true, options));
+  }
+  return combine_inputs(std::move(inputs), *is_native, options.max_instruments);
 }
 
 }  // namespace

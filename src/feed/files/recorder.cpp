@@ -3,14 +3,16 @@
 #include <algorithm>
 #include <utility>
 
-#include "feed/wall_clock.hpp"
 #include "metrics/stale_reason.hpp"
 #include "os/blocked_signals.hpp"
 
 namespace furlong {
 
 Recorder::Recorder(Subscriber& subscriber, const RecordingOptions& options)
-    : subscriber_(subscriber), start_time_ns_(subscriber.get_time_ns()), output_(options, get_wall_time_ns()) {
+    : subscriber_(subscriber),
+      options_(options),
+      start_time_ns_(subscriber.get_time_ns()),
+      output_(options, options.read_wall_clock()) {
   const BlockedSignals blocked_signals;
   writing_ = std::async(std::launch::async, [this] { write_blocks(); });
 }
@@ -26,7 +28,7 @@ void Recorder::write_blocks() try {
 }
 
 std::size_t Recorder::poll() {
-  poll_time_ns_ = subscriber_.get_time_ns() - start_time_ns_;
+  poll_time_ns_ = std::max(poll_time_ns_, subscriber_.get_time_ns() - start_time_ns_);
   // A recorder that was paused learns only now that it has been stale since its deadline.
   if (get_fresh_until_ns() < poll_time_ns_)
     record_freshness(false, std::max(get_fresh_until_ns(), last_entry_time_ns_));
@@ -34,7 +36,15 @@ std::size_t Recorder::poll() {
   if (get_fresh_until_ns() >= poll_time_ns_) record_freshness(true, poll_time_ns_);
   totals_.update_count += update_count;
   if (poll_time_ns_ >= next_flush_ns_) submit_block();  // Also an empty one, which reports a write error.
+  if (poll_time_ns_ >= next_slew_ns_) slew_clock();
   return update_count;
+}
+
+// The subscriber's clock drifts from the wall clock by seconds a day. A step would distort the intervals of a replay.
+void Recorder::slew_clock() {
+  const std::int64_t recorded_time_ns = output_.get_start_time_ns() + (subscriber_.get_time_ns() - start_time_ns_);
+  start_time_ns_ += std::clamp(recorded_time_ns - options_.read_wall_clock(), -kMaxSlewStepNs, kMaxSlewStepNs);
+  next_slew_ns_ = poll_time_ns_ + kSlewIntervalNs;
 }
 
 void Recorder::flush() {
@@ -58,6 +68,8 @@ inline void Recorder::append_entry(std::int64_t time_ns, const Update& entry) {
 }
 
 void Recorder::submit_block() {
+  options_.report_liveness();
+  while (!queue_.wait_for_space(kFlushIntervalNs)) options_.report_liveness();
   static_cast<void>(queue_.push_block(block_));  // Only an error, which this throws, closes the queue early.
   block_.resize(0);
   block_.reserve(kMaxBlockEntryCount);

@@ -46,20 +46,25 @@ class Recorder {
 
  private:
   static constexpr std::size_t kMaxQueuedBlockCount = 512;  // 96 MiB.
+  static constexpr std::int64_t kSlewIntervalNs = 10 * kMillisecondNs;
+  static constexpr std::int64_t kMaxSlewStepNs = 10 * kMicrosecondNs;
 
   void append_entry(std::int64_t time_ns, const Update& entry);
   [[nodiscard]] std::string_view get_stale_cause() const noexcept;
   void record_freshness(bool is_live, std::int64_t time_ns);
   [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept;
+  void slew_clock();
   void submit_block();
   void write_blocks();
 
   Subscriber& subscriber_;
-  std::int64_t start_time_ns_;
+  RecordingOptions options_;
+  std::int64_t start_time_ns_;  // Entry time 0 on the subscriber's clock.
   // These count from start_time_ns_.
   std::int64_t poll_time_ns_ = 0;
   std::int64_t last_entry_time_ns_ = 0;
   std::int64_t next_flush_ns_ = 0;
+  std::int64_t next_slew_ns_ = kSlewIntervalNs;
   ReaderPosition position_;
   std::optional<GapCause> gap_cause_;  // From a gap until its snapshot.
   bool is_stale_reported_ = false;     // By the subscriber, since the last freshness marker.

@@ -1,37 +1,45 @@
 #include "feed/files/recording_output.hpp"
 
-#include <fmt/format.h>
-
+#include <algorithm>
 #include <filesystem>
+#include <stdexcept>
 #include <utility>
 
+#include "feed/files/recording_parts.hpp"
+
 namespace furlong {
-namespace {
-
-constexpr std::size_t kPartDigitCount = 6;
-
-}  // namespace
 
 RecordingOutput::RecordingOutput(RecordingOptions options, std::int64_t start_time_ns)
-    : options_(std::move(options)), writer_(kRecordingMagic, start_time_ns) {
-  if (is_rotated()) remove_old_parts();
+    : options_(std::move(options)),
+      lock_(is_rotated() ? lock_parts(options_.path) : FileDescriptor()),
+      start_time_ns_(is_rotated() ? continue_parts(start_time_ns) : start_time_ns),
+      writer_(kRecordingMagic, start_time_ns_) {
+  if (!is_rotated() && !options_.should_overwrite && std::filesystem::exists(options_.path)) {
+    throw std::runtime_error(options_.path +
+                             ": the file exists; choose another path or pass --overwrite. Only a recording in parts "
+                             "(--supervise, --rotate-size or --rotate-interval) continues after a restart");
+  }
   open_next_file();
 }
 
-// A part of an earlier recording would otherwise stop this one hours later, or be read as one of its parts.
-void RecordingOutput::remove_old_parts() const {
-  const std::filesystem::path path = std::filesystem::absolute(options_.path);
-  for (const std::filesystem::path& other : std::filesystem::directory_iterator(path.parent_path())) {
-    const std::string suffix = other.extension();
-    const bool is_part = other.stem() == path.filename() && suffix.size() == kPartDigitCount + 1 &&
-                         suffix.find_first_not_of("0123456789", 1) == std::string::npos;
-    if (is_part && check_existing_output(other, options_.should_overwrite)) std::filesystem::remove(other);
+// Sets part_number_ to that of the last part that remains. Returns the start time, which follows that part's end even
+// if the wall clock has stepped back, because parts that overlap cannot be read together.
+std::int64_t RecordingOutput::continue_parts(std::int64_t start_time_ns) {
+  for (auto parts = find_parts(options_.path); !parts.empty(); parts.erase(std::prev(parts.end()))) {
+    const auto& [part_number, path] = *parts.rbegin();
+    if (options_.should_overwrite || is_unwritten_part(path)) {
+      if (check_existing_output(path, true)) std::filesystem::remove(path);
+      continue;
+    }
+    part_number_ = std::max(part_number_, part_number);
+    if (const auto end_time_ns = find_part_end_time_ns(path))
+      return std::max(start_time_ns, add_times(*end_time_ns, 1));
   }
+  return start_time_ns;
 }
 
 void RecordingOutput::open_next_file() {
-  std::string path = options_.path;
-  if (is_rotated()) path += fmt::format(".{:0{}}", ++part_number_, kPartDigitCount);
+  const std::string path = is_rotated() ? format_part_path(options_.path, ++part_number_) : options_.path;
   file_ = std::make_unique<OutputFile>(path, WriteMode::kInPlace, options_.should_overwrite);
   writer_.begin_file(*file_, part_number_);
   file_->flush();
@@ -52,6 +60,7 @@ void RecordingOutput::write_block(const TraceBuffer& entries) {
     open_next_file();
   }
   if (file_->get_size() == initial_size_) file_start_time_ns_ = entries.times_ns.front();
+  if (!ids_.map_entries(entries.updates)) throw std::runtime_error(options_.path + ": more than 2^24 instruments");
   writer_.append_block(entries);
   file_->flush();
 }

@@ -1,19 +1,26 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <future>
 #include <memory>
 #include <string>
 
 #include "feed/files/block_writer.hpp"
+#include "feed/files/instrument_id_map.hpp"
+#include "feed/wall_clock.hpp"
+#include "os/mapping.hpp"
 
 namespace furlong {
 
 struct RecordingOptions {
-  std::string path;  // With either limit, the files are PATH.000001, PATH.000002 and so on.
-  bool should_overwrite = false;
+  std::string path;                     // With either limit, the files are PATH.000001, PATH.000002 and so on.
+  bool should_overwrite = false;        // Otherwise existing parts are continued, and an existing PATH is an error.
   std::uint64_t rotate_size_bytes = 0;  // 0: no limit. A file's first keyframe does not count.
   std::int64_t rotate_interval_ns = 0;  // 0: no limit.
+  std::function<std::int64_t()> read_wall_clock = get_wall_time_ns;
+  // Called by the polling thread for each block, and repeatedly while that thread waits for the disk.
+  std::function<void()> report_liveness = [] {};
 };
 
 // The files of one recording. Every failure throws std::runtime_error.
@@ -21,6 +28,8 @@ class RecordingOutput {
  public:
   RecordingOutput(RecordingOptions options, std::int64_t start_time_ns);
 
+  // Entry time 0, in ns since the Unix epoch.
+  [[nodiscard]] std::int64_t get_start_time_ns() const noexcept { return start_time_ns_; }
   // Passes the block to the kernel, in the next file if a limit has been reached.
   void write_block(const TraceBuffer& entries);
   // Ends the last file, and synchronizes all with the disk.
@@ -31,14 +40,17 @@ class RecordingOutput {
     return options_.rotate_size_bytes != 0 || options_.rotate_interval_ns != 0;
   }
   [[nodiscard]] bool is_rotation_due(std::int64_t time_ns) const noexcept;
-  void remove_old_parts() const;
+  [[nodiscard]] std::int64_t continue_parts(std::int64_t start_time_ns);
   void open_next_file();
   void close_file();
 
   RecordingOptions options_;
+  FileDescriptor lock_;
+  std::uint32_t part_number_ = 0;
+  std::int64_t start_time_ns_;
+  InstrumentIdMap ids_{kMaxFeedInstruments};
   BlockWriter writer_;
   std::unique_ptr<OutputFile> file_;
-  std::uint32_t part_number_ = 0;
   std::uint64_t initial_size_ = 0;
   std::int64_t file_start_time_ns_ = 0;
   std::future<void> commit_;  // Of the previous file. Its fsync would otherwise stall the recording.

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "feed/files/instrument_id_map.hpp"
 #include "feed/files/market_table.hpp"
 #include "feed/files/timestamp.hpp"
 
@@ -59,6 +60,27 @@ class RangeTrace final : public BufferedTrace {
   std::int64_t end_ns_;
   // Only if a symbol lost its id before the range. No update of the snapshot tells that, so its next definition must.
   std::optional<MarketTable> table_;
+};
+
+class IdLimitingTrace final : public Trace {
+ public:
+  IdLimitingTrace(std::unique_ptr<Trace> input, std::uint32_t max_instruments, std::string name)
+      : input_(std::move(input)), max_instruments_(max_instruments), name_(std::move(name)) {}
+
+  std::size_t read(const TraceBuffer& buffer) override {
+    const std::size_t count = input_->read(buffer);
+    if (ids_.map_entries(buffer.updates.first(count))) return count;
+    throw std::runtime_error(name_ + ": the input has more instruments at one time than max_instruments=" +
+                             std::to_string(max_instruments_));
+  }
+  std::int64_t get_start_time_ns() override { return input_->get_start_time_ns(); }
+  void skip_toward(std::int64_t time_ns) override { input_->skip_toward(time_ns); }
+
+ private:
+  std::unique_ptr<Trace> input_;
+  std::uint32_t max_instruments_;
+  std::string name_;
+  InstrumentIdMap ids_{max_instruments_};
 };
 
 // Passes each entry of its input to Filter::convert_entry.
@@ -177,6 +199,11 @@ class FlatTrace final : public FilteredTrace<FlatTrace> {
 
 std::unique_ptr<Trace> select_time_range(std::unique_ptr<Trace> trace, std::int64_t begin_ns, std::int64_t end_ns) {
   return std::make_unique<RangeTrace>(std::move(trace), begin_ns, end_ns);
+}
+
+std::unique_ptr<Trace> limit_instrument_ids(std::unique_ptr<Trace> trace, std::uint32_t max_instruments,
+                                            std::string name) {
+  return std::make_unique<IdLimitingTrace>(std::move(trace), max_instruments, std::move(name));
 }
 
 std::unique_ptr<Trace> defer_stale_entries(std::unique_ptr<Trace> trace, std::size_t max_deferred_count) {

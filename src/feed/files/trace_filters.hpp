@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <string>
 
 #include "feed/trace.hpp"
 
@@ -11,6 +12,10 @@ namespace furlong {
 // The entries scheduled in [begin_ns, end_ns), with times from begin_ns, after a snapshot of the state before them.
 [[nodiscard]] std::unique_ptr<Trace> select_time_range(std::unique_ptr<Trace> trace, std::int64_t begin_ns,
                                                        std::int64_t end_ns);
+
+// `trace` with the ids of an InstrumentIdMap. `name` identifies the input in errors.
+[[nodiscard]] std::unique_ptr<Trace> limit_instrument_ids(std::unique_ptr<Trace> trace, std::uint32_t max_instruments,
+                                                          std::string name);
 
 // For the live feed, which cannot say that an update is old: the entries of a stale period move to its end. A snapshot
 // replaces them if they are more than max_deferred_count, and they are dropped if the period does not end.

@@ -1,0 +1,71 @@
+#include "feed/files/recording_parts.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include <filesystem>
+#include <stdexcept>
+
+#include "feed/files/block_reader.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::size_t kMinPartDigitCount = 6;
+constexpr std::size_t kMaxPartDigitCount = 7;  // Eight digits are a date.
+
+std::optional<std::uint32_t> parse_part_number(const std::filesystem::path& path) {
+  const std::string suffix = path.extension();
+  if (suffix.size() <= kMinPartDigitCount || suffix.size() > kMaxPartDigitCount + 1 ||
+      suffix.find_first_not_of("0123456789", 1) != std::string::npos)
+    return std::nullopt;
+  return std::stoul(suffix.substr(1));
+}
+
+}  // namespace
+
+std::string format_part_path(const std::string& recording_path, std::uint32_t part_number) {
+  return fmt::format("{}.{:0{}}", recording_path, part_number, kMinPartDigitCount);
+}
+
+std::map<std::uint32_t, std::string> find_parts(const std::string& recording_path) {
+  const std::filesystem::path path = std::filesystem::absolute(recording_path);
+  std::map<std::uint32_t, std::string> parts;
+  for (const std::filesystem::path& other : std::filesystem::directory_iterator(path.parent_path())) {
+    const auto part_number = parse_part_number(other);
+    if (part_number && other.filename() == format_part_path(path.filename(), *part_number))
+      parts.emplace(*part_number, other);
+  }
+  return parts;
+}
+
+// The lock file is hidden, so that no pattern for the parts matches it.
+FileDescriptor lock_parts(const std::string& recording_path) {
+  std::filesystem::path path = recording_path;
+  path.replace_filename("." + path.filename().string() + ".lock");
+  FileDescriptor descriptor(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));
+  if (descriptor.is_open() && flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return descriptor;
+  if (errno == EWOULDBLOCK) throw std::runtime_error(recording_path + ": another recorder is writing this recording");
+  throw_errno(fmt::format("{}: cannot lock {}", recording_path, path.string()));
+}
+
+bool is_unwritten_part(const std::string& path) {
+  if (!parse_part_number(path) || !std::filesystem::is_regular_file(path)) return false;
+  if (std::filesystem::is_empty(path)) return true;
+  ByteStream stream({path});
+  const std::string_view start = view_text(stream.peek_available(sizeof(BlockFileHeader) + sizeof(BlockHeader)));
+  if (kRecordingMagic.starts_with(start.substr(0, kRecordingMagic.size()))) {
+    if (start.size() < sizeof(BlockFileHeader) + sizeof(BlockHeader)) return true;
+    stream.skip_bytes(sizeof(BlockFileHeader));
+  }
+  return stream.skip_zeros_to_end();
+}
+
+std::optional<std::int64_t> find_part_end_time_ns(const std::string& path) try {
+  return BlockFileTrace(ByteStream({path}), {}).find_end_time_ns();
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+}  // namespace furlong
