@@ -39,32 +39,23 @@ void DeliveryMetrics::record_batch(std::int64_t poll_ns, std::uint64_t poll_upda
   const std::uint64_t count = batch_.update_count;
   counters[Counter::kUpdatesDelivered].add(count);
   delivered_count_ += count;
+  const std::int64_t start_ns = std::max(poll_ns, callbacks_end_ns_);
+  // Each update has also waited for the callbacks before it, which are taken to be equally long. A poll with a higher
+  // limit has callbacks that are known to be fast, or that come later.
+  std::uint64_t callback_ns = 0;
+  if (poll_update_limit <= detail::PollBatch::kMaxUpdateCount && !batch_.is_conflating) {
+    callbacks_end_ns_ = batch_.clock();
+    if (count > 1) callback_ns = static_cast<std::uint64_t>(callbacks_end_ns_ - start_ns) / count;
+  } else if (!batch_.is_conflating) {
+    record_callback();
+  }
   // Without a clock bound the age is unknown and the update is not fresh, so it counts as max_age.
   const detail::DeadlineRule rule = batch_.deadline_rule;
   const auto base_ns = static_cast<std::uint64_t>(get_allowed_age_ns(batch_.max_age_ns)) +
-                       (rule.origin_mask != 0 ? static_cast<std::uint64_t>(poll_ns) - rule.offset_ns : 0);
-  const auto get_age_ns = [&](std::uint64_t index) {
+                       (rule.origin_mask != 0 ? static_cast<std::uint64_t>(start_ns) - rule.offset_ns : 0);
+  record_ages(counters, count, [&](std::uint64_t index) {
     const auto origin_time_ns = static_cast<std::uint64_t>(batch_.updates[index].origin_time_ns);
-    return static_cast<std::int64_t>(base_ns - (origin_time_ns & rule.origin_mask));
-  };
-  // Only a poll whose callbacks are known to be fast, or come later, reads more than one full batch.
-  if (std::max(poll_update_limit, pending_count_ + count) > pending_ages_ns_.size() || batch_.is_conflating) {
-    record_ages(counters, count, get_age_ns);
-    return;
-  }
-  for (std::uint64_t index = 0; index < count; ++index) pending_ages_ns_[pending_count_ + index] = get_age_ns(index);
-  pending_count_ += count;
-}
-
-// Each update has also waited for the callbacks before it, which are taken to be equally long.
-void DeliveryMetrics::finish_updates(std::int64_t poll_ns) noexcept {
-  if (batch_.is_conflating) return;
-  callbacks_end_ns_ = batch_.clock();
-  const std::uint64_t count = std::exchange(pending_count_, 0);
-  if (count == 0) return;
-  const std::uint64_t callback_ns = count == 1 ? 0 : static_cast<std::uint64_t>(callbacks_end_ns_ - poll_ns) / count;
-  record_ages(segment_.get_counters(), count, [&](std::uint64_t index) {
-    return static_cast<std::int64_t>(static_cast<std::uint64_t>(pending_ages_ns_[index]) + index * callback_ns);
+    return static_cast<std::int64_t>(base_ns + index * callback_ns - (origin_time_ns & rule.origin_mask));
   });
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "client/batch_reader.hpp"
@@ -18,8 +17,6 @@ class DeliveryMetrics {
   // Follows the callbacks of batch.updates, which is not empty. Their poll began at poll_ns, and reads at most
   // poll_update_limit updates.
   void record_batch(std::int64_t poll_ns, std::uint64_t poll_update_limit) noexcept;
-  // Follows the last record_batch of a poll.
-  void finish_updates(std::int64_t poll_ns) noexcept;
   // Precedes any callback but on_update.
   void record_callback() noexcept { has_other_callbacks_ = true; }
   void finish_poll() noexcept {
@@ -49,9 +46,6 @@ class DeliveryMetrics {
   const SegmentAttachment& segment_;
   std::int64_t callbacks_end_ns_ = kNoTimeNs;
   bool has_other_callbacks_ = false;
-  // The ages, at the poll's start, of the updates that wait for finish_updates.
-  std::uint64_t pending_count_ = 0;
-  std::array<std::int64_t, detail::PollBatch::kMaxUpdateCount> pending_ages_ns_{};
 
   std::uint64_t delivered_count_ = 0;  // Since the last snapshot, which the next two describe.
   std::uint64_t snapshot_sequence_ = 0;

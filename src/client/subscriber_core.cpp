@@ -266,7 +266,6 @@ void SubscriberCore::finish_change() noexcept {
 }
 
 PollStep SubscriberCore::finish_batch() noexcept {
-  if (poll_update_count_ != 0) metrics_.finish_updates(now_ns_);
   is_read_interrupted_ = has_feed_gap_ || reader_.get_state().epoch != batch_.epoch;
   publish_position();
   if (!std::exchange(has_feed_gap_, false)) return PollStep::kDone;
