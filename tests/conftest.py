@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from support.loopback_cluster import LoopbackCluster
+from support.loopback_cluster import WORKER_COUNT, WORKER_INDEX, LoopbackCluster
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = Path(os.environ.get("FURLONG_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build" / "release")).resolve()
@@ -18,6 +18,21 @@ sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
 
 # A sanitizer build has no Python module.
 collect_ignore = ["python"] if BUILD_DIRECTORY.name in ("sanitize", "thread") else []
+
+
+def pytest_configure():
+    """Many tests have deadlines, so parallel workers share no core."""
+    cpus = sorted(os.sched_getaffinity(0))
+    cpu_count = len(cpus) // WORKER_COUNT
+    os.sched_setaffinity(0, cpus[WORKER_INDEX * cpu_count : (WORKER_INDEX + 1) * cpu_count] or cpus)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Tests that share a module's fixture, such as a recorded run, go to one worker."""
+    for item in items if WORKER_COUNT > 1 else []:
+        if any(definitions[-1].scope == "module" for definitions in item._fixtureinfo.name2fixturedefs.values()):
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
 
 
 @pytest.fixture(scope="session")

@@ -151,7 +151,7 @@ using WidthConstant = std::integral_constant<std::size_t, Width>;
 
 // Tests clear it to run the portable code.
 inline bool is_avx2_enabled = []() noexcept {
-#if defined(__x86_64__)
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)  // ThreadSanitizer takes a vector load for a plain one.
   __builtin_cpu_init();
   return __builtin_cpu_supports("avx2") != 0;
 #else

@@ -29,9 +29,9 @@ class Concurrency : public testing::Test {
     }
   }
 
-  CheckingReader& add_reader(const std::vector<std::string>& symbols) {
+  CheckingReader& add_reader(const std::vector<std::string>& symbols, std::unique_ptr<SegmentProvider> provider = {}) {
     const SubscriberOptions options{.stream = "test", .symbols = symbols, .directory = directory.get_path()};
-    return readers.emplace_back(model, options, nullptr);
+    return readers.emplace_back(model, options, std::move(provider));
   }
 
   [[nodiscard]] SegmentFile open_writer(std::uint64_t ring_slots) const {
@@ -56,8 +56,9 @@ class Concurrency : public testing::Test {
 TEST_F(Concurrency, ReadersAreExactWhileWriterLapsThem) {
   generate_epochs(20, 10'000);
   const SegmentFile file = open_writer(128);
-  add_reader({});
-  add_reader({"S0", "S1", "S2"});
+  // ThreadSanitizer compares virtual addresses, so these two use the writer's mapping.
+  add_reader({}, std::make_unique<FixedSegmentProvider>(file.get_bytes()));
+  add_reader({"S0", "S1", "S2"}, std::make_unique<FixedSegmentProvider>(file.get_bytes()));
   add_reader({"S3"});
   std::atomic<std::uint64_t> first_reader_sequence = 0;
   {

@@ -11,6 +11,8 @@ from contextlib import ExitStack
 
 TIMEOUT_SECONDS = 30
 HOST_NAMES = ("alpha", "beta", "gamma")
+WORKER_COUNT = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw")) % WORKER_COUNT
 
 
 def wait_until(condition, description):
@@ -33,7 +35,7 @@ def is_process_running(process_id):
 def find_free_base_port(port_count=11):
     """The first of port_count consecutive ports that are free for UDP and TCP, below the ephemeral range."""
     while True:
-        base_port = random.SystemRandom().randrange(21000, 32000, 20)
+        base_port = random.SystemRandom().randrange(21000 + 20 * WORKER_INDEX, 32000, 20 * WORKER_COUNT)
         with ExitStack() as sockets:
             try:
                 for port in range(base_port, base_port + port_count):
