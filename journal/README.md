@@ -83,6 +83,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 
 ## Verification
 
+- [Stale causes, true histograms and the event history](stale-causes.md)
 - [The audit](audit.md)
 - [Checking every update without disturbing the measurement](scenario-oracle.md)
 - [Deterministic simulation](simulation.md)

@@ -1,4 +1,4 @@
-# docs/operations.md says what to do about each alert. The scrape job must be named "furlong".
+# docs/runbook.md says what to do about each alert. The scrape job must be named "furlong".
 groups:
   - name: furlong
     rules:
@@ -76,8 +76,41 @@ groups:
         annotations:
           summary: "No standby is ready to take over stream {{ $labels.stream }}"
 
+      - alert: FurlongStandbyNotReady
+        # The average also catches a standby that is ready for moments, or whose reason changes.
+        expr: >-
+          avg_over_time(furlong_is_standby_ready[1m]) < 0.5 and ignoring (reason) furlong_standby_not_ready
+          and max_over_time(furlong_is_active[1m]) == 0 and furlong_is_active offset 1m
+          and on (stream) furlong_is_active == 1
+          unless on (stream) max_over_time(host:furlong_is_market_closed:confirmed[1m])
+        labels: {severity: warning}
+        annotations:
+          summary: "A takeover by the standby on {{ $labels.host }} would not continue the stream"
+
+      - alert: FurlongFeedConflict
+        expr: furlong_feed_conflict == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The feed on {{ $labels.host }} contradicted itself, and is ignored until a new session or a reset"
+
+      - alert: FurlongFeedLate
+        expr: furlong_feed_excess_delay_seconds > 0 unless on (stream) host:furlong_is_market_closed:confirmed
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "The feed reaches {{ $labels.host }} {{ $value | humanizeDuration }} too late"
+
+      - alert: FurlongFeedReset
+        expr: increase(furlong_feed_resets_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "An operator reset the feed of stream {{ $labels.stream }} on {{ $labels.host }}"
+
       - alert: FurlongFeedGap
-        expr: increase(furlong_feed_gaps_total[1m]) > 0
+        # The second term catches a gap that a new process counted before its first scrape.
+        expr: >-
+          increase(furlong_feed_gaps_total[1m]) > 0
+          or (furlong_feed_gaps_total > 0 and time() - furlong_start_time_seconds < 60)
         labels: {severity: warning}
         annotations:
           summary: "The publisher on {{ $labels.host }} missed part of the upstream feed"

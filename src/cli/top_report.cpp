@@ -132,9 +132,10 @@ std::string format_requesting_hosts(const ClusterConfig& cluster, const Counters
 
 std::string format_daemon(const ClusterConfig& cluster, const ProcessStatistics& daemon) {
   const Counters& counters = *daemon.counters;
-  std::string_view state;
+  std::string state;
   if (daemon.role == Role::kPublisher) {
-    state = counters[Counter::kIsStandbyReady].get() != 0 ? "  standby" : "  standby, not ready";
+    const std::string_view reason = describe_readiness(get_readiness(counters));
+    state = reason.empty() ? "  standby" : fmt::format("  standby, not ready: {}", reason);
     if (counters[Counter::kIsActive].get() != 0) state = "  active";
   }
   const std::string mismatch = describe_wire_format_mismatch(cluster, counters);
@@ -186,6 +187,7 @@ std::string format_processes_json(const std::vector<ProcessStatistics>& processe
           get_name(diagnose_reader(*process.counters, find_writer(processes) != nullptr, get_time_ns()));
       add_reader_totals(entry, *process.counters);
     }
+    if (process.role == Role::kPublisher) entry["readiness"] = get_name(get_readiness(*process.counters));
     for (const CounterDescription& description : get_counter_descriptions()) {
       if (!is_maintained_by(description, process.role)) continue;
       entry["counters"][std::string(description.name)] =

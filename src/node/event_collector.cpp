@@ -28,6 +28,7 @@ struct CounterRule {
 
 constexpr auto kCounterRules = std::to_array<CounterRule>({
     {Counter::kFeedGaps, "gap", "feed_gap"},
+    {Counter::kFeedResets, "feed", "reset"},
     {Counter::kSnapshotsInstalled, "snapshot", "installed"},
 });
 
@@ -117,7 +118,12 @@ void EventCollector::collect_counter_changes() {
 
 void EventCollector::collect_conditions() {
   std::set<Condition> conditions{{"daemon", "running", fmt::format("version={}", get_version())}};
-  if (role_ == Role::kPublisher) conditions.emplace("readiness", describe_readiness(counters_), "");
+  if (role_ == Role::kPublisher) {
+    const bool is_active = counters_[Counter::kIsActive].get() != 0;
+    conditions.emplace("readiness", is_active ? "active" : get_name(get_readiness(counters_)), "");
+  }
+  if (counters_[Counter::kFeedConflict].get() != 0) conditions.emplace("feed", "conflict", "");
+  if (counters_[Counter::kFeedExcessDelayNs].get() != 0) conditions.emplace("feed", "late", "");
   for (const Condition& condition : conditions) add_writer_event(condition, conditions_.contains(condition));
   conditions_ = std::move(conditions);
 }

@@ -41,9 +41,8 @@ StaleReason diagnose_reader(const Counters& counters, bool has_writer, std::int6
   return has_writer ? static_cast<StaleReason>(counters[Counter::kStaleReason].get()) : StaleReason::kNoWriter;
 }
 
-std::string_view describe_readiness(const Counters& counters) noexcept {
-  if (counters[Counter::kIsActive].get() != 0) return "active";
-  return counters[Counter::kIsStandbyReady].get() != 0 ? "ready" : "not_ready";
+StandbyReadiness get_readiness(const Counters& counters) noexcept {
+  return static_cast<StandbyReadiness>(counters[Counter::kStandbyReadiness].get());
 }
 
 std::string describe_wire_format_mismatch(const ClusterConfig& cluster, const Counters& counters) {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "metrics/stale_reason.hpp"
+#include "metrics/standby_readiness.hpp"
 #include "metrics/statistics_file.hpp"
 #include "protocol/cluster_config.hpp"
 #include "segment/segment_view.hpp"
@@ -24,8 +25,8 @@ namespace furlong {
 // Why the reader with these counters is not live at now_ns.
 [[nodiscard]] StaleReason diagnose_reader(const Counters& counters, bool has_writer, std::int64_t now_ns) noexcept;
 
-// Of a publisher: "active", "ready", or why it is a standby that is not ready.
-[[nodiscard]] std::string_view describe_readiness(const Counters& counters) noexcept;
+// Why the publisher with these counters is a standby that is not ready. Otherwise, and for other roles, kReady.
+[[nodiscard]] StandbyReadiness get_readiness(const Counters& counters) noexcept;
 
 // Names the last host that sent this daemon another wire format. Empty if none did.
 [[nodiscard]] std::string describe_wire_format_mismatch(const ClusterConfig& cluster, const Counters& counters);

@@ -73,6 +73,11 @@ void add_counter(SampleSet& samples, const CounterDescription& description, cons
   if (description.counter == Counter::kStaleTimeNs) {
     samples.add_sample("stale_seconds_total", description.help, MetricType::Counter, labels).counter.value =
         gauge_value * kSecondsPerNs;
+  } else if (description.counter == Counter::kStandbyReadiness) {
+    const StandbyReadiness readiness = get_readiness(*process.counters);
+    if (readiness == StandbyReadiness::kReady) return;
+    samples.add_gauge("standby_not_ready", "1, with the reason, while a takeover would not continue the stream",
+                      add_label(labels, "reason", std::string(get_name(readiness))), 1);
   } else if (description.counter == Counter::kOtherWireFormat) {
     const auto address = static_cast<std::uint32_t>((*process.counters)[Counter::kOtherWireFormatAddress].get());
     samples.add_gauge(name, "Wire format of the last peer with another one",

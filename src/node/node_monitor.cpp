@@ -19,6 +19,7 @@ namespace {
 constexpr std::chrono::milliseconds kCheckInterval(100);
 constexpr std::uint64_t kStatisticsIntervalCheckCount = 10;
 constexpr std::uint64_t kCompletenessIntervalCheckCount = 5;
+constexpr std::uint64_t kReadinessIntervalCheckCount = 10;
 constexpr std::uint64_t kFirstStaleLogCheckCount = 10;
 constexpr std::uint64_t kStaleLogIntervalCheckCount = 600;
 
@@ -48,6 +49,7 @@ constexpr auto kLogRules = std::to_array<LogRule>({
     {kFeedDatagramsDropped, kWarning, kErrorIntervalNs, "dropped invalid upstream datagrams"},
     {kUpdatesRejected, kWarning, kErrorIntervalNs,
      "the feed has invalid updates; check max_instruments and user_kind_count"},
+    {kFeedExcessDelayNs, kWarning, kErrorIntervalNs, "the delay of the feed beyond feed.max_delay changed"},
     {kFeedResets, kWarning, kErrorIntervalNs, "an operator reset the feed"},
     {kFeedMessagesIgnored, kWarning, kErrorIntervalNs,
      "ignored feed messages of a superseded session or out of sequence; check for a second sender"},
@@ -114,6 +116,7 @@ void NodeMonitor::run_checks(const std::stop_token& stop_token) {
     stop_condition.wait_for(lock, stop_token, kCheckInterval, [] { return false; });
     total_socket_statistics();
     log_changes();
+    log_publisher_state();
     if (events_) events_->collect_events();
     if (stop_token.stop_requested()) return;
     if (periodic_task_) periodic_task_();
@@ -194,6 +197,28 @@ void NodeMonitor::total_socket_statistics() {
   counters_[kSegmentationFailures].set(segmentation_failure_count);
   counters_[kHasUdpSegmentation].set(get_offloads().has_segmentation ? 1 : 0);
   counters_[kHasUdpCoalescing].set(get_offloads().has_coalescing ? 1 : 0);
+}
+
+void NodeMonitor::log_publisher_state() {
+  const bool has_conflict = counters_[kFeedConflict].get() != 0;
+  if (has_conflict && !is_conflict_logged_) {
+    get_logger()->error(
+        "the feed's sequences and times contradict each other, so its session is ignored; restart its source with a "
+        "later session start, or run `furlong reset-feed`");
+  } else if (!has_conflict && is_conflict_logged_) {
+    get_logger()->info("the feed's conflict has ended");
+  }
+  is_conflict_logged_ = has_conflict;
+
+  const StandbyReadiness readiness = get_readiness(counters_);
+  if (check_count_ % kReadinessIntervalCheckCount != kReadinessIntervalCheckCount - 1) return;
+  if (std::exchange(logged_readiness_, readiness) == readiness || counters_[kIsActive].get() != 0) return;
+  if (readiness == StandbyReadiness::kReady) {
+    get_logger()->info("this standby is ready");
+  } else {
+    get_logger()->warn("this standby is not ready, because {}: reason={}", describe_readiness(readiness),
+                       get_name(readiness));
+  }
 }
 
 void NodeMonitor::log_changes() {

@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "metrics/standby_readiness.hpp"
 #include "metrics/statistics_file.hpp"
 #include "node/event_collector.hpp"
 #include "node/host_list_reloader.hpp"
@@ -38,6 +39,7 @@ class NodeMonitor {
   void run_checks(const std::stop_token& stop_token);
   void total_socket_statistics();
   void log_changes();
+  void log_publisher_state();
   void check_freshness();
   void check_completeness();
   void maintain_statistics_files();
@@ -56,6 +58,8 @@ class NodeMonitor {
   int last_send_errno_ = 0;
   std::uint64_t stale_check_count_ = 0;  // Consecutive.
   bool is_staleness_logged_ = false;
+  bool is_conflict_logged_ = false;
+  StandbyReadiness logged_readiness_ = StandbyReadiness::kReady;
   alignas(64) std::atomic<bool> is_segment_removed_ = false;
   std::jthread thread_;  // Last, so that it is joined first.
 };

@@ -131,3 +131,27 @@ tests:
         exp_samples:
           - {labels: '{alertname="FurlongWireFormatMismatch", host="a", peer="b"}', value: 1}
           - {labels: '{alertname="FurlongReloadFailed", host="a"}', value: 1}
+
+  - name: feed faults, and a standby that is ready for moments
+    interval: 5s
+    input_series:
+      - {series: 'furlong_is_active{stream="s", host="a"}', values: 1+0x20}
+      - {series: 'furlong_is_active{stream="s", host="b"}', values: 0+0x20}
+      - {series: 'furlong_is_standby_ready{stream="s", host="a"}', values: 0+0x20}
+      - {series: 'furlong_is_standby_ready{stream="s", host="b"}', values: 0+0x9 1 0+0x9}
+      - {series: 'furlong_standby_not_ready{stream="s", host="b", reason="feed_behind"}', values: 1+0x9 stale 1+0x9}
+      - {series: 'furlong_feed_conflict{stream="s", host="a"}', values: 0+0x15 1+0x4}
+      - {series: 'furlong_feed_excess_delay_seconds{stream="s", host="a"}', values: 0+0x17 2 2 2}
+      - {series: 'furlong_feed_excess_delay_seconds{stream="s", host="b"}', values: 2+0x20}
+      - {series: 'furlong_feed_resets_total{stream="s", host="a"}', values: 0 1+0x19}
+      - {series: 'furlong_feed_gaps_total{stream="s", host="c"}', values: _x15 1+0x5}
+      - {series: 'furlong_start_time_seconds{stream="s", host="c"}', values: _x15 72+0x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 95s
+        exp_samples:
+          - {labels: '{alertname="FurlongStandbyNotReady", stream="s", host="b"}', value: 1}
+          - {labels: '{alertname="FurlongFeedConflict", stream="s", host="a"}', value: 1}
+          - {labels: '{alertname="FurlongFeedLate", stream="s", host="b"}', value: 1}
+          - {labels: '{alertname="FurlongFeedReset", stream="s", host="a"}', value: 1}
+          - {labels: '{alertname="FurlongFeedGap", stream="s", host="c"}', value: 1}

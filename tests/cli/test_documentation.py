@@ -21,5 +21,5 @@ def test_documented_example_is_valid(cluster, source_directory):
 
 def test_every_alert_is_documented_and_tested(source_directory):
     alerts = set(re.findall(r"alert: (\w+)", (source_directory / "deploy/prometheus/alerts.yml").read_text()))
-    for path in ("docs/operations.md", "tests/cli/alerts_test.yml"):
-        assert set(re.findall(r"Furlong[A-Z]\w+", (source_directory / path).read_text())) == alerts
+    for path, prefix in (("docs/runbook.md", "### "), ("tests/cli/alerts_test.yml", "")):
+        assert set(re.findall(prefix + r"(Furlong[A-Z]\w+)", (source_directory / path).read_text())) == alerts

@@ -6,22 +6,12 @@ import shutil
 import socket
 import subprocess
 import urllib.parse
-import urllib.request
 
 import pytest
 
-from support.loopback_cluster import wait_for_output, wait_until
+from support.loopback_cluster import fetch_text, wait_for_output, wait_until
 
 pytestmark = pytest.mark.skipif(not shutil.which("promtool"), reason="the Debian package prometheus is not installed")
-
-
-def fetch_text(url):
-    """Empty if the server is not ready."""
-    try:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=10) as response:
-            return response.read().decode()
-    except OSError:
-        return ""
 
 
 def start_prometheus(cluster, deploy_directory):
@@ -63,7 +53,8 @@ def test_prometheus_scrapes_every_daemon_and_alerts_on_failover(cluster, source_
         "histogram_quantile(0.5, rate(furlong_reader_latency_seconds_bucket[5s])) > 0",
         'furlong_host_requests_total{requesting_host="gamma"}',
         f'count_over_time(furlong_takeovers_total{{host="{standby_host}"}}[1m]) > 1',
-        *set(re.findall(r"furlong_\w+", (deploy_directory / "alerts.yml").read_text())),
+        *set(re.findall(r"furlong_\w+", (deploy_directory / "alerts.yml").read_text()))
+        - {"furlong_standby_not_ready"},  # It has a sample only during a fault; tests/incidents checks it.
     ):
         wait_until(lambda: run_query(query), f"Prometheus has a result for {query}")
     for target in (f"1:{cluster.base_port}", f"1:{cluster.base_port + 1}", f"3:{cluster.base_port}"):

@@ -1,14 +1,13 @@
 """Running processes stay visible to `furlong top` and the metrics, and their files never stop a daemon."""
 
 import shutil
-import subprocess
 import sys
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
-from support.loopback_cluster import TIMEOUT_SECONDS, wait_for_output, wait_until
+from support.loopback_cluster import wait_for_output, wait_until
 from support.namespaces import run_in_namespaces
 
 

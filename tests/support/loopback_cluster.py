@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import time
+import urllib.request
 from contextlib import ExitStack
 
 TIMEOUT_SECONDS = 30
@@ -22,6 +23,15 @@ def wait_until(condition, description):
         assert time.monotonic() < deadline, f"timeout while waiting until {description}"
         time.sleep(0.02)
     return result
+
+
+def fetch_text(url):
+    """Empty if the server is not ready."""
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=10) as response:
+            return response.read().decode()
+    except OSError:
+        return ""
 
 
 def is_process_running(process_id):

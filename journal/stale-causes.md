@@ -1,0 +1,41 @@
+# Stale causes, true histograms and the event history
+
+## Problem
+
+A reader that was paused for 300 ms of 16 s had a true p99 of 139 ms, and exported one under 4.2 ms: the histogram had one sample a
+batch, and a backlog is a few large batches. A stale reason was a gauge, so a query after 697 short stale periods returned nothing.
+
+## Histograms
+
+A clock reading for each update would cost about as much as delivering it. Instead, the clock is read once after a batch's callbacks, which
+are taken to be equally long. Ages in ring order are nearly sorted, so a binary search finds the end of each bucket's run. Updates that a gap
+skipped count until their snapshot, with their times from the ring, or evenly spaced if it was lapped. For a filtered reader their number is
+an estimate, from its share of the stream before the gap.
+
+`bench/local/compare`, alternating, on 32 idle EPYC cores. Each cell has the range of three medians of three runs:
+
+| Measure | Before (2941269) | With a copy of each age (08a95da) |
+|---|---|---|
+| Reader's time per update at 10M/s, polling every 100 µs | 39.9-40.4 ns | 40.9-41.4 ns |
+| The same with 1,000 instruments | 4.5-4.6 ns | 4.5-4.9 ns |
+| Median reader's p99.9 at 2M/s | 50-55 µs | 52-62 µs |
+| Median reader's p99.9 at 10M/s | 55-73 µs | 63-113 µs |
+
+That version copied the ages, so that one clock reading served all batches of a poll. It cost 2%, so the product now counts each batch in place.
+
+## Causes
+
+A reader cannot ask anybody, so its host's writer puts what it knows in the segment's flags. If the segment is fresh, the cause is the reader.
+The first diagnosis of a period is usually `no_data`, because the evidence comes later, and the last is usually the recovery. So a period takes
+the cause that explains most of its time.
+
+A process cannot tell a stop signal during a callback from a slow callback. The writer's monitor thread sees the process's state, and leaves a
+marker file that the reader checks only after it was stale.
+
+One guess was wrong: that a diagnosis may always read the ring. During a gap the reader can still refer to an unmapped segment.
+
+## History
+
+Readers append to a ring in their statistics file, with no system call. The writer's monitor thread copies the events ten times a second to a file of
+fixed-size records. A rotated text log was rejected without a trial: a period that lasts must be extended in place, and a flapping reader must
+not displace the day's other events.
