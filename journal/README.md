@@ -89,5 +89,6 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Deterministic simulation](simulation.md)
 - [Simulating a feed that misbehaves](simulated-feed-faults.md)
 - [What the simulation's checkers allow](simulation-exemptions.md)
+- [An ITCH handler as the test of the publishing calls](itch-example.md)
 - [Checking the segment and the subscriber](checking-shared-memory.md)
 - [Model-checking epochs, and fuzzing the parsers](epoch-model-and-fuzzing.md)

@@ -23,7 +23,7 @@ struct CppInterface {
   Publisher publisher;
 
   explicit CppInterface(const char* config_path) : publisher({.config_path = config_path}) {
-    while (!publisher.is_active()) publisher.publish_heartbeat(get_time_ns());
+    while (!publisher.is_ready()) publisher.publish_heartbeat(get_time_ns());
   }
   bool publish(std::span<const Update> updates) {
     return publisher.publish(updates, get_time_ns()) == PublishResult::kAccepted;
@@ -42,7 +42,7 @@ struct CInterface {
   explicit CInterface(const char* config_path)
       : publisher(furlong_publisher_open(config_path, nullptr, &error), furlong_publisher_close) {
     if (!publisher) throw std::runtime_error(error.message);
-    while (!furlong_publisher_is_active(publisher.get())) {
+    while (!furlong_publisher_is_ready(publisher.get())) {
       furlong_publisher_publish_heartbeat(publisher.get(), furlong_get_time_ns());
     }
   }
