@@ -24,16 +24,19 @@ void Mirror::compare_data(const DataMessage& data) noexcept {
   uncompared_.remove(range);
   // The retained feed is in the cache, but it restarts at a gap. The ring has every update that was written.
   const RetainedFeed& feed = standby_.get_retained_feed();
-  std::optional<std::uint64_t> index = feed.find_index({0, range.begin + state.feed_sequence_offset});
-  if (index && *index + range.get_size() > feed.get_indexes().end) index.reset();
-  std::optional<std::uint64_t> position = index ? std::nullopt : writer_.find_ring_position(state, range.begin);
-  Record record;
-  for (const TimedUpdate& published : data.get_updates(range.begin).first(range.get_size())) {
-    while (position && writer_.read_record((*position)++, record) && is_control(record.update.kind)) {
+  const auto updates = data.get_updates(range.begin).first(range.get_size());
+  const std::optional<std::uint64_t> first_index = feed.find_index({0, range.begin + state.feed_sequence_offset});
+  if (first_index && *first_index + range.get_size() <= feed.get_indexes().end) {
+    for (std::uint64_t index = *first_index; const TimedUpdate& published : updates) {
+      if (!has_same_content(published.update, feed.get_entry(index++).update)) differing_epoch_ = epoch_;
     }
-    if (!index && !position) return;
-    const Update& own = index ? feed.get_entry((*index)++).update : record.update;
-    if (!has_same_content(published.update, own)) differing_epoch_ = epoch_;
+  } else if (const std::optional<std::uint64_t> first_position = writer_.find_ring_position(state, range.begin)) {
+    Record record;
+    for (std::uint64_t position = *first_position; const TimedUpdate& published : updates) {
+      while (writer_.read_record(position++, record) && is_control(record.update.kind)) {
+      }
+      if (!has_same_content(published.update, record.update)) differing_epoch_ = epoch_;
+    }
   }
 }
 

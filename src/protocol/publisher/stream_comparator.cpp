@@ -6,6 +6,7 @@ namespace furlong {
 namespace {
 
 constexpr std::uint64_t kPrefetchDistance = 32;
+constexpr std::uint64_t kNoIndex = UINT64_MAX;
 
 bool has_valid_symbol(const InstrumentState& entry, const StreamPosition& position) noexcept {
   return (detail::get_valid_fields(entry, position.feed_gap) & kDefinitionValid) != 0;
@@ -40,7 +41,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
   if (segment.ring_position - ring_position_ < min_count) return;
   const Range sequences = feed.get_sequences();
   const std::uint64_t end_index = feed.get_indexes().end;
-  std::optional<std::uint64_t> index;
+  std::uint64_t index = kNoIndex;
   Record record;
   for (; ring_position_ != segment.ring_position && !is_diverged_ && writer.read_record(ring_position_, record);
        ++ring_position_) {
@@ -49,27 +50,27 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
     if (is_control(update.kind) || update.reserved == kRestatementStep) continue;
     if (update.kind == UpdateKind::kFeedGap) [[unlikely]] {
       position_ = {position_.session_id, update.feed_gap.next_sequence};
-      index.reset();
+      index = kNoIndex;
       continue;
     }
     const std::uint64_t sequence = position_.next_sequence + update.reserved / 2;
     if (sequence >= sequences.end) return;
     const bool is_partial = is_partial_step(update.reserved);
     const std::uint64_t earlier_count = sequence == position_.next_sequence ? position_.partial_update_count : 0;
-    if (!index && sequence >= sequences.begin) [[unlikely]] {
-      index = feed.find_index({0, sequence, earlier_count});
-      is_diverged_ = !index;
+    if (index == kNoIndex && sequence >= sequences.begin) [[unlikely]] {
+      index = feed.find_index({0, sequence, earlier_count}).value_or(kNoIndex);
+      is_diverged_ = index == kNoIndex;
     }
     position_ = {position_.session_id, is_partial ? sequence : sequence + 1, is_partial ? earlier_count + 1 : 0};
-    if (!index) continue;
-    while (*index != end_index && feed.get_entry(*index).is_restated()) ++*index;
-    if (*index != end_index && feed.get_entry(*index).feed_sequence == sequence) [[likely]] {
-      const Update& own = feed.get_entry((*index)++).update;
+    if (index == kNoIndex) continue;
+    while (index != end_index && feed.get_entry(index).is_restated()) ++index;
+    if (index != end_index && feed.get_entry(index).feed_sequence == sequence) [[likely]] {
+      const Update& own = feed.get_entry(index++).update;
       compare_update(update, own);
       is_diverged_ = is_diverged_ || is_partial != (own.reserved != 0);
     } else {  // Only a placeholder has no counterpart.
       is_diverged_ =
-          !detail::is_placeholder(update) || (*index != end_index && feed.get_entry(*index).feed_sequence < sequence);
+          !detail::is_placeholder(update) || (index != end_index && feed.get_entry(index).feed_sequence < sequence);
     }
   }
 }
