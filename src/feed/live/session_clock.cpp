@@ -53,7 +53,7 @@ std::int64_t SessionClock::start_session(std::int64_t time_ns) {
         (state_.session_start_ns - time_ns - offset_ns) / kMillisecondNs, path_);
     state_ = {state_.session_start_ns + 1, std::max(state_.offset_ns, offset_ns)};
   }
-  if (!is_usable || pwrite(file.get(), &state_, sizeof(state_), 0) != sizeof(state_)) {
+  if (const State stored = state_; !is_usable || pwrite(file.get(), &stored, sizeof(stored), 0) != sizeof(stored)) {
     get_logger()->warn(
         "{} is not a writable session file of this user, so the next session start depends on the wall clock alone",
         path_);
