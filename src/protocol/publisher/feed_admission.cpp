@@ -10,6 +10,8 @@ namespace {
 
 using Numbering = UpdateRun::Numbering;
 
+constexpr std::int64_t kMaxSourceLeadNs = 100 * kMillisecondNs;  // Of its clock, over the wall clock.
+
 // True if the sink can take `updates` as they are.
 inline bool are_publishable(std::span<const Update> updates, const ClusterConfig& config) noexcept {
   const std::uint32_t max_instruments = config.max_instruments;
@@ -217,6 +219,11 @@ inline void FeedAdmission::measure_times(const FeedBatch& call, std::int64_t now
   if (call.feed_time_ns != kNoFeedTime && !is_private_session(position_.session_id)) {
     excess_delay_ns_ = delay_.measure_excess_ns(call.feed_time_ns, arrival_ns);
     origin_ns -= excess_delay_ns_;
+    // A reset forgets what would show that a message is a late copy, so one from before it has its greatest age.
+    if (times_.origin_ns < reset_ns_) [[unlikely]] {
+      const std::int64_t earliest_ns = now_ns - (clocks_.get_wall_time_ns() - call.feed_time_ns) - kMaxSourceLeadNs;
+      if (earliest_ns < reset_ns_) origin_ns = std::min(origin_ns, std::max(earliest_ns, -kMaxTimeNs / 2));
+    }
   }
   // A message is no older than its predecessor.
   times_ = {std::max(times_.arrival_ns, arrival_ns), std::max(times_.origin_ns, origin_ns)};

@@ -79,7 +79,7 @@ class FeedAdmission {
   std::int64_t excess_delay_ns_ = 0;
   bool has_conflict_ = false;
   std::uint64_t reset_count_;
-  std::int64_t reset_ns_ = -kMaxTimeNs;
+  std::int64_t reset_ns_ = kNoTimeNs;
   std::array<Update, 64> copies_;  // Scratch space of publish_copies.
 };
 
