@@ -64,7 +64,9 @@ class FeedDelay {
     const std::int64_t now_ns = clocks_.get_time_ns();
     // A running maximum stands still after a step back, which no delay explains, and then resumes at the true time.
     const bool is_same_time = state_.feed_time_ns == feed_time_ns;
-    if (std::exchange(state_.has_stood_still, is_same_time) && !is_same_time &&
+    const bool is_later_than_own_best =
+        get_slow_time_ns(config_, arrival_ns) + state_.own_offset_ns - feed_time_ns > config_.max_feed_delay_ns;
+    if (std::exchange(state_.has_stood_still, is_same_time && is_later_than_own_best) && !is_same_time &&
         std::abs(wall_delay_ns) <= config_.max_feed_delay_ns) {
       state_ = {.has_stepped = true};
     }
