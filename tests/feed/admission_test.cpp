@@ -206,6 +206,8 @@ TEST_P(FeedAdmissionTest, ReusedSessionStartIsAConflictUntilAResetOrALaterSessio
     }
     position_ = {kSession + (is_reset ? 0UL : 1UL), 1};
     send(make_opening(0, "BAC", 16));
+    EXPECT_EQ(get_fresh_bid("BAC").has_value(), !is_reset);  // It could be a late copy from before the reset.
+    send_heartbeats(101);
     EXPECT_EQ(get_fresh_bid("BAC"), 16);
   }
 }
