@@ -59,12 +59,14 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A failover that continues the stream](continuation.md)
 - [Which publisher may be active](publisher-election.md)
 - [What a standby starts its epoch from](standby-state.md)
+- [A standby's roles, election and threads](standby-roles.md)
 - [A linked standby that keeps up](linked-standby.md)
 - [A standby that is paused often, or sleeps](paused-standby.md)
 - [Planned handover, and how fast a writer comes back](handover-and-restart.md)
 
 ## Feeds and files
 
+- [One order for the feed](feed-order.md)
 - [Admitting a feed that misbehaves](feed-admission.md)
 - [Instrument state, feed gaps and symbols](state-and-feed-gaps.md)
 - [Arbitrating two feed lines without overstating freshness](live-feed-arbitration.md)

@@ -111,6 +111,8 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
   }
   const PublishResult result = enter_position(call, call.first_sequence, now_ns);
   if (result != PublishResult::kAccepted) return result;
+  // A standby that has every message of the stream is not late, however old the last one was.
+  if ((stream_.flags & kOriginFlag) == 0 && is_confirmed_by_stream(position)) excess_delay_ns_ = 0;
   measure_times(call, now_ns);
   sink_.confirm_position(position_.next_sequence, times_);
   return result;
