@@ -1,0 +1,168 @@
+// The CPU time of one update in the publisher and in a subscriber with a backlog. Both run in turn on one thread.
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "common/processes.hpp"
+#include "common/workload.hpp"
+#include "feed/feed_factory.hpp"
+#include "furlong/publisher.hpp"
+#include "furlong/subscriber.hpp"
+#include "node/node.hpp"
+
+namespace furlong::bench {
+namespace {
+
+using Updates = std::vector<Update>;
+
+constexpr std::uint32_t kInstrumentCount = 40'000;
+constexpr std::size_t kRoundSize = 1U << 18U;
+
+std::string make_symbol_text(std::uint32_t instrument_id) { return "S" + std::to_string(instrument_id); }
+
+Updates make_opening() {
+  Updates updates;
+  for (std::uint32_t id = 0; id < kInstrumentCount; ++id) {
+    updates.push_back(make_definition(id, 1, Symbol::parse(make_symbol_text(id)).value_or(Symbol{})));
+    updates.push_back(make_status(id, 1, TradingStatus::kTrading));
+    updates.push_back(make_quote(id, 1, {id, id + 1, 100, 100}));
+  }
+  return updates;
+}
+
+// With has_hot_set, eight instruments take nine of ten updates.
+Updates make_traffic(const Workload& workload, bool has_hot_set) {
+  Updates updates(kRoundSize);
+  for (std::size_t index = 0; index < updates.size(); ++index) {
+    workload.write_update(index, 1, updates[index]);
+    const std::uint64_t checksum = updates[index].payload_words[1];
+    if (has_hot_set && checksum % 10 != 0) updates[index].instrument_id = workload.get_instrument_id(checksum / 10 % 8);
+  }
+  return updates;
+}
+
+// The file's quotes and trades, repeated if it is short.
+Updates read_traffic(const std::string& path) {
+  Updates updates;
+  TraceCursor cursor(make_trace({.path = path}, kInstrumentCount, TraceUse::kConversion));
+  for (; updates.size() < kRoundSize && cursor.has_entry(); cursor.advance()) {
+    if (cursor.get_entry().kind <= UpdateKind::kTrade) updates.push_back(cursor.get_entry());
+  }
+  if (updates.empty()) throw std::runtime_error("the file has no quote or trade: path=" + path);
+  for (std::size_t index = 0; updates.size() < kRoundSize; ++index) updates.push_back(Update(updates[index]));
+  return updates;
+}
+
+struct Cost {
+  double publisher_ns = 0;
+  double subscriber_ns = 0;
+};
+
+class Stream {
+ public:
+  // No subscribed_ids means every instrument.
+  explicit Stream(const std::vector<std::uint32_t>& subscribed_ids = {})
+      : is_subscribed_(kInstrumentCount, subscribed_ids.empty()), subscriber_(make_options(subscribed_ids)) {
+    for (const std::uint32_t instrument_id : subscribed_ids) is_subscribed_[instrument_id] = true;
+    wait_until("the stream", [&] {
+      publisher_.publish_heartbeat(get_time_ns());
+      subscriber_.poll(*this);
+      return subscriber_.get_status() == Status::kLive;
+    });
+  }
+
+  void publish_feed_gap() { publisher_.publish_feed_gap(); }
+
+  // Throws std::runtime_error unless the subscriber receives exactly its part of `updates`.
+  Cost run_round(std::span<const Update> updates, std::size_t call_size) {
+    const std::int64_t start_ns = get_time_ns();
+    for (std::size_t index = 0; index < updates.size(); index += call_size) {
+      publisher_.publish(updates.subspan(index, std::min(call_size, updates.size() - index)), get_time_ns());
+    }
+    const std::int64_t published_ns = get_time_ns();
+    while (subscriber_.get_sequence() < publisher_.get_sequence()) subscriber_.poll(*this);
+    const std::int64_t end_ns = get_time_ns();
+    for (const Update& update : updates) checksum_ -= is_subscribed_[update.instrument_id] ? update.payload_words[0] : 0;
+    if (checksum_ != 0) throw std::runtime_error("the subscriber received other updates than were published");
+    const auto count = static_cast<double>(updates.size());
+    return {static_cast<double>(published_ns - start_ns) / count, static_cast<double>(end_ns - published_ns) / count};
+  }
+
+  void on_update(const Update& update, const Delivery& delivery) noexcept {
+    checksum_ += update.payload_words[0];
+    fresh_until_ns_ = delivery.fresh_until_ns;
+  }
+
+ private:
+  [[nodiscard]] ClusterConfig make_config() const {
+    return {.stream = "bench",
+            .hosts = {{.name = "host",
+                       .address = 0x7F40'0000U + static_cast<std::uint32_t>(getpid()),
+                       .is_publisher = true,
+                       .is_recovery = true,
+                       .directory = directory_.get_host_path(0),
+                       .ring_slots = 1U << 20U}}};
+  }
+  [[nodiscard]] SubscriberOptions make_options(const std::vector<std::uint32_t>& subscribed_ids) const {
+    SubscriberOptions options{.stream = "bench", .directory = directory_.get_host_path(0), .max_age_ns = kSecondNs};
+    for (const std::uint32_t instrument_id : subscribed_ids) options.symbols.push_back(make_symbol_text(instrument_id));
+    return options;
+  }
+
+  SharedMemoryDirectory directory_{"/dev/shm"};
+  std::vector<bool> is_subscribed_;
+  Publisher publisher_{make_config(), "host"};
+  Subscriber subscriber_;
+  std::uint64_t checksum_ = 0;
+  std::int64_t fresh_until_ns_ = 0;  // Keeps the compiler from removing the deadline's computation.
+};
+
+// The lower quartile, because a round is slower while another thread shares its core.
+void print_costs(const std::string& name, int round_count, const std::function<Cost()>& run_round) {
+  std::vector<Cost> costs(round_count);
+  std::ranges::generate(costs, run_round);
+  const auto get_quartile = [&](double Cost::*member) {
+    std::ranges::sort(costs, {}, member);
+    return costs[costs.size() / 4].*member;
+  };
+  fmt::print("{:16} publisher_ns={:.2f} subscriber_ns={:.2f}\n", name, get_quartile(&Cost::publisher_ns),
+             get_quartile(&Cost::subscriber_ns));
+}
+
+void run_case(const std::string& name, const Workload& workload, std::size_t call_size) {
+  const Updates opening = make_opening();
+  if (name == "opening") return print_costs(name, 9, [&] { return Stream().run_round(opening, 30); });
+  const std::map<std::string, std::uint32_t> subscribed_counts{
+      {"zipf", 0},         {"hot", 0},           {"after-gap", 0},       {"one-invalid", 0},
+      {"filtered-10", 10}, {"filtered-400", 400}, {"filtered-4000", 4000}};
+  const auto match = subscribed_counts.find(name);
+  const bool is_file = match == subscribed_counts.end();
+  const Updates traffic = is_file ? read_traffic(name) : make_traffic(workload, name == "hot");
+  Stream stream(workload.select_instruments(is_file ? 0 : match->second));
+  if (name == "after-gap") stream.publish_feed_gap();
+  stream.run_round(opening, call_size);
+  if (name == "one-invalid") stream.run_round(Updates{make_invalidation(0, 1, kStatusValid)}, call_size);
+  print_costs(std::filesystem::path(name).filename(), 61, [&] { return stream.run_round(traffic, call_size); });
+}
+
+}  // namespace
+}  // namespace furlong::bench
+
+int main(int argument_count, char** arguments) try {
+  using namespace furlong::bench;
+  CLI::App app("Nanoseconds for each update in the publisher and in a subscriber");
+  std::vector<std::string> cases{"opening",     "zipf",        "hot",          "after-gap",
+                                 "one-invalid", "filtered-10", "filtered-400", "filtered-4000"};
+  Options options{.instrument_count = kInstrumentCount};
+  app.option_defaults()->always_capture_default();
+  app.add_option("cases", cases, "Names of cases, or feed files");
+  app.add_option("--batch", options.max_batch_size, "Updates in one publish call")->check(CLI::Range(1, 1024));
+  app.add_option("--seed", options.seed);
+  CLI11_PARSE(app, argument_count, arguments);
+  const Workload workload(options);
+  for (const std::string& name : cases) run_case(name, workload, options.max_batch_size);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s: %s\n", arguments[0], error.what());
+  return 1;
+}
