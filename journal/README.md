@@ -69,6 +69,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [One order for the feed](feed-order.md)
 - [Admitting a feed that misbehaves](feed-admission.md)
 - [Instrument state, feed gaps and symbols](state-and-feed-gaps.md)
+- [Symbols that lost their ids](former-symbols.md)
 - [Arbitrating two feed lines without overstating freshness](live-feed-arbitration.md)
 - [The generator and open-loop pacing](feed-generator.md)
 - [Feed files and recordings](feed-files-and-recordings.md)

@@ -83,7 +83,8 @@ class Stream {
     const std::int64_t published_ns = get_time_ns();
     while (subscriber_.get_sequence() < publisher_.get_sequence()) subscriber_.poll(*this);
     const std::int64_t end_ns = get_time_ns();
-    for (const Update& update : updates) checksum_ -= is_subscribed_[update.instrument_id] ? update.payload_words[0] : 0;
+    for (const Update& update : updates)
+      checksum_ -= is_subscribed_[update.instrument_id] ? update.payload_words[0] : 0;
     if (checksum_ != 0) throw std::runtime_error("the subscriber received other updates than were published");
     const auto count = static_cast<double>(updates.size());
     return {static_cast<double>(published_ns - start_ns) / count, static_cast<double>(end_ns - published_ns) / count};
@@ -133,9 +134,13 @@ void print_costs(const std::string& name, int round_count, const std::function<C
 void run_case(const std::string& name, const Workload& workload, std::size_t call_size) {
   const Updates opening = make_opening();
   if (name == "opening") return print_costs(name, 9, [&] { return Stream().run_round(opening, 30); });
-  const std::map<std::string, std::uint32_t> subscribed_counts{
-      {"zipf", 0},         {"hot", 0},           {"after-gap", 0},       {"one-invalid", 0},
-      {"filtered-10", 10}, {"filtered-400", 400}, {"filtered-4000", 4000}};
+  const std::map<std::string, std::uint32_t> subscribed_counts{{"zipf", 0},
+                                                               {"hot", 0},
+                                                               {"after-gap", 0},
+                                                               {"one-invalid", 0},
+                                                               {"filtered-10", 10},
+                                                               {"filtered-400", 400},
+                                                               {"filtered-4000", 4000}};
   const auto match = subscribed_counts.find(name);
   const bool is_file = match == subscribed_counts.end();
   const Updates traffic = is_file ? read_traffic(name) : make_traffic(workload, name == "hot");

@@ -3,6 +3,8 @@
 #include "core/stream_name.hpp"
 #include "furlong/feed_message.hpp"
 
+#include "segment/former_symbol.hpp"
+
 namespace furlong {
 namespace {
 
@@ -184,19 +186,21 @@ bool MessageDecoder::is_valid_chunk(std::span<const std::byte> datagram) const n
   const StreamPosition& position = chunk.position;
   if (position.epoch != chunk.header.epoch || !is_valid_sequence(position.next_sequence) ||
       !is_valid_time(position.origin_time_ns) || position.feed_gap.sequence >= position.next_sequence ||
-      !check_instrument_id(get_entry_range(position).end - 1) || get_chunk_range(datagram).is_empty() ||
-      get_chunk_range(datagram).end > get_entry_range(position).end) {
+      !check_instrument_id(std::max<std::uint64_t>(position.instrument_count, 1) - 1) ||
+      position.former_symbol_count > get_max_former_symbols(config_.max_instruments) ||
+      get_chunk_range(datagram).is_empty() || get_chunk_range(datagram).end > get_entry_range(position).end) {
     return false;
   }
   // Ids ascend, and without a base none is left out.
-  const std::uint64_t end_id = std::min<std::uint64_t>(chunk.end_instrument_id, position.instrument_count);
+  const std::uint64_t end_id = std::min<std::uint64_t>(chunk.end_instrument_id, position.get_entry_count());
   std::uint64_t next_id = chunk.first_instrument_id;
   bool is_valid = true;
   const bool is_whole =
       visit_entries(datagram, [&](std::uint32_t instrument_id, const InstrumentState& entry, auto /*value_bytes*/) {
         is_valid = is_valid && (chunk.base_sequence == 0 ? instrument_id == next_id : instrument_id >= next_id) &&
                    instrument_id < end_id && entry.sequence < position.next_sequence &&
-                   entry.status <= TradingStatus::kClosed && check_user_kinds(entry.user_kinds);
+                   entry.status <= TradingStatus::kClosed && check_user_kinds(entry.user_kinds) &&
+                   (instrument_id < position.instrument_count || entry.user_kinds == 0);
         next_id = instrument_id + std::uint64_t{1};
       });
   return is_whole && is_valid && (chunk.base_sequence != 0 || next_id == end_id);

@@ -6,25 +6,33 @@ namespace furlong {
 
 void StateTable::reset(std::uint64_t feed_session_id, std::uint64_t first_sequence) noexcept {
   is_directory_current_ = false;
+  directory_.clear_former_symbols();
   state_ = {{.next_sequence = first_sequence,
              .feed_session_id = feed_session_id,
              .feed_sequence_offset = 1 - first_sequence}};
 }
 
 bool StateTable::copy_from(const SegmentView& view) noexcept {
-  if (view.get_geometry().max_instruments > entries_.size() ||
+  if (view.get_geometry().max_instruments > max_instruments_ ||
       view.get_geometry().user_kind_count > user_values_.get_kind_count()) {
     return false;
   }
   source_ = &view;
   const std::optional<StreamState> state = view.copy_table(*this);
   if (state) state_ = *state;
+  state_.former_symbol_count = directory_.get_former_symbols().size();
   return state.has_value();
+}
+
+std::span<const InstrumentState> StateTable::make_snapshot_entries() noexcept {
+  std::ranges::transform(directory_.get_former_symbols(), &entries_[state_.instrument_count], &FormerSymbol::to_entry);
+  return std::span(entries_).first(state_.get_entry_count());
 }
 
 bool StateTable::begin(const StreamState& checkpoint) noexcept {
   state_ = checkpoint;
   is_directory_current_ = false;
+  directory_.clear_former_symbols();
   return true;
 }
 
@@ -64,10 +72,10 @@ void StateTable::apply_special(const Update& update) noexcept {
                            [&](std::uint32_t instrument_id) { return entries_[instrument_id].symbol; });
   }
   const SymbolDirectory::Resolution resolution =
-      directory_.resolve_update(update, state_.displaced_symbols, [&](std::uint32_t instrument_id) {
+      directory_.resolve_update(update, state_.next_sequence, [&](std::uint32_t instrument_id) {
         return instrument_id < state_.instrument_count ? entries_[instrument_id] : InstrumentState{};
       });
-  state_.displaced_symbols |= resolution.displaced_symbols;
+  state_.former_symbol_count = directory_.get_former_symbols().size();
   const Record record{resolution.update, state_.next_sequence, kNoTimeNs};
   if (moves_symbol(record.update)) entries_[resolution.ended_id] = {.sequence = record.sequence};
   if (has_instrument(record.update)) on_update(record, state_.feed_gap);

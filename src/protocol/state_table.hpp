@@ -12,12 +12,17 @@ namespace furlong {
 class StateTable {
  public:
   explicit StateTable(std::uint32_t max_instruments, std::uint32_t user_kind_count = 0)
-      : entries_(max_instruments), user_values_(max_instruments, user_kind_count), directory_(max_instruments) {}
+      : max_instruments_(max_instruments),
+        entries_(get_max_snapshot_entries(max_instruments)),
+        user_values_(max_instruments, user_kind_count),
+        directory_(max_instruments) {}
 
   [[nodiscard]] const StreamPosition& get_position() const noexcept { return state_; }
   [[nodiscard]] std::span<const InstrumentState> get_entries() const noexcept {
     return std::span(entries_).first(state_.instrument_count);
   }
+  // The entries and then the former symbols, until the next change.
+  [[nodiscard]] std::span<const InstrumentState> make_snapshot_entries() noexcept;
   [[nodiscard]] const detail::UserValueTable& get_user_values() const noexcept { return user_values_; }
 
   // The start of a feed session.
@@ -39,10 +44,12 @@ class StateTable {
     source_->copy_user_values(instrument_id, entry, user_values_, instrument_id);
   }
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
+  void on_former_symbol(const FormerSymbol& former) noexcept { directory_.append_former_symbol(former); }
 
   void apply_special(const Update& update) noexcept;
 
   StreamState state_;
+  std::uint32_t max_instruments_;
   HugePageVector<InstrumentState> entries_;
   detail::UserValueTable user_values_;
   const SegmentView* source_ = nullptr;  // During copy_from.

@@ -19,10 +19,14 @@ std::size_t get_user_values_offset(const SegmentGeometry& geometry) noexcept {
   return get_table_offset(geometry) + geometry.max_instruments * sizeof(TableEntry);
 }
 
+std::size_t get_former_symbols_offset(const SegmentGeometry& geometry) noexcept {
+  return get_user_values_offset(geometry) + geometry.max_instruments * geometry.user_kind_count * sizeof(UserValue);
+}
+
 }  // namespace
 
 std::size_t get_segment_size(const SegmentGeometry& geometry) noexcept {
-  return get_user_values_offset(geometry) + geometry.max_instruments * geometry.user_kind_count * sizeof(UserValue);
+  return get_former_symbols_offset(geometry) + get_max_former_symbols(geometry.max_instruments) * sizeof(FormerSymbol);
 }
 
 void validate_geometry(const SegmentGeometry& geometry) {
@@ -67,6 +71,7 @@ SegmentLayout::SegmentLayout(std::span<std::byte> memory) {
   index_ = reinterpret_cast<std::uint64_t*>(memory.data() + get_index_offset(geometry_));
   table_ = reinterpret_cast<TableEntry*>(memory.data() + get_table_offset(geometry_));
   user_values_ = reinterpret_cast<UserValue*>(memory.data() + get_user_values_offset(geometry_));
+  former_symbols_ = reinterpret_cast<FormerSymbol*>(memory.data() + get_former_symbols_offset(geometry_));
 }
 
 }  // namespace furlong

@@ -9,11 +9,13 @@
 #include "furlong/clock.hpp"
 #include "furlong/instrument_state.hpp"
 #include "os/clock_identity.hpp"
+#include "segment/former_symbol.hpp"
 #include "segment/seqlock.hpp"
 #include "segment/slot.hpp"
 #include "segment/stream_state.hpp"
 
-// The bytes of a segment: header, ring, id index, state table, user values. docs/segment-format.md is the contract.
+// The bytes of a segment: header, ring, id index, state table, user values, former symbols.
+// docs/segment-format.md is the contract.
 namespace furlong {
 
 static_assert(std::endian::native == std::endian::little);
@@ -51,6 +53,7 @@ struct SegmentHeader {
   // symbol_generation == generation.
   alignas(128) std::uint64_t symbol_change_position;
   std::uint64_t symbol_generation;
+  std::uint64_t former_symbol_count;  // It can include those of records after the cursor.
 };
 
 // state.sequence is the version.
@@ -109,6 +112,7 @@ class SegmentLayout {
   std::uint64_t* index_ = nullptr;
   TableEntry* table_ = nullptr;
   UserValue* user_values_ = nullptr;  // user_kind_count for each id.
+  FormerSymbol* former_symbols_ = nullptr;
 };
 
 }  // namespace furlong

@@ -150,6 +150,7 @@ class SegmentView : public SegmentLayout {
   //   std::uint32_t get_next_id();   optional: the next id that it needs, if it knows that
   //   void on_entry(std::uint32_t instrument_id, const InstrumentState&);
   //   bool on_update(const Record&, const detail::FeedGapMark&);   applies it unless the entry already includes it
+  //   void on_former_symbol(const FormerSymbol&);   optional
   template <typename Sink>
   [[nodiscard]] std::optional<StreamState> copy_table(Sink& sink) const noexcept;
 
@@ -163,6 +164,17 @@ class SegmentView : public SegmentLayout {
     // Pairs with the fence in begin_write: a cursor loaded later covers any record whose effect was seen in part.
     fence_shared(std::memory_order_acquire);
     return value;
+  }
+
+  // Visits the former symbols that updates below next_sequence added. Only the generation guards them.
+  template <typename Visit>
+  void visit_former_symbols(std::uint64_t next_sequence, Visit visit) const noexcept {
+    const std::uint64_t count = std::min<std::uint64_t>(peek_payload(header_->former_symbol_count),
+                                                        get_max_former_symbols(geometry_.max_instruments));
+    for (std::uint64_t index = 0; index < count; ++index) {
+      const FormerSymbol former = peek_payload(former_symbols_[index]);
+      if (former.sequence < next_sequence) visit(former);
+    }
   }
 
   // The cursor can overtake the non-temporal stores of its slots, by about a microsecond.
@@ -210,6 +222,9 @@ std::optional<StreamState> SegmentView::copy_table(Sink& sink) const noexcept {
       return false;  // The copy may have the symbol twice. The next checkpoint is past it.
     return record.update.instrument_id < geometry_.max_instruments && sink.on_update(record, state->feed_gap);
   });
+  if constexpr (requires { sink.on_former_symbol(FormerSymbol{}); }) {
+    visit_former_symbols(state->next_sequence, [&](const FormerSymbol& former) { sink.on_former_symbol(former); });
+  }
   if (!is_replayed || !validate_read(header_->generation, generation)) return std::nullopt;
   return state;
 }

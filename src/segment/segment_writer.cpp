@@ -59,10 +59,26 @@ bool SegmentWriter::resume_table() noexcept {
   table_instrument_count_ = state_.instrument_count;
   directory_.synchronize(table_instrument_count_,
                          [&](std::uint32_t instrument_id) { return table_[instrument_id].state.symbol; });
+  directory_.clear_former_symbols();
+  visit_former_symbols(state_.next_sequence,
+                       [&](const FormerSymbol& former) { directory_.append_former_symbol(former); });
+  store_former_symbols(get_former_symbols().size());
   Update update{.kind = kFlagsRecord};
   update.payload_words = {state_.flags & kInLossFlag, 0, 0};
   append_first_record(update);
   return true;
+}
+
+// Stores the directory's list from first_index on.
+void SegmentWriter::store_former_symbols(std::size_t first_index) noexcept {
+  const std::span<const FormerSymbol> symbols = get_former_symbols();
+  state_.former_symbol_count = symbols.size();
+  if (symbols.empty() && header_->former_symbol_count == 0) return;
+  for (std::size_t index = first_index; index < symbols.size(); ++index) {
+    SharedStore{}(former_symbols_[index], symbols[index]);
+  }
+  end_write(header_->former_symbol_count, symbols.size());
+  fence_streamed();  // Pairs with the first load in Slot::read: the count covers every record that was read.
 }
 
 void SegmentWriter::interrupt_readers() noexcept {
@@ -84,6 +100,12 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
                             const ClockBound& clock_bound, std::uint64_t flags, const EpochStart& epoch_start,
                             const detail::UserValueTable& user_values) noexcept {
   interrupt_readers();
+  directory_.clear_former_symbols();
+  for (const InstrumentState& entry : entries.last(position.former_symbol_count)) {
+    directory_.append_former_symbol(FormerSymbol::from_entry(entry));
+  }
+  entries = entries.first(entries.size() - position.former_symbol_count);
+  store_former_symbols(0);
   // A new writer's count is 0, so it trusts nothing that its predecessor left in the table.
   bool has_same_symbols = table_instrument_count_ != 0 && table_instrument_count_ <= entries.size();
   for (std::uint32_t instrument_id = 0; instrument_id < entries.size(); ++instrument_id) {
@@ -94,8 +116,8 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
       store_user_value(instrument_id, kind_index, user_values.get_value(instrument_id, kind_index));
     });
   }
-  const bool is_same_session =
-      position.feed_session_id == state_.feed_session_id && get_reset_count(position.epoch) == get_reset_count(state_.epoch);
+  const bool is_same_session = position.feed_session_id == state_.feed_session_id &&
+                               get_reset_count(position.epoch) == get_reset_count(state_.epoch);
   const FeedMark feed_mark = is_same_session ? state_.feed_mark : FeedMark{};
   state_ = {position, cursor_, cursor_, clock_bound, flags, epoch_start, cursor_, 0, feed_mark};
   table_feed_gap_ = position.feed_gap;
@@ -181,12 +203,12 @@ void SegmentWriter::append_control(UpdateKind kind, const std::array<std::uint64
 
 void SegmentWriter::append_unindexed_record(const Update& update, std::int64_t origin_time_ns) noexcept {
   SymbolDirectory::Resolution resolution =
-      directory_.resolve_update(update, state_.displaced_symbols, [&](std::uint32_t instrument_id) {
+      directory_.resolve_update(update, state_.next_sequence, [&](std::uint32_t instrument_id) {
         if (instrument_id >= state_.instrument_count) return InstrumentState{};
         flush_table();
         return table_[instrument_id].state;
       });
-  if (resolution.displaced_symbols != 0) append_control(kDisplacementRecord, {resolution.displaced_symbols, 0, 0});
+  if (get_former_symbols().size() != state_.former_symbol_count) store_former_symbols(state_.former_symbol_count);
   const std::uint64_t position = state_.ring_position;
   const bool is_known_id = update.instrument_id < state_.instrument_count;
   resolution.update.reserved = update.reserved;

@@ -25,8 +25,12 @@ class SegmentWriter : public SegmentView {
   // The same, and copies its user values to the row instrument_id.
   [[nodiscard]] InstrumentState get_entry(std::uint32_t instrument_id,
                                           detail::UserValueTable& user_values) const noexcept;
+  [[nodiscard]] std::span<const FormerSymbol> get_former_symbols() const noexcept {
+    return directory_.get_former_symbols();
+  }
 
-  // Replaces the table and the stream position. Readers see a gap. entries.size() is position.instrument_count.
+  // Replaces the table and the stream position. Readers see a gap. `entries` has position.instrument_count instruments,
+  // and then position.former_symbol_count former symbols.
   void install(const StreamPosition& position, std::span<const InstrumentState> entries, const ClockBound& clock_bound,
                std::uint64_t flags, const EpochStart& epoch_start = {},
                const detail::UserValueTable& user_values = {}) noexcept;
@@ -199,6 +203,7 @@ class SegmentWriter : public SegmentView {
     store_shared(header_->symbol_change_position, state_.ring_position, std::memory_order_relaxed);
   }
   void append_control(UpdateKind kind, const std::array<std::uint64_t, 3>& payload_words) noexcept;
+  void store_former_symbols(std::size_t first_index) noexcept;
   void recover_state() noexcept;
   [[nodiscard]] bool resume_table() noexcept;
   void append_first_record(const Update& update) noexcept;

@@ -34,7 +34,6 @@ inline constexpr UpdateKind kEpochRecord{132};
 inline constexpr UpdateKind kContinuationRecord{133};  // The payload is EpochStart::continuations[flags].
 inline constexpr UpdateKind kEpochTimesRecord{134};    // The payload starts with an EpochTimes.
 inline constexpr UpdateKind kFeedMarkRecord{135};      // The source time and the payload are a FeedMark.
-inline constexpr UpdateKind kDisplacementRecord{136};  // Its first word has bits for StreamPosition::displaced_symbols.
 
 // In a stream, Update::reserved is the update's feed step. It is 0 for the only update of the feed's next message.
 inline constexpr std::uint16_t kRestatementStep = 0xFFFF;  // The update belongs to no message.
@@ -143,8 +142,8 @@ struct StreamPosition {
   std::uint64_t feed_sequence_offset = 0;  // Feed sequence minus stream sequence, modulo 2^64.
   detail::FeedGapMark feed_gap;
   std::uint64_t instrument_count = 0;  // The highest id of any update, plus one.
-  std::uint64_t displaced_symbols =
-      0;  // SymbolDirectory::get_filter_bits of each symbol whose id another one has taken.
+  // Records do not advance it. It is exact in a writer, in a snapshot and in a StateTable.
+  std::uint64_t former_symbol_count = 0;
   // The table includes every message from this feed sequence on. Of two tables at one feed position, the one with the
   // lower value has every valid field of the other.
   std::uint64_t complete_from = 1;
@@ -152,6 +151,7 @@ struct StreamPosition {
   std::uint64_t partial_feed_sequence = 0;
   std::uint64_t partial_update_count = 0;
 
+  [[nodiscard]] std::uint64_t get_entry_count() const noexcept { return instrument_count + former_symbol_count; }
   [[nodiscard]] FeedPosition get_feed_position() const noexcept {
     const std::uint64_t feed_sequence = next_sequence + feed_sequence_offset;
     return {feed_session_id, feed_sequence, feed_sequence == partial_feed_sequence ? partial_update_count : 0};
@@ -226,8 +226,6 @@ struct StreamState : StreamPosition {
       set_feed_position({feed_session_id, complete_from});
     } else if (update.kind == kClockBoundRecord) {
       clock_bound = std::bit_cast<ClockBound>(update.payload_words);
-    } else if (update.kind == kDisplacementRecord) {
-      displaced_symbols |= update.payload_words[0];
     } else if (update.kind == kFlagsRecord) {
       flags = update.payload_words[0];
     } else if (update.kind == kEpochRecord) {

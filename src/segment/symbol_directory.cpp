@@ -1,10 +1,7 @@
 #include "segment/symbol_directory.hpp"
 
 #include <bit>
-#include <functional>
 #include <utility>
-
-#include "core/stream_name.hpp"
 
 namespace furlong {
 namespace {
@@ -13,7 +10,11 @@ constexpr std::uint32_t kMaxPrefaultedCount = 65'536;
 
 }  // namespace
 
-SymbolDirectory::SymbolDirectory(std::uint32_t max_instruments) : first_ids_(std::bit_ceil(max_instruments), kNoId) {
+SymbolDirectory::SymbolDirectory(std::uint32_t max_instruments)
+    : first_ids_(std::bit_ceil(max_instruments), kNoId),
+      next_former_indexes_(get_max_former_symbols(max_instruments)),
+      first_former_indexes_(next_former_indexes_.size(), kNoId) {
+  former_symbols_.reserve(next_former_indexes_.size());
   nodes_.reserve(max_instruments);
   // Takes the page faults now, and not during the definitions that open a session.
   nodes_.resize(std::min(max_instruments, kMaxPrefaultedCount));
@@ -21,16 +22,40 @@ SymbolDirectory::SymbolDirectory(std::uint32_t max_instruments) : first_ids_(std
 }
 
 std::uint8_t SymbolDirectory::get_contradicted_defaults(const InstrumentState& state) noexcept {
-  std::uint8_t fields = ~state.valid_fields & (kStatusValid | kVolumeValid);
+  if (!state.has_valid(kDefinitionValid)) return kDefaultFields;  // The id's later updates can be another symbol's.
+  std::uint8_t fields = ~state.valid_fields & kDefaultFields;
   if (state.status != TradingStatus::kUnspecified) fields |= kStatusValid;
   if (state.volume != 0) fields |= kVolumeValid;
   return fields;
 }
 
-std::uint64_t SymbolDirectory::get_filter_bits(const Symbol& symbol, std::uint8_t fields) noexcept {
-  const std::uint64_t hash = get_stream_id(symbol.get_text());  // FNV-1a, which is the same on every host.
-  const std::uint64_t bit = std::uint64_t{1} << (hash * 0x9E37'79B9'7F4A'7C15 >> 59U);
-  return ((fields & kStatusValid) != 0 ? bit : 0) | ((fields & kVolumeValid) != 0 ? bit << 32U : 0);
+void SymbolDirectory::clear_former_symbols() noexcept {
+  if (!former_symbols_.empty()) std::ranges::fill(first_former_indexes_, kNoId);
+  former_symbols_.clear();
+}
+
+void SymbolDirectory::append_former_symbol(const FormerSymbol& former) noexcept {
+  const std::size_t index = former_symbols_.size();
+  if (index == next_former_indexes_.size()) return;
+  std::uint32_t& first_index = first_former_indexes_[hash_symbol(former.symbol) % first_former_indexes_.size()];
+  next_former_indexes_[index] = std::exchange(first_index, index);
+  former_symbols_.push_back(former);
+}
+
+void SymbolDirectory::add_former_symbol(const FormerSymbol& former) noexcept {
+  if (former.symbol == Symbol{} || (former.unknown_fields & ~find_unknown_fields(former.symbol)) == 0) return;
+  const bool is_last = former_symbols_.size() + 1 == next_former_indexes_.size();
+  append_former_symbol(is_last ? FormerSymbol{{}, former.sequence, kDefaultFields} : former);
+}
+
+std::uint8_t SymbolDirectory::find_unknown_fields(const Symbol& symbol) const noexcept {
+  if (!former_symbols_.empty() && former_symbols_.back().symbol == Symbol{}) return kDefaultFields;
+  std::uint8_t fields = 0;
+  for (std::uint32_t index = first_former_indexes_[hash_symbol(symbol) % first_former_indexes_.size()]; index != kNoId;
+       index = next_former_indexes_[index]) {
+    if (former_symbols_[index].symbol == symbol) fields |= former_symbols_[index].unknown_fields;
+  }
+  return fields;
 }
 
 void SymbolDirectory::assign_symbol(std::uint32_t instrument_id, const Symbol& symbol) noexcept {
@@ -49,10 +74,6 @@ std::uint32_t SymbolDirectory::find_id(const Symbol& symbol) const noexcept {
   while (instrument_id != kNoId && nodes_[instrument_id].symbol != symbol)
     instrument_id = nodes_[instrument_id].next_id;
   return instrument_id;
-}
-
-std::size_t SymbolDirectory::get_bucket(const Symbol& symbol) const noexcept {
-  return std::hash<std::string_view>{}({symbol.bytes.data(), symbol.bytes.size()}) & (first_ids_.size() - 1);
 }
 
 }  // namespace furlong

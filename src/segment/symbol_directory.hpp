@@ -1,9 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
+#include "core/symbol_hash.hpp"
 #include "furlong/detail/apply_update.hpp"
+#include "segment/former_symbol.hpp"
 
 namespace furlong {
 
@@ -16,14 +19,14 @@ class SymbolDirectory {
   struct Resolution {
     Update update;                   // Applying it needs no other entry than that of its id.
     std::uint32_t ended_id = kNoId;  // The entry that had the symbol. It becomes undefined, with the update's sequence.
-    std::uint64_t displaced_symbols = 0;  // To be added to the stream's.
   };
 
   explicit SymbolDirectory(std::uint32_t max_instruments);
 
-  // A Bloom filter with a half for the status and one for the volume. A symbol that loses its id can return under
-  // another, and then has no default for these `fields`. A false match only makes a new listing wait for them.
-  [[nodiscard]] static std::uint64_t get_filter_bits(const Symbol& symbol, std::uint8_t fields) noexcept;
+  [[nodiscard]] std::span<const FormerSymbol> get_former_symbols() const noexcept { return former_symbols_; }
+  void clear_former_symbols() noexcept;
+  // Does nothing if the list is full.
+  void append_former_symbol(const FormerSymbol& former) noexcept;
 
   // Follows a replacement of the table. get_symbol(id) is the symbol of each id below instrument_count.
   template <typename GetSymbol>
@@ -37,14 +40,15 @@ class SymbolDirectory {
 
   void prefetch_symbol(const Symbol& symbol) const noexcept { __builtin_prefetch(&first_ids_[get_bucket(symbol)]); }
 
-  // get_entry(id) is the table's entry before `update`, for any id. Resolving the result again changes nothing.
+  // get_entry(id) is the table's entry before `update`, which has number `sequence`, for any id. It appends at most one
+  // former symbol. Resolving the result instead of `update` has the same effect.
   template <typename GetEntry>
-  [[nodiscard]] Resolution resolve_update(const Update& update, std::uint64_t displaced_symbols,
-                                          GetEntry get_entry) noexcept {
+  [[nodiscard]] Resolution resolve_update(const Update& update, std::uint64_t sequence, GetEntry get_entry) noexcept {
     if (update.kind == UpdateKind::kInvalidation && (update.flags & detail::kBySymbolFlag) != 0) {
       const std::uint32_t instrument_id = find_id(update.symbol);
-      return {instrument_id != kNoId ? make_invalidation(instrument_id, update.source_time_ns, kAllFieldsValid)
-                                     : make_invalidation(0, update.source_time_ns, 0)};
+      if (instrument_id != kNoId) return {make_invalidation(instrument_id, update.source_time_ns, kAllFieldsValid)};
+      add_former_symbol({update.symbol, sequence, kDefaultFields});
+      return {update};
     }
     Resolution result{update};
     if (update.kind != UpdateKind::kDefinition) return result;
@@ -55,17 +59,15 @@ class SymbolDirectory {
     if (entry.is_defined == 0) {
       unknown_fields = detail::get_missed_fields(entry);
     } else {
-      result.displaced_symbols = get_filter_bits(entry.symbol, get_contradicted_defaults(entry)) & ~displaced_symbols;
+      add_former_symbol({entry.symbol, sequence, get_contradicted_defaults(entry)});
     }
     result.ended_id = find_id(update.symbol);
     if (result.ended_id != kNoId) {
       unknown_fields |= get_contradicted_defaults(get_entry(result.ended_id));
       result.update.flags |= detail::kMovedSymbolFlag;
       assign_symbol(result.ended_id, {});
-    } else if (displaced_symbols != 0) {
-      for (const std::uint8_t field : {kStatusValid, kVolumeValid}) {
-        if ((get_filter_bits(update.symbol, field) & displaced_symbols) != 0) unknown_fields |= field;
-      }
+    } else if (!former_symbols_.empty()) {
+      unknown_fields |= find_unknown_fields(update.symbol);
     }
     if ((unknown_fields & kStatusValid) != 0) result.update.flags |= detail::kUnknownStatusFlag;
     if ((unknown_fields & kVolumeValid) != 0) result.update.flags |= detail::kUnknownVolumeFlag;
@@ -74,6 +76,8 @@ class SymbolDirectory {
   }
 
  private:
+  static constexpr std::uint8_t kDefaultFields = kStatusValid | kVolumeValid;
+
   struct Node {
     Symbol symbol{};
     std::uint32_t next_id = kNoId;  // In the same bucket.
@@ -88,11 +92,20 @@ class SymbolDirectory {
   }
   void assign_symbol(std::uint32_t instrument_id, const Symbol& symbol) noexcept;
   [[nodiscard]] std::uint32_t find_id(const Symbol& symbol) const noexcept;
-  [[nodiscard]] std::size_t get_bucket(const Symbol& symbol) const noexcept;
+  [[nodiscard]] std::size_t get_bucket(const Symbol& symbol) const noexcept {
+    return hash_symbol(symbol) & (first_ids_.size() - 1);
+  }
+  // Appends it unless the list already covers its fields.
+  void add_former_symbol(const FormerSymbol& former) noexcept;
+  [[nodiscard]] std::uint8_t find_unknown_fields(const Symbol& symbol) const noexcept;
 
   // A hash table with chains of ids. A standard map would allocate on the publishing thread.
   std::vector<Node> nodes_;  // By id.
   std::vector<std::uint32_t> first_ids_;
+  // Another one, with chains of indexes of former_symbols_.
+  std::vector<FormerSymbol> former_symbols_;
+  std::vector<std::uint32_t> next_former_indexes_;  // Its size is the list's capacity.
+  std::vector<std::uint32_t> first_former_indexes_;
 };
 
 }  // namespace furlong

@@ -84,7 +84,7 @@ struct TableVersion {
 
 // The ids that a snapshot's chunks settle. An empty table has one, so that it has a chunk.
 [[nodiscard]] inline Range get_entry_range(const StreamPosition& position) noexcept {
-  return {0, std::max<std::uint64_t>(position.instrument_count, 1)};
+  return {0, std::max<std::uint64_t>(position.get_entry_count(), 1)};
 }
 
 // kWitness: a standby asks a receiver how far the stream has advanced there.
@@ -128,7 +128,7 @@ struct StatusMessage {
   FeedPosition feed_position;
   std::uint64_t complete_from = 1;  // StreamPosition::complete_from.
   EpochStart epoch_start;
-  FeedMark feed_mark;  // Only kProbeReply has its clock_offset_ns, for a clock that read 0 at the reply.
+  FeedMark feed_mark;       // Only kProbeReply has its clock_offset_ns, for a clock that read 0 at the reply.
   std::uint64_t flags = 0;  // StreamState::flags.
   std::uint64_t cookie = 0;
   std::uint64_t subject = 0;

@@ -146,6 +146,40 @@ Exploration explore_checkpoint_number(const std::optional<OrderingSite>& weakene
   return exploration;
 }
 
+struct FormerSymbolSink {
+  static bool begin(const StreamState&) { return true; }
+  static bool needs_all_entries() { return false; }
+  static bool needs_entry(std::uint32_t) { return false; }
+  static void on_entry(std::uint32_t, const InstrumentState&) {}
+  static bool on_update(const Record&, const detail::FeedGapMark&) { return true; }
+  void on_former_symbol(const FormerSymbol& former) { symbols.push_back(former); }
+
+  std::vector<FormerSymbol> symbols;
+};
+
+Exploration explore_former_symbols(const std::optional<OrderingSite>& weakened_site) {
+  const auto define_and_trade = [](TestHost& host) {
+    define_one(host);
+    publish_trade(host);
+  };
+  RecordedRace race({"former_symbol_added", {}, 16, nullptr, define_and_trade, change_symbol});
+  race.get_trace().seek(race.get_begin());
+  WeakMemory memory(race.get_trace().get_steps(), race.get_begin(), {kExhaustive, weakened_site});
+  const SegmentView view(race.get_host().get_bytes());
+  Exploration exploration;
+  for (bool has_more = true; has_more; ++exploration.execution_count) {
+    FormerSymbolSink sink;
+    std::optional<StreamState> state;
+    has_more = memory.run_execution([&] { state = view.copy_table(sink); });
+    if (state &&
+        !std::ranges::equal(sink.symbols, race.get_host().get_epoch().get_former_symbols(state->next_sequence - 1), {},
+                            &FormerSymbol::to_entry, &FormerSymbol::to_entry)) {
+      exploration.violation = "a copy has the wrong former symbols";
+    }
+  }
+  return exploration;
+}
+
 // Every line of the segment and the client that names an ordering stronger than relaxed.
 std::vector<OrderingSite> find_ordering_sites() {
   const std::regex ordering(R"(memory_order_(acq|release|seq_cst)|fence_streamed\()");
@@ -182,6 +216,12 @@ TEST(WeakMemory, CheckpointNumberNeverPrecedesItsCheckpoint) {
   EXPECT_GT(exploration.execution_count, 1U);
 }
 
+TEST(WeakMemory, CopyHasExactlyTheFormerSymbolsOfItsSequence) {
+  const Exploration exploration = explore_former_symbols(std::nullopt);
+  EXPECT_EQ(exploration.violation, "");
+  EXPECT_GT(exploration.execution_count, 1U);
+}
+
 std::string find_violation(const OrderingSite& weakened_site) {
   // Most weakened orderings show within one or two deviations, which are cheap to explore.
   for (const std::size_t max_deviation_count : {1, 2, 3}) {
@@ -194,7 +234,7 @@ std::string find_violation(const OrderingSite& weakened_site) {
     if (std::string violation = explore_checkpoint_number(weakened_site).violation; !violation.empty())
       return violation;
   }
-  return {};
+  return explore_former_symbols(weakened_site).violation;
 }
 
 TEST(WeakMemory, FailsWhenAnyOneOrderingIsWeakened) {

@@ -106,8 +106,7 @@ Update FeedRun::draw_market_update(std::uint32_t instrument_id, TrueState& state
 }
 
 void FeedRun::define_symbol(std::uint32_t symbol_index, TrueState state) {
-  // A publisher remembers displaced symbols only by a hash, so any later listing may be one that returns.
-  if (has_displaced_symbol_) state.optional_fields |= kStatusValid | kVolumeValid;
+  if (displaced_symbol_indexes_.contains(symbol_index)) state.optional_fields |= kStatusValid | kVolumeValid;
   state.existing_fields |= kDefinitionValid | kStatusValid | kVolumeValid;
   append_entry({make_symbol_definition(ids_[symbol_index], get_serial(), symbol_index), symbol_index}, state);
 }
@@ -120,7 +119,7 @@ void FeedRun::move_symbol(std::uint32_t symbol_index) {
     // Early updates under that id would otherwise belong to neither symbol.
     if (const TrueState other = get_last_state(other_index); !other.is_defined() && other.optional_fields != 0) return;
     history_[other_index].push_back({get_size(), ids_[symbol_index], {}});
-    has_displaced_symbol_ = true;
+    displaced_symbol_indexes_.insert(other_index);
   }
   std::swap(ids_[symbol_index], ids_[other_index]);
   // The feed may mean that a halt and the volume continue, so a publisher may decline to vouch for the initial values.

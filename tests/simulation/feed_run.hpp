@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 #include <string>
+#include <set>
 #include <vector>
 
 #include "furlong/instrument_state.hpp"
@@ -134,8 +135,8 @@ class FeedRun {
   FeedItem next_item_;
   std::uint64_t next_sequence_ = 1;
   std::vector<FeedItem> sent_items_;
-  bool has_displaced_symbol_ = false;
   std::vector<std::uint32_t> ids_;  // By symbol index; the unused ids follow.
+  std::set<std::uint32_t> displaced_symbol_indexes_;  // Their return is a move.
   std::vector<FeedEntry> entries_;
   std::vector<std::vector<Version>> history_;  // By symbol index.
   std::uint32_t refresh_index_ = 0;

@@ -9,9 +9,9 @@
 
 #include "furlong/clock.hpp"
 #include "furlong/instrument_state.hpp"
-#include "segment/symbol_directory.hpp"
+#include "segment/former_symbol.hpp"
 
-// A reference model of a stream. It shares only one hash function with the product: it keeps every state that an
+// A reference model of a stream. It shares no logic with the product: it keeps every state that an
 // instrument has had, and invalidates eagerly at a feed gap.
 namespace furlong::test_support {
 
@@ -22,7 +22,6 @@ class EpochModel {
     std::int64_t origin_time_ns = 0;
     std::uint64_t next_feed_sequence = 1;
     std::uint64_t last_feed_gap = 0;
-    std::uint64_t displaced_symbols = 0;
   };
 
   // `initial_states` are indexed by id. Sequence 0 denotes them.
@@ -40,6 +39,7 @@ class EpochModel {
   EpochModel(Epoch epoch, EpochModel predecessor, std::uint64_t sequence) : EpochModel(std::move(predecessor)) {
     epoch_ = epoch;
     events_.resize(sequence + 1);
+    former_symbols_ = get_former_symbols(sequence);
     newest_time_ns_ = events_.back().origin_time_ns;
     for (auto& history : histories_) {
       std::erase_if(history, [&](const Version& version) { return version.sequence > sequence; });
@@ -48,8 +48,7 @@ class EpochModel {
 
   void publish(const Update& update, std::int64_t origin_time_ns) {
     const std::uint64_t sequence = events_.size();
-    Event event{update, origin_time_ns, events_.back().next_feed_sequence + 1, events_.back().last_feed_gap,
-                events_.back().displaced_symbols};
+    Event event{update, origin_time_ns, events_.back().next_feed_sequence + 1, events_.back().last_feed_gap};
     if (update.kind == UpdateKind::kFeedGap) {
       event.next_feed_sequence = update.feed_gap.next_sequence;
       event.last_feed_gap = sequence;
@@ -58,8 +57,7 @@ class EpochModel {
         history.back().state.valid_fields = 0;
       }
     } else {
-      if (update.kind == UpdateKind::kDefinition)
-        event.update.flags |= end_earlier_state(update, sequence, event.displaced_symbols);
+      if (update.kind == UpdateKind::kDefinition) event.update.flags |= end_earlier_state(update, sequence);
       apply_to_instrument(event.update, sequence);
     }
     events_.push_back(event);
@@ -97,6 +95,9 @@ class EpochModel {
         return {update.source_time_ns, update.user_payload};
       }
     }
+  }
+  [[nodiscard]] std::vector<FormerSymbol> get_former_symbols(std::uint64_t sequence) const {
+    return {former_symbols_.begin(), std::ranges::upper_bound(former_symbols_, sequence, {}, &FormerSymbol::sequence)};
   }
   // Up to the highest id that has had an update.
   [[nodiscard]] std::vector<InstrumentState> get_table(std::uint64_t sequence) const {
@@ -173,14 +174,20 @@ class EpochModel {
   }
 
   static bool has_own_status(const InstrumentState& state) {
-    return !state.has_valid(kStatusValid) || state.status != TradingStatus::kUnspecified;
+    return !state.has_valid(kDefinitionValid | kStatusValid) || state.status != TradingStatus::kUnspecified;
   }
   static bool has_own_volume(const InstrumentState& state) {
-    return !state.has_valid(kVolumeValid) || state.volume != 0;
+    return !state.has_valid(kDefinitionValid | kVolumeValid) || state.volume != 0;
+  }
+
+  [[nodiscard]] std::uint64_t get_unknown_fields(const Symbol& symbol) const {
+    std::uint64_t fields = 0;
+    for (const FormerSymbol& former : former_symbols_) fields |= former.symbol == symbol ? former.unknown_fields : 0;
+    return fields;
   }
 
   // Ends any other id of the definition's symbol. Returns the flags that the definition is published with.
-  std::uint8_t end_earlier_state(const Update& definition, std::uint64_t sequence, std::uint64_t& displaced_symbols) {
+  std::uint8_t end_earlier_state(const Update& definition, std::uint64_t sequence) {
     const InstrumentState own = get_state(definition.instrument_id, sequence);
     bool is_status_unknown = own.is_defined == 0 && (own.volume & kStatusValid) != 0;
     bool is_volume_unknown = own.is_defined == 0 && (own.volume & kVolumeValid) != 0;
@@ -195,13 +202,14 @@ class EpochModel {
       add_version(instrument_id, sequence, {});
     }
     if (flags == 0 && own.symbol != definition.symbol) {
-      is_status_unknown |= (SymbolDirectory::get_filter_bits(definition.symbol, kStatusValid) & displaced_symbols) != 0;
-      is_volume_unknown |= (SymbolDirectory::get_filter_bits(definition.symbol, kVolumeValid) & displaced_symbols) != 0;
+      is_status_unknown |= (get_unknown_fields(definition.symbol) & kStatusValid) != 0;
+      is_volume_unknown |= (get_unknown_fields(definition.symbol) & kVolumeValid) != 0;
     }
     if (own.is_defined != 0 && own.symbol != definition.symbol) {
       const InstrumentState last = get_state(definition.instrument_id, own.sequence);
-      displaced_symbols |= SymbolDirectory::get_filter_bits(
-          own.symbol, (has_own_status(last) ? kStatusValid : 0) | (has_own_volume(last) ? kVolumeValid : 0));
+      const std::uint64_t fields =
+          (has_own_status(last) ? kStatusValid : 0) | (has_own_volume(last) ? kVolumeValid : 0);
+      if ((fields & ~get_unknown_fields(own.symbol)) != 0) former_symbols_.push_back({own.symbol, sequence, fields});
     }
     return flags | (is_status_unknown ? detail::kUnknownStatusFlag : 0) |
            (is_volume_unknown ? detail::kUnknownVolumeFlag : 0);
@@ -217,6 +225,7 @@ class EpochModel {
   std::int64_t newest_time_ns_;
   std::vector<Event> events_;                    // By sequence.
   std::vector<std::vector<Version>> histories_;  // By id.
+  std::vector<FormerSymbol> former_symbols_;
 };
 
 class StreamModel {

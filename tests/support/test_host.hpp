@@ -62,7 +62,8 @@ class ModelWriter {
   void install(const EpochModel& epoch, std::uint64_t sequence) {
     epoch_ = &epoch;
     sequence_ = sequence;
-    const std::vector<InstrumentState> table = epoch.get_table(sequence);
+    std::vector<InstrumentState> table = epoch.get_table(sequence);
+    const std::vector<FormerSymbol> former_symbols = epoch.get_former_symbols(sequence);
     const EpochModel::Event& event = epoch.get_event(sequence);
     const StreamPosition position{.epoch = epoch.get_epoch(),
                                   .next_sequence = sequence + 1,
@@ -71,7 +72,7 @@ class ModelWriter {
                                   .feed_sequence_offset = event.next_feed_sequence - (sequence + 1),
                                   .feed_gap = {event.last_feed_gap},
                                   .instrument_count = table.size(),
-                                  .displaced_symbols = event.displaced_symbols};
+                                  .former_symbol_count = former_symbols.size()};
     detail::UserValueTable values(table.size(), writer_.get_geometry().user_kind_count);
     for (std::size_t index = 0; index < table.size(); ++index) {
       for (std::uint32_t kind_index = 0; kind_index < values.get_kind_count(); ++kind_index) {
@@ -79,6 +80,7 @@ class ModelWriter {
         values.open_row(index)[kind_index] = epoch.get_user_value(table[index], kind_index);
       }
     }
+    for (const FormerSymbol& former : former_symbols) table.push_back(former.to_entry());
     writer_.install(position, table, {0, -kNoTimeNs, 0}, 0, {}, values);
   }
 

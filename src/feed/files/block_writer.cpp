@@ -31,7 +31,7 @@ void BlockWriter::append_block(const TraceBuffer& entries) {
   if (count_since_keyframe_ >= std::max(interval, kMinKeyframeInterval) && can_begin_file()) write_keyframe();
   for (std::size_t index = 0; index < entries.size(); ++index) {
     table_.prefetch_entry(entries.updates[std::min(index + kTablePrefetchDistance, entries.size() - 1)]);
-    table_.apply_entry(entries.updates[index]);
+    table_.apply_and_flag_entry(entries.updates[index]);
   }
   count_since_keyframe_ += entries.size();
   last_time_ns_ = entries.times_ns.back();

@@ -41,12 +41,13 @@ void MarketTable::apply_special(const Update& entry) {
     states_.clear();
     directory_.synchronize(0, [](std::uint32_t) { return Symbol{}; });
     feed_gap_ = {};
-    displaced_symbols_ = 0;
+    directory_.clear_former_symbols();
     snapshot_position_ = get_marker_position(entry);
   } else if (entry.kind == kSnapshotEndMarker) {
     set_positions(snapshot_position_.value_or(get_position()), {entry.payload_words[0], entry.payload_words[1]});
     snapshot_position_.reset();
-    displaced_symbols_ = static_cast<std::uint64_t>(entry.source_time_ns);
+    // Release 0.2 stored only hashes of the former symbols there, so any symbol can be one.
+    if (entry.source_time_ns != 0) directory_.append_former_symbol({});
   } else if (entry.kind == kPositionMarker) {
     epoch_ = get_marker_position(entry).epoch;
     sequence_offset_ = get_marker_position(entry).sequence - entry_count_;
@@ -60,9 +61,9 @@ void MarketTable::apply_special(const Update& entry) {
 Update MarketTable::apply_update(const Update& entry) {
   ++entry_count_;
   if (entry.instrument_id >= states_.size()) states_.resize(entry.instrument_id + 1);
-  const auto [update, ended_id, displaced_symbols] =
-      directory_.resolve_update(entry, displaced_symbols_, [&](std::uint32_t id) { return states_[id]; });
-  displaced_symbols_ |= displaced_symbols;
+  const auto [update, ended_id] =
+      directory_.resolve_update(entry, entry_count_, [&](std::uint32_t id) { return states_[id]; });
+  if (detail::is_placeholder(update)) return update;
   if (ended_id != SymbolDirectory::kNoId) states_[ended_id] = {};
   detail::apply_update(states_[update.instrument_id], update, entry_count_, feed_gap_);
   user_values_.apply_update(update.instrument_id, update);
@@ -109,9 +110,7 @@ void MarketTable::emit_snapshot(const EmitFunction& emit, std::optional<GapCause
     }
     restate_instrument(id, state, emit, user_values_);
   }
-  Update end_marker = make_snapshot_end_marker(get_feed_position(), gap_cause);
-  end_marker.source_time_ns = static_cast<std::int64_t>(displaced_symbols_);
-  emit(end_marker);
+  emit(make_snapshot_end_marker(get_feed_position(), gap_cause));
 }
 
 }  // namespace furlong

@@ -39,6 +39,12 @@ class MarketTable {
   }
   // The same for an update. In the result, a definition's flags say which of its defaults earlier entries contradict.
   Update apply_update(const Update& entry);
+  // apply_entry for a trace that may be read from a snapshot. That has no former symbols, so their definitions get
+  // flags.
+  void apply_and_flag_entry(Update& entry) {
+    if (entry.kind != UpdateKind::kDefinition || !has_former_symbols()) return apply_entry(entry);
+    entry.flags |= apply_update(entry).flags & (detail::kUnknownStatusFlag | detail::kUnknownVolumeFlag);
+  }
   void prefetch_entry(const Update& entry) const noexcept {
     if (entry.instrument_id < states_.size()) __builtin_prefetch(&states_[entry.instrument_id], 1);
   }
@@ -63,7 +69,7 @@ class MarketTable {
   [[nodiscard]] FeedPosition get_feed_position() const noexcept { return feed_position_; }
   void set_positions(const ReaderPosition& position, const FeedPosition& feed_position) noexcept;
   [[nodiscard]] bool has_feed_gap() const noexcept { return feed_gap_.sequence != 0; }
-  [[nodiscard]] bool has_displaced_symbols() const noexcept { return displaced_symbols_ != 0; }
+  [[nodiscard]] bool has_former_symbols() const noexcept { return !directory_.get_former_symbols().empty(); }
   [[nodiscard]] bool is_live() const noexcept { return is_live_; }
   [[nodiscard]] bool is_inside_snapshot() const noexcept { return snapshot_position_.has_value(); }
 
@@ -76,7 +82,6 @@ class MarketTable {
   void apply_special(const Update& entry);
 
   std::vector<InstrumentState> states_;
-  std::uint64_t displaced_symbols_ = 0;
   detail::UserValueTable user_values_{0, kMaxUserKindCount};
   SymbolDirectory directory_{1U << 16U};  // More instruments only lengthen its chains.
   std::uint64_t entry_count_ = 0;         // Orders states_ and feed_gap_.

@@ -33,7 +33,7 @@ class RangeTrace final : public BufferedTrace {
     if (!has_state) return;
     append_entry(0, make_freshness_marker(table.is_live()));
     table.emit_snapshot([this](const Update& entry) { append_entry(0, entry); });
-    if (table.has_displaced_symbols()) table_ = std::move(table);
+    if (table.has_former_symbols()) table_ = std::move(table);
   }
 
   std::int64_t get_start_time_ns() override { return start_time_ns_; }
@@ -44,11 +44,7 @@ class RangeTrace final : public BufferedTrace {
     for (; input_.has_buffered_entry(); input_.advance()) {
       if (input_.get_time_ns() >= end_ns_) return false;
       Update entry = input_.get_entry();
-      if (table_ && entry.kind == UpdateKind::kDefinition) {
-        entry = table_->apply_update(entry);
-      } else if (table_) {
-        table_->apply_entry(entry);
-      }
+      if (table_) table_->apply_and_flag_entry(entry);
       append_entry(input_.get_time_ns() - begin_ns_, entry);
     }
     return true;

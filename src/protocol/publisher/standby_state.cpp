@@ -176,7 +176,7 @@ void StandbyState::copy_table(std::uint64_t next_index) noexcept {
 void StandbyState::install_table(const Epoch& epoch) noexcept {
   apply_pending_updates();
   table_.start_epoch(epoch, retained_.get_sequences().end);
-  writer_.install(table_.get_position(), table_.get_entries(), kOwnClockBound, kOriginFlag, {},
+  writer_.install(table_.get_position(), table_.make_snapshot_entries(), kOwnClockBound, kOriginFlag, {},
                   table_.get_user_values());
 }
 

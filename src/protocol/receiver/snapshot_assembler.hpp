@@ -14,7 +14,7 @@ class SnapshotAssembler {
  public:
   explicit SnapshotAssembler(const SegmentWriter& writer)
       : writer_(writer),
-        entries_(writer.get_geometry().max_instruments),
+        entries_(get_max_snapshot_entries(writer.get_geometry().max_instruments)),
         user_values_(writer.get_geometry().max_instruments, writer.get_geometry().user_kind_count) {}
 
   [[nodiscard]] TableVersion get_base() const noexcept { return is_base_refuted_ ? TableVersion{} : base_; }
@@ -44,8 +44,7 @@ class SnapshotAssembler {
     }
     for (auto instrument_id = static_cast<std::uint32_t>(range.begin); is_delta && instrument_id < range.end;
          ++instrument_id) {
-      const bool is_known = instrument_id < writer_.get_state().instrument_count;
-      entries_[instrument_id] = is_known ? writer_.get_entry(instrument_id, user_values_) : InstrumentState{};
+      entries_[instrument_id] = get_own_entry(instrument_id, position_->instrument_count);
     }
     visit_entries(chunk.bytes, [&](std::uint32_t instrument_id, const InstrumentState& entry,
                                    std::span<const std::byte> value_bytes) {
@@ -76,17 +75,25 @@ class SnapshotAssembler {
   [[nodiscard]] const RangeSet& get_received() const noexcept { return received_; }
   [[nodiscard]] std::uint32_t get_server_index() const noexcept { return server_index_; }
   [[nodiscard]] std::span<const InstrumentState> get_entries() const noexcept {
-    return {entries_.get_data(), position_ ? position_->instrument_count : 0};
+    return {entries_.get_data(), position_ ? position_->get_entry_count() : 0};
   }
   [[nodiscard]] const detail::UserValueTable& get_user_values() const noexcept { return user_values_; }
 
  private:
+  [[nodiscard]] InstrumentState get_own_entry(std::uint32_t index, std::uint64_t instrument_count) noexcept {
+    if (index < instrument_count) {
+      return index < writer_.get_state().instrument_count ? writer_.get_entry(index, user_values_) : InstrumentState{};
+    }
+    const std::span<const FormerSymbol> symbols = writer_.get_former_symbols();
+    return index - instrument_count < symbols.size() ? symbols[index - instrument_count].to_entry() : InstrumentState{};
+  }
+
   const SegmentWriter& writer_;
   std::optional<StreamPosition> position_;
   UninitializedArray<InstrumentState> entries_;
   detail::UserValueTable user_values_;
   std::optional<std::uint64_t> expected_checksum_;  // Set if any entry came from the host's own table.
-  TableVersion base_;  // What the table in writer_ is.
+  TableVersion base_;                               // What the table in writer_ is.
   bool is_base_refuted_ = false;
   RangeSet received_{4096};
   std::uint32_t server_index_ = 0;

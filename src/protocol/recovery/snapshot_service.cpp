@@ -100,7 +100,8 @@ SnapshotService::SharedSnapshot* SnapshotService::provide_snapshot(const Segment
   target->shared_base_sequence = kMaxSequence;
   if (!target->table.copy_from(view) || target->table.get_position().epoch != head.epoch) return nullptr;
   target->build_time_ns = now_ns;
-  target->checksum = compute_table_checksum(target->table.get_entries(), target->table.get_user_values());
+  target->entries = target->table.make_snapshot_entries();
+  target->checksum = compute_table_checksum(target->entries, target->table.get_user_values());
   counters_[Counter::kSnapshotsBuilt].add();
   return target;
 }
@@ -113,8 +114,8 @@ bool SnapshotService::send_batch(SharedSnapshot& snapshot, std::int64_t now_ns) 
                                           ? snapshot.shared_base_sequence
                                           : snapshot.base_sequences[job->destination];
   const DatagramBatch batch =
-      output_.get_encoder().encode_chunks(snapshot.table.get_position(), snapshot.table.get_entries(), job->range,
-                                          base_sequence, snapshot.checksum, snapshot.table.get_user_values());
+      output_.get_encoder().encode_chunks(snapshot.table.get_position(), snapshot.entries, job->range, base_sequence,
+                                          snapshot.checksum, snapshot.table.get_user_values());
   return output_.send_job(snapshot.scheduler, *job, batch, Counter::kSnapshotBytes, now_ns);
 }
 

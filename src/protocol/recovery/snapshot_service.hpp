@@ -25,6 +25,7 @@ class SnapshotService {
     StateTable table;
     SendScheduler scheduler;
     std::optional<std::int64_t> build_time_ns;  // Empty if the table is not valid.
+    std::span<const InstrumentState> entries;   // In `table`.
     std::uint64_t checksum = 0;
     std::int64_t last_request_ns = kNoTimeNs;
     // Which entries a host needs: by host index, and the lowest of all, for multicast.
