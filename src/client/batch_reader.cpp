@@ -52,6 +52,7 @@ std::optional<GapCause> BatchReader::read(PollBatch& batch, std::uint64_t max_co
   batch.next_update_index = 0;
   batch.deadline_rule = deadline_rule_;
   if (is_scanning_) return read_indexed(batch, max_count);
+  const bool was_idle = !planner_.may_have_backlog();
   const std::uint64_t slot_count = planner_.choose_slot_count(view_, state_.ring_position);
   const LapView lap = view_.get_lap(state_.ring_position);
   const std::uint64_t count = std::min({slot_count, max_count, lap.get_slot_count()});
@@ -63,7 +64,10 @@ std::optional<GapCause> BatchReader::read(PollBatch& batch, std::uint64_t max_co
     lap.prefetch_record(index + distance);
     return index;
   };
-  const std::optional<GapCause> cause = read_slots<StatePrefetch::kWhileCopying>(lap, count, get_index, batch);
+  // After an idle period the state's page is not in the TLB, and even a prefetch would delay the callback.
+  const std::optional<GapCause> cause = was_idle
+                                            ? read_slots<StatePrefetch::kNone>(lap, count, get_index, batch)
+                                            : read_slots<StatePrefetch::kWhileCopying>(lap, count, get_index, batch);
   planner_.record_read();
   for (std::uint64_t index = 0; index < planner_.get_prefetch_count(); ++index) lap.prefetch_record(count + index);
   return cause;
@@ -106,7 +110,7 @@ std::optional<GapCause> BatchReader::read_backlog(const LapView& lap, std::uint6
     local_lap.prefetch_record(index + ReadPlanner::kBacklogPrefetchDistance);
     return index;
   };
-  return read_slots<StatePrefetch::kDone>(lap, count, get_index, batch);
+  return read_slots<StatePrefetch::kNone>(lap, count, get_index, batch);
 }
 
 // Stops early at a slot that is not written yet, and after a record that changes more than its instrument's state.

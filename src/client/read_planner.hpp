@@ -41,6 +41,7 @@ class ReadPlanner {
   }
   // How many slots to prefetch after a read. Near the writer, they were invalidated after their first prefetch.
   [[nodiscard]] std::uint64_t get_prefetch_count() const noexcept {
+    if (slot_count_ == kMaxSlotCount / kSlotCountFactor) return get_prefetch_distance();  // Covers a full read.
     return std::min<std::uint64_t>(slot_count_, 2) * 2 * kSlotCountFactor;
   }
 

@@ -15,7 +15,7 @@ static_assert(offsetof(detail::PendingUpdate, update) == offsetof(Record, update
               offsetof(detail::PendingUpdate, sequence) == offsetof(Record, sequence) &&
               offsetof(detail::PendingUpdate, origin_time_ns) == offsetof(Record, origin_time_ns));
 
-enum class StatePrefetch : std::uint8_t { kWhileCopying, kDone };
+enum class StatePrefetch : std::uint8_t { kWhileCopying, kNone };
 
 struct SlotRun {
   std::uint64_t step_count = 0;

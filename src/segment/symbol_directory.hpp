@@ -4,8 +4,10 @@
 #include <span>
 #include <vector>
 
+#include "core/spin.hpp"
 #include "core/symbol_hash.hpp"
 #include "furlong/detail/apply_update.hpp"
+#include "os/huge_page_allocator.hpp"
 #include "segment/former_symbol.hpp"
 
 namespace furlong {
@@ -38,7 +40,7 @@ class SymbolDirectory {
     }
   }
 
-  void prefetch_symbol(const Symbol& symbol) const noexcept { __builtin_prefetch(&first_ids_[get_bucket(symbol)]); }
+  void prefetch_symbol(const Symbol& symbol) const noexcept { prefetch_for_write(&first_ids_[get_bucket(symbol)]); }
 
   // get_entry(id) is the table's entry before `update`, which has number `sequence`, for any id. It appends at most one
   // former symbol. Resolving the result instead of `update` has the same effect.
@@ -100,7 +102,7 @@ class SymbolDirectory {
   [[nodiscard]] std::uint8_t find_unknown_fields(const Symbol& symbol) const noexcept;
 
   // A hash table with chains of ids. A standard map would allocate on the publishing thread.
-  std::vector<Node> nodes_;  // By id.
+  HugePageVector<Node> nodes_;  // By id.
   std::vector<std::uint32_t> first_ids_;
   // Another one, with chains of indexes of former_symbols_.
   std::vector<FormerSymbol> former_symbols_;
