@@ -1,5 +1,7 @@
 #include "furlong/feed_message.hpp"
 
+#include <bit>
+
 namespace furlong {
 
 std::string_view describe_result(PublishResult result) noexcept {
@@ -35,6 +37,22 @@ std::string_view describe_result(PublishResult result) noexcept {
   return "invalid result";
 }
 
+namespace {
+
+// True if Symbol::parse can return it. By words, because a loop over bytes mispredicts at each length.
+bool is_valid_symbol(const Symbol& symbol) noexcept {
+  constexpr std::uint64_t kLowBits = 0x7F7F'7F7F'7F7F'7F7F;
+  const auto words = std::bit_cast<std::array<std::uint64_t, 3>>(symbol);
+  std::uint64_t text_bits = 0;  // Bit i is set if byte i is not NUL.
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    const std::uint64_t top_bits = (((words[index] & kLowBits) + kLowBits) | words[index]) & ~kLowBits;
+    text_bits |= top_bits * 0x0002'0408'1020'4081 >> 56U << (8 * index);
+  }
+  return text_bits != 0 && (text_bits & (text_bits + 1)) == 0;
+}
+
+}  // namespace
+
 PublishResult validate_update(const Update& update, std::uint32_t max_instruments) noexcept {
   if (update.instrument_id >= max_instruments) return PublishResult::kInvalidInstrumentId;
   switch (update.kind) {
@@ -46,8 +64,7 @@ PublishResult validate_update(const Update& update, std::uint32_t max_instrument
     case UpdateKind::kStatus:
       return update.status <= TradingStatus::kClosed ? PublishResult::kAccepted : PublishResult::kInvalidStatus;
     case UpdateKind::kDefinition:
-      return Symbol::parse(update.symbol.get_text()) == update.symbol ? PublishResult::kAccepted
-                                                                      : PublishResult::kInvalidSymbol;
+      return is_valid_symbol(update.symbol) ? PublishResult::kAccepted : PublishResult::kInvalidSymbol;
     default:
       return is_user_kind(update.kind) ? PublishResult::kAccepted : PublishResult::kInvalidKind;
   }

@@ -46,7 +46,7 @@ class SegmentWriter : public SegmentView {
   // whose update should not be a fresh copy: see pack_record.
   template <typename GetUpdate>
   void append_updates(std::uint64_t update_count, GetUpdate get_update) noexcept {
-    for (std::uint64_t index = 0, prefetch_index = 0; index != update_count;) {
+    for (std::uint64_t index = 0; index != update_count;) {
       // The last update of the batch, the lap or staged_ is left to append_record.
       const std::uint64_t position = state_.ring_position;
       const std::uint64_t max_count =
@@ -58,14 +58,6 @@ class SegmentWriter : public SegmentView {
             [&](auto width) { return append_plain_updates<width>(index, max_count, get_update); });
       }
       const auto& timed = get_update(index++);
-      if (timed.update.kind == UpdateKind::kDefinition) [[unlikely]] {
-        // A session opens with a run of definitions, and the lookup of each new symbol is a cache miss.
-        const std::uint64_t end_index = std::min(update_count, index + kSymbolPrefetchDistance);
-        for (prefetch_index = std::max(prefetch_index, index); prefetch_index < end_index; ++prefetch_index) {
-          const auto& later = get_update(prefetch_index);
-          if (later.update.kind == UpdateKind::kDefinition) directory_.prefetch_symbol(later.update.symbol);
-        }
-      }
       append_record(timed.update, timed.origin_time_ns);
     }
   }
@@ -119,8 +111,8 @@ class SegmentWriter : public SegmentView {
   }
 
   // Appends up to max_count updates, which must fit the lap and staged_ without wrapping, and stops at one that is
-  // neither plain nor a restatement. Returns their number. The caller must append another record, which sets the
-  // state's origin time.
+  // not plain, a restatement or a new listing. Returns their number. The caller must append another record, which sets
+  // the state's origin time.
   template <std::size_t Width, typename GetUpdate>
   std::uint64_t append_plain_updates(std::uint64_t first_index, std::uint64_t max_count,
                                      GetUpdate get_update) noexcept {
@@ -132,18 +124,35 @@ class SegmentWriter : public SegmentView {
     std::uint32_t* const keys = &staged_keys_[position % kStagedCount];
     Slot::Stamp<Width> stamp(position, get_lap_tag(position));
     WordLine<Width> sequence = pack_numbers<Width>(state_.next_sequence, 0);
-    const std::uint64_t instrument_count = state_.instrument_count;
+    std::uint64_t instrument_count = state_.instrument_count;
     std::uint64_t count = 0;
-    for (; count != max_count; ++count) {
+    for (std::uint64_t prefetch_count = 0; count != max_count; ++count) {
       const auto& timed = get_update(first_index + count);
       const std::uint32_t instrument_id = timed.update.instrument_id;
       const UpdateKind kind = timed.update.kind;
-      if ((!is_plain(kind) || instrument_id >= instrument_count) && !is_restatement(timed.update)) [[unlikely]]
-        break;
+      std::uint32_t key = instrument_id + 1;
+      if ((!is_plain(kind) || instrument_id >= instrument_count) && !is_restatement(timed.update)) [[unlikely]] {
+        if (kind != UpdateKind::kDefinition || instrument_id != instrument_count) break;
+        // A session opens with a run of definitions, and the lookup of each new symbol is a cache miss.
+        const std::uint64_t end_count = std::min(max_count + 1, count + kSymbolPrefetchDistance);
+        for (prefetch_count = std::max(prefetch_count, count); prefetch_count < end_count; ++prefetch_count) {
+          const auto& later = get_update(first_index + prefetch_count);
+          if (later.update.kind == UpdateKind::kDefinition) directory_.prefetch_symbol(later.update.symbol);
+        }
+        if (!directory_.try_add_listing(timed.update)) break;
+        // The checkpoint leaves the table no lag, so the entries of the next ids are prefetched instead.
+        detail::prefetch_fields(
+            reinterpret_cast<std::uintptr_t>(table + instrument_id) + kSymbolPrefetchDistance * sizeof(TableEntry),
+            kind, prefetch_for_write);
+        state_.instrument_count = ++instrument_count;
+        next_checkpoint_position_ = 0;
+        key = 0;
+      }
       WordLine<Width> record = pack_record(WordLine<Width>::template load<sizeof(Update) / 8>(&timed.update),
                                            pack_numbers<Width>(0, timed.origin_time_ns) | sequence);
       slots[count].write(stamp, record);
-      stage_record(record, instrument_id, kind, staged[count], keys[count], table);
+      stage_record(record, instrument_id, kind, staged[count], table);
+      keys[count] = key;
       state_.apply_feed_step(timed.update.reserved, state_.next_sequence + count);
       stamp.advance();
       sequence += pack_numbers<Width>(1, 0);
@@ -154,9 +163,8 @@ class SegmentWriter : public SegmentView {
   }
   template <std::size_t Width>
   static void stage_record(const WordLine<Width>& record, std::uint32_t instrument_id, UpdateKind kind,
-                           RecordLine& staged, std::uint32_t& key, const TableEntry* table) noexcept {
+                           RecordLine& staged, const TableEntry* table) noexcept {
     record.template store<kWordsPerLine>(&staged);
-    key = instrument_id + 1;
     detail::prefetch_fields(table[instrument_id].state, kind, prefetch_for_write);
   }
   // The slot for the next record. Every store to it must follow this call.
@@ -170,8 +178,8 @@ class SegmentWriter : public SegmentView {
     const std::uint64_t position = state_.ring_position;
     WordLine<kPortableWidth> record = pack_record(update, state_.next_sequence, origin_time_ns);
     open_slot().write({position, get_lap_tag(position)}, record);
-    stage_record(record, update.instrument_id, update.kind, get_staged(position), staged_keys_[position % kStagedCount],
-                 table_);
+    stage_record(record, update.instrument_id, update.kind, get_staged(position), table_);
+    staged_keys_[position % kStagedCount] = update.instrument_id + 1;
   }
   void append_record(const Update& update, std::int64_t origin_time_ns) noexcept {
     const std::uint64_t position = state_.ring_position;

@@ -69,11 +69,4 @@ void SymbolDirectory::assign_symbol(std::uint32_t instrument_id, const Symbol& s
   node = {symbol, symbol != Symbol{} ? std::exchange(first_ids_[get_bucket(symbol)], instrument_id) : kNoId};
 }
 
-std::uint32_t SymbolDirectory::find_id(const Symbol& symbol) const noexcept {
-  std::uint32_t instrument_id = first_ids_[get_bucket(symbol)];
-  while (instrument_id != kNoId && nodes_[instrument_id].symbol != symbol)
-    instrument_id = nodes_[instrument_id].next_id;
-  return instrument_id;
-}
-
 }  // namespace furlong

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "core/spin.hpp"
@@ -41,6 +42,18 @@ class SymbolDirectory {
   }
 
   void prefetch_symbol(const Symbol& symbol) const noexcept { prefetch_for_write(&first_ids_[get_bucket(symbol)]); }
+
+  // For a definition of the id after the highest. False, with no effect, unless it resolves to itself.
+  [[nodiscard]] bool try_add_listing(const Update& definition) noexcept {
+    if (definition.instrument_id != nodes_.size() || (definition.flags & ~(kEndOfEventFlag | kRefreshFlag)) != 0 ||
+        !former_symbols_.empty() || find_id(definition.symbol) != kNoId) {
+      return false;
+    }
+    Node& node = nodes_.emplace_back();
+    node.symbol = definition.symbol;
+    node.next_id = std::exchange(first_ids_[get_bucket(definition.symbol)], definition.instrument_id);
+    return true;
+  }
 
   // get_entry(id) is the table's entry before `update`, which has number `sequence`, for any id. It appends at most one
   // former symbol. Resolving the result instead of `update` has the same effect.
@@ -93,7 +106,13 @@ class SymbolDirectory {
     return (instrument_id < nodes_.size() ? nodes_[instrument_id].symbol : Symbol{}) == symbol;
   }
   void assign_symbol(std::uint32_t instrument_id, const Symbol& symbol) noexcept;
-  [[nodiscard]] std::uint32_t find_id(const Symbol& symbol) const noexcept;
+  [[nodiscard]] std::uint32_t find_id(const Symbol& symbol) const noexcept {
+    std::uint32_t instrument_id = first_ids_[get_bucket(symbol)];
+    while (instrument_id != kNoId && nodes_[instrument_id].symbol != symbol) {
+      instrument_id = nodes_[instrument_id].next_id;
+    }
+    return instrument_id;
+  }
   [[nodiscard]] std::size_t get_bucket(const Symbol& symbol) const noexcept {
     return hash_symbol(symbol) & (first_ids_.size() - 1);
   }

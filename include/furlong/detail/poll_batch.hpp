@@ -59,6 +59,8 @@ struct InvalidHandles {
 
 // True for the kinds of update that can change one of kRequiredFields.
 [[nodiscard]] inline bool changes_required_fields(UpdateKind kind) noexcept {
+  if (kind <= UpdateKind::kTrade) [[likely]]
+    return false;
   return kind == UpdateKind::kStatus || kind == UpdateKind::kDefinition || kind == UpdateKind::kInvalidation;
 }
 
