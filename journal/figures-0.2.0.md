@@ -1,6 +1,6 @@
 # The figures of 0.2.0
 
-Every run behind [Performance](../docs/performance.md), and the figures that it replaced. Each set ran on a fresh quiet machine, with
+Every run behind [the published figures](published-figures-0.2.0.md), and those that they replaced. Each set ran on a fresh quiet machine, with
 two commits in turn, no warm-up, and a nice value of -18. No run is left out.
 
 The lines are the output of `bench/scenario-figures`, grouped by scenario in the order of the runs. A `#` line names the columns.
@@ -279,9 +279,6 @@ These runs had a busy hypervisor, which doubles the floor and both systems' late
 | 16 readers on another host, 2M/s (five runs) | p50, µs | **17.9** (17.4-21.5) | 27.6 (15.4-30.5) | `--send-interval-ns 3000` |
 | | p99.9, µs | 231 (231-737), floor 83 | **225** (120-557), floor 77 | |
 | 4 hosts, highest rate for 1 s | M/s | **14**; it falls behind at 18 (two runs) | 1.75 (1.51-2.17) | `--term-length 1048576` |
-
-![Latency percentiles with 20 local readers](../docs/images/same-host.svg)
-![Latency percentiles with 16 readers on another host](../docs/images/remote-host.svg)
 
 Aeron's multicast rate is bound by one kernel pass for each datagram through the bridge, so a real network card would change that row.
 The benchmark's payloads are checksums, which do not fit the [compact wire record](../docs/wire-format.md), so that row is also Furlong's worst

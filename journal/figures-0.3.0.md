@@ -1,0 +1,202 @@
+# The figures of 0.3.0
+
+Every run behind [Performance](../docs/performance.md), and how the deployed form is measured.
+
+## Measuring the deployed form
+
+**Problem.** The headline came from a linked publisher without a standby. The only UDP figures counted from the send of one feeder thread, which sent each message four times.
+
+**Choice.** `deployed` has a feeder for each multicast line, and a tap on each publisher's host that reads the kernel's receive timestamps. The two feeders must state the
+same feed time for a sequence, so it is the scheduled time rounded down to 1 ms.
+
+The harness alone, on the data path of ff4d157, in µs, as medians of the five rounds below:
+
+| Feeder | Latency from | Local p50 | Local p99.9 | Remote p50 | Remote p99.9 | Worst remote reader |
+|---|---|---|---|---|---|---|
+| One thread, unicast | The send | 19.7 | 172 | 39 | 218 | 226 |
+| One for each line, multicast | The send | | 467 | | 391 | |
+| The same | The arrival | 12.1 | 405 | 29 | 336 | 700 |
+
+The guess was that the new harness would lower every figure. It lowers the p50 by 8 to 10 µs, and raises the tails, probably because two feeders send more and smaller batches in a burst.
+
+## What the runs found
+
+- The worst remote reader of `deployed` had a p99.9 of 8 to 27 ms, against 0.4 to 1.3 ms at ff4d157. In two more runs on the second machine, the readers on the
+  mirroring standby's host went stale two to five times as often as the others. The cause is not known.
+- With a UDP feed at a constant 10M/s, `tail_attribution` had stalls of 18 to 31 ms in every run, so it gave no usable share of the product.
+- With 1% loss the p99.9 was 159, 609 and 928 µs, against the 190 µs published with 0.2.0. Those two were not run alternately.
+- After pauses, a crash costs 39 to 49 ms. By the election's code, a publisher that was displaced twice waits 16 times its takeover timeout.
+
+## Runs
+
+Five rounds of the two commits in turn on one machine, with no warm-up and a nice value of -18. No run is left out. The vCPUs waited 16.5 and 9.5 s for the host in the
+first round, and 0.04 to 1.1 s in the others. `handover-50` ran on the second machine. Times are in microseconds.
+
+| Line | What ran | Columns |
+|---|---|---|
+| `deployed` | | Floor; local p50, p99.9 and worst p99.9; the same remote; local and remote p99.9 in bursts; both from the send; undelivered updates; changes to stale |
+| `udp` | `deployed --set workload.input=udp` | The first seven of those |
+| `bursts`, `same-host`, `cross-host` | `bursts` is `same-host` at 2M/s with 10M/s bursts | Floor, p50, p99.9, worst p99.9 |
+| `mirror-failover` | | Floor, undelivered updates, changes to stale, p99.9 |
+| `full-scale` | | Burst rate, slowest recovery, failover, undelivered updates, cores of a reader and of a receiver |
+| `tail-linked` | `tail_attribution` | p99.9, the product's share, the excess over empty loops |
+| `tail-udp` | `scripts/with-hosts 2 tail_attribution --readers 16` | Local p99.9 and the product's share; the same remote |
+| `admission` | `admission_bench` | Nanoseconds an update at 36 a call |
+| `failover-50`, `handover-50` | | Slowest with the failed host, median and slowest without it, undelivered updates |
+| `loss-*` | | Floor, p99.9, worst p99.9, time live |
+| `lapped-reader` | | Recovery p50 |
+| `nak-storm` | | Amplification, recovery p50 and maximum, rate ratio, latency ratio and its control |
+
+ff4d157, with the scenario `deployed` and its tap added:
+
+```
+deployed 37.96 17.85 1282.28 1284.46 31.58 335.75 700.11 1330.90 368.22 1327.58 390.81 0 110
+deployed 30.33 13.51 404.75 408.93 33.63 468.18 1307.28 646.86 701.99 466.82 528.19 0 60
+deployed 33.11 12.06 561.41 561.41 28.51 338.83 609.93 658.10 329.10 582.46 437.70 0 41
+deployed 34.47 10.10 163.17 166.47 26.94 181.01 393.86 219.85 185.99 196.55 223.48 0 84
+deployed 36.66 10.64 308.89 310.07 26.69 184.44 911.66 602.22 259.78 367.42 234.32 0 94
+udp 28.15 19.78 179.62 186.20 39.13 243.56 1276.43
+udp 30.76 19.65 172.19 198.03 39.82 218.04 225.87
+udp 35.04 20.17 357.47 375.98 40.24 266.45 317.19
+udp 33.23 15.80 139.65 142.05 31.47 187.20 223.48
+udp 33.63 14.49 123.19 137.38 29.93 175.22 193.42
+bursts 37.23 0.83 54.00 367.89
+bursts 30.60 0.73 52.38 2879.95
+bursts 30.25 0.74 48.23 65.57
+bursts 27.95 0.72 49.08 56.28
+bursts 30.81 0.76 53.23 107.33
+same-host 31.27 0.99 155.19 614.76
+same-host 32.71 1.00 805.90 1160.64
+same-host 26.27 0.93 59.58 347.83
+same-host 36.40 0.91 114.81 580.72
+same-host 29.89 0.92 74.04 1143.01
+cross-host 37.07 23.49 708.63 891.49
+cross-host 34.47 24.48 129.05 145.01
+cross-host 32.87 21.91 122.78 168.86
+cross-host 26.77 19.31 108.92 127.08
+cross-host 25.98 18.94 108.17 116.16
+mirror-failover 34.13 0 87 2705.70
+mirror-failover 27.65 0 30 195.71
+mirror-failover 34.44 0 99 306.35
+mirror-failover 17.93 0 50 318.49
+mirror-failover 31.76 0 65 154.66
+full-scale 9638029 449459.35 439459.10 13927952 0.011827 0.11778
+full-scale 9407392 394639.85 376754.95 12633360 0.011304 0.11432
+full-scale 8816319 381849.65 396118.23 12972800 0.011587 0.11472
+```
+
+5d037e8:
+
+```
+deployed 35.45 12.02 266.14 367.47 31.78 379.58 11851.17 315.28 545.48 300.22 408.26 0 37
+deployed 31.29 11.01 525.57 543.15 31.47 594.51 23166.22 604.23 654.98 563.55 626.78 0 28
+deployed 32.01 11.96 23607.98 23609.88 27.77 209.11 27125.91 23770.13 218.16 23635.34 247.14 0 63
+deployed 36.98 10.28 193.36 218.90 30.68 591.54 7801.45 216.98 681.09 218.46 619.24 0 58
+deployed 38.51 11.50 2532.19 2534.30 27.61 240.06 18227.49 2569.06 271.72 2545.92 278.09 0 86
+bursts 33.83 0.93 58.11 193.34
+bursts 21.51 0.88 50.28 100.19
+bursts 31.69 0.81 61.06 101.11
+bursts 32.11 0.79 53.86 76.13
+bursts 26.27 0.80 58.81 74.07
+same-host 33.87 1.22 1153.20 2013.56
+same-host 34.08 1.03 60.81 1106.66
+same-host 31.33 1.10 1001.58 1545.22
+same-host 35.49 0.99 59.77 1233.08
+same-host 33.25 1.02 65.06 1688.52
+cross-host 35.81 23.76 117.19 156.35
+cross-host 25.86 19.79 99.90 101.61
+cross-host 35.41 21.55 124.33 275.62
+cross-host 33.97 20.57 109.50 120.49
+cross-host 37.70 19.58 101.99 106.74
+mirror-failover 45.22 0 31 876.45
+mirror-failover 27.75 0 54 1904.14
+mirror-failover 36.29 0 99 278.01
+mirror-failover 33.13 0 40 12989.12
+mirror-failover 35.71 0 12 203.29
+full-scale 9703477 445592.00 433366.06 14812251 0.011909 0.11901
+full-scale 9915943 387597.54 301862.62 13559470 0.011497 0.11631
+full-scale 10153787 396621.74 378852.68 12674457 0.011703 0.11485
+tail-linked 91.39 27.64 20.91
+tail-linked 73.02 17.54 19.44
+tail-linked 54.22 5.03 8.30
+tail-linked 60.26 7.52 19.14
+tail-linked 8820.99 345.70 8776.94
+tail-udp 22069.66 517.24 30951.71 536.91
+tail-udp 28026.38 418.97 21355.11 467.17
+tail-udp 26006.12 381.80 23216.91 409.39
+tail-udp 25142.28 403.82 30487.96 504.12
+tail-udp 170.43 59.51 17800.26 552.46
+admission 1.18
+admission 1.14
+admission 1.21
+admission 1.15
+admission 1.15
+failover-50 78505.88 5569.35 14274.16 0
+failover-50 77156.51 5328.89 6464.16 0
+failover-50 70789.45 5339.87 7943.33 0
+handover-50 237397.94 842.74 1202.47 0
+handover-50 233555.17 825.51 1822.68 0
+handover-50 447773.01 815.54 1741.36 0
+loss-0.1-percent 26.52 137.05 151.71 1
+loss-0.1-percent 23.64 120.62 629.35 0.99986
+loss-0.1-percent 30.87 148.44 161.09 0.99996
+loss-1-percent 29.82 927.70 1192.84 0.99924
+loss-1-percent 33.80 159.40 171.22 0.99987
+loss-1-percent 30.59 609.46 794.26 0.99978
+loss-5-percent 42.45 1225.08 1261.41 0.99839
+loss-5-percent 27.05 1185.29 1198.37 0.99842
+loss-5-percent 30.10 1316.15 1373.79 0.99809
+loss-20-percent 40.58 3070.83 3736.70 0.99349
+loss-20-percent 29.01 18662.62 21443.58 0.98812
+loss-20-percent 36.07 3080.49 4054.87 0.9922
+lapped-reader 2139.70
+lapped-reader 2005.58
+lapped-reader 2018.74
+nak-storm 1.388 8474.42 78239.22 1 1.0511 1.0498
+nak-storm 1.3647 6965.82 51682.32 1 1.0886 1.4184
+nak-storm 1.3687 7201.55 53409.43 1 1 1.3367
+```
+
+## The second machine
+
+It has the same size, with Linux 7.3 and a busier hypervisor. The 500 failovers ran here too. Each figure against Aeron is a median with its range.
+
+```
+bench/local/compare --repeats 5 -- --seconds 1
+         M_updates/s   p50_us            p999_us          worst_p999_us     floor_p999_us    gap_count
+furlong  10 (9.99-10)  1.16 (1-1.18)     1790 (155-2770)  6840 (1600-7880)  61 (32.9-565)    0 (0-0)
+aeron    10 (9.99-10)  1.79 (1.72-2.09)  527 (53.4-2240)  2150 (885-3490)   65.6 (36.1-126)  0 (0-0)
+bench/local/compare --repeats 5 furlong aeron --send-interval-ns 0 -- --rate 2e6 --group 256 --seconds 1
+                            M_updates/s       p50_us            p999_us          worst_p999_us    floor_p999_us     gap_count
+furlong                     2.01 (1.95-2.06)  8.14 (7.82-8.21)  65.3 (52.2-852)  464 (72.1-4720)  30.3 (28.4-39.7)  0 (0-0)
+aeron --send-interval-ns 0  2.01 (1.95-2.06)  6.08 (5.96-6.34)  45.6 (41-78)     576 (221-1680)   30.8 (28-1310)    0 (0-0)
+bench/local/compare --repeats 5 furlong aeron --send-interval-ns 0 -- --rate 2000 --seconds 1
+                            M_updates/s                p50_us               p999_us           worst_p999_us     floor_p999_us     gap_count
+furlong                     0.00203 (0.00202-0.00206)  0.779 (0.724-0.812)  32.2 (31-34.8)    197 (53.2-11500)  29.2 (28.3-31.9)  0 (0-0)
+aeron --send-interval-ns 0  0.00203 (0.00202-0.00206)  0.741 (0.686-0.795)  33.3 (27.4-53.8)  61.4 (37.3-856)   30.3 (25.3-31.4)  0 (0-0)
+bench/local/compare --repeats 5 --remote-hosts 1 furlong aeron --send-interval-ns 3000 -- --readers 16 --rate 2e6 --seconds 1
+                               M_updates/s  p50_us            p999_us          worst_p999_us    floor_p999_us     gap_count
+furlong                        2 (2-2)      13.3 (12.6-14.4)  247 (79-2900)    1860 (173-2900)  27.4 (25.9-37.6)  0 (0-0)
+aeron --send-interval-ns 3000  2 (2-2)      13.6 (12.4-14.3)  230 (61.8-2440)  936 (73.3-2440)  29.8 (24.3-33.8)  0 (0-0)
+bench/local/compare --repeats 3 furlong --rate 30e6 furlong --rate 40e6 furlong --rate 50e6 aeron --send-interval-ns 20000 --mtu 65504 --rate 0 -- --seconds 1
+                                                     M_updates/s       p50_us            p999_us          worst_p999_us      floor_p999_us     gap_count
+furlong --rate 30e6                                  30 (30-30)        1.43 (1.4-1.53)   218 (65.3-449)   2240 (1110-2370)   37.1 (30.6-41.9)  0 (0-0)
+furlong --rate 40e6                                  40 (39.9-40.1)    1.93 (1.79-2.14)  1820 (267-1930)  2060 (1470-2180)   43.2 (40.4-47.4)  0 (0-0)
+furlong --rate 50e6                                  50 (49.9-50.1)    2.53 (2.25-2.69)  1390 (701-2110)  2980 (1400-10700)  36.4 (34.9-39.7)  0 (0-0)
+aeron --send-interval-ns 20000 --mtu 65504 --rate 0  79.7 (78.7-84.7)  15.2 (15-15.4)    130 (77.1-532)   1730 (1680-2210)   44.1 (39.3-62.6)  0 (0-0)
+```
+
+```
+5d037e8 same-host: noise_floor_p999_us=33.31 local_p50_us=1.10 local_p999_us=149.31
+5d037e8 cross-host: noise_floor_p999_us=33.77 remote_p50_us=20.61 remote_p999_us=146.17
+fe4cd69 same-host: noise_floor_p999_us=31.96 local_p50_us=2.40 local_p999_us=57.26
+fe4cd69 cross-host: noise_floor_p999_us=26.67 remote_p50_us=20.28 remote_p999_us=134.01
+5d037e8 same-host: noise_floor_p999_us=33.85 local_p50_us=1.07 local_p999_us=1987.67
+5d037e8 cross-host: noise_floor_p999_us=38.04 remote_p50_us=19.84 remote_p999_us=483.57
+fe4cd69 same-host: noise_floor_p999_us=34.49 local_p50_us=3.19 local_p999_us=68.99
+fe4cd69 cross-host: noise_floor_p999_us=37.80 remote_p50_us=20.95 remote_p999_us=703.36
+5d037e8 same-host: noise_floor_p999_us=43.88 local_p50_us=1.25 local_p999_us=66.16
+5d037e8 cross-host: noise_floor_p999_us=37.95 remote_p50_us=20.24 remote_p999_us=849.42
+fe4cd69 same-host: noise_floor_p999_us=41.70 local_p50_us=3.46 local_p999_us=68.03
+fe4cd69 cross-host: noise_floor_p999_us=49.66 remote_p50_us=21.54 remote_p999_us=1166.26
+```
