@@ -22,8 +22,10 @@ The guess was that the new harness would lower every figure. It lowers the p50 b
 ## What the runs found
 
 - The worst remote reader of `deployed` had a p99.9 of 8 to 27 ms, against 0.4 to 1.3 ms at ff4d157. In two more runs on the second machine, the readers on the
-  mirroring standby's host went stale two to five times as often as the others. The cause is not known.
+  mirroring standby's host went stale two to five times as often as the others. In one, their p90 was 1,615 µs against 36 to 61 µs elsewhere, which suggests that
+  this standby falls behind in bursts. It was not profiled.
 - With a UDP feed at a constant 10M/s, `tail_attribution` had stalls of 18 to 31 ms in every run, so it gave no usable share of the product.
+  Two more runs charged most of them to readers that were blocked. All its hosts are threads of one process, so the benchmark itself may be the cause.
 - With 1% loss the p99.9 was 159, 609 and 928 µs, against the 190 µs published with 0.2.0. Those two were not run alternately.
 - After pauses, a crash costs 39 to 49 ms. By the election's code, a publisher that was displaced twice waits 16 times its takeover timeout.
 
