@@ -11,6 +11,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [The baseline](baseline.md)
 - [Rooflines on one host](rooflines.md)
 - [The highest rate on one host](highest-rate.md)
+- [The opening, and the first update after an idle period](local-costs.md)
 - [Where the latency tail comes from](tail-latency.md)
 - [The highest multicast rate](network-throughput.md)
 - [1,200 readers on one machine](full-scale.md)
