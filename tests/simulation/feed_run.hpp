@@ -2,8 +2,8 @@
 
 #include <array>
 #include <optional>
-#include <string>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "furlong/instrument_state.hpp"
@@ -135,7 +135,7 @@ class FeedRun {
   FeedItem next_item_;
   std::uint64_t next_sequence_ = 1;
   std::vector<FeedItem> sent_items_;
-  std::vector<std::uint32_t> ids_;  // By symbol index; the unused ids follow.
+  std::vector<std::uint32_t> ids_;                    // By symbol index; the unused ids follow.
   std::set<std::uint32_t> displaced_symbol_indexes_;  // Their return is a move.
   std::vector<FeedEntry> entries_;
   std::vector<std::vector<Version>> history_;  // By symbol index.

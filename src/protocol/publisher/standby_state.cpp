@@ -146,8 +146,8 @@ bool StandbyState::is_segment_verified() const noexcept {
 std::uint64_t StandbyState::get_complete_from() const noexcept {
   const StreamState& segment = writer_.get_state();
   const std::uint64_t own = table_.get_position().complete_from;
-  const bool is_covered =
-      is_segment_verified() && segment.get_known_feed_position().next_sequence >= std::max(retained_.get_sequences().begin, loss_sequence_ + 1);
+  const bool is_covered = is_segment_verified() && segment.get_known_feed_position().next_sequence >=
+                                                       std::max(retained_.get_sequences().begin, loss_sequence_ + 1);
   return is_covered ? std::min(own, segment.complete_from) : own;
 }
 
