@@ -54,3 +54,6 @@ Before these changes, medians of three alternating runs:
 - **The rate.** The publisher is the limit, at 15 ns an update: about 4.3 for the generator, 3.7 for the table, 3.1 for the slots and 2.2 for admission.
 - **`full-scale`.** Readers take 45% of its CPU time, and their scan of the id index 10%, so no change to the subscriber halves it. A chain through each
   instrument's updates would replace that scan. It was not built.
+
+After them and the feed's redesign, five alternating runs gave a p50 at 10M/s of 1.00 µs, against 1.00 for ff4d157 and 1.81 for Aeron. For 256 updates at once they gave
+7.83, 7.39 and 5.96 µs; 0.3 µs of the increase is in the publishing call. Other load made the runs of the two other rows unusable.

@@ -50,7 +50,7 @@ Updates read_traffic(const std::string& path) {
     if (cursor.get_entry().kind <= UpdateKind::kTrade) updates.push_back(cursor.get_entry());
   }
   if (updates.empty()) throw std::runtime_error("the file has no quote or trade: path=" + path);
-  for (std::size_t index = 0; updates.size() < kRoundSize; ++index) updates.push_back(Update(updates[index]));
+  for (std::size_t index = 0; updates.size() < kRoundSize; ++index) updates.push_back(updates[index]);
   return updates;
 }
 
