@@ -36,12 +36,12 @@ void SegmentAttachment::publish_counters() {
   get_counters()[Counter::kReaderStatus].set(status);
 }
 
-bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live) noexcept {
+bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live, bool has_used_segment) noexcept {
   next_check_ns_ = now_ns + kCheckIntervalNs;
   const std::uint64_t cursor = view_ ? view_->load_cursor() : 0;
   const bool is_idle = std::exchange(checked_cursor_, cursor) == cursor;
   if (is_live && !is_idle) return false;
-  if (view_ && !is_behind_earlier_segments()) {
+  if (view_ && has_used_segment && !is_behind_earlier_segments()) {
     // A wiped host can learn of an old reset again, which must not count a second time.
     const StateVersion version = view_->read_last_state().get_version();
     version_ = {std::max(version_.reset_count, version.reset_count), version.position};

@@ -23,7 +23,7 @@ class SegmentAttachment {
   [[nodiscard]] bool attach();
   [[nodiscard]] bool is_check_due(std::int64_t now_ns) const noexcept { return now_ns >= next_check_ns_; }
   // Looks for a new segment, and unmaps a removed one. True if that invalidated the earlier view, or found the first.
-  [[nodiscard]] bool check_segment(std::int64_t now_ns, bool is_live) noexcept;
+  [[nodiscard]] bool check_segment(std::int64_t now_ns, bool is_live, bool has_used_segment) noexcept;
   // Stops using the segment because of `error`.
   void reject_segment(const std::exception& error) noexcept;
 
@@ -48,7 +48,7 @@ class SegmentAttachment {
   bool is_real_time_;
   std::optional<SegmentView> view_;
   std::uint64_t checked_cursor_ = 0;
-  StateVersion version_;  // The latest of any segment, as of the last check that could replace it.
+  StateVersion version_;  // The latest of any segment that the reader used, as of the last check that could replace it.
   std::int64_t next_check_ns_ = kNoTimeNs;
   std::string error_;
 

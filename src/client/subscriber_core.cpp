@@ -81,7 +81,8 @@ void SubscriberCore::adopt_segment() {
 
 void SubscriberCore::check_segment(std::int64_t now_ns) noexcept {
   try {
-    if (segment_.check_segment(now_ns, batch_.status == Status::kLive)) adopt_segment();
+    if (segment_.check_segment(now_ns, batch_.status == Status::kLive, !has_new_segment_ && batch_.epoch != Epoch{}))
+      adopt_segment();
   } catch (const std::exception& error) {
     segment_.reject_segment(error);
     publish_instruments();

@@ -178,6 +178,9 @@ void FeedHandler::lose_item(const FeedItem& item, FeedBatch batch) {
     }
   }
   last_run_index_.reset();
+  for (auto& [run_index, progress] : progress_) {
+    progress.first_contiguous_index = std::max<std::uint64_t>(progress.end_index, 1);
+  }
 }
 
 void FeedHandler::restate_symbols(const Cursor& cursor, std::uint64_t next_sequence, std::uint32_t first_symbol_index,

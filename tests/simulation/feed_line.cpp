@@ -29,6 +29,7 @@ std::int64_t FeedLine::send_item(FeedItem item) {
 void FeedLine::forget_feed() {
   context_.truth.ages.forget_segment(context_.host_index);
   if (handler_) handler_->forget_feed();
+  is_forgetting_ = true;
 }
 
 void FeedLine::follow_process(std::int64_t now_ns) {
@@ -86,6 +87,8 @@ void FeedLine::deliver_items(std::int64_t now_ns) {
     }
     link->items.pop_front();
   }
+  // These items arrived before a reset in this step.
+  if (std::exchange(is_forgetting_, false)) context_.truth.ages.forget_segment(context_.host_index);
   if (!handler_ || !context_.host.can_publish()) return;
   while (!socket_.empty() && handler_->handle_item(socket_.front(), now_ns)) socket_.pop_front();
   handler_->poll(now_ns);

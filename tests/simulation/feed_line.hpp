@@ -51,6 +51,7 @@ class FeedLine {
   std::uint64_t process_count_ = 0;
   std::uint64_t segment_count_ = 0;
   std::uint64_t reset_count_ = 0;
+  bool is_forgetting_ = false;
   // These end with the publisher's process.
   std::deque<FeedItem> socket_;
   std::unique_ptr<FeedHandler> handler_;

@@ -31,6 +31,7 @@ class FeedDelay {
   // `mark` is of this session.
   void add_mark(const FeedMark& mark) noexcept {
     if (state_.has_stepped || mark.clock_offset_ns == kNoTimeNs) return;
+    if (mark.clock_offset_ns > state_.offset_ns + kMinImprovementNs) state_.feed_time_ns = 0;  // It may have been late.
     state_.offset_ns = std::max(state_.own_offset_ns, mark.clock_offset_ns);
     state_.is_anchored = true;
   }
