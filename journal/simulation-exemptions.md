@@ -44,7 +44,8 @@ These follow from a promise's terms or from a choice, not from such a pair.
 
 | Fault | Cause | Fix |
 |---|---|---|
-| A late feed was fresh | Two late messages with one feed time looked like a step of the source's clock | Only a time that was first timely can stand still |
+| A late feed was fresh | Two messages with one feed time looked like a step of the source's clock | Only a time that was first timely, and lasted for `feed.max_delay`, has stood still |
+| A mirrored update was never compared | The ring or the retained feed had lapped it | The mirror writes no further ahead than they cover |
 | The same after a restart | A restatement started the epoch before the best delay was read from the segment | Every call reads it |
 | Other ids were continued | A match with one epoch's table also counted for the next one's | A new epoch's table needs a new match |
 | A wiped host took a reader back | The reader forgot its reset count, so an old reset counted twice | It keeps the highest one |
@@ -57,6 +58,9 @@ These follow from a promise's terms or from a choice, not from such a pair.
 
 A wrong guess: the lag meter and the comparator can say whether a late standby should supply its state. Both start again when it
 steps down, so it displaced the timely publisher at once, every 170 ms. Its own excess delay decides now.
+
+Another: an update that a mirror can no longer compare should count as different. With small rings, that lost fields in 78 of 1,000
+runs whose feeds were equal.
 
 ## Replaced tests
 

@@ -31,7 +31,6 @@ class FeedDelay {
   // `mark` is of this session.
   void add_mark(const FeedMark& mark) noexcept {
     if (state_.has_stepped || mark.clock_offset_ns == kNoTimeNs) return;
-    if (mark.clock_offset_ns > state_.offset_ns + kMinImprovementNs) state_.feed_time_ns = 0;  // It may have been late.
     state_.offset_ns = std::max(state_.own_offset_ns, mark.clock_offset_ns);
     state_.is_anchored = true;
   }
@@ -41,7 +40,7 @@ class FeedDelay {
   [[nodiscard]] std::int64_t measure_excess_ns(std::int64_t feed_time_ns, std::int64_t arrival_ns) noexcept {
     const std::int64_t delay_ns = get_slow_time_ns(config_, arrival_ns) + state_.offset_ns - feed_time_ns;
     if (state_.is_anchored && delay_ns >= -kMinImprovementNs && delay_ns <= config_.max_feed_delay_ns) [[likely]] {
-      state_.feed_time_ns = feed_time_ns;
+      record_timely_message(feed_time_ns, arrival_ns);
       state_.has_stood_still = false;
       return 0;
     }
@@ -56,18 +55,22 @@ class FeedDelay {
     std::int64_t offset_ns = kNoTimeNs;  // With the newest mark.
     bool is_anchored = false;            // Until then, every message may have been late.
     std::int64_t feed_time_ns = 0;       // The newest that was not late.
-    bool has_stood_still = false;        // The last message had it again, and was late.
+    std::int64_t first_arrival_ns = 0;   // Of that feed time.
+    bool has_stood_still = false;        // The last message had it again, more than max_feed_delay_ns later.
     bool has_stepped = false;            // The source's clock has stepped back, so a mark may be from before that.
   };
+
+  void record_timely_message(std::int64_t feed_time_ns, std::int64_t arrival_ns) noexcept {
+    if (std::exchange(state_.feed_time_ns, feed_time_ns) != feed_time_ns) state_.first_arrival_ns = arrival_ns;
+  }
 
   [[nodiscard]] std::int64_t measure_with_clocks(std::int64_t feed_time_ns, std::int64_t arrival_ns) noexcept {
     const std::int64_t wall_delay_ns = clocks_.get_wall_time_ns() - feed_time_ns;
     const std::int64_t now_ns = clocks_.get_time_ns();
     // A running maximum stands still after a step back, which no delay explains, and then resumes at the true time.
     const bool is_same_time = state_.feed_time_ns == feed_time_ns;
-    const bool is_later_than_own_best =
-        get_slow_time_ns(config_, arrival_ns) + state_.own_offset_ns - feed_time_ns > config_.max_feed_delay_ns;
-    if (std::exchange(state_.has_stood_still, is_same_time && is_later_than_own_best) && !is_same_time &&
+    const bool is_standing_still = is_same_time && arrival_ns - state_.first_arrival_ns > config_.max_feed_delay_ns;
+    if (std::exchange(state_.has_stood_still, is_standing_still) && !is_same_time &&
         std::abs(wall_delay_ns) <= config_.max_feed_delay_ns) {
       state_ = {.has_stepped = true};
     }
@@ -77,7 +80,7 @@ class FeedDelay {
     const std::int64_t delay_ns =
         std::max(get_slow_time_ns(config_, arrival_ns) + state_.offset_ns - feed_time_ns,
                  state_.is_anchored ? 0 : wall_delay_ns - config_.feed_clock_tolerance_ns - (now_ns - arrival_ns));
-    if (delay_ns <= config_.max_feed_delay_ns) state_.feed_time_ns = feed_time_ns;
+    if (delay_ns <= config_.max_feed_delay_ns) record_timely_message(feed_time_ns, arrival_ns);
     return std::clamp<std::int64_t>(delay_ns - config_.max_feed_delay_ns, 0, kMaxTimeNs / 2);
   }
 

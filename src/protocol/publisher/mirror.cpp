@@ -59,7 +59,13 @@ std::optional<std::uint64_t> Mirror::find_first_index() const noexcept {
   const StreamState& state = writer_.get_state();
   if (state.epoch != epoch_ || state.next_sequence < granted_sequence_ || has_difference()) return std::nullopt;
   const StreamComparator& comparator = standby_.get_comparator();
-  return comparator.has_match() && !comparator.has_other_details() ? standby_.find_continuation() : std::nullopt;
+  if (!comparator.has_match() || comparator.has_other_details()) return std::nullopt;
+  const std::optional<std::uint64_t> index = standby_.find_continuation();
+  if (!index) return std::nullopt;
+  // Both copies of each update must last until they are compared.
+  const std::uint64_t begin = uncompared_.is_empty() ? state.next_sequence : uncompared_.get_ranges().front().begin;
+  const std::uint64_t count = state.next_sequence - begin + standby_.get_retained_feed().get_indexes().end - *index;
+  return count <= max_uncompared_count_ ? index : std::nullopt;
 }
 
 std::uint64_t Mirror::write_updates(std::uint64_t first_index, std::int64_t shift_ns) noexcept {

@@ -20,7 +20,14 @@ namespace furlong {
 class Mirror {
  public:
   Mirror(const HostContext& context, StandbyState& standby, SegmentWriter& writer)
-      : context_(context), standby_(standby), writer_(writer) {}
+      : context_(context),
+        standby_(standby),
+        writer_(writer),
+        max_uncompared_count_(context.config.retained_feed_updates) {
+    for (const HostConfig& host : context.config.hosts) {
+      if (host.is_publisher) max_uncompared_count_ = std::min(max_uncompared_count_, host.ring_slots / 4 * 3);
+    }
+  }
 
   // `status` has kMirrorGrantFlag, and is of the followed epoch.
   void on_grant(const StatusMessage& status) noexcept;
@@ -39,6 +46,7 @@ class Mirror {
   HostContext context_;
   StandbyState& standby_;
   SegmentWriter& writer_;
+  std::uint64_t max_uncompared_count_;
   Epoch epoch_;
   std::uint64_t granted_sequence_ = kMaxSequence;  // The epoch has no feed gap from here on.
   std::uint64_t active_end_sequence_ = 0;          // How far the active publisher is known to have published.

@@ -249,7 +249,7 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
     if (now_ns >= next_table_read_ns_ && standby_.reconcile_tables())
       next_table_read_ns_ = now_ns + kTableReadIntervalNs;
   }
-  if (is_mirroring_) mirror_.request_lost_copies(receiver_.get_servers(), now_ns);
+  if (config.has_standby_mirror()) mirror_.request_lost_copies(receiver_.get_servers(), now_ns);
 
   const StandbyStatus status = get_standby_status(now_ns);
   const StreamHealth health = monitor_.measure_health(status, now_ns);
