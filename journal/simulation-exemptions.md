@@ -46,6 +46,8 @@ These follow from a promise's terms or from a choice, not from such a pair.
 |---|---|---|
 | A late feed was fresh | Two messages with one feed time looked like a step of the source's clock | Only a time that was first timely, and lasted for `feed.max_delay`, has stood still |
 | A mirrored update was never compared | The ring or the retained feed had lapped it | The mirror writes no further ahead than they cover |
+| Hosts differed for ever after a crash | A standby continued mirrored updates that it had not compared | Hosts compare those, unless they got them from that standby |
+| A late feed was fresh | A heartbeat's copy on a slower line looked like a standstill | A standstill takes three messages |
 | The same after a restart | A restatement started the epoch before the best delay was read from the segment | Every call reads it |
 | Other ids were continued | A match with one epoch's table also counted for the next one's | A new epoch's table needs a new match |
 | A wiped host took a reader back | The reader forgot its reset count, so an old reset counted twice | It keeps the highest one |

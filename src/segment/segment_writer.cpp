@@ -171,7 +171,9 @@ void SegmentWriter::continue_in_epoch(const Epoch& epoch, const EpochStart& epoc
                                      static_cast<std::uint64_t>(epoch_start.times.clock_shift_ns), 0});
   update = {.kind = kContinuationRecord};
   for (const Continuation& continuation : epoch_start.continuations) {
-    update.payload_words = std::bit_cast<std::array<std::uint64_t, 3>>(continuation);
+    const auto& [previous_epoch, first_sequence, uncompared_count] = continuation;
+    update.payload_words = {previous_epoch.counter, previous_epoch.incarnation, first_sequence};
+    update.source_time_ns = static_cast<std::int64_t>(uncompared_count);
     if (continuation.previous_epoch != Epoch{}) append_record(update, origin_time_ns);
     ++update.flags;
   }

@@ -31,7 +31,7 @@ inline constexpr UpdateKind kInterruptRecord{131};   // What follows does not co
 // Starts an epoch that continues the numbering and the table. Origin times are on its publisher's clock from this
 // record on, so it has the new clock offset as its source time. The payload is the Epoch, then valid_until_ns.
 inline constexpr UpdateKind kEpochRecord{132};
-inline constexpr UpdateKind kContinuationRecord{133};  // The payload is EpochStart::continuations[flags].
+inline constexpr UpdateKind kContinuationRecord{133};  // With its source time: continuations[flags].
 inline constexpr UpdateKind kEpochTimesRecord{134};    // The payload starts with an EpochTimes.
 inline constexpr UpdateKind kFeedMarkRecord{135};      // The source time and the payload are a FeedMark.
 
@@ -99,6 +99,8 @@ inline constexpr std::uint64_t kIsolatedFlag = 1024;   // In addition, no other 
 struct Continuation {
   Epoch previous_epoch;  // Zero if the epoch started with a table of its own.
   std::uint64_t first_sequence = 0;
+  // So many updates before first_sequence came from a mirror, and a host may have other copies of them.
+  std::uint64_t uncompared_count = 0;
 };
 
 // On the clock of the epoch's publisher.
@@ -235,8 +237,10 @@ struct StreamState : StreamPosition {
       epoch_start = {};
       epoch_ring_position = ring_position;
     } else if (update.kind == kContinuationRecord) {
-      epoch_start.continuations[update.flags % epoch_start.continuations.size()] =
-          std::bit_cast<Continuation>(update.payload_words);
+      epoch_start.continuations[update.flags % epoch_start.continuations.size()] = {
+          {update.payload_words[0], update.payload_words[1]},
+          update.payload_words[2],
+          static_cast<std::uint64_t>(update.source_time_ns)};
     } else if (update.kind == kFeedMarkRecord) {
       feed_mark = {update.source_time_ns, update.payload_words[0], update.payload_words[1],
                    static_cast<std::int64_t>(update.payload_words[2])};

@@ -107,7 +107,7 @@ struct ProbeMessage {
   std::uint64_t cookie = 0;  // For a relay.
   ProbePurpose purpose = ProbePurpose::kClock;
   std::uint8_t loss_percent = 0;
-  std::array<std::uint8_t, 246> padding{};
+  std::array<std::uint8_t, 278> padding{};
 };
 
 enum class StatusReason : std::uint8_t {
@@ -159,7 +159,7 @@ struct RequestMessage {
 };
 
 static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 152);
-static_assert(sizeof(ProbeMessage) == 304 && sizeof(StatusMessage) == 304 && sizeof(RequestMessage) == 544);
+static_assert(sizeof(ProbeMessage) == 336 && sizeof(StatusMessage) == 336 && sizeof(RequestMessage) == 544);
 
 // `datagram` has at least a WireHeader.
 // XXH3-64.

@@ -162,6 +162,31 @@ TEST_F(Mirroring, DatagramThatDiffersAtTheStandbyEndsTheEpochWithinMaxAge) {
   for (const auto& reader : world_.readers) EXPECT_GT(reader->get_gap_count(), 0U);
 }
 
+TEST_F(Mirroring, HostWithAnotherCopyOfAnUncomparedUpdateTakesASnapshotAtTheTakeover) {
+  world_.truth.has_standby_mirror = true;
+  const std::int64_t end_ns = world_.now_ns + kMillisecondNs;
+  world_.network.impair({end_ns, 1U << kPrimary, ~(1U << kLastHost), Impairment::kAll, 100});
+  world_.network.impair({end_ns, 1U << kStandby, 1U << kLastHost, Impairment::kAll, 100});
+  start_feed_fault(world_, FaultKind::kDifferentDatagram, kPrimary, world_.now_ns);
+  world_.run_for(kMillisecondNs);
+  world_.hosts[kPrimary]->crash_writer(kForeverNs);
+  world_.hosts[kPrimary]->crash_server(kForeverNs);
+  world_.run_for(100 * kMillisecondNs);
+  for (std::uint32_t host_index = 2; host_index <= kLastHost; ++host_index) {
+    const ReaderChecker& reader = *world_.readers[std::size_t{host_index} * World::kReadersPerHost];
+    EXPECT_EQ(reader.get_epoch(), world_.hosts[kStandby]->get_active_epoch());
+    EXPECT_EQ(reader.get_gap_count(), host_index == kLastHost ? 1U : 0U);
+  }
+}
+
+TEST_F(Mirroring, TakeoverCostsNoRepairIfHostsHaveTheStandbysCopies) {
+  world_.hosts[kPrimary]->crash_writer(kForeverNs);
+  const std::uint64_t request_count = get_count(kLastHost, Counter::kRepairRequestsSent);
+  EXPECT_TRUE(are_readers_undisturbed_for(100 * kMillisecondNs));
+  EXPECT_GT(world_.readers.back()->get_epoch(), first_epoch_);
+  EXPECT_EQ(get_count(kLastHost, Counter::kRepairRequestsSent), request_count);
+}
+
 class MirroringWithALongMaxAge : public Mirroring {
  protected:
   MirroringWithALongMaxAge() : Mirroring(MirrorSource::kStandby, {}, 20 * kMillisecondNs) {}

@@ -41,7 +41,7 @@ class FeedDelay {
     const std::int64_t delay_ns = get_slow_time_ns(config_, arrival_ns) + state_.offset_ns - feed_time_ns;
     if (state_.is_anchored && delay_ns >= -kMinImprovementNs && delay_ns <= config_.max_feed_delay_ns) [[likely]] {
       record_timely_message(feed_time_ns, arrival_ns);
-      state_.has_stood_still = false;
+      state_.standstill_count = 0;
       return 0;
     }
     return measure_with_clocks(feed_time_ns, arrival_ns);
@@ -50,13 +50,15 @@ class FeedDelay {
  private:
   static constexpr std::int64_t kMinImprovementNs = 20 * kMicrosecondNs;  // A smaller one is not worth a clock reading.
 
+  static constexpr std::uint64_t kMinStandstillCount = 3;  // Fewer may be copies of a heartbeat on slower lines.
+
   struct State {
     std::int64_t own_offset_ns = kNoTimeNs;
     std::int64_t offset_ns = kNoTimeNs;  // With the newest mark.
     bool is_anchored = false;            // Until then, every message may have been late.
     std::int64_t feed_time_ns = 0;       // The newest that was not late.
     std::int64_t first_arrival_ns = 0;   // Of that feed time.
-    bool has_stood_still = false;        // The last message had it again, more than max_feed_delay_ns later.
+    std::uint64_t standstill_count = 0;  // Of the last messages that had it again, more than max_feed_delay_ns later.
     bool has_stepped = false;            // The source's clock has stepped back, so a mark may be from before that.
   };
 
@@ -70,8 +72,9 @@ class FeedDelay {
     // A running maximum stands still after a step back, which no delay explains, and then resumes at the true time.
     const bool is_same_time = state_.feed_time_ns == feed_time_ns;
     const bool is_standing_still = is_same_time && arrival_ns - state_.first_arrival_ns > config_.max_feed_delay_ns;
-    if (std::exchange(state_.has_stood_still, is_standing_still) && !is_same_time &&
-        std::abs(wall_delay_ns) <= config_.max_feed_delay_ns) {
+    const std::uint64_t count =
+        std::exchange(state_.standstill_count, is_standing_still ? state_.standstill_count + 1 : 0);
+    if (count >= kMinStandstillCount && !is_same_time && std::abs(wall_delay_ns) <= config_.max_feed_delay_ns) {
       state_ = {.has_stepped = true};
     }
     state_.is_anchored = state_.is_anchored || wall_delay_ns <= config_.feed_clock_tolerance_ns;

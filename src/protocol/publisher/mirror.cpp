@@ -13,6 +13,7 @@ void Mirror::on_grant(const StatusMessage& status) noexcept {
     uncompared_.clear();
   }
   granted_sequence_ = std::min(granted_sequence_, status.next_sequence);
+  active_end_sequence_ = std::max(active_end_sequence_, status.next_sequence);
 }
 
 void Mirror::compare_data(const DataMessage& data) noexcept {
@@ -55,6 +56,12 @@ void Mirror::request_lost_copies(const ServerDirectory& servers, std::int64_t no
   context_.send_message(*root, Port::kRecovery, request);
 }
 
+std::uint64_t Mirror::get_uncompared_count() const noexcept {
+  const StreamState& state = writer_.get_state();
+  const std::uint64_t begin = uncompared_.is_empty() ? state.next_sequence : uncompared_.get_ranges().front().begin;
+  return state.epoch == epoch_ ? state.next_sequence - std::min(begin, active_end_sequence_) : 0;
+}
+
 std::optional<std::uint64_t> Mirror::find_first_index() const noexcept {
   const StreamState& state = writer_.get_state();
   if (state.epoch != epoch_ || state.next_sequence < granted_sequence_ || has_difference()) return std::nullopt;
@@ -63,8 +70,7 @@ std::optional<std::uint64_t> Mirror::find_first_index() const noexcept {
   const std::optional<std::uint64_t> index = standby_.find_continuation();
   if (!index) return std::nullopt;
   // Both copies of each update must last until they are compared.
-  const std::uint64_t begin = uncompared_.is_empty() ? state.next_sequence : uncompared_.get_ranges().front().begin;
-  const std::uint64_t count = state.next_sequence - begin + standby_.get_retained_feed().get_indexes().end - *index;
+  const std::uint64_t count = get_uncompared_count() + standby_.get_retained_feed().get_indexes().end - *index;
   return count <= max_uncompared_count_ ? index : std::nullopt;
 }
 

@@ -37,6 +37,8 @@ class Mirror {
   // Hosts may now have different tables in the segment's epoch, so that epoch must end.
   [[nodiscard]] bool has_difference() const noexcept { return differing_epoch_ == writer_.get_state().epoch; }
 
+  // From the first update of the segment that may differ from the active publisher's copy to the last one.
+  [[nodiscard]] std::uint64_t get_uncompared_count() const noexcept;
   // The first retained update that the segment lacks. Empty while the standby must not write.
   [[nodiscard]] std::optional<std::uint64_t> find_first_index() const noexcept;
   // Appends those from first_index on, and returns their number. shift_ns converts their times to the epoch's clock.

@@ -368,7 +368,7 @@ void PublisherCore::continue_segment(std::int64_t first_origin_time_ns, std::int
   const StreamState& state = writer_.get_state();
   EpochStart start{state.epoch_start.continuations, {first_origin_time_ns, clock_shift_ns}};
   std::shift_right(start.continuations.begin(), start.continuations.end(), 1);
-  start.continuations[0] = {state.epoch, state.next_sequence};
+  start.continuations[0] = {state.epoch, state.next_sequence, mirror_.get_uncompared_count()};
   allocate_epoch();
   writer_.continue_in_epoch(highest_epoch_, start, kOwnClockBound, first_origin_time_ns);
 }

@@ -97,7 +97,7 @@ bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFe
     if (!has_valid_symbol(own, table.get_position())) continue;
     const InstrumentState published = writer.get_entry(instrument_id);
     if (!has_valid_symbol(published, writer.get_state())) continue;
-    has_match_ = has_match_ || own.symbol == published.symbol;
+    has_match_ = has_match_ || (own.symbol == published.symbol && !is_redefined(instrument_id));
     is_diverged_ = own.symbol != published.symbol && !is_redefined(instrument_id);
   }
   return true;

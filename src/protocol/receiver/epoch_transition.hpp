@@ -11,7 +11,8 @@ namespace furlong {
 //
 // A host that is behind the continuation's first sequence repairs up to it. One that is ahead compares the updates that
 // it has from the old epoch with the new one's, and enters the epoch at its own sequence if they are identical. So its
-// table is always exactly the publisher's. Every other host takes a snapshot, but never one at an earlier feed position.
+// table is always exactly the publisher's. Every other host takes a snapshot, but never one at an earlier feed
+// position.
 class EpochTransition {
  public:
   enum class Method : std::uint8_t { kUndecided, kRepair, kSnapshot };
@@ -20,7 +21,8 @@ class EpochTransition {
 
   void begin(const Epoch& epoch) noexcept;
   // `status` is of the followed epoch. Returns whether it decided the method.
-  bool on_status(const StatusMessage& status, std::int64_t now_ns) noexcept;
+  // has_same_copies: the segment got the continuation's uncompared updates from that epoch's publisher.
+  bool on_status(const StatusMessage& status, bool has_same_copies, std::int64_t now_ns) noexcept;
   // Asks for a status while the method is undecided.
   void poll(std::int64_t now_ns) noexcept;
   // Leaves the method undecided if the snapshot would be the segment's first of this epoch.
@@ -46,7 +48,7 @@ class EpochTransition {
 
  private:
   // The sequence below which the segment and the followed epoch agree. Empty if they have no common epoch.
-  [[nodiscard]] std::optional<std::uint64_t> find_common_end() const noexcept;
+  [[nodiscard]] std::optional<std::uint64_t> find_common_end(bool has_same_copies) const noexcept;
   void enter_skipped_epoch() noexcept;
   [[nodiscard]] bool plan_snapshot(const StatusMessage& status, std::int64_t now_ns) noexcept;
 

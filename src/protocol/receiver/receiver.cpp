@@ -84,6 +84,7 @@ void Receiver::continue_epoch(std::int64_t now_ns) noexcept {
 
 void Receiver::finish_transition() noexcept {
   highest_sequence_ = std::max(highest_sequence_, writer_.get_state().next_sequence);
+  source_ = {epoch_, context_.host_index, {highest_sequence_, highest_sequence_}};
   is_synchronized_ = true;
   is_clock_bound_changed_ = true;
   prober_.accelerate();
@@ -154,6 +155,7 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
   } else if (message.type == MessageType::kSnapshotChunk) {
     on_chunk(message, now_ns);
   } else if (const DataMessage data(message); store_updates(data, now_ns)) {
+    record_source(message.host_index, data.get_range().end);
     if (is_repairable()) last_recovery_ns_ = now_ns;
     requester_.on_progress(message.host_index, data.get_range(), now_ns);
   }
@@ -193,7 +195,7 @@ void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::i
     if (is_synchronized_ && data.get_range().end <= writer_.get_state().next_sequence) [[unlikely]] {
       observe_heartbeat(data.get_range().end, header.base.origin_time_ns);
     }
-    static_cast<void>(store_updates(data, now_ns));
+    if (store_updates(data, now_ns)) record_source(host_index, data.get_range().end);
   }
 }
 
@@ -266,6 +268,13 @@ void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
   context_.counters[Counter::kSnapshotsInstalled].add();
 }
 
+bool Receiver::has_same_copies(const StatusMessage& status, std::uint32_t host_index) const noexcept {
+  const StreamState& state = writer_.get_state();
+  const auto& [previous_epoch, first_sequence, uncompared_count] = status.epoch_start.continuations[0];
+  return (status.flags & kOriginFlag) != 0 && source_.host_index == host_index && source_.epoch == previous_epoch &&
+         state.epoch == previous_epoch && source_.sequences.begin + uncompared_count <= first_sequence;
+}
+
 void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   const auto status = message.read<StatusMessage>();
   if (status.reason == StatusReason::kUnverified && !message.is_from_server) {
@@ -286,7 +295,8 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   if (message.epoch != epoch_ || epoch_ == Epoch{}) return;
   if ((status.flags & kOriginFlag) != 0) servers_.set_root(message.host_index, now_ns);
   // This host's own server repeats the segment, which says nothing about the epoch.
-  if (!is_synchronized_ && message.host_index != context_.host_index && transition_.on_status(status, now_ns)) {
+  if (!is_synchronized_ && message.host_index != context_.host_index &&
+      transition_.on_status(status, has_same_copies(status, message.host_index), now_ns)) {
     if (transition_.get_method() == Method::kSnapshot) {
       start_snapshot();
     } else {

@@ -50,7 +50,10 @@ class Receiver {
   template <typename AppendRecords>
   void write_own_copy(std::int64_t now_ns, AppendRecords&& append_records) noexcept {
     renew_clock_bound(now_ns);
+    const std::uint64_t first_sequence = writer_.get_state().next_sequence;
     append_records();
+    if (const auto end = writer_.get_state().next_sequence; end != first_sequence)
+      record_source(context_.host_index, end);
     observe_live_range({0, writer_.get_state().next_sequence});
     write_in_order(now_ns);
   }
@@ -112,6 +115,13 @@ class Receiver {
   void on_refusal(const StatusMessage& status, std::uint32_t host_index, std::int64_t now_ns) noexcept;
   void finish_batch(std::int64_t now_ns) noexcept;
 
+  void record_source(std::uint32_t host_index, std::uint64_t end_sequence) noexcept {
+    if (!is_synchronized_) return;
+    if (source_.host_index != host_index)
+      source_ = {epoch_, host_index, {source_.sequences.end, source_.sequences.end}};
+    source_.sequences.end = std::max(source_.sequences.end, end_sequence);
+  }
+  [[nodiscard]] bool has_same_copies(const StatusMessage& status, std::uint32_t host_index) const noexcept;
   void observe_live_range(const Range& range) noexcept;
   void observe_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept;
   void continue_epoch(std::int64_t now_ns) noexcept;
@@ -146,6 +156,12 @@ class Receiver {
   // The same, without repairs. Only holes below it are requested: another host's repair can overtake live datagrams
   // that still wait in this host's socket.
   std::uint64_t highest_live_sequence_ = 0;
+  // Each of these sequences that the segment has came from this one host.
+  struct {
+    Epoch epoch;
+    std::uint32_t host_index = 0;
+    Range sequences;
+  } source_;
   std::uint32_t publisher_address_ = 0;
   std::uint64_t refused_sequence_ = 0;
   std::bitset<ClusterConfig::kMaxHostCount> refusing_hosts_;  // Those that lack refused_sequence_.
