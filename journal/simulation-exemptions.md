@@ -64,6 +64,21 @@ steps down, so it displaced the timely publisher at once, every 170 ms. Its own 
 Another: an update that a mirror can no longer compare should count as different. With small rings, that lost fields in 78 of 1,000
 runs whose feeds were equal.
 
+## Open
+
+These are not excused, and make `furlong-simulate` exit with 1. Of the 30,000 seeds from 22,000,000, 11 had a wrong answer and 50
+another violation. Causes are from the logs, unless the row says that there is none yet.
+
+| Rule | Seed | Circumstances |
+|---|---|---|
+| P6, monotonicity | 22016125 | A session that opened with a message without updates left an empty state, which an earlier session may replace |
+| P1, P4, P6 | 21012543, 21017971, 22009593, 22021791, 22025267 | A reused session start on a feed with one message in 40 ms, at an empty or equal position or around a reset |
+| P6 | 22006703, 22016649, 22027074 | No cause yet. Fresh up to 7 ms too long, after a restored segment, a reset, or a step of the source's clock |
+| P1, agreement | 20007254, 22002973 | Differing copies under a mirror whose standby has a ring of 16 slots, in a burst |
+| P8 | 20000849 | Three publishers and a mirror: the second dies at once, and the third cannot tell whether that epoch was a continuation |
+| P8 | 20001427, 20002782 | No cause yet. Handovers back to back; a sequence jump on a rare feed |
+| P4 | 1654, 1181 | Every server lost its segment, so the reset count starts again below a surviving reader's |
+
 ## Replaced tests
 
 | Test of 0.2.0 | Its rule | Now |
