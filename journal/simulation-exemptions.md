@@ -87,4 +87,5 @@ another violation. Causes are from the logs, unless the row says that there is n
 | `StandbyWithALateFeedDoesNotReturnToASupersededSession` | The same | The same, and only one takeover |
 | `StandbyWhoseFeedTrailsTheStreamAcceptsAHandover` | Live with a feed 10 ms late and a `max_age` of 3 ms | 4 ms, within `feed.max_delay`; 10 ms is stale |
 | `AddsTheLagOfTheStandbysFeedToItsAges` | The mirror measured its lag behind the stream | `AddsTheExcessDelayOfTheStandbysFeedToItsAges`: the same 4 ms, beyond `feed.max_delay` |
+| `ReusedSessionStartIsStaleUntilOneReset`, as first written for 0.3.0 | Live 54 ms after a reset | Stale for the 100 ms in which a message may predate the reset, and live 14 ms later |
 | Kinds `restart_same_id`, `lower_session_id` | The restart was inferred from its content | `reused_session`, `earlier_session`: stale until a reset |

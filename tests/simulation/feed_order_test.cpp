@@ -67,8 +67,9 @@ TYPED_TEST(AnyFeedPath, ReusedSessionStartIsStaleUntilOneReset) {
   World& world = this->world_;
   world.feed_operator.suspend_until(world.now_ns + 2 * kSecondNs);
   world.feed.start_session(world.feed.get_run().get_session_start_ns());
-  this->expect_nothing_fresh_for(1900 * kMillisecondNs);
-  world.run_for(150 * kMillisecondNs);
+  // For 100 ms after the reset, a message may be a late copy from before it.
+  this->expect_nothing_fresh_for(2090 * kMillisecondNs);
+  world.run_for(20 * kMillisecondNs);
   const std::optional<Epoch> epoch = world.find_settled_epoch();
   EXPECT_GT(epoch, this->first_epoch_);
   world.run_for(kSecondNs);
