@@ -225,8 +225,8 @@ void StatisticsMirror::mark_stopped_readers() {
     if (state == 'T' || state == 't') {
       mknod(get_stop_marker_path(path).c_str(), S_IFREG | 0640, 0);
       file.marker_call_count = 2;
-    } else if (file.marker_call_count != 0 && --file.marker_call_count == 0) {
-      unlink(get_stop_marker_path(path).c_str());
+    } else if (file.marker_call_count != 0) {
+      if (--file.marker_call_count == 0) unlink(get_stop_marker_path(path).c_str());
     }
   }
 }

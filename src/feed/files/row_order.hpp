@@ -35,7 +35,7 @@ class RowOrderChecker {
 
  private:
   static constexpr std::int64_t kMinTimeNs = std::numeric_limits<std::int64_t>::min();
-  enum ValueIndex : std::uint8_t { kQuote, kTrade, kStatus, kSummary, kValueCount };
+  static constexpr std::size_t kQuote = 0, kTrade = 1, kStatus = 2, kSummary = 3, kValueCount = 4;
   using Payload = std::array<std::uint64_t, 3>;
 
   struct alignas(64) Value {
