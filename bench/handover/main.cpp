@@ -13,10 +13,10 @@
 #include <map>
 #include <thread>
 
-#include "node/control_pipe.hpp"
 #include "config/config.hpp"
 #include "furlong/subscriber.hpp"
 #include "metrics/statistics_file.hpp"
+#include "node/control_pipe.hpp"
 
 namespace furlong {
 namespace {

@@ -188,7 +188,7 @@ struct Update {
   std::uint32_t instrument_id = 0;  // Dense, chosen by the feed, and below the stream's max_instruments.
   UpdateKind kind{};
   std::uint8_t flags = 0;
-  std::uint16_t reserved = 0;  // Furlong replaces it.
+  std::uint16_t reserved = 0;       // Furlong replaces it.
   std::int64_t source_time_ns = 0;  // The source's own timestamp. Furlong carries it and never interprets it.
   union {
     std::array<std::uint64_t, 3> payload_words{};

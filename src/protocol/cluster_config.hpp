@@ -74,8 +74,8 @@ struct ClusterConfig {
   std::uint64_t total_repair_bytes_per_second = 1'000'000'000;
   std::int64_t clock_drift_ppm = 200;  // Bounds the rate difference of any two hosts' clocks. At most 900.
 
-  // Keys of [feed]. Delay beyond the best that the feed has shown, plus max_feed_delay_ns, adds to the age. Until it has
-  // shown one, the source's clock must be within feed_clock_tolerance_ns of the wall clock.
+  // Keys of [feed]. Delay beyond the best that the feed has shown, plus max_feed_delay_ns, adds to the age. Until it
+  // has shown one, the source's clock must be within feed_clock_tolerance_ns of the wall clock.
   std::int64_t max_feed_delay_ns = 5 * kMillisecondNs;
   std::int64_t feed_clock_tolerance_ns = 100 * kMillisecondNs;
 

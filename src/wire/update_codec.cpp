@@ -61,8 +61,8 @@ inline unsigned encode_group(const RecordLine* updates, std::size_t last_lane, B
                          price | delay << kDelayShift, difference | time_offset << 32U | step << kStepShift}}
       .store_rows(records);
   const Vector excess = (header & ~(kIdMask | std::uint64_t{1} << kUpdateKindShift | kFlagsMask << kUpdateFlagsShift)) |
-                        (sizes & ~(kSizeMask << 32U | kSizeMask)) | price >> kExtendedShift |
-                        difference >> 32U | time_offset >> kTimeOffsetBits | step >> (64 - kStepShift) | delay >> (64 - kDelayShift);
+                        (sizes & ~(kSizeMask << 32U | kSizeMask)) | price >> kExtendedShift | difference >> 32U |
+                        time_offset >> kTimeOffsetBits | step >> (64 - kStepShift) | delay >> (64 - kDelayShift);
   return get_top_bits(excess | -excess);
 }
 
@@ -80,9 +80,11 @@ inline DecodeSummary decode_group(const std::byte* records, std::size_t last_lan
   const Vector price = price_word & kPriceMask;
   WordColumns<Width, sizeof(TimedUpdate) / 8>{
       {instrument_id | (trade_bit + kQuoteKind) << kUpdateKindShift |
-           (identity & kFlagsMask << kFlagsShift) << (kUpdateFlagsShift - kFlagsShift) | ((offsets >> kStepShift) - 1) << kUpdateStepShift,
-       (offsets >> 32U & (2 * kTimeOffsetBias - 1)) + (static_cast<std::uint64_t>(base.source_time_ns) - kTimeOffsetBias), price,
-       (offsets & 0xFFFF'FFFFU) + (price & (trade_bit - 1)),
+           (identity & kFlagsMask << kFlagsShift) << (kUpdateFlagsShift - kFlagsShift) |
+           ((offsets >> kStepShift) - 1) << kUpdateStepShift,
+       (offsets >> 32U & (2 * kTimeOffsetBias - 1)) +
+           (static_cast<std::uint64_t>(base.source_time_ns) - kTimeOffsetBias),
+       price, (offsets & 0xFFFF'FFFFU) + (price & (trade_bit - 1)),
        (identity >> kBidSizeShift & kSizeMask) | identity >> kAskSizeShift << 32U,
        (price_word >> kDelayShift << kDelayUnitBits) + static_cast<std::uint64_t>(base.origin_time_ns)}}
       .store_rows(updates);

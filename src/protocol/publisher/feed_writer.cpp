@@ -14,9 +14,9 @@ bool changes_table(SegmentWriter& writer, const Update& update) noexcept {
   detail::apply_fields(after, update, before.valid_fields, state.feed_gap);
   after.quote_time_ns = before.quote_time_ns;
   after.trade_time_ns = before.trade_time_ns;
-  return after != before ||
-         (is_user_kind(update.kind) &&
-          writer.load_user_value(update.instrument_id, get_user_kind_index(update.kind)).payload != update.user_payload);
+  return after != before || (is_user_kind(update.kind) &&
+                             writer.load_user_value(update.instrument_id, get_user_kind_index(update.kind)).payload !=
+                                 update.user_payload);
 }
 
 // The update's reserved field is its UpdateRun::Numbering.

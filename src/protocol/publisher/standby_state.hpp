@@ -23,13 +23,14 @@ class StandbyState {
 
   void start_session(const StateVersion& version) noexcept;
   void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept {
-    if (get_pending_count() + run.updates.size() > max_pending_count_ || run.numbering == UpdateRun::Numbering::kRestated)
-        [[unlikely]] {
+    if (get_pending_count() + run.updates.size() > max_pending_count_ ||
+        run.numbering == UpdateRun::Numbering::kRestated) [[unlikely]] {
       apply_special_run(run, origin_time_ns);
       return;
     }
     retained_.append(run, origin_time_ns);
-    if (get_pending_count() >= kTableBatchSize && !is_catching_up()) replay_updates(kTableBatchSize + run.updates.size());
+    if (get_pending_count() >= kTableBatchSize && !is_catching_up())
+      replay_updates(kTableBatchSize + run.updates.size());
   }
   void confirm_sequence(std::uint64_t next_sequence) noexcept { retained_.confirm_sequence(next_sequence); }
   void apply_gap(std::uint64_t next_sequence) noexcept;
