@@ -58,7 +58,7 @@ TEST(InputFiles, ReadEveryLaterMemberOrFrameOrFail) {
   for (const auto compress : {compress_gzip, compress_zstd}) {
     const std::string first = compress("time_ns,symbol,price,size\n1,A,182,1\n");
     const std::string second = compress("2,A,183,10\n");
-    EXPECT_EQ(compute_state(decode_bytes(first + compress("") + second).updates).at("A").volume, 11U);
+    EXPECT_EQ(compute_state(decode_bytes((first + compress("")).append(second)).updates).at("A").volume, 11U);
     for (const std::string& damaged : {flip_bit(second, 0), flip_bit(second, 8), second.substr(0, 1),
                                        std::string(second.size(), '\0'), std::string("2,A,183,10\n")}) {
       EXPECT_THAT([&] { decode_bytes(first + damaged); }, throws_error("input: uncompressed byte"));
