@@ -78,7 +78,8 @@ class Stream {
   Cost run_round(std::span<const Update> updates, std::size_t call_size) {
     const std::int64_t start_ns = get_time_ns();
     for (std::size_t index = 0; index < updates.size(); index += call_size) {
-      publisher_.publish(updates.subspan(index, std::min(call_size, updates.size() - index)), get_time_ns());
+      static_cast<void>(
+          publisher_.publish(updates.subspan(index, std::min(call_size, updates.size() - index)), get_time_ns()));
     }
     const std::int64_t published_ns = get_time_ns();
     while (subscriber_.get_sequence() < publisher_.get_sequence()) subscriber_.poll(*this);

@@ -8,6 +8,7 @@ set(wall_time "std::chrono::nanoseconds(std::chrono::system_clock::now().time_si
 string(REPLACE "times_.start_ns" "process_start_ns" source "${source}")
 string(REPLACE ".feed_time_ns = feed_time_ns_" ".feed_time_ns = ${wall_time}" source "${source}")
 string(REPLACE ".arrival_time_ns = arrival_time_ns" ".arrival_time_ns = furlong::get_time_ns()" source "${source}")
+string(REPLACE "std::int64_t arrival_time_ns)" "[[maybe_unused]] std::int64_t arrival_time_ns)" source "${source}")
 file(CONFIGURE OUTPUT session.cpp @ONLY
      CONTENT "#include <chrono>\nconst std::int64_t process_start_ns = @wall_time@;\n@source@")
 add_executable(itch_handler_with_planted_bug ${example_directory}/main.cpp ${CMAKE_CURRENT_BINARY_DIR}/session.cpp)
