@@ -116,13 +116,18 @@ groups:
           summary: "The publisher on {{ $labels.host }} missed part of the upstream feed"
 
       - alert: FurlongFeedLineSilent
-        # A line that never had a datagram may be unconfigured.
-        expr: >-
-          increase(furlong_feed_datagrams_total[30s]) == 0 and furlong_feed_datagrams_total > 0
-          and ignoring (line) increase(furlong_feed_datagrams_total[30s]) > 0
+        expr: label_replace(furlong_path_is_up{kind="feed_line"} == 0, "line", "$1", "path", "line_(.)")
+        for: 15s
         labels: {severity: warning}
         annotations:
-          summary: "Feed line {{ $labels.line }} is silent on {{ $labels.host }}, so any loss on the other is a feed gap"
+          summary: "Feed line {{ $labels.line }} is silent or slow on {{ $labels.host }}, so any loss on the other is a feed gap"
+
+      - alert: FurlongPathDown
+        expr: furlong_path_is_up{kind!="feed_line"} == 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "On {{ $labels.host }}, the {{ $labels.kind }} {{ $labels.path }} is down or slow"
 
       - alert: FurlongRepairBudgetExhausted
         expr: increase(furlong_host_budget_exhaustions_total[1m]) > 0

@@ -75,7 +75,6 @@ void add_daemon_command(CLI::App& app, const std::string& name, const std::strin
     } catch (const std::exception& error) {
       throw std::runtime_error(arguments->config_path + ": " + error.what());
     }
-    if (is_failure_exit_requested()) throw CLI::RuntimeError(EXIT_FAILURE);
   });
 }
 

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <chrono>
 
-#include "cli/stop_signal.hpp"
 #include "node/logging.hpp"
 #include "node/version.hpp"
 #include "transport/udp/address.hpp"
@@ -45,18 +44,10 @@ void DaemonMonitor::run_thread(const std::stop_token& stop_token) {
       next_keepalive_ns = now_ns + timeout_ns / 8;
     }
     if (periodic_task_) periodic_task_();
-    check_interface();
     if (count % 16 == 0) start_exporter();
     condition_.wait_for(lock, stop_token, period, [] { return false; });
   }
   notifier_.send_state("STOPPING=1");
-}
-
-void DaemonMonitor::check_interface() {
-  if (!interface_ || !is_interface_replaced(*interface_)) return;
-  spdlog::error("interface={} was replaced; exiting, so that a restart opens new sockets", interface_->name);
-  interface_.reset();
-  request_failure_exit();
 }
 
 // Prices do not depend on monitoring, so a port that is in use is not fatal.

@@ -7,11 +7,9 @@
 #include <stop_token>
 #include <thread>
 
-#include <optional>
 #include "config/config.hpp"
 #include "node/metrics.hpp"
 #include "os/service_notification.hpp"
-#include "transport/udp/address.hpp"
 
 namespace furlong {
 
@@ -30,7 +28,6 @@ class DaemonMonitor {
  private:
   void run_thread(const std::stop_token& stop_token);
   void start_exporter();
-  void check_interface();
 
   alignas(64) std::atomic<bool> has_progress_{false};
   alignas(64) const Config& config_;
@@ -38,7 +35,6 @@ class DaemonMonitor {
   Role role_;
   std::function<void()> periodic_task_;
   ServiceNotifier notifier_;
-  std::optional<NetworkInterface> interface_ = find_interface(host_.address);
   bool is_exporting_ = false;
   bool has_exporter_failed_ = false;
   std::mutex mutex_;

@@ -26,7 +26,10 @@ struct Finding {
 
 [[nodiscard]] Finding check_socket_buffers(const ClusterConfig& cluster);
 [[nodiscard]] Finding check_mtu(const ClusterConfig& cluster, const HostConfig& host);
-[[nodiscard]] Finding check_multicast(const ClusterConfig& cluster, const HostConfig& host);
+// group_index is 0 for the live group, and 1 for the mirror group.
+[[nodiscard]] Finding check_multicast(const ClusterConfig& cluster, const HostConfig& host, std::size_t group_index);
+// Reports what the host's running writer has measured.
+[[nodiscard]] Finding check_paths(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_multicast_route(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_wire_format(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_clock_offset(const ClusterConfig& cluster, const HostConfig& host);

@@ -34,7 +34,7 @@ Finding listen_to_lines(const FeedConfig& feed, const ClusterConfig& cluster, co
     const std::uint64_t datagram_count =
         (*counters)[index == 0 ? Counter::kFeedLineADatagrams : Counter::kFeedLineBDatagrams].get();
     finding.detail += fmt::format("{}{}: interface={} datagram_count={}", index == 0 ? "" : "; ", key,
-                                  source.get_interface(index).name, datagram_count);
+                                  source.get_interface(index).value_or(NetworkInterface{"none"}).name, datagram_count);
     if (datagram_count != 0 || finding.severity != Severity::kOk) continue;
     finding.severity = Severity::kWarning;
     finding.remedy = fmt::format(

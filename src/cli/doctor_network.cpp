@@ -11,16 +11,17 @@
 #include "config/config_values.hpp"
 #include "metrics/statistics_file.hpp"
 #include "node/host_diagnosis.hpp"
+#include "node/host_sockets.hpp"
+#include "node/path_monitor.hpp"
 #include "node/version.hpp"
 #include "segment/segment_file.hpp"
+#include "transport/udp/socket_setup.hpp"
 #include "transport/udp/udp_socket.hpp"
 
 namespace furlong {
 namespace {
 
 using enum Severity;
-
-FileDescriptor create_udp_socket() { return FileDescriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)); }
 
 int get_integer_option(const FileDescriptor& descriptor, int level, int option) {
   int value = 0;
@@ -36,14 +37,18 @@ int measure_granted_bytes(int option, int requested_bytes) {
   return get_integer_option(descriptor, SOL_SOCKET, option) / 2;
 }
 
-// 0 if there is no route. Connecting a UDP socket only looks up the route.
-int find_route_mtu(std::uint32_t source_address, const Endpoint& destination) {
-  const FileDescriptor descriptor = create_udp_socket();
-  const sockaddr_in source = to_socket_address({source_address, 0});
-  const sockaddr_in target = to_socket_address(destination);
-  const bool has_route = bind(descriptor.get(), reinterpret_cast<const sockaddr*>(&source), sizeof source) == 0 &&
-                         connect(descriptor.get(), reinterpret_cast<const sockaddr*>(&target), sizeof target) == 0;
-  return has_route ? get_integer_option(descriptor, IPPROTO_IP, IP_MTU) : 0;
+// The publisher whose datagram first arrives on the group by deadline_ns.
+const HostConfig* listen_for_publisher(const ClusterConfig& cluster, UdpSocket& socket, std::int64_t deadline_ns) {
+  for (pollfd request{socket.get_descriptor(), POLLIN, 0}; poll(&request, 1, 100) > 0 || get_time_ns() < deadline_ns;) {
+    for (const ReceivedBatch& batch : socket.receive().batches) {
+      for (const HostConfig& host : cluster.hosts) {
+        const std::uint32_t address = batch.source.address;
+        if (host.is_publisher && (address == host.address || address == host.mirror_address)) return &host;
+      }
+    }
+    if (get_time_ns() >= deadline_ns) break;
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -70,8 +75,9 @@ Finding check_mtu(const ClusterConfig& cluster, const HostConfig& host) {
     return {kError, detail, fmt::format("lower network.mtu, or: ip link set {} mtu {}", interface->name, cluster.mtu)};
   }
   for (const HostConfig& peer : cluster.hosts) {
-    const int route_mtu = find_route_mtu(host.address, cluster.get_endpoint(peer.address, Port::kWriter));
-    if (route_mtu >= static_cast<int>(cluster.mtu)) continue;
+    const std::uint32_t route_mtu =
+        find_path_mtu(host.address, cluster.get_endpoint(peer.address, Port::kWriter)).value_or(0);
+    if (route_mtu >= cluster.mtu) continue;
     if (route_mtu == 0) {
       return {kError, fmt::format("no route to host {}: address={}", peer.name, format_address(peer.address)),
               "add a route, or correct that host's address"};
@@ -82,40 +88,59 @@ Finding check_mtu(const ClusterConfig& cluster, const HostConfig& host) {
   return {kOk, detail};
 }
 
-Finding check_multicast(const ClusterConfig& cluster, const HostConfig& host) {
+Finding check_multicast(const ClusterConfig& cluster, const HostConfig& host, std::size_t group_index) {
   if (cluster.transport != TransportKind::kMulticast) return {kSkipped, "the transport is unicast"};
-  const Endpoint group = cluster.get_endpoint(cluster.live_group, Port::kLive);
-  UdpSocket socket({.host_address = host.address, .local_endpoint = group});
-  const std::int64_t deadline_ns = get_time_ns() + kSecondNs;
-  while (get_time_ns() < deadline_ns) {
-    for (const ReceivedBatch& batch : socket.receive().batches) {
-      const auto source = std::ranges::find(cluster.hosts, batch.source.address, &HostConfig::address);
-      if (source == cluster.hosts.end() || !source->is_publisher) continue;
-      return {kOk, fmt::format("group={} arrives from publisher {}", format_endpoint(group), source->name)};
-    }
-    pollfd descriptor{socket.get_descriptor(), POLLIN, 0};
-    poll(&descriptor, 1, 100);
+  if (group_index >= cluster.get_live_groups().size()) return {kSkipped, "the cluster has no mirror_group"};
+  SocketOptions options = make_socket_options(cluster, host, cluster.get_live_groups()[group_index], Port::kLive);
+  if (const std::string error = describe_interface_error(options); !error.empty()) {
+    return {options.is_redundant ? kWarning : kError, error};
+  }
+  options.is_own_source_blocked = false;
+  options.receive_buffer_bytes = 0;
+  UdpSocket socket(options);
+  const std::string group = format_endpoint(options.local_endpoint);
+  if (const HostConfig* const source = listen_for_publisher(cluster, socket, get_time_ns() + kSecondNs)) {
+    return {kOk, fmt::format("group={} arrives from publisher {}", group, source->name)};
   }
   for (const ProcessStatistics& process : read_statistics(host.directory, cluster.stream)) {
     if ((*process.counters)[Counter::kIsActive].get() == 0) continue;
     return {kSkipped, "this host is the active publisher; run the check on another host"};
   }
-  return {kWarning, fmt::format("joined group={}, but no publisher's datagram arrived in 1s", format_endpoint(group)),
+  return {kWarning, fmt::format("joined group={}, but no publisher's datagram arrived in 1s", group),
           "start a publisher and its feed; if they run, check the firewall, rp_filter, the switch's IGMP querier and "
           "network.multicast_ttl; without multicast, set network.transport = \"unicast\""};
 }
 
 Finding check_multicast_route(const ClusterConfig& cluster, const HostConfig& host) {
-  const auto interface = find_interface(host.address);
-  if (cluster.transport != TransportKind::kMulticast || !host.is_recovery || !interface || interface->is_loopback) {
-    return {kSkipped, "this host sends no multicast to a network"};
+  Finding finding{kSkipped, "this host sends no multicast to a network"};
+  if (cluster.transport != TransportKind::kMulticast || !host.is_recovery) return finding;
+  for (const std::uint32_t group :
+       {cluster.repair_group, cluster.live_group, host.is_publisher ? cluster.mirror_group : 0}) {
+    const auto interface = find_interface(make_socket_options(cluster, host, group, Port::kLive).host_address);
+    if (group == 0 || !interface || interface->is_loopback) continue;
+    finding = {kOk, "interface=" + interface->name};
+    if (has_multicast_route(*interface, group)) continue;
+    return {kWarning,
+            fmt::format("group={} has no route through interface={}, so each send allocates one", format_address(group),
+                        interface->name),
+            fmt::format("ip route add {} dev {}", group == cluster.mirror_group ? format_address(group) : "224.0.0.0/4",
+                        interface->name)};
   }
-  if (has_multicast_route(*interface, cluster.live_group) && has_multicast_route(*interface, cluster.repair_group)) {
-    return {kOk, "interface=" + interface->name};
+  return finding;
+}
+
+Finding check_paths(const ClusterConfig& cluster, const HostConfig& host) {
+  const std::vector<ProcessStatistics> processes = read_statistics(host.directory, cluster.stream);
+  const ProcessStatistics* const writer = find_writer(processes);
+  if (writer == nullptr) return {kSkipped, "the host's publisher or receiver, which measures them, is not running"};
+  const auto paths = get_paths(*writer->counters);
+  std::vector<std::string> failures;
+  for (const PathCounters& path : paths) {
+    if (get_state(path) != PathState::kUp) failures.push_back(describe_path(cluster, path));
   }
-  return {kWarning,
-          fmt::format("the groups have no route through interface={}, so each send allocates one", interface->name),
-          "ip route add 224.0.0.0/4 dev " + interface->name};
+  if (failures.empty()) return {kOk, fmt::format("path_count={}", paths.size())};
+  return {kWarning, fmt::format("{}", fmt::join(failures, "; ")),
+          "repair the path's interface, its network or the daemon at its other end; it is then used again by itself"};
 }
 
 // A mismatch that ended with an upgrade stays in the counters, so only an increase is an error.

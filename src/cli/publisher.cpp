@@ -19,9 +19,7 @@ void run_publisher(const Config& config, const std::string& host_name, const std
                       R"(: `furlong publisher` needs a [feed] table with source = "udp", "file" or "generator")");
   }
   FeedPublisher publisher(config, host);
-  DaemonMonitor monitor(config, host, Role::kPublisher, [&] {
-    if (!publisher.check_feed()) request_failure_exit();
-  });
+  DaemonMonitor monitor(config, host, Role::kPublisher, [&] { publisher.maintain_feed(); });
   publisher.start();
   monitor.report_ready();
   while (!is_stop_requested.load(std::memory_order_relaxed)) {

@@ -27,10 +27,6 @@ const std::atomic<bool>& install_stop_handler() {
 
 int get_stop_signal() noexcept { return stop_signal; }
 
-void request_failure_exit() noexcept { has_stop_signal = true; }
-
-bool is_failure_exit_requested() noexcept { return has_stop_signal && stop_signal == 0; }
-
 void install_reload_handler() {
   struct sigaction action {};
   action.sa_handler = [](int) { ReloadListener::request_reload(); };

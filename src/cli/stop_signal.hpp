@@ -10,10 +10,6 @@ namespace furlong {
 // The last of those signals that arrived; 0 if none has.
 [[nodiscard]] int get_stop_signal() noexcept;
 
-// Sets the flag of install_stop_handler without a signal. The daemon then exits with status 1.
-void request_failure_exit() noexcept;
-[[nodiscard]] bool is_failure_exit_requested() noexcept;
-
 // Makes SIGHUP request a reload of the cluster file.
 void install_reload_handler();
 

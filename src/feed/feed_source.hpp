@@ -27,8 +27,8 @@ class FeedSource {
   // True if a poll that returned null left input unread. The caller must then poll again instead of sleeping.
   [[nodiscard]] virtual bool has_backlog() const noexcept { return false; }
 
-  // Another thread than the polling one calls it a few times a second. False if the source has to be opened again.
-  [[nodiscard]] virtual bool check_input() { return true; }
+  // Another thread than the polling one calls it about ten times a second.
+  virtual void maintain_input() {}
 
   // For an operator's reset of the feed: no sequence counts as yielded any more.
   virtual void forget_positions() noexcept {}

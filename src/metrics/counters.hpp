@@ -156,11 +156,28 @@ struct StaleTotals {
   SharedValue duration_ns;
 };
 
+// One redundant path of a daemon; see path_status.hpp. The unit of the counts depends on the kind.
+struct alignas(64) PathCounters {
+  SharedValue kind;
+  SharedValue id;
+  SharedValue state;
+  SharedValue has_interface_error;
+  SharedValue expected_count;  // Items that were asked of this path.
+  SharedValue delivered_count;
+  SharedValue timely_count;  // Those of delivered_count that were delayed by at most max_age.
+
+  void record_delivery(std::uint64_t count, bool is_timely) noexcept {
+    delivered_count.add(count);
+    if (is_timely) timely_count.add(count);
+  }
+};
+
 // One process's counters. They live in its statistics file, or in private memory in tests.
 struct Counters {
   static constexpr std::size_t kCapacity = 160;
   static constexpr std::size_t kLatencyBucketCount = 40;
   static constexpr std::size_t kMaxHostCount = 1024;
+  static constexpr std::size_t kMaxPathCount = 63;
 
   // A cache line each, because the two threads of a publisher write different counters.
   struct alignas(64) PaddedValue : SharedValue {};
@@ -171,6 +188,7 @@ struct Counters {
   std::array<StaleTotals, kStaleReasonCount> stale_totals;
   ReaderEventRing events;
   std::array<HostCounters, kMaxHostCount> hosts;  // In configuration order; address 0 ends the list.
+  std::array<PathCounters, kMaxPathCount + 1> paths;
 
   [[nodiscard]] SharedValue& operator[](Counter counter) noexcept { return values[static_cast<std::size_t>(counter)]; }
   [[nodiscard]] const SharedValue& operator[](Counter counter) const noexcept {

@@ -54,12 +54,12 @@ void FeedPublisher::hand_over() {
   }
 }
 
-bool FeedPublisher::check_feed() {
+void FeedPublisher::maintain_feed() {
   const PublishResult rejection = last_rejection_.load(std::memory_order_relaxed);
   if (std::exchange(logged_rejection_, rejection) != rejection) {
     get_logger()->error("a feed message was not published as it is: {}", describe_result(rejection));
   }
-  return source_->check_input();
+  source_->maintain_input();
 }
 
 }  // namespace furlong

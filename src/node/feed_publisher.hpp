@@ -23,8 +23,8 @@ class FeedPublisher {
   void poll_feed();
   // Polls until a standby has taken over, for at most a second.
   void hand_over();
-  // For another thread: logs refusals. False if the feed has to be opened again.
-  [[nodiscard]] bool check_feed();
+  // For another thread: logs refusals, and keeps the lines on their interfaces.
+  void maintain_feed();
 
  private:
   const Config& config_;

@@ -1,8 +1,12 @@
 #include "node/host_sockets.hpp"
 
 #include <fmt/format.h>
+
 #include <stdexcept>
+#include <utility>
 #include <vector>
+
+#include "metrics/path_status.hpp"
 #include "os/logger.hpp"
 #include "transport/udp/address.hpp"
 
@@ -16,20 +20,24 @@ void check_multicast_route(std::uint32_t host_address, std::uint32_t group) {
                      format_address(group), interface->name);
 }
 
-// Refuses an MTU that reaches none of `addresses`. A few hosts behind a smaller link must not stop all the others.
-void check_path_mtu(const ClusterConfig& config, std::uint32_t host_address,
-                    const std::vector<std::uint32_t>& addresses) {
+struct Route {
+  std::uint32_t source_address;
+  std::uint32_t destination_address;
+};
+
+// Refuses an MTU that fits none of `routes`. A few hosts or one group behind a smaller link must not stop the others.
+void check_path_mtu(const ClusterConfig& config, const std::vector<Route>& routes) {
   std::vector<std::string> errors;
-  for (const std::uint32_t address : addresses) {
+  for (const auto& [source_address, address] : routes) {
     const std::uint32_t path_mtu =
-        find_path_mtu(host_address, config.get_endpoint(address, Port::kLive)).value_or(config.mtu);
+        find_path_mtu(source_address, config.get_endpoint(address, Port::kLive)).value_or(config.mtu);
     if (path_mtu >= config.mtu) continue;
     errors.push_back(fmt::format("mtu={} exceeds path_mtu={} of the route to {}; lower network.mtu", config.mtu,
                                  path_mtu, format_address(address)));
   }
   if (errors.empty()) return;
-  if (errors.size() == addresses.size()) throw std::runtime_error(errors.front());
-  get_logger()->error("{} (affected_host_count={})", errors.front(), errors.size());
+  if (errors.size() == routes.size()) throw std::runtime_error(errors.front());
+  get_logger()->error("{} (affected_route_count={})", errors.front(), errors.size());
 }
 
 std::uint32_t get_interface_address(const ClusterConfig& config, const HostConfig& host, std::uint32_t group) {
@@ -41,26 +49,35 @@ bool sends_bulk_data(const HostConfig& host, Port port) {
 }
 
 void check_routes(const ClusterConfig& config, const HostConfig& host, Port port) {
+  std::vector<Route> routes;
   if (config.transport == TransportKind::kMulticast) {
     for (const std::uint32_t group :
          port == Port::kSender ? config.get_live_groups() : std::vector{config.repair_group}) {
-      check_path_mtu(config, get_interface_address(config, host, group), {group});
-      check_multicast_route(get_interface_address(config, host, group), group);
+      routes.push_back({get_interface_address(config, host, group), group});
+      check_multicast_route(routes.back().source_address, group);
     }
+    check_path_mtu(config, std::exchange(routes, {}));
   }
-  std::vector<std::uint32_t> addresses;
   for (const HostConfig& other : config.hosts) {
-    if (other.address != host.address) addresses.push_back(other.address);
+    if (other.address != host.address) routes.push_back({host.address, other.address});
   }
-  check_path_mtu(config, host.address, addresses);
+  check_path_mtu(config, routes);
 }
 
-// local_address is a group, or an address of `host`.
-std::unique_ptr<UdpSocket> open_socket(const ClusterConfig& config, const HostConfig& host, std::uint32_t local_address,
-                                       Port port) {
-  auto socket = std::make_unique<UdpSocket>(SocketOptions{
-      .host_address =
-          is_multicast_address(local_address) ? get_interface_address(config, host, local_address) : local_address,
+std::unique_ptr<UdpSocket> open_socket(SocketOptions options, PathCounters* path = nullptr) {
+  options.path = path;
+  auto socket = std::make_unique<UdpSocket>(std::move(options));
+  socket->set_close_on_fork();
+  return socket;
+}
+
+}  // namespace
+
+SocketOptions make_socket_options(const ClusterConfig& config, const HostConfig& host, std::uint32_t local_address,
+                                  Port port) {
+  const bool is_group = is_multicast_address(local_address);
+  SocketOptions options{
+      .host_address = is_group ? get_interface_address(config, host, local_address) : local_address,
       .local_endpoint = config.get_endpoint(local_address, port),
       .mtu = config.mtu,
       .multicast_ttl = config.multicast_ttl,
@@ -68,35 +85,59 @@ std::unique_ptr<UdpSocket> open_socket(const ClusterConfig& config, const HostCo
       .is_own_source_blocked = true,
       .receive_buffer_bytes = port == Port::kSender ? 0 : config.socket_buffer_bytes,
       .send_buffer_bytes = sends_bulk_data(host, port) ? config.socket_buffer_bytes : 0,
-  });
-  socket->set_close_on_fork();
-  return socket;
+  };
+  for (const HostConfig& other : config.hosts) {
+    if (!is_group || !(port == Port::kRepair ? other.is_recovery : other.is_publisher)) continue;
+    options.source_addresses.push_back(get_interface_address(config, other, local_address));
+  }
+  if (host.mirror_address != 0) {
+    SocketOptions primary{.host_address = host.address, .mtu = config.mtu};
+    SocketOptions mirror{.host_address = host.mirror_address, .mtu = config.mtu};
+    allow_one_failure(primary, mirror);
+    options.is_redundant = (options.host_address == host.address ? primary : mirror).is_redundant;
+  }
+  return options;
 }
 
-}  // namespace
-
 std::unique_ptr<UdpTransport> open_host_transport(const ClusterConfig& config, const HostConfig& host,
-                                                  Port control_port) {
+                                                  Port control_port, Counters& counters) {
   const bool is_multicast = config.transport == TransportKind::kMulticast;
+  const auto make_options = [&](std::uint32_t local_address, Port port) {
+    return make_socket_options(config, host, local_address, port);
+  };
+  const std::optional<std::size_t> own_group_index = config.find_own_group_index(host);
   std::vector<std::unique_ptr<UdpSocket>> sockets;
-  sockets.push_back(open_socket(config, host, host.address, control_port));
-  if (control_port != Port::kSender) {
-    sockets.push_back(is_multicast ? open_socket(config, host, config.repair_group, Port::kRepair) : nullptr);
-  }
-  if (control_port == Port::kWriter) {
-    for (const std::uint32_t address : is_multicast ? config.get_live_groups() : std::vector{host.address}) {
-      sockets.push_back(open_socket(config, host, address, Port::kLive));
-    }
-  }
   std::vector<UdpTransport::GroupRoute> routes;
-  if (control_port == Port::kSender && host.mirror_address != 0) {
-    routes.push_back({config.mirror_group, open_socket(config, host, host.mirror_address, control_port)});
+  if (control_port == Port::kSender && config.mirror_group != 0) {
+    const auto add_sent_group = [&](std::size_t index) {
+      return own_group_index.value_or(index) == index ? &add_path(counters, PathKind::kSentGroup, index) : nullptr;
+    };
+    sockets.push_back(open_socket(make_options(host.address, Port::kSender), add_sent_group(0)));
+    // A send buffer of its own keeps a slow mirror from holding up the live group, also on the same interface.
+    SocketOptions options = make_options(get_interface_address(config, host, config.mirror_group), Port::kSender);
+    options.local_endpoint = config.get_endpoint(options.host_address, Port::kMirror);
+    routes.push_back({config.mirror_group, open_socket(std::move(options), add_sent_group(1))});
+  } else {
+    sockets.push_back(open_socket(make_options(host.address, control_port)));
   }
-  if (sends_bulk_data(host, control_port)) check_routes(config, host, control_port);
   if (control_port != Port::kSender) {
+    sockets.push_back(is_multicast ? open_socket(make_options(config.repair_group, Port::kRepair)) : nullptr);
     get_logger()->info("UDP offloads: segmentation={} coalescing={}", get_offloads().has_segmentation,
                        get_offloads().has_coalescing);
   }
+  if (control_port == Port::kWriter) {
+    const std::vector<std::uint32_t> addresses = is_multicast ? config.get_live_groups() : std::vector{host.address};
+    for (std::size_t index = 0; index < addresses.size(); ++index) {
+      const bool is_path = is_multicast && index != own_group_index;
+      sockets.push_back(open_socket(make_options(addresses[index], Port::kLive),
+                                    is_path ? &add_path(counters, PathKind::kReceivedGroup, index) : nullptr));
+    }
+    for (const HostConfig& other : config.hosts) {
+      if (other.is_recovery && other.address != host.address)
+        add_path(counters, PathKind::kRecoveryServer, other.address);
+    }
+  }
+  if (sends_bulk_data(host, control_port)) check_routes(config, host, control_port);
   return std::make_unique<UdpTransport>(std::move(sockets), std::move(routes));
 }
 

@@ -16,6 +16,7 @@
 #include "config/config_values.hpp"
 #include "metrics/statistics_file.hpp"
 #include "node/host_diagnosis.hpp"
+#include "node/path_monitor.hpp"
 #include "node/reload_request.hpp"
 #include "node/version.hpp"
 #include "os/logger.hpp"
@@ -217,6 +218,12 @@ class StatisticsCollector final : public prometheus::Collectable {
     }
     for (const CounterDescription& description : get_counter_descriptions()) {
       if (is_maintained_by(description, process.role)) add_counter(samples, description, process, cluster_, labels);
+    }
+    for (const PathCounters& path : get_paths(*process.counters)) {
+      const Labels kind_labels = add_label(labels, "kind", std::string(get_name(get_kind(path))));
+      samples.add_gauge("path_is_up", "0 while a path has no interface, is silent or is slow",
+                        add_label(kind_labels, "path", get_path_name(cluster_, path)),
+                        get_state(path) == PathState::kUp ? 1 : 0);
     }
     if (process.role == Role::kRecovery) add_requesting_hosts(samples, *process.counters, labels);
   }

@@ -120,6 +120,7 @@ void NodeMonitor::run_checks(const std::stop_token& stop_token) {
     if (events_) events_->collect_events();
     if (stop_token.stop_requested()) return;
     if (periodic_task_) periodic_task_();
+    path_monitor_.check_paths(reloader_.get_config());
     reloader_.reload_if_requested();
     maintain_statistics_files();
     if (segment_file_ != nullptr) check_freshness();

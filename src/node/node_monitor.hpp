@@ -13,6 +13,7 @@
 #include "node/event_collector.hpp"
 #include "node/host_list_reloader.hpp"
 #include "node/invalid_instrument_counter.hpp"
+#include "node/path_monitor.hpp"
 #include "segment/segment_file.hpp"
 #include "transport/udp/udp_socket.hpp"
 
@@ -53,6 +54,7 @@ class NodeMonitor {
   const SegmentFile* segment_file_;
   std::function<void()> periodic_task_;
   std::vector<LogState> log_states_;
+  PathMonitor path_monitor_{counters_};
   InvalidInstrumentCounter invalid_instruments_;
   std::optional<EventCollector> events_;  // Of a writer.
   int last_send_errno_ = 0;

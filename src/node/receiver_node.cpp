@@ -16,7 +16,7 @@ class ReceiverNode final : public Node {
         receiver_(host_.get_context(), host_.get_writer()),
         loop_(host_.get_loop_context(), receiver_, receiver_),
         monitor_(host_.get_statistics_file(), host_.get_reloader(), {&host_.get_writer_socket()},
-                 &host_.get_segment_file()),
+                 &host_.get_segment_file(), [this] { host_.follow_interfaces(); }),
         idler_(host.idle_strategy, config.idle_sleep_ns) {
     pin_thread(host.writer_cpu, "writer_cpu");
   }

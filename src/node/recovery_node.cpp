@@ -67,11 +67,12 @@ class RecoveryNode final : public Node {
  public:
   RecoveryNode(const ClusterConfig& config, const HostConfig& host)
       : config_(config),
-        transport_(open_host_transport(config, host, Port::kRecovery)),
         statistics_file_(create_statistics_file(config, host)),
+        transport_(open_host_transport(config, host, Port::kRecovery, statistics_file_.get_counters())),
         reloader_(config, host, statistics_file_.get_counters()),
         server_(make_server(config)),
-        monitor_(statistics_file_, reloader_, {&transport_->get_control_socket()}, nullptr) {
+        monitor_(statistics_file_, reloader_, {&transport_->get_control_socket()}, nullptr,
+                 [this] { transport_->follow_interfaces(); }) {
     pin_thread(host.recovery_cpu, "recovery_cpu");
   }
 
@@ -99,8 +100,8 @@ class RecoveryNode final : public Node {
   }
 
   ClusterConfig config_;
-  std::unique_ptr<UdpTransport> transport_;
   StatisticsFile statistics_file_;
+  std::unique_ptr<UdpTransport> transport_;
   HostListReloader reloader_;
   std::unique_ptr<ServerInstance> server_;
   std::future<std::unique_ptr<ServerInstance>> next_server_;

@@ -38,7 +38,8 @@ SenderThread::SenderThread(const HostContext& publisher_context, const HostListR
     : reloader_(reloader),
       follower_(follower),
       config_(publisher_context.config),
-      transport_(open_host_transport(publisher_context.config, publisher_context.get_host(), Port::kSender)),
+      transport_(open_host_transport(publisher_context.config, publisher_context.get_host(), Port::kSender,
+                                     publisher_context.counters)),
       context_(make_host_context(config_, publisher_context.get_host(), *transport_, publisher_context.counters)),
       sender_(context_, view),
       loop_({context_.config, *transport_, clock_, context_.counters}, sender_) {

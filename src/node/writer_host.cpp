@@ -11,9 +11,9 @@ WriterHost::WriterHost(const ClusterConfig& config, const HostConfig& host, Role
                                                   .max_age_ns = config.max_age_ns,
                                                   .group = config.segment_group,
                                                   .user_kind_count = config.user_kind_count})),
-      transport_(open_host_transport(config, host, Port::kWriter)),
-      writer_(segment_file_.get_bytes()),
       statistics_file_(host.directory, config.stream, role, host.name),
+      transport_(open_host_transport(config, host, Port::kWriter, statistics_file_.get_counters())),
+      writer_(segment_file_.get_bytes()),
       context_(make_host_context(config_, host, *transport_, statistics_file_.get_counters())) {
   if (role == Role::kPublisher) transport_->start_membership_thread();
 }

@@ -37,9 +37,9 @@ class WriterHost {
  private:
   ClusterConfig config_;
   SegmentFile segment_file_;  // Before the sockets, so that a second writer is told about the lock, not about a port.
+  StatisticsFile statistics_file_;
   std::unique_ptr<UdpTransport> transport_;
   SegmentWriter writer_;
-  StatisticsFile statistics_file_;
   HostContext context_;
   HostClock clock_;
   HostListReloader reloader_{config_, context_.get_host(), context_.counters};

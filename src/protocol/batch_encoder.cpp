@@ -28,7 +28,9 @@ std::size_t BatchEncoder::get_max_update_count() const noexcept {
   return get_max_datagram_count(data_datagram_size_) * updates_per_datagram_ - 1;
 }
 
-void BatchEncoder::begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address) noexcept {
+void BatchEncoder::begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address,
+                              std::uint64_t stream_flags) noexcept {
+  data_header_.feed_flags = static_cast<std::uint16_t>(stream_flags & kFeedFaultFlags);
   data_header_.header.type = type;
   data_header_.header.epoch = epoch;
   data_header_.publisher_address = publisher_address;
@@ -74,7 +76,7 @@ DatagramBatch BatchEncoder::finish_data() noexcept {
 void BatchEncoder::end_datagram() noexcept {
   if (datagram_end_ == 0) return;
   const std::size_t offset = std::exchange(datagram_end_, 0) - data_datagram_size_;
-  const auto update_count = static_cast<std::uint32_t>((size_ - offset - sizeof(DataHeader)) / kWireRecordSize);
+  const auto update_count = static_cast<std::uint16_t>((size_ - offset - sizeof(DataHeader)) / kWireRecordSize);
   std::memcpy(buffer_.data() + offset + offsetof(DataHeader, update_count), &update_count, sizeof(update_count));
   append_bytes(std::span(extensions_).first(std::exchange(extensions_size_, 0)));
 }

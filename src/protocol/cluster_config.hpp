@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,8 @@ enum class Port : std::uint8_t {
   kWriter,    // A receiver's or publisher's requests, replies and unicast repairs. Relays forward from it.
   kRecovery,  // The recovery server.
   kSender,    // A publisher's sender thread.
+  // That thread's second socket, for the mirror group. Only group addresses use this port otherwise.
+  kMirror = kRepair,
 };
 
 enum class TransportKind : std::uint8_t { kMulticast, kUnicast };
@@ -94,6 +97,13 @@ struct ClusterConfig {
   }
   [[nodiscard]] bool has_standby_mirror() const noexcept {
     return mirror_group != 0 && mirror_source == MirrorSource::kStandby;
+  }
+  // Where standbys mirror, the publishers alternate between the groups, and each keeps its own in either role. A
+  // takeover therefore never moves the stream to a path that has failed.
+  [[nodiscard]] std::optional<std::size_t> find_own_group_index(const HostConfig& host) const noexcept {
+    if (!has_standby_mirror() || !host.is_publisher) return std::nullopt;
+    const auto end = std::ranges::find(hosts, host.address, &HostConfig::address);
+    return std::ranges::count_if(hosts.begin(), end, &HostConfig::is_publisher) % 2;
   }
   // The window also holds what arrives during a snapshot's transfer, which takes longer for a larger table.
   [[nodiscard]] std::uint64_t get_reorder_window_size() const noexcept {

@@ -93,8 +93,8 @@ std::optional<Message> MessageDecoder::decode(std::span<const std::byte> datagra
 
 bool MessageDecoder::is_permitted(MessageType type, const HostConfig& host, const Endpoint& source) const noexcept {
   const auto is_from = [&](Port port) { return source == config_.get_endpoint(source.address, port); };
-  const bool is_live_source =
-      (host.is_publisher && is_from(Port::kSender)) || (host.is_relay && is_from(Port::kWriter));
+  const bool is_live_source = (host.is_publisher && (is_from(Port::kSender) || is_from(Port::kMirror))) ||
+                              (host.is_relay && is_from(Port::kWriter));
   const bool is_server = host.is_recovery && is_from(Port::kRecovery);
   switch (type) {
     case MessageType::kLive:

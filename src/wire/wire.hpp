@@ -49,7 +49,8 @@ struct DataHeader {
   std::uint64_t first_sequence = 0;
   BaseTimes base;
   std::uint32_t publisher_address = 0;  // In kLive. 0 in the copy that a standby mirrors.
-  std::uint32_t update_count = 0;
+  std::uint16_t update_count = 0;
+  std::uint16_t feed_flags = 0;  // In kLive: the sender's kFeedFaultFlags.
 };
 
 // kSnapshotChunk. It settles the ids [first_instrument_id, end_instrument_id). Of those, the entries whose sequence is

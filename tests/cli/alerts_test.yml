@@ -70,8 +70,10 @@ tests:
   - name: feed gap, silent line and exhausted repair budget
     interval: 5s
     input_series:
-      - {series: 'furlong_feed_datagrams_total{host="a", line="a"}', values: 5+9x6}
-      - {series: 'furlong_feed_datagrams_total{host="a", line="b"}', values: 5+0x6}
+      - {series: 'furlong_path_is_up{host="a", kind="feed_line", path="line_a"}', values: 1+0x6}
+      - {series: 'furlong_path_is_up{host="a", kind="feed_line", path="line_b"}', values: 0+0x6}
+      - {series: 'furlong_path_is_up{host="a", kind="relay", path="b"}', values: 1 0 0 1+0x3}
+      - {series: 'furlong_path_is_up{host="a", kind="received_group", path="mirror_group"}', values: 0+0x6}
       - {series: 'furlong_feed_gaps_total{host="a"}', values: 0 1+0x5}
       - {series: 'furlong_host_budget_exhaustions_total{host="a", requesting_host="c"}', values: 0+1x6}
       - {series: 'furlong_host_budget_exhaustions_total{host="a", requesting_host="d"}', values: 0+0x6}
@@ -80,7 +82,8 @@ tests:
         eval_time: 20s
         exp_samples:
           - {labels: '{alertname="FurlongFeedGap", host="a"}', value: 1}
-          - {labels: '{alertname="FurlongFeedLineSilent", host="a", line="b"}', value: 1}
+          - {labels: '{alertname="FurlongFeedLineSilent", host="a", kind="feed_line", path="line_b", line="b"}', value: 1}
+          - {labels: '{alertname="FurlongPathDown", host="a", kind="received_group", path="mirror_group"}', value: 1}
           - {labels: '{alertname="FurlongRepairBudgetExhausted", host="a", requesting_host="c"}', value: 1}
 
   - name: mostly stale reader, invalid instruments and a restart with the same process id

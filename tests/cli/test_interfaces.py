@@ -23,19 +23,6 @@ def run_daemon_on_interface(cluster, script, role, host, feed_keys='source = "ge
     return (cluster.directory / "daemon.log").read_text()
 
 
-def test_daemon_exits_when_its_interface_is_replaced(cluster):
-    """Group memberships end with the interface, and a new one of the same name has another index."""
-    script = """
-        ip address add 10.202.0.3/24 dev data
-        "$@" 2> daemon.log &
-        until grep -qs -e running -e furlong: daemon.log; do sleep 0.02; done
-        ip link delete data && add_interface && wait $!
-        echo "exit_status=$?" >> daemon.log
-    """
-    log = run_daemon_on_interface(cluster, script, "receiver", "gamma")
-    assert "interface=data was replaced" in log and "exit_status=1\n" in log
-
-
 @pytest.mark.parametrize(
     "route, expected_text",
     [
@@ -104,7 +91,7 @@ START_FEED = f"""
     [
         ("", r"WARNING +feed +line_a: interface=data datagram_count=0\n +remedy: .*feed.line_a_interface"),
         ('line_a_interface = "market"', r"ok +feed +line_a: interface=market datagram_count=[1-9]"),
-        ('line_a_interface = "absent"', r'ERROR +feed +feed.line_a_interface = "absent": this machine has no such'),
+        ('line_a_interface = "absent"', r"ERROR +feed +this machine has no interface=absent"),
     ],
 )
 def test_doctor_hears_a_feed_only_on_the_interface_of_its_line(cluster, key, expected_pattern):

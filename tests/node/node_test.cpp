@@ -136,7 +136,7 @@ TEST_P(NodeTest, RepairForAnotherHostForcesNoSnapshotBehindALiveBacklog) {
   encoder.add_update({trade, publisher_->get_sequence(), get_time_ns()});
   publisher_.reset();  // Returns when everything is sent.
   recovery_.reset();
-  open_host_transport(config_, config_.hosts[0], Port::kRecovery)
+  open_host_transport(config_, config_.hosts[0], Port::kRecovery, *std::make_unique<Counters>())
       ->send(config_.get_endpoint(config_.repair_group, Port::kRepair), encoder.finish_data());
   recovery_ = make_recovery_node(config_, config_.hosts[0]);
   std::this_thread::sleep_for(std::chrono::milliseconds(2));
@@ -189,7 +189,7 @@ TEST_P(NodeTest, ActivePublisherLeavesTheLiveGroup) {
 TEST_P(NodeTest, SenderThreadCountsItsDatagramsSeparately) {
   Publisher publisher(config_, "alpha");
   const std::array<std::byte, 8> datagram{};
-  open_host_transport(config_, config_.hosts[1], Port::kWriter)
+  open_host_transport(config_, config_.hosts[1], Port::kWriter, *std::make_unique<Counters>())
       ->send(config_.get_endpoint(config_.hosts[0].address, Port::kSender), {datagram, datagram.size()});
   const SharedValue& sender_count = publisher.get_counters()[Counter::kSenderDatagramsReceived];
   for (int attempt = 0; attempt < 20'000 && sender_count.get() == 0; ++attempt) {

@@ -81,9 +81,12 @@ class LoopbackCluster:
     def remove_standby(self):
         self.edit_config('roles = ["publisher"]  # The standby.', "")
 
+    def make_command(self, arguments):
+        return [self.furlong_binary, *arguments]
+
     def run_command(self, *arguments, expected_status=0):
         result = subprocess.run(
-            [self.furlong_binary, *arguments], capture_output=True, text=True, timeout=TIMEOUT_SECONDS
+            self.make_command(arguments), capture_output=True, text=True, timeout=TIMEOUT_SECONDS
         )
         assert result.returncode == expected_status, result.stdout + result.stderr
         return result
@@ -100,7 +103,7 @@ class LoopbackCluster:
         return process
 
     def start_command(self, *arguments, environment=None):
-        return self.start_program([self.furlong_binary, *arguments], environment)
+        return self.start_program(self.make_command(arguments), environment)
 
     def start_daemon(self, role, host, environment=None):
         return self.start_command(role, self.config_path, "--host", host, environment=environment)

@@ -1,58 +1,50 @@
 #include "feed/live/udp_source.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <stdexcept>
 #include <utility>
 
 #include "core/stream_name.hpp"
 #include "feed/wall_clock.hpp"
+#include "metrics/path_status.hpp"
 #include "os/logger.hpp"
 
 namespace furlong {
-namespace {
 
-std::uint32_t select_address(std::string_view key, const std::string& interface_name, const HostConfig& host) {
-  if (interface_name.empty()) return host.address;
-  if (const std::optional<std::uint32_t> address = find_interface_address(interface_name)) return *address;
-  throw std::runtime_error(
-      fmt::format(R"(feed.{} = "{}": this machine has no such interface with an IPv4 address)", key, interface_name));
+std::vector<SocketOptions> make_line_options(const FeedConfig& feed, const HostConfig& host) {
+  std::vector<SocketOptions> lines;
+  for (const auto& [endpoint, interface_name] :
+       {std::pair(feed.line_a, feed.line_a_interface), std::pair(feed.line_b, feed.line_b_interface)}) {
+    if (endpoint.port == 0 && !lines.empty()) continue;
+    SocketOptions& options = lines.emplace_back(SocketOptions{.host_address = host.address,
+                                                              .local_endpoint = endpoint,
+                                                              .interface_name = interface_name,
+                                                              .source_addresses = feed.sender_addresses});
+    if (endpoint.address == 0 || is_multicast_address(endpoint.address)) continue;
+    options.host_address = endpoint.address;
+    options.interface_name.clear();
+  }
+  if (lines.size() == 2) allow_one_failure(lines[0], lines[1]);
+  return lines;
 }
-
-}  // namespace
 
 UdpSource::UdpSource(const FeedConfig& config, const ClusterConfig& cluster, const HostConfig& host, Counters* counters)
     : stream_id_(get_stream_id(cluster.stream)),
       sender_addresses_(config.sender_addresses),
       counters_(counters),
       arbiter_(config.hold_timeout_ns, get_wall_time_ns) {
-  open_line(config.line_a, select_address("line_a_interface", config.line_a_interface, host),
-            cluster.socket_buffer_bytes);
-  if (config.line_b.port == 0) return;
-  open_line(config.line_b, select_address("line_b_interface", config.line_b_interface, host),
-            cluster.socket_buffer_bytes);
-}
-
-void UdpSource::open_line(const Endpoint& endpoint, std::uint32_t interface_address, int buffer_bytes) {
-  if (endpoint.address != 0 && !is_multicast_address(endpoint.address)) interface_address = endpoint.address;
-  Line& line = lines_.emplace_back(Line{lines_.empty() ? Counter::kFeedLineADatagrams : Counter::kFeedLineBDatagrams});
-  line.arrival_bound_ns = line.next_arrival_bound_ns = get_time_ns();
-  line.interface = find_interface(interface_address).value_or(NetworkInterface{});
-  line.socket = std::make_unique<UdpSocket>(
-      SocketOptions{.host_address = interface_address,
-                    .local_endpoint = {endpoint.address != 0 ? endpoint.address : interface_address, endpoint.port},
-                    .receive_buffer_bytes = buffer_bytes});
-}
-
-bool UdpSource::check_input() {
-  for (Line& line : lines_) {
-    if (is_interface_replaced(line.interface)) {
-      get_logger()->error("the feed's interface={} was replaced", line.interface.name);
-      return false;
-    }
+  for (SocketOptions& options : make_line_options(config, host)) {
+    if (counters != nullptr) options.path = &add_path(*counters, PathKind::kFeedLine, lines_.size());
+    options.receive_buffer_bytes = cluster.socket_buffer_bytes;
+    Line& line =
+        lines_.emplace_back(Line{lines_.empty() ? Counter::kFeedLineADatagrams : Counter::kFeedLineBDatagrams});
+    line.arrival_bound_ns = line.next_arrival_bound_ns = get_time_ns();
+    line.path = options.path;
+    line.socket = std::make_unique<UdpSocket>(std::move(options));
   }
-  return true;
+}
+
+void UdpSource::maintain_input() {
+  for (Line& line : lines_) line.socket->get_binding().follow_interface();
 }
 
 // The lines take turns of one receive call, so that neither starves the other.
@@ -98,6 +90,7 @@ void UdpSource::offer_datagrams(Line& line, std::int64_t now_ns) noexcept {
       line.is_blocked = is_new && arbiter_.add_datagram(datagram, now_ns) == LineArbiter::Result::kRetry;
       if (line.is_blocked) return;
       increment_counter(line.datagram_counter);
+      if (line.path != nullptr) line.path->record_delivery(1, true);
     } else {
       count_drop(reason, source);
     }

@@ -15,7 +15,10 @@
 
 namespace furlong {
 
-// Receives the live feed on one or two lines.
+// For line A and, if there is one, line B.
+[[nodiscard]] std::vector<SocketOptions> make_line_options(const FeedConfig& feed, const HostConfig& host);
+
+// Receives the live feed on one or two lines. It opens if the interface of one is usable.
 //
 // A message's arrival time is the start of the last receive call that found the socket drained, the earlier of the two
 // lines'. Unlike a kernel timestamp it is on get_time_ns(), so a step of the wall clock cannot make a price look fresh.
@@ -27,12 +30,12 @@ class UdpSource final : public FeedSource {
 
   [[nodiscard]] const FeedBatch* poll(std::int64_t now_ns) noexcept override;
   [[nodiscard]] bool has_backlog() const noexcept override;
-  [[nodiscard]] bool check_input() override;
+  void maintain_input() override;
   void forget_positions() noexcept override { arbiter_.forget_positions(); }
 
   [[nodiscard]] std::size_t get_line_count() const noexcept { return lines_.size(); }
-  [[nodiscard]] const NetworkInterface& get_interface(std::size_t line_index) const {
-    return lines_.at(line_index).interface;
+  [[nodiscard]] std::optional<NetworkInterface> get_interface(std::size_t line_index) const {
+    return lines_.at(line_index).socket->get_binding().get_interface();
   }
   [[nodiscard]] Endpoint get_local_endpoint(std::size_t line_index) const {
     return lines_.at(line_index).socket->get_local_endpoint();
@@ -51,10 +54,9 @@ class UdpSource final : public FeedSource {
     std::int64_t next_arrival_bound_ns = 0;  // Applies once `batches` is consumed.
     bool is_blocked = false;                 // The arbiter returned kRetry in its last turn.
     bool is_drained = true;                  // As of the last receive call.
-    NetworkInterface interface;
+    PathCounters* path = nullptr;
   };
 
-  void open_line(const Endpoint& endpoint, std::uint32_t interface_address, int buffer_bytes);
   void read_line(Line& line, std::int64_t now_ns) noexcept;
   void offer_datagrams(Line& line, std::int64_t now_ns) noexcept;
   void increment_counter(Counter counter) const noexcept {

@@ -1,5 +1,6 @@
 #include "protocol/publisher/sender.hpp"
 
+#include "metrics/path_status.hpp"
 #include "protocol/status_message.hpp"
 
 namespace furlong {
@@ -13,31 +14,6 @@ constexpr std::int64_t kMaxRepeatIntervalNs = 5 * kMillisecondNs;
 constexpr std::int64_t kMaxRepeatedSendAgeNs = 150 * kMicrosecondNs;  // A repair would arrive first.
 constexpr std::int64_t kHeadCheckIntervalNs = 200 * kMicrosecondNs;
 constexpr std::uint64_t kPrefetchDistance = 64;
-
-// Where standbys mirror, the publishers alternate between the groups, and each keeps its own in either role. A takeover
-// therefore never moves the stream to a path that has failed.
-std::vector<Endpoint> get_groups(const HostContext& context) {
-  const ClusterConfig& config = context.config;
-  std::vector<Endpoint> groups;
-  for (const std::uint32_t group : config.get_live_groups()) groups.push_back(config.get_endpoint(group, Port::kLive));
-  if (!config.has_standby_mirror()) return groups;
-  const auto rank = std::ranges::count_if(std::span(config.hosts).first(context.host_index), &HostConfig::is_publisher);
-  return {groups[static_cast<std::size_t>(rank) % groups.size()]};
-}
-
-std::vector<Endpoint> get_destinations(const HostContext& context) {
-  const ClusterConfig& config = context.config;
-  if (config.hosts.size() == 1) return {};
-  if (config.transport == TransportKind::kMulticast) return get_groups(context);
-  const bool has_relays = std::ranges::any_of(config.hosts, &HostConfig::is_relay);
-  std::vector<Endpoint> destinations;
-  for (std::uint32_t index = 0; index < config.hosts.size(); ++index) {
-    if (has_relays ? config.hosts[index].is_relay : index != context.host_index && !config.hosts[index].is_removed) {
-      destinations.push_back(context.get_endpoint(index, Port::kLive));
-    }
-  }
-  return destinations;
-}
 
 // Returns the number of leading slots that are valid plain updates from up to end_time_ns.
 template <std::size_t Width>
@@ -59,11 +35,32 @@ std::size_t copy_plain_updates(const LapView lap, std::uint64_t prefetch_count, 
 }  // namespace
 
 Sender::Sender(const HostContext& context, const SegmentView& view)
-    : context_(context),
-      view_(view),
-      decoder_(context.config, *decoder_counters_),
-      encoder_(context.config),
-      destinations_(get_destinations(context)) {}
+    : context_(context), view_(view), decoder_(context.config, *decoder_counters_), encoder_(context.config) {
+  destinations_.reserve(ClusterConfig::kMaxHostCount);
+}
+
+// The active publisher also uses the other publishers' group while its own has no interface.
+void Sender::select_destinations() noexcept {
+  const ClusterConfig& config = context_.config;
+  destinations_.clear();
+  if (config.transport == TransportKind::kMulticast) {
+    const std::optional<std::size_t> own_index = config.find_own_group_index(context_.get_host());
+    const bool uses_both =
+        !own_index ||
+        (is_origin_ && find_path(context_.counters, PathKind::kSentGroup, *own_index).has_interface_error.get() != 0);
+    for (std::size_t index = 0; const std::uint32_t group : {config.live_group, config.mirror_group}) {
+      if ((index++ == own_index || uses_both) && group != 0)
+        destinations_.push_back({config.get_endpoint(group, Port::kLive)});
+    }
+    return;
+  }
+  const bool has_relays = std::ranges::any_of(config.hosts, &HostConfig::is_relay);
+  for (std::uint32_t index = 0; index < config.hosts.size(); ++index) {
+    if (has_relays ? config.hosts[index].is_relay : index != context_.host_index && !config.hosts[index].is_removed) {
+      destinations_.push_back({context_.get_endpoint(index, Port::kLive)});
+    }
+  }
+}
 
 void Sender::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
   std::uint64_t valid_count = 0;
@@ -83,11 +80,7 @@ void Sender::on_datagrams(const DatagramBatch& batch, const Endpoint& source, st
 }
 
 bool Sender::poll(std::int64_t now_ns) noexcept {
-  if (host_list_version_ != context_.config.host_list_version && batch_.bytes.empty()) [[unlikely]] {
-    host_list_version_ = context_.config.host_list_version;
-    destinations_ = get_destinations(context_);
-  }
-  if (destinations_.empty()) return false;  // A cluster of one host.
+  if (context_.config.hosts.size() == 1) return false;
   if (!state_ && now_ns >= next_head_check_ns_) {
     next_head_check_ns_ = now_ns + kHeadCheckIntervalNs;
     follow_head();
@@ -97,6 +90,7 @@ bool Sender::poll(std::int64_t now_ns) noexcept {
   if (has_batch) send_batch();
   if (!batch_.bytes.empty() && redundancy_.get_copy_count(now_ns) != 0) redundancy_.on_congestion(now_ns);
   if (state_ && is_origin_ && now_ns >= next_announcement_ns_) {
+    if (batch_.bytes.empty()) select_destinations();  // After a reload, or a change of an interface.
     next_announcement_ns_ = now_ns + get_announcement_interval_ns(context_.config);
     context_.counters[Counter::kRedundantCopies].set(redundancy_.get_copy_count(now_ns));
     announce_to_publishers(context_, describe_segment(state_, {}), true);
@@ -109,6 +103,7 @@ void Sender::follow_head() noexcept {
   state_ = view_.read_head();
   is_origin_ = state_ && (state_->flags & kOriginFlag) != 0;
   if (!is_origin_ && !context_.config.has_standby_mirror()) state_.reset();
+  if (batch_.bytes.empty()) select_destinations();
   has_new_heartbeat_ = true;
   recent_sends_ = {};
   next_announcement_ns_ = kNoTimeNs;
@@ -128,14 +123,19 @@ void Sender::start_epoch(StreamState& state) const noexcept {
   status.header.stream_id = get_stream_id(context_.config.stream);
   const std::span<std::byte> bytes = std::as_writable_bytes(std::span(&status, 1));
   write_checksum(bytes);
-  for (const Endpoint& destination : destinations_) context_.transport.send(destination, {bytes, bytes.size()});
+  for (const Destination& destination : destinations_)
+    context_.transport.send(destination.endpoint, {bytes, bytes.size()});
+}
+
+void Sender::begin_data() noexcept {
+  encoder_.begin_data(MessageType::kLive, state_->epoch, is_origin_ ? context_.get_host().address : 0, state_->flags);
 }
 
 void Sender::encode_batch(std::int64_t now_ns) noexcept {
   // The interval starts after the send call, which can take longer than it.
   if (next_repeat_ns_ == kNoTimeNs) next_repeat_ns_ = now_ns + repeat_interval_ns_;
   std::int64_t interval_ns = kMinRepeatIntervalNs * std::ssize(destinations_);
-  encoder_.begin_data(MessageType::kLive, state_->epoch, is_origin_ ? context_.get_host().address : 0);
+  begin_data();
   std::int64_t end_time_ns = is_origin_ ? now_ns : now_ns - state_->clock_bound.offset_ns;
   if (const std::size_t copy_count = redundancy_.get_copy_count(now_ns); copy_count != 0) [[unlikely]] {
     end_time_ns = std::max(end_time_ns, repeat_recent_updates(copy_count, now_ns));
@@ -147,6 +147,7 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
   } else if (!encoder_.is_empty()) {
     recent_sends_ = {send, recent_sends_.front()};
   } else if (has_new_heartbeat_ || now_ns >= next_repeat_ns_) {
+    begin_data();  // The flags may have changed.
     encoder_.add_heartbeat(state_->next_sequence, state_->origin_time_ns);
     has_new_heartbeat_ = false;
     interval_ns = 3 * repeat_interval_ns_;
@@ -174,7 +175,7 @@ std::int64_t Sender::repeat_recent_updates(std::size_t copy_count, std::int64_t 
     std::size_t count = 0;
     for (; position < end && count < records_.size(); ++position) {
       if (!view_.read_record(position, records_[count])) [[unlikely]] {
-        encoder_.begin_data(MessageType::kLive, state_->epoch, context_.get_host().address);
+        begin_data();
         return kNoTimeNs;
       }
       if (!is_control(records_[count].update.kind)) ++count;
@@ -241,16 +242,20 @@ void Sender::add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_ti
   }
 }
 
+// Each group has its own socket and reaches every host, so one that is full loses what the other has taken.
 void Sender::send_batch() noexcept {
-  for (; destination_index_ < destinations_.size(); ++destination_index_) {
-    const std::size_t size = context_.transport.send(destinations_[destination_index_],
-                                                     {batch_.bytes.subspan(sent_size_), batch_.datagram_size});
-    context_.counters[Counter::kLiveBytesSent].add(size);
-    sent_size_ += size;
-    if (sent_size_ < batch_.bytes.size()) return;
-    sent_size_ = 0;
+  std::size_t complete_count = 0;
+  for (auto& [endpoint, sent_size] : destinations_) {
+    if (sent_size < batch_.bytes.size()) {
+      const std::size_t size =
+          context_.transport.send(endpoint, {batch_.bytes.subspan(sent_size), batch_.datagram_size});
+      context_.counters[Counter::kLiveBytesSent].add(size);
+      sent_size += size;
+    }
+    complete_count += sent_size == batch_.bytes.size() ? 1 : 0;
   }
-  destination_index_ = 0;
+  if (complete_count < (context_.config.transport == TransportKind::kMulticast ? 1 : destinations_.size())) return;
+  for (Destination& destination : destinations_) destination.sent_size = 0;
   batch_ = {};
 }
 

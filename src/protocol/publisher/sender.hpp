@@ -34,8 +34,15 @@ class Sender {
   }
 
  private:
+  struct Destination {
+    Endpoint endpoint;
+    std::size_t sent_size = 0;  // Of batch_.
+  };
+
+  void select_destinations() noexcept;
   void follow_head() noexcept;
   void start_epoch(StreamState& state) const noexcept;
+  void begin_data() noexcept;
   void encode_batch(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool read_ring(std::int64_t end_time_ns) noexcept;
   void add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_time_ns) noexcept;
@@ -48,8 +55,7 @@ class Sender {
   std::unique_ptr<Counters> decoder_counters_ = std::make_unique<Counters>();
   MessageDecoder decoder_;
   BatchEncoder encoder_;
-  std::vector<Endpoint> destinations_;
-  std::uint64_t host_list_version_ = 0;  // Of destinations_.
+  std::vector<Destination> destinations_;
   std::optional<StreamState> state_;
   bool is_origin_ = false;  // state_ is that of the active publisher, not of a mirror.
   Epoch started_epoch_;
@@ -63,8 +69,6 @@ class Sender {
   std::array<RecentSend, RedundancyPolicy::kMaxCopyCount> recent_sends_;  // With updates, the newest first.
 
   DatagramBatch batch_;  // Not empty while a full socket buffer holds it up.
-  std::size_t destination_index_ = 0;
-  std::size_t sent_size_ = 0;
 
   std::uint64_t last_slot_count_ = 0;  // Of the last read_ring.
   bool has_new_heartbeat_ = false;

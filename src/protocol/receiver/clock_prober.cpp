@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "metrics/path_status.hpp"
+
 namespace furlong {
 namespace {
 
@@ -90,13 +92,23 @@ void ClockProber::send_probe(std::uint32_t host_index, Port port, const Epoch& e
   ProbeMessage probe{.nonce = get_nonce(), .send_time_ns = now_ns};
   probe.header.epoch = epoch;
   context_.send_message(host_index, port, probe);
-  if (port == Port::kRecovery) servers_.on_probe_sent(host_index, now_ns);
+  if (port != Port::kRecovery) return;
+  servers_.on_probe_sent(host_index, now_ns);
+  find_server_path(host_index).expected_count.add();
 }
 
-bool ClockProber::on_reply(const StatusMessage& status, std::uint32_t host_index, const Epoch& epoch,
-                           std::int64_t now_ns) noexcept {
+PathCounters& ClockProber::find_server_path(std::uint32_t host_index) const noexcept {
+  return find_path(context_.counters, PathKind::kRecoveryServer, context_.config.hosts[host_index].address);
+}
+
+bool ClockProber::on_reply(const Message& message, const Epoch& epoch, std::int64_t now_ns) noexcept {
+  const auto status = message.read<StatusMessage>();
+  const std::uint32_t host_index = message.host_index;
   if (status.nonce != get_nonce() || status.probe_time_ns > now_ns) return false;
   servers_.on_round_trip(host_index, now_ns - status.probe_time_ns);
+  if (message.is_from_server) {
+    find_server_path(host_index).record_delivery(1, now_ns - status.probe_time_ns <= context_.config.max_age_ns);
+  }
   if (status.header.epoch != epoch || status.publisher_time_ns == kNoTimeNs) return false;
   last_sample_ns_ = status.probe_time_ns;
   is_sample_pending_ = false;

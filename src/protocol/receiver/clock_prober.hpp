@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/clock_estimator.hpp"
+#include "protocol/message_decoder.hpp"
 #include "protocol/receiver/server_directory.hpp"
 
 namespace furlong {
@@ -27,14 +28,14 @@ class ClockProber {
   // origin_time_ns is the newest that they have, on the publisher's clock.
   void poll(const Epoch& epoch, bool needs_bound, std::int64_t origin_time_ns, std::int64_t now_ns) noexcept;
   // Returns whether the reply was a sample for `epoch`.
-  bool on_reply(const StatusMessage& status, std::uint32_t host_index, const Epoch& epoch,
-                std::int64_t now_ns) noexcept;
+  bool on_reply(const Message& message, const Epoch& epoch, std::int64_t now_ns) noexcept;
 
   [[nodiscard]] const ClockEstimator& get_estimator() const noexcept { return estimator_; }
 
  private:
   [[nodiscard]] bool can_skip_probe(std::int64_t origin_time_ns, std::int64_t now_ns) const noexcept;
   void send_probe(std::uint32_t host_index, Port port, const Epoch& epoch, std::int64_t now_ns) noexcept;
+  [[nodiscard]] PathCounters& find_server_path(std::uint32_t host_index) const noexcept;
   void probe_source(const Epoch& epoch, std::int64_t now_ns) noexcept;
   void probe_all(const Epoch& epoch, std::int64_t now_ns) noexcept;
   [[nodiscard]] std::uint64_t get_nonce() const noexcept {

@@ -9,9 +9,6 @@ using Method = EpochTransition::Method;
 
 // How long a clock bound in the ring holds. At the default drift rate it costs 4 us of max_age.
 constexpr std::int64_t kClockBoundHorizonNs = 20 * kMillisecondNs;
-// Once the live socket is found empty this long after its last datagram, a server's status counts as a heartbeat.
-// Earlier, a status that overtook live datagrams would look like a loss.
-constexpr std::int64_t kLiveSilenceNs = 15 * kMillisecondNs;
 // A full window takes 7 ms to write, in which the live socket could overflow and cause the next hole. This is more than
 // a batch holds, so the window shrinks even behind a backlog.
 constexpr std::uint64_t kMaxReleaseCount = 2048;
@@ -50,6 +47,7 @@ void Receiver::follow(const Epoch& epoch) noexcept {
   requester_.reset();
   snapshot_requester_.reset();
   queue_delay_.reset();
+  live_monitor_.reset_origin_time();
   writer_.commit();
   transition_.begin(epoch);
   context_.counters[Counter::kEpochChanges].add();
@@ -129,6 +127,15 @@ bool Receiver::skip_duplicate(std::span<const std::byte> datagram) noexcept {
   return true;
 }
 
+void Receiver::measure_path(const DatagramBatch& batch, PathCounters& path) const noexcept {
+  if (batch.bytes.size() < sizeof(DataHeader)) return;
+  const auto header = read_unaligned<DataHeader>(batch.bytes);
+  if (header.header.type != MessageType::kLive || header.header.epoch != epoch_) return;
+  path.record_delivery(1 + (batch.bytes.size() - sizeof(DataHeader)) / kWireRecordSize,
+                       !is_synchronized_ || header.base.origin_time_ns >=
+                                                writer_.get_state().origin_time_ns - context_.config.max_age_ns);
+}
+
 void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexcept {
   if (message.type == MessageType::kStatus) {
     on_status(message, now_ns);
@@ -163,7 +170,7 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
 
 void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept {
   const DataHeader& header = data.get_header();
-  has_live_data_ = true;
+  live_monitor_.on_live(header, now_ns);
   queue_delay_.on_live_data(header.base.origin_time_ns, live_drained_ns_, now_ns);
   if (relay_) relay_->on_live(data, now_ns);
   if (header.publisher_address != publisher_address_ && header.publisher_address != 0) [[unlikely]] {
@@ -289,7 +296,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
     if (status.reason == StatusReason::kUnverified) requester->on_unverified(message.host_index, status.cookie);
     if (status.reason == StatusReason::kPending) requester->on_pending(message.host_index, status.subject);
   }
-  if (status.reason == StatusReason::kProbeReply && prober_.on_reply(status, message.host_index, epoch_, now_ns)) {
+  if (status.reason == StatusReason::kProbeReply && prober_.on_reply(message, epoch_, now_ns)) {
     is_clock_bound_changed_ = true;
   }
   if (message.epoch != epoch_ || epoch_ == Epoch{}) return;
@@ -306,8 +313,11 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   }
   if (is_synchronized_)
     writer_.set_feed_mark(merge_feed_mark(context_.config, writer_.get_state().feed_mark, status, now_ns));
-  if (live_drained_ns_ - last_live_ns_ > kLiveSilenceNs && !has_live_data_) {
-    observe_heartbeat(status.next_sequence, status.origin_time_ns);
+  // Earlier, a status that overtook live datagrams would look like a loss.
+  if (live_monitor_.is_silent(live_drained_ns_)) observe_heartbeat(status.next_sequence, status.origin_time_ns);
+  if (live_monitor_.on_status(status.origin_time_ns, live_drained_ns_)) {
+    for (const std::size_t index : {0, 1})
+      find_path(context_.counters, PathKind::kReceivedGroup, index).expected_count.add();
   }
   on_refusal(status, message.host_index, now_ns);
 }
@@ -335,8 +345,6 @@ void Receiver::finish_batch(std::int64_t now_ns) noexcept {
   if (is_entering_by(Method::kRepair)) [[unlikely]]
     continue_epoch(now_ns);
   if (is_synchronized_) write_in_order(now_ns);
-  if (!std::exchange(has_live_data_, false)) return;
-  last_live_ns_ = now_ns;
 }
 
 bool Receiver::on_live_socket_drained(std::int64_t now_ns) noexcept {
@@ -358,6 +366,11 @@ void Receiver::renew_clock_bound(std::int64_t now_ns) noexcept {
   writer_.set_clock_bound(prober_.get_estimator().get_bound(now_ns + kClockBoundHorizonNs));
 }
 
+std::uint64_t Receiver::get_flags(std::int64_t now_ns) const noexcept {
+  return (is_recovering() ? kInLossFlag : 0) |
+         live_monitor_.get_flags(live_drained_ns_, [&] { return servers_.are_all_silent(now_ns); });
+}
+
 void Receiver::write_in_order(std::int64_t now_ns) noexcept {
   const StreamState& state = writer_.get_state();
   renew_clock_bound(now_ns);
@@ -365,7 +378,7 @@ void Receiver::write_in_order(std::int64_t now_ns) noexcept {
   if (heartbeat_sequence_ <= state.next_sequence && heartbeat_origin_ns_ > state.origin_time_ns) {
     writer_.append_heartbeat(heartbeat_origin_ns_);
   }
-  writer_.set_flags(is_recovering() ? kInLossFlag : 0);
+  writer_.set_flags(get_flags(now_ns));
   writer_.commit();
   context_.counters[Counter::kSequence].set(state.next_sequence - 1);
   if (highest_sequence_ - state.next_sequence > window_.get_capacity()) start_snapshot();
@@ -390,6 +403,7 @@ void Receiver::poll_snapshot(std::int64_t now_ns) noexcept {
 }
 
 void Receiver::poll(std::int64_t now_ns) noexcept {
+  if (is_synchronized_ && writer_.get_state().flags != get_flags(now_ns)) write_in_order(now_ns);
   // Over a saturated link, the smaller transfer ends the outage sooner.
   if (is_synchronized_ &&
       requester_.get_overrun_size() > writer_.get_state().instrument_count * sizeof(InstrumentState))

@@ -3,9 +3,11 @@
 #include <bitset>
 #include <optional>
 
+#include "metrics/path_status.hpp"
 #include "protocol/message_decoder.hpp"
 #include "protocol/receiver/clock_prober.hpp"
 #include "protocol/receiver/epoch_transition.hpp"
+#include "protocol/receiver/live_monitor.hpp"
 #include "protocol/receiver/loss_reporter.hpp"
 #include "protocol/receiver/relay.hpp"
 #include "protocol/receiver/relay_lease.hpp"
@@ -63,6 +65,9 @@ class Receiver {
   // Writes a part of the held updates that no hole precedes any more. Returns whether there were any.
   bool write_held_updates(std::int64_t now_ns) noexcept;
   void poll(std::int64_t now_ns) noexcept;
+
+  // Counts a batch that `path` delivered, after on_datagrams.
+  void measure_path(const DatagramBatch& batch, PathCounters& path) const noexcept;
 
   // Leaves the current epoch for a higher one, or just fences the lower ones out until that one shows itself.
   void follow(const Epoch& epoch) noexcept;
@@ -129,6 +134,7 @@ class Receiver {
   void start_snapshot() noexcept;
   [[nodiscard]] std::uint64_t get_minimum_snapshot_sequence() const noexcept;
   void renew_clock_bound(std::int64_t now_ns) noexcept;
+  [[nodiscard]] std::uint64_t get_flags(std::int64_t now_ns) const noexcept;
   void poll_snapshot(std::int64_t now_ns) noexcept;
   void poll_repairs(std::uint64_t first_sequence, std::int64_t now_ns) noexcept;
   void write_in_order(std::int64_t now_ns) noexcept;
@@ -139,6 +145,7 @@ class Receiver {
   ServerDirectory servers_;
   ClockProber prober_;
   QueueDelayEstimator queue_delay_;
+  LiveMonitor live_monitor_;
   LossReporter loss_reporter_{context_};
   Requester requester_;
   Requester snapshot_requester_;
@@ -151,7 +158,6 @@ class Receiver {
   Epoch epoch_;
   bool is_synchronized_ = false;
   bool is_clock_bound_changed_ = false;
-  bool has_live_data_ = false;          // In the current batch.
   std::uint64_t highest_sequence_ = 0;  // Every sequence below it is known to exist. 0 if none was seen.
   // The same, without repairs. Only holes below it are requested: another host's repair can overtake live datagrams
   // that still wait in this host's socket.
@@ -168,7 +174,6 @@ class Receiver {
   // The newest heartbeat, which counts once everything before its sequence is written.
   std::uint64_t heartbeat_sequence_ = 0;
   std::int64_t heartbeat_origin_ns_ = kNoTimeNs;
-  std::int64_t last_live_ns_ = kNoTimeNs;
   std::int64_t live_drained_ns_ = kNoTimeNs;
   std::int64_t last_recovery_ns_ = kNoTimeNs;
 };

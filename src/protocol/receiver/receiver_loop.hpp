@@ -54,6 +54,9 @@ class ReceiverLoop {
     bool has_received = false;
     for (std::size_t path_index = 0; path_index < live_path_count_; ++path_index) {
       const ReceiveResult live = context_.receive_once(get_live_channel(path_index), machine_);
+      for (const ReceivedBatch& received : live.batches) {
+        receiver_.measure_path(received.batch, find_path(context_.counters, PathKind::kReceivedGroup, path_index));
+      }
       is_drained = is_drained && live.is_drained;
       has_received = has_received || !live.batches.empty();
     }

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "metrics/path_status.hpp"
+
 namespace furlong {
 namespace {
 
@@ -23,6 +25,7 @@ RelayLease::RelayLease(const HostContext& context) : context_(context) {
   if (relays_.empty()) return;
   // Own relays are distributed evenly. The rest differs for each host, so that a dead relay's hosts spread out.
   std::swap(relays_.front(), relays_[context.host_index % relays_.size()]);
+  own_path_ = &add_path(context.counters, PathKind::kRelay, context.config.hosts[relays_[0].host_index].address);
   std::ranges::sort(relays_.begin() + 1, relays_.end(), {},
                     [&](const Path& relay) { return derive_secret(context.host_index, relay.host_index); });
 }
@@ -52,6 +55,11 @@ void RelayLease::poll(std::int64_t request_timeout_ns, std::int64_t now_ns) noex
   const std::int64_t window_ns = std::max(kMinWindowNs, 4 * request_timeout_ns);
   const bool is_silent = now_ns - last_data_ns_ >= window_ns;
   if (relays_.size() > 1 && (now_ns - window_start_ns_ >= window_ns || (is_silent && !trial_index_))) {
+    // While every relay is silent, the cause is upstream.
+    if (!is_silent && (current_index_ == 0 || trial_index_ == 0)) {
+      own_path_->expected_count.add();
+      own_path_->record_delivery(relays_[0].total_count != 0 ? 1 : 0, current_index_ == 0);
+    }
     if (trial_index_) end_trial(*trial_index_, window_ns, now_ns);
     const bool is_impaired = is_silent || relays_[current_index_].get_failure_rate() > kMaxFailureRate;
     if (!is_impaired && current_index_ == 0) {

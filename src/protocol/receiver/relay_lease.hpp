@@ -42,6 +42,7 @@ class RelayLease {
 
   HostContext context_;
   std::vector<Path> relays_;  // In the order of trial. The first is the host's own.
+  PathCounters* own_path_ = nullptr;
   std::size_t current_index_ = 0;
   std::size_t last_trial_index_ = 0;
   std::optional<std::size_t> trial_index_;

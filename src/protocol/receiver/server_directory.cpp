@@ -37,6 +37,15 @@ bool ServerDirectory::has_failed(std::uint32_t host_index, std::int64_t now_ns) 
   return now_ns - peers_[host_index].failure_time_ns < kFailurePenaltyNs;
 }
 
+bool ServerDirectory::is_silent(std::uint32_t host_index, std::int64_t now_ns) const noexcept {
+  return now_ns - peers_[host_index].unanswered_since_ns.value_or(now_ns) > 4 * get_timeout_ns(host_index);
+}
+
+bool ServerDirectory::are_all_silent(std::int64_t now_ns) const noexcept {
+  return !servers_.empty() &&
+         std::ranges::all_of(servers_, [&](std::uint32_t index) { return is_silent(index, now_ns); });
+}
+
 std::uint32_t ServerDirectory::select_server_except(std::optional<std::uint32_t> excluded_index,
                                                     std::int64_t now_ns) const noexcept {
   std::int64_t min_round_trip_ns = kMaxRoundTripNs;
@@ -45,10 +54,10 @@ std::uint32_t ServerDirectory::select_server_except(std::optional<std::uint32_t>
   // Failed servers are tried in the order in which they failed, so that all get their turn.
   return *std::ranges::min_element(servers_, {}, [&](std::uint32_t index) {
     const Peer& peer = peers_[index];
-    const bool is_silent = peer.unanswered_since_ns && now_ns - *peer.unanswered_since_ns > 4 * get_timeout_ns(index);
     const bool is_slow = peer.recent_min_ns > 3 * min_round_trip_ns + tolerated_delay_ns_;
-    return std::tuple(index == excluded_index, has_failed(index, now_ns) ? peer.failure_time_ns : kNoTimeNs, is_silent,
-                      is_slow || now_ns < peer.lossy_until_ns, (index == root_) != prefers_root_);
+    return std::tuple(index == excluded_index, has_failed(index, now_ns) ? peer.failure_time_ns : kNoTimeNs,
+                      is_silent(index, now_ns), is_slow || now_ns < peer.lossy_until_ns,
+                      (index == root_) != prefers_root_);
   });
 }
 

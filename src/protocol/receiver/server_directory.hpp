@@ -25,6 +25,7 @@ class ServerDirectory {
   // The server for a hedged request, if a healthy one remains: the root, which lacks nothing, or else the next best.
   [[nodiscard]] std::optional<std::uint32_t> select_second_server(std::uint32_t first_index,
                                                                   std::int64_t now_ns) const noexcept;
+  [[nodiscard]] bool are_all_silent(std::int64_t now_ns) const noexcept;
   void report_failure(std::uint32_t host_index, std::int64_t now_ns) noexcept;
 
   void on_probe_sent(std::uint32_t host_index, std::int64_t now_ns) noexcept;
@@ -59,6 +60,7 @@ class ServerDirectory {
     double timeout_fraction = 0;     // Of first attempts, smoothed.
   };
 
+  [[nodiscard]] bool is_silent(std::uint32_t host_index, std::int64_t now_ns) const noexcept;
   [[nodiscard]] bool has_failed(std::uint32_t host_index, std::int64_t now_ns) const noexcept;
   [[nodiscard]] std::uint32_t select_server_except(std::optional<std::uint32_t> excluded_index,
                                                    std::int64_t now_ns) const noexcept;

@@ -26,8 +26,8 @@ std::uint32_t get_ipv4_address(const sockaddr* address) {
   return to_endpoint(copy).address;
 }
 
-NetworkInterface describe_interface(const ifaddrs& entry) {
-  NetworkInterface interface;
+NetworkInterface describe_interface(const ifaddrs& entry, std::uint32_t address) {
+  NetworkInterface interface { .address = address };
   interface.name = entry.ifa_name;
   interface.index = static_cast<int>(if_nametoindex(entry.ifa_name));
   interface.is_up = (entry.ifa_flags & IFF_UP) != 0;
@@ -67,13 +67,13 @@ std::optional<NetworkInterface> find_interface(std::uint32_t address) {
   for (const ifaddrs* entry = entries.get(); entry != nullptr; entry = entry->ifa_next) {
     if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
     const std::uint32_t differing_bits = get_ipv4_address(entry->ifa_addr) ^ address;
-    if (differing_bits == 0) return describe_interface(*entry);
+    if (differing_bits == 0) return describe_interface(*entry, address);
     if ((entry->ifa_flags & IFF_LOOPBACK) != 0 && (differing_bits & get_ipv4_address(entry->ifa_netmask)) == 0) {
       loopback_match = entry;
     }
   }
   if (loopback_match == nullptr) return std::nullopt;
-  return describe_interface(*loopback_match);
+  return describe_interface(*loopback_match, address);
 }
 
 std::optional<std::uint32_t> find_interface_address(const std::string& name) {
@@ -86,9 +86,12 @@ std::optional<std::uint32_t> find_interface_address(const std::string& name) {
   return std::nullopt;
 }
 
-bool is_interface_replaced(const NetworkInterface& interface) noexcept {
-  const auto index = static_cast<int>(if_nametoindex(interface.name.c_str()));
-  return index != 0 && index != interface.index;
+bool is_interface_running(const NetworkInterface& interface) noexcept {
+  const FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq request{};
+  interface.name.copy(request.ifr_name, IFNAMSIZ - 1);
+  return ioctl(descriptor.get(), SIOCGIFINDEX, &request) == 0 && request.ifr_ifindex == interface.index &&
+         ioctl(descriptor.get(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0;
 }
 
 std::optional<std::uint32_t> find_path_mtu(std::uint32_t source_address, const Endpoint& destination) {

@@ -15,6 +15,8 @@ namespace furlong {
 [[nodiscard]] std::string format_address(std::uint32_t address);
 [[nodiscard]] std::string format_endpoint(const Endpoint& endpoint);
 [[nodiscard]] constexpr bool is_multicast_address(std::uint32_t address) noexcept { return address >> 28U == 0xEU; }
+// Routers forward such a group only to members that name its sources.
+[[nodiscard]] constexpr bool is_source_specific_group(std::uint32_t address) noexcept { return address >> 24U == 232U; }
 
 [[nodiscard]] inline sockaddr_in to_socket_address(const Endpoint& endpoint) noexcept {
   return {.sin_family = AF_INET, .sin_port = htons(endpoint.port), .sin_addr = {htonl(endpoint.address)}};
@@ -26,6 +28,7 @@ namespace furlong {
 struct NetworkInterface {
   std::string name;
   int index = 0;
+  std::uint32_t address = 0;  // The one by which it was found.
   std::uint32_t mtu = 0;
   bool is_up = false;
   bool is_loopback = false;
@@ -37,9 +40,8 @@ struct NetworkInterface {
 // The first IPv4 address of the interface with this name or alternative name, if it has one.
 [[nodiscard]] std::optional<std::uint32_t> find_interface_address(const std::string& name);
 
-// True if another interface has taken its name, as after a driver reload or with a recreated bond. Group memberships
-// and the multicast interface are tied to the old index.
-[[nodiscard]] bool is_interface_replaced(const NetworkInterface& interface) noexcept;
+// True if it still exists with the same index, is up and has a carrier.
+[[nodiscard]] bool is_interface_running(const NetworkInterface& interface) noexcept;
 
 // The MTU of the kernel's route from `source_address` to `destination`. Empty if there is no route. It sends nothing.
 [[nodiscard]] std::optional<std::uint32_t> find_path_mtu(std::uint32_t source_address, const Endpoint& destination);

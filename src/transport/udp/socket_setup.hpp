@@ -1,16 +1,22 @@
 #pragma once
 
-#include "transport/udp/udp_socket.hpp"
+#include "os/mapping.hpp"
+#include "transport/udp/address.hpp"
+#include "transport/udp/socket_options.hpp"
 
+// The system calls that set a socket up. They throw std::runtime_error.
 namespace furlong {
 
-// Applies `options` to a new UDP socket and binds it. Returns the bound endpoint. Throws std::runtime_error.
-Endpoint configure_socket(int descriptor, const SocketOptions& options);
+// It is non-blocking.
+[[nodiscard]] FileDescriptor create_udp_socket();
+// Applies the options that do not depend on the interface.
+void configure_socket(int descriptor, const SocketOptions& options);
+void bind_socket(int descriptor, const Endpoint& endpoint);
 
-// Joins or leaves the group options.local_endpoint.address. Throws std::runtime_error.
-void change_membership(int descriptor, const SocketOptions& options, bool is_member);
-
-// Sends multicast on the interface with new_index, and ends any membership on the one with old_index.
-void change_interface(int descriptor, const SocketOptions& options, int old_index, int new_index);
+void set_multicast_interface(int descriptor, const NetworkInterface& interface);
+// Joins options.local_endpoint.address. If the interface is down, the kernel reports the membership when it comes up.
+void join_group(int descriptor, const SocketOptions& options, const NetworkInterface& interface);
+// Ends any membership on that interface, which need not exist any more.
+void leave_group(int descriptor, std::uint32_t group, int interface_index) noexcept;
 
 }  // namespace furlong

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "os/logger.hpp"
 #include "transport/udp/socket_setup.hpp"
 
 namespace furlong {
@@ -18,12 +17,6 @@ constexpr unsigned kTargetReceiveSize = 1U << 16U;
 
 // After this many batches UDP_SEGMENT is tried again, since its failure may concern one route or one moment.
 constexpr unsigned kSegmentationRetrySendCount = 256;
-
-int open_descriptor() {
-  const int descriptor = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (descriptor < 0) throw_errno("cannot create a UDP socket");
-  return descriptor;
-}
 
 }  // namespace
 
@@ -55,38 +48,20 @@ struct UdpSocket::ReceiveBuffers {
   alignas(64) PerBatch<std::array<std::byte, kReceiveBufferSize>> payloads;
 };
 
-UdpSocket::UdpSocket(const SocketOptions& options)
-    : options_(options),
-      descriptor_(open_descriptor()),
-      local_endpoint_(configure_socket(descriptor_.get(), options)),
-      queue_guard_(descriptor_.get(), options.host_address),
+UdpSocket::UdpSocket(SocketOptions options)
+    : options_(std::move(options)),
+      descriptor_(create_udp_socket()),
+      binding_(descriptor_.get(), options_),
+      queue_guard_(descriptor_.get(), options_.host_address),
       buffers_(std::make_unique<ReceiveBuffers>()) {}
 
 UdpSocket::~UdpSocket() = default;
 
-void UdpSocket::set_membership(bool is_member) noexcept {
-  const std::scoped_lock lock(membership_mutex_);
-  if (is_member == is_member_ || !is_multicast_address(local_endpoint_.address)) return;
-  try {
-    change_membership(descriptor_.get(), options_, is_member);
-    is_member_ = is_member;
-  } catch (const std::exception& error) {
-    get_logger()->error(error.what());
-  }
-}
-
-void UdpSocket::follow_interface() noexcept try {
-  const std::scoped_lock lock(membership_mutex_);
-  if (!is_interface_replaced(interface_)) return;
-  const std::optional<NetworkInterface> interface = find_interface(options_.host_address);
-  if (!interface) return;
-  change_interface(descriptor_.get(), options_, interface_.index, interface->index);
-  if (is_member_ && is_multicast_address(local_endpoint_.address)) change_membership(descriptor_.get(), options_, true);
-  interface_ = *interface;
-  get_logger()->info("interface={} was replaced, and endpoint={} uses the new one", interface_.name,
-                     format_endpoint(local_endpoint_));
-} catch (const std::exception& error) {
-  get_logger()->error(error.what());
+Endpoint UdpSocket::get_local_endpoint() const noexcept {
+  sockaddr_in address{};
+  socklen_t length = sizeof address;
+  getsockname(descriptor_.get(), reinterpret_cast<sockaddr*>(&address), &length);
+  return to_endpoint(address);
 }
 
 std::size_t UdpSocket::send(const Endpoint& destination, const DatagramBatch& batch) noexcept {
@@ -103,6 +78,10 @@ std::size_t UdpSocket::send(const Endpoint& destination, const DatagramBatch& ba
             ? SendResult{0, EHOSTUNREACH}
             : send_once(to_socket_address(destination), {batch.bytes.subspan(consumed_size, size), datagram_size});
     queue_guard_.record_send(size);
+    if (options_.path != nullptr) {
+      options_.path->expected_count.add();
+      options_.path->record_delivery(error == 0 || error == EAGAIN ? 1 : 0, error == 0);
+    }
     if (error == EAGAIN) {
       statistics_->sends_blocked.add();
       break;
@@ -166,7 +145,7 @@ ReceiveResult UdpSocket::receive() noexcept {
     if (datagram_size == 0 || (message.msg_hdr.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) != 0) {
       statistics_->datagrams_discarded.add();
     } else if (!options_.is_own_source_blocked || source.address != options_.host_address ||
-               !is_multicast_address(local_endpoint_.address)) {
+               !is_multicast_address(options_.local_endpoint.address)) {
       batches_[batch_count++] = {{std::span(buffers_->payloads[index]).first(message.msg_len), datagram_size}, source};
     }
     largest_size = std::max(largest_size, message.msg_len);

@@ -75,15 +75,15 @@ void UdpTransport::request_membership(Membership membership) noexcept {
 
 void UdpTransport::apply_membership(Membership membership) noexcept {
   for (const auto& socket : sockets_) {
-    if (socket) socket->set_membership(membership == Membership::kJoined);
+    if (socket) socket->get_binding().set_membership(membership == Membership::kJoined);
   }
 }
 
 void UdpTransport::follow_interfaces() noexcept {
   for (const auto& socket : sockets_) {
-    if (socket) socket->follow_interface();
+    if (socket) socket->get_binding().follow_interface();
   }
-  for (const GroupRoute& route : routes_) route.socket->follow_interface();
+  for (const GroupRoute& route : routes_) route.socket->get_binding().follow_interface();
 }
 
 void UdpTransport::wait_for_datagram(std::int64_t timeout_ns) noexcept {

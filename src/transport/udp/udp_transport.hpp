@@ -29,7 +29,7 @@ class UdpTransport final : public Transport {
   // Moves the system calls of join_groups and leave_groups to a thread of their own. They take the kernel's RTNL lock,
   // which any change to the machine's network configuration can hold for milliseconds.
   void start_membership_thread();
-  // UdpSocket::follow_interface for each socket.
+  // InterfaceBinding::follow_interface for each socket.
   void follow_interfaces() noexcept;
 
   std::size_t send(const Endpoint& destination, const DatagramBatch& batch) noexcept override;

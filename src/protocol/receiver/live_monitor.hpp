@@ -1,0 +1,48 @@
+#pragma once
+
+#include <utility>
+
+#include "segment/stream_state.hpp"
+#include "wire/wire.hpp"
+
+namespace furlong {
+
+// Tracks the arrival of live data, and derives the flags that tell a stale reader why it has stopped.
+class LiveMonitor {
+ public:
+  // For another publisher's clock.
+  void reset_origin_time() noexcept { origin_time_ns_ = kNoTimeNs; }
+  void on_live(const DataHeader& header, std::int64_t now_ns) noexcept {
+    arrival_ns_ = now_ns;
+    if (header.base.origin_time_ns < origin_time_ns_) return;  // From the slower path.
+    feed_flags_ = header.feed_flags & kFeedFaultFlags;
+    if (std::exchange(origin_time_ns_, header.base.origin_time_ns) == header.base.origin_time_ns) return;
+    advance_ns_ = now_ns;
+    is_bypassed_ = false;
+  }
+  // Returns whether the stream advances at another host, while no live data reaches this one.
+  bool on_status(std::int64_t origin_time_ns, std::int64_t drained_ns) noexcept {
+    const bool is_ahead = is_silent(drained_ns) && origin_time_ns - kSilenceNs > origin_time_ns_;
+    if (is_ahead) is_bypassed_ = std::exchange(origin_time_ns_, origin_time_ns) != kNoTimeNs;
+    return is_ahead && is_bypassed_;
+  }
+
+  // drained_ns is when the live sockets were last found empty.
+  [[nodiscard]] bool is_silent(std::int64_t drained_ns) const noexcept { return drained_ns - arrival_ns_ > kSilenceNs; }
+  template <typename IsUnanswered>
+  [[nodiscard]] std::uint64_t get_flags(std::int64_t drained_ns, IsUnanswered is_unanswered) const noexcept {
+    if (!is_silent(drained_ns)) return feed_flags_ | (drained_ns - advance_ns_ > kSilenceNs ? kLiveSilentFlag : 0);
+    return kLiveSilentFlag | (is_bypassed_ || is_unanswered() ? kIsolatedFlag : 0);
+  }
+
+ private:
+  static constexpr std::int64_t kSilenceNs = 15 * kMillisecondNs;  // Three of an idle sender's heartbeat intervals.
+
+  std::int64_t origin_time_ns_ = kNoTimeNs;  // The newest, of live data or of a status that bypassed it.
+  std::int64_t arrival_ns_ = kNoTimeNs;
+  std::int64_t advance_ns_ = kNoTimeNs;
+  std::uint64_t feed_flags_ = 0;
+  bool is_bypassed_ = false;
+};
+
+}  // namespace furlong

@@ -1,0 +1,219 @@
+"""A redundant path that is down, slow or created again: real daemons on emulated hosts."""
+
+import re
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import pytest
+
+from support.bridged_cluster import FEED_HOST, BridgedCluster, get_address
+from support.loopback_cluster import HOST_NAMES, wait_for_output, wait_until
+
+LIVE_GROUP = "239.255.70.1"
+MIRROR_GROUP = "239.255.70.3"
+
+
+@pytest.fixture
+def cluster(furlong_binary, source_directory):
+    with tempfile.TemporaryDirectory(prefix="path-test-", dir="/dev/shm") as directory:
+        cluster = BridgedCluster(furlong_binary, source_directory / "examples" / "cluster.toml", Path(directory))
+        yield cluster
+        cluster.stop_processes()
+
+
+def add_mirror(cluster, source="active", has_own_interface=True):
+    cluster.edit_config("[network]\n", f'[network]\nmirror_group = "{MIRROR_GROUP}"\nmirror_source = "{source}"\n')
+    for host in HOST_NAMES if has_own_interface else ():
+        cluster.edit_config(f'name = "{host}"\n', f'name = "{host}"\nmirror_address = "{get_address(host, "mirror")}"\n')
+
+
+def add_line_b(cluster, address="239.255.71.2"):
+    cluster.edit_config("[feed]\n", f'[feed]\nline_b = "{address}:14702"\nline_b_interface = "market"\n')
+
+
+def start_hosts(cluster, publishers=("alpha",), receivers=("gamma",)):
+    """Returns the daemons by (host, role), once each host has a fresh price."""
+    cluster.start_command("feed", "--sleep", cluster.config_path)
+    roles = [(host, role) for host in publishers for role in ("publisher", "recovery")]
+    daemons = {key: cluster.start_daemon(key[1], key[0]) for key in roles + [(host, "receiver") for host in receivers]}
+    for daemon in daemons.values():
+        wait_for_output(daemon, "running")
+    for host in (*publishers, *receivers):
+        cluster.wait_for_fresh_price(host)
+    return daemons
+
+
+def wait_for_increase(cluster, host, role, counter, amount=100):
+    start = cluster.get_counter(host, role, counter)
+    wait_until(lambda: cluster.get_counter(host, role, counter) > start + amount, f"{counter} of {host} increases")
+
+
+def run_doctor(cluster, host):
+    doctor = cluster.start_command("doctor", cluster.config_path, "--host", host, "--noise-duration", "1ms")
+    doctor.wait()
+    return doctor.log_path.read_text()
+
+
+def wait_for_failure(cluster, host, daemon, kind, path, state):
+    """The log, doctor and the metrics must all report it."""
+    description = f"kind={kind} path={path} state={state}"
+    wait_for_output(daemon, f"a path has failed: {description}")
+    assert re.search(f"WARNING +paths .*kind={kind} path={path}", run_doctor(cluster, host))
+    url = re.search(r"serving metrics: (\S+)", daemon.log_path.read_text())[1]
+    script = f"import urllib.request as r; print(r.build_opener(r.ProxyHandler({{}})).open('{url}').read().decode())"
+    metrics = cluster.run_shell(host, f'{sys.executable} -c "{script}"')
+    assert re.search(rf'furlong_path_is_up{{.*kind="{kind}",path="{path}"}} 0', metrics)
+
+
+def wait_for_repair(daemon, kind, path):
+    wait_for_output(daemon, f"a path works again: kind={kind} path={path}")
+
+
+def drop_input(cluster, host, condition):
+    chain = "{ type filter hook input priority 0; }"
+    cluster.run_shell(host, f"nft 'add table ip test; add chain ip test in {chain}; add rule ip test in {condition} drop'")
+
+
+@pytest.mark.parametrize("fault", ["ip link set {} down", "ip link delete {}", "ip address flush dev {}"])
+def test_daemons_start_without_line_b_and_the_mirror_and_join_them_later(cluster, fault):
+    cluster.remove_standby()
+    add_mirror(cluster)
+    add_line_b(cluster)
+    interfaces = [("alpha", "market"), ("alpha", "mirror"), ("gamma", "mirror")]
+    for host, interface in interfaces:
+        cluster.run_shell(host, fault.format(interface))
+    assert re.search(r"WARNING +mirror ", run_doctor(cluster, "gamma"))
+    daemons = start_hosts(cluster)
+    wait_for_failure(cluster, "alpha", daemons["alpha", "publisher"], "feed_line", "line_b", "no_interface")
+    wait_for_output(daemons["alpha", "publisher"], "kind=sent_group path=mirror_group state=no_interface")
+    wait_for_output(daemons["gamma", "receiver"], "kind=received_group path=mirror_group state=no_interface")
+
+    for host, interface in interfaces:
+        cluster.run_shell(host, f"ip link delete {interface} || true")
+        cluster.add_interface(host, interface)
+    wait_for_increase(cluster, "alpha", "publisher", "feed_line_b_datagrams")
+    wait_for_increase(cluster, "gamma", "receiver", "duplicate_datagrams")
+    wait_for_repair(daemons["alpha", "publisher"], "feed_line", "line_b")
+    assert cluster.get_counter("alpha", "publisher", "feed_gaps") <= 1  # It joined the feed in mid-session.
+
+
+def test_publisher_is_refused_without_any_feed_line(cluster):
+    add_line_b(cluster)
+    cluster.edit_config("[feed]\n", '[feed]\nline_a_interface = "absent"\n')
+    cluster.run_shell("alpha", "ip link set market down")
+    result = cluster.run_command("publisher", cluster.config_path, "--host", "alpha", expected_status=1)
+    assert "no interface=absent" in result.stderr
+
+
+@pytest.mark.parametrize("interface", ["data", "mirror"])
+def test_daemons_follow_an_interface_that_is_created_again(cluster, interface):
+    cluster.remove_standby()
+    add_mirror(cluster)
+    daemons = start_hosts(cluster)
+    for host in ("alpha", "gamma"):
+        cluster.run_shell(host, f"ip link delete {interface}")
+        cluster.add_interface(host, interface)
+    wait_for_increase(cluster, "gamma", "receiver", "duplicate_datagrams")
+    cluster.wait_for_fresh_price("gamma")
+    assert all(daemon.poll() is None for daemon in daemons.values())
+
+
+def test_unicast_line_follows_its_interface_to_another_address(cluster):
+    cluster.remove_standby()
+    add_line_b(cluster, "0.0.0.0")
+    daemons = start_hosts(cluster, receivers=())
+    cluster.run_shell("alpha", "ip link delete market")
+    cluster.add_interface("alpha", "market", "10.204.0.99")
+    wait_for_output(daemons["alpha", "publisher"], "interface=market is new")
+    assert "10.204.0.99:14702" in cluster.run_shell("alpha", "ss --udp --all --numeric")
+
+
+@pytest.mark.parametrize("group, path", [(LIVE_GROUP, "live_group"), (MIRROR_GROUP, "mirror_group")])
+def test_group_that_the_network_drops_is_reported_and_joined_again(cluster, group, path):
+    cluster.remove_standby()
+    add_mirror(cluster)
+    receiver = start_hosts(cluster)["gamma", "receiver"]
+    drop_input(cluster, "gamma", f"ip daddr {group}")
+    wait_for_failure(cluster, "gamma", receiver, "received_group", path, "silent")
+    cluster.wait_for_fresh_price("gamma")
+    cluster.run_shell("gamma", "nft flush ruleset")
+    wait_for_repair(receiver, "received_group", path)
+
+
+def test_sole_live_group_is_reported_while_the_stream_advances_elsewhere(cluster):
+    cluster.remove_standby()
+    receiver = start_hosts(cluster)["gamma", "receiver"]
+    drop_input(cluster, "gamma", f"ip daddr {LIVE_GROUP}")
+    wait_for_failure(cluster, "gamma", receiver, "received_group", "live_group", "silent")
+
+
+def test_line_that_is_silent_from_the_start_is_reported(cluster):
+    cluster.remove_standby()
+    add_line_b(cluster)
+    drop_input(cluster, "alpha", "udp dport 14702")
+    publisher = start_hosts(cluster, receivers=())["alpha", "publisher"]
+    wait_for_failure(cluster, "alpha", publisher, "feed_line", "line_b", "silent")
+
+
+def test_recovery_server_that_does_not_run_is_reported(cluster):
+    receiver = start_hosts(cluster)["gamma", "receiver"]
+    wait_for_failure(cluster, "gamma", receiver, "recovery_server", "beta", "silent")
+    cluster.start_daemon("recovery", "beta")
+    wait_for_repair(receiver, "recovery_server", "beta")
+
+
+@pytest.mark.parametrize("has_own_interface", [True, False])
+@pytest.mark.parametrize("group, path", [(LIVE_GROUP, "live_group"), (MIRROR_GROUP, "mirror_group")])
+def test_slow_group_does_not_hold_up_the_other(cluster, has_own_interface, group, path):
+    """The stream takes 6 Mbit/s. At 8 kbit/s, a sender that waited for the slow group would make gamma blind."""
+    cluster.remove_standby()
+    add_mirror(cluster, has_own_interface=has_own_interface)
+    daemons = start_hosts(cluster)
+    device = "dev mirror" if has_own_interface and group == MIRROR_GROUP else "dev data"
+    cluster.run_shell(
+        "alpha",
+        f"""tc qdisc add {device} root handle 1: htb
+        tc class add {device} parent 1: classid 1:1 htb rate 8kbit quantum 1500
+        tc qdisc add {device} parent 1:1 pfifo limit 100000
+        tc filter add {device} parent 1: protocol ip u32 match ip dst {group} flowid 1:1""",
+    )
+    wait_for_increase(cluster, "alpha", "publisher", "sends_blocked")
+    missed_count = cluster.get_counter("gamma", "receiver", "updates_missed")
+    time.sleep(1)
+    cluster.wait_for_fresh_price("gamma")
+    wait_for_increase(cluster, "gamma", "receiver", "sequence", 20_000)
+    assert cluster.get_counter("alpha", "publisher", "sender_jumps") == 0
+    assert cluster.get_counter("gamma", "receiver", "updates_missed") - missed_count < 2000
+    wait_for_output(daemons["alpha", "publisher"], f"kind=sent_group path={path} state=slow")
+    wait_for_output(daemons["gamma", "receiver"], f"kind=received_group path={path} state=s")
+
+
+def test_publisher_without_the_interface_of_its_own_group_uses_the_other(cluster):
+    add_mirror(cluster, "standby")
+    cluster.run_shell("beta", "ip link set mirror down")
+    start_hosts(cluster, publishers=("beta",))
+    missed_count = cluster.get_counter("gamma", "receiver", "updates_missed")
+    wait_for_increase(cluster, "gamma", "receiver", "sequence", 20_000)
+    assert cluster.get_counter("gamma", "receiver", "updates_missed") - missed_count < 2000
+
+
+def test_healthy_paths_are_not_reported(cluster):
+    add_mirror(cluster, "standby")
+    add_line_b(cluster)
+    cluster.edit_config('max_age = "50ms"', 'max_age = "500ms"')  # On busy cores, a path would really be slow.
+    start_hosts(cluster, publishers=("alpha", "beta"))
+    for host in HOST_NAMES:
+        wait_until(lambda: re.search(r"ok +paths +path_count=[45]", run_doctor(cluster, host)), f"{host} has its paths")
+
+
+def test_source_specific_groups_are_joined_for_their_senders(cluster):
+    cluster.remove_standby()
+    add_line_b(cluster, "232.1.1.2")
+    cluster.edit_config("[network]\n", '[network]\nlive_group = "232.1.2.1"\nrepair_group = "232.1.2.2"\n')
+    start_hosts(cluster)
+    wait_for_increase(cluster, "alpha", "publisher", "feed_line_b_datagrams")
+    for host, group, source in [("alpha", "e8010102", FEED_HOST), ("gamma", "e8010201", "alpha"), ("gamma", "e8010202", "alpha")]:
+        source_bytes = bytes(int(part) for part in get_address(source).split("."))
+        assert re.search(rf"0x{group} +0x{source_bytes.hex()} +1 +0\n", cluster.run_shell(host, "cat /proc/net/mcfilter"))
