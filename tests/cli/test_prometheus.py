@@ -128,7 +128,7 @@ def test_silent_feed_gives_the_stale_reason_and_the_market_status(cluster, last_
     text = fetch_text(f"http://127.0.0.3:{cluster.base_port}/metrics")
     assert re.search(rf"^furlong_is_market_closed\S* {expected_value}$", text, re.MULTILINE)
     assert re.search(r'furlong_build_info{.*version="[\d.]+",wire_format="\d+",segment_format="\d+"} 1', text)
-    assert re.search(r'furlong_reader_stale_reason{.*reason="no_data"} 1', text)
+    assert re.search(r'furlong_reader_stale_reason{.*reason="publisher"} 1', text)
     assert float(re.search(r"furlong_stale_seconds_total{.*} (.*)", text)[1]) > 0.9
     receiver.kill()
     receiver.wait()

@@ -133,7 +133,7 @@ def run_incident(deployment: Deployment, cause: str) -> dict[str, Any]:
         cluster.stop_processes()
 
 
-@pytest.mark.parametrize("cause", ["not_polling", "slow_reader", "publisher"])
+@pytest.mark.parametrize("cause", ["not_polling", "slow_reader", "host_link", "publisher", "feed_silent", "feed_late"])
 def test_incident_has_its_time_duration_and_cause(deployment, cause):
     require_sandbox_command()
     result = call_in_sandbox(run_incident, deployment, cause)
@@ -178,6 +178,57 @@ def test_histogram_of_a_paused_reader_counts_every_update(deployment, name):
         print(f"{name=} {quantile=} {expected=} {upper_bound=}")
         assert abs(round(math.log2(upper_bound * 1e9)) - math.ceil(math.log2(expected * 1e9))) <= 1
     assert expected > 0.25
+
+
+def test_history_is_kept_across_a_restart_and_a_recording_has_the_same_cause(deployment):
+    deployment.start_daemons()
+    cluster, path = deployment.cluster, deployment.cluster.directory / "day.recording"
+    recorder = cluster.start_command("record", "--config", cluster.config_path, "--host", "gamma", path)
+    deployment.wait_until_live("furlong record")
+    pause_process(deployment.exchange)
+
+    def select_silences(events: list[Event]) -> list[Event]:
+        return [event for event in events if event["cause"] == "feed_silent" and event["duration_ns"] > 4 * MAX_AGE_NS]
+
+    (event,) = wait_until(lambda: select_silences(deployment.list_events("stale")), "the history has the silence")
+    deployment.receiver.kill()
+    deployment.receiver.wait()
+    cluster.start_daemon("receiver", "gamma")
+    wait_until(lambda: sum(entry["duration_ns"] > 4 * MAX_AGE_NS for entry in deployment.list_events("daemon")) == 2,
+               "the new receiver has collected the readers' events")
+    assert select_silences(deployment.list_events("stale")) == [event]
+    assert deployment.list_events("stale", "--reader", "another") == []
+    assert deployment.list_events("daemon", "--until", "600s") == []
+    recorder.send_signal(signal.SIGINT)
+    assert recorder.wait(TIMEOUT_SECONDS) == 0
+    (recorded_event,) = select_silences(json.loads(cluster.run_command("events", "--json", path).stdout))
+    for key in ("start_time_ns", "duration_ns"):
+        assert abs(recorded_event[key] - event[key]) < MAX_AGE_NS
+    assert re.search(r"^20\S+ +\d+ms stale +feed_silent", cluster.run_command("events", path).stdout, re.MULTILINE)
+
+
+def test_feed_conflict_is_reported_until_a_reset(deployment):
+    deployment.start_daemons()
+    cluster = deployment.cluster
+    deployment.start_reader("strategy")
+    active_host, standby_host = cluster.wait_for_standby()
+    host_numbers = {"alpha": 1, "beta": 2}
+    deployment.exchange.send_signal(signal.SIGUSR2)
+    wait_for_output(deployment.publishers[active_host], "run `furlong reset-feed`")
+    wait_for_output(deployment.publishers[standby_host], "this standby is not ready, because its feed has contradicted")
+    assert deployment.get_samples("feed_conflict", "host", host_numbers[active_host]) == {active_host: 1}
+    assert deployment.get_samples("standby_not_ready", "reason", host_numbers[standby_host]) == {"feed_conflict": 1}
+    assert deployment.get_samples("reader_stale_reason", "reason") == {"feed_conflict": 1}
+    options = ("--config", cluster.config_path, "--host", standby_host, "--once", "--interval", "10ms")
+    assert "standby, not ready: its feed has contradicted itself" in cluster.run_command("top", *options).stdout
+    assert deployment.list_events("readiness", host=standby_host)[-1]["cause"] == "feed_conflict"
+
+    cluster.run_command("reset-feed", cluster.config_path, "--host", active_host)
+    deployment.wait_until_live("strategy")
+    wait_for_output(deployment.publishers[active_host], "the feed's conflict has ended")
+    wait_until(lambda: len(deployment.list_events("feed", host=active_host)) == 2, "the history has the reset")
+    assert [event["cause"] for event in deployment.list_events("feed", host=active_host)] == ["conflict", "reset"]
+    assert "feed_conflict" in [event["cause"] for event in deployment.list_events("stale")]
 
 
 def test_lost_state_in_a_quiet_feed_is_counted(deployment):
