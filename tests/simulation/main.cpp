@@ -81,6 +81,8 @@ int run_command(int argc, char** argv) {
       ->delimiter(',')
       ->check(CLI::IsMember(valid_names))
       ->excludes("--only");
+  bool is_traced = false;
+  app.add_flag("--trace", is_traced, "Also log each change of a host's state");
   CLI11_PARSE(app, argc, argv);
 
   Totals totals;
@@ -91,7 +93,8 @@ int run_command(int argc, char** argv) {
       for (std::uint64_t offset = next_offset++; offset < seed_count; offset = next_offset++) {
         const std::uint64_t seed = first_seed + offset;
         const Outcome outcome = run_simulation(
-            seed, only_names.empty() ? draw_fault_kinds(seed, parse_kinds(excluded_names)) : parse_kinds(only_names));
+            seed, only_names.empty() ? draw_fault_kinds(seed, parse_kinds(excluded_names)) : parse_kinds(only_names),
+            PlantedBug::kNone, is_traced);
         if (seed_count == 1) fmt::print("{}", outcome.log);
         totals.add_outcome(seed, outcome);
       }

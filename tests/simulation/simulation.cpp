@@ -280,7 +280,7 @@ FaultKinds draw_fault_kinds(std::uint64_t seed, FaultKinds excluded) {
   return kinds;
 }
 
-Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug) {
+Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug, bool is_traced) {
   kinds = resolve_fault_kinds(kinds);
   const bool has_constant_faults = kinds.contains(kConstantFaults);
   const bool has_clean_failovers = kinds.contains(kCleanFailovers);
@@ -293,6 +293,7 @@ Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug) {
               kinds);
   world.truth.has_standby_mirror = world.config.has_standby_mirror();
   world.truth.defers_liveness_violations = true;
+  world.is_traced = is_traced;
   draw_feed_paths(world);
   log_topology(world);
   plant_bug(world, bug);

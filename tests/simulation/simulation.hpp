@@ -33,6 +33,7 @@ struct Outcome {
 //
 // Most seeds apply random faults to every process and link. Every fourth one crashes the active publisher repeatedly
 // among mild faults, and then also requires P5 and P7: a takeover within 500 ms, with no field invalid.
-[[nodiscard]] Outcome run_simulation(std::uint64_t seed, FaultKinds kinds = {}, PlantedBug bug = PlantedBug::kNone);
+[[nodiscard]] Outcome run_simulation(std::uint64_t seed, FaultKinds kinds = {}, PlantedBug bug = PlantedBug::kNone,
+                                     bool is_traced = false);
 
 }  // namespace furlong::simulation

@@ -4,25 +4,9 @@
 
 #include <stdexcept>
 
+#include "simulation/description.hpp"
+
 namespace furlong::simulation {
-namespace {
-
-// The reset count, and the counter's milliseconds since the simulation's start.
-std::string describe_epoch(const Epoch& epoch) {
-  if (epoch == Epoch{}) return "none";
-  const auto wall_ms = static_cast<std::int64_t>(epoch.counter % (std::uint64_t{1} << kResetCountShift));
-  return fmt::format("{}/{}", get_reset_count(epoch), wall_ms - kWallOriginNs / kMillisecondNs);
-}
-
-std::string describe_position(const FeedPosition& position) {
-  const auto start_ns = static_cast<double>(static_cast<std::int64_t>(position.session_id - kWallOriginNs));
-  const std::string session = position.session_id == 0 || is_private_session(position.session_id)
-                                  ? fmt::format("{:x}", position.session_id)
-                                  : fmt::format("{:.2f}ms", start_ns / 1e6);
-  return fmt::format("session={} feed_sequence={}+{}", session, position.next_sequence, position.partial_update_count);
-}
-
-}  // namespace
 
 World::World(const Random& generator, ClusterConfig cluster, bool allows_feed_gaps, FaultKinds fault_kinds)
     : random(generator),
@@ -66,6 +50,7 @@ void World::step() {
   feed_operator.step(*this);
   postpone_agreements();
   for (std::uint32_t index = 0; index < hosts.size(); ++index) step_host(index);
+  if (is_traced) trace_hosts();
   for (std::size_t index = 0; index < readers.size(); ++index) {
     try {
       readers[index]->step(now_ns);
@@ -142,6 +127,10 @@ void World::run_stray_senders() {
 }
 
 std::int64_t World::send_feed_item(const FeedItem& item) {
+  if (is_traced && kinds.contains(FaultKind::kRareHeartbeats) && stray_senders.empty()) {
+    write_log(fmt::format("feed run={} sends sequences=[{},{}) indexes=[{},{})", item.run_index, item.first_sequence,
+                          item.end_sequence, item.begin_index, item.end_index));
+  }
   std::int64_t arrival_ns = 0;
   for (FeedLine& line : feed_lines) arrival_ns = std::max(arrival_ns, line.send_item(item));
   return arrival_ns;
@@ -164,28 +153,6 @@ std::size_t World::count_ready_standbys() const {
     return host->get_publisher() != nullptr && now_ns >= host->writer_thread.paused_until_ns &&
            host->get_counters()[Counter::kIsStandbyReady].get() != 0;
   });
-}
-
-std::string World::describe_readers() const {
-  std::string text;
-  for (std::size_t index = 0; index < readers.size(); index += kReadersPerHost) {
-    readers[index]->step(now_ns);
-    const StreamPosition& position = hosts[index / kReadersPerHost]->get_position();
-    text += fmt::format("\n  host={} epoch={} {} reader_epoch={} {}", index / kReadersPerHost,
-                        describe_epoch(position.epoch), describe_position(position.get_feed_position()),
-                        describe_epoch(readers[index]->get_epoch()), readers[index]->describe_staleness());
-  }
-  for (std::size_t index = 0; index < feed_lines.size(); ++index) {
-    PublisherCore* const publisher = hosts[index]->get_publisher();
-    if (publisher == nullptr) continue;
-    text += fmt::format("\n  publisher={} is_active={} readiness={} excess_delay_ns={} has_conflict={} {}", index,
-                        publisher->is_active(), get_name(publisher->get_readiness()),
-                        publisher->get_admission().get_excess_delay_ns(), publisher->get_admission().has_conflict(),
-                        describe_position(publisher->get_admission().get_position()));
-  }
-  const FeedRun& run = feed.get_run();
-  return text + "\n  feed " +
-         describe_position({static_cast<std::uint64_t>(run.get_session_start_ns()), run.get_next_sequence()});
 }
 
 }  // namespace furlong::simulation

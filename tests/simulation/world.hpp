@@ -60,15 +60,18 @@ struct World {
   std::int64_t burst_end_ns = 0;
   std::int64_t burst_size = 0;
   std::string log;
+  bool is_traced = false;  // The log also has each change of a host's state.
 
  private:
   void record_epoch(std::uint32_t host_index, const StreamState& state);
+  void trace_hosts();
   void postpone_agreements();
   void generate_feed();
   void run_stray_senders();
   void step_host(std::uint32_t host_index);
 
   std::multimap<std::int64_t, std::function<void()>> actions_;
+  std::vector<std::string> traces_;  // By host index: its last logged state.
   bool has_logged_violation_ = false;
   std::uint64_t feed_step_count_ = 0;
   std::int64_t next_feed_message_ns_ = 0;
