@@ -243,6 +243,12 @@ class Checker {
                        "] snapshot.sequence=", record.sequence, " snapshot.epoch=", record.epoch);
     }
     check_epoch_order(record);
+    // This feed never contradicts itself, so no fault resets it.
+    if (has_snapshot() && std::pair(record.feed_session_id, record.feed_next_sequence) <
+                              std::pair(session_id_, get_feed_sequence(next_sequence_))) {
+      report_violation("position_regressed", "session=", record.feed_session_id, " next=", record.feed_next_sequence,
+                       " after session=", session_id_, " next=", get_feed_sequence(next_sequence_));
+    }
     start_span(record.sequence + 1, record.feed_next_sequence);
     epoch_ = record.epoch;
     session_id_ = record.feed_session_id;

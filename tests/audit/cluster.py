@@ -141,6 +141,11 @@ class Cluster:
         matches = {name: re.search(r"\b(active|standby, not ready|standby)\b", text) for name, text in reports.items()}
         return {name: match[0] if match else "" for name, match in matches.items()}
 
+    def get_stale_cause(self, host: Host) -> str:
+        """The last one that the host's writer has logged."""
+        log_text = (self.output_directory / f"{host.get_writer_name()}.log").read_text()
+        return ["", *re.findall(r"readers are not live.* reason=(\w+)", log_text)][-1]
+
     def wait_for_publishers(self, timeout_ns: int) -> list[str]:
         """Returns the active publisher's host and the standby's, or nothing if there is no such pair in time."""
         deadline_ns = get_time_ns() + timeout_ns
@@ -164,7 +169,8 @@ class Cluster:
                           "socket_count": sum(path.is_socket() for path in (directory / "fd").iterdir()),
                           **{f"{key}_kib": int(value) for key, value in sizes}}
                 print(json.dumps(sample), file=file)
-            file_names = [name for _, _, names in os.walk(self.plan.segment_directory) for name in names]
+            file_names = [name for host in self.plan.hosts
+                          for _, _, names in os.walk(self.plan.get_segment_path(host).parent) for name in names]
             sample = {"name": "tmpfs", "process_id": 0, "time_ns": get_time_ns(),
                       "steal_time_ns": read_steal_time_ns(),
                       "file_count": sum(not name.endswith(".old") for name in file_names),

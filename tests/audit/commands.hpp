@@ -22,6 +22,7 @@ struct Options {
   // Feed handler.
   std::string config_path;
   std::string host;
+  std::string rewind_path;  // The session's earlier datagrams, concatenated. Empty: never rewind.
   // Reader; the last three also apply to the checker.
   std::string directory;
   std::uint32_t stride = 1;

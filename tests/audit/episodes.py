@@ -15,6 +15,8 @@ EPISODE_KINDS = [*FAULT_KINDS, "repeat_failover", "rolling_restart", *["overlap"
 # These end no publisher or receiver. A soak finishes with them, so that each runs long enough to show a leak.
 NON_LETHAL_KINDS = [kind for kind in EPISODE_KINDS if kind == "kill_readers" or not kind.startswith(
     ("kill", "wipe", "reboot", "terminate", "restart", "repeat", "rolling", "degraded"))]
+# Detecting these needs both publishers, so they overlap no other fault.
+EXCLUSIVE_KINDS = ["send_differing_lines", "prolong_conflict", "restart_in_conflict"]
 DEGRADED_KINDS = ["kill_active", "wipe_active", "reboot_active", "pause_active", "hand_over", "kill_receiver",
                   "wipe_receiver", "cut_off_receiver", "shared_outage", "kill_standby", "kill_both_publishers"]
 
@@ -63,7 +65,7 @@ class EpisodeRunner:
     def run_overlap(self, allowed_kinds: list[str]) -> Episode:
         faults: list[Fault] = []
         kinds = [kind for kind in allowed_kinds if kind in FAULT_KINDS] or FAULT_KINDS
-        kinds = [kind for kind in kinds if is_applicable(kind, self.factory.plan)]
+        kinds = [kind for kind in kinds if is_applicable(kind, self.factory.plan) and kind not in EXCLUSIVE_KINDS]
         mistakes = [kind for kind in kinds if kind in FEED_MISTAKE_KINDS]
         others = [kind for kind in kinds if kind not in mistakes] or kinds
         for kind in self.random.sample(mistakes, min(1, len(mistakes))) + self.random.choices(
@@ -74,6 +76,7 @@ class EpisodeRunner:
         start_ns, end_ns = self.run_faults(faults)
         description = "overlap: " + " + ".join(fault.episode.description for fault in faults)
         return replace(self.factory.describe_outage(description), start_ns=start_ns, end_ns=end_ns,
+                       reset_ns=max(fault.episode.reset_ns for fault in faults),
                        wiped_hosts=[name for fault in faults for name in fault.episode.wiped_hosts])
 
     def run_degraded(self) -> Episode:

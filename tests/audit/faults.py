@@ -27,6 +27,9 @@ class Episode:
     is_failover: bool = False  # The active publisher stopped, and nothing else happened.
     failed_host: str = ""  # Of the publisher that stopped or was displaced.
     wiped_hosts: list[str] = field(default_factory=list)  # They lost their segment.
+    conflict_ns: int = 0  # If not 0, every reader must be stale from this time until reset_ns.
+    reset_ns: int = 0  # If not 0, `furlong reset-feed` was started at this time.
+    stale_causes: dict[str, str] = field(default_factory=dict)  # By host, at the end of that conflict.
 
 
 @dataclass
@@ -280,6 +283,12 @@ class FaultFactory:
     def make_kill_both_publishers(self) -> Fault:
         return self.stop_processes(self.describe_outage(), [self.active.get_writer_name(),
                                                             self.standby.get_writer_name()])
+
+    def make_wipe_both_publishers(self) -> Fault:
+        hosts = [self.active, self.standby]
+        episode = replace(self.describe_outage(), wiped_hosts=[host.name for host in hosts])
+        return self.stop_processes(episode, [name for host in hosts for name in host.list_daemon_names()],
+                                   change_files=lambda: [self.plan.get_segment_path(host).unlink() for host in hosts])
 
     def make_lose_feed_line(self) -> Fault:
         match = f"udp dport {self.random.choice(FEED_PORTS)} numgen random mod 100 < {self.random.choice([10, 99])}"

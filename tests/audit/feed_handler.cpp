@@ -6,7 +6,9 @@
 #include <sys/socket.h>
 
 #include <csignal>
+#include <fstream>
 #include <memory>
+#include <random>
 #include <thread>
 
 #include "commands.hpp"
@@ -17,8 +19,14 @@ namespace {
 
 constexpr std::int64_t kHoldTimeoutNs = 20 * furlong::kMillisecondNs;
 constexpr std::int64_t kWrongClockDurationNs = 300 * furlong::kMillisecondNs;
+constexpr std::int64_t kRestatementIntervalNs = 7 * furlong::kMillisecondNs;
 
 volatile std::sig_atomic_t handler_signal = 0;
+
+struct Datagram {
+  DatagramHeader header;
+  std::array<FurlongUpdate, kMaxDatagramUpdateCount> updates;
+};
 
 // Holds at most one datagram. The others wait in the socket.
 class LineReader {
@@ -56,14 +64,11 @@ class LineReader {
     return &message_;
   }
 
+  [[nodiscard]] bool is_restatement() const { return datagram_.header.version == kRestatementVersion; }
+
   void release_message() { has_message_ = false; }
 
  private:
-  struct Datagram {
-    DatagramHeader header;
-    std::array<FurlongUpdate, kMaxDatagramUpdateCount> updates;
-  };
-
   int descriptor_;  // Closed at the exit of the process.
   std::int64_t empty_time_ns_ = furlong::get_time_ns();
   Datagram datagram_{};
@@ -78,7 +83,10 @@ class FeedHandler {
   explicit FeedHandler(const Options& options)
       : publisher_(open_publisher(options), &furlong_publisher_close),
         lines_{LineReader(options.destinations.at(0)), LineReader(options.destinations.at(1))},
-        is_sleeping_(options.is_sleeping) {}
+        is_sleeping_(options.is_sleeping) {
+    const bool joins_late = std::minstd_rand(furlong::get_time_ns())() % 3 == 0;
+    if (!options.rewind_path.empty() && !joins_late) rewind_session(options.rewind_path);
+  }
 
   void run_until_stopped() {
     for (int number = 0; number != SIGINT && number != SIGTERM; publish_next_messages()) {
@@ -97,6 +105,33 @@ class FeedHandler {
     FurlongPublisher* publisher = furlong_publisher_open(options.config_path.c_str(), options.host.c_str(), &error);
     if (publisher == nullptr) throw std::runtime_error(error.message);
     return publisher;
+  }
+
+  // Stops at a bad checksum, because the feeder may truncate the file meanwhile.
+  void rewind_session(const std::string& path) {
+    std::ifstream file(path, std::ios::binary);
+    const std::int64_t request_time_ns = furlong::get_time_ns();
+    Datagram datagram{};
+    DatagramHeader& header = datagram.header;
+    while (file.read(reinterpret_cast<char*>(&header), sizeof header)) {
+      const std::size_t size = header.update_count * sizeof(FurlongUpdate);
+      if (size > sizeof datagram.updates ||
+          !file.read(reinterpret_cast<char*>(datagram.updates.data()), static_cast<std::streamsize>(size)) ||
+          header.checksum != compute_checksum(&datagram, sizeof header + size)) {
+        return;
+      }
+      publish_message({header.session_start_ns, header.sequence, header.feed_time_ns, request_time_ns,
+                       datagram.updates.data(), header.update_count});
+    }
+  }
+
+  // Each handler has its own timer, so the two restate different instruments at different sequences.
+  void publish_restatement_if_due(const FurlongFeedBatch& message) {
+    if (message.arrival_time_ns < next_restatement_ns_) return;
+    next_restatement_ns_ = message.arrival_time_ns + kRestatementIntervalNs;
+    const FurlongFeedRestatement restatement{message.session_start_ns, message.first_sequence, message.updates,
+                                             message.update_count};
+    furlong_publisher_publish_feed_restatement(publisher_.get(), &restatement);
   }
 
   void hand_over() {
@@ -120,7 +155,11 @@ class FeedHandler {
     for (std::size_t index = 0; index < lines_.size(); ++index) {
       const FurlongFeedBatch* message = lines_[index].peek_message();
       if (message == nullptr || must_hold(*message, lines_[1 - index])) continue;
-      publish_message(*message);
+      if (lines_[index].is_restatement()) {
+        publish_restatement_if_due(*message);
+      } else {
+        publish_message(*message);
+      }
       lines_[index].release_message();
       has_published = true;
     }
@@ -146,6 +185,7 @@ class FeedHandler {
   std::int64_t session_start_ns_ = 0;
   std::uint64_t next_sequence_ = 1;
   std::int64_t wrong_clock_end_ns_ = 0;
+  std::int64_t next_restatement_ns_ = 0;
 };
 
 }  // namespace

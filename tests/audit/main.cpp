@@ -14,6 +14,7 @@ int main(int argc, char** argv) try {
   app.add_option("--rate", options.workload.rate)->check(CLI::Range(1e3, 1e8));
   app.add_option("--burst-rate", options.workload.burst_rate)->check(CLI::Range(1e3, 1e8));
   app.add_option("--record", options.record_path);
+  app.add_option("--rewind-file", options.rewind_path);
   app.add_option("--max-age-ns", options.max_age_ns)->check(CLI::PositiveNumber);
   app.add_option("--stride", options.stride)->check(CLI::PositiveNumber);
   app.add_flag("--sleep", options.is_sleeping);

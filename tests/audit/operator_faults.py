@@ -6,16 +6,17 @@ import subprocess
 import time
 from dataclasses import replace
 
-from furlong_scenario.system import SECOND_NS
+from furlong_scenario.system import SECOND_NS, get_time_ns
 
 from .faults import Episode, Fault, FaultFactory
 from .mistakes.feed_mistakes import (CONTRADICTING_MISTAKES, FEED_MISTAKE_KINDS, HARMLESS_MISTAKES,
                                      MAX_MISTAKE_DURATION_S)
 from .mistakes.feeder import MISTAKE_SIGNALS
-from .plan import FEEDER_NAME, RECORDER_NAME, Host, Plan
+from .plan import FEED_PORTS, FEEDER_NAME, RECORDER_NAME, Host, Plan
 
 SPARE_HOST = Host("spare", "10.70.0.200", [])
 REFUSAL_TIMEOUT_S = 10
+LONG_CONFLICT_S = 12
 
 
 class OperatorFaultFactory(FaultFactory):
@@ -123,9 +124,10 @@ class OperatorFaultFactory(FaultFactory):
         return Fault(episode, [host.get_writer_name()],
                      lambda: self.cluster.send_signal(host.get_writer_name(), signal.SIGUSR2), duration_s=0.3)
 
-    def reset_feed(self) -> None:
+    def reset_feed(self, episode: Episode) -> None:
         """Once, on either publisher's host. It is repeated only while it fails, as it does during a restart."""
         host = self.random.choice([self.active, self.standby])
+        episode.reset_ns = get_time_ns()
         deadline_s = time.monotonic() + self.plan.profile.recovery_deadline_ns / SECOND_NS
         while (result := self.cluster.run_furlong(host.name, "reset-feed")).returncode != 0:
             if time.monotonic() > deadline_s:
@@ -133,15 +135,50 @@ class OperatorFaultFactory(FaultFactory):
                 return
             time.sleep(0.05)
 
+    def make_prolong_conflict(self) -> Fault:
+        """The sender reuses the start of a short session, so that its new numbering soon passes the previous one."""
+        episode = self.describe_outage()
+
+        def start_conflict() -> None:
+            for kind in ("restart_with_later_start", "restart_with_same_start"):
+                self.cluster.send_signal(FEEDER_NAME, MISTAKE_SIGNALS[kind])
+                time.sleep(MAX_MISTAKE_DURATION_S)
+            episode.conflict_ns = get_time_ns()
+
+        def end_conflict() -> None:
+            episode.stale_causes = {host.name: self.cluster.get_stale_cause(host) for host in self.plan.hosts}
+            self.reset_feed(episode)
+        return Fault(episode, [FEEDER_NAME], start_conflict, duration_s=LONG_CONFLICT_S, repair=end_conflict)
+
+    def make_restart_in_conflict(self) -> Fault:
+        """The operator tries a restart before `furlong reset-feed`."""
+        fault = self.make_prolong_conflict()
+        restart = self.make_fault(self.random.choice(["kill_active", "wipe_active", "reboot_active", "kill_standby",
+                                                      "kill_both_publishers", "wipe_both_publishers", "wipe_receiver"]))
+        fault.episode.description, fault.episode.wiped_hosts = restart.episode.description, restart.episode.wiped_hosts
+
+        def restart_processes() -> None:
+            restart.start()
+            restart.end()
+            time.sleep(self.plan.profile.recovery_deadline_ns / SECOND_NS)
+        return replace(fault, end=restart_processes, duration_s=0)
+
     def make_fault(self, kind: str) -> Fault:
         if kind not in FEED_MISTAKE_KINDS:
             return super().make_fault(kind)
-        # A late line that becomes the only one is a delay before the publisher's host, which P6 excludes.
-        return Fault(Episode(kind) if kind in HARMLESS_MISTAKES else self.describe_outage(kind),
-                     [FEEDER_NAME, *(["feed lines"] if "line" in kind else [])],
-                     lambda: self.cluster.send_signal(FEEDER_NAME, MISTAKE_SIGNALS[kind]),
-                     duration_s=MAX_MISTAKE_DURATION_S,
-                     repair=self.reset_feed if kind in CONTRADICTING_MISTAKES else lambda: None)
+        episode = Episode(kind) if kind in HARMLESS_MISTAKES else self.describe_outage(kind)
+        episode.may_lose_feed &= kind != "hold_feed"
+        # The send times are line A's, so that line must work while line B is late.
+        fault = Fault(episode, [FEEDER_NAME, *(["feed lines"] if "line" in kind else [])],
+                      lambda: self.cluster.send_signal(FEEDER_NAME, MISTAKE_SIGNALS[kind]),
+                      duration_s=MAX_MISTAKE_DURATION_S)
+        if kind in CONTRADICTING_MISTAKES:
+            return replace(fault, repair=lambda: self.reset_feed(episode))
+        if kind == "send_differing_lines":  # The active publisher gets only line A, and the standby only line B.
+            loss = self.drop_packets(episode, *(f'oifname "{host.name}" udp dport {port}'
+                                                for host, port in zip((self.standby, self.active), FEED_PORTS)))
+            return replace(fault, start=lambda: (loss.start(), fault.start()), end=loss.end)
+        return fault
 
 
 FAULT_KINDS = [name.removeprefix("make_") for name in [*vars(FaultFactory), *vars(OperatorFaultFactory)]
@@ -149,7 +186,9 @@ FAULT_KINDS = [name.removeprefix("make_") for name in [*vars(FaultFactory), *var
 
 
 def is_applicable(kind: str, plan: Plan) -> bool:
-    if kind in (*FEED_MISTAKE_KINDS, "pause_recorder"):
+    if kind == "send_differing_lines" and ("mirror" not in plan.features or "linked" in plan.features):
+        return False
+    if kind in (*FEED_MISTAKE_KINDS, "pause_recorder", "prolong_conflict", "restart_in_conflict"):
         return plan.profile.has_feed_mistakes
     # A linked feed handler, not the library, filters the feed's senders.
     return kind != ("unlisted_sender" if "linked" in plan.features else "use_wall_clock")

@@ -20,6 +20,7 @@ CONFLATING_READERS = [(0, 1), (3, 2), (4, 1), (5, 0)]  # By the indexes of the h
 FEATURES = {
     "mirror": "set network.mirror_group",
     "linked": "publish from a linked feed handler",
+    "rewind": "with linked and the profile mistakes, handlers rewind at most starts and restate by their own timers",
     "default_timeout": "keep the default takeover_timeout, at which a takeover without a fault is allowed",
     "drift": "give the hosts' clocks different rates",
     "onload": "run the daemons under the Onload mock, so without offloads",
@@ -52,6 +53,8 @@ PROFILES = {
     "full": Profile(),
     # The same workload for 8 cores.
     "sleeping": Profile(max_age_ns=20 * MILLISECOND_NS, is_sleeping=True),
+    # The rate of the bursts, without an interval in which to catch up.
+    "peak": Profile(rate=10_000_000, max_age_ns=20 * MILLISECOND_NS, is_sleeping=True),
     # For 2 shared cores, whose scheduling cannot demonstrate the brief's deadlines.
     "small": Profile(2000, 50_000, 200_000, 100 * MILLISECOND_NS, True, "500ms",
                      recovery_deadline_ns=3 * SECOND_NS, failover_deadline_ns=2 * SECOND_NS, reader_niceness=0),
@@ -149,6 +152,8 @@ class Plan:
         if "mirror" in self.features:
             lines.append('mirror_group = "239.255.70.3"')
         lines += ["[feed]", generator_keys]
+        if "rewind" in self.features:  # The checker counts a rewound message's age from its first sending.
+            lines.append('max_delay = "0s"')
         if has_live_feed:
             lines += [f'source = "udp"\nsender_addresses = ["{self.feed_address}"]',
                       'line_a = "{}"\nline_b = "{}"'.format(*self.list_feed_lines())]
@@ -184,6 +189,9 @@ class Plan:
         host_index = self.hosts.index(self.find_host(host_name))
         return not self.profile.is_sleeping and role == f"reader{host_index % len(READER_STRIDES)}"
 
+    def make_rewind_options(self, output_directory: Path) -> list[str]:
+        return [f"--rewind-file={output_directory}/feed.rewind"] if "rewind" in self.features else []
+
     def make_daemon_command(self, name: str, binary_directory: Path, output_directory: Path) -> list[str]:
         """HOST.toml, while it exists, replaces cluster.toml."""
         host_name, role = name.split(".")
@@ -191,7 +199,7 @@ class Plan:
         arguments = [str(own_path if own_path.exists() else output_directory / "cluster.toml"), "--host", host_name]
         if role != "publisher" or "linked" not in self.features:
             return [f"{binary_directory}/furlong", role, *arguments]
-        return [f"{binary_directory}/furlong-audit", "publish", *arguments,
+        return [f"{binary_directory}/furlong-audit", "publish", *arguments, *self.make_rewind_options(output_directory),
                 *(f"--line={line}" for line in self.list_feed_lines()), *(["--sleep"] * self.profile.is_sleeping)]
 
     def make_command(self, name: str, binary_directory: Path, output_directory: Path, boot_id: str) -> list[str]:
@@ -225,4 +233,4 @@ class Plan:
             lines = [(host.address, port) for host in self.list_hosts("publisher") for port in FEED_PORTS]
         return [*self.make_tool_command(binary_directory, "feed", output_directory / "feed.sent"),
                 f"--source={self.feed_address}", *(f"--destination={address}:{port}" for address, port in lines),
-                *(["--sleep"] if self.profile.is_sleeping else [])]
+                *(["--sleep"] if self.profile.is_sleeping else []), *self.make_rewind_options(output_directory)]

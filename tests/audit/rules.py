@@ -58,6 +58,7 @@ class Findings:
     violations: list[Violation] = field(default_factory=list)
     timelines: dict[str, list[Event]] = field(default_factory=lambda: defaultdict(list))  # By reader.
     spans: dict[str, list[Span]] = field(default_factory=lambda: defaultdict(list))  # By epoch.
+    position_decreases: list[Violation] = field(default_factory=list)  # Only a reset permits one.
     counts: Counter = field(default_factory=Counter)
     maxima_ns: dict[str, int] = field(default_factory=dict)
     latency_ratios: list[float] = field(default_factory=list)
@@ -78,6 +79,8 @@ class Findings:
                 self.timelines[reader_name].append(Event(time_ns, kind, epoch, *map(int, words[1:])))
             elif kind in ("blind", "gap"):
                 self.timelines[reader_name].append(Event(time_ns, words[0] if words else kind))
+            elif kind == "position_decrease":
+                self.position_decreases.append(Violation(time_ns, "position_regressed", reader_name, " ".join(words)))
             elif kind == "span":
                 self.spans[words[0]].append(Span(*map(int, words[1:]), time_ns))
             elif kind == "totals":
@@ -179,6 +182,8 @@ def check_episode(findings: Findings, plan: Plan, episode: Episode, reader_name:
     findings.counts["continuation_checks"] += must_continue and episode.is_failover
     takeover_gap_causes = ["epoch_change", *(["host_recovery"] if episode.may_change_epoch else [])]
     first_events = {
+        "live_in_conflict": (event for event in live_events  # P1
+                             if 0 < episode.conflict_ns <= event.time_ns < episode.reset_ns),
         "update_lost": (event for event in events  # P8
                         if must_continue and event.kind in takeover_gap_causes),
         "state_lost": (event for event in events  # P7
@@ -213,6 +218,17 @@ def check_timeline(findings: Findings, plan: Plan, episodes: list[Episode], read
     last_state = next((event for event in reversed(timeline) if event.kind == "state"), Event(0, "none"))
     if last_state.time_ns < episodes[-1].end_ns or last_state.invalid_count > 0:
         findings.violations.append(Violation(episodes[-1].end_ns, "final_state", reader_name, str(last_state)))
+
+
+def check_feed_rules(findings: Findings, episodes: list[Episode]) -> None:
+    """P1: only a reset lowers a reader's feed position, and every host names a conflict."""
+    for violation in findings.position_decreases:
+        episode = episodes[max(bisect.bisect(episodes, violation.time_ns, key=lambda item: item.start_ns) - 1, 0)]
+        if not 0 < episode.reset_ns <= violation.time_ns:
+            findings.violations.append(violation)
+    findings.violations += [Violation(episode.reset_ns, "conflict_unnamed", host_name, f"{cause=}")
+                            for episode in episodes for host_name, cause in episode.stale_causes.items()
+                            if cause != "feed_conflict"]
 
 
 def check_resources(findings: Findings, samples: list[dict]) -> None:
@@ -268,6 +284,7 @@ def check_directory(binary_directory: Path, directory: Path) -> tuple[Findings, 
         check_recording(findings, plan, binary_directory, directory)
     for reader_name in plan.list_reader_names():
         check_timeline(findings, plan, episodes, reader_name)
+    check_feed_rules(findings, episodes)
     check_latency_ratios(findings)
     findings.violations += [Violation(0, "process_exit", path.stem, path.read_text())
                             for path in directory.glob("*.crash")]

@@ -152,6 +152,8 @@ RECORD_BUGS = [
     ("epoch_order", enter_lower_epoch),
     ("snapshot_content", add_to_field(lambda record: record.type == SNAPSHOT, "feed_next_sequence", -20,
                                       is_after_gap=True)),
+    ("position_regressed", add_to_field(lambda record: record.type == SNAPSHOT, "feed_session_id", -3600 * SECOND_NS,
+                                        is_after_gap=True)),
     ("state_content", add_to_field(lambda record: record.type == STATE, "value_digest", 1, is_after_gap=True)),
     ("changed_instruments", add_to_field(lambda record: record.type == SNAPSHOT, "unreported_change_count", 1)),
     ("fresh_value", add_to_field(is_fresh_sample, "value_digest", 1)),

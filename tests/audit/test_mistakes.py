@@ -1,18 +1,22 @@
 """Runs a short audit of a misbehaving feed, then corrupts its records to show that each of its rules can fail."""
 
+from dataclasses import replace
+
 import pytest
 
 from audit import rules
+from audit.mistakes.checker import BLIND, LIVE
 from audit.plan import Plan
 
-FAULTS = ["restart_with_same_start", "swap_ids", "rename_symbol", "send_unknown_values", "use_wall_clock", "hand_over",
-          "reload_wrong_file"]
+FAULTS = ["prolong_conflict", "swap_ids", "rename_symbol", "send_unknown_values", "use_wall_clock", "hand_over",
+          "reload_wrong_file", "hold_feed", "kill_active", "restart_with_same_start"]
+CONFLICT_EPISODE = 1
 READER = "edge0.reader0"
 
 
 @pytest.fixture(scope="module")
 def audit_directory(record_audit):
-    return record_audit("--profile=mistakes", "--seed=1", "--features", "linked", "--faults", *FAULTS)
+    return record_audit("--profile=mistakes", "--seed=1", "--features", "linked", "rewind", "--faults", *FAULTS)
 
 
 def test_promises_hold(audit_directory, build_directory):
@@ -32,6 +36,14 @@ def test_recording_of_old_values_is_a_violation(audit_directory, build_directory
     findings = rules.Findings()
     rules.check_recording(findings, Plan.load(audit_directory), build_directory / "bin", tmp_path)
     assert "wrong_answer" in {violation.rule for violation in findings.violations}
+
+
+def test_conflict_with_other_stale_cause_is_a_violation(audit_directory):
+    episode = rules.read_episodes(audit_directory)[CONFLICT_EPISODE]
+    assert len(episode.stale_causes) == len(Plan.load(audit_directory).hosts)
+    findings = rules.Findings()
+    rules.check_feed_rules(findings, [replace(episode, stale_causes=episode.stale_causes | {"edge0": "no_data"})])
+    assert [violation[1:3] for violation in findings.violations] == [("conflict_unnamed", "edge0")]
 
 
 def list_lines(lines, kind, field=None):
@@ -75,6 +87,16 @@ def omit_trades(lines):
         lines.remove(trade)
 
 
+def return_to_earlier_position(lines):
+    *words, next_sequence = list_lines(lines, "snapshot")[0]
+    lines.insert(lines.index([*words, next_sequence]) + 1, [*words, str(int(next_sequence) - 1)])
+
+
+def report_live_instead_of_blind(lines):
+    for words in list_lines(lines, "sample"):
+        words[2] = LIVE if words[2] == BLIND else words[2]
+
+
 def omit_volumes(lines):
     for words in list_lines(lines, "answer", "volume"):
         words[-1] = "-"
@@ -89,6 +111,8 @@ def omit_volumes(lines):
     ("trade_order", repeat_trade),
     ("trade_order", omit_trades),
     ("state_lost", omit_volumes),
+    ("position_regressed", return_to_earlier_position),
+    ("live_in_conflict", report_live_instead_of_blind),
 ])
 def test_corrupt_record_violates_rule(audit_directory, build_directory, tmp_path, rule, plant_bug):
     record_name = next(audit_directory.glob(f"{READER}.*.record")).name
@@ -99,5 +123,7 @@ def test_corrupt_record_violates_rule(audit_directory, build_directory, tmp_path
     findings = rules.Findings()
     findings.add_checker_output(READER, rules.run_record_checker(plan, build_directory / "bin", audit_directory,
                                                                  tmp_path / record_name))
-    rules.check_timeline(findings, plan, rules.read_episodes(audit_directory), READER)
+    episodes = rules.read_episodes(audit_directory)
+    rules.check_timeline(findings, plan, episodes, READER)
+    rules.check_feed_rules(findings, episodes)
     assert rule in {violation.rule for violation in findings.violations}

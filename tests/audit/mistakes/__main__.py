@@ -10,7 +10,7 @@ from .feeder import run_feeder
 def main() -> None:
     parser = argparse.ArgumentParser(allow_abbrev=False)
     parser.add_argument("subcommand", choices=["feed", "read", "replay", "check"])
-    for name in ("record", "feed-record", "clock", "directory", "c-library"):
+    for name in ("record", "feed-record", "clock", "directory", "c-library", "rewind-file"):
         parser.add_argument(f"--{name}", type=Path)
     for name in ("seed", "rate", "max-age-ns", "stride"):
         parser.add_argument(f"--{name}", type=int)

@@ -27,6 +27,11 @@ class Gap(ctypes.Structure):
         return range(*self.feed_sequences)
 
 
+class Snapshot(ctypes.Structure):
+    _fields_ = [("epoch", Epoch), ("sequence", c_uint64), ("feed_session_id", c_uint64),
+                ("next_feed_sequence", c_uint64)]
+
+
 EventCallback = ctypes.CFUNCTYPE(None, c_void_p, c_void_p)
 
 
@@ -55,7 +60,7 @@ class CSubscriber:
 
     def poll(self, on_gap: Callable, on_snapshot: Callable, **_: Callable) -> int:
         callbacks = [EventCallback(lambda _, address: on_gap(Gap.from_address(address))),
-                     EventCallback(lambda *_: on_snapshot(None))]
+                     EventCallback(lambda _, address: on_snapshot(Snapshot.from_address(address)))]
         handler = (c_void_p * 8)(None, None, *(ctypes.cast(callback, c_void_p) for callback in callbacks))
         return self.call_function("poll", handler, result_type=c_size_t)
 

@@ -52,6 +52,7 @@ class Checker:
         self.clock_points = [tuple(map(int, line.split())) for line in options.clock.read_text().splitlines()]
         self.time_ns = 0
         self.status = ""
+        self.position = 0, 0  # In the feed, of the last snapshot.
         self.answers: dict[Key, str] = {}
         self.deadlines_ns: dict[Key, float] = {}  # Until when each fresh answer is known to be right.
         self.absent_keys: set[Key] = set()
@@ -136,8 +137,11 @@ class Checker:
         self.check_discontinuity()
         print("gap", self.time_ns, cause)
 
-    def check_snapshot(self, epoch: str) -> None:
+    def check_snapshot(self, epoch: str, session_start: str, next_sequence: str) -> None:
         self.check_discontinuity()
+        if (position := (int(session_start), int(next_sequence))) < self.position:
+            print("position_decrease", self.time_ns, f"{position=} after {self.position}")
+        self.position = position
         print("snapshot", self.time_ns, epoch, 0)
 
     def check_file(self, path: Path) -> None:

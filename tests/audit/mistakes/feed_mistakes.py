@@ -53,7 +53,8 @@ class FeedMistakes:
             session.ids = dict(self.session.ids)
         if start_ns <= self.session.start_ns:
             # After a reset, a replay of the previous run would be another contradiction.
-            self.sender.capture.clear()
+            self.sender.clear_capture()
+        self.sender.clear_rewind_file()
         self.session_starts_ns.append(start_ns)
         self.sender.sessions = [*(self.sender.sessions if keeps_previous else []), session]
         session.add_opening()
@@ -131,7 +132,7 @@ class FeedMistakes:
         self.session.is_muted = False
         yield 0.2
         del self.sender.sessions[0]
-        self.sender.capture.clear()
+        self.sender.clear_capture()
 
     def run_start_second_sender(self) -> Steps:
         yield from self.start_second_sender(self.make_later_start())
@@ -152,6 +153,20 @@ class FeedMistakes:
         yield 0.7
         self.sender.line_b_delay_ns = 0
 
+    def run_hold_feed(self) -> Steps:
+        """A queue delays both lines and loses nothing."""
+        self.sender.hold_ns = self.choose_variant([30, 100, 300, 900]) * MILLISECOND_NS
+        yield 0.9
+        self.sender.hold_ns = 0
+
+    def run_send_differing_lines(self) -> Steps:
+        """For a rarely quoted symbol, line B repeats the previous quote where line A has a new one."""
+        for _ in range(2):
+            self.sender.change_field(max(self.market.values), "quote")
+        previous_update, update = self.session.unsent_updates[-2:]
+        self.session.line_b_substitutes[update] = previous_update
+        yield 0
+
     def restart_with_late_line(self, keeps_start: bool) -> Steps:
         self.sender.line_b_delay_ns = self.choose_variant([5, 50, 200]) * MILLISECOND_NS
         yield 0.25
@@ -168,7 +183,7 @@ class FeedMistakes:
     def run_reuse_sequences(self) -> Steps:
         """The sender fails over to a backup that is a few sequences behind."""
         self.session.next_sequence -= self.choose_variant([1, 3, 40])
-        self.sender.capture.clear()
+        self.sender.clear_capture()
         self.change_all_fields(self.market.choose_symbol())
         yield 0
 

@@ -12,7 +12,9 @@ from .feed_mistakes import FEED_MISTAKE_KINDS, FeedMistakes, Steps
 from .market import EVENT_FIELDS, SYMBOLS
 from .sender import Sender
 
-MISTAKE_SIGNALS = {kind: signal.SIGRTMIN + index for index, kind in enumerate(FEED_MISTAKE_KINDS)}
+MISTAKE_SIGNALS = {"omit_updates": signal.SIGUSR1, "restart_with_later_start": signal.SIGUSR2}
+MISTAKE_SIGNALS |= zip([kind for kind in FEED_MISTAKE_KINDS if kind not in MISTAKE_SIGNALS],
+                       itertools.count(signal.SIGRTMIN))
 REFRESH_CYCLE_S = 0.8
 START_DELAY_S = 1.0
 
@@ -45,7 +47,6 @@ def generate_mistakes(sender: Sender, pending_kinds: deque[str]) -> Steps:
 
 def run_feeder(options: argparse.Namespace) -> None:
     kinds = {number: kind for kind, number in MISTAKE_SIGNALS.items()}
-    kinds |= {signal.SIGUSR1: "omit_updates", signal.SIGUSR2: "restart_with_later_start"}
     pending_kinds: deque[str] = deque()
     stop_signals: list[int] = []
     for number in kinds:

@@ -16,6 +16,7 @@ FIELDS = (*EVENT_FIELDS, "volume")
 QUOTE, TRADE, STATUS, DEFINITION, TRADE_SUMMARY = range(1, 6)
 FIRST_USER_KIND, USER_LAYOUT = 16, "<3Q"
 END_OF_EVENT_FLAG, REFRESH_FLAG = 1, 2
+RESTATEMENT_VERSION = 0x8000  # kRestatementVersion of live_feed.hpp.
 NO_PRICE = 2**63 - 1
 ABSENT = "-"  # No value may be fresh.
 STREAM_HASH = reduce(lambda value, byte: (value ^ byte) * 0x100000001B3 % 2**64, b"audit", 0xCBF29CE484222325) % 2**32
@@ -29,8 +30,9 @@ def format_value(value: Value) -> str:
     return ",".join(map(str, value)) or ABSENT
 
 
-def encode_datagram(start_ns: int, sequence: int, feed_time_ns: int, updates: list[bytes]) -> bytes:
-    body = struct.pack("<HHIqQq", 2, len(updates), STREAM_HASH, start_ns, sequence, feed_time_ns) + b"".join(updates)
+def encode_datagram(start_ns: int, sequence: int, feed_time_ns: int, updates: list[bytes], version: int = 2) -> bytes:
+    header = struct.pack("<HHIqQq", version, len(updates), STREAM_HASH, start_ns, sequence, feed_time_ns)
+    body = header + b"".join(updates)
     return b"FURF" + struct.pack("<I", compute_xxh3(body, len(body))) + body
 
 
@@ -89,6 +91,7 @@ class Session:
         self.padding = b"\0"
         self.heartbeat_error = 0  # Is added to the sequence of each heartbeat.
         self.is_muted = False
+        self.line_b_substitutes: dict[bytes, bytes] = {}  # By the update of line A.
 
     def add_update(self, instrument_id: int, kind: int, payload: bytes, flags: int = 0) -> None:
         header = struct.pack("<IBB2sq", instrument_id, kind, END_OF_EVENT_FLAG | flags | self.extra_flags,
@@ -127,6 +130,12 @@ class Session:
         self.feed_time_ns = max(self.feed_time_ns, time.time_ns())
         return self.feed_time_ns
 
+    def encode_restatement(self, symbol: str) -> bytes:
+        """Requires that unsent_updates is empty."""
+        self.add_refresh(symbol)
+        updates, self.unsent_updates = self.unsent_updates, []
+        return encode_datagram(self.start_ns, self.next_sequence, self.feed_time_ns, updates, RESTATEMENT_VERSION)
+
     def take_datagrams(self) -> Iterator[tuple[int, bytes]]:
         """Yields (line index, datagram) for the unsent updates, or for a heartbeat."""
         updates, self.unsent_updates = self.unsent_updates, []
@@ -136,4 +145,6 @@ class Session:
         for line_index, count in enumerate(() if self.is_muted else (35, 31)):
             for index in range(0, len(updates) or 1, count):
                 part = updates[index:index + count]
+                if line_index == 1:
+                    part = [self.line_b_substitutes.pop(update, update) for update in part]
                 yield line_index, encode_datagram(self.start_ns, sequence + index, feed_time_ns, part)

@@ -77,8 +77,9 @@ class Reader:
             return  # It is part of a snapshot, and the samples show which fields are missing.
         self.write_line("gap", self.subscriber.get_time_ns(), furlong.GapCause(gap.cause).name.lower())
 
-    def on_snapshot(self, _: object) -> None:
-        self.write_line("snapshot", self.subscriber.get_time_ns(), self.format_epoch())
+    def on_snapshot(self, snapshot: furlong.Snapshot) -> None:
+        self.write_line("snapshot", self.subscriber.get_time_ns(), self.format_epoch(), snapshot.feed_session_id,
+                        snapshot.next_feed_sequence)
 
     def toggle_subscription(self, text: str) -> None:
         name = ("unsubscribe" if text in self.subscription else "subscribe") + ("" if text in SYMBOLS else "_prefix")

@@ -6,11 +6,14 @@ import time
 from collections import deque
 from contextlib import suppress
 
-from furlong_scenario.system import get_time_ns
+from furlong_scenario.system import MILLISECOND_NS, get_time_ns
 
 from .market import Market, Session
 
 CAPTURE_DATAGRAM_COUNT = 20_000
+# Rule 4 of docs/feeds.md excludes these two from a late message's age. They apply only to a held or rewound feed.
+MAX_FEED_DELAY_NS = 5 * MILLISECOND_NS  # The default feed.max_delay.
+MAX_BEST_DELAY_NS = MILLISECOND_NS  # 0.4 ms for the path, and clock_drift_ppm of a 3 s outage.
 
 
 class Sender:
@@ -25,6 +28,18 @@ class Sender:
         self.capture: deque[tuple[int, bytes]] = deque(maxlen=CAPTURE_DATAGRAM_COUNT)
         self.line_b_delay_ns = 0
         self.delayed_datagrams: deque[tuple[int, bytes]] = deque()
+        self.hold_ns = 0  # Delays both lines.
+        self.held_datagrams: deque[tuple[int, int, bytes]] = deque()
+        # The current numbering's datagrams, for a handler that rewinds.
+        self.rewind_file = options.rewind_file and options.rewind_file.open("ab", buffering=0)
+
+    def clear_rewind_file(self) -> None:
+        if self.rewind_file:
+            self.rewind_file.truncate(0)
+
+    def clear_capture(self) -> None:
+        self.capture.clear()
+        self.clear_rewind_file()
 
     def change_field(self, symbol: str, field: str) -> None:
         self.market.change_field(symbol, field)
@@ -40,13 +55,25 @@ class Sender:
         """Writes "START END SYMBOL FIELD VALUE": the value became true between these two times."""
         start_ns = get_time_ns()
         for line_index, datagram in (item for session in self.sessions for item in session.take_datagrams()):
+            self.held_datagrams.append((start_ns, line_index, datagram))
+        while self.held_datagrams and self.held_datagrams[0][0] + self.hold_ns <= start_ns:
+            _, line_index, datagram = self.held_datagrams.popleft()
             self.capture.append((line_index, datagram))
             if line_index == 0:
+                if self.rewind_file:
+                    self.rewind_file.write(datagram)
                 self.send_datagram(0, datagram)
             else:
                 self.delayed_datagrams.append((start_ns, datagram))
         while self.delayed_datagrams and self.delayed_datagrams[0][0] + self.line_b_delay_ns <= start_ns:
             self.send_datagram(1, self.delayed_datagrams.popleft()[1])
         end_ns = get_time_ns()
+        if self.rewind_file:  # With this feature, feed.max_delay is 0.
+            end_ns += MAX_BEST_DELAY_NS
+        elif self.hold_ns:
+            end_ns += MAX_BEST_DELAY_NS + MAX_FEED_DELAY_NS
+        session = self.sessions[-1]
+        if self.rewind_file and session.next_sequence > 1 and not (self.hold_ns or session.is_muted):
+            self.send_datagram(0, session.encode_restatement(self.market.choose_symbol()))
         self.file.writelines(f"{start_ns} {end_ns} {change}\n" for change in self.market.unsent_changes)
         self.market.unsent_changes.clear()
