@@ -20,6 +20,33 @@ senders, corrupt and lossy feed lines, failover and P7 for the failed publisher'
 exceptions inside callbacks, gap causes, the condition for a lower epoch, stalls of bystanders, and the isolation of readers (mappings,
 threads, sockets, file modes).
 
+## The audit of 0.3.0
+
+New rules: `position_regressed`, `live_in_conflict` and `conflict_unnamed`. New faults: a conflict of 12 s, restarts inside a conflict, a wipe of
+both publishers, a held feed, differing feeds under a mirror, handlers that rewind and restate, and a constant 10M updates/s.
+
+The oracle of a held or rewound feed first counted from the send with too small a `max_delay` and no best delay, and reported ages up to 5.4 ms too
+high. It now allows `max_delay` and 1 ms, for those feeds only. A publisher with `max_delay` at 9 ms instead of 5 ms fails it.
+
+All runs shared a loaded machine. None gave a wrong value. `full`, P3's 5% and separate machines were not run.
+
+| Seed | Product | Profile and features | Seconds | Findings |
+|---|---|---|---|---|
+| 1601 | 1cc5f5d | `sleeping` | 1,500 | 3, 4 |
+| 1602, 1603 | 1cc5f5d | `mistakes`; linked, mirror | 300 each | An error of the audit: it counted the unlisted sender's files as a leak |
+| 1631 | 237c0b8 | `peak` | 90 | 3, 5 |
+| 1641 | 23d5ce1 | `mistakes`, linked, rewind | 280 | 1, 2, 6 |
+| 1642, 1643 | 23d5ce1 | `mistakes`, mirror | 280, 200 | 1 |
+
+All findings are open.
+
+1. Only the active publisher's host names a conflict. The others log `no_data`, as all can after its restart.
+2. A restarted handler that rewinds displaces a healthy publisher, and every reader gets a gap. An earlier, repaired feed gap is the probable cause.
+3. Some rolling restarts cost a host a gap. At a constant 10M updates/s, two failovers did too.
+4. In two periods of the soak, readers that no fault targeted were blind. One had a recovery of 1.24 s and a takeover. Not traced.
+5. A standby twice reported `feed_silent` with one working line, and its host's readers were blind. Not traced.
+6. One takeover had no fault. The next episode lost state and failed over in 2.9 s, perhaps because the audit had the roles from before it. Not traced.
+
 ## The audit of 0.2.0
 
 The audit of 0.1.0, which [the later sections](#the-audit-of-010) describe, passed a product with 16 ways to get a wrong value. Its feed
