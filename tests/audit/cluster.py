@@ -141,10 +141,10 @@ class Cluster:
         matches = {name: re.search(r"\b(active|standby, not ready|standby)\b", text) for name, text in reports.items()}
         return {name: match[0] if match else "" for name, match in matches.items()}
 
-    def get_stale_cause(self, host: Host) -> str:
-        """The last one that the host's writer has logged."""
+    def list_stale_causes(self, host: Host) -> list[str]:
+        """Those that the host's writer has logged, in order."""
         log_text = (self.output_directory / f"{host.get_writer_name()}.log").read_text()
-        return ["", *re.findall(r"readers are not live.* reason=(\w+)", log_text)][-1]
+        return re.findall(r"readers are not live.* reason=(\w+)", log_text)
 
     def wait_for_publishers(self, timeout_ns: int) -> list[str]:
         """Returns the active publisher's host and the standby's, or nothing if there is no such pair in time."""

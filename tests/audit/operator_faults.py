@@ -138,6 +138,7 @@ class OperatorFaultFactory(FaultFactory):
     def make_prolong_conflict(self) -> Fault:
         """The sender reuses the start of a short session, so that its new numbering soon passes the previous one."""
         episode = self.describe_outage()
+        earlier_counts = {host.name: len(self.cluster.list_stale_causes(host)) for host in self.plan.hosts}
 
         def start_conflict() -> None:
             for kind in ("restart_with_later_start", "restart_with_same_start"):
@@ -146,7 +147,9 @@ class OperatorFaultFactory(FaultFactory):
             episode.conflict_ns = get_time_ns()
 
         def end_conflict() -> None:
-            episode.stale_causes = {host.name: self.cluster.get_stale_cause(host) for host in self.plan.hosts}
+            for host in self.plan.hosts:
+                causes = self.cluster.list_stale_causes(host)[earlier_counts[host.name]:]
+                episode.stale_causes[host.name] = causes[-1] if causes else ""
             self.reset_feed(episode)
         return Fault(episode, [FEEDER_NAME], start_conflict, duration_s=LONG_CONFLICT_S, repair=end_conflict)
 
