@@ -204,7 +204,9 @@ def test_history_is_kept_across_a_restart_and_a_recording_has_the_same_cause(dep
     (recorded_event,) = select_silences(json.loads(cluster.run_command("events", "--json", path).stdout))
     for key in ("start_time_ns", "duration_ns"):
         assert abs(recorded_event[key] - event[key]) < MAX_AGE_NS
-    assert re.search(r"^20\S+ +\d+ms stale +feed_silent", cluster.run_command("events", path).stdout, re.MULTILINE)
+    table = cluster.run_command("events", path).stdout
+    (duration_ms,) = re.findall(rf"^{recorded_event['time']} +([\d.]+)ms stale +feed_silent", table, re.MULTILINE)
+    assert float(duration_ms) == pytest.approx(recorded_event["duration_ns"] / MILLISECOND_NS, rel=1e-3)
 
 
 def test_feed_conflict_is_reported_until_a_reset(deployment):
@@ -223,12 +225,15 @@ def test_feed_conflict_is_reported_until_a_reset(deployment):
     assert "standby, not ready: its feed has contradicted itself" in cluster.run_command("top", *options).stdout
     assert deployment.list_events("readiness", host=standby_host)[-1]["cause"] == "feed_conflict"
 
+    reset_time = datetime.now(timezone.utc).isoformat()
     cluster.run_command("reset-feed", cluster.config_path, "--host", active_host)
     deployment.wait_until_live("strategy")
     wait_for_output(deployment.publishers[active_host], "the feed's conflict has ended")
     wait_until(lambda: len(deployment.list_events("feed", host=active_host)) == 2, "the history has the reset")
     assert [event["cause"] for event in deployment.list_events("feed", host=active_host)] == ["conflict", "reset"]
-    assert "feed_conflict" in [event["cause"] for event in deployment.list_events("stale")]
+    # The writer collects its readers' events every 100 ms.
+    stale_events = wait_until(lambda: deployment.list_events("stale", "--since", reset_time), "the period is collected")
+    assert stale_events[0]["cause"] == "feed_conflict"
 
 
 def test_lost_state_in_a_quiet_feed_is_counted(deployment):
