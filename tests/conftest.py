@@ -1,5 +1,6 @@
 """Shared fixtures. The build under test is $FURLONG_BUILD_DIRECTORY, or else build/release."""
 
+import inspect
 import os
 import subprocess
 import sys
@@ -8,7 +9,10 @@ from pathlib import Path
 
 import pytest
 
+from furlong_scenario.sandbox import call_in_sandbox
+from support.bridged_cluster import run_bridged_test
 from support.loopback_cluster import WORKER_COUNT, WORKER_INDEX, LoopbackCluster
+from support.namespaces import require_sandbox_command
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = Path(os.environ.get("FURLONG_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build" / "release")).resolve()
@@ -33,6 +37,16 @@ def pytest_collection_modifyitems(items):
     for item in items if WORKER_COUNT > 1 else []:
         if any(definitions[-1].scope == "module" for definitions in item._fixtureinfo.name2fixturedefs.values()):
             item.add_marker(pytest.mark.xdist_group(item.path.stem))
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_pyfunc_call(pyfuncitem):
+    if pyfuncitem.get_closest_marker("bridged") is None:
+        return None
+    require_sandbox_command()
+    arguments = {name: pyfuncitem.funcargs[name] for name in inspect.signature(pyfuncitem.function).parameters}
+    call_in_sandbox(run_bridged_test, pyfuncitem.function, arguments)
+    return True
 
 
 @pytest.fixture(scope="session")

@@ -1,6 +1,5 @@
 """Real daemons in a network namespace with its own interfaces and routes."""
 
-import re
 import sys
 from pathlib import Path
 
@@ -10,10 +9,10 @@ from support.loopback_cluster import TIMEOUT_SECONDS
 from support.namespaces import run_in_namespaces
 
 
-def run_daemon_on_interface(cluster, script, role, host, feed_keys='source = "generator"'):
+def run_daemon_on_interface(cluster, script, role, host):
     """Runs `script` in a network namespace that has the interface `data`, with the daemon's command as arguments."""
     cluster.edit_config('address = "127.0.0.', 'address = "10.202.0.')
-    cluster.replace_feed_table(f"[feed]\n{feed_keys}\ninstrument_count = 10\nrate = 100\n")
+    cluster.replace_feed_table('[feed]\nsource = "generator"\ninstrument_count = 10\nrate = 100\n')
     setup = """
         add_interface() { ip link add data type veth peer name peer && ip link set data up; }
         ip link set lo up && add_interface || exit 77
@@ -69,31 +68,3 @@ def test_linked_handler_sends_on_an_interface_that_is_created_again(cluster, bui
         kill $! && wait
     """
     assert int(run_daemon_on_interface(cluster, script, "publisher", "alpha")) >= 200
-
-
-UDP_FEED_KEYS = 'source = "udp"\nline_a = "239.255.71.1:14700"\nsender_addresses = ["10.203.0.2"]\n'
-# The sender has a namespace of its own, so that its datagrams arrive through the interface `market`.
-START_FEED = f"""
-    ip address add 10.202.0.1/24 dev data && ip link set peer up && mount -t sysfs none /sys || exit 77
-    ip link add market type veth peer name exchange && ip link set market up && ip address add 10.203.0.1/24 dev market
-    unshare --net sh -c "until ip link set exchange up 2> /dev/null; do sleep 0.02; done
-        ip address add 10.203.0.2/24 dev exchange && exec timeout {TIMEOUT_SECONDS} $3 feed --sleep cluster.toml" &
-    feed_id=$!
-    trap 'kill $feed_id' EXIT
-    while [ "$(readlink /proc/$feed_id/ns/net)" = "$(readlink /proc/$$/ns/net)" ]; do sleep 0.01; done
-    ip link set exchange netns $feed_id
-    until [ "$(cat /sys/class/net/market/statistics/rx_packets)" -gt 100 ]; do sleep 0.02; done
-"""
-
-
-@pytest.mark.parametrize(
-    "key, expected_pattern",
-    [
-        ("", r"WARNING +feed +line_a: interface=data datagram_count=0\n +remedy: .*feed.line_a_interface"),
-        ('line_a_interface = "market"', r"ok +feed +line_a: interface=market datagram_count=[1-9]"),
-        ('line_a_interface = "absent"', r"ERROR +feed +this machine has no interface=absent"),
-    ],
-)
-def test_doctor_hears_a_feed_only_on_the_interface_of_its_line(cluster, key, expected_pattern):
-    script = START_FEED + '"$@" --noise-duration 1ms > daemon.log'
-    assert re.search(expected_pattern, run_daemon_on_interface(cluster, script, "doctor", "alpha", UDP_FEED_KEYS + key))

@@ -2,31 +2,25 @@
 
 import re
 import sys
-import tempfile
 import time
-from pathlib import Path
 
 import pytest
 
-from support.bridged_cluster import FEED_HOST, BridgedCluster, get_address
+from support.bridged_cluster import FEED_HOST, get_address
 from support.loopback_cluster import HOST_NAMES, wait_for_output, wait_until
 
 LIVE_GROUP = "239.255.70.1"
 MIRROR_GROUP = "239.255.70.3"
+COUNT_MARKET_PACKETS = """awk '$1 == "market:" { print $3 }' /proc/net/dev"""
 
-
-@pytest.fixture
-def cluster(furlong_binary, source_directory):
-    with tempfile.TemporaryDirectory(prefix="path-test-", dir="/dev/shm") as directory:
-        cluster = BridgedCluster(furlong_binary, source_directory / "examples" / "cluster.toml", Path(directory))
-        yield cluster
-        cluster.stop_processes()
+pytestmark = pytest.mark.bridged
 
 
 def add_mirror(cluster, source="active", has_own_interface=True):
     cluster.edit_config("[network]\n", f'[network]\nmirror_group = "{MIRROR_GROUP}"\nmirror_source = "{source}"\n')
     for host in HOST_NAMES if has_own_interface else ():
-        cluster.edit_config(f'name = "{host}"\n', f'name = "{host}"\nmirror_address = "{get_address(host, "mirror")}"\n')
+        name_line = f'name = "{host}"\n'
+        cluster.edit_config(name_line, f'{name_line}mirror_address = "{get_address(host, "mirror")}"\n')
 
 
 def add_line_b(cluster, address="239.255.71.2"):
@@ -72,8 +66,8 @@ def wait_for_repair(daemon, kind, path):
 
 
 def drop_input(cluster, host, condition):
-    chain = "{ type filter hook input priority 0; }"
-    cluster.run_shell(host, f"nft 'add table ip test; add chain ip test in {chain}; add rule ip test in {condition} drop'")
+    chain = f"chain in {{ type filter hook input priority 0; {condition} drop; }}"
+    cluster.run_shell(host, f"nft 'table ip test {{ {chain}; }}'")
 
 
 @pytest.mark.parametrize("fault", ["ip link set {} down", "ip link delete {}", "ip address flush dev {}"])
@@ -214,6 +208,25 @@ def test_source_specific_groups_are_joined_for_their_senders(cluster):
     cluster.edit_config("[network]\n", '[network]\nlive_group = "232.1.2.1"\nrepair_group = "232.1.2.2"\n')
     start_hosts(cluster)
     wait_for_increase(cluster, "alpha", "publisher", "feed_line_b_datagrams")
-    for host, group, source in [("alpha", "e8010102", FEED_HOST), ("gamma", "e8010201", "alpha"), ("gamma", "e8010202", "alpha")]:
+    joins = [("alpha", "e8010102", FEED_HOST), ("gamma", "e8010201", "alpha"), ("gamma", "e8010202", "alpha")]
+    for host, group, source in joins:
         source_bytes = bytes(int(part) for part in get_address(source).split("."))
-        assert re.search(rf"0x{group} +0x{source_bytes.hex()} +1 +0\n", cluster.run_shell(host, "cat /proc/net/mcfilter"))
+        filters = cluster.run_shell(host, "cat /proc/net/mcfilter")
+        assert re.search(rf"0x{group} +0x{source_bytes.hex()} +1 +0\n", filters)
+
+
+@pytest.mark.parametrize(
+    "key, expected_pattern",
+    [
+        ("", r"WARNING +feed +line_a: interface=data datagram_count=0\n +remedy: .*feed.line_a_interface"),
+        ('line_a_interface = "market"', r"ok +feed +line_a: interface=market datagram_count=[1-9]"),
+        ('line_a_interface = "absent"', r"ERROR +feed +this machine has no interface=absent"),
+    ],
+)
+def test_doctor_hears_a_feed_only_on_the_interface_of_its_line(cluster, key, expected_pattern):
+    cluster.edit_config("0.0.0.0:", "239.255.71.1:")
+    drop_input(cluster, "alpha", "iifname data")
+    cluster.start_command("feed", "--sleep", cluster.config_path)
+    wait_until(lambda: int(cluster.run_shell("alpha", COUNT_MARKET_PACKETS)) > 100, "the feed arrives")
+    cluster.edit_config("[feed]\n", f"[feed]\n{key}\n")
+    assert re.search(expected_pattern, run_doctor(cluster, "alpha"))

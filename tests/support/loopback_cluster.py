@@ -59,6 +59,7 @@ def find_free_base_port(port_count=11):
 class LoopbackCluster:
     def __init__(self, furlong_binary, example_path, directory):
         self.furlong_binary = furlong_binary
+        self.example_path = example_path
         self.directory = directory
         self.base_port = find_free_base_port()
         self.config_path = directory / "cluster.toml"

@@ -104,22 +104,31 @@ def configure_interface(host: Host, hosts: Sequence[Host]) -> None:
     run_ip_commands(commands, host)
 
 
-def connect_hosts(hosts: Sequence[Host]) -> None:
-    """Attach every host to one bridge in this process's network namespace.
+def get_link_commands(host: Host, interface: str, port_name: str, mac_address: str) -> list[str]:
+    """Return the `ip` commands that give the host an interface whose other end is a port of the bridge."""
+    return [
+        f"link add {port_name} mtu {MTU} master switch type veth "
+        f"peer name {interface} mtu {MTU} address {mac_address} netns {host.network_namespace}",
+        f"link set {port_name} addrgenmode none",
+        f"link set {port_name} up",
+    ]
 
-    The bridge floods multicast, so that delivery does not depend on an IGMP querier or on membership timers.
-    """
+
+def create_bridge() -> None:
+    """It floods multicast, so that delivery does not depend on an IGMP querier or on membership timers."""
     for setting_path in Path("/proc/sys/net/bridge").glob("bridge-nf-call-*"):
         setting_path.write_text("0")
-    commands = ["link add switch type bridge mcast_snooping 0", "link set switch addrgenmode none"]
-    for host in hosts:
-        commands += [
-            f"link add {host.port_name} mtu {MTU} master switch type veth "
-            f"peer name eth0 mtu {MTU} address {host.mac_address} netns {host.network_namespace}",
-            f"link set {host.port_name} addrgenmode none",
-            f"link set {host.port_name} up",
-        ]
-    run_ip_commands([*commands, "link set switch up"])
+    run_ip_commands(
+        ["link add switch type bridge mcast_snooping 0", "link set switch addrgenmode none", "link set switch up"]
+    )
+
+
+def connect_hosts(hosts: Sequence[Host]) -> None:
+    """Attach every host to one bridge in this process's network namespace."""
+    create_bridge()
+    run_ip_commands(
+        [command for host in hosts for command in get_link_commands(host, "eth0", host.port_name, host.mac_address)]
+    )
     # Static entries keep the bridge from flooding unicast to a host that has been silent.
     entries = "".join(f"fdb replace {host.mac_address} dev {host.port_name} master static\n" for host in hosts)
     run_command(["bridge", "-batch", "-"], entries)
