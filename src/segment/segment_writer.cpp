@@ -49,9 +49,35 @@ void SegmentWriter::stop() noexcept {
   flush_table();
 }
 
+// Applies the records that a crashed writer had yet to apply. False if it died inside an entry or a change of symbols.
+bool SegmentWriter::complete_table() noexcept {
+  const std::optional<StreamState> checkpoint = read_checkpoint();
+  const auto is_torn = [&](const TableEntry& entry) { return entry.state.sequence >= state_.next_sequence; };
+  if (!checkpoint || checkpoint->instrument_count != state_.instrument_count ||
+      std::ranges::any_of(std::span(table_, state_.instrument_count), is_torn)) {
+    return false;
+  }
+  // A reader's snapshot relies on no entry being ahead of the cursor.
+  store_shared(header_->cursor, cursor_, std::memory_order_relaxed);
+  RecordLine record;
+  for (std::uint64_t position = checkpoint->ring_position; position < cursor_; ++position) {
+    const Update& update = record.update;
+    if (!read_record(position, record) || update.kind == kInterruptRecord) return false;
+    if (is_control(update.kind)) continue;
+    if (update.instrument_id >= state_.instrument_count) return false;
+    InstrumentState& entry = table_[update.instrument_id].state;
+    const bool repeats_symbol =
+        update.kind == UpdateKind::kDefinition && !moves_symbol(update) && entry.symbol == update.symbol;
+    if (!is_plain(update.kind) && !repeats_symbol) return false;
+    if (record.sequence > entry.sequence) apply_to_entry(entry, record, state_.feed_gap);
+    store_user_value(update.instrument_id, get_user_kind_index(update.kind),
+                     {update.source_time_ns, update.user_payload});
+  }
+  return true;
+}
+
 bool SegmentWriter::resume_table() noexcept {
-  if ((state_.flags & kStoppedFlag) == 0 || header_->generation % 2 != 0 ||
-      state_.instrument_count > geometry_.max_instruments) {
+  if (header_->generation % 2 != 0 || state_.instrument_count > geometry_.max_instruments || !complete_table()) {
     return false;
   }
   has_table_ = true;

@@ -213,6 +213,7 @@ class SegmentWriter : public SegmentView {
   void append_control(UpdateKind kind, const std::array<std::uint64_t, 3>& payload_words) noexcept;
   void store_former_symbols(std::size_t first_index) noexcept;
   void recover_state() noexcept;
+  [[nodiscard]] bool complete_table() noexcept;
   [[nodiscard]] bool resume_table() noexcept;
   void append_first_record(const Update& update) noexcept;
   void interrupt_readers() noexcept;
