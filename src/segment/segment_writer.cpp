@@ -49,11 +49,12 @@ void SegmentWriter::stop() noexcept {
   flush_table();
 }
 
-// Applies the records that a crashed writer had yet to apply. False if it died inside an entry or a change of symbols.
+// Applies the records that a crashed writer had yet to apply. False if it died while it wrote an entry, or before the
+// checkpoint that follows a new symbol, a feed gap or a new epoch.
 bool SegmentWriter::complete_table() noexcept {
   const std::optional<StreamState> checkpoint = read_checkpoint();
   const auto is_torn = [&](const TableEntry& entry) { return entry.state.sequence >= state_.next_sequence; };
-  if (!checkpoint || checkpoint->instrument_count != state_.instrument_count ||
+  if (!checkpoint || checkpoint->epoch != state_.epoch || checkpoint->instrument_count != state_.instrument_count ||
       std::ranges::any_of(std::span(table_, state_.instrument_count), is_torn)) {
     return false;
   }

@@ -14,7 +14,7 @@ namespace furlong {
 class SegmentWriter : public SegmentView {
  public:
   // Takes over from any earlier writer, wherever that one died. get_state() is the last state that readers can have
-  // seen. Unless that writer ended with stop(), the segment has no table until install().
+  // seen. If that writer died in a change that cannot be completed, the segment has no table until install().
   explicit SegmentWriter(std::span<std::byte> memory);
 
   // Includes records that are not committed yet.
@@ -35,7 +35,7 @@ class SegmentWriter : public SegmentView {
                std::uint64_t flags, const EpochStart& epoch_start = {},
                const detail::UserValueTable& user_values = {}) noexcept;
 
-  // Lets the next writer keep the table and the ring, so that readers see no gap. It must be the last call.
+  // Tells readers that the segment has no writer. It must be the last call.
   void stop() noexcept;
 
   // The functions below need a table. Readers that follow the ring see a record at once.

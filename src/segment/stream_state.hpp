@@ -82,7 +82,7 @@ struct ClockBound {
 inline constexpr std::uint64_t kInLossFlag = 1;    // Later updates exist that this host does not have yet.
 inline constexpr std::uint64_t kOriginFlag = 2;    // This host's writer is the active publisher.
 inline constexpr std::uint64_t kHandoverFlag = 4;  // It asks a standby to take over.
-inline constexpr std::uint64_t kStoppedFlag = 8;   // The writer has stopped cleanly, so the next one can resume.
+inline constexpr std::uint64_t kStoppedFlag = 8;   // The writer has stopped cleanly.
 // The active publisher will write no further feed gap in this epoch, so a standby may number its own feed alike.
 inline constexpr std::uint64_t kMirrorGrantFlag = 32;
 // Why the active publisher, which still runs, has no fresh data.

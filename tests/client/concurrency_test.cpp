@@ -108,11 +108,41 @@ TEST_F(Concurrency, ReaderSurvivesWriterProcessesKilledWhileWriting) {
   }
   const SegmentFile file = open_writer(256);
   ModelWriter writer(file.get_bytes());
-  ASSERT_TRUE(poll_until(reader, [&] { return reader.get_subscriber().get_status() != Status::kLive; }));
+  if (!writer.get_writer().has_table()) {
+    ASSERT_TRUE(poll_until(reader, [&] { return reader.get_subscriber().get_status() != Status::kLive; }));
+  }
   writer.install(epoch, epoch.get_last_sequence());
-  EXPECT_TRUE(poll_until(reader, [&] { return reader.get_subscriber().get_status() == Status::kLive; }));
-  EXPECT_TRUE(reader.is_at_end_of(epoch));
+  EXPECT_TRUE(poll_until(reader, [&] { return reader.is_at_end_of(epoch); }));
+  EXPECT_EQ(reader.get_subscriber().get_status(), Status::kLive);
   EXPECT_EQ(reader.get_violation(), "");
+}
+
+// Each child is killed by SIGALRM, at any instruction of a write. A new reader then checks the table.
+TEST_F(Concurrency, SuccessorOfAKilledWriterHasTheExactTableOrNone) {
+  generate_epochs(1, 300'000);
+  const EpochModel& epoch = model.get_current();
+  std::uint64_t resume_count = 0;
+  for (std::uint64_t round = 0, sequence = 0; sequence != epoch.get_last_sequence(); ++round) {
+    ChildProcess child([&] {
+      const SegmentFile file = open_writer(4096);
+      ModelWriter writer(file.get_bytes());
+      writer.resume_or_install(epoch);
+      ualarm(20 + round % 100, 0);
+      while (true) writer.commit_until(std::min(epoch.get_last_sequence(), writer.get_sequence() + 1 + round % 8));
+    });
+    ASSERT_EQ(child.wait_for_exit(), 128 + SIGALRM);
+    const SegmentFile file = open_writer(4096);
+    ModelWriter writer(file.get_bytes());
+    resume_count += writer.get_writer().has_table() ? 1 : 0;
+    writer.resume_or_install(epoch);
+    sequence = writer.get_sequence();
+    CheckingReader& reader = add_reader({});
+    ASSERT_TRUE(poll_until(reader, [&] { return reader.get_subscriber().get_status() == Status::kLive; }));
+    ASSERT_EQ(reader.get_subscriber().get_sequence(), sequence);
+    ASSERT_EQ(reader.get_violation(), "");
+    readers.clear();
+  }
+  EXPECT_GT(resume_count, 0U);
 }
 
 }  // namespace

@@ -84,6 +84,13 @@ class ModelWriter {
     writer_.install(position, table, {0, -kNoTimeNs, 0}, 0, {}, values);
   }
 
+  // Continues the table that the previous writer left, or installs the state at its position if there is none.
+  void resume_or_install(const EpochModel& epoch) {
+    epoch_ = &epoch;
+    sequence_ = writer_.get_state().next_sequence - 1;
+    if (!writer_.has_table()) install(epoch, sequence_);
+  }
+
   // Appends the updates up to `sequence`, without a commit.
   void append_until(std::uint64_t sequence) {
     if (sequence_ >= sequence) return;
