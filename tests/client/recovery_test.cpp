@@ -55,10 +55,19 @@ TEST_F(Recovery, FeedGapInsideGapChangesEveryInstrument) {
   EXPECT_EQ(subscriber->get_fresh_volume(kFirstHandle), std::nullopt);
 }
 
-TEST_F(Recovery, WriterRestartIsStaleUntilItsFirstInstall) {
+TEST_F(Recovery, RestartAfterACrashKeepsTheTableAndCausesNoGap) {
+  subscribe();
+  host.append(make_distinct_trade(0, 4));
+  host.restart_writer();
+  ASSERT_TRUE(host.get_writer().has_table());
+  EXPECT_EQ(host.get_writer().get_entry(0).sequence, 4U);
+  EXPECT_THAT(drain(), ElementsAre("update 4 IBM"));
+}
+
+TEST_F(Recovery, WriterRestartWithoutATableIsStaleUntilItsFirstInstall) {
   host.publish_quotes(0, 1);
   subscribe();
-  host.restart_writer();
+  host.restart_writer_without_table();
   EXPECT_THAT(drain(), ElementsAre("stale"));
   EXPECT_EQ(subscriber->get_fresh_quote(kFirstHandle), std::nullopt);
   EXPECT_THAT(subscriber->describe_staleness(), HasSubstr("snapshot"));
@@ -70,7 +79,7 @@ TEST_F(Recovery, WriterRestartIsStaleUntilItsFirstInstall) {
 
 TEST_F(Recovery, SnapshotThatSkipsNoSequenceHasNoGap) {
   subscribe();
-  host.restart_writer();
+  host.restart_writer_without_table();
   host.install_current_state();
   EXPECT_THAT(drain(), ElementsAre("stale", "snapshot 1:3", "live"));
 }

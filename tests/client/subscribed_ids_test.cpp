@@ -82,7 +82,7 @@ TEST_F(SubscribedIdsTest, FindsASymbolThatADeadWriterInstalled) {
   host.publish_elsewhere(make_quote(1, 0, kQuote));
   host.install_current_state();
   get_header().symbol_change_position = position;  // The writer died after it had stored the entries.
-  host.restart_writer();
+  host.restart_writer_without_table();
   host.install_current_state();
   lap_and_recover();
   EXPECT_EQ(subscriber->get_fresh_quote({1}), kQuote);

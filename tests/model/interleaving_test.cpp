@@ -318,6 +318,9 @@ std::string run_successor(const Race& description, std::size_t last_step, bool s
     return "the successor's state is behind a reader's";
   }
   poll_readers();
+  CheckingReader resumed_table_reader(host, {});
+  resumed_table_reader.poll();
+  if (!resumed_table_reader.get_violation().empty()) return resumed_table_reader.get_violation();
   if (starts_epoch) {
     install_swapped_ids(host);
   } else {

@@ -133,6 +133,11 @@ class TestHost {
     restart_writer();
   }
   void restart_writer() { writer_.emplace(segment_->get_bytes()); }
+  // As after a writer that died inside an install.
+  void restart_writer_without_table() {
+    reinterpret_cast<SegmentHeader*>(get_bytes().data())->generation |= 1U;
+    restart_writer();
+  }
   void install_current_state() { writer_->install(get_epoch(), get_epoch().get_last_sequence()); }
   void begin_epoch(std::vector<InstrumentState> initial_states = {}) {
     model_.begin_epoch(++test_time_ns, std::move(initial_states));
