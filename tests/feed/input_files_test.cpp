@@ -6,6 +6,7 @@
 #include "feed/dbn_builder.hpp"
 #include "feed/files/block_writer.hpp"
 #include "feed/files/csv_file.hpp"
+#include "feed/files/open_files.hpp"
 #include "feed/trace_helpers.hpp"
 
 namespace furlong {
@@ -79,7 +80,7 @@ TEST(InputFiles, AreMergedByTimeAndSymbol) {
   EXPECT_THAT(block.times_ns, ElementsAre(0, 0, 10, 10, 20, 30));
   EXPECT_THAT([&] { decode_paths({trades, directory.get_path("*.csv")}); }, throws_error("named twice"));
   const std::string compressed_copy = directory.write_file("a.csv.gz", compress_gzip(read_file(trades)));
-  EXPECT_THAT([&] { decode_paths({trades, compressed_copy}); }, throws_error("it repeats the rows of"));
+  EXPECT_EQ(decode_paths({trades, compressed_copy}).updates, decode_paths({trades}).updates);
   const std::string binary = directory.write_file("feed", encode_trace(block, write_binary_feed));
   EXPECT_THAT([&] { decode_paths({trades, binary}); }, throws_error("cannot be combined"));
   EXPECT_THAT(
@@ -87,6 +88,73 @@ TEST(InputFiles, AreMergedByTimeAndSymbol) {
         decode_paths({binary, directory.write_file("copy", read_file(binary))});
       },
       throws_error("must not overlap"));
+}
+
+class MergedCsvTest : public testing::Test {
+ protected:
+  MarketState merge_files(const std::vector<std::string>& texts) {
+    std::vector<InputFile> files;
+    files.reserve(texts.size());
+    for (const std::string& text : texts)
+      files.push_back({directory_.write_file(fmt::format("{}.csv", files.size()), text)});
+    const FileOptions options{.report_warning = [this](std::string_view text) { warnings_.emplace_back(text); }};
+    return compute_state(read_all(*open_files(files, options)).updates);
+  }
+
+  TemporaryDirectory directory_;
+  std::vector<std::string> warnings_;
+};
+
+TEST_F(MergedCsvTest, RowsThatOverlappingExportsShareCountOnce) {
+  const std::vector<std::string> rows{
+      "1,A,trade,1,1,,\n", "1,A,trade,1,2,,\n", "2,A,trade,1,4,,\n",  "2,A,trade,1,4,,\n",  "2,B,trade,1,8,,\n",
+      "3,A,quote,,,1,2\n", "3,A,quote,,,3,4\n", "3,A,trade,1,16,,\n", "9,B,trade,1,32,,\n", "9,A,trade,1,64,,\n"};
+  const auto export_rows = [&](std::size_t begin, std::size_t end) {
+    return fmt::format("time_s,symbol,kind,price,size,bid_price,ask_price\n{}",
+                       fmt::join(std::span(rows).subspan(begin, end - begin), ""));
+  };
+  const MarketState expected = merge_files({export_rows(0, rows.size())});
+  const auto expect_equal_state = [&](const MarketState& state) {
+    for (const char* symbol : {"A", "B"}) {
+      EXPECT_EQ(state.at(symbol).volume, expected.at(symbol).volume);
+      EXPECT_EQ(state.at(symbol).quote, expected.at(symbol).quote);
+    }
+  };
+  for (std::size_t begin = 0; begin < rows.size(); ++begin) {
+    for (std::size_t end = begin + 1; end <= rows.size(); ++end) {
+      SCOPED_TRACE(fmt::format("begin={} end={}", begin, end));
+      expect_equal_state(merge_files({export_rows(0, rows.size()), export_rows(begin, end)}));
+      expect_equal_state(merge_files({export_rows(0, end), export_rows(begin, rows.size()), export_rows(begin, end)}));
+    }
+  }
+  EXPECT_THAT(warnings_, testing::Each(testing::HasSubstr("their common rows count once")));
+}
+
+TEST_F(MergedCsvTest, EqualTradesOfTwoVenuesBothCount) {
+  const std::string header = "time_s,symbol,price,size\n";
+  EXPECT_EQ(merge_files({header + "1,A,1,1\n3,A,1,4\n", header + "2,A,1,2\n3,A,1,4\n"}).at("A").volume, 11U);
+  EXPECT_THAT(warnings_, ElementsAre(testing::HasSubstr("the trades of both count")));
+  const std::string venue_header = "time_s,symbol,price,size,venue_id\n";
+  EXPECT_EQ(merge_files({venue_header + "1,A,1,1,7\n", venue_header + "1,A,1,1,8\n"}).at("A").volume, 2U);
+  EXPECT_EQ(warnings_.size(), 1U);
+}
+
+TEST_F(MergedCsvTest, FilesThatShareOnlySomeTradesAreRefused) {
+  const std::string header = "time_s,symbol,price,size\n";
+  for (const char* rows : {"1,A,1,1\n2,A,1,2\n", "2,A,1,2\n3,A,1,4\n4,A,1,8\n"}) {
+    EXPECT_THAT(
+        [&] {
+          merge_files({header + "1,A,1,1\n3,A,1,4\n4,A,1,8\n", header + rows});
+        },
+        throws_error("remove the overlap"));
+  }
+}
+
+TEST_F(MergedCsvTest, SideWithoutANumericPriceIsAbsentWithAWarning) {
+  const std::string text = "time_s,symbol,bid_price,bid_size,ask_price,ask_size\n1,A,,,,0\n2,A,NaN,,,5\n3,A,NaN,,,5\n";
+  EXPECT_EQ(merge_files({text}).at("A").quote.bid_price, kNoPrice);
+  EXPECT_THAT(warnings_, ElementsAre(testing::HasSubstr(R"(line 3, column 3: bid_price="NaN": not a number)"),
+                                     testing::HasSubstr(R"(line 3, column 5: ask_price="": the side has a size)")));
 }
 
 TEST(InputFiles, DailyDbnFilesAgreeOnSymbolsAndOnEachPublishersBook) {

@@ -273,11 +273,14 @@ class CsvTrace final : public BufferedTrace {
   // Many vendors write an absent side as price 0 with size 0.
   std::pair<Price, std::uint32_t> parse_side(CsvColumn price_column, CsvColumn size_column) {
     const Price price = parse_price(price_column);
+    if (price == kNoPrice && !table_.get_text(price_column).empty())
+      warn_once(price_column, "not a number, so such values are read as an absent side");
     if (!has_side_sizes_ || is_missing(table_.get_text(size_column))) {
       if (price == 0) warn_once(price_column, "without a size it counts as a real price; leave an absent side empty");
       return {price, 0};
     }
     const auto size = static_cast<std::uint32_t>(parse_size(size_column, std::numeric_limits<std::uint32_t>::max()));
+    if (price == kNoPrice && size != 0) warn_once(price_column, "the side has a size but no price, so it is absent");
     return {price == 0 && size == 0 ? kNoPrice : price, size};
   }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "feed/files/byte_stream.hpp"
+#include "feed/files/file_options.hpp"
 #include "feed/trace.hpp"
 
 // Several files as one trace. A file is open only from its first entry to its last, so any number of daily files fits
@@ -20,8 +21,8 @@ struct TraceInput {
 
 // In both functions, `inputs` is not empty and is sorted by start_time_ns.
 
-// Interleaves CSV and DBN files by time, and gives each symbol one id.
-[[nodiscard]] std::unique_ptr<Trace> merge_inputs(std::vector<TraceInput> inputs, std::uint32_t max_instruments);
+// Interleaves CSV and DBN files by time, gives each symbol one id, and applies an OverlapFilter.
+[[nodiscard]] std::unique_ptr<Trace> merge_inputs(std::vector<TraceInput> inputs, const FileOptions& options);
 
 // Joins recordings and binary feed files, each of which holds the whole state. Unless a file is the next part of the
 // same recording, the time before it is stale and it starts with a snapshot. Files that overlap in time are an error.

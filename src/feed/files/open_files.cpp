@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <map>
 #include <set>
 #include <stdexcept>
 #include <utility>
@@ -22,8 +21,6 @@
 namespace furlong {
 namespace {
 
-constexpr std::size_t kComparedSize = 1U << 16U;
-
 bool is_native_format(ByteStream& stream) {
   return stream.starts_with(kBinaryFeedMagic) || stream.starts_with(kRecordingMagic);
 }
@@ -38,7 +35,6 @@ std::unique_ptr<Trace> open_stream(ByteStream stream, const FileOptions& options
   return open_fixed_record_trace(std::move(stream), options);
 }
 
-// A repeated file would double each trade.
 void reject_duplicates(std::span<const InputFile> files) {
   std::set<std::pair<dev_t, ino_t>> identities;
   for (const InputFile& file : files) {
@@ -57,20 +53,19 @@ TraceInput make_input(const InputFile& file, std::unique_ptr<Trace> trace, bool 
           [owner = std::make_shared<std::unique_ptr<Trace>>(std::move(trace))] { return std::move(*owner); }};
 }
 
-std::unique_ptr<Trace> combine_inputs(std::vector<TraceInput> inputs, bool is_native, std::uint32_t max_instruments) {
+std::unique_ptr<Trace> combine_inputs(std::vector<TraceInput> inputs, bool is_native, const FileOptions& options) {
   std::ranges::stable_sort(inputs, {}, &TraceInput::start_time_ns);
   const bool is_single = inputs.size() == 1;
-  if (!is_native) return is_single ? inputs.front().open_trace() : merge_inputs(std::move(inputs), max_instruments);
+  if (!is_native) return is_single ? inputs.front().open_trace() : merge_inputs(std::move(inputs), options);
   std::string name = inputs.front().file.name + (is_single ? "" : " to " + inputs.back().file.name);
   return limit_instrument_ids(is_single ? inputs.front().open_trace() : concatenate_inputs(std::move(inputs)),
-                              max_instruments, std::move(name));
+                              options.max_instruments, std::move(name));
 }
 
 std::unique_ptr<Trace> combine_files(std::span<const InputFile> files, const FileOptions& options) {
   reject_duplicates(files);
   std::vector<TraceInput> inputs;
   std::vector<DbnInput> dbn_inputs;
-  std::map<std::uint64_t, std::string> csv_names;  // By the checksum of the first kComparedSize bytes.
   std::optional<bool> is_native;
   for (const InputFile& file : files) {
     if (files.size() > 1 && is_unwritten_part(file.path)) {
@@ -88,18 +83,14 @@ std::unique_ptr<Trace> combine_files(std::span<const InputFile> files, const Fil
       continue;
     }
     if (files.size() == 1 && !*is_native) return open_stream(std::move(stream), options);
-    const std::uint64_t checksum = compute_file_checksum(stream.peek_available(*is_native ? 0 : kComparedSize));
     inputs.push_back(make_input(file, open_stream(std::move(stream), options), stays_open, options));
-    // Files without rows have start time 0, and may be equal.
-    if (!*is_native && inputs.back().start_time_ns != 0 && !csv_names.emplace(checksum, file.name).second)
-      file.throw_error(fmt::format("it repeats the rows of {}; name only one of them", csv_names[checksum]));
   }
   if (!is_native) files.front().throw_error("every part of the recording is empty");
   if (!dbn_inputs.empty()) {
     const InputFile file = dbn_inputs.front().file;
     inputs.push_back(make_input(file, open_dbn_trace(std::move(dbn_inputs), options), true, options));
   }
-  return combine_inputs(std::move(inputs), *is_native, options.max_instruments);
+  return combine_inputs(std::move(inputs), *is_native, options);
 }
 
 }  // namespace
