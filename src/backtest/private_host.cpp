@@ -95,10 +95,6 @@ void PrivateHost::install_table(const MarketTable& table, bool is_after_gap, std
 }
 
 void PrivateHost::publish_updates(std::span<const Update> updates, std::span<const std::int64_t> times_ns) noexcept {
-  struct TimedUpdateView {
-    const Update& update;  // NOLINT(cppcoreguidelines-avoid-const-or-ref-data-members)
-    std::int64_t origin_time_ns;
-  };
   writer_.append_updates(updates.size(), [=](std::uint64_t index) {
     return TimedUpdateView{updates[index], times_ns[index]};
   });

@@ -29,7 +29,8 @@ std::size_t BatchEncoder::get_max_update_count() const noexcept {
 }
 
 void BatchEncoder::begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address,
-                              std::uint64_t stream_flags) noexcept {
+                              std::uint64_t stream_flags, std::uint32_t short_digest) noexcept {
+  data_header_.short_digest = short_digest;
   data_header_.feed_flags = static_cast<std::uint16_t>(stream_flags & kFeedFaultFlags);
   data_header_.header.type = type;
   data_header_.header.epoch = epoch;
@@ -86,6 +87,7 @@ void BatchEncoder::begin_datagram(std::uint64_t first_sequence, std::int64_t ori
   data_header_.base.origin_time_ns = origin_time_ns;
   datagram_end_ = size_ + data_datagram_size_;
   append_bytes(std::as_bytes(std::span(&data_header_, 1)));
+  data_header_.short_digest = 0;
 }
 
 void BatchEncoder::append_bytes(std::span<const std::byte> bytes) noexcept {

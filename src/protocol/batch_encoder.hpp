@@ -14,7 +14,7 @@ class BatchEncoder {
   explicit BatchEncoder(const ClusterConfig& config);
 
   void begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address = 0,
-                  std::uint64_t stream_flags = 0) noexcept;
+                  std::uint64_t stream_flags = 0, std::uint32_t short_digest = 0) noexcept;
   // Adds updates, which must have consecutive sequences, until the batch is full. Returns their number.
   [[nodiscard]] std::size_t add_updates(std::span<const RecordLine> updates) noexcept;
   // There must be room.

@@ -83,6 +83,7 @@ StreamState SegmentView::read_last_state() const noexcept {
   while (state.ring_position - cursor < geometry_.ring_slots &&
          poll_record(state.ring_position, record) == SlotStatus::kValid) {
     state.advance(record);
+    state.add_to_digest(record.update);
   }
   return state;
 }

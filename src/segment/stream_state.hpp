@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstdint>
 
+#include "core/unaligned.hpp"
 #include "furlong/detail/apply_update.hpp"
 #include "furlong/update.hpp"
 #include "segment/feed_order.hpp"
@@ -99,8 +100,7 @@ inline constexpr std::uint64_t kIsolatedFlag = 1024;   // In addition, no other 
 struct Continuation {
   Epoch previous_epoch;  // Zero if the epoch started with a table of its own.
   std::uint64_t first_sequence = 0;
-  // So many updates before first_sequence came from a mirror, and a host may have other copies of them.
-  std::uint64_t uncompared_count = 0;
+  std::uint64_t digest = 0;  // StreamPosition::digest at first_sequence.
 };
 
 // On the clock of the epoch's publisher.
@@ -152,6 +152,8 @@ struct StreamPosition {
   // The last message of which only some updates were included, and their number.
   std::uint64_t partial_feed_sequence = 0;
   std::uint64_t partial_update_count = 0;
+  // A running hash of the updates before next_sequence, if the cluster has a standby's mirror. advance() ignores it.
+  std::uint64_t digest = 0;
 
   [[nodiscard]] std::uint64_t get_entry_count() const noexcept { return instrument_count + former_symbol_count; }
   [[nodiscard]] FeedPosition get_feed_position() const noexcept {
@@ -165,6 +167,20 @@ struct StreamPosition {
     partial_update_count = position.partial_update_count;
   }
   [[nodiscard]] StateVersion get_version() const noexcept { return {get_reset_count(epoch), get_feed_position()}; }
+
+  // Every factor is odd, so a difference in one word changes all later digests.
+  void add_to_digest(const Update& update) noexcept {
+    if (is_control(update.kind)) return;
+    digest = digest * 0x9E37'79B9'7F4A'7C15 +
+             (read_unaligned<std::uint64_t>(std::as_bytes(std::span(&update, 1))) * 0xBF58'476D'1CE4'E5B9 +
+              static_cast<std::uint64_t>(update.source_time_ns) * 0x94D0'49BB'1331'11EB +
+              update.payload_words[0] * 0xD6E8'FEB8'6659'FD93 + update.payload_words[1] * 0xC2B2'AE3D'27D4'EB4F +
+              update.payload_words[2] * 0xA076'1D64'78BD'642F);
+  }
+  // The part of `digest` that hosts compare. It is never 0.
+  [[nodiscard]] std::uint32_t get_short_digest() const noexcept {
+    return static_cast<std::uint32_t>(digest >> 32U) | 1U;
+  }
 
   // Accounts for the feed step of the update with `sequence`, in any order relative to next_sequence.
   void apply_feed_step(std::uint16_t step, std::uint64_t sequence) noexcept {
@@ -181,6 +197,11 @@ struct StreamPosition {
 struct TimedUpdate {
   Update update;
   std::int64_t origin_time_ns = 0;
+};
+// Stands for a TimedUpdate without a copy of its update.
+struct TimedUpdateView {
+  const Update& update;  // NOLINT(cppcoreguidelines-avoid-const-or-ref-data-members)
+  std::int64_t origin_time_ns;
 };
 
 // Everything that the records before ring_position determine, apart from the table.

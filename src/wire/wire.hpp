@@ -51,6 +51,10 @@ struct DataHeader {
   std::uint32_t publisher_address = 0;  // In kLive. 0 in the copy that a standby mirrors.
   std::uint16_t update_count = 0;
   std::uint16_t feed_flags = 0;  // In kLive: the sender's kFeedFaultFlags.
+  // StreamPosition::get_short_digest before first_sequence, in the first datagram of each live send if a standby
+  // may mirror. Otherwise 0.
+  std::uint32_t short_digest = 0;
+  std::uint32_t padding = 0;
 };
 
 // kSnapshotChunk. It settles the ids [first_instrument_id, end_instrument_id). Of those, the entries whose sequence is
@@ -159,7 +163,7 @@ struct RequestMessage {
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
-static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 152);
+static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 72 && sizeof(ChunkHeader) == 160);
 static_assert(sizeof(ProbeMessage) == 336 && sizeof(StatusMessage) == 336 && sizeof(RequestMessage) == 544);
 
 // `datagram` has at least a WireHeader.

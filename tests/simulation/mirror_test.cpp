@@ -159,13 +159,17 @@ TEST_F(Mirroring, DatagramThatDiffersAtTheStandbyEndsTheEpochWithinMaxAge) {
   EXPECT_EQ(get_count(kStandby, Counter::kTakeovers), 1U);
   world_.run_for(200 * kMillisecondNs);
   EXPECT_GT(world_.find_settled_epoch(), first_epoch_);
-  for (const auto& reader : world_.readers) EXPECT_GT(reader->get_gap_count(), 0U);
+  // The primary's table is the more complete one, so it takes over again. Only its host never had the other copy.
+  for (std::size_t index = 0; index < world_.readers.size(); ++index) {
+    EXPECT_EQ(world_.readers[index]->get_gap_count() == 0, index / World::kReadersPerHost == kPrimary);
+  }
 }
 
 TEST_F(Mirroring, HostWithAnotherCopyOfAnUncomparedUpdateTakesASnapshotAtTheTakeover) {
   world_.truth.has_standby_mirror = true;
   const std::int64_t end_ns = world_.now_ns + kMillisecondNs;
-  world_.network.impair({end_ns, 1U << kPrimary, ~(1U << kLastHost), Impairment::kAll, 100});
+  // Any later datagram of the primary would reveal the difference before the takeover.
+  world_.network.impair({kForeverNs, 1U << kPrimary, ~(1U << kLastHost), Impairment::kAll, 100});
   world_.network.impair({end_ns, 1U << kStandby, 1U << kLastHost, Impairment::kAll, 100});
   start_feed_fault(world_, FaultKind::kDifferentDatagram, kPrimary, world_.now_ns);
   world_.run_for(kMillisecondNs);
@@ -175,6 +179,23 @@ TEST_F(Mirroring, HostWithAnotherCopyOfAnUncomparedUpdateTakesASnapshotAtTheTake
   for (std::uint32_t host_index = 2; host_index <= kLastHost; ++host_index) {
     const ReaderChecker& reader = *world_.readers[std::size_t{host_index} * World::kReadersPerHost];
     EXPECT_EQ(reader.get_epoch(), world_.hosts[kStandby]->get_active_epoch());
+    EXPECT_EQ(reader.get_gap_count(), host_index == kLastHost ? 1U : 0U);
+  }
+}
+
+TEST_F(Mirroring, HostsFindTheDifferingCopyOfAStandbyThatCrashesBeforeItCompares) {
+  world_.truth.has_standby_mirror = true;
+  const std::int64_t end_ns = world_.now_ns + kMillisecondNs;
+  world_.network.impair({end_ns, 1U << kPrimary, 1U << kStandby | 1U << kLastHost, Impairment::kAll, 100});
+  world_.network.impair({end_ns, 1U << kStandby, ~(1U << kLastHost), Impairment::kAll, 100});
+  start_feed_fault(world_, FaultKind::kDifferentDatagram, kStandby, world_.now_ns);
+  world_.run_for(kMillisecondNs * 3 / 4);
+  world_.hosts[kStandby]->crash_writer(kForeverNs);
+  world_.hosts[kStandby]->crash_server(kForeverNs);
+  world_.run_for(world_.config.max_age_ns);
+  for (std::uint32_t host_index = 2; host_index <= kLastHost; ++host_index) {
+    const ReaderChecker& reader = *world_.readers[std::size_t{host_index} * World::kReadersPerHost];
+    EXPECT_EQ(reader.get_epoch(), first_epoch_);
     EXPECT_EQ(reader.get_gap_count(), host_index == kLastHost ? 1U : 0U);
   }
 }

@@ -56,10 +56,6 @@ void write_run(SegmentWriter& writer, const UpdateRun& run, std::int64_t origin_
 
 void write_retained(SegmentWriter& writer, const RetainedFeed& feed, std::uint64_t first_index, std::int64_t shift_ns,
                     std::int64_t min_origin_ns) noexcept {
-  struct TimedUpdateView {
-    const Update& update;  // NOLINT(cppcoreguidelines-avoid-const-or-ref-data-members)
-    std::int64_t origin_time_ns;
-  };
   const auto get_update = [&](std::uint64_t index) {
     const RetainedFeed::Entry& entry = feed.get_entry(index);
     return TimedUpdateView{entry.update, std::max(entry.origin_time_ns + shift_ns, min_origin_ns)};

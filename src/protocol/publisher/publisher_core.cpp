@@ -34,7 +34,7 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
       monitor_(context, receiver_),
       standby_(context.config, writer, options.first_sequence, options.is_feed_shared),
       parallel_session_(standby_, writer),
-      mirror_(context, standby_, writer),
+      mirror_(standby_, writer),
       admission_(context.config, clocks_, writer.get_state(), context.counters, *this),
       is_sole_(context.config.count_publishers() == 1),
       heartbeat_interval_ns_(std::min(context.config.max_age_ns / 8, kMillisecondNs)),
@@ -120,7 +120,7 @@ void PublisherCore::release_held_gap(std::int64_t now_ns) noexcept {
 
 void PublisherCore::mirror_updates(const FeedTimes& times) noexcept {
   const ClockBound shift = clock_shift_.get_bound(times.arrival_ns);
-  const bool is_in_epoch = role_ == Role::kFollowing && receiver_.is_synchronized() &&
+  const bool is_in_epoch = role_ == Role::kFollowing && receiver_.is_synchronized() && !receiver_.has_difference() &&
                            clock_shift_epoch_ == writer_.get_state().epoch && shift.is_known();
   const std::optional<std::uint64_t> first_index = is_in_epoch ? mirror_.find_first_index() : std::nullopt;
   is_mirroring_ = first_index.has_value();
@@ -151,19 +151,17 @@ void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& sou
   const StreamState& state = writer_.get_state();
   if (std::exchange(clock_shift_epoch_, state.epoch) != state.epoch) clock_shift_.reset();
   if (state.origin_time_ns != kNoTimeNs) clock_shift_.add_sample(now_ns, 2 * now_ns - state.origin_time_ns, 0);
-  if (mirror_.has_difference()) [[unlikely]] {
+  if (receiver_.has_difference()) [[unlikely]] {
     takeover_reason_ = TakeoverReason::kSilence;
     try_take_over(now_ns);
   }
 }
 
 void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noexcept {
-  if (message.type <= MessageType::kRepair && context_.config.has_standby_mirror()) on_active_data(message, now_ns);
+  if (message.type == MessageType::kLive && context_.config.has_standby_mirror()) on_active_data(message, now_ns);
   if (message.type != MessageType::kStatus) return;
   const auto status = message.read<StatusMessage>();
   highest_epoch_ = std::max({highest_epoch_, message.epoch, status.highest_epoch});
-  if (status.epoch_start.continuations[0].previous_epoch == writer_.get_state().epoch)
-    continuing_epoch_ = message.epoch;
   if (message.host_index == context_.host_index) monitor_.on_own_server_heard(now_ns);
   if ((status.flags & kMirrorGrantFlag) != 0 && message.epoch == receiver_.get_epoch()) mirror_.on_grant(status);
   if (!is_active()) monitor_.on_stream_status(status, get_standby_status(now_ns), now_ns);
@@ -173,11 +171,8 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
 void PublisherCore::on_active_data(const Message& message, std::int64_t now_ns) noexcept {
   if (role_ != Role::kFollowing || !receiver_.is_synchronized() || message.epoch != writer_.get_state().epoch) return;
   const DataMessage data(message);
-  const bool is_live = message.type == MessageType::kLive;
-  if (is_live ? data.get_header().publisher_address == 0 : message.host_index != receiver_.get_root()) return;
-  mirror_.compare_data(data);
+  if (data.get_header().publisher_address == 0 || message.epoch != clock_shift_epoch_) return;
   const std::int64_t origin_time_ns = data.get_header().base.origin_time_ns;
-  if (!is_live || message.epoch != clock_shift_epoch_) return;
   if (origin_time_ns != kNoTimeNs) clock_shift_.add_sample(now_ns, 2 * now_ns - origin_time_ns, 0);
   if (!is_mirroring_) return;
   StreamState published = writer_.get_state();
@@ -249,7 +244,6 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
     if (now_ns >= next_table_read_ns_ && standby_.reconcile_tables())
       next_table_read_ns_ = now_ns + kTableReadIntervalNs;
   }
-  if (config.has_standby_mirror()) mirror_.request_lost_copies(receiver_.get_servers(), now_ns);
 
   const StandbyStatus status = get_standby_status(now_ns);
   const StreamHealth health = monitor_.measure_health(status, now_ns);
@@ -260,11 +254,12 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   };
   const std::uint64_t end_index = standby_.get_retained_feed().get_indexes().end;
   const std::uint64_t backlog_limit = std::min(standby_.get_max_write_count(), config.get_reorder_window_size()) / 2;
-  const Candidate candidate{.completeness = monitor_.compare_completeness(status),
-                            .can_continue = status.can_continue && receiver_.is_synchronized(),
-                            .is_backlog_full = end_index - find_continuation().value_or(end_index) > backlog_limit,
-                            .is_first_publisher = count_earlier_publishers(std::nullopt) == 0,
-                            .rank = count_earlier_publishers(receiver_.get_root())};
+  const Candidate candidate{
+      .completeness = monitor_.compare_completeness(status),
+      .can_continue = status.can_continue && receiver_.is_synchronized(),
+      .is_backlog_full = end_index - standby_.find_continuation().value_or(end_index) > backlog_limit,
+      .is_first_publisher = count_earlier_publishers(std::nullopt) == 0,
+      .rank = count_earlier_publishers(receiver_.get_root())};
   set_readiness(measure_readiness(status, candidate));
   const TakeoverPlan plan = plan_takeover(config, health, candidate, {backoff_level_, now_ns - displacement_ns_});
   if (plan.delay_ns != 0 || !status.is_feed_live) return set_role(Role::kFollowing);
@@ -295,14 +290,6 @@ void PublisherCore::measure_feed_lag(std::int64_t now_ns) noexcept {
                        now_ns);
 }
 
-// With a mirror, a higher epoch may have ended the segment's because hosts differ in it.
-std::optional<std::uint64_t> PublisherCore::find_continuation() const noexcept {
-  const bool may_be_split =
-      context_.config.has_standby_mirror() &&
-      (mirror_.has_difference() || highest_epoch_ > std::max(writer_.get_state().epoch, continuing_epoch_));
-  return may_be_split ? std::nullopt : standby_.find_continuation();
-}
-
 StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexcept {
   const std::int64_t timeout_ns = get_election_timeout_ns(context_.config);
   const FeedTimes& times = admission_.get_times();
@@ -313,7 +300,7 @@ StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexc
           .complete_from = standby_.get_complete_from(),
           .is_feed_live = now_ns - times.arrival_ns <= std::max(timeout_ns, context_.config.max_age_ns) &&
                           !admission_.has_conflict(),
-          .can_continue = find_continuation().has_value(),
+          .can_continue = standby_.find_continuation().has_value(),
           .is_below_floor = is_below_floor(),
           .is_lagging = feed_lag_.get_lag_ns(now_ns) > timeout_ns,
           .can_supply_state = admission_.get_excess_delay_ns() <
@@ -348,8 +335,8 @@ bool PublisherCore::try_take_over(std::int64_t now_ns) noexcept {
   if (parallel_session_.is_parallel() && !parallel_session_.reconcile(get_election_timeout_ns(context_.config), now_ns))
     return false;
   standby_.compare_with_stream(1);
-  if (!find_continuation()) standby_.reconcile_tables();
-  if (mirror_.has_difference()) standby_.invalidate_table();
+  if (!standby_.find_continuation()) standby_.reconcile_tables();
+  if (receiver_.has_difference()) standby_.invalidate_table();
   start_epoch(now_ns);
   return true;
 }
@@ -365,10 +352,11 @@ void PublisherCore::allocate_epoch() noexcept {
 }
 
 void PublisherCore::continue_segment(std::int64_t first_origin_time_ns, std::int64_t clock_shift_ns) noexcept {
+  writer_.commit();
   const StreamState& state = writer_.get_state();
   EpochStart start{state.epoch_start.continuations, {first_origin_time_ns, clock_shift_ns}};
   std::shift_right(start.continuations.begin(), start.continuations.end(), 1);
-  start.continuations[0] = {state.epoch, state.next_sequence, mirror_.get_uncompared_count()};
+  start.continuations[0] = {state.epoch, state.next_sequence, state.digest};
   allocate_epoch();
   writer_.continue_in_epoch(highest_epoch_, start, kOwnClockBound, first_origin_time_ns);
 }
@@ -376,7 +364,7 @@ void PublisherCore::continue_segment(std::int64_t first_origin_time_ns, std::int
 void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
   const RetainedFeed& feed = standby_.get_retained_feed();
   const std::int64_t origin_time_ns = admission_.get_times().origin_ns;
-  if (const std::optional<std::uint64_t> index = is_active() ? std::nullopt : find_continuation()) {
+  if (const std::optional<std::uint64_t> index = is_active() ? std::nullopt : standby_.find_continuation()) {
     const bool has_shift = clock_shift_epoch_ == writer_.get_state().epoch;
     continue_segment(*index == feed.get_indexes().end ? origin_time_ns : feed.get_entry(*index).origin_time_ns,
                      has_shift ? clock_shift_.get_bound(now_ns).offset_ns : kNoTimeNs);

@@ -77,7 +77,6 @@ class PublisherCore final : private FeedSink {
     return !admission_.get_version().may_replace(writer_.get_state().get_version());
   }
   void measure_feed_lag(std::int64_t now_ns) noexcept;
-  [[nodiscard]] std::optional<std::uint64_t> find_continuation() const noexcept;
   [[nodiscard]] StandbyStatus get_standby_status(std::int64_t now_ns) const noexcept;
   [[nodiscard]] StandbyReadiness measure_readiness(const StandbyStatus& status,
                                                    const Candidate& candidate) const noexcept;
@@ -107,7 +106,6 @@ class PublisherCore final : private FeedSink {
   Role role_ = Role::kFollowing;
   StandbyReadiness readiness_ = StandbyReadiness::kNoStream;
   Epoch highest_epoch_;
-  Epoch continuing_epoch_;  // The last one that was known to continue the segment's.
   std::int64_t listening_end_ns_ = kNoTimeNs;
   std::int64_t handover_end_ns_ = kNoTimeNs;
   std::int64_t gap_hold_start_ns_ = kNoTimeNs;

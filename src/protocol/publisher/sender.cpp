@@ -116,6 +116,7 @@ void Sender::start_epoch(StreamState& state) const noexcept {
     state.ring_position = state.epoch_ring_position;
     const FeedPosition position = view_.find_feed_position(state.ring_position).value_or(state.get_feed_position());
     state.next_sequence = state.epoch_start.get_first_sequence();
+    state.digest = state.epoch_start.continuations[0].digest;
     state.set_feed_position(position);
     state.origin_time_ns = state.epoch_start.times.first_origin_time_ns;
   }
@@ -128,7 +129,8 @@ void Sender::start_epoch(StreamState& state) const noexcept {
 }
 
 void Sender::begin_data() noexcept {
-  encoder_.begin_data(MessageType::kLive, state_->epoch, is_origin_ ? context_.get_host().address : 0, state_->flags);
+  encoder_.begin_data(MessageType::kLive, state_->epoch, is_origin_ ? context_.get_host().address : 0, state_->flags,
+                      has_digest_ ? state_->get_short_digest() : 0);
 }
 
 void Sender::encode_batch(std::int64_t now_ns) noexcept {
@@ -212,6 +214,7 @@ bool Sender::read_ring(std::int64_t end_time_ns) noexcept {
       end_time_ns = record.origin_time_ns;  // The first message is sent whole.
     }
     state.advance(record);
+    state.add_to_digest(record.update);
     has_new_heartbeat_ = is_control(record.update.kind);
     if (!has_new_heartbeat_) {
       encoder_.add_update(record);
@@ -234,8 +237,10 @@ void Sender::add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_ti
         [&](auto width) { return copy_plain_updates<width>(lap, prefetch_count, end_time_ns, records_); });
     count = encoder_.add_updates(std::span(records_).first(count));
     if (count == 0) return;
-    for (const Record& record : std::span(records_).first(count))
+    for (const Record& record : std::span(records_).first(count)) {
       state_->apply_feed_step(record.update.reserved, record.sequence);
+      if (has_digest_) state_->add_to_digest(record.update);
+    }
     const Record& last = records_[count - 1];
     state_->skip_plain(state_->ring_position + count - 1, last.sequence, last.origin_time_ns);
     has_new_heartbeat_ = false;

@@ -45,10 +45,10 @@ void EpochTransition::require_snapshot() noexcept {
   next_query_ns_ = kNoTimeNs;
 }
 
-bool EpochTransition::on_status(const StatusMessage& status, bool has_same_copies, std::int64_t now_ns) noexcept {
+bool EpochTransition::on_status(const StatusMessage& status, std::int64_t now_ns) noexcept {
   if (method_ != Method::kRepair) epoch_start_ = status.epoch_start;
   if (method_ != Method::kUndecided) return false;
-  if (const std::optional<std::uint64_t> common_end = find_common_end(has_same_copies); common_end && can_repair_) {
+  if (const std::optional<std::uint64_t> common_end = find_common_end(); common_end && can_repair_) {
     const StreamState& state = writer_.get_state();
     next_sequence_ = *common_end;
     entry_sequence_ = std::max(state.next_sequence, state.epoch == epoch_ ? 0 : epoch_start_.get_first_sequence());
@@ -59,7 +59,7 @@ bool EpochTransition::on_status(const StatusMessage& status, bool has_same_copie
   return method_ != Method::kUndecided;
 }
 
-std::optional<std::uint64_t> EpochTransition::find_common_end(bool has_same_copies) const noexcept {
+std::optional<std::uint64_t> EpochTransition::find_common_end() const noexcept {
   const StreamState& state = writer_.get_state();
   std::uint64_t end = state.next_sequence;
   if (state.epoch == epoch_) return end;
@@ -69,20 +69,21 @@ std::optional<std::uint64_t> EpochTransition::find_common_end(bool has_same_copi
     const auto common = std::ranges::find(epoch_start_.continuations, ancestor, &Continuation::previous_epoch);
     if (ancestor != Epoch{} && common != epoch_start_.continuations.end()) {
       for (const Continuation& continuation : std::span(epoch_start_.continuations.begin(), common + 1)) {
-        end = std::min(end, continuation.first_sequence - (has_same_copies ? 0 : continuation.uncompared_count));
+        end = std::min(end, continuation.first_sequence);
       }
       return end;
     }
     ancestor = own.previous_epoch;
-    end = std::min(end, own.first_sequence - own.uncompared_count);
+    end = std::min(end, own.first_sequence);
   }
   return std::nullopt;
 }
 
 TableVersion EpochTransition::get_table_version() const noexcept {
   const std::uint64_t next_sequence = writer_.get_state().next_sequence;
-  return writer_.has_table() && find_common_end(false) == next_sequence ? TableVersion{epoch_, next_sequence}
-                                                                        : TableVersion{};
+  if (context_.config.has_standby_mirror()) return {};  // A server may have had other copies of these updates.
+  return writer_.has_table() && find_common_end() == next_sequence ? TableVersion{epoch_, next_sequence}
+                                                                   : TableVersion{};
 }
 
 // Each update is delivered with the epoch that published it, also if this host never followed that epoch. Epochs only
@@ -92,7 +93,7 @@ void EpochTransition::enter_skipped_epoch() noexcept {
   Epoch epoch = epoch_;
   std::span<const Continuation> continuations = epoch_start_.continuations;
   for (; !continuations.empty(); continuations = continuations.subspan(1)) {
-    const auto& [previous_epoch, first_sequence, uncompared_count] = continuations.front();
+    const auto& [previous_epoch, first_sequence, digest] = continuations.front();
     if (next_sequence_ >= first_sequence || previous_epoch < segment_epoch) break;
     epoch = previous_epoch;
   }

@@ -21,8 +21,7 @@ class EpochTransition {
 
   void begin(const Epoch& epoch) noexcept;
   // `status` is of the followed epoch. Returns whether it decided the method.
-  // has_same_copies: the segment got the continuation's uncompared updates from that epoch's publisher.
-  bool on_status(const StatusMessage& status, bool has_same_copies, std::int64_t now_ns) noexcept;
+  bool on_status(const StatusMessage& status, std::int64_t now_ns) noexcept;
   // Asks for a status while the method is undecided.
   void poll(std::int64_t now_ns) noexcept;
   // Leaves the method undecided if the snapshot would be the segment's first of this epoch.
@@ -48,7 +47,7 @@ class EpochTransition {
 
  private:
   // The sequence below which the segment and the followed epoch agree. Empty if they have no common epoch.
-  [[nodiscard]] std::optional<std::uint64_t> find_common_end(bool has_same_copies) const noexcept;
+  [[nodiscard]] std::optional<std::uint64_t> find_common_end() const noexcept;
   void enter_skipped_epoch() noexcept;
   [[nodiscard]] bool plan_snapshot(const StatusMessage& status, std::int64_t now_ns) noexcept;
 

@@ -30,6 +30,7 @@ Receiver::Receiver(const HostContext& context, SegmentWriter& writer)
       relay_lease_(context),
       epoch_(writer.get_state().epoch) {
   if (context.get_host().is_relay) relay_.emplace(context);
+  if (context.config.has_standby_mirror()) writer.enable_digests();
 }
 
 void Receiver::follow(const Epoch& epoch) noexcept {
@@ -82,7 +83,7 @@ void Receiver::continue_epoch(std::int64_t now_ns) noexcept {
 
 void Receiver::finish_transition() noexcept {
   highest_sequence_ = std::max(highest_sequence_, writer_.get_state().next_sequence);
-  source_ = {epoch_, context_.host_index, {highest_sequence_, highest_sequence_}};
+  digest_sequence_ = 0;
   is_synchronized_ = true;
   is_clock_bound_changed_ = true;
   prober_.accelerate();
@@ -121,8 +122,11 @@ bool Receiver::skip_duplicate(std::span<const std::byte> datagram) noexcept {
   }
   // Origin times are lower bounds, and a publisher with a backlog on one feed line has a loose one.
   if (header.base.origin_time_ns > writer_.get_state().origin_time_ns + context_.config.max_age_ns / 16) return false;
-  // A standby that mirrors compares the active publisher's copy with its own.
-  if (is_from_active && context_.get_host().is_publisher && context_.config.has_standby_mirror()) return false;
+  // A standby also learns from the first datagram of each send that the active publisher runs.
+  if (header.short_digest != 0 && ((is_from_active && context_.get_host().is_publisher) ||
+                                   writer_.find_short_digest(header.first_sequence) != header.short_digest)) {
+    return false;
+  }
   context_.counters[Counter::kDuplicateDatagrams].add();
   return true;
 }
@@ -162,7 +166,6 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
   } else if (message.type == MessageType::kSnapshotChunk) {
     on_chunk(message, now_ns);
   } else if (const DataMessage data(message); store_updates(data, now_ns)) {
-    record_source(message.host_index, data.get_range().end);
     if (is_repairable()) last_recovery_ns_ = now_ns;
     requester_.on_progress(message.host_index, data.get_range(), now_ns);
   }
@@ -173,6 +176,10 @@ void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::i
   live_monitor_.on_live(header, now_ns);
   queue_delay_.on_live_data(header.base.origin_time_ns, live_drained_ns_, now_ns);
   if (relay_) relay_->on_live(data, now_ns);
+  if (header.short_digest != 0 && digest_sequence_ <= writer_.get_state().next_sequence) {
+    digest_sequence_ = header.first_sequence;
+    expected_digest_ = header.short_digest;
+  }
   if (header.publisher_address != publisher_address_ && header.publisher_address != 0) [[unlikely]] {
     publisher_address_ = header.publisher_address;
     const auto& hosts = context_.config.hosts;
@@ -202,7 +209,7 @@ void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::i
     if (is_synchronized_ && data.get_range().end <= writer_.get_state().next_sequence) [[unlikely]] {
       observe_heartbeat(data.get_range().end, header.base.origin_time_ns);
     }
-    if (store_updates(data, now_ns)) record_source(host_index, data.get_range().end);
+    store_updates(data, now_ns);
   }
 }
 
@@ -275,13 +282,6 @@ void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
   context_.counters[Counter::kSnapshotsInstalled].add();
 }
 
-bool Receiver::has_same_copies(const StatusMessage& status, std::uint32_t host_index) const noexcept {
-  const StreamState& state = writer_.get_state();
-  const auto& [previous_epoch, first_sequence, uncompared_count] = status.epoch_start.continuations[0];
-  return (status.flags & kOriginFlag) != 0 && source_.host_index == host_index && source_.epoch == previous_epoch &&
-         state.epoch == previous_epoch && source_.sequences.begin + uncompared_count <= first_sequence;
-}
-
 void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   const auto status = message.read<StatusMessage>();
   if (status.reason == StatusReason::kUnverified && !message.is_from_server) {
@@ -302,8 +302,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   if (message.epoch != epoch_ || epoch_ == Epoch{}) return;
   if ((status.flags & kOriginFlag) != 0) servers_.set_root(message.host_index, now_ns);
   // This host's own server repeats the segment, which says nothing about the epoch.
-  if (!is_synchronized_ && message.host_index != context_.host_index &&
-      transition_.on_status(status, has_same_copies(status, message.host_index), now_ns)) {
+  if (!is_synchronized_ && message.host_index != context_.host_index && transition_.on_status(status, now_ns)) {
     if (transition_.get_method() == Method::kSnapshot) {
       start_snapshot();
     } else {
@@ -382,6 +381,17 @@ void Receiver::write_in_order(std::int64_t now_ns) noexcept {
   writer_.commit();
   context_.counters[Counter::kSequence].set(state.next_sequence - 1);
   if (highest_sequence_ - state.next_sequence > window_.get_capacity()) start_snapshot();
+  if (is_synchronized_ && digest_sequence_ != 0 && digest_sequence_ <= state.next_sequence) verify_digest();
+}
+
+// A digest covers every earlier update, so the next one makes up for one that is lost or too old.
+void Receiver::verify_digest() noexcept {
+  const std::optional<std::uint32_t> digest = writer_.find_short_digest(std::exchange(digest_sequence_, 0));
+  if (!digest || *digest == expected_digest_) return;
+  differing_epoch_ = epoch_;
+  window_.clear();
+  writer_.discard_table();
+  start_snapshot();
 }
 
 void Receiver::poll_repairs(std::uint64_t first_sequence, std::int64_t now_ns) noexcept {

@@ -52,10 +52,7 @@ class Receiver {
   template <typename AppendRecords>
   void write_own_copy(std::int64_t now_ns, AppendRecords&& append_records) noexcept {
     renew_clock_bound(now_ns);
-    const std::uint64_t first_sequence = writer_.get_state().next_sequence;
     append_records();
-    if (const auto end = writer_.get_state().next_sequence; end != first_sequence)
-      record_source(context_.host_index, end);
     observe_live_range({0, writer_.get_state().next_sequence});
     write_in_order(now_ns);
   }
@@ -86,6 +83,8 @@ class Receiver {
   // Whether live data should stay in its socket, if that has room, while write_held_updates is called instead. It would
   // otherwise be held as well, and copied twice. A relay's hosts must not wait for it.
   [[nodiscard]] bool should_defer_live_data() const noexcept { return !relay_ && has_writable_updates(); }
+  // Whether this host has had other updates in the segment's epoch than one of the publishers.
+  [[nodiscard]] bool has_difference() const noexcept { return differing_epoch_ == writer_.get_state().epoch; }
   // The host of the publisher that was last known to be active.
   [[nodiscard]] std::optional<std::uint32_t> get_root() const noexcept { return servers_.get_root(); }
   // When a repair or a snapshot chunk last added something.
@@ -114,19 +113,13 @@ class Receiver {
   [[nodiscard]] bool skip_duplicate(std::span<const std::byte> datagram) noexcept;
   void handle_message(const Message& message, std::int64_t now_ns) noexcept;
   void on_live(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept;
-  [[nodiscard]] bool store_updates(const DataMessage& data, std::int64_t now_ns) noexcept;
+  bool store_updates(const DataMessage& data, std::int64_t now_ns) noexcept;
   void on_chunk(const Message& message, std::int64_t now_ns) noexcept;
   void on_status(const Message& message, std::int64_t now_ns) noexcept;
   void on_refusal(const StatusMessage& status, std::uint32_t host_index, std::int64_t now_ns) noexcept;
   void finish_batch(std::int64_t now_ns) noexcept;
 
-  void record_source(std::uint32_t host_index, std::uint64_t end_sequence) noexcept {
-    if (!is_synchronized_) return;
-    if (source_.host_index != host_index)
-      source_ = {epoch_, host_index, {source_.sequences.end, source_.sequences.end}};
-    source_.sequences.end = std::max(source_.sequences.end, end_sequence);
-  }
-  [[nodiscard]] bool has_same_copies(const StatusMessage& status, std::uint32_t host_index) const noexcept;
+  void verify_digest() noexcept;
   void observe_live_range(const Range& range) noexcept;
   void observe_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept;
   void continue_epoch(std::int64_t now_ns) noexcept;
@@ -162,12 +155,10 @@ class Receiver {
   // The same, without repairs. Only holes below it are requested: another host's repair can overtake live datagrams
   // that still wait in this host's socket.
   std::uint64_t highest_live_sequence_ = 0;
-  // Each of these sequences that the segment has came from this one host.
-  struct {
-    Epoch epoch;
-    std::uint32_t host_index = 0;
-    Range sequences;
-  } source_;
+  // A publisher's digest, until the segment has reached its sequence. That is 0 if none is waiting.
+  std::uint64_t digest_sequence_ = 0;
+  std::uint32_t expected_digest_ = 0;
+  std::optional<Epoch> differing_epoch_;
   std::uint32_t publisher_address_ = 0;
   std::uint64_t refused_sequence_ = 0;
   std::bitset<ClusterConfig::kMaxHostCount> refusing_hosts_;  // Those that lack refused_sequence_.

@@ -60,8 +60,7 @@ class SnapshotAssembler {
     return true;
   }
 
-  // For a complete snapshot. False if the host's table was not that of the epoch, as after a mirror
-  // that differed. The next snapshot is then a full one.
+  // For a complete snapshot. False if the host's table was not that of the epoch. The next one is then full.
   [[nodiscard]] bool verify() noexcept {
     is_base_refuted_ = expected_checksum_ && compute_table_checksum(get_entries(), user_values_) != expected_checksum_;
     return !is_base_refuted_;
