@@ -3,6 +3,16 @@
 #include "protocol/clock_estimator.hpp"
 
 namespace furlong {
+namespace {
+
+// Between hosts, FeedMark::clock_offset_ns is a lower bound of the source's clock when the status was made.
+void add_source_time(const ClusterConfig& config, const std::optional<StreamState>& head, StatusMessage& status,
+                     std::int64_t now_ns) noexcept {
+  if (!head || head->feed_mark.clock_offset_ns == kNoTimeNs) return;
+  status.feed_mark.clock_offset_ns = head->feed_mark.clock_offset_ns + get_slow_time_ns(config, now_ns);
+}
+
+}  // namespace
 
 StatusMessage describe_segment(const std::optional<StreamState>& head, const Epoch& highest_epoch) noexcept {
   StatusMessage status{.highest_epoch = highest_epoch};
@@ -30,7 +40,7 @@ FeedMark merge_feed_mark(const ClusterConfig& config, const FeedMark& own, const
   const bool is_newer = is_origin || status.feed_mark.next_sequence > own.next_sequence;
   if (source_time_ns == kNoTimeNs || (!is_newer && own.clock_offset_ns != kNoTimeNs)) return mark;
   // The reply was made between the probe and now. Only the publisher knows of a step back of the source's clock.
-  if (is_origin) {
+  if (is_origin && status.reason == StatusReason::kProbeReply) {
     mark.clock_offset_ns =
         std::min(mark.clock_offset_ns, source_time_ns - get_slow_time_ns(config, status.probe_time_ns));
   }
@@ -49,14 +59,14 @@ void answer_probe(const HostContext& context, const Message& probe, const std::o
     status.publisher_time_ns = get_latest_publisher_time_ns(head->clock_bound, now_ns, context.config.clock_drift_ppm);
     status.bound_age_ns = std::max<std::int64_t>(0, now_ns - head->clock_bound.measured_ns);
   }
-  if (head && head->feed_mark.clock_offset_ns != kNoTimeNs) {
-    status.feed_mark.clock_offset_ns = head->feed_mark.clock_offset_ns + get_slow_time_ns(context.config, now_ns);
-  }
+  add_source_time(context.config, head, status, now_ns);
   context.send_message(probe.host_index, Port::kWriter, status);
 }
 
-void announce_to_publishers(const HostContext& context, const StatusMessage& status,
-                            bool is_own_host_skipped) noexcept {
+void announce_to_publishers(const HostContext& context, const std::optional<StreamState>& head,
+                            const Epoch& highest_epoch, bool is_own_host_skipped, std::int64_t now_ns) noexcept {
+  StatusMessage status = describe_segment(head, highest_epoch);
+  add_source_time(context.config, head, status, now_ns);
   for (std::uint32_t index = 0; index < context.config.hosts.size(); ++index) {
     if (!context.config.hosts[index].is_publisher || (is_own_host_skipped && index == context.host_index)) continue;
     context.send_message(index, Port::kWriter, status);

@@ -23,8 +23,9 @@ namespace furlong {
 void answer_probe(const HostContext& context, const Message& probe, const std::optional<StreamState>& head,
                   StatusMessage status, std::int64_t now_ns) noexcept;
 
-// Sends `status` to the writer of every publisher host, except this host's if is_own_host_skipped.
-void announce_to_publishers(const HostContext& context, const StatusMessage& status, bool is_own_host_skipped) noexcept;
+// Describes `head` to the writer of every publisher host, except this host's if is_own_host_skipped.
+void announce_to_publishers(const HostContext& context, const std::optional<StreamState>& head,
+                            const Epoch& highest_epoch, bool is_own_host_skipped, std::int64_t now_ns) noexcept;
 
 [[nodiscard]] inline std::int64_t get_announcement_interval_ns(const ClusterConfig& config) noexcept {
   return std::clamp(config.takeover_timeout_ns / 5, 10 * kMillisecondNs, 20 * kMillisecondNs);

@@ -106,14 +106,18 @@ void AgeChecker::record_session(std::uint32_t host_index, std::int64_t session_s
 }
 
 void AgeChecker::record_liveness(std::uint32_t host_index, std::optional<std::uint32_t> active_index,
-                                 std::int64_t now_ns) {
+                                 std::int64_t network_delay_ns, std::int64_t now_ns) {
   Publisher& publisher = publishers_[host_index];
   if (active_index && active_index == publisher.active_index) {
+    publisher.pending_network_delay_ns = std::max(publisher.pending_network_delay_ns, network_delay_ns);
     if (now_ns - publisher.pending_since_ns < kCarryNs) return;
+    // No host can measure the one-way latency of the status that told it.
+    if (publisher.pending_delay) publisher.pending_delay->delay_ns += publisher.pending_network_delay_ns;
     publisher.carried_delay = publisher.pending_delay;
   }
   publisher.active_index = active_index;
   publisher.pending_since_ns = now_ns;
+  publisher.pending_network_delay_ns = network_delay_ns;
   publisher.pending_delay = active_index ? publishers_[*active_index].own_delay : std::nullopt;
   if (publisher.pending_delay) publisher.pending_delay->delay_ns += kCarryLatencyNs;
 }

@@ -24,7 +24,8 @@ class AgeChecker {
   // A message of that session has left the line arbiter, so no earlier session counts there any more.
   void record_session(std::uint32_t host_index, std::int64_t session_start_ns);
   // Call it in each step. active_index is the publisher in whose epoch the host is live, if any.
-  void record_liveness(std::uint32_t host_index, std::optional<std::uint32_t> active_index, std::int64_t now_ns);
+  void record_liveness(std::uint32_t host_index, std::optional<std::uint32_t> active_index,
+                       std::int64_t network_delay_ns, std::int64_t now_ns);
   // What the publisher learned ends with its process, and what the stream carried with its segment.
   void forget_process(std::uint32_t host_index);
   void forget_segment(std::uint32_t host_index);
@@ -54,6 +55,7 @@ class AgeChecker {
     std::optional<Delay> pending_delay;  // Becomes carried_delay if the host stays live.
     std::optional<std::uint32_t> active_index;
     std::int64_t pending_since_ns = 0;
+    std::int64_t pending_network_delay_ns = 0;  // The highest one since then.
   };
 
   // The best delay that `known` allows for `item`. Empty if it says nothing about that item.

@@ -49,7 +49,7 @@ FeedBatch FeedHandler::make_batch(const FeedItem& item, std::int64_t now_ns) {
 }
 
 bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
-  if (!item.is_heartbeat() && continues_other_run(item)) {
+  if (continues_other_run(item)) {
     progress_[item.run_index].first_contiguous_index = item.end_index;
     context_.truth.allows_feed_gaps = true;
     return true;

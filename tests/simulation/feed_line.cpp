@@ -82,8 +82,10 @@ void FeedLine::deliver_items(std::int64_t now_ns) {
     const FeedItem& item = link->items.front();
     if ((now_ns >= loss_end_ns || !random.draw_percent(loss_percent)) &&
         (item.send_ns >= link->fault_end_ns || !random.draw_percent(link->loss_percent))) {
-      context_.truth.ages.record_arrival(context_.host_index, item);
-      if (handler_ && socket_.size() < kSocketCapacity * links.size()) socket_.push_back(item);
+      // A full socket loses an item as the line does.
+      const bool has_room = socket_.size() < kSocketCapacity * links.size();
+      if (has_room) context_.truth.ages.record_arrival(context_.host_index, item);
+      if (has_room && handler_) socket_.push_back(item);
     }
     link->items.pop_front();
   }

@@ -49,6 +49,12 @@ class Network {
   Network(const ClusterConfig& config, Random& random) : config_(config), random_(random) {}
 
   [[nodiscard]] bool is_impaired() const { return !impairments_.empty(); }
+  // An upper bound of what the current impairments add to one packet's latency.
+  [[nodiscard]] std::int64_t get_max_delay_ns() const {
+    std::int64_t delay_ns = 0;
+    for (const Impairment& impairment : impairments_) delay_ns += impairment.delay_ns + impairment.jitter_ns;
+    return delay_ns;
+  }
   void impair(const Impairment& impairment) { impairments_.push_back(impairment); }
   std::size_t send(std::uint32_t source_index, Port source_port, const Endpoint& destination, DatagramBatch batch);
   // Moves the true time to now_ns and hands over the packets that are due.

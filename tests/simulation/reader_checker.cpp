@@ -157,10 +157,11 @@ void ReaderChecker::check_candidates(const Check& check) {
 void ReaderChecker::step(std::int64_t true_ns) {
   true_ns_ = true_ns;
   reader_time_ns = host_.get_local_time_ns(true_ns);
-  // An empty state is also the start of each later run with that session start.
+  // An empty state is the start of every run with that session start.
   if (truth_.feed.has_reused_session() && std::ranges::count(candidates_, 0U, &Cursor::index) != 0) {
     for (const Cursor& cursor : truth_.feed.find_cursors({session_id_, 1})) {
-      if (cursor.run_index > candidates_.back().run_index) candidates_.push_back(cursor);
+      const auto next = std::ranges::lower_bound(candidates_, cursor.run_index, {}, &Cursor::run_index);
+      if (next == candidates_.end() || next->run_index != cursor.run_index) candidates_.insert(next, cursor);
     }
   }
   check_fresh_query();  // Also while paused: this is the query that follows the pause, before any poll.

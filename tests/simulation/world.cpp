@@ -86,9 +86,11 @@ void World::step_host(std::uint32_t host_index) {
   for (const StreamState& state : host.take_started_epochs()) record_epoch(host_index, state);
   for (const auto& [epoch, sequence] : host.take_insertions()) truth.epochs[epoch].inserted_sequences.insert(sequence);
   const ReaderChecker& reader = *readers[std::size_t{host_index} * kReadersPerHost];
-  const bool is_live = reader.is_live() && host.can_publish();
-  truth.ages.record_liveness(host_index,
-                             is_live ? std::optional(truth.epoch_hosts.at(reader.get_epoch())) : std::nullopt, now_ns);
+  std::optional<std::uint32_t> active_index;
+  if (reader.is_live() && host.can_publish()) active_index = truth.epoch_hosts.at(reader.get_epoch());
+  // A publisher that has left the epoch tells nobody what it learns.
+  if (active_index && hosts[*active_index]->get_active_epoch() != reader.get_epoch()) active_index.reset();
+  truth.ages.record_liveness(host_index, active_index, network.get_max_delay_ns(), now_ns);
 }
 
 void World::record_epoch(std::uint32_t host_index, const StreamState& state) {

@@ -85,6 +85,10 @@ PublishResult FeedAdmission::admit_numbered(const FeedBatch& call, std::uint64_t
     updates = updates.last(1);
   }
   if (!updates.empty()) result = std::max(result, publish_run({sequence, Numbering::kOneEach, updates}));
+  if (updates.empty() && sequence == 1) [[unlikely]] {
+    // An empty state precedes every other, so the stream must show that this session has ended the earlier ones.
+    sink_.apply_updates({sequence, Numbering::kOneEach, std::array{make_invalidation(0, 0, 0)}}, times_.origin_ns);
+  }
   // A handler that forwards a gap as an update means that updates are missing.
   if (result != PublishResult::kAccepted &&
       std::ranges::count(call.updates, UpdateKind::kFeedGap, &Update::kind) != 0) {

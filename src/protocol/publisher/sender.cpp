@@ -93,7 +93,7 @@ bool Sender::poll(std::int64_t now_ns) noexcept {
     if (batch_.bytes.empty()) select_destinations();  // After a reload, or a change of an interface.
     next_announcement_ns_ = now_ns + get_announcement_interval_ns(context_.config);
     context_.counters[Counter::kRedundantCopies].set(redundancy_.get_copy_count(now_ns));
-    announce_to_publishers(context_, describe_segment(state_, {}), true);
+    announce_to_publishers(context_, state_, {}, true, now_ns);
   }
   return has_batch;
 }

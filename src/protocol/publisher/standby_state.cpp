@@ -92,8 +92,10 @@ void StandbyState::invalidate_table() noexcept {
 }
 
 void StandbyState::restart_from_segment(std::uint64_t next_sequence) noexcept {
-  own_install_position_ = writer_.get_state().install_ring_position;
-  retained_.restart(writer_.get_state().get_feed_position().next_sequence);
+  // Any publisher may continue an empty table, with its own ids.
+  const StreamState& segment = writer_.get_state();
+  own_install_position_ = segment.instrument_count != 0 ? std::optional(segment.install_ring_position) : std::nullopt;
+  retained_.restart(segment.get_feed_position().next_sequence);
   retained_.confirm_sequence(next_sequence);
   copy_table(retained_.get_indexes().end);
   comparator_ = {};

@@ -97,7 +97,7 @@ bool RecoveryServer::poll(std::int64_t now_ns) {
       validate_segment(*view, context_.config);
     }
     refresh_head();
-    announce_to_publishers(context_, segment_.describe_head(), false);
+    announce_to_publishers(context_, segment_.head, segment_.highest_epoch, false, now_ns);
   }
   const bool has_repair_requests = repairs_.expire_requests(now_ns);
   // Each read of the cursor stalls the writer, so requests that only wait for their budget cause none.
