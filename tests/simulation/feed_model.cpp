@@ -6,7 +6,10 @@ namespace furlong::simulation {
 
 void FeedModel::start_session(std::int64_t session_start_ns) {
   has_reused_session_ = has_reused_session_ || session_start_ns == get_run().get_session_start_ns();
+  const FeedRun& previous = get_run();
   run_index_ = add_run(session_start_ns);
+  // Only its later feed times tell a restart from a retransmission (journal/simulation-exemptions.md).
+  if (session_start_ns == previous.get_session_start_ns()) get_run().follow_run(previous);
 }
 
 std::uint32_t FeedModel::add_run(std::int64_t session_start_ns) {

@@ -66,6 +66,7 @@ void FeedOperator::reset_feed(World& world) {
   if (!host.can_publish()) return;
   world.write_log(fmt::format("host={} the operator resets the feed", host_index));
   host.reset_feed();
+  world.truth.reset_serials[host.get_reset_count()] = reset_count_ + 1;
   world.truth.allows_feed_gaps = true;
   world.truth.reset_count = std::max(world.truth.reset_count, host.get_reset_count());
   for (FeedLine& line : world.feed_lines) line.forget_feed();

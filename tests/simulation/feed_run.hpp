@@ -80,6 +80,7 @@ class FeedRun {
   // A quote that is its symbol's last update until resume_symbol. False if the symbol is not defined.
   [[nodiscard]] bool generate_lasting_quote(std::uint32_t symbol_index);
   void resume_symbol() { suspended_symbol_index_.reset(); }
+  void follow_run(const FeedRun& previous) { next_item_.feed_time_ns = previous.next_item_.feed_time_ns + 1; }
   // From now on, no update makes a field invalid.
   void stop_defining() { is_defining_ = false; }
 

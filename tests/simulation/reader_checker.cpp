@@ -240,8 +240,8 @@ void ReaderChecker::advance_sequence(bool is_inserted) {
 
 // Two private sessions have no order (journal/simulation-exemptions.md).
 void ReaderChecker::note_reset(std::uint64_t session_id) {
-  const std::uint64_t reset_count = std::min(get_reset_count(epoch_), truth_.reset_count);
-  const bool is_reset = std::exchange(reset_count_, reset_count) < reset_count;
+  const std::uint64_t serial = truth_.epochs.at(epoch_).reset_serial;
+  const bool is_reset = std::exchange(reset_serial_, serial) < serial;
   if (!is_reset && (session_id == session_id_ || !is_private_session(session_id))) return;
   newest_fresh_cursor_.reset();
   next_trade_indexes_.clear();

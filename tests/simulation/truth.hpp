@@ -15,6 +15,7 @@ struct Truth {
   struct EpochRecord {
     Epoch previous_epoch;  // Zero unless it is a continuation, which has that epoch's sequences below first_sequence.
     std::uint64_t first_sequence = 0;
+    std::uint64_t reset_serial = 0;              // Of the operator's reset that it follows.
     std::set<std::uint64_t> inserted_sequences;  // Of restated updates and placeholders, which no message has.
     std::map<std::uint64_t, Cursor> cursors;     // Before some sequences, as the first reader there saw them.
   };
@@ -46,6 +47,8 @@ struct Truth {
   bool has_insertions = false;
   std::vector<Alteration> alterations;
   std::uint64_t reset_count = 0;  // The highest one that the operator has started.
+  // By reset count: the serial of the last reset that had it. A count repeats if every host that knew it was wiped.
+  std::map<std::uint64_t, std::uint64_t> reset_serials;
   // A standby that mirrors is a publisher too. One that is cut off cannot know that its feed has just become late.
   bool has_standby_mirror = false;
   std::uint64_t digest = 0;  // Of every event that any reader saw.

@@ -96,6 +96,7 @@ void World::step_host(std::uint32_t host_index) {
 void World::record_epoch(std::uint32_t host_index, const StreamState& state) {
   if (!truth.epoch_hosts.emplace(state.epoch, host_index).second) throw std::runtime_error("P1: an epoch was reused");
   const Continuation& continuation = state.epoch_start.continuations[0];
+  truth.epochs[state.epoch].reset_serial = truth.reset_serials[get_reset_count(state.epoch)];
   truth.epochs[state.epoch].previous_epoch = continuation.previous_epoch;
   truth.epochs[state.epoch].first_sequence = state.epoch_start.is_continuation() ? continuation.first_sequence : 0;
   write_log(fmt::format("host={} starts epoch={} {} complete_from={} sequence={} continues={}:{}", host_index,
