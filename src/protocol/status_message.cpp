@@ -33,18 +33,11 @@ StatusMessage describe_segment(const std::optional<StreamState>& head, const Epo
 FeedMark merge_feed_mark(const ClusterConfig& config, const FeedMark& own, const StatusMessage& status,
                          std::int64_t now_ns) noexcept {
   FeedMark mark = status.feed_mark.next_sequence < own.next_sequence ? own : status.feed_mark;
-  mark.clock_offset_ns = own.clock_offset_ns;
-  const std::int64_t source_time_ns = status.feed_mark.clock_offset_ns;
-  const bool is_origin = (status.flags & kOriginFlag) != 0;
-  // An offset only moves away from the publisher, so other hosts cannot keep an obsolete one among themselves.
-  const bool is_newer = is_origin || status.feed_mark.next_sequence > own.next_sequence;
-  if (source_time_ns == kNoTimeNs || (!is_newer && own.clock_offset_ns != kNoTimeNs)) return mark;
-  // The reply was made between the probe and now. Only the publisher knows of a step back of the source's clock.
-  if (is_origin && status.reason == StatusReason::kProbeReply) {
-    mark.clock_offset_ns =
-        std::min(mark.clock_offset_ns, source_time_ns - get_slow_time_ns(config, status.probe_time_ns));
+  auto best = std::pair(own.step_count, own.clock_offset_ns);
+  if (const std::int64_t source_time_ns = status.feed_mark.clock_offset_ns; source_time_ns != kNoTimeNs) {
+    best = std::max(best, {status.feed_mark.step_count, source_time_ns - get_slow_time_ns(config, now_ns)});
   }
-  mark.clock_offset_ns = std::max(mark.clock_offset_ns, source_time_ns - get_slow_time_ns(config, now_ns));
+  std::tie(mark.step_count, mark.clock_offset_ns) = best;
   return mark;
 }
 

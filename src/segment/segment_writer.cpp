@@ -215,7 +215,9 @@ void SegmentWriter::set_flags(std::uint64_t flags) noexcept {
 
 void SegmentWriter::set_feed_mark(const FeedMark& mark) noexcept {
   if (mark == state_.feed_mark) return;
-  Update update{.kind = kFeedMarkRecord, .source_time_ns = mark.feed_time_ns};
+  Update update{.instrument_id = static_cast<std::uint32_t>(mark.step_count),
+                .kind = kFeedMarkRecord,
+                .source_time_ns = mark.feed_time_ns};
   update.payload_words = {mark.next_sequence, mark.first_empty_sequence,
                           static_cast<std::uint64_t>(mark.clock_offset_ns)};
   append_record(update, state_.origin_time_ns);

@@ -34,7 +34,7 @@ inline constexpr UpdateKind kInterruptRecord{131};   // What follows does not co
 inline constexpr UpdateKind kEpochRecord{132};
 inline constexpr UpdateKind kContinuationRecord{133};  // With its source time: continuations[flags].
 inline constexpr UpdateKind kEpochTimesRecord{134};    // The payload starts with an EpochTimes.
-inline constexpr UpdateKind kFeedMarkRecord{135};      // The source time and the payload are a FeedMark.
+inline constexpr UpdateKind kFeedMarkRecord{135};      // The source time, the payload and the id: a FeedMark.
 
 // In a stream, Update::reserved is the update's feed step. It is 0 for the only update of the feed's next message.
 inline constexpr std::uint16_t kRestatementStep = 0xFFFF;  // The update belongs to no message.
@@ -120,6 +120,8 @@ struct FeedMark {
   std::uint64_t next_sequence = 0;
   std::uint64_t first_empty_sequence = 0;    // The messages from here to next_sequence had no update.
   std::int64_t clock_offset_ns = kNoTimeNs;  // FeedDelay's, for this host's clock.
+  // The steps back of the source's clock that precede clock_offset_ns. Each makes the earlier offsets obsolete.
+  std::uint64_t step_count = 0;
 
   [[nodiscard]] bool is_conflict() const noexcept { return next_sequence == kConflictSequence; }
   friend bool operator==(const FeedMark&, const FeedMark&) = default;
@@ -264,7 +266,7 @@ struct StreamState : StreamPosition {
           static_cast<std::uint64_t>(update.source_time_ns)};
     } else if (update.kind == kFeedMarkRecord) {
       feed_mark = {update.source_time_ns, update.payload_words[0], update.payload_words[1],
-                   static_cast<std::int64_t>(update.payload_words[2])};
+                   static_cast<std::int64_t>(update.payload_words[2]), update.instrument_id};
     } else if (update.kind == kEpochTimesRecord) {
       epoch_start.times = std::bit_cast<EpochTimes>(std::array{update.payload_words[0], update.payload_words[1]});
     }

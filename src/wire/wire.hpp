@@ -112,7 +112,7 @@ struct ProbeMessage {
   std::uint64_t cookie = 0;  // For a relay.
   ProbePurpose purpose = ProbePurpose::kClock;
   std::uint8_t loss_percent = 0;
-  std::array<std::uint8_t, 278> padding{};
+  std::array<std::uint8_t, 286> padding{};
 };
 
 enum class StatusReason : std::uint8_t {
@@ -133,7 +133,7 @@ struct StatusMessage {
   FeedPosition feed_position;
   std::uint64_t complete_from = 1;  // StreamPosition::complete_from.
   EpochStart epoch_start;
-  FeedMark feed_mark;       // Only kProbeReply has its clock_offset_ns, for a clock that read 0 at the reply.
+  FeedMark feed_mark;       // Its clock_offset_ns, if any, is for a clock that read 0 when this was made.
   std::uint64_t flags = 0;  // StreamState::flags.
   std::uint64_t cookie = 0;
   std::uint64_t subject = 0;
@@ -164,7 +164,7 @@ struct RequestMessage {
 };
 
 static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 72 && sizeof(ChunkHeader) == 160);
-static_assert(sizeof(ProbeMessage) == 336 && sizeof(StatusMessage) == 336 && sizeof(RequestMessage) == 544);
+static_assert(sizeof(ProbeMessage) == 344 && sizeof(StatusMessage) == 344 && sizeof(RequestMessage) == 544);
 
 // `datagram` has at least a WireHeader.
 // XXH3-64.

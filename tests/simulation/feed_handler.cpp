@@ -75,7 +75,7 @@ void FeedHandler::record_progress(const FeedItem& item) {
   if (!item.is_true || item.is_heartbeat() || context_.host.get_local_time_ns(item.arrival_ns) < forgotten_until_ns_)
     return;
   // A publisher whose wall clock is far behind refuses a session that it does not have yet.
-  if (context_.host.get_wall_error_ns() < -kSecondNs) forget_feed();
+  if (context_.host.get_wall_error_ns() < -kSecondNs) return forget_feed();
   Progress& progress = progress_[item.run_index];
   if (item.end_sequence <= progress.end_sequence) return;
   // A publisher cannot know that a jump at the start of a run skipped no update.

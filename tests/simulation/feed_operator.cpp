@@ -8,6 +8,8 @@ namespace furlong::simulation {
 namespace {
 
 constexpr std::int64_t kResetEffectNs = 300 * kMillisecondNs;  // How long the operator waits for a reset to work.
+// A heartbeat without a feed time hides a standby's delay until its next message.
+constexpr std::int64_t kLateMemoryNs = 8 * kMillisecondNs;
 
 bool has_conflict(const World& world) {
   return std::ranges::any_of(world.hosts, [](const auto& host) {
@@ -40,8 +42,10 @@ bool has_wrong_session(const World& world) {
     return is_wrong(host->get_position().get_feed_position()) ||
            (host->get_publisher() != nullptr && is_wrong(host->get_publisher()->get_admission().get_position()));
   };
-  return std::ranges::any_of(world.hosts, is_host_wrong) ||
-         std::ranges::any_of(world.readers, [](const auto& reader) { return reader->follows_wrong_run(); });
+  return std::ranges::any_of(world.hosts, is_host_wrong) || std::ranges::any_of(world.readers, [](const auto& reader) {
+           return reader->follows_wrong_run() ||
+                  (!reader->is_live() && reader->describe_staleness().find("reset-feed") != std::string::npos);
+         });
 }
 
 }  // namespace
@@ -51,7 +55,9 @@ void FeedOperator::step(World& world) {
   if (is_conflict && !world.feed.has_reused_session()) {
     world.truth.report_liveness_violation("a feed conflict without a reused session start");
   }
-  if (!is_conflict && !has_unexplained_delay(world) && (world.feed.get_run_count() == 1 || !has_wrong_session(world))) {
+  if (has_unexplained_delay(world)) late_until_ns_ = world.now_ns + kLateMemoryNs;
+  if (!is_conflict && world.now_ns >= late_until_ns_ &&
+      (world.feed.get_run_count() == 1 || !has_wrong_session(world))) {
     reset_due_ns_.reset();
   } else if (!reset_due_ns_) {
     reset_due_ns_ = world.now_ns + world.random.draw(10 * kMillisecondNs, 200 * kMillisecondNs);

@@ -26,6 +26,7 @@ class FeedOperator {
   std::int64_t suspended_until_ns_ = 0;
   std::optional<std::int64_t> reset_due_ns_;
   std::uint64_t reset_count_ = 0;
+  std::int64_t late_until_ns_ = 0;
   std::int64_t last_reset_ns_ = 0;
 };
 

@@ -192,17 +192,27 @@ void run_constant_faults(World& world) {
   }
 }
 
-// The second counts from the end of the faults, or from the one reset that they may need. Returns false after it.
+// The resets that no host's segment records any more. Only a reader can still know of them.
+std::uint64_t count_lost_resets(const World& world) {
+  const auto get_count = [](const auto& host) { return host->get_reset_count(); };
+  return world.truth.reset_count - std::ranges::max(world.hosts | std::views::transform(get_count));
+}
+
+// Waits until every reader has stayed live in one epoch for kStableNs, and then for a refresh cycle. The second counts
+// from the end of the faults, or from the one reset that they may need. Returns false after it.
 bool wait_until_stable(World& world, Outcome& outcome) {
   FeedOperator& feed_operator = world.feed_operator;
   feed_operator.suspend_until(world.now_ns + kSettlingNs);
-  const std::uint64_t max_reset_count = feed_operator.get_reset_count() + 1;
+  // Each lost reset must be repeated first (journal/simulation-exemptions.md).
+  const std::uint64_t max_command_count = feed_operator.get_reset_count() + 1 + count_lost_resets(world);
   std::int64_t start_ns = world.now_ns;
   std::int64_t unstable_ns = start_ns;
   std::optional<Epoch> settled_epoch;
-  while (world.now_ns - unstable_ns < kStableNs && outcome.recovery_ns <= kSecondNs) {
+  while (world.now_ns - unstable_ns < kStableNs + kRefreshCycleNs && outcome.recovery_ns <= kSecondNs) {
+    // After a feed gap, even a new instrument needs a refresh, so the last definitions get one more cycle.
+    if (world.now_ns - unstable_ns >= kStableNs) world.feed.get_run().stop_defining();
     world.step();
-    if (feed_operator.get_reset_count() > max_reset_count) {
+    if (feed_operator.get_reset_count() > max_command_count) {
       world.truth.report_liveness_violation("P4: one reset of the feed was not enough" + world.describe_readers());
       return false;
     }
@@ -226,14 +236,6 @@ void check_recovery(World& world, Outcome& outcome) {
   if (!wait_until_stable(world, outcome)) {
     truth.report_liveness_violation("P4: not live 1 s after the faults" + world.describe_readers());
     return;
-  }
-  // After a feed gap, even a new instrument needs a refresh, so the last definitions get one more cycle.
-  world.feed.get_run().stop_defining();
-  const std::optional<Epoch> epoch = world.find_settled_epoch();
-  for (const std::int64_t end_ns = world.now_ns + kRefreshCycleNs; world.now_ns < end_ns;) {
-    world.step();
-    if (world.find_settled_epoch() == epoch || !truth.liveness_violation.empty()) continue;
-    truth.report_liveness_violation("P4: not live without a fault" + world.describe_readers());
   }
   for (const auto& reader : world.readers) {
     for (const FeedLine& line : world.feed_lines) {

@@ -150,6 +150,7 @@ FeedMark FeedAdmission::make_mark() const noexcept {
   if (mark.next_sequence == newest_.next_sequence)
     mark.first_empty_sequence = stream_.get_feed_position().next_sequence;
   mark.clock_offset_ns = delay_.get_clock_offset_ns();
+  mark.step_count = delay_.get_step_count();
   return mark;
 }
 

@@ -28,10 +28,12 @@ class FeedDelay {
   [[nodiscard]] std::int64_t get_clock_offset_ns() const noexcept {
     return state_.is_anchored ? state_.offset_ns : kNoTimeNs;
   }
+  [[nodiscard]] std::uint64_t get_step_count() const noexcept { return state_.step_count; }
   // `mark` is of this session.
   void add_mark(const FeedMark& mark) noexcept {
-    if (state_.has_stepped || mark.clock_offset_ns == kNoTimeNs) return;
-    state_.offset_ns = std::max(state_.own_offset_ns, mark.clock_offset_ns);
+    if (mark.clock_offset_ns == kNoTimeNs || mark.step_count < state_.step_count) return;
+    if (mark.step_count > state_.step_count) state_ = {.step_count = mark.step_count};
+    state_.offset_ns = std::max(state_.offset_ns, mark.clock_offset_ns);
     state_.is_anchored = true;
   }
 
@@ -53,13 +55,12 @@ class FeedDelay {
   static constexpr std::uint64_t kMinStandstillCount = 3;  // Fewer may be copies of a heartbeat on slower lines.
 
   struct State {
-    std::int64_t own_offset_ns = kNoTimeNs;
-    std::int64_t offset_ns = kNoTimeNs;  // With the newest mark.
+    std::int64_t offset_ns = kNoTimeNs;
     bool is_anchored = false;            // Until then, every message may have been late.
     std::int64_t feed_time_ns = 0;       // The newest that was not late.
     std::int64_t first_arrival_ns = 0;   // Of that feed time.
     std::uint64_t standstill_count = 0;  // Of the last messages that had it again, more than max_feed_delay_ns later.
-    bool has_stepped = false;            // The source's clock has stepped back, so a mark may be from before that.
+    std::uint64_t step_count = 0;        // As FeedMark::step_count.
   };
 
   void record_timely_message(std::int64_t feed_time_ns, std::int64_t arrival_ns) noexcept {
@@ -75,11 +76,10 @@ class FeedDelay {
     const std::uint64_t count =
         std::exchange(state_.standstill_count, is_standing_still ? state_.standstill_count + 1 : 0);
     if (count >= kMinStandstillCount && !is_same_time && std::abs(wall_delay_ns) <= config_.max_feed_delay_ns) {
-      state_ = {.has_stepped = true};
+      state_ = {.step_count = state_.step_count + 1};
     }
     state_.is_anchored = state_.is_anchored || wall_delay_ns <= config_.feed_clock_tolerance_ns;
-    state_.own_offset_ns = std::max(state_.own_offset_ns, feed_time_ns - get_slow_time_ns(config_, now_ns));
-    state_.offset_ns = std::max(state_.offset_ns, state_.own_offset_ns);
+    state_.offset_ns = std::max(state_.offset_ns, feed_time_ns - get_slow_time_ns(config_, now_ns));
     const std::int64_t delay_ns =
         std::max(get_slow_time_ns(config_, arrival_ns) + state_.offset_ns - feed_time_ns,
                  state_.is_anchored ? 0 : wall_delay_ns - config_.feed_clock_tolerance_ns - (now_ns - arrival_ns));
