@@ -54,6 +54,11 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
     context_.truth.allows_feed_gaps = true;
     return true;
   }
+  // With its wall clock far behind, it must refuse a new session as impossible. The other line's copy then counts.
+  if (item.session_start_ns > context_.host.get_wall_time_ns() + kSecondNs &&
+      std::cmp_not_equal(item.session_start_ns, context_.host.get_publisher()->get_admission().get_position().session_id) && item.is_true) {
+    context_.truth.ages.record_rewind(context_.host_index, item.run_index);
+  }
   FeedItem delivered = item;
   if (has_kind(FaultKind::kUnsequencedFeed)) delivered.feed_time_ns = kNoFeedTime;
   const FeedBatch batch = make_batch(delivered, now_ns);

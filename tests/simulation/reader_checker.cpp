@@ -241,7 +241,7 @@ void ReaderChecker::advance_sequence(bool is_inserted) {
 // Two private sessions have no order (journal/simulation-exemptions.md).
 void ReaderChecker::note_reset(std::uint64_t session_id) {
   const std::uint64_t serial = truth_.epochs.at(epoch_).reset_serial;
-  const bool is_reset = std::exchange(reset_serial_, serial) < serial;
+  const bool is_reset = serial != 0 && reset_serials_.insert(serial).second;
   if (!is_reset && (session_id == session_id_ || !is_private_session(session_id))) return;
   newest_fresh_cursor_.reset();
   next_trade_indexes_.clear();

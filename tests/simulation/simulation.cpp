@@ -192,6 +192,17 @@ void run_constant_faults(World& world) {
   }
 }
 
+// Of the items that the lines hold.
+std::int64_t find_last_arrival_ns(const World& world) {
+  std::int64_t arrival_ns = 0;
+  for (const FeedLine& line : world.feed_lines) {
+    for (const FeedLine::Link& link : line.links) {
+      if (!link.items.empty()) arrival_ns = std::max(arrival_ns, link.items.back().arrival_ns);
+    }
+  }
+  return arrival_ns;
+}
+
 // The resets that no host's segment records any more. Only a reader can still know of them.
 std::uint64_t count_lost_resets(const World& world) {
   const auto get_count = [](const auto& host) { return host->get_reset_count(); };
@@ -202,7 +213,7 @@ std::uint64_t count_lost_resets(const World& world) {
 // from the end of the faults, or from the one reset that they may need. Returns false after it.
 bool wait_until_stable(World& world, Outcome& outcome) {
   FeedOperator& feed_operator = world.feed_operator;
-  feed_operator.suspend_until(world.now_ns + kSettlingNs);
+  feed_operator.suspend_until(std::max(world.now_ns + kSettlingNs, find_last_arrival_ns(world) + World::kRoundTripNs));
   // Each lost reset must be repeated first (journal/simulation-exemptions.md).
   const std::uint64_t max_command_count = feed_operator.get_reset_count() + 1 + count_lost_resets(world);
   std::int64_t start_ns = world.now_ns;
