@@ -51,6 +51,27 @@ TEST_F(FeedOrder, CorrectedSourceClockNeedsNoResetAlsoAfterARestart) {
   EXPECT_EQ(world_.feed_operator.get_reset_count(), 0U);
 }
 
+TEST_F(FeedOrder, StandbyThatMissedAStepOfTheSourceClockLearnsOfIt) {
+  world_.feed_operator.suspend_until(kNeverNs);
+  world_.truth.allows_feed_gaps = true;
+  world_.feed.clock_error_ns = 50 * kMillisecondNs;
+  world_.run_for(200 * kMillisecondNs);
+  world_.feed_lines[kStandby].loss_percent = 100;
+  world_.feed_lines[kStandby].loss_end_ns = world_.now_ns + 100 * kMillisecondNs;
+  world_.feed.clock_error_ns = 0;
+  world_.run_for(300 * kMillisecondNs);
+  EXPECT_EQ(world_.hosts[kStandby]->get_publisher()->get_admission().get_excess_delay_ns(), 0);
+}
+
+TEST_F(FeedOrder, SlowerStandbyGetsTheBestDelayAgainAfterTheSourceClockStepsAhead) {
+  delay_feed(kStandby, 20 * kMillisecondNs);
+  for (int count = 0; count < 10; ++count) {
+    world_.feed.clock_error_ns += 50 * kMillisecondNs;
+    world_.run_for(60 * kMillisecondNs);
+    ASSERT_GT(world_.hosts[kStandby]->get_publisher()->get_admission().get_excess_delay_ns(), 13 * kMillisecondNs);
+  }
+}
+
 TEST_F(FeedOrder, OneWayLinkFailureCausesNoRepeatedElections) {
   world_.network.impair({kNeverNs, 1U << kPrimary, ~(1U << kPrimary), Impairment::kAll, 100});
   world_.run_for(5 * kSecondNs);
@@ -134,6 +155,45 @@ TEST_F(RestatingHandlers, LateJoinerBecomesReadyAndContinuesTheStream) {
   world_.hosts[kPrimary]->crash_writer(kNeverNs);
   EXPECT_LT(wait_until_live(get_successor(first_epoch_)), 80 * kMillisecondNs);
   EXPECT_EQ(count_gaps(), 0U);
+}
+
+using VariableMessages = FailoverFixture<keep_config, kVariableMessages>;
+
+TEST_F(VariableMessages, SessionWhoseFirstMessageHasNoUpdateStillEndsTheEarlierOnes) {
+  world_.truth.allows_feed_gaps = true;
+  world_.feed_operator.suspend_until(kNeverNs);
+  const std::int64_t earlier_start_ns = world_.feed.get_run().get_session_start_ns() - kSecondNs;
+  world_.quiet_market_end_ns = world_.now_ns + 100 * kMillisecondNs;
+  world_.feed.start_session();
+  world_.feed.get_run().generate_empty_messages(1);
+  world_.run_for(100 * kMillisecondNs);
+  world_.feed.start_session(earlier_start_ns);
+  for (const std::uint32_t host_index : {kPrimary, kStandby}) world_.hosts[host_index]->crash_writer(world_.now_ns);
+  expect_nothing_fresh_for(kSecondNs);
+}
+
+using HandlersWithOtherIds = FailoverFixture<keep_config, kDifferentIds>;
+
+TEST_F(HandlersWithOtherIds, DoNotContinueWhatTheOtherAddedToTheirEmptyTable) {
+  world_.truth.allows_feed_gaps = true;
+  world_.feed_operator.suspend_until(kNeverNs);
+  world_.quiet_market_end_ns = world_.now_ns + 400 * kMillisecondNs;
+  world_.feed.start_session();
+  world_.hosts[kPrimary]->reset_feed();
+  world_.run_for(200 * kMillisecondNs);
+  request_handover(kPrimary);
+  world_.run_for(200 * kMillisecondNs);
+  ASSERT_NE(world_.hosts[kStandby]->get_active_epoch(), Epoch{}) << world_.log;
+  world_.feed_lines[kPrimary].loss_percent = 100;
+  world_.feed_lines[kPrimary].loss_end_ns = world_.now_ns + 20 * kMillisecondNs;
+  world_.quiet_market_end_ns = 0;
+  world_.run_for(15 * kMillisecondNs);
+  world_.quiet_market_end_ns = world_.now_ns + 300 * kMillisecondNs;
+  world_.run_for(100 * kMillisecondNs);
+  EXPECT_FALSE(world_.hosts[kPrimary]->get_publisher()->is_ready());
+  world_.hosts[kStandby]->crash_writer(kNeverNs);
+  world_.run_for(600 * kMillisecondNs);
+  EXPECT_GT(count_gaps(), 1U);
 }
 
 using HandlersWithOtherIdsAndBadUpdates = FailoverFixture<keep_config, kDifferentIds, kManyBadUpdates>;

@@ -181,7 +181,8 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
     const bool is_superseded =
         is_earlier(end, position_) || (!is_empty(end) && !is_stream_in(first.session_id) &&
                                        !StateVersion{reset_count_, end}.may_replace(stream_.get_version()));
-    if (is_superseded || (call.arrival_time_ns < reset_ns_ && !is_private_session(first.session_id))) {
+    if (call.arrival_time_ns < reset_ns_ && !is_private_session(first.session_id)) return PublishResult::kOutOfSequence;
+    if (is_superseded) {
       counters_[Counter::kFeedMessagesIgnored].add();
       return PublishResult::kSupersededSession;
     }
