@@ -65,7 +65,7 @@ enum class [[nodiscard]] PublishResult : std::uint8_t {
   kInvalidSequence,
   kInvalidArrivalTime,
   kSupersededSession,
-  kOutOfSequence,  // A heartbeat or a restatement that is not at the feed's position.
+  kOutOfSequence,  // A heartbeat or a restatement that is not at the feed's position, or an arrival before a reset.
   kInvalidSessionStart,
   kInvalidFeedTime,
   kFeedConflict,  // Nothing more of this session is published, unless an operator resets the feed.

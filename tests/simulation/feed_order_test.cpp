@@ -172,9 +172,9 @@ TEST_F(VariableMessages, SessionWhoseFirstMessageHasNoUpdateStillEndsTheEarlierO
   expect_nothing_fresh_for(kSecondNs);
 }
 
-using HandlersWithOtherIds = FailoverFixture<keep_config, kDifferentIds>;
+using HandlersWithOwnIds = FailoverFixture<keep_config, kDifferentIds>;
 
-TEST_F(HandlersWithOtherIds, DoNotContinueWhatTheOtherAddedToTheirEmptyTable) {
+TEST_F(HandlersWithOwnIds, DoNotContinueWhatTheOtherAddedToTheirEmptyTable) {
   world_.truth.allows_feed_gaps = true;
   world_.feed_operator.suspend_until(kNeverNs);
   world_.quiet_market_end_ns = world_.now_ns + 400 * kMillisecondNs;
