@@ -10,6 +10,7 @@
 #include "furlong/events.hpp"
 #include "node/host_diagnosis.hpp"
 #include "node/node_context.hpp"
+#include "node/path_monitor.hpp"
 #include "node/version.hpp"
 #include "os/logger.hpp"
 #include "segment/segment_file.hpp"
@@ -36,22 +37,21 @@ constexpr auto kCounterRules = std::to_array<CounterRule>({
 
 EventCollector::EventCollector(const ClusterConfig& config, const HostConfig& host, Role role, const Counters& counters,
                                const SegmentView& view, StatisticsMirror& readers)
-    : directory_(host.directory),
-      stream_(config.stream),
-      group_(config.segment_group),
+    : config_(config),
+      directory_(host.directory),
       role_(role),
       counters_(counters),
       view_(view),
       readers_(readers),
       source_id_(generate_random_seed()),
       now_ns_(get_time_ns()),
-      wall_clock_offset_ns_(get_wall_time_ns() - now_ns_),
+      wall_clock_offset_ns_(get_wall_offset_ns()),
       epoch_(read_head_with_retries(view).value_or(StreamState{}).epoch) {
   open_history();
 }
 
 void EventCollector::open_history() try {
-  history_.emplace(open_history_for_writer(directory_, stream_, group_));
+  history_.emplace(open_history_for_writer(directory_, config_.stream, config_.segment_group));
   conditions_.clear();
   collect_conditions();
 } catch (const std::runtime_error& error) {
@@ -61,7 +61,7 @@ void EventCollector::open_history() try {
 
 void EventCollector::collect_events() {
   previous_call_ns_ = std::exchange(now_ns_, get_time_ns());
-  wall_clock_offset_ns_ = get_wall_time_ns() - now_ns_;
+  wall_clock_offset_ns_ = get_wall_offset_ns();
   if (!history_ || history_->is_removed()) open_history();
   if (!history_) return;
   for (const ReaderEventBatch& batch : readers_.read_events()) collect_reader_events(batch);
@@ -124,6 +124,11 @@ void EventCollector::collect_conditions() {
   }
   if (counters_[Counter::kFeedConflict].get() != 0) conditions.emplace("feed", "conflict", "");
   if (counters_[Counter::kFeedExcessDelayNs].get() != 0) conditions.emplace("feed", "late", "");
+  for (const PathCounters& path : get_paths(counters_)) {
+    if (get_state(path) == PathState::kUp) continue;
+    conditions.emplace("path", get_name(get_state(path)),
+                       fmt::format("kind={} path={}", get_name(get_kind(path)), get_path_name(config_, path)));
+  }
   for (const Condition& condition : conditions) add_writer_event(condition, conditions_.contains(condition));
   conditions_ = std::move(conditions);
 }

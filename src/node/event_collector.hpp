@@ -18,7 +18,7 @@ namespace furlong {
 // times. Those of the writer are changes of its counters, and so are as exact as the interval between two calls.
 class EventCollector {
  public:
-  // `counters` and `readers` outlive the collector.
+  // `config`, `counters` and `readers` outlive the collector.
   EventCollector(const ClusterConfig& config, const HostConfig& host, Role role, const Counters& counters,
                  const SegmentView& view, StatisticsMirror& readers);
 
@@ -34,9 +34,8 @@ class EventCollector {
   void collect_conditions();
   void add_writer_event(const Condition& condition, bool is_continuation = false);
 
+  const ClusterConfig& config_;
   std::string directory_;
-  std::string stream_;
-  std::string group_;
   Role role_;
   const Counters& counters_;
   SegmentView view_;

@@ -14,6 +14,7 @@
 #include "feed/live/line_sender.hpp"
 #include "feed/live/session_clock.hpp"
 #include "feed/refresh_cycle.hpp"
+#include "feed/wall_clock.hpp"
 #include "os/logger.hpp"
 #include "protocol/publisher/feed_admission.hpp"
 #include "segment/invalid_update.hpp"

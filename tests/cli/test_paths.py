@@ -51,7 +51,7 @@ def run_doctor(cluster, host):
 
 
 def wait_for_failure(cluster, host, daemon, kind, path, state):
-    """The log, doctor and the metrics must all report it."""
+    """The log, doctor, the metrics and the event history must all report it."""
     description = f"kind={kind} path={path} state={state}"
     wait_for_output(daemon, f"a path has failed: {description}")
     assert re.search(f"WARNING +paths .*kind={kind} path={path}", run_doctor(cluster, host))
@@ -59,6 +59,12 @@ def wait_for_failure(cluster, host, daemon, kind, path, state):
     script = f"import urllib.request as r; print(r.build_opener(r.ProxyHandler({{}})).open('{url}').read().decode())"
     metrics = cluster.run_shell(host, f'{sys.executable} -c "{script}"')
     assert re.search(rf'furlong_path_is_up{{.*kind="{kind}",path="{path}"}} 0', metrics)
+
+    def has_lasting_event():
+        output = cluster.run_command("events", "--config", cluster.config_path, "--host", host).stdout
+        return re.search(rf"\dm?s path +{state} .* kind={kind} path={path}$", output, re.MULTILINE)
+
+    wait_until(has_lasting_event, f"the history has {description}")
 
 
 def wait_for_repair(daemon, kind, path):

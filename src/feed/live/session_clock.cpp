@@ -26,11 +26,6 @@ bool is_session_file(int descriptor, off_t expected_size) noexcept {
 
 }  // namespace
 
-std::int64_t get_wall_offset_ns() noexcept {
-  const std::int64_t wall_time_ns = get_wall_time_ns();
-  return wall_time_ns - get_time_ns();
-}
-
 SessionClock::SessionClock(std::string path, std::int64_t max_slew_ppm,
                            std::function<std::int64_t()> get_wall_offset_ns)
     : path_(std::move(path)), max_slew_ppm_(max_slew_ppm), get_wall_offset_ns_(std::move(get_wall_offset_ns)) {}

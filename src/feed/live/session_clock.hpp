@@ -32,7 +32,4 @@ class SessionClock {
   std::int64_t feed_time_ns_ = 0;
 };
 
-// The wall clock minus get_time_ns(). A preemption between the two readings only lowers it.
-[[nodiscard]] std::int64_t get_wall_offset_ns() noexcept;
-
 }  // namespace furlong
