@@ -35,7 +35,19 @@ The step made wire and segment format 4 necessary. Without it, two handlers agre
 - **A test's model had a full table at feed sequence 1,** which the order treats as empty, so its reader rightly refused it. The model now numbers
   its initial table.
 
+- **"Only an update ends a session" left a hole in the order.** A message without updates moved the publisher to the new session, but the stream
+  stayed at sequence 1, which any other state may replace. It was the largest class of wrong answers: 4 of 15 in 112,000 seeds. Deferring the
+  session to its first update would need a second position in admission. One placeholder for message 1 needs four lines.
+- **The best delay had no order.** A publisher that had seen a step ignored every later mark, and hosts lowered theirs only on a reply from the
+  publisher. A step count orders them, so merging is one `max`, and both special cases went. It removed 17 of 19 missed deadlines of 112,000 seeds.
+
+## Size
+
+Ordering and admission had 1,168 lines at ff4d157 (`feed_admission`, `feed_session`, `feed_candidate`, `feed_history`, `feed_floor`, `feed_sink`).
+They have 556 (`feed_admission`, `feed_delay`, `feed_order`, `feed_sink`). `feed_writer`, which sets the feed steps, adds 104.
+
 ## Open
 
 If every host's segment is wiped, the reset count starts at 0 again. A reader that survives at count 3, and at a wrong position, then needs four
-resets or a restart. It is blind until then, not wrong. A count from the wall clock would fix that, but needs more than the epoch's 18 spare bits.
+resets or a restart. It is blind until then, not wrong, and `describe_staleness` says so. A count from the wall clock needs more than the epoch's 18
+spare bits, and would fail with a wrong wall clock.

@@ -26,6 +26,9 @@ tell apart.
 | A step back of the source's clock may need a reset | The clock was 50 ms ahead, and was corrected while the publisher got nothing | The wall clock is 50 ms behind, and the feed became 50 ms late in that time |
 | A wall clock that was behind loosens the session's tolerance | The first messages were late while the wall clock was behind | They were timely, and the wall clock has since stepped ahead |
 | Differing copies under a mirror count only once the publishers hear each other | The active publisher crashed, which the mirror must hide | It is cut off, and serves other hosts another quote |
+| A carried best delay is looser by the network's one-way delay | The status took 5 ms, and the standby's feed is 5 ms late | It took none, and the feed is timely |
+| A reset that every segment has lost must be repeated for a reader that outlived them | The wiped host follows a cut-off publisher that is still in reset 2, and the reader has had reset 3 | The operator has made a new reset, which is numbered 2 again. Only wall clocks could tell, and they may be wrong |
+| A datagram that a full socket dropped, or that a wrong wall clock refused, is not the first arrival | The kernel dropped line A's copy | The line lost it |
 | A restarted linked standby is not ready in a quiet market | Its handler has the stream's ids | It has others, and has passed no update |
 
 ## Other allowances
@@ -38,6 +41,9 @@ These follow from a promise's terms or from a choice, not from such a pair.
 - The simulated operator resets the feed whenever a publisher is still late after a step of the source's clock, even one that saw the
   step. `CorrectedSourceClockNeedsNoResetAlsoAfterARestart` covers recovery without a reset.
 - The best delay has a resolution of 21 µs, and loses up to 750 µs of simulated latency when the stream carries it.
+- A sender that restarts under its old session start has later feed times than before. One whose clock also stands still sends what
+  looks like a retransmission. Its content differs, but rule 4 keeps no content, and a lost datagram would hide that too.
+- `reported_losses` turns off the check of a feed gap's range, and `source_clock_steps` limits the wall clocks' error to 1 ms.
 - With `unequal_lines`, the retained feed covers the difference between the lines.
 
 ## What the new checkers found
@@ -56,7 +62,11 @@ These follow from a promise's terms or from a choice, not from such a pair.
 | Hosts never entered an epoch | Its first update was a restatement without an origin time | A held update suffices |
 | Readers stayed stale beside a timely standby | An incomplete standby never replaced a late publisher | The publisher's own late flag permits it |
 | Needless takeovers | A lag target from before a reset; a handover request that had ended | Both are dropped |
-| An obsolete best delay never went away | Hosts renewed it for each other | It only moves away from the publisher |
+| An obsolete best delay never went away | Hosts renewed it for each other | Each step back of the source's clock has a number, and the higher one wins |
+| A standby that missed a step stayed late for minutes | Only its own feed could tell it | It takes the number from the stream |
+| A slower standby's mirror was fresh too long after a step ahead | Only the publisher's probe replies, one probe in eight, raised its best delay | Every announcement and reply does |
+| Prices went back to an earlier session | A session that had only messages without updates left an empty state, which precedes every other | An empty first message takes a placeholder |
+| Other ids were continued | A publisher trusted a table that it had installed, although it was empty and another handler had filled it since | An empty table is nobody's |
 
 A wrong guess: the lag meter and the comparator can say whether a late standby should supply its state. Both start again when it
 steps down, so it displaced the timely publisher at once, every 170 ms. Its own excess delay decides now.
@@ -78,6 +88,16 @@ another violation. Causes are from the logs, unless the row says that there is n
 | P8 | 20000849 | Three publishers and a mirror: the second dies at once, and the third cannot tell whether that epoch was a continuation |
 | P8 | 20001427, 20002782 | No cause yet. Handovers back to back; a sequence jump on a rare feed |
 | P4 | 1654, 1181 | Every server lost its segment, so the reset count starts again below a surviving reader's |
+
+## Where the checkers were wrong
+
+| Check | Fault | Now |
+|---|---|---|
+| Live without a fault | It failed any change of epoch after 300 stable milliseconds, such as a pending handover, but none before | Any change starts the 450 ms again, and the deadline stays 1 s |
+| A reset lets a reader go back once | It counted resets by the product's count, which two cut-off publishers can both use | By the operator's action |
+| A live host knows its publisher's best delay | Also after that publisher had crashed | Only while it is active |
+| The operator resets for a late publisher | An untimed heartbeat hid the delay from the operator | The operator remembers it for 8 ms |
+| An empty state | It was the start of later runs with that session start only | Of all of them |
 
 ## Replaced tests
 
