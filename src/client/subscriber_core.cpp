@@ -5,7 +5,6 @@
 #include <stdexcept>
 #include <thread>
 
-#include "client/incomplete_instruments.hpp"
 #include "core/spin.hpp"
 #include "core/stream_name.hpp"
 
@@ -14,25 +13,12 @@ namespace {
 
 using detail::PollStep;
 
-constexpr std::int64_t kLowerEpochDelayNs = 500 * kMillisecondNs;
-constexpr std::int64_t kAdditionRetryNs = 100 * kMicrosecondNs;
 constexpr std::int64_t kRecentNs = 5 * kMicrosecondNs;
 constexpr int kSpinsPerClockReading = 16;
 // With a backlog, and callbacks fast enough to finish the previous poll in kFastPollNs, a poll delivers several
 // batches. That spreads its clock readings over more updates.
 constexpr std::uint64_t kBacklogBatchesPerPoll = 4;
 constexpr std::int64_t kFastPollNs = 20 * kMicrosecondNs;
-// A conflating poll ends after this much time in callbacks, which bounds what they add to the age of a state.
-constexpr std::int64_t kMaxChangeDeliveryNs = 20 * kMicrosecondNs;
-
-bool is_segment_fresh(const SegmentView& view, std::int64_t max_age_ns, std::int64_t now_ns) noexcept {
-  const std::optional<StreamState> head = view.read_head();
-  if (!head || !head->clock_bound.is_known()) return false;
-  // Unsigned, because the segment's content is not trusted to stay clear of overflow.
-  const auto arrival_ns =
-      static_cast<std::uint64_t>(head->origin_time_ns) + static_cast<std::uint64_t>(head->clock_bound.offset_ns);
-  return static_cast<std::int64_t>(arrival_ns) >= now_ns - max_age_ns;
-}
 
 void validate_duration(const char* name, std::int64_t value_ns) {
   if (value_ns >= 0 && value_ns <= kMaxAgeLimitNs) return;
@@ -62,7 +48,7 @@ SubscriberCore::SubscriberCore(const SubscriberOptions& options, std::unique_ptr
 
 // Follows each change of the view, also to none.
 void SubscriberCore::adopt_segment() {
-  has_new_segment_ = batch_.epoch != Epoch{};
+  recovery_.record_segment_change();
   gap_cause_ = gap_cause_.value_or(GapCause::kHostRecovery);
   batch_.fresh_until_ns = kNeverFreshNs;
   const std::optional<SegmentView>& view = segment_.get_view();
@@ -71,8 +57,8 @@ void SubscriberCore::adopt_segment() {
   table_.reserve_ids(geometry.max_instruments, geometry.user_kind_count);
   batch_.user_values = nullptr;
   publish_instruments();
-  snapshot_.reserve(geometry.max_instruments);
-  if (batch_.is_conflating && !table_.is_filtered()) changes_.reserve(geometry.max_instruments);
+  recovery_.reserve(geometry.max_instruments);
+  if (batch_.is_conflating && !table_.is_filtered()) changes_.get_queue().reserve(geometry.max_instruments);
   batch_.max_age_ns = options_.max_age_ns != 0 ? options_.max_age_ns : geometry.max_age_ns;
   expiry_.configure(batch_.max_age_ns, segment_.is_real_time());
   lateness_.configure(options_, batch_.max_age_ns, geometry.max_instruments);
@@ -81,8 +67,7 @@ void SubscriberCore::adopt_segment() {
 
 void SubscriberCore::check_segment(std::int64_t now_ns) noexcept {
   try {
-    if (segment_.check_segment(now_ns, batch_.status == Status::kLive, !has_new_segment_ && batch_.epoch != Epoch{}))
-      adopt_segment();
+    if (segment_.check_segment(now_ns, batch_.status == Status::kLive, recovery_.has_used_segment())) adopt_segment();
   } catch (const std::exception& error) {
     segment_.reject_segment(error);
     publish_instruments();
@@ -106,7 +91,7 @@ PollStep SubscriberCore::advance_poll() noexcept {
       case Stage::kDeliver:
         if (batch_.next_update_index < batch_.update_count) {
           if (!batch_.is_conflating) return prepare_updates();
-          merge_batch();
+          changes_.merge_updates();
         }
         if (batch_.update_count != 0) metrics_.record_batch(now_ns_, poll_update_limit_);
         poll_update_count_ += std::exchange(batch_.update_count, 0);
@@ -136,7 +121,7 @@ PollStep SubscriberCore::advance_poll() noexcept {
         break;
       case Stage::kDeliverChanges:
         if (batch_.is_conflating && prepare_change()) return PollStep::kChange;
-        changes_end_ns_ = kNoTimeNs;
+        changes_.finish_poll();
         // The program can act on the events until its next poll or wait.
         if (has_delivered_events) expiry_.record_deadline(batch_.fresh_until_ns);
         metrics_.finish_poll();
@@ -191,9 +176,7 @@ inline PollStep SubscriberCore::prepare_updates() noexcept {
 
 void SubscriberCore::report_expiry(std::span<const InstrumentHandle> changed_instruments) noexcept {
   expiry_.record_deadline(kNeverFreshNs);
-  for (const InstrumentHandle instrument : changed_instruments) {
-    if (table_.is_followed(instrument.index)) changes_.defer_request(instrument.index);
-  }
+  for (const InstrumentHandle instrument : changed_instruments) changes_.repeat_change(instrument);
 }
 
 inline bool SubscriberCore::can_read_more() const noexcept {
@@ -225,45 +208,17 @@ inline PollStep SubscriberCore::read_batch() noexcept {
   return now_ns_ <= fresh_until_ns ? PollStep::kDone : report_stale();
 }
 
-void SubscriberCore::merge_batch() noexcept {
-  const std::span updates = std::span(batch_.updates).first(batch_.update_count);
-  changes_.reserve(table_.get_instrument_count());
-  changes_.add_updates(updates);
-  batch_.apply_through(updates.back());
-}
-
-void SubscriberCore::request_change(std::uint32_t handle) {
-  if (!batch_.is_conflating || handle >= table_.get_instrument_count() || !table_.is_followed(handle)) return;
-  changes_.reserve(table_.get_instrument_count());
-  if (batch_.is_delivering_change && changes_.is_reported_in_round(handle)) return changes_.defer_request(handle);
-  changes_.add_request(handle);
-}
-
 bool SubscriberCore::prepare_change() noexcept {
   if (batch_.is_delivering_change) finish_change();
   // A failed snapshot leaves states that are not exact, and an interrupted read some that are not the latest.
   if (gap_cause_ || (is_read_interrupted_ && has_new_records())) return false;
-  if (changes_end_ns_ == kNoTimeNs) {
-    changes_.begin_delivery(batch_.fresh_until_ns, batch_.status == Status::kLive);
-    if (changes_.get_size() > 1) now_ns_ = batch_.clock();
-    changes_end_ns_ = now_ns_ + std::min(kMaxChangeDeliveryNs, batch_.max_age_ns / 8);
-  }
-  if (changes_.get_size() == 0 || now_ns_ > changes_end_ns_) return false;
-  changes_.pop(batch_);
-  batch_.is_delivering_change = true;
-  return true;
+  return changes_.prepare_change(now_ns_);
 }
 
 void SubscriberCore::finish_change() noexcept {
-  batch_.is_delivering_change = false;
   now_ns_ = batch_.clock();
   metrics_.record_callbacks_end(now_ns_);
-  const std::uint32_t handle = batch_.change.instrument.index;
-  // An invalid instrument is reported when the feed restates it.
-  if (now_ns_ > batch_.change.fresh_until_ns && batch_.changed_state.has_valid(detail::kRequiredFields) &&
-      table_.is_followed(handle)) {
-    changes_.defer_request(handle);
-  }
+  changes_.finish_change(now_ns_);
 }
 
 PollStep SubscriberCore::finish_batch() noexcept {
@@ -280,97 +235,48 @@ PollStep SubscriberCore::recover() noexcept {
   if (!view || !lateness_.can_take_snapshot(now_ns_)) return PollStep::kDone;
   const StreamState previous = reader_.get_state();
   const std::int64_t start_ns = batch_.clock();
-  // A wiped host can come back on a lower epoch whose publisher is the only one left. Its prices are true as well.
-  const bool accepts_lower_epoch = batch_.status != Status::kLive &&
-                                   now_ns_ - status_.get_stale_since_ns() >= kLowerEpochDelayNs &&
-                                   is_segment_fresh(*view, batch_.max_age_ns, start_ns);
-  // It has also forgotten its feed position, so it can follow a publisher whose feed is late.
-  const bool is_behind = has_new_segment_ && segment_.is_behind_earlier_segments();
-  if (subscription_.has_additions()) {
-    subscription_.follow_all_additions();
-    snapshot_.reserve(view->get_geometry().max_instruments);
-  }
-  const std::optional<StreamState> state =
-      is_behind ? std::nullopt : snapshot_.take(*view, previous, accepts_lower_epoch);
-  batch_.user_values = state && view->get_geometry().user_kind_count != 0 ? &table_.get_user_values() : nullptr;
+  const std::int64_t stale_duration_ns = batch_.status != Status::kLive ? now_ns_ - status_.get_stale_since_ns() : 0;
+  const std::optional<StreamState> state = recovery_.take_snapshot(*view, stale_duration_ns, start_ns);
   publish_instruments();
   now_ns_ = batch_.clock();
   lateness_.record_snapshot_attempt(start_ns, now_ns_, state.has_value());
-  get_counter(state ? Counter::kLocalSnapshots : Counter::kLocalSnapshotRetries).add();
   if (!state) return PollStep::kDone;
 
-  const std::uint64_t sequence = state->next_sequence - 1;
-  batch_.gap = state->epoch == previous.epoch
-                   ? Gap{gap_cause_.value_or(GapCause::kHostRecovery), previous.epoch, previous.next_sequence, sequence}
-                   : Gap{GapCause::kEpochChange, previous.epoch, previous.next_sequence, kUnknownSequence};
-  may_have_unreported_loss_ = state->epoch != previous.epoch ||
-                              state->feed_gap.sequence != previous.feed_gap.sequence ||
-                              state->install_ring_position != previous.install_ring_position ||
-                              state->invalidation_ring_position > previous.ring_position;
+  recovery_.resume_reading(*view, *state, gap_cause_.value_or(GapCause::kHostRecovery));
   gap_cause_.reset();
-  has_new_segment_ = false;
-  reader_.start(*view, *state, batch_.max_age_ns);
-  batch_.is_all_valid = snapshot_.is_all_valid();
   publish_position();
-  publish_snapshot_validity();
-  prepare_snapshot_event(snapshot_.get_changed_instruments());
-  stage_ = Stage::kReportSnapshot;
+  schedule_snapshot_event();
   if (previous.epoch == Epoch{}) metrics_.start_sample(*state, now_ns_);
   if (previous.epoch == Epoch{} || batch_.gap.first_sequence > batch_.gap.last_sequence) return PollStep::kDone;
-  changes_.merge_queued_into_snapshot();
+  changes_.get_queue().merge_queued_into_snapshot();
   metrics_.record_skipped_updates(previous, *state, table_.is_filtered(), now_ns_);
   return PollStep::kGap;
 }
 
 PollStep SubscriberCore::report_incomplete_state() noexcept {
-  if (!may_have_unreported_loss_ || batch_.is_all_valid || get_incomplete_count() == 0) return PollStep::kDone;
-  const std::uint64_t sequence = batch_.feed_gap.sequence != 0 ? batch_.feed_gap.sequence : batch_.sequence;
-  batch_.gap = {GapCause::kFeedGap, batch_.epoch, sequence, sequence};
+  if (!recovery_.prepare_incomplete_state_gap()) return PollStep::kDone;
   metrics_.record_gap(now_ns_);
   return PollStep::kGap;
 }
 
-std::size_t SubscriberCore::get_incomplete_count() const noexcept {
-  return count_incomplete_instruments(table_, batch_.feed_gap, snapshot_.get_used_id_count());
-}
-
 PollStep SubscriberCore::add_instruments() noexcept {
   const std::optional<SegmentView>& view = segment_.get_view();
-  if (!subscription_.has_additions() || !view || now_ns_ < next_addition_ns_) return PollStep::kDone;
-  // The reader skips feed steps. If the ring no longer has them, its next read finds a gap.
-  const std::optional<FeedPosition> feed_position = view->find_feed_position(reader_.get_state().ring_position);
-  if (!feed_position) return PollStep::kDone;
-  const Subscription::Progress progress = subscription_.advance_additions(*view, reader_.get_state().ring_position);
-  if (progress == Subscription::Progress::kFailed) next_addition_ns_ = batch_.clock() + kAdditionRetryNs;
-  if (progress != Subscription::Progress::kAdded) return PollStep::kDone;
-  publish_instruments();
-  const std::span added_instruments = subscription_.get_added_instruments();
-  may_have_unreported_loss_ = std::ranges::any_of(added_instruments, [&](InstrumentHandle instrument) {
-    return detail::is_incomplete(batch_.instruments[instrument.index].state, batch_.feed_gap);
-  });
-  if (may_have_unreported_loss_) batch_.is_all_valid = false;
-  for (const InstrumentHandle instrument : added_instruments) {
-    batch_.invalid_handles.update(instrument.index, batch_.instruments[instrument.index].state, batch_.feed_gap);
+  if (subscription_.has_additions() && view && recovery_.is_addition_due(now_ns_) && recovery_.add_instruments(*view)) {
+    publish_instruments();
+    schedule_snapshot_event();
   }
-  prepare_snapshot_event(added_instruments);
-  batch_.snapshot.feed_position = *feed_position;
-  stage_ = Stage::kReportSnapshot;
   return PollStep::kDone;
 }
 
-void SubscriberCore::prepare_snapshot_event(std::span<const InstrumentHandle> changed_instruments) noexcept {
-  const StreamState& state = reader_.get_state();
-  batch_.snapshot = {state.epoch, state.next_sequence - 1, state.get_feed_position(), changed_instruments,
-                     state.feed_gap.sequence != 0};
+void SubscriberCore::schedule_snapshot_event() noexcept {
   metrics_.record_callback();
-  if (!batch_.is_conflating) return;
-  changes_.reserve(table_.get_instrument_count());
-  changes_.add_snapshot(changed_instruments);
+  changes_.merge_snapshot();
+  stage_ = Stage::kReportSnapshot;
 }
 
 void SubscriberCore::apply_subscription() noexcept {
   publish_instruments();
-  if (batch_.update_count == 0) subscription_.apply_removals(changes_);
+  if (batch_.update_count == 0) subscription_.apply_removals(changes_.get_queue());
 }
 
 void SubscriberCore::publish_position() noexcept {
@@ -391,14 +297,6 @@ void SubscriberCore::publish_instruments() noexcept {
   batch_.instrument_count = static_cast<std::uint32_t>(table_.get_instruments().size());
 }
 
-void SubscriberCore::publish_snapshot_validity() noexcept {
-  table_.set_all_handles_invalid(false);
-  if (batch_.is_all_valid || batch_.is_conflating) return;
-  for (std::uint32_t handle = 0; handle < batch_.instrument_count; ++handle) {
-    batch_.invalid_handles.update(handle, batch_.instruments[handle].state, batch_.feed_gap);
-  }
-}
-
 PollStep SubscriberCore::report_status() noexcept {
   if (check_expiry_before(batch_.fresh_until_ns)) return report_stale();
   // now_ns_ predates the callbacks. That can only delay a change to stale until the next poll, where it comes first.
@@ -411,8 +309,8 @@ PollStep SubscriberCore::report_status() noexcept {
 
 bool SubscriberCore::has_undelivered_events() const noexcept {
   if (stage_ != Stage::kBegin) return true;
-  return !gap_cause_ &&
-         (changes_.get_size() != 0 || (subscription_.has_additions() && batch_.clock() >= next_addition_ns_));
+  return !gap_cause_ && (changes_.get_pending_count() != 0 ||
+                         (subscription_.has_additions() && recovery_.is_addition_due(batch_.clock())));
 }
 
 bool SubscriberCore::has_work() const noexcept {
@@ -427,7 +325,7 @@ bool SubscriberCore::has_work() const noexcept {
 std::int64_t SubscriberCore::get_poll_timeout_ns() const noexcept {
   if (has_undelivered_events()) return 0;
   if (!segment_.get_view()) return SegmentAttachment::kCheckIntervalNs;
-  if (!gap_cause_ && subscription_.has_additions()) return kAdditionRetryNs;
+  if (!gap_cause_ && subscription_.has_additions()) return SnapshotRecovery::kAdditionRetryNs;
   if (options_.sleep_interval_ns != 0) return options_.sleep_interval_ns;
   return std::clamp(batch_.max_age_ns / 4, 10 * kMicrosecondNs, 10 * kMillisecondNs);
 }
@@ -458,7 +356,7 @@ void SubscriberCore::wait(std::int64_t timeout_ns) noexcept {
 std::string SubscriberCore::describe_staleness() const {
   const std::int64_t now_ns = batch_.clock();
   if (get_status(now_ns) != Status::kLive) return diagnosis_.format_reason(status_.get_reason(now_ns));
-  const std::size_t incomplete_count = get_incomplete_count();
+  const std::size_t incomplete_count = recovery_.count_incomplete_instruments();
   if (incomplete_count == 0) return {};
   return "instruments are invalid after a feed gap or an invalid update, until the feed restates them: "
          "invalid_instrument_count=" +

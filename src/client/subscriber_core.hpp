@@ -6,13 +6,13 @@
 #include <string>
 
 #include "client/batch_reader.hpp"
-#include "client/change_queue.hpp"
+#include "client/change_delivery.hpp"
 #include "client/delivery_metrics.hpp"
 #include "client/expiry_monitor.hpp"
 #include "client/instrument_table.hpp"
 #include "client/lateness_policy.hpp"
-#include "client/local_snapshot.hpp"
 #include "client/segment_attachment.hpp"
+#include "client/snapshot_recovery.hpp"
 #include "client/stale_diagnosis.hpp"
 #include "client/status_tracker.hpp"
 #include "client/subscription.hpp"
@@ -20,7 +20,8 @@
 
 namespace furlong {
 
-// The steps of a poll: read a batch, recover from a gap, derive the status from the clock, and deliver changes.
+// Orders the steps of a poll, and says when the next one is due. Its members do the work: BatchReader reads,
+// SnapshotRecovery ends a gap, StatusTracker derives the status from the clock, and ChangeDelivery conflates.
 class SubscriberCore {
  public:
   // Without a provider it reads the segment file and publishes its counters.
@@ -40,8 +41,8 @@ class SubscriberCore {
   [[nodiscard]] std::int64_t get_max_age_ns() const noexcept { return batch_.max_age_ns; }
   [[nodiscard]] std::string describe_staleness() const;
   [[nodiscard]] StaleReason get_stale_cause() const noexcept { return status_.get_period_cause(); }
-  void request_change(std::uint32_t handle);
-  [[nodiscard]] std::size_t get_pending_change_count() const noexcept { return changes_.get_size(); }
+  void request_change(std::uint32_t handle) { changes_.request_change(handle); }
+  [[nodiscard]] std::size_t get_pending_change_count() const noexcept { return changes_.get_pending_count(); }
 
   // apply_subscription must follow each change but add_prefix.
   [[nodiscard]] Subscription& get_subscription() noexcept { return subscription_; }
@@ -68,21 +69,18 @@ class SubscriberCore {
   [[nodiscard]] bool check_expiry_before(std::int64_t deadline_ns) noexcept;
   [[nodiscard]] bool can_read_more() const noexcept;
   [[nodiscard]] detail::PollStep read_batch() noexcept;
-  void merge_batch() noexcept;
   [[nodiscard]] detail::PollStep finish_batch() noexcept;
   [[nodiscard]] detail::PollStep recover() noexcept;
   [[nodiscard]] detail::PollStep add_instruments() noexcept;
-  void prepare_snapshot_event(std::span<const InstrumentHandle> changed_instruments) noexcept;
+  void schedule_snapshot_event() noexcept;
   [[nodiscard]] bool prepare_change() noexcept;
   [[nodiscard]] detail::PollStep report_status() noexcept;
   [[nodiscard]] bool has_new_records() const noexcept { return !gap_cause_ && reader_.has_new_records(); }
   [[nodiscard]] bool has_undelivered_events() const noexcept;
   [[nodiscard]] SharedValue& get_counter(Counter counter) const noexcept { return segment_.get_counters()[counter]; }
   [[nodiscard]] detail::PollStep report_incomplete_state() noexcept;
-  [[nodiscard]] std::size_t get_incomplete_count() const noexcept;
   void publish_position() noexcept;
   void publish_instruments() noexcept;
-  void publish_snapshot_validity() noexcept;
   void check_segment(std::int64_t now_ns) noexcept;
   void adopt_segment();
 
@@ -91,27 +89,23 @@ class SubscriberCore {
   InstrumentTable table_;
   Subscription subscription_;
   BatchReader reader_{table_};
-  LocalSnapshot snapshot_{table_};
   LatenessPolicy lateness_;
-  ChangeQueue changes_;
   ExpiryMonitor expiry_;
   detail::PollBatch batch_;
   std::optional<GapCause> gap_cause_ = GapCause::kHostRecovery;  // Set from a gap until its snapshot.
+  SnapshotRecovery recovery_{batch_, segment_, table_, subscription_, reader_};
+  ChangeDelivery changes_{batch_, table_};
   StaleDiagnosis diagnosis_{batch_, segment_, reader_, gap_cause_};
   StatusTracker status_{batch_, segment_, reader_, diagnosis_};
   DeliveryMetrics metrics_{batch_, segment_};
 
   Stage stage_ = Stage::kBegin;
-  bool may_have_unreported_loss_ = false;  // As of the last snapshot.
-  bool has_new_segment_ = false;           // The last snapshot was of another segment.
   std::int64_t now_ns_ = 0;
   // A poll reads and delivers batches until it passes poll_end_position_.
   std::uint64_t poll_end_position_ = 0;
   std::uint64_t poll_update_count_ = 0;
   std::uint64_t poll_update_limit_ = 0;
   std::int64_t poll_start_ns_ = kNoTimeNs;
-  std::int64_t changes_end_ns_ = kNoTimeNs;  // Set by the first change of a poll. No later one starts after it.
-  std::int64_t next_addition_ns_ = kNoTimeNs;
   bool is_read_interrupted_ = false;  // This poll stopped reading at a feed gap or a new epoch.
   bool has_feed_gap_ = false;
 };

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "client/batch_reader.hpp"
+#include "client/instrument_table.hpp"
+#include "client/local_snapshot.hpp"
+#include "client/segment_attachment.hpp"
+#include "client/subscription.hpp"
+
+namespace furlong {
+
+// Makes a subscriber's table exact after a gap or an addition to its subscription, and describes the result in
+// batch.gap and batch.snapshot.
+class SnapshotRecovery {
+ public:
+  static constexpr std::int64_t kAdditionRetryNs = 100 * kMicrosecondNs;
+
+  SnapshotRecovery(detail::PollBatch& batch, SegmentAttachment& segment, InstrumentTable& table,
+                   Subscription& subscription, BatchReader& reader) noexcept
+      : batch_(batch), segment_(segment), table_(table), subscription_(subscription), reader_(reader) {}
+
+  // Follows each change of the segment's view, also to none.
+  void record_segment_change() noexcept { has_new_segment_ = batch_.epoch != Epoch{}; }
+  // Whether the last snapshot was of the current segment.
+  [[nodiscard]] bool has_used_segment() const noexcept { return !has_new_segment_ && batch_.epoch != Epoch{}; }
+  void reserve(std::uint32_t max_instruments) { snapshot_.reserve(max_instruments); }
+
+  // Copies the segment's table. If that succeeds, resume_reading must follow with the result.
+  [[nodiscard]] std::optional<StreamState> take_snapshot(const SegmentView& view, std::int64_t stale_duration_ns,
+                                                         std::int64_t now_ns) noexcept;
+  void resume_reading(const SegmentView& view, const StreamState& state, GapCause cause) noexcept;
+
+  [[nodiscard]] bool is_addition_due(std::int64_t now_ns) const noexcept { return now_ns >= next_addition_ns_; }
+  // True if it added instruments, and so set batch.snapshot.
+  [[nodiscard]] bool add_instruments(const SegmentView& view) noexcept;
+
+  // True, with batch.gap set, if the last snapshot has incomplete instruments that no gap has reported.
+  [[nodiscard]] bool prepare_incomplete_state_gap() noexcept;
+  // How many followed instruments lack a field that the feed has to restate.
+  [[nodiscard]] std::size_t count_incomplete_instruments() const noexcept;
+
+ private:
+  void describe_snapshot(std::span<const InstrumentHandle> changed_instruments) noexcept;
+  void update_validity(std::uint32_t handle) noexcept;
+
+  detail::PollBatch& batch_;
+  SegmentAttachment& segment_;
+  InstrumentTable& table_;
+  Subscription& subscription_;
+  BatchReader& reader_;
+  LocalSnapshot snapshot_{table_};
+  bool may_have_unreported_loss_ = false;  // As of the last snapshot.
+  bool has_new_segment_ = false;           // The last snapshot was of another segment.
+  std::int64_t next_addition_ns_ = kNoTimeNs;
+};
+
+}  // namespace furlong
