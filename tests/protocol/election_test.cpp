@@ -29,6 +29,7 @@ TEST(TakeoverPlan, FollowsTheTableOfDelays) {
   const ClusterConfig config{.takeover_timeout_ns = 4 * kMs};
   const StreamHealth healthy = mark_advanced({});
   const StreamHealth silent = mark_advanced({.silence_ns = kMs});
+  const StreamHealth stalling = mark_advanced({.silence_ns = kMs, .steady_ns = 199 * kMs});
   const StreamHealth lagging = mark_advanced({.lag_ns = 49 * kMs});
   const StreamHealth stale = mark_advanced({.staleness_ns = 299 * kMs});
   const StreamHealth undelivered = mark_advanced({.undelivered_ns = 399 * kMs});
@@ -47,6 +48,7 @@ TEST(TakeoverPlan, FollowsTheTableOfDelays) {
       {"handover, second rank", handover, {.rank = 1}, {}, {kHandover, 2 * kMs}},
       {"common start, first", {}, {.is_first_publisher = true}, {}, {kSilence, 50 * kMs}},
       {"common start, other", {}, {}, {}, {kSilence, 300 * kMs}},
+      {"restart, first", {.has_epoch = true}, {.is_first_publisher = true}, {}, {kSilence, 150 * kMs}},
       {"restart on its segment", {}, ready, {}, {kSilence, 50 * kMs}},
       {"lag", lagging, ready, {}, {kLag, kMs}},
       {"lag, incomplete", lagging, {kLess}, {}, {kSilence, 150 * kMs}},
@@ -54,9 +56,10 @@ TEST(TakeoverPlan, FollowsTheTableOfDelays) {
       {"stale", stale, ready, {}, {kStaleness, kMs}},
       {"stale, incomplete", stale, {kLess}, {}, {kSilence, 150 * kMs}},
       {"undelivered, incomplete", undelivered, {kLess}, {}, {kUndelivered, kMs}},
-      {"displaced once", silent, ready, {1, kSecondNs}, {kSilence, 15 * kMs}},
-      {"displaced twice", silent, ready, {2, kSecondNs}, {kSilence, 49 * kMs}},
-      {"displaced long ago", silent, ready, {2, 11 * kSecondNs}, {kSilence, 3 * kMs}},
+      {"displaced once", silent, ready, {1, 199 * kMs}, {kSilence, 15 * kMs}},
+      {"displaced twice, stalls recur", stalling, ready, {2, kSecondNs}, {kSilence, 49 * kMs}},
+      {"displaced twice, stalls have ended", silent, ready, {2, 200 * kMs}, {kSilence, 3 * kMs}},
+      {"displaced long ago", stalling, ready, {2, 11 * kSecondNs}, {kSilence, 3 * kMs}},
       {"buffers end the backoff", silent, {.can_continue = true, .is_backlog_full = true}, {5, 0}, {kSilence, 3 * kMs}},
       {"preemption in the backoff", lagging, {}, {3, 3990 * kMs}, {kLag, 10 * kMs}},
       {"unreachable epoch", unreachable, ready, {2, 100 * kMs}, {kSilence, 300 * kMs}},

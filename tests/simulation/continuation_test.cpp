@@ -65,6 +65,18 @@ TEST_F(ContinuedEpoch, RepeatedStallsLengthenTheTimeout) {
   EXPECT_EQ(count_gaps(), 0U);
 }
 
+TEST_F(ContinuedEpoch, CrashAfterStallsHaveEndedHasTheShortTimeout) {
+  for (const std::uint32_t host_index : {kPrimary, kStandby, kPrimary}) {
+    world_.hosts[host_index]->writer_thread.paused_until_ns = world_.now_ns + 40 * kMillisecondNs;
+    world_.run_for(300 * kMillisecondNs);
+  }
+  expect_settled_on(kStandby);
+  const Epoch epoch = world_.hosts[kStandby]->get_active_epoch();
+  world_.hosts[kStandby]->crash_writer(kNeverNs);
+  EXPECT_LT(wait_until_live(get_successor(epoch)), 6 * kMillisecondNs);
+  EXPECT_EQ(count_gaps(), 0U);
+}
+
 TEST_F(ContinuedEpoch, RollingRestartCostsNoReaderAGap) {
   for (std::uint32_t index = 0; index < kHostCount; ++index) {
     if (index <= kStandby) request_handover(index);

@@ -145,6 +145,30 @@ TEST_F(RewindingHandlers, RebuildTheStateWithoutRepeatingATrade) {
   expect_complete_state();
 }
 
+class RewindingStandby : public ClusterFixture {
+ protected:
+  RewindingStandby() : ClusterFixture(make_config(), {kRewinds}) {}
+};
+
+TEST_F(RewindingStandby, DoesNotReplaceAStreamWhoseFeedGapWasRepaired) {
+  world_.truth.allows_feed_gaps = true;
+  world_.feed.get_run().stop_defining();
+  for (FeedLine& line : world_.feed_lines) {
+    line.loss_end_ns = world_.now_ns + 5 * kMillisecondNs;
+    line.loss_percent = line.rewind_percent = 100;
+  }
+  world_.run_for(300 * kMillisecondNs);
+  ASSERT_GT(world_.hosts[kPrimary]->get_position().complete_from, 1U);
+  const std::uint64_t gap_count = world_.readers.back()->get_gap_count();
+  world_.hosts[kStandby]->crash_writer(world_.now_ns + 10 * kMillisecondNs);
+  world_.run_for(500 * kMillisecondNs);
+  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
+  EXPECT_TRUE(world_.hosts[kStandby]->get_publisher()->is_ready());
+  world_.hosts[kPrimary]->crash_writer(world_.now_ns + 100 * kMillisecondNs);
+  EXPECT_LT(wait_until_settled(get_successor(first_epoch_)), 500 * kMillisecondNs);
+  EXPECT_EQ(world_.readers.back()->get_gap_count(), gap_count);
+}
+
 using RestatingHandlers = FailoverFixture<keep_config, kVariableMessages, kLateJoins, kTimedRestatements>;
 
 TEST_F(RestatingHandlers, LateJoinerBecomesReadyAndContinuesTheStream) {

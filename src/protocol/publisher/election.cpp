@@ -6,6 +6,7 @@ namespace furlong {
 namespace {
 
 // In election timeouts.
+constexpr std::int64_t kRestartFactor = 2;     // Lets a standby that has followed the stream go first.
 constexpr std::int64_t kIncompleteFactor = 3;  // Lets a standby that would lose no state go first.
 constexpr std::int64_t kStartFactor = 5;       // Lets the first publisher of the configuration win a common start.
 constexpr std::int64_t kStalenessFactor = 6;
@@ -16,6 +17,8 @@ constexpr std::array<std::int64_t, 6> kBackoffNs{
     0, 0, 400 * kMillisecondNs, 4 * kSecondNs, 16 * kSecondNs, 64 * kSecondNs};
 constexpr std::uint32_t kLongBackoffLevel = 3;
 constexpr std::int64_t kBackoffMemoryNs = 10 * kSecondNs;
+// A continuation costs no update, so the backoff delays it only while stalls follow each other within this time.
+constexpr std::int64_t kStallMemoryNs = 200 * kMillisecondNs;
 
 std::uint32_t get_level(const Backoff& backoff) noexcept {
   return backoff.elapsed_ns < kBackoffNs[backoff.level] + kBackoffMemoryNs ? backoff.level : 0;
@@ -29,8 +32,10 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
   const std::int64_t election_timeout_ns = get_election_timeout_ns(config);
   const std::uint32_t level = get_level(backoff);
   const bool is_complete = candidate.completeness == Completeness::kSame;
-  const bool is_late_starter =
-      !candidate.is_first_publisher && !stream.has_any_epoch_advanced && !candidate.can_continue;
+  const std::int64_t start_factor = stream.has_any_epoch_advanced || candidate.can_continue ? 0
+                                    : !candidate.is_first_publisher                         ? kStartFactor
+                                    : stream.has_epoch                                      ? kRestartFactor
+                                                                                            : 0;
 
   TakeoverPlan plan{TakeoverReason::kSilence, kBackoffNs.back() + 1000 * election_timeout_ns};
   const auto consider = [&](TakeoverReason reason, std::int64_t delay_ns) {
@@ -38,7 +43,7 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
   };
   // Standbys wait in the order of the configuration, so that they rarely start epochs at the same time.
   const auto get_wait_ns = [&](std::int64_t factor, std::int64_t unit_ns) {
-    return factor * unit_ns + candidate.rank * unit_ns / 2 + (is_late_starter ? kStartFactor * election_timeout_ns : 0);
+    return factor * unit_ns + candidate.rank * unit_ns / 2 + start_factor * election_timeout_ns;
   };
   if (stream.handover_ns) {
     consider(TakeoverReason::kHandover,
@@ -48,8 +53,8 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
   // A displaced publisher that still runs shows that stalls exceed takeover_timeout on these machines.
   std::int64_t silence_unit_ns = election_timeout_ns;
   if (candidate.can_continue && stream.has_any_epoch_advanced) {
-    silence_unit_ns =
-        std::min(config.takeover_timeout_ns << (candidate.is_backlog_full ? 0 : 2 * level), silence_unit_ns);
+    const bool is_delayed = std::min(backoff.elapsed_ns, stream.steady_ns) < kStallMemoryNs && !candidate.is_backlog_full;
+    silence_unit_ns = std::min(config.takeover_timeout_ns << (is_delayed ? 2 * level : 0), silence_unit_ns);
   }
   // An epoch that advanced and then stopped has failed. One that never did may only be out of this host's reach.
   const std::int64_t silence_backoff_ns =

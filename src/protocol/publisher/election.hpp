@@ -22,6 +22,8 @@ struct StreamHealth {
   std::int64_t staleness_ns = 0;            // No other host has been fresh.
   std::int64_t undelivered_ns = 0;          // Only its publisher's host has seen it advance.
   std::optional<std::int64_t> handover_ns;  // Its publisher has asked for a takeover that this standby can give.
+  std::int64_t steady_ns = INT64_MAX;       // Since the end of the last silence of takeover_timeout or more.
+  bool has_epoch = false;                   // The standby knows of one.
   bool has_any_epoch_advanced = false;      // Since this process started.
   bool has_epoch_advanced = false;          // The current one.
   bool is_feed_late = false;                // Its publisher says that its own feed causes the staleness.

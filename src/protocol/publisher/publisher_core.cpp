@@ -336,6 +336,10 @@ bool PublisherCore::try_take_over(std::int64_t now_ns) noexcept {
     return false;
   standby_.compare_with_stream(1);
   if (!standby_.find_continuation()) standby_.reconcile_tables();
+  if (takeover_reason_ == TakeoverReason::kMoreComplete &&
+      monitor_.compare_completeness(get_standby_status(now_ns)) != Completeness::kMore) {
+    return false;
+  }
   if (receiver_.has_difference()) standby_.invalidate_table();
   start_epoch(now_ns);
   return true;

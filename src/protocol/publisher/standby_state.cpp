@@ -126,10 +126,22 @@ bool StandbyState::reconcile_tables() noexcept {
     if (comparator_.compare_symbols(get_table(), retained_, writer_)) has_unchecked_symbols_ = false;
     discard_foreign_table();
   }
-  const std::optional<std::uint64_t> index = find_extension();
+  const std::optional<std::uint64_t> index = find_segment_end();
   if (!index || writer_.get_state().complete_from == table_.get_position().complete_from) return is_compared;
-  copy_table(*index);
+  // Once refreshes have repaired a gap that only the stream had, its own table is not worth a gap for every reader.
+  if (find_extension() || !has_more_valid_fields()) copy_table(*index);
   return true;
+}
+
+bool StandbyState::has_more_valid_fields() noexcept {
+  const StreamState& segment = writer_.get_state();
+  const std::span<const InstrumentState> entries = get_table().get_entries();
+  writer_.flush_table();
+  return std::ranges::any_of(std::views::iota(0U, entries.size()), [&](std::uint32_t index) {
+    const InstrumentState published = index < segment.instrument_count ? writer_.get_entry(index) : InstrumentState{};
+    return (detail::get_valid_fields(entries[index], table_.get_position().feed_gap) &
+            ~detail::get_valid_fields(published, segment.feed_gap)) != 0;
+  });
 }
 
 bool StandbyState::is_segment_usable() const noexcept {
@@ -153,10 +165,9 @@ std::uint64_t StandbyState::get_complete_from() const noexcept {
   return is_covered ? std::min(own, segment.complete_from) : own;
 }
 
-std::optional<std::uint64_t> StandbyState::find_extension() const noexcept {
+std::optional<std::uint64_t> StandbyState::find_segment_end() const noexcept {
   const StreamState& segment = writer_.get_state();
-  if (!is_segment_verified() || segment.complete_from > table_.get_position().complete_from) return std::nullopt;
-  if (segment.get_known_feed_position().next_sequence <= loss_sequence_) return std::nullopt;
+  if (!is_segment_verified() || segment.get_known_feed_position().next_sequence <= loss_sequence_) return std::nullopt;
   const std::optional<std::uint64_t> index = retained_.find_index(segment.get_feed_position());
   return index ? index : retained_.find_index(segment.get_known_feed_position());
 }

@@ -62,7 +62,9 @@ class StandbyState {
   // True if the segment is of its session, and is known to have the same ids.
   [[nodiscard]] bool is_segment_verified() const noexcept;
   // The first retained update that the segment lacks, if they continue it and no state is lost that way.
-  [[nodiscard]] std::optional<std::uint64_t> find_extension() const noexcept;
+  [[nodiscard]] std::optional<std::uint64_t> find_extension() const noexcept {
+    return writer_.get_state().complete_from <= table_.get_position().complete_from ? find_segment_end() : std::nullopt;
+  }
   // The same, if the sender could also read them all from the ring.
   [[nodiscard]] std::optional<std::uint64_t> find_continuation() const noexcept;
   [[nodiscard]] std::uint64_t get_max_write_count() const noexcept { return max_write_count_; }
@@ -83,6 +85,8 @@ class StandbyState {
   // For a restatement, and for updates that would overwrite pending ones.
   void apply_special_run(UpdateRun run, std::int64_t origin_time_ns) noexcept;
   [[nodiscard]] bool is_segment_usable() const noexcept;
+  [[nodiscard]] std::optional<std::uint64_t> find_segment_end() const noexcept;
+  [[nodiscard]] bool has_more_valid_fields() noexcept;  // Than the segment.
   void copy_table(std::uint64_t next_index) noexcept;
   void discard_foreign_table() noexcept;
 

@@ -103,11 +103,15 @@ StreamHealth StreamMonitor::measure_health(const StandbyStatus& own, std::int64_
   track_epoch(own);
   measure_stalls(own, now_ns);
   if (own.is_feed_live) probe_witnesses(now_ns);
+  const bool is_stalled = silence_.get_stall_ns() >= context_.config.takeover_timeout_ns;
+  if (std::exchange(is_stalled_, is_stalled) && !is_stalled) stall_end_ns_ = now_ns;
   return {silence_.get_stall_ns(),
           lag_.get_stall_ns(),
           staleness_.get_stall_ns(),
           undelivered_.get_stall_ns(),
           can_serve_handover(own, now_ns) ? std::optional(now_ns - first_handover_request_ns_) : std::nullopt,
+          now_ns - stall_end_ns_,
+          epoch_ != Epoch{},
           has_any_epoch_advanced_,
           has_epoch_advanced_,
           is_feed_late_};

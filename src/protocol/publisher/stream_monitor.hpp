@@ -39,6 +39,8 @@ class StreamMonitor {
   bool has_any_epoch_advanced_ = false;
   bool has_epoch_advanced_ = false;
   bool is_feed_late_ = false;
+  bool is_stalled_ = false;
+  std::int64_t stall_end_ns_ = kNoTimeNs;
   StallDetector silence_{false};  // Counts progress reported by any host.
   StallDetector lag_{true};
   // Leaves out the active publisher's host, which may be publishing to hosts that it cannot give a snapshot.
