@@ -80,7 +80,8 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
   // P8 needs a sequenced feed. A reset, a new session or a more complete table costs a gap with or without a failover.
   const StreamPosition& after = world.hosts.back()->get_position();
   const bool is_replaced = get_reset_count(after.epoch) > get_reset_count(epoch) ||
-                           after.feed_session_id != before.feed_session_id || after.complete_from < before.complete_from;
+                           after.feed_session_id != before.feed_session_id ||
+                           after.complete_from < before.complete_from;
   if (count_gaps(world) != gap_count && !is_replaced && !world.kinds.contains(FaultKind::kUnsequencedFeed)) {
     world.write_log("a reader had a gap");
     world.truth.report_liveness_violation("P8: a gap although a standby was ready");

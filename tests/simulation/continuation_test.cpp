@@ -44,6 +44,17 @@ TEST_F(ContinuedEpoch, StandbyWhoseFeedTrailsTheStreamAcceptsAHandover) {
   EXPECT_EQ(count_gaps(), 0U);
 }
 
+TEST_F(ContinuedEpoch, StandbyWhoseFeedIsTooLateToBeFreshRefusesAHandover) {
+  delay_feed(kStandby, 10 * kMillisecondNs);
+  world_.run_for(100 * kMillisecondNs);
+  request_handover(kPrimary);
+  for (int step = 0; step < 400; ++step) {
+    world_.step();
+    ASSERT_TRUE(are_plain_readers_live(first_epoch_));
+  }
+  expect_settled_on(kPrimary);
+}
+
 TEST_F(ContinuedEpoch, HostThatMissedSeveralEpochsRepairsAcrossThem) {
   isolate_host(kFirstPlainHost, 50 * kMillisecondNs);
   for (std::uint32_t index = 0; index < 3; ++index) {
