@@ -16,7 +16,7 @@ READER = "edge0.reader0"
 
 @pytest.fixture(scope="module")
 def audit_directory(record_audit):
-    return record_audit("--profile=mistakes", "--seed=1", "--features", "linked", "--faults", *FAULTS)
+    return record_audit("--profile=mistakes", "--seed=1", "--features", "linked", "rewind", "--faults", *FAULTS)
 
 
 def test_promises_hold(audit_directory, build_directory):

@@ -53,9 +53,9 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
   // A displaced publisher that still runs shows that stalls exceed takeover_timeout on these machines.
   std::int64_t silence_unit_ns = election_timeout_ns;
   if (candidate.can_continue && stream.has_any_epoch_advanced) {
-    const bool is_delayed =
-        std::min(backoff.elapsed_ns, stream.steady_ns) < kStallMemoryNs && !candidate.is_backlog_full;
-    silence_unit_ns = std::min(config.takeover_timeout_ns << (is_delayed ? 2 * level : 0), silence_unit_ns);
+    const bool has_stalls = std::min(backoff.elapsed_ns, stream.steady_ns) < kStallMemoryNs;
+    const std::uint32_t stall_level = std::min(level, !has_stalls ? 0 : candidate.is_backlog_full ? 1 : level);
+    silence_unit_ns = std::min(config.takeover_timeout_ns << 2 * stall_level, silence_unit_ns);
   }
   // An epoch that advanced and then stopped has failed. One that never did may only be out of this host's reach.
   const std::int64_t silence_backoff_ns =

@@ -41,6 +41,7 @@ struct Candidate {
 };
 
 // Grows with each displacement that a publisher did not ask for, which shows that takeovers do not help here.
+// A handover resets it.
 struct Backoff {
   std::uint32_t level = 0;
   std::int64_t elapsed_ns = 0;  // Since the last displacement.

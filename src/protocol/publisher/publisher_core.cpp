@@ -391,8 +391,9 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
 }
 
 void PublisherCore::step_down(std::int64_t now_ns) noexcept {
-  if (role_ == Role::kActive && now_ns >= handover_end_ns_) {
-    backoff_level_ = raise_backoff_level({backoff_level_, now_ns - displacement_ns_}, takeover_reason_);
+  if (role_ == Role::kActive) {
+    const Backoff backoff{backoff_level_, now_ns - displacement_ns_};
+    backoff_level_ = now_ns < handover_end_ns_ ? 0 : raise_backoff_level(backoff, takeover_reason_);
     displacement_ns_ = now_ns;
   }
   writer_.set_flags(writer_.get_state().flags & kInLossFlag);  // Stops the sender.
