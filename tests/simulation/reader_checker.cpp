@@ -166,18 +166,18 @@ void ReaderChecker::step(std::int64_t true_ns) {
   }
   check_fresh_query();  // Also while paused: this is the query that follows the pause, before any poll.
   if (true_ns < paused_until_ns || (true_ns < slow_until_ns && !random_.draw_percent(5))) return;
-  if (status_ == Status::kStale && !stale_since_ns_) stale_since_ns_ = true_ns;
+  if (get_status() == Status::kStale && !stale_since_ns_) stale_since_ns_ = true_ns;
   if (changes_subscription_ && random_.draw_percent(2)) change_subscription();
   for (int count = 0; count < (true_ns < slow_until_ns ? 1 : 8) && poll_subscriber() != 0;) ++count;
-  require(!open_gap_, "P4: a gap without its snapshot");
+  order_.require_no_open_gap();
   continue_epoch(subscriber_.get_epoch());
   if (epoch_ != Epoch{}) {
     skip_unsubscribed(subscriber_.get_sequence() + 1);
     if (subscriber_.get_status() == Status::kLive) check_sampled_symbol();
   }
-  require(changed_symbols_.empty() || subscriber_.has_work() || status_ != Status::kLive,
+  require(changed_symbols_.empty() || subscriber_.has_work() || get_status() != Status::kLive,
           "P2: a change was never delivered");
-  require(status_ != Status::kStale || true_ns - stale_since_ns_.value_or(true_ns) <= kSecondNs,
+  require(get_status() != Status::kStale || true_ns - stale_since_ns_.value_or(true_ns) <= kSecondNs,
           "P4: stale for a second without reporting blind");
   check_fresh_query();
 }
@@ -265,7 +265,7 @@ void ReaderChecker::check_numbering() {
 }
 
 void ReaderChecker::on_update(const Update& update, const Delivery& delivery) {
-  require(!open_gap_, "P2: an update between a gap and its snapshot");
+  order_.require_no_open_gap();
   continue_epoch(delivery.epoch);
   skip_unsubscribed(delivery.sequence);
   if (update.kind == UpdateKind::kDefinition) finish_addition(delivery.instrument);
@@ -280,7 +280,7 @@ void ReaderChecker::on_update(const Update& update, const Delivery& delivery) {
 }
 
 void ReaderChecker::on_change(const InstrumentState& state, const Change& change) {
-  require(!open_gap_, "P2: a change between a gap and its snapshot");
+  order_.require_no_open_gap();
   continue_epoch(subscriber_.get_epoch());
   skip_unsubscribed(subscriber_.get_sequence() + 1);
   finish_addition(change.instrument);
@@ -366,17 +366,14 @@ bool ReaderChecker::is_at_symbol_change() const {
 
 void ReaderChecker::on_gap(const Gap& gap) {
   has_loss_event_ = gap.cause == GapCause::kFeedGap || (has_loss_event_ && gap.cause != GapCause::kEpochChange);
+  order_.check_gap(gap);
   if (gap.is_part_of_snapshot()) return;  // The snapshot has the validity of each field.
-  require(!open_gap_, "P2: a gap between a gap and its snapshot");
   continue_epoch(gap.epoch);
   skip_unsubscribed(gap.first_sequence);
   // The snapshot after a change of symbol may be of a later epoch, which is then the gap's cause.
   if (gap.cause != GapCause::kSymbolChange && (gap.cause != GapCause::kEpochChange || !is_at_symbol_change()))
     ++gap_count_;
-  if (gap.cause != GapCause::kFeedGap) {
-    open_gap_ = gap;
-    return;
-  }
+  if (gap.cause != GapCause::kFeedGap) return;
   report_feed_gap();
   check_candidates([&](const Cursor& cursor) {
     const FeedRun& run = truth_.feed.get_run(cursor.run_index);
@@ -396,21 +393,17 @@ void ReaderChecker::report_feed_gap() const {
 }
 
 void ReaderChecker::on_snapshot(const Snapshot& snapshot) {
-  if (!open_gap_ && epoch_ != Epoch{}) continue_epoch(snapshot.epoch);
+  const bool follows_gap = order_.check_snapshot(snapshot).has_value();
+  if (!follows_gap && epoch_ != Epoch{}) continue_epoch(snapshot.epoch);
   if (snapshot.epoch == epoch_) {
-    if (!open_gap_) skip_unsubscribed(snapshot.sequence + 1);
-    require(snapshot.sequence == (open_gap_ ? open_gap_->last_sequence : next_sequence_ - 1) &&
-                snapshot.sequence + 1 >= next_sequence_,
-            "P2: the gap does not end at the snapshot");
-    check_feed_position(snapshot);
+    if (!follows_gap) skip_unsubscribed(snapshot.sequence + 1);
+    check_feed_position(snapshot, follows_gap);
   } else if (epoch_ != Epoch{}) {
-    require(open_gap_ && open_gap_->cause == GapCause::kEpochChange, "P2: an epoch change without a gap");
     const bool has_waited =
-        status_ == Status::kBlind || true_ns_ - stale_since_ns_.value_or(true_ns_) > 499 * kMillisecondNs;
+        get_status() == Status::kBlind || true_ns_ - stale_since_ns_.value_or(true_ns_) > 499 * kMillisecondNs;
     require(snapshot.epoch > epoch_ || (has_waited && has_new_segment_), "P2: the epoch went back");
   }
   const auto previous = candidates_.size() == 1 ? std::optional(candidates_.front()) : std::nullopt;
-  open_gap_.reset();
   epoch_ = snapshot.epoch;
   note_reset(snapshot.feed_position.session_id);
   has_new_segment_ = false;
@@ -426,7 +419,7 @@ void ReaderChecker::on_snapshot(const Snapshot& snapshot) {
 
 // Within an epoch each sequence is the feed's next update or an insertion, except at a feed gap, which only a reported
 // gap may hide.
-void ReaderChecker::check_feed_position(const Snapshot& snapshot) const {
+void ReaderChecker::check_feed_position(const Snapshot& snapshot, bool follows_gap) const {
   std::uint64_t update_count = snapshot.sequence + 1 - next_sequence_;
   for (std::uint64_t sequence = next_sequence_; truth_.has_insertions && sequence <= snapshot.sequence; ++sequence) {
     if (truth_.is_inserted(epoch_, sequence)) --update_count;
@@ -436,7 +429,7 @@ void ReaderChecker::check_feed_position(const Snapshot& snapshot) const {
     return std::ranges::count(candidates_, Cursor{cursor.run_index, cursor.index - update_count}) != 0;
   };
   if (std::ranges::any_of(cursors, is_expected)) return;
-  require(snapshot.feed_position.session_id == session_id_ && open_gap_ && snapshot.follows_feed_gap,
+  require(snapshot.feed_position.session_id == session_id_ && follows_gap && snapshot.follows_feed_gap,
           "P2: the snapshot's feed position does not match its sequence");
   report_feed_gap();
 }
@@ -456,8 +449,7 @@ void ReaderChecker::check_changes(const Snapshot& snapshot, const Cursor& previo
 }
 
 void ReaderChecker::on_status(Status status) {
-  require(status != status_, "a status callback without a change");
-  status_ = status;
+  order_.check_status(status);
   stale_since_ns_ = status == Status::kStale ? std::optional(true_ns_) : std::nullopt;
 }
 
@@ -498,7 +490,7 @@ void ReaderChecker::check_completeness(std::uint64_t begin_index, const char* vi
     if (!is_subscribed_[index] || fields == 0) continue;
     truth_.report_liveness_violation(fmt::format("{}: symbol={} fields={:#x}", violation, get_symbol(index), fields));
   }
-  if (status_ == Status::kLive) check_all_states();
+  if (get_status() == Status::kLive) check_all_states();
 }
 
 void ReaderChecker::check_freshness() {

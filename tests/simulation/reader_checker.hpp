@@ -6,6 +6,7 @@
 #include "furlong/subscriber.hpp"
 #include "simulation/host.hpp"
 #include "simulation/truth.hpp"
+#include "support/event_order_checker.hpp"
 
 namespace furlong::simulation {
 
@@ -18,7 +19,7 @@ class ReaderChecker {
   // Requires the fields that the last run's updates from begin_index on state.
   void check_completeness(std::uint64_t begin_index, const char* violation);
 
-  [[nodiscard]] Status get_status() const { return status_; }
+  [[nodiscard]] Status get_status() const { return order_.get_status(); }
   // As of its last query, which can be later than its last poll.
   [[nodiscard]] bool is_live() const { return is_live_; }
   // Its position is in a run that the feed's own does not supersede.
@@ -78,7 +79,7 @@ class ReaderChecker {
   void check_all_states();
   void check_sampled_symbol();
   void check_changes(const Snapshot& snapshot, const Cursor& previous) const;
-  void check_feed_position(const Snapshot& snapshot) const;
+  void check_feed_position(const Snapshot& snapshot, bool follows_gap) const;
   void report_feed_gap() const;
   void check_freshness();
   void check_agreement();
@@ -110,9 +111,8 @@ class ReaderChecker {
   std::optional<Cursor> newest_fresh_cursor_;
   std::map<std::uint32_t, std::uint64_t> next_trade_indexes_;  // By run index: after the last delivered trade.
   std::uint32_t sampled_symbol_index_ = 0;
-  std::optional<Gap> open_gap_;
   std::uint64_t gap_count_ = 0;
-  Status status_ = Status::kStale;
+  test_support::EventOrderChecker order_{[](const char* violation) { throw std::runtime_error(violation); }};
   std::optional<std::int64_t> stale_since_ns_;
 };
 

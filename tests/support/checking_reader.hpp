@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "furlong/subscriber.hpp"
+#include "support/event_order_checker.hpp"
 #include "support/random_feed.hpp"
 #include "support/test_host.hpp"
 
@@ -32,7 +33,7 @@ class CheckingReader {
 
   std::size_t poll() {
     const std::size_t update_count = subscriber_.poll(*this);
-    require(!gap_, "a gap had no snapshot in the same poll");
+    order_.require_no_open_gap();
     check_answers();
     return update_count;
   }
@@ -66,7 +67,7 @@ class CheckingReader {
   void catch_up(const EpochModel& epoch) {
     for (int poll_count = 0; poll_count < 1000; ++poll_count) {
       poll();
-      if (is_at_end_of(epoch) && status_ == Status::kLive && subscriber_.get_poll_timeout_ns() != 0) {
+      if (is_at_end_of(epoch) && order_.get_status() == Status::kLive && subscriber_.get_poll_timeout_ns() != 0) {
         awaited_symbols_.clear();
         require(changes_.empty(), "a change was never delivered");
         require(expired_symbols_.empty(), "an expired change was never repeated");
@@ -133,36 +134,31 @@ class CheckingReader {
   void on_gap(const Gap& gap) {
     ++gap_counts_[static_cast<int>(gap.cause)];
     if (gap.is_part_of_snapshot()) {
-      require(!gap_ && epoch_ != nullptr && gap.epoch == epoch_->get_epoch() && gap.last_sequence <= sequence_,
+      require(epoch_ != nullptr && gap.epoch == epoch_->get_epoch() && gap.last_sequence <= sequence_,
               "an incomplete state was reported without its snapshot");
     } else if (gap.cause != GapCause::kFeedGap) {
       is_state_ahead_ = true;
       if (enter_epoch(gap.epoch)) skip_through(gap.first_sequence - 1);
       is_state_ahead_ = false;
-      gap_ = gap;
     } else if (skip_until(gap.epoch, gap.first_sequence)) {
       const Update& expected = epoch_->get_event(++sequence_).update;
       require(expected.kind == UpdateKind::kFeedGap && have_same_bytes(gap.feed_gap, expected.feed_gap) &&
                   gap.last_sequence == gap.first_sequence,
               "a feed gap differs from the published one");
     }
+    order_.check_gap(gap);
   }
 
   void on_snapshot(const Snapshot& snapshot) {
     const EpochModel* const epoch = model_.find_epoch(snapshot.epoch);
-    const std::optional<Gap> gap = std::exchange(gap_, std::nullopt);
+    const std::optional<Gap> gap = order_.check_snapshot(snapshot);
     if (!require(epoch != nullptr && snapshot.sequence <= epoch->get_last_sequence(), "no such snapshot")) return;
-    if (epoch == epoch_ && gap) {
-      require(gap->first_sequence <= gap->last_sequence && gap->last_sequence == snapshot.sequence &&
-                  gap->cause != GapCause::kEpochChange,
-              "a gap does not end at its snapshot");
-    } else if (epoch == epoch_) {
+    if (epoch == epoch_ && !gap) {
       added_instruments_ = snapshot.changed_instruments;
       skip_through(snapshot.sequence);
       added_instruments_ = {};
-    } else if (epoch_ != nullptr) {
-      require(gap && gap->cause == GapCause::kEpochChange && gap->last_sequence == kUnknownSequence,
-              "an epoch change was not reported");
+    } else if (epoch != epoch_ && epoch_ != nullptr) {
+      require(gap.has_value(), "an epoch change was not reported");
       require(snapshot.epoch > epoch_->get_epoch(), "the epoch went back");
     }
     // NOLINTNEXTLINE(clang-analyzer-core.CallAndMessage): the first require returned false if epoch is null.
@@ -175,12 +171,7 @@ class CheckingReader {
     check_exact_states();
   }
 
-  void on_status(Status status) {
-    require(status != status_, "a status was repeated");
-    require(status != Status::kBlind || status_ == Status::kStale, "blind did not follow stale");
-    require(status != Status::kStale || status_ == Status::kLive, "stale did not follow live");
-    status_ = status;
-  }
+  void on_status(Status status) { order_.check_status(status); }
 
  private:
   template <typename Value>
@@ -251,7 +242,8 @@ class CheckingReader {
   }
 
   bool enter_epoch(Epoch epoch) {
-    return require(epoch_ != nullptr && epoch == epoch_->get_epoch() && !gap_, "an event is in the wrong epoch");
+    order_.require_no_open_gap();
+    return require(epoch_ != nullptr && epoch == epoch_->get_epoch(), "an event is in the wrong epoch");
   }
 
   bool skip_through(std::uint64_t sequence) {
@@ -353,8 +345,7 @@ class CheckingReader {
 
   const EpochModel* epoch_ = nullptr;
   std::uint64_t sequence_ = 0;
-  std::optional<Gap> gap_;
-  Status status_ = Status::kStale;
+  EventOrderChecker order_{[this](const char* violation) { require(false, violation); }};
   std::string violation_;
   std::uint64_t update_count_ = 0;
   std::array<std::uint64_t, 8> gap_counts_{};

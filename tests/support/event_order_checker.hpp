@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <utility>
+
+#include "furlong/events.hpp"
+
+namespace furlong::test_support {
+
+// The rules for the order of a subscriber's callbacks that hold whatever the stream contains. CheckingReader adds a
+// model of the stream, and the simulation's ReaderChecker one of the feed.
+class EventOrderChecker {
+ public:
+  explicit EventOrderChecker(std::function<void(const char*)> report_violation)
+      : report_violation_(std::move(report_violation)) {}
+
+  [[nodiscard]] Status get_status() const { return status_; }
+
+  // For an update, a change, and the end of a poll.
+  void require_no_open_gap() const { require(!open_gap_, "P2: a gap is not directly followed by its snapshot"); }
+
+  void check_gap(const Gap& gap) {
+    require_no_open_gap();
+    require(has_snapshot_, "P2: a gap before the first snapshot");
+    if (gap.cause != GapCause::kFeedGap) open_gap_ = gap;
+  }
+
+  // Returns the gap that the snapshot ends.
+  std::optional<Gap> check_snapshot(const Snapshot& snapshot) {
+    const std::optional<Gap> gap = std::exchange(open_gap_, std::nullopt);
+    if (gap && gap->epoch == snapshot.epoch) {
+      require(gap->cause != GapCause::kEpochChange && gap->first_sequence <= gap->last_sequence &&
+                  gap->last_sequence == snapshot.sequence,
+              "P2: a gap does not end at its snapshot");
+    } else if (gap) {
+      require(gap->cause == GapCause::kEpochChange && gap->last_sequence == kUnknownSequence,
+              "P2: a gap does not report its epoch change");
+    }
+    has_snapshot_ = true;
+    return gap;
+  }
+
+  void check_status(Status status) {
+    require(status != status_, "a status was repeated");
+    require(status != Status::kBlind || status_ == Status::kStale, "blind did not follow stale");
+    require(status != Status::kStale || status_ == Status::kLive, "stale did not follow live");
+    status_ = status;
+  }
+
+ private:
+  void require(bool condition, const char* violation) const {
+    if (!condition) report_violation_(violation);
+  }
+
+  std::function<void(const char*)> report_violation_;
+  bool has_snapshot_ = false;
+  std::optional<Gap> open_gap_;  // Until its snapshot.
+  Status status_ = Status::kStale;
+};
+
+}  // namespace furlong::test_support
