@@ -64,6 +64,14 @@ bool SegmentAttachment::is_behind_earlier_segments() const noexcept {
   return !state || state->epoch == Epoch{} || !state->get_version().may_replace(version_);
 }
 
+bool SegmentAttachment::check_repeated_reset(const StateVersion& own) noexcept {
+  if (!view_ || own.reset_count >= version_.reset_count ||
+      get_reset_count(view_->read_last_state().epoch) == own.reset_count)
+    return false;
+  if (is_earlier(version_.position, own.position)) version_.position = own.position;
+  return true;
+}
+
 void SegmentAttachment::reject_segment(const std::exception& error) noexcept {
   view_.reset();
   error_ = error.what();

@@ -36,6 +36,9 @@ class SegmentAttachment {
   [[nodiscard]] std::string describe_problem() const;
   // True until the segment has reached the feed position of those that it replaced.
   [[nodiscard]] bool is_behind_earlier_segments() const noexcept;
+  // True if the segment has only learned again of a reset that the reader has had since it was at `own`. It must then
+  // reach that position as a new segment must.
+  [[nodiscard]] bool check_repeated_reset(const StateVersion& own) noexcept;
 
  private:
   void publish_counters();

@@ -56,7 +56,9 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
   }
   // With its wall clock far behind, it must refuse a new session as impossible. The other line's copy then counts.
   if (item.session_start_ns > context_.host.get_wall_time_ns() + kSecondNs &&
-      std::cmp_not_equal(item.session_start_ns, context_.host.get_publisher()->get_admission().get_position().session_id) && item.is_true) {
+      std::cmp_not_equal(item.session_start_ns,
+                         context_.host.get_publisher()->get_admission().get_position().session_id) &&
+      item.is_true) {
     context_.truth.ages.record_rewind(context_.host_index, item.run_index);
   }
   FeedItem delivered = item;
@@ -67,6 +69,7 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
     record_progress(item);
   } else if (arbiter_) {
     if (!arbitrate_datagram(batch, now_ns)) return false;
+    held_items_.emplace_back(now_ns, delivered);
     record_progress(item);
   } else if (item.end_index > item.begin_index && item.is_true && context_.host.take_message_loss()) {
     lose_item(item, batch);
@@ -77,8 +80,14 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
 }
 
 void FeedHandler::record_progress(const FeedItem& item) {
-  if (!item.is_true || item.is_heartbeat() || context_.host.get_local_time_ns(item.arrival_ns) < forgotten_until_ns_)
+  if (!item.is_true || item.is_heartbeat()) return;
+  if (context_.host.get_local_time_ns(item.arrival_ns) < forgotten_until_ns_) {
+    // The reset voids it, and the other line's copy is a repeat.
+    if (arbiter_)
+      progress_[item.run_index] = {
+          .end_sequence = item.end_sequence, .end_index = item.end_index, .first_contiguous_index = item.end_index};
     return;
+  }
   // A publisher whose wall clock is far behind refuses a session that it does not have yet.
   if (context_.host.get_wall_error_ns() < -kSecondNs) return forget_feed();
   Progress& progress = progress_[item.run_index];
@@ -205,6 +214,13 @@ void FeedHandler::poll(std::int64_t now_ns) {
   const std::int64_t local_now_ns = context_.host.get_local_time_ns(now_ns);
   const std::uint64_t reset_count = context_.host.get_publisher()->get_admission().get_version().reset_count;
   if (std::exchange(reset_count_, reset_count) != reset_count && arbiter_) arbiter_->forget_positions();
+  // The publisher reads its wall clock when an item leaves the arbiter.
+  const std::int64_t wall_error_ns = context_.host.get_wall_error_ns();
+  if (std::exchange(wall_error_ns_, wall_error_ns) > wall_error_ns) {
+    for (const auto& [time_ns, item] : held_items_)
+      context_.truth.ages.record_delivery(context_.host_index, item, wall_error_ns, now_ns);
+  }
+  while (!held_items_.empty() && held_items_.front().first < now_ns - 2 * kHoldTimeoutNs) held_items_.pop_front();
   if (arbiter_) drain_arbiter(local_now_ns);
   const auto progress = last_run_index_ ? progress_.find(*last_run_index_) : progress_.end();
   if (progress == progress_.end()) return;

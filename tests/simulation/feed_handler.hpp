@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
@@ -61,6 +62,9 @@ class FeedHandler {
   std::int64_t private_session_;
   std::uint64_t reset_count_;
   std::int64_t forgotten_until_ns_ = 0;  // A local arrival time.
+  std::deque<std::pair<std::int64_t, FeedItem>>
+      held_items_;  // Those that arbiter_ may hold, with their delivery times.
+  std::int64_t wall_error_ns_ = 0;
   std::optional<LineArbiter> arbiter_;
   std::vector<Update> updates_;
   std::vector<std::byte> datagram_;

@@ -30,6 +30,30 @@ TEST_F(FeedOrder, WipedHostDoesNotTakeItsReadersBackToALateFeed) {
   EXPECT_EQ(get_plain_readers().front()->get_epoch(), late_epoch);
 }
 
+TEST_F(FeedOrder, ResetThatAWipedHostLearnsAgainDoesNotTakeItsReadersBack) {
+  world_.truth.allows_feed_gaps = true;
+  world_.feed_operator.suspend_until(kNeverNs);
+  const std::int64_t first_start_ns = world_.feed.get_run().get_session_start_ns();
+  world_.hosts[kPrimary]->reset_feed();
+  world_.truth.reset_count = world_.truth.reset_serials[1] = 1;
+  world_.run_for(300 * kMillisecondNs);
+  isolate_host(kPrimary, 1500 * kMillisecondNs);
+  world_.hosts[kStandby]->crash_writer(kNeverNs);
+  world_.hosts[kPrimary]->crash_writer(world_.now_ns + 10 * kMillisecondNs);
+  world_.hosts[kPrimary]->wipe_segment();
+  world_.hosts[kPrimary]->crash_server(world_.now_ns);
+  world_.feed.start_session();
+  world_.run_for(1490 * kMillisecondNs);
+  const ReaderChecker& reader = *world_.readers.front();
+  ASSERT_TRUE(reader.is_live()) << world_.log;
+  ASSERT_EQ(get_reset_count(reader.get_epoch()), 0U);
+
+  world_.feed.start_session(first_start_ns + kSecondNs);
+  world_.run_for(kSecondNs);
+  EXPECT_EQ(world_.hosts[kPrimary]->get_reset_count(), 1U);
+  EXPECT_NE(reader.describe_staleness().find("reset-feed"), std::string::npos) << reader.describe_staleness();
+}
+
 TEST_F(FeedOrder, HeldFeedIsStaleUntilItIsTimelyAgain) {
   for (const std::uint32_t host_index : {kPrimary, kStandby}) delay_feed(host_index, 20 * kMillisecondNs);
   expect_nothing_fresh_for(500 * kMillisecondNs);
