@@ -11,11 +11,14 @@ constexpr std::int64_t kMaxFailoverNs = 500 * kMillisecondNs;
 constexpr std::int64_t kMaxFeedFaultNs = 200 * kMillisecondNs;
 constexpr std::uint32_t kLivePortMask = 1;
 
-// Of the readers on hosts without a publisher.
-std::uint64_t count_gaps(const World& world) {
+// Of the readers on hosts whose publisher does not fail. Of three publishers, a second one may.
+std::uint64_t count_gaps(const World& world, std::uint32_t failed_host_index) {
   std::uint64_t gap_count = 0;
-  for (const auto& reader : std::span(world.readers).subspan(world.feed_lines.size() * World::kReadersPerHost)) {
-    gap_count += reader->get_gap_count();
+  for (std::size_t index = 0; index < world.readers.size(); ++index) {
+    const std::size_t host_index = index / World::kReadersPerHost;
+    const bool may_fail =
+        world.feed_lines.size() > 2 ? host_index < world.feed_lines.size() : host_index == failed_host_index;
+    if (!may_fail) gap_count += world.readers[index]->get_gap_count();
   }
   return gap_count;
 }
@@ -53,7 +56,7 @@ void end_epoch(World& world, std::uint32_t host_index, std::int64_t min_duration
 
 std::int64_t run_failover(World& world, const Epoch& epoch) {
   const std::uint32_t host_index = world.truth.epoch_hosts.at(epoch);
-  const std::uint64_t gap_count = count_gaps(world);
+  const std::uint64_t gap_count = count_gaps(world, host_index);
   const StreamPosition before = world.hosts[host_index]->get_position();
   lose_last_datagrams(world, host_index);
   bool fails_again = world.feed_lines.size() > 2 && world.random.draw_percent(50);
@@ -82,7 +85,8 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
   const bool is_replaced = get_reset_count(after.epoch) > get_reset_count(epoch) ||
                            after.feed_session_id != before.feed_session_id ||
                            after.complete_from < before.complete_from;
-  if (count_gaps(world) != gap_count && !is_replaced && !world.kinds.contains(FaultKind::kUnsequencedFeed)) {
+  if (count_gaps(world, host_index) != gap_count && !is_replaced &&
+      !world.kinds.contains(FaultKind::kUnsequencedFeed)) {
     world.write_log("a reader had a gap");
     world.truth.report_liveness_violation("P8: a gap although a standby was ready");
   }

@@ -10,6 +10,8 @@ namespace {
 constexpr std::int64_t kResetEffectNs = 300 * kMillisecondNs;  // How long the operator waits for a reset to work.
 // A heartbeat without a feed time hides a standby's delay until its next message.
 constexpr std::int64_t kLateMemoryNs = 8 * kMillisecondNs;
+constexpr FaultKinds kResetKinds{FaultKind::kReusedSession, FaultKind::kEarlierSession, FaultKind::kWrongSession,
+                                 FaultKind::kSourceClockSteps};
 
 bool has_conflict(const World& world) {
   return std::ranges::any_of(world.hosts, [](const auto& host) {
@@ -42,9 +44,9 @@ bool has_wrong_session(const World& world) {
     return is_wrong(host->get_position().get_feed_position()) ||
            (host->get_publisher() != nullptr && is_wrong(host->get_publisher()->get_admission().get_position()));
   };
-  return std::ranges::any_of(world.hosts, is_host_wrong) || std::ranges::any_of(world.readers, [](const auto& reader) {
-           return reader->follows_wrong_run() ||
-                  (!reader->is_live() && reader->describe_staleness().find("reset-feed") != std::string::npos);
+  return std::ranges::any_of(world.hosts, is_host_wrong) || std::ranges::any_of(world.readers, [&](const auto& reader) {
+           return reader->follows_wrong_run() || (world.kinds.contains_any(kResetKinds) && !reader->is_live() &&
+                                                  reader->describe_staleness().find("reset-feed") != std::string::npos);
          });
 }
 
@@ -71,6 +73,7 @@ void FeedOperator::reset_feed(World& world) {
   Host& host = *world.hosts[host_index];
   if (!host.can_publish()) return;
   world.write_log(fmt::format("host={} the operator resets the feed", host_index));
+  if (!world.kinds.contains_any(kResetKinds)) world.truth.report_liveness_violation("P4: a reset without a cause");
   host.reset_feed();
   world.truth.reset_serials[host.get_reset_count()] = reset_count_ + 1;
   world.truth.allows_feed_gaps = true;

@@ -414,7 +414,7 @@ void ReaderChecker::on_snapshot(const Snapshot& snapshot) {
   note_bindings();
   check_numbering();
   check_all_states();
-  if (previous && !truth_.allows_feed_gaps) check_changes(snapshot, *previous);
+  if (previous) check_changes(snapshot, *previous);
 }
 
 // Within an epoch each sequence is the feed's next update or an insertion, except at a feed gap, which only a reported
@@ -438,10 +438,14 @@ void ReaderChecker::check_changes(const Snapshot& snapshot, const Cursor& previo
   const Cursor& cursor = candidates_.back();
   for (std::uint32_t index = 0; index < is_subscribed_.size(); ++index) {
     const TrueState before = get_true_state(index, previous);
-    const TrueState after = get_true_state(index, cursor);
-    const unsigned changed_fields = (before.is_defined() ? before.find_different_fields(after) : 0U) |
+    // After a loss, only a field that is valid now is known to differ from what the reader had.
+    const TrueState after = truth_.allows_feed_gaps ? get_reported_state(index) : get_true_state(index, cursor);
+    const bool is_comparable = before.is_defined() && !truth_.allows_feed_gaps;
+    const unsigned changed_fields = (is_comparable ? before.find_different_fields(after) : 0U) |
                                     (after.is_defined() ? after.find_different_fields(before) : 0U);
-    if (!is_subscribed_[index] || (changed_fields & ~(before.optional_fields & after.optional_fields)) == 0) continue;
+    if (!is_subscribed_[index] ||
+        (changed_fields & ~(before.optional_fields & get_true_state(index, cursor).optional_fields)) == 0)
+      continue;
     const auto instrument = subscriber_.find_instrument(get_symbol(index));
     require(instrument && std::ranges::count(snapshot.changed_instruments, *instrument) == 1,
             "P4: a changed instrument is not reported");

@@ -158,8 +158,10 @@ std::int64_t run_crashes(World& world) {
       }
       if (epoch > crashed_epoch) crashed_epoch.reset();
     } else if (epoch && world.now_ns - crash_ns > kCrashIntervalNs) {
-      // A rare or quiet feed may not have had an update yet that the restarted standby could compare.
-      if (world.kinds.contains_any({kRareHeartbeats, kQuietMarket}) && world.count_ready_standbys() == 0) continue;
+      // A rare or quiet feed may not have had an update yet that a restarted linked standby could compare.
+      if (world.kinds.contains_any({kRareHeartbeats, kQuietMarket}) && !world.kinds.contains(kUdpFeed) &&
+          world.count_ready_standbys() == 0)
+        continue;
       const std::uint32_t host_index = world.truth.epoch_hosts.at(*epoch);
       world.hosts[host_index]->crash_writer(world.now_ns + world.random.draw(0, 20 * kMillisecondNs));
       world.write_log(fmt::format("host={} crash the active publisher", host_index));
