@@ -18,7 +18,8 @@ std::uint64_t count_gaps(const World& world, std::uint32_t failed_host_index) {
     const std::size_t host_index = index / World::kReadersPerHost;
     const bool may_fail =
         world.feed_lines.size() > 2 ? host_index < world.feed_lines.size() : host_index == failed_host_index;
-    if (!may_fail) gap_count += world.readers[index]->get_gap_count();
+    const ReaderChecker& reader = *world.readers[index];
+    if (!may_fail) gap_count += reader.get_gap_count() - reader.get_renumbering_gap_count();
   }
   return gap_count;
 }
@@ -63,6 +64,7 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
   // If the first publisher returned at once, it could succeed the second one with a snapshot and an empty ring.
   end_epoch(world, host_index, fails_again ? 200 * kMillisecondNs : 0);
   std::int64_t start_ns = world.now_ns;
+  bool is_standby_ready = true;
   // A short pause needs no takeover.
   const auto has_ended = [&] {
     const std::optional<Epoch> settled_epoch = world.find_settled_epoch();
@@ -75,6 +77,14 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
     const auto [last_epoch, last_host_index] = *world.truth.epoch_hosts.rbegin();
     if (last_epoch > epoch && std::exchange(fails_again, false)) {
       lose_last_datagrams(world, last_host_index);
+      // The first update after an empty state can show that the remaining standby has other ids.
+      is_standby_ready =
+          std::ranges::none_of(world.hosts,
+                               [](const auto& host) {
+                                 return host->get_publisher() != nullptr &&
+                                        host->get_publisher()->get_readiness() == StandbyReadiness::kFeedDiffers;
+                               }) ||
+          !world.kinds.contains(FaultKind::kDifferentIds);
       end_epoch(world, last_host_index, 0);
       start_ns = world.now_ns;
     }
@@ -85,7 +95,7 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
   const bool is_replaced = get_reset_count(after.epoch) > get_reset_count(epoch) ||
                            after.feed_session_id != before.feed_session_id ||
                            after.complete_from < before.complete_from;
-  if (count_gaps(world, host_index) != gap_count && !is_replaced &&
+  if (count_gaps(world, host_index) != gap_count && is_standby_ready && !is_replaced &&
       !world.kinds.contains(FaultKind::kUnsequencedFeed)) {
     world.write_log("a reader had a gap");
     world.truth.report_liveness_violation("P8: a gap although a standby was ready");

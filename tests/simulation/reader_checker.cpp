@@ -373,6 +373,10 @@ void ReaderChecker::on_gap(const Gap& gap) {
   // The snapshot after a change of symbol may be of a later epoch, which is then the gap's cause.
   if (gap.cause != GapCause::kSymbolChange && (gap.cause != GapCause::kEpochChange || !is_at_symbol_change()))
     ++gap_count_;
+  if (gap.cause == GapCause::kEpochChange && !is_at_symbol_change() &&
+      truth_.is_renumbered(gap.epoch, gap.first_sequence)) {
+    ++renumbering_gap_count_;
+  }
   if (gap.cause != GapCause::kFeedGap) return;
   report_feed_gap();
   check_candidates([&](const Cursor& cursor) {

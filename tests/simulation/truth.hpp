@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 #include <set>
 #include <stdexcept>
 #include <string>
@@ -35,6 +36,17 @@ struct Truth {
   [[nodiscard]] bool is_inserted(Epoch epoch, std::uint64_t sequence) const {
     while (has_insertions && sequence < epochs.at(epoch).first_sequence) epoch = epochs.at(epoch).previous_epoch;
     return has_insertions && epochs.at(epoch).inserted_sequences.contains(sequence);
+  }
+  // True if a later epoch continues from below end_sequence, and either has a restatement at a sequence in
+  // between. A host that got `epoch` up to there cannot enter it (journal/simulation-exemptions.md).
+  [[nodiscard]] bool is_renumbered(const Epoch& epoch, std::uint64_t end_sequence) const {
+    for (const auto& [later_epoch, record] : std::ranges::subrange(epochs.upper_bound(epoch), epochs.end())) {
+      if (record.previous_epoch == Epoch{}) continue;
+      for (std::uint64_t sequence = record.first_sequence; sequence < end_sequence; ++sequence) {
+        if (is_inserted(epoch, sequence) || is_inserted(later_epoch, sequence)) return true;
+      }
+    }
+    return false;
   }
 
   const FeedModel& feed;
