@@ -246,7 +246,8 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   }
 
   const StandbyStatus status = get_standby_status(now_ns);
-  const StreamHealth health = monitor_.measure_health(status, now_ns);
+  StreamHealth health = monitor_.measure_health(status, now_ns);
+  health.has_epoch_advanced &= highest_epoch_ <= receiver_.get_epoch();
   const auto count_earlier_publishers = [&](std::optional<std::uint32_t> excluded_index) {
     return std::ranges::count_if(std::views::iota(0U, context_.host_index), [&](std::uint32_t index) {
       return config.hosts[index].is_publisher && index != excluded_index;
