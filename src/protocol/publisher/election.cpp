@@ -10,7 +10,7 @@ constexpr std::int64_t kRestartFactor = 2;     // Lets a standby that has follow
 constexpr std::int64_t kIncompleteFactor = 3;  // Lets a standby that would lose no state go first.
 constexpr std::int64_t kStartFactor = 5;       // Lets the first publisher of the configuration win a common start.
 constexpr std::int64_t kStalenessFactor = 6;
-constexpr std::int64_t kUndeliveredFactor = 8;
+constexpr std::int64_t kUndeliveredFactor = 6;
 
 // By backoff level: the time from a displacement to the next takeover from a publisher that may still be running.
 constexpr std::array<std::int64_t, 6> kBackoffNs{

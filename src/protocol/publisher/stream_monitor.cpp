@@ -25,7 +25,8 @@ void StreamMonitor::on_stream_status(const StatusMessage& status, const StandbyS
     stream_ = status;
     has_any_epoch_advanced_ = has_epoch_advanced_ = true;
   }
-  if (!own.is_mirroring || (status.flags & kOriginFlag) != 0) silence_.on_progress(status, own);
+  const bool may_be_own_work = own.is_mirroring && !is_earlier(own.feed_position, status.feed_position);
+  if (!may_be_own_work || (status.flags & kOriginFlag) != 0) silence_.on_progress(status, own);
   lag_.on_progress(status, own);
   if ((status.flags & kOriginFlag) == 0) undelivered_.on_progress(status, own);
   if ((status.flags & kOriginFlag) != 0) is_feed_late_ = (status.flags & kFeedLateFlag) != 0;
