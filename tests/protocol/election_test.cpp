@@ -32,7 +32,7 @@ TEST(TakeoverPlan, FollowsTheTableOfDelays) {
   const StreamHealth stalling = mark_advanced({.silence_ns = kMs, .steady_ns = 199 * kMs});
   const StreamHealth lagging = mark_advanced({.lag_ns = 49 * kMs});
   const StreamHealth stale = mark_advanced({.staleness_ns = 299 * kMs});
-  const StreamHealth undelivered = mark_advanced({.undelivered_ns = 399 * kMs});
+  const StreamHealth undelivered = mark_advanced({.undelivered_ns = 299 * kMs});
   const StreamHealth handover = mark_advanced({.handover_ns = 0});
   const StreamHealth unreachable{.silence_ns = kSecondNs, .has_any_epoch_advanced = true};
   const Candidate ready{.can_continue = true};

@@ -37,7 +37,7 @@ struct Candidate {
   bool can_continue = false;     // Its epoch would cost readers no gap.
   bool is_backlog_full = false;  // That will not hold for as long again as the stream has been silent.
   bool is_first_publisher = false;
-  std::int64_t rank = 0;  // How many other standbys the configuration lists earlier.
+  std::int64_t rank = 0;  // Among the standbys: first those that can continue, each in the configuration's order.
 };
 
 // Grows with each displacement that a publisher did not ask for, which shows that takeovers do not help here.

@@ -255,12 +255,14 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   };
   const std::uint64_t end_index = standby_.get_retained_feed().get_indexes().end;
   const std::uint64_t backlog_limit = std::min(standby_.get_max_write_count(), config.get_reorder_window_size()) / 2;
+  const bool can_continue = status.can_continue && receiver_.is_synchronized();
+  const std::int64_t rank_offset = can_continue ? 0 : 2 * (static_cast<std::int64_t>(config.count_publishers()) - 2);
   const Candidate candidate{
       .completeness = monitor_.compare_completeness(status),
-      .can_continue = status.can_continue && receiver_.is_synchronized(),
+      .can_continue = can_continue,
       .is_backlog_full = end_index - standby_.find_continuation().value_or(end_index) > backlog_limit,
       .is_first_publisher = count_earlier_publishers(std::nullopt) == 0,
-      .rank = count_earlier_publishers(receiver_.get_root())};
+      .rank = rank_offset + count_earlier_publishers(receiver_.get_root())};
   set_readiness(measure_readiness(status, candidate));
   const TakeoverPlan plan = plan_takeover(config, health, candidate, {backoff_level_, now_ns - displacement_ns_});
   if (plan.delay_ns != 0 || !status.is_feed_live) return set_role(Role::kFollowing);

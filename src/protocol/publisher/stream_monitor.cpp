@@ -54,7 +54,7 @@ Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const
 bool StreamMonitor::can_serve_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept {
   const bool is_late = own.feed_arrival_ns - own.feed_origin_ns > context_.config.max_age_ns && !is_feed_late_;
   return now_ns - handover_request_ns_ < election_timeout_ns_ && !own.is_lagging && !is_late &&
-         compare_completeness(own) != Completeness::kLess &&
+         receiver_.is_synchronized() && compare_completeness(own) != Completeness::kLess &&
          (!held_gap_position_ || (is_earlier(*held_gap_position_, own.feed_position) &&
                                   own.complete_from <= held_gap_position_->next_sequence));
 }
