@@ -299,7 +299,7 @@ StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexc
   const bool can_be_copied = receiver_.is_synchronized() && standby_.is_segment_verified();
   return {.feed_position = standby_.get_feed_position(),
           .feed_arrival_ns = times.arrival_ns,
-          .feed_origin_ns = times.arrival_ns - admission_.get_excess_delay_ns(),
+          .excess_delay_ns = admission_.get_excess_delay_ns(),
           .complete_from = standby_.get_complete_from(),
           .is_feed_live = now_ns - times.arrival_ns <= std::max(timeout_ns, context_.config.max_age_ns) &&
                           !admission_.has_conflict(),

@@ -52,7 +52,7 @@ Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const
 }
 
 bool StreamMonitor::can_serve_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept {
-  const bool is_late = own.feed_arrival_ns - own.feed_origin_ns > context_.config.max_age_ns && !is_feed_late_;
+  const bool is_late = own.excess_delay_ns > context_.config.max_age_ns && !is_feed_late_;
   return now_ns - handover_request_ns_ < election_timeout_ns_ && !own.is_lagging && !is_late &&
          receiver_.is_synchronized() && compare_completeness(own) != Completeness::kLess &&
          (!held_gap_position_ || (is_earlier(*held_gap_position_, own.feed_position) &&
@@ -62,13 +62,14 @@ bool StreamMonitor::can_serve_handover(const StandbyStatus& own, std::int64_t no
 void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns) noexcept {
   // Time during which this process did not run says nothing about the stream.
   const std::int64_t elapsed_ns = std::min(now_ns - std::exchange(last_check_ns_, now_ns), election_timeout_ns_ / 5);
+  const std::int64_t max_age_ns = context_.config.max_age_ns;
   if (own.is_feed_live) {
     const std::int64_t timeout_ns = own.can_continue ? context_.config.takeover_timeout_ns : election_timeout_ns_;
     silence_.add_time(std::min(elapsed_ns, timeout_ns / 5), own, timeout_ns / 2);
     lag_.add_time(elapsed_ns, own, election_timeout_ns_ / 2);
     undelivered_.add_time(elapsed_ns, own, election_timeout_ns_ / 2);
   }
-  if (now_ns - own.feed_origin_ns <= context_.config.max_age_ns / 2) staleness_.add_time(elapsed_ns, own, 0);
+  if (now_ns - own.feed_arrival_ns + own.excess_delay_ns <= max_age_ns / 2) staleness_.add_time(elapsed_ns, own, 0);
 
   const StatusMessage segment = receiver_.describe_stream(now_ns);
   if (receiver_.is_synchronized()) on_stream_status(segment, own, now_ns);
@@ -79,7 +80,7 @@ void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns
   const bool is_stream_awaited = is_incomplete && is_earlier(stream_.feed_position, segment.feed_position);
   const bool is_recovering = now_ns - receiver_.get_last_recovery_ns() < election_timeout_ns_;
   if (is_server_down || is_stream_awaited || is_recovering) undelivered_.restart(own);
-  if (is_server_down || !receiver_.is_synchronized()) staleness_.restart(own);
+  if (is_server_down || !receiver_.is_synchronized() || own.excess_delay_ns > max_age_ns) staleness_.restart(own);
 }
 
 // This host may be the only one that has lost the stream, and the servers announce too rarely for a short timeout.
