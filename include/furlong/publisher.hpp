@@ -28,7 +28,7 @@ struct PublisherOptions {
 //
 // Call it from one thread. That thread must call publish, publish_heartbeat or poll continuously, because a standby
 // serves its own host's readers from inside these calls. One internal thread sends to the network.
-// A child of fork must not use or destroy it, and holds neither its lock nor its ports.
+// A child of fork has neither its segment, its lock nor its ports, and gets SIGSEGV if it uses or destroys it.
 class Publisher {
  public:
   // Listens for a running publisher first, for at most the takeover timeout. Throws std::runtime_error for a bad

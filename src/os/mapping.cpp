@@ -70,6 +70,10 @@ Mapping::~Mapping() {
   if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
 }
 
+void Mapping::exclude_from_fork() const {
+  if (madvise(bytes_.data(), bytes_.size(), MADV_DONTFORK) != 0) throw_errno("madvise(MADV_DONTFORK) failed");
+}
+
 void allocate_file(const FileDescriptor& descriptor, std::size_t size, const std::string& path) {
   // Older kernels undo a tmpfs allocation at any signal, so under an interval timer no attempt would finish.
   const BlockedSignals blocked_signals;

@@ -54,6 +54,8 @@ class Mapping {
   ~Mapping();
 
   [[nodiscard]] std::span<std::byte> get_bytes() const noexcept { return bytes_; }
+  // A child of fork then lacks this mapping, so its access is SIGSEGV.
+  void exclude_from_fork() const;
 
  private:
   std::span<std::byte> bytes_;

@@ -185,6 +185,7 @@ SegmentFile SegmentFile::open_for_writer(const WriterOptions& options) {
   std::optional<SegmentFile> file = reuse_file(path, geometry, group_id);
   if (!file) file = SegmentFile(path, create_segment(path, geometry, group_id), Mapping::Access::kReadWrite);
   file->lock_ = std::move(lock);
+  file->mapping_.exclude_from_fork();  // The child would be a second writer, without the lock.
   return std::move(*file);
 }
 

@@ -315,6 +315,20 @@ TEST_P(NodeTest, PublisherRestartsWhileAForkOfItsPredecessorRuns) {
   ASSERT_NO_FATAL_FAILURE(start_cluster());
 }
 
+TEST_P(NodeTest, ForkOfAPublisherCannotWriteTheSegment) {
+  test_support::ChildProcess feed_handler([&] {
+    Publisher publisher(config_, "alpha");
+    test_support::ChildProcess child([&] {
+      prctl(PR_SET_DUMPABLE, 0);
+      std::signal(SIGSEGV, SIG_DFL);  // Replaces a sanitizer's handler.
+      for (int call_count = 0; call_count < 1000; ++call_count)
+        static_cast<void>(publisher.publish_heartbeat(get_time_ns()));
+    });
+    EXPECT_EQ(child.wait_for_exit(), 128 + SIGSEGV);
+  });
+  EXPECT_EQ(feed_handler.wait_for_exit(), 0);
+}
+
 // A program that uses sigwait or signalfd blocks the signal in its own threads only.
 TEST_P(NodeTest, PublisherThreadsReceiveNoSignalOfTheProgram) {
   test_support::ChildProcess feed_handler([&] {
