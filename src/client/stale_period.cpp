@@ -26,8 +26,8 @@ StaleReason StalePeriod::select_cause() const noexcept {
   if (2 * (get_duration_ns(kSlowReader) + get_duration_ns(kNotPolling)) > duration_ns_) {
     return find_longest({kSlowReader, kNotPolling});
   }
-  const StaleReason cause =
-      find_longest({kNone, kPacketLoss, kNoWriter, kHostLink, kPublisher, kFeedSilent, kFeedLate, kFeedConflict});
+  const StaleReason cause = find_longest(
+      {kNone, kPacketLoss, kNoWriter, kHostLink, kPublisher, kFeedSilent, kFeedLate, kFeedConflict, kFeedReset});
   // A new epoch often needs a repair or a snapshot. Without a cause, the remaining reasons are only symptoms.
   if (has_epoch_changed_ && (cause == kNone || cause == kPacketLoss)) return kPublisher;
   return cause != kNone ? cause : find_longest({kNoData, kNoSnapshot, kNoClockBound});

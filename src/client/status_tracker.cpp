@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "segment/feed_order.hpp"
 #include "segment/stream_diagnosis.hpp"
 
 namespace furlong {
@@ -9,6 +10,8 @@ namespace {
 
 // Short of one second, so that a subscriber that polls every few milliseconds reports blind by that deadline.
 constexpr std::int64_t kBlindTimeoutNs = 980 * kMillisecondNs;
+// For 100 ms after a reset, a publisher treats its feed as late, because a message may predate the reset.
+constexpr std::int64_t kResetDurationNs = 120 * kMillisecondNs;
 // A diagnosis can stall the writer, so most polls keep the last one.
 constexpr std::int64_t kMinDiagnosisIntervalNs = 100 * kMicrosecondNs;
 constexpr std::int64_t kMaxDiagnosisIntervalNs = 5 * kMillisecondNs;
@@ -45,6 +48,7 @@ void StatusTracker::set_status(Status status, std::int64_t now_ns) noexcept {
   } else if (status == Status::kBlind) {
     counters[Counter::kBlindTransitions].add();
   } else {
+    known_epoch_ = batch_.epoch;
     account_until(now_ns);
     end_period();
   }
@@ -65,6 +69,8 @@ StaleReason StatusTracker::get_reason(std::int64_t now_ns) const noexcept {
     // A process cannot tell a stop signal during a callback from a slow callback, but the host's writer sees it.
     return was_in_callbacks && !segment_.was_stopped() ? reason : StaleReason::kNotPolling;
   }
+  if ((reason == StaleReason::kFeedLate || reason == StaleReason::kNoData) && now_ns < reset_ns_ + kResetDurationNs)
+    return StaleReason::kFeedReset;
   // A writer that runs would have written a flag or a clock bound by now.
   const bool is_writer_idle =
       reason == StaleReason::kNoData && segment_.is_real_time() && batch_.status != Status::kLive &&
@@ -94,6 +100,10 @@ void StatusTracker::record_stale_poll(std::int64_t now_ns) noexcept {
     begin_period(now_ns);
   }
   const StreamState& state = reader_.get_state();
+  if (get_reset_count(state.epoch) > get_reset_count(known_epoch_) && known_epoch_ != Epoch{}) {
+    known_epoch_ = state.epoch;
+    reset_ns_ = now_ns;
+  }
   const std::int64_t interval_ns = std::clamp(batch_.max_age_ns / 4, kMinDiagnosisIntervalNs, kMaxDiagnosisIntervalNs);
   if (reason_ != StaleReason::kNone && now_ns - diagnosis_ns_ < interval_ns && state.flags == diagnosed_flags_) return;
   const StaleReason reason = get_reason(now_ns);

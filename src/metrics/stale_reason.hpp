@@ -23,14 +23,15 @@ enum class StaleReason : std::uint8_t {
   kFeedSilent,
   kFeedLate,
   kFeedConflict,
+  kFeedReset,
 };
 
-inline constexpr std::size_t kStaleReasonCount = static_cast<std::size_t>(StaleReason::kFeedConflict) + 1;
+inline constexpr std::size_t kStaleReasonCount = static_cast<std::size_t>(StaleReason::kFeedReset) + 1;
 
 [[nodiscard]] inline std::string_view get_name(StaleReason reason) noexcept {
-  return select_name(reason,
-                     {"none", "no_snapshot", "packet_loss", "no_clock_bound", "slow_reader", "no_data", "no_writer",
-                      "not_polling", "host_link", "publisher", "feed_silent", "feed_late", "feed_conflict"});
+  return select_name(
+      reason, {"none", "no_snapshot", "packet_loss", "no_clock_bound", "slow_reader", "no_data", "no_writer",
+               "not_polling", "host_link", "publisher", "feed_silent", "feed_late", "feed_conflict", "feed_reset"});
 }
 
 [[nodiscard]] inline std::string_view describe_reason(StaleReason reason) noexcept {
@@ -48,6 +49,7 @@ inline constexpr std::size_t kStaleReasonCount = static_cast<std::size_t>(StaleR
                                  "the publisher runs, but its feed is silent",
                                  "the feed reaches the publisher late",
                                  "the feed contradicted itself",
+                                 "an operator has just reset the feed",
                              });
 }
 

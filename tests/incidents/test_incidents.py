@@ -236,6 +236,16 @@ def test_feed_conflict_is_reported_until_a_reset(deployment):
     assert stale_events[0]["cause"] == "feed_conflict"
 
 
+def test_reset_of_a_healthy_feed_is_the_cause_of_its_stale_period(deployment):
+    deployment.start_daemons()
+    deployment.start_reader("strategy")
+    cluster = deployment.cluster
+    active_host, _ = cluster.wait_for_standby()
+    cluster.run_command("reset-feed", cluster.config_path, "--host", active_host)
+    wait_until(lambda: "feed_reset" in [event["cause"] for event in deployment.list_events("stale")], "it is named")
+    assert "feed_late" not in [event["cause"] for event in deployment.list_events("stale")]
+
+
 def test_lost_state_in_a_quiet_feed_is_counted(deployment):
     deployment.start_daemons()
     cluster = deployment.cluster
