@@ -7,6 +7,8 @@ packets through a furlong_impairment process.
 The bridge floods on the sender's core, so per-host work limits the rate. Loss that every host shares is therefore
 decided once, where a packet enters the bridge. Other rules sit at the egress to the hosts that they name, and are
 consulted only for packets that were given a serial number, which happens only while some fault is in force.
+
+No rule keeps state for a packet. The kernel resizes a dynamic set on the sender's core, for up to 6 ms at a time.
 """
 
 import json
@@ -24,6 +26,7 @@ from .time_map import FAMILY_NUMBERS, add_intervals
 from .topology import FEED_HOST
 
 FORWARDED_MARK = 0xFFFF_FFFF  # Other packets have mark 0 or their serial number.
+SERIAL_BIT_COUNT = 22  # At the egress, the mark's higher bits are the index of the destination.
 PROBABILITY_SCALE = 1_000_000
 ETHERNET_HEADER_BYTES = 14  # Counters at an egress hook include it.
 RECOVERY_PORT_OFFSET = 3
@@ -128,72 +131,90 @@ class LinkFaults:
         is_correlated = rule.series.correlated or rule.series.probability == 1
         return rule.is_loss and is_correlated and self.hosts.keys() - {FEED_HOST} <= set(rule.destinations)
 
-    def format_match(self, rule: LinkRule, destinations: Sequence[str]) -> str:
+    def format_match(self, rule: LinkRule, traffic: Sequence[str]) -> str:
         ports = {
             "live": f"{self.base_port}",
             "recovery": f"{self.base_port + 1}-{self.base_port + 4}",
             "feed": ", ".join(str(self.base_port + offset) for offset in FEED_PORT_OFFSETS),
         }
-        match = f"udp dport {{ {', '.join(ports[kind] for kind in set(rule.series.traffic))} }}"
+        match = f"udp dport {{ {', '.join(ports[kind] for kind in set(traffic))} }}"
         if rule.sources:
             match += f" ip saddr {{ {', '.join(self.hosts[name].address for name in rule.sources)} }}"
-        if not self.is_shared_loss(rule):
-            match = f"oif {{ {', '.join(self.hosts[name].port_name for name in destinations)} }} {match}"
         return match
 
-    def format_rule(self, rule: LinkRule) -> str:
-        counter = f"counter name series{rule.series_index}"
-        if not rule.is_loss:
-            return "; ".join(
-                f'{self.format_match(rule, [name])} {counter} fwd to "in{rule.series_index}-{self.hosts[name].index}"'
-                for name in rule.destinations
-            )
-        match = self.format_match(rule, rule.destinations)
-        if rule.series.probability < 1:
-            key = "meta mark" if rule.series.correlated else "meta mark . meta oif"
-            seed = (self.seed + rule.series_index) % 2**32
-            threshold = max(round(rule.series.probability * PROBABILITY_SCALE), 1)
-            match += f" jhash {key} mod {PROBABILITY_SCALE} seed {seed} < {threshold}"
-        return f"{match} {counter} goto lose"
+    def format_loss_draw(self, rule: LinkRule, mark: str) -> str:
+        """`mark` is an expression for the serial number with the index of the destination."""
+        if rule.series.probability == 1:
+            return ""
+        key = f"meta mark & {2**SERIAL_BIT_COUNT - 1}" if rule.series.correlated else mark
+        seed = (self.seed + rule.series_index) % 2**32
+        threshold = max(round(rule.series.probability * PROBABILITY_SCALE), 1)
+        return f"jhash {key} mod {PROBABILITY_SCALE} seed {seed} < {threshold}"
 
-    def format_table(self, family: str, rule_indexes: set[int], first_statement: str, hooks: Sequence[str]) -> str:
-        """Each interval's chain runs `first_statement` and then those of `rule_indexes` that are in force."""
+    def format_ingress_rule(self, rule: LinkRule) -> str:
+        """Drop shared loss. Count a live packet once if the egress to any of its destinations will drop it."""
+        if self.is_shared_loss(rule):
+            match = f"{self.format_match(rule, rule.series.traffic)} {self.format_loss_draw(rule, 'meta mark')}"
+            return f"{match} counter name series{rule.series_index} goto lose"
+        return "; ".join(
+            f"{self.format_loss_draw(rule, f'meta mark | {host.index << SERIAL_BIT_COUNT}')} "
+            f"{self.format_match(rule, ['live'])} ip saddr != {host.address} "
+            f"ip daddr {{ {host.address}, 224.0.0.0/4 }} counter name distinct_lost accept"
+            for host in (self.hosts[name] for name in rule.destinations)
+        )
+
+    def format_egress_rule(self, rule: LinkRule) -> str:
+        match = self.format_match(rule, rule.series.traffic)
+        counter = f"counter name series{rule.series_index}"
+        hosts = [self.hosts[name] for name in rule.destinations]
+        if rule.is_loss:
+            ports = ", ".join(host.port_name for host in hosts)
+            return f"oif {{ {ports} }} {match} {self.format_loss_draw(rule, 'meta mark')} {counter} drop"
+        return "; ".join(
+            f'oif {host.port_name} {match} {counter} fwd to "in{rule.series_index}-{host.index}"' for host in hosts
+        )
+
+    def format_table(self, family: str, rules: Mapping[int, str], first_statement: str, hooks: Sequence[str]) -> str:
+        """Each interval's chain runs `first_statement` and then those of `rules` that are in force, in their order."""
         lines = [
             f"table {family} furlong {{",
             "map schedule { typeof meta time : verdict; flags interval; }",
-            # The copies of a multicast packet share a serial number, so it counts once however many hosts lose it.
-            "set lost_packets { typeof meta mark; flags dynamic, timeout; timeout 1s; size 4000000; }",
             "counter distinct_lost {}",
             "counter recovery_sent {}",
             *(f"counter series{index} {{}}" for index in {rule.series_index for rule in self.rules}),
-            f"chain lose {{ udp dport {self.base_port} meta mark != @lost_packets "
-            "add @lost_packets { meta mark } counter name distinct_lost; drop; }",
+            f"chain lose {{ udp dport {self.base_port} counter name distinct_lost; drop; }}",
             f"chain first {{ {first_statement}; }}",
-            *(f"chain rule{index} {{ {self.format_rule(self.rules[index])}; }}" for index in rule_indexes),
+            *(f"chain rule{index} {{ {statements}; }}" for index, statements in rules.items()),
         ]
         for indexes, chain in self.chains.items():
-            jumps = " ".join(f"jump rule{index};" for index in indexes if index in rule_indexes)
+            jumps = " ".join(f"jump rule{index};" for index in rules if index in indexes)
             lines.append(f"chain {chain} {{ jump first; {jumps} }}")
         return "\n".join([*lines, *hooks, "}\n"])
 
     def format_ruleset(self) -> str:
-        shared_indexes = {index for index, rule in enumerate(self.rules) if self.is_shared_loss(rule)}
-        egress_indexes = set(range(len(self.rules))) - shared_indexes
+        shared_rules = {index: rule for index, rule in enumerate(self.rules) if self.is_shared_loss(rule)}
+        egress_rules = {index: rule for index, rule in enumerate(self.rules) if index not in shared_rules}
+        counted_rules = {
+            index: rule for index, rule in egress_rules.items() if rule.is_loss and "live" in rule.series.traffic
+        }
         ingress_hook = (
             "chain ingress_hook { type filter hook prerouting priority 0; "
             f"udp sport {self.base_port + RECOVERY_PORT_OFFSET} counter name recovery_sent; "
             "meta time vmap @schedule; }"
         )
         egress_hooks = [
-            f'chain {port} {{ type filter hook egress device "{port}" priority 0; '
-            f"meta mark != 0 meta mark != {FORWARDED_MARK} meta time vmap @schedule; }}"
-            for port in {
-                self.hosts[name].port_name for index in egress_indexes for name in self.rules[index].destinations
-            }
+            f'chain {host.port_name} {{ type filter hook egress device "{host.port_name}" priority 0; '
+            f"meta mark != 0 meta mark != {FORWARDED_MARK} "
+            f"meta mark set meta mark | {host.index << SERIAL_BIT_COUNT} meta time vmap @schedule; }}"
+            for name, host in self.hosts.items()
+            if any(name in rule.destinations for rule in egress_rules.values())
         ]
-        numbering = f"meta mark set numgen inc mod {2**30} offset 1"
-        ingress_table = self.format_table("bridge", shared_indexes, numbering, [ingress_hook])
-        return ingress_table + self.format_table("netdev", egress_indexes, "continue", egress_hooks)
+        numbering = f"meta mark set numgen inc mod {2**SERIAL_BIT_COUNT - 1} offset 1"
+        ingress = {index: self.format_ingress_rule(rule) for index, rule in (shared_rules | counted_rules).items()}
+        egress = {index: self.format_egress_rule(rule) for index, rule in egress_rules.items()}
+        return self.format_table("bridge", ingress, numbering, [ingress_hook]) + self.format_table(
+            "netdev", egress, "continue", egress_hooks
+        )
 
     def load_ruleset(self) -> None:
         """Start counting. No fault is in force until start_schedule."""
