@@ -47,6 +47,26 @@ TEST(DelayQueue, ReorderingLosesNothingAndRepeatsWithTheSeed) {
 
 TEST(DelayQueue, DuplicatesFrames) { EXPECT_EQ(forward_frames({.duplicate_probability = 1}).size(), 2 * kFrameCount); }
 
+TEST(DelayQueue, SpacesFramesAtTheLinkRateAndDropsBeyondItsQueue) {
+  DelayQueue queue({.bytes_per_second = 1e7, .queue_ns = 150});
+  for (int index = 0; index < 3; ++index) queue.push_frame(std::array{std::byte{1}}, 0);
+  for (const std::int64_t release_ns : {100, 200}) {
+    EXPECT_EQ(queue.get_next_release_time_ns(), release_ns);
+    EXPECT_TRUE(queue.pop_due_frame(release_ns));
+  }
+  EXPECT_FALSE(queue.get_next_release_time_ns());
+}
+
+TEST(DelayQueue, DerivesTheLinkRateFromTheFirstSecond) {
+  DelayQueue queue({.rate_factor = 2});
+  for (std::int64_t now_ns = 0; now_ns < kSecondNs; now_ns += kSecondNs / 5) {
+    queue.push_frame(std::array{std::byte{1}}, now_ns);
+    EXPECT_TRUE(queue.pop_due_frame(now_ns));
+  }
+  queue.push_frame(std::array{std::byte{1}}, kSecondNs);
+  EXPECT_EQ(queue.get_next_release_time_ns(), kSecondNs + kSecondNs / 10);
+}
+
 TEST(DelayQueue, DropsFramesBeyondTheByteLimit) {
   EXPECT_THAT(forward_frames({.max_queued_bytes = 3}), testing::ElementsAre(0, 1, 2));
 }

@@ -43,14 +43,6 @@ class Host:
         """Return a command that executes `command` on this host, without a further fork."""
         return ["nsenter", f"--net={self.network_namespace}", f"--time={self.time_namespace}", "--", *command]
 
-    def limit_link_rate(self, bytes_per_second: float, max_queue_delay_ns: int) -> None:
-        """Shape the traffic to this host. A batch that exceeds the burst size is split into datagrams."""
-        shaping = f"tbf rate {bytes_per_second:.0f}bps burst {10 * MTU} latency {max_queue_delay_ns // 1000}us"
-        run_command(["tc", "qdisc", "replace", "dev", self.port_name, "root", *shaping.split()])
-
-    def remove_link_limit(self) -> None:
-        run_command(["tc", "qdisc", "replace", "dev", self.port_name, "root", "noqueue"])
-
     def wipe_directory(self) -> None:
         """Replace the shared memory with an empty one. The host's processes must have ended."""
         call_libc("umount2", bytes(self.directory), 2)  # MNT_DETACH

@@ -83,15 +83,6 @@ class Injector:
         await sleep_until(start_ns)
         self.log_event(event)
 
-    async def limit_link_rates(self, fault: Fault) -> None:
-        await self.log_link_fault(fault)
-        hosts = [self.cluster.hosts[name] for name in fault.targets]
-        for host in hosts:
-            await asyncio.to_thread(host.limit_link_rate, fault.series.bytes_per_second, fault.series.delay_ns)
-        await sleep_until(self.cluster.start_time_ns + fault.end_ns)
-        for host in hosts:
-            await asyncio.to_thread(host.remove_link_limit)
-
     async def resolve_processes(self, fault: Fault) -> tuple[list[Process], str | None]:
         """Return the fault's processes, and the active publisher's host if the fault can concern it."""
         names = list(fault.targets)
@@ -138,9 +129,6 @@ class Injector:
         return event
 
     async def inject_process_fault(self, fault: Fault) -> None:
-        if fault.series.kind == "rate_limit":
-            await self.limit_link_rates(fault)
-            return
         if fault.series.kind == "overload":
             start_ns, end_ns = (self.cluster.start_time_ns + time_ns for time_ns in (fault.start_ns, fault.end_ns))
             self.log_event(FaultEvent("overload", (), start_ns, end_ns))

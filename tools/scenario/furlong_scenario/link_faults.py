@@ -1,8 +1,8 @@
 """Faults of the network, as nftables rules that the kernel switches on and off by its own clock.
 
 A map from time to chain selects the rules in force. So an outage has its exact length on every host at once, however
-late the runner is scheduled. Loss is decided in the kernel. Delay, reordering and duplication divert the matching
-packets through a furlong_impairment process.
+late the runner is scheduled. Loss is decided in the kernel. Delay, rate limits, reordering and duplication divert the
+matching packets through a furlong_impairment process.
 
 The bridge floods on the sender's core, so per-host work limits the rate. Loss that every host shares is therefore
 decided once, where a packet enters the bridge. Other rules sit at the egress to the hosts that they name, and are
@@ -118,6 +118,7 @@ class LinkFaults:
             ]
             impairment = {
                 "delay": [f"--delay-ns={series.delay_ns}"],
+                "rate_limit": [f"--bytes-per-second={series.bytes_per_second}", f"--rate-factor={series.rate_factor}", f"--queue-ns={series.delay_ns}",],
                 "reorder": [f"--reorder-probability={series.probability}", f"--reorder-delay-ns={series.delay_ns}"],
                 "duplicate": [f"--duplicate-probability={series.probability}"],
             }[series.kind]

@@ -32,7 +32,7 @@ KEYS_BY_FAULT_KIND: dict[str, set[str]] = {
     "wipe": {"hosts"},
     "feed_gap": set(),
     "overload": set(),
-    "rate_limit": {"hosts", "bytes_per_second", "delay"},
+    "rate_limit": LINK_KEYS | {"bytes_per_second", "rate_factor", "delay"},
     "partition": LINK_KEYS,
     "drop": LINK_KEYS | {"probability", "correlated"},
     "delay": LINK_KEYS | {"delay"},
@@ -158,7 +158,8 @@ class FaultSeries(Model):
     probability: float = Field(1, gt=0, le=1)
     correlated: StrictBool = False
     delay_ns: int = MILLISECOND_NS
-    bytes_per_second: float = Field(1e9, ge=1e4, le=1e11)
+    bytes_per_second: float = Field(0, ge=1e4, le=1e11)
+    rate_factor: float = Field(0, gt=0, le=1000)
 
     @root_validator(pre=True)
     def check_keys(cls, table: Table) -> Table:
@@ -170,7 +171,9 @@ class FaultSeries(Model):
             raise ValueError(
                 f"unknown key {key!r} for kind = {kind!r}; expected {', '.join(sorted(keys | TIMING_KEYS))}"
             )
-        required_keys = keys & {"processes", "hosts", "bytes_per_second"}
+        required_keys = keys & {"processes", "hosts"}
+        if kind == "rate_limit" and ("bytes_per_second" in table) == ("rate_factor" in table):
+            raise ValueError("kind = 'rate_limit' requires exactly one of the keys bytes_per_second and rate_factor")
         if kind not in ("kill", "restart", "wipe", "start_late"):
             required_keys.add("duration")
         for key in required_keys:

@@ -38,7 +38,7 @@ def match_names(patterns: Sequence[str], names: Iterable[str]) -> list[str]:
 
 
 def list_candidates(series: FaultSeries, topology: Topology) -> list[str]:
-    aliases = [] if series.is_link_fault or series.kind in ("start_late", "rate_limit") else [ACTIVE_HOST, STANDBY_HOST]
+    aliases = [] if series.is_link_fault or series.kind == "start_late" else [ACTIVE_HOST, STANDBY_HOST]
     if series.processes:
         return [*topology.processes, *(f"{alias}/{role}" for alias in aliases for role in ("publisher", "recovery"))]
     return [*topology.hosts, *aliases]

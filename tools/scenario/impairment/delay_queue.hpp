@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -7,6 +9,8 @@
 #include <random>
 #include <span>
 #include <vector>
+
+#include "furlong/clock.hpp"
 
 namespace furlong::impairment {
 
@@ -17,6 +21,10 @@ struct Impairment {
   double duplicate_probability = 0;
   std::uint64_t seed = 0;
   std::size_t max_queued_bytes = 256U << 20U;  // Frames beyond it are dropped, as by a full switch buffer.
+  double bytes_per_second = 0;                 // The link's rate. 0: unlimited.
+  double rate_factor = 0;       // If not 0, the rate is this multiple of the first second's, which is unlimited.
+  std::int64_t queue_ns = 0;    // A frame that would wait longer for that link is dropped.
+  std::size_t prefix_size = 0;  // Leading bytes of each frame that the link does not carry.
 };
 
 // Holds frames until their release times. Frames with equal release times keep their order.
@@ -27,6 +35,15 @@ class DelayQueue {
   explicit DelayQueue(const Impairment& impairment) : impairment_(impairment), random_(impairment.seed) {}
 
   void push_frame(std::span<const std::byte> frame, std::int64_t now_ns) {
+    const auto size = static_cast<double>(frame.size() - impairment_.prefix_size);
+    if (!first_frame_ns_) first_frame_ns_ = now_ns;
+    if (impairment_.rate_factor != 0 && now_ns - *first_frame_ns_ < kSecondNs) {
+      impairment_.bytes_per_second += size * impairment_.rate_factor;
+    } else if (impairment_.bytes_per_second != 0) {
+      if (link_free_ns_ - now_ns > impairment_.queue_ns) return;
+      now_ns = link_free_ns_ =
+          std::max(link_free_ns_, now_ns) + std::llround(size * kSecondNs / impairment_.bytes_per_second);
+    }
     const int copy_count = draw_event(impairment_.duplicate_probability) ? 2 : 1;
     for (int copy_index = 0; copy_index < copy_count; ++copy_index) {
       if (queued_bytes_ + frame.size() > impairment_.max_queued_bytes) return;
@@ -59,6 +76,8 @@ class DelayQueue {
   std::mt19937_64 random_;
   std::multimap<std::int64_t, Frame> frames_;
   std::size_t queued_bytes_ = 0;
+  std::optional<std::int64_t> first_frame_ns_;
+  std::int64_t link_free_ns_ = 0;
 };
 
 }  // namespace furlong::impairment
