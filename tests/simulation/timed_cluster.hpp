@@ -21,6 +21,7 @@ class TimedCluster {
     std::int64_t step_ns = 5 * kMicrosecondNs;
     std::int64_t one_way_delay_ns = 15 * kMicrosecondNs;
     std::int64_t max_age_ns = kMillisecondNs;
+    TransportKind transport = TransportKind::kMulticast;
   };
   // The switch port that leads to one host.
   struct Link {

@@ -156,7 +156,53 @@ TEST_P(NarrowLink, CarriesASnapshotBesideTheStream) {
 
 INSTANTIATE_TEST_SUITE_P(Each, NarrowLink,
                          testing::Combine(testing::Values(std::pair(1.2, kSecondNs), std::pair(1.05, 3 * kSecondNs)),
-                                          testing::Values(kMillisecondNs, 20 * kMillisecondNs)));
+                                          testing::Values(kMillisecondNs, 20 * kMillisecondNs, 50 * kMillisecondNs)));
+
+// The transport, and the link's longest queue delay.
+using NarrowLinkWithBursts = testing::TestWithParam<std::tuple<TransportKind, std::int64_t>>;
+
+// For 60 ms of each second the stream exceeds the link, which carries 1.05 times its mean.
+TEST_P(NarrowLinkWithBursts, NeedsOneSnapshotAndCatchesUpAfterEachBurst) {
+  TimedCluster cluster({.host_count = 4,
+                        .instrument_count = 40'000,
+                        .ring_slots = 1U << 20U,
+                        .step_ns = 20 * kMicrosecondNs,
+                        .transport = std::get<0>(GetParam())});
+  limit_link(cluster, 1.05 * 1.036, std::get<1>(GetParam()));
+  cluster.links[kPlainHost].loss_probability = 1;
+  cluster.run_for(kSecondNs / 2);
+  cluster.links[kPlainHost].loss_probability = 0;
+  cluster.run_for(kSecondNs / 2);
+  for (int second = 1; second <= 3; ++second) {
+    cluster.updates_per_second = 3'200'000;
+    cluster.run_for(60 * kMillisecondNs);
+    cluster.updates_per_second = 2'000'000;
+    const std::int64_t last_stale_ns = cluster.run_for(940 * kMillisecondNs).last_stale_ns;
+    if (second != 1) {
+      EXPECT_LT(last_stale_ns, 450 * kMillisecondNs);  // The spare rate needs 380 ms.
+    }
+  }
+  EXPECT_EQ(cluster.get_count(kPlainHost, Counter::kSnapshotsInstalled), 2U);  // With that of its start.
+  EXPECT_LT(cluster.get_recovery_size(), 40'000'000U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, NarrowLinkWithBursts,
+                         testing::Values(std::tuple(TransportKind::kUnicast, 2 * kMillisecondNs),
+                                         std::tuple(TransportKind::kMulticast, 5 * kMillisecondNs),
+                                         std::tuple(TransportKind::kMulticast, 50 * kMillisecondNs)));
+
+TEST(NarrowLinkWithSecondOutage, StartsAnotherSnapshotOnceTheServersLackAHole) {
+  TimedCluster cluster(
+      {.host_count = 4, .instrument_count = 40'000, .ring_slots = 1U << 17U, .step_ns = 20 * kMicrosecondNs});
+  limit_link(cluster, 1.2, 2 * kMillisecondNs);
+  for (const std::int64_t outage_ns : {100 * kMillisecondNs, 80 * kMillisecondNs}) {
+    cluster.links[kPlainHost].loss_probability = 1;
+    cluster.run_for(outage_ns);
+    cluster.links[kPlainHost].loss_probability = 0;
+    cluster.run_for(50 * kMillisecondNs);
+  }
+  EXPECT_LT(cluster.run_for(kSecondNs).last_stale_ns, 600 * kMillisecondNs);
+}
 
 }  // namespace
 }  // namespace furlong::simulation

@@ -17,6 +17,7 @@ class CongestionWindow {
   [[nodiscard]] std::uint64_t get_size() const noexcept { return size_; }
 
   void remove_limit() noexcept { size_ = kUnlimitedSize; }
+  void raise_to(std::uint64_t size) noexcept { size_ = std::max(size_, size); }
   // Loss until hold_until_ns was caused by the earlier size.
   void limit_to(std::uint64_t size, std::int64_t hold_until_ns) noexcept {
     size_ = std::max(std::min(size, size_), min_size_);

@@ -322,9 +322,9 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
 }
 
 void Receiver::on_refusal(const StatusMessage& status, std::uint32_t host_index, std::int64_t now_ns) noexcept {
-  const bool is_repair_refused = status.reason == StatusReason::kRepairUnavailable && is_repairable() &&
-                                 find_hole() < status.subject && is_recovering();
   const std::optional<StreamPosition>& position = assembler_.get_position();
+  const bool is_repair_refused = status.reason == StatusReason::kRepairUnavailable && (is_repairable() || position) &&
+                                 find_hole() < status.subject && is_recovering();
   const bool is_snapshot_refused = status.reason == StatusReason::kSnapshotUnavailable && !is_synchronized_ &&
                                    position && position->next_sequence == status.subject;
   // A server whose ring cannot have lapped the hole has lately taken a snapshot, and another may reach further back.
@@ -394,22 +394,23 @@ void Receiver::verify_digest() noexcept {
   start_snapshot();
 }
 
-void Receiver::poll_repairs(std::uint64_t first_sequence, std::int64_t now_ns) noexcept {
-  requester_.poll_repairs(epoch_, window_.get_held(),
-                          {first_sequence, std::max(first_sequence, highest_live_sequence_)}, now_ns);
+// A paced transfer can outlast both the reorder window and the servers' rings.
+void Receiver::poll_repairs(std::int64_t now_ns) noexcept {
+  const std::uint64_t hole = find_hole();
+  requester_.poll_repairs(epoch_, window_.get_held(), {hole, std::max(hole, highest_live_sequence_)}, now_ns);
+  if (requester_.is_paced() || !is_repairable()) window_.retain_from(get_first_unwritten_sequence());
 }
 
 void Receiver::poll_snapshot(std::int64_t now_ns) noexcept {
   assembler_.set_base(transition_.get_table_version());
-  snapshot_requester_.poll_snapshot(epoch_, assembler_, get_minimum_snapshot_sequence(), now_ns);
-  const std::optional<StreamPosition>& position = assembler_.get_position();
-  if (!position || !snapshot_requester_.is_paced()) {
-    requester_.reset();
-    return;
+  // Repairs have precedence on a saturated link, because a server keeps a snapshot longer than an update.
+  if (!requester_.is_paced())
+    snapshot_requester_.poll_snapshot(epoch_, assembler_, get_minimum_snapshot_sequence(), now_ns);
+  if (assembler_.get_position() && snapshot_requester_.is_paced()) {
+    poll_repairs(now_ns);
+  } else {
+    requester_.finish_transfer();
   }
-  // A paced transfer can outlast both the reorder window and the servers' rings.
-  poll_repairs(window_.find_hole(position->next_sequence), now_ns);
-  window_.retain_from(position->next_sequence);
 }
 
 void Receiver::poll(std::int64_t now_ns) noexcept {
@@ -420,7 +421,7 @@ void Receiver::poll(std::int64_t now_ns) noexcept {
     start_snapshot();
   window_.free_unused_memory();
   if (is_repairable()) {
-    poll_repairs(find_hole(), now_ns);
+    poll_repairs(now_ns);
   } else if (is_entering_by(Method::kUndecided)) {
     transition_.poll(now_ns);
   } else if (epoch_ != Epoch{}) {

@@ -96,10 +96,11 @@ class Receiver {
  private:
   static constexpr std::int64_t kMinBacklogAgeNs = kMillisecondNs;
 
-  // The first sequence that is neither written nor held.
-  [[nodiscard]] std::uint64_t find_hole() const noexcept {
-    return window_.find_hole(is_synchronized_ ? writer_.get_state().next_sequence : transition_.get_next_sequence());
+  [[nodiscard]] std::uint64_t get_first_unwritten_sequence() const noexcept {
+    if (is_synchronized_) return writer_.get_state().next_sequence;
+    return assembler_.get_position() ? assembler_.get_position()->next_sequence : transition_.get_next_sequence();
   }
+  [[nodiscard]] std::uint64_t find_hole() const noexcept { return window_.find_hole(get_first_unwritten_sequence()); }
   [[nodiscard]] bool is_entering_by(EpochTransition::Method method) const noexcept {
     return !is_synchronized_ && transition_.get_method() == method;
   }
@@ -129,7 +130,7 @@ class Receiver {
   void renew_clock_bound(std::int64_t now_ns) noexcept;
   [[nodiscard]] std::uint64_t get_flags(std::int64_t now_ns) const noexcept;
   void poll_snapshot(std::int64_t now_ns) noexcept;
-  void poll_repairs(std::uint64_t first_sequence, std::int64_t now_ns) noexcept;
+  void poll_repairs(std::int64_t now_ns) noexcept;
   void write_in_order(std::int64_t now_ns) noexcept;
 
   HostContext context_;

@@ -77,8 +77,8 @@ class ReorderWindow {
   }
 
  private:
-  static constexpr std::uint64_t kMaxExtensionFactor = 8;
-  static constexpr std::uint64_t kMaxExtensionSize = 1U << 22U;
+  static constexpr std::uint64_t kMaxExtensionFactor = 16;
+  static constexpr std::uint64_t kMaxExtensionSize = 1U << 23U;
 
   void end_extension() noexcept {
     if (extension_range_.is_empty()) return;

@@ -17,6 +17,10 @@ constexpr std::uint32_t kMaxRequestsPerPoll = 8;
 constexpr std::uint32_t kAttemptsWithoutBackoff = 8;
 constexpr std::uint32_t kMaxBackoffShift = 10;
 constexpr std::int64_t kMinPacedQueueDelayNs = 50 * kMicrosecondNs;  // An overrun has shown that the link is not idle.
+// A full queue can drop every answer for the length of a burst, and a change of server discards a snapshot's chunks.
+constexpr std::int64_t kPacedServerTimeoutNs = 100 * kMillisecondNs;
+// Holes must be repaired while a server's ring has them, even if the repairs displace newer live data.
+constexpr std::int64_t kMaxPacedRepairNs = 200 * kMillisecondNs;
 // Random loss can take most of a smaller transfer.
 constexpr std::uint64_t kMinOverrunSize = 4 * kMaxBytesPerSend;
 // Once this share of a server's first attempts times out, first attempts are hedged too.
@@ -88,7 +92,8 @@ bool Requester::check_server(std::int64_t max_pending_timeouts, std::int64_t now
     server_timeout_.restart(now_ns);
     return false;
   }
-  const std::int64_t timeout_ns = servers_.get_timeout_ns(server_index_) + (is_paced() ? 2 : 1) * queue_delay_ns_;
+  const std::int64_t timeout_ns =
+      servers_.get_timeout_ns(server_index_) + queue_delay_ns_ + (is_paced() ? kPacedServerTimeoutNs : 0);
   if (!server_timeout_.check_failure(timeout_ns, max_pending_timeouts, now_ns)) return false;
   servers_.report_failure(server_index_, now_ns);
   server_index_ = servers_.select_server(now_ns);
@@ -110,7 +115,11 @@ void Requester::poll_repairs(const Epoch& epoch, const RangeSet& held, const Ran
     server_index_ = servers_.select_server(now_ns);
   }
   Transfer transfer{{{.type = MessageType::kRepairRequest, .epoch = epoch}}, held, expected, kWireRecordSize};
-  if (is_paced() && transfer.get_missing_size(expected) <= window_.get_size()) window_.remove_limit();
+  if (is_paced()) {
+    const std::uint64_t missing_size = transfer.get_missing_size(expected);
+    window_.raise_to(missing_size * get_round_trip_ns() / kMaxPacedRepairNs);
+    if (missing_size <= window_.get_size()) window_.remove_limit();
+  }
   poll_transfer(transfer, now_ns);
 }
 
@@ -167,9 +176,12 @@ std::int64_t Requester::get_timeout_ns(const OutstandingRequest& request) const 
 
 // Most of a transfer is also missing if its server was preempted, or if this host joined a multicast late. Neither
 // costs live data.
-bool Requester::has_overrun_link(const Transfer& transfer, const OutstandingRequest& request) const noexcept {
-  return request.is_answered && live_loss_count_ != request.live_loss_count &&
-         transfer.get_missing_size(request.range) > std::max(request.size / 2, kMinOverrunSize);
+bool Requester::has_overrun_link(const Transfer& transfer, const OutstandingRequest& request,
+                                 std::int64_t now_ns) const noexcept {
+  if (live_loss_count_ == request.live_loss_count) return false;
+  if (!is_paced() && queue_delay_.get_upstream_delay_ns(now_ns) >= QueueDelayEstimator::kMaxNoiseNs)
+    return transfer.get_missing_size({0, requested_end_}) > kMinOverrunSize;
+  return request.is_answered && transfer.get_missing_size(request.range) > std::max(request.size / 2, kMinOverrunSize);
 }
 
 void Requester::repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcept {
@@ -177,7 +189,7 @@ void Requester::repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcep
   for (OutstandingRequest& request : requests_) {
     const bool is_timed_out = now_ns - request.start_ns >= get_timeout_ns(request);
     if (!is_timed_out && !request.is_repeat_due) continue;
-    if (has_overrun_link(transfer, request)) {
+    if (has_overrun_link(transfer, request, now_ns)) {
       const std::uint64_t missing_size = transfer.get_missing_size(request.range);
       // What arrived includes the content of a full queue.
       window_.limit_to((request.size - std::min(request.size, missing_size)) / 4, now_ns + get_round_trip_ns());
