@@ -23,20 +23,20 @@ void check_held_updates(const ReorderWindow& window) {
   }
 }
 
-TEST(ReorderWindow, RetainsNineTimesItsCapacityOnRequest) {
+TEST(ReorderWindow, Retains17TimesItsCapacityOnRequest) {
   ReorderWindow window(kCapacity);
-  for (std::uint64_t sequence = 5; sequence < 5 + 9 * kCapacity; ++sequence) {
+  for (std::uint64_t sequence = 5; sequence < 5 + 17 * kCapacity; ++sequence) {
     insert_update(window, sequence);
     window.retain_from(5);
   }
-  EXPECT_EQ(window.find_hole(5), 5 + 9 * kCapacity);
+  EXPECT_EQ(window.find_hole(5), 5 + 17 * kCapacity);
   check_held_updates(window);
 }
 
 TEST(ReorderWindow, HoldsNoOverwrittenUpdateWhenExtensionsEnd) {
   for (const std::uint64_t stride : {1, 7, 100}) {
     ReorderWindow window(kCapacity);
-    for (std::uint64_t sequence = 10; sequence < 40 * kCapacity; sequence += stride) {
+    for (std::uint64_t sequence = 10; sequence < 80 * kCapacity; sequence += stride) {
       insert_update(window, sequence);
       insert_update(window, sequence - 9);
       window.retain_from(1);

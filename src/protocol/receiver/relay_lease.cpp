@@ -30,7 +30,7 @@ RelayLease::RelayLease(const HostContext& context) : context_(context) {
                     [&](const Path& relay) { return derive_secret(context.host_index, relay.host_index); });
 }
 
-void RelayLease::measure_path(std::uint32_t host_index, const Range& range, bool is_late,
+void RelayLease::on_live_data(std::uint32_t host_index, const Range& range, bool is_late,
                               std::int64_t now_ns) noexcept {
   last_data_ns_ = now_ns;
   const auto relay = std::ranges::find(relays_, host_index, &Path::host_index);

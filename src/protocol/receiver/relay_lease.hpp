@@ -14,9 +14,7 @@ class RelayLease {
   explicit RelayLease(const HostContext& context);
 
   // is_late: the datagram was already older than max_age.
-  void on_live_data(std::uint32_t host_index, const Range& range, bool is_late, std::int64_t now_ns) noexcept {
-    if (!relays_.empty()) measure_path(host_index, range, is_late, now_ns);
-  }
+  void on_live_data(std::uint32_t host_index, const Range& range, bool is_late, std::int64_t now_ns) noexcept;
   void on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept;
   void poll(std::int64_t request_timeout_ns, std::int64_t now_ns) noexcept;
 
@@ -35,7 +33,6 @@ class RelayLease {
     }
   };
 
-  void measure_path(std::uint32_t host_index, const Range& range, bool is_late, std::int64_t now_ns) noexcept;
   void begin_trial(bool is_current_impaired) noexcept;
   void end_trial(std::size_t trial_index, std::int64_t window_ns, std::int64_t now_ns) noexcept;
   void send_probe(std::size_t index, ProbePurpose purpose) noexcept;

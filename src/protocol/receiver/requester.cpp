@@ -23,8 +23,6 @@ constexpr std::int64_t kPacedServerTimeoutNs = 100 * kMillisecondNs;
 constexpr std::int64_t kMaxPacedRepairNs = 200 * kMillisecondNs;
 // Random loss can take most of a smaller transfer.
 constexpr std::uint64_t kMinOverrunSize = 4 * kMaxBytesPerSend;
-// Once this share of a server's first attempts times out, first attempts are hedged too.
-constexpr double kHedgingTimeoutFraction = 0.15;
 
 }  // namespace
 
@@ -264,10 +262,7 @@ bool Requester::send_request(Transfer& transfer, OutstandingRequest& request, st
   send_to(server_index_);
   sent_cookie_ = message.cookie;
   // Behind a queue, the second answer would add to the cause of the loss.
-  const bool is_hedged =
-      is_queued() ? request.attempt > 1
-                  : request.attempt != 0 || servers_.get_timeout_fraction(server_index_) > kHedgingTimeoutFraction;
-  if (transfer.is_repair() && !request.is_bulk() && is_hedged) {
+  if (transfer.is_repair() && !request.is_bulk() && request.attempt > (is_queued() ? 1 : 0)) {
     if (const auto second_index = servers_.select_second_server(server_index_, now_ns)) send_to(*second_index);
   }
   return !transfer.present.contains(rest);

@@ -46,8 +46,8 @@ bool ServerDirectory::are_all_silent(std::int64_t now_ns) const noexcept {
          std::ranges::all_of(servers_, [&](std::uint32_t index) { return is_silent(index, now_ns); });
 }
 
-std::uint32_t ServerDirectory::select_server_except(std::optional<std::uint32_t> excluded_index,
-                                                    std::int64_t now_ns) const noexcept {
+std::uint32_t ServerDirectory::select_server(std::int64_t now_ns,
+                                             std::optional<std::uint32_t> excluded_index) const noexcept {
   std::int64_t min_round_trip_ns = kMaxRoundTripNs;
   for (const std::uint32_t index : servers_)
     min_round_trip_ns = std::min(min_round_trip_ns, peers_[index].round_trip_ns.value_or(kMaxRoundTripNs));
@@ -61,15 +61,11 @@ std::uint32_t ServerDirectory::select_server_except(std::optional<std::uint32_t>
   });
 }
 
-std::uint32_t ServerDirectory::select_server(std::int64_t now_ns) const noexcept {
-  return select_server_except(std::nullopt, now_ns);
-}
-
 std::optional<std::uint32_t> ServerDirectory::select_second_server(std::uint32_t first_index,
                                                                    std::int64_t now_ns) const noexcept {
   if (root_ && root_ != first_index && std::ranges::count(servers_, *root_) != 0 && !has_failed(*root_, now_ns))
     return root_;
-  const std::uint32_t index = select_server_except(first_index, now_ns);
+  const std::uint32_t index = select_server(now_ns, first_index);
   if (index == first_index || has_failed(index, now_ns) || now_ns < peers_[index].lossy_until_ns) return std::nullopt;
   return index;
 }

@@ -21,7 +21,8 @@ class ServerDirectory {
   void set_root(std::uint32_t host_index, std::int64_t now_ns) noexcept;
 
   // The most preferred server that has not failed recently and is neither slow nor lossy. There must be a server.
-  [[nodiscard]] std::uint32_t select_server(std::int64_t now_ns) const noexcept;
+  [[nodiscard]] std::uint32_t select_server(std::int64_t now_ns,
+                                            std::optional<std::uint32_t> excluded_index = {}) const noexcept;
   // The server for a hedged request, if a healthy one remains: the root, which lacks nothing, or else the next best.
   [[nodiscard]] std::optional<std::uint32_t> select_second_server(std::uint32_t first_index,
                                                                   std::int64_t now_ns) const noexcept;
@@ -44,9 +45,6 @@ class ServerDirectory {
   }
   // The same for the server that was measured last.
   [[nodiscard]] std::int64_t get_timeout_ns() const noexcept { return get_timeout_ns(last_measured_index_); }
-  [[nodiscard]] double get_timeout_fraction(std::uint32_t host_index) const noexcept {
-    return peers_[host_index].timeout_fraction;
-  }
 
  private:
   struct Peer {
@@ -62,8 +60,6 @@ class ServerDirectory {
 
   [[nodiscard]] bool is_silent(std::uint32_t host_index, std::int64_t now_ns) const noexcept;
   [[nodiscard]] bool has_failed(std::uint32_t host_index, std::int64_t now_ns) const noexcept;
-  [[nodiscard]] std::uint32_t select_server_except(std::optional<std::uint32_t> excluded_index,
-                                                   std::int64_t now_ns) const noexcept;
 
   bool prefers_root_;
   std::int64_t min_timeout_ns_;

@@ -118,7 +118,11 @@ class LinkFaults:
             ]
             impairment = {
                 "delay": [f"--delay-ns={series.delay_ns}"],
-                "rate_limit": [f"--bytes-per-second={series.bytes_per_second}", f"--rate-factor={series.rate_factor}", f"--queue-ns={series.delay_ns}",],
+                "rate_limit": [
+                    f"--bytes-per-second={series.bytes_per_second}",
+                    f"--rate-factor={series.rate_factor}",
+                    f"--queue-ns={series.delay_ns}",
+                ],
                 "reorder": [f"--reorder-probability={series.probability}", f"--reorder-delay-ns={series.delay_ns}"],
                 "duplicate": [f"--duplicate-probability={series.probability}"],
             }[series.kind]
