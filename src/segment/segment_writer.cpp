@@ -257,7 +257,7 @@ void SegmentWriter::enable_digests() {
 
 void SegmentWriter::restart_digests() noexcept {
   first_digest_sequence_ = last_digest_sequence_ = state_.next_sequence;
-  if (!digests_.empty()) digests_[state_.next_sequence % kDigestCount] = state_.get_short_digest();
+  if (!digests_.empty()) digests_[state_.next_sequence % kDigestCount] = shorten_digest(state_.digest);
 }
 
 void SegmentWriter::record_digests(std::uint64_t begin, std::uint64_t end) noexcept {
@@ -267,7 +267,7 @@ void SegmentWriter::record_digests(std::uint64_t begin, std::uint64_t end) noexc
     const Record& record = get_staged(position);
     if (is_control(record.update.kind)) continue;
     running.add_to_digest(record.update);
-    digests[(record.sequence + 1) % kDigestCount] = running.get_short_digest();
+    digests[(record.sequence + 1) % kDigestCount] = shorten_digest(running.digest);
   }
   state_.digest = running.digest;
   last_digest_sequence_ = state_.next_sequence;

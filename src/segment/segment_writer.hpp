@@ -41,7 +41,7 @@ class SegmentWriter : public SegmentView {
 
   // From this call on, each commit advances StreamPosition::digest.
   void enable_digests();
-  // StreamPosition::get_short_digest as it was before `sequence`. Empty unless that is recent and committed.
+  // The short digest as it was before `sequence`. Empty unless that is recent and committed.
   [[nodiscard]] std::optional<std::uint32_t> find_short_digest(std::uint64_t sequence) const noexcept {
     const bool is_known = sequence >= first_digest_sequence_ && last_digest_sequence_ - sequence < digests_.size();
     return is_known ? std::optional(digests_[sequence % kDigestCount]) : std::nullopt;

@@ -137,6 +137,11 @@ struct EpochStart {
   [[nodiscard]] std::uint64_t get_first_sequence() const noexcept { return continuations[0].first_sequence; }
 };
 
+// The part of StreamPosition::digest that hosts compare. It is never 0.
+[[nodiscard]] inline std::uint32_t shorten_digest(std::uint64_t digest) noexcept {
+  return static_cast<std::uint32_t>(digest >> 32U) | 1U;
+}
+
 // The part of a stream's state that is the same on every host, apart from the table.
 struct StreamPosition {
   Epoch epoch;
@@ -178,10 +183,6 @@ struct StreamPosition {
               static_cast<std::uint64_t>(update.source_time_ns) * 0x94D0'49BB'1331'11EB +
               update.payload_words[0] * 0xD6E8'FEB8'6659'FD93 + update.payload_words[1] * 0xC2B2'AE3D'27D4'EB4F +
               update.payload_words[2] * 0xA076'1D64'78BD'642F);
-  }
-  // The part of `digest` that hosts compare. It is never 0.
-  [[nodiscard]] std::uint32_t get_short_digest() const noexcept {
-    return static_cast<std::uint32_t>(digest >> 32U) | 1U;
   }
 
   // Accounts for the feed step of the update with `sequence`, in any order relative to next_sequence.

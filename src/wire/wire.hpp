@@ -51,7 +51,7 @@ struct DataHeader {
   std::uint32_t publisher_address = 0;  // In kLive. 0 in the copy that a standby mirrors.
   std::uint16_t update_count = 0;
   std::uint16_t feed_flags = 0;  // In kLive: the sender's kFeedFaultFlags.
-  // StreamPosition::get_short_digest before first_sequence, in the first datagram of each live send if a standby
+  // The short StreamPosition::digest before first_sequence, in the first datagram of each live send if a standby
   // may mirror. Otherwise 0.
   std::uint32_t short_digest = 0;
   std::uint32_t padding = 0;

@@ -159,10 +159,7 @@ TEST_F(Mirroring, DatagramThatDiffersAtTheStandbyEndsTheEpochWithinMaxAge) {
   EXPECT_EQ(get_count(kStandby, Counter::kTakeovers), 1U);
   world_.run_for(200 * kMillisecondNs);
   EXPECT_GT(world_.find_settled_epoch(), first_epoch_);
-  // The primary's table is the more complete one, so it takes over again. Only its host never had the other copy.
-  for (std::size_t index = 0; index < world_.readers.size(); ++index) {
-    EXPECT_EQ(world_.readers[index]->get_gap_count() == 0, index / World::kReadersPerHost == kPrimary);
-  }
+  for (const auto& reader : world_.readers) EXPECT_GT(reader->get_gap_count(), 0U);
 }
 
 TEST_F(Mirroring, HostWithAnotherCopyOfAnUncomparedUpdateTakesASnapshotAtTheTakeover) {

@@ -62,12 +62,13 @@ void World::step() {
   }
 }
 
-// A standby that cannot hear the active publisher must mirror as after a crash, and has nothing to compare.
+// A publisher whose live data does not reach the others looks crashed to them, and they must mirror without a check.
 void World::postpone_agreements() {
-  const auto is_running = [&](const auto& host) {
-    return host->can_publish() && now_ns >= host->sender_thread.paused_until_ns;
-  };
-  if (!network.is_impaired() && std::ranges::all_of(std::span(hosts).first(feed_lines.size()), is_running)) return;
+  const auto is_sending = [&](const auto& host) { return now_ns >= host->sender_thread.paused_until_ns; };
+  if (!network.is_live_data_impaired(feed_lines.size()) &&
+      std::ranges::all_of(std::span(hosts).first(feed_lines.size()), is_sending)) {
+    return;
+  }
   for (Truth::Alteration& alteration : truth.alterations) {
     if (now_ns > alteration.deadline_ns) continue;
     alteration.deadline_ns = std::max(alteration.deadline_ns, now_ns + config.max_age_ns + kRoundTripNs);

@@ -130,7 +130,7 @@ void Sender::start_epoch(StreamState& state) const noexcept {
 
 void Sender::begin_data() noexcept {
   encoder_.begin_data(MessageType::kLive, state_->epoch, is_origin_ ? context_.get_host().address : 0, state_->flags,
-                      has_digest_ ? state_->get_short_digest() : 0);
+                      has_digest_ ? shorten_digest(state_->digest) : 0);
 }
 
 void Sender::encode_batch(std::int64_t now_ns) noexcept {

@@ -17,6 +17,7 @@ bool has_valid_symbol(const InstrumentState& entry, const StreamPosition& positi
 void StreamComparator::skip_records(const StreamState& segment) noexcept {
   ring_position_ = segment.ring_position;
   position_ = segment.get_feed_position();
+  awaited_record_.reset();
 }
 
 inline void StreamComparator::compare_update(const Update& published, const Update& own) noexcept {
@@ -35,16 +36,17 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
   const bool is_new_table = ring_position_ < segment.install_ring_position;
   // The table of another epoch may have another handler's ids.
   if (std::exchange(epoch_, segment.epoch) != segment.epoch && is_new_table) has_match_ = false;
-  if (is_new_table || segment.ring_position - ring_position_ >= writer.get_geometry().ring_slots) {
+  if (is_new_table ||
+      (!awaited_record_ && segment.ring_position - ring_position_ >= writer.get_geometry().ring_slots)) {
     skip_records(segment);
   }
   if (segment.ring_position - ring_position_ < min_count) return;
   const Range sequences = feed.get_sequences();
   const std::uint64_t end_index = feed.get_indexes().end;
   std::uint64_t index = kNoIndex;
-  Record record;
-  for (; ring_position_ != segment.ring_position && !is_diverged_ && writer.read_record(ring_position_, record);
-       ++ring_position_) {
+  for (Record record = awaited_record_.value_or(Record{}); ring_position_ != segment.ring_position && !is_diverged_;
+       ++ring_position_, awaited_record_.reset()) {
+    if (!awaited_record_ && !writer.read_record(ring_position_, record)) return;
     writer.prefetch_record(std::min(ring_position_ + kPrefetchDistance, segment.ring_position - 1));
     const Update& update = record.update;
     if (is_control(update.kind) || update.reserved == kRestatementStep) continue;
@@ -54,7 +56,10 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
       continue;
     }
     const std::uint64_t sequence = position_.next_sequence + update.reserved / 2;
-    if (sequence >= sequences.end) return;
+    if (sequence >= sequences.end) {
+      awaited_record_ = record;
+      return;
+    }
     const bool is_partial = is_partial_step(update.reserved);
     const std::uint64_t earlier_count = sequence == position_.next_sequence ? position_.partial_update_count : 0;
     if (index == kNoIndex && sequence >= sequences.begin) [[unlikely]] {

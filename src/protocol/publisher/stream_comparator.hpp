@@ -44,6 +44,9 @@ class StreamComparator {
   Epoch epoch_;
   std::uint64_t ring_position_ = 0;
   FeedPosition position_;  // The stream's, before that record.
+  // That record, while the feed has not reached it. Otherwise a feed that trails by a whole ring would never be
+  // compared.
+  std::optional<Record> awaited_record_;
 };
 
 }  // namespace furlong

@@ -64,6 +64,7 @@ void Receiver::continue_epoch(std::int64_t now_ns) noexcept {
   if (!transition_.is_reconciled()) return;
   if (const StreamState& state = writer_.get_state(); state.epoch != epoch_) {
     const EpochStart& start = transition_.get_epoch_start();
+    if (!verify_digest(start.get_first_sequence(), shorten_digest(start.continuations[0].digest))) return;
     std::int64_t origin_time_ns = heartbeat_sequence_ <= state.next_sequence ? heartbeat_origin_ns_ : kNoTimeNs;
     for (const std::uint64_t sequence : {state.next_sequence - 1, state.next_sequence}) {
       if (sequence >= start.get_first_sequence() && window_.find_hole(sequence) != sequence) {
@@ -381,17 +382,19 @@ void Receiver::write_in_order(std::int64_t now_ns) noexcept {
   writer_.commit();
   context_.counters[Counter::kSequence].set(state.next_sequence - 1);
   if (highest_sequence_ - state.next_sequence > window_.get_capacity()) start_snapshot();
-  if (is_synchronized_ && digest_sequence_ != 0 && digest_sequence_ <= state.next_sequence) verify_digest();
+  if (is_synchronized_ && digest_sequence_ != 0 && digest_sequence_ <= state.next_sequence &&
+      !verify_digest(std::exchange(digest_sequence_, 0), expected_digest_)) {
+    differing_epoch_ = epoch_;
+  }
 }
 
 // A digest covers every earlier update, so the next one makes up for one that is lost or too old.
-void Receiver::verify_digest() noexcept {
-  const std::optional<std::uint32_t> digest = writer_.find_short_digest(std::exchange(digest_sequence_, 0));
-  if (!digest || *digest == expected_digest_) return;
-  differing_epoch_ = epoch_;
+bool Receiver::verify_digest(std::uint64_t sequence, std::uint32_t expected_digest) noexcept {
+  if (writer_.find_short_digest(sequence).value_or(expected_digest) == expected_digest) return true;
   window_.clear();
   writer_.discard_table();
   start_snapshot();
+  return false;
 }
 
 // A paced transfer can outlast both the reorder window and the servers' rings.

@@ -120,7 +120,8 @@ class Receiver {
   void on_refusal(const StatusMessage& status, std::uint32_t host_index, std::int64_t now_ns) noexcept;
   void finish_batch(std::int64_t now_ns) noexcept;
 
-  void verify_digest() noexcept;
+  // False, and starts a snapshot, if the segment had other updates before `sequence`.
+  [[nodiscard]] bool verify_digest(std::uint64_t sequence, std::uint32_t expected_digest) noexcept;
   void observe_live_range(const Range& range) noexcept;
   void observe_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept;
   void continue_epoch(std::int64_t now_ns) noexcept;
