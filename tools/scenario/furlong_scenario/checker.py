@@ -69,15 +69,7 @@ def find_complete_feed_time_ns(cluster: Cluster, events: Sequence[FaultEvent]) -
 
 def list_publisher_intervals(cluster: Cluster) -> list[Report]:
     comparison = cluster.scenario.publisher_comparison
-    if comparison is None:
-        return []
-    last_offset_ns = max(comparison.baseline_at_ns, comparison.faulted_at_ns) + comparison.duration_ns
-    return [
-        {"label": label, "start_ns": start_ns, "end_ns": start_ns + comparison.duration_ns}
-        for cycle_ns in range(0, cluster.trace.duration_ns - last_offset_ns + 1, comparison.every_ns)
-        for label, offset_ns in (("baseline", comparison.baseline_at_ns), ("faulted", comparison.faulted_at_ns))
-        for start_ns in [cluster.start_time_ns + cycle_ns + offset_ns]
-    ]
+    return comparison.list_intervals(cluster.start_time_ns, cluster.trace.duration_ns) if comparison else []
 
 
 def describe_run(cluster: Cluster, events: Sequence[FaultEvent]) -> Report:

@@ -201,6 +201,15 @@ class PublisherComparison(Model):
     every_ns: int = Field(ge=60 * MILLISECOND_NS)
     repeat_unpaced: StrictBool = False
 
+    def list_intervals(self, start_time_ns: int, run_duration_ns: int) -> list[Table]:
+        last_offset_ns = max(self.baseline_at_ns, self.faulted_at_ns) + self.duration_ns
+        return [
+            {"label": label, "start_ns": start_ns, "end_ns": start_ns + self.duration_ns}
+            for cycle_ns in range(0, run_duration_ns - last_offset_ns + 1, self.every_ns)
+            for label, offset_ns in (("baseline", self.baseline_at_ns), ("faulted", self.faulted_at_ns))
+            for start_ns in [start_time_ns + cycle_ns + offset_ns]
+        ]
+
 
 class RateSearch(Model):
     min_rate: float = Field(gt=0, le=1e9)

@@ -28,9 +28,18 @@ def parse_arguments() -> argparse.Namespace:
     feeder.add_argument("--start-delay", type=int, default=10, help="seconds of heartbeats before the first update")
     feeder.add_argument("--max-age-ns", type=int, required=True, help="the configuration's max_age")
     feeder.add_argument("--min-send-interval-ns", type=int, default=0, help="for a network that limits packet rates")
+    feeder.add_argument("--linked-host", help="be this host's linked, spinning feed handler instead of sending UDP")
+    feeder.add_argument("--cpu", type=int, default=-1, help="the CPU of the feeder's thread")
     host.add_argument("--host", required=True)
+    host.add_argument("--linked", action="store_true", help="the feeder is this host's publisher")
     host.add_argument("--readers", type=int, default=20)
     check.add_argument("--faults", type=Path, help="JSON; see docs/scenarios.md")
+    check.add_argument(
+        "--publisher-comparison",
+        nargs=4,
+        metavar=("BASELINE_AT", "FAULTED_AT", "DURATION", "EVERY"),
+        help="the intervals of a linked feeder's ratios, as in a scenario",
+    )
     parser.set_defaults(binary_directory=Path(os.environ["FURLONG_BUILD_DIRECTORY"]) / "bin")
     return parser.parse_args()
 

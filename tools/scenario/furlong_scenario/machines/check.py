@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from ..report import Report, add_violation
+from ..scenario import PublisherComparison
 from ..system import SECOND_NS, ScenarioError
 
 
@@ -20,6 +21,17 @@ def convert_fault(fault: dict[str, Any], readers: list[Report], wall_clock_offse
     if fault.get("failover"):
         return result | {"failover": "required", "failover_readers": list_readers(False)}
     return result | ({"readers": list_readers(True)} if "hosts" in fault else {})
+
+
+def list_publisher_intervals(durations: list[str] | None, feeder: Report) -> list[Report]:
+    if durations is None:
+        return []
+    try:
+        keys = ("baseline_at", "faulted_at", "duration", "every")
+        comparison = PublisherComparison.parse_obj(dict(zip(keys, durations)))
+    except ValueError as error:
+        raise ScenarioError(f"--publisher-comparison: {error}") from None
+    return comparison.list_intervals(feeder["start_time_ns"], feeder["duration_ns"])
 
 
 def check_run(arguments: argparse.Namespace) -> int:
@@ -47,6 +59,7 @@ def check_run(arguments: argparse.Namespace) -> int:
         "clock_error_ns": max(boot["clock_error_ns"] for boot in boots.values()),
         "feed_delay_ns": max(boot["feed_delay_ns"] for boot in boots.values()),
         "readers": readers,
+        "publisher_intervals": list_publisher_intervals(arguments.publisher_comparison, feeder),
         "faults": [convert_fault(fault, readers, feeder["wall_clock_offset_ns"]) for fault in faults],
     }
     run_path, report_path = directory / "run.json", directory / "report.json"

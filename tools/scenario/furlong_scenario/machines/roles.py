@@ -45,27 +45,36 @@ async def stop_processes(processes: list[Process]) -> None:
         await process.wait_for_exit()
 
 
-async def run_feeder(arguments: argparse.Namespace) -> None:
+def make_udp_options(arguments: argparse.Namespace) -> list[str]:
     config = load_config(arguments)
+    ports = [config["feed"][line].rpartition(":")[2] for line in ("line_a", "line_b") if line in config["feed"]]
+    publishers = [host for host in config["hosts"] if "publisher" in host.get("roles", [])]
+    return [
+        f"--stream={config['stream']}",
+        f"--source-address={config['feed']['sender_addresses'][0]}",
+        f"--mtu={config.get('network', {}).get('mtu', 1500)}",
+        f"--min-send-interval-ns={arguments.min_send_interval_ns}",
+        f"--idle-sleep-ns={arguments.max_age_ns // 100}",
+        *(f"--udp={host['address']}:{port}" for host in publishers for port in ports),
+    ]
+
+
+async def run_feeder(arguments: argparse.Namespace) -> None:
     start_ns: int = get_time_ns() + arguments.start_delay * SECOND_NS
     end_ns: int = start_ns + arguments.duration * SECOND_NS + SETTLE_NS
     threading.Thread(target=serve_clock, args=(get_clock_address(arguments), end_ns), daemon=True).start()
     command = make_feeder_command(arguments) + [
         f"--duration-ns={arguments.duration * SECOND_NS}",
         f"--start-time-ns={start_ns}",
-        f"--stream={config['stream']}",
-        f"--source-address={config['feed']['sender_addresses'][0]}",
-        f"--mtu={config.get('network', {}).get('mtu', 1500)}",
         f"--max-age-ns={arguments.max_age_ns}",
-        f"--min-send-interval-ns={arguments.min_send_interval_ns}",
-        f"--idle-sleep-ns={arguments.max_age_ns // 100}",
+        f"--cpu={arguments.cpu}",
     ]
-    ports = [config["feed"][line].rpartition(":")[2] for line in ("line_a", "line_b") if line in config["feed"]]
-    publishers = [host for host in config["hosts"] if "publisher" in host.get("roles", [])]
-    command += [f"--udp={host['address']}:{port}" for host in publishers for port in ports]
+    linked_options = [f"--config={arguments.config}", f"--host={arguments.linked_host}"]
+    command += linked_options if arguments.linked_host else make_udp_options(arguments)
     feeder = Process("feeder", arguments.output, lambda item: [*command, f"--record={item.record_path}"], print)
     feeder.start()
     summary = {"wall_clock_offset_ns": get_wall_clock_offset_ns(), "max_age_ns": arguments.max_age_ns}
+    summary |= {"start_time_ns": start_ns, "duration_ns": arguments.duration * SECOND_NS}
     (arguments.output / "feeder.json").write_text(json.dumps(summary))
     await wait_until(lambda: feeder.read_word(Word.STATE) == FEEDER_FINISHED or not feeder.is_running)
     await wait_until(lambda: get_time_ns() > end_ns + SETTLE_NS)  # The readers stop while the feed is still alive.
@@ -90,8 +99,8 @@ class HostRun:
         self.symbols = json.loads(run_command([*make_feeder_command(arguments), "--describe"]))["symbols"]
 
         roles = hosts[0].get("roles", [])
-        self.is_publisher = "publisher" in roles
-        daemon_roles = ["publisher" if self.is_publisher else "receiver"]
+        self.is_publisher = "publisher" in roles and not arguments.linked
+        daemon_roles = [] if arguments.linked else ["publisher" if self.is_publisher else "receiver"]
         daemon_roles += ["recovery"] * bool({"publisher", "recovery"} & set(roles))
         self.daemons = [self.make_process(role, partial(self.make_daemon_command, role)) for role in daemon_roles]
         self.readers = [
