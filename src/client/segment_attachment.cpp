@@ -19,6 +19,7 @@ bool SegmentAttachment::attach() {
   const std::optional<SegmentView> view = provider_->find_new_segment();
   if (!view) return false;
   view_ = view;
+  earlier_reset_count_ = version_.reset_count;
   error_.clear();
   if (publishes_counters_) publish_counters();
   return true;
@@ -65,9 +66,8 @@ bool SegmentAttachment::is_behind_earlier_segments() const noexcept {
 }
 
 bool SegmentAttachment::check_repeated_reset(const StateVersion& own) noexcept {
-  if (!view_ || own.reset_count >= version_.reset_count ||
-      get_reset_count(view_->read_last_state().epoch) == own.reset_count)
-    return false;
+  const std::uint64_t reset_count = view_ ? get_reset_count(view_->read_last_state().epoch) : 0;
+  if (reset_count <= own.reset_count || reset_count > earlier_reset_count_) return false;
   if (is_earlier(version_.position, own.position)) version_.position = own.position;
   return true;
 }

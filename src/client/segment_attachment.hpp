@@ -52,6 +52,7 @@ class SegmentAttachment {
   std::optional<SegmentView> view_;
   std::uint64_t checked_cursor_ = 0;
   StateVersion version_;  // The latest of any segment that the reader used, as of the last check that could replace it.
+  std::uint64_t earlier_reset_count_ = 0;  // The highest one of the segments before the current one.
   std::int64_t next_check_ns_ = kNoTimeNs;
   std::string error_;
 

@@ -18,10 +18,10 @@ StaleReason StaleDiagnosis::diagnose(std::int64_t now_ns) const noexcept {
 
 std::string StaleDiagnosis::format_reason(StaleReason reason) const {
   if (std::string problem = segment_.describe_problem(); !problem.empty()) return problem;
-  if (reason == StaleReason::kNoSnapshot && segment_.get_view() && segment_.get_view()->read_head() &&
-      segment_.is_behind_earlier_segments()) {
+  if (gap_cause_ && segment_.get_view() && segment_.get_view()->read_head() && segment_.is_behind_earlier_segments()) {
     return "the host's new segment is behind the feed position that this reader has had; if that position was wrong, "
-           "run `furlong reset-feed` until this ends, or restart the reader: reason=no_snapshot";
+           "run `furlong reset-feed` until this ends, or restart the reader: reason=" +
+           std::string(get_name(reason));
   }
   return std::string(describe_reason(reason)) + ": reason=" + std::string(get_name(reason)) +
          " max_age_ns=" + std::to_string(batch_.max_age_ns);

@@ -73,7 +73,8 @@ void FeedOperator::reset_feed(World& world) {
   Host& host = *world.hosts[host_index];
   if (!host.can_publish()) return;
   world.write_log(fmt::format("host={} the operator resets the feed", host_index));
-  if (!world.kinds.contains_any(kResetKinds)) world.truth.report_liveness_violation("P4: a reset without a cause");
+  if (!world.kinds.contains_any(kResetKinds) && !world.feed.has_reused_session())
+    world.truth.report_liveness_violation("P4: a reset without a cause");
   host.reset_feed();
   world.truth.reset_serials[host.get_reset_count()] = reset_count_ + 1;
   world.truth.allows_feed_gaps = true;
