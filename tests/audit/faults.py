@@ -290,6 +290,16 @@ class FaultFactory:
         return self.stop_processes(episode, [name for host in hosts for name in host.list_daemon_names()],
                                    change_files=lambda: [self.plan.get_segment_path(host).unlink() for host in hosts])
 
+    def make_disconnect_host(self) -> Fault:
+        """Its interface loses the carrier."""
+        receiver = self.random.choice(self.receivers)
+        episode, host = self.random.choice([(self.describe_failover(), self.active),
+                                            (Episode(self.standby.name, targets=[self.standby.name]), self.standby),
+                                            (Episode(receiver.name, targets=[receiver.name]), receiver)])
+        command = ["ip", "link", "set", self.cluster.get_port_name(host.name)]
+        return Fault(episode, [host.name], lambda: run_command([*command, "down"]),
+                     lambda: run_command([*command, "up"]))
+
     def make_lose_feed_line(self) -> Fault:
         match = f"udp dport {self.random.choice(FEED_PORTS)} numgen random mod 100 < {self.random.choice([10, 99])}"
         fault = self.drop_packets(Episode(""), match)

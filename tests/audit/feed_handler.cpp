@@ -57,6 +57,7 @@ class LineReader {
       }
       const DatagramHeader& header = datagram_.header;
       has_message_ = static_cast<std::size_t>(size) == sizeof header + header.update_count * sizeof(FurlongUpdate) &&
+                     (header.version == DatagramHeader{}.version || is_restatement()) &&
                      header.checksum == compute_checksum(&datagram_, size);
       message_ = {header.session_start_ns, header.sequence,          header.feed_time_ns,
                   empty_time_ns_,          datagram_.updates.data(), header.update_count};

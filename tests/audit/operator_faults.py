@@ -11,7 +11,7 @@ from furlong_scenario.system import SECOND_NS, get_time_ns
 from .faults import Episode, Fault, FaultFactory
 from .mistakes.feed_mistakes import (CONTRADICTING_MISTAKES, FEED_MISTAKE_KINDS, HARMLESS_MISTAKES,
                                      MAX_MISTAKE_DURATION_S)
-from .mistakes.feeder import MISTAKE_SIGNALS
+from .mistakes.feeder import MISTAKES_FILE_NAME
 from .plan import FEED_PORTS, FEEDER_NAME, RECORDER_NAME, Host, Plan
 
 SPARE_HOST = Host("spare", "10.70.0.200", [])
@@ -119,6 +119,9 @@ class OperatorFaultFactory(FaultFactory):
     def make_pause_recorder(self) -> Fault:
         return self.signal_processes(Episode(""), [RECORDER_NAME])
 
+    def make_kill_recorder(self) -> Fault:
+        return self.stop_processes(Episode(""), [RECORDER_NAME])
+
     def make_use_wall_clock(self) -> Fault:
         episode, host = self.random.choice([(self.describe_outage("active"), self.active), (Episode(""), self.standby)])
         return Fault(episode, [host.get_writer_name()],
@@ -135,6 +138,35 @@ class OperatorFaultFactory(FaultFactory):
                 return
             time.sleep(0.05)
 
+    def make_reset_healthy_feed(self) -> Fault:
+        """Several times, on any host. The command may refuse."""
+        hosts = self.random.choices([self.active, self.standby, self.receivers[0]], k=self.random.randint(1, 4))
+        episode = self.describe_outage(",".join(host.name for host in hosts))
+
+        def reset_hosts() -> None:
+            episode.reset_ns = get_time_ns()
+            for host in hosts:
+                self.cluster.run_furlong(host.name, "reset-feed")
+        return Fault(episode, [], reset_hosts, duration_s=0)
+
+    def start_mistake(self, kind: str) -> None:
+        with (self.cluster.output_directory / MISTAKES_FILE_NAME).open("a") as file:
+            file.write(f"{kind}\n")
+
+    def make_kill_active_with_late_standby(self) -> Fault:
+        """The standby gets only line B, which is late."""
+        loss = self.drop_packets(self.describe_outage(), f'oifname "{self.standby.name}" udp dport {FEED_PORTS[0]}')
+        crash = self.make_kill_active()
+        crash_delay_s = self.random.uniform(0, 0.4)
+
+        def start() -> None:
+            self.start_mistake("hold_line_b")
+            loss.start()
+            time.sleep(crash_delay_s)
+            crash.start()
+        return Fault(loss.episode, [FEEDER_NAME, "feed lines", *crash.resources], start,
+                     lambda: (loss.end(), crash.end()), MAX_MISTAKE_DURATION_S)
+
     def make_prolong_conflict(self) -> Fault:
         """The sender reuses the start of a short session, so that its new numbering soon passes the previous one."""
         episode = self.describe_outage()
@@ -142,7 +174,7 @@ class OperatorFaultFactory(FaultFactory):
 
         def start_conflict() -> None:
             for kind in ("restart_with_later_start", "restart_with_same_start"):
-                self.cluster.send_signal(FEEDER_NAME, MISTAKE_SIGNALS[kind])
+                self.start_mistake(kind)
                 time.sleep(MAX_MISTAKE_DURATION_S)
             episode.conflict_ns = get_time_ns()
 
@@ -170,11 +202,10 @@ class OperatorFaultFactory(FaultFactory):
         if kind not in FEED_MISTAKE_KINDS:
             return super().make_fault(kind)
         episode = Episode(kind) if kind in HARMLESS_MISTAKES else self.describe_outage(kind)
-        episode.may_lose_feed &= kind != "hold_feed"
+        episode.may_lose_feed &= kind not in ("hold_feed", "step_source_clock")
         # The send times are line A's, so that line must work while line B is late.
         fault = Fault(episode, [FEEDER_NAME, *(["feed lines"] if "line" in kind else [])],
-                      lambda: self.cluster.send_signal(FEEDER_NAME, MISTAKE_SIGNALS[kind]),
-                      duration_s=MAX_MISTAKE_DURATION_S)
+                      lambda: self.start_mistake(kind), duration_s=MAX_MISTAKE_DURATION_S)
         if kind in CONTRADICTING_MISTAKES:
             return replace(fault, repair=lambda: self.reset_feed(episode))
         if kind == "send_differing_lines":  # The active publisher gets only line A, and the standby only line B.
@@ -191,7 +222,8 @@ FAULT_KINDS = [name.removeprefix("make_") for name in [*vars(FaultFactory), *var
 def is_applicable(kind: str, plan: Plan) -> bool:
     if kind == "send_differing_lines" and ("mirror" not in plan.features or "linked" in plan.features):
         return False
-    if kind in (*FEED_MISTAKE_KINDS, "pause_recorder", "prolong_conflict", "restart_in_conflict"):
+    if kind in (*FEED_MISTAKE_KINDS, "pause_recorder", "kill_recorder", "prolong_conflict", "restart_in_conflict",
+                "kill_active_with_late_standby"):
         return plan.profile.has_feed_mistakes
     # A linked feed handler, not the library, filters the feed's senders.
     return kind != ("unlisted_sender" if "linked" in plan.features else "use_wall_clock")

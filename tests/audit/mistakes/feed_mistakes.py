@@ -15,12 +15,13 @@ Variant = TypeVar("Variant")
 Steps = Iterator[float]
 # No reader may notice these.
 HARMLESS_MISTAKES = ["repeat_trade_as_refresh", "delay_line_b", "quote_id_above_limit", "send_stray_session",
-                     "misnumber_heartbeats", "replay_capture"]
+                     "misnumber_heartbeats", "replay_capture", "hold_line_b", "send_impossible_session",
+                     "send_other_version"]
 # These give a sequence two meanings or return to an earlier session. Only `furlong reset-feed` ends their effect.
 CONTRADICTING_MISTAKES = ["restart_with_same_start", "restart_with_earlier_start", "restart_with_reused_start",
                           "restart_with_same_opening", "restart_without_opening", "reuse_sequences",
                           "start_second_sender_with_same_start", "restart_with_late_line_and_same_start",
-                          "misnumber_datagram"]
+                          "misnumber_datagram", "start_wrong_session", "decrease_feed_time", "stamp_lines_separately"]
 
 
 class FeedMistakes:
@@ -153,6 +154,12 @@ class FeedMistakes:
         yield 0.7
         self.sender.line_b_delay_ns = 0
 
+    def run_hold_line_b(self) -> Steps:
+        """As delay_line_b, for a publisher that may have no other line."""
+        self.sender.depends_on_line_b = True
+        yield from self.run_delay_line_b()
+        self.sender.depends_on_line_b = False
+
     def run_hold_feed(self) -> Steps:
         """A queue delays both lines and loses nothing."""
         self.sender.hold_ns = self.choose_variant([30, 100, 300, 900]) * MILLISECOND_NS
@@ -208,6 +215,56 @@ class FeedMistakes:
         self.session_starts_ns.append(self.make_later_start())
         self.send_stray_datagram(self.session_starts_ns[-1], self.choose_variant([1, 500]), [])
         yield 0
+
+    def make_false_updates(self) -> list[bytes]:
+        """A restatement of a symbol with a quote that it never had."""
+        session = Session(self.market, 0)
+        session.ids = self.session.ids
+        session.add_refresh(symbol := self.market.choose_symbol())
+        session.add_update(session.ids[symbol], QUOTE, b"\x7f" * 7)
+        return session.unsent_updates
+
+    def run_send_impossible_session(self) -> Steps:
+        """A sender has a wrong unit or a wrong clock."""
+        now_ns = time.time_ns()
+        start_ns = self.choose_variant([0, 1, now_ns // SECOND_NS, now_ns // 1000, now_ns + 3600 * SECOND_NS, 2**62])
+        for sequence in (1, self.session.next_sequence):
+            self.send_stray_datagram(start_ns, sequence, self.make_false_updates())
+            yield self.choose_delay()
+
+    def run_send_other_version(self) -> Steps:
+        datagram = encode_datagram(self.session.start_ns, self.session.next_sequence, self.session.feed_time_ns,
+                                   self.make_false_updates(), self.choose_variant([0, 1, 3]))
+        self.sender.send_datagram(0, datagram)
+        yield 0
+
+    def run_start_wrong_session(self) -> Steps:
+        """A second sender outranks the first, which continues when the operator has stopped the second."""
+        self.start_session(self.make_later_start(), keeps_previous=True)
+        yield self.choose_variant([0.005, 0.3])
+        self.sender.sessions.pop()
+        self.sender.clear_capture()
+
+    def run_decrease_feed_time(self) -> Steps:
+        """A sender passes its wall clock's step back on, instead of the running maximum."""
+        self.session.feed_time_ns = self.session.start_ns
+        self.session.clock_error_ns = -self.choose_variant([3, 50, 500]) * MILLISECOND_NS
+        yield 0.1
+        self.session.clock_error_ns = 0
+        self.sender.clear_capture()
+
+    def run_stamp_lines_separately(self) -> Steps:
+        self.session.line_b_time_error_ns = self.choose_variant([1, 20_000, 5 * MILLISECOND_NS])
+        yield 0.3
+        self.session.line_b_time_error_ns = 0
+        self.sender.clear_capture()
+
+    def run_step_source_clock(self) -> Steps:
+        """The step is corrected, and the feed time is the clock's running maximum."""
+        self.session.clock_error_ns = self.choose_variant([-400, -30, 30, 400]) * MILLISECOND_NS
+        yield 0.5
+        self.session.clock_error_ns = 0
+        yield 0.4
 
     def run_move_symbol(self) -> Steps:
         symbol = self.market.choose_symbol()

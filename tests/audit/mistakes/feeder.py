@@ -1,4 +1,4 @@
-"""Runs the market until SIGTERM. Other signals start the mistakes."""
+"""Runs the market until SIGTERM. Each line that is appended to MISTAKES_FILE_NAME starts that mistake."""
 
 import argparse
 import itertools
@@ -8,13 +8,12 @@ from collections import deque
 
 from furlong_scenario.system import get_time_ns
 
-from .feed_mistakes import FEED_MISTAKE_KINDS, FeedMistakes, Steps
+from .feed_mistakes import FeedMistakes, Steps
 from .market import EVENT_FIELDS, SYMBOLS
 from .sender import Sender
 
-MISTAKE_SIGNALS = {"omit_updates": signal.SIGUSR1, "restart_with_later_start": signal.SIGUSR2}
-MISTAKE_SIGNALS |= zip([kind for kind in FEED_MISTAKE_KINDS if kind not in MISTAKE_SIGNALS],
-                       itertools.count(signal.SIGRTMIN))
+MISTAKES_FILE_NAME = "feed.mistakes"  # Beside the record.
+SIGNAL_MISTAKES = {signal.SIGUSR1: "omit_updates", signal.SIGUSR2: "restart_with_later_start"}  # As in feeder.cpp.
 REFRESH_CYCLE_S = 0.8
 START_DELAY_S = 1.0
 
@@ -46,18 +45,18 @@ def generate_mistakes(sender: Sender, pending_kinds: deque[str]) -> Steps:
 
 
 def run_feeder(options: argparse.Namespace) -> None:
-    kinds = {number: kind for kind, number in MISTAKE_SIGNALS.items()}
     pending_kinds: deque[str] = deque()
     stop_signals: list[int] = []
-    for number in kinds:
-        signal.signal(number, lambda received, _: pending_kinds.append(kinds[received]))
+    for number in SIGNAL_MISTAKES:
+        signal.signal(number, lambda received, _: pending_kinds.append(SIGNAL_MISTAKES[received]))
     signal.signal(signal.SIGTERM, lambda received, _: stop_signals.append(received))
     sender = Sender(options)
     mistakes = generate_mistakes(sender, pending_kinds)
     next_mistake_s = time.monotonic() + START_DELAY_S
     due_times_s = dict.fromkeys([generate_events(sender, options.rate), generate_refreshes(sender)], next_mistake_s)
-    with sender.file:
+    with sender.file, options.record.with_name(MISTAKES_FILE_NAME).open("a+") as mistakes_file:
         while not stop_signals:
+            pending_kinds.extend(mistakes_file.read().split())
             if (now_s := time.monotonic()) >= next_mistake_s:
                 next_mistake_s = now_s + next(mistakes)
             for steps in due_times_s:

@@ -91,6 +91,8 @@ class Session:
         self.padding = b"\0"
         self.heartbeat_error = 0  # Is added to the sequence of each heartbeat.
         self.is_muted = False
+        self.clock_error_ns = 0
+        self.line_b_time_error_ns = 0  # Is added to the feed times of line B.
         self.line_b_substitutes: dict[bytes, bytes] = {}  # By the update of line A.
 
     def add_update(self, instrument_id: int, kind: int, payload: bytes, flags: int = 0) -> None:
@@ -127,7 +129,7 @@ class Session:
         return self.market.random.choice(sorted(set(range(len(SYMBOLS))) - set(self.ids.values())))
 
     def advance_feed_time(self) -> int:
-        self.feed_time_ns = max(self.feed_time_ns, time.time_ns())
+        self.feed_time_ns = max(self.feed_time_ns, time.time_ns() + self.clock_error_ns)
         return self.feed_time_ns
 
     def encode_restatement(self, symbol: str) -> bytes:
@@ -147,4 +149,5 @@ class Session:
                 part = updates[index:index + count]
                 if line_index == 1:
                     part = [self.line_b_substitutes.pop(update, update) for update in part]
-                yield line_index, encode_datagram(self.start_ns, sequence + index, feed_time_ns, part)
+                yield line_index, encode_datagram(self.start_ns, sequence + index,
+                                                  feed_time_ns + line_index * self.line_b_time_error_ns, part)

@@ -27,6 +27,7 @@ class Sender:
         self.file = options.record.open("w")
         self.capture: deque[tuple[int, bytes]] = deque(maxlen=CAPTURE_DATAGRAM_COUNT)
         self.line_b_delay_ns = 0
+        self.depends_on_line_b = False  # A publisher may get only the delayed line.
         self.delayed_datagrams: deque[tuple[int, bytes]] = deque()
         self.hold_ns = 0  # Delays both lines.
         self.held_datagrams: deque[tuple[int, int, bytes]] = deque()
@@ -70,7 +71,7 @@ class Sender:
         end_ns = get_time_ns()
         if self.rewind_file:  # With this feature, feed.max_delay is 0.
             end_ns += MAX_BEST_DELAY_NS
-        elif self.hold_ns:
+        elif self.hold_ns or self.depends_on_line_b:
             end_ns += MAX_BEST_DELAY_NS + MAX_FEED_DELAY_NS
         session = self.sessions[-1]
         if self.rewind_file and session.next_sequence > 1 and not (self.hold_ns or session.is_muted):
