@@ -382,3 +382,61 @@ requires a fresh deadline, so P6 is not affected.
 | The model checks publish whole batches, and do not vary the line's last word | That word is the version, which is loaded separately before and after; only its top bit is used, and no version has one. Single appends remain at the end of each run, and three races are new. | Stricter |
 | The datagram fuzzer builds data with the encoder, up to 10 updates instead of 12 | Ten extended records fill the smallest MTU. Patches with a valid checksum still reach every byte. | As strict |
 | Separate machines probe the feed's path after 1 ms instead of 10 (46864cf) | The allowance is still the longest measured round trip, with nothing added. The old probes understated a stall by up to 10 ms, which caused [38 false reports](separate-machines.md#the-checker-needs-the-feeds-path-delay). | A correction; the rule is unchanged |
+
+## Review: the simulation's replaced tests and allowances (0.3.0)
+
+Read against ff4d157 by someone who wrote neither. [simulation-exemptions.md](simulation-exemptions.md) has the tables.
+
+| Replaced test | Verdict |
+|---|---|
+| The two `StandbyWithALateFeed...` | Stricter. The old ones required a price of 300 ms to be fresh. The new ones keep the gap count, and narrow the tolerance from 50 and 60 ms to 10 |
+| `StandbyWhoseFeedTrailsTheStreamAcceptsAHandover` | Right at 4 ms. No test requests a handover to a standby that is 10 ms late, which the old one covered |
+| `AddsTheExcessDelayOfTheStandbysFeedToItsAges` | The same assertions. The promise is weaker by `feed.max_delay`: at ff4d157 a mirror added all 4 ms of its lag, and now none of the first 5 |
+| `ReusedSessionStartIsStaleUntilOneReset` | Stricter on safety and 60 ms looser on liveness, which the user documents state |
+| Kinds `reused_session` and `earlier_session` | They follow the new contract: no recovery without an operator |
+
+The table lists 3 of the 43 test names that are gone. The others that were looked up test the inference of restarts, the 200 µs rule for
+holes or GRO's special case, which the design removed, or were renamed. They were not compared line by line.
+
+Each of the seven pairs of histories is indistinguishable as stated. Two allowances were wider in the code than their pair, and three were in no table:
+
+| Allowance in the code | Why it is too wide | Outcome |
+|---|---|---|
+| A failover run waits for a ready standby in any quiet market | The pair needs a linked handler. A UDP standby has the stream's ids | Narrowed |
+| Agreement under a mirror is postponed by any impairment, also between two plain hosts | The pair needs publishers that cannot hear each other | Open |
+| The operator resets whenever the product's own state looks wrong | It would repair a product that followed a stray heartbeat | Narrowed: a reset needs a fault kind that can require one |
+| P8 counts no reader on a publisher's host | The promise includes the standby's host | Narrowed for two publishers |
+| `changed_instruments` is unchecked once feed gaps are allowed, which is from the start in three runs of four | A field that is valid now and differs must be listed in any case | Narrowed to that |
+
+Also unlisted, and left: `reported_losses` turns off the check of a feed gap's range for the whole run; `source_clock_steps` limits the wall
+clocks' error to 1 ms instead of 30; P8's exception for a more complete table reads the product's own `complete_from`.
+
+A first form of the last narrowing compared two true states, and failed 18 of 3,000 seeds. With the reader's own valid fields as the later state, none fails.
+
+## Review: the audit's port to live feed 2 (98ee284)
+
+Accepted. No checker changed. The faults keep their steps, and each that drew between a higher and a reused id is now two.
+
+| Change | Effect |
+|---|---|
+| Stray sessions, misnumbered heartbeats and replayed captures are harmless | Stricter: no reader may notice them |
+| The wait for a ready standby is the recovery deadline plus a refresh cycle, not 10 s | Stricter |
+| Nine mistakes are followed by `furlong reset-feed`, and deadlines count from it | Looser, as the contract is. The reset ran even without a conflict, and nothing checked the time before it. `live_in_conflict`, `conflict_unnamed` and `position_regressed` now do |
+| `misnumber_datagram` is among them | Weaker than 0.2.0, which recovered from one such datagram by itself. P4's limits state it |
+
+In the review of those three rules, `conflict_unnamed` could pass on a cause that an earlier episode had logged. It now reads only the episode's lines.
+In the profile `mistakes`, `position_regressed` compares only snapshots; `value_regressed` covers the updates between them.
+
+## Review: "Check the deadline of a conflated change" (ff4d157)
+
+Accepted: strictly stronger. The checker takes the larger of two ages, at the answer's time and at its deadline, and the record had no deadline
+before. The deadline is converted to the checker's clock as a delivery's is, and is judged against the subscriber's sequence, whose state the
+change has. Only sampled changes that are fresh are checked. The planted bug `late_change_is_fresh` covers the rule.
+
+## Reviews: other replaced tests of 0.3.0
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 84d3c16 | Two incident tests accept a fractional duration, and wait for the 100 ms collection | Stricter: they now compare the duration, and the first cause |
+| 63db43b | The test of `doctor`'s feed interface runs on bridged hosts | The same three cases and patterns |
+| a806170, b64d4a2 | Three client tests assumed that each restart of a writer interrupts its readers | As strict: the old assertions stay for a writer without a table, and two new tests and the model check cover a resumed one |
