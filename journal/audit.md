@@ -395,7 +395,7 @@ Read against ff4d157 by someone who wrote neither. [simulation-exemptions.md](si
 | `ReusedSessionStartIsStaleUntilOneReset` | Stricter on safety and 60 ms looser on liveness, which the user documents state |
 | Kinds `reused_session` and `earlier_session` | They follow the new contract: no recovery without an operator |
 
-The table lists 3 of the 43 test names that are gone. The others that were looked up test the inference of restarts, the 200 µs rule for
+The table lists 2 of the 43 test names that are gone. By their names, the others test the inference of restarts, the 200 µs rule for
 holes or GRO's special case, which the design removed, or were renamed. They were not compared line by line.
 
 Each of the seven pairs of histories is indistinguishable as stated. Two allowances were wider in the code than their pair, and three were in no table:
@@ -406,7 +406,7 @@ Each of the seven pairs of histories is indistinguishable as stated. Two allowan
 | Agreement under a mirror is postponed by any impairment, also between two plain hosts | The pair needs publishers that cannot hear each other | Open |
 | The operator resets whenever the product's own state looks wrong | It would repair a product that followed a stray heartbeat | Narrowed: a reset needs a fault kind that can require one |
 | P8 counts no reader on a publisher's host | The promise includes the standby's host | Narrowed for two publishers |
-| `changed_instruments` is unchecked once feed gaps are allowed, which is from the start in three runs of four | A field that is valid now and differs must be listed in any case | Narrowed to that |
+| `changed_instruments` is unchecked once feed gaps are allowed, which is from the start in most runs | A field that is valid now and differs must be listed in any case | Narrowed to that |
 
 Also unlisted, and left: `reported_losses` turns off the check of a feed gap's range for the whole run; `source_clock_steps` limits the wall
 clocks' error to 1 ms instead of 30; P8's exception for a more complete table reads the product's own `complete_from`.
