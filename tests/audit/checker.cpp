@@ -132,18 +132,19 @@ class Checker {
     return reader_time_ns - earlier_offset_ns - static_cast<std::int64_t>(slope * (reader_time_ns - earlier_time_ns));
   }
 
-  [[nodiscard]] bool has_snapshot() const { return session_id_ != 0; }
+  // False before the first snapshot, and in the empty state after `furlong reset-feed`.
+  [[nodiscard]] bool has_session() const { return session_id_ != 0; }
   [[nodiscard]] std::uint64_t get_feed_sequence(std::uint64_t sequence) const { return sequence + feed_offset_; }
 
   // Compares the updates since the previous record with the subscribed ones below end_sequence.
   void check_position(const ReaderRecord& record, std::uint64_t end_sequence) {
     std::uint64_t count = 0;
     std::uint64_t digest = 0;
-    if (has_snapshot() &&
+    if (has_session() &&
         (record.epoch != epoch_ || end_sequence < next_sequence_ || get_feed_sequence(end_sequence) > get_feed_end())) {
       return report_violation("position", "record has epoch=", record.epoch, " end_sequence=", end_sequence);
     }
-    for (; has_snapshot() && next_sequence_ < end_sequence; ++next_sequence_) {
+    for (; has_session() && next_sequence_ < end_sequence; ++next_sequence_) {
       const std::uint32_t symbol_index = model_.get_symbol_index(get_feed_sequence(next_sequence_));
       if (symbol_index % options_.stride != 0) continue;
       const furlong::Update update = model_.make_update(session_id_, get_feed_sequence(next_sequence_));
@@ -207,7 +208,7 @@ class Checker {
   void check_gap(const ReaderRecord& record) {
     const auto cause = static_cast<GapCause>(record.code);
     std::cout << "gap " << time_ns_ << ' ' << furlong::get_name(cause) << '\n';
-    if (!has_snapshot()) report_violation("gap_range", "a gap precedes the first snapshot");
+    if (epoch_ == furlong::Epoch{}) report_violation("gap_range", "a gap precedes the first snapshot");
     // Within a session, the audit's feed never changes a symbol.
     if (cause == GapCause::kSymbolChange || (cause == GapCause::kLate && options_.replay_until_lapped)) {
       report_violation("gap_cause", furlong::get_name(cause));
@@ -243,11 +244,12 @@ class Checker {
                        "] snapshot.sequence=", record.sequence, " snapshot.epoch=", record.epoch);
     }
     check_epoch_order(record);
-    // This feed never contradicts itself, so no fault resets it.
-    if (has_snapshot() && std::pair(record.feed_session_id, record.feed_next_sequence) <
-                              std::pair(session_id_, get_feed_sequence(next_sequence_))) {
-      report_violation("position_regressed", "session=", record.feed_session_id, " next=", record.feed_next_sequence,
-                       " after session=", session_id_, " next=", get_feed_sequence(next_sequence_));
+    // rules.py knows whether a reset permits it.
+    if (has_session() && std::pair(record.feed_session_id, record.feed_next_sequence) <
+                             std::pair(session_id_, get_feed_sequence(next_sequence_))) {
+      std::cout << "position_decrease " << time_ns_ << " session=" << record.feed_session_id
+                << " next=" << record.feed_next_sequence << " after session=" << session_id_
+                << " next=" << get_feed_sequence(next_sequence_) << '\n';
     }
     start_span(record.sequence + 1, record.feed_next_sequence);
     epoch_ = record.epoch;
@@ -263,7 +265,7 @@ class Checker {
   }
 
   void continue_epoch(const furlong::Epoch& epoch) {
-    if (epoch <= epoch_ || !has_snapshot() || gap_) report_violation("epoch_order", "continued in epoch=", epoch);
+    if (epoch <= epoch_ || !has_session() || gap_) report_violation("epoch_order", "continued in epoch=", epoch);
     end_sequences_[epoch_] = next_sequence_;
     start_span(next_sequence_, get_feed_sequence(next_sequence_));
     epoch_ = epoch;
@@ -288,14 +290,14 @@ class Checker {
 
   // The driver compares the spans of all readers, to find a sequence that had two meanings.
   void print_span() const {
-    if (!has_snapshot()) return;
+    if (!has_session()) return;
     std::cout << "span " << time_ns_ << ' ' << epoch_ << ' ' << span_start_ << ' ' << next_sequence_ << ' '
               << session_id_ << ' ' << feed_offset_ << '\n';
   }
 
   // Every field that the reader calls valid must equal the complete feed's, whatever the publisher missed.
   void check_state(const ReaderRecord& record, const std::vector<std::uint8_t>& validity) {
-    if (!has_snapshot()) return;
+    if (!has_session()) return;
     std::uint64_t digest = 0;
     std::uint64_t lost_count = 0;
     std::uint64_t unstated_count = 0;
@@ -353,7 +355,7 @@ class Checker {
       next_timeline_ns_ = 0;
       return;
     }
-    if (!has_snapshot()) return report_violation("fresh_but_invalid", "live before the first snapshot");
+    if (!has_session()) return report_violation("fresh_but_invalid", "live without a feed session");
     stale_since_ns_.reset();
     last_live_ns_ = time_ns_;
     check_age("fresh_age", time_ns_, next_sequence_);

@@ -127,6 +127,11 @@ class FaultFactory:
         return Episode(self.active.name, targets=[self.active.name], may_change_epoch=True, is_failover=True,
                        failed_host=self.active.name)
 
+    def describe_isolated_standby(self) -> Episode:
+        """It becomes active too, and either publisher may remain so."""
+        return Episode(self.standby.name, targets=[self.standby.name], may_change_epoch=True,
+                       failed_host=self.active.name)
+
     @staticmethod
     def describe_outage(description: str = "") -> Episode:
         return Episode(description, targets=["*"], may_change_epoch=True, may_lose_feed=True)
@@ -276,9 +281,7 @@ class FaultFactory:
         return self.signal_processes(episode, [self.standby.get_writer_name()])
 
     def make_cut_off_standby(self) -> Fault:
-        episode = Episode(self.standby.name, targets=[self.standby.name], may_change_epoch=True,
-                          failed_host=self.active.name)
-        return self.cut_off_host(episode, self.standby, self.random.choice([STREAM_PORTS, ""]))
+        return self.cut_off_host(self.describe_isolated_standby(), self.standby, self.random.choice([STREAM_PORTS, ""]))
 
     def make_kill_both_publishers(self) -> Fault:
         return self.stop_processes(self.describe_outage(), [self.active.get_writer_name(),
@@ -294,7 +297,7 @@ class FaultFactory:
         """Its interface loses the carrier."""
         receiver = self.random.choice(self.receivers)
         episode, host = self.random.choice([(self.describe_failover(), self.active),
-                                            (Episode(self.standby.name, targets=[self.standby.name]), self.standby),
+                                            (self.describe_isolated_standby(), self.standby),
                                             (Episode(receiver.name, targets=[receiver.name]), receiver)])
         command = ["ip", "link", "set", self.cluster.get_port_name(host.name)]
         return Fault(episode, [host.name], lambda: run_command([*command, "down"]),

@@ -186,6 +186,7 @@ def test_corrupt_record_violates_rule(audit_directory, build_directory, tmp_path
     findings = rules.Findings()
     findings.add_checker_output(READER, rules.run_record_checker(
         Plan.load(audit_directory), build_directory / "bin", audit_directory, tmp_path / record_name))
+    rules.check_feed_rules(findings, rules.read_episodes(audit_directory))
     assert rule in {violation.rule for violation in findings.violations}
 
 
