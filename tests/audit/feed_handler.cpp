@@ -67,6 +67,9 @@ class LineReader {
 
   [[nodiscard]] bool is_restatement() const { return datagram_.header.version == kRestatementVersion; }
 
+  // No later than the arrival of any message that this line has yet to supply.
+  [[nodiscard]] std::int64_t get_empty_time_ns() const { return empty_time_ns_; }
+
   void release_message() { has_message_ = false; }
 
  private:
@@ -159,7 +162,9 @@ class FeedHandler {
       if (lines_[index].is_restatement()) {
         publish_restatement_if_due(*message);
       } else {
-        publish_message(*message);
+        FurlongFeedBatch batch = *message;
+        batch.arrival_time_ns = std::min(batch.arrival_time_ns, lines_[1 - index].get_empty_time_ns());
+        publish_message(batch);
       }
       lines_[index].release_message();
       has_published = true;
