@@ -66,11 +66,12 @@ class Cluster:
         boot_id = self.boot_ids[host_name] = str(uuid.uuid4())
         (self.output_directory / f"{host_name}.{boot_id}.boot_id").write_text(f"{boot_id}\n")
         host_time_ns = ((now_ns := get_time_ns()) + offset_ns) * (10**6 + drift_ppm) // 10**6
-        self.write_clock_file(host_name, boot_id, now_ns, host_time_ns - now_ns)
+        self.write_clock_file(host_name, boot_id, now_ns, host_time_ns - now_ns, drift_ppm)
 
-    def write_clock_file(self, host_name: str, clock_name: str, time_ns: int, offset_ns: int) -> None:
-        """The clock is offset_ns ahead of the feeder's at time_ns, and has its host's rate."""
-        end_offset_ns = offset_ns + CLOCK_SPAN_NS * self.drifts_ppm[host_name] // 10**6
+    def write_clock_file(self, host_name: str, clock_name: str, time_ns: int, offset_ns: int,
+                         drift_ppm: int = 0) -> None:
+        """The clock is offset_ns ahead of the feeder's at time_ns, and faster by drift_ppm."""
+        end_offset_ns = offset_ns + CLOCK_SPAN_NS * drift_ppm // 10**6
         (self.output_directory / f"{host_name}.{clock_name}.clock").write_text(
             f"{time_ns + offset_ns} {offset_ns}\n{time_ns + CLOCK_SPAN_NS + end_offset_ns} {end_offset_ns}\n")
 
