@@ -76,7 +76,7 @@ class EpisodeRunner:
         start_ns, end_ns = self.run_faults(faults)
         description = "overlap: " + " + ".join(fault.episode.description for fault in faults)
         return replace(self.factory.describe_outage(description), start_ns=start_ns, end_ns=end_ns,
-                       reset_ns=max(fault.episode.reset_ns for fault in faults),
+                       reset_ns=min(filter(None, (fault.episode.reset_ns for fault in faults)), default=0),
                        wiped_hosts=[name for fault in faults for name in fault.episode.wiped_hosts])
 
     def run_degraded(self) -> Episode:

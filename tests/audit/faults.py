@@ -28,7 +28,7 @@ class Episode:
     failed_host: str = ""  # Of the publisher that stopped or was displaced.
     wiped_hosts: list[str] = field(default_factory=list)  # They lost their segment.
     conflict_ns: int = 0  # If not 0, every reader must be stale from this time until reset_ns.
-    reset_ns: int = 0  # If not 0, `furlong reset-feed` was started at this time.
+    reset_ns: int = 0  # If not 0, the first `furlong reset-feed` was started at this time.
     stale_causes: dict[str, str] = field(default_factory=dict)  # By host, at the end of that conflict.
 
 
