@@ -77,7 +77,7 @@ class AeronSystem {
                                                  {"AERON_THREADING_MODE", is_ipc() ? "SHARED" : "DEDICATED"}};
     if (is_ipc() && settings_.spins_driver) {
       variables.insert({"AERON_SHARED_IDLE_STRATEGY", "spin"});
-      pin_thread(options_.get_network_cpu(host));
+      pin_to_cpu(options_.get_network_cpu(host));
     }
     if (!is_ipc()) {
       const std::string agent = host == 0 ? "AERON_SENDER" : "AERON_RECEIVER";

@@ -4,24 +4,14 @@
 #include <x86intrin.h>
 
 #include <cstdint>
-#include <string>
-#include <system_error>
 #include <vector>
 
 #include "furlong/clock.hpp"
+#include "scenario/records/process.hpp"
 
 namespace furlong::bench {
 
-// Does nothing for a negative `cpu`.
-inline void pin_thread(int cpu) {
-  if (cpu < 0) return;
-  cpu_set_t cpus;
-  CPU_ZERO(&cpus);
-  CPU_SET(cpu, &cpus);
-  if (sched_setaffinity(0, sizeof(cpus), &cpus) != 0) {
-    throw std::system_error(errno, std::generic_category(), "sched_setaffinity failed: cpu=" + std::to_string(cpu));
-  }
-}
+using scenario::pin_to_cpu;
 
 inline std::vector<int> list_cpus_descending() {
   cpu_set_t allowed;

@@ -24,7 +24,7 @@ class FanOutRun {
     ChildProcesses readers;
     for (int reader = 0; reader < options_.reader_count; ++reader) readers.start([&] { run_reader(reader); });
     typename System::Sink sink(system_);
-    pin_thread(options_.get_publisher_cpu());
+    pin_to_cpu(options_.get_publisher_cpu());
     const auto wait_for_readers = [&](const char* description, Phase phase) {
       wait_until(description, [&] {
         sink.idle(clock_.read_ns());
@@ -92,7 +92,7 @@ class FanOutRun {
     ReaderResult& result = results_[reader];
     UpdateChecker checker(options_, clock_, result);
     typename System::Source source(system_, reader, checker);
-    pin_thread(options_.get_reader_cpu(reader));
+    pin_to_cpu(options_.get_reader_cpu(reader));
     wait_until("the stream", [&] { return source.poll(), source.is_live(); });
     result.phase = Phase::kReady;
     while (control_.start_ns == 0) continue;

@@ -21,13 +21,13 @@ std::int64_t measure_one_way_ns(const TscClock& clock, int first_cpu, int second
   constexpr int kGroupSize = 20;
   Line line;
   std::jthread responder([&] {
-    pin_thread(second_cpu);
+    pin_to_cpu(second_cpu);
     for (int round = 0; round < kGroupCount * kGroupSize; ++round) {
       while (line.value.load(std::memory_order_acquire) != 2 * round + 1) continue;
       line.value.store(2 * round + 2, std::memory_order_release);
     }
   });
-  pin_thread(first_cpu);
+  pin_to_cpu(first_cpu);
   scenario::Histogram histogram;
   for (int round = 0; round < kGroupCount * kGroupSize;) {
     const std::int64_t start_ns = clock.read_ordered_ns();
@@ -37,7 +37,7 @@ std::int64_t measure_one_way_ns(const TscClock& clock, int first_cpu, int second
     }
     histogram.record((clock.read_ordered_ns() - start_ns) / (2 * kGroupSize));
   }
-  pin_thread(second_cpu);
+  pin_to_cpu(second_cpu);
   return histogram.get_percentile_ns(0.5);
 }
 
@@ -60,14 +60,14 @@ void print_broadcast_latency(const TscClock& clock, int reader_count, std::int64
   readers.reserve(reader_count);
   for (int reader = 0; reader < reader_count; ++reader) {
     readers.emplace_back([&, reader] {
-      pin_thread(2 + reader);
+      pin_to_cpu(2 + reader);
       for (std::int64_t previous = 0, value = 0; value >= 0; previous = value) {
         while ((value = line.value.load(std::memory_order_acquire)) == previous) _mm_pause();
         if (value > 0) histograms[reader].record(clock.read_ordered_ns() - value);
       }
     });
   }
-  pin_thread(1);
+  pin_to_cpu(1);
   const std::int64_t end_ns = clock.read_ns() + 200 * kMillisecondNs;
   for (std::int64_t now_ns = 0; now_ns < end_ns;) {
     for (const std::int64_t next_ns = now_ns + interval_ns; now_ns < next_ns;) now_ns = clock.read_ns();

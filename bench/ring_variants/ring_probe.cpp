@@ -336,13 +336,13 @@ std::string run_variant(const Variant& variant, const TscClock& clock) {
   threads.reserve(variant.readers);
   for (int index = 0; index < variant.readers; ++index) {
     threads.emplace_back([&, index] {
-      pin_thread(4 + index);
+      pin_to_cpu(4 + index);
       readers[index].run(variant, *ring, clock, index);
     });
   }
   double rate = 0;
   threads.emplace_back([&] {
-    pin_thread(3);
+    pin_to_cpu(3);
     rate = run_writer(variant, *ring, clock);
   });
   threads.clear();

@@ -51,7 +51,7 @@ void print_step_times(const char* name, decltype(read_slots) run_block, std::spa
   std::vector<std::jthread> threads(cpus.size());
   for (std::size_t index = 0; index < cpus.size(); ++index) {
     threads[index] = std::jthread([&, index] {
-      pin_thread(cpus[index]);
+      pin_to_cpu(cpus[index]);
       while (get_time_ns() < start_ns) continue;
       std::size_t step_count = 0;
       for (; get_time_ns() < start_ns + kDurationNs; step_count += kStepsPerBlock) {

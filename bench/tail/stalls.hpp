@@ -24,7 +24,7 @@ using Stalls = std::vector<Stall>;
 
 // Times are relative to start_ns.
 inline Stalls record_stalls(int cpu, std::int64_t start_ns) {
-  pin_thread(cpu);
+  pin_to_cpu(cpu);
   Stalls stalls(1U << 16U);  // Takes the page faults now.
   stalls.clear();
   for (std::int64_t previous_ns = get_time_ns() - start_ns; previous_ns < kDurationNs;) {

@@ -143,7 +143,7 @@ class Benchmark {
   void start_thread(int host, std::function<void()> run_thread) {
     threads_.emplace_back([this, host, cpu = take_cpu(), run_thread = std::move(run_thread)] {
       enter_host_namespace(options_, host);
-      pin_thread(cpu);
+      pin_to_cpu(cpu);
       run_thread();
     });
   }
