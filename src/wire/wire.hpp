@@ -119,9 +119,9 @@ enum class StatusReason : std::uint8_t {
   kAnnouncement,
   kProbeReply,
   kUnverified,           // The request lacked the cookie that this message carries.
-  kPending,              // The server lacks the data, or is building a snapshot of `subject` entries.
-  kRepairUnavailable,    // Some requested sequence below `subject` is gone.
-  kSnapshotUnavailable,  // The snapshot whose next_sequence is `subject` is gone.
+  kPending,              // The server lacks the data, or is building a snapshot of snapshot_entry_count entries.
+  kRepairUnavailable,    // The requested update at unavailable_sequence is gone.
+  kSnapshotUnavailable,  // The snapshot whose next_sequence is unavailable_sequence is gone.
 };
 
 // What the sender's segment holds. Its epoch is zero if the segment has no table.
@@ -136,7 +136,7 @@ struct StatusMessage {
   FeedMark feed_mark;       // Its clock_offset_ns, if any, is for a clock that read 0 when this was made.
   std::uint64_t flags = 0;  // StreamState::flags.
   std::uint64_t cookie = 0;
-  std::uint64_t subject = 0;
+  std::uint64_t unavailable_sequence = 0;
   // For kProbeReply: the probe's values, an upper bound of the publisher's clock when the probe was sent, and how long
   // ago the publisher's host last contributed to that bound.
   std::uint64_t nonce = 0;
@@ -145,7 +145,21 @@ struct StatusMessage {
   std::int64_t bound_age_ns = 0;
   StatusReason reason = StatusReason::kAnnouncement;
   std::uint8_t is_fresh = 0;  // In a witness's answer: 1 if its newest origin time is within max_age.
-  std::array<std::uint8_t, 6> padding{};
+  std::uint16_t padding = 0;
+  std::uint32_t snapshot_entry_count = 0;
+};
+
+// The fields of the StatusMessage with which a server refuses a request.
+struct Refusal {
+  StatusReason reason = StatusReason::kPending;
+  std::uint64_t unavailable_sequence = 0;
+  std::uint32_t snapshot_entry_count = 0;
+
+  void write_to(StatusMessage& status) const noexcept {
+    status.reason = reason;
+    status.unavailable_sequence = unavailable_sequence;
+    status.snapshot_entry_count = snapshot_entry_count;
+  }
 };
 
 // kRepairRequest names sequences, and kSnapshotRequest instrument ids.
@@ -166,9 +180,9 @@ struct RequestMessage {
 static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 72 && sizeof(ChunkHeader) == 160);
 static_assert(sizeof(ProbeMessage) == 344 && sizeof(StatusMessage) == 344 && sizeof(RequestMessage) == 544);
 
-// `datagram` has at least a WireHeader.
 // XXH3-64.
 [[nodiscard]] std::uint64_t hash_bytes(std::span<const std::byte> bytes) noexcept;
+// In both, `datagram` has at least a WireHeader.
 [[nodiscard]] std::uint32_t compute_checksum(std::span<const std::byte> datagram) noexcept;
 void write_checksum(std::span<std::byte> datagram) noexcept;
 

@@ -93,7 +93,7 @@ TEST_F(ReceiverTest, WritesALongHeldRunInPartsAndRequestsNoneOfIt) {
 
 TEST_F(ReceiverTest, WaitsForAnAnnouncedSnapshotBuildBeforeItFailsOver) {
   poll_until(kMillisecondNs);
-  receive_status({.subject = config.max_instruments, .reason = StatusReason::kPending}, poll_time_ns);
+  receive_status({.reason = StatusReason::kPending, .snapshot_entry_count = config.max_instruments}, poll_time_ns);
   poll_until(30 * kMillisecondNs);
   EXPECT_EQ(counters[Counter::kSnapshotRequestsSent].get(), 1U);
   poll_until(42 * kMillisecondNs);

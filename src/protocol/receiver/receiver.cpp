@@ -295,7 +295,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   follow(message.epoch);
   for (Requester* const requester : {&requester_, &snapshot_requester_}) {
     if (status.reason == StatusReason::kUnverified) requester->on_unverified(message.host_index, status.cookie);
-    if (status.reason == StatusReason::kPending) requester->on_pending(message.host_index, status.subject);
+    if (status.reason == StatusReason::kPending) requester->on_pending(message.host_index, status.snapshot_entry_count);
   }
   if (status.reason == StatusReason::kProbeReply && prober_.on_reply(message, epoch_, now_ns)) {
     is_clock_bound_changed_ = true;
@@ -325,9 +325,9 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
 void Receiver::on_refusal(const StatusMessage& status, std::uint32_t host_index, std::int64_t now_ns) noexcept {
   const std::optional<StreamPosition>& position = assembler_.get_position();
   const bool is_repair_refused = status.reason == StatusReason::kRepairUnavailable && (is_repairable() || position) &&
-                                 find_hole() < status.subject && is_recovering();
+                                 find_hole() <= status.unavailable_sequence && is_recovering();
   const bool is_snapshot_refused = status.reason == StatusReason::kSnapshotUnavailable && !is_synchronized_ &&
-                                   position && position->next_sequence == status.subject;
+                                   position && position->next_sequence == status.unavailable_sequence;
   // A server whose ring cannot have lapped the hole has lately taken a snapshot, and another may reach further back.
   if (is_repair_refused && status.next_sequence - find_hole() < context_.config.hosts[host_index].ring_slots / 2) {
     if (std::exchange(refused_sequence_, find_hole()) != find_hole()) refusing_hosts_.reset();

@@ -21,14 +21,13 @@ RecoveryOutput::RecoveryOutput(const HostContext& context, const ServedSegment& 
   }
 }
 
-void RecoveryOutput::send_status(std::uint32_t host_index, StatusReason reason, std::uint64_t subject) noexcept {
+void RecoveryOutput::send_status(std::uint32_t host_index, const Refusal& refusal) noexcept {
   Counter counter = Counter::kRequestsUnavailable;
-  if (reason == StatusReason::kUnverified) counter = Counter::kRequestsUnverified;
-  if (reason == StatusReason::kPending) counter = Counter::kRequestsPending;
+  if (refusal.reason == StatusReason::kUnverified) counter = Counter::kRequestsUnverified;
+  if (refusal.reason == StatusReason::kPending) counter = Counter::kRequestsPending;
   context_.counters[counter].add();
   StatusMessage status = segment_.describe_head();
-  status.reason = reason;
-  status.subject = subject;
+  refusal.write_to(status);
   status.cookie = context_.get_cookie(host_index);
   context_.send_message(host_index, Port::kWriter, status);
 }

@@ -15,7 +15,7 @@ class RecoveryOutput {
  public:
   RecoveryOutput(const HostContext& context, const ServedSegment& segment);
 
-  void send_status(std::uint32_t host_index, StatusReason reason, std::uint64_t subject = 0) noexcept;
+  void send_status(std::uint32_t host_index, const Refusal& refusal) noexcept;
   // Queues the parts of `request` that are within `limits`.
   void schedule_request(SendScheduler& scheduler, std::uint32_t host_index, const RequestMessage& request,
                         const Range& limits, std::size_t item_size, std::int64_t now_ns) noexcept;

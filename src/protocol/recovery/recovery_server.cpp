@@ -78,9 +78,9 @@ void RecoveryServer::on_request(const Message& message, std::int64_t now_ns) noe
   context_.counters.hosts[message.host_index].request_count.add();
   refresh_head();
   if (request.cookie != context_.get_cookie(message.host_index)) {
-    output_.send_status(message.host_index, StatusReason::kUnverified);
+    output_.send_status(message.host_index, {StatusReason::kUnverified});
   } else if (!segment_.view || !segment_.head || segment_.head->epoch != message.epoch) {
-    output_.send_status(message.host_index, StatusReason::kPending);  // It names this server's epoch.
+    output_.send_status(message.host_index, {StatusReason::kPending});  // It names this server's epoch.
   } else if (message.type == MessageType::kRepairRequest) {
     repairs_.on_request(*segment_.view, *segment_.head, message.host_index, request, now_ns);
   } else {

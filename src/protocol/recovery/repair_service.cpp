@@ -11,13 +11,13 @@ void RepairService::on_request(const SegmentView& view, const StreamState& head,
                                const RequestMessage& request, std::int64_t now_ns) noexcept {
   const std::uint64_t first_sequence = request.ranges[0].begin;
   if (first_sequence < head.next_sequence && !view.find_ring_position(head, first_sequence)) {
-    output_.send_status(host_index, StatusReason::kRepairUnavailable, first_sequence + 1);
+    output_.send_status(host_index, {StatusReason::kRepairUnavailable, first_sequence});
     return;
   }
   if (request.ranges[request.range_count - 1].end > head.next_sequence &&
       now_ns >= next_pending_times_ns_[host_index]) {
     next_pending_times_ns_[host_index] = now_ns + pending_interval_ns_;
-    output_.send_status(host_index, StatusReason::kPending);
+    output_.send_status(host_index, {StatusReason::kPending});
   }
   // No host holds more than its window, so none needs more.
   const Range limits{first_sequence, first_sequence + window_size_};
@@ -51,7 +51,7 @@ bool RepairService::send_repair(const SegmentView& view, const StreamState& head
   if (encoder.is_empty()) {
     // The ring was overwritten while the request waited.
     scheduler_.cancel({0, job->range.end}, [&](std::uint32_t host_index) {
-      output_.send_status(host_index, StatusReason::kRepairUnavailable, sequence + 1);
+      output_.send_status(host_index, {StatusReason::kRepairUnavailable, sequence});
     });
     return true;
   }

@@ -45,8 +45,8 @@ void SnapshotService::on_request(const SegmentView& view, const StreamState& hea
   SharedSnapshot* const snapshot = is_continuation ? find_snapshot(request.snapshot_sequence)
                                                    : provide_snapshot(view, head, host_index, minimum_sequence, now_ns);
   if (snapshot == nullptr) {
-    output_.send_status(host_index, is_continuation ? StatusReason::kSnapshotUnavailable : StatusReason::kPending,
-                        request.snapshot_sequence);
+    output_.send_status(host_index, {is_continuation ? StatusReason::kSnapshotUnavailable : StatusReason::kPending,
+                                     request.snapshot_sequence});
     return;
   }
   snapshot->last_request_ns = now_ns;
@@ -94,7 +94,7 @@ SnapshotService::SharedSnapshot* SnapshotService::provide_snapshot(const Segment
   }
   // The host would otherwise take the silence for a failure, and a second server would send the table too.
   if (head.instrument_count >= kMinAnnouncedEntryCount)
-    output_.send_status(host_index, StatusReason::kPending, head.instrument_count);
+    output_.send_status(host_index, {.snapshot_entry_count = static_cast<std::uint32_t>(head.instrument_count)});
   target->scheduler.clear();
   target->build_time_ns.reset();
   target->shared_base_sequence = kMaxSequence;
