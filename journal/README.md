@@ -78,11 +78,13 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Feed files and recordings](feed-files-and-recordings.md)
 - [Version 2 of feed files and recordings](file-format-2.md)
 - [Continuing a recording, and merging DBN files](continuing-recordings.md)
+- [CSV files that overlap](overlapping-files.md)
 - [Backtests](backtests.md)
 
 ## Building and operating
 
 - [Which libraries are installed, and how long a first build takes](libraries-and-build.md)
+- [What is shared between the checkers, and the parts of the subscriber](code-structure.md)
 - [Operating a cluster](operating-a-cluster.md)
 - [Whether `furlong top` slows the writer](observing-the-writer.md)
 - [The code's assumptions about Linux and about its surroundings](linux-assumptions.md)
@@ -95,6 +97,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Deterministic simulation](simulation.md)
 - [Simulating a feed that misbehaves](simulated-feed-faults.md)
 - [What the simulation's checkers allow](simulation-exemptions.md)
+- [The documented limits, reread](documented-limits.md)
 - [An ITCH handler as the test of the publishing calls](itch-example.md)
 - [Checking the segment and the subscriber](checking-shared-memory.md)
 - [Model-checking epochs, and fuzzing the parsers](epoch-model-and-fuzzing.md)

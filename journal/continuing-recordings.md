@@ -7,5 +7,5 @@
 | Handles exceeded `max_instruments` after a few sessions | The reader maps ids between snapshots | A fix in the writer alone, which leaves stored files unreadable |
 | Two DBN schemas doubled each trade | Merge records; a trade counts as often as the origin that has it most often | A set of trades, which drops equal fills |
 
-Undetectable: equal CSV rows in two different files may be one trade or two. TBBO and MBP-1 have the same rtype, so inside one
+[CSV files that overlap](overlapping-files.md) came later. Undetectable: TBBO and MBP-1 have the same rtype, so inside one
 file their copies of a trade look like equal fills.

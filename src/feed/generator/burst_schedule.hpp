@@ -20,10 +20,6 @@ struct BurstInterval {
   return {end_ns - config.burst_duration_ns, end_ns};
 }
 
-[[nodiscard]] inline bool is_in_burst(const GeneratorConfig& config, std::int64_t time_ns) noexcept {
-  return config.burst_rate != 0 && time_ns >= get_next_burst(config, time_ns).begin_ns;
-}
-
 // The burst intervals that begin before end_ns.
 [[nodiscard]] inline std::vector<BurstInterval> list_bursts(const GeneratorConfig& config, std::int64_t end_ns) {
   std::vector<BurstInterval> bursts;
