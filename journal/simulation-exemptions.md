@@ -93,7 +93,7 @@ another violation. Causes are from the logs, unless the row says that there is n
 
 | Check | Fault | Now |
 |---|---|---|
-| Live without a fault | It failed any change of epoch after 300 stable milliseconds, such as a pending handover, but none before | Any change starts the 450 ms again, and the deadline stays 1 s |
+| Live without a fault | It failed any change of epoch after 300 stable milliseconds, such as a pending handover, but none before | Any change starts the 450 ms again, and the deadline stays 1 s. That is looser for a needless takeover 0.3 to 1 s after the faults |
 | A reset lets a reader go back once | It counted resets by the product's count, which two cut-off publishers can both use | By the operator's action |
 | A live host knows its publisher's best delay | Also after that publisher had crashed | Only while it is active |
 | The operator resets for a late publisher | An untimed heartbeat hid the delay from the operator | The operator remembers it for 8 ms |

@@ -107,8 +107,8 @@ enum class TradingStatus : std::uint8_t { kUnspecified, kPreOpen, kAuction, kTra
 
 // The publisher missed part of the upstream feed.
 struct FeedGap {
-  std::uint64_t first_missing_sequence;
-  std::uint64_t next_sequence;  // The feed sequence of the next update.
+  std::uint64_t first_missing_sequence;  // Equal to next_sequence for a refused call or a reported loss.
+  std::uint64_t next_sequence;           // The feed sequence of the next update.
 };
 
 enum class UpdateKind : std::uint8_t {

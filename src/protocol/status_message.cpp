@@ -30,14 +30,9 @@ StatusMessage describe_segment(const std::optional<StreamState>& head, const Epo
   return status;
 }
 
-FeedMark merge_feed_mark(const ClusterConfig& config, const FeedMark& own, const StatusMessage& status,
-                         std::int64_t now_ns) noexcept {
-  FeedMark mark = status.feed_mark.next_sequence < own.next_sequence ? own : status.feed_mark;
-  auto best = std::pair(own.step_count, own.clock_offset_ns);
-  if (const std::int64_t source_time_ns = status.feed_mark.clock_offset_ns; source_time_ns != kNoTimeNs) {
-    best = std::max(best, {status.feed_mark.step_count, source_time_ns - get_slow_time_ns(config, now_ns)});
-  }
-  std::tie(mark.step_count, mark.clock_offset_ns) = best;
+FeedMark get_local_mark(const ClusterConfig& config, const StatusMessage& status, std::int64_t now_ns) noexcept {
+  FeedMark mark = status.feed_mark;
+  if (mark.clock_offset_ns != kNoTimeNs) mark.clock_offset_ns -= get_slow_time_ns(config, now_ns);
   return mark;
 }
 

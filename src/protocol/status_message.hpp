@@ -15,9 +15,9 @@ namespace furlong {
   return time_ns - time_ns / 1'000'000 * config.clock_drift_ppm;
 }
 
-// `own`, or the mark of `status` if that is newer. `status` is of the epoch whose segment has `own`.
-[[nodiscard]] FeedMark merge_feed_mark(const ClusterConfig& config, const FeedMark& own, const StatusMessage& status,
-                                       std::int64_t now_ns) noexcept;
+// With the offset for this host's clock.
+[[nodiscard]] FeedMark get_local_mark(const ClusterConfig& config, const StatusMessage& status,
+                                      std::int64_t now_ns) noexcept;
 
 // Makes `status`, which describes `head`, the answer to `probe` and sends it.
 void answer_probe(const HostContext& context, const Message& probe, const std::optional<StreamState>& head,

@@ -29,7 +29,7 @@ namespace furlong {
   const auto has_flag = [&](std::uint64_t flag) { return (head.flags & flag) != 0; };
   if (has_flag(kStoppedFlag)) return StaleReason::kNoWriter;
   if (has_flag(kIsolatedFlag)) return StaleReason::kHostLink;
-  if (has_flag(kFeedConflictFlag)) return StaleReason::kFeedConflict;
+  if (has_flag(kFeedConflictFlag) || head.feed_mark.is_conflict()) return StaleReason::kFeedConflict;
   if (has_flag(kFeedSilentFlag)) return StaleReason::kFeedSilent;
   if (has_flag(kFeedLateFlag)) return StaleReason::kFeedLate;
   if (has_flag(kInLossFlag) && !has_flag(kOriginFlag)) return StaleReason::kPacketLoss;

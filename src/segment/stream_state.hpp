@@ -124,6 +124,15 @@ struct FeedMark {
   std::uint64_t step_count = 0;
 
   [[nodiscard]] bool is_conflict() const noexcept { return next_sequence == kConflictSequence; }
+  // Takes whatever `other`, which is of the same session, knows better.
+  [[nodiscard]] FeedMark merge(const FeedMark& other) const noexcept {
+    FeedMark mark = other.next_sequence < next_sequence ? *this : other;
+    const bool is_better = other.clock_offset_ns != kNoTimeNs &&
+                           std::tie(other.step_count, other.clock_offset_ns) > std::tie(step_count, clock_offset_ns);
+    mark.step_count = is_better ? other.step_count : step_count;
+    mark.clock_offset_ns = is_better ? other.clock_offset_ns : clock_offset_ns;
+    return mark;
+  }
   friend bool operator==(const FeedMark&, const FeedMark&) = default;
 };
 

@@ -100,6 +100,14 @@ TEST_F(LineArbiterTest, ADatagramWithoutSpaceWaitsForTheOtherLine) {
   EXPECT_EQ(add_datagram({102, 36}, 3), "5:102+36/100@3 ");
 }
 
+TEST_F(LineArbiterTest, MoreSessionsThanItOrdersWaitForNoTimeout) {
+  for (std::int64_t session_start_ns = 6; session_start_ns < 10; ++session_start_ns) {
+    EXPECT_EQ(add_datagram({3, 1, 100, session_start_ns}, session_start_ns), "");
+  }
+  EXPECT_EQ(add_datagram({1, 1, 100, 10}, 10), "retry 6:3+1/100@6 ");
+  EXPECT_EQ(add_datagram({1, 1, 100, 10}, 10), "10:1+1/100@10 ");
+}
+
 TEST_F(LineArbiterTest, HeartbeatsOfOtherSessionsAndPositionsChangeNothing) {
   add_datagram({1, 2}, 0);
   EXPECT_EQ(add_datagram({1ULL << 40U, 0, 5000}, 1), "5:1099511627776+0/5000@1 ");

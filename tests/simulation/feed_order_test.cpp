@@ -44,13 +44,14 @@ TEST_F(FeedOrder, ResetThatAWipedHostLearnsAgainDoesNotTakeItsReadersBack) {
   world_.hosts[kPrimary]->crash_server(world_.now_ns);
   world_.feed.start_session();
   world_.run_for(1490 * kMillisecondNs);
-  const ReaderChecker& reader = *world_.readers.front();
+  ReaderChecker& reader = *world_.readers.front();
   ASSERT_TRUE(reader.is_live()) << world_.log;
   ASSERT_EQ(get_reset_count(reader.get_epoch()), 0U);
 
   world_.feed.start_session(first_start_ns + kSecondNs);
   world_.run_for(kSecondNs);
   EXPECT_EQ(world_.hosts[kPrimary]->get_reset_count(), 1U);
+  reader.step(world_.now_ns);  // Selects its clock.
   EXPECT_NE(reader.describe_staleness().find("reset-feed"), std::string::npos) << reader.describe_staleness();
 }
 
@@ -73,6 +74,31 @@ TEST_F(FeedOrder, CorrectedSourceClockNeedsNoResetAlsoAfterARestart) {
   world_.hosts[kPrimary]->crash_writer(kNeverNs);
   EXPECT_LT(wait_until_live(get_successor(first_epoch_)), 80 * kMillisecondNs);
   EXPECT_EQ(world_.feed_operator.get_reset_count(), 0U);
+}
+
+TEST_F(FeedOrder, SeriesOfLossesWithoutAnUpdateIsOneGap) {
+  world_.truth.allows_feed_gaps = true;
+  world_.hosts[kStandby]->crash_writer(kNeverNs);
+  world_.quiet_market_end_ns = kNeverNs;
+  world_.run_for(10 * kMillisecondNs);
+  for (int count = 0; count < 100; ++count) {
+    world_.hosts[kPrimary]->report_feed_loss();
+    world_.run_for(kMillisecondNs);
+  }
+  EXPECT_EQ(get_plain_readers().front()->get_gap_count(), 1U);
+}
+
+TEST_F(FeedOrder, ConflictStaysNamedAfterThePublishersHaveCrashed) {
+  world_.feed_operator.suspend_until(kNeverNs);
+  world_.feed.start_session(world_.feed.get_run().get_session_start_ns());
+  world_.run_for(200 * kMillisecondNs);
+  for (const std::uint32_t host_index : {kPrimary, kStandby}) world_.hosts[host_index]->crash_writer(world_.now_ns);
+  world_.run_for(kSecondNs);
+  for (const auto& reader : world_.readers) {
+    reader->step(world_.now_ns);  // Selects its clock.
+    EXPECT_NE(reader->describe_staleness().find("reason=feed_conflict"), std::string::npos)
+        << reader->describe_staleness();
+  }
 }
 
 TEST_F(FeedOrder, StandbyThatMissedAStepOfTheSourceClockLearnsOfIt) {
@@ -101,6 +127,18 @@ TEST_F(FeedOrder, OneWayLinkFailureCausesNoRepeatedElections) {
   world_.run_for(5 * kSecondNs);
   EXPECT_TRUE(are_plain_readers_live(get_successor(first_epoch_)));
   EXPECT_EQ(get_total(Counter::kTakeovers), 2U);
+}
+
+void remove_max_delay(ClusterConfig& config) { config.max_feed_delay_ns = 0; }
+using NoFeedDelay = FailoverFixture<remove_max_delay>;
+
+TEST_F(NoFeedDelay, CorrectedSourceClockNeedsNoReset) {
+  world_.feed_operator.suspend_until(kNeverNs);
+  world_.feed.clock_error_ns = 30 * kMillisecondNs;
+  world_.run_for(200 * kMillisecondNs);
+  world_.feed.clock_error_ns = 10 * kMicrosecondNs;
+  world_.run_for(40 * kMillisecondNs);
+  EXPECT_TRUE(are_plain_readers_live(first_epoch_));
 }
 
 template <typename Fixture>

@@ -205,19 +205,14 @@ std::int64_t find_last_arrival_ns(const World& world) {
   return arrival_ns;
 }
 
-// The resets that no host's segment records any more. Only a reader can still know of them.
-std::uint64_t count_lost_resets(const World& world) {
-  const auto get_count = [](const auto& host) { return host->get_reset_count(); };
-  return world.truth.reset_count - std::ranges::max(world.hosts | std::views::transform(get_count));
-}
-
 // Waits until every reader has stayed live in one epoch for kStableNs, and then for a refresh cycle. The second counts
 // from the end of the faults, or from the one reset that they may need. Returns false after it.
 bool wait_until_stable(World& world, Outcome& outcome) {
   FeedOperator& feed_operator = world.feed_operator;
   feed_operator.suspend_until(std::max(world.now_ns + kSettlingNs, find_last_arrival_ns(world) + World::kRoundTripNs));
   // Each lost reset must be repeated first (journal/simulation-exemptions.md).
-  const std::uint64_t max_command_count = feed_operator.get_reset_count() + 1 + count_lost_resets(world);
+  const std::uint64_t max_command_count =
+      feed_operator.get_reset_count() + 1 + world.truth.reset_count - world.truth.stored_reset_count;
   std::int64_t start_ns = world.now_ns;
   std::int64_t unstable_ns = start_ns;
   std::optional<Epoch> settled_epoch;
@@ -238,10 +233,11 @@ bool wait_until_stable(World& world, Outcome& outcome) {
   return outcome.recovery_ns <= kSecondNs;
 }
 
-// P7 needs a sequenced feed. A state with other ids reaches readers only through its own line, which must not be late.
+// P7 needs a sequenced feed. A state with other ids or quotes reaches readers only through its own line, which must not
+// be late.
 bool can_supply_state(const World& world, const FeedLine& line) {
-  return !world.kinds.contains(kUnsequencedFeed) &&
-         (!world.kinds.contains(kDifferentIds) || line.base_delay_ns <= world.config.max_feed_delay_ns);
+  return !world.kinds.contains(kUnsequencedFeed) && (!world.kinds.contains_any({kDifferentIds, kDifferentDatagram}) ||
+                                                     line.base_delay_ns <= world.config.max_feed_delay_ns);
 }
 
 void check_recovery(World& world, Outcome& outcome) {

@@ -48,6 +48,7 @@ void World::step() {
   run_stray_senders();
   for (const auto& host : hosts) host->set_time(now_ns);
   feed_operator.step(*this);
+  truth.stored_reset_count = std::ranges::max(hosts | std::views::transform(&Host::get_known_reset_count));
   postpone_agreements();
   for (std::uint32_t index = 0; index < hosts.size(); ++index) step_host(index);
   if (is_traced) trace_hosts();

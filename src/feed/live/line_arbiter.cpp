@@ -62,7 +62,8 @@ LineArbiter::Result LineArbiter::add_datagram(const FeedBatch& datagram, std::in
       !datagram.updates.empty() && datagram.feed_time_ns >= datagram.session_start_ns && datagram.session_start_ns != 0;
   if (session == sessions_.end() && has_timed_updates && is_possible_start(datagram.session_start_ns)) [[unlikely]] {
     session = std::ranges::min_element(sessions_, {}, &Session::last_use_ns);
-    if (!session->held.empty()) return Result::kRetry;
+    session->is_flushing = !session->held.empty();  // Waiting for each timeout would stall every session.
+    if (session->is_flushing) return Result::kRetry;
     *session = {.start_ns = datagram.session_start_ns};
   }
   if (session != sessions_.end()) {

@@ -51,7 +51,7 @@ class FeedDelay {
 
  private:
   static constexpr std::int64_t kMinImprovementNs = 20 * kMicrosecondNs;  // A smaller one is not worth a clock reading.
-
+  static constexpr std::int64_t kMinStepToleranceNs = 5 * kMillisecondNs;  // For jitter, and the wall clock's error.
   static constexpr std::uint64_t kMinStandstillCount = 3;  // Fewer may be copies of a heartbeat on slower lines.
 
   struct State {
@@ -59,7 +59,7 @@ class FeedDelay {
     bool is_anchored = false;            // Until then, every message may have been late.
     std::int64_t feed_time_ns = 0;       // The newest that was not late.
     std::int64_t first_arrival_ns = 0;   // Of that feed time.
-    std::uint64_t standstill_count = 0;  // Of the last messages that had it again, more than max_feed_delay_ns later.
+    std::uint64_t standstill_count = 0;  // Of the last messages that had it again, more than the tolerance later.
     std::uint64_t step_count = 0;        // As FeedMark::step_count.
   };
 
@@ -71,11 +71,12 @@ class FeedDelay {
     const std::int64_t wall_delay_ns = clocks_.get_wall_time_ns() - feed_time_ns;
     const std::int64_t now_ns = clocks_.get_time_ns();
     // A running maximum stands still after a step back, which no delay explains, and then resumes at the true time.
+    const std::int64_t tolerance_ns = std::max(config_.max_feed_delay_ns, kMinStepToleranceNs);
     const bool is_same_time = state_.feed_time_ns == feed_time_ns;
-    const bool is_standing_still = is_same_time && arrival_ns - state_.first_arrival_ns > config_.max_feed_delay_ns;
+    const bool is_standing_still = is_same_time && arrival_ns - state_.first_arrival_ns > tolerance_ns;
     const std::uint64_t count =
         std::exchange(state_.standstill_count, is_standing_still ? state_.standstill_count + 1 : 0);
-    if (count >= kMinStandstillCount && !is_same_time && std::abs(wall_delay_ns) <= config_.max_feed_delay_ns) {
+    if (count >= kMinStandstillCount && !is_same_time && std::abs(wall_delay_ns) <= tolerance_ns) {
       state_ = {.step_count = state_.step_count + 1};
     }
     state_.is_anchored = state_.is_anchored || wall_delay_ns <= config_.feed_clock_tolerance_ns;
@@ -83,7 +84,7 @@ class FeedDelay {
     const std::int64_t delay_ns =
         std::max(get_slow_time_ns(config_, arrival_ns) + state_.offset_ns - feed_time_ns,
                  state_.is_anchored ? 0 : wall_delay_ns - config_.feed_clock_tolerance_ns - (now_ns - arrival_ns));
-    if (delay_ns <= config_.max_feed_delay_ns) record_timely_message(feed_time_ns, arrival_ns);
+    if (delay_ns <= tolerance_ns) record_timely_message(feed_time_ns, arrival_ns);
     return std::clamp<std::int64_t>(delay_ns - config_.max_feed_delay_ns, 0, kMaxTimeNs / 2);
   }
 

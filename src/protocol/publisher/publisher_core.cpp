@@ -99,6 +99,9 @@ inline void PublisherCore::write_heartbeat(std::int64_t origin_time_ns) noexcept
 void PublisherCore::write_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
   const StreamState& state = writer_.get_state();
   next_grant_ns_ = now_ns + kGrantDelayNs;
+  // A series of refused calls is one gap.
+  const bool follows_gap = state.feed_gap.sequence != 0 && state.feed_gap.sequence + 1 == state.next_sequence;
+  if (follows_gap && state.complete_from == next_sequence) return;
   // A standby may have given the gap's number to an update, so the gap starts an epoch that continues this one.
   if (granted_epoch_ == state.epoch) {
     writer_.set_flags(state.flags & ~kMirrorGrantFlag);

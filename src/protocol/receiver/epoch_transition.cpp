@@ -114,7 +114,15 @@ bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t no
       now_ns - first_status_ns < kIncompleteTableDelayFactor * get_announcement_interval_ns(context_.config)) {
     return false;
   }
-  return StateVersion{get_reset_count(epoch_), status.feed_position}.may_replace(writer_.get_state().get_version());
+  const StreamState& state = writer_.get_state();
+  // A higher sequence with an earlier feed time is of an earlier use of the session start.
+  const bool is_contradiction =
+      status.feed_position.session_id == state.feed_session_id &&
+      get_reset_count(epoch_) == get_reset_count(state.epoch) && status.feed_mark.next_sequence != 0 &&
+      status.feed_position.next_sequence > state.feed_mark.next_sequence &&
+      state.feed_mark.feed_time_ns - status.feed_mark.feed_time_ns > context_.config.max_feed_delay_ns;
+  return !is_contradiction &&
+         StateVersion{get_reset_count(epoch_), status.feed_position}.may_replace(state.get_version());
 }
 
 bool EpochTransition::accept_snapshot(const StreamPosition& position) noexcept {

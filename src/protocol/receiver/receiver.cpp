@@ -41,6 +41,7 @@ void Receiver::follow(const Epoch& epoch) noexcept {
   publisher_address_ = 0;
   heartbeat_sequence_ = 0;
   heartbeat_origin_ns_ = kNoTimeNs;
+  feed_mark_ = {};
   window_.clear();
   prober_.reset();
   is_synchronized_ = false;
@@ -86,6 +87,7 @@ void Receiver::finish_transition() noexcept {
   highest_sequence_ = std::max(highest_sequence_, writer_.get_state().next_sequence);
   digest_sequence_ = 0;
   is_synchronized_ = true;
+  write_feed_mark();
   is_clock_bound_changed_ = true;
   prober_.accelerate();
   context_.counters[Counter::kEpochCounter].set(epoch_.counter);
@@ -302,6 +304,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   }
   if (message.epoch != epoch_ || epoch_ == Epoch{}) return;
   if ((status.flags & kOriginFlag) != 0) servers_.set_root(message.host_index, now_ns);
+  feed_mark_ = feed_mark_.merge(get_local_mark(context_.config, status, now_ns));
   // This host's own server repeats the segment, which says nothing about the epoch.
   if (!is_synchronized_ && message.host_index != context_.host_index && transition_.on_status(status, now_ns)) {
     if (transition_.get_method() == Method::kSnapshot) {
@@ -311,8 +314,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
       if (const ClockBound bound = transition_.convert_clock_bound(now_ns); bound.is_known()) prober_.add_bound(bound);
     }
   }
-  if (is_synchronized_)
-    writer_.set_feed_mark(merge_feed_mark(context_.config, writer_.get_state().feed_mark, status, now_ns));
+  if (is_synchronized_) write_feed_mark();
   // Earlier, a status that overtook live datagrams would look like a loss.
   if (live_monitor_.is_silent(live_drained_ns_)) observe_heartbeat(status.next_sequence, status.origin_time_ns);
   if (live_monitor_.on_status(status.origin_time_ns, live_drained_ns_)) {

@@ -126,6 +126,7 @@ class Receiver {
   void observe_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept;
   void continue_epoch(std::int64_t now_ns) noexcept;
   void finish_transition() noexcept;
+  void write_feed_mark() noexcept { writer_.set_feed_mark(writer_.get_state().feed_mark.merge(feed_mark_)); }
   void start_snapshot() noexcept;
   [[nodiscard]] std::uint64_t get_minimum_snapshot_sequence() const noexcept;
   void renew_clock_bound(std::int64_t now_ns) noexcept;
@@ -167,6 +168,7 @@ class Receiver {
   // The newest heartbeat, which counts once everything before its sequence is written.
   std::uint64_t heartbeat_sequence_ = 0;
   std::int64_t heartbeat_origin_ns_ = kNoTimeNs;
+  FeedMark feed_mark_;  // Of epoch_. The segment gets it with the epoch, before a standby can continue that.
   std::int64_t live_drained_ns_ = kNoTimeNs;
   std::int64_t last_recovery_ns_ = kNoTimeNs;
 };
