@@ -3,7 +3,7 @@
 #include <atomic>
 #include <mutex>
 
-#include "os/ticket_lock.hpp"
+#include "os/two_thread_lock.hpp"
 #include "protocol/publisher/publisher_core.hpp"
 #include "protocol/receiver/receiver_loop.hpp"
 
@@ -25,8 +25,8 @@ class StreamFollower {
     is_running_.store(true, std::memory_order_release);
   }
   [[nodiscard]] bool is_running() const noexcept { return is_running_.load(std::memory_order_acquire); }
-  [[nodiscard]] std::unique_lock<TicketLock> lock_core() noexcept {
-    return is_running() ? std::unique_lock(lock_) : std::unique_lock<TicketLock>();
+  [[nodiscard]] std::unique_lock<TwoThreadLock> lock_core() noexcept {
+    return is_running() ? std::unique_lock(lock_) : std::unique_lock<TwoThreadLock>();
   }
   [[nodiscard]] StandbyReadiness get_readiness() const noexcept {
     return is_running() ? readiness_.load(std::memory_order_relaxed) : core_.get_readiness();
@@ -81,7 +81,7 @@ class StreamFollower {
   std::atomic<bool> is_running_ = false;
   std::atomic<StandbyReadiness> readiness_ = StandbyReadiness::kNoStream;
   std::atomic<std::uint64_t> reset_count_ = 0;
-  TicketLock lock_;
+  TwoThreadLock lock_;
   alignas(128) ReceiverLoop<StreamFollower> loop_;  // The feed's thread does not read from here on.
   std::int64_t next_idle_lock_ns_ = kNoTimeNs;
   bool has_taken_over_ = false;
