@@ -8,8 +8,8 @@
 
 namespace furlong {
 
-// A spin lock for two threads that take it in a loop. They take turns while both run, so neither starves. A strict order
-// would cost a context switch for each turn whenever one of them has no CPU (journal/standby-roles.md).
+// A spin lock for two threads that take it in a loop. They take turns while both run, so neither starves. A strict
+// order would cost a context switch for each turn whenever one of them has no CPU (journal/standby-roles.md).
 class TwoThreadLock {
  public:
   void lock() noexcept {

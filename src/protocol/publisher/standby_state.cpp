@@ -104,7 +104,7 @@ void StandbyState::restart_from_segment(std::uint64_t next_sequence) noexcept {
 }
 
 void StandbyState::compare_with_stream(std::uint64_t min_count) noexcept {
-  if (!is_segment_usable()) return;
+  if (!is_segment_in_session()) return;
   comparator_.compare_updates(retained_, writer_, min_count);
   discard_foreign_table();
 }
@@ -144,10 +144,10 @@ bool StandbyState::has_more_valid_fields() noexcept {
   });
 }
 
-bool StandbyState::is_segment_usable() const noexcept {
+bool StandbyState::is_segment_in_session() const noexcept {
   const StreamState& segment = writer_.get_state();
   return writer_.has_table() && segment.feed_session_id == get_feed_position().session_id &&
-         get_reset_count(segment.epoch) == reset_count_ && !comparator_.is_diverged();
+         get_reset_count(segment.epoch) == reset_count_;
 }
 
 bool StandbyState::is_segment_verified() const noexcept {

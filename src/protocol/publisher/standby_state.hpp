@@ -84,7 +84,10 @@ class StandbyState {
   void apply_pending_updates() noexcept;
   // For a restatement, and for updates that would overwrite pending ones.
   void apply_special_run(UpdateRun run, std::int64_t origin_time_ns) noexcept;
-  [[nodiscard]] bool is_segment_usable() const noexcept;
+  [[nodiscard]] bool is_segment_in_session() const noexcept;
+  [[nodiscard]] bool is_segment_usable() const noexcept {
+    return is_segment_in_session() && !comparator_.is_diverged();
+  }
   [[nodiscard]] std::optional<std::uint64_t> find_segment_end() const noexcept;
   [[nodiscard]] bool has_more_valid_fields() noexcept;  // Than the segment.
   void copy_table(std::uint64_t next_index) noexcept;

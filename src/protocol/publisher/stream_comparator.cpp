@@ -35,7 +35,9 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
   const StreamState& segment = writer.get_state();
   const bool is_new_table = ring_position_ < segment.install_ring_position;
   // The table of another epoch may have another handler's ids.
-  if (std::exchange(epoch_, segment.epoch) != segment.epoch && is_new_table) has_match_ = false;
+  if (std::exchange(epoch_, segment.epoch) != segment.epoch && is_new_table) {
+    has_match_ = is_diverged_ = has_other_details_ = false;
+  }
   if (is_new_table ||
       (!awaited_record_ && segment.ring_position - ring_position_ >= writer.get_geometry().ring_slots)) {
     skip_records(segment);
