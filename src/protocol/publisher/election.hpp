@@ -25,7 +25,7 @@ struct StreamHealth {
   std::int64_t steady_ns = INT64_MAX;       // Since the end of the last silence of takeover_timeout or more.
   bool has_epoch = false;                   // The standby knows of one.
   bool has_any_epoch_advanced = false;      // Since this process started.
-  bool has_epoch_advanced = false;          // The highest one that it has heard of.
+  bool has_epoch_advanced = false;          // The highest one that it has heard of; or its host has entered that.
   bool is_feed_late = false;                // Its publisher says that its own feed causes the staleness.
 };
 

@@ -116,7 +116,7 @@ StreamHealth StreamMonitor::measure_health(const StandbyStatus& own, std::int64_
           now_ns - stall_end_ns_,
           epoch_ != Epoch{},
           has_any_epoch_advanced_,
-          has_epoch_advanced_,
+          has_epoch_advanced_ || receiver_.is_synchronized(),
           is_feed_late_};
 }
 
