@@ -24,6 +24,24 @@ std::uint64_t count_gaps(const World& world, std::uint32_t failed_host_index) {
   return gap_count;
 }
 
+// A standby that was ready learns from the first update that it compares that its handler differs.
+bool has_differing_standby(const World& world) {
+  return world.kinds.contains_any({FaultKind::kDifferentIds, FaultKind::kDifferentTimes}) &&
+         std::ranges::any_of(world.hosts, [](const auto& host) {
+           return host->get_publisher() != nullptr &&
+                  host->get_publisher()->get_readiness() == StandbyReadiness::kFeedDiffers;
+         });
+}
+
+// True if the feed's sender skipped sequences within `range`, which no publisher can then have.
+bool has_sequence_jump(const World& world, const Range& range) {
+  const std::vector<FeedItem>& items = world.truth.feed.get_run().get_sent_items();
+  return std::ranges::adjacent_find(items, [&](const FeedItem& item, const FeedItem& next) {
+           return item.end_sequence != next.first_sequence && range.begin < next.first_sequence &&
+                  next.first_sequence <= range.end;
+         }) != items.end();
+}
+
 void lose_last_datagrams(World& world, std::uint32_t host_index) {
   Random& random = world.random;
   const std::int64_t end_ns = world.now_ns + random.draw(0, 2 * kMillisecondNs);
@@ -60,11 +78,11 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
   const std::uint64_t gap_count = count_gaps(world, host_index);
   const StreamPosition before = world.hosts[host_index]->get_position();
   lose_last_datagrams(world, host_index);
+  bool is_standby_ready = !has_differing_standby(world);
   bool fails_again = world.feed_lines.size() > 2 && world.random.draw_percent(50);
   // If the first publisher returned at once, it could succeed the second one with a snapshot and an empty ring.
   end_epoch(world, host_index, fails_again ? 200 * kMillisecondNs : 0);
   std::int64_t start_ns = world.now_ns;
-  bool is_standby_ready = true;
   // A short pause needs no takeover.
   const auto has_ended = [&] {
     const std::optional<Epoch> settled_epoch = world.find_settled_epoch();
@@ -77,24 +95,19 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
     const auto [last_epoch, last_host_index] = *world.truth.epoch_hosts.rbegin();
     if (last_epoch > epoch && std::exchange(fails_again, false)) {
       lose_last_datagrams(world, last_host_index);
-      // The first update after an empty state can show that the remaining standby has other ids.
-      is_standby_ready =
-          std::ranges::none_of(world.hosts,
-                               [](const auto& host) {
-                                 return host->get_publisher() != nullptr &&
-                                        host->get_publisher()->get_readiness() == StandbyReadiness::kFeedDiffers;
-                               }) ||
-          !world.kinds.contains(FaultKind::kDifferentIds);
+      is_standby_ready = is_standby_ready && !has_differing_standby(world);
       end_epoch(world, last_host_index, 0);
       start_ns = world.now_ns;
     }
   }
   if (!has_ended()) world.truth.report_liveness_violation("P5: no takeover" + world.describe_readers());
-  // P8 needs a sequenced feed. A reset, a new session or a more complete table costs a gap with or without a failover.
+  // P8 needs a sequenced feed. A reset, a new session, a more complete table or a jump of the feed's sequence
+  // costs a gap with or without a failover.
   const StreamPosition& after = world.hosts.back()->get_position();
   const bool is_replaced = get_reset_count(after.epoch) > get_reset_count(epoch) ||
                            after.feed_session_id != before.feed_session_id ||
-                           after.complete_from < before.complete_from;
+                           after.complete_from < before.complete_from ||
+                           has_sequence_jump(world, {before.get_feed_position().next_sequence, after.complete_from});
   if (count_gaps(world, host_index) != gap_count && is_standby_ready && !is_replaced &&
       !world.kinds.contains(FaultKind::kUnsequencedFeed)) {
     world.write_log("a reader had a gap");
