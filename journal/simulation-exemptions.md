@@ -37,7 +37,7 @@ These follow from a promise's terms or from a choice, not from such a pair.
 
 - P7 and P8 are promised only for a sequenced feed.
 - P8 does not count the gap of a reset, of a more complete table or of a change of symbol. Each has that gap without a failover.
-- A complete state with other ids, on a line that is too late to be fresh, does not replace a fresh incomplete one.
+- A complete state with other ids or quotes, on a line that is too late to be fresh, does not replace a fresh incomplete one.
 - The simulated operator resets the feed whenever a publisher is still late after a step of the source's clock, even one that saw the
   step. `CorrectedSourceClockNeedsNoResetAlsoAfterARestart` covers recovery without a reset.
 - The best delay has a resolution of 21 µs, and loses up to 750 µs of simulated latency when the stream carries it.
@@ -66,6 +66,10 @@ These follow from a promise's terms or from a choice, not from such a pair.
 | A standby that missed a step stayed late for minutes | Only its own feed could tell it | It takes the number from the stream |
 | A slower standby's mirror was fresh too long after a step ahead | Only the publisher's probe replies, one probe in eight, raised its best delay | Every announcement and reply does |
 | Prices went back to an earlier session | A session that had only messages without updates left an empty state, which precedes every other | An empty first message takes a placeholder |
+| A standby continued a reused session | It installed a snapshot and took over before any status had brought the conflict | The mark of the status that precedes a snapshot is installed with it |
+| Prices went back under a reused session start | A cut-off publisher with a late line had the earlier run, at a higher sequence | A host refuses an epoch with a higher sequence and an earlier feed time |
+| Prices went back at an old reset | A wiped host followed a lower epoch, and then learned of the reset again | The reader keeps its position across a reset that it has had |
+| A publisher fell 700 ms behind its feed | With five senders, each datagram waited for another session's hold timeout | The replaced session is released at once |
 | Other ids were continued | A publisher trusted a table that it had installed, although it was empty and another handler had filled it since | An empty table is nobody's |
 
 A wrong guess: the lag meter and the comparator can say whether a late standby should supply its state. Both start again when it

@@ -19,7 +19,7 @@ class ReceiverTest : public testing::Test, public DatagramSink {
     return batch.bytes.size();
   }
 
-  void receive_status(StatusMessage status, std::int64_t now_ns) {
+  void receive_status(StatusMessage status, std::int64_t now_ns, const Epoch& epoch = kEpoch) {
     struct Link final : DatagramSink {
       std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
         bytes.assign(batch.bytes.begin(), batch.bytes.end());
@@ -27,7 +27,7 @@ class ReceiverTest : public testing::Test, public DatagramSink {
       }
       std::vector<std::byte> bytes;
     } link;
-    status.header.epoch = kEpoch;
+    status.header.epoch = epoch;
     HostContext{config, 1, link, counters, 1}.send_message(2, Port::kWriter, status);
     receiver.on_datagrams({link.bytes, link.bytes.size()}, context.get_endpoint(1, Port::kRecovery), now_ns);
   }
@@ -72,6 +72,27 @@ TEST_F(ReceiverTest, StatusRevealsALossOnlyAfterTheLiveSocketWasFoundEmpty) {
   receiver.on_live_socket_drained(51 * kMillisecondNs);
   receive_status({.next_sequence = 1000}, 51 * kMillisecondNs);
   EXPECT_TRUE(receiver.is_recovering());
+}
+
+TEST_F(ReceiverTest, SnapshotComesWithTheFeedMarkOfAnEarlierStatus) {
+  receive_status({.feed_mark = {.next_sequence = FeedMark::kConflictSequence}}, 0);
+  synchronize();
+  EXPECT_TRUE(writer.get_state().feed_mark.is_conflict());
+}
+
+TEST_F(ReceiverTest, RequestsNoSnapshotOfAnEpochWhoseFeedTimesContradictItsOwn) {
+  constexpr Epoch kLaterEpoch{2, 1};
+  synchronize();
+  receive_status({.feed_mark = {.feed_time_ns = 2 * kSecondNs, .next_sequence = 10}}, 0);
+  const std::uint64_t request_count = counters[Counter::kSnapshotRequestsSent].get();
+  receive_status({.feed_position = {0, 44}, .feed_mark = {.feed_time_ns = kSecondNs, .next_sequence = 44}}, 0,
+                 kLaterEpoch);
+  poll_until(5 * kMillisecondNs);
+  EXPECT_EQ(counters[Counter::kSnapshotRequestsSent].get(), request_count);
+  receive_status({.feed_position = {0, 44}, .feed_mark = {.feed_time_ns = 3 * kSecondNs, .next_sequence = 44}},
+                 poll_time_ns, kLaterEpoch);
+  poll_until(10 * kMillisecondNs);
+  EXPECT_GT(counters[Counter::kSnapshotRequestsSent].get(), request_count);
 }
 
 TEST_F(ReceiverTest, WritesALongHeldRunInPartsAndRequestsNoneOfIt) {
