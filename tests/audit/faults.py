@@ -27,6 +27,7 @@ class Episode:
     is_failover: bool = False  # The active publisher stopped, and nothing else happened.
     failed_host: str = ""  # Of the publisher that stopped or was displaced.
     wiped_hosts: list[str] = field(default_factory=list)  # They lost their segment.
+    restarted_host: str = ""  # Its receiver stopped and restarted, and nothing else happened.
     conflict_ns: int = 0  # If not 0, every reader must be stale from this time until reset_ns.
     reset_ns: int = 0  # If not 0, the first `furlong reset-feed` was started at this time.
     stale_causes: dict[str, str] = field(default_factory=dict)  # By host, at the end of that conflict.
@@ -150,11 +151,11 @@ class FaultFactory:
 
     def make_kill_receiver(self) -> Fault:
         episode, host = self.choose_receiver()
-        return self.stop_processes(episode, [host.get_writer_name()])
+        return self.stop_processes(replace(episode, restarted_host=host.name), [host.get_writer_name()])
 
     def make_terminate_receiver(self) -> Fault:
         episode, host = self.choose_receiver()
-        return self.stop_processes(episode, [host.get_writer_name()], signal.SIGTERM)
+        return self.stop_processes(replace(episode, restarted_host=host.name), [host.get_writer_name()], signal.SIGTERM)
 
     def make_pause_receiver(self) -> Fault:
         episode, host = self.choose_receiver()

@@ -19,6 +19,7 @@ namespace {
 
 constexpr std::int64_t kHoldTimeoutNs = 20 * furlong::kMillisecondNs;
 constexpr std::int64_t kWrongClockDurationNs = 300 * furlong::kMillisecondNs;
+constexpr std::int64_t kStallDurationNs = 300 * furlong::kMillisecondNs;
 constexpr std::int64_t kRestatementIntervalNs = 7 * furlong::kMillisecondNs;
 
 volatile std::sig_atomic_t handler_signal = 0;
@@ -100,6 +101,7 @@ class FeedHandler {
       handler_signal = 0;
       if (number == SIGUSR1 || number == SIGTERM) hand_over();
       if (number == SIGUSR2) wrong_clock_end_ns_ = furlong::get_time_ns() + kWrongClockDurationNs;
+      if (number == SIGRTMIN) hide_backlog();
     }
   }
 
@@ -136,6 +138,12 @@ class FeedHandler {
     const FurlongFeedRestatement restatement{message.session_start_ns, message.first_sequence, message.updates,
                                              message.update_count};
     furlong_publisher_publish_feed_restatement(publisher_.get(), &restatement);
+  }
+
+  // Stalls, and then passes the time at which it reads each message as its arrival time.
+  void hide_backlog() {
+    std::this_thread::sleep_for(std::chrono::nanoseconds(kStallDurationNs));
+    dequeue_time_end_ns_ = furlong::get_time_ns() + kStallDurationNs;
   }
 
   void hand_over() {
@@ -179,6 +187,7 @@ class FeedHandler {
     const bool is_restart = message.session_start_ns != session_start_ns_ || message.first_sequence == 1;
     next_sequence_ = is_restart ? end_sequence : std::max(next_sequence_, end_sequence);
     session_start_ns_ = message.session_start_ns;
+    if (message.arrival_time_ns < dequeue_time_end_ns_) message.arrival_time_ns = furlong::get_time_ns();
     if (message.arrival_time_ns < wrong_clock_end_ns_) {
       message.arrival_time_ns = read_wall_clock_ns();
     }
@@ -191,13 +200,14 @@ class FeedHandler {
   std::int64_t session_start_ns_ = 0;
   std::uint64_t next_sequence_ = 1;
   std::int64_t wrong_clock_end_ns_ = 0;
+  std::int64_t dequeue_time_end_ns_ = 0;
   std::int64_t next_restatement_ns_ = 0;
 };
 
 }  // namespace
 
 void run_feed_handler(const Options& options) {
-  for (const int number : {SIGINT, SIGTERM, SIGUSR1, SIGUSR2}) {
+  for (const int number : {SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGRTMIN}) {
     std::signal(number, [](int value) { handler_signal = value; });
   }
   std::signal(SIGHUP, [](int) { furlong_publisher_request_reload(); });

@@ -127,6 +127,11 @@ class OperatorFaultFactory(FaultFactory):
         return Fault(episode, [host.get_writer_name()],
                      lambda: self.cluster.send_signal(host.get_writer_name(), signal.SIGUSR2), duration_s=0.3)
 
+    def make_hide_backlog(self) -> Fault:
+        name = self.active.get_writer_name()
+        return Fault(Episode(name, targets=["*"], may_change_epoch=True), [name],
+                     lambda: self.cluster.send_signal(name, signal.SIGRTMIN), duration_s=0.6)
+
     def reset_feed(self, episode: Episode) -> None:
         """Once, on either publisher's host. It is repeated only while it fails, as it does during a restart."""
         host = self.random.choice([self.active, self.standby])
@@ -220,6 +225,8 @@ FAULT_KINDS = [name.removeprefix("make_") for name in [*vars(FaultFactory), *var
 
 
 def is_applicable(kind: str, plan: Plan) -> bool:
+    if kind == "hide_backlog":  # The checker allows no feed.max_delay for it.
+        return "rewind" in plan.features
     if kind == "send_differing_lines" and ("mirror" not in plan.features or "linked" in plan.features):
         return False
     if kind in (*FEED_MISTAKE_KINDS, "pause_recorder", "kill_recorder", "prolong_conflict", "restart_in_conflict",

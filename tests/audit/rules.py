@@ -20,6 +20,8 @@ from .plan import RECORDER_NAME, Plan, Profile
 MAX_LATENCY_RATIO = 1.05
 MIN_LATENCY_SAMPLE_COUNT, MIN_LATENCY_RATIO_COUNT = 10, 30  # A median of fewer is noise.
 MAX_FAULT_DELAY_NS = 1500 * MILLISECOND_NS  # From finding the active publisher to the start of the next fault.
+REORDER_WINDOW_UPDATES = 524_288  # The default.
+MAX_START_DURATION_NS = 500 * MILLISECOND_NS  # Of a daemon that keeps its segment.
 MIN_RESOURCE_SPAN_NS = 300 * SECOND_NS
 # What a maximum in the last third of a process's life may exceed the earlier one by.
 RESOURCE_TOLERANCES = {"descriptor_count": 0, "VmSize_kib": 2048, "RssAnon_kib": 2048, "file_count": 0}
@@ -181,7 +183,12 @@ def check_episode(findings: Findings, plan: Plan, episode: Episode, reader_name:
     must_continue = is_unfaulted and not is_too_slow and reader_name.split(".")[0] != episode.failed_host
     findings.counts["continuation_checks"] += must_continue and episode.is_failover
     takeover_gap_causes = ["epoch_change", *(["host_recovery"] if episode.may_change_epoch else [])]
+    downtime_ns = episode.end_ns - episode.start_ns + MAX_START_DURATION_NS
+    must_resume = (reader_name.split(".")[0] == episode.restarted_host and
+                   profile.burst_rate * downtime_ns <= REORDER_WINDOW_UPDATES * SECOND_NS)
+    findings.counts["resumption_checks"] += must_resume
     first_events = {
+        "restart_gap": (event for event in events if must_resume and event.kind == "host_recovery"),  # P8
         "live_in_conflict": (event for event in live_events  # P1
                              if 0 < episode.conflict_ns <= event.time_ns < episode.reset_ns),
         "update_lost": (event for event in events  # P8

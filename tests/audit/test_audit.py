@@ -221,6 +221,15 @@ def test_corrupt_timeline_violates_rule(audit_directory, audit_result, rule):
     assert rule in {violation.rule for violation in findings.violations}
 
 
+@pytest.mark.parametrize(("downtime_ns", "expected_rules"), [(SECOND_NS, ["restart_gap"]), (3 * SECOND_NS, [])])
+def test_restart_within_the_reorder_window_may_cause_no_gap(audit_directory, downtime_ns, expected_rules):
+    episode = Episode("kill_receiver", 0, downtime_ns, ["edge0"], restarted_host="edge0")
+    events = [rules.Event(downtime_ns, "host_recovery"), rules.Event(downtime_ns, "live", (1, 0))]
+    findings = rules.Findings()
+    rules.check_episode(findings, Plan.load(audit_directory), episode, READER, (1, 0), events)
+    assert [violation.rule for violation in findings.violations] == expected_rules
+
+
 def test_reader_that_waits_for_another_is_a_violation(audit_directory):
     plan = Plan.load(audit_directory)
     episode = Episode("pause_readers", 0, 2 * SECOND_NS, ["edge1.reader0"])
