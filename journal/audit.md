@@ -22,30 +22,79 @@ threads, sockets, file modes).
 
 ## The audit of 0.3.0
 
-New rules: `position_regressed`, `live_in_conflict` and `conflict_unnamed`. New faults: a conflict of 12 s, restarts inside a conflict, a wipe of
-both publishers, a held feed, differing feeds under a mirror, handlers that rewind and restate, and a constant 10M updates/s.
+### What the documents promise and require, and how it is broken
 
-The oracle of a held or rewound feed first counted from the send with too small a `max_delay` and no best delay, and reported ages up to 5.4 ms too
-high. It now allows `max_delay` and 1 ms, for those feeds only. A publisher with `max_delay` at 9 ms instead of 5 ms fails it.
+[The requirements of 0.2.0](#what-the-documents-require-and-how-it-is-broken) still apply. These are new, or were not covered.
 
-All runs shared a loaded machine. None gave a wrong value. `full`, P3's 5% and separate machines were not run.
+| Promise or requirement | Faults | Rule |
+|---|---|---|
+| A position never decreases | All | `position_regressed` |
+| A conflict is stale and named until a reset | `prolong_conflict`, `restart_in_conflict` | `live_in_conflict`, `conflict_unnamed` |
+| One reset undoes a wrong session; run it on one publisher's host | `start_wrong_session`; `reset_healthy_feed`, repeated and on any host | The deadlines |
+| A session start is a past time in nanoseconds; the format is 2 | `send_impossible_session`, `send_other_version`, both with false quotes | No reader may notice |
+| Feed time never decreases, and is the same on both lines | `decrease_feed_time`, `stamp_lines_separately`, `step_source_clock` | `wrong_answer`, the deadlines |
+| Delay adds to the age | `hold_feed`, `hold_line_b`, `kill_active_with_late_standby` | `wrong_answer` |
+| An arrival time is no later than the arrival | `hide_backlog`: a stall of 300 ms, then dequeue times | `wrong_answer` |
+| A handler may rewind, join late and restate by its own timer | Feature `rewind` | `trade_order`, `update_lost` |
+| Both publishers get the same feed under a mirror | `send_differing_lines` | `wrong_answer` |
+| A receiver's restart within the reorder window costs no gap | `kill_receiver`, `terminate_receiver` | `restart_gap` |
+| A failed path is joined again | `disconnect_host` | The deadlines |
+| A recording in parts continues after a crash | `kill_recorder` | `wrong_answer` in its backtest |
+| Daemons keep nothing on disk | `wipe_both_publishers` | `position_regressed` |
+| A ready standby keeps up | Profile `peak` | `update_lost` |
 
-| Seed | Product | Profile and features | Seconds | Findings |
-|---|---|---|---|---|
-| 1601 | 1cc5f5d | `sleeping` | 1,500 | 3, 4 |
-| 1602, 1603 | 1cc5f5d | `mistakes`; linked, mirror | 300 each | An error of the audit: it counted the unlisted sender's files as a leak |
-| 1631 | 237c0b8 | `peak` | 90 | 3, 5 |
-| 1641 | 23d5ce1 | `mistakes`, linked, rewind | 280 | 1, 2, 6 |
-| 1642, 1643 | 23d5ce1 | `mistakes`, mirror | 280, 200 | 1 |
+The tests plant a bug in the records for each new rule. With `feed.max_delay` at 1 s instead of 0, `hide_backlog` gives `wrong_answer` at 135 ms,
+and a publisher with 9 ms instead of 5 fails `hold_feed`. The oracle of a held or rewound feed allows `max_delay` and 1 ms, for those feeds only.
 
-All findings are open.
+Not covered: unsequenced, file and generator feeds; three publishers; handlers that normalize differently (the simulation has all of those but
+files); heartbeats from a handler's timer, which no program can detect; interfaces that are created again; NumPy batches; misuse of threads,
+`fork` or pointers; real accelerators, switches and systemd.
 
-1. Only the active publisher's host names a conflict. The others log `no_data`, as all can after its restart.
-2. A restarted handler that rewinds displaces a healthy publisher, and every reader gets a gap. An earlier, repaired feed gap is the probable cause.
-3. Some rolling restarts cost a host a gap. At a constant 10M updates/s, two failovers did too.
-4. In two periods of the soak, readers that no fault targeted were blind. One had a recovery of 1.24 s and a takeover. Not traced.
-5. A standby twice reported `feed_silent` with one working line, and its host's readers were blind. Not traced.
-6. One takeover had no fault. The next episode lost state and failed over in 2.9 s, perhaps because the audit had the roles from before it. Not traced.
+### Runs before the last fixes
+
+Seeds below 1700 and seed 1702 shared a loaded machine, and the others had virtual machines of their own: 8 vCPUs for `sleeping`, otherwise 4.
+
+| Seeds | Profile and features | Seconds | Findings |
+|---|---|---|---|
+| 1601, 1631 | `sleeping`; `peak` | 1,500; 90 | 2, 3, 4 |
+| 1602, 1603, 1641 to 1643 | `mistakes`: linked, rewind, mirror | 200 to 300 each | 1, 5 |
+| 1702 | `peak` | 60 | 4: a timeout of 50 ms leaves 2 ms of the window |
+| 1703 to 1706, 1713 | `sleeping`: plain, linked, mirror, drift, default timeout | 240 to 600 each | 2, 3, 4, 6, 9, 11 |
+| 1707 to 1710, 1714 to 1716 | `mistakes`: the same, rewind, unicast | 420 to 600 each | 1, 5, 7, 10 |
+| 1711, 1712 | `small`: Onload's and VMA's mocks | 280 each | 12 |
+| 1720 | `machines`: seven power losses and a split | 105 | None |
+| 1 | The two tests of `tests/audit` | | 6, 8 |
+
+| # | Finding |
+|---|---|
+| 1 | Only the active publisher's host named a conflict. After that was fixed, a restart of the active publisher inside a conflict left none active, and every cause became `publisher` |
+| 2 | A standby that is short of CPU misses its own feed in bursts, and reports `feed_silent`. A failover then loses updates and state (P7, P8). In four alternating pairs of runs, with 142 failovers a side, ff4d157 had as many such gaps (76 against 83), but 2 failovers with a gap and none with lost state, against 24 and 12 |
+| 3 | With a mirror and the default timeout, takeovers without a fault cost every host a gap: 4 in 160 s at ff4d157, and 8 then |
+| 4 | A writer's restart or a failover inside a burst exceeds the reorder window, which P8's limits state. The window must cover the repair as well as the downtime: one restart of about 40 ms had a gap |
+| 5 | A restarted handler that rewinds displaced a healthy publisher, with a gap for every reader |
+| 6 | A writer that catches up on updates of 1.5 to 2.4 s converts their times with the present clock offset. With drift, their deadlines were 25 to 125 µs too late, though long past |
+| 7 | A step of the source's clock left all readers blind: with `feed.max_delay` at 0, or if both publishers restart across it |
+| 8 | After the second reset of a run, every reader stayed blind beside a live host |
+| 9 | Each refused message of a linked handler was a feed gap of its own, with an empty range: 1.67M callbacks |
+| 10 | A linked standby stayed not ready after the other publisher had been active with a lower `max_instruments` |
+| 11 | P4 was missed by 9 and 39 ms: both publishers restarted under 7% steal time, and a wiped one during resets. One handover under 3% loss took 562 ms |
+| 12 | One deadline was 19 µs too late, as line A began to fail. The kernel probably held line B's copy after the send had returned. Not proven |
+
+The P4 miss of 1.24 s at seed 1601 and the P5 and P7 miss at seed 1641 were not traced. Seed 1641 had neither on a machine of its own, with a
+later product and more kinds of fault.
+
+Errors of the audit itself, each corrected without another reviewer:
+
+| Error | Correction |
+|---|---|
+| The checker took the empty state after a reset for a reader without a snapshot, and an overlap's last reset for its first | It knows both |
+| `disconnect_host` forbade an isolated standby's takeover | It is described as `cut_off_standby` is |
+| The linked handler passed each line's own arrival time, so a late line raised that of a held message: `wrong_delivery` at 20 ms, by reading | It passes the earlier of the two, as the documents require |
+| With drift, a recording was checked against the drifting clock | Recorded times follow the wall clock |
+| On separate machines, recovery counted from a launcher that took 0.4 s (1,093 ms) | It counts from 50 ms before the writer's first log line (714 ms) |
+
+One remains: `resource_growth` reports the documented 18 MB that a reader takes when its host restarts with more instruments, if that first
+happens late in the reader's life.
 
 ## The audit of 0.2.0
 
@@ -403,7 +452,7 @@ Each of the seven pairs of histories is indistinguishable as stated. Two allowan
 | Allowance in the code | Why it is too wide | Outcome |
 |---|---|---|
 | A failover run waits for a ready standby in any quiet market | The pair needs a linked handler. A UDP standby has the stream's ids | Narrowed |
-| Agreement under a mirror is postponed by any impairment, also between two plain hosts | The pair needs publishers that cannot hear each other | Open |
+| Agreement under a mirror is postponed by any impairment, also between two plain hosts | The pair needs publishers that cannot hear each other | Narrowed in a1d66fa |
 | The operator resets whenever the product's own state looks wrong | It would repair a product that followed a stray heartbeat | Narrowed: a reset needs a fault kind that can require one |
 | P8 counts no reader on a publisher's host | The promise includes the standby's host | Narrowed for two publishers |
 | `changed_instruments` is unchecked once feed gaps are allowed, which is from the start in most runs | A field that is valid now and differs must be listed in any case | Narrowed to that |
@@ -440,3 +489,14 @@ change has. Only sampled changes that are fresh are checked. The planted bug `la
 | 84d3c16 | Two incident tests accept a fractional duration, and wait for the 100 ms collection | Stricter: they now compare the duration, and the first cause |
 | 63db43b | The test of `doctor`'s feed interface runs on bridged hosts | The same three cases and patterns |
 | a806170, b64d4a2 | Three client tests assumed that each restart of a writer interrupts its readers | As strict: the old assertions stay for a writer without a table, and two new tests and the model check cover a resumed one |
+| 445554a, a1d66fa | Two `Mirroring` tests follow the running digest | As strict. One has its first assertion again, and the other cuts the primary for longer so that it still reaches the takeover |
+| eddc4c8 | P8 does not count the gap of a feed session that begins during the failover | Right: that gap exists without a failover |
+| f663d8a | P8 does not count the gap of a host that was ahead across a restatement | Narrow: one reader, one range. It is a limit of P8, which the user documents must state |
+| aab46d2 | Three rows of the election's table | They follow the changed backoff, and add two cases |
+| 7a4adca | Both reader checkers share the rules of order | Stricter for the simulation. Each dropped condition follows from the others |
+| f372744 to c755beb | A full socket is a loss; the carried delay includes the network's; a restarted source's times rise | Right |
+| The same | A disturbance 300 ms after the faults restarts the wait instead of failing the run | **Looser.** P4's second is unchanged, but a needless takeover within it passes |
+| The same | The operator may repeat each reset that every host has lost | **Looser** than one command. It is a limit of the product |
+| The same | The operator resets when a reader's text recommends it | It reset a healthy feed (`--only conflation --seed 11`), and could hide a stuck reader. It now needs a fault kind that can require a reset |
+| e381e77 | Loss rules keep no set | The same distribution of loss |
+| ddb03b9 | A narrow link is a factor of the measured stream, off the sender's core | **Lighter.** The 1.05 link is 1 to 4% wider, and by reading the measured second includes the opening, about 3% |
