@@ -59,6 +59,11 @@ class RetainedFeed {
   }
   // Follows the last message that had an update.
   [[nodiscard]] std::uint64_t get_update_end_sequence() const noexcept { return update_end_sequence_; }
+  [[nodiscard]] bool has_refresh() const noexcept {
+    return std::ranges::any_of(std::views::iota(get_indexes().begin, end_index_), [&](std::uint64_t index) {
+      return (get_entry(index).update.flags & kRefreshFlag) != 0;
+    });
+  }
 
   // The first entry that a state at `position` lacks. Empty unless it has every update from there to its end.
   [[nodiscard]] std::optional<std::uint64_t> find_index(const FeedPosition& position) const noexcept {

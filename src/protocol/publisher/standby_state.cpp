@@ -129,7 +129,8 @@ bool StandbyState::reconcile_tables() noexcept {
   const std::optional<std::uint64_t> index = find_segment_end();
   if (!index || writer_.get_state().complete_from == table_.get_position().complete_from) return is_compared;
   // Once refreshes have repaired a gap that only the stream had, its own table is not worth a gap for every reader.
-  if (find_extension() || !has_more_valid_fields()) copy_table(*index);
+  // Without further refreshes it is, because an instrument that is new after a gap needs one too.
+  if (find_extension() || (!has_more_valid_fields() && retained_.has_refresh())) copy_table(*index);
   return true;
 }
 

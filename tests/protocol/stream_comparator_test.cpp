@@ -1,0 +1,33 @@
+#include <gtest/gtest.h>
+
+#include "protocol/publisher/standby_state.hpp"
+#include "support/test_host.hpp"
+
+namespace furlong::test_support {
+namespace {
+
+TEST(StreamComparator, DifferenceEndsWithTheTableOfAnotherEpoch) {
+  const MemorySegment segment({.max_instruments = 4, .ring_slots = 64, .max_age_ns = kSecondNs});
+  SegmentWriter writer(segment.get_bytes());
+  const ClusterConfig config{.max_instruments = 4};
+  StandbyState standby(config, writer, 1, false);
+  standby.start_session({.position = {.session_id = 1, .next_sequence = 1}});
+  // Starts an epoch at `sequence`, whose first update is `published`. The standby's feed always defines IBM.
+  const auto run_epoch = [&](std::uint64_t sequence, const Update& published) {
+    writer.install({.epoch = {sequence, 1}, .next_sequence = sequence, .feed_session_id = 1}, {}, {}, 0);
+    standby.compare_with_stream(1);
+    writer.append_update(published, 0);
+    writer.commit();
+    const Update own = define_symbol(0, "IBM");
+    standby.apply_updates({.first_sequence = sequence, .updates = {&own, 1}}, 0);
+    standby.confirm_sequence(sequence + 1);
+    standby.compare_with_stream(1);
+  };
+  run_epoch(1, define_symbol(0, "BAC"));
+  EXPECT_TRUE(standby.get_comparator().is_diverged());
+  run_epoch(2, define_symbol(0, "IBM"));
+  EXPECT_TRUE(standby.is_segment_verified());
+}
+
+}  // namespace
+}  // namespace furlong::test_support
