@@ -14,7 +14,7 @@ each missing update. That made a needless takeover expensive, so the timeout was
 | A bound on the new clock | The epoch names a bound of the difference of the two clocks, which any live datagram gives the standby | Probing each standby all the time: a probe stalls the receiving thread |
 | Origin times of repairs across the change | The server sends the epoch's first origin time, and the host keeps its own for the old epoch | "Unknown": the codec stores offsets from a datagram's first time |
 | The standby's feed is behind the stream | It stops following, and waits for its feed | Skipping its feed: a restart under the same session id would give wrong prices |
-| A restarted writer | Resumes only after a clean stop | After a crash an entry can be half written, and a volume cannot be applied twice |
+| A restarted writer | At first it resumed only after a clean stop; [now after a crash too](standby-roles.md#a-crashed-writer-resumes) | |
 
 The epoch record carries an origin time and the clock offset itself, so no reader is stale between two records.
 

@@ -29,6 +29,7 @@ tell apart.
 | A carried best delay is looser by the network's one-way delay | The status took 5 ms, and the standby's feed is 5 ms late | It took none, and the feed is timely |
 | A reset that every segment has lost must be repeated for a reader that outlived them | The wiped host follows a cut-off publisher that is still in reset 2, and the reader has had reset 3 | The operator has made a new reset, which is numbered 2 again. Only wall clocks could tell, and they may be wrong |
 | A datagram that a full socket dropped, or that a wrong wall clock refused, is not the first arrival | The kernel dropped line A's copy | The line lost it |
+| A host that was ahead of the standby across a restatement takes a snapshot | The old publisher's last restatement reached only that host. The standby's update at that sequence differs, so P1 forces the gap | It was never sent. Only an acknowledgement from the standby before each restatement would separate the two |
 | A restarted linked standby is not ready in a quiet market | Its handler has the stream's ids | It has others, and has passed no update |
 
 ## Other allowances
@@ -36,7 +37,8 @@ tell apart.
 These follow from a promise's terms or from a choice, not from such a pair.
 
 - P7 and P8 are promised only for a sequenced feed.
-- P8 does not count the gap of a reset, of a more complete table or of a change of symbol. Each has that gap without a failover.
+- P8 does not count the gap of a reset, a new session, a jump of the sender's sequence, a more complete table or a change of symbol. Each has
+  that gap without a failover. Nor does it count one whose standby, with other ids or source times, reported `feed_differs` before the failure.
 - A complete state with other ids or quotes, on a line that is too late to be fresh, does not replace a fresh incomplete one.
 - The simulated operator resets the feed whenever a publisher is still late after a step of the source's clock, even one that saw the
   step. `CorrectedSourceClockNeedsNoResetAlsoAfterARestart` covers recovery without a reset.
@@ -89,8 +91,6 @@ another violation. Causes are from the logs, unless the row says that there is n
 | P1, P4, P6 | 21012543, 21017971, 22009593, 22021791, 22025267 | A reused session start on a feed with one message in 40 ms, at an empty or equal position or around a reset |
 | P6 | 22006703, 22016649, 22027074 | No cause yet. Fresh up to 7 ms too long, after a restored segment, a reset, or a step of the source's clock |
 | P1, agreement | 20007254, 22002973 | Differing copies under a mirror whose standby has a ring of 16 slots, in a burst |
-| P8 | 20000849 | Three publishers and a mirror: the second dies at once, and the third cannot tell whether that epoch was a continuation |
-| P8 | 20001427, 20002782 | No cause yet. Handovers back to back; a sequence jump on a rare feed |
 | P4 | 1654, 1181 | Every server lost its segment, so the reset count starts again below a surviving reader's |
 
 ## Where the checkers were wrong

@@ -8,8 +8,49 @@ cases. `PublisherCore` has four roles in place of five flags.
 
 At ff4d157 a publisher that had been displaced after a pause waited up to 75 ms for the next crash, against buffers of 52 ms at 10M/s. 28 ms
 of excess at that rate is about 280,000 updates, which fits the unexplained gap of 277,350; that run was not reproduced. The backoff now ends when the
-standby's backlog reaches half of what it can write. `failover-linked-pauses` then lost nothing at 1bf3c82, but its median failover was 40 ms, because
-two pauses raise the wait to 48 ms. A lower limit would shorten that, and cause more takeovers on busy machines. It was not measured.
+standby's backlog reaches half of what it can write. `failover-linked-pauses` then lost nothing at 1bf3c82, but its median failover was 39 ms, because
+two pauses raised the wait to 48 ms for 10 s.
+
+| Option | Result |
+|---|---|
+| Limit the wait to one level, 12 ms | Not built: it misses the target of 5 ms by itself |
+| Tell a crash from a pause by the writer's lock or a closed port | Not built. The kernel releases both after it has unmapped the process, which took 15 ms, and a power loss shows neither |
+| Lengthen the wait only while stalls follow each other within 200 ms | Chosen. A continuation costs no update, so the backoff only has to bound the rate of takeovers |
+
+### What the simulation found
+
+At 207f250, 150 of 112,000 seeds broke P8, 3 had no takeover, and 10 repeated elections. Each fix was checked on the seed in its row.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 24004412; a third of P8's | The crashed first publisher restarted, and tied with the ready standby at a timeout of 50 ms | After a restart it waits two timeouts more |
+| 24000189; nearly half | A host was ahead across a restatement | None: [a limit](simulation-exemptions.md#indistinguishable-histories) |
+| 20000849 | A third publisher could not tell whether a mirror's epoch was a continuation | The running digest |
+| 24025654 | A standby that could not continue went first by its rank | Those that can rank first |
+| 24016446 | A standby accepted a handover while it was taking a snapshot | It must follow the stream |
+| 24038166 | A full backlog ended the backoff altogether, so a dead relay caused a takeover every 30 ms | One level remains |
+| 24005498 | The followed epoch had advanced, but its successor was out of reach | Only the highest epoch counts as advanced |
+| 27072947 | An epoch that died at once looked unreachable, which has a backoff of 4 s | An epoch that the host has entered is reachable |
+| 24026928 | The same, with levels from before a handover | A handover resets the level |
+| 24030486 | A mirroring standby ignored all witnesses | One that is ahead of its own feed counts |
+| 26000724 | Two late standbys added up the moments after heartbeats in which they seemed timely | Lateness restarts the measurement |
+| 24038303 | Each of three publishers tries once, 450 ms apart, and the last was too late | 6 timeouts instead of 8 for an undelivered stream |
+
+Open: in 24111090 two partitioned publishers, one 193 ms late, need five takeovers in 2.3 s to reach the backoff of 4 s. Starting at that level
+would end it, and would delay more real takeovers.
+
+## A more complete table
+
+A handler that restarts and replays its session has no gap, while the stream may have had one hours ago. The standby then displaced a healthy
+publisher, and every reader got a gap for nothing. Now it compares the valid fields of the two tables, and copies the stream's if it has none more.
+The first version did so for every feed. Seed 27065171 showed the cost: without refreshes, an instrument that is listed after a gap never gets a valid
+volume. So it copies only if its retained feed has a refresh. Keeping both tables would need a comparison every 100 ms for the rest of the session.
+
+## A crashed writer resumes
+
+An entry's version is the sequence of its last update, so a successor can apply the records after the checkpoint exactly once. It gives up if an
+entry is half written, or if those records change symbols, the feed gap or the epoch. The model test kills the writer after every store, and checks the table.
+Three client tests had assumed that every restart interrupts readers; one of them waited for that for 120 s, which looked like a hang of the product.
 
 ## Who follows the stream
 
@@ -22,9 +63,14 @@ lost updates.
 | Queue the handler's calls for the sender thread | Not built. A call's result needs the stream's state, and one thread would still do both jobs |
 | The sender thread runs the receiver, and shares the core under a lock | Chosen |
 
-The lock covers only the state machine's calls, so the system calls and the handler's own work run in parallel. It is a ticket lock, so that a handler
-that calls in a loop cannot starve the other thread. The active publisher takes no lock. The daemon's `FeedPrefetcher`, which split the work the other
+The lock covers only the state machine's calls, so the system calls and the handler's own work run in parallel. The active publisher takes no lock. The daemon's `FeedPrefetcher`, which split the work the other
 way, is deleted. A standby that mirrors needs its sender, and keeps one thread for feed and stream.
+
+It was first a ticket lock, so that a handler that calls in a loop could not starve the other thread. On 8 shared CPUs that was a convoy: once one thread
+had lost its CPU, each turn cost a spin and a context switch. In 14 s the two threads had 89,000 involuntary switches, spent about 65% of their time
+waiting, and lost 58 parts of the feed. The audit counted 24 of 142 failovers with a gap and 12 with lost state, against 2 and 0 at ff4d157.
+`TwoThreadLock` lets a waiter go first only while that one is spinning, and sleeps after a long wait. The same run then had 7,000 such switches and 5 losses.
+One thread for both jobs lost nothing in two runs, against once with the new lock. That is too little evidence for a second path, and a linked handler needs the lock anyway.
 
 ## Mirror
 
