@@ -194,6 +194,26 @@ TEST_F(FeedOrder, LinkedStandbyThatHasShownNoInstrumentIdIsNotReady) {
   EXPECT_TRUE(world_.hosts[kStandby]->get_publisher()->is_ready());
 }
 
+using UntimedHeartbeats = FailoverFixture<keep_config, kUntimedHeartbeats>;
+
+TEST_F(UntimedHeartbeats, DoNotHideAStandbysDelayInABusyMarket) {
+  for (const std::uint32_t host_index : {kPrimary, kStandby}) delay_feed(host_index, 20 * kMillisecondNs);
+  world_.run_for(40 * kMillisecondNs);
+  for (int step = 0; step < 100; ++step) {
+    world_.step();
+    ASSERT_GT(world_.hosts[kStandby]->get_publisher()->get_admission().get_excess_delay_ns(), 0);
+  }
+}
+
+TEST_F(FeedOrder, FirstMessageOfASessionIsPublishedWithAFeedMark) {
+  world_.truth.allows_feed_gaps = true;
+  world_.feed.start_session();
+  Host& host = *world_.hosts[kPrimary];
+  const std::int64_t start_ns = world_.feed.get_run().get_session_start_ns();
+  host.publish(FeedMessage{start_ns, 1, start_ns, host.read_time_ns(), {}});
+  EXPECT_EQ(host.get_stream_state().feed_mark.next_sequence, 2U);
+}
+
 using RewindingHandlers = FailoverFixture<keep_config, kRewinds>;
 
 TEST_F(RewindingHandlers, RebuildTheStateWithoutRepeatingATrade) {

@@ -10,6 +10,7 @@ namespace {
 
 using Numbering = UpdateRun::Numbering;
 
+constexpr std::int64_t kMinQuietNs = 50 * kMillisecondNs;        // Without a message.
 constexpr std::int64_t kMaxSourceLeadNs = 100 * kMillisecondNs;  // Of its clock, over the wall clock.
 
 // True if the sink can take `updates` as they are.
@@ -76,6 +77,7 @@ PublishResult FeedAdmission::admit_numbered(const FeedBatch& call, std::uint64_t
   if (result != PublishResult::kAccepted || end_sequence <= position_.next_sequence) return result;
 
   measure_times(call, now_ns);
+  message_arrival_ns_ = call.arrival_time_ns;
   newest_.feed_time_ns = call.feed_time_ns;
   newest_.next_sequence = end_sequence;
   const std::uint64_t sequence = std::exchange(position_.next_sequence, end_sequence);
@@ -115,8 +117,9 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
   }
   const PublishResult result = enter_position(call, call.first_sequence, now_ns);
   if (result != PublishResult::kAccepted) return result;
-  // A standby that has every message of the stream is not late, however old the last one was.
-  if ((stream_.flags & kOriginFlag) == 0 && is_confirmed_by_stream(position)) excess_delay_ns_ = 0;
+  // In a quiet market, a standby that has every message of the stream is not late, however old the last one was.
+  const bool is_quiet = call.arrival_time_ns - message_arrival_ns_ > kMinQuietNs;
+  if (is_quiet && (stream_.flags & kOriginFlag) == 0 && is_confirmed_by_stream(position)) excess_delay_ns_ = 0;
   measure_times(call, now_ns);
   sink_.confirm_position(position_.next_sequence, times_);
   return result;

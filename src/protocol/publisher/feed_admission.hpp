@@ -75,6 +75,7 @@ class FeedAdmission {
 
   FeedPosition position_;
   FeedMark newest_;  // Only its feed_time_ns and next_sequence: the newest admitted message.
+  std::int64_t message_arrival_ns_ = kNoTimeNs;  // Of that message.
   FeedTimes times_;
   std::int64_t excess_delay_ns_ = 0;
   bool has_conflict_ = false;

@@ -81,6 +81,8 @@ void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time
 void PublisherCore::confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept {
   if (role_ == Role::kActive) [[likely]] {
     write_heartbeat(times.origin_ns);
+    // Without any mark, a successor could not tell a reused session start from a repeat.
+    if (writer_.get_state().feed_mark.next_sequence == 0) write_feed_mark();
     writer_.commit();
     context_.counters[Counter::kSequence].set(writer_.get_state().next_sequence - 1);
     return;
@@ -94,6 +96,10 @@ inline void PublisherCore::write_heartbeat(std::int64_t origin_time_ns) noexcept
   if (origin_time_ns - writer_.get_state().origin_time_ns >= heartbeat_interval_ns_) {
     writer_.append_heartbeat(origin_time_ns);
   }
+}
+
+inline void PublisherCore::write_feed_mark() noexcept {
+  if (!is_private_session(admission_.get_position().session_id)) writer_.set_feed_mark(admission_.make_mark());
 }
 
 void PublisherCore::write_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
@@ -207,7 +213,7 @@ void PublisherCore::poll_active(std::int64_t now_ns) noexcept {
     release_held_gap(now_ns);
     write_heartbeat(admission_.get_times().origin_ns);
   }
-  if (!is_private_session(admission_.get_position().session_id)) writer_.set_feed_mark(admission_.make_mark());
+  write_feed_mark();
   std::uint64_t flags = kOriginFlag | (now_ns < handover_end_ns_ ? kHandoverFlag : 0);
   if (admission_.has_conflict()) {
     flags |= kFeedConflictFlag;
@@ -386,6 +392,7 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
     if (writer_.get_state().feed_gap.sequence != 0) context_.counters[Counter::kFeedGaps].add();
   }
   if (origin_time_ns > writer_.get_state().origin_time_ns) writer_.append_heartbeat(origin_time_ns);
+  write_feed_mark();
   writer_.commit();
   if (!is_active()) handover_end_ns_ = kNoTimeNs;
   set_role(Role::kActive);
