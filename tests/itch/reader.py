@@ -39,16 +39,24 @@ def record_fresh_values(subscriber: furlong.Subscriber, instrument: int) -> None
 def main() -> None:
     subscriber = furlong.Subscriber(sys.argv[1], directory=sys.argv[2], replay_until_lapped=True)
     epoch = subscriber.get_epoch()
+    is_between_messages = True
+
+    def on_update(update: furlong.Update) -> None:
+        nonlocal is_between_messages
+        is_between_messages = bool(update.flags & furlong.UpdateFlag.END_OF_EVENT)
+        record_update(subscriber, update)
+
     print_record("start")
     while True:
         subscriber.poll(
-            on_update=lambda update: record_update(subscriber, update),
+            on_update=on_update,
             on_gap=lambda gap: print_record("gap", cause=gap.cause.name),
         )
         if subscriber.get_epoch() != epoch:
             epoch = subscriber.get_epoch()
             print_record("epoch")
-        for instrument in range(subscriber.get_instrument_count()):
+        # An execution is a trade and then a quote. The exchange's history has no state between the two.
+        for instrument in range(subscriber.get_instrument_count() if is_between_messages else 0):
             record_fresh_values(subscriber, instrument)
         sys.stdout.flush()
         time.sleep(0.003)

@@ -85,7 +85,7 @@ def test_handlers_that_restate_by_their_own_timers_fail_over_without_a_gap(run_c
 
 def crash_and_restart(cluster: Cluster, host_names: Sequence[str], uses_snapshot: bool = False) -> None:
     cluster.open_market(sorted(host_names))
-    cluster.run_for(1.5)
+    cluster.run_for(3.5)  # The replay must outlast a restarted handler's wait for its takeover.
     for name in sorted(host_names, reverse=True):
         cluster.kill_handler(name)
     cluster.run_for(0.3)
