@@ -1,2 +1,2 @@
-furlong_add_test(scenario furlong_scenario_checker_library)
+furlong_add_test(scenario furlong_scenario_checker_library furlong_scenario_reader_library)
 add_subdirectory(planted_bugs)

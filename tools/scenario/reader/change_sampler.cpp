@@ -26,10 +26,9 @@ bool ChangeSampler::add_change(const InstrumentState& state, const Change& chang
   if (change.first_sequence > restart_sequence_) {
     if (record.update_count == 0) record.first_sequence = change.first_sequence;
     record.update_count += change.update_count;
-    if (!change.includes_snapshot &&
-        std::exchange(previous_first_sequence_, change.first_sequence) >= change.first_sequence) {
-      record.was_overtaken = 1;
-    }
+    if (!change.includes_snapshot && previous_first_sequence_ >= change.first_sequence) record.was_overtaken = 1;
+    // A repeated change, which has every kind, was queued before the updates that it merged since.
+    if (!change.has_kind(UpdateKind::kFeedGap)) previous_first_sequence_ = change.first_sequence;
   }
   if (now_ns < next_sample_ns_) return false;
   next_sample_ns_ = now_ns + kSampleIntervalNs;
