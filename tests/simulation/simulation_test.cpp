@@ -53,7 +53,7 @@ TEST(Simulation, SeedsThatFoundRareFaultsKeepEveryPromise) {
 
 TEST(Simulation, SeedsThatRepeatedElectionsOrLostUpdatesKeepEveryPromise) {
   for (const std::uint64_t seed : {24'004'412, 24'005'498, 24'016'446, 24'025'654, 24'030'486, 24'038'166, 24'038'303,
-                                   26'000'724, 27'065'171, 27'072'947}) {
+                                   26'000'724, 27'065'171, 27'072'947, 28'002'322, 28'058'156}) {
     EXPECT_EQ(run_simulation(seed, draw_fault_kinds(seed)).violation, "") << "seed=" << seed;
   }
 }

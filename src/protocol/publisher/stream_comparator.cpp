@@ -90,11 +90,11 @@ bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFe
     first_index = feed.find_index(writer.get_state().get_known_feed_position());
   }
   if (!first_index || !writer.has_same_symbols_since(ring_position_)) return false;
-  const auto is_redefined = [&](std::uint32_t instrument_id) {
+  const auto is_redefined = [&](std::uint32_t instrument_id, std::uint8_t ignored_flags) {
     return std::ranges::any_of(std::views::iota(*first_index, feed.get_indexes().end), [&](std::uint64_t index) {
       const RetainedFeed::Entry& entry = feed.get_entry(index);
       return entry.update.kind == UpdateKind::kDefinition && entry.update.instrument_id == instrument_id &&
-             !entry.is_restated();
+             !entry.is_restated() && (entry.update.flags & ignored_flags) == 0;
     });
   };
   writer.flush_table();
@@ -104,8 +104,8 @@ bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFe
     if (!has_valid_symbol(own, table.get_position())) continue;
     const InstrumentState published = writer.get_entry(instrument_id);
     if (!has_valid_symbol(published, writer.get_state())) continue;
-    has_match_ = has_match_ || (own.symbol == published.symbol && !is_redefined(instrument_id));
-    is_diverged_ = own.symbol != published.symbol && !is_redefined(instrument_id);
+    has_match_ = has_match_ || (own.symbol == published.symbol && !is_redefined(instrument_id, kRefreshFlag));
+    is_diverged_ = own.symbol != published.symbol && !is_redefined(instrument_id, 0);
   }
   return true;
 }
