@@ -91,11 +91,11 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
            (settled_epoch > epoch || world.now_ns - start_ns > 150 * kMillisecondNs);
   };
   while (!has_ended() && world.now_ns - start_ns <= kMaxFailoverNs) {
+    is_standby_ready = is_standby_ready && !has_differing_standby(world);
     world.step();
     const auto [last_epoch, last_host_index] = *world.truth.epoch_hosts.rbegin();
     if (last_epoch > epoch && std::exchange(fails_again, false)) {
       lose_last_datagrams(world, last_host_index);
-      is_standby_ready = is_standby_ready && !has_differing_standby(world);
       end_epoch(world, last_host_index, 0);
       start_ns = world.now_ns;
     }
