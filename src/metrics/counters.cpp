@@ -37,7 +37,7 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
     {kDatagramsOldEpoch, "datagrams_old_epoch", "Datagrams of a superseded epoch", kTotal, kWriters},
     {kSendErrors, "send_errors", "Send calls that failed", kTotal, kDaemons},
     {kSendsBlocked, "sends_blocked", "Send calls that met a full buffer", kTotal, kDaemons},
-    {kDuplicateUpdates, "duplicate_updates", "Updates received again after they were applied", kTotal, kWriters},
+    {kDuplicateUpdates, "duplicate_updates", "Updates received again, or in an unneeded repair", kTotal, kWriters},
     {kLossEvents, "loss_events", "Holes detected in the live stream", kTotal, kWriters},
     {kUpdatesMissed, "updates_missed", "Updates in those holes", kTotal, kWriters},
     {kRepairRequestsSent, "repair_requests_sent", "Repair requests sent", kTotal, kWriters},

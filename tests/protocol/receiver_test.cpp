@@ -74,6 +74,16 @@ TEST_F(ReceiverTest, StatusRevealsALossOnlyAfterTheLiveSocketWasFoundEmpty) {
   EXPECT_TRUE(receiver.is_recovering());
 }
 
+TEST_F(ReceiverTest, UnrequestedRepairBeyondTheReorderWindowCausesNoSnapshot) {
+  synchronize();
+  encoder.begin_data(MessageType::kRepair, kEpoch);
+  encoder.add_update({make_trade(0, 0, {1, 1}), 2 * config.reorder_window_updates});
+  receiver.on_datagrams(encoder.finish_data(), context.get_endpoint(1, Port::kRecovery), 0);
+  poll_until(kMillisecondNs);
+  EXPECT_EQ(counters[Counter::kDuplicateUpdates].get(), 1U);
+  EXPECT_FALSE(receiver.is_recovering());
+}
+
 TEST_F(ReceiverTest, SnapshotComesWithTheFeedMarkOfAnEarlierStatus) {
   receive_status({.feed_mark = {.next_sequence = FeedMark::kConflictSequence}}, 0);
   synchronize();

@@ -168,7 +168,12 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
     on_live(DataMessage(message), message.host_index, now_ns);
   } else if (message.type == MessageType::kSnapshotChunk) {
     on_chunk(message, now_ns);
-  } else if (const DataMessage data(message); store_updates(data, now_ns)) {
+  } else if (const DataMessage data(message);
+             is_synchronized_ &&
+             data.get_range().begin >= std::max(highest_sequence_, find_hole() + window_.get_capacity() / 2)) {
+    // Another host's repair. Its live copy may be in this host's socket, which can be reported empty falsely.
+    context_.counters[Counter::kDuplicateUpdates].add(data.get_range().get_size());
+  } else if (store_updates(data, now_ns)) {
     if (is_repairable()) last_recovery_ns_ = now_ns;
     requester_.on_progress(message.host_index, data.get_range(), now_ns);
   }
