@@ -221,10 +221,12 @@ class Checker {
     if (record.fresh_fields != 0) report_violation("fresh_but_invalid", "in the callback of a feed gap");
     if (record.last_sequence != record.sequence ||
         record.feed_first_missing_sequence != get_feed_sequence(record.sequence) ||
-        record.feed_next_sequence <= record.feed_first_missing_sequence) {
+        record.feed_next_sequence < record.feed_first_missing_sequence) {
       report_violation("feed_gap_range", "first_missing_sequence=", record.feed_first_missing_sequence,
                        " expected=", get_feed_sequence(record.sequence), " next=", record.feed_next_sequence);
     }
+    if (record.feed_next_sequence == record.feed_first_missing_sequence)
+      std::cout << "empty_feed_gap " << time_ns_ << '\n';
     start_span(record.sequence + 1, record.feed_next_sequence);
     boundary_sequence_ = next_sequence_;
     for (std::uint8_t& fields : validity_) fields &= kDefinedBit;

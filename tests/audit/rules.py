@@ -61,6 +61,7 @@ class Findings:
     timelines: dict[str, list[Event]] = field(default_factory=lambda: defaultdict(list))  # By reader.
     spans: dict[str, list[Span]] = field(default_factory=lambda: defaultdict(list))  # By epoch.
     position_decreases: list[Violation] = field(default_factory=list)  # Only a reset permits one.
+    empty_feed_gaps: list[Violation] = field(default_factory=list)  # Only a refused call permits one.
     counts: Counter = field(default_factory=Counter)
     maxima_ns: dict[str, int] = field(default_factory=dict)
     latency_ratios: list[float] = field(default_factory=list)
@@ -83,6 +84,8 @@ class Findings:
                 self.timelines[reader_name].append(Event(time_ns, words[0] if words else kind))
             elif kind == "position_decrease":
                 self.position_decreases.append(Violation(time_ns, "position_regressed", reader_name, " ".join(words)))
+            elif kind == "empty_feed_gap":
+                self.empty_feed_gaps.append(Violation(time_ns, "feed_gap_range", reader_name, "the range is empty"))
             elif kind == "span":
                 self.spans[words[0]].append(Span(*map(int, words[1:]), time_ns))
             elif kind == "totals":
@@ -229,10 +232,13 @@ def check_timeline(findings: Findings, plan: Plan, episodes: list[Episode], read
 
 def check_feed_rules(findings: Findings, episodes: list[Episode]) -> None:
     """P1: only a reset lowers a reader's feed position, and every host names a conflict."""
-    for violation in findings.position_decreases:
-        episode = episodes[max(bisect.bisect(episodes, violation.time_ns, key=lambda item: item.start_ns) - 1, 0)]
-        if not 0 < episode.reset_ns <= violation.time_ns:
-            findings.violations.append(violation)
+    def find_episode(violation: Violation) -> Episode:
+        return episodes[max(bisect.bisect(episodes, violation.time_ns, key=lambda item: item.start_ns) - 1, 0)]
+
+    findings.violations += [violation for violation in findings.position_decreases
+                            if not 0 < find_episode(violation).reset_ns <= violation.time_ns]
+    findings.violations += [violation for violation in findings.empty_feed_gaps
+                            if "use_wall_clock" not in find_episode(violation).description]
     findings.violations += [Violation(episode.reset_ns, "conflict_unnamed", host_name, f"{cause=}")
                             for episode in episodes for host_name, cause in episode.stale_causes.items()
                             if cause != "feed_conflict"]

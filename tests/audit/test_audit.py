@@ -230,6 +230,13 @@ def test_restart_within_the_reorder_window_may_cause_no_gap(audit_directory, dow
     assert [violation.rule for violation in findings.violations] == expected_rules
 
 
+def test_only_a_refused_call_permits_an_empty_feed_gap():
+    findings = rules.Findings()
+    findings.add_checker_output(READER, "empty_feed_gap 1\nempty_feed_gap 3")
+    rules.check_feed_rules(findings, [Episode("use_wall_clock", 0), Episode("feed_gap", 2)])
+    assert [violation[:2] for violation in findings.violations] == [(3, "feed_gap_range")]
+
+
 def test_reader_that_waits_for_another_is_a_violation(audit_directory):
     plan = Plan.load(audit_directory)
     episode = Episode("pause_readers", 0, 2 * SECOND_NS, ["edge1.reader0"])
