@@ -45,6 +45,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [One loop for each role, over a two-way transport](host-loop.md)
 - [A relay joins what it receives before it forwards it](relay-batching.md)
 - [Leaving a slow relay](relay-selection.md)
+- [A redundant path only ever helps](redundant-paths.md)
 - [Mirroring](mirroring.md)
 
 ## Freshness and recovery
@@ -52,6 +53,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Freshness without synchronized clocks](freshness-and-clocks.md)
 - [Which server a host takes its clock bound from](clock-source.md)
 - [Making a loss cost one round trip](fast-repair.md)
+- [A regression under loss that was the harness](loss-measurement.md)
 - [Repairing a shared loss once](repair-coalescing.md)
 - [Recovery over a link with little spare rate](recovery-pacing.md)
 - [Partial snapshots: numbering continues across epochs](partial-snapshots.md)
