@@ -46,3 +46,42 @@ The scenario first had both links at once, and all remote hosts were stale toget
 sender's core, of which it took 34%, so the slowest link probably paced the sender. A switch does that work itself. The repeated opening of the generated feed, with its
 48-byte records, also exceeded the links every second. `narrow-link` has one link and one opening, which is lighter. The first form is kept
 as `two-narrow-links`. In one run at b470104 it had no violation, but recovery took 2.2 s and both readers were live for 37% of the time, which misses its target.
+
+## A shaper that does not slow the sender
+
+**Problem.** A review found a host at 1.05 times the stream never live again, while the scenarios passed. `tc tbf` ran on the sender's core. With readers on the
+unlimited hosts of `two-narrow-links`, those were live for 61% of the time, and blind for 96 ms. The slowed sender also made larger batches, whose saved headers gave
+the narrow link more spare rate.
+
+Since ddb03b9 the limit runs in `furlong_impairment`, and those hosts are live for 99.9%. The stream then takes 54 to 58 MB/s, depending on how fast the machine sends, so the
+fixed 57.75 MB/s was 1.01 to 1.04 times the stream. The scenarios now measure the stream for a second, and apply the factor to that. Against the fixed rate, that is lighter.
+At the fixed rate the host did not recover within the run, before or after the changes in the table below.
+
+With that shaper, the servers sent 160 MB of repairs for 28 MB of loss, and the host at 1.05 times started three snapshots.
+
+## Four causes of never being live
+
+`TimedCluster` at 1.05 times the stream's mean. "Bursts" exceed the link for 60 ms of each second, as the repeated opening does. Each row includes those above it.
+A cell is the time until first live in ms, and with bursts also the share of the time live after that. The spare rate allows about 0.55. "Never" is within 3 s, or 4 s with bursts.
+
+| Change (4fbc70b) | Even, queue of 0.2 ms | Uneven, 50 ms | Bursts, 2 ms | Bursts, 5 ms | Bursts, 50 ms |
+|---|---|---|---|---|---|
+| Before | never | never | never | never | 3,028; 0.61 |
+| A paced host waits 100 ms longer for a silent server | 1,822 | never | 1,449; 0.12 | never | 3,028; 0.61 |
+| Holes that build up behind a queue start the pacing too | | 1,775 | never | never | never |
+| Paced repairs go before chunks, and extend the reorder window | | 1,775 | 1,443; 0.55 | 1,423; 0.55 | never |
+| The window is large enough to repair all holes in 200 ms; a refusal restarts a snapshot | 1,822 | 1,775 | 1,443; 0.55 | 1,429; 0.55 | 1,415; 0.56 |
+
+1. A full queue dropped every chunk for the length of a burst. The host took the server for dead, and discarded what it had.
+2. Only a large request that was mostly lost counted as an overrun. A deep queue delivers most of it, and a burst leaves thousands of small holes instead.
+3. Chunks displaced live data, and the resulting holes left the servers' rings before the snapshot was complete. Pacing alone made that worse.
+4. Behind a deep queue, a window that starts at one datagram needs too many round trips. The host then ignored the servers' refusals, since it was taking a snapshot.
+
+With real processes, three of 14 runs of these variants then started again at about the 2.3 s that the window's extension lasted. It now lasts 4.4 s, and none of nine later runs stayed blind.
+
+**Wrong guesses.** Sixteen small, evenly spaced requests in each round trip, instead of two, were expected to lose less at a nearly full queue. They changed neither the simulation
+nor four real runs (first live after 2.1 to 2.3 s, against 1.9 to 2.2). Repairing within 100 ms instead of 200 was worse: 2.2 to over 4.5 s.
+
+**What remains is the link.** In a traced run of `two-narrow-links`, the link at 1.05 times was full from the outage's end until the host was live, and carried 1,354 duplicate updates.
+Each opening takes it half a second to make up for, so the scenario's 41.7% needs the snapshot to be complete before the second opening. The stream grew by 1.4% after its measurement, which is over a quarter of the spare rate.
+Only fewer bytes would help: a snapshot entry has 104. In simulation, a queue of 0.2 ms at 1.05 times still never recovers if the rate also swings by 40% each millisecond.

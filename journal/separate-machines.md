@@ -119,3 +119,39 @@ The same machines and faults, with 8 vCPUs for each publisher, one feed line and
 Run 19 repeated a file of 10 s, which ends with another 10 s of its refresh cycle, so half of the run was nearly idle. Its first power loss hit a standby: that publisher had
 handed over after a feed gap in the opening. Run 20 plays a file of 60 s once, so it has one opening, where run 18 repeated it. Only the five partitioned hosts had a gap.
 The median reader was live 99.7% of the time, with a p50 of 10 ms and a p99 of 33 ms. The checker's allowance for P6 was 48 ms.
+
+## The publisher in a storm (P3)
+
+On one machine, `nak-storm`'s hosts share the publisher's cores. Here the publisher is a linked, spinning handler on a machine of its own with 8 vCPUs, at 0b023f9. Three recovery hosts and seven
+relays have 4 vCPUs each, and 49 other hosts 2. Twelve hosts have a reader. The network has no multicast, so every repair is unicast, which is heavier for the root than a real storm.
+
+An nftables rule on each relay drops the same 16,384 of every 524,288 sequences, so all 59 hosts lose about as much as 2 ms at 10M/s. A ratio compares the intervals that begin with an outage
+with those just before them. A control is the same run without the rule, and the two alternate. Runs last 16 s. The latency ratio is the worse of p50 and p90.
+
+| Set | Run | Rate ratio | Latency ratio | p50 before, ns | p50 during, ns | Repairs, MB | Of those by the root, MB |
+|---|---|---|---|---|---|---|---|
+| A | Storm | 1.0001 | 1.00 | 200 | 200 | 821 | 102 |
+| A | Storm | 1.0001 | 0.98 | 274 | 270 | 563 | 50 |
+| A | Storm | 1.0001 | 1.89 | 233 | 233 | 661 | 58 |
+| A | Storm | 1.0000 | 0.96 | 172 | 165 | 2,335 | 381 |
+| A | Storm | 1.0001 | 0.91 | 173 | 158 | 545 | 47 |
+| A | Control | 1.0000 | 0.97 | 217 | 210 | 180 | 17 |
+| A | Control | 1.0001 | 1.01 | 164 | 166 | 1,438 | 304 |
+| A | Control | 1.0001 | 1.13 | 244 | 245 | 86 | 6 |
+| A | Control | 1.0000 | 0.96 | 178 | 168 | 723 | 126 |
+| A | Control | 1.0002 | 2.21 | 179 | 187 | 170 | 28 |
+| B | Storm | 0.9998 | 1.00 | 267 | 267 | 220 | 18 |
+| B | Storm | 1.0000 | 1.41 | 229 | 271 | 301 | 18 |
+| B | Storm | 1.0002 | 1.11 | 274 | 304 | 236 | 15 |
+| B | Storm | 1.0044 | 2.71 | 314 | 333 | 330 | 39 |
+| B | Control | 1.0000 | 1.01 | 284 | 287 | 61 | 7 |
+| B | Control | 1.0000 | 1.10 | 251 | 249 | 49 | 4 |
+| B | Control | 1.0000 | 0.98 | 318 | 313 | 34 | 1 |
+| B | Control | 1.0005 | 1.16 | 306 | 321 | 135 | 12 |
+
+Set A has 524,288 updates/s and a spinning sender. Its tunnels lost data by themselves, so its controls have storms too, at other times. In four of its runs, two of them controls, that loss made readers
+blind for up to 2.4 s, which the checker reports under P4 because no fault explains it. Set B therefore has half the rate and a sleeping sender, and no violation. No run had a gap or a wrong answer.
+
+**The rate holds, and these machines cannot show 5% of latency.** The median latency ratio is 0.99 against a control of 1.01 in set A, and 1.26 against 1.05 in set B. Controls alone range from 0.96 to 2.21,
+because the p90 is tens of microseconds whenever something preempts the pinned thread. In three storms of set B the p50 rose by 6 to 18%, and in no control by more than 5%. So an effect is not excluded.
+The tunnel that carries the root's repairs runs on the publisher's vCPUs, which a network card would not.

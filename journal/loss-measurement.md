@@ -1,0 +1,76 @@
+# A regression under loss that was the harness
+
+**Problem.** At 5d037e8, `loss-1-percent` had a p99.9 of 609 µs and `loss-5-percent` of 1,225 µs. Earlier sets of runs at ff4d157 had 190 µs, and 343 and 866 µs. The two commits had not been run alternately.
+
+**Wrong guesses.** That the 200 µs rule for a hole had hastened repairs; the path counters of each received batch; work added to each pass of the sender and the receiver.
+
+Six alternating runs on a quiet machine, with one harness, show no difference between the products. The p99.9 of the median reader, in µs:
+
+| Scenario | ff4d157 | dac2d99 |
+|---|---|---|
+| `loss-1-percent` | 287, 243, 250, 226, 198, 164 | 223, 228, 192, 218, 152, 1,255 |
+| `loss-5-percent` | 575, 3,140, 565, 261, 2,800, 1,916 | 1,170, 1,911, 442, 1,654, 1,521, 257 |
+
+## The cause
+
+At 5% the sender's longest pass was 1.7 to 6.1 ms in every run, and all hosts were stale together. In one run that was after 0.5, 1.0, 2.1 and 4.2 s, each time for longer.
+Intervals that double suggest a hash table that grows. The harness put each lost packet into an nftables set, to count it once for `repair_amplification`, and the sender's core does the bridge's work.
+The p99.9 depended on whether such a stall fell into a burst.
+
+| Option | Why not, or why |
+|---|---|
+| A shorter timeout or a size hint for the set | The kernel still walks and resizes it |
+| Put only a sample into the set | The count would be an estimate |
+| Chosen (e381e77): the bridge's ingress evaluates each destination's hash too, and counts at the first match | Exact, and without state |
+
+The longest pass is now 0.2 to 0.4 ms in five of six runs. This is a correction of the harness, and no gain of the product.
+
+## Where a repair's time goes
+
+One run of `loss-1-percent` with timestamps in the receiver, on a busy machine. Medians of a plain host, from the arrival of the datagram after the hole:
+
+| Step | Time, µs |
+|---|---|
+| The request has been sent | 12 |
+| The repair has arrived | 34 |
+| The held updates are written | 36 |
+
+Two sends through the bridge take most of that. A recovery host needs 52 µs, probably because the root answers it by multicast.
+
+## Hedging first attempts
+
+First attempts also went to a second server once 15% of a server's timed out. That was removed in da632c9. `TimedCluster`, with and without:
+
+| Transport | Loss | p99.9 with, µs | Without, µs | Requests at the root with | Without |
+|---|---|---|---|---|---|
+| Multicast | 5% | 105 | 105 | 1,665 | 1,145 |
+| Multicast | 10% | 245 | 145 | 8,230 | 4,483 |
+| Multicast | 20% | 345 | 325 | 7,713 | 6,970 |
+| Unicast | 5% | 195 | 125 | 39,208 | 18,770 |
+| Unicast | 10% | 290 | 190 | 76,027 | 43,328 |
+| Unicast | 20% | 500 | 795 | 138,079 | 153,047 |
+
+## Figures
+
+Six runs at 14221b0 on a quiet 32-vCPU machine, with floors of 23 to 76 µs and no violation. Times are in µs.
+
+| Scenario | Measure | Runs | Median | Target |
+|---|---|---|---|---|
+| `loss-0.1-percent` | Worst reader's p99.9 | 301, 197, 372, 337, 237, 152 | 269 | 200 |
+| `loss-1-percent` | p99.9 | 234, 243, 443, 293, 192, 183 | 239 | 200 |
+| `loss-1-percent` | Time live, % | 100, 99.99, 99.97, 99.96, 100, 99.92 | 99.98 | 99.9 |
+| `loss-5-percent` | p99.9 | 382, 874, 364, 338, 245, 271 | 351 | 500 |
+| `loss-5-percent` | Time live, % | 100, 99.82, 100, 99.88, 100, 100 | 100 | 99 |
+| `loss-20-percent` | p99.9 | 591, 445, 24,054, 43,666, 4,189, 564 | 2,390 | |
+| `loss-20-percent` | Time live, % | 99.93, 99.99, 98.02, 98.21, 99.69, 99.93 | 99.81 | 90 |
+| `tight-max-age` | Changes to stale | 101, 27, 53, 58, 38, 21 | 46 | 50 |
+| `tight-max-age` | Time live, % | 99.91, 99.85, 99.81, 99.90, 99.93, 99.96 | 99.91 | 99.9 |
+| `tight-max-age` | Age that the clock bound adds, p50 | 30, 28, 30, 24, 23, 23 | 26 | 25 |
+| `tight-max-age` | p99.9, which has no loss | 147, 124, 203, 158, 203, 119 | 153 | |
+| `loss-1-percent`, `max_age` 20 ms, sleeping daemons | Changes to stale | 0, 0, 0, 0, 0, 0 | 0 | |
+| `two-narrow-links` | Live again at 1.2 times, ms | 397, 407, 384, 395, 459, 428 | 402 | 1,000 |
+| `two-narrow-links` | Live again at 1.05 times, ms | 2,434, 3,224, 3,046, 2,284, 2,426, 3,313 | 2,740 | 3,000 |
+| `two-narrow-links` | Time live at 1.05 times, % | 30.0, 26.3, 26.6, 37.0, 31.3, 27.2 | 28.6 | 41.7 |
+
+The time live is not comparable with ff4d157's. A hole made a host stale after 200 µs there, and now only `max_age` does, which is a change of definition.
+In the alternating runs at 1% loss, that took the changes to stale from 35-251 to 0-2. With `max_age` 20 ms and sleeping daemons, ff4d157 had 230 in 10 s.
