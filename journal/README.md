@@ -47,6 +47,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Leaving a slow relay](relay-selection.md)
 - [A redundant path only ever helps](redundant-paths.md)
 - [Mirroring](mirroring.md)
+- [Finding differing copies under a mirror](stream-digest.md)
 
 ## Freshness and recovery
 

@@ -20,7 +20,7 @@ publisher's copy without any special case.
 
 **Handlers that normalize differently.** No comparison can protect P1 here: a receiver has delivered the first copy before the second
 exists. So only daemons on a UDP feed mirror from their own feed. Otherwise the active publisher sends both copies. An upstream that
-sends two contents under one feed sequence is noticed only by sampling, possibly after delivery; lines A and B have the same exposure.
+sends two contents under one feed sequence was noticed only by sampling, and is now by [a digest](stream-digest.md), after delivery; lines A and B have the same exposure.
 
 **Time.** A mirrored origin time is the arrival plus a lower bound of the clock shift, minus the feed's measured lag. A sample raises the
 lag only if the stream was first, since otherwise a stall of the active publisher would suspend the mirror when it is needed. A standby that

@@ -53,7 +53,7 @@ These follow from a promise's terms or from a choice, not from such a pair.
 | Fault | Cause | Fix |
 |---|---|---|
 | A late feed was fresh | Two messages with one feed time looked like a step of the source's clock | Only a time that was first timely, and lasted for `feed.max_delay`, has stood still |
-| A mirrored update was never compared | The ring or the retained feed had lapped it | The mirror writes no further ahead than they cover |
+| A mirrored update was never compared | The ring or the retained feed had lapped it | The mirror wrote no further ahead than they cover; now [a digest](stream-digest.md) |
 | Hosts differed for ever after a crash | A standby continued mirrored updates that it had not compared | Hosts compare those, unless they got them from that standby |
 | A late feed was fresh | A heartbeat's copy on a slower line looked like a standstill | A standstill takes three messages |
 | The same after a restart | A restatement started the epoch before the best delay was read from the segment | Every call reads it |
@@ -90,7 +90,6 @@ another violation. Causes are from the logs, unless the row says that there is n
 | P6, monotonicity | 22016125 | A session that opened with a message without updates left an empty state, which an earlier session may replace |
 | P1, P4, P6 | 21012543, 21017971, 22009593, 22021791, 22025267 | A reused session start on a feed with one message in 40 ms, at an empty or equal position or around a reset |
 | P6 | 22006703, 22016649, 22027074 | No cause yet. Fresh up to 7 ms too long, after a restored segment, a reset, or a step of the source's clock |
-| P1, agreement | 20007254, 22002973 | Differing copies under a mirror whose standby has a ring of 16 slots, in a burst |
 | P4 | 1654, 1181 | Every server lost its segment, so the reset count starts again below a surviving reader's |
 
 ## Where the checkers were wrong
