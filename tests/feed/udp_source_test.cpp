@@ -88,6 +88,21 @@ TEST_P(UdpSourceTest, ReportsABacklogWhileItHoldsUpdatesAndASocketIsNotDrained) 
   poll_until([&] { return received_.size() == 100 && !source_->has_backlog(); });
 }
 
+TEST_P(UdpSourceTest, DefersTheRepeatsOfABacklogForAQuarterOfMaxAge) {
+  for (const std::int64_t delay_ns : {std::int64_t{0}, cluster_.max_age_ns / 4}) {
+    const std::int64_t drained_ns = get_time_ns();
+    while (source_->poll(drained_ns) != nullptr || source_->has_backlog()) continue;
+    const auto count_datagrams = [&] {
+      return (*counters_)[Counter::kFeedLineADatagrams].get() + (*counters_)[Counter::kFeedLineBDatagrams].get();
+    };
+    const std::size_t begin = count_datagrams() / 2;
+    LineSender sender(make_sender_options(feed_, cluster_));
+    for (std::size_t index = begin; index != begin + 40; ++index) sender.send(get_range(index, index + 1));
+    for (int count = 0; count != 40;) count += source_->poll(drained_ns + delay_ns) != nullptr ? 1 : 0;
+    EXPECT_EQ(count_datagrams() == 2 * begin + 40, delay_ns == 0);
+  }
+}
+
 TEST_P(UdpSourceTest, ArrivalTimeFollowsTheLastDrainedReceive) {
   const std::int64_t drained_time_ns = get_time_ns();
   EXPECT_EQ(source_->poll(drained_time_ns), nullptr);

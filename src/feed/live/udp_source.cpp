@@ -31,6 +31,7 @@ UdpSource::UdpSource(const FeedConfig& config, const ClusterConfig& cluster, con
     : stream_id_(get_stream_id(cluster.stream)),
       sender_addresses_(config.sender_addresses),
       counters_(counters),
+      max_deferral_ns_(cluster.max_age_ns / 4),
       arbiter_(config.hold_timeout_ns, get_wall_time_ns) {
   for (SocketOptions& options : make_line_options(config, host)) {
     if (counters != nullptr) options.path = &add_path(*counters, PathKind::kFeedLine, lines_.size());
@@ -47,7 +48,8 @@ void UdpSource::maintain_input() {
   for (Line& line : lines_) line.socket->get_binding().follow_interface();
 }
 
-// The lines take turns of one receive call, so that neither starves the other.
+// The lines take turns of one receive call. A line with a backlog of new data keeps its turn, since the other one then
+// has mostly repeats, until the other's arrival bound is max_deferral_ns_ old (journal/deployed-form.md).
 const FeedBatch* UdpSource::poll(std::int64_t now_ns) noexcept {
   for (std::size_t turn_count = 0;;) {
     if (const FeedBatch* const message = arbiter_.take_message(get_scanned_time_ns(now_ns))) return message;
@@ -56,7 +58,10 @@ const FeedBatch* UdpSource::poll(std::int64_t now_ns) noexcept {
       continue;
     }
     if (turn_count++ == lines_.size()) return nullptr;
-    line_index_ = line_index_ + 1 == lines_.size() ? 0 : line_index_ + 1;
+    const std::size_t next_index = line_index_ + 1 == lines_.size() ? 0 : line_index_ + 1;
+    const Line& line = lines_[line_index_];
+    const bool is_leading = line.has_new_data && !line.is_drained && !line.is_blocked;
+    if (!is_leading || now_ns - lines_[next_index].arrival_bound_ns >= max_deferral_ns_) line_index_ = next_index;
     read_line(lines_[line_index_], now_ns);
   }
 }
@@ -64,7 +69,7 @@ const FeedBatch* UdpSource::poll(std::int64_t now_ns) noexcept {
 bool UdpSource::has_backlog() const noexcept { return !std::ranges::all_of(lines_, &Line::is_drained); }
 
 void UdpSource::read_line(Line& line, std::int64_t now_ns) noexcept {
-  line.is_blocked = false;
+  line.is_blocked = line.has_new_data = false;
   if (!line.batches.empty()) return;
   const ReceiveResult result = line.socket->receive();
   line.batches = result.batches;
@@ -89,6 +94,7 @@ void UdpSource::offer_datagrams(Line& line, std::int64_t now_ns) noexcept {
       datagram.arrival_time_ns = std::min(lines_.front().arrival_bound_ns, lines_.back().arrival_bound_ns);
       line.is_blocked = is_new && arbiter_.add_datagram(datagram, now_ns) == LineArbiter::Result::kRetry;
       if (line.is_blocked) return;
+      line.has_new_data = line.has_new_data || is_new;
       increment_counter(line.datagram_counter);
       if (line.path != nullptr) line.path->record_delivery(1, true);
     } else {

@@ -54,6 +54,7 @@ class UdpSource final : public FeedSource {
     std::int64_t next_arrival_bound_ns = 0;  // Applies once `batches` is consumed.
     bool is_blocked = false;                 // The arbiter returned kRetry in its last turn.
     bool is_drained = true;                  // As of the last receive call.
+    bool has_new_data = false;  // In its last turn.
     PathCounters* path = nullptr;
   };
 
@@ -68,6 +69,7 @@ class UdpSource final : public FeedSource {
   std::uint64_t stream_id_;
   std::vector<std::uint32_t> sender_addresses_;
   Counters* counters_;
+  std::int64_t max_deferral_ns_;
   LineArbiter arbiter_;
   std::vector<Line> lines_;
   std::size_t line_index_ = 0;  // Whose turn it is.
