@@ -29,14 +29,16 @@ void FeedPublisher::poll_feed() {
     source_->forget_positions();
   }
   const FeedBatch* const polled = source_->poll(now_ns);
-  // publish_batch does the periodic work itself, so poll and its clock read are left to the iterations without a batch.
   if (polled != nullptr) {
-    const PublishResult result = node_->publish_batch(*polled);
+    const PublishResult result = node_->admit_batch(*polled, now_ns);
     // The monitor logs those out of sequence if they persist.
     if (result != PublishResult::kAccepted && result != PublishResult::kOutOfSequence) {
       last_rejection_.store(result, std::memory_order_relaxed);
     }
-  } else if (!node_->poll() && !source_->has_backlog()) {
+  }
+  if (polled != nullptr || source_->has_backlog()) {
+    node_->poll_if_due(now_ns);
+  } else if (!node_->poll() && !node_->run_deferred_work()) {
     idler_.wait();
   }
   if (node_->is_segment_removed()) throw std::runtime_error("the segment was removed: directory=" + host_.directory);

@@ -37,6 +37,18 @@ PublishResult PublisherNode::publish_batch(const FeedBatch& batch) noexcept {
   });
 }
 
+PublishResult PublisherNode::admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept {
+  const std::unique_lock lock = follower_.lock_core();
+  return core_.get_admission().admit_batch(batch, now_ns);
+}
+
+void PublisherNode::poll_if_due(std::int64_t now_ns) noexcept {
+  begin_call();
+  if (follower_.is_running()) return;
+  loop_.poll_if_due(now_ns);
+  start_follower();
+}
+
 bool PublisherNode::poll() noexcept {
   begin_call();
   if (follower_.is_running()) return false;

@@ -39,6 +39,11 @@ class PublisherNode {
   }
   PublishResult publish_batch(const FeedBatch& batch) noexcept;
   bool poll() noexcept;
+  // For a caller that can tell when its feed is idle. It calls poll_if_due while the feed is not, and otherwise poll,
+  // and run_deferred_work if that had no work either.
+  PublishResult admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept;
+  void poll_if_due(std::int64_t now_ns) noexcept;
+  bool run_deferred_work() noexcept { return !uses_follower_ && core_.advance_table(); }
   void request_handover() noexcept;
 
   [[nodiscard]] bool is_active() const noexcept { return !follower_.is_running() && core_.is_active(); }

@@ -187,8 +187,7 @@ void PublisherCore::on_active_data(const Message& message, std::int64_t now_ns) 
   StreamState published = writer_.get_state();
   published.next_sequence = data.get_range().end;
   published.origin_time_ns = origin_time_ns;
-  published.flags = kOriginFlag;
-  monitor_.on_stream_status(describe_segment(published, {}), get_standby_status(now_ns), now_ns);
+  monitor_.on_active_data(describe_segment(published, {}), get_standby_status(now_ns));
 }
 
 void PublisherCore::poll(std::int64_t now_ns) noexcept {

@@ -37,11 +37,13 @@ class PublisherCore final : private FeedSink {
     return role_ == Role::kFollowing && receiver_.write_held_updates(now_ns);
   }
   void poll(std::int64_t now_ns) noexcept;
+  bool advance_table() noexcept { return !is_active() && standby_.advance_table(); }
   void request_handover(std::int64_t now_ns) noexcept;
   // Starts an empty epoch that makes every publisher, host and reader forget its feed position.
   void reset_feed(std::int64_t now_ns) noexcept;
 
   [[nodiscard]] bool is_active() const noexcept { return role_ >= Role::kActive; }
+  [[nodiscard]] bool is_mirroring() const noexcept { return is_mirroring_; }
   // As of the last poll.
   [[nodiscard]] StandbyReadiness get_readiness() const noexcept { return readiness_; }
   [[nodiscard]] bool is_ready() const noexcept { return readiness_ == StandbyReadiness::kReady; }

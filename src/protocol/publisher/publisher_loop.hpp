@@ -15,6 +15,10 @@ class PublisherLoop {
   // Call it after each PublisherCore::publish. It runs a pass if one is due.
   void on_feed_message(std::int64_t now_ns) noexcept {
     has_new_feed_message_ = true;
+    poll_if_due(now_ns);
+  }
+  // The same for a caller that polls only when its feed has nothing.
+  void poll_if_due(std::int64_t now_ns) noexcept {
     if (now_ns >= next_pass_ns_) [[unlikely]]
       run_pass();
   }

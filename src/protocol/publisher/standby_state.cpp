@@ -20,7 +20,8 @@ StandbyState::StandbyState(const ClusterConfig& config, SegmentWriter& writer, s
       first_sequence_(first_sequence),
       max_write_count_(std::min(config.retained_feed_updates, writer.get_geometry().ring_slots / 4 * 3)),
       max_pending_count_(config.retained_feed_updates),
-      is_feed_shared_(is_feed_shared) {}
+      is_feed_shared_(is_feed_shared),
+      defers_table_(config.has_standby_mirror()) {}
 
 bool StandbyState::is_catching_up() const noexcept {
   const std::uint64_t own = retained_.get_update_end_sequence();

@@ -29,8 +29,15 @@ class StandbyState {
       return;
     }
     retained_.append(run, origin_time_ns);
-    if (get_pending_count() >= kTableBatchSize && !is_catching_up())
-      replay_updates(kTableBatchSize + run.updates.size());
+    if (!defers_table_ && get_pending_count() >= kTableBatchSize && !is_catching_up())
+      advance_table(run.updates.size());
+  }
+  // A standby that mirrors calls it while idle, since the table would take an eighth of its time in a burst. Returns
+  // whether it did any work.
+  bool advance_table(std::uint64_t extra_count = 0) noexcept {
+    if (get_pending_count() < kTableBatchSize) return false;
+    replay_updates(kTableBatchSize + extra_count);
+    return true;
   }
   void confirm_sequence(std::uint64_t next_sequence) noexcept { retained_.confirm_sequence(next_sequence); }
   void apply_gap(std::uint64_t next_sequence) noexcept;
@@ -103,6 +110,7 @@ class StandbyState {
   std::uint64_t max_write_count_;
   std::uint64_t max_pending_count_;
   bool is_feed_shared_;
+  bool defers_table_;
   std::uint64_t reset_count_ = 0;
   // Follows a loss that no missing sequence shows. Only a segment beyond this sequence can have the lost updates.
   std::uint64_t loss_sequence_ = 0;

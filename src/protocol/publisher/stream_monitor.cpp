@@ -13,6 +13,7 @@ void StreamMonitor::track_epoch(const StandbyStatus& own) noexcept {
   for (StallDetector* detector : {&silence_, &lag_, &undelivered_, &staleness_}) detector->start_epoch(own);
   has_epoch_advanced_ = is_feed_late_ = false;
   handover_request_ns_ = kNoTimeNs;
+  live_sequence_ = 0;
 }
 
 void StreamMonitor::on_stream_status(const StatusMessage& status, const StandbyStatus& own,
@@ -38,6 +39,16 @@ void StreamMonitor::on_stream_status(const StatusMessage& status, const StandbyS
   } else if ((status.flags & kOriginFlag) != 0) {
     handover_request_ns_ = kNoTimeNs;
   }
+}
+
+void StreamMonitor::on_active_data(const StatusMessage& status, const StandbyStatus& own) noexcept {
+  track_epoch(own);
+  silence_.on_progress(status, own);
+  lag_.on_progress(status, own);
+  // Data that a status has overtaken is no silence either: newer data waits behind it in this host's socket.
+  if (status.next_sequence <= live_sequence_) return;
+  live_sequence_ = status.next_sequence;
+  silence_.restart(own);
 }
 
 Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const noexcept {

@@ -17,6 +17,8 @@ class StreamMonitor {
 
   // Any host's view of its segment.
   void on_stream_status(const StatusMessage& status, const StandbyStatus& own, std::int64_t now_ns) noexcept;
+  // What the active publisher's live data shows, for a standby whose segment is its own work.
+  void on_active_data(const StatusMessage& status, const StandbyStatus& own) noexcept;
   void on_own_server_heard(std::int64_t now_ns) noexcept { own_server_heard_ns_ = now_ns; }
   // Call it after draining the sockets. It may send probes to other hosts.
   [[nodiscard]] StreamHealth measure_health(const StandbyStatus& own, std::int64_t now_ns) noexcept;
@@ -35,7 +37,8 @@ class StreamMonitor {
   std::int64_t election_timeout_ns_;
 
   Epoch epoch_;
-  StatusMessage stream_;  // The most advanced report of the newest epoch that has had one.
+  StatusMessage stream_;             // The most advanced report of the newest epoch that has had one.
+  std::uint64_t live_sequence_ = 0;  // The highest of on_active_data.
   bool has_any_epoch_advanced_ = false;
   bool has_epoch_advanced_ = false;
   bool is_feed_late_ = false;
