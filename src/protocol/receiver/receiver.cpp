@@ -254,8 +254,11 @@ bool Receiver::store_updates(const DataMessage& data, std::int64_t now_ns) noexc
   }
   renew_clock_bound(now_ns);
   const std::span<const TimedUpdate> updates = data.get_updates(range.begin);
-  writer_.append_updates(updates.size(),
-                         [updates](std::uint64_t index) -> const TimedUpdate& { return updates[index]; });
+  // An update is no older than its predecessor, whose other copy may have come with a later origin time.
+  writer_.append_updates(
+      updates.size(), [updates, min_origin_ns = writer_.get_state().origin_time_ns](std::uint64_t index) {
+        return TimedUpdateView{updates[index].update, std::max(updates[index].origin_time_ns, min_origin_ns)};
+      });
   return true;
 }
 
