@@ -74,6 +74,17 @@ TEST_F(ReceiverTest, StatusRevealsALossOnlyAfterTheLiveSocketWasFoundEmpty) {
   EXPECT_TRUE(receiver.is_recovering());
 }
 
+TEST_F(ReceiverTest, UpdateIsNoOlderThanItsPredecessor) {
+  synchronize();
+  encoder.begin_data(MessageType::kLive, kEpoch);
+  encoder.add_heartbeat(1, kMillisecondNs);
+  receiver.on_datagrams(encoder.finish_data(), context.get_endpoint(0, Port::kSender), 0);
+  receive_live_update(1);
+  Record record;
+  ASSERT_TRUE(writer.read_record(writer.find_ring_position(writer.get_state(), 1).value_or(0), record));
+  EXPECT_EQ(record.origin_time_ns, kMillisecondNs);
+}
+
 TEST_F(ReceiverTest, UnrequestedRepairBeyondTheReorderWindowCausesNoSnapshot) {
   synchronize();
   encoder.begin_data(MessageType::kRepair, kEpoch);

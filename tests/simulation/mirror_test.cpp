@@ -14,11 +14,11 @@ class Mirroring : public testing::Test {
   static constexpr std::uint32_t kLastHost = 4;
   static constexpr std::int64_t kForeverNs = 100 * kSecondNs;
 
-  static ClusterConfig make_config(MirrorSource source, std::int64_t max_age_ns) {
+  static ClusterConfig make_config(MirrorSource source, std::int64_t max_age_ns, std::int64_t takeover_timeout_ns) {
     ClusterConfig config{.stream = "simulation", .max_instruments = 60, .max_age_ns = max_age_ns};
     config.mirror_group = config.repair_group + 1;
     config.mirror_source = source;
-    config.takeover_timeout_ns = 50 * kMillisecondNs;
+    config.takeover_timeout_ns = takeover_timeout_ns;
     config.reorder_window_updates = 4096;
     config.retained_feed_updates = 1U << 14U;
     for (std::uint32_t index = 0; index <= kLastHost; ++index) {
@@ -31,8 +31,9 @@ class Mirroring : public testing::Test {
   }
 
   explicit Mirroring(MirrorSource source = MirrorSource::kStandby, FaultKinds kinds = {},
-                     std::int64_t max_age_ns = 3 * kMillisecondNs)
-      : world_(Random(1), make_config(source, max_age_ns), false, kinds) {}
+                     std::int64_t max_age_ns = 3 * kMillisecondNs,
+                     std::int64_t takeover_timeout_ns = 50 * kMillisecondNs)
+      : world_(Random(1), make_config(source, max_age_ns, takeover_timeout_ns), false, kinds) {}
 
   void SetUp() override {
     world_.run_for(300 * kMillisecondNs);
@@ -239,6 +240,22 @@ TEST_F(Mirroring, ForwardsTheStreamWhileTheStandbysFeedIsVeryLate) {
       {.end_ns = kForeverNs, .destination_mask = ~3U, .port_mask = 1, .loss_percent = 100, .live_path_mask = 1});
   EXPECT_TRUE(are_readers_undisturbed_for(200 * kMillisecondNs));
   EXPECT_EQ(get_count(kStandby, Counter::kIsMirroring), 0);
+}
+
+class MirroringWithAShortTimeout : public Mirroring {
+ protected:
+  MirroringWithAShortTimeout() : Mirroring(MirrorSource::kStandby, {}, 3 * kMillisecondNs, 3 * kMillisecondNs) {}
+};
+
+// The delay stands for a queue in the standby's live socket, which announcements overtake.
+TEST_F(MirroringWithAShortTimeout, BacklogOfTheActivePublishersDataIsNoSilence) {
+  world_.truth.has_standby_mirror = true;
+  for (int count = 0; count < 8; ++count) {
+    world_.network.impair(
+        {.end_ns = kForeverNs, .destination_mask = 1U << kStandby, .port_mask = 1, .delay_ns = kMillisecondNs});
+    world_.run_for(20 * kMillisecondNs);
+  }
+  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
 }
 
 class MirroringOfADifferentFeed : public Mirroring {

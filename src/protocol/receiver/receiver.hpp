@@ -91,7 +91,6 @@ class Receiver {
   [[nodiscard]] std::int64_t get_last_recovery_ns() const noexcept { return last_recovery_ns_; }
   // This host's segment, as a witness reports it.
   [[nodiscard]] StatusMessage describe_stream(std::int64_t now_ns) const noexcept;
-  [[nodiscard]] const ServerDirectory& get_servers() const noexcept { return servers_; }
 
  private:
   static constexpr std::int64_t kMinBacklogAgeNs = kMillisecondNs;
