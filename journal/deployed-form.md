@@ -1,0 +1,66 @@
+# A mirroring standby that keeps up
+
+**Problem.** In `deployed`, the worst remote reader's p99.9 was 18 ms, against 0.7 ms at ff4d157. The latency of each host over time showed
+one cause: the standby's host fell behind throughout a 10M/s burst, by 24 to 41 ms at its end, in four runs of four. The active publisher's host had 0.2
+to 0.4 ms. Runs with a local p99.9 of 23 ms were probably those in which the publishers had changed roles, since a reader counts as local by its host.
+
+Unless stated, figures are from an otherwise idle 32-vCPU AMD EPYC guest with a floor of 32 to 63 µs, in µs from the feed's arrival.
+
+## The roofline
+
+The standby's one thread reads three streams of datagrams, each about 75,000 coalesced batches a second in a burst: lines A and B at 40 bytes an update, and the active
+publisher's stream at 24. It has 100 ns for an update. Estimates from profiles of the bursts alone, without the empty receive calls:
+
+| Stage | Active publisher, ns | Standby, ns |
+|---|---|---|
+| Receiving and copying, in the kernel | 12 | 20 |
+| Ring, table and digest | 7 | 11 |
+| Retained feed and comparison | | 4 |
+| Its own table | | 9 |
+| Checksum, arbitration and admission | 3 | 4 |
+
+A vCPU whose core's other thread is busy takes [almost twice as long](highest-rate.md#the-limit-is-shared-cores-not-memory-bandwidth). So the standby was at its limit, and
+only some bursts of a run exceeded it. ff4d157 was just below it: its standby's host had 0.5 to 8 ms.
+
+## Changes
+
+The standby's host, p99.9 of its fastest reader. Each row adds to those above it.
+
+| Variant | Runs |
+|---|---|
+| Before | 24,316; 31,184; 33,442; 41,419 |
+| Its own table is written only when the feed's poll returns nothing | 9,653; 13,369; 18,101 |
+| Only when both lines are drained; the stream gets 1/17 of a saturated thread instead of 1/3 | 1,715 to 2,936, with 1 to 5 needless takeovers in each of four runs |
+| The line with new data keeps its turn | 267; 394; and two runs with takeovers |
+| The stream is read before the table; a backlog of it is no silence | 303, in the only run of four that did not wait for the host's CPUs |
+
+- **The table can wait.** The retained feed holds 2M updates, and the table can be copied from the segment, as it already was for a standby that catches up.
+- **Repeats can wait.** Behind a backlog, the other line has what the first has just delivered. It waits for at most a quarter of `max_age`, because an update's
+  arrival time is the earlier of the two lines' bounds.
+- **A backlog looked like silence.** The active publisher's announcements overtake its live data in the standby's socket. That data then showed no progress,
+  and the next announcement came after 10 ms, so the standby took over after 3 ms. Live data is now compared with earlier live data.
+- **Origin times went back.** For about 20 ms after a standby had restarted in a burst, readers of `mirror-failover` changed to stale up to 644 times. By inference, that standby's
+  bound of the clock shift came from the backlog, so its copies looked about `max_age` old, and each second copy made the host fresh again. A receiver now gives no update an
+  earlier origin time than its predecessor.
+
+## What did not help
+
+| Tried | Result |
+|---|---|
+| The sender thread follows the stream under the lock, as for a linked standby | 967; 3,711; 7,736, against 9,653 to 18,101. It also needs the lock for each of the loop's queries, which the prototype lacked, so its runs had violations |
+| The stream keeps a third of a saturated thread | Inconclusive, on a busy host: 5 to 147 ms against 0.3 to 23 |
+
+Two suspects were innocent. `find_continuation` and the election took about 2% of the thread, and `changes_table` is not on a UDP feed's path.
+
+## A subscriber's clock readings
+
+Each batch ends with a clock reading, which tells [a slow callback from a program that does not poll](stale-causes.md). The median reader's p50 of 20, as the median of four sets of four
+alternating runs:
+
+| Variant | 10M/s, µs | 256 at once, µs |
+|---|---|---|
+| The product | 1.06 | 9.3 |
+| Without that reading | 0.99 | 8.9 |
+| Also without the histogram of ages | 0.95 | 8.8 |
+
+Both stay. Neither would reach half of Aeron's time, and the reading cannot be sampled, since the first slow callback is the one to explain.
