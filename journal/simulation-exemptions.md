@@ -43,7 +43,7 @@ These follow from a promise's terms or from a choice, not from such a pair.
 - The simulated operator resets the feed whenever a publisher is still late after a step of the source's clock, even one that saw the
   step. `CorrectedSourceClockNeedsNoResetAlsoAfterARestart` covers recovery without a reset.
 - The best delay has a resolution of 21 µs, and loses up to 750 µs of simulated latency when the stream carries it.
-- A sender that restarts under its old session start has later feed times than before. One whose clock also stands still sends what
+- A sender that restarts under its old session start has later feed times than before (by 6 ms if its clock is in a standstill). One whose clock also stands still sends what
   looks like a retransmission. Its content differs, but rule 4 keeps no content, and a lost datagram would hide that too.
 - `reported_losses` turns off the check of a feed gap's range, and `source_clock_steps` limits the wall clocks' error to 1 ms.
 - With `unequal_lines`, the retained feed covers the difference between the lines.
@@ -71,6 +71,8 @@ These follow from a promise's terms or from a choice, not from such a pair.
 | A standby continued a reused session | It installed a snapshot and took over before any status had brought the conflict | The mark of the status that precedes a snapshot is installed with it |
 | Prices went back under a reused session start | A cut-off publisher with a late line had the earlier run, at a higher sequence | A host refuses an epoch with a higher sequence and an earlier feed time |
 | Prices went back at an old reset | A wiped host followed a lower epoch, and then learned of the reset again | The reader keeps its position across a reset that it has had |
+| A standby continued another run of a reused session start | It compared a mark only with the next message, and a quiet feed had none | Its first and its newest message are compared with each mark |
+| An old run's message was fresh | It took the origin time of the new run's heartbeat before it | A message that is older than that heartbeat is a conflict |
 | A publisher fell 700 ms behind its feed | With five senders, each datagram waited for another session's hold timeout | The replaced session is released at once |
 | Other ids were continued | A publisher trusted a table that it had installed, although it was empty and another handler had filled it since | An empty table is nobody's |
 
@@ -100,6 +102,7 @@ another violation. Causes are from the logs, unless the row says that there is n
 | A reset lets a reader go back once | It counted resets by the product's count, which two cut-off publishers can both use | By the operator's action |
 | A live host knows its publisher's best delay | Also after that publisher had crashed | Only while it is active |
 | The operator resets for a late publisher | An untimed heartbeat hid the delay from the operator | The operator remembers it for 8 ms |
+| A publisher knows a delay when an item arrives | The arbiter may hold it for 2 ms | When it is released |
 | An empty state | It was the start of later runs with that session start only | Of all of them |
 
 ## Replaced tests

@@ -6,6 +6,7 @@ namespace furlong::simulation {
 namespace {
 
 constexpr std::int64_t kHoldTimeoutNs = 2 * kMillisecondNs;
+constexpr std::int64_t kHoldResolutionNs = 400 * kMicrosecondNs;  // A step.
 constexpr std::size_t kArbiterCapacity = 128;
 constexpr std::uint64_t kStreamId = 1;
 
@@ -61,10 +62,18 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
       item.is_true) {
     context_.truth.ages.record_rewind(context_.host_index, item.run_index);
   }
+  if (item.is_heartbeat() && item.is_true && item.first_sequence == 1 && item.feed_time_ns == kNoFeedTime)
+    record_empty_runs(item, now_ns);
   FeedItem delivered = item;
   if (has_kind(FaultKind::kUnsequencedFeed)) delivered.feed_time_ns = kNoFeedTime;
   const FeedBatch batch = make_batch(delivered, now_ns);
-  context_.truth.ages.record_delivery(context_.host_index, delivered, context_.host.get_wall_error_ns(), now_ns);
+  follow_reset();
+  // The publisher learns an item's delay only when the arbiter releases it.
+  const bool is_held = arbiter_ && (!progress_.contains(item.run_index) || now_ns < hold_end_ns_ ||
+                                    item.first_sequence > progress_.at(item.run_index).end_sequence);
+  if (is_held && now_ns >= hold_end_ns_) hold_end_ns_ = now_ns + kHoldTimeoutNs;
+  context_.truth.ages.record_delivery(context_.host_index, delivered, context_.host.get_wall_error_ns(),
+                                      is_held ? now_ns + kHoldTimeoutNs + kHoldResolutionNs : now_ns);
   if (planted_bug_ == PlantedBug::kHandlerDropsMessages && context_.random.draw_percent(1)) {
     record_progress(item);
   } else if (arbiter_) {
@@ -76,6 +85,8 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
   } else {
     publish_item(item, batch);
   }
+  if (follow_reset())
+    context_.truth.ages.record_delivery(context_.host_index, delivered, context_.host.get_wall_error_ns(), now_ns);
   return true;
 }
 
@@ -127,14 +138,15 @@ void FeedHandler::record_session(const FeedBatch& batch) {
 }
 
 // True if the first item that a publisher gets of a run has exactly the session start and the sequence at which an
-// earlier run left its host. No program can detect that (journal/simulation-exemptions.md).
+// earlier run left a host. No program can detect that (journal/simulation-exemptions.md).
 bool FeedHandler::continues_other_run(const FeedItem& item) const {
   const FeedModel& feed = context_.truth.feed;
   if (!feed.has_reused_session() || item.first_sequence == 1 ||
       (progress_.contains(item.run_index) && progress_.at(item.run_index).end_sequence != 1))
     return false;
   const FeedPosition position{static_cast<std::uint64_t>(item.session_start_ns), item.first_sequence};
-  if (position != context_.host.get_stream_state().get_known_feed_position() &&
+  if (std::ranges::count(context_.truth.feed_positions, position) == 0 &&
+      position != context_.host.get_stream_state().get_known_feed_position() &&
       position != context_.host.get_publisher()->get_admission().get_position()) {
     return false;
   }
@@ -210,10 +222,27 @@ void FeedHandler::restate_symbols(const Cursor& cursor, std::uint64_t next_seque
   context_.host.publish(FeedRestatement{run.get_session_start_ns(), next_sequence, updates});
 }
 
+// A heartbeat without a feed time vouches for the empty state of every run with its session start.
+void FeedHandler::record_empty_runs(FeedItem item, std::int64_t now_ns) {
+  for (const Cursor& cursor :
+       context_.truth.feed.find_cursors({static_cast<std::uint64_t>(item.session_start_ns), 1})) {
+    item.run_index = cursor.run_index;
+    context_.truth.ages.record_delivery(context_.host_index, item, context_.host.get_wall_error_ns(), now_ns);
+  }
+}
+
+// A publisher can learn of a reset inside any call.
+bool FeedHandler::follow_reset() {
+  const std::uint64_t reset_count = context_.host.get_publisher()->get_admission().get_version().reset_count;
+  if (std::exchange(reset_count_, reset_count) == reset_count) return false;
+  if (arbiter_) arbiter_->forget_positions();
+  context_.truth.ages.forget_process(context_.host_index);
+  return true;
+}
+
 void FeedHandler::poll(std::int64_t now_ns) {
   const std::int64_t local_now_ns = context_.host.get_local_time_ns(now_ns);
-  const std::uint64_t reset_count = context_.host.get_publisher()->get_admission().get_version().reset_count;
-  if (std::exchange(reset_count_, reset_count) != reset_count && arbiter_) arbiter_->forget_positions();
+  follow_reset();
   // The publisher reads its wall clock when an item leaves the arbiter.
   const std::int64_t wall_error_ns = context_.host.get_wall_error_ns();
   if (std::exchange(wall_error_ns_, wall_error_ns) > wall_error_ns) {

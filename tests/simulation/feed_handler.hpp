@@ -49,6 +49,8 @@ class FeedHandler {
   void drain_arbiter(std::int64_t scanned_ns);
   [[nodiscard]] bool continues_other_run(const FeedItem& item) const;
   void record_session(const FeedBatch& batch);
+  void record_empty_runs(FeedItem item, std::int64_t now_ns);
+  bool follow_reset();  // True if there was one.
   void record_progress(const FeedItem& item);
   void publish_item(const FeedItem& item, const FeedBatch& batch);
   void publish_messages(const FeedItem& item, const FeedBatch& batch);
@@ -65,6 +67,7 @@ class FeedHandler {
   std::deque<std::pair<std::int64_t, FeedItem>>
       held_items_;  // Those that arbiter_ may hold, with their delivery times.
   std::int64_t wall_error_ns_ = 0;
+  std::int64_t hold_end_ns_ = 0;
   std::optional<LineArbiter> arbiter_;
   std::vector<Update> updates_;
   std::vector<std::byte> datagram_;

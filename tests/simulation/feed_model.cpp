@@ -9,7 +9,7 @@ void FeedModel::start_session(std::int64_t session_start_ns) {
   const FeedRun& previous = get_run();
   run_index_ = add_run(session_start_ns);
   // Only its later feed times tell a restart from a retransmission (journal/simulation-exemptions.md).
-  if (session_start_ns == previous.get_session_start_ns()) get_run().follow_run(previous);
+  if (session_start_ns == previous.get_session_start_ns()) get_run().follow_run(previous, get_clock_ns());
 }
 
 std::uint32_t FeedModel::add_run(std::int64_t session_start_ns) {

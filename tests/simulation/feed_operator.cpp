@@ -29,7 +29,7 @@ bool has_unexplained_delay(const World& world) {
     if (!world.hosts[index]->can_publish() || world.now_ns < line.delay_end_ns + line.delay_ns) continue;
     const std::int64_t excess_ns = line.base_delay_ns - min_delay_ns - world.config.max_feed_delay_ns + kMillisecondNs;
     if (world.hosts[index]->get_publisher()->get_admission().get_excess_delay_ns() >
-        std::max<std::int64_t>(excess_ns, 0))
+        std::max<std::int64_t>(excess_ns, 0) + line.links.back().skew_ns)
       return true;
   }
   return false;

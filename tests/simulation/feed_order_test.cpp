@@ -205,6 +205,35 @@ TEST_F(UntimedHeartbeats, DoNotHideAStandbysDelayInABusyMarket) {
   }
 }
 
+TEST_F(FeedOrder, MessageThatIsOlderThanTheHeartbeatBeforeItIsAConflict) {
+  world_.truth.allows_feed_gaps = true;
+  world_.quiet_market_end_ns = kNeverNs;
+  world_.run_for(200 * kMillisecondNs);
+  Host& host = *world_.hosts[kPrimary];
+  const FeedRun& run = world_.feed.get_run();
+  const std::int64_t feed_time_ns = world_.feed.get_clock_ns() - 100 * kMillisecondNs;
+  host.publish(FeedMessage{run.get_session_start_ns(), run.get_next_sequence(), feed_time_ns, host.read_time_ns(), {}});
+  EXPECT_TRUE(host.get_publisher()->get_admission().has_conflict());
+}
+
+TEST_F(FeedOrder, StandbyFindsAReusedSessionStartInAMarkThatFollowsItsMessages) {
+  world_.truth.allows_feed_gaps = true;
+  world_.feed_operator.suspend_until(kNeverNs);
+  world_.feed_lines[kPrimary].loss_percent = 100;
+  world_.feed_lines[kPrimary].loss_end_ns = kNeverNs;
+  Host& standby = *world_.hosts[kStandby];
+  standby.crash_writer(world_.now_ns + 20 * kMillisecondNs);
+  standby.wipe_segment();
+  isolate_host(kStandby, 60 * kMillisecondNs);
+  world_.run_for(20 * kMillisecondNs);
+  world_.feed.start_session(world_.feed.get_run().get_session_start_ns());
+  world_.run_for(20 * kMillisecondNs);
+  world_.quiet_market_end_ns = kNeverNs;
+  ASSERT_FALSE(standby.get_publisher()->get_admission().has_conflict());
+  world_.run_for(100 * kMillisecondNs);
+  EXPECT_TRUE(standby.get_publisher()->get_admission().has_conflict());
+}
+
 TEST_F(FeedOrder, FirstMessageOfASessionIsPublishedWithAFeedMark) {
   world_.truth.allows_feed_gaps = true;
   world_.feed.start_session();

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "furlong/clock.hpp"
 #include "furlong/instrument_state.hpp"
 #include "simulation/fault_kind.hpp"
 #include "simulation/random.hpp"
@@ -80,7 +81,12 @@ class FeedRun {
   // A quote that is its symbol's last update until resume_symbol. False if the symbol is not defined.
   [[nodiscard]] bool generate_lasting_quote(std::uint32_t symbol_index);
   void resume_symbol() { suspended_symbol_index_.reset(); }
-  void follow_run(const FeedRun& previous) { next_item_.feed_time_ns = previous.next_item_.feed_time_ns + 1; }
+  // Its feed times follow those of `previous`. While the source's clock stands still, they are later by more than the
+  // default feed.max_delay.
+  void follow_run(const FeedRun& previous, std::int64_t clock_ns) {
+    const std::int64_t time_ns = previous.next_item_.feed_time_ns;
+    next_item_.feed_time_ns = time_ns + (time_ns > clock_ns ? 6 * kMillisecondNs : 1);
+  }
   // From now on, no update makes a field invalid.
   void stop_defining() { is_defining_ = false; }
 

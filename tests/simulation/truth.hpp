@@ -58,8 +58,9 @@ struct Truth {
   std::map<Epoch, EpochRecord> epochs;
   bool has_insertions = false;
   std::vector<Alteration> alterations;
-  std::uint64_t reset_count = 0;         // The highest one that the operator has started.
-  std::uint64_t stored_reset_count = 0;  // The highest one that a segment or a publisher still has.
+  std::uint64_t reset_count = 0;             // The highest one that the operator has started.
+  std::vector<FeedPosition> feed_positions;  // Of every segment, at the start of this step.
+  std::uint64_t stored_reset_count = 0;      // The highest one that a segment or a publisher still has.
   // By reset count: the serial of the last reset that had it. A count repeats if every host that knew it was wiped.
   std::map<std::uint64_t, std::uint64_t> reset_serials;
   // A standby that mirrors is a publisher too. One that is cut off cannot know that its feed has just become late.

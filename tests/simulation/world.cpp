@@ -49,6 +49,7 @@ void World::step() {
   for (const auto& host : hosts) host->set_time(now_ns);
   feed_operator.step(*this);
   truth.stored_reset_count = std::ranges::max(hosts | std::views::transform(&Host::get_known_reset_count));
+  if (feed.has_reused_session()) record_feed_positions();
   postpone_agreements();
   for (std::uint32_t index = 0; index < hosts.size(); ++index) step_host(index);
   if (is_traced) trace_hosts();
@@ -73,6 +74,15 @@ void World::postpone_agreements() {
   for (Truth::Alteration& alteration : truth.alterations) {
     if (now_ns > alteration.deadline_ns) continue;
     alteration.deadline_ns = std::max(alteration.deadline_ns, now_ns + config.max_age_ns + kRoundTripNs);
+  }
+}
+
+void World::record_feed_positions() {
+  truth.feed_positions.clear();
+  for (const auto& host : hosts) {
+    truth.feed_positions.push_back(host->get_position().get_feed_position());
+    if (host->get_publisher() == nullptr) continue;
+    truth.feed_positions.push_back(host->get_stream_state().get_known_feed_position());
   }
 }
 

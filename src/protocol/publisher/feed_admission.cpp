@@ -78,6 +78,7 @@ PublishResult FeedAdmission::admit_numbered(const FeedBatch& call, std::uint64_t
 
   measure_times(call, now_ns);
   message_arrival_ns_ = call.arrival_time_ns;
+  if (newest_.next_sequence == 0) oldest_ = {call.feed_time_ns, position_.next_sequence + 1};
   newest_.feed_time_ns = call.feed_time_ns;
   newest_.next_sequence = end_sequence;
   const std::uint64_t sequence = std::exchange(position_.next_sequence, end_sequence);
@@ -120,6 +121,7 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
   // In a quiet market, a standby that has every message of the stream is not late, however old the last one was.
   const bool is_quiet = call.arrival_time_ns - message_arrival_ns_ > kMinQuietNs;
   if (is_quiet && (stream_.flags & kOriginFlag) == 0 && is_confirmed_by_stream(position)) excess_delay_ns_ = 0;
+  heartbeat_time_ns_ = std::max(heartbeat_time_ns_, call.feed_time_ns);
   measure_times(call, now_ns);
   sink_.confirm_position(position_.next_sequence, times_);
   return result;
@@ -145,6 +147,17 @@ void FeedAdmission::reset(std::uint64_t reset_count, std::int64_t now_ns) noexce
   reset_count_ = reset_count;
   reset_ns_ = now_ns;
   enter_session({}, now_ns);
+}
+
+// The stream's mark can arrive after the message that it contradicts.
+bool FeedAdmission::has_conflict() const noexcept {
+  if (has_conflict_ || !is_stream_in(position_.session_id) || is_private_session(position_.session_id))
+    return has_conflict_;
+  const auto is_contradicted = [&](const FeedMark& own) {
+    return own.next_sequence != 0 && contradicts(stream_.feed_mark, own.next_sequence - 1, own.next_sequence,
+                                                 own.feed_time_ns, config_.max_feed_delay_ns);
+  };
+  return stream_.feed_mark.is_conflict() || is_contradicted(oldest_) || is_contradicted(newest_);
 }
 
 FeedMark FeedAdmission::make_mark() const noexcept {
@@ -192,7 +205,8 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
     enter_session(first, now_ns);
   }
   if (is_stream_in(position_.session_id)) delay_.add_mark(stream_.feed_mark);
-  has_conflict_ = has_conflict() || (end_sequence != call.first_sequence && is_contradiction(call, end_sequence));
+  has_conflict_ = has_conflict_ || (is_stream_in(position_.session_id) && stream_.feed_mark.is_conflict()) ||
+                  (end_sequence != call.first_sequence && is_contradiction(call, end_sequence));
   if (has_conflict_) [[unlikely]]
     return PublishResult::kFeedConflict;
   if (first.next_sequence > position_.next_sequence) [[unlikely]] {
@@ -204,7 +218,8 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
 
 void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now_ns) noexcept {
   position_ = position;
-  newest_ = {};
+  oldest_ = newest_ = {};
+  heartbeat_time_ns_ = 0;
   times_ = {};
   has_conflict_ = false;
   excess_delay_ns_ = 0;
@@ -216,6 +231,8 @@ void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now
 inline bool FeedAdmission::is_contradiction(const FeedBatch& call, std::uint64_t end_sequence) const noexcept {
   if (is_private_session(position_.session_id)) return false;
   return contradicts(newest_, call.first_sequence, end_sequence, call.feed_time_ns, 0) ||
+         (end_sequence > position_.next_sequence &&
+          heartbeat_time_ns_ - call.feed_time_ns > config_.max_feed_delay_ns) ||
          (is_stream_in(position_.session_id) && contradicts(stream_.feed_mark, call.first_sequence, end_sequence,
                                                             call.feed_time_ns, config_.max_feed_delay_ns));
 }

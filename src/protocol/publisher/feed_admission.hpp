@@ -43,9 +43,7 @@ class FeedAdmission {
   [[nodiscard]] StateVersion get_version() const noexcept { return {reset_count_, position_}; }
   [[nodiscard]] const FeedTimes& get_times() const noexcept { return times_; }
   [[nodiscard]] std::int64_t get_excess_delay_ns() const noexcept { return excess_delay_ns_; }
-  [[nodiscard]] bool has_conflict() const noexcept {
-    return has_conflict_ || (is_stream_in(position_.session_id) && stream_.feed_mark.is_conflict());
-  }
+  [[nodiscard]] bool has_conflict() const noexcept;
   // For the stream of an active publisher, which has every admitted update.
   [[nodiscard]] FeedMark make_mark() const noexcept;
 
@@ -75,7 +73,9 @@ class FeedAdmission {
 
   FeedPosition position_;
   FeedMark newest_;  // Only its feed_time_ns and next_sequence: the newest admitted message.
-  std::int64_t message_arrival_ns_ = kNoTimeNs;  // Of that message.
+  FeedMark oldest_;  // The same for the first one of the session.
+  std::int64_t message_arrival_ns_ = kNoTimeNs;  // Of the newest one.
+  std::int64_t heartbeat_time_ns_ = 0;           // The latest feed time of an accepted heartbeat.
   FeedTimes times_;
   std::int64_t excess_delay_ns_ = 0;
   bool has_conflict_ = false;
