@@ -46,3 +46,9 @@ Found by review: a segment in a directory on disk survives a reboot, with times 
 clock's future. A reader that attached before the writer restarted would have shown them as fresh. A container with its own
 time namespace has the same effect. The header now carries the boot id and the namespace's offset. Another boot counts as no
 segment, and another namespace is an error.
+
+## Old updates under drift
+
+The audit found deadlines 25 to 125 µs too late on a host that caught up on updates of 1.5 to 2.4 s ago. The bound held for the present, and the clocks had also drifted since those updates.
+No price was wrongly fresh, since the allowed age covers the drift over `max_age`. Correcting each origin time would cost every update a multiplication. The receiver instead writes a bound with a
+horizon of twice the age before updates older than 20 ms, and the usual one once it has caught up.

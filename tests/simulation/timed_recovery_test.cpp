@@ -55,6 +55,29 @@ TEST(RandomLoss, AddsNoLastingRedundancyThatALinkCannotCarry) {
   EXPECT_EQ(cluster.get_count(0, Counter::kRedundantCopies), 0U);
 }
 
+TEST(LateRepair, GivesNoUpdateALaterArrivalTimeThanItHadUnderClockDrift) {
+  constexpr std::int64_t kDriftPpm = 190;
+  TimedCluster cluster({.host_count = 4, .instrument_count = 40'000, .ring_slots = 1U << 18U});
+  cluster.updates_per_second = 100'000;
+  Host& host = cluster.get_host(kPlainHost);
+  cluster.get_host(0).clock_drift_ppm = 0;
+  host.clock_drift_ppm = kDriftPpm;
+  limit_link(cluster, 1.5, kMillisecondNs);
+  cluster.links[kPlainHost].loss_probability = 1;
+  cluster.run_for(800 * kMillisecondNs);
+  cluster.links[kPlainHost].loss_probability = 0;
+  for (int step = 0; step < 1000; ++step) {
+    const std::uint64_t next_sequence = host.get_stream_state().next_sequence;
+    cluster.run_for(100 * kMicrosecondNs);
+    const StreamState& state = host.get_stream_state();
+    if (state.next_sequence == next_sequence) continue;
+    const std::int64_t age_ns = cluster.get_host(0).read_time_ns() - state.origin_time_ns;
+    ASSERT_LE(state.origin_time_ns + state.clock_bound.offset_ns,
+              host.read_time_ns() - age_ns - age_ns * kDriftPpm / 1'000'000);
+  }
+  EXPECT_EQ(cluster.get_count(kPlainHost, Counter::kSnapshotsInstalled), 1U);  // That of its start.
+}
+
 TEST(TailLoss, IsRepairedWithin200MicrosecondsWhileTheFeedIsSilent) {
   TimedCluster cluster({});
   cluster.links[kPlainHost].loss_probability = 1;

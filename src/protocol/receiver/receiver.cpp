@@ -252,8 +252,8 @@ bool Receiver::store_updates(const DataMessage& data, std::int64_t now_ns) noexc
     range.begin = next_sequence;
     if (range.is_empty()) return false;
   }
-  renew_clock_bound(now_ns);
   const std::span<const TimedUpdate> updates = data.get_updates(range.begin);
+  renew_clock_bound(updates.empty() ? nullptr : updates.data(), now_ns);
   // An update is no older than its predecessor, whose other copy may have come with a later origin time.
   writer_.append_updates(
       updates.size(), [updates, min_origin_ns = writer_.get_state().origin_time_ns](std::uint64_t index) {
@@ -369,11 +369,18 @@ bool Receiver::write_held_updates(std::int64_t now_ns) noexcept {
   return true;
 }
 
-void Receiver::renew_clock_bound(std::int64_t now_ns) noexcept {
-  const ClockBound& written = writer_.get_state().clock_bound;
-  if (!std::exchange(is_clock_bound_changed_, false) && (now_ns <= written.valid_until_ns || !written.is_known()))
-    return;
-  writer_.set_clock_bound(prober_.get_estimator().get_bound(now_ns + kClockBoundHorizonNs));
+// The clocks also drifted since an old update's origin, so its bound must hold as far back as it holds ahead.
+void Receiver::renew_clock_bound(const TimedUpdate* next_update, std::int64_t now_ns) noexcept {
+  const StreamState& state = writer_.get_state();
+  const ClockBound bound = prober_.get_estimator().get_bound(now_ns);
+  const std::int64_t origin_ns = std::max(state.origin_time_ns, next_update ? next_update->origin_time_ns : kNoTimeNs);
+  const std::int64_t age_ns = bound.is_known() && origin_ns != kNoTimeNs ? now_ns - bound.offset_ns - origin_ns : 0;
+  const bool is_extended = state.clock_bound.valid_until_ns > now_ns + kClockBoundHorizonNs;
+  const bool is_old = age_ns > kClockBoundHorizonNs && (next_update != nullptr || is_extended);
+  const std::int64_t horizon_ns = is_old ? 2 * std::min(age_ns, 600 * kSecondNs) : kClockBoundHorizonNs;
+  const bool is_expired = state.clock_bound.is_known() && now_ns > state.clock_bound.valid_until_ns;
+  if (std::exchange(is_clock_bound_changed_, false) || is_expired || is_old != is_extended)
+    writer_.set_clock_bound(prober_.get_estimator().get_bound(now_ns + horizon_ns));
 }
 
 std::uint64_t Receiver::get_flags(std::int64_t now_ns) const noexcept {
@@ -383,7 +390,7 @@ std::uint64_t Receiver::get_flags(std::int64_t now_ns) const noexcept {
 
 void Receiver::write_in_order(std::int64_t now_ns) noexcept {
   const StreamState& state = writer_.get_state();
-  renew_clock_bound(now_ns);
+  renew_clock_bound(has_writable_updates() ? &window_.get_update(state.next_sequence) : nullptr, now_ns);
   window_.release(writer_, kMaxReleaseCount);
   if (heartbeat_sequence_ <= state.next_sequence && heartbeat_origin_ns_ > state.origin_time_ns) {
     writer_.append_heartbeat(heartbeat_origin_ns_);

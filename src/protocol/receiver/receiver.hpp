@@ -51,7 +51,7 @@ class Receiver {
   // For a standby's Mirror, while is_synchronized(): append_records() continues the segment as live data would.
   template <typename AppendRecords>
   void write_own_copy(std::int64_t now_ns, AppendRecords&& append_records) noexcept {
-    renew_clock_bound(now_ns);
+    renew_clock_bound(nullptr, now_ns);
     append_records();
     observe_live_range({0, writer_.get_state().next_sequence});
     write_in_order(now_ns);
@@ -128,7 +128,7 @@ class Receiver {
   void write_feed_mark() noexcept { writer_.set_feed_mark(writer_.get_state().feed_mark.merge(feed_mark_)); }
   void start_snapshot() noexcept;
   [[nodiscard]] std::uint64_t get_minimum_snapshot_sequence() const noexcept;
-  void renew_clock_bound(std::int64_t now_ns) noexcept;
+  void renew_clock_bound(const TimedUpdate* next_update, std::int64_t now_ns) noexcept;
   [[nodiscard]] std::uint64_t get_flags(std::int64_t now_ns) const noexcept;
   void poll_snapshot(std::int64_t now_ns) noexcept;
   void poll_repairs(std::int64_t now_ns) noexcept;
