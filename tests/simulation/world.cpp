@@ -65,8 +65,11 @@ void World::step() {
 }
 
 // A publisher whose live data does not reach the others looks crashed to them, and they must mirror without a check.
+// A paused one writes its copy only when it resumes, so the deadline counts from then.
 void World::postpone_agreements() {
-  const auto is_sending = [&](const auto& host) { return now_ns >= host->sender_thread.paused_until_ns; };
+  const auto is_sending = [&](const auto& host) {
+    return now_ns >= std::max(host->writer_thread.paused_until_ns, host->sender_thread.paused_until_ns);
+  };
   if (!network.is_live_data_impaired(feed_lines.size()) &&
       std::ranges::all_of(std::span(hosts).first(feed_lines.size()), is_sending)) {
     return;

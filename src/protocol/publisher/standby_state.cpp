@@ -112,7 +112,7 @@ void StandbyState::compare_with_stream(std::uint64_t min_count) noexcept {
 
 // With the ids of another handler, only what its own feed has stated since counts.
 void StandbyState::discard_foreign_table() noexcept {
-  if (!comparator_.is_diverged() || !std::exchange(has_copied_stream_, false)) return;
+  if (is_feed_shared_ || !comparator_.is_diverged() || !std::exchange(has_copied_stream_, false)) return;
   const Range sequences = retained_.get_sequences();
   table_.reset(get_feed_position().session_id, table_.get_position().next_sequence);
   table_.apply(std::array{make_gap_update(sequences.begin, sequences.begin)});

@@ -39,7 +39,7 @@ void Receiver::follow(const Epoch& epoch) noexcept {
   highest_sequence_ = 0;
   highest_live_sequence_ = 0;
   publisher_address_ = 0;
-  heartbeat_sequence_ = 0;
+  heartbeat_sequence_ = digest_sequence_ = 0;
   heartbeat_origin_ns_ = kNoTimeNs;
   feed_mark_ = {};
   window_.clear();
@@ -85,7 +85,6 @@ void Receiver::continue_epoch(std::int64_t now_ns) noexcept {
 
 void Receiver::finish_transition() noexcept {
   highest_sequence_ = std::max(highest_sequence_, writer_.get_state().next_sequence);
-  digest_sequence_ = 0;
   is_synchronized_ = true;
   write_feed_mark();
   is_clock_bound_changed_ = true;
@@ -187,6 +186,7 @@ void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::i
   if (header.short_digest != 0 && digest_sequence_ <= writer_.get_state().next_sequence) {
     digest_sequence_ = header.first_sequence;
     expected_digest_ = header.short_digest;
+    if (!verify_pending_digest()) return;
   }
   if (header.publisher_address != publisher_address_ && header.publisher_address != 0) [[unlikely]] {
     publisher_address_ = header.publisher_address;
@@ -323,8 +323,9 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
     }
   }
   if (is_synchronized_) write_feed_mark();
-  // Earlier, a status that overtook live datagrams would look like a loss.
-  if (live_monitor_.is_silent(live_drained_ns_)) observe_heartbeat(status.next_sequence, status.origin_time_ns);
+  // Earlier, a status that overtook live datagrams would look like a loss. It has no digest to vouch for copies.
+  if (live_monitor_.is_silent(live_drained_ns_))
+    observe_heartbeat(status.next_sequence, context_.config.has_standby_mirror() ? kNoTimeNs : status.origin_time_ns);
   if (live_monitor_.on_status(status.origin_time_ns, live_drained_ns_)) {
     for (const std::size_t index : {0, 1})
       find_path(context_.counters, PathKind::kReceivedGroup, index).expected_count.add();
@@ -392,6 +393,7 @@ void Receiver::write_in_order(std::int64_t now_ns) noexcept {
   const StreamState& state = writer_.get_state();
   renew_clock_bound(has_writable_updates() ? &window_.get_update(state.next_sequence) : nullptr, now_ns);
   window_.release(writer_, kMaxReleaseCount);
+  if (!verify_pending_digest()) return;
   if (heartbeat_sequence_ <= state.next_sequence && heartbeat_origin_ns_ > state.origin_time_ns) {
     writer_.append_heartbeat(heartbeat_origin_ns_);
   }
@@ -399,10 +401,14 @@ void Receiver::write_in_order(std::int64_t now_ns) noexcept {
   writer_.commit();
   context_.counters[Counter::kSequence].set(state.next_sequence - 1);
   if (highest_sequence_ - state.next_sequence > window_.get_capacity()) start_snapshot();
-  if (is_synchronized_ && digest_sequence_ != 0 && digest_sequence_ <= state.next_sequence &&
-      !verify_digest(std::exchange(digest_sequence_, 0), expected_digest_)) {
-    differing_epoch_ = epoch_;
-  }
+}
+
+bool Receiver::verify_pending_digest() noexcept {
+  if (!is_synchronized_ || digest_sequence_ == 0 || digest_sequence_ > writer_.get_state().next_sequence) return true;
+  writer_.commit();
+  if (verify_digest(std::exchange(digest_sequence_, 0), expected_digest_)) return true;
+  differing_epoch_ = epoch_;
+  return false;
 }
 
 // A digest covers every earlier update, so the next one makes up for one that is lost or too old.

@@ -121,6 +121,7 @@ class Receiver {
 
   // False, and starts a snapshot, if the segment had other updates before `sequence`.
   [[nodiscard]] bool verify_digest(std::uint64_t sequence, std::uint32_t expected_digest) noexcept;
+  [[nodiscard]] bool verify_pending_digest() noexcept;
   void observe_live_range(const Range& range) noexcept;
   void observe_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept;
   void continue_epoch(std::int64_t now_ns) noexcept;
