@@ -38,3 +38,14 @@ Lower optimization or a precompiled header could not have saved half, so that di
 like a read of uninitialized stack, but `LD_DEBUG=bindings` showed libfmt's `vformat_to` binding to a copy in Debian's
 libspdlog, which decodes invalid UTF-8 differently. `FMT_COMPILE` avoids that symbol. Its first use, into a `std::string`,
 truncated the result in fmt 9.1, so `format_escaped_literal` writes to a `memory_buffer`.
+
+## A fresh clone on two cores
+
+At a3b7996, on two cores of a busy machine, the build took 6.5 minutes and the scaled-down demo 7 s. The release tests took 21 minutes after 9.5 more
+of building, and skipped four tests whose sample data is not in the repository. Five of 1,396 failed, for three reasons:
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A needless snapshot under the Onload mock, in 6 of 150 runs | One falsely empty live socket let another host's repair in, beyond the reorder window | An unrequested repair far ahead is dropped; 0 of 400 |
+| `starvation` of a correct conflating reader | A repeated change is queued before the updates that it then merges | It no longer counts as having overtaken |
+| Three ITCH tests | The reader sampled a state between a trade and its quote | It samples between messages |

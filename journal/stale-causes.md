@@ -23,6 +23,31 @@ an estimate, from its share of the stream before the gap.
 
 That version copied the ages, so that one clock reading served all batches of a poll. It cost 2%, so the product now counts each batch in place.
 
+We expected that to remove the cost. It did not. Against 2941269, five alternating runs gave 45.4 and 46.3 ns an update, but the machine drifted by
+15%, and other changes lay between the commits. So we compared 0672f01 with itself, after replacing `record_batch` by one sample a batch and no
+clock reading. Each cell has the median and range of ten alternating runs of `furlong_fan_out` with 20 readers, or of `update_cost`:
+
+| Measure | One sample a batch | Every update |
+|---|---|---|
+| One reader's time per update in a backlog, `update_cost` | 9.62 ns (9.35-10.08) | 9.84 ns (9.66-10.23) |
+| Reader's time per update at 10M/s, polling every 100 µs | 43.8 ns (42.3-46.5) | 46.0 ns (43.9-48.8) |
+| The same with 1,000 subscribed instruments | 5.0 ns (4.5-5.8) | 5.1 ns (4.7-6.0) |
+| Median latency at 2M/s | 0.71 µs (0.65-0.76) | 0.74 µs (0.65-0.79) |
+| Median latency at 10M/s | 1.00 µs (0.91-1.08) | 1.09 µs (1.02-1.15) |
+| Median reader's p99.9 at 2M/s | 55 µs (44-2,108) | 54 µs (47-1,953) |
+| Median reader's p99.9 at 10M/s | 68 µs (56-741) | 83 µs (54-815) |
+
+The p99.9 shows no difference beyond the noise. The cost per update is 2 to 5% higher, which misses the aim of no measurable loss. It is
+largest near the writer, where batches are short, so we attribute it to the clock reading after each batch. Without that reading, a slow callback
+looks like a program that did not poll, and the updates behind it look early. We kept it.
+
+From an installed build, with a reader paused for 300 ms of 4 s:
+
+| Reader | True p99 | Its exported bucket | True p99.9 | Its exported bucket |
+|---|---|---|---|---|
+| Replays its backlog | 249 ms | 134-268 ms | 297 ms | 268-537 ms |
+| Is lapped, and takes a snapshot | 260 ms | 134-268 ms | 298 ms | 268-537 ms |
+
 ## Causes
 
 A reader cannot ask anybody, so its host's writer puts what it knows in the segment's flags. If the segment is fresh, the cause is the reader.
@@ -31,6 +56,9 @@ the cause that explains most of its time.
 
 A process cannot tell a stop signal during a callback from a slow callback. The writer's monitor thread sees the process's state, and leaves a
 marker file that the reader checks only after it was stale.
+
+Six incidents of 300 ms with a `max_age` of 50 ms (`tests/incidents`) each got their own cause. The periods began 48 to 61 ms after the fault, and
+lasted 241 to 259 ms.
 
 One guess was wrong: that a diagnosis may always read the ring. During a gap the reader can still refer to an unmapped segment.
 
