@@ -74,3 +74,32 @@ Six runs at 14221b0 on a quiet 32-vCPU machine, with floors of 23 to 76 µs and 
 
 The time live is not comparable with ff4d157's. A hole made a host stale after 200 µs there, and now only `max_age` does, which is a change of definition.
 In the alternating runs at 1% loss, that took the changes to stale from 35-251 to 0-2. With `max_age` 20 ms and sleeping daemons, ff4d157 had 230 in 10 s.
+
+Three runs at 51dc316, on another machine of that size. None had a violation. From `slow-relay` to the last narrow link, the third run had a floor of 1.2 to 7.4 ms, because the hypervisor was busy.
+
+| Scenario | Measure | Runs | Median | Target |
+|---|---|---|---|---|
+| `loss-1-percent` with a probability of 0.000001 | p99.9, µs | 177, 243, 193 | 193 | |
+| The same | Worst reader's p99.9, µs | 187, 247, 346 | 247 | |
+| `loss-0.1-percent` | Worst reader's p99.9, µs | 691, 314, 239 | 314 | 200 |
+| `loss-1-percent` | p99.9, µs | 270, 195, 204 | 204 | 200 |
+| `nak-storm` | Outage's end to live, p50, ms | 9.5, 10.8, 8.1 | 9.5 | 5 |
+| `nak-storm` | Amplification | 1.40, 1.34, 1.41 | 1.40 | 1.5 |
+| `nak-storm-20-hosts` | Outage's end to live, p50, ms | 1.7, 1.8, 1.6 | 1.7 | 5 |
+| `slow-relay` | Time not live in two faults, ms | 31, 57, 1,295 | 57 | 500 each |
+| `slow-clock-source` | Slowest recovery, ms | 26, 28, 52 | 28 | 500 |
+| `narrow-link`, unicast, a queue of 2 ms | Live again, ms | 399, 404, 445 | 404 | 1,000 |
+| `narrow-link` at 1.05 times | Live again, ms | 1,987, 2,228, 2,925 | 2,228 | 3,000 |
+| `narrow-link` at a fixed 57.75 MB/s | Live again, ms | not within 4,400, not within 4,400, 1,763 | not within 4,400 | |
+| Onload mock | Share of the raw-socket rate, % | 78, 88, 87 | 87 | 80 |
+| VMA mock | The same | 86, 74, 82 | 82 | 80 |
+| Onload mock | Time live at 2M/s, % | 99.61, 100, 99.91 | 99.91 | |
+| VMA mock | The same | 99.91, 99.89, 100 | 99.91 | |
+
+**The 200 µs are missed, and this harness hardly reaches them without loss.** Its rules run on the sender's core for each destination. With almost no loss they raise the p50 from 25 to 35 µs,
+and the p99.9 is 193 µs. The two figures come from different machines. A repair adds about 36 µs to that.
+
+**The storm's 5 ms are missed with 60 hosts and met with 20.** In the alternating runs, ff4d157 had 12.3, 14.6 and 9.7 ms, and dac2d99 11.7, 8.6 and 9.8. In both, 59 receivers
+at 10M/s share 32 cores, and the median reader's p99.9 is about 40 ms. A profile had no hot spot beyond writing the rings and tables.
+
+At the fixed 57.75 MB/s, the spare rate is about 2% of the stream, so the snapshot alone needs 4 s. In the third run a slowed sender probably made larger batches.
