@@ -62,7 +62,7 @@ class UninitializedArray {
 
   [[nodiscard]] std::size_t get_size() const noexcept { return values_.get_deleter().size; }
   [[nodiscard]] const Value* get_data() const noexcept { return values_.get(); }
-  [[nodiscard]] Value& operator[](std::size_t index) noexcept { return values_.get()[index]; }
+  [[nodiscard]] Value& operator[](std::size_t index) const noexcept { return values_.get()[index]; }
 
  private:
   struct Deleter {

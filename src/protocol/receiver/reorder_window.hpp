@@ -61,10 +61,7 @@ class ReorderWindow {
   }
 
   // `sequence` must be held.
-  [[nodiscard]] const TimedUpdate& get_update(std::uint64_t sequence) const noexcept {
-    if (is_in_extension(sequence)) return extension_.get_data()[sequence - extension_range_.begin];
-    return entries_.get_data()[sequence & (entries_.get_size() - 1)];
-  }
+  [[nodiscard]] const TimedUpdate& get_update(std::uint64_t sequence) const noexcept { return get_entry(sequence); }
 
   // Appends up to max_count held updates that continue `writer`, and forgets them and all before them.
   void release(SegmentWriter& writer, std::uint64_t max_count) noexcept {
@@ -86,11 +83,8 @@ class ReorderWindow {
     extension_range_ = {};
     unused_size_ = extension_.get_size() * sizeof(TimedUpdate) / kHugePageSize * kHugePageSize;
   }
-  [[nodiscard]] bool is_in_extension(std::uint64_t sequence) const noexcept {
-    return sequence < extension_range_.end && sequence >= extension_range_.begin;
-  }
-  [[nodiscard]] TimedUpdate& get_entry(std::uint64_t sequence) noexcept {
-    if (is_in_extension(sequence)) [[unlikely]]
+  [[nodiscard]] TimedUpdate& get_entry(std::uint64_t sequence) const noexcept {
+    if (sequence < extension_range_.end && sequence >= extension_range_.begin) [[unlikely]]
       return extension_[sequence - extension_range_.begin];
     return entries_[sequence & (entries_.get_size() - 1)];
   }
