@@ -49,3 +49,9 @@ of building, and skipped four tests whose sample data is not in the repository. 
 | A needless snapshot under the Onload mock, in 6 of 150 runs | One falsely empty live socket let another host's repair in, beyond the reorder window | An unrequested repair far ahead is dropped; 0 of 400 |
 | `starvation` of a correct conflating reader | A repeated change is queued before the updates that it then merges | It no longer counts as having overtaken |
 | Three ITCH tests | The reader sampled a state between a trade and its quote | It samples between messages |
+
+The first failure recurred once under load. We could not reproduce that in 3,700 runs with contention and pauses. By reading, a falsely empty socket
+after 15 ms of silence still lets a status reveal the backlog as a loss.
+
+The sanitizer build took 22 minutes, and we stopped its C++ tests near their end, 70 minutes after the start. One had exceeded its 120 s, because it forks for
+each 70 µs of writing. The sanitizer's Python tests did not run on two cores.
