@@ -42,7 +42,10 @@ StaleReason diagnose_reader(const Counters& counters, bool has_writer, std::int6
 }
 
 StandbyReadiness get_readiness(const Counters& counters) noexcept {
-  return static_cast<StandbyReadiness>(counters[Counter::kStandbyReadiness].get());
+  const auto readiness = static_cast<StandbyReadiness>(counters[Counter::kStandbyReadiness].get());
+  // The counter is also 0 until a starting publisher has set it.
+  const bool is_ready = counters[Counter::kIsStandbyReady].get() != 0 || counters[Counter::kIsActive].get() != 0;
+  return readiness == StandbyReadiness::kReady && !is_ready ? StandbyReadiness::kNoStream : readiness;
 }
 
 std::string describe_wire_format_mismatch(const ClusterConfig& cluster, const Counters& counters) {
