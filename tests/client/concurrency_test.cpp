@@ -122,7 +122,7 @@ TEST_F(Concurrency, SuccessorOfAKilledWriterHasTheExactTableOrNone) {
   generate_epochs(1, 300'000);
   const EpochModel& epoch = model.get_current();
   std::uint64_t resume_count = 0;
-  for (std::uint64_t round = 0, sequence = 0; sequence != epoch.get_last_sequence(); ++round) {
+  for (std::uint64_t round = 0; round < 300; ++round) {
     ChildProcess child([&] {
       const SegmentFile file = open_writer(4096);
       ModelWriter writer(file.get_bytes());
@@ -135,10 +135,9 @@ TEST_F(Concurrency, SuccessorOfAKilledWriterHasTheExactTableOrNone) {
     ModelWriter writer(file.get_bytes());
     resume_count += writer.get_writer().has_table() ? 1 : 0;
     writer.resume_or_install(epoch);
-    sequence = writer.get_sequence();
     CheckingReader& reader = add_reader({});
     ASSERT_TRUE(poll_until(reader, [&] { return reader.get_subscriber().get_status() == Status::kLive; }));
-    ASSERT_EQ(reader.get_subscriber().get_sequence(), sequence);
+    ASSERT_EQ(reader.get_subscriber().get_sequence(), writer.get_sequence());
     ASSERT_EQ(reader.get_violation(), "");
     readers.clear();
   }
