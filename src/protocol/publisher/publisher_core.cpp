@@ -42,7 +42,6 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
   if (is_sole_ && std::ranges::count_if(context.config.hosts, &HostConfig::is_recovery) > 1) {
     listening_end_ns_ = now_ns + get_election_timeout_ns(context.config);
   }
-  set_readiness(StandbyReadiness::kNoStream);
 }
 
 void PublisherCore::start_session(std::int64_t now_ns) noexcept {
@@ -271,7 +270,7 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
       .is_backlog_full = end_index - standby_.find_continuation().value_or(end_index) > backlog_limit,
       .is_first_publisher = count_earlier_publishers(std::nullopt) == 0,
       .rank = rank_offset + count_earlier_publishers(receiver_.get_root())};
-  set_readiness(measure_readiness(status, candidate));
+  set_readiness(measure_readiness(status, health, candidate));
   const TakeoverPlan plan = plan_takeover(config, health, candidate, {backoff_level_, now_ns - displacement_ns_});
   if (plan.delay_ns != 0 || !status.is_feed_live) return set_role(Role::kFollowing);
   takeover_reason_ = plan.reason;
@@ -319,11 +318,11 @@ StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexc
           .is_mirroring = is_mirroring_};
 }
 
-StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status,
+StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status, const StreamHealth& health,
                                                   const Candidate& candidate) const noexcept {
   using enum StandbyReadiness;
   const bool is_private = is_private_session(status.feed_position.session_id);
-  const bool has_stream = receiver_.is_synchronized() && monitor_.has_any_epoch_advanced();
+  const bool has_stream = receiver_.is_synchronized() && health.has_any_epoch_advanced;
   // A handler or a file may wait for this before its first update.
   if (is_private && is_empty(status.feed_position)) return has_stream || status.is_below_floor ? kReady : kNoStream;
   if (admission_.has_conflict()) return kFeedConflict;

@@ -81,7 +81,7 @@ class PublisherCore final : private FeedSink {
   }
   void measure_feed_lag(std::int64_t now_ns) noexcept;
   [[nodiscard]] StandbyStatus get_standby_status(std::int64_t now_ns) const noexcept;
-  [[nodiscard]] StandbyReadiness measure_readiness(const StandbyStatus& status,
+  [[nodiscard]] StandbyReadiness measure_readiness(const StandbyStatus& status, const StreamHealth& health,
                                                    const Candidate& candidate) const noexcept;
 
   // False if its feed has yet to reach the state that its host has had.

@@ -20,16 +20,6 @@ void StreamComparator::skip_records(const StreamState& segment) noexcept {
   awaited_record_.reset();
 }
 
-inline void StreamComparator::compare_update(const Update& published, const Update& own) noexcept {
-  const bool is_same = has_same_content(published, own);
-  is_diverged_ = is_diverged_ || !is_same;
-  if (own.kind == UpdateKind::kInvalidation) [[unlikely]]
-    return;
-  has_match_ = has_match_ || is_same;
-  has_other_details_ = has_other_details_ || published.source_time_ns != own.source_time_ns ||
-                       ((published.flags ^ own.flags) & (kEndOfEventFlag | kRefreshFlag)) != 0;
-}
-
 void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWriter& writer,
                                        std::uint64_t min_count) noexcept {
   const StreamState& segment = writer.get_state();
@@ -73,8 +63,12 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
     while (index != end_index && feed.get_entry(index).is_restated()) ++index;
     if (index != end_index && feed.get_entry(index).feed_sequence == sequence) [[likely]] {
       const Update& own = feed.get_entry(index++).update;
-      compare_update(update, own);
-      is_diverged_ = is_diverged_ || is_partial != (own.reserved != 0);
+      const bool is_same = has_same_content(update, own);
+      is_diverged_ = !is_same || is_partial != (own.reserved != 0);
+      if (own.kind == UpdateKind::kInvalidation) continue;
+      has_match_ = has_match_ || is_same;
+      has_other_details_ = has_other_details_ || update.source_time_ns != own.source_time_ns ||
+                           ((update.flags ^ own.flags) & (kEndOfEventFlag | kRefreshFlag)) != 0;
     } else {  // Only a placeholder has no counterpart.
       is_diverged_ =
           !detail::is_placeholder(update) || (index != end_index && feed.get_entry(index).feed_sequence < sequence);

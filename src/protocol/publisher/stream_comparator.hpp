@@ -36,8 +36,6 @@ class StreamComparator {
   [[nodiscard]] bool has_match() const noexcept { return has_match_; }
 
  private:
-  void compare_update(const Update& published, const Update& own) noexcept;
-
   bool is_diverged_ = false;
   bool has_other_details_ = false;
   bool has_match_ = false;

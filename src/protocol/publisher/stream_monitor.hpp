@@ -24,7 +24,6 @@ class StreamMonitor {
   [[nodiscard]] StreamHealth measure_health(const StandbyStatus& own, std::int64_t now_ns) noexcept;
 
   [[nodiscard]] Completeness compare_completeness(const StandbyStatus& own) const noexcept;
-  [[nodiscard]] bool has_any_epoch_advanced() const noexcept { return has_any_epoch_advanced_; }
 
  private:
   void track_epoch(const StandbyStatus& own) noexcept;

@@ -6,8 +6,7 @@
 namespace furlong {
 namespace {
 
-constexpr std::int64_t kMinQueryIntervalNs = 500 * kMicrosecondNs;
-constexpr std::int64_t kMaxQueryIntervalNs = 8 * kMillisecondNs;
+constexpr std::int64_t kQueryIntervalNs = 2 * kMillisecondNs;
 // A table that is less complete than the host's waits this many announcements for a better publisher to take over.
 constexpr std::int64_t kIncompleteTableDelayFactor = 3;
 
@@ -31,9 +30,8 @@ void EpochTransition::begin(const Epoch& epoch) noexcept {
   method_ = Method::kUndecided;
   can_repair_ = true;
   minimum_snapshot_sequence_ = 0;
-  first_status_ns_.reset();
+  first_status_ns_ = kMaxTimeNs;
   next_query_ns_ = kNoTimeNs;
-  query_interval_ns_ = kMinQueryIntervalNs;
   if (!writer_.has_table()) require_snapshot();
 }
 
@@ -103,15 +101,10 @@ void EpochTransition::enter_skipped_epoch() noexcept {
   writer_.continue_in_epoch(epoch, start, {}, start.times.first_origin_time_ns);  // Without a bound, nothing is fresh.
 }
 
-void EpochTransition::enter_epoch(const ClockBound& clock_bound, std::int64_t origin_time_ns) noexcept {
-  writer_.continue_in_epoch(epoch_, epoch_start_, clock_bound, origin_time_ns);
-}
-
 bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t now_ns) noexcept {
-  const std::int64_t first_status_ns = first_status_ns_.value_or(now_ns);
-  first_status_ns_ = first_status_ns;
+  first_status_ns_ = std::min(first_status_ns_, now_ns);
   if (writer_.has_table() && status.complete_from > writer_.get_state().complete_from &&
-      now_ns - first_status_ns < kIncompleteTableDelayFactor * get_announcement_interval_ns(context_.config)) {
+      now_ns - first_status_ns_ < kIncompleteTableDelayFactor * get_announcement_interval_ns(context_.config)) {
     return false;
   }
   const StreamState& state = writer_.get_state();
@@ -133,8 +126,7 @@ bool EpochTransition::accept_snapshot(const StreamPosition& position) noexcept {
 
 void EpochTransition::poll(std::int64_t now_ns) noexcept {
   if (method_ != Method::kUndecided || now_ns < next_query_ns_) return;
-  next_query_ns_ = now_ns + query_interval_ns_;
-  query_interval_ns_ = std::min(2 * query_interval_ns_, kMaxQueryIntervalNs);
+  next_query_ns_ = now_ns + kQueryIntervalNs;
   ProbeMessage probe;
   probe.header.epoch = epoch_;
   for (const std::uint32_t index : servers_.get_servers()) context_.send_message(index, Port::kRecovery, probe);

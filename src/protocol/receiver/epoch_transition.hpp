@@ -31,7 +31,6 @@ class EpochTransition {
   [[nodiscard]] bool reconcile_updates(const ReorderWindow& window) noexcept;
   [[nodiscard]] std::uint64_t get_next_sequence() const noexcept { return next_sequence_; }
   [[nodiscard]] bool is_reconciled() const noexcept { return next_sequence_ == entry_sequence_; }
-  void enter_epoch(const ClockBound& clock_bound, std::int64_t origin_time_ns) noexcept;
   // The segment's clock bound, converted to the followed epoch's clock.
   [[nodiscard]] ClockBound convert_clock_bound(std::int64_t now_ns) const noexcept;
 
@@ -62,9 +61,8 @@ class EpochTransition {
   std::uint64_t next_sequence_ = 0;
   std::uint64_t entry_sequence_ = 0;  // The first that the segment gets in the followed epoch.
   std::uint64_t minimum_snapshot_sequence_ = 0;
-  std::optional<std::int64_t> first_status_ns_;
+  std::int64_t first_status_ns_ = kMaxTimeNs;
   std::int64_t next_query_ns_ = kNoTimeNs;
-  std::int64_t query_interval_ns_ = 0;
 };
 
 }  // namespace furlong

@@ -78,7 +78,8 @@ void Receiver::continue_epoch(std::int64_t now_ns) noexcept {
     }
     // A restatement can precede the publisher's first origin time.
     if (origin_time_ns == kNoTimeNs && window_.find_hole(state.next_sequence) == state.next_sequence) return;
-    transition_.enter_epoch(prober_.get_estimator().get_bound(now_ns + kClockBoundHorizonNs), origin_time_ns);
+    writer_.continue_in_epoch(epoch_, start, prober_.get_estimator().get_bound(now_ns + kClockBoundHorizonNs),
+                              origin_time_ns);
   }
   finish_transition();
 }
