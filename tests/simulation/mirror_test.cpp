@@ -198,6 +198,19 @@ TEST_F(Mirroring, HostsFindTheDifferingCopyOfAStandbyThatCrashesBeforeItCompares
   }
 }
 
+TEST_F(Mirroring, SnapshotIsNotFreshBeforeADigestHasMatched) {
+  world_.network.impair(
+      {.end_ns = kForeverNs, .destination_mask = 1U << kLastHost, .port_mask = 1, .loss_percent = 100});
+  world_.hosts[kLastHost]->crash_writer(world_.now_ns + 300 * kMillisecondNs);
+  world_.run_for(290 * kMillisecondNs);
+  for (const std::int64_t end_ns = world_.now_ns + 200 * kMillisecondNs; world_.now_ns < end_ns; world_.step()) {
+    if (world_.readers.back()->get_gap_count() != 0) {
+      ASSERT_NE(world_.readers.back()->get_status(), Status::kLive);
+    }
+  }
+  EXPECT_GT(world_.readers.back()->get_gap_count(), 0U);
+}
+
 TEST_F(Mirroring, TakeoverCostsNoRepairIfHostsHaveTheStandbysCopies) {
   world_.hosts[kPrimary]->crash_writer(kForeverNs);
   const std::uint64_t request_count = get_count(kLastHost, Counter::kRepairRequestsSent);

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "protocol/publisher/feed_writer.hpp"
 #include "protocol/publisher/standby_state.hpp"
 
 namespace furlong {
@@ -20,11 +21,26 @@ class Mirror {
   Mirror(StandbyState& standby, SegmentWriter& writer) noexcept : standby_(standby), writer_(writer) {}
 
   // `status` has kMirrorGrantFlag, and is of the followed epoch.
-  void on_grant(const StatusMessage& status) noexcept;
-  // The first retained update that the segment lacks. Empty while the standby must not write.
-  [[nodiscard]] std::optional<std::uint64_t> find_first_index() const noexcept;
-  // Appends those from first_index on, and returns their number. shift_ns converts their times to the epoch's clock.
-  std::uint64_t write_updates(std::uint64_t first_index, std::int64_t shift_ns) noexcept;
+  void on_grant(const StatusMessage& status) noexcept {
+    if (std::exchange(epoch_, status.header.epoch) != status.header.epoch) granted_sequence_ = kMaxSequence;
+    granted_sequence_ = std::min(granted_sequence_, status.next_sequence);
+  }
+
+  // Appends the retained updates that the segment lacks, and returns their number. Empty while the standby must not
+  // write. shift_ns converts their times to the epoch's clock.
+  [[nodiscard]] std::optional<std::uint64_t> write_updates(std::int64_t shift_ns) noexcept {
+    const StreamState& state = writer_.get_state();
+    const std::uint64_t first_sequence = state.next_sequence;
+    const std::optional<std::uint64_t> index = standby_.find_continuation();
+    if (!index || state.epoch != epoch_ || first_sequence < granted_sequence_) return std::nullopt;
+    standby_.compare_with_stream(1);
+    const StreamComparator& comparator = standby_.get_comparator();
+    if (!comparator.has_match() || comparator.has_other_details() || comparator.is_diverged()) return std::nullopt;
+    // An update is no older than its predecessor.
+    write_retained(writer_, standby_.get_retained_feed(), *index, shift_ns, state.origin_time_ns);
+    standby_.skip_comparison();
+    return state.next_sequence - first_sequence;
+  }
 
  private:
   StandbyState& standby_;

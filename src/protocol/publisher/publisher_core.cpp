@@ -130,14 +130,13 @@ void PublisherCore::mirror_updates(const FeedTimes& times) noexcept {
   const ClockBound shift = clock_shift_.get_bound(times.arrival_ns);
   const bool is_in_epoch = role_ == Role::kFollowing && receiver_.is_synchronized() && !receiver_.has_difference() &&
                            clock_shift_epoch_ == writer_.get_state().epoch && shift.is_known();
-  const std::optional<std::uint64_t> first_index = is_in_epoch ? mirror_.find_first_index() : std::nullopt;
-  is_mirroring_ = first_index.has_value();
-  context_.counters[Counter::kIsMirroring].set(is_mirroring_ ? 1 : 0);
-  if (!first_index) return;
-  receiver_.write_own_copy(times.arrival_ns, [&, index = *first_index] {
-    context_.counters[Counter::kUpdatesMirrored].add(mirror_.write_updates(index, shift.offset_ns));
-    if (!standby_.get_comparator().is_diverged()) write_heartbeat(times.origin_ns + shift.offset_ns);
+  is_mirroring_ = is_in_epoch && receiver_.write_own_copy(times.arrival_ns, [&] {
+    const std::optional<std::uint64_t> count = mirror_.write_updates(shift.offset_ns);
+    context_.counters[Counter::kUpdatesMirrored].add(count.value_or(0));
+    if (count) write_heartbeat(times.origin_ns + shift.offset_ns);
+    return count.has_value();
   });
+  context_.counters[Counter::kIsMirroring].set(is_mirroring_ ? 1 : 0);
 }
 
 void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {

@@ -289,6 +289,7 @@ void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
   }
   writer_.install(position, assembler_.get_entries(), {}, kInLossFlag, transition_.get_epoch_start(),
                   assembler_.get_user_values());
+  is_table_verified_ = !context_.config.has_standby_mirror();
   snapshot_requester_.finish_transfer();
   finish_transition();
   context_.counters[Counter::kSnapshotsInstalled].add();
@@ -373,6 +374,7 @@ bool Receiver::write_held_updates(std::int64_t now_ns) noexcept {
 
 // The clocks also drifted since an old update's origin, so its bound must hold as far back as it holds ahead.
 void Receiver::renew_clock_bound(const TimedUpdate* next_update, std::int64_t now_ns) noexcept {
+  if (!is_table_verified_) return;
   const StreamState& state = writer_.get_state();
   const ClockBound bound = prober_.get_estimator().get_bound(now_ns);
   const std::int64_t origin_ns = std::max(state.origin_time_ns, next_update ? next_update->origin_time_ns : kNoTimeNs);
@@ -414,7 +416,9 @@ bool Receiver::verify_pending_digest() noexcept {
 
 // A digest covers every earlier update, so the next one makes up for one that is lost or too old.
 bool Receiver::verify_digest(std::uint64_t sequence, std::uint32_t expected_digest) noexcept {
-  if (writer_.find_short_digest(sequence).value_or(expected_digest) == expected_digest) return true;
+  const std::optional<std::uint32_t> digest = writer_.find_short_digest(sequence);
+  if (digest == expected_digest) is_table_verified_ = true;
+  if (!digest || digest == expected_digest) return true;
   window_.clear();
   writer_.discard_table();
   start_snapshot();

@@ -48,13 +48,14 @@ class Receiver {
         });
     finish_batch(now_ns);
   }
-  // For a standby's Mirror, while is_synchronized(): append_records() continues the segment as live data would.
+  // For a standby's Mirror, while is_synchronized(): append_records() continues the segment, or returns false.
   template <typename AppendRecords>
-  void write_own_copy(std::int64_t now_ns, AppendRecords&& append_records) noexcept {
+  bool write_own_copy(std::int64_t now_ns, AppendRecords&& append_records) noexcept {
     renew_clock_bound(nullptr, now_ns);
-    append_records();
-    observe_live_range({0, writer_.get_state().next_sequence});
+    const bool has_appended = append_records();
+    if (has_appended) observe_live_range({0, writer_.get_state().next_sequence});
     write_in_order(now_ns);
+    return has_appended;
   }
   // Call it when no more live data is waiting, with a time from before the receive call that showed it. A relay then
   // forwards without waiting for poll. Returns whether it wrote held updates, in which case more may remain.
@@ -154,6 +155,8 @@ class Receiver {
   Epoch epoch_;
   bool is_synchronized_ = false;
   bool is_clock_bound_changed_ = false;
+  bool is_table_verified_ =
+      true;  // False from a snapshot, whose server may have had other copies, to a matching digest.
   std::uint64_t highest_sequence_ = 0;  // Every sequence below it is known to exist. 0 if none was seen.
   // The same, without repairs. Only holes below it are requested: another host's repair can overtake live datagrams
   // that still wait in this host's socket.
