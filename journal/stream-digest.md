@@ -39,7 +39,11 @@ Each was found by a sweep of `udp_feed,mirror,different_datagram` and further ki
 | A host entered a continuing epoch, and was fresh with its own copy until the first datagram's check | The continuation has the digest, and a host checks it before it enters |
 | A snapshot of only the changed entries did not fit the host's table | With a standby's mirror, snapshots are whole. A server has no digest for the host's older sequence |
 | The standby's epoch began with a feed gap, and without a refresh cycle 13 of 3,000 runs lost fields | It starts from its own table. The gap had protected nothing: the displaced publisher usually returned with its own |
+| A restarted host had its copy from before, and a heartbeat made it fresh before the check | A digest is checked before the data that carries it |
+| A snapshot came from the server of a crashed standby, which had the other copy | After a snapshot, a host is stale until a publisher's digest has matched |
+| A host followed the stream through repairs alone, and got no digest | Statuses carry one too |
+| A standby dropped the state that it had copied from the stream, when one datagram differed | Only a linked handler can have other ids |
 
-After these, 6,000 seeds of `udp_feed,mirror,different_datagram,quiet_market,no_refresh` had no violation. The checker's allowance shrank
+After the first four, 6,000 seeds of `udp_feed,mirror,different_datagram,quiet_market,no_refresh` had no violation. The checker's allowance shrank
 too. It had waited during any impairment of the network and while any publisher was down. It now waits only while live data between
-publishers is impaired, or a sender is paused.
+publishers is impaired, or a publisher is paused. Leaving out a paused writer was wrong: it writes its copy only when it resumes, and no check can precede that.

@@ -27,6 +27,7 @@ StatusMessage describe_segment(const std::optional<StreamState>& head, const Epo
   status.feed_mark.clock_offset_ns = kNoTimeNs;
   status.epoch_start = head->epoch_start;
   status.flags = head->flags;
+  status.digest = head->digest;
   return status;
 }
 

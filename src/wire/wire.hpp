@@ -112,7 +112,7 @@ struct ProbeMessage {
   std::uint64_t cookie = 0;  // For a relay.
   ProbePurpose purpose = ProbePurpose::kClock;
   std::uint8_t loss_percent = 0;
-  std::array<std::uint8_t, 286> padding{};
+  std::array<std::uint8_t, 294> padding{};
 };
 
 enum class StatusReason : std::uint8_t {
@@ -147,6 +147,7 @@ struct StatusMessage {
   std::uint8_t is_fresh = 0;  // In a witness's answer: 1 if its newest origin time is within max_age.
   std::uint16_t padding = 0;
   std::uint32_t snapshot_entry_count = 0;
+  std::uint64_t digest = 0;  // StreamPosition::digest.
 };
 
 // The fields of the StatusMessage with which a server refuses a request.
@@ -178,7 +179,7 @@ struct RequestMessage {
 };
 
 static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 72 && sizeof(ChunkHeader) == 160);
-static_assert(sizeof(ProbeMessage) == 344 && sizeof(StatusMessage) == 344 && sizeof(RequestMessage) == 544);
+static_assert(sizeof(ProbeMessage) == 352 && sizeof(StatusMessage) == 352 && sizeof(RequestMessage) == 544);
 
 // XXH3-64.
 [[nodiscard]] std::uint64_t hash_bytes(std::span<const std::byte> bytes) noexcept;

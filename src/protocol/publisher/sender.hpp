@@ -58,7 +58,6 @@ class Sender {
   std::vector<Destination> destinations_;
   std::optional<StreamState> state_;
   bool is_origin_ = false;  // state_ is that of the active publisher, not of a mirror.
-  bool has_digest_ = context_.config.has_standby_mirror();
   Epoch started_epoch_;
   std::array<RecordLine, 32> records_;  // Scratch space of add_plain_updates.
 

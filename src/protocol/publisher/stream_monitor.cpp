@@ -44,7 +44,6 @@ void StreamMonitor::on_stream_status(const StatusMessage& status, const StandbyS
 void StreamMonitor::on_active_data(const StatusMessage& status, const StandbyStatus& own) noexcept {
   track_epoch(own);
   silence_.on_progress(status, own);
-  lag_.on_progress(status, own);
   // Data that a status has overtaken is no silence either: newer data waits behind it in this host's socket.
   if (status.next_sequence <= live_sequence_) return;
   live_sequence_ = status.next_sequence;

@@ -184,11 +184,7 @@ void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::i
   live_monitor_.on_live(header, now_ns);
   queue_delay_.on_live_data(header.base.origin_time_ns, live_drained_ns_, now_ns);
   if (relay_) relay_->on_live(data, now_ns);
-  if (header.short_digest != 0 && digest_sequence_ <= writer_.get_state().next_sequence) {
-    digest_sequence_ = header.first_sequence;
-    expected_digest_ = header.short_digest;
-    if (!verify_pending_digest()) return;
-  }
+  if (header.short_digest != 0 && !expect_digest(header.first_sequence, header.short_digest)) return;
   if (header.publisher_address != publisher_address_ && header.publisher_address != 0) [[unlikely]] {
     publisher_address_ = header.publisher_address;
     const auto& hosts = context_.config.hosts;
@@ -325,9 +321,10 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
     }
   }
   if (is_synchronized_) write_feed_mark();
-  // Earlier, a status that overtook live datagrams would look like a loss. It has no digest to vouch for copies.
-  if (live_monitor_.is_silent(live_drained_ns_))
-    observe_heartbeat(status.next_sequence, context_.config.has_standby_mirror() ? kNoTimeNs : status.origin_time_ns);
+  if (is_table_verified_ && context_.config.has_standby_mirror())  // A server must not vouch for its own snapshot.
+    expect_digest(status.next_sequence, shorten_digest(status.digest));
+  // Earlier, a status that overtook live datagrams would look like a loss.
+  if (live_monitor_.is_silent(live_drained_ns_)) observe_heartbeat(status.next_sequence, status.origin_time_ns);
   if (live_monitor_.on_status(status.origin_time_ns, live_drained_ns_)) {
     for (const std::size_t index : {0, 1})
       find_path(context_.counters, PathKind::kReceivedGroup, index).expected_count.add();
@@ -409,9 +406,8 @@ void Receiver::write_in_order(std::int64_t now_ns) noexcept {
 bool Receiver::verify_pending_digest() noexcept {
   if (!is_synchronized_ || digest_sequence_ == 0 || digest_sequence_ > writer_.get_state().next_sequence) return true;
   writer_.commit();
-  if (verify_digest(std::exchange(digest_sequence_, 0), expected_digest_)) return true;
-  differing_epoch_ = epoch_;
-  return false;
+  if (!verify_digest(std::exchange(digest_sequence_, 0), expected_digest_)) differing_epoch_ = epoch_;
+  return is_synchronized_;
 }
 
 // A digest covers every earlier update, so the next one makes up for one that is lost or too old.

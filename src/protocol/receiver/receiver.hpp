@@ -122,6 +122,11 @@ class Receiver {
 
   // False, and starts a snapshot, if the segment had other updates before `sequence`.
   [[nodiscard]] bool verify_digest(std::uint64_t sequence, std::uint32_t expected_digest) noexcept;
+  bool expect_digest(std::uint64_t sequence, std::uint32_t digest) noexcept {
+    if (digest_sequence_ > writer_.get_state().next_sequence) return true;
+    std::tie(digest_sequence_, expected_digest_) = std::pair(sequence, digest);
+    return verify_pending_digest();
+  }
   [[nodiscard]] bool verify_pending_digest() noexcept;
   void observe_live_range(const Range& range) noexcept;
   void observe_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept;
