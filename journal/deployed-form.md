@@ -43,6 +43,23 @@ The standby's host, p99.9 of its fastest reader. Each row adds to those above it
   bound of the clock shift came from the backlog, so its copies looked about `max_age` old, and each second copy made the host fresh again. A receiver now gives no update an
   earlier origin time than its predecessor.
 
+## Result
+
+Five alternating runs against ff4d157's product under today's scenario tool. The first two pairs waited 3 to 10 s for the host's CPUs, and the last three under 0.4 s.
+
+| Measure | ff4d157, runs 1 to 5 | Now, runs 1 to 5 |
+|---|---|---|
+| `deployed`: worst local reader's p99.9 | 13,480; 1,772; 590; 327; 483 | 6,295; 8,554; 184; 142; 227 |
+| Median remote reader's p99.9 | 8,744; 1,322; 600; 287; 307 | 3,565; 2,745; 356; 312; 390 |
+| Worst remote reader's p99.9 | 31,861; 3,657; 1,677; 2,865; 4,000 | 6,986; 7,229; 3,455; 884; 1,041 |
+| The standby's host, fastest reader | 13,468; 1,177; 586; 485; 645 | 3,008; 8,199; 354; 882; 1,039 |
+| Changes to stale | 1,080; 342; 60; 87; 148 | 95; 79; 30; 19; 35 |
+| `mirror-failover`: remote p99.9 | 4,119; 366; 298; 424; 242 | 23,014; 496; 808; 215; 4,448 |
+| Changes to stale | 211; 47; 53; 41; 69 | 70; 3; 5; 0; 1 |
+
+The targets of 50, 150 and 200 µs are missed. The standby's host is still the slowest in a burst, and no better than at ff4d157. The p99.9 of `mirror-failover` is worse in four pairs of
+five, and was not traced. Its feeder sends each message four times from one thread, and it has no tap, so that figure counts from the send.
+
 ## What did not help
 
 | Tried | Result |
