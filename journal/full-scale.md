@@ -101,3 +101,8 @@ The guess that a reader with a large `max_age` gains nothing from a short timeou
 
 The last readers lagged by more than `max_age` and less than `max_lag`, where a subscriber was stale but never took a snapshot. One that only kept pace would have
 become blind. The bound costs such readers about a quarter more gaps: 4,316 and 4,747 in the run, against 3,637.
+
+## A crash outside a burst
+
+One run with the crash moved from 10.95 s to 10.6 s, between two bursts, had the last reader live after 121 ms, against 379 ms inside a burst. So about two thirds
+of the figure is readers that work off the burst on shared cores. The rest was not divided further.

@@ -17,6 +17,19 @@ two pauses raised the wait to 48 ms for 10 s.
 | Tell a crash from a pause by the writer's lock or a closed port | Not built. The kernel releases both after it has unmapped the process, which took 15 ms, and a power loss shows neither |
 | Lengthen the wait only while stalls follow each other within 200 ms | Chosen. A continuation costs no update, so the backoff only has to bound the rate of takeovers |
 
+### The default timeout
+
+After a crash at 10M/s, the new publisher sends the backlog while the feed goes on, so each millisecond of timeout costs nearly two. Three alternating runs on a quiet
+machine, of `failover-50` cut to 13 crashes and `failover-linked-pauses` cut to 10 events, with the backoff above. No run lost an update.
+
+| Timeout | Crashes, median | Crashes, slowest | With pauses, median | With pauses, slowest |
+|---|---|---|---|---|
+| 3 ms | 5.6 to 6.0 ms | 20.7 ms | 6.4 to 9.4 ms | 18.0 ms |
+| 2 ms, chosen | 3.8 to 4.0 ms | 8.7 ms | 4.2 to 4.6 ms | 8.6 ms |
+
+The price is more takeovers without a fault: 18 in 150 s of `healthy-short-timeout` on a machine with a load of 14 to 24, with no gap. On a machine whose hypervisor
+withheld 140 to 230 CPU-seconds in a run, crashes at 10M/s lost updates with 2.5 ms and with 3 ms alike.
+
 ### What the simulation found
 
 At 207f250, 150 of 112,000 seeds broke P8, 3 had no takeover, and 10 repeated elections. Each fix was checked on the seed in its row.
@@ -37,7 +50,8 @@ At 207f250, 150 of 112,000 seeds broke P8, 3 had no takeover, and 10 repeated el
 | 24038303 | Each of three publishers tries once, 450 ms apart, and the last was too late | 6 timeouts instead of 8 for an undelivered stream |
 
 Open: in 24111090 two partitioned publishers, one 193 ms late, need five takeovers in 2.3 s to reach the backoff of 4 s. Starting at that level
-would end it, and would delay more real takeovers.
+would end it, and would delay more real takeovers. In 27058828 a late standby offers its more complete table again and again to a publisher whose retained
+feed is too short to copy it. In 32387881 a standby with a high backoff never reaches an epoch whose publisher dies at once, and waits over 500 ms.
 
 ## A more complete table
 
@@ -70,6 +84,7 @@ It was first a ticket lock, so that a handler that calls in a loop could not sta
 had lost its CPU, each turn cost a spin and a context switch. In 14 s the two threads had 89,000 involuntary switches, spent about 65% of their time
 waiting, and lost 58 parts of the feed. The audit counted 24 of 142 failovers with a gap and 12 with lost state, against 2 and 0 at ff4d157.
 `TwoThreadLock` lets a waiter go first only while that one is spinning, and sleeps after a long wait. The same run then had 7,000 such switches and 5 losses.
+In 143 audited failovers each, the audit reported lost state 11 times before and once after, and lost updates 18 and 7 times, on a contended machine.
 One thread for both jobs lost nothing in two runs, against once with the new lock. That is too little evidence for a second path, and a linked handler needs the lock anyway.
 
 ## Mirror
