@@ -237,6 +237,7 @@ bool FeedHandler::follow_reset() {
   if (std::exchange(reset_count_, reset_count) == reset_count) return false;
   if (arbiter_) arbiter_->forget_positions();
   context_.truth.ages.forget_process(context_.host_index);
+  forget_feed();
   return true;
 }
 
