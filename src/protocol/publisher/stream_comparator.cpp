@@ -6,6 +6,7 @@ namespace furlong {
 namespace {
 
 constexpr std::uint64_t kPrefetchDistance = 32;
+constexpr std::uint64_t kMaxLookbackCount = 1024;
 constexpr std::uint64_t kNoIndex = UINT64_MAX;
 
 bool has_valid_symbol(const InstrumentState& entry, const StreamPosition& position) noexcept {
@@ -31,6 +32,11 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
   if (is_new_table ||
       (!awaited_record_ && segment.ring_position - ring_position_ >= writer.get_geometry().ring_slots)) {
     skip_records(segment);
+    // In a quiet market, the few updates since the install may be the only ones that both feeds have.
+    const bool is_recent = is_new_table && ring_position_ - segment.install_ring_position <= kMaxLookbackCount;
+    if (const auto start = is_recent ? writer.find_feed_position(segment.install_ring_position) : std::nullopt) {
+      std::tie(ring_position_, position_) = std::pair(segment.install_ring_position, *start);
+    }
   }
   if (segment.ring_position - ring_position_ < min_count) return;
   const Range sequences = feed.get_sequences();
