@@ -50,7 +50,9 @@ FeedBatch FeedHandler::make_batch(const FeedItem& item, std::int64_t now_ns) {
 }
 
 bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
+  follow_reset();
   if (continues_other_run(item)) {
+    context_.truth.ages.record_rewind(context_.host_index, item.run_index);
     progress_[item.run_index].first_contiguous_index = item.end_index;
     context_.truth.allows_feed_gaps = true;
     return true;
@@ -67,7 +69,10 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
   FeedItem delivered = item;
   if (has_kind(FaultKind::kUnsequencedFeed)) delivered.feed_time_ns = kNoFeedTime;
   const FeedBatch batch = make_batch(delivered, now_ns);
-  follow_reset();
+  const bool is_voided = context_.host.get_local_time_ns(item.arrival_ns) < reset_ns_;
+  if (item.is_true && !item.is_heartbeat() && !is_voided &&
+      item.session_start_ns < context_.host.get_wall_time_ns() + kSecondNs)
+    started_run_indexes_.insert(item.run_index);
   // The publisher learns an item's delay only when the arbiter releases it.
   const bool is_held = arbiter_ && (!progress_.contains(item.run_index) || now_ns < hold_end_ns_ ||
                                     item.first_sequence > progress_.at(item.run_index).end_sequence);
@@ -125,12 +130,14 @@ bool FeedHandler::arbitrate_datagram(const FeedBatch& batch, std::int64_t now_ns
 
 void FeedHandler::drain_arbiter(std::int64_t scanned_ns) {
   while (const FeedBatch* const batch = arbiter_->take_message(scanned_ns)) {
-    if (!batch->updates.empty()) record_session(*batch);
     context_.host.publish(*batch);
+    if (!batch->updates.empty()) record_session(*batch);
   }
 }
 
 void FeedHandler::record_session(const FeedBatch& batch) {
+  // A conflict can leave the state empty, which ends no session.
+  if (is_empty(context_.host.get_publisher()->get_admission().get_position())) return;
   if (batch.session_start_ns > context_.host.get_wall_time_ns() + kSecondNs ||
       batch.arrival_time_ns < forgotten_until_ns_)
     return;
@@ -141,8 +148,7 @@ void FeedHandler::record_session(const FeedBatch& batch) {
 // earlier run left a host. No program can detect that (journal/simulation-exemptions.md).
 bool FeedHandler::continues_other_run(const FeedItem& item) const {
   const FeedModel& feed = context_.truth.feed;
-  if (!feed.has_reused_session() || item.first_sequence == 1 ||
-      (progress_.contains(item.run_index) && progress_.at(item.run_index).end_sequence != 1))
+  if (!feed.has_reused_session() || item.first_sequence == 1 || started_run_indexes_.contains(item.run_index))
     return false;
   const FeedPosition position{static_cast<std::uint64_t>(item.session_start_ns), item.first_sequence};
   if (std::ranges::count(context_.truth.feed_positions, position) == 0 &&
@@ -152,8 +158,7 @@ bool FeedHandler::continues_other_run(const FeedItem& item) const {
   }
   return std::ranges::any_of(std::views::iota(0U, item.run_index), [&](std::uint32_t run_index) {
     const FeedRun& run = feed.get_run(run_index);
-    return run.get_session_start_ns() == item.session_start_ns &&
-           std::ranges::binary_search(run.get_sent_items(), item.first_sequence, {}, &FeedItem::end_sequence);
+    return run.get_session_start_ns() == item.session_start_ns && run.get_next_sequence() >= item.first_sequence;
   });
 }
 
@@ -164,7 +169,6 @@ void FeedHandler::publish_item(const FeedItem& item, const FeedBatch& batch) {
   if (has_missed_messages && !item.is_heartbeat() && has_kind(FaultKind::kLateJoins)) {
     restate_symbols({item.run_index, item.begin_index}, item.first_sequence, 0, context_.truth.feed.get_symbol_count());
   }
-  if (!item.is_heartbeat()) record_session(batch);
   if (uses_batches_) {
     context_.host.publish(batch);
   } else if (item.is_heartbeat()) {
@@ -173,6 +177,7 @@ void FeedHandler::publish_item(const FeedItem& item, const FeedBatch& batch) {
   } else {
     publish_messages(item, batch);
   }
+  if (!item.is_heartbeat()) record_session(batch);
   record_progress(item);
 }
 
@@ -238,6 +243,8 @@ bool FeedHandler::follow_reset() {
   if (arbiter_) arbiter_->forget_positions();
   context_.truth.ages.forget_process(context_.host_index);
   forget_feed();
+  started_run_indexes_.clear();
+  reset_ns_ = context_.host.read_time_ns();
   return true;
 }
 

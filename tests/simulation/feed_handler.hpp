@@ -68,6 +68,8 @@ class FeedHandler {
       held_items_;  // Those that arbiter_ may hold, with their delivery times.
   std::int64_t wall_error_ns_ = 0;
   std::int64_t hold_end_ns_ = 0;
+  std::set<std::uint32_t> started_run_indexes_;  // Of which the publisher has had a message since reset_ns_.
+  std::int64_t reset_ns_ = 0;
   std::optional<LineArbiter> arbiter_;
   std::vector<Update> updates_;
   std::vector<std::byte> datagram_;

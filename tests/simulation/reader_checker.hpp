@@ -109,7 +109,8 @@ class ReaderChecker {
   std::vector<Cursor> candidates_;  // Those that explain every event since the last snapshot or feed gap.
   bool is_live_ = false;
   // These start again when the operator resets the feed.
-  std::set<std::uint64_t> reset_serials_;  // Each reset lets it go back once.
+  std::uint64_t host_reset_serial_ = 0;
+  std::set<std::uint64_t> reset_serials_{0};  // Each reset lets it go back once.
   std::optional<Cursor> newest_fresh_cursor_;
   std::map<std::uint32_t, std::uint64_t> next_trade_indexes_;  // By run index: after the last delivered trade.
   std::uint32_t sampled_symbol_index_ = 0;
