@@ -1,6 +1,7 @@
 #include "client/snapshot_recovery.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "segment/stream_diagnosis.hpp"
 
@@ -26,6 +27,7 @@ std::optional<StreamState> SnapshotRecovery::take_snapshot(const SegmentView& vi
                          segment_.is_behind_earlier_segments();
   if (subscription_.has_additions()) {
     subscription_.follow_all_additions();
+    has_added_instruments_ = true;
     snapshot_.reserve(view.get_geometry().max_instruments);
   }
   const std::optional<StreamState> state =
@@ -40,7 +42,8 @@ void SnapshotRecovery::resume_reading(const SegmentView& view, const StreamState
   batch_.gap = state.epoch == previous.epoch
                    ? Gap{cause, previous.epoch, previous.next_sequence, state.next_sequence - 1}
                    : Gap{GapCause::kEpochChange, previous.epoch, previous.next_sequence, kUnknownSequence};
-  may_have_unreported_loss_ = state.epoch != previous.epoch || state.feed_gap.sequence != previous.feed_gap.sequence ||
+  may_have_unreported_loss_ = std::exchange(has_added_instruments_, false) || state.epoch != previous.epoch ||
+                              state.feed_gap.sequence != previous.feed_gap.sequence ||
                               state.install_ring_position != previous.install_ring_position ||
                               state.invalidation_ring_position > previous.ring_position;
   has_new_segment_ = false;

@@ -53,6 +53,7 @@ class SnapshotRecovery {
   BatchReader& reader_;
   LocalSnapshot snapshot_{table_};
   bool may_have_unreported_loss_ = false;  // As of the last snapshot.
+  bool has_added_instruments_ = false;     // Since the last snapshot.
   bool has_new_segment_ = false;           // The last snapshot was of another segment.
   std::int64_t next_addition_ns_ = kNoTimeNs;
 };
