@@ -51,6 +51,15 @@ TEST_F(ChangingSubscription, SnapshotAfterAGapListsAnAddedInstrumentWithoutUpdat
   EXPECT_THAT(drain_after(kMaxAgeNs / 4), ElementsAre("stale", "gap lapped 1..8192", "snapshot 2:8192 BAC", "live"));
 }
 
+TEST_F(ChangingSubscription, SnapshotAfterAGapReportsAnAddedInstrumentThatIsIncomplete) {
+  host.begin_epoch(host.get_epoch().get_table(3));
+  host.publish(make_invalidation(1, 0, kVolumeValid));
+  drain();
+  subscriber->subscribe("BAC");
+  host.publish_quotes(2, 2 * geometry.ring_slots);
+  EXPECT_THAT(drain_after(kMaxAgeNs / 4), testing::Contains(testing::StartsWith("gap feed")));
+}
+
 TEST_F(ChangingSubscription, RemovedSymbolHasNoStateAndKeepsItsHandle) {
   host.publish(make_quote(0, 0, kQuote));
   drain();
