@@ -53,7 +53,7 @@ TEST_F(ChangingSubscription, SnapshotAfterAGapListsAnAddedInstrumentWithoutUpdat
 
 TEST_F(ChangingSubscription, SnapshotAfterAGapReportsAnAddedInstrumentThatIsIncomplete) {
   host.begin_epoch(host.get_epoch().get_table(3));
-  host.publish(make_invalidation(1, 0, kVolumeValid));
+  host.publish(make_invalidation(1, 0, kStatusValid));
   drain();
   subscriber->subscribe("BAC");
   host.publish_quotes(2, 2 * geometry.ring_slots);
