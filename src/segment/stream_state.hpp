@@ -52,6 +52,13 @@ inline constexpr std::uint64_t kMaxSkippedMessageCount = 0x7FFE;
   return step % 2U != 0 && step != kRestatementStep;
 }
 
+[[nodiscard]] inline Update make_gap_update(std::uint64_t first_missing_sequence,
+                                            std::uint64_t next_sequence) noexcept {
+  Update update{.kind = UpdateKind::kFeedGap};
+  update.payload_words = {first_missing_sequence, next_sequence, 0};
+  return update;
+}
+
 [[nodiscard]] inline bool is_control(UpdateKind kind) noexcept { return kind >= kHeartbeatRecord; }
 
 // True for the kinds that change nothing but one existing instrument.

@@ -57,7 +57,7 @@ TEST_P(Allocation, DataPathDoesNotAllocate) {
     host.publish_elsewhere(define_symbol(index, "S" + std::to_string(index)));
     host.publish_elsewhere(make_distinct_quote(index, index));
     host.publish_elsewhere(make_distinct_trade(index / 2, index));
-    if (index == 1000) host.publish_elsewhere(make_feed_gap(1, 100'000));
+    if (index == 1000) host.publish_elsewhere(make_gap_update(1, 100'000));
   }
   const std::uint64_t last_sequence = host.get_epoch().get_last_sequence();
   const std::vector<InstrumentState> table = host.get_epoch().get_table(last_sequence);

@@ -61,7 +61,7 @@ TEST_F(Conflation, OldUpdateGivesAFreshStateWhileTheStreamIsLive) {
 
 TEST_F(Conflation, FreshStateOmitsAQuoteFromBeforeAFeedGap) {
   subscribe({.conflate = true});
-  host.publish_batch({make_quote(0, 0, kQuote), make_feed_gap(5, 50), define_symbol(0, "IBM"),
+  host.publish_batch({make_quote(0, 0, kQuote), make_gap_update(5, 50), define_symbol(0, "IBM"),
                       make_status(0, 0, TradingStatus::kTrading)});
   const ChangeHandler handler{[](const InstrumentState& state, const Change& change) {
     EXPECT_TRUE(change.is_fresh());

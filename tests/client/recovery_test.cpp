@@ -48,7 +48,7 @@ TEST_F(Recovery, FilteredSubscriberDetectsAnyWholeNumberOfLaps) {
 
 TEST_F(Recovery, FeedGapInsideGapChangesEveryInstrument) {
   subscribe();
-  host.publish(make_feed_gap(4, 9));
+  host.publish(make_gap_update(4, 9));
   host.publish_quotes(1, 100);
   EXPECT_THAT(drain(),
               ElementsAre("stale", "gap lapped 4..104", "snapshot 1:104 IBM BAC XOM", "gap feed_gap 4..4", "live"));
@@ -160,7 +160,7 @@ TEST_F(Recovery, PollContinuesAfterAnyCallbackThrows) {
   EXPECT_EQ(subscriber->get_fresh_volume(kFirstHandle), 20U);
   host.publish_quotes(1, 100);
   EXPECT_THAT(drain_despite_exceptions(), ElementsAre("stale", "gap lapped 6..105", "snapshot 1:105 BAC", "live"));
-  host.publish(make_feed_gap(106, 200));
+  host.publish(make_gap_update(106, 200));
   host.publish_quotes(1, 1);
   EXPECT_THAT(drain_despite_exceptions(), ElementsAre("gap feed_gap 106..106", "update 107 BAC not_fresh"));
 }

@@ -112,11 +112,11 @@ TEST_F(SubscribedIdsTest, FollowsTheLastOfSeveralDefinitions) {
 TEST_F(SubscribedIdsTest, EndedIdDoesNotReturnAfterAFeedGap) {
   host.publish(define_symbol(3, "IBM"));
   host.publish(make_quote(3, 0, kQuote));
-  host.publish(make_feed_gap(6, 50));
+  host.publish(make_gap_update(6, 50));
   host.publish(define_symbol(0, "IBM"));
   lap_and_recover();
   EXPECT_NE(subscriber->get_last_state({0}).quote, kQuote);
-  host.publish(make_feed_gap(500, 600));
+  host.publish(make_gap_update(500, 600));
   lap_and_recover();
   EXPECT_NE(subscriber->get_last_state({0}).quote, kQuote);
 }

@@ -76,7 +76,7 @@ TEST_F(Subscription, IndexShowsEveryReaderOnlyDefinitionsThatChangeSomething) {
   host.publish(define_symbol(1, "NEW"));
   host.append(define_symbol(1, "BAC"));
   host.publish(define_symbol(1, "NEW"));  // Equal to the table's entry, which trails the batch.
-  host.publish(make_feed_gap(8, 50));
+  host.publish(make_gap_update(8, 50));
   host.publish(define_symbol(1, "NEW"));  // Valid again.
   host.publish(define_symbol(1, "NEW"));  // Repeated.
   const std::uint64_t end = host.get_writer().get_state().ring_position;
@@ -116,7 +116,7 @@ TEST_F(Subscription, OutlivesSessionsWithMoreSymbolsThanMaxInstruments) {
 TEST_F(Subscription, FeedGapInvalidatesEachFieldUntilItIsRestated) {
   host.publish(make_trade(0, 0, {10, 100}));
   subscribe({.symbols = {"IBM"}});
-  host.publish(make_feed_gap(5, 50));
+  host.publish(make_gap_update(5, 50));
   host.publish(make_quote(0, 0, {1, 2, 3, 4}));
   host.publish(make_trade(0, 0, {11, 1}));
   EXPECT_THAT(drain(), ElementsAre("gap feed_gap 5..5", "update 6 IBM not_fresh", "update 7 IBM not_fresh"));
@@ -138,7 +138,7 @@ TEST_F(Subscription, FeedGapInvalidatesEachFieldUntilItIsRestated) {
 
 TEST_F(Subscription, SymbolThatReturnsToItsIdAfterAFeedGapDoesNotInheritAQuote) {
   subscribe({.symbols = {"IBM"}});
-  host.publish(make_feed_gap(4, 50));  // It hides that id 0 got another symbol.
+  host.publish(make_gap_update(4, 50));  // It hides that id 0 got another symbol.
   host.publish(make_quote(0, 0, {1, 2, 3, 4}));
   host.publish(define_symbol(0, "IBM"));
   host.publish(make_status(0, 0, TradingStatus::kTrading));
@@ -148,7 +148,7 @@ TEST_F(Subscription, SymbolThatReturnsToItsIdAfterAFeedGapDoesNotInheritAQuote) 
 }
 
 TEST_F(Subscription, ReportsAnEarlierFeedGapWhileItsInstrumentsAreInvalid) {
-  host.publish(make_feed_gap(4, 50));
+  host.publish(make_gap_update(4, 50));
   EXPECT_THAT(subscribe({.symbols = {"IBM"}}), ElementsAre("snapshot 1:4 IBM", "gap feed_gap 4..4", "live"));
   EXPECT_THAT(subscriber->describe_staleness(), HasSubstr("invalid_instrument_count=1"));
   host.get_model().continue_in_new_epoch(4);
@@ -165,7 +165,7 @@ TEST_F(Subscription, ReportsAnEarlierFeedGapWhileItsInstrumentsAreInvalid) {
 
 TEST_F(Subscription, CountsIdsWhoseDefinitionsWereLostInAFeedGap) {
   host.begin_epoch({});
-  host.publish(make_feed_gap(1, 50));
+  host.publish(make_gap_update(1, 50));
   host.publish(define_symbol(0, "IBM"));
   host.publish(make_status(0, 0, TradingStatus::kTrading));
   host.publish(make_distinct_quote(2, 1));

@@ -74,7 +74,7 @@ class DatagramBuilder {
     if (update_count == 0) encoder.add_heartbeat(first_sequence, origin_time_ns);
     for (std::uint32_t index = 0; index < update_count; ++index) {
       const Update update =
-          input_.read_one_in(32) ? make_feed_gap(1, read_sequence()) : input_.read_update(kFuzzMaxInstruments);
+          input_.read_one_in(32) ? make_gap_update(1, read_sequence()) : input_.read_update(kFuzzMaxInstruments);
       encoder.add_update({update, first_sequence + index, origin_time_ns + std::int64_t{index} * 1000});
     }
     const std::span<const std::byte> bytes = encoder.finish_data().bytes;

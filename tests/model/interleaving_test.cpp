@@ -59,7 +59,7 @@ void change_symbols(TestHost& host) {
 }
 
 void publish_feed_gap(TestHost& host) {
-  host.publish(make_feed_gap(5, 50));
+  host.publish(make_gap_update(5, 50));
   host.publish(define_symbol(0, kFirst));
   host.publish(make_status(0, 107, TradingStatus::kHalted));
   host.publish(make_distinct_quote(0, 108));
@@ -67,7 +67,7 @@ void publish_feed_gap(TestHost& host) {
 
 // Between the two definitions of the refresh, both ids have the second symbol.
 void swap_ids_in_feed_gap(TestHost& host) {
-  host.publish(make_feed_gap(5, 50));
+  host.publish(make_gap_update(5, 50));
   host.publish(define_symbol(0, kSecond));
   host.publish(make_distinct_quote(0, 113));
   host.publish(define_symbol(1, kFirst));

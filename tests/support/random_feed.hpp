@@ -26,7 +26,7 @@ class RandomFeed {
     const std::uint64_t disruption = random_() % disruption_interval_;
     if (disruption == 0) {
       const std::uint64_t feed_sequence = epoch.get_event(sequence).next_feed_sequence;
-      return make_feed_gap(feed_sequence, feed_sequence + 1 + random_() % 100);
+      return make_gap_update(feed_sequence, feed_sequence + 1 + random_() % 100);
     }
     if (disruption == 1 || (state.is_defined == 0 && random_() % 4 == 0)) {
       return define_symbol(instrument_id, "S" + std::to_string(random_() % kSymbolCount));

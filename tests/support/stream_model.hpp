@@ -10,6 +10,7 @@
 #include "furlong/clock.hpp"
 #include "furlong/instrument_state.hpp"
 #include "segment/former_symbol.hpp"
+#include "segment/stream_state.hpp"
 
 // A reference model of a stream. It shares no logic with the product: it keeps every state that an
 // instrument has had, and invalidates eagerly at a feed gap.
@@ -262,12 +263,6 @@ class StreamModel {
 }
 [[nodiscard]] inline Update make_distinct_trade(std::uint32_t instrument_id, std::uint32_t seed) {
   return make_trade(instrument_id, seed, {2000 + Price{seed}, seed + 3});
-}
-
-[[nodiscard]] inline Update make_feed_gap(std::uint64_t first_missing_sequence, std::uint64_t next_sequence) {
-  Update update{.kind = UpdateKind::kFeedGap};
-  update.feed_gap = {first_missing_sequence, next_sequence};
-  return update;
 }
 
 }  // namespace furlong::test_support

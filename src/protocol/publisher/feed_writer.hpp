@@ -14,11 +14,4 @@ void write_run(SegmentWriter& writer, const UpdateRun& run, std::int64_t origin_
 void write_retained(SegmentWriter& writer, const RetainedFeed& feed, std::uint64_t first_index,
                     std::int64_t shift_ns = 0, std::int64_t min_origin_ns = kNoTimeNs) noexcept;
 
-[[nodiscard]] inline Update make_gap_update(std::uint64_t first_missing_sequence,
-                                            std::uint64_t next_sequence) noexcept {
-  Update update{.kind = UpdateKind::kFeedGap};
-  update.payload_words = {first_missing_sequence, next_sequence, 0};
-  return update;
-}
-
 }  // namespace furlong

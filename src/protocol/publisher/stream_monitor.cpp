@@ -58,7 +58,8 @@ Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const
   // Until its own feed has passed the stream's gap, it may turn out to have the same one.
   const bool has_passed_gap = is_same_session ? position.next_sequence > stream_.complete_from
                                               : !is_empty(position) && !own.is_lagging && !own.is_below_floor;
-  return has_passed_gap && own.can_supply_state ? Completeness::kMore : Completeness::kSame;
+  const bool has_server = last_check_ns_ - own_server_heard_ns_ <= election_timeout_ns_;  // Hosts need its snapshot.
+  return has_passed_gap && own.can_supply_state && has_server ? Completeness::kMore : Completeness::kSame;
 }
 
 bool StreamMonitor::can_serve_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept {
