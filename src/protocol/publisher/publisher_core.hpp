@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "metrics/standby_readiness.hpp"
 #include "protocol/publisher/feed_admission.hpp"
 #include "protocol/publisher/mirror.hpp"

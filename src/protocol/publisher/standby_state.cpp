@@ -3,8 +3,6 @@
 #include <exception>
 #include <utility>
 
-#include "protocol/publisher/feed_writer.hpp"
-
 namespace furlong {
 namespace {
 
