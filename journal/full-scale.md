@@ -104,5 +104,6 @@ become blind. The bound costs such readers about a quarter more gaps: 4,316 and 
 
 ## A crash outside a burst
 
-One run with the crash moved from 10.95 s to 10.6 s, between two bursts, had the last reader live after 121 ms, against 379 ms inside a burst. So about two thirds
-of the figure is readers that work off the burst on shared cores. The rest was not divided further.
+One run with the crash moved from 10.95 s to 10.6 s, between two bursts, had the last reader live after 121 ms, against 379 ms inside a burst on an earlier
+commit and another machine. That suggests that most of the figure is readers that work off the burst on shared cores. The run with the crash inside the burst that
+followed it took 3.8 s and broke P5, while the hypervisor withheld CPU time, so it is no control.

@@ -27,7 +27,8 @@ machine, of `failover-50` cut to 13 crashes and `failover-linked-pauses` cut to 
 | 3 ms | 5.6 to 6.0 ms | 20.7 ms | 6.4 to 9.4 ms | 18.0 ms |
 | 2 ms, chosen | 3.8 to 4.0 ms | 8.7 ms | 4.2 to 4.6 ms | 8.6 ms |
 
-The price is more takeovers without a fault: 18 in 150 s of `healthy-short-timeout` on a machine with a load of 14 to 24, with no gap. On a machine whose hypervisor
+The price is more takeovers without a fault: 18 in 150 s of `healthy-short-timeout` on a machine with a load of 14 to 24, and 2 in 420 s
+on a quiet one, with no gap in either. On a machine whose hypervisor
 withheld 140 to 230 CPU-seconds in a run, crashes at 10M/s lost updates with 2.5 ms and with 3 ms alike.
 
 ### What the simulation found
