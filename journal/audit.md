@@ -83,7 +83,7 @@ Seeds below 1700 and seed 1702 shared a loaded machine, and the others had virtu
 The P4 miss of 1.24 s at seed 1601 and the P5 and P7 miss at seed 1641 were not traced. Seed 1641 had neither on a machine of its own, with a
 later product and more kinds of fault.
 
-Errors of the audit itself, each corrected without another reviewer:
+Errors of the audit itself. Someone else reviewed the four corrections in `tests/audit`:
 
 | Error | Correction |
 |---|---|
@@ -93,8 +93,61 @@ Errors of the audit itself, each corrected without another reviewer:
 | With drift, a recording was checked against the drifting clock | Recorded times follow the wall clock |
 | On separate machines, recovery counted from a launcher that took 0.4 s (1,093 ms) | It counts from 50 ms before the writer's first log line (714 ms) |
 
-One remains: `resource_growth` reports the documented 18 MB that a reader takes when its host restarts with more instruments, if that first
-happens late in the reader's life.
+`feed_gap_range` now allows an empty range in an episode with a refused call, as `FeedGap` documents. That change has had no reviewer.
+
+Three more findings followed. `furlong top` showed a starting publisher as ready, because 0 meant ready, so `repeat_failover` lost state: in 2 of 12
+episodes, and in 0 of 24 with the unset counter read as not ready. It and findings 1, 5, 6, 8, 9, 10 and the first half of 7 were fixed. Finding 2 was
+a lock that convoyed on shared CPUs. The other two are A and D below.
+
+### The final audit
+
+401649c is the last product commit that was audited. The two 30-minute soaks began before it, at 0117e66. `full` and `peak` had a quiet machine of
+32 vCPUs, and the other runs virtual machines of their own. Times are the worst of any reader, in ms; the limits of `small` and `mistakes` are 2 s and 3 s.
+
+| Seed | Profile and features | Seconds | Episodes | Failover | Recovery | Findings |
+|---|---|---|---|---|---|---|
+| 1811 | `full`, default timeout | 75 | 32 | 55 | 696 | None |
+| 1812 | `full`, only faults of readers | 70 | 35 | | 91 | None. P3's latency ratio was 0.97 |
+| 1813 | `peak`, default timeout | 45 | 18 | 121 | 662 | G |
+| 1830 | `machines`: nine power losses, two partitions, 3% loss | 118 | 11 | 147 | 876 | None |
+| 1821 | `sleeping` | 1,050 | 443 | 300 | 890 | E, H |
+| 1822 | `sleeping`, mirror, drift, default timeout | 1,050 | 440 | 666 | 1,064 | C, D, E, F, H |
+| 1823 | `sleeping`, linked, default timeout | 1,050 | 446 | 218 | 463 | F |
+| 1824 | `mistakes` | 1,000 | 196 | 523 | 2,647 | H |
+| 1825 | `mistakes`, linked, rewind, default timeout | 1,000 | 195 | 35 | 559 | D, H |
+| 1826 | `mistakes`, mirror, drift, default timeout | 1,000 | 197 | 157 | 832 | A, H |
+| 1827 | `mistakes`, linked, unicast | 1,000 | 199 | 528 | 2,645 | H |
+| 1828 | `small`, Onload's mock, mirror, drift | 600 | 136 | 639 | 2,677 | B |
+| 1829 | `small`, VMA's mock, unicast | 600 | 130 | 580 | 2,686 | None |
+
+The two soaks were cut off before their check, and have no result.
+
+| Promise | Result at 401649c |
+|---|---|
+| P1 | **Broken** when the publishers' feeds differ under a mirror (A). Otherwise held |
+| P2 | Held |
+| P3 | Held for the median latency of the other readers |
+| P4 | Held, but for one miss of 64 ms (C) |
+| P5 | Held, but for one miss on the failed publisher's own host (C) |
+| P6 | **Broken** by A, and by up to 1.25 ms under Onload's mock (B). Otherwise held |
+| P7 | Held in every plain crash and handover. Two episodes with the default timeout had a feed gap (D) |
+| P8 | Held in `full`, `peak` and `machines`. **Missed** on 8 shared vCPUs (D, E, F) |
+| Flat memory | Not shown (H) |
+
+- **A. Differing feeds under a mirror.** The standby finds the difference, and starts an epoch from its own table without invalidating it. Its copy,
+  here an older quote, is then fresh on every host, and some readers see the price go back: in 5 of 5 episodes. a1d66fa removed the invalidation.
+  With that line restored in a trial build, seed 1833 had no violation in 3 episodes.
+- **B. Onload's mock with a lossy feed line.** Deadlines of deliveries were 15 µs to 1.25 ms too late, and no sampled query was too old. With only that
+  fault, 7 of 51 episodes had it under the mock, and 0 of 51 without. The mock's false empty reads are the probable cause: `feed.max_delay` hides up to 5 ms.
+- **C. Two deadlines.** A wipe of both publishers took 1,064 ms, and the readers of a restarted publisher's host 666 ms, at 4 to 5% steal time. Not traced.
+- **D. A feed gap despite a second publisher.** A standby that is cut off for about 40 ms takes over, and publishes its own feed gap when its feed
+  returns (also seed 1755). In seed 1825 a gap came with one corrupt line; not traced.
+- **E. A host's snapshot** in four failovers with a timeout of 50 ms, and in three rolling restarts. Those traced earlier were finding 4.
+- **F. A gap at an epoch change, for one to four readers of everything,** in 14 episodes of seed 1823 and about 40 of 1822. Filtered readers beside them had none,
+  so the readers were probably late themselves, as in 0.2.0. With the default timeout on 8 vCPUs, seed 1822 had 962 epochs in 440 episodes.
+- **G. A sleeping standby with a UDP feed does not keep up with a constant 10M/s.** It missed parts of its feed, and said so: it was not ready after 4 of 18 episodes.
+- **H. `resource_growth`.** A recovery server gains 4.6 and 9.8 MB at its first reloads with other hosts, up to 73 MB in all; whether that is bounded was not
+  shown. A reader gains the documented 12 to 20 MB when its host restarts with more instruments. One receiver had 4 more descriptors in one sample.
 
 ## The audit of 0.2.0
 
@@ -500,3 +553,9 @@ change has. Only sampled changes that are fresh are checked. The planted bug `la
 | The same | The operator resets when a reader's text recommends it | It reset a healthy feed (`--only conflation --seed 11`), and could hide a stuck reader. It now needs a fault kind that can require a reset |
 | e381e77 | Loss rules keep no set | The same distribution of loss |
 | ddb03b9 | A narrow link is a factor of the measured stream, off the sender's core | **Lighter.** The 1.05 link is 1 to 4% wider, and by reading the measured second includes the opening, about 3% |
+| 0b023f9, 1f19933 | P8 excepts a sender's own sequence jump, and a standby that reports another handler's ids or times | Narrow: each needs the fault that causes it |
+| 768556a | Agreement waits for a paused writer again | Within the pair of histories |
+| 5be7da3 | A repeated change cannot overtake | Right by the documents; it has a test |
+| edfd410 | The ITCH readers sample between messages, and the replay is longer | Right: the exchange has no state inside a message |
+| f133a3d | Which message of a restarted run is withheld | Still only at an earlier run's exact position |
+| The test of a killed writer | 300 rounds instead of 300,000 updates | Fewer rounds, with the same assertions |
