@@ -38,7 +38,7 @@ Each was found by a sweep of `udp_feed,mirror,different_datagram` and further ki
 | Two standbys mirrored different copies after the active publisher had crashed | Every sender carries its digest, not only the active one |
 | A host entered a continuing epoch, and was fresh with its own copy until the first datagram's check | The continuation has the digest, and a host checks it before it enters |
 | A snapshot of only the changed entries did not fit the host's table | With a standby's mirror, snapshots are whole. A server has no digest for the host's older sequence |
-| The standby's epoch began with a feed gap, and without a refresh cycle 13 of 3,000 runs lost fields | It starts from its own table. The gap had protected nothing: the displaced publisher usually returned with its own |
+| The standby's epoch began with a feed gap, and without a refresh cycle 13 of 3,000 runs lost fields | It started from its own table, which was [wrong](#the-standbys-table-after-a-difference) |
 | A restarted host had its copy from before, and a heartbeat made it fresh before the check | A digest is checked before the data that carries it |
 | A snapshot came from the server of a crashed standby, which had the other copy | After a snapshot, a host is stale until a publisher's digest has matched |
 | A host followed the stream through repairs alone, and got no digest | Statuses carry one too |
@@ -47,3 +47,15 @@ Each was found by a sweep of `udp_feed,mirror,different_datagram` and further ki
 After the first four, 6,000 seeds of `udp_feed,mirror,different_datagram,quiet_market,no_refresh` had no violation. The checker's allowance shrank
 too. It had waited during any impairment of the network and while any publisher was down. It now waits only while live data between
 publishers is impaired, or a publisher is paused. Leaving out a paused writer was wrong: it writes its copy only when it resumes, and no check can precede that.
+
+## The standby's table after a difference
+
+a1d66fa removed the feed gap to satisfy P7's check, on the guess that either copy is as good as the other. The audit then gave the standby an older quote,
+which replaced the stream's true one on every host in 5 of 5 episodes. The simulation had passed because it accepts either version, and asks only that the
+readers of one epoch agree. The gap is back. The same fault had a second way: a standby that had only compared the differing update reported
+`feed_differs`, and still published its table at a later crash. With a shared feed, its table is now invalid for as long as the difference stands. Two
+directed tests count fresh answers with the standby's version.
+
+Not chosen: invalidating only the instrument that differs, since a digest does not name it. Nor is the active publisher's table invalidated. Its own wrong
+copy goes unnoticed without a mirror too, and a faulty line of the standby would otherwise cost the whole state. Without a refresh cycle, 5 of 600 runs with
+differing datagrams end with invalid fields: the active publisher crashed, or the market stayed quiet, so that it had not yet passed the gap.

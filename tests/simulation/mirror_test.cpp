@@ -68,6 +68,18 @@ class Mirroring : public testing::Test {
     return true;
   }
 
+  // Over all steps and readers, for the feed's first altered quote.
+  [[nodiscard]] std::size_t count_fresh_altered_quotes_for(std::int64_t duration_ns) {
+    const std::uint32_t symbol_index = world_.truth.alterations.at(0).symbol_index;
+    std::size_t quote_count = 0;
+    for (const std::int64_t end_ns = world_.now_ns + duration_ns; world_.now_ns < end_ns; world_.step()) {
+      quote_count += std::ranges::count_if(world_.readers, [&](const auto& reader) {
+        return reader->find_fresh_quote(symbol_index).value_or(Quote{}).bid_size >= kSizeAlteration;
+      });
+    }
+    return quote_count;
+  }
+
   World world_;
   Epoch first_epoch_;
 };
@@ -160,7 +172,20 @@ TEST_F(Mirroring, DatagramThatDiffersAtTheStandbyEndsTheEpochWithinMaxAge) {
   EXPECT_EQ(get_count(kStandby, Counter::kTakeovers), 1U);
   world_.run_for(200 * kMillisecondNs);
   EXPECT_GT(world_.find_settled_epoch(), first_epoch_);
-  for (const auto& reader : world_.readers) EXPECT_GT(reader->get_gap_count(), 0U);
+  // The primary's table is the more complete one, so it takes over again. Only its host never had the other copy.
+  for (std::size_t index = 0; index < world_.readers.size(); ++index) {
+    EXPECT_EQ(world_.readers[index]->get_gap_count() == 0, index / World::kReadersPerHost == kPrimary);
+  }
+}
+
+TEST_F(Mirroring, DifferingCopyThatTheStandbyHasSentIsNotFreshInItsEpoch) {
+  world_.truth.has_standby_mirror = true;
+  world_.feed_lines[kPrimary].base_delay_ns = 2 * kMillisecondNs;
+  world_.run_for(20 * kMillisecondNs);
+  start_feed_fault(world_, FaultKind::kDifferentDatagram, kStandby, world_.now_ns);
+  ASSERT_GT(count_fresh_altered_quotes_for(2 * kMillisecondNs + world_.config.max_age_ns), 0U);
+  EXPECT_EQ(count_fresh_altered_quotes_for(200 * kMillisecondNs), 0U);
+  EXPECT_GT(world_.find_settled_epoch(), first_epoch_);
 }
 
 TEST_F(Mirroring, HostWithAnotherCopyOfAnUncomparedUpdateTakesASnapshotAtTheTakeover) {
@@ -253,6 +278,25 @@ TEST_F(Mirroring, ForwardsTheStreamWhileTheStandbysFeedIsVeryLate) {
       {.end_ns = kForeverNs, .destination_mask = ~3U, .port_mask = 1, .loss_percent = 100, .live_path_mask = 1});
   EXPECT_TRUE(are_readers_undisturbed_for(200 * kMillisecondNs));
   EXPECT_EQ(get_count(kStandby, Counter::kIsMirroring), 0);
+}
+
+// The feed leaves the altered symbol alone for max_age, which here includes the takeover.
+class MirroringWithALastingDifference : public Mirroring {
+ protected:
+  MirroringWithALastingDifference() : Mirroring(MirrorSource::kStandby, {FaultKind::kUdpFeed}, 280 * kMillisecondNs) {}
+};
+
+TEST_F(MirroringWithALastingDifference, CopyThatTheStandbyHasOnlyComparedIsNotFreshAfterACrash) {
+  world_.truth.has_standby_mirror = true;
+  world_.feed_lines[kStandby].base_delay_ns = 2 * kMillisecondNs;
+  world_.run_for(20 * kMillisecondNs);
+  start_feed_fault(world_, FaultKind::kDifferentDatagram, kStandby, world_.now_ns);
+  world_.run_for(10 * kMillisecondNs);
+  ASSERT_EQ(world_.hosts[kStandby]->get_publisher()->get_readiness(), StandbyReadiness::kFeedDiffers);
+  world_.hosts[kPrimary]->crash_writer(kForeverNs);
+  EXPECT_EQ(count_fresh_altered_quotes_for(400 * kMillisecondNs), 0U);
+  EXPECT_EQ(world_.readers.back()->get_epoch(), world_.hosts[kStandby]->get_active_epoch());
+  EXPECT_EQ(world_.readers.back()->get_status(), Status::kLive);
 }
 
 class MirroringWithAShortTimeout : public Mirroring {

@@ -30,6 +30,10 @@ class ReaderChecker {
   // Those of them that Truth::is_renumbered explains.
   [[nodiscard]] std::uint64_t get_renumbering_gap_count() const { return renumbering_gap_count_; }
   [[nodiscard]] std::string describe_staleness() const { return subscriber_.describe_staleness(); }
+  [[nodiscard]] std::optional<Quote> find_fresh_quote(std::uint32_t symbol_index) {
+    const auto instrument = subscriber_.find_instrument(get_symbol(symbol_index));
+    return instrument ? subscriber_.get_fresh_quote(*instrument) : std::nullopt;
+  }
 
   std::int64_t paused_until_ns = 0;
   std::int64_t slow_until_ns = 0;

@@ -246,12 +246,15 @@ void check_recovery(World& world, Outcome& outcome) {
     truth.report_liveness_violation("P4: not live 1 s after the faults" + world.describe_readers());
     return;
   }
+  const std::uint64_t min_index =
+      truth.contradicted_end.run_index == world.feed.get_run_index() ? truth.contradicted_end.index : 0;
   for (const auto& reader : world.readers) {
     for (const FeedLine& line : world.feed_lines) {
       const FeedHandler* const handler = line.get_handler();
       const auto index = handler != nullptr ? handler->get_first_contiguous_index() : std::nullopt;
       if (index && can_supply_state(world, line))
-        reader->check_completeness(*index, "P7: a field stays invalid although a running publisher has it");
+        reader->check_completeness(std::max(*index, min_index),
+                                   "P7: a field stays invalid although a running publisher has it");
     }
     if (!world.kinds.contains(kNoRefresh) ||
         (world.kinds.contains(kTimedRestatements) && !world.kinds.contains(kRareHeartbeats))) {

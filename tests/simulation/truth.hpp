@@ -58,6 +58,9 @@ struct Truth {
   std::map<Epoch, EpochRecord> epochs;
   bool has_insertions = false;
   std::vector<Alteration> alterations;
+  // A publisher cannot tell which version is true, so its next own table after an alteration may be invalid up to then.
+  std::set<std::uint32_t> contradicted_hosts;
+  Cursor contradicted_end;
   std::uint64_t reset_count = 0;             // The highest one that the operator has started.
   std::vector<FeedPosition> feed_positions;  // Of every segment, at the start of this step.
   std::uint64_t stored_reset_count = 0;      // The highest one that a segment or a publisher still has.

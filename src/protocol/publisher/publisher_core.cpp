@@ -349,6 +349,7 @@ bool PublisherCore::try_take_over(std::int64_t now_ns) noexcept {
       monitor_.compare_completeness(get_standby_status(now_ns)) != Completeness::kMore) {
     return false;
   }
+  if (receiver_.has_difference()) standby_.invalidate_table();
   start_epoch(now_ns);
   return true;
 }

@@ -108,8 +108,9 @@ void StandbyState::compare_with_stream(std::uint64_t min_count) noexcept {
   discard_foreign_table();
 }
 
-// With the ids of another handler, only what its own feed has stated since counts.
+// With the ids of another handler, only what its own feed has stated since counts. A shared feed that differs is wrong.
 void StandbyState::discard_foreign_table() noexcept {
+  if (is_feed_shared_ && comparator_.is_diverged()) invalidate_table();
   if (is_feed_shared_ || !comparator_.is_diverged() || !std::exchange(has_copied_stream_, false)) return;
   const Range sequences = retained_.get_sequences();
   table_.reset(get_feed_position().session_id, table_.get_position().next_sequence);
