@@ -22,7 +22,13 @@ bool PublisherLoop::poll() noexcept {
 bool PublisherLoop::run_pass() noexcept {
   update_membership();  // PublisherCore::publish can change the role too.
   const std::int64_t start_ns = context_.clock.read_time_ns();
-  has_work_ = core_.is_active() ? run_active_pass() : standby_loop_.poll();
+  if (core_.is_active()) {
+    has_work_ = context_.drain_channel(Channel::kControl, core_);
+    core_.poll(context_.clock.read_time_ns());
+    context_.record_duty_cycle(start_ns);
+  } else {
+    has_work_ = standby_loop_.poll();
+  }
   update_membership();
   // A standby's feed may take twice as long as the pass took: lost stream can be repaired, and lost feed cannot.
   // While it mirrors, the stream mostly repeats its feed (journal/deployed-form.md).
@@ -31,14 +37,6 @@ bool PublisherLoop::run_pass() noexcept {
       std::clamp((core_.is_mirroring() ? 16 : 2) * (end_ns - start_ns), kStandbyPassIntervalNs, kActivePassIntervalNs);
   next_pass_ns_ = end_ns + (core_.is_active() ? kActivePassIntervalNs : interval_ns);
   return has_work_;
-}
-
-bool PublisherLoop::run_active_pass() noexcept {
-  const std::int64_t start_ns = context_.clock.read_time_ns();
-  const bool has_received = context_.drain_channel(Channel::kControl, core_);
-  core_.poll(context_.clock.read_time_ns());
-  context_.record_duty_cycle(start_ns);
-  return has_received;
 }
 
 void PublisherLoop::update_membership() noexcept {

@@ -27,7 +27,6 @@ class PublisherLoop {
 
  private:
   bool run_pass() noexcept;
-  bool run_active_pass() noexcept;
   void update_membership() noexcept;
 
   LoopContext context_;
