@@ -157,9 +157,9 @@ void ReaderChecker::check_candidates(const Check& check) {
 void ReaderChecker::step(std::int64_t true_ns) {
   true_ns_ = true_ns;
   reader_time_ns = host_.get_local_time_ns(true_ns);
-  if (host_.get_reset_count() != 0 && host_.get_position().epoch != epoch_) {
-    host_reset_serial_ = truth_.epochs.at(host_.get_position().epoch).reset_serial;
-  }
+  const std::uint64_t serial =
+      host_.get_reset_count() == 0 ? 0 : truth_.epochs.at(host_.get_position().epoch).reset_serial;
+  if (serial != host_reset_serial_) abandoned_reset_serials_.insert(std::exchange(host_reset_serial_, serial));
   // An empty state is the start of every run with that session start.
   if (truth_.feed.has_reused_session() && std::ranges::count(candidates_, 0U, &Cursor::index) != 0) {
     for (const Cursor& cursor : truth_.feed.find_cursors({session_id_, 1})) {
@@ -246,7 +246,8 @@ void ReaderChecker::note_reset(std::uint64_t session_id) {
   const std::uint64_t serial = truth_.epochs.at(epoch_).reset_serial;
   // A reset also counts if the reader's host followed it, and was wiped before the reader's next snapshot.
   const std::size_t known_count = reset_serials_.size();
-  reset_serials_.insert({serial, host_reset_serial_});
+  reset_serials_.insert(serial);
+  if (has_new_segment_) reset_serials_.merge(abandoned_reset_serials_);
   const bool is_reset = reset_serials_.size() != known_count;
   if (!is_reset && (session_id == session_id_ || !is_private_session(session_id))) return;
   newest_fresh_cursor_.reset();

@@ -114,7 +114,8 @@ class ReaderChecker {
   bool is_live_ = false;
   // These start again when the operator resets the feed.
   std::uint64_t host_reset_serial_ = 0;
-  std::set<std::uint64_t> reset_serials_{0};  // Each reset lets it go back once.
+  std::set<std::uint64_t> abandoned_reset_serials_;  // Those that its host had before that one.
+  std::set<std::uint64_t> reset_serials_{0};         // Each reset lets it go back once.
   std::optional<Cursor> newest_fresh_cursor_;
   std::map<std::uint32_t, std::uint64_t> next_trade_indexes_;  // By run index: after the last delivered trade.
   std::uint32_t sampled_symbol_index_ = 0;
