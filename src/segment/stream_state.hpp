@@ -123,7 +123,7 @@ struct FeedMark {
   // As next_sequence: the feed has contradicted itself. The mark then stays until the session ends.
   static constexpr std::uint64_t kConflictSequence = ~std::uint64_t{0};
 
-  std::int64_t feed_time_ns = 0;  // Of the message before next_sequence.
+  std::int64_t feed_time_ns = 0;  // Of the message before next_sequence; if there is none, of the newest heartbeat.
   std::uint64_t next_sequence = 0;
   std::uint64_t first_empty_sequence = 0;    // The messages from here to next_sequence had no update.
   std::int64_t clock_offset_ns = kNoTimeNs;  // FeedDelay's, for this host's clock.

@@ -51,12 +51,7 @@ FeedBatch FeedHandler::make_batch(const FeedItem& item, std::int64_t now_ns) {
 
 bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
   follow_reset();
-  if (continues_other_run(item)) {
-    context_.truth.ages.record_rewind(context_.host_index, item.run_index);
-    progress_[item.run_index].first_contiguous_index = item.end_index;
-    context_.truth.allows_feed_gaps = true;
-    return true;
-  }
+  if (withhold_item(item)) return true;
   // With its wall clock far behind, it must refuse a new session as impossible. The other line's copy then counts.
   if (item.session_start_ns > context_.host.get_wall_time_ns() + kSecondNs &&
       std::cmp_not_equal(item.session_start_ns,
@@ -71,8 +66,10 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
   const FeedBatch batch = make_batch(delivered, now_ns);
   const bool is_voided = context_.host.get_local_time_ns(item.arrival_ns) < reset_ns_;
   if (item.is_true && !item.is_heartbeat() && !is_voided &&
-      item.session_start_ns < context_.host.get_wall_time_ns() + kSecondNs)
-    started_run_indexes_.insert(item.run_index);
+      item.session_start_ns < context_.host.get_wall_time_ns() + kSecondNs) {
+    FeedItem& lowest = lowest_items_.try_emplace(item.run_index, item).first->second;
+    if (item.first_sequence < lowest.first_sequence) lowest = item;
+  }
   // The publisher learns an item's delay only when the arbiter releases it.
   const bool is_held = arbiter_ && (!progress_.contains(item.run_index) || now_ns < hold_end_ns_ ||
                                     item.first_sequence > progress_.at(item.run_index).end_sequence);
@@ -130,6 +127,12 @@ bool FeedHandler::arbitrate_datagram(const FeedBatch& batch, std::int64_t now_ns
 
 void FeedHandler::drain_arbiter(std::int64_t scanned_ns) {
   while (const FeedBatch* const batch = arbiter_->take_message(scanned_ns)) {
+    // An earlier run on a late line can have reached the sequence of a held item.
+    const auto is_withheld = [&](const FeedItem& item) {
+      return item.session_start_ns == batch->session_start_ns && item.first_sequence == batch->first_sequence &&
+             item.feed_time_ns == batch->feed_time_ns && withhold_item(item);
+    };
+    if (std::ranges::any_of(lowest_items_ | std::views::values, is_withheld)) continue;
     context_.host.publish(*batch);
     if (!batch->updates.empty()) record_session(*batch);
   }
@@ -144,12 +147,21 @@ void FeedHandler::record_session(const FeedBatch& batch) {
   context_.truth.ages.record_session(context_.host_index, batch.session_start_ns);
 }
 
-// True if the first item that a publisher gets of a run has exactly the session start and the sequence at which an
+bool FeedHandler::withhold_item(const FeedItem& item) {
+  if (!continues_other_run(item)) return false;
+  context_.truth.ages.record_rewind(context_.host_index, item.run_index);
+  progress_[item.run_index].first_contiguous_index = item.end_index;
+  context_.truth.allows_feed_gaps = true;
+  return true;
+}
+
+// True if the lowest item that a publisher gets of a run has exactly the session start and the sequence at which an
 // earlier run left a host. No program can detect that (journal/simulation-exemptions.md).
 bool FeedHandler::continues_other_run(const FeedItem& item) const {
   const FeedModel& feed = context_.truth.feed;
-  if (!feed.has_reused_session() || item.first_sequence == 1 || started_run_indexes_.contains(item.run_index))
-    return false;
+  if (!feed.has_reused_session() || item.first_sequence == 1) return false;
+  const auto lowest = lowest_items_.find(item.run_index);
+  if (lowest != lowest_items_.end() && lowest->second.first_sequence < item.first_sequence) return false;
   const FeedPosition position{static_cast<std::uint64_t>(item.session_start_ns), item.first_sequence};
   if (std::ranges::count(context_.truth.feed_positions, position) == 0 &&
       position != context_.host.get_stream_state().get_known_feed_position() &&
@@ -243,7 +255,7 @@ bool FeedHandler::follow_reset() {
   if (arbiter_) arbiter_->forget_positions();
   context_.truth.ages.forget_process(context_.host_index);
   forget_feed();
-  started_run_indexes_.clear();
+  lowest_items_.clear();
   reset_ns_ = context_.host.read_time_ns();
   return true;
 }

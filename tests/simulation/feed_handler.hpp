@@ -48,6 +48,7 @@ class FeedHandler {
   [[nodiscard]] bool arbitrate_datagram(const FeedBatch& batch, std::int64_t now_ns);
   void drain_arbiter(std::int64_t scanned_ns);
   [[nodiscard]] bool continues_other_run(const FeedItem& item) const;
+  [[nodiscard]] bool withhold_item(const FeedItem& item);
   void record_session(const FeedBatch& batch);
   void record_empty_runs(FeedItem item, std::int64_t now_ns);
   bool follow_reset();  // True if there was one.
@@ -68,7 +69,7 @@ class FeedHandler {
       held_items_;  // Those that arbiter_ may hold, with their delivery times.
   std::int64_t wall_error_ns_ = 0;
   std::int64_t hold_end_ns_ = 0;
-  std::set<std::uint32_t> started_run_indexes_;  // Of which the publisher has had a message since reset_ns_.
+  std::map<std::uint32_t, FeedItem> lowest_items_;  // By run, since the last reset.
   std::int64_t reset_ns_ = 0;
   std::optional<LineArbiter> arbiter_;
   std::vector<Update> updates_;

@@ -74,6 +74,8 @@ LineArbiter::Result LineArbiter::add_datagram(const FeedBatch& datagram, std::in
   message_ = datagram;
   has_message_ = true;
   if (session != sessions_.end() && !session->held.empty()) {
+    // A heartbeat must not overtake the held updates, which may contradict the state that it would confirm.
+    has_message_ = !datagram.updates.empty() || datagram.first_sequence <= session->held.begin()->first;
     message_.arrival_time_ns = session->held.begin()->second.batch.arrival_time_ns;
   }
   return Result::kConsumed;

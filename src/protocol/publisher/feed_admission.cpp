@@ -37,13 +37,14 @@ inline bool contradicts(const FeedMark& mark, std::uint64_t first_sequence, std:
 }  // namespace
 
 FeedAdmission::FeedAdmission(const ClusterConfig& config, const PublisherClocks& clocks, const StreamState& stream,
-                             Counters& counters, FeedSink& sink) noexcept
+                             Counters& counters, FeedSink& sink, bool is_feed_shared) noexcept
     : config_(config),
       clocks_(clocks),
       stream_(stream),
       counters_(counters),
       sink_(sink),
       delay_(config, clocks),
+      mark_tolerance_ns_(is_feed_shared ? 0 : config.max_feed_delay_ns),
       reset_count_(get_reset_count(stream.epoch)) {}
 
 PublishResult FeedAdmission::admit_message(const FeedMessage& message, std::int64_t now_ns) noexcept {
@@ -76,7 +77,7 @@ PublishResult FeedAdmission::admit_numbered(const FeedBatch& call, std::uint64_t
   result = enter_position(call, end_sequence, now_ns);
   if (result != PublishResult::kAccepted || end_sequence <= position_.next_sequence) return result;
 
-  measure_times(call, now_ns);
+  measure_times(call, 0, now_ns);
   message_arrival_ns_ = call.arrival_time_ns;
   if (newest_.next_sequence == 0) oldest_ = {call.feed_time_ns, position_.next_sequence + 1};
   newest_.feed_time_ns = call.feed_time_ns;
@@ -122,7 +123,7 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
   const bool is_quiet = call.arrival_time_ns - message_arrival_ns_ > kMinQuietNs;
   if (is_quiet && (stream_.flags & kOriginFlag) == 0 && is_confirmed_by_stream(position)) excess_delay_ns_ = 0;
   heartbeat_time_ns_ = std::max(heartbeat_time_ns_, call.feed_time_ns);
-  measure_times(call, now_ns);
+  measure_times(call, is_quiet ? 0 : excess_delay_ns_, now_ns);  // It was in the same backlog as that message.
   sink_.confirm_position(position_.next_sequence, times_);
   return result;
 }
@@ -155,7 +156,7 @@ bool FeedAdmission::has_conflict() const noexcept {
     return has_conflict_;
   const auto is_contradicted = [&](const FeedMark& own) {
     return own.next_sequence != 0 && contradicts(stream_.feed_mark, own.next_sequence - 1, own.next_sequence,
-                                                 own.feed_time_ns, config_.max_feed_delay_ns);
+                                                 own.feed_time_ns, mark_tolerance_ns_);
   };
   return stream_.feed_mark.is_conflict() || is_contradicted(oldest_) || is_contradicted(newest_);
 }
@@ -165,6 +166,7 @@ FeedMark FeedAdmission::make_mark() const noexcept {
   FeedMark mark = newest_.next_sequence >= stream_.feed_mark.next_sequence ? newest_ : stream_.feed_mark;
   if (mark.next_sequence == newest_.next_sequence)
     mark.first_empty_sequence = stream_.get_feed_position().next_sequence;
+  if (is_empty(position_)) mark = {std::max(mark.feed_time_ns, heartbeat_time_ns_ - config_.max_feed_delay_ns), 1, 1};
   mark.clock_offset_ns = delay_.get_clock_offset_ns();
   mark.step_count = delay_.get_step_count();
   return mark;
@@ -227,26 +229,26 @@ void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now
   sink_.start_session(now_ns);
 }
 
-// Another handler's running maximum can differ by the jitter of the source's times.
 inline bool FeedAdmission::is_contradiction(const FeedBatch& call, std::uint64_t end_sequence) const noexcept {
   if (is_private_session(position_.session_id)) return false;
   return contradicts(newest_, call.first_sequence, end_sequence, call.feed_time_ns, 0) ||
          (end_sequence > position_.next_sequence &&
           heartbeat_time_ns_ - call.feed_time_ns > config_.max_feed_delay_ns) ||
-         (is_stream_in(position_.session_id) && contradicts(stream_.feed_mark, call.first_sequence, end_sequence,
-                                                            call.feed_time_ns, config_.max_feed_delay_ns));
+         (is_stream_in(position_.session_id) &&
+          contradicts(stream_.feed_mark, call.first_sequence, end_sequence, call.feed_time_ns, mark_tolerance_ns_));
 }
 
 bool FeedAdmission::is_confirmed_by_stream(const FeedPosition& position) const noexcept {
   return is_stream_in(position.session_id) && position.next_sequence == stream_.get_known_feed_position().next_sequence;
 }
 
-inline void FeedAdmission::measure_times(const FeedBatch& call, std::int64_t now_ns) noexcept {
+inline void FeedAdmission::measure_times(const FeedBatch& call, std::int64_t untimed_delay_ns,
+                                         std::int64_t now_ns) noexcept {
   const std::int64_t arrival_ns = std::min(call.arrival_time_ns, now_ns);
-  std::int64_t origin_ns = arrival_ns;
+  std::int64_t origin_ns = arrival_ns - untimed_delay_ns;
   if (call.feed_time_ns != kNoFeedTime && !is_private_session(position_.session_id)) {
     excess_delay_ns_ = delay_.measure_excess_ns(call.feed_time_ns, arrival_ns);
-    origin_ns -= excess_delay_ns_;
+    origin_ns = arrival_ns - excess_delay_ns_;
     // A reset forgets what would show that a message is a late copy, so one from before it has its greatest age.
     if (times_.origin_ns < reset_ns_) [[unlikely]] {
       const std::int64_t earliest_ns = now_ns - (clocks_.get_wall_time_ns() - call.feed_time_ns) - kMaxSourceLeadNs;

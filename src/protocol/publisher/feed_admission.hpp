@@ -26,7 +26,7 @@ class FeedAdmission {
  public:
   // `stream` is the state of the host's segment. All arguments must outlive this object.
   FeedAdmission(const ClusterConfig& config, const PublisherClocks& clocks, const StreamState& stream,
-                Counters& counters, FeedSink& sink) noexcept;
+                Counters& counters, FeedSink& sink, bool is_feed_shared = false) noexcept;
 
   // An arrival time shortly after now_ns is lowered to it, and a later one is refused.
   PublishResult admit_message(const FeedMessage& message, std::int64_t now_ns) noexcept;
@@ -60,7 +60,7 @@ class FeedAdmission {
   [[nodiscard]] bool is_contradiction(const FeedBatch& call, std::uint64_t end_sequence) const noexcept;
   [[nodiscard]] bool is_confirmed_by_stream(const FeedPosition& position) const noexcept;
   PublishResult admit_numbered(const FeedBatch& call, std::uint64_t message_count, std::int64_t now_ns) noexcept;
-  void measure_times(const FeedBatch& call, std::int64_t now_ns) noexcept;
+  void measure_times(const FeedBatch& call, std::int64_t untimed_delay_ns, std::int64_t now_ns) noexcept;
   PublishResult publish_run(const UpdateRun& run) noexcept;
   PublishResult publish_copies(UpdateRun run) noexcept;
 
@@ -70,6 +70,7 @@ class FeedAdmission {
   Counters& counters_;
   FeedSink& sink_;
   FeedDelay delay_;
+  std::int64_t mark_tolerance_ns_;  // Another handler's running maximum can differ by the jitter of the source's times.
 
   FeedPosition position_;
   FeedMark newest_;  // Only its feed_time_ns and next_sequence: the newest admitted message.

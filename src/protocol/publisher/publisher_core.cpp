@@ -35,7 +35,7 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
       standby_(context.config, writer, options.first_sequence, options.is_feed_shared),
       parallel_session_(standby_, writer),
       mirror_(standby_, writer),
-      admission_(context.config, clocks_, writer.get_state(), context.counters, *this),
+      admission_(context.config, clocks_, writer.get_state(), context.counters, *this, options.is_feed_shared),
       is_sole_(context.config.count_publishers() == 1),
       heartbeat_interval_ns_(std::min(context.config.max_age_ns / 8, kMillisecondNs)),
       clock_shift_(context.config.clock_drift_ppm) {
@@ -81,7 +81,7 @@ void PublisherCore::confirm_position(std::uint64_t next_sequence, const FeedTime
   if (role_ == Role::kActive) [[likely]] {
     write_heartbeat(times.origin_ns);
     // Without any mark, a successor could not tell a reused session start from a repeat.
-    if (writer_.get_state().feed_mark.next_sequence == 0) write_feed_mark();
+    if (writer_.get_state().feed_mark.next_sequence <= 1) write_feed_mark();
     writer_.commit();
     context_.counters[Counter::kSequence].set(writer_.get_state().next_sequence - 1);
     return;

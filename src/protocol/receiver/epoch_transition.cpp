@@ -98,7 +98,7 @@ void EpochTransition::enter_skipped_epoch() noexcept {
   if (epoch == segment_epoch) return;
   EpochStart start{.times = epoch == epoch_ ? epoch_start_.times : EpochTimes{}};
   std::ranges::copy(continuations, start.continuations.begin());
-  writer_.continue_in_epoch(epoch, start, {}, start.times.first_origin_time_ns);  // Without a bound, nothing is fresh.
+  writer_.continue_in_epoch(epoch, start, {}, kNoTimeNs);  // Nothing is fresh, not in a snapshot of it either.
 }
 
 bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t now_ns) noexcept {
@@ -108,11 +108,12 @@ bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t no
     return false;
   }
   const StreamState& state = writer_.get_state();
-  // A higher sequence with an earlier feed time is of an earlier use of the session start.
+  // An equal or higher sequence with an earlier feed time is of an earlier use of the session start.
   const bool is_contradiction =
       status.feed_position.session_id == state.feed_session_id &&
       get_reset_count(epoch_) == get_reset_count(state.epoch) && status.feed_mark.next_sequence != 0 &&
-      status.feed_position.next_sequence > state.feed_mark.next_sequence &&
+      std::max(status.feed_position.next_sequence - 1, status.feed_mark.next_sequence) >=
+          state.feed_mark.next_sequence &&
       state.feed_mark.feed_time_ns - status.feed_mark.feed_time_ns > context_.config.max_feed_delay_ns;
   return !is_contradiction &&
          StateVersion{get_reset_count(epoch_), status.feed_position}.may_replace(state.get_version());
