@@ -296,6 +296,38 @@ TEST_P(FeedAdmissionTest, RefusedUpdateIsAGapEvenIfItsSequenceIsUsedAgain) {
   EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
 }
 
+TEST_P(FeedAdmissionTest, HeartbeatWithoutATimeIsAsLateAsTheBacklogThatItIsIn) {
+  now_ns_ += kSecondNs;
+  send({make_bid(0, 101)}, 300 * kMillisecondNs);
+  admit_batch({kSession, position_.next_sequence, kNoFeedTime, now_ns_});
+  send({make_bid(0, 102)}, 200 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
+  now_ns_ += kSecondNs;
+  admit_batch({kSession, position_.next_sequence, kNoFeedTime, now_ns_});
+  EXPECT_EQ(get_fresh_bid("IBM"), 102);
+}
+
+// Publishes one message for a standby whose stream has `mark`.
+PublishResult admit_under_mark(const FeedMark& mark, std::int64_t feed_time_ns, bool is_feed_shared) {
+  CheckingFeedSink standby(kMaxInstruments, is_feed_shared);
+  standby.stream.feed_session_id = kSession;
+  standby.stream.feed_mark = mark;
+  return standby.admission.admit_message({kSession, 1, feed_time_ns, standby.now_ns}, standby.now_ns);
+}
+
+TEST(FeedMark, OfAnEmptyStreamContradictsAMessageFromBeforeItsHeartbeats) {
+  CheckingFeedSink active(kMaxInstruments);
+  active.admission.admit_heartbeat({kSession, 1, kSession + kSecondNs, active.now_ns}, active.now_ns);
+  EXPECT_EQ(admit_under_mark(active.admission.make_mark(), kSession, true), PublishResult::kFeedConflict);
+  EXPECT_EQ(admit_under_mark(active.admission.make_mark(), kSession + kSecondNs, true), PublishResult::kAccepted);
+}
+
+TEST(FeedMark, AllowsJitterOnlyBetweenSeparateHandlers) {
+  const FeedMark mark{kSession, 2, 2};
+  EXPECT_EQ(admit_under_mark(mark, kSession + kMillisecondNs, false), PublishResult::kAccepted);
+  EXPECT_EQ(admit_under_mark(mark, kSession + kMillisecondNs, true), PublishResult::kFeedConflict);
+}
+
 INSTANTIATE_TEST_SUITE_P(Sources, FeedAdmissionTest, testing::Bool(),
                          [](const auto& test) { return test.param ? "udp" : "linked"; });
 

@@ -67,6 +67,11 @@ TEST_F(LineArbiterTest, PassesEachUpdateOnceAndDropsOldHeartbeats) {
   EXPECT_EQ(add_datagram({6, 0}, 14), "5:6+0/100@14 ");
 }
 
+TEST_F(LineArbiterTest, HeartbeatDoesNotOvertakeHeldUpdates) {
+  EXPECT_EQ(add_datagram({9, 3}, 10), "");
+  EXPECT_EQ(add_datagram({12, 0}, 11), "");
+}
+
 TEST_F(LineArbiterTest, DoesNotCopyUpdatesInOrderAndRecognizesARepeatByItsHeader) {
   const FeedBatch batch = Datagram{1, 3}.make_batch(updates_, 0);
   EXPECT_FALSE(arbiter_.is_repeat(batch));

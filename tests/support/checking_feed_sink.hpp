@@ -15,8 +15,10 @@ class CheckingFeedSink final : private FeedSink {
  public:
   static constexpr std::int64_t kWallOffsetNs = 1'800'000'000 * kSecondNs;
 
-  explicit CheckingFeedSink(std::uint32_t max_instruments)
-      : config{.max_instruments = max_instruments}, table_(max_instruments) {}
+  explicit CheckingFeedSink(std::uint32_t max_instruments, bool is_feed_shared = false)
+      : config{.max_instruments = max_instruments},
+        admission(config, clocks, stream, *counters, *this, is_feed_shared),
+        table_(max_instruments) {}
 
   [[nodiscard]] std::string_view get_violation() const noexcept { return violation_; }
   [[nodiscard]] const StateTable& get_table() const noexcept { return table_; }
@@ -28,7 +30,7 @@ class CheckingFeedSink final : private FeedSink {
   PublisherClocks clocks{[this] { return now_ns; }, [this] { return kWallOffsetNs + now_ns; }};
   StreamState stream;
   std::unique_ptr<Counters> counters = std::make_unique<Counters>();
-  FeedAdmission admission{config, clocks, stream, *counters, *this};
+  FeedAdmission admission;
 
  private:
   void start_session(std::int64_t /*now_ns*/) noexcept override {

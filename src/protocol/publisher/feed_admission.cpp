@@ -80,8 +80,7 @@ PublishResult FeedAdmission::admit_numbered(const FeedBatch& call, std::uint64_t
   measure_times(call, 0, now_ns);
   message_arrival_ns_ = call.arrival_time_ns;
   if (newest_.next_sequence == 0) oldest_ = {call.feed_time_ns, position_.next_sequence + 1};
-  newest_.feed_time_ns = call.feed_time_ns;
-  newest_.next_sequence = end_sequence;
+  newest_ = {call.feed_time_ns, end_sequence};
   const std::uint64_t sequence = std::exchange(position_.next_sequence, end_sequence);
   std::span<const Update> updates = call.updates.subspan(sequence - call.first_sequence);
   if (message_count == 1 && updates.size() > 1) {
@@ -176,9 +175,7 @@ inline PublishResult FeedAdmission::validate_call(const FeedBatch& call, std::in
   if (call.first_sequence == 0 || call.first_sequence >= kMaxSequence - call.updates.size()) {
     return PublishResult::kInvalidSequence;
   }
-  if (!is_valid_arrival_time(call.arrival_time_ns, now_ns)) {
-    return PublishResult::kInvalidArrivalTime;
-  }
+  if (!is_valid_arrival_time(call.arrival_time_ns, now_ns)) return PublishResult::kInvalidArrivalTime;
   if (is_private_session(call.session_start_ns)) return PublishResult::kAccepted;
   // A session that is under way does not depend on the wall clock.
   const auto session_id = static_cast<std::uint64_t>(call.session_start_ns);
@@ -207,8 +204,7 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
     enter_session(first, now_ns);
   }
   if (is_stream_in(position_.session_id)) delay_.add_mark(stream_.feed_mark);
-  has_conflict_ = has_conflict_ || (is_stream_in(position_.session_id) && stream_.feed_mark.is_conflict()) ||
-                  (end_sequence != call.first_sequence && is_contradiction(call, end_sequence));
+  has_conflict_ = has_conflict() || (end_sequence != call.first_sequence && is_contradiction(call, end_sequence));
   if (has_conflict_) [[unlikely]]
     return PublishResult::kFeedConflict;
   if (first.next_sequence > position_.next_sequence) [[unlikely]] {

@@ -41,8 +41,9 @@ bool RepairService::send_repair(const SegmentView& view, const StreamState& head
     for (; count != max_count && position < head.ring_position && view.read_record(position, records[count]);
          ++position) {
       view.prefetch_record(std::min(position + kPrefetchDistance, head.ring_position - 1));
-      if (position < head.epoch_ring_position) [[unlikely]] {
-        records[count].origin_time_ns = head.epoch_start.times.first_origin_time_ns;  // Its own is on another clock.
+      if (position < head.epoch_ring_position) [[unlikely]] {  // Its origin time is on another clock.
+        const bool is_in_epoch = records[count].sequence >= head.epoch_start.get_first_sequence();
+        records[count].origin_time_ns = is_in_epoch ? head.epoch_start.times.first_origin_time_ns : kNoTimeNs;
       }
       if (!is_control(records[count].update.kind)) ++count;
     }
