@@ -11,8 +11,28 @@ and a reader can be paused between any two instructions.
 | `CLOCK_MONOTONIC` or `BOOTTIME` | Never stepped, but slewed: 500 ppm by ntpd, and far more by chrony after a large error. No fixed drift bound holds. |
 | `CLOCK_MONOTONIC_RAW` | Chosen. Only oscillator tolerance separates two hosts, so 200 ppm is a bound. It is in the vDSO, and time namespaces shift it, so tests can skew it. |
 
-Its weakness is that it stops in a suspend. A receiver therefore discards its bound when a datagram's origin time would be
+A hypervisor can stop every clock of its guest. A receiver therefore discards its bound when a datagram's origin time would be
 in the future. That is the upper end of the offset interval, and the only use that we found for it.
+
+## Suspension
+
+`CLOCK_MONOTONIC_RAW` also stops while the operating system is suspended. After the resume, old prices stayed fresh for the rest of their
+`max_age`, and queued datagrams counted as timely. We first left that as a limit, on the wrong guess that a fix must triple the clock readings.
+
+| Option | A call, median of 5 runs on a busy machine | Verdict |
+|---|---|---|
+| `CLOCK_MONOTONIC_RAW` alone | 29.9 ns | Wrong |
+| `CLOCK_BOOTTIME` | Not measured | It is slewed, and on every synchronized host it differs from the raw times that programs already pass |
+| A check in the writer | None | It races with the readers that it protects |
+| Add `CLOCK_BOOTTIME` minus `CLOCK_MONOTONIC` in each call | 89.3 ns | Too slow |
+| **The same, measured again only when the raw clock has advanced 100 µs** | 29.8 ns | Chosen |
+
+The raw clock runs while the kernel freezes tasks, which sleeps for at least 500 µs, and while it stops and starts the devices. So no suspension fits
+between two readings that are 100 µs apart. The difference is kept as the maximum of samples that can only be too low. It is therefore exactly 0 on a host
+that never slept, and otherwise processes agree within about one clock reading. A time namespace's share of it is subtracted.
+
+The test models the kernel's clocks, because the development machine cannot suspend. Without a clock source that runs in a suspension, the kernel measures it with
+the real-time clock, to about a second.
 
 ## One-sided bound
 

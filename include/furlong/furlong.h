@@ -138,7 +138,7 @@ typedef struct FurlongError {
   char message[1024];
 } FurlongError;
 
-// CLOCK_MONOTONIC_RAW, the clock of every arrival time and deadline.
+// The clock of every arrival time and deadline: CLOCK_MONOTONIC_RAW plus the time that the host has been suspended.
 int64_t furlong_get_time_ns(void) FURLONG_NOEXCEPT;
 
 // Writes the shortest exact decimal form of `price` (empty for FURLONG_NO_PRICE), and returns `text`.

@@ -190,7 +190,7 @@ void declare_module(py::module_& module) {
   module.attr("NEVER_FRESH_NS") = kNeverFreshNs;
   module.attr("NO_PRICE") = kNoPrice;
   module.attr("PRICE_SCALE") = kPriceScale;
-  module.def("get_time_ns", &get_time_ns, "CLOCK_MONOTONIC_RAW, the clock of fresh_until_ns.");
+  module.def("get_time_ns", &get_time_ns, "The clock of fresh_until_ns: CLOCK_MONOTONIC_RAW plus suspended time.");
   module.def(
       "format_price", [](std::optional<Price> price) { return format_price(price.value_or(kNoPrice)); }, "price"_a,
       "The shortest exact decimal form of price; empty for None and NO_PRICE.");

@@ -13,7 +13,7 @@ class TimeSource {
   [[nodiscard]] virtual std::int64_t read_time_ns() const noexcept = 0;
 };
 
-// The host's raw monotonic clock.
+// The clock of get_time_ns().
 class HostClock final : public TimeSource {
  public:
   [[nodiscard]] std::int64_t read_time_ns() const noexcept override { return get_time_ns(); }

@@ -20,7 +20,7 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
     {kEpochCounter, "epoch_counter", "Counter of the current epoch", kGauge, kAll},
     {kSequence, "sequence", "Last sequence applied", kGauge, kAll},
     {kMaxDutyCycleNs, "max_duty_cycle_ns", "Longest pass of the main loop", kGauge, kDaemons},
-    {kLastPollTimeNs, "last_poll_time_ns", "Time of the last poll, on the host's raw monotonic clock", kGauge, kAll},
+    {kLastPollTimeNs, "last_poll_time_ns", "Time of the last poll, on the host's monotonic clock", kGauge, kAll},
     {kReaderStatus, "reader_status", "0 live, 1 stale, 2 blind, as of the last poll", kGauge, kReader},
     {kRingPosition, "ring_position", "Next ring position to read", kGauge, kReader},
     {kUpdatesDelivered, "updates_delivered", "Updates delivered", kTotal, kReader},

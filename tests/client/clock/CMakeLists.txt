@@ -1,0 +1,1 @@
+furlong_add_test(clock furlong::client)
