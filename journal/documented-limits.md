@@ -13,6 +13,8 @@ public headers, and asked whether it describes a wrong result or a silent loss u
 | "`NaN` counts as an empty number" | A bid vanished without a message | It is an absent side, with a warning |
 | "A child of `fork` must not use the publisher" | The child was a second writer without the lock | `MADV_DONTFORK`: it gets SIGSEGV. A check in each call could give a message, but costs a load in each |
 | "Readers are stale for 100 ms after a reset" | The history blamed `feed_late` | The cause is `feed_reset` |
+| "Time in which a machine is suspended does not count" | After a resume, old prices stayed fresh for the rest of their `max_age` | [The clock counts it](freshness-and-clocks.md#suspension) |
+| "The time column is `time_ns`, `time_us`, `time_ms` or `time_s`" | Seconds under `time_ms` played 1,000 times too fast | [A warning names the right column](overlapping-files.md) |
 
 ## No program could detect it
 
@@ -27,17 +29,9 @@ public headers, and asked whether it describes a wrong result or a silent loss u
 | A sequence and a session start must come from the exchange | The exchange started a new session | The handler restarted and stamped its own clock |
 | The checksum has 32 bits; addresses are not authenticated | The publisher sent this datagram | Something else produced the same bytes |
 | Files of release 0.1 have no checksums | The price was written so | A bit changed on the disk |
-| A time column's name gives its unit | `time_ms` counts from the start of a test | It holds seconds since 1970 |
 | Oscillators must agree within `clock_drift_ppm` | The data took 300 µs | It took 400 µs, and this host's clock lost 100 µs since the last probe. A larger error puts data in the future, which resets the bound |
 | A hypervisor must not stop the guest's clocks | The machine ran, and nothing arrived for 500 µs | It was paused for a minute of that |
 | An answer ages after the call | The order follows at once | The thread is descheduled first |
-
-## Detectable, and not fixed
-
-A suspend by the operating system stops `CLOCK_MONOTONIC_RAW` too. After the resume, prices from before it stay fresh for what remained of
-their `max_age`, and datagrams that were queued before it count as timely. `CLOCK_BOOTTIME` minus `CLOCK_MONOTONIC` would show it, but
-only if every fresh query read both, which triples its clock readings. A check in the writer would race with the readers that it
-protects. A server that trades does not suspend, so this stays a limit of P6.
 
 ## Neither wrong nor silent
 

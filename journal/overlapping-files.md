@@ -28,4 +28,7 @@ Data-frame libraries write an absent side as `NaN`, so a refusal would reject or
 absent side, which is never a wrong price, and the first one in each column is reported. So is a size without a price.
 
 Of 142 variants of two small files, as spreadsheets and people write them, one other was misread without a message: seconds in a column
-named `time_ms`. Times may count from any origin, so no range rules that out.
+named `time_ms`. Times may count from any origin, so no range rules that out, and a refusal would break files that 0.2.0 read. But the ranges of
+the four units for the years 1990 to 2050 do not overlap, so a first time in another unit's range now causes a warning that names the right column. It is needless
+for relative times that start in such a range, such as `time_ns` from 0.6 to 2.5 s. A unit that is too coarse overflows, and that error names the column too.
+Of 280 variants of four files, none is now misread without a message.

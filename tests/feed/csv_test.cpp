@@ -334,6 +334,34 @@ TEST(Csv, ReadsPriceZeroWithSizeZeroAsNoPrice) {
               testing::ElementsAre(testing::HasSubstr("line 3, column 4"), testing::HasSubstr("line 4, column 8")));
 }
 
+TEST(Csv, NamesTheRightColumnForUnixTimesInAnotherUnit) {
+  const std::array<std::string, 4> names{"time_s", "time_ms", "time_us", "time_ns"};
+  const auto get_messages = [](const std::string& name, const std::string& time) {
+    std::vector<std::string> messages;
+    try {
+      decode_trace(open_bytes(fmt::format("{0},symbol,price,size\n{1},A,1,1\n{1},A,2,1\n", name, time),
+                              collect_warnings(messages)));
+    } catch (const std::runtime_error& error) {
+      messages.emplace_back(error.what());
+    }
+    return messages;
+  };
+  for (const std::string& name : names) {
+    std::string time = "1700000000";
+    for (const std::string& expected_name : names) {
+      if (name == expected_name) {
+        EXPECT_THAT(get_messages(name, time), testing::IsEmpty());
+      } else {
+        EXPECT_THAT(get_messages(name, time),
+                    testing::ElementsAre(testing::HasSubstr("name the column " + expected_name)));
+      }
+      time += "000";
+    }
+  }
+  EXPECT_THAT(get_messages("time_ms", "34200000"), testing::IsEmpty());  // 09:30, counted from midnight.
+  EXPECT_THAT(get_messages("time_ns", "34200000000000"), testing::IsEmpty());
+}
+
 TEST(Csv, ReadsASizeWithAnExponentUnlessItMayBeRounded) {
   const auto read_size = [](const char* text) {
     return decode_bytes(fmt::format("time_ns,symbol,price,size\n1,A,1,{}\n", text)).updates.back().trade.size;

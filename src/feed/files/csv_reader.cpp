@@ -119,6 +119,7 @@ class CsvTrace final : public BufferedTrace {
         is_opening_ = false;
         opening_row_count_ = batch_.size();
         start_time_ns_ = row.update.source_time_ns;
+        check_time_unit();
       }
     }
     is_opening_ = false;
@@ -157,6 +158,12 @@ class CsvTrace final : public BufferedTrace {
                     table_.format_location(line_number, kTime), reason, table_.get_column_name(kTime)));
   }
 
+  // A warning and no error, because times may count from any origin.
+  void check_time_unit() const {
+    if (const std::string message = table_.describe_time_unit_mismatch(); !message.empty())
+      options_.report_warning(fmt::format("{}: {}", table_.describe_field(kTime), message));
+  }
+
   // An exponent is refused, because a spreadsheet that writes 1.38112E+18 has dropped digits.
   std::int64_t parse_time() const {
     const std::string_view text = table_.get_text(kTime);
@@ -169,6 +176,8 @@ class CsvTrace final : public BufferedTrace {
     }
     const auto time_ns = parse_decimal(text, *scale_digits);
     if (time_ns && !has_exponent(text) && (scale_digits != 0 || !text.ends_with(".000"))) return *time_ns;
+    if (const std::string message = table_.describe_time_unit_mismatch(); !message.empty())
+      table_.throw_value_error(kTime, message);
     table_.throw_value_error(kTime,
                              "expected a number with no exponent or digit grouping that is a whole number of "
                              "nanoseconds below 2^63; a column of ISO 8601 times needs the name time");

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "feed/escaped_literal.hpp"
+#include "feed/files/decimal.hpp"
 
 namespace furlong {
 namespace {
@@ -88,6 +89,20 @@ bool CsvTable::is_header() const noexcept {
     if (rows_.get_field(index) != header_[index]) return false;
   }
   return true;
+}
+
+std::string CsvTable::describe_time_unit_mismatch() const {
+  constexpr std::int64_t kMinUnixTimeNs = 631'152'000'000'000'000;    // 1990
+  constexpr std::int64_t kMaxUnixTimeNs = 2'524'608'000'000'000'000;  // 2050
+  for (const TimeColumn& column : kTimeColumns) {
+    if (!column.scale_digits || column.scale_digits == time_scale_digits_) continue;
+    const std::int64_t time_ns = parse_decimal(get_text(CsvColumn::kTime), *column.scale_digits).value_or(0);
+    if (time_ns >= kMinUnixTimeNs && time_ns < kMaxUnixTimeNs) {
+      return fmt::format("if the times count from 1970, they are not in the unit of {}; name the column {}",
+                         time_column_name_, column.name);
+    }
+  }
+  return {};
 }
 
 std::string_view CsvTable::get_column_name(CsvColumn column) const noexcept {

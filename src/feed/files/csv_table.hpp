@@ -40,6 +40,8 @@ class CsvTable {
   }
   // From the time column's unit to nanoseconds. Empty for ISO 8601.
   [[nodiscard]] std::optional<int> get_time_scale_digits() const noexcept { return time_scale_digits_; }
+  // Empty unless the current row's time is a recent Unix time in another unit than its column's.
+  [[nodiscard]] std::string describe_time_unit_mismatch() const;
   // Quoted. Empty if the header has none.
   [[nodiscard]] const std::string& get_unknown_column() const noexcept { return unknown_column_; }
   [[nodiscard]] std::string_view get_column_name(CsvColumn column) const noexcept;
