@@ -148,6 +148,17 @@ TEST_F(LinkedFeedTest, UnsequencedHeartbeatsBeforeTheFeedDelayNeitherItNorAFailo
   expect_failover_without_a_gap();
 }
 
+TEST_F(LinkedFeedTest, StandbyFollowsTheStreamWithoutACallOfItsHandler) {
+  open_session(100);
+  const std::size_t standby_index = publishers_[0].is_active() ? 1 : 0;
+  subscriber_.emplace(SubscriberOptions{
+      .stream = "test", .symbols = {"IBM"}, .directory = directory_.get_path(std::to_string(standby_index + 1))});
+  const Publisher standby = std::move(publishers_[standby_index]);
+  publishers_.erase(publishers_.begin() + static_cast<std::ptrdiff_t>(standby_index));
+  publish_message({make_bid(200)});
+  EXPECT_TRUE(poll_until([&] { return get_fresh_bid() == 200; }));
+}
+
 TEST_F(LinkedFeedTest, SequencedHeartbeatsBeforeTheFirstMessageElectAPublisher) {
   has_feed_heartbeats_ = true;
   ASSERT_TRUE(poll_until([&] { return has_ready_standby(); }));
