@@ -49,13 +49,13 @@ class Profile:
 
 
 PROFILES = {
-    # The brief's workload with every other default. It has 19 spinning threads.
+    # The design workload with every other default. It has 19 spinning threads.
     "full": Profile(),
     # The same workload for 8 cores.
     "sleeping": Profile(max_age_ns=20 * MILLISECOND_NS, is_sleeping=True),
     # The rate of the bursts, without an interval in which to catch up.
     "peak": Profile(rate=10_000_000, max_age_ns=20 * MILLISECOND_NS, is_sleeping=True),
-    # For 2 shared cores, whose scheduling cannot demonstrate the brief's deadlines.
+    # For 2 shared cores, whose scheduling cannot demonstrate the promised deadlines.
     "small": Profile(2000, 50_000, 200_000, 100 * MILLISECOND_NS, True, "500ms",
                      recovery_deadline_ns=3 * SECOND_NS, failover_deadline_ns=2 * SECOND_NS, reader_niceness=0),
     # A small market from a misbehaving feed, with the deadlines of "small".

@@ -45,7 +45,7 @@ TEST(Generator, HoldsTheBaseAndBurstRates) {
                                .burst_period_ns = 200 * kMillisecondNs,
                                .burst_duration_ns = 50 * kMillisecondNs};
   const TraceBlock block = generate_trace(config);
-  const auto bursts = list_bursts(config, config.duration_ns);
+  const std::array bursts{get_next_burst(config, 0), get_next_burst(config, config.burst_period_ns)};
   ASSERT_THAT(bursts,
               testing::ElementsAre(BurstInterval{150'000'000, 200'000'000}, BurstInterval{350'000'000, 400'000'000}));
   for (const BurstInterval& burst : bursts) {
