@@ -263,9 +263,7 @@ std::size_t Subscriber::poll_pending(Handler&& handler) {
 template <typename Handler>
 std::size_t Subscriber::deliver_updates(Handler& handler) {
   detail::PollBatch& batch = *batch_;
-  const auto apply_updates = [](detail::PollBatch* owner) { owner->apply_delivered_updates(); };
-  const std::unique_ptr<detail::PollBatch, decltype(apply_updates)> applies_on_exit(&batch, apply_updates);
-  const detail::PendingUpdate* const begin = batch.updates.data() + batch.next_update_index;
+  const detail::PendingUpdate* const begin = batch.updates.data() + batch.get_delivered_count();
   const detail::PendingUpdate* const end = batch.updates.data() + batch.end_update_index;
   const bool is_all_valid = batch.is_all_valid;
   const detail::DeadlineRule deadline_rule = batch.deadline_rule;

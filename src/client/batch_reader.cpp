@@ -49,11 +49,9 @@ void BatchReader::update_deadline_offset() noexcept {
 }
 
 std::optional<GapCause> BatchReader::read(PollBatch& batch, std::uint64_t max_count) noexcept {
-  batch.next_update_index = 0;
   batch.deadline_rule = deadline_rule_;
   if (is_scanning_) return read_indexed(batch, max_count);
-  const bool was_idle = !planner_.may_have_backlog();
-  const std::uint64_t slot_count = planner_.choose_slot_count(view_, state_.ring_position);
+  const std::uint64_t slot_count = planner_.plan_read(view_, state_.ring_position);
   const LapView lap = view_.get_lap(state_.ring_position);
   const std::uint64_t count = std::min({slot_count, max_count, lap.get_slot_count()});
   if (slot_count == ReadPlanner::kMaxSlotCount) {
@@ -64,11 +62,7 @@ std::optional<GapCause> BatchReader::read(PollBatch& batch, std::uint64_t max_co
     lap.prefetch_record(index + distance);
     return index;
   };
-  // After an idle period the state's page is not in the TLB, and even a prefetch would delay the callback.
-  const std::optional<GapCause> cause = was_idle
-                                            ? read_slots<StatePrefetch::kNone>(lap, count, get_index, batch)
-                                            : read_slots<StatePrefetch::kWhileCopying>(lap, count, get_index, batch);
-  planner_.record_read();
+  const std::optional<GapCause> cause = read_slots<StatePrefetch::kWhileCopying>(lap, count, get_index, batch);
   for (std::uint64_t index = 0; index < planner_.get_prefetch_count(); ++index) lap.prefetch_record(count + index);
   return cause;
 }
@@ -77,7 +71,7 @@ std::optional<GapCause> BatchReader::read_indexed(PollBatch& batch, std::uint64_
   std::array<std::uint64_t, PollBatch::kMaxUpdateCount> indexes;
   const IndexScan scan = scan_index(view_, table_, state_.ring_position, std::span(indexes).first(max_count));
   is_scanning_ = !scan.is_at_end;
-  planner_.record_index_scan(scan.is_at_end);
+  planner_.record_index_scan();
   return read_slots<StatePrefetch::kWhileCopying>(
       view_.get_lap(state_.ring_position), scan.slot_count, [&](std::uint64_t index) { return indexes[index]; }, batch);
 }

@@ -27,6 +27,16 @@ class BatchReader {
   // any other cause the caller needs a snapshot.
   [[nodiscard]] std::optional<GapCause> read(detail::PollBatch& batch, std::uint64_t max_count) noexcept;
 
+  // An alternative to read() near the writer, where each slot is a cache miss for which the callbacks before it must
+  // not wait. open_batch is false if the writer is further ahead. Otherwise each extend_batch appends one update, until
+  // it is false: at the end of the ring, before a record that needs read(), or after ReadPlanner::kSingleReadCount
+  // slots.
+  [[nodiscard]] bool open_batch(detail::PollBatch& batch) noexcept {
+    batch.deadline_rule = deadline_rule_;
+    return !is_scanning_ && planner_.plan_single_reads(view_, state_.ring_position);
+  }
+  [[nodiscard]] bool extend_batch(detail::PollBatch& batch) noexcept;
+
   // Makes the next read() start with the id index, if it can, instead of single slots.
   void expect_backlog() noexcept;
 
@@ -72,5 +82,32 @@ class BatchReader {
   std::int64_t max_age_ns_ = 0;
   detail::DeadlineRule deadline_rule_;
 };
+
+inline bool BatchReader::extend_batch(detail::PollBatch& batch) noexcept {
+  detail::PendingUpdate& pending = batch.updates[batch.update_count];
+  while (planner_.is_single_read_due()) {
+    const LapView lap = view_.get_lap(state_.ring_position);
+    // The writer invalidates a slot that was prefetched too early, so each is prefetched repeatedly.
+    for (std::uint64_t index = 1; index <= ReadPlanner::kSingleReadCount; ++index) lap.prefetch_record(index);
+    const SlotStatus status = lap.poll_record(0, pending);
+    if (status == SlotStatus::kPending) planner_.record_ring_end();
+    if (status != SlotStatus::kValid || !is_plain(pending.update.kind)) return false;
+    std::uint32_t handle = pending.update.instrument_id;
+    if (handle >= table_.get_identity_count()) {
+      if (handle >= table_.get_id_count()) return false;
+      handle = table_.get_handle(handle);
+    }
+    const bool was_idle = !planner_.may_have_backlog();
+    planner_.record_single_read();
+    state_.skip_plain(state_.ring_position, pending.sequence, pending.origin_time_ns);
+    if (handle == InstrumentTable::kNone) continue;
+    // After an idle period the state's page is not in the TLB, and even a prefetch would delay the callback.
+    if (!was_idle) detail::prefetch_fields(batch.instruments[handle].state, pending.update.kind, prefetch_for_write);
+    pending.instrument = {handle};
+    ++batch.update_count;
+    return true;
+  }
+  return false;
+}
 
 }  // namespace furlong

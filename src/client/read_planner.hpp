@@ -16,11 +16,27 @@ class ReadPlanner {
   static constexpr std::uint64_t kMaxSlotCount = detail::PollBatch::kMaxUpdateCount;
   // With a long backlog, slots are prefetched this far ahead.
   static constexpr std::uint64_t kBacklogPrefetchDistance = 3 * kMaxSlotCount;
+  // A reader takes this many single slots between two probes for a larger batch.
+  static constexpr std::uint64_t kSingleReadCount = 8;
 
-  [[nodiscard]] std::uint64_t choose_slot_count(const SegmentView& view, std::uint64_t position) noexcept {
-    if (slot_count_ == 0 || full_read_count_ < kSingleReadCount) return slot_count_ = 1;
-    slot_count_ = std::min(kSlotCountFactor * slot_count_, kMaxSlotCount);
-    while (slot_count_ > 1 && !view.is_reached(position + slot_count_ - 1)) slot_count_ /= kSlotCountFactor;
+  // True if the next read is of one slot.
+  [[nodiscard]] bool plan_single_reads(const SegmentView& view, std::uint64_t position) noexcept {
+    if (!is_single_read_due() && !view.is_reached(position + kMinRunSize - 1)) read_count_ = 0;
+    return is_single_read_due();
+  }
+  [[nodiscard]] bool is_single_read_due() const noexcept { return read_count_ < kSingleReadCount; }
+  void record_single_read() noexcept {
+    slot_count_ = 1;
+    ++read_count_;
+  }
+  // Returns the number of slots for the next read, and counts that read.
+  [[nodiscard]] std::uint64_t plan_read(const SegmentView& view, std::uint64_t position) noexcept {
+    if (plan_single_reads(view, position)) {
+      slot_count_ = 1;
+    } else {
+      slot_count_ = slot_count_ > 1 && view.is_reached(position + kMaxSlotCount - 1) ? kMaxSlotCount : kMinRunSize;
+    }
+    ++read_count_;
     return slot_count_;
   }
 
@@ -28,7 +44,7 @@ class ReadPlanner {
   // the writer invalidates it. The probed slot is a cache miss, so one probe covers many reads.
   [[nodiscard]] bool detect_backlog(const SegmentView& view, std::uint64_t position) noexcept {
     const std::uint64_t end = position + kMaxSlotCount + kBacklogPrefetchDistance;
-    const bool is_probe_due = has_long_backlog(position) || full_read_count_ % kReadsPerBacklogProbe == 0;
+    const bool is_probe_due = has_long_backlog(position) || read_count_ % kReadsPerBacklogProbe == 0;
     if (backlog_end_ < end && is_probe_due && view.is_reached(position + kMinBacklog - 1)) {
       backlog_end_ = position + kMinBacklog;
     }
@@ -37,24 +53,18 @@ class ReadPlanner {
 
   // Without a long backlog: how far ahead of each slot to prefetch. The longer distance covers the next probe.
   [[nodiscard]] std::uint64_t get_prefetch_distance() const noexcept {
-    return slot_count_ > kSingleReadCount ? kMaxSlotCount + 16 : kSingleReadCount;
+    return slot_count_ > 1 ? kMaxSlotCount + kMinRunSize : kSingleReadCount;
   }
   // How many slots to prefetch after a read. Near the writer, they were invalidated after their first prefetch.
   [[nodiscard]] std::uint64_t get_prefetch_count() const noexcept {
-    if (slot_count_ == kMaxSlotCount / kSlotCountFactor) return get_prefetch_distance();  // Covers a full read.
-    return std::min<std::uint64_t>(slot_count_, 2) * 2 * kSlotCountFactor;
+    return slot_count_ == kMaxSlotCount ? kMinRunSize : get_prefetch_distance();
   }
 
   // The read stopped at a slot that was not written yet.
-  void record_ring_end() noexcept { slot_count_ = 0; }
-  void record_read() noexcept {
-    const bool has_no_larger_batch = slot_count_ == 1 && full_read_count_ >= kSingleReadCount;
-    full_read_count_ = may_have_backlog() && !has_no_larger_batch ? full_read_count_ + 1 : 0;
-  }
-  void record_index_scan(bool is_at_end) noexcept {
-    // The index trails the ring by less than a line of keys.
-    slot_count_ = is_at_end ? kKeysPerIndexLine / kSlotCountFactor : kMaxSlotCount;
-    full_read_count_ = kSingleReadCount;
+  void record_ring_end() noexcept { slot_count_ = read_count_ = 0; }
+  void record_index_scan() noexcept {
+    slot_count_ = kMaxSlotCount;
+    read_count_ = kSingleReadCount;
   }
 
   [[nodiscard]] std::uint64_t get_slot_count() const noexcept { return slot_count_; }
@@ -62,19 +72,18 @@ class ReadPlanner {
   [[nodiscard]] bool may_have_backlog() const noexcept { return slot_count_ != 0; }
   // True if the writer is known to be several batches ahead.
   [[nodiscard]] bool has_long_backlog(std::uint64_t position) const noexcept { return backlog_end_ > position; }
-  // True if the last read found the writer at most a few slots ahead.
-  [[nodiscard]] bool is_near_writer() const noexcept { return full_read_count_ == 0; }
+  // True if the last read ended a series of single slots.
+  [[nodiscard]] bool is_near_writer() const noexcept { return slot_count_ == 1 && !is_single_read_due(); }
 
  private:
-  static constexpr std::uint64_t kSlotCountFactor = 4;
-  // A reader takes this many single slots before it probes for a larger batch.
-  static constexpr std::uint64_t kSingleReadCount = 4;
+  // A probe is a cache miss, in which a burst writes several slots. With shorter runs a reader would not gain on it.
+  static constexpr std::uint64_t kMinRunSize = 16;
   static constexpr std::uint64_t kMinBacklog = 1024;
   static constexpr std::uint64_t kReadsPerBacklogProbe = 8;
 
   std::uint64_t slot_count_ = 0;
-  std::uint64_t full_read_count_ = 0;  // Reads since the reader was last found to be near the writer.
-  std::uint64_t backlog_end_ = 0;      // The writer has reached every position below it.
+  std::uint64_t read_count_ = 0;   // Reads since the reader was last found to be near the writer.
+  std::uint64_t backlog_end_ = 0;  // The writer has reached every position below it.
 };
 
 }  // namespace furlong

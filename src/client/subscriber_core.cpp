@@ -65,7 +65,7 @@ void SubscriberCore::adopt_segment() {
   get_counter(Counter::kEpochCounter).set(batch_.epoch.counter);
 }
 
-void SubscriberCore::check_segment(std::int64_t now_ns) noexcept {
+[[gnu::noinline]] void SubscriberCore::check_segment(std::int64_t now_ns) noexcept {
   try {
     if (segment_.check_segment(now_ns, batch_.status == Status::kLive, recovery_.has_used_segment())) adopt_segment();
   } catch (const std::exception& error) {
@@ -74,31 +74,60 @@ void SubscriberCore::check_segment(std::int64_t now_ns) noexcept {
   }
 }
 
-PollStep SubscriberCore::advance_poll() noexcept {
+// True if the next batch can be delivered while it is read.
+inline bool SubscriberCore::open_batch() noexcept {
+  return batch_.status == Status::kLive && !gap_cause_ && !batch_.is_conflating &&
+         poll_update_count_ + ReadPlanner::kSingleReadCount <= poll_update_limit_ && reader_.open_batch(batch_);
+}
+
+// True if it appended an update that needs no further check before its callback.
+inline bool SubscriberCore::extend_batch() noexcept {
+  if (!reader_.extend_batch(batch_)) return false;
+  const std::int64_t deadline_ns = reader_.get_fresh_until_ns();
+  if (deadline_ns < now_ns_ || expiry_.is_check_due(deadline_ns)) [[unlikely]]
+    return false;
+  expiry_.record_deadline(deadline_ns);
+  batch_.end_update_index = batch_.update_count;
+  return true;
+}
+
+// This is all that precedes a callback near the writer (journal/subscriber-path.md).
+[[gnu::flatten]] PollStep SubscriberCore::advance_poll() noexcept {
   const bool has_delivered_events = stage_ != Stage::kBegin;
+  if (stage_ == Stage::kBegin) {
+    stage_ = Stage::kRead;
+    if (const PollStep step = begin_poll(); step != PollStep::kDone) return step;
+    if (open_batch()) stage_ = Stage::kExtend;
+  }
+  return stage_ == Stage::kExtend && extend_batch() ? PollStep::kUpdates : advance_stages(has_delivered_events);
+}
+
+[[gnu::noinline]] PollStep SubscriberCore::advance_stages(bool has_delivered_events) noexcept {
   PollStep step = PollStep::kDone;
   while (step == PollStep::kDone) {
     switch (stage_) {
       case Stage::kBegin:
-        stage_ = Stage::kRead;
-        step = begin_poll();
-        if (step != PollStep::kDone) return step;
-        [[fallthrough]];
       case Stage::kRead:
+      case Stage::kExtend:
         stage_ = Stage::kDeliver;
-        step = read_batch();
+        if (batch_.update_count == 0 && !gap_cause_) read_batch();
+        // The program hears that it is stale before it gets a late update.
+        if (now_ns_ > get_next_deadline_ns()) step = report_stale();
         break;
       case Stage::kDeliver:
-        if (batch_.next_update_index < batch_.update_count) {
+        if (batch_.get_delivered_count() < batch_.update_count) {
           if (!batch_.is_conflating) return prepare_updates();
           changes_.merge_updates();
         }
         if (batch_.update_count != 0) metrics_.record_batch(now_ns_, poll_update_limit_);
+        batch_.apply_delivered_updates();
+        batch_.applied_count = 0;
         poll_update_count_ += std::exchange(batch_.update_count, 0);
         if (subscription_.has_removals()) [[unlikely]]
           apply_subscription();
         if (can_read_more()) {
-          step = read_batch();
+          stage_ = open_batch() ? Stage::kExtend : Stage::kRead;
+          if (stage_ == Stage::kExtend && extend_batch()) return PollStep::kUpdates;
           break;
         }
         stage_ = Stage::kRecover;
@@ -168,8 +197,7 @@ inline bool SubscriberCore::check_expiry_before(std::int64_t deadline_ns) noexce
 }
 
 inline PollStep SubscriberCore::prepare_updates() noexcept {
-  const std::int64_t origin_time_ns = batch_.updates[batch_.next_update_index].origin_time_ns;
-  if (check_expiry_before(batch_.deadline_rule.get_deadline(origin_time_ns))) return report_stale();
+  if (check_expiry_before(get_next_deadline_ns())) return report_stale();
   batch_.end_update_index = batch_.status == Status::kLive ? expiry_.record_updates(batch_) : batch_.update_count;
   return PollStep::kUpdates;
 }
@@ -190,22 +218,19 @@ inline bool SubscriberCore::can_read_more() const noexcept {
          reader_.get_state().ring_position < poll_end_position_;
 }
 
-inline PollStep SubscriberCore::read_batch() noexcept {
-  std::int64_t fresh_until_ns = kNeverFreshNs;
-  if (!gap_cause_) {
-    gap_cause_ = reader_.read(
-        batch_, std::min<std::uint64_t>(detail::PollBatch::kMaxUpdateCount, poll_update_limit_ - poll_update_count_));
-    has_feed_gap_ = gap_cause_ == GapCause::kFeedGap;
-    if (has_feed_gap_) gap_cause_.reset();
-    publish_instruments();
-    if (batch_.update_count != 0) {
-      fresh_until_ns = batch_.deadline_rule.get_deadline(batch_.updates[0].origin_time_ns);
-    } else if (!gap_cause_) {
-      fresh_until_ns = reader_.get_fresh_until_ns();
-    }
-  }
-  // The program hears that it is stale before it gets the late updates.
-  return now_ns_ <= fresh_until_ns ? PollStep::kDone : report_stale();
+inline void SubscriberCore::read_batch() noexcept {
+  gap_cause_ = reader_.read(
+      batch_, std::min<std::uint64_t>(detail::PollBatch::kMaxUpdateCount, poll_update_limit_ - poll_update_count_));
+  has_feed_gap_ = gap_cause_ == GapCause::kFeedGap;
+  if (has_feed_gap_) gap_cause_.reset();
+  publish_instruments();
+}
+
+// Of the batch's next update or, if it has none, of the state.
+inline std::int64_t SubscriberCore::get_next_deadline_ns() const noexcept {
+  const std::uint32_t index = batch_.get_delivered_count();
+  if (index < batch_.update_count) return batch_.deadline_rule.get_deadline(batch_.updates[index].origin_time_ns);
+  return gap_cause_ ? kNeverFreshNs : reader_.get_fresh_until_ns();
 }
 
 bool SubscriberCore::prepare_change() noexcept {

@@ -55,6 +55,7 @@ class SubscriberCore {
   enum class Stage : std::uint8_t {
     kBegin,
     kRead,
+    kExtend,
     kDeliver,
     kRecover,
     kReportSnapshot,
@@ -63,12 +64,16 @@ class SubscriberCore {
     kDeliverChanges
   };
 
+  [[nodiscard]] detail::PollStep advance_stages(bool has_delivered_events) noexcept;
+  [[nodiscard]] bool open_batch() noexcept;
+  [[nodiscard]] bool extend_batch() noexcept;
   [[nodiscard]] detail::PollStep begin_poll() noexcept;
   [[nodiscard]] detail::PollStep report_stale() noexcept;
   [[nodiscard]] detail::PollStep prepare_updates() noexcept;
   [[nodiscard]] bool check_expiry_before(std::int64_t deadline_ns) noexcept;
   [[nodiscard]] bool can_read_more() const noexcept;
-  [[nodiscard]] detail::PollStep read_batch() noexcept;
+  void read_batch() noexcept;
+  [[nodiscard]] std::int64_t get_next_deadline_ns() const noexcept;
   [[nodiscard]] detail::PollStep finish_batch() noexcept;
   [[nodiscard]] detail::PollStep recover() noexcept;
   [[nodiscard]] detail::PollStep add_instruments() noexcept;

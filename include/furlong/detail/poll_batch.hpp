@@ -27,6 +27,7 @@ struct DeadlineRule {
   [[nodiscard]] std::int64_t get_deadline(std::int64_t origin_time_ns) const noexcept {
     return static_cast<std::int64_t>((static_cast<std::uint64_t>(origin_time_ns) & origin_mask) + offset_ns);
   }
+  friend bool operator==(const DeadlineRule&, const DeadlineRule&) = default;
 };
 
 // A validated private copy of a slot.
@@ -71,7 +72,7 @@ struct PollBatch {
   UserValueTable* user_values =
       nullptr;  // The same. Null if the stream has no user-defined kinds, or after a failed snapshot.
   std::uint32_t instrument_count = 0;
-  std::uint32_t next_update_index = 0;
+  std::uint32_t applied_count = 0;     // Of `updates`.
   std::uint32_t end_update_index = 0;  // Of the updates that a kUpdates step delivers.
   std::uint32_t update_count = 0;
   Status status = Status::kStale;
@@ -86,7 +87,7 @@ struct PollBatch {
   ClockFunction clock = &get_time_ns;
   bool is_all_valid = false;       // There was no feed gap, and every defined instrument has kRequiredFields.
   InvalidHandles invalid_handles;  // Empty while is_all_valid. Not maintained with is_conflating.
-  // During a callback, its update, until the instruments' states and the fields above include it and those before it.
+  // The last delivered update, until the instruments' states and the fields above include it and those before it.
   const PendingUpdate* unapplied_update = nullptr;
   DeadlineRule deadline_rule;  // For `updates`.
   Gap gap;
@@ -95,6 +96,11 @@ struct PollBatch {
   InstrumentState changed_state;
   std::array<PendingUpdate, kMaxUpdateCount> updates{};
 
+  // How many of `updates` have had their callback, or are in it.
+  [[nodiscard]] std::uint32_t get_delivered_count() const noexcept {
+    return unapplied_update != nullptr ? static_cast<std::uint32_t>(unapplied_update - updates.data()) + 1
+                                       : applied_count;
+  }
   // Precedes every query.
   void apply_delivered_updates() noexcept {
     if (unapplied_update != nullptr) apply_through(*unapplied_update);
@@ -108,21 +114,21 @@ struct PollBatch {
     }
     return invalid_handles.contains(handle);
   }
-  // Applies the updates from next_update_index to `last`.
+  // Applies the updates from applied_count to `last`.
   [[gnu::noinline]] void apply_through(const PendingUpdate& last) noexcept {
     // Local copies stay in registers across the stores.
     SubscribedInstrument* const table = instruments;
     const FeedGapMark gap_mark = feed_gap;
-    for (const PendingUpdate* pending = &updates[next_update_index]; pending <= &last; ++pending) {
+    for (const PendingUpdate* pending = &updates[applied_count]; pending <= &last; ++pending) {
       apply_update(table[pending->instrument.index].state, pending->update, pending->sequence, gap_mark);
     }
     if (user_values != nullptr) {
-      for (const PendingUpdate* pending = &updates[next_update_index]; pending <= &last; ++pending) {
+      for (const PendingUpdate* pending = &updates[applied_count]; pending <= &last; ++pending) {
         user_values->apply_update(pending->instrument.index, pending->update);
       }
     }
     unapplied_update = nullptr;
-    next_update_index = static_cast<std::uint32_t>(&last - updates.data()) + 1;
+    applied_count = static_cast<std::uint32_t>(&last - updates.data()) + 1;
     sequence = last.sequence;
     fresh_until_ns = deadline_rule.get_deadline(last.origin_time_ns);
   }
