@@ -19,7 +19,7 @@ std::uint64_t count_gaps(const World& world, std::uint32_t failed_host_index) {
     const bool may_fail =
         world.feed_lines.size() > 2 ? host_index < world.feed_lines.size() : host_index == failed_host_index;
     const ReaderChecker& reader = *world.readers[index];
-    if (!may_fail) gap_count += reader.get_gap_count() - reader.get_renumbering_gap_count();
+    if (!may_fail) gap_count += reader.get_gap_count() - reader.get_differing_copy_gap_count();
   }
   return gap_count;
 }

@@ -381,8 +381,8 @@ void ReaderChecker::on_gap(const Gap& gap) {
   if (gap.cause != GapCause::kSymbolChange && (gap.cause != GapCause::kEpochChange || !is_at_symbol_change()))
     ++gap_count_;
   if (gap.cause == GapCause::kEpochChange && !is_at_symbol_change() &&
-      truth_.is_renumbered(gap.epoch, gap.first_sequence)) {
-    ++renumbering_gap_count_;
+      truth_.has_differing_copy(gap.epoch, gap.first_sequence)) {
+    ++differing_copy_gap_count_;
   }
   if (gap.cause != GapCause::kFeedGap) return;
   report_feed_gap();

@@ -27,8 +27,8 @@ class ReaderChecker {
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   // Except for those that the feed's own content causes.
   [[nodiscard]] std::uint64_t get_gap_count() const { return gap_count_; }
-  // Those of them that Truth::is_renumbered explains.
-  [[nodiscard]] std::uint64_t get_renumbering_gap_count() const { return renumbering_gap_count_; }
+  // Those of them that Truth::has_differing_copy explains.
+  [[nodiscard]] std::uint64_t get_differing_copy_gap_count() const { return differing_copy_gap_count_; }
   [[nodiscard]] std::string describe_staleness() const { return subscriber_.describe_staleness(); }
   [[nodiscard]] std::optional<Quote> find_fresh_quote(std::uint32_t symbol_index) {
     const auto instrument = subscriber_.find_instrument(get_symbol(symbol_index));
@@ -120,7 +120,7 @@ class ReaderChecker {
   std::map<std::uint32_t, std::uint64_t> next_trade_indexes_;  // By run index: after the last delivered trade.
   std::uint32_t sampled_symbol_index_ = 0;
   std::uint64_t gap_count_ = 0;
-  std::uint64_t renumbering_gap_count_ = 0;
+  std::uint64_t differing_copy_gap_count_ = 0;
   test_support::EventOrderChecker order_{[](const char* violation) { throw std::runtime_error(violation); }};
   std::optional<std::int64_t> stale_since_ns_;
 };

@@ -158,9 +158,10 @@ std::int64_t run_crashes(World& world) {
       }
       if (epoch > crashed_epoch) crashed_epoch.reset();
     } else if (epoch && world.now_ns - crash_ns > kCrashIntervalNs) {
-      // A rare or quiet feed may not have had an update yet that a restarted linked standby could compare.
-      if (world.kinds.contains_any({kRareHeartbeats, kQuietMarket}) && !world.kinds.contains(kUdpFeed) &&
-          world.count_ready_standbys() == 0)
+      // A rare or quiet feed may not have had an update yet that a restarted linked standby could compare, or one that
+      // FeedHandler::continues_other_run does not withhold.
+      if (world.kinds.contains_any({kRareHeartbeats, kQuietMarket}) &&
+          (!world.kinds.contains(kUdpFeed) || world.feed.has_reused_session()) && world.count_ready_standbys() == 0)
         continue;
       const std::uint32_t host_index = world.truth.epoch_hosts.at(*epoch);
       world.hosts[host_index]->crash_writer(world.now_ns + world.random.draw(0, 20 * kMillisecondNs));
@@ -216,7 +217,8 @@ bool wait_until_stable(World& world, Outcome& outcome) {
   std::int64_t start_ns = world.now_ns;
   std::int64_t unstable_ns = start_ns;
   std::optional<Epoch> settled_epoch;
-  while (world.now_ns - unstable_ns < kStableNs + kRefreshCycleNs && outcome.recovery_ns <= kSecondNs) {
+  while ((world.now_ns - unstable_ns < kStableNs + kRefreshCycleNs || feed_operator.is_reset_pending()) &&
+         outcome.recovery_ns <= kSecondNs) {
     // After a feed gap, even a new instrument needs a refresh, so the last definitions get one more cycle.
     if (world.now_ns - unstable_ns >= kStableNs) world.feed.get_run().stop_defining();
     world.step();
@@ -226,7 +228,7 @@ bool wait_until_stable(World& world, Outcome& outcome) {
     }
     start_ns = std::max(start_ns, feed_operator.get_last_reset_ns());
     const std::optional<Epoch> epoch = world.find_settled_epoch();
-    if (!epoch || epoch != settled_epoch || feed_operator.is_reset_pending()) unstable_ns = world.now_ns;
+    if (!epoch || epoch != settled_epoch) unstable_ns = world.now_ns;
     outcome.recovery_ns = unstable_ns - start_ns;
     settled_epoch = epoch;
   }

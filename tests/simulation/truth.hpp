@@ -33,17 +33,29 @@ struct Truth {
     if (!defers_liveness_violations) throw std::runtime_error(violation);
     if (liveness_violation.empty()) liveness_violation = violation;
   }
-  [[nodiscard]] bool is_inserted(Epoch epoch, std::uint64_t sequence) const {
-    while (has_insertions && sequence < epochs.at(epoch).first_sequence) epoch = epochs.at(epoch).previous_epoch;
-    return has_insertions && epochs.at(epoch).inserted_sequences.contains(sequence);
+  // `epoch`, or the one that it continues at `sequence`.
+  [[nodiscard]] Epoch find_publishing_epoch(Epoch epoch, std::uint64_t sequence) const {
+    while (sequence < epochs.at(epoch).first_sequence) epoch = epochs.at(epoch).previous_epoch;
+    return epoch;
   }
-  // True if a later epoch continues from below end_sequence, and either has a restatement at a sequence in
-  // between. A host that got `epoch` up to there cannot enter it (journal/simulation-exemptions.md).
-  [[nodiscard]] bool is_renumbered(const Epoch& epoch, std::uint64_t end_sequence) const {
+  [[nodiscard]] bool is_inserted(const Epoch& epoch, std::uint64_t sequence) const {
+    return has_insertions && epochs.at(find_publishing_epoch(epoch, sequence)).inserted_sequences.contains(sequence);
+  }
+  // True if a later continuation has another publisher's copy of an update below end_sequence, and the copies differ by
+  // a restatement or by their handlers. A host that got `epoch` up to there cannot enter it (P8's limits).
+  [[nodiscard]] bool has_differing_copy(const Epoch& epoch, std::uint64_t end_sequence) const {
+    const bool do_handlers_differ =
+        feed.get_fault_kinds().contains_any({FaultKind::kDifferentIds, FaultKind::kDifferentTimes});
     for (const auto& [later_epoch, record] : std::ranges::subrange(epochs.upper_bound(epoch), epochs.end())) {
-      if (record.previous_epoch == Epoch{}) continue;
-      for (std::uint64_t sequence = record.first_sequence; sequence < end_sequence; ++sequence) {
-        if (is_inserted(epoch, sequence) || is_inserted(later_epoch, sequence)) return true;
+      if (find_publishing_epoch(later_epoch, 0) != find_publishing_epoch(epoch, 0)) continue;
+      for (std::uint64_t sequence = end_sequence; sequence-- != 0;) {
+        const Epoch own = find_publishing_epoch(epoch, sequence);
+        const Epoch other = find_publishing_epoch(later_epoch, sequence);
+        if (own == other) break;
+        if (is_inserted(own, sequence) || is_inserted(other, sequence) ||
+            (do_handlers_differ && epoch_hosts.at(own) != epoch_hosts.at(other))) {
+          return true;
+        }
       }
     }
     return false;
