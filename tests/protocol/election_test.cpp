@@ -21,7 +21,7 @@ struct ElectionCase {
 };
 
 StreamHealth mark_advanced(StreamHealth stream) {
-  stream.has_any_epoch_advanced = stream.has_epoch_advanced = true;
+  stream.has_advanced = true;
   return stream;
 }
 
@@ -31,11 +31,12 @@ TEST(TakeoverPlan, FollowsTheTableOfDelays) {
   const StreamHealth silent = mark_advanced({.silence_ns = kMs});
   const StreamHealth stalling = mark_advanced({.silence_ns = kMs, .steady_ns = 199 * kMs});
   const StreamHealth lagging = mark_advanced({.lag_ns = 49 * kMs});
-  const StreamHealth stale = mark_advanced({.staleness_ns = 299 * kMs});
+  const StreamHealth stale = mark_advanced({.staleness_ns = 299 * kMs, .has_quorum = true});
+  const StreamHealth late = mark_advanced({.staleness_ns = 49 * kMs, .is_feed_late = true, .has_quorum = true});
   const StreamHealth undelivered = mark_advanced({.undelivered_ns = 299 * kMs});
   const StreamHealth handover = mark_advanced({.handover_ns = 0});
-  const StreamHealth unreachable{.silence_ns = kSecondNs, .has_any_epoch_advanced = true};
-  const Candidate ready{.can_continue = true};
+  const StreamHealth unreachable{.silence_ns = kSecondNs, .has_advanced = true};
+  const Candidate ready{.can_continue = true, .is_in_epoch = true};
   const std::vector<ElectionCase> cases{
       {"healthy", healthy, ready, {}, {kSilence, 4 * kMs}},
       {"silence", silent, ready, {}, {kSilence, 3 * kMs}},
@@ -43,18 +44,23 @@ TEST(TakeoverPlan, FollowsTheTableOfDelays) {
       {"second rank", silent, {.can_continue = true, .rank = 1}, {}, {kSilence, 5 * kMs}},
       {"needs a snapshot", silent, {}, {}, {kSilence, 49 * kMs}},
       {"incomplete", silent, {kLess}, {}, {kSilence, 149 * kMs}},
-      {"more complete", healthy, {kMore}, {5, 0}, {kMoreComplete, 0}},
+      {"more complete", mark_advanced({.has_quorum = true}), {kMore}, {5, 0}, {kMoreComplete, 0}},
+      {"more complete, no quorum", healthy, {kMore}, {1, 0}, {kMoreComplete, 0}},
+      {"more complete, no quorum, displaced twice", healthy, {kMore}, {2, 0}, {kMoreComplete, 4 * kSecondNs}},
+      {"isolated", mark_advanced({.silence_ns = 4 * kMs, .is_isolated = true}), ready, {}, {kSilence, 146 * kMs}},
       {"handover", handover, ready, {5, 0}, {kHandover, 0}},
       {"handover, second rank", handover, {.rank = 1}, {}, {kHandover, 2 * kMs}},
       {"common start, first", {}, {.is_first_publisher = true}, {}, {kSilence, 50 * kMs}},
       {"common start, other", {}, {}, {}, {kSilence, 300 * kMs}},
       {"restart, first", {.has_epoch = true}, {.is_first_publisher = true}, {}, {kSilence, 150 * kMs}},
-      {"restart on its segment", {}, ready, {}, {kSilence, 50 * kMs}},
+      {"restart on its segment", {}, ready, {}, {kSilence, 100 * kMs}},
       {"lag", lagging, ready, {}, {kLag, kMs}},
       {"lag, incomplete", lagging, {kLess}, {}, {kSilence, 150 * kMs}},
       {"lag from silence", mark_advanced({.silence_ns = 30 * kMs, .lag_ns = 49 * kMs}), {}, {}, {kSilence, 20 * kMs}},
       {"stale", stale, ready, {}, {kStaleness, kMs}},
       {"stale, incomplete", stale, {kLess}, {}, {kSilence, 150 * kMs}},
+      {"stale, no quorum", mark_advanced({.staleness_ns = kSecondNs}), ready, {}, {kSilence, 4 * kMs}},
+      {"late feed", late, ready, {5, 0}, {kStaleness, kMs}},
       {"undelivered, incomplete", undelivered, {kLess}, {}, {kUndelivered, kMs}},
       {"displaced once", silent, ready, {1, 199 * kMs}, {kSilence, 15 * kMs}},
       {"displaced twice, stalls recur", stalling, ready, {2, kSecondNs}, {kSilence, 49 * kMs}},
@@ -62,12 +68,14 @@ TEST(TakeoverPlan, FollowsTheTableOfDelays) {
       {"displaced long ago", stalling, ready, {2, 11 * kSecondNs}, {kSilence, 3 * kMs}},
       {"buffers limit the backoff",
        silent,
-       {.can_continue = true, .is_backlog_full = true},
+       {.can_continue = true, .is_backlog_full = true, .is_in_epoch = true},
        {5, 0},
        {kSilence, 15 * kMs}},
-      {"preemption in the backoff", lagging, {}, {3, 3990 * kMs}, {kLag, 10 * kMs}},
-      {"unreachable epoch", unreachable, ready, {2, 100 * kMs}, {kSilence, 300 * kMs}},
-      {"unreachable epoch, limit", unreachable, ready, {5, kSecondNs}, {kSilence, 3 * kSecondNs}},
+      {"preemption in the backoff", lagging, {.is_in_epoch = true}, {3, 3990 * kMs}, {kLag, 10 * kMs}},
+      {"unreachable epoch, never displaced", unreachable, {}, {}, {kSilence, 0}},
+      {"unreachable epoch", unreachable, {}, {1, 100 * kMs}, {kSilence, 3900 * kMs}},
+      {"unreachable epoch, limit", unreachable, {}, {5, kSecondNs}, {kSilence, 3 * kSecondNs}},
+      {"silent for a quorum", mark_advanced({.silence_ns = kSecondNs, .has_quorum = true}), {}, {5, 0}, {kSilence, 0}},
   };
   for (const ElectionCase& row : cases) {
     const TakeoverPlan plan = plan_takeover(config, row.stream, row.candidate, row.backoff);

@@ -136,6 +136,33 @@ TEST_F(Election, FirstPublisherWinsAlthoughItStartsSlightlyLater) {
   EXPECT_EQ(world_.truth.epoch_hosts.upper_bound(first_epoch_)->second, kPrimary);
 }
 
+void shorten_timeout(ClusterConfig& config) { config.takeover_timeout_ns = 2 * kMillisecondNs; }
+using ElectionWithShortTimeout = FailoverFixture<shorten_timeout>;
+
+TEST_F(ElectionWithShortTimeout, StandbyThatLosesFeedAndNetworkTogetherStartsNoEpoch) {
+  world_.burst_size = 5;
+  world_.burst_end_ns = world_.now_ns + 10 * kMillisecondNs;
+  isolate_host(kStandby, 40 * kMillisecondNs);
+  world_.run_for(500 * kMicrosecondNs);
+  world_.feed_lines[kStandby].loss_percent = 100;
+  world_.feed_lines[kStandby].loss_end_ns = world_.now_ns + 40 * kMillisecondNs;
+  world_.run_for(200 * kMillisecondNs);
+  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
+}
+
+TEST_F(ElectionWithShortTimeout, DisplacedPublisherPreventsTheFeedGapOfAStandbyThatWasCutOff) {
+  isolate_host(kStandby, 40 * kMillisecondNs);
+  world_.run_for(10 * kMillisecondNs);
+  ASSERT_GT(world_.hosts[kStandby]->get_active_epoch(), first_epoch_);
+  world_.feed_lines[kStandby].loss_percent = 100;
+  world_.feed_lines[kStandby].loss_end_ns = world_.now_ns + 35 * kMillisecondNs;
+  for (const std::int64_t end_ns = world_.now_ns + 200 * kMillisecondNs; world_.now_ns < end_ns; world_.step()) {
+    for (const auto& host : world_.hosts) ASSERT_EQ(host->get_position().complete_from, 1U) << world_.log;
+  }
+  expect_settled_on(kPrimary);
+  EXPECT_EQ(count_gaps(), 0U);
+}
+
 void remove_recovery_hosts(ClusterConfig& config) {
   for (HostConfig& host : config.hosts) host.is_recovery = host.is_publisher;
 }

@@ -59,6 +59,26 @@ TEST(Simulation, SeedsThatRepeatedElectionsOrLostUpdatesKeepEveryPromise) {
   }
 }
 
+struct RegressionSeed {
+  const char* name;
+  std::uint64_t seed;
+};
+class ElectionSeeds : public testing::TestWithParam<RegressionSeed> {};
+
+TEST_P(ElectionSeeds, KeepEveryPromise) {
+  EXPECT_EQ(run_simulation(GetParam().seed, draw_fault_kinds(GetParam().seed)).violation, "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, ElectionSeeds,
+                         testing::ValuesIn<RegressionSeed>({{"LateTableBeyondTheRetainedFeed", 30'082'983},
+                                                            {"TwoPublishersWithoutQuorum", 30'119'354},
+                                                            {"CompleteTableWithoutQuorum", 40'147'459},
+                                                            {"OnlyTheStandbyIsStale", 40'192'945},
+                                                            {"DeadEpochDuringTheBackoff", 40'383'086},
+                                                            {"LatePublisherAndStandbyInASnapshot", 32'101'868},
+                                                            {"ResetThatOnlyAStandbyKnows", 40'123'482}}),
+                         [](const auto& test) { return std::string(test.param.name); });
+
 TEST(Simulation, SeedReproducesRun) {
   const Outcome outcome = run_simulation(7);
   EXPECT_EQ(run_simulation(7).digest, outcome.digest);

@@ -9,8 +9,7 @@ namespace {
 constexpr std::int64_t kRestartFactor = 2;     // Lets a standby that has followed the stream go first.
 constexpr std::int64_t kIncompleteFactor = 3;  // Lets a standby that would lose no state go first.
 constexpr std::int64_t kStartFactor = 5;       // Lets the first publisher of the configuration win a common start.
-constexpr std::int64_t kStalenessFactor = 6;
-constexpr std::int64_t kUndeliveredFactor = 6;
+constexpr std::int64_t kPreemptionFactor = 6;  // Lets the hosts of a running publisher recover first.
 
 // By backoff level: the time from a displacement to the next takeover from a publisher that may still be running.
 constexpr std::array<std::int64_t, 6> kBackoffNs{
@@ -28,57 +27,52 @@ std::uint32_t get_level(const Backoff& backoff) noexcept {
 
 TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stream, const Candidate& candidate,
                            const Backoff& backoff) noexcept {
-  if (candidate.completeness == Completeness::kMore) return {TakeoverReason::kMoreComplete, 0};
-  const std::int64_t election_timeout_ns = get_election_timeout_ns(config);
+  using enum TakeoverReason;
+  const std::int64_t timeout_ns = get_election_timeout_ns(config);
   const std::uint32_t level = get_level(backoff);
-  const bool is_complete = candidate.completeness == Completeness::kSame;
-  const std::int64_t start_factor = stream.has_any_epoch_advanced || candidate.can_continue ? 0
-                                    : !candidate.is_first_publisher                         ? kStartFactor
-                                    : stream.has_epoch                                      ? kRestartFactor
-                                                                                            : 0;
-
-  TakeoverPlan plan{TakeoverReason::kSilence, kBackoffNs.back() + 1000 * election_timeout_ns};
-  const auto consider = [&](TakeoverReason reason, std::int64_t delay_ns) {
-    if (delay_ns < plan.delay_ns && plan.delay_ns != 0) plan = {reason, std::max<std::int64_t>(delay_ns, 0)};
-  };
-  // Standbys wait in the order of the configuration, so that they rarely start epochs at the same time.
-  const auto get_wait_ns = [&](std::int64_t factor, std::int64_t unit_ns) {
-    return factor * unit_ns + candidate.rank * unit_ns / 2 + start_factor * election_timeout_ns;
-  };
-  if (stream.handover_ns) {
-    consider(TakeoverReason::kHandover,
-             candidate.rank * std::min(config.takeover_timeout_ns / 2, 5 * kMillisecondNs) - *stream.handover_ns);
-  }
-
+  const bool is_complete = candidate.completeness != Completeness::kLess && !stream.is_isolated;
+  const std::int64_t loss_factor = is_complete ? 1 : kIncompleteFactor;
+  const std::int64_t start_factor = stream.has_advanced             ? 0
+                                    : candidate.can_continue        ? 1
+                                    : !candidate.is_first_publisher ? kStartFactor
+                                    : stream.has_epoch              ? kRestartFactor
+                                                                    : 0;
   // A displaced publisher that still runs shows that stalls exceed takeover_timeout on these machines.
-  std::int64_t silence_unit_ns = election_timeout_ns;
-  if (candidate.can_continue && stream.has_any_epoch_advanced) {
+  std::int64_t silence_unit_ns = timeout_ns;
+  if (candidate.can_continue && stream.has_advanced && !stream.is_isolated) {
     const bool has_stalls = std::min(backoff.elapsed_ns, stream.steady_ns) < kStallMemoryNs;
     const std::uint32_t stall_level = std::min(level, !has_stalls ? 0 : candidate.is_backlog_full ? 1 : level);
-    silence_unit_ns = std::min(config.takeover_timeout_ns << 2 * stall_level, silence_unit_ns);
+    silence_unit_ns = std::min(config.takeover_timeout_ns << 2 * stall_level, timeout_ns);
   }
-  // An epoch that advanced and then stopped has failed. One that never did may only be out of this host's reach.
-  const std::int64_t silence_backoff_ns =
-      stream.has_epoch_advanced ? 0 : kBackoffNs[std::min(level, kLongBackoffLevel)];
-  consider(TakeoverReason::kSilence,
-           std::max(get_wait_ns(is_complete ? 1 : kIncompleteFactor, silence_unit_ns) - stream.silence_ns,
-                    silence_backoff_ns - backoff.elapsed_ns));
-
-  const auto consider_preemption = [&](TakeoverReason reason, std::int64_t factor, std::int64_t duration_ns) {
-    consider(reason,
-             std::max(get_wait_ns(factor, election_timeout_ns) - duration_ns, kBackoffNs[level] - backoff.elapsed_ns));
+  // Standbys wait in the order of the configuration, so that they rarely start epochs at the same time.
+  const auto get_wait_ns = [&](std::int64_t factor, std::int64_t unit_ns) {
+    return factor * unit_ns + candidate.rank * unit_ns / 2 + start_factor * timeout_ns;
   };
+  TakeoverPlan plan{kSilence, INT64_MAX};
+  const auto consider = [&](TakeoverReason reason, std::int64_t wait_ns, std::uint32_t backoff_level) {
+    const auto delay_ns = std::max<std::int64_t>({wait_ns, kBackoffNs[backoff_level] - backoff.elapsed_ns, 0});
+    if (delay_ns < plan.delay_ns) plan = {reason, delay_ns};
+  };
+
+  // Two quorums share a host, which sees the other's epoch advance. So a takeover with one needs no backoff, if the
+  // displaced publisher has no cause to undo it. Without one, a displacement shows that this host's own links fail.
+  const std::uint32_t minority_level = stream.has_quorum || level == 0 ? 0 : kLongBackoffLevel;
+  const std::uint32_t improvement_level = level > 1 ? minority_level : 0;
+  const std::uint32_t preemption_level = std::max(level, minority_level);
+  const std::int64_t handover_wait_ns = candidate.rank * std::min(config.takeover_timeout_ns / 2, 5 * kMillisecondNs);
+  if (candidate.completeness == Completeness::kMore) consider(kMoreComplete, 0, improvement_level);
+  if (stream.handover_ns) consider(kHandover, handover_wait_ns - *stream.handover_ns, 0);
+  consider(kSilence, get_wait_ns(loss_factor, silence_unit_ns) - stream.silence_ns,
+           candidate.is_in_epoch ? 0 : minority_level);
   // A silent stream also lags and reaches nobody, but that is no other reason.
-  if (stream.silence_ns >= election_timeout_ns / 2) return plan;
-  if (is_complete) {
-    consider_preemption(TakeoverReason::kLag, 1, stream.lag_ns);
-    consider_preemption(TakeoverReason::kStaleness, kStalenessFactor, stream.staleness_ns);
-  }
+  if (stream.silence_ns >= timeout_ns / 2) return plan;
+  if (is_complete) consider(kLag, get_wait_ns(1, timeout_ns) - stream.lag_ns, preemption_level);
   if (stream.is_feed_late) {
-    consider(TakeoverReason::kStaleness,
-             get_wait_ns(is_complete ? 1 : kIncompleteFactor, election_timeout_ns) - stream.staleness_ns);
+    consider(kStaleness, get_wait_ns(loss_factor, timeout_ns) - stream.staleness_ns, improvement_level);
+  } else if (is_complete && stream.has_quorum) {
+    consider(kStaleness, get_wait_ns(kPreemptionFactor, timeout_ns) - stream.staleness_ns, level);
   }
-  consider_preemption(TakeoverReason::kUndelivered, kUndeliveredFactor, stream.undelivered_ns);
+  consider(kUndelivered, get_wait_ns(kPreemptionFactor, timeout_ns) - stream.undelivered_ns, preemption_level);
   return plan;
 }
 

@@ -24,9 +24,10 @@ struct StreamHealth {
   std::optional<std::int64_t> handover_ns;  // Its publisher has asked for a takeover that this standby can give.
   std::int64_t steady_ns = INT64_MAX;       // Since the end of the last silence of takeover_timeout or more.
   bool has_epoch = false;                   // The standby knows of one.
-  bool has_any_epoch_advanced = false;      // Since this process started.
-  bool has_epoch_advanced = false;          // The highest one that it has heard of; or its host has entered that.
+  bool has_advanced = false;                // Any epoch has, since this process started.
   bool is_feed_late = false;                // Its publisher says that its own feed causes the staleness.
+  bool has_quorum = false;                  // Its server runs, and most hosts have answered it during this failure.
+  bool is_isolated = false;                 // None has, and its own feed has stopped too.
 };
 
 // Of the epoch that the standby would start, relative to the stream.
@@ -36,6 +37,7 @@ struct Candidate {
   Completeness completeness = Completeness::kSame;
   bool can_continue = false;     // Its epoch would cost readers no gap.
   bool is_backlog_full = false;  // That will not hold for as long again as the stream has been silent.
+  bool is_in_epoch = false;      // Its host has entered the highest epoch that it has heard of.
   bool is_first_publisher = false;
   std::int64_t rank = 0;  // Among the standbys: first those that can continue, each in the configuration's order.
 };
@@ -52,7 +54,6 @@ enum class TakeoverReason : std::uint8_t { kHandover, kMoreComplete, kSilence, k
 struct TakeoverPlan {
   TakeoverReason reason = TakeoverReason::kSilence;
   std::int64_t delay_ns = 0;  // From now, if the failure lasts. 0: the takeover is due.
-  friend bool operator==(const TakeoverPlan&, const TakeoverPlan&) = default;
 };
 
 // The earliest takeover of a standby whose own feed is live.

@@ -153,15 +153,13 @@ void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& sou
   highest_epoch_ = std::max(highest_epoch_, receiver_.get_epoch());
   if (get_reset_count(highest_epoch_) > admission_.get_version().reset_count) [[unlikely]] {
     admission_.reset(get_reset_count(highest_epoch_), now_ns);
+    receiver_.follow(highest_epoch_);  // Its probes tell the servers, and they the other publishers.
   }
   // The publisher's clock had passed the newest origin time when that reached this host.
   const StreamState& state = writer_.get_state();
   if (std::exchange(clock_shift_epoch_, state.epoch) != state.epoch) clock_shift_.reset();
   if (state.origin_time_ns != kNoTimeNs) clock_shift_.add_sample(now_ns, 2 * now_ns - state.origin_time_ns, 0);
-  if (receiver_.has_difference()) [[unlikely]] {
-    takeover_reason_ = TakeoverReason::kSilence;
-    try_take_over(now_ns);
-  }
+  if (receiver_.has_difference()) try_take_over(now_ns);
 }
 
 void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noexcept {
@@ -169,9 +167,8 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
   if (message.type != MessageType::kStatus) return;
   const auto status = message.read<StatusMessage>();
   highest_epoch_ = std::max({highest_epoch_, message.epoch, status.highest_epoch});
-  if (message.host_index == context_.host_index) monitor_.on_own_server_heard(now_ns);
   if ((status.flags & kMirrorGrantFlag) != 0 && message.epoch == receiver_.get_epoch()) mirror_.on_grant(status);
-  if (!is_active()) monitor_.on_stream_status(status, get_standby_status(now_ns), now_ns);
+  monitor_.on_status(message, get_standby_status(now_ns), now_ns);
 }
 
 // Other hosts also advance through the mirror, so only the active publisher's own datagrams show that it runs.
@@ -252,13 +249,9 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   }
 
   const StandbyStatus status = get_standby_status(now_ns);
-  StreamHealth health = monitor_.measure_health(status, now_ns);
-  health.has_epoch_advanced &= highest_epoch_ <= receiver_.get_epoch();
-  const auto count_earlier_publishers = [&](std::optional<std::uint32_t> excluded_index) {
-    return std::ranges::count_if(std::views::iota(0U, context_.host_index), [&](std::uint32_t index) {
-      return config.hosts[index].is_publisher && index != excluded_index;
-    });
-  };
+  const StreamHealth health = monitor_.measure_health(status, now_ns);
+  const std::int64_t earlier_count =
+      std::ranges::count_if(config.hosts | std::views::take(context_.host_index), &HostConfig::is_publisher);
   const std::uint64_t end_index = standby_.get_retained_feed().get_indexes().end;
   const std::uint64_t backlog_limit = std::min(standby_.get_max_write_count(), config.get_reorder_window_size()) / 2;
   const bool can_continue = status.can_continue && receiver_.is_synchronized();
@@ -267,13 +260,13 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
       .completeness = monitor_.compare_completeness(status),
       .can_continue = can_continue,
       .is_backlog_full = end_index - standby_.find_continuation().value_or(end_index) > backlog_limit,
-      .is_first_publisher = count_earlier_publishers(std::nullopt) == 0,
-      .rank = rank_offset + count_earlier_publishers(receiver_.get_root())};
+      .is_in_epoch = highest_epoch_ <= writer_.get_state().epoch,
+      .is_first_publisher = earlier_count == 0,
+      .rank = rank_offset + earlier_count - (receiver_.get_root().value_or(UINT32_MAX) < context_.host_index ? 1 : 0)};
   set_readiness(measure_readiness(status, health, candidate));
   const TakeoverPlan plan = plan_takeover(config, health, candidate, {backoff_level_, now_ns - displacement_ns_});
   if (plan.delay_ns != 0 || !status.is_feed_live) return set_role(Role::kFollowing);
-  takeover_reason_ = plan.reason;
-  if (!try_take_over(now_ns)) set_role(Role::kAwaitingFeed);
+  if (!try_take_over(now_ns, plan.reason)) set_role(Role::kAwaitingFeed);
 }
 
 // Progress is the feed sequence, or the source time if the stream has a parallel session.
@@ -292,17 +285,16 @@ void PublisherCore::measure_feed_lag(std::int64_t now_ns) noexcept {
   const auto own_sequence = static_cast<std::int64_t>(admission_.get_position().next_sequence);
   const FeedPosition stream = writer_.get_state().get_feed_position();
   const bool is_same_session = stream.session_id == admission_.get_position().session_id;
-  feed_lag_.add_sample(own_sequence,
-                       !is_below_floor() ? own_sequence
-                       : is_same_session ? static_cast<std::int64_t>(stream.next_sequence) + 1
-                                         : std::numeric_limits<std::int64_t>::max(),
-                       now_ns);
+  const std::int64_t floor_sequence = is_same_session ? static_cast<std::int64_t>(stream.next_sequence) + 1 : INT64_MAX;
+  feed_lag_.add_sample(own_sequence, is_below_floor() ? floor_sequence : own_sequence, now_ns);
 }
 
 StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexcept {
   const std::int64_t timeout_ns = get_election_timeout_ns(context_.config);
   const FeedTimes& times = admission_.get_times();
-  const bool can_be_copied = receiver_.is_synchronized() && standby_.is_segment_verified();
+  const bool can_be_copied = receiver_.is_synchronized() && standby_.is_segment_verified() &&
+                             writer_.get_state().get_feed_position().next_sequence <
+                                 admission_.get_position().next_sequence + context_.config.retained_feed_updates / 2;
   return {.feed_position = standby_.get_feed_position(),
           .feed_arrival_ns = times.arrival_ns,
           .excess_delay_ns = admission_.get_excess_delay_ns(),
@@ -321,7 +313,7 @@ StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status, c
                                                   const Candidate& candidate) const noexcept {
   using enum StandbyReadiness;
   const bool is_private = is_private_session(status.feed_position.session_id);
-  const bool has_stream = receiver_.is_synchronized() && health.has_any_epoch_advanced;
+  const bool has_stream = receiver_.is_synchronized() && health.has_advanced;
   // A handler or a file may wait for this before its first update.
   if (is_private && is_empty(status.feed_position)) return has_stream || status.is_below_floor ? kReady : kNoStream;
   if (admission_.has_conflict()) return kFeedConflict;
@@ -339,16 +331,15 @@ StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status, c
   return !candidate.is_backlog_full && (status.can_continue || status.is_below_floor) ? kReady : kStreamBehind;
 }
 
-bool PublisherCore::try_take_over(std::int64_t now_ns) noexcept {
+bool PublisherCore::try_take_over(std::int64_t now_ns, TakeoverReason reason) noexcept {
   if (is_below_floor() || admission_.has_conflict()) return false;
   if (parallel_session_.is_parallel() && !parallel_session_.reconcile(get_election_timeout_ns(context_.config), now_ns))
     return false;
   standby_.compare_with_stream(1);
   if (!standby_.find_continuation()) standby_.reconcile_tables();
-  if (takeover_reason_ == TakeoverReason::kMoreComplete &&
-      monitor_.compare_completeness(get_standby_status(now_ns)) != Completeness::kMore) {
-    return false;
-  }
+  const Completeness completeness = monitor_.compare_completeness(get_standby_status(now_ns));
+  if (reason == TakeoverReason::kMoreComplete && completeness != Completeness::kMore) return false;
+  takeover_reason_ = reason;
   if (receiver_.has_difference()) standby_.invalidate_table();
   start_epoch(now_ns);
   return true;
@@ -401,15 +392,14 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
 }
 
 void PublisherCore::step_down(std::int64_t now_ns) noexcept {
+  writer_.set_flags(writer_.get_state().flags & kInLossFlag);  // Stops the sender.
+  writer_.commit();
   if (role_ == Role::kActive) {
     const Backoff backoff{backoff_level_, now_ns - displacement_ns_};
     backoff_level_ = now_ns < handover_end_ns_ ? 0 : raise_backoff_level(backoff, takeover_reason_);
     displacement_ns_ = now_ns;
+    standby_.restart_from_segment(admission_.get_position().next_sequence);
   }
-  writer_.set_flags(writer_.get_state().flags & kInLossFlag);  // Stops the sender.
-  writer_.commit();
-  if (role_ == Role::kActive) standby_.restart_from_segment(admission_.get_position().next_sequence);
-  set_role(Role::kFollowing);
   set_readiness(StandbyReadiness::kNoStream);
   context_.counters[Counter::kStepDowns].add();
 }

@@ -83,7 +83,7 @@ class PublisherCore final : private FeedSink {
                                                    const Candidate& candidate) const noexcept;
 
   // False if its feed has yet to reach the state that its host has had.
-  bool try_take_over(std::int64_t now_ns) noexcept;
+  bool try_take_over(std::int64_t now_ns, TakeoverReason reason = TakeoverReason::kSilence) noexcept;
   void allocate_epoch() noexcept;  // Into highest_epoch_.
   void continue_segment(std::int64_t first_origin_time_ns, std::int64_t clock_shift_ns) noexcept;
   void start_epoch(std::int64_t now_ns) noexcept;

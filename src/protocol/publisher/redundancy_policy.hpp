@@ -22,11 +22,9 @@ class RedundancyPolicy {
     if (config_.transport != TransportKind::kMulticast || config_.mirror_group != 0 || now_ns < next_vote_ns_) return;
     const std::size_t copy_count = get_copy_count(now_ns);
     const bool is_congested = report.purpose == ProbePurpose::kCongestionReport;
-    if (copy_count != 0 && (is_congested || report.loss_percent > 3 * initial_loss_percent_)) {
-      on_congestion(now_ns);
-      return;
-    }
-    if (is_congested) return;
+    const bool is_worse = copy_count != 0 && (is_congested || report.loss_percent > 3 * initial_loss_percent_);
+    if (is_worse) on_congestion(now_ns);
+    if (is_worse || is_congested) return;
     if (now_ns >= vote_end_ns_) {
       vote_end_ns_ = now_ns + 3 * kLossReportIntervalNs;
       reporters_.reset();

@@ -45,6 +45,7 @@ class RetainedFeed {
   }
   void confirm_sequence(std::uint64_t next_sequence) noexcept { next_sequence_ = next_sequence; }
 
+  [[nodiscard]] std::uint64_t get_capacity() const noexcept { return capacity_; }
   [[nodiscard]] Range get_indexes() const noexcept {
     return {end_index_ - std::min(end_index_ - first_index_, capacity_), end_index_};
   }

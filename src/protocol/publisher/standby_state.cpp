@@ -17,7 +17,6 @@ StandbyState::StandbyState(const ClusterConfig& config, SegmentWriter& writer, s
       retained_(config.retained_feed_updates, config.count_publishers() > 1),
       first_sequence_(first_sequence),
       max_write_count_(std::min(config.retained_feed_updates, writer.get_geometry().ring_slots / 4 * 3)),
-      max_pending_count_(config.retained_feed_updates),
       is_feed_shared_(is_feed_shared),
       defers_table_(config.has_standby_mirror()) {}
 
@@ -58,7 +57,7 @@ void StandbyState::apply_special_run(UpdateRun run, std::int64_t origin_time_ns)
   }
   skip_by_copying();
   for (std::span<const Update> rest = run.updates; !rest.empty(); rest = rest.subspan(run.updates.size())) {
-    run.updates = rest.first(std::min<std::uint64_t>(rest.size(), max_pending_count_));
+    run.updates = rest.first(std::min<std::uint64_t>(rest.size(), retained_.get_capacity()));
     replay_updates(kTableBatchSize + run.updates.size());
     retained_.append(run, origin_time_ns);
     if (run.numbering == UpdateRun::Numbering::kOneEach) run.first_sequence += run.updates.size();

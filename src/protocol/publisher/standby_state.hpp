@@ -23,7 +23,7 @@ class StandbyState {
 
   void start_session(const StateVersion& version) noexcept;
   void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept {
-    if (get_pending_count() + run.updates.size() > max_pending_count_ ||
+    if (get_pending_count() + run.updates.size() > retained_.get_capacity() ||
         run.numbering == UpdateRun::Numbering::kRestated) [[unlikely]] {
       apply_special_run(run, origin_time_ns);
       return;
@@ -108,7 +108,6 @@ class StandbyState {
   StreamComparator comparator_;
   std::uint64_t first_sequence_;
   std::uint64_t max_write_count_;
-  std::uint64_t max_pending_count_;
   bool is_feed_shared_;
   bool defers_table_;
   std::uint64_t reset_count_ = 0;

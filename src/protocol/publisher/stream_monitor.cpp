@@ -3,7 +3,8 @@
 namespace furlong {
 namespace {
 
-constexpr std::uint32_t kWitnessCount = 4;
+constexpr std::uint32_t kWitnessCount = 4;  // In one round of probes.
+constexpr std::size_t kMaxQuorumSize = 32;  // Limits the number of rounds in a large cluster.
 
 }  // namespace
 
@@ -11,34 +12,43 @@ void StreamMonitor::track_epoch(const StandbyStatus& own) noexcept {
   if (epoch_ == receiver_.get_epoch()) return;
   epoch_ = receiver_.get_epoch();
   for (StallDetector* detector : {&silence_, &lag_, &undelivered_, &staleness_}) detector->start_epoch(own);
-  has_epoch_advanced_ = is_feed_late_ = false;
+  health_.is_feed_late = false;
+  witnesses_.reset();
   handover_request_ns_ = kNoTimeNs;
   live_sequence_ = 0;
 }
 
-void StreamMonitor::on_stream_status(const StatusMessage& status, const StandbyStatus& own,
-                                     std::int64_t now_ns) noexcept {
+void StreamMonitor::on_status(const Message& message, const StandbyStatus& own, std::int64_t now_ns) noexcept {
   track_epoch(own);
-  if (status.header.epoch != epoch_ || epoch_ == Epoch{}) return;
-  if (stream_.header.epoch != epoch_) {
-    stream_ = status;
-  } else if (status.next_sequence > stream_.next_sequence || status.origin_time_ns > stream_.origin_time_ns) {
-    stream_ = status;
-    has_any_epoch_advanced_ = has_epoch_advanced_ = true;
+  const auto status = message.read<StatusMessage>();
+  const bool is_origin = (status.flags & kOriginFlag) != 0;
+  if (message.host_index == context_.host_index) {
+    own_server_heard_ns_ = now_ns;
+  } else if (status.reason != StatusReason::kAnnouncement || (!message.is_from_server && !is_origin)) {
+    witnesses_[message.host_index] = true;
   }
-  const bool may_be_own_work = own.is_mirroring && !is_earlier(own.feed_position, status.feed_position);
-  if (!may_be_own_work || (status.flags & kOriginFlag) != 0) silence_.on_progress(status, own);
-  lag_.on_progress(status, own);
-  if ((status.flags & kOriginFlag) == 0) undelivered_.on_progress(status, own);
-  if ((status.flags & kOriginFlag) != 0) is_feed_late_ = (status.flags & kFeedLateFlag) != 0;
-  if (status.is_fresh != 0 && !is_feed_late_) staleness_.on_progress(status, own);
+  if (message.epoch != epoch_ || epoch_ == Epoch{}) return;
+  if (is_origin) health_.is_feed_late = (status.flags & kFeedLateFlag) != 0;
+  record_progress(status, own);
   if ((status.flags & kHandoverFlag) != 0) {
     if (now_ns - std::exchange(handover_request_ns_, now_ns) >= election_timeout_ns_)
       first_handover_request_ns_ = now_ns;
     held_gap_position_ = (status.flags & kInLossFlag) != 0 ? std::optional(status.feed_position) : std::nullopt;
-  } else if ((status.flags & kOriginFlag) != 0) {
+  } else if (is_origin) {
     handover_request_ns_ = kNoTimeNs;
   }
+}
+
+void StreamMonitor::record_progress(const StatusMessage& status, const StandbyStatus& own) noexcept {
+  const bool is_first_report = stream_.header.epoch != epoch_;
+  const bool is_ahead = status.next_sequence > stream_.next_sequence || status.origin_time_ns > stream_.origin_time_ns;
+  if (is_first_report || is_ahead) stream_ = status;
+  if (!is_first_report && is_ahead) health_.has_advanced = true;
+  const bool may_be_own_work = own.is_mirroring && !is_earlier(own.feed_position, status.feed_position);
+  if (!may_be_own_work || (status.flags & kOriginFlag) != 0) silence_.on_progress(status, own);
+  lag_.on_progress(status, own);
+  if ((status.flags & kOriginFlag) == 0) undelivered_.on_progress(status, own);
+  if (status.is_fresh != 0 && !health_.is_feed_late) staleness_.on_progress(status, own);
 }
 
 void StreamMonitor::on_active_data(const StatusMessage& status, const StandbyStatus& own) noexcept {
@@ -58,16 +68,15 @@ Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const
   // Until its own feed has passed the stream's gap, it may turn out to have the same one.
   const bool has_passed_gap = is_same_session ? position.next_sequence > stream_.complete_from
                                               : !is_empty(position) && !own.is_lagging && !own.is_below_floor;
-  const bool has_server = last_check_ns_ - own_server_heard_ns_ <= election_timeout_ns_;  // Hosts need its snapshot.
-  return has_passed_gap && own.can_supply_state && has_server ? Completeness::kMore : Completeness::kSame;
+  return has_passed_gap && own.can_supply_state && has_server() ? Completeness::kMore : Completeness::kSame;
 }
 
 bool StreamMonitor::can_serve_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept {
-  const bool is_late = own.excess_delay_ns > context_.config.max_age_ns && !is_feed_late_;
-  return now_ns - handover_request_ns_ < election_timeout_ns_ && !own.is_lagging && !is_late &&
-         receiver_.is_synchronized() && compare_completeness(own) != Completeness::kLess &&
-         (!held_gap_position_ || (is_earlier(*held_gap_position_, own.feed_position) &&
-                                  own.complete_from <= held_gap_position_->next_sequence));
+  const bool is_late = own.excess_delay_ns > context_.config.max_age_ns && !health_.is_feed_late;
+  if (now_ns - handover_request_ns_ >= election_timeout_ns_ || own.is_lagging || is_late) return false;
+  const auto& gap = held_gap_position_;  // A standby that is ahead of it cannot enter the epoch during the hold.
+  const bool has_no_gap = gap && is_earlier(*gap, own.feed_position) && own.complete_from <= gap->next_sequence;
+  return (gap ? has_no_gap : receiver_.is_synchronized()) && compare_completeness(own) != Completeness::kLess;
 }
 
 void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns) noexcept {
@@ -83,23 +92,26 @@ void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns
   if (now_ns - own.feed_arrival_ns + own.excess_delay_ns <= max_age_ns / 2) staleness_.add_time(elapsed_ns, own, 0);
 
   const StatusMessage segment = receiver_.describe_stream(now_ns);
-  if (receiver_.is_synchronized()) on_stream_status(segment, own, now_ns);
+  if (receiver_.is_synchronized()) record_progress(segment, own);
   // A new epoch helps the other hosts only if this host's server is up, and if they are not merely waiting: for a
   // slow transfer, or for a more complete stream to reach their feed position.
-  const bool is_server_down = now_ns - own_server_heard_ns_ > election_timeout_ns_;
   const bool is_incomplete = compare_completeness(own) == Completeness::kLess;
   const bool is_stream_awaited = is_incomplete && is_earlier(stream_.feed_position, segment.feed_position);
   const bool is_recovering = now_ns - receiver_.get_last_recovery_ns() < election_timeout_ns_;
-  if (is_server_down || is_stream_awaited || is_recovering) undelivered_.restart(own);
-  if (is_server_down || !receiver_.is_synchronized() || own.excess_delay_ns > max_age_ns) staleness_.restart(own);
+  if (!has_server() || is_stream_awaited || is_recovering) undelivered_.restart(own);
+  if (!has_server() || !(receiver_.is_synchronized() || health_.is_feed_late) || own.excess_delay_ns > max_age_ns)
+    staleness_.restart(own);
 }
 
 // This host may be the only one that has lost the stream, and the servers announce too rarely for a short timeout.
-void StreamMonitor::probe_witnesses(std::int64_t now_ns) noexcept {
+void StreamMonitor::probe_witnesses(const StandbyStatus& own, std::int64_t now_ns) noexcept {
   const std::int64_t silence_ns = silence_.get_stall_ns();
   const bool is_silent = silence_ns >= context_.config.takeover_timeout_ns / 3;
   const std::int64_t stall_ns = std::max({lag_.get_stall_ns(), undelivered_.get_stall_ns(), staleness_.get_stall_ns()});
-  if (!is_silent && stall_ns < election_timeout_ns_ / 3) return;
+  if (!is_silent && stall_ns < election_timeout_ns_ / 3 && compare_completeness(own) != Completeness::kMore) {
+    witnesses_.reset();
+    return;
+  }
   const std::int64_t interval_ns =
       is_silent ? std::min(silence_ns, election_timeout_ns_) / 4 : election_timeout_ns_ / 10;
   if (now_ns - witness_probe_ns_ < interval_ns) return;
@@ -116,19 +128,22 @@ void StreamMonitor::probe_witnesses(std::int64_t now_ns) noexcept {
 StreamHealth StreamMonitor::measure_health(const StandbyStatus& own, std::int64_t now_ns) noexcept {
   track_epoch(own);
   measure_stalls(own, now_ns);
-  if (own.is_feed_live) probe_witnesses(now_ns);
-  const bool is_stalled = silence_.get_stall_ns() >= context_.config.takeover_timeout_ns;
-  if (std::exchange(is_stalled_, is_stalled) && !is_stalled) stall_end_ns_ = now_ns;
-  return {silence_.get_stall_ns(),
-          lag_.get_stall_ns(),
-          staleness_.get_stall_ns(),
-          undelivered_.get_stall_ns(),
-          can_serve_handover(own, now_ns) ? std::optional(now_ns - first_handover_request_ns_) : std::nullopt,
-          now_ns - stall_end_ns_,
-          epoch_ != Epoch{},
-          has_any_epoch_advanced_,
-          has_epoch_advanced_ || receiver_.is_synchronized(),
-          is_feed_late_};
+  if (own.is_feed_live) probe_witnesses(own, now_ns);
+  const std::int64_t timeout_ns = context_.config.takeover_timeout_ns;
+  const std::int64_t silence_ns = silence_.get_stall_ns();
+  if (std::exchange(health_.silence_ns, silence_ns) >= timeout_ns && silence_ns < timeout_ns) stall_end_ns_ = now_ns;
+  health_.lag_ns = lag_.get_stall_ns();
+  health_.staleness_ns = staleness_.get_stall_ns();
+  health_.undelivered_ns = undelivered_.get_stall_ns();
+  health_.handover_ns =
+      can_serve_handover(own, now_ns) ? std::optional(now_ns - first_handover_request_ns_) : std::nullopt;
+  health_.steady_ns = now_ns - stall_end_ns_;
+  health_.has_epoch = epoch_ != Epoch{};
+  const std::size_t host_count = std::ranges::count(context_.config.hosts, false, &HostConfig::is_removed);
+  health_.has_quorum = has_server() && witnesses_.count() >= std::min(host_count / 2, kMaxQuorumSize);
+  const bool has_feed_stopped = now_ns - own.feed_arrival_ns > silence_ns / 2;
+  health_.is_isolated = silence_ns >= timeout_ns && health_.has_advanced && witnesses_.none() && has_feed_stopped;
+  return health_;
 }
 
 }  // namespace furlong

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <optional>
 
 #include "protocol/host_context.hpp"
@@ -16,19 +17,23 @@ class StreamMonitor {
       : context_(context), receiver_(receiver), election_timeout_ns_(get_election_timeout_ns(context.config)) {}
 
   // Any host's view of its segment.
-  void on_stream_status(const StatusMessage& status, const StandbyStatus& own, std::int64_t now_ns) noexcept;
+  void on_status(const Message& message, const StandbyStatus& own, std::int64_t now_ns) noexcept;
   // What the active publisher's live data shows, for a standby whose segment is its own work.
   void on_active_data(const StatusMessage& status, const StandbyStatus& own) noexcept;
-  void on_own_server_heard(std::int64_t now_ns) noexcept { own_server_heard_ns_ = now_ns; }
   // Call it after draining the sockets. It may send probes to other hosts.
   [[nodiscard]] StreamHealth measure_health(const StandbyStatus& own, std::int64_t now_ns) noexcept;
 
   [[nodiscard]] Completeness compare_completeness(const StandbyStatus& own) const noexcept;
 
  private:
+  // Hosts need it to enter this standby's epoch.
+  [[nodiscard]] bool has_server() const noexcept {
+    return last_check_ns_ - own_server_heard_ns_ <= election_timeout_ns_;
+  }
   void track_epoch(const StandbyStatus& own) noexcept;
+  void record_progress(const StatusMessage& status, const StandbyStatus& own) noexcept;
   void measure_stalls(const StandbyStatus& own, std::int64_t now_ns) noexcept;
-  void probe_witnesses(std::int64_t now_ns) noexcept;
+  void probe_witnesses(const StandbyStatus& own, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool can_serve_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept;
 
   HostContext context_;
@@ -38,10 +43,7 @@ class StreamMonitor {
   Epoch epoch_;
   StatusMessage stream_;             // The most advanced report of the newest epoch that has had one.
   std::uint64_t live_sequence_ = 0;  // The highest of on_active_data.
-  bool has_any_epoch_advanced_ = false;
-  bool has_epoch_advanced_ = false;
-  bool is_feed_late_ = false;
-  bool is_stalled_ = false;
+  StreamHealth health_;
   std::int64_t stall_end_ns_ = kNoTimeNs;
   StallDetector silence_{false};  // Counts progress reported by any host.
   StallDetector lag_{true};
@@ -55,6 +57,7 @@ class StreamMonitor {
   std::int64_t handover_request_ns_ = kNoTimeNs;
   std::optional<FeedPosition> held_gap_position_;  // The active publisher's own, if it asks because of a feed gap.
 
+  std::bitset<ClusterConfig::kMaxHostCount> witnesses_;  // The hosts that have answered since the failure began.
   std::uint32_t witness_index_ = 0;
   std::int64_t witness_probe_ns_ = kNoTimeNs;
 };
