@@ -130,7 +130,7 @@ Config parse_config(std::string_view text, const std::string& path) {
   ConfigTable network_table = root.get_table("network");
   read_network(network_table, cluster);
   if (cluster.get_max_datagram_size() <
-      sizeof(ChunkHeader) + sizeof(InstrumentState) + cluster.user_kind_count * sizeof(UserValue)) {
+      sizeof(ChunkHeader) + kMaxEncodedStateSize + cluster.user_kind_count * sizeof(UserValue)) {
     root.reject_value("user_kind_count", "one instrument's state must fit a datagram; raise network.mtu");
   }
   read_recovery(root.get_table("recovery"), cluster);

@@ -16,9 +16,7 @@ std::size_t get_max_datagram_count(std::size_t datagram_size) noexcept {
 BatchEncoder::BatchEncoder(const ClusterConfig& config)
     : updates_per_datagram_((config.get_max_datagram_size() - sizeof(DataHeader)) / kWireRecordSize),
       data_datagram_size_(sizeof(DataHeader) + updates_per_datagram_ * kWireRecordSize),
-      chunk_datagram_size_(config.get_max_datagram_size() -
-                           (config.get_max_datagram_size() - sizeof(ChunkHeader)) %
-                               (config.user_kind_count == 0 ? sizeof(InstrumentState) : 1)),
+      chunk_datagram_size_(config.get_max_datagram_size()),
       max_data_batch_size_(get_max_datagram_count(data_datagram_size_) * data_datagram_size_),
       data_header_{{.stream_id = get_stream_id(config.stream)}},
       buffer_(kMaxBytesPerSend + kCodecSlackCount * kWireRecordSize),
@@ -109,17 +107,17 @@ DatagramBatch BatchEncoder::encode_chunks(const StreamPosition& position, std::s
   for (auto instrument_id = static_cast<std::uint32_t>(ids.begin); instrument_id < end_id && size_ < max_size;) {
     const std::size_t chunk_offset = std::exchange(size_, size_ + sizeof(chunk));
     chunk.first_instrument_id = instrument_id;
-    for (; instrument_id < end_id; ++instrument_id) {
+    for (StateCodec codec; instrument_id < end_id; ++instrument_id) {
       if (instrument_id >= entries.size() || entries[instrument_id].sequence < base_sequence) continue;
       const std::uint16_t user_kinds = entries[instrument_id].user_kinds;
+      std::array<std::byte, kMaxEncodedStateSize> entry_bytes{};
+      const std::size_t entry_size = codec.encode_state(instrument_id, entries[instrument_id], entry_bytes);
       const std::size_t free_size = chunk_offset + chunk_datagram_size_ - size_;
-      if (free_size < sizeof(InstrumentState) + std::popcount(user_kinds) * sizeof(UserValue)) {
-        std::fill_n(buffer_.data() + std::exchange(size_, size_ + free_size), free_size, ChunkHeader::kPadding);
+      if (free_size < entry_size + std::popcount(user_kinds) * sizeof(UserValue)) {
+        std::fill_n(buffer_.data() + std::exchange(size_, size_ + free_size), free_size, std::byte{});
         break;
       }
-      std::byte* const entry_bytes = buffer_.data() + size_;
-      append_bytes(std::as_bytes(entries.subspan(instrument_id, 1)));
-      std::memcpy(entry_bytes + ChunkHeader::kEntryIdOffset, &instrument_id, ChunkHeader::kEntryIdSize);
+      append_bytes(std::span(entry_bytes).first(entry_size));
       detail::visit_user_kinds(user_kinds, [&](std::uint32_t kind_index) {
         const UserValue value = user_values.get_value(instrument_id, kind_index);
         append_bytes(std::as_bytes(std::span(&value, 1)));

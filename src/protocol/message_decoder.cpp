@@ -167,7 +167,7 @@ bool MessageDecoder::decode_data(std::span<const std::byte> datagram) noexcept {
     for (std::uint64_t bits = summary.extended_bits; bits != 0; bits &= bits - 1) {
       const std::size_t index = first + std::countr_zero(bits);
       Update& update = updates_[index].update;
-      if (!decode_extended(&body[index * kWireRecordSize], extensions, update) ||
+      if (!decode_extended(&body[index * kWireRecordSize], extensions, header.base, update) ||
           !check_instrument_id(update.instrument_id) ||
           (update.kind != UpdateKind::kQuote && update.kind != UpdateKind::kTrade &&
            update.kind != UpdateKind::kFeedGap &&

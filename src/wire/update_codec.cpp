@@ -109,14 +109,13 @@ std::uint64_t encode_groups(std::span<const RecordLine> updates, BaseTimes base,
   return extended_bits;
 }
 
-inline void encode_extended(const Record& source, const BaseTimes& base, std::uint64_t extension_index,
-                            std::byte* record) noexcept {
+inline void encode_extended(const Record& source, const BaseTimes& base, std::uint64_t second_word_bits,
+                            std::uint64_t third_word, std::byte* record) noexcept {
   // Rounded down and saturating, which can only make the update older.
   const auto delay = static_cast<std::uint64_t>(
       std::clamp<std::int64_t>((source.origin_time_ns - base.origin_time_ns) >> kDelayUnitBits, 0, kMaxDelay));
   const RecordWords words{*reinterpret_cast<const PayloadWord*>(&source.update),
-                          extension_index | std::uint64_t{1} << kExtendedShift | delay << kDelayShift,
-                          static_cast<std::uint64_t>(source.update.source_time_ns)};
+                          second_word_bits | std::uint64_t{1} << kExtendedShift | delay << kDelayShift, third_word};
   // By words: one copy would load them from the stack, and wait for their stores.
   for (std::size_t index = 0; index < words.size(); ++index) std::memcpy(record + 8 * index, &words[index], 8);
 }
@@ -146,11 +145,20 @@ EncodeSummary encode_records(std::span<const RecordLine> updates, const BaseTime
   std::size_t extension_count = 0;
   for (; extended_bits != 0; extended_bits &= extended_bits - 1) {
     const auto index = static_cast<std::size_t>(std::countr_zero(extended_bits));
+    const Update& update = updates[index].update;
+    const auto source_time_ns = static_cast<std::uint64_t>(update.source_time_ns);
+    const std::uint64_t time_offset =
+        source_time_ns - static_cast<std::uint64_t>(base_times.source_time_ns) + kInlineTimeBias;
+    std::byte* const record = records + index * kWireRecordSize;
+    if ((update.payload_words[1] | update.payload_words[2] | time_offset / kInlinePayloadBit) == 0) {
+      encode_extended(updates[index], base_times, kInlinePayloadBit | time_offset, update.payload_words[0], record);
+      continue;
+    }
     if (index + extension_count + 2 > free_count)
       return {std::min(index, free_count - extension_count), extension_count};
     const std::size_t extension_index = first_extension_index + extension_count++;
-    encode_extended(updates[index], base_times, extension_index, records + index * kWireRecordSize);
-    std::memcpy(extensions + extension_index * kWireRecordSize, &updates[index].update.payload_words, kWireRecordSize);
+    encode_extended(updates[index], base_times, extension_index, source_time_ns, record);
+    std::memcpy(extensions + extension_index * kWireRecordSize, &update.payload_words, kWireRecordSize);
   }
   return {std::min(updates.size(), free_count - extension_count), extension_count};
 }

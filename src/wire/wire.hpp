@@ -11,6 +11,7 @@
 #include "furlong/instrument_state.hpp"
 #include "segment/stream_state.hpp"
 #include "wire/range_set.hpp"
+#include "wire/state_codec.hpp"
 #include "wire/update_codec.hpp"
 
 // The datagrams, as little-endian structs without padding. docs/wire-format.md is the contract.
@@ -58,14 +59,10 @@ struct DataHeader {
 };
 
 // kSnapshotChunk. It settles the ids [first_instrument_id, end_instrument_id). Of those, the entries whose sequence is
-// at least base_sequence follow, each with its id in its last four reserved bytes. A host has the others already if its
-// own table is a state of the same epoch and has reached base_sequence.
+// at least base_sequence follow, encoded by a StateCodec. A host has the others already if its own table is a state of
+// the same epoch and has reached base_sequence. Each entry is followed by a UserValue for each bit of its user_kinds.
+// Zeros fill any unused end of a chunk.
 struct ChunkHeader {
-  static constexpr std::size_t kEntryIdOffset = offsetof(InstrumentState, reserved);
-  static constexpr std::size_t kEntryIdSize = sizeof(InstrumentState::reserved);
-  // Each entry is followed by a UserValue for each bit of its user_kinds. This byte fills any unused end of a chunk.
-  static constexpr std::byte kPadding{0xFF};
-
   WireHeader header;
   StreamPosition position;
   std::uint32_t first_instrument_id = 0;
@@ -238,17 +235,16 @@ class DataMessage {
 // Calls on_entry(instrument_id, entry, user_value_bytes) for each entry of a chunk. False if one is truncated.
 template <typename OnEntry>
 bool visit_entries(std::span<const std::byte> bytes, OnEntry&& on_entry) noexcept {
-  const auto is_padding = [](std::byte byte) { return byte == ChunkHeader::kPadding; };
+  const auto is_padding = [](std::byte byte) { return byte == std::byte{}; };
+  StateCodec codec;
+  InstrumentState entry;
+  std::uint32_t instrument_id = 0;
   for (bytes = bytes.subspan(sizeof(ChunkHeader)); !std::ranges::all_of(bytes, is_padding);) {
-    if (bytes.size() < sizeof(InstrumentState)) return false;
-    auto entry = read_unaligned<InstrumentState>(bytes);
+    const std::size_t entry_size = codec.decode_state(bytes, instrument_id, entry);
     const std::size_t values_size = std::popcount(entry.user_kinds) * sizeof(UserValue);
-    if (bytes.size() < sizeof(entry) + values_size) return false;
-    std::uint32_t instrument_id = 0;
-    std::memcpy(&instrument_id, entry.reserved.data(), ChunkHeader::kEntryIdSize);
-    entry.reserved = {};
-    on_entry(instrument_id, entry, bytes.subspan(sizeof(entry), values_size));
-    bytes = bytes.subspan(sizeof(entry) + values_size);
+    if (entry_size == 0 || bytes.size() < entry_size + values_size) return false;
+    on_entry(instrument_id, entry, bytes.subspan(entry_size, values_size));
+    bytes = bytes.subspan(entry_size + values_size);
   }
   return true;
 }

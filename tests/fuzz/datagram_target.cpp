@@ -88,11 +88,12 @@ class DatagramBuilder {
     const auto begin = static_cast<std::uint32_t>(input_.read_one_in(2) ? input_.read_below(count) : 0);
     const auto end = static_cast<std::uint32_t>(std::min<std::uint64_t>(count, begin + 4));
     append_value(bytes_, ChunkHeader{header_, position, begin, end, input_.read_one_in(4) ? read_sequence() : 0});
+    StateCodec codec;
     for (std::uint32_t index = begin; index < std::min<std::uint64_t>(end, position.instrument_count); ++index) {
-      append_value(bytes_, InstrumentState{.valid_fields = 31,
-                                           .is_defined = 1,
-                                           .reserved = {0, static_cast<std::uint8_t>(index)},
-                                           .symbol = {{static_cast<char>('A' + input_.read_below(8))}}});
+      std::array<std::byte, kMaxEncodedStateSize> entry{};
+      const Symbol symbol{{static_cast<char>('A' + input_.read_below(8))}};
+      const std::size_t size = codec.encode_state(index, {.valid_fields = 31, .is_defined = 1, .symbol = symbol}, entry);
+      bytes_.insert(bytes_.end(), entry.data(), entry.data() + size);
     }
   }
 

@@ -15,6 +15,7 @@ using Bytes = std::vector<std::byte>;
 
 constexpr std::int64_t kTimeNs = 1'800'000'000 * kSecondNs;
 constexpr Quote kQuote{100 * kPriceScale, 101 * kPriceScale, 300, 400};
+constexpr Symbol kLongSymbol{{"NINE.BYTE"}};
 
 class BatchEncoderTest : public testing::TestWithParam<bool> {
  protected:
@@ -107,8 +108,8 @@ TEST_P(BatchEncoderTest, ExtendedRecordFitsWheneverBatchIsNotFull) {
   const std::vector<RecordLine> quotes(encoder.get_max_update_count() - 1, {{make_quote(1, kTimeNs, kQuote), 1}});
   ASSERT_EQ(encoder.add_updates(quotes), quotes.size());
   ASSERT_FALSE(encoder.is_full());
-  const RecordLine status{{make_status(1, kTimeNs, TradingStatus::kHalted), 1}};
-  EXPECT_EQ(encoder.add_updates({&status, 1}), 1);
+  const RecordLine definition{{make_definition(1, kTimeNs, kLongSymbol), 1}};
+  EXPECT_EQ(encoder.add_updates({&definition, 1}), 1);
 }
 
 TEST_P(BatchEncoderTest, AnyMixOfRecordsSurvivesEveryDatagramBoundary) {
@@ -122,19 +123,38 @@ TEST_P(BatchEncoderTest, AnyMixOfRecordsSurvivesEveryDatagramBoundary) {
       update.flags = static_cast<std::uint8_t>(draw_word());
       update.source_time_ns ^= static_cast<std::int64_t>(draw_word());
       update.payload_words = {draw_word(), draw_word(), draw_word()};
+      if (random() % 3 == 0) update.payload_words = {draw_word()};
     }
     expect_round_trip(updates);
   }
 }
 
 TEST_P(BatchEncoderTest, DecoderRefusesARecordOrExtensionOutsideTheDatagram) {
-  encode_batch(std::array{make_status(1, kTimeNs, TradingStatus::kHalted)});
+  encode_batch(std::array{make_definition(1, kTimeNs, kLongSymbol)});
   constexpr std::size_t kExtensionIndexOffset = sizeof(DataHeader) + 8;
   EXPECT_TRUE(is_accepted_with(kExtensionIndexOffset, 0));
   EXPECT_FALSE(is_accepted_with(kExtensionIndexOffset, 1));
   EXPECT_FALSE(is_accepted_with(offsetof(DataHeader, update_count), 2));
   EXPECT_FALSE(is_accepted_with(offsetof(DataHeader, update_count), 3));
-  EXPECT_FALSE(is_accepted_with(sizeof(DataHeader) + kWireRecordSize, 99));  // Not a TradingStatus.
+}
+
+TEST_P(BatchEncoderTest, DecoderRefusesAnUnknownStatusInlineAndInAnExtension) {
+  encode_batch(std::array{make_status(1, kTimeNs, TradingStatus::kHalted), make_status(1, 0, TradingStatus::kHalted)});
+  for (const std::size_t status_offset : {sizeof(DataHeader) + 16, sizeof(DataHeader) + 2 * kWireRecordSize}) {
+    EXPECT_TRUE(is_accepted_with(status_offset, 1));
+    EXPECT_FALSE(is_accepted_with(status_offset, 99));
+  }
+}
+
+TEST_P(BatchEncoderTest, PayloadIsInlineUpToItsSizeAndTimeLimits) {
+  constexpr std::int64_t kTimeLimitNs = std::int64_t{1} << 45U;
+  for (const std::uint32_t excess : {0, 1}) {
+    for (const Update& update : {make_definition(1, kTimeNs, excess == 0 ? Symbol{{"8.BYTES."}} : kLongSymbol),
+                                 make_status(1, kTimeNs + kTimeLimitNs - 1 + excess, TradingStatus::kHalted),
+                                 make_status(1, kTimeNs - kTimeLimitNs - excess, TradingStatus::kHalted)}) {
+      EXPECT_EQ(measure_size(update), (1 + excess) * kWireRecordSize);
+    }
+  }
 }
 
 TEST_P(BatchEncoderTest, EveryLaneKeepsItsOwnFieldsAndChecksItsId) {

@@ -444,7 +444,7 @@ void Receiver::poll(std::int64_t now_ns) noexcept {
   if (is_synchronized_ && writer_.get_state().flags != get_flags(now_ns)) write_in_order(now_ns);
   // Over a saturated link, the smaller transfer ends the outage sooner.
   if (is_synchronized_ &&
-      requester_.get_overrun_size() > writer_.get_state().instrument_count * sizeof(InstrumentState))
+      requester_.get_overrun_size() > writer_.get_state().instrument_count * kTypicalEncodedStateSize)
     start_snapshot();
   window_.free_unused_memory();
   if (is_repairable()) {

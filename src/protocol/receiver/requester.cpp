@@ -135,7 +135,7 @@ void Requester::poll_snapshot(const Epoch& epoch, SnapshotAssembler& assembler, 
                      .base = assembler.get_base()},
                     assembler.get_received(),
                     {0, context_.config.max_instruments},
-                    sizeof(InstrumentState)};
+                    kTypicalEncodedStateSize};
   if (const std::optional<StreamPosition>& position = assembler.get_position()) {
     server_index_ = assembler.get_server_index();  // Only the server that built a snapshot has the rest of it.
     transfer.message.snapshot_sequence = position->next_sequence;
