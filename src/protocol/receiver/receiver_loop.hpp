@@ -53,10 +53,7 @@ class ReceiverLoop {
     bool is_drained = true;
     bool has_received = false;
     for (std::size_t path_index = 0; path_index < live_path_count_; ++path_index) {
-      ReceiveResult live = context_.receive_once(get_live_channel(path_index), machine_);
-      // An accelerator can report a socket empty falsely, which after a pause would turn its backlog into a loss.
-      if (live.batches.empty() && start_ns - live_drained_ns_ > kMillisecondNs)
-        live = context_.receive_once(get_live_channel(path_index), machine_);
+      const ReceiveResult live = context_.receive_once(get_live_channel(path_index), machine_);
       for (const ReceivedBatch& received : live.batches) {
         receiver_.measure_path(received.batch, find_path(context_.counters, PathKind::kReceivedGroup, path_index));
       }

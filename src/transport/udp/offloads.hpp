@@ -7,7 +7,7 @@ namespace furlong {
 struct Offloads {
   bool has_segmentation = false;  // UDP_SEGMENT splits one send into datagrams.
   bool has_coalescing = false;    // UDP_GRO returns several datagrams, with their size, from one read.
-  bool has_queue_size = false;    // SO_MEMINFO describes the queue that holds the datagrams.
+  bool has_kernel_queue = false;  // The kernel queues the datagrams, so SO_MEMINFO and EAGAIN are reliable.
 };
 
 // The first call probes them with a datagram that a private socket sends to itself on 127.0.0.1

@@ -118,24 +118,32 @@ SendResult UdpSocket::send_once(const sockaddr_in& destination, const DatagramBa
 bool UdpSocket::has_spare_receive_buffer() const noexcept {
   std::array<std::uint32_t, SK_MEMINFO_RCVBUF + 1> sizes{};
   socklen_t length = sizeof sizes;
-  return offloads_.has_queue_size &&
+  return offloads_.has_kernel_queue &&
          getsockopt(descriptor_.get(), SOL_SOCKET, SO_MEMINFO, sizes.data(), &length) == 0 &&
          sizes[SK_MEMINFO_RMEM_ALLOC] < sizes[SK_MEMINFO_RCVBUF] / 2;
 }
 
-int UdpSocket::receive_messages(unsigned message_limit) noexcept {
-  mmsghdr* messages = buffers_->messages.data();
-  if (message_limit > 1) return recvmmsg(descriptor_.get(), messages, message_limit, 0, nullptr);
-  const ssize_t size = recvmsg(descriptor_.get(), &messages->msg_hdr, 0);
-  messages->msg_len = static_cast<unsigned>(size);
-  return size < 0 ? -1 : 1;
+bool UdpSocket::receive_messages(unsigned message_limit, std::size_t& message_count) noexcept {
+  mmsghdr* messages = &buffers_->messages[message_count];
+  int result = 0;
+  if (message_limit > 1) {
+    result = recvmmsg(descriptor_.get(), messages, message_limit, 0, nullptr);
+  } else {
+    const ssize_t size = recvmsg(descriptor_.get(), &messages->msg_hdr, 0);
+    messages->msg_len = static_cast<unsigned>(size);
+    result = size < 0 ? -1 : 1;
+  }
+  message_count += static_cast<std::size_t>(std::max(result, 0));
+  return result < 0 ? errno == EAGAIN : static_cast<unsigned>(result) < message_limit;
 }
 
 ReceiveResult UdpSocket::receive() noexcept {
-  const int result = receive_messages(message_limit_);
-  const bool is_drained = result < 0 ? errno == EAGAIN : static_cast<unsigned>(result) < message_limit_;
+  std::size_t message_count = 0;
+  // An accelerator reports an empty queue whenever another thread holds its lock, so a second call must agree
+  // (journal/socket-accelerators.md).
+  const bool is_drained = receive_messages(message_limit_, message_count) &&
+                          (offloads_.has_kernel_queue || receive_messages(1, message_count));
 
-  const auto message_count = static_cast<std::size_t>(std::max(result, 0));
   std::size_t batch_count = 0;
   unsigned largest_size = 1;
   for (std::size_t index = 0; index < message_count; ++index) {

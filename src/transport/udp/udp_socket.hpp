@@ -60,8 +60,8 @@ class UdpSocket final : public DatagramSink {
   struct ReceiveBuffers;
 
   [[nodiscard]] SendResult send_once(const sockaddr_in& destination, const DatagramBatch& batch) noexcept;
-  // Returns the number of messages, or -1.
-  [[nodiscard]] int receive_messages(unsigned message_limit) noexcept;
+  // Appends up to message_limit messages to the message_count in buffers_. Returns whether the queue had fewer.
+  [[nodiscard]] bool receive_messages(unsigned message_limit, std::size_t& message_count) noexcept;
 
   SocketOptions options_;
   FileDescriptor descriptor_;

@@ -56,6 +56,20 @@ TEST_F(AcceleratedSocket, GetsTheRequestedReceiveBuffer) {
   EXPECT_EQ(reported_bytes, 400'000);
 }
 
+TEST_F(AcceleratedSocket, IsNeverDrainedWhileADatagramIsQueued) {
+  const std::vector<std::byte> bytes(9);
+  pollfd request{receiver_.get_descriptor(), POLLIN};
+  for (int round_index = 0; round_index < 1000; ++round_index) {
+    sender_.send(receiver_.get_local_endpoint(), {bytes, 9});
+    ASSERT_EQ(poll(&request, 1, 10'000), 1);
+    std::size_t batch_count = 0;
+    for (ReceiveResult result{.is_drained = false}; !result.is_drained; batch_count += result.batches.size()) {
+      result = receiver_.receive();
+    }
+    ASSERT_EQ(batch_count, 1) << "round_index=" << round_index;
+  }
+}
+
 TEST_F(AcceleratedSocket, FiltersOutItsOwnHost) {
   UdpSocket own_sender({.host_address = kReceiverAddress, .local_endpoint = {kReceiverAddress, 0}});
   const std::vector<std::byte> bytes(9);
