@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include <future>
 
 #include "metrics/statistics_file.hpp"
@@ -111,6 +113,9 @@ class RecoveryNode final : public Node {
 }  // namespace
 
 std::unique_ptr<Node> make_recovery_node(const ClusterConfig& config, const HostConfig& host) {
+  // glibc would raise the threshold when a reload frees the first tables, and then keep later ones resident.
+  constexpr int kMmapThresholdBytes = 128 << 10;
+  mallopt(M_MMAP_THRESHOLD, kMmapThresholdBytes);  // NOLINT(concurrency-mt-unsafe): it locks the arena.
   return std::make_unique<RecoveryNode>(config, host);
 }
 

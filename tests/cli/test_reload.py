@@ -2,8 +2,10 @@
 
 import os
 import pty
+import re
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -58,6 +60,27 @@ def test_host_is_added_and_removed_without_a_restart_or_an_epoch_change(cluster,
         wait_until(lambda: count_refusals() > refusal_count, "the removed host is refused")
     assert cluster.get_counter(active_host, "publisher", "epoch_counter") == epoch
     assert "restarting" not in supervisor.log_path.read_text()
+
+
+def read_anonymous_kib(process_id):
+    return int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())[1])
+
+
+def test_reloads_do_not_increase_the_memory_of_a_recovery_server(cluster):
+    cluster.edit_config("max_instruments = 4096", "max_instruments = 131072")
+    server = cluster.start_daemon("recovery", "alpha")
+    wait_until(lambda: cluster.get_counter("alpha", "recovery", "last_poll_time_ns"), "the server polls")
+    if re.search("lib[at]san", Path(f"/proc/{server.pid}/maps").read_text()):
+        pytest.skip("a sanitizer's allocator retains freed memory")
+    max_kib = read_anonymous_kib(server.pid) + 4096
+    for old_text, new_text, host_count in 6 * [(FIRST_HOST, NEW_HOST + FIRST_HOST, 4), (NEW_HOST, "", 3)]:
+        cluster.edit_config(old_text, new_text)
+        server.send_signal(signal.SIGHUP)
+        wait_until(
+            lambda expected=host_count: cluster.get_counter("alpha", "recovery", "configured_hosts") == expected,
+            f"configured_hosts={host_count}",
+        )
+    wait_until(lambda: read_anonymous_kib(server.pid) <= max_kib, f"RssAnon is at most max_kib={max_kib}")
 
 
 def test_cluster_of_one_host_gets_a_second(cluster):
