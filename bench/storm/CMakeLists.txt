@@ -1,0 +1,5 @@
+if(NOT CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  return()
+endif()
+add_executable(storm_bench storm_bench.cpp)
+target_link_libraries(storm_bench PRIVATE furlong_bench_common furlong::node)
