@@ -92,7 +92,8 @@ class DatagramBuilder {
     for (std::uint32_t index = begin; index < std::min<std::uint64_t>(end, position.instrument_count); ++index) {
       std::array<std::byte, kMaxEncodedStateSize> entry{};
       const Symbol symbol{{static_cast<char>('A' + input_.read_below(8))}};
-      const std::size_t size = codec.encode_state(index, {.valid_fields = 31, .is_defined = 1, .symbol = symbol}, entry);
+      const std::size_t size =
+          codec.encode_state(index, {.valid_fields = 31, .is_defined = 1, .symbol = symbol}, entry);
       bytes_.insert(bytes_.end(), entry.data(), entry.data() + size);
     }
   }

@@ -57,8 +57,8 @@ void SnapshotService::on_request(const SegmentView& view, const StreamState& hea
     snapshot->shared_base_sequence = base_sequence;
     snapshot->scheduler.forget_multicasts();  // They left out entries that this host needs.
   }
-  output_.schedule_request(snapshot->scheduler, host_index, request, get_entry_range(position), kTypicalEncodedStateSize,
-                           now_ns);
+  output_.schedule_request(snapshot->scheduler, host_index, request, get_entry_range(position),
+                           kTypicalEncodedStateSize, now_ns);
 }
 
 SnapshotService::SharedSnapshot* SnapshotService::find_snapshot(std::uint64_t next_sequence) noexcept {
