@@ -219,6 +219,11 @@ class Cluster:
             return {}  # The host has no segment yet.
         return {entry["role"]: entry["counters"] for entry in entries if entry["role"] != "reader"}
 
+    def read_epoch_counter(self) -> int:
+        """Return the highest one among a sample of the readers."""
+        sample = self.readers[:: 1 + len(self.readers) // 16]
+        return max((reader.read_word(Word.EPOCH_COUNTER) or 0 for reader in sample), default=0)
+
     def update_local_host(self) -> None:
         self.local_host = self.find_active_host() or self.local_host
         for plan in self.topology.list_processes("reader"):

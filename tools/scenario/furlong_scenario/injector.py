@@ -133,8 +133,11 @@ class Injector:
             start_ns, end_ns = (self.cluster.start_time_ns + time_ns for time_ns in (fault.start_ns, fault.end_ns))
             self.log_event(FaultEvent("overload", (), start_ns, end_ns))
             return
+        epoch_counter = self.cluster.read_epoch_counter()
         processes, active_host = await self.resolve_processes(fault)
         await sleep_until(self.cluster.start_time_ns + fault.start_ns)
+        if self.cluster.read_epoch_counter() > epoch_counter:  # A takeover has exchanged the publishers' roles.
+            processes, active_host = await self.resolve_processes(fault)
         if not processes:
             return  # It names the active publisher, and there is none.
         event = self.describe_fault(fault, processes, active_host)

@@ -22,6 +22,7 @@ class Word(IntEnum):
     STATE = 1
     UPDATE_COUNT = 2
     IS_ACTIVE = 3  # Feeder
+    EPOCH_COUNTER = 3  # Reader
     CLOCK_OFFSET_NS = 4
     START_TIME_NS = 5  # Feeder
     UPDATE_DELAY_NS = 5  # Reader
