@@ -30,6 +30,26 @@ class SegmentWriter : public SegmentView {
     return directory_.get_former_symbols();
   }
 
+  // The number of consecutive records from `position` on for which matches(index, update) holds, where index counts
+  // from 0. It stops at max_count, the newest record or the end of the lap.
+  template <typename Matches>
+  [[nodiscard]] std::uint64_t count_matching_records(std::uint64_t position, std::uint64_t max_count,
+                                                     Matches matches) const noexcept {
+    const LapView lap = get_lap(position);
+    // A prefetch of a slot that is yet to be written would delay its store.
+    const std::uint64_t end_count = std::min({max_count, state_.ring_position - position, lap.get_slot_count()});
+    for (std::uint64_t index = 0; index < std::min(end_count, kSlotPrefetchDistance); ++index)
+      lap.prefetch_record(index);
+    return call_with_widest_vectors([&](auto width) {
+      std::uint64_t count = 0;
+      for (RecordLine record; count != end_count; ++count) {
+        lap.prefetch_record(std::min(count + kSlotPrefetchDistance, end_count - 1));
+        if (lap.poll_record<width>(count, record) != SlotStatus::kValid || !matches(count, record.update)) break;
+      }
+      return count;
+    });
+  }
+
   // Replaces the table and the stream position. Readers see a gap. `entries` has position.instrument_count instruments,
   // and then position.former_symbol_count former symbols.
   void install(const StreamPosition& position, std::span<const InstrumentState> entries, const ClockBound& clock_bound,
@@ -95,6 +115,7 @@ class SegmentWriter : public SegmentView {
  private:
   static constexpr std::uint64_t kMaxBatchSize = 128;
   static constexpr std::uint64_t kSymbolPrefetchDistance = 32;
+  static constexpr std::uint64_t kSlotPrefetchDistance = 64;
   // The table trails the cursor by up to this many records, so that its cache misses are over before it is written. A
   // store that misses would hold up the stores of the next slots.
   static constexpr std::uint64_t kMaxTableLag = 64;

@@ -40,6 +40,17 @@ inline constexpr UpdateKind kFeedMarkRecord{135};      // The source time, the p
 inline constexpr std::uint16_t kRestatementStep = 0xFFFF;  // The update belongs to no message.
 inline constexpr std::uint64_t kMaxSkippedMessageCount = 0x7FFE;
 
+// Compares every byte, the feed step included.
+[[nodiscard]] inline bool is_identical(const Update& left, const Update& right) noexcept {
+  using Words = std::array<std::uint64_t, sizeof(Update) / 8>;
+  const auto left_words = std::bit_cast<Words>(left);
+  const auto right_words = std::bit_cast<Words>(right);
+  std::uint64_t difference = 0;
+#pragma GCC unroll 8
+  for (std::size_t index = 0; index < left_words.size(); ++index) difference |= left_words[index] ^ right_words[index];
+  return difference == 0;
+}
+
 // For an update that follows skipped_count messages without any. is_partial: its message has further updates.
 [[nodiscard]] inline std::uint16_t make_feed_step(std::uint64_t skipped_count, bool is_partial) noexcept {
   return static_cast<std::uint16_t>(2 * skipped_count + (is_partial ? 1 : 0));

@@ -29,5 +29,33 @@ TEST(StreamComparator, DifferenceEndsWithTheTableOfAnotherEpoch) {
   EXPECT_TRUE(standby.is_segment_verified());
 }
 
+// Both the ring and the retained feed wrap within a run. Bit kBitCount stands for no difference.
+TEST(StreamComparator, FindsOneDifferentBitAtAnyIndexOfARun) {
+  constexpr std::size_t kBitCount = 8 * sizeof(Update::payload_words);
+  constexpr std::uint64_t kUpdateCount = 72;
+  const ClusterConfig config{.max_instruments = 4, .retained_feed_updates = 16};
+  for (std::size_t bit_index = 0; bit_index <= kBitCount; ++bit_index) {
+    const MemorySegment segment({.max_instruments = 4, .ring_slots = 64, .max_age_ns = kSecondNs});
+    SegmentWriter writer(segment.get_bytes());
+    StandbyState standby(config, writer, 1, false);
+    standby.start_session({.position = {.session_id = 1, .next_sequence = 1}});
+    writer.install({.epoch = {1, 1}, .next_sequence = 1, .feed_session_id = 1}, {}, {}, 0);
+    standby.compare_with_stream(1);
+    for (std::uint64_t index = 0; index < kUpdateCount; ++index) {
+      Update update{.kind = UpdateKind::kQuote};
+      update.payload_words = {index, index, index};
+      writer.append_update(update, 0);
+      writer.commit();
+      if (bit_index != kBitCount && index == bit_index % kUpdateCount) {
+        update.payload_words[bit_index / 64] ^= std::uint64_t{1} << bit_index % 64;
+      }
+      standby.apply_updates({.first_sequence = index + 1, .updates = {&update, 1}}, 0);
+      standby.confirm_sequence(index + 2);
+      standby.compare_with_stream(12);
+    }
+    EXPECT_EQ(standby.get_comparator().is_diverged(), bit_index != kBitCount) << "bit_index=" << bit_index;
+  }
+}
+
 }  // namespace
 }  // namespace furlong::test_support

@@ -36,8 +36,10 @@ class RetainedFeed {
     for (const Update& update : run.updates) {
       __builtin_prefetch(&entries[(index + kPrefetchDistance) & mask], 1);
       Entry& entry = entries[index++ & mask];
-      entry = {{update, origin_time_ns}, sequence};
+      entry.update = update;
       entry.update.reserved = static_cast<std::uint16_t>(run.numbering);
+      entry.origin_time_ns = origin_time_ns;
+      entry.feed_sequence = sequence;
       sequence += increment;
     }
     end_index_ = index;

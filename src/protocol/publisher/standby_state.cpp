@@ -17,8 +17,7 @@ StandbyState::StandbyState(const ClusterConfig& config, SegmentWriter& writer, s
       retained_(config.retained_feed_updates, config.count_publishers() > 1),
       first_sequence_(first_sequence),
       max_write_count_(std::min(config.retained_feed_updates, writer.get_geometry().ring_slots / 4 * 3)),
-      is_feed_shared_(is_feed_shared),
-      defers_table_(config.has_standby_mirror()) {}
+      is_feed_shared_(is_feed_shared) {}
 
 bool StandbyState::is_catching_up() const noexcept {
   const std::uint64_t own = retained_.get_update_end_sequence();

@@ -29,10 +29,10 @@ class StandbyState {
       return;
     }
     retained_.append(run, origin_time_ns);
-    if (!defers_table_ && get_pending_count() >= kTableBatchSize && !is_catching_up())
+    if (!is_feed_shared_ && get_pending_count() >= kTableBatchSize && !is_catching_up())
       advance_table(run.updates.size());
   }
-  // A standby that mirrors calls it while idle, since the table would take an eighth of its time in a burst. Returns
+  // With a shared feed it is called only while idle, since the table would take a third of a burst's time. Returns
   // whether it did any work.
   bool advance_table(std::uint64_t extra_count = 0) noexcept {
     if (get_pending_count() < kTableBatchSize) return false;
@@ -109,7 +109,6 @@ class StandbyState {
   std::uint64_t first_sequence_;
   std::uint64_t max_write_count_;
   bool is_feed_shared_;
-  bool defers_table_;
   std::uint64_t reset_count_ = 0;
   // Follows a loss that no missing sequence shows. Only a segment beyond this sequence can have the lost updates.
   std::uint64_t loss_sequence_ = 0;

@@ -5,7 +5,6 @@
 namespace furlong {
 namespace {
 
-constexpr std::uint64_t kPrefetchDistance = 32;
 constexpr std::uint64_t kMaxLookbackCount = 1024;
 constexpr std::uint64_t kNoIndex = UINT64_MAX;
 
@@ -19,6 +18,21 @@ void StreamComparator::skip_records(const StreamState& segment) noexcept {
   ring_position_ = segment.ring_position;
   position_ = segment.get_feed_position();
   awaited_record_.reset();
+}
+
+// The usual case, after the record at ring_position_: consecutive messages of one update each. Returns their number.
+std::uint64_t StreamComparator::skip_identical_messages(const RetainedFeed& feed, const SegmentWriter& writer,
+                                                        std::uint64_t index) noexcept {
+  const auto matches = [&feed, index, first = position_.next_sequence](std::uint64_t offset, const Update& update) {
+    const RetainedFeed::Entry& own = feed.get_entry(index + offset);
+    __builtin_prefetch(&own + 32);
+    return own.feed_sequence == first + offset && own.update.reserved == 0 && is_identical(own.update, update);
+  };
+  const std::uint64_t count =
+      writer.count_matching_records(ring_position_ + 1, feed.get_indexes().end - index, matches);
+  ring_position_ += count;
+  position_.next_sequence += count;
+  return count;
 }
 
 void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWriter& writer,
@@ -45,7 +59,6 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
   for (Record record = awaited_record_.value_or(Record{}); ring_position_ != segment.ring_position && !is_diverged_;
        ++ring_position_, awaited_record_.reset()) {
     if (!awaited_record_ && !writer.read_record(ring_position_, record)) return;
-    writer.prefetch_record(std::min(ring_position_ + kPrefetchDistance, segment.ring_position - 1));
     const Update& update = record.update;
     if (is_control(update.kind) || update.reserved == kRestatementStep) continue;
     if (update.kind == UpdateKind::kFeedGap) [[unlikely]] {
@@ -75,6 +88,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
       has_match_ = has_match_ || is_same;
       has_other_details_ = has_other_details_ || update.source_time_ns != own.source_time_ns ||
                            ((update.flags ^ own.flags) & (kEndOfEventFlag | kRefreshFlag)) != 0;
+      if (update.reserved == 0) index += skip_identical_messages(feed, writer, index);
     } else {  // Only a placeholder has no counterpart.
       is_diverged_ =
           !detail::is_placeholder(update) || (index != end_index && feed.get_entry(index).feed_sequence < sequence);

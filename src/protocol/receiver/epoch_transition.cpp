@@ -10,12 +10,6 @@ constexpr std::int64_t kQueryIntervalNs = 2 * kMillisecondNs;
 // A table that is less complete than the host's waits this many announcements for a better publisher to take over.
 constexpr std::int64_t kIncompleteTableDelayFactor = 3;
 
-bool is_identical(const Update& left, const Update& right) noexcept {
-  return left.instrument_id == right.instrument_id && left.kind == right.kind && left.flags == right.flags &&
-         left.reserved == right.reserved && left.source_time_ns == right.source_time_ns &&
-         left.payload_words == right.payload_words;
-}
-
 }  // namespace
 
 EpochTransition::EpochTransition(const HostContext& context, SegmentWriter& writer,
