@@ -29,13 +29,7 @@ void FeedPublisher::poll_feed() {
     source_->forget_positions();
   }
   const FeedBatch* const polled = source_->poll(now_ns);
-  if (polled != nullptr) {
-    const PublishResult result = node_->admit_batch(*polled, now_ns);
-    // The monitor logs those out of sequence if they persist.
-    if (result != PublishResult::kAccepted && result != PublishResult::kOutOfSequence) {
-      last_rejection_.store(result, std::memory_order_relaxed);
-    }
-  }
+  if (polled != nullptr) node_->admit_batch(*polled, now_ns);
   if (polled != nullptr || source_->has_backlog()) {
     node_->poll_if_due(now_ns);
   } else if (!node_->poll() && !node_->run_deferred_work()) {
@@ -57,7 +51,7 @@ void FeedPublisher::hand_over() {
 }
 
 void FeedPublisher::maintain_feed() {
-  const PublishResult rejection = last_rejection_.load(std::memory_order_relaxed);
+  const PublishResult rejection = node_->get_last_rejection();
   if (std::exchange(logged_rejection_, rejection) != rejection) {
     get_logger()->error("a feed message was not published as it is: {}", describe_result(rejection));
   }

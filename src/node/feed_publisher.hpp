@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 
 #include "config/config.hpp"
@@ -35,7 +34,6 @@ class FeedPublisher {
   std::unique_ptr<FeedSource> source_;  // It may refer to the node's counters.
   Idler idler_;
   bool is_source_started_ = false;
-  std::atomic<PublishResult> last_rejection_{PublishResult::kAccepted};
   PublishResult logged_rejection_ = PublishResult::kAccepted;
 };
 

@@ -7,6 +7,15 @@
 #include "node/idle.hpp"
 
 namespace furlong {
+namespace {
+
+// A scheduler's time slice at 10M updates/s, for which the follower may lose its CPU while it holds the lock.
+constexpr std::size_t kMaxQueuedUpdateCount = 1U << 16U;
+constexpr std::size_t kMaxQueuedBatchCount = 1U << 12U;
+// Each turn at the lock moves the core's cache lines between two CPUs.
+constexpr std::int64_t kQueueAdmissionIntervalNs = 40 * kMicrosecondNs;
+
+}  // namespace
 
 PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host, const Options& options)
     : host_(config, host, Role::kPublisher),
@@ -18,6 +27,8 @@ PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host
       loop_(host_.get_loop_context(), core_),
       follower_(host_.get_loop_context(), core_),
       uses_follower_(config.count_publishers() > 1 && !config.has_standby_mirror()),
+      feed_queue_(uses_follower_ && options.is_feed_shared ? FeedQueue(kMaxQueuedBatchCount, kMaxQueuedUpdateCount)
+                                                           : FeedQueue(0, 0)),
       sender_thread_(host_.get_context(), host_.get_reloader(), host_.get_segment_file().get_view(), follower_),
       monitor_(host_.get_statistics_file(), host_.get_reloader(),
                {&host_.get_writer_socket(), &sender_thread_.get_socket()}, &host_.get_segment_file(),
@@ -37,13 +48,41 @@ PublishResult PublisherNode::publish_batch(const FeedBatch& batch) noexcept {
   });
 }
 
-PublishResult PublisherNode::admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept {
+void PublisherNode::admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept {
+  has_deferred_work_ = true;
+  if (follower_.is_running() && feed_queue_.push_batch(batch)) return;
   const std::unique_lock lock = follower_.lock_core();
-  return core_.get_admission().admit_batch(batch, now_ns);
+  admit_queue(now_ns);
+  admit_to_core(batch, now_ns);
+}
+
+inline void PublisherNode::admit_to_core(const FeedBatch& batch, std::int64_t now_ns) noexcept {
+  const PublishResult result = core_.get_admission().admit_batch(batch, now_ns);
+  if (result != PublishResult::kAccepted && result != PublishResult::kOutOfSequence) {
+    last_rejection_.store(result, std::memory_order_relaxed);
+  }
+}
+
+inline void PublisherNode::admit_queue(std::int64_t now_ns) noexcept {
+  for (const FeedBatch& batch : feed_queue_.get_batches()) admit_to_core(batch, now_ns);
+  feed_queue_.clear();
+  queue_admission_ns_ = now_ns;
+}
+
+bool PublisherNode::run_deferred_work() noexcept {
+  if (!has_deferred_work_) return false;
+  follower_.try_use_core([&] {
+    if (!feed_queue_.get_batches().empty()) admit_queue(get_time_ns());
+    has_deferred_work_ = core_.advance_table();
+  });
+  return has_deferred_work_;
 }
 
 void PublisherNode::poll_if_due(std::int64_t now_ns) noexcept {
   begin_call();
+  if (!feed_queue_.get_batches().empty() && now_ns - queue_admission_ns_ >= kQueueAdmissionIntervalNs) {
+    follower_.try_use_core([&] { admit_queue(now_ns); });
+  }
   if (follower_.is_running()) return;
   loop_.poll_if_due(now_ns);
   start_follower();

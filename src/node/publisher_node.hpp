@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "node/control_pipe.hpp"
+#include "node/feed_queue.hpp"
 #include "node/node_monitor.hpp"
 #include "node/sender_thread.hpp"
 #include "node/stream_follower.hpp"
@@ -41,9 +42,14 @@ class PublisherNode {
   bool poll() noexcept;
   // For a caller that can tell when its feed is idle. It calls poll_if_due while the feed is not, and otherwise poll,
   // and run_deferred_work if that had no work either.
-  PublishResult admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept;
+  // A standby may queue a batch of a shared feed until one of these calls, which then sets get_last_rejection.
+  void admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept;
   void poll_if_due(std::int64_t now_ns) noexcept;
-  bool run_deferred_work() noexcept { return !uses_follower_ && core_.advance_table(); }
+  bool run_deferred_work() noexcept;
+  // Of admit_batch, apart from kOutOfSequence, which the monitor logs if it persists. Any thread may call it.
+  [[nodiscard]] PublishResult get_last_rejection() const noexcept {
+    return last_rejection_.load(std::memory_order_relaxed);
+  }
   void request_handover() noexcept;
 
   [[nodiscard]] bool is_active() const noexcept { return !follower_.is_running() && core_.is_active(); }
@@ -64,6 +70,8 @@ class PublisherNode {
     if (requests_.load(std::memory_order_relaxed) != 0) [[unlikely]]
       serve_requests();
   }
+  void admit_to_core(const FeedBatch& batch, std::int64_t now_ns) noexcept;
+  void admit_queue(std::int64_t now_ns) noexcept;
   void serve_requests() noexcept;
   void run_periodic_task(bool notifies_supervisor) noexcept;
 
@@ -90,6 +98,10 @@ class PublisherNode {
   StreamFollower follower_;
   // A mirror needs the sender thread, and a sole publisher takes over in a feed call.
   bool uses_follower_;
+  FeedQueue feed_queue_;
+  std::int64_t queue_admission_ns_ = kNoTimeNs;
+  bool has_deferred_work_ = false;
+  std::atomic<PublishResult> last_rejection_ = PublishResult::kAccepted;
   std::int64_t clock_reading_ns_ = kNoTimeNs;
   std::uint32_t estimate_count_ = 0;
   std::atomic<std::uint8_t> requests_ = 0;

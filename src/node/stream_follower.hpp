@@ -28,6 +28,14 @@ class StreamFollower {
   [[nodiscard]] std::unique_lock<TwoThreadLock> lock_core() noexcept {
     return is_running() ? std::unique_lock(lock_) : std::unique_lock<TwoThreadLock>();
   }
+  // Runs work() on the core, and returns true, unless that would have to wait for the other thread.
+  template <typename Work>
+  bool try_use_core(Work work) noexcept {
+    const auto lock = is_running() ? std::unique_lock(lock_, std::try_to_lock) : std::unique_lock<TwoThreadLock>();
+    if (lock.mutex() != nullptr && !lock.owns_lock()) return false;
+    work();
+    return true;
+  }
   [[nodiscard]] StandbyReadiness get_readiness() const noexcept {
     return is_running() ? readiness_.load(std::memory_order_relaxed) : core_.get_readiness();
   }
@@ -81,7 +89,7 @@ class StreamFollower {
   std::atomic<bool> is_running_ = false;
   std::atomic<StandbyReadiness> readiness_ = StandbyReadiness::kNoStream;
   std::atomic<std::uint64_t> reset_count_ = 0;
-  TwoThreadLock lock_;
+  alignas(128) TwoThreadLock lock_;                 // Apart from is_running_, which an idle follower loads in a loop.
   alignas(128) ReceiverLoop<StreamFollower> loop_;  // The feed's thread does not read from here on.
   std::int64_t next_idle_lock_ns_ = kNoTimeNs;
   bool has_taken_over_ = false;

@@ -34,5 +34,13 @@ TEST(TwoThreadLock, ThreadsOnOneCpuDoNotSwitchAtEachTurn) {
   EXPECT_EQ(total_count, 2 * kTurnCount);
 }
 
+TEST(TwoThreadLock, TryLockFailsWhileTheLockIsHeld) {
+  TwoThreadLock lock;
+  ASSERT_TRUE(lock.try_lock());
+  EXPECT_FALSE(lock.try_lock());
+  lock.unlock();
+  EXPECT_TRUE(lock.try_lock());
+}
+
 }  // namespace
 }  // namespace furlong
