@@ -65,7 +65,7 @@ bool ParallelSession::covers_segment(std::int64_t status_cutoff_ns) noexcept {
     if (update.kind == UpdateKind::kStatus) has_new_status_[update.instrument_id] = true;
   }
   writer_.flush_table();
-  const StateTable& table = standby_.get_table();
+  const StateTable& table = standby_.apply_pending_updates();
   for (std::uint32_t instrument_id = 0; instrument_id < writer_.get_state().instrument_count; ++instrument_id) {
     const InstrumentState entry = writer_.get_entry(instrument_id);
     if (entry.is_defined == 0) continue;

@@ -12,6 +12,9 @@ namespace furlong {
 // The newest updates of a publisher's own feed since its last gap, restatements included. Indexes only rise.
 class RetainedFeed {
  public:
+  // A store that misses the cache holds up the feed handler's own stores.
+  static constexpr std::uint64_t kPrefetchDistance = 32;
+
   // Its update's reserved field is its UpdateRun::Numbering.
   struct Entry : TimedUpdate {
     std::uint64_t feed_sequence = 0;
@@ -91,9 +94,6 @@ class RetainedFeed {
   }
 
  private:
-  // A store that misses the cache holds up the feed handler's own stores.
-  static constexpr std::uint64_t kPrefetchDistance = 32;
-
   std::uint64_t capacity_;
   std::uint64_t first_index_ = 0;
   std::uint64_t end_index_ = 0;

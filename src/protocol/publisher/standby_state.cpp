@@ -40,9 +40,10 @@ void StandbyState::skip_by_copying() noexcept {
   if (const auto index = find_extension(); index && *index > table_index_ + copy_cost) copy_table(*index);
 }
 
-void StandbyState::apply_pending_updates() noexcept {
+const StateTable& StandbyState::apply_pending_updates() noexcept {
   skip_by_copying();
   replay_updates(kMaxSequence);
+  return table_;
 }
 
 void StandbyState::apply_special_run(UpdateRun run, std::int64_t origin_time_ns) noexcept {
@@ -121,7 +122,7 @@ bool StandbyState::reconcile_tables() noexcept {
   const bool is_compared = !is_segment_verified() && retained_.get_indexes().get_size() != 0;
   if (is_compared) {
     compare_with_stream(1);
-    if (comparator_.compare_symbols(get_table(), retained_, writer_)) has_unchecked_symbols_ = false;
+    if (comparator_.compare_symbols(apply_pending_updates(), retained_, writer_)) has_unchecked_symbols_ = false;
     discard_foreign_table();
   }
   const std::optional<std::uint64_t> index = find_segment_end();
@@ -134,7 +135,7 @@ bool StandbyState::reconcile_tables() noexcept {
 
 bool StandbyState::has_more_valid_fields() noexcept {
   const StreamState& segment = writer_.get_state();
-  const std::span<const InstrumentState> entries = get_table().get_entries();
+  const std::span<const InstrumentState> entries = apply_pending_updates().get_entries();
   writer_.flush_table();
   return std::ranges::any_of(std::views::iota(0U, entries.size()), [&](std::uint32_t index) {
     const InstrumentState published = index < segment.instrument_count ? writer_.get_entry(index) : InstrumentState{};

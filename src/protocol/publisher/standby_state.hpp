@@ -54,10 +54,7 @@ class StandbyState {
   bool reconcile_tables() noexcept;
   [[nodiscard]] const StreamComparator& get_comparator() const noexcept { return comparator_; }
 
-  [[nodiscard]] const StateTable& get_table() noexcept {
-    apply_pending_updates();
-    return table_;
-  }
+  const StateTable& apply_pending_updates() noexcept;  // Returns its own table.
   [[nodiscard]] const RetainedFeed& get_retained_feed() const noexcept { return retained_; }
   // That of a stream with all of its updates.
   [[nodiscard]] FeedPosition get_feed_position() const noexcept {
@@ -88,7 +85,6 @@ class StandbyState {
   [[nodiscard]] bool is_catching_up() const noexcept;
   void replay_updates(std::uint64_t max_count) noexcept;
   void skip_by_copying() noexcept;
-  void apply_pending_updates() noexcept;
   // For a restatement, and for updates that would overwrite pending ones.
   void apply_special_run(UpdateRun run, std::int64_t origin_time_ns) noexcept;
   [[nodiscard]] bool is_segment_in_session() const noexcept;

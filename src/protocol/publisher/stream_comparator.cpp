@@ -20,21 +20,6 @@ void StreamComparator::skip_records(const StreamState& segment) noexcept {
   awaited_record_.reset();
 }
 
-// The usual case, after the record at ring_position_: consecutive messages of one update each. Returns their number.
-std::uint64_t StreamComparator::skip_identical_messages(const RetainedFeed& feed, const SegmentWriter& writer,
-                                                        std::uint64_t index) noexcept {
-  const auto matches = [&feed, index, first = position_.next_sequence](std::uint64_t offset, const Update& update) {
-    const RetainedFeed::Entry& own = feed.get_entry(index + offset);
-    __builtin_prefetch(&own + 32);
-    return own.feed_sequence == first + offset && own.update.reserved == 0 && is_identical(own.update, update);
-  };
-  const std::uint64_t count =
-      writer.count_matching_records(ring_position_ + 1, feed.get_indexes().end - index, matches);
-  ring_position_ += count;
-  position_.next_sequence += count;
-  return count;
-}
-
 void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWriter& writer,
                                        std::uint64_t min_count) noexcept {
   const StreamState& segment = writer.get_state();
@@ -88,7 +73,16 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
       has_match_ = has_match_ || is_same;
       has_other_details_ = has_other_details_ || update.source_time_ns != own.source_time_ns ||
                            ((update.flags ^ own.flags) & (kEndOfEventFlag | kRefreshFlag)) != 0;
-      if (update.reserved == 0) index += skip_identical_messages(feed, writer, index);
+      // It is usually followed by a run of identical messages of one update each.
+      const auto matches = [&feed, index, sequence](std::uint64_t offset, const Update& next) {
+        const RetainedFeed::Entry& entry = feed.get_entry(index + offset);
+        __builtin_prefetch(&entry + RetainedFeed::kPrefetchDistance);
+        return entry.feed_sequence == sequence + 1 + offset && next.reserved == 0 && is_identical(entry.update, next);
+      };
+      const auto count = is_partial ? 0 : writer.count_matching_records(ring_position_ + 1, end_index - index, matches);
+      index += count;
+      ring_position_ += count;
+      position_.next_sequence += count;
     } else {  // Only a placeholder has no counterpart.
       is_diverged_ =
           !detail::is_placeholder(update) || (index != end_index && feed.get_entry(index).feed_sequence < sequence);

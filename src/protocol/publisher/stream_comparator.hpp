@@ -36,9 +36,6 @@ class StreamComparator {
   [[nodiscard]] bool has_match() const noexcept { return has_match_; }
 
  private:
-  std::uint64_t skip_identical_messages(const RetainedFeed& feed, const SegmentWriter& writer,
-                                        std::uint64_t index) noexcept;
-
   bool is_diverged_ = false;
   bool has_other_details_ = false;
   bool has_match_ = false;
