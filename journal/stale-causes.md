@@ -60,7 +60,9 @@ marker file that the reader checks only after it was stale.
 Six incidents of 300 ms with a `max_age` of 50 ms (`tests/incidents`) each got their own cause. The periods began 48 to 61 ms after the fault, and
 lasted 241 to 259 ms.
 
-One guess was wrong: that a diagnosis may always read the ring. During a gap the reader can still refer to an unmapped segment.
+"A fresh segment means a slow reader" blamed an idle reader's callbacks when a record was written between its deadline and its next poll. That first diagnosis is now `no_data`.
+
+Another guess was wrong: that a diagnosis may always read the ring. During a gap the reader can still refer to an unmapped segment.
 
 ## History
 

@@ -69,6 +69,11 @@ StaleReason StatusTracker::get_reason(std::int64_t now_ns) const noexcept {
     // A process cannot tell a stop signal during a callback from a slow callback, but the host's writer sees it.
     return was_in_callbacks && !segment_.was_stopped() ? reason : StaleReason::kNotPolling;
   }
+  // The poll that finds the subscriber stale directly follows an idle one, so its unread records were written late.
+  if (reason == StaleReason::kSlowReader && stale_since_ns_ >= poll_ns_ && callbacks_end_ns_ < previous_poll_ns_ &&
+      now_ns - previous_poll_ns_ <= batch_.max_age_ns / 2) {
+    return StaleReason::kNoData;
+  }
   if ((reason == StaleReason::kFeedLate || reason == StaleReason::kNoData) && now_ns < reset_ns_ + kResetDurationNs)
     return StaleReason::kFeedReset;
   // A writer that runs would have written a flag or a clock bound by now.

@@ -45,6 +45,21 @@ TEST_F(Freshness, StaleComesBeforeLateUpdatesAndLiveAfterThem) {
   EXPECT_THAT(drain(), ElementsAre("stale", "update 4 IBM not_fresh", "update 5 BAC", "live"));
 }
 
+TEST_F(Freshness, RecordThatIsWrittenJustTooLateIsNotTheFaultOfAnIdleSubscriber) {
+  subscribe();
+  host.publish_heartbeat();
+  host.publish_elsewhere(make_distinct_quote(0, 1));
+  for (int poll_count = 0; poll_count < 9; ++poll_count) ASSERT_THAT(drain_after(kMaxAgeNs / 10), IsEmpty());
+  test_time_ns += kMaxAgeNs / 5;
+  host.publish_heartbeat();
+  std::string description;
+  log.after_event = [&](const std::string& line) {
+    if (line == "stale") description = subscriber->describe_staleness();
+  };
+  EXPECT_THAT(drain(), ElementsAre("stale", "update 4 IBM not_fresh", "live"));
+  EXPECT_THAT(description, HasSubstr("reason=no_data"));
+}
+
 class FreshnessWithLongRing : public SubscriberFixture {
  protected:
   FreshnessWithLongRing() : SubscriberFixture(4096) {}
