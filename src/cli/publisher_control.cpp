@@ -49,14 +49,17 @@ bool send_and_await_change(const ClusterConfig& cluster, const HostConfig& host,
   return true;
 }
 
-// Among several hosts on this machine, the default is the active publisher's.
+// Among several hosts on this machine, the default is the active publisher's, or else the first with a running one.
 const HostConfig& select_publisher(const ClusterConfig& cluster, const std::string& name) {
+  const HostConfig* standby_host = nullptr;
   for (const HostConfig& host : cluster.hosts) {
     if (!name.empty() || !host.is_publisher || !find_interface(host.address)) continue;
     const std::unique_ptr<Counters> counters = find_publisher_counters(cluster, host);
-    if (counters && (*counters)[Counter::kIsActive].get() != 0) return host;
+    if (!counters) continue;
+    if ((*counters)[Counter::kIsActive].get() != 0) return host;
+    if (standby_host == nullptr) standby_host = &host;
   }
-  return find_publisher_host(cluster, select_host(cluster, name).name);
+  return standby_host != nullptr ? *standby_host : find_publisher_host(cluster, select_host(cluster, name).name);
 }
 
 void run_handover(const ControlOptions& options) {

@@ -45,7 +45,7 @@ inline constexpr std::size_t kStaleReasonCount = static_cast<std::size_t>(StaleR
                                  "the host's writer is stopped or paused",
                                  "the subscriber was paused or did not poll",
                                  "the stream does not reach this host",
-                                 "the publisher has crashed or is paused",
+                                 "the publisher has stopped or is paused, and no standby has taken over",
                                  "the publisher runs, but its feed is silent",
                                  "the feed reaches the publisher late",
                                  "the feed contradicted itself",

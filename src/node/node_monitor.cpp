@@ -48,7 +48,7 @@ constexpr auto kLogRules = std::to_array<LogRule>({
     {kFeedGaps, kWarning, kErrorIntervalNs, "the upstream feed had a gap"},
     {kFeedDatagramsDropped, kWarning, kErrorIntervalNs, "dropped invalid upstream datagrams"},
     {kUpdatesRejected, kWarning, kErrorIntervalNs,
-     "the feed has invalid updates; check max_instruments and user_kind_count"},
+     "the feed has invalid updates; check max_instruments, user_kind_count and the results of the publishing calls"},
     {kFeedExcessDelayNs, kWarning, kErrorIntervalNs, "the delay of the feed beyond feed.max_delay changed"},
     {kFeedResets, kWarning, kErrorIntervalNs, "an operator reset the feed"},
     {kFeedMessagesIgnored, kWarning, kErrorIntervalNs,

@@ -154,6 +154,22 @@ def test_reused_session_start_is_a_conflict_until_a_reset(market: Market) -> Non
         market.expect_line_b_fills_losses()
 
 
+def test_reset_needs_no_active_publisher(market: Market) -> None:
+    market.actions = []
+    for publisher in market.publishers.values():
+        publisher.kill()
+        publisher.wait()
+    market.publishers = {host: market.cluster.start_daemon("publisher", host) for host in PUBLISHER_HOSTS}
+    market.session = FeedSession(market.lines, market.session.start_ns)
+    market.run_for(1)
+    market.actions = [market.send_quote]
+    market.run_until(lambda: market.sum_counters("feed_conflict") == 2)
+    assert not market.fresh_bids and market.sum_counters("is_active") == 0
+    market.run_command("reset-feed", market.cluster.config_path)
+    market.expect_live()
+    market.wait_for_standby()
+
+
 def test_reset_undoes_a_wrong_position(market: Market) -> None:
     other = FeedSession(market.lines, market.session.start_ns)
     other.next_sequence, other.clock_error_ns = 2**40, 3_600_000 * MILLISECOND_NS
