@@ -21,6 +21,7 @@ tell apart.
 | Allowance | One history | The other |
 |---|---|---|
 | A restart under a reused session start is not delivered exactly at the old position | Messages 1 to 8, a pause, message 9 | Messages 1 to 8, a restart whose messages 1 to 8 are lost, its message 9 |
+| Nor is the lowest message that a publisher has of it, if it was held until a late line brought the old run there | Line A lost messages 1 to 8, and the slower line B supplies them | Line A lost the new run's messages 1 to 8, and line B still has the old run's |
 | No order between private sessions | The standby's handler is behind the stream | It is ahead, and the prices returned to the same values |
 | A heartbeat that is ahead ends no state | Messages were lost | The heartbeat's sequence is wrong, and the other line is right |
 | A step back of the source's clock may need a reset | The clock was 50 ms ahead, and was corrected while the publisher got nothing | The wall clock is 50 ms behind, and the feed became 50 ms late in that time |
@@ -76,6 +77,12 @@ These follow from a promise's terms or from a choice, not from such a pair.
 | An old run's message was fresh | It took the origin time of the new run's heartbeat before it | A message that is older than that heartbeat is a conflict |
 | A publisher fell 700 ms behind its feed | With five senders, each datagram waited for another session's hold timeout | The replaced session is released at once |
 | Other ids were continued | A publisher trusted a table that it had installed, although it was empty and another handler had filled it since | An empty table is nobody's |
+| A replay or a late feed was fresh | A heartbeat without a time counted from its arrival, and no later message is older than its predecessor | Within 50 ms of a message, it has that message's excess delay |
+| Updates of 325 ms were fresh, with no fault of the feed | A host took a snapshot from a server that was still repairing its way into the epoch. The repairs that followed, of the earlier epoch, had the new one's first origin time | They have none |
+| A late standby continued a later run | The stream's mark was empty until its first message, and data outruns statuses | An empty stream's mark has its newest heartbeat's time, and a stream whose messages have no mark is not continued |
+| A restart within 3 ms was continued | Marks were compared with a tolerance of `feed.max_delay` | Only separate handlers need it; a UDP feed has none |
+| A new run's heartbeat confirmed the old run's state | It overtook the held messages that contradict that state | It is dropped |
+| Prices went back at an equal position | A host took the snapshot of an epoch that announced a conflict | It refuses that at any position |
 
 A wrong guess: the lag meter and the comparator can say whether a late standby should supply its state. Both start again when it
 steps down, so it displaced the timely publisher at once, every 170 ms. Its own excess delay decides now.
@@ -104,6 +111,7 @@ another violation. Causes are from the logs, unless the row says that there is n
 | A live host knows its publisher's best delay | Also after that publisher had crashed | Only while it is active |
 | The operator resets for a late publisher | An untimed heartbeat hid the delay from the operator | The operator remembers it for 8 ms |
 | A publisher knows a delay when an item arrives | The arbiter may hold it for 2 ms | When it is released |
+| A reset that the reader's host followed | It was counted at once, so a reader that was still in the earlier epoch lost its permission: 19 false reports in 400,000 seeds | It counts once the host has left it, and the reader has a new segment |
 | An empty state | It was the start of later runs with that session start only | Of all of them |
 
 ## Replaced tests

@@ -245,6 +245,10 @@ struct StreamState : StreamPosition {
   std::uint64_t invalidation_ring_position = 0;  // After the last update that invalidated a single instrument.
   FeedMark feed_mark;
 
+  [[nodiscard]] bool lacks_feed_mark() const noexcept {
+    return feed_mark.next_sequence <= 1 && get_feed_position().next_sequence > complete_from &&
+           !is_private_session(feed_session_id);
+  }
   // The latest feed position whose state the table is known to be.
   [[nodiscard]] FeedPosition get_known_feed_position() const noexcept {
     const FeedPosition position = get_feed_position();
