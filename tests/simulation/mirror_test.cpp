@@ -315,6 +315,13 @@ TEST_F(MirroringWithAShortTimeout, BacklogOfTheActivePublishersDataIsNoSilence) 
   EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
 }
 
+TEST_F(MirroringWithAShortTimeout, HidesAStallWithoutATakeover) {
+  Host& primary = *world_.hosts[kPrimary];
+  primary.writer_thread.paused_until_ns = primary.sender_thread.paused_until_ns = world_.now_ns + 20 * kMillisecondNs;
+  EXPECT_TRUE(are_readers_undisturbed_for(100 * kMillisecondNs));
+  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
+}
+
 class MirroringOfADifferentFeed : public Mirroring {
  protected:
   MirroringOfADifferentFeed() : Mirroring(MirrorSource::kStandby, {FaultKind::kDifferentTimes}) {}

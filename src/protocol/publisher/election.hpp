@@ -36,8 +36,9 @@ enum class Completeness : std::uint8_t { kLess, kSame, kMore };
 struct Candidate {
   Completeness completeness = Completeness::kSame;
   bool can_continue = false;     // Its epoch would cost readers no gap.
-  bool is_backlog_full = false;  // That will not hold for as long again as the stream has been silent.
+  bool is_backlog_full = false;  // That would not hold after two more backoff levels.
   bool is_in_epoch = false;      // Its host has entered the highest epoch that it has heard of.
+  bool is_mirroring = false;     // It already hides a silence from the readers.
   bool is_first_publisher = false;
   std::int64_t rank = 0;  // Among the standbys: first those that can continue, each in the configuration's order.
 };

@@ -253,7 +253,7 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   const std::int64_t earlier_count =
       std::ranges::count_if(config.hosts | std::views::take(context_.host_index), &HostConfig::is_publisher);
   const std::uint64_t end_index = standby_.get_retained_feed().get_indexes().end;
-  const std::uint64_t backlog_limit = std::min(standby_.get_max_write_count(), config.get_reorder_window_size()) / 2;
+  const std::uint64_t backlog_limit = std::min(standby_.get_max_write_count(), config.get_reorder_window_size()) / 8;
   const bool can_continue = status.can_continue && receiver_.is_synchronized();
   const std::int64_t rank_offset = can_continue ? 0 : 2 * (static_cast<std::int64_t>(config.count_publishers()) - 2);
   const Candidate candidate{
@@ -261,6 +261,7 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
       .can_continue = can_continue,
       .is_backlog_full = end_index - standby_.find_continuation().value_or(end_index) > backlog_limit,
       .is_in_epoch = highest_epoch_ <= writer_.get_state().epoch,
+      .is_mirroring = is_mirroring_,
       .is_first_publisher = earlier_count == 0,
       .rank = rank_offset + earlier_count - (receiver_.get_root().value_or(UINT32_MAX) < context_.host_index ? 1 : 0)};
   set_readiness(measure_readiness(status, health, candidate));
