@@ -173,6 +173,27 @@ TYPED_TEST(AnyFeedPath, StrayHeartbeatsAndImpossibleSessionsDisturbNobody) {
 
 using UdpFeed = FailoverFixture<keep_config, kUdpFeed>;
 
+// Nothing would show that the standby has another use of the session start.
+TEST_F(UdpFeed, StreamWhoseMessagesHaveNoMarkIsNotContinued) {
+  world_.truth.allows_feed_gaps = true;
+  world_.feed_operator.suspend_until(kNeverNs);
+  world_.feed.start_session();
+  world_.quiet_market_end_ns = world_.now_ns + 300 * kMillisecondNs;
+  world_.hosts[kPrimary]->reset_feed();
+  world_.truth.reset_count = world_.truth.reset_serials[1] = 1;
+  world_.run_for(299 * kMillisecondNs);
+
+  // Only the live data leaves the publisher, and no status.
+  world_.network.impair({kNeverNs, 1U << kPrimary, Impairment::kAll, ~kLivePortMask, 100});
+  world_.run_for(4 * kMillisecondNs);
+  ASSERT_TRUE(world_.hosts[kFirstPlainHost]->get_stream_state().lacks_feed_mark());
+  world_.hosts[kPrimary]->crash_writer(kNeverNs);
+  world_.hosts[kPrimary]->crash_server(kNeverNs);
+  world_.run_for(500 * kMillisecondNs);
+  EXPECT_TRUE(are_plain_readers_live(world_.hosts[kStandby]->get_active_epoch()));
+  EXPECT_FALSE(world_.hosts[kStandby]->get_stream_state().epoch_start.is_continuation());
+}
+
 TEST_F(UdpFeed, PublishersThatRestartInTurnInAQuietMarketKeepTheState) {
   world_.quiet_market_end_ns = world_.now_ns + 1500 * kMillisecondNs;
   for (const std::uint32_t host_index : {kPrimary, kStandby}) {

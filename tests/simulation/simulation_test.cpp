@@ -79,13 +79,6 @@ INSTANTIATE_TEST_SUITE_P(Simulation, ElectionSeeds,
                                                             {"ResetThatOnlyAStandbyKnows", 40'123'482}}),
                          [](const auto& test) { return std::string(test.param.name); });
 
-TEST(Simulation, WipedPublisherDoesNotContinueAStreamWithoutAFeedMark) {
-  using enum FaultKind;
-  const FaultKinds kinds{kUdpFeed,    kTwoLines,       kReusedSession, kLateFeed,     kQuietMarket,
-                         kOldSession, kRareHeartbeats, kMirror,        kPausedStandby};
-  EXPECT_EQ(run_simulation(42'010'218, kinds).violation, "");
-}
-
 TEST(Simulation, SeedReproducesRun) {
   const Outcome outcome = run_simulation(7);
   EXPECT_EQ(run_simulation(7).digest, outcome.digest);

@@ -27,11 +27,11 @@ inline bool are_publishable(std::span<const Update> updates, const ClusterConfig
   });
 }
 
-// Feed times never decrease with the sequence. The messages [first_sequence, end_sequence) have feed_time_ns.
-inline bool contradicts(const FeedMark& mark, std::uint64_t first_sequence, std::uint64_t end_sequence,
-                        std::int64_t feed_time_ns, std::int64_t tolerance_ns) noexcept {
-  return (first_sequence < mark.next_sequence && feed_time_ns - mark.feed_time_ns > tolerance_ns) ||
-         (end_sequence >= mark.next_sequence && mark.feed_time_ns - feed_time_ns > tolerance_ns);
+// Feed times never decrease with the sequence. The messages from first_sequence up to `own` have its feed time.
+inline bool contradicts(const FeedMark& mark, std::uint64_t first_sequence, const FeedMark& own,
+                        std::int64_t tolerance_ns) noexcept {
+  return (first_sequence < mark.next_sequence && own.feed_time_ns - mark.feed_time_ns > tolerance_ns) ||
+         (own.next_sequence >= mark.next_sequence && mark.feed_time_ns - own.feed_time_ns > tolerance_ns);
 }
 
 }  // namespace
@@ -111,17 +111,15 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
   const bool may_move = is_private_session(position.session_id) || is_confirmed_by_stream(position) ||
                         (is_empty(position) && is_empty(position_) &&
                          (position_.session_id == 0 || is_private_session(position_.session_id)));
-  if (position != position_ && (!may_move || is_earlier(position, position_))) [[unlikely]] {
-    return is_earlier(position, position_) && position.session_id == position_.session_id
-               ? PublishResult::kAccepted
-               : PublishResult::kOutOfSequence;
-  }
+  const bool is_behind = is_earlier(position, position_);
+  if (is_behind && position.session_id == position_.session_id) return PublishResult::kAccepted;
+  if (is_behind || (position != position_ && !may_move)) return PublishResult::kOutOfSequence;
   const PublishResult result = enter_position(call, call.first_sequence, now_ns);
   if (result != PublishResult::kAccepted) return result;
   // In a quiet market, a standby that has every message of the stream is not late, however old the last one was.
   const bool is_quiet = call.arrival_time_ns - message_arrival_ns_ > kMinQuietNs;
   if (is_quiet && (stream_.flags & kOriginFlag) == 0 && is_confirmed_by_stream(position)) excess_delay_ns_ = 0;
-  heartbeat_time_ns_ = std::max(heartbeat_time_ns_, call.feed_time_ns);
+  heartbeat_time_ns_ = std::max(heartbeat_time_ns_, call.feed_time_ns - config_.max_feed_delay_ns);
   measure_times(call, is_quiet ? 0 : excess_delay_ns_, now_ns);  // It was in the same backlog as that message.
   sink_.confirm_position(position_.next_sequence, times_);
   return result;
@@ -134,7 +132,7 @@ PublishResult FeedAdmission::admit_restatement(const FeedRestatement& restatemen
   result = enter_position(call, call.first_sequence, now_ns);
   if (result != PublishResult::kAccepted) return result;
   if (call.first_sequence != position_.next_sequence) return PublishResult::kOutOfSequence;
-  result = publish_copies({call.first_sequence, Numbering::kRestated, restatement.updates});
+  result = publish_run({call.first_sequence, Numbering::kRestated, restatement.updates});
   sink_.confirm_position(position_.next_sequence, times_);
   return result;
 }
@@ -151,13 +149,8 @@ void FeedAdmission::reset(std::uint64_t reset_count, std::int64_t now_ns) noexce
 
 // The stream's mark can arrive after the message that it contradicts.
 bool FeedAdmission::has_conflict() const noexcept {
-  if (has_conflict_ || !is_stream_in(position_.session_id) || is_private_session(position_.session_id))
-    return has_conflict_;
-  const auto is_contradicted = [&](const FeedMark& own) {
-    return own.next_sequence != 0 && contradicts(stream_.feed_mark, own.next_sequence - 1, own.next_sequence,
-                                                 own.feed_time_ns, mark_tolerance_ns_);
-  };
-  return stream_.feed_mark.is_conflict() || is_contradicted(oldest_) || is_contradicted(newest_);
+  return has_conflict_ || contradicts_stream(oldest_.next_sequence - 1, oldest_) ||
+         contradicts_stream(newest_.next_sequence - 1, newest_);
 }
 
 FeedMark FeedAdmission::make_mark() const noexcept {
@@ -165,10 +158,8 @@ FeedMark FeedAdmission::make_mark() const noexcept {
   FeedMark mark = newest_.next_sequence >= stream_.feed_mark.next_sequence ? newest_ : stream_.feed_mark;
   if (mark.next_sequence == newest_.next_sequence)
     mark.first_empty_sequence = stream_.get_feed_position().next_sequence;
-  if (is_empty(position_)) mark = {std::max(mark.feed_time_ns, heartbeat_time_ns_ - config_.max_feed_delay_ns), 1, 1};
-  mark.clock_offset_ns = delay_.get_clock_offset_ns();
-  mark.step_count = delay_.get_step_count();
-  return mark;
+  if (is_empty(position_)) mark = {std::max(mark.feed_time_ns, heartbeat_time_ns_), 1, 1};
+  return delay_.complete_mark(mark);
 }
 
 inline PublishResult FeedAdmission::validate_call(const FeedBatch& call, std::int64_t now_ns) const noexcept {
@@ -204,7 +195,11 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
     enter_session(first, now_ns);
   }
   if (is_stream_in(position_.session_id)) delay_.add_mark(stream_.feed_mark);
-  has_conflict_ = has_conflict() || (end_sequence != call.first_sequence && is_contradiction(call, end_sequence));
+  const FeedMark own{call.feed_time_ns, end_sequence};
+  const bool precedes_heartbeat = end_sequence > position_.next_sequence && heartbeat_time_ns_ > call.feed_time_ns;
+  has_conflict_ = has_conflict() || (end_sequence != call.first_sequence && !is_private_session(first.session_id) &&
+                                     (precedes_heartbeat || contradicts(newest_, call.first_sequence, own, 0) ||
+                                      contradicts_stream(call.first_sequence, own)));
   if (has_conflict_) [[unlikely]]
     return PublishResult::kFeedConflict;
   if (first.next_sequence > position_.next_sequence) [[unlikely]] {
@@ -225,13 +220,9 @@ void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now
   sink_.start_session(now_ns);
 }
 
-inline bool FeedAdmission::is_contradiction(const FeedBatch& call, std::uint64_t end_sequence) const noexcept {
-  if (is_private_session(position_.session_id)) return false;
-  return contradicts(newest_, call.first_sequence, end_sequence, call.feed_time_ns, 0) ||
-         (end_sequence > position_.next_sequence &&
-          heartbeat_time_ns_ - call.feed_time_ns > config_.max_feed_delay_ns) ||
-         (is_stream_in(position_.session_id) &&
-          contradicts(stream_.feed_mark, call.first_sequence, end_sequence, call.feed_time_ns, mark_tolerance_ns_));
+inline bool FeedAdmission::contradicts_stream(std::uint64_t first_sequence, const FeedMark& own) const noexcept {
+  return is_stream_in(position_.session_id) &&
+         (stream_.feed_mark.is_conflict() || contradicts(stream_.feed_mark, first_sequence, own, mark_tolerance_ns_));
 }
 
 bool FeedAdmission::is_confirmed_by_stream(const FeedPosition& position) const noexcept {
@@ -255,14 +246,11 @@ inline void FeedAdmission::measure_times(const FeedBatch& call, std::int64_t unt
   times_ = {std::max(times_.arrival_ns, arrival_ns), std::max(times_.origin_ns, origin_ns)};
 }
 
-inline PublishResult FeedAdmission::publish_run(const UpdateRun& run) noexcept {
-  if (!are_publishable(run.updates, config_)) [[unlikely]]
-    return publish_copies(run);
-  sink_.apply_updates(run, times_.origin_ns);
-  return PublishResult::kAccepted;
-}
-
-PublishResult FeedAdmission::publish_copies(UpdateRun run) noexcept {
+PublishResult FeedAdmission::publish_run(UpdateRun run) noexcept {
+  if (run.numbering != Numbering::kRestated && are_publishable(run.updates, config_)) [[likely]] {
+    sink_.apply_updates(run, times_.origin_ns);
+    return PublishResult::kAccepted;
+  }
   PublishResult result = PublishResult::kAccepted;
   for (std::span<const Update> rest = run.updates; !rest.empty(); rest = rest.subspan(run.updates.size())) {
     const auto copies = std::span(copies_).first(std::min(rest.size(), copies_.size()));

@@ -57,12 +57,11 @@ class FeedAdmission {
   [[nodiscard]] PublishResult enter_position(const FeedBatch& call, std::uint64_t end_sequence,
                                              std::int64_t now_ns) noexcept;
   void enter_session(const FeedPosition& position, std::int64_t now_ns) noexcept;
-  [[nodiscard]] bool is_contradiction(const FeedBatch& call, std::uint64_t end_sequence) const noexcept;
+  [[nodiscard]] bool contradicts_stream(std::uint64_t first_sequence, const FeedMark& own) const noexcept;
   [[nodiscard]] bool is_confirmed_by_stream(const FeedPosition& position) const noexcept;
   PublishResult admit_numbered(const FeedBatch& call, std::uint64_t message_count, std::int64_t now_ns) noexcept;
   void measure_times(const FeedBatch& call, std::int64_t untimed_delay_ns, std::int64_t now_ns) noexcept;
-  PublishResult publish_run(const UpdateRun& run) noexcept;
-  PublishResult publish_copies(UpdateRun run) noexcept;
+  PublishResult publish_run(UpdateRun run) noexcept;
 
   const ClusterConfig& config_;
   const PublisherClocks& clocks_;
@@ -76,13 +75,13 @@ class FeedAdmission {
   FeedMark newest_;  // Only its feed_time_ns and next_sequence: the newest admitted message.
   FeedMark oldest_;  // The same for the first one of the session.
   std::int64_t message_arrival_ns_ = kNoTimeNs;  // Of the newest one.
-  std::int64_t heartbeat_time_ns_ = 0;           // The latest feed time of an accepted heartbeat.
+  std::int64_t heartbeat_time_ns_ = 0;  // The latest feed time of an accepted heartbeat, less max_feed_delay_ns.
   FeedTimes times_;
   std::int64_t excess_delay_ns_ = 0;
   bool has_conflict_ = false;
   std::uint64_t reset_count_;
   std::int64_t reset_ns_ = kNoTimeNs;
-  std::array<Update, 64> copies_;  // Scratch space of publish_copies.
+  std::array<Update, 64> copies_;  // Scratch space of publish_run.
 };
 
 }  // namespace furlong

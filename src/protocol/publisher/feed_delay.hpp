@@ -24,11 +24,12 @@ class FeedDelay {
   FeedDelay(const ClusterConfig& config, const PublisherClocks& clocks) noexcept : config_(config), clocks_(clocks) {}
 
   void reset() noexcept { state_ = {}; }
-  // kNoTimeNs until a message has agreed with the wall clock, or a mark has been added.
-  [[nodiscard]] std::int64_t get_clock_offset_ns() const noexcept {
-    return state_.is_anchored ? state_.offset_ns : kNoTimeNs;
+  // Its clock offset is kNoTimeNs until a message has agreed with the wall clock, or a mark has been added.
+  [[nodiscard]] FeedMark complete_mark(FeedMark mark) const noexcept {
+    mark.clock_offset_ns = state_.is_anchored ? state_.offset_ns : kNoTimeNs;
+    mark.step_count = state_.step_count;
+    return mark;
   }
-  [[nodiscard]] std::uint64_t get_step_count() const noexcept { return state_.step_count; }
   // `mark` is of this session.
   void add_mark(const FeedMark& mark) noexcept {
     if (mark.clock_offset_ns == kNoTimeNs || mark.step_count < state_.step_count) return;
