@@ -1,4 +1,4 @@
-furlong_add_test(config furlong::config)
+furlong_add_test(config furlong::config DETERMINISTIC)
 
 # CXX=clang++ cmake -B build/fuzz -G Ninja -DFURLONG_SANITIZERS=fuzzer-no-link,address,undefined
 # ninja -C build/fuzz config_fuzzer && mkdir -p build/fuzz/corpus && cp examples/*.toml build/fuzz/corpus

@@ -2,7 +2,7 @@ add_library(fuzz_targets STATIC datagram_target.cpp segment_target.cpp snapshot_
 target_include_directories(fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fuzz_targets PUBLIC furlong::client furlong::protocol)
 
-furlong_add_test(fuzz fuzz_targets)
+furlong_add_test(fuzz fuzz_targets DETERMINISTIC)
 
 # CXX=clang++ cmake -B build/fuzz -G Ninja -DFURLONG_SANITIZERS=fuzzer-no-link,address,undefined
 # ninja -C build/fuzz datagram_fuzzer && build/fuzz/bin/datagram_fuzzer -max_total_time=60 -len_control=0

@@ -7,5 +7,6 @@ target_include_directories(instrumented_client BEFORE PUBLIC instrumented)
 target_link_libraries(instrumented_client PUBLIC furlong::metrics)
 
 # Under sanitizers it takes four times as long, and the client and fuzz tests cover the same code there.
-furlong_add_test(model instrumented_client PROPERTIES LABELS release_only)
+# It has the longest test, so its cost makes it start first.
+furlong_add_test(model instrumented_client DETERMINISTIC PROPERTIES LABELS release_only COST 1000)
 target_compile_definitions(model_test PRIVATE FURLONG_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")

@@ -10,7 +10,7 @@ foreach(accelerator onload vma)
   target_link_options(${accelerator}_mock PRIVATE -fno-sanitize=all)
   foreach(program accelerator node)
     add_test(NAME ${accelerator}_mock.${program} COMMAND ${program}_test)
-    set_tests_properties(${accelerator}_mock.${program} PROPERTIES ENVIRONMENT
+    set_tests_properties(${accelerator}_mock.${program} PROPERTIES PROCESSORS 4 ENVIRONMENT
                          "LD_PRELOAD=$<TARGET_FILE:${accelerator}_mock>;ASAN_OPTIONS=verify_asan_link_order=0")
   endforeach()
 endforeach()
