@@ -116,7 +116,7 @@ void NodeMonitor::run_checks(const std::stop_token& stop_token) {
     stop_condition.wait_for(lock, stop_token, kCheckInterval, [] { return false; });
     total_socket_statistics();
     log_changes();
-    log_publisher_state();
+    if (statistics_file_.get_role() == Role::kPublisher) log_publisher_state();
     if (events_) events_->collect_events();
     if (stop_token.stop_requested()) return;
     if (periodic_task_) periodic_task_();

@@ -59,3 +59,12 @@ def test_logging_is_bounded_under_invalid_datagrams_and_a_stopped_reader(cluster
     output_size = len(tail.log_path.read_text())
     tail.send_signal(signal.SIGCONT)
     wait_until(lambda: "live" in tail.log_path.read_text()[output_size:], "the reader is live again")
+
+
+def test_only_a_publisher_logs_its_readiness(cluster):
+    daemons = [cluster.start_daemon("receiver", "gamma"), cluster.start_daemon("recovery", "alpha")]
+    wait_for_output(daemons[0], "running")
+    wait_for_output(cluster.start_daemon("publisher", "alpha"), "this standby is not ready")
+    time.sleep(0.5)
+    for daemon in daemons:
+        assert "this standby" not in daemon.log_path.read_text()
