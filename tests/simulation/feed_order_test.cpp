@@ -183,15 +183,16 @@ TEST_F(UdpFeed, StreamWhoseMessagesHaveNoMarkIsNotContinued) {
   world_.truth.reset_count = world_.truth.reset_serials[1] = 1;
   world_.run_for(299 * kMillisecondNs);
 
+  const std::uint32_t active_index = world_.truth.epoch_hosts.rbegin()->second;
   // Only the live data leaves the publisher, and no status.
-  world_.network.impair({kNeverNs, 1U << kPrimary, Impairment::kAll, ~kLivePortMask, 100});
+  world_.network.impair({kNeverNs, 1U << active_index, Impairment::kAll, ~kLivePortMask, 100});
   world_.run_for(4 * kMillisecondNs);
   ASSERT_TRUE(world_.hosts[kFirstPlainHost]->get_stream_state().lacks_feed_mark());
-  world_.hosts[kPrimary]->crash_writer(kNeverNs);
-  world_.hosts[kPrimary]->crash_server(kNeverNs);
+  world_.hosts[active_index]->crash_writer(kNeverNs);
+  world_.hosts[active_index]->crash_server(kNeverNs);
   world_.run_for(500 * kMillisecondNs);
-  EXPECT_TRUE(are_plain_readers_live(world_.hosts[kStandby]->get_active_epoch()));
-  EXPECT_FALSE(world_.hosts[kStandby]->get_stream_state().epoch_start.is_continuation());
+  EXPECT_TRUE(are_plain_readers_live(world_.hosts[1 - active_index]->get_active_epoch()));
+  EXPECT_FALSE(world_.hosts[1 - active_index]->get_stream_state().epoch_start.is_continuation()) << world_.log;
 }
 
 TEST_F(UdpFeed, PublishersThatRestartInTurnInAQuietMarketKeepTheState) {
