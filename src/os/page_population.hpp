@@ -40,6 +40,15 @@ void visit_huge_pages(std::size_t size, OnPage on_page) {
   visit_pages();
 }
 
+// Allocates the pages without changing a byte, also while another thread writes them. MADV_POPULATE_WRITE would hold
+// the process's memory map lock, for which every brk and mmap of the start-up waits. A page fault does not.
+[[gnu::no_sanitize_thread]] inline void touch_pages(volatile unsigned char* bytes, std::size_t size) noexcept {
+  constexpr std::size_t kMinPageSize = 4096;
+  for (std::size_t offset = 0; offset < size; offset += kMinPageSize) {
+    __atomic_fetch_add(bytes + offset, 0, __ATOMIC_RELAXED);
+  }
+}
+
 // An array whose elements are indeterminate until they are assigned. It is usable at once: a thread allocates the pages
 // of a large one in the background, so that later accesses cause no page fault.
 template <typename Value>
@@ -52,12 +61,7 @@ class UninitializedArray {
     const std::size_t size_bytes = size * sizeof(Value);
     if (size_bytes < kHugePageSize || !should_populate) return;
     const BlockedSignals blocked_signals;
-    thread_ = std::jthread([bytes = reinterpret_cast<std::byte*>(values_.get()), size_bytes] {
-      // One call would hold the process's memory map lock throughout.
-      for (std::size_t offset = 0; offset < size_bytes; offset += kHugePageSize) {
-        madvise(bytes + offset, std::min(kHugePageSize, size_bytes - offset), kPopulateWriteAdvice);
-      }
-    });
+    thread_ = std::jthread(touch_pages, reinterpret_cast<unsigned char*>(values_.get()), size_bytes);
   }
 
   [[nodiscard]] std::size_t get_size() const noexcept { return values_.get_deleter().size; }
