@@ -42,14 +42,20 @@ void visit_huge_pages(std::size_t size, OnPage on_page) {
 
 // Allocates the pages without changing a byte, also while another thread writes them. MADV_POPULATE_WRITE would hold
 // the process's memory map lock, for which every brk and mmap of the start-up waits. A page fault does not.
-[[gnu::no_sanitize_thread]] inline void touch_pages(volatile unsigned char* bytes, std::size_t size) noexcept {
+#if defined(__clang__)
+[[clang::disable_sanitizer_instrumentation]]
+#else
+[[gnu::no_sanitize_thread]]
+#endif
+inline void
+touch_pages(volatile unsigned char* bytes, std::size_t size) noexcept {
   constexpr std::size_t kMinPageSize = 4096;
   for (std::size_t offset = 0; offset < size; offset += kMinPageSize) {
     __atomic_fetch_add(bytes + offset, 0, __ATOMIC_RELAXED);
   }
 }
 
-// An array whose elements are indeterminate until they are assigned. It is usable at once: a thread allocates the pages
+// An array whose elements are indeterminate until they are assigned. It is usable at once: threads allocate the pages
 // of a large one in the background, so that later accesses cause no page fault.
 template <typename Value>
 class UninitializedArray {
@@ -61,7 +67,12 @@ class UninitializedArray {
     const std::size_t size_bytes = size * sizeof(Value);
     if (size_bytes < kHugePageSize || !should_populate) return;
     const BlockedSignals blocked_signals;
-    thread_ = std::jthread(touch_pages, reinterpret_cast<unsigned char*>(values_.get()), size_bytes);
+    thread_ = std::jthread([bytes = reinterpret_cast<unsigned char*>(values_.get()), size_bytes] {
+      visit_huge_pages(size_bytes + kHugePageSize - 1, [&](std::size_t offset) {
+        touch_pages(bytes + offset, std::min(kHugePageSize, size_bytes - offset));
+        return true;
+      });
+    });
   }
 
   [[nodiscard]] std::size_t get_size() const noexcept { return values_.get_deleter().size; }
