@@ -43,7 +43,7 @@ void visit_huge_pages(std::size_t size, OnPage on_page) {
 // Allocates the pages without changing a byte, also while another thread writes them. MADV_POPULATE_WRITE would hold
 // the process's memory map lock, for which every brk and mmap of the start-up waits. A page fault does not.
 #if defined(__clang__)
-[[clang::disable_sanitizer_instrumentation]]
+[[clang::disable_sanitizer_instrumentation, gnu::noinline]]
 #else
 [[gnu::no_sanitize_thread]]
 #endif
