@@ -160,7 +160,7 @@ std::string alter_datagram(World& world, std::uint32_t host_index) {
   std::int64_t arrival_ns = 0;
   for (std::uint32_t index = 0; index < world.feed_lines.size(); ++index) {
     item.has_altered_quote = index == host_index;
-    world.truth.contradicted_hosts.insert(index);
+    world.truth.contradicted_processes.emplace(index, world.hosts[index]->get_process_count());
     arrival_ns = std::max(arrival_ns, world.feed_lines[index].send_item(item));
   }
   const std::int64_t deadline_ns = arrival_ns + world.config.max_age_ns + World::kRoundTripNs;

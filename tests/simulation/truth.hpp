@@ -71,7 +71,7 @@ struct Truth {
   bool has_insertions = false;
   std::vector<Alteration> alterations;
   // A publisher cannot tell which version is true, so its next own table after an alteration may be invalid up to then.
-  std::set<std::uint32_t> contradicted_hosts;
+  std::set<std::pair<std::uint32_t, std::uint64_t>> contradicted_processes;  // Host index and process count.
   Cursor contradicted_end;
   std::uint64_t reset_count = 0;             // The highest one that the operator has started.
   std::vector<FeedPosition> feed_positions;  // Of every segment, at the start of this step.
