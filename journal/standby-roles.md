@@ -50,9 +50,43 @@ At 207f250, 150 of 112,000 seeds broke P8, 3 had no takeover, and 10 repeated el
 | 26000724 | Two late standbys added up the moments after heartbeats in which they seemed timely | Lateness restarts the measurement |
 | 24038303 | Each of three publishers tries once, 450 ms apart, and the last was too late | 6 timeouts instead of 8 for an undelivered stream |
 
-Open: in 24111090 two partitioned publishers, one 193 ms late, need five takeovers in 2.3 s to reach the backoff of 4 s. Starting at that level
-would end it, and would delay more real takeovers. In 27058828 a late standby offers its more complete table again and again to a publisher whose retained
-feed is too short to copy it. In 32387881 a standby with a high backoff never reaches an epoch whose publisher dies at once, and waits over 500 ms.
+### A quorum decides what the backoff cannot
+
+At 0900c26, 21 of 400,000 seeds missed a deadline, 9 of them by repeated elections. One timer had to serve two opposite cases: an epoch that is dead, and one that is
+only out of this standby's reach. A short backoff let partitioned publishers alternate, and a long one left a dead stream for 4 s. The witnesses already knew which
+it was, but nobody counted their answers. A majority now makes a quorum, and the backoff is long only without one. A minority may still try once, so a
+partition or a mostly stopped cluster keeps a publisher.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 30119354, 24111090 | An epoch that had advanced once at one witness was exempt from the backoff | Only one that the own host has entered is. Without a quorum, one displacement gives 4 s |
+| 40383086 | An epoch died before a standby with a backoff of 4 s had entered it | With a quorum, at most 400 ms |
+| 40147459 | A more complete table had no backoff, although it reached almost nobody | It needs a quorum after two displacements |
+| 40192945 | A standby could not send, so its own clock bound decayed after 1.8 s, and it took that for everybody's staleness | Staleness needs a quorum |
+| 30082983 | A late standby offered its table for ever to a timely one whose retained feed was too short to copy it | It offers only within half of the retained feed |
+| 32101868 | A standby whose host took one snapshot after another never measured a late publisher | The publisher's own flag suffices |
+| 40123482 | Only a standby remembered a reset, so the operator's next one had the same count and did not reach it | It follows that epoch, which tells the servers |
+| 32249707 | A publisher that restarted on its segment tied with the standby at a timeout of 50 ms | It waits one timeout more |
+
+"A quorum needs no backoff at all" was wrong twice, as runs with 3 or 4 constant faults instead of 1 to 3 showed. Two publishers whose servers were down
+both had a quorum, and no host could enter either epoch: 14 epochs in 1.5 s. A quorum now needs the own server. And hosts cannot enter a late publisher's epoch
+until its feed has reached them, which gave 83 epochs. The 400 ms remain for that.
+
+The audit's standby that was cut off for 40 ms took over after 2 ms, because its feed counted as live for another 50 ms. One that hears neither its feed nor a
+witness now waits as an incomplete one does. If the feed fails later than the network, the standby is active by then, and holds its feed gap for a handover. The displaced
+publisher was ahead of the hold, so it could not enter that epoch and refused. It now accepts without entering it.
+
+### Where the liveness checkers were wrong
+
+| Seed | Fault | Now |
+|---|---|---|
+| 40326893 | P8's limit for a host that is ahead across a restatement was applied only from the new epoch's first sequence. Two epochs that continue the same one differ from the earlier of their starts | Every sequence that different epochs published counts. Epochs without a common ancestor no longer do |
+| 40136820 | The documented limit for other source times or ids required the standby to have reported them. It cannot, if the first update to compare is the one that it missed | The gap of a host that has the other handler's copy is not counted |
+| 32529659 | Every reader was live for the whole second, but a standby's delay stayed at the operator's threshold, and each withdrawn reset restarted the wait | A pending reset prolongs the run, and only its effect restarts the wait |
+| 41012872 | The simulation withheld a reused session's messages from a restarted UDP standby for 700 ms, and crashed the publisher meanwhile | With a rare or quiet feed and a reused session, the crash waits for a ready standby, as P5 requires |
+
+Open: in 40264758 the second line's copy of two messages arrives just after a reset, and the checker expects their fields. The arbiter probably takes them for repeats
+of the first line's copy, which the reset voided. That was not confirmed.
 
 ## A more complete table
 

@@ -76,7 +76,11 @@ TEST(TakeoverPlan, FollowsTheTableOfDelays) {
       {"unreachable epoch, never displaced", unreachable, {}, {}, {kSilence, 0}},
       {"unreachable epoch", unreachable, {}, {1, 100 * kMs}, {kSilence, 3900 * kMs}},
       {"unreachable epoch, limit", unreachable, {}, {5, kSecondNs}, {kSilence, 3 * kSecondNs}},
-      {"silent for a quorum", mark_advanced({.silence_ns = kSecondNs, .has_quorum = true}), {}, {5, 0}, {kSilence, 0}},
+      {"silent for a quorum",
+       mark_advanced({.silence_ns = kSecondNs, .has_quorum = true}),
+       {},
+       {5, 0},
+       {kSilence, 400 * kMs}},
   };
   for (const ElectionCase& row : cases) {
     const TakeoverPlan plan = plan_takeover(config, row.stream, row.candidate, row.backoff);

@@ -14,7 +14,8 @@ constexpr std::int64_t kPreemptionFactor = 6;  // Lets the hosts of a running pu
 // By backoff level: the time from a displacement to the next takeover from a publisher that may still be running.
 constexpr std::array<std::int64_t, 6> kBackoffNs{
     0, 0, 400 * kMillisecondNs, 4 * kSecondNs, 16 * kSecondNs, 64 * kSecondNs};
-constexpr std::uint32_t kLongBackoffLevel = 3;
+constexpr std::uint32_t kShortLevel = 2;  // Within P5, and enough for hosts to enter an epoch whose feed is late.
+constexpr std::uint32_t kLongLevel = 3;
 constexpr std::int64_t kBackoffMemoryNs = 10 * kSecondNs;
 // A continuation costs no update, so the backoff delays it only while stalls follow each other within this time.
 constexpr std::int64_t kStallMemoryNs = 200 * kMillisecondNs;
@@ -56,14 +57,14 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
 
   // Two quorums share a host, which sees the other's epoch advance. So a takeover with one needs no backoff, if the
   // displaced publisher has no cause to undo it. Without one, a displacement shows that this host's own links fail.
-  const std::uint32_t minority_level = stream.has_quorum || level == 0 ? 0 : kLongBackoffLevel;
-  const std::uint32_t improvement_level = level > 1 ? minority_level : 0;
-  const std::uint32_t preemption_level = std::max(level, minority_level);
+  const std::uint32_t cutoff_level = stream.has_quorum || level == 0 ? 0 : kLongLevel;
+  const std::uint32_t improvement_level = level > 1 ? cutoff_level : 0;
+  const std::uint32_t silence_level = candidate.is_in_epoch ? 0 : std::max(std::min(level, kShortLevel), cutoff_level);
+  const std::uint32_t preemption_level = std::max(level, cutoff_level);
   const std::int64_t handover_wait_ns = candidate.rank * std::min(config.takeover_timeout_ns / 2, 5 * kMillisecondNs);
   if (candidate.completeness == Completeness::kMore) consider(kMoreComplete, 0, improvement_level);
   if (stream.handover_ns) consider(kHandover, handover_wait_ns - *stream.handover_ns, 0);
-  consider(kSilence, get_wait_ns(loss_factor, silence_unit_ns) - stream.silence_ns,
-           candidate.is_in_epoch ? 0 : minority_level);
+  consider(kSilence, get_wait_ns(loss_factor, silence_unit_ns) - stream.silence_ns, silence_level);
   // A silent stream also lags and reaches nobody, but that is no other reason.
   if (stream.silence_ns >= timeout_ns / 2) return plan;
   if (is_complete) consider(kLag, get_wait_ns(1, timeout_ns) - stream.lag_ns, preemption_level);
@@ -78,7 +79,7 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
 
 // A takeover from a running publisher that was undone did not help, and another one soon would not either.
 std::uint32_t raise_backoff_level(const Backoff& backoff, TakeoverReason own_reason) noexcept {
-  const std::uint32_t min_level = own_reason > TakeoverReason::kSilence ? kLongBackoffLevel : 1;
+  const std::uint32_t min_level = own_reason > TakeoverReason::kSilence ? kLongLevel : 1;
   return std::clamp<std::uint32_t>(get_level(backoff) + 1, min_level, kBackoffNs.size() - 1);
 }
 

@@ -136,13 +136,12 @@ void PublisherCore::mirror_updates(const FeedTimes& times) noexcept {
     if (count) write_heartbeat(times.origin_ns + shift.offset_ns);
     return count.has_value();
   });
-  context_.counters[Counter::kIsMirroring].set(is_mirroring_ ? 1 : 0);
 }
 
 void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
   const auto visit_message = [&](const Message& message) { on_message(message, now_ns); };
   if (role_ != Role::kFollowing) {
-    const Epoch known_epoch = std::max({highest_epoch_, writer_.get_state().epoch, receiver_.get_epoch()});
+    const Epoch known_epoch = highest_epoch_;
     decoder_.visit_messages(batch, source, visit_message);
     if (highest_epoch_ <= known_epoch) return;
     if (is_active()) step_down(now_ns);
@@ -186,12 +185,12 @@ void PublisherCore::on_active_data(const Message& message, std::int64_t now_ns) 
 }
 
 void PublisherCore::poll(std::int64_t now_ns) noexcept {
-  const FeedTimes& times = admission_.get_times();
   context_.counters[Counter::kFeedConflict].set(admission_.has_conflict() ? 1 : 0);
   context_.counters[Counter::kFeedExcessDelayNs].set(admission_.get_excess_delay_ns());
+  context_.counters[Counter::kIsMirroring].set(is_mirroring_ ? 1 : 0);
   if (is_active()) return poll_active(now_ns);
   if (role_ == Role::kFollowing) receiver_.poll(now_ns);
-  if (times.arrival_ns != kNoTimeNs && !is_sole_) return poll_standby(now_ns);
+  if (admission_.get_times().arrival_ns != kNoTimeNs && !is_sole_) return poll_standby(now_ns);
   // An old segment keeps a publisher without any update from starting an epoch, so that must not wait for one.
   const FeedPosition& position = admission_.get_position();
   const bool is_awaiting_update = is_private_session(position.session_id) && is_empty(position) && is_below_floor();
@@ -230,7 +229,7 @@ void PublisherCore::request_handover(std::int64_t now_ns) noexcept {
 }
 
 void PublisherCore::reset_feed(std::int64_t now_ns) noexcept {
-  const std::uint64_t reset_count = get_reset_count(std::max(highest_epoch_, writer_.get_state().epoch)) + 1;
+  const std::uint64_t reset_count = get_reset_count(highest_epoch_) + 1;
   highest_epoch_ = {reset_count << kResetCountShift};
   admission_.reset(reset_count, now_ns);
   if (!is_active()) start_epoch(now_ns);
@@ -347,11 +346,10 @@ bool PublisherCore::try_take_over(std::int64_t now_ns, TakeoverReason reason) no
 }
 
 void PublisherCore::allocate_epoch() noexcept {
-  const Epoch highest = std::max({highest_epoch_, receiver_.get_epoch(), writer_.get_state().epoch});
   const auto wall_time_ms =
       static_cast<std::uint64_t>(std::max<std::int64_t>(clocks_.get_wall_time_ns(), 0) / 1'000'000);
   const std::uint64_t counter =
-      std::max(highest.counter + 1, (get_reset_count(highest) << kResetCountShift) + wall_time_ms);
+      std::max(highest_epoch_.counter + 1, (get_reset_count(highest_epoch_) << kResetCountShift) + wall_time_ms);
   highest_epoch_ = {counter, derive_secret(~context_.random_seed, counter)};
   context_.counters[Counter::kEpochCounter].set(counter);
 }
@@ -388,7 +386,6 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
   set_role(Role::kActive);
   set_readiness(StandbyReadiness::kReady);
   is_mirroring_ = false;
-  context_.counters[Counter::kIsMirroring].set(0);
   context_.counters[Counter::kTakeovers].add();
 }
 

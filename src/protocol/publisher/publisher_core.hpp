@@ -106,7 +106,7 @@ class PublisherCore final : private FeedSink {
 
   Role role_ = Role::kFollowing;
   StandbyReadiness readiness_ = StandbyReadiness::kNoStream;
-  Epoch highest_epoch_;
+  Epoch highest_epoch_ = writer_.get_state().epoch;  // At least that of the segment, and that of the receiver.
   std::int64_t listening_end_ns_ = kNoTimeNs;
   std::int64_t handover_end_ns_ = kNoTimeNs;
   std::int64_t gap_hold_start_ns_ = kNoTimeNs;
