@@ -76,6 +76,8 @@ INSTANTIATE_TEST_SUITE_P(Simulation, ElectionSeeds,
                                                             {"OnlyTheStandbyIsStale", 40'192'945},
                                                             {"DeadEpochDuringTheBackoff", 40'383'086},
                                                             {"LatePublisherAndStandbyInASnapshot", 32'101'868},
+                                                            {"DeadRelayAsTheClockSource", 45'009'807},
+                                                            {"HandoverDuringARepair", 45'022'145},
                                                             {"ResetThatOnlyAStandbyKnows", 40'123'482}}),
                          [](const auto& test) { return std::string(test.param.name); });
 

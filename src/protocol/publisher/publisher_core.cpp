@@ -248,7 +248,7 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   }
 
   const StandbyStatus status = get_standby_status(now_ns);
-  const StreamHealth health = monitor_.measure_health(status, now_ns);
+  StreamHealth health = monitor_.measure_health(status, now_ns);
   const std::int64_t earlier_count =
       std::ranges::count_if(config.hosts | std::views::take(context_.host_index), &HostConfig::is_publisher);
   const std::uint64_t end_index = standby_.get_retained_feed().get_indexes().end;
@@ -264,6 +264,7 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
       .is_first_publisher = earlier_count == 0,
       .rank = rank_offset + earlier_count - (receiver_.get_root().value_or(UINT32_MAX) < context_.host_index ? 1 : 0)};
   set_readiness(measure_readiness(status, health, candidate));
+  if (readiness_ == StandbyReadiness::kStreamBehind && !can_continue) health.handover_ns.reset();  // Until a repair.
   const TakeoverPlan plan = plan_takeover(config, health, candidate, {backoff_level_, now_ns - displacement_ns_});
   if (plan.delay_ns != 0 || !status.is_feed_live) return set_role(Role::kFollowing);
   if (!try_take_over(now_ns, plan.reason)) set_role(Role::kAwaitingFeed);

@@ -299,6 +299,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   }
   if (message.is_from_server && status.reason != StatusReason::kAnnouncement) {
     servers_.on_reply(message.host_index, status.cookie);
+    if (message.epoch < epoch_ && is_synchronized_) servers_.prolong_failure(message.host_index, now_ns);
   }
   follow(message.epoch);
   for (Requester* const requester : {&requester_, &snapshot_requester_}) {

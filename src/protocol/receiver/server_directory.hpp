@@ -28,6 +28,9 @@ class ServerDirectory {
                                                                   std::int64_t now_ns) const noexcept;
   [[nodiscard]] bool are_all_silent(std::int64_t now_ns) const noexcept;
   void report_failure(std::uint32_t host_index, std::int64_t now_ns) noexcept;
+  void prolong_failure(std::uint32_t host_index, std::int64_t now_ns) noexcept {
+    if (has_failed(host_index, now_ns)) report_failure(host_index, now_ns);
+  }
 
   void on_probe_sent(std::uint32_t host_index, std::int64_t now_ns) noexcept;
   // Counts the outcome of a request's first attempt. A server that leaves most of them unanswered is lossy.
