@@ -12,7 +12,7 @@ from .faults import Episode, Fault, FaultFactory
 from .mistakes.feed_mistakes import (CONTRADICTING_MISTAKES, FEED_MISTAKE_KINDS, HARMLESS_MISTAKES,
                                      MAX_MISTAKE_DURATION_S)
 from .mistakes.feeder import MISTAKES_FILE_NAME
-from .plan import FEED_PORTS, FEEDER_NAME, RECORDER_NAME, Host, Plan
+from .plan import FEED_PORTS, FEEDER_NAME, LARGER_MAX_INSTRUMENTS, RECORDER_NAME, Host, Plan
 
 SPARE_HOST = Host("spare", "10.70.0.200", [])
 REFUSAL_TIMEOUT_S = 10
@@ -54,7 +54,7 @@ class OperatorFaultFactory(FaultFactory):
         texts = {"host_order": replace(self.plan, hosts=hosts[::-1]).format_config(),
                  "lower_mtu": replace(self.plan, mtu=576).format_config(),
                  "only_publisher": replace(self.plan, hosts=[self.standby, *self.receivers]).format_config(),
-                 "more_instruments": f"max_instruments = 200000\n{text}"}
+                 "more_instruments": f"max_instruments = {LARGER_MAX_INSTRUMENTS}\n{text}"}
         if self.plan.profile.has_feed_mistakes:  # The other checker expects every update to be published.
             texts["fewer_instruments"] = f"max_instruments = 16\n{text}"
             texts["fewer_user_kinds"] = text.replace("user_kind_count = 3", "user_kind_count = 1")

@@ -15,6 +15,7 @@ FEED_GROUPS = ("239.1.0.1", "239.1.0.2")
 FEEDER_NAME = "feed.feeder"
 RECORDER_NAME = "server0.recorder"  # Only with the profile "mistakes". Its host is never rebooted.
 UNLISTED_HOST_NAME, UNLISTED_ADDRESS = "unlisted", str(FIRST_ADDRESS + 250)  # Absent from cluster.toml.
+LARGER_MAX_INSTRUMENTS = 200_000  # Of a host that restarts with another configuration.
 READER_STRIDES = (1, 7, 997)  # With 40,000 instruments: all of them, 5,715 and 41.
 CONFLATING_READERS = [(0, 1), (3, 2), (4, 1), (5, 0)]  # By the indexes of the host and of the reader.
 FEATURES = {

@@ -15,7 +15,7 @@ from furlong_scenario.system import MILLISECOND_NS, SECOND_NS
 
 from .faults import Episode
 from .machines import write_arrival_record
-from .plan import RECORDER_NAME, Plan, Profile
+from .plan import LARGER_MAX_INSTRUMENTS, RECORDER_NAME, Plan, Profile
 
 MAX_LATENCY_RATIO = 1.05
 MIN_LATENCY_SAMPLE_COUNT, MIN_LATENCY_RATIO_COUNT = 10, 30  # A median of fewer is noise.
@@ -23,8 +23,11 @@ MAX_FAULT_DELAY_NS = 1500 * MILLISECOND_NS  # From finding the active publisher 
 REORDER_WINDOW_UPDATES = 524_288  # The default.
 MAX_START_DURATION_NS = 500 * MILLISECOND_NS  # Of a daemon that keeps its segment.
 MIN_RESOURCE_SPAN_NS = 300 * SECOND_NS
-# What a maximum in the last third of a process's life may exceed the earlier one by.
+# What a process's final value may exceed the maximum of the first two thirds of its life by.
 RESOURCE_TOLERANCES = {"descriptor_count": 0, "VmSize_kib": 2048, "RssAnon_kib": 2048, "file_count": 0}
+SUSTAINED_SAMPLE_COUNT = 3  # A value that lasts for fewer consecutive samples is transient, as during a reload.
+THREAD_RESERVATION_KIB = (64 + 8 + 1) * 1024  # The address space of glibc's malloc arena, stack and guard pages.
+READER_TABLE_KIB = 128 * LARGER_MAX_INSTRUMENTS // 1024  # docs/client-api.md
 # By the role in a process's name: the values that each of its samples must have.
 ISOLATION_LIMITS = {"reader": {"writable_segment_count": 0, "thread_count": 1, "socket_count": 0},
                     "recovery": {"writable_segment_count": 0}, "tmpfs": {"world_accessible_count": 0}}
@@ -230,33 +233,54 @@ def check_timeline(findings: Findings, plan: Plan, episodes: list[Episode], read
         findings.violations.append(Violation(episodes[-1].end_ns, "final_state", reader_name, str(last_state)))
 
 
+def find_episode(episodes: list[Episode], time_ns: int) -> Episode:
+    return episodes[max(bisect.bisect(episodes, time_ns, key=lambda episode: episode.start_ns) - 1, 0)]
+
+
 def check_feed_rules(findings: Findings, episodes: list[Episode]) -> None:
     """P1: only a reset lowers a reader's feed position, and every host names a conflict."""
-    def find_episode(violation: Violation) -> Episode:
-        return episodes[max(bisect.bisect(episodes, violation.time_ns, key=lambda item: item.start_ns) - 1, 0)]
-
     findings.violations += [violation for violation in findings.position_decreases
-                            if not 0 < find_episode(violation).reset_ns <= violation.time_ns]
+                            if not 0 < find_episode(episodes, violation.time_ns).reset_ns <= violation.time_ns]
     findings.violations += [violation for violation in findings.empty_feed_gaps
-                            if "use_wall_clock" not in find_episode(violation).description]
+                            if "use_wall_clock" not in find_episode(episodes, violation.time_ns).description]
     findings.violations += [Violation(episode.reset_ns, "conflict_unnamed", host_name, f"{cause=}")
                             for episode in episodes for host_name, cause in episode.stale_causes.items()
                             if cause != "feed_conflict"]
 
 
-def check_resources(findings: Findings, samples: list[dict]) -> None:
+def get_step_limit(name: str, key: str, episode: Episode) -> int:
+    """The size of the one-time allocation that the process `name` may make in `episode`."""
+    host_name, _, role = name.partition(".")
+    if role.startswith("reader") or name == RECORDER_NAME:
+        is_table_larger = f"{host_name} more_instruments" in episode.description
+        return READER_TABLE_KIB if is_table_larger and key.endswith("_kib") else 0
+    return THREAD_RESERVATION_KIB if key == "VmSize_kib" else 0
+
+
+def subtract_one_time_step(samples: list[dict], key: str, episodes: list[Episode]) -> list[int]:
+    """Returns one process's values of `key`, without their first step that get_step_limit permits."""
+    values = [sample[key] for sample in samples]
+    for index, sample in enumerate(samples[1:], start=1):
+        step = values[index] - values[index - 1]
+        limit = get_step_limit(sample["name"], key, find_episode(episodes, sample["time_ns"]))
+        if RESOURCE_TOLERANCES[key] < step <= limit:
+            return values[:index] + [value - step for value in values[index:]]
+    return values
+
+
+def check_resources(findings: Findings, samples: list[dict], episodes: list[Episode]) -> None:
     series = defaultdict(list)
     for sample in samples:
         series[sample["name"], sample["process_id"]].append(sample)
-    for (name, _), values in series.items():
-        if values[-1]["time_ns"] - values[0]["time_ns"] < MIN_RESOURCE_SPAN_NS:
+    for (name, _), own_samples in series.items():
+        if own_samples[-1]["time_ns"] - own_samples[0]["time_ns"] < MIN_RESOURCE_SPAN_NS:
             continue
         findings.counts["resource_series"] += 1
-        split_index = len(values) * 2 // 3
-        for key in RESOURCE_TOLERANCES.keys() & values[0].keys():
-            early, late = (max(sample[key] for sample in part) for part in (values[:split_index], values[split_index:]))
+        for key in RESOURCE_TOLERANCES.keys() & own_samples[0].keys():
+            values = subtract_one_time_step(own_samples, key, episodes)
+            early, late = max(values[:len(values) * 2 // 3]), min(values[-SUSTAINED_SAMPLE_COUNT:])
             if late > early + RESOURCE_TOLERANCES[key]:
-                findings.violations.append(Violation(values[-1]["time_ns"], "resource_growth", name,
+                findings.violations.append(Violation(own_samples[-1]["time_ns"], "resource_growth", name,
                                                      f"{key} {early=} {late=}"))
 
 
@@ -302,7 +326,7 @@ def check_directory(binary_directory: Path, directory: Path) -> tuple[Findings, 
     findings.violations += [Violation(0, "process_exit", path.stem, path.read_text())
                             for path in directory.glob("*.crash")]
     samples = read_json_lines(directory / "resources.jsonl")
-    check_resources(findings, samples)
+    check_resources(findings, samples, episodes)
     check_isolation(findings, samples)
     times_ns = [(sample["time_ns"], sample["steal_time_ns"]) for sample in samples if "steal_time_ns" in sample]
     findings.steal_fractions = {index: (end[1] - start[1]) / (end[0] - start[0])

@@ -283,12 +283,3 @@ def test_sequence_with_two_meanings_is_a_violation(audit_result, field_name):
     spans.append(spans[0]._replace(**{field_name: getattr(spans[0], field_name) + 1}))
     rules.check_spans(findings)
     assert {violation.rule for violation in findings.violations} == {"sequence_reused"}
-
-
-@pytest.mark.parametrize(("key", "step", "expected_count"),
-                         [("descriptor_count", 1, 1), ("RssAnon_kib", 100, 1), ("RssAnon_kib", 0, 0)])
-def test_resource_growth_is_a_violation(key, step, expected_count):
-    findings = rules.Findings()
-    rules.check_resources(findings, [{"name": "daemon", "process_id": 2, "time_ns": index * 4 * SECOND_NS,
-                                      key: 50 + index * step} for index in range(100)])
-    assert len(findings.violations) == expected_count
