@@ -90,12 +90,12 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Which libraries are installed, and how long a first build takes](libraries-and-build.md)
 - [What is shared between the checkers, and the parts of the subscriber](code-structure.md)
 - [Operating a cluster](operating-a-cluster.md)
+- [Stale causes, true histograms and the event history](stale-causes.md)
 - [Whether `furlong top` slows the writer](observing-the-writer.md)
 - [The code's assumptions about Linux and about its surroundings](linux-assumptions.md)
 
 ## Verification
 
-- [Stale causes, true histograms and the event history](stale-causes.md)
 - [The audit](audit.md)
 - [Checking every update without disturbing the measurement](scenario-oracle.md)
 - [Deterministic simulation](simulation.md)
