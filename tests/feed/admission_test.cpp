@@ -317,7 +317,8 @@ PublishResult admit_under_mark(const FeedMark& mark, std::int64_t feed_time_ns, 
 
 TEST(FeedMark, OfAnEmptyStreamContradictsAMessageFromBeforeItsHeartbeats) {
   CheckingFeedSink active(kMaxInstruments);
-  active.admission.admit_heartbeat({kSession, 1, kSession + kSecondNs, active.now_ns}, active.now_ns);
+  ASSERT_EQ(active.admission.admit_heartbeat({kSession, 1, kSession + kSecondNs, active.now_ns}, active.now_ns),
+            PublishResult::kAccepted);
   EXPECT_EQ(admit_under_mark(active.admission.make_mark(), kSession, true), PublishResult::kFeedConflict);
   EXPECT_EQ(admit_under_mark(active.admission.make_mark(), kSession + kSecondNs, true), PublishResult::kAccepted);
 }
