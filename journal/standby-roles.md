@@ -69,6 +69,7 @@ partition or a mostly stopped cluster keeps a publisher.
 | 32249707 | A publisher that restarted on its segment tied with the standby at a timeout of 50 ms | It waits one timeout more |
 | 45009807 | Hosts behind a dead relay got the stream by repairs alone. Every 500 ms they tried two servers again that were still in an old epoch, which looked like a crash | A failed server stays so while it replies with an old epoch |
 | 45022145 | A standby accepted a handover while its host was behind its retained feed, and started with a snapshot | It waits for the repair |
+| 47000768 | A late handler passed messages without their updates, and then reported the loss. The comparison had already found them different, for the rest of the epoch | A reported loss starts the comparison again |
 
 "A quorum needs no backoff at all" was wrong twice, as runs with 3 or 4 constant faults instead of 1 to 3 showed. Two publishers whose servers were down
 both had a quorum, and no host could enter either epoch: 14 epochs in 1.5 s. A quorum now needs the own server. And hosts cannot enter a late publisher's epoch

@@ -81,6 +81,10 @@ void StandbyState::apply_gap(std::uint64_t next_sequence) noexcept {
   apply_pending_updates();
   table_.apply(std::array{make_gap_update(next_sequence, next_sequence)});
   if (next_sequence == retained_.get_sequences().end) loss_sequence_ = next_sequence;
+  if (next_sequence == loss_sequence_ && comparator_.is_diverged()) {  // The lost updates may be the only difference.
+    comparator_ = {};
+    own_install_position_.reset();
+  }
   retained_.restart(next_sequence);
 }
 
