@@ -227,6 +227,7 @@ bool wait_until_stable(World& world, Outcome& outcome) {
       return false;
     }
     start_ns = std::max(start_ns, feed_operator.get_last_reset_ns());
+    unstable_ns = std::max(unstable_ns, start_ns);
     const std::optional<Epoch> epoch = world.find_settled_epoch();
     if (!epoch || epoch != settled_epoch) unstable_ns = world.now_ns;
     outcome.recovery_ns = unstable_ns - start_ns;
