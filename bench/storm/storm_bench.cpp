@@ -17,9 +17,10 @@ namespace {
 
 // Intervals are ranges of sequences, so the machines need no common clock.
 constexpr std::uint64_t kIntervalUpdateCount = 1U << 14U;
-constexpr std::size_t kIntervalsPerCycle = 16;
-constexpr std::size_t kWarmUpCycleCount = 10;  // More than one lap of the default ring.
-constexpr std::size_t kBaselineIndex = 14;
+constexpr std::size_t kIntervalsPerCycle = 8;
+constexpr std::size_t kWarmUpCycleCount = 20;  // More than one lap of the default ring.
+constexpr std::size_t kBaselineIndex = 7;
+constexpr std::size_t kCyclesPerSecond = 2;
 
 struct Interval {
   scenario::Histogram latency;  // From the scheduled time to the end of the publishing call.
@@ -61,7 +62,7 @@ void print_report(std::span<const Interval> intervals) {
       {"p999_ns", measure_percentile(0.999)},
   }};
   constexpr std::array<std::pair<const char*, int>, 4> kOffsets{
-      {{"control", -3}, {"outage", 2}, {"repair", 3}, {"after repair", 4}}};
+      {{"control", -2}, {"outage", 1}, {"repair", 2}, {"late repair", 3}}};
   fmt::print("{:<8}{:>10}", "measure", "baseline");
   for (const auto& [name, offset] : kOffsets) fmt::print("  {:<19}", name);
   for (const auto& [name, measure] : measures) {
@@ -132,11 +133,11 @@ bool run_reader(const std::string& stream, double seconds) {
 }
 
 int run_command(int argument_count, char** arguments) {
-  Options options{.rate = kIntervalUpdateCount * kIntervalsPerCycle};
+  Options options{.rate = kIntervalUpdateCount * kIntervalsPerCycle * kCyclesPerSecond};
   std::string config_path;
   std::string stream;
   std::size_t cycle_count = 100;
-  CLI::App app("Measures the publisher while the other hosts repair a shared loss once a second");
+  CLI::App app("Measures the publisher while the other hosts repair a shared loss twice a second");
   app.require_subcommand(1);
   CLI::App* const publish = app.add_subcommand("publish");
   publish->add_option("config", config_path)->required();
