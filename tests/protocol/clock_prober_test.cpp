@@ -75,9 +75,10 @@ TEST_F(ClockProberTest, ProbesEvery25MsAfterSilenceThatIsShorterThanMaxAge) {
   EXPECT_EQ(count_probes(kSecondNs, 15 * kMillisecondNs), 40);
 }
 
-TEST_F(ClockProberTest, ProbesEvery25MsIfDriftIsLargeAgainstMaxAge) {
+TEST_F(ClockProberTest, SendsAPairEvery25MsIfDriftIsLargeAgainstMaxAge) {
   config.max_age_ns = 200 * kMicrosecondNs;
-  EXPECT_EQ(count_probes(kSecondNs, 0), 40 + 10);
+  count_probes(kSecondNs, 0);
+  EXPECT_EQ(count_probes(kSecondNs, 0), 2 * 40);
 }
 
 TEST_F(ClockProberTest, RepeatsAnUnansweredProbeAfter25Ms) {

@@ -17,6 +17,7 @@ constexpr std::int64_t kRenewalDriftDivisor = 50;
 // A probe's delay loosens the bound, and most of it is the server's wake-up. A second probe directly after the first
 // does not wait that long. The gain is about 100 us, which does not matter to a higher max_age than this.
 constexpr std::int64_t kMaxAgeForPairsNs = 5 * kMillisecondNs;
+constexpr std::int64_t kMaxAgesPerPair = 100;  // The default drift between two pairs is at most 2% of max_age.
 // Once the interval has grown to this without a bound, the publisher's sender thread is asked too.
 constexpr std::int64_t kEscalationIntervalNs = 5 * kMillisecondNs;
 constexpr std::uint64_t kProbesPerComparison = 8;
@@ -53,7 +54,7 @@ void ClockProber::poll(const Epoch& epoch, bool needs_bound, std::int64_t origin
     send_probe(*root, Port::kSender, epoch, now_ns);
   }
   if (interval_ns_ == kMaxProbeIntervalNs && now_ns >= next_pair_ns_) {
-    next_pair_ns_ = now_ns + kRenewalIntervalNs;
+    next_pair_ns_ = now_ns + std::min(kRenewalIntervalNs, kMaxAgesPerPair * context_.config.max_age_ns);
     is_second_probe_due_ = context_.config.max_age_ns <= kMaxAgeForPairsNs;  // The next poll has a later now_ns.
   }
   interval_ns_ = std::min(interval_ns_ + interval_ns_ / 3, kMaxProbeIntervalNs);
