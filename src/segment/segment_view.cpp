@@ -121,8 +121,9 @@ std::optional<std::uint64_t> SegmentView::find_ring_position(const StreamState& 
   const std::uint64_t oldest = std::max(head.install_ring_position, high - std::min(high, ring_slots));
   std::uint64_t low = oldest;
   Record record;
-  while (low < high) {
-    const std::uint64_t middle = low + (high - low) / 2;
+  // Most requests are for recent updates, and each step is a cache miss, so the steps grow from the head.
+  for (std::uint64_t max_step = 64; low < high; max_step = std::min(4 * max_step, ring_slots)) {
+    const std::uint64_t middle = high - std::min((high - low + 1) / 2, max_step);
     if (read_record(middle, record) && record.sequence > sequence) {
       high = middle;
     } else {

@@ -5,7 +5,7 @@ namespace {
 
 // A first request can be late because its host was descheduled. A retry means that the host really lacks the range.
 constexpr std::int64_t kFirstRequestLingerNs = 20 * kMillisecondNs;
-constexpr std::int64_t kMinOutageIntervalNs = 2 * kMillisecondNs;
+constexpr std::int64_t kMinOutageIntervalNs = 100 * kMillisecondNs;
 
 }  // namespace
 
