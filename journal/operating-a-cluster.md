@@ -51,3 +51,15 @@ status is already in the table, so the exporter derives the close from it, and r
 Silencing a stream when any host reports the close would let one cut-off host hide the next day's alerts. Requiring all hosts
 would page at each close, because hosts are scraped at different times. So each host silences only itself, until another has
 had the open for 30 s. A feed that does not start in the morning looks like a longer night: no program can tell without a calendar.
+
+## A recovery server grew at each reload
+
+A reload with other hosts builds a new server and frees the old one. Anonymous memory in MB, with the default `max_instruments`:
+
+| Reloads | 0 | 1 | 4 | 10 | 20 | 40 | 80 |
+|---|---|---|---|---|---|---|---|
+| Before | 47 | 49 | 63 | 75 | 91 | 93 | 94 |
+| With a fixed `M_MMAP_THRESHOLD` | 47 | 47 | 48 | 48 | 48 | 48 | 48 |
+
+Nothing leaked. glibc raises its threshold for `mmap` to the size of each mapped block that is freed, so later tables came from an arena, which kept the space of both servers.
+Mapping the tables directly would leave the symbol directories and host queues in the arena. The server is never linked into a user's program, so it may set the process-wide threshold.

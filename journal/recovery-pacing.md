@@ -85,3 +85,23 @@ nor four real runs (first live after 2.1 to 2.3 s, against 1.9 to 2.2). Repairin
 **What remains is the link.** In a traced run of `two-narrow-links`, the link at 1.05 times was full from the outage's end until the host was live, and carried 1,354 duplicate updates.
 Each opening takes it half a second to make up for, so the scenario's 41.7% needs the snapshot to be complete before the second opening. The stream grew by 1.4% after its measurement, which is over a quarter of the spare rate.
 Only fewer bytes would help: a snapshot entry has 104. In simulation, a queue of 0.2 ms at 1.05 times still never recovers if the rate also swings by 40% each millisecond.
+
+## Fewer bytes
+
+At 0900c26, one run of `two-narrow-links` was live for 34% of the time and recovered in 2.4 s; with the fixed links, 20%. Two encodings halve what exceeds the steady stream.
+
+**The opening.** Its statuses and definitions took 48 bytes, for a payload of 1 and 8. An extended record now carries such a payload in place of its source time, and the time as an offset of 46 bits in
+place of the extension's index. Putting the payload into those 46 bits was the first idea, but they hold only five characters. The opening no longer exceeds the links: the host at 1.05 times had 60 holes instead of 7,146.
+This also takes 1.9 MB/s off the scenario's stream, so the fixed 57.75 MB/s is now about 1.06 times it. The links of `two-narrow-links` shrink with the stream. Symbols of over 8 bytes gain only for their statuses.
+
+**The snapshot.** The first three sizes are estimates for the generated feed.
+
+| Encoding of an entry | Bytes | Why not, or why |
+|---|---|---|
+| Variable-length differences of each field | 44 | A branch for each byte, and code for each field |
+| Each word's XOR with the previous entry, without leading zeros | 55 | Two sizes in one word, and symbols that differ at their end, gain little |
+| Chosen: a mask of the bytes that differ from the previous entry, and those bytes | 48 | It knows no field. At worst it adds 13 bytes |
+| zstd for each chunk | | Not built. A datagram is too short for its tables, and every receiver would link it |
+
+A chunk still decodes by itself. `TimedCluster`'s entries were nearly equal, and would have made its tests of narrow links several times lighter. Every field is now random, with symbols of 24 bytes.
+Behind a queue of 1 ms such a host is live after 338 ms at 1.2 times and 1,349 ms at 1.05, against 427 and 1,717 before. That is the snapshot's gain by itself, for the least favourable data.

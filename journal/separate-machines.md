@@ -155,3 +155,41 @@ blind for up to 2.4 s, which the checker reports under P4 because no fault expla
 **The rate holds, and these machines cannot show 5% of latency.** The median latency ratio is 0.99 against a control of 1.01 in set A, and 1.26 against 1.05 in set B. Controls alone range from 0.96 to 2.21,
 because the p90 is tens of microseconds whenever something preempts the pinned thread. In three storms of set B the p50 rose by 6 to 18%, and in no control by more than 5%. So an effect is not excluded.
 The tunnel that carries the root's repairs runs on the publisher's vCPUs, which a network card would not.
+
+### A measurement that resolves 5%
+
+The runs above had 16 storms or fewer and pooled their histograms, so one stall of the hypervisor decided a ratio. `bench/storm` has two storms a second. It divides each interval of 62 ms by the
+last one before that storm, and reports the median of those ratios with its 95% confidence interval. The control is the interval as far before the baseline as the repair is after it.
+
+Commit 68cd64e, with the cycle of the next commits. The publisher has 8 vCPUs, three recovery hosts 3, seven relays 2 and 49 other hosts 1. The stream has 262,144 updates/s with exponential gaps, and the sender sleeps.
+Each storm takes 16,384 updates from all 59 hosts and causes 29 MB of unicast repairs, of which the root sends 2. Every host's reader checks every quote, and none was wrong. Two had a gap, both in run 1.
+
+| Run | Cycles | Interval | Time in the call | p50 | p90 | p99 | p99.9 |
+|---|---|---|---|---|---|---|---|
+| 1, on a CPU with interrupts | 120 | Repair | 1.01 (0.99-1.04) | 1.00 (0.98-1.02) | 1.05 (0.98-1.10) | **2.22** (1.64-2.84) | **1.95** (1.40-2.66) |
+| 2, the same, but only plain hosts lose data | 80 | Repair | 0.98 (0.93-1.00) | 0.99 (0.97-1.01) | 1.01 (0.92-1.07) | **1.86** (1.22-2.94) | **1.91** (1.29-2.90) |
+| 3 | 200 | Control | 1.01 (0.99-1.03) | 1.00 (1.00-1.01) | 1.01 (0.99-1.02) | 0.97 (0.89-1.05) | 0.99 (0.95-1.03) |
+| 3 | 200 | Outage | 1.01 (0.99-1.02) | 1.00 (1.00-1.01) | 1.01 (1.00-1.02) | 1.01 (0.94-1.09) | 0.99 (0.95-1.03) |
+| 3 | 200 | Repair | 1.01 (1.00-1.02) | 1.01 (0.99-1.01) | 1.01 (0.99-1.03) | 1.01 (0.92-1.09) | 0.98 (0.95-1.02) |
+| 4, without the rule | 160 | That of the repair | 0.98 (0.96-0.99) | 0.98 (0.97-1.00) | 0.98 (0.94-1.00) | 1.01 (0.94-1.07) | 1.04 (0.99-1.06) |
+| 5 | 400 | Control | 1.01 (0.99-1.02) | 1.00 (0.99-1.01) | 1.01 (0.98-1.02) | 1.01 (0.96-1.07) | 1.02 (0.99-1.05) |
+| 5 | 400 | Outage | 1.01 (1.00-1.02) | 1.01 (0.99-1.01) | 1.01 (1.00-1.01) | 1.00 (0.96-1.04) | 0.98 (0.96-1.02) |
+| 5 | 400 | Repair | 1.02 (1.00-1.02) | 1.01 (1.00-1.01) | 1.01 (0.99-1.03) | 1.01 (0.95-1.08) | 1.01 (0.98-1.04) |
+| 5 | 400 | The one after it | 1.02 (1.00-1.03) | 1.01 (1.00-1.02) | 1.01 (1.00-1.04) | 1.02 (0.96-1.06) | 1.01 (0.97-1.05) |
+
+The rate ratio was 0.999 to 1.008 in every interval, which is the schedule's own variation. Run 5's baseline is 149 ns at p50, 238 ns at p90, 23 µs at p99 and 53 µs at p99.9.
+
+**P3 holds if the publishing thread's CPU gets no device interrupts.** No median of runs 3 and 5 exceeds 1.045. Up to p90 the confidence intervals exclude 5% too; at p99, which is the timer tick and the hypervisor, they do not.
+
+**Wrong guess:** that the root's reads of the cursor and the ring slow the publisher. In run 2 the root sent 12 MB instead of 259, and the tail doubled all the same. The thread was preempted 9,041 times in 35 s,
+for 63 µs each, and its CPU took 9,021 interrupts of one virtual device. On a CPU without any it was preempted 10 times. The 1.26 of set B probably had the same cause.
+
+| What a storm can touch | Why it stays below 5% |
+|---|---|
+| The cursor and the checkpoint, which the root reads for each request and probe | About 40 requests in a storm, and at most 50 probes a second from a host. Each costs one store a cache miss |
+| The ring | The root reads slots that the writer has left, and that the sender has read already |
+| The table | Only a snapshot reads it, and no storm needed one of the root |
+| The publishing thread's socket | It gets only announcements, at a fixed rate. An active publisher is in no group |
+| The sender's socket | It is read once in 200 µs, whatever arrives |
+
+Nothing was changed in the product. Not measured: the full rate and multicast, which the tunnels do not carry, and the sender's own latency, which is the tunnel's here.

@@ -53,3 +53,19 @@ With offloads, p50 at 2M/s was 15.0, 16.2 and 14.3 µs: at that rate a batch is 
 itself gains 20%. The limit is the kernel's 5.6 µs for each datagram through veth and bridge, all on the sender's core, so coalescing in
 user space on the receiving side was not built. At the highest rate the sender is saturated, and readers were live for only 60 to 91% of
 the time: under the mocks a 10M/s burst makes them stale.
+
+## A falsely empty feed socket
+
+**Problem.** Under Onload's mock with one lossy feed line, [the audit](audit.md) found deadlines up to 1.25 ms too late (P6). Repeated with only that fault, 5 of 50 episodes had it, by up to 2.7 ms.
+
+A datagram's arrival time is the start of the last read that found both lines empty. With two healthy lines, a false `EAGAIN` on one is harmless, because the other has the datagram. If the other lost it,
+both look empty, and the datagram's wait since the previous read is forgotten: one sleep or preemption of the publisher. The feed time does not show it either, because that is below `feed.max_delay`.
+
+| Option | Why not, or why |
+|---|---|
+| Document it as part of `feed.max_delay` | True, but 5 ms is five times the default `max_age`, and most of the error is avoidable |
+| Use the last empty read but one | A sleeping publisher's prices would always look one sleep older |
+| Read again after a pause of 1 ms, as the receiver did for its live socket | It leaves errors of up to 1 ms, and each user of a socket needs its own copy |
+| Chosen: under an accelerator, `UdpSocket` is drained only if two consecutive reads agree | It covers every socket, and replaces the receiver's rule. An accelerator's read is no system call, and kernel sockets pay nothing |
+
+The same 50 episodes then had no late deadline. A real library's lock can be held across both reads, which the mock never does. That remainder is the allowance of `feed.max_delay`, and the guarantees say so.

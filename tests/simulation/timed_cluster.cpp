@@ -22,6 +22,27 @@ ClusterConfig make_config(const TimedCluster::Options& options) {
   return config;
 }
 
+// Each value is random over the range of a compact record, so that a snapshot is about as large as it can be.
+Update make_update(std::uint64_t update_index, std::uint32_t instrument_count, std::int64_t now_ns) {
+  const auto instrument_id = static_cast<std::uint32_t>(update_index % instrument_count);
+  std::uint64_t draw_count = 0;
+  const auto draw_bits = [&](unsigned bit_count) {
+    return static_cast<std::int64_t>(derive_secret(update_index, draw_count++) >> (64 - bit_count));
+  };
+  if (update_index < instrument_count) {
+    Symbol symbol{};
+    for (char& byte : symbol.bytes) byte = static_cast<char>('0' + draw_bits(6));
+    return make_definition(instrument_id, now_ns, symbol);
+  }
+  const std::int64_t time_ns = now_ns + draw_bits(25);
+  const Price price = draw_bits(46);
+  if (update_index / instrument_count % 2 == 0)
+    return make_trade(instrument_id, time_ns, {price, static_cast<std::uint64_t>(draw_bits(32))});
+  return make_quote(instrument_id, time_ns,
+                    {price, price + draw_bits(32), static_cast<std::uint32_t>(draw_bits(20)),
+                     static_cast<std::uint32_t>(draw_bits(20))});
+}
+
 }  // namespace
 
 TimedCluster::TimedCluster(const Options& options)
@@ -46,10 +67,7 @@ void TimedCluster::generate_feed() {
   const std::uint64_t first_sequence = update_count_ + 1;
   for (update_credit_ += updates_per_second * options_.step_ns; update_credit_ >= kSecondNs;
        update_credit_ -= kSecondNs) {
-    const auto id = static_cast<std::uint32_t>(update_count_ % options_.instrument_count);
-    updates.push_back(update_count_++ == id
-                          ? make_definition(id, now_ns_, Symbol::parse("S" + std::to_string(id)).value_or(Symbol{}))
-                          : make_trade(id, now_ns_, {1, 1}));
+    updates.push_back(make_update(update_count_++, options_.instrument_count, now_ns_));
   }
   Host& host = *hosts_.front();
   host.set_time(now_ns_);

@@ -26,6 +26,13 @@ TEST(RandomLoss, OfOneHostIsRepairedWithoutRedundancyForTheOthers) {
   EXPECT_EQ(cluster.get_count(0, Counter::kRedundantCopies), 0U);
 }
 
+TEST(RandomLoss, OfARecoveryHostIsRepairedByUnicast) {
+  TimedCluster cluster({});
+  cluster.links[1].loss_probability = 0.0005;
+  cluster.run_for(500 * kMillisecondNs);
+  EXPECT_GT(cluster.get_total(Counter::kRepairUnicastBytes), 10 * cluster.get_total(Counter::kRepairMulticastBytes));
+}
+
 TEST(RandomLoss, OfTwentyPercentAddsRedundancyUntilItEnds) {
   TimedCluster cluster({});
   cluster.set_loss_probability(0.2);
