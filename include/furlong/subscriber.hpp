@@ -115,7 +115,7 @@ class Subscriber {
   }
   [[nodiscard]] Status get_status() const noexcept;
   // The time on get_time_ns() at which the subscriber becomes stale unless it reads more; or kNeverFreshNs.
-  [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept { return get_batch().fresh_until_ns; }
+  [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept { return get_position().fresh_until_ns; }
 
   // The last known state, of any age. Not for trading decisions.
   [[nodiscard]] InstrumentState get_last_state(InstrumentHandle instrument) const noexcept {
@@ -147,7 +147,7 @@ class Subscriber {
 
   // The state includes every subscribed update up to this sequence of this epoch. Zero before the first snapshot.
   [[nodiscard]] Epoch get_epoch() const noexcept { return batch_->epoch; }
-  [[nodiscard]] std::uint64_t get_sequence() const noexcept { return get_batch().sequence; }
+  [[nodiscard]] std::uint64_t get_sequence() const noexcept { return get_position().sequence; }
   [[nodiscard]] bool is_conflating() const noexcept { return batch_->is_conflating; }
   // With `conflate`: queues a subscribed instrument for on_change although it has not changed. A program can thus
   // spread work on many instruments, such as quoting again after kStale, over later polls. If on_change requests an
@@ -189,7 +189,11 @@ class Subscriber {
   template <typename Handler>
   std::size_t deliver_updates(Handler& handler);
 
-  // Every query of what an update changes goes through this.
+  // Every query of what an update changes goes through one of these. Only get_batch has exact instrument states.
+  [[nodiscard]] const detail::PollBatch& get_position() const noexcept {
+    batch_->advance_position();
+    return *batch_;
+  }
   [[nodiscard]] const detail::PollBatch& get_batch() const noexcept {
     batch_->apply_delivered_updates();
     return *batch_;
@@ -258,18 +262,18 @@ std::size_t Subscriber::poll_pending(Handler&& handler) {
   return update_count;
 }
 
-// Updates are applied after the last callback of their batch, or at a callback's first query, so that a callback that
-// needs only its update does not wait for cache misses on the instruments' states.
+// Updates are applied after their callbacks, or at the first query of a state, so that a callback that needs only its
+// update does not wait for the instruments' states.
 template <typename Handler>
 std::size_t Subscriber::deliver_updates(Handler& handler) {
   detail::PollBatch& batch = *batch_;
-  const detail::PendingUpdate* const begin = batch.updates.data() + batch.get_delivered_count();
+  const detail::PendingUpdate* const begin = batch.updates.data() + batch.delivered_count;
   const detail::PendingUpdate* const end = batch.updates.data() + batch.end_update_index;
   const bool is_all_valid = batch.is_all_valid;
   const detail::DeadlineRule deadline_rule = batch.deadline_rule;
   Delivery delivery{.epoch = batch.epoch, .clock = batch.clock};
   for (const detail::PendingUpdate& pending : std::span(begin, end)) {
-    batch.unapplied_update = &pending;
+    batch.current_update = &pending;
     delivery.sequence = pending.sequence;
     delivery.instrument = pending.instrument;
     delivery.fresh_until_ns = deadline_rule.get_deadline(pending.origin_time_ns);

@@ -51,20 +51,21 @@ void BatchReader::update_deadline_offset() noexcept {
 std::optional<GapCause> BatchReader::read(PollBatch& batch, std::uint64_t max_count) noexcept {
   batch.deadline_rule = deadline_rule_;
   if (is_scanning_) return read_indexed(batch, max_count);
-  const std::uint64_t slot_count = planner_.plan_read(view_, state_.ring_position);
+  const std::uint64_t previous_distance = planner_.get_prefetch_distance();
+  const std::uint64_t slot_count = planner_.plan_read(view_, state_.ring_position, can_scan());
   const LapView lap = view_.get_lap(state_.ring_position);
   const std::uint64_t count = std::min({slot_count, max_count, lap.get_slot_count()});
   if (slot_count == ReadPlanner::kMaxSlotCount) {
     if (can_scan()) return read_indexed(batch, max_count);
     if (detect_backlog(lap)) return read_backlog(lap, count, batch);
   }
-  const auto get_index = [lap, distance = planner_.get_prefetch_distance()](std::uint64_t index) {
+  const std::uint64_t distance = planner_.get_prefetch_distance();
+  for (std::uint64_t index = previous_distance; index < distance; ++index) lap.prefetch_record(index);
+  const auto get_index = [lap, distance](std::uint64_t index) {
     lap.prefetch_record(index + distance);
     return index;
   };
-  const std::optional<GapCause> cause = read_slots<StatePrefetch::kWhileCopying>(lap, count, get_index, batch);
-  for (std::uint64_t index = 0; index < planner_.get_prefetch_count(); ++index) lap.prefetch_record(count + index);
-  return cause;
+  return read_slots<StatePrefetch::kWhileCopying>(lap, count, get_index, batch);
 }
 
 std::optional<GapCause> BatchReader::read_indexed(PollBatch& batch, std::uint64_t max_count) noexcept {
@@ -111,12 +112,13 @@ std::optional<GapCause> BatchReader::read_backlog(const LapView& lap, std::uint6
 template <StatePrefetch Prefetch, typename GetIndex>
 std::optional<GapCause> BatchReader::read_slots(const LapView& lap, std::uint64_t count, GetIndex get_index,
                                                 PollBatch& batch) noexcept {
-  const SlotRun run = copy_slot_run<Prefetch>(table_, lap, count, get_index, batch.updates.data());
-  batch.update_count = run.update_count;
+  PendingUpdate* const updates = &batch.updates[batch.update_count];
+  const SlotRun run = copy_slot_run<Prefetch>(table_, lap, count, get_index, updates);
+  batch.update_count += run.update_count;
   const std::uint64_t begin = state_.ring_position;
   if (run.step_count != 0) {
     const std::uint64_t last_position = begin + get_index(run.step_count - 1);
-    const PendingUpdate* const last = run.update_count != 0 ? &batch.updates[run.update_count - 1] : nullptr;
+    const PendingUpdate* const last = run.update_count != 0 ? &updates[run.update_count - 1] : nullptr;
     if (last != nullptr && last->sequence > run.skipped_sequence) {
       state_.skip_plain(last_position, last->sequence, last->origin_time_ns);
     } else {
@@ -126,7 +128,7 @@ std::optional<GapCause> BatchReader::read_slots(const LapView& lap, std::uint64_
   if (run.step_count == count) return std::nullopt;
   if (run.next_status == SlotStatus::kValid) {
     state_.ring_position = begin + get_index(run.step_count);
-    const PendingUpdate& special = batch.updates[run.update_count];
+    const PendingUpdate& special = updates[run.update_count];
     return consume_special({special.update, special.sequence, special.origin_time_ns}, batch);
   }
   planner_.record_ring_end();

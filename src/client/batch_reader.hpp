@@ -22,7 +22,7 @@ class BatchReader {
 
   void start(const SegmentView& view, const StreamState& state, std::int64_t max_age_ns) noexcept;
 
-  // Fills batch.updates with at most max_count updates, and often fewer than are available. A result says why the batch
+  // Appends to batch.updates at most max_count updates, and often fewer than are available. A result says why the batch
   // ended at a gap. After kFeedGap, whose record is consumed and described in batch.gap, reading can continue; after
   // any other cause the caller needs a snapshot.
   [[nodiscard]] std::optional<GapCause> read(detail::PollBatch& batch, std::uint64_t max_count) noexcept;
@@ -42,11 +42,13 @@ class BatchReader {
 
   // After the last record that read() consumed.
   [[nodiscard]] const StreamState& get_state() const noexcept { return state_; }
+  [[nodiscard]] const detail::DeadlineRule& get_deadline_rule() const noexcept { return deadline_rule_; }
   [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept {
     return deadline_rule_.get_deadline(state_.origin_time_ns);
   }
 
   [[nodiscard]] bool may_have_backlog() const noexcept { return planner_.may_have_backlog(); }
+  [[nodiscard]] bool has_short_backlog() const noexcept { return planner_.has_short_backlog(); }
   [[nodiscard]] bool has_long_backlog() const noexcept { return planner_.has_long_backlog(state_.ring_position); }
   [[nodiscard]] bool is_near_writer() const noexcept { return planner_.is_near_writer(); }
   [[nodiscard]] bool has_new_records() const noexcept { return view_.is_reached(state_.ring_position); }
@@ -87,8 +89,7 @@ inline bool BatchReader::extend_batch(detail::PollBatch& batch) noexcept {
   detail::PendingUpdate& pending = batch.updates[batch.update_count];
   while (planner_.is_single_read_due()) {
     const LapView lap = view_.get_lap(state_.ring_position);
-    // The writer invalidates a slot that was prefetched too early, so each is prefetched repeatedly.
-    for (std::uint64_t index = 1; index <= ReadPlanner::kSingleReadCount; ++index) lap.prefetch_record(index);
+    planner_.prefetch_after_single_slot(lap);
     const SlotStatus status = lap.poll_record(0, pending);
     if (status == SlotStatus::kPending) planner_.record_ring_end();
     if (status != SlotStatus::kValid || !is_plain(pending.update.kind)) return false;

@@ -23,7 +23,8 @@ class ChangeDelivery {
     const std::span updates = std::span(batch_.updates).first(batch_.update_count);
     queue_.reserve(table_.get_instrument_count());
     queue_.add_updates(updates);
-    batch_.apply_through(updates.back());
+    batch_.current_update = &updates.back();
+    batch_.apply_delivered_updates();
   }
   void merge_snapshot() noexcept {
     if (!batch_.is_conflating) return;

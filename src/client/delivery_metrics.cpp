@@ -34,9 +34,10 @@ void record_ages(Counters& counters, std::uint64_t count, const GetAge& get_age_
 
 }  // namespace
 
-void DeliveryMetrics::record_batch(std::int64_t poll_ns, std::uint64_t poll_update_limit) noexcept {
+void DeliveryMetrics::record_batch(std::span<const detail::PendingUpdate> updates, std::int64_t poll_ns,
+                                   std::uint64_t poll_update_limit) noexcept {
   Counters& counters = segment_.get_counters();
-  const std::uint64_t count = batch_.update_count;
+  const std::uint64_t count = updates.size();
   counters[Counter::kUpdatesDelivered].add(count);
   delivered_count_ += count;
   const std::int64_t start_ns = std::max(poll_ns, callbacks_end_ns_);
@@ -54,7 +55,7 @@ void DeliveryMetrics::record_batch(std::int64_t poll_ns, std::uint64_t poll_upda
   const auto base_ns = static_cast<std::uint64_t>(get_allowed_age_ns(batch_.max_age_ns)) +
                        (rule.origin_mask != 0 ? static_cast<std::uint64_t>(start_ns) - rule.offset_ns : 0);
   record_ages(counters, count, [&](std::uint64_t index) {
-    const auto origin_time_ns = static_cast<std::uint64_t>(batch_.updates[index].origin_time_ns);
+    const auto origin_time_ns = static_cast<std::uint64_t>(updates[index].origin_time_ns);
     return static_cast<std::int64_t>(base_ns + index * callback_ns - (origin_time_ns & rule.origin_mask));
   });
 }

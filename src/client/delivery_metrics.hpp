@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "client/batch_reader.hpp"
 #include "client/segment_attachment.hpp"
@@ -14,9 +15,10 @@ class DeliveryMetrics {
   DeliveryMetrics(const detail::PollBatch& batch, const SegmentAttachment& segment) noexcept
       : batch_(batch), segment_(segment) {}
 
-  // Follows the callbacks of batch.updates, which is not empty. Their poll began at poll_ns, and reads at most
-  // poll_update_limit updates.
-  void record_batch(std::int64_t poll_ns, std::uint64_t poll_update_limit) noexcept;
+  // Follows the callbacks of `updates`, a nonempty part of batch.updates. Their poll began at poll_ns, and reads at
+  // most poll_update_limit updates.
+  void record_batch(std::span<const detail::PendingUpdate> updates, std::int64_t poll_ns,
+                    std::uint64_t poll_update_limit) noexcept;
   // Precedes any callback but on_update.
   void record_callback() noexcept { has_other_callbacks_ = true; }
   void finish_poll() noexcept {

@@ -40,10 +40,10 @@ class ExpiryMonitor {
     const auto get_deadline = [&](std::uint32_t index) {
       return batch.deadline_rule.get_deadline(batch.updates[index].origin_time_ns);
     };
-    record_deadline(get_deadline(batch.get_delivered_count()));
+    record_deadline(get_deadline(batch.delivered_count));
     if (!is_check_due(get_deadline(batch.update_count - 1))) [[likely]]
       return batch.update_count;
-    std::uint32_t end_index = batch.get_delivered_count() + 1;
+    std::uint32_t end_index = batch.delivered_count + 1;
     while (end_index < batch.update_count && !is_check_due(get_deadline(end_index))) ++end_index;
     return end_index;
   }

@@ -21,7 +21,10 @@ class ReadPlanner {
 
   // True if the next read is of one slot.
   [[nodiscard]] bool plan_single_reads(const SegmentView& view, std::uint64_t position) noexcept {
-    if (!is_single_read_due() && !view.is_reached(position + kMinRunSize - 1)) read_count_ = 0;
+    if (!is_single_read_due() && !view.is_reached(position + kMinRunSize - 1)) {
+      read_count_ = 0;
+      slot_count_ = 1;
+    }
     return is_single_read_due();
   }
   [[nodiscard]] bool is_single_read_due() const noexcept { return read_count_ < kSingleReadCount; }
@@ -30,11 +33,12 @@ class ReadPlanner {
     ++read_count_;
   }
   // Returns the number of slots for the next read, and counts that read.
-  [[nodiscard]] std::uint64_t plan_read(const SegmentView& view, std::uint64_t position) noexcept {
+  [[nodiscard]] std::uint64_t plan_read(const SegmentView& view, std::uint64_t position, bool can_scan) noexcept {
     if (plan_single_reads(view, position)) {
       slot_count_ = 1;
     } else {
-      slot_count_ = slot_count_ > 1 && view.is_reached(position + kMaxSlotCount - 1) ? kMaxSlotCount : kMinRunSize;
+      const bool can_grow = read_count_ >= kSingleReadCount + (can_scan ? 1 : kShortRunCount);
+      slot_count_ = can_grow && view.is_reached(position + kMaxSlotCount - 1) ? kMaxSlotCount : kMinRunSize;
     }
     ++read_count_;
     return slot_count_;
@@ -51,25 +55,33 @@ class ReadPlanner {
     return backlog_end_ >= end;
   }
 
-  // Without a long backlog: how far ahead of each slot to prefetch. The longer distance covers the next probe.
+  // Without a long backlog: how far ahead of each slot to prefetch. That covers the next probe.
   [[nodiscard]] std::uint64_t get_prefetch_distance() const noexcept {
-    return slot_count_ > 1 ? kMaxSlotCount + kMinRunSize : kSingleReadCount;
+    return slot_count_ > 1 ? slot_count_ + kMinRunSize : slot_count_ * kSingleReadCount;
   }
-  // How many slots to prefetch after a read. Near the writer, they were invalidated after their first prefetch.
-  [[nodiscard]] std::uint64_t get_prefetch_count() const noexcept {
-    return slot_count_ == kMaxSlotCount ? kMinRunSize : get_prefetch_distance();
+  // Precedes the read of the first slot of `lap` by itself.
+  void prefetch_after_single_slot(const LapView& lap) const noexcept {
+    // The writer invalidates a slot that was prefetched too early, so the nearest are prefetched repeatedly.
+    for (std::uint64_t index = 1; index <= kSingleReadCount; ++index) lap.prefetch_record(index);
+    // A whole series of single reads covers the first two runs.
+    constexpr std::uint64_t kShare = 2 * kMinRunSize / kSingleReadCount;
+    for (std::uint64_t index = 1; index <= kShare; ++index) {
+      lap.prefetch_record(kSingleReadCount + read_count_ * (kShare - 1) + index);
+    }
   }
 
   // The read stopped at a slot that was not written yet.
   void record_ring_end() noexcept { slot_count_ = read_count_ = 0; }
   void record_index_scan() noexcept {
     slot_count_ = kMaxSlotCount;
-    read_count_ = kSingleReadCount;
+    read_count_ = kSingleReadCount + 1;
   }
 
   [[nodiscard]] std::uint64_t get_slot_count() const noexcept { return slot_count_; }
   // False if the last read stopped at a slot that was not written yet.
   [[nodiscard]] bool may_have_backlog() const noexcept { return slot_count_ != 0; }
+  // True if the last read was a complete run of kMinRunSize.
+  [[nodiscard]] bool has_short_backlog() const noexcept { return slot_count_ == kMinRunSize; }
   // True if the writer is known to be several batches ahead.
   [[nodiscard]] bool has_long_backlog(std::uint64_t position) const noexcept { return backlog_end_ > position; }
   // True if the last read ended a series of single slots.
@@ -78,6 +90,8 @@ class ReadPlanner {
  private:
   // A probe is a cache miss, in which a burst writes several slots. With shorter runs a reader would not gain on it.
   static constexpr std::uint64_t kMinRunSize = 16;
+  // Full reads cost less for each update, but delay their first callback. They follow this many runs of kMinRunSize.
+  static constexpr std::uint64_t kShortRunCount = 16;
   static constexpr std::uint64_t kMinBacklog = 1024;
   static constexpr std::uint64_t kReadsPerBacklogProbe = 8;
 

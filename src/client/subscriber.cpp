@@ -66,7 +66,7 @@ void Subscriber::request_change(InstrumentHandle instrument) { core_->request_ch
 
 std::size_t Subscriber::get_pending_change_count() const noexcept { return core_->get_pending_change_count(); }
 
-Status Subscriber::get_status() const noexcept { return core_->get_status(get_batch().clock()); }
+Status Subscriber::get_status() const noexcept { return core_->get_status(get_position().clock()); }
 
 std::optional<InstrumentHandle> Subscriber::find_instrument(std::string_view symbol) const noexcept {
   const std::optional<Symbol> parsed = Symbol::parse(symbol);

@@ -48,6 +48,7 @@ SubscriberCore::SubscriberCore(const SubscriberOptions& options, std::unique_ptr
 
 // Follows each change of the view, also to none.
 void SubscriberCore::adopt_segment() {
+  batch_.apply_delivered_updates();
   recovery_.record_segment_change();
   gap_cause_ = gap_cause_.value_or(GapCause::kHostRecovery);
   batch_.fresh_until_ns = kNeverFreshNs;
@@ -77,7 +78,7 @@ void SubscriberCore::adopt_segment() {
 // True if the next batch can be delivered while it is read.
 inline bool SubscriberCore::open_batch() noexcept {
   return batch_.status == Status::kLive && !gap_cause_ && !batch_.is_conflating &&
-         poll_update_count_ + ReadPlanner::kSingleReadCount <= poll_update_limit_ && reader_.open_batch(batch_);
+         get_remaining_update_count() >= ReadPlanner::kSingleReadCount && reader_.open_batch(batch_);
 }
 
 // True if it appended an update that needs no further check before its callback.
@@ -93,6 +94,7 @@ inline bool SubscriberCore::extend_batch() noexcept {
 
 // This is all that precedes a callback near the writer (journal/subscriber-path.md).
 [[gnu::flatten]] PollStep SubscriberCore::advance_poll() noexcept {
+  batch_.advance_position();
   const bool has_delivered_events = stage_ != Stage::kBegin;
   if (stage_ == Stage::kBegin) {
     stage_ = Stage::kRead;
@@ -109,22 +111,17 @@ inline bool SubscriberCore::extend_batch() noexcept {
       case Stage::kBegin:
       case Stage::kRead:
       case Stage::kExtend:
+        if (!gap_cause_ && (stage_ != Stage::kExtend || batch_.update_count == first_open_index_)) read_batch();
         stage_ = Stage::kDeliver;
-        if (batch_.update_count == 0 && !gap_cause_) read_batch();
         // The program hears that it is stale before it gets a late update.
         if (now_ns_ > get_next_deadline_ns()) step = report_stale();
         break;
       case Stage::kDeliver:
-        if (batch_.get_delivered_count() < batch_.update_count) {
+        if (batch_.delivered_count < batch_.update_count) {
           if (!batch_.is_conflating) return prepare_updates();
           changes_.merge_updates();
         }
-        if (batch_.update_count != 0) metrics_.record_batch(now_ns_, poll_update_limit_);
-        batch_.apply_delivered_updates();
-        batch_.applied_count = 0;
-        poll_update_count_ += std::exchange(batch_.update_count, 0);
-        if (subscription_.has_removals()) [[unlikely]]
-          apply_subscription();
+        if (!can_continue_batch()) close_batch();
         if (can_read_more()) {
           stage_ = open_batch() ? Stage::kExtend : Stage::kRead;
           if (stage_ == Stage::kExtend && extend_batch()) return PollStep::kUpdates;
@@ -219,16 +216,45 @@ inline bool SubscriberCore::can_read_more() const noexcept {
 }
 
 inline void SubscriberCore::read_batch() noexcept {
-  gap_cause_ = reader_.read(
-      batch_, std::min<std::uint64_t>(detail::PollBatch::kMaxUpdateCount, poll_update_limit_ - poll_update_count_));
+  gap_cause_ =
+      reader_.read(batch_, std::min<std::uint64_t>(detail::PollBatch::kMaxUpdateCount, get_remaining_update_count()));
   has_feed_gap_ = gap_cause_ == GapCause::kFeedGap;
   if (has_feed_gap_) gap_cause_.reset();
   publish_instruments();
 }
 
+// Behind a short backlog, the callbacks of all its updates precede their changes to the states, unless one is queried.
+inline bool SubscriberCore::can_defer_states() const noexcept {
+  return reader_.has_short_backlog() && !batch_.is_conflating && !gap_cause_ && !has_feed_gap_ &&
+         !subscription_.has_removals() && !subscription_.has_additions();
+}
+
+inline bool SubscriberCore::can_continue_batch() const noexcept {
+  return can_defer_states() && batch_.update_count - first_open_index_ < detail::PollBatch::kMaxUpdateCount &&
+         batch_.deadline_rule == reader_.get_deadline_rule() && can_read_more();
+}
+
+inline void SubscriberCore::close_batch() noexcept {
+  const auto updates = std::span(batch_.updates).first(batch_.update_count).subspan(first_open_index_);
+  if (!updates.empty()) metrics_.record_batch(updates, now_ns_, poll_update_limit_);
+  poll_update_count_ += updates.size();
+  first_open_index_ = batch_.update_count;
+  // The last read of a batch can begin just below kMaxUpdateCount.
+  const bool is_full = batch_.update_count + 2 * detail::PollBatch::kMaxUpdateCount > detail::PollBatch::kCapacity;
+  if (is_full || !can_defer_states()) clear_batch();
+  if (subscription_.has_removals()) [[unlikely]]
+    apply_subscription();
+}
+
+// Every update of batch_ must be delivered.
+inline void SubscriberCore::clear_batch() noexcept {
+  batch_.apply_delivered_updates();
+  batch_.applied_count = batch_.delivered_count = batch_.update_count = first_open_index_ = 0;
+}
+
 // Of the batch's next update or, if it has none, of the state.
 inline std::int64_t SubscriberCore::get_next_deadline_ns() const noexcept {
-  const std::uint32_t index = batch_.get_delivered_count();
+  const std::uint32_t index = batch_.delivered_count;
   if (index < batch_.update_count) return batch_.deadline_rule.get_deadline(batch_.updates[index].origin_time_ns);
   return gap_cause_ ? kNeverFreshNs : reader_.get_fresh_until_ns();
 }
@@ -301,7 +327,9 @@ void SubscriberCore::schedule_snapshot_event() noexcept {
 
 void SubscriberCore::apply_subscription() noexcept {
   publish_instruments();
-  if (batch_.update_count == 0) subscription_.apply_removals(changes_.get_queue());
+  if (batch_.update_count != first_open_index_) return;
+  clear_batch();
+  subscription_.apply_removals(changes_.get_queue());
 }
 
 void SubscriberCore::publish_position() noexcept {
@@ -357,6 +385,7 @@ std::int64_t SubscriberCore::get_poll_timeout_ns() const noexcept {
 
 void SubscriberCore::wait(std::int64_t timeout_ns) noexcept {
   if (has_undelivered_events() || (reader_.may_have_backlog() && has_new_records()) || !segment_.is_real_time()) return;
+  batch_.apply_delivered_updates();
   std::int64_t now_ns = batch_.clock();
   if (batch_.status == Status::kLive && expiry_.has_expired(now_ns)) return;
   expiry_.clear_deadline();

@@ -73,6 +73,13 @@ class SubscriberCore {
   [[nodiscard]] bool check_expiry_before(std::int64_t deadline_ns) noexcept;
   [[nodiscard]] bool can_read_more() const noexcept;
   void read_batch() noexcept;
+  [[nodiscard]] std::uint64_t get_remaining_update_count() const noexcept {
+    return poll_update_limit_ - poll_update_count_ - (batch_.update_count - first_open_index_);
+  }
+  [[nodiscard]] bool can_defer_states() const noexcept;
+  [[nodiscard]] bool can_continue_batch() const noexcept;
+  void close_batch() noexcept;
+  void clear_batch() noexcept;
   [[nodiscard]] std::int64_t get_next_deadline_ns() const noexcept;
   [[nodiscard]] detail::PollStep finish_batch() noexcept;
   [[nodiscard]] detail::PollStep recover() noexcept;
@@ -108,10 +115,11 @@ class SubscriberCore {
   std::int64_t now_ns_ = 0;
   // A poll reads and delivers batches until it passes poll_end_position_.
   std::uint64_t poll_end_position_ = 0;
-  std::uint64_t poll_update_count_ = 0;
+  std::uint64_t poll_update_count_ = 0;  // Of its closed batches.
   std::uint64_t poll_update_limit_ = 0;
   std::int64_t poll_start_ns_ = kNoTimeNs;
-  bool is_read_interrupted_ = false;  // This poll stopped reading at a feed gap or a new epoch.
+  std::uint32_t first_open_index_ = 0;  // Updates of batch_ below it belong to closed batches.
+  bool is_read_interrupted_ = false;    // This poll stopped reading at a feed gap or a new epoch.
   bool has_feed_gap_ = false;
 };
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "support/checking_reader.hpp"
 #include "support/random_feed.hpp"
 
@@ -105,6 +107,50 @@ TEST_P(Backlog, StateIncludesEveryEarlierCallbackAtQueryAndAfterException) {
   }
   EXPECT_EQ(handler.sequence, 3001U);
   EXPECT_EQ(exception_count, 9);
+}
+
+// With queries_state, each update is applied in its callback.
+struct StateReader {
+  void on_update(const Update& /*update*/, const Delivery& delivery) const {
+    if (!queries_state) return;
+    EXPECT_EQ(subscriber.get_last_state(delivery.instrument).sequence, delivery.sequence);
+  }
+
+  Subscriber subscriber;
+  bool queries_state = false;
+};
+
+TEST_P(Backlog, StatesThatAreAppliedPollsLaterEqualThoseAppliedAtOnce) {
+  for (const bool is_filtered : {false, true}) {
+    host.begin_epoch();
+    SubscriberOptions options{.stream = "test", .clock = &get_test_time_ns};
+    if (is_filtered) options.symbols = {"S0", "S1", "S2", "S3"};
+    std::array readers{StateReader{{options, host.make_provider()}, true},
+                       StateReader{{options, host.make_provider()}}};
+    const Subscriber& expected = readers[0].subscriber;
+    const Subscriber& actual = readers[1].subscriber;
+    RandomFeed feed(1, 500);
+    std::minstd_rand random(1);
+    for (int round = 0; round < 5000; ++round) {
+      for (std::uint64_t count = random() % 8 == 0 ? random() % 400 : 0; count != 0; --count) {
+        host.publish(feed.generate_update(host.get_epoch()));
+      }
+      test_time_ns += kMillisecondNs;
+      const std::uint64_t action = random() % 16;
+      for (StateReader& reader : readers) {
+        if (is_filtered && action == 0) reader.subscriber.unsubscribe("S1");
+        if (is_filtered && action == 1) reader.subscriber.subscribe("S1");
+        if (is_filtered && action == 2) reader.subscriber.subscribe_prefix("S");
+        if (is_filtered && action == 3) reader.subscriber.unsubscribe_prefix("S");
+        reader.subscriber.poll(reader);
+      }
+      ASSERT_EQ(actual.get_sequence(), expected.get_sequence());
+      for (std::uint32_t handle = 0; action >= 12 && handle < expected.get_instrument_count(); ++handle) {
+        ASSERT_EQ(actual.get_last_state({handle}), expected.get_last_state({handle})) << "round=" << round;
+      }
+      ASSERT_EQ(actual.get_fresh_until_ns(), expected.get_fresh_until_ns());
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, Backlog, testing::Bool(), [](const auto& test) { return test.param ? "avx2" : "portable"; });

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 #include <type_traits>
 #include <utility>
 
@@ -66,13 +67,16 @@ struct InvalidHandles {
 }
 
 struct PollBatch {
-  static constexpr std::uint32_t kMaxUpdateCount = 64;
+  static constexpr std::uint32_t kMaxUpdateCount = 64;  // Of one read.
+  static constexpr std::uint32_t kCapacity = 6 * kMaxUpdateCount;
 
   SubscribedInstrument* instruments = nullptr;  // Indexed by handle.
   UserValueTable* user_values =
       nullptr;  // The same. Null if the stream has no user-defined kinds, or after a failed snapshot.
   std::uint32_t instrument_count = 0;
-  std::uint32_t applied_count = 0;     // Of `updates`.
+  // Indexes into `updates`.
+  std::uint32_t applied_count = 0;     // The instruments' states include the updates below it.
+  std::uint32_t delivered_count = 0;   // So do `sequence` and fresh_until_ns.
   std::uint32_t end_update_index = 0;  // Of the updates that a kUpdates step delivers.
   std::uint32_t update_count = 0;
   Status status = Status::kStale;
@@ -87,50 +91,49 @@ struct PollBatch {
   ClockFunction clock = &get_time_ns;
   bool is_all_valid = false;       // There was no feed gap, and every defined instrument has kRequiredFields.
   InvalidHandles invalid_handles;  // Empty while is_all_valid. Not maintained with is_conflating.
-  // The last delivered update, until the instruments' states and the fields above include it and those before it.
-  const PendingUpdate* unapplied_update = nullptr;
-  DeadlineRule deadline_rule;  // For `updates`.
+  const PendingUpdate* current_update = nullptr;  // Of the last callback, until delivered_count includes it.
+  DeadlineRule deadline_rule;                     // For `updates`.
   Gap gap;
   Snapshot snapshot;
   Change change;
   InstrumentState changed_state;
-  std::array<PendingUpdate, kMaxUpdateCount> updates{};
+  std::array<PendingUpdate, kCapacity> updates{};
 
-  // How many of `updates` have had their callback, or are in it.
-  [[nodiscard]] std::uint32_t get_delivered_count() const noexcept {
-    return unapplied_update != nullptr ? static_cast<std::uint32_t>(unapplied_update - updates.data()) + 1
-                                       : applied_count;
+  // Precedes every use of delivered_count, `sequence` and fresh_until_ns.
+  void advance_position() noexcept {
+    if (current_update == nullptr) return;
+    delivered_count = static_cast<std::uint32_t>(current_update - updates.data()) + 1;
+    sequence = current_update->sequence;
+    fresh_until_ns = deadline_rule.get_deadline(current_update->origin_time_ns);
+    current_update = nullptr;
   }
-  // Precedes every query.
+  // Precedes every use of the instruments' states, and every change of feed_gap or user_values.
   void apply_delivered_updates() noexcept {
-    if (unapplied_update != nullptr) apply_through(*unapplied_update);
+    advance_position();
+    if (applied_count != delivered_count) advance_states();
   }
-  // Whether the instrument lacks one of kRequiredFields after `pending`, the update whose callback is next.
+  // Whether the instrument lacks one of kRequiredFields after `pending`, which is current_update.
   [[nodiscard]] bool is_invalid_after(const PendingUpdate& pending) noexcept {
     const std::uint32_t handle = pending.instrument.index;
     if (changes_required_fields(pending.update.kind)) [[unlikely]] {
-      apply_through(pending);
+      apply_delivered_updates();
       invalid_handles.update(handle, instruments[handle].state, feed_gap);
     }
     return invalid_handles.contains(handle);
   }
-  // Applies the updates from applied_count to `last`.
-  [[gnu::noinline]] void apply_through(const PendingUpdate& last) noexcept {
+
+ private:
+  [[gnu::noinline]] void advance_states() noexcept {
     // Local copies stay in registers across the stores.
     SubscribedInstrument* const table = instruments;
     const FeedGapMark gap_mark = feed_gap;
-    for (const PendingUpdate* pending = &updates[applied_count]; pending <= &last; ++pending) {
-      apply_update(table[pending->instrument.index].state, pending->update, pending->sequence, gap_mark);
+    const std::span<const PendingUpdate> delivered(updates.data() + applied_count, updates.data() + delivered_count);
+    applied_count = delivered_count;
+    for (const PendingUpdate& pending : delivered) {
+      apply_update(table[pending.instrument.index].state, pending.update, pending.sequence, gap_mark);
     }
-    if (user_values != nullptr) {
-      for (const PendingUpdate* pending = &updates[applied_count]; pending <= &last; ++pending) {
-        user_values->apply_update(pending->instrument.index, pending->update);
-      }
-    }
-    unapplied_update = nullptr;
-    applied_count = static_cast<std::uint32_t>(&last - updates.data()) + 1;
-    sequence = last.sequence;
-    fresh_until_ns = deadline_rule.get_deadline(last.origin_time_ns);
+    if (user_values == nullptr) return;
+    for (const PendingUpdate& pending : delivered) user_values->apply_update(pending.instrument.index, pending.update);
   }
 };
 
