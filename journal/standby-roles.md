@@ -87,9 +87,21 @@ publisher was ahead of the hold, so it could not enter that epoch and refused. I
 | 40136820 | The documented limit for other source times or ids required the standby to have reported them. It cannot, if the first update to compare is the one that it missed | The gap of a host that has the other handler's copy is not counted |
 | 32529659 | Every reader was live for the whole second, but a standby's delay stayed at the operator's threshold, and each withdrawn reset restarted the wait | A pending reset prolongs the run, and only its effect restarts the wait |
 | 41012872 | The simulation withheld a reused session's messages from a restarted UDP standby for 700 ms, and crashed the publisher meanwhile | With a rare or quiet feed and a reused session, the crash waits for a ready standby, as P5 requires |
+| 50135381 | Withholding a late copy of an old message moved the index back from which the publisher was said to have every update | It only rises |
+| 50523226 | Two readers polled a feed gap one step after the failover had begun | A feed gap that the publisher had written before is not P8's |
+| 50040905 | A standby with other ids found that out in the poll in which it accepted a handover, so no sample showed `feed_differs` | With other ids, an empty stream has no ready standby |
 
-Open: in 40264758 the second line's copy of two messages arrives just after a reset, and the checker expects their fields. The arbiter probably takes them for repeats
-of the first line's copy, which the reset voided. That was not confirmed.
+### What remains
+
+600,000 seeds at 1be774a had no repeated election and no missed takeover. These are not excused, and each occurs once or twice in a million seeds.
+
+| Rule | Seed | Cause |
+|---|---|---|
+| P8 | 50419737, 50456953 | Of three publishers, a second one crashes at once. The remaining servers had taken a snapshot across a restatement, so none could repair a host that was behind |
+| P8 | 50379687 | The same double failure leaves only a late standby that has not verified the symbols |
+| P8 | 50571082 | The simulation withholds a reused session's messages from a standby that is still ready |
+| P4 | 50305995 | An excess delay of 2.3 ms with a `max_age` of 3 ms makes hosts alternate between live and stale, which is no reason for a takeover. A lower threshold would let an incomplete standby replace a fresh stream |
+| P7 | 40264758, 50378175, 50292031 | A rare feed around a reset. In the first two, a slow line's copies arrive just after it, and the checker expects their fields. Not traced further |
 
 ## A more complete table
 

@@ -77,8 +77,11 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
   const std::uint32_t host_index = world.truth.epoch_hosts.at(epoch);
   const std::uint64_t gap_count = count_gaps(world, host_index);
   const StreamPosition before = world.hosts[host_index]->get_position();
+  world.truth.earlier_gap_end = before.complete_from;
   lose_last_datagrams(world, host_index);
-  bool is_standby_ready = !has_differing_standby(world);
+  // An empty stream has shown no standby that its ids differ.
+  bool is_standby_ready = !has_differing_standby(world) &&
+                          !(world.kinds.contains(FaultKind::kDifferentIds) && before.instrument_count == 0);
   bool fails_again = world.feed_lines.size() > 2 && world.random.draw_percent(50);
   // If the first publisher returned at once, it could succeed the second one with a snapshot and an empty ring.
   end_epoch(world, host_index, fails_again ? 200 * kMillisecondNs : 0);
@@ -113,6 +116,7 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
     world.write_log("a reader had a gap");
     world.truth.report_liveness_violation("P8: a gap although a standby was ready");
   }
+  world.truth.earlier_gap_end = 0;
   return world.now_ns - start_ns;
 }
 

@@ -150,7 +150,8 @@ void FeedHandler::record_session(const FeedBatch& batch) {
 bool FeedHandler::withhold_item(const FeedItem& item) {
   if (!continues_other_run(item)) return false;
   context_.truth.ages.record_rewind(context_.host_index, item.run_index);
-  progress_[item.run_index].first_contiguous_index = item.end_index;
+  std::uint64_t& first_index = progress_[item.run_index].first_contiguous_index;
+  first_index = std::max(first_index, item.end_index);
   context_.truth.allows_feed_gaps = true;
   return true;
 }

@@ -377,8 +377,10 @@ void ReaderChecker::on_gap(const Gap& gap) {
   if (gap.is_part_of_snapshot()) return;  // The snapshot has the validity of each field.
   continue_epoch(gap.epoch);
   skip_unsubscribed(gap.first_sequence);
+  const bool is_earlier_gap = gap.cause == GapCause::kFeedGap && gap.feed_gap.next_sequence == truth_.earlier_gap_end;
   // The snapshot after a change of symbol may be of a later epoch, which is then the gap's cause.
-  if (gap.cause != GapCause::kSymbolChange && (gap.cause != GapCause::kEpochChange || !is_at_symbol_change()))
+  if (!is_earlier_gap && gap.cause != GapCause::kSymbolChange &&
+      (gap.cause != GapCause::kEpochChange || !is_at_symbol_change()))
     ++gap_count_;
   if (gap.cause == GapCause::kEpochChange && !is_at_symbol_change() &&
       truth_.has_differing_copy(gap.epoch, gap.first_sequence)) {

@@ -69,6 +69,7 @@ struct Truth {
   std::map<Epoch, std::uint32_t> epoch_hosts;
   std::map<Epoch, EpochRecord> epochs;
   bool has_insertions = false;
+  std::uint64_t earlier_gap_end = 0;  // The feed sequence after a feed gap that preceded the current failover.
   std::vector<Alteration> alterations;
   // A publisher cannot tell which version is true, so its next own table after an alteration may be invalid up to then.
   std::set<std::pair<std::uint32_t, std::uint64_t>> contradicted_processes;  // Host index and process count.
