@@ -246,15 +246,15 @@ inline void FeedAdmission::measure_times(const FeedBatch& call, std::int64_t unt
   times_ = {std::max(times_.arrival_ns, arrival_ns), std::max(times_.origin_ns, origin_ns)};
 }
 
-PublishResult FeedAdmission::publish_run(UpdateRun run) noexcept {
+PublishResult FeedAdmission::publish_run(const UpdateRun& run) noexcept {
   if (run.numbering != Numbering::kRestated && are_publishable(run.updates, config_)) [[likely]] {
     sink_.apply_updates(run, times_.origin_ns);
     return PublishResult::kAccepted;
   }
   PublishResult result = PublishResult::kAccepted;
-  for (std::span<const Update> rest = run.updates; !rest.empty(); rest = rest.subspan(run.updates.size())) {
-    const auto copies = std::span(copies_).first(std::min(rest.size(), copies_.size()));
-    std::ranges::transform(rest.first(copies.size()), copies.begin(), [&](Update update) {
+  for (std::size_t index = 0; index < run.updates.size(); index += copies_.size()) {
+    const auto copies = std::span(copies_).first(std::min(run.updates.size() - index, copies_.size()));
+    std::ranges::transform(run.updates.subspan(index, copies.size()), copies.begin(), [&](Update update) {
       if (const PublishResult error = check_update(update, config_); error != PublishResult::kAccepted) {
         if (result == PublishResult::kAccepted) result = error;
         counters_[Counter::kUpdatesRejected].add();
@@ -264,9 +264,8 @@ PublishResult FeedAdmission::publish_run(UpdateRun run) noexcept {
       if (run.numbering == Numbering::kRestated) update.flags |= kRefreshFlag;
       return update;
     });
-    run.updates = copies;
-    sink_.apply_updates(run, times_.origin_ns);
-    if (run.numbering == Numbering::kOneEach) run.first_sequence += copies.size();
+    const std::uint64_t sequence = run.first_sequence + (run.numbering == Numbering::kOneEach ? index : 0);
+    sink_.apply_updates({sequence, run.numbering, copies}, times_.origin_ns);
   }
   return result;
 }

@@ -61,7 +61,7 @@ class FeedAdmission {
   [[nodiscard]] bool is_confirmed_by_stream(const FeedPosition& position) const noexcept;
   PublishResult admit_numbered(const FeedBatch& call, std::uint64_t message_count, std::int64_t now_ns) noexcept;
   void measure_times(const FeedBatch& call, std::int64_t untimed_delay_ns, std::int64_t now_ns) noexcept;
-  PublishResult publish_run(UpdateRun run) noexcept;
+  PublishResult publish_run(const UpdateRun& run) noexcept;
 
   const ClusterConfig& config_;
   const PublisherClocks& clocks_;
