@@ -27,7 +27,7 @@ tell apart.
 | A step back of the source's clock may need a reset | The clock was 50 ms ahead, and was corrected while the publisher got nothing | The wall clock is 50 ms behind, and the feed became 50 ms late in that time |
 | A wall clock that was behind loosens the session's tolerance | The first messages were late while the wall clock was behind | They were timely, and the wall clock has since stepped ahead |
 | Differing copies under a mirror count only once the publishers hear each other | The active publisher crashed, which the mirror must hide | It is cut off, and serves other hosts another quote |
-| After differing copies, P7 requires no field from before a publisher's next own table | The standby's line had the wrong copy, so its table is wrong | The active publisher's had |
+| After differing copies, P7 requires no field from before a publisher's next own table, and none from a standby that reports `feed_differs` | The standby's line had the wrong copy, so its table is wrong | The active publisher's had |
 | A carried best delay is looser by the network's one-way delay | The status took 5 ms, and the standby's feed is 5 ms late | It took none, and the feed is timely |
 | A reset that every segment has lost must be repeated for a reader that outlived them | The wiped host follows a cut-off publisher that is still in reset 2, and the reader has had reset 3 | The operator has made a new reset, which is numbered 2 again. Only wall clocks could tell, and they may be wrong |
 | A datagram that a full socket dropped, or that a wrong wall clock refused, is not the first arrival | The kernel dropped line A's copy | The line lost it |

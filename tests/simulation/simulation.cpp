@@ -237,8 +237,14 @@ bool wait_until_stable(World& world, Outcome& outcome) {
 }
 
 // P7 needs a sequenced feed. A state with other ids or quotes reaches readers only through its own line, which must not
-// be late.
+// be late. A standby that has found an altered quote cannot tell whether its own state is the wrong one.
 bool can_supply_state(const World& world, const FeedLine& line) {
+  const auto host_index = static_cast<std::uint32_t>(&line - world.feed_lines.data());
+  const Host& host = *world.hosts[host_index];
+  if (world.truth.contradicted_processes.contains({host_index, host.get_process_count()}) &&
+      host.get_publisher() != nullptr && host.get_publisher()->get_readiness() == StandbyReadiness::kFeedDiffers) {
+    return false;
+  }
   return !world.kinds.contains(kUnsequencedFeed) && (!world.kinds.contains_any({kDifferentIds, kDifferentDatagram}) ||
                                                      line.base_delay_ns <= world.config.max_feed_delay_ns);
 }
