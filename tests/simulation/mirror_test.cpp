@@ -110,6 +110,17 @@ TEST_F(Mirroring, HidesAPauseBelowAndAboveTheTakeoverTimeout) {
   EXPECT_GT(world_.find_settled_epoch(), first_epoch_);
 }
 
+TEST_F(Mirroring, RestartedStandbyDoesNotSendTheUpdatesThatItRepairs) {
+  world_.hosts[kStandby]->crash_writer(world_.now_ns + 30 * kMillisecondNs);
+  const std::uint64_t standby_bytes = get_count(kStandby, Counter::kLiveBytesSent);
+  world_.run_for(29 * kMillisecondNs);
+  const std::uint64_t primary_bytes = get_count(kPrimary, Counter::kLiveBytesSent);
+  world_.run_for(20 * kMillisecondNs);
+  EXPECT_THAT(get_count(kStandby, Counter::kLiveBytesSent) - standby_bytes,
+              testing::AllOf(testing::Gt(0U),
+                             testing::Lt((get_count(kPrimary, Counter::kLiveBytesSent) - primary_bytes) * 5 / 4)));
+}
+
 TEST_F(Mirroring, HidesTheLossOfTheLivePath) {
   impair_path(0, 100);
   EXPECT_TRUE(are_readers_undisturbed_for(kSecondNs));

@@ -106,6 +106,30 @@ TEST(BulkLoss, MakesAHostFailOverFromSilentServers) {
   EXPECT_EQ(cluster.get_count(kPlainHost, Counter::kSequence), cluster.get_count(kPlainHost + 1, Counter::kSequence));
 }
 
+// Returns the repair bytes that were multicast, after 200,000 updates were lost by the hosts [begin, end).
+std::uint64_t repair_long_outage(TimedCluster& cluster, std::size_t begin, std::size_t end) {
+  cluster.updates_per_second = 10'000'000;
+  for (std::size_t index = begin; index < end; ++index) cluster.links[index].loss_probability = 1;
+  cluster.run_for(20 * kMillisecondNs);
+  cluster.set_loss_probability(0);
+  cluster.run_for(40 * kMillisecondNs);
+  EXPECT_EQ(cluster.run_for(kMillisecondNs).live_fraction, 1);
+  return cluster.get_total(Counter::kRepairMulticastBytes);
+}
+
+TEST(LongOutage, OfOneRecoveryHostIsRepairedByUnicast) {
+  TimedCluster cluster({.host_count = 6, .ring_slots = 1U << 20U});
+  EXPECT_EQ(repair_long_outage(cluster, 2, 3), 0U);
+  EXPECT_GE(cluster.get_total(Counter::kRepairUnicastBytes), 200'000 * kWireRecordSize);
+}
+
+TEST(LongOutage, OfAllHostsCostsLessThanThreeTimesItsSize) {
+  TimedCluster cluster({.host_count = 10, .ring_slots = 1U << 20U});
+  const std::uint64_t multicast_size = repair_long_outage(cluster, 1, 10);
+  EXPECT_GT(multicast_size, 0U);
+  EXPECT_LT(multicast_size + cluster.get_total(Counter::kRepairUnicastBytes), 600'000 * kWireRecordSize);
+}
+
 // The parameter is the index of the impaired server's host.
 using ImpairedServer = testing::TestWithParam<std::uint32_t>;
 

@@ -2,6 +2,7 @@
 
 #include "metrics/path_status.hpp"
 #include "protocol/status_message.hpp"
+#include "segment/stream_diagnosis.hpp"
 
 namespace furlong {
 namespace {
@@ -83,7 +84,7 @@ bool Sender::poll(std::int64_t now_ns) noexcept {
   if (context_.config.hosts.size() == 1) return false;
   if (!state_ && now_ns >= next_head_check_ns_) {
     next_head_check_ns_ = now_ns + kHeadCheckIntervalNs;
-    follow_head();
+    follow_head(now_ns);
   }
   if (state_ && batch_.bytes.empty()) encode_batch(now_ns);
   const bool has_batch = !batch_.bytes.empty();
@@ -99,10 +100,12 @@ bool Sender::poll(std::int64_t now_ns) noexcept {
 }
 
 // Receivers see the skipped sequences as a hole, and repair it or take a snapshot.
-void Sender::follow_head() noexcept {
+void Sender::follow_head(std::int64_t now_ns) noexcept {
   state_ = view_.read_head();
   is_origin_ = state_ && (state_->flags & kOriginFlag) != 0;
-  if (!is_origin_ && !context_.config.has_standby_mirror()) state_.reset();
+  // A stale standby has yet to catch up, and every host would receive that backlog again.
+  const bool is_fresh = state_ && get_age_ns(*state_, now_ns) <= context_.config.max_age_ns;
+  if (!is_origin_ && !(is_fresh && context_.config.has_standby_mirror())) state_.reset();
   if (batch_.bytes.empty()) select_destinations();
   has_new_heartbeat_ = true;
   recent_sends_ = {};

@@ -40,7 +40,7 @@ class Sender {
   };
 
   void select_destinations() noexcept;
-  void follow_head() noexcept;
+  void follow_head(std::int64_t now_ns) noexcept;
   void start_epoch(StreamState& state) const noexcept;
   void begin_data() noexcept;
   void encode_batch(std::int64_t now_ns) noexcept;

@@ -33,12 +33,13 @@ void RecoveryOutput::send_status(std::uint32_t host_index, const Refusal& refusa
 }
 
 void RecoveryOutput::schedule_request(SendScheduler& scheduler, std::uint32_t host_index, const RequestMessage& request,
-                                      const Range& limits, std::size_t item_size, std::int64_t now_ns) noexcept {
+                                      const Range& limits, std::size_t item_size, std::int64_t now_ns,
+                                      bool is_recent) noexcept {
   // What a recovery host lost, its own clients usually lost as well, and wait for. One multicast serves them all.
   // Frequent small holes are random loss instead, which differs between hosts.
   const bool is_frequent = now_ns - std::exchange(request_times_ns_[host_index], now_ns) < kMinOutageIntervalNs &&
                            request.ranges[0].get_size() * item_size <= kMaxBytesPerSend;
-  const bool presumes_sharing = !is_frequent && context_.config.transport == TransportKind::kMulticast &&
+  const bool presumes_sharing = is_recent && !is_frequent && context_.config.transport == TransportKind::kMulticast &&
                                 context_.config.hosts[host_index].is_recovery;
   const std::int64_t linger_ns = request.attempt == 0 ? kFirstRequestLingerNs : request.linger_ns;
   for (const Range& requested : std::span(request.ranges).first(request.range_count)) {

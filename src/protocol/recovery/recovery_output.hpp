@@ -16,9 +16,10 @@ class RecoveryOutput {
   RecoveryOutput(const HostContext& context, const ServedSegment& segment);
 
   void send_status(std::uint32_t host_index, const Refusal& refusal) noexcept;
-  // Queues the parts of `request` that are within `limits`.
+  // Queues the parts of `request` that are within `limits`. Only a recent loss is presumed to be shared.
   void schedule_request(SendScheduler& scheduler, std::uint32_t host_index, const RequestMessage& request,
-                        const Range& limits, std::size_t item_size, std::int64_t now_ns) noexcept;
+                        const Range& limits, std::size_t item_size, std::int64_t now_ns,
+                        bool is_recent = true) noexcept;
   // The next job that the budgets allow.
   [[nodiscard]] std::optional<SendScheduler::Job> find_job(SendScheduler& scheduler, std::uint64_t available_end,
                                                            std::uint64_t max_size, std::int64_t now_ns) noexcept;

@@ -4,6 +4,8 @@ namespace furlong {
 namespace {
 
 constexpr std::uint64_t kPrefetchDistance = 48;  // In slots.
+// A host that is more updates behind has usually restarted or paused (journal/mirroring.md).
+constexpr std::uint64_t kMaxSharedLossDistance = 1U << 17U;
 
 }  // namespace
 
@@ -22,7 +24,8 @@ void RepairService::on_request(const SegmentView& view, const StreamState& head,
   // No host holds more than its window, so none needs more.
   const Range limits{first_sequence, first_sequence + window_size_};
   requested_end_ = std::max(requested_end_, request.ranges[request.range_count - 1].end);
-  output_.schedule_request(scheduler_, host_index, request, limits, kWireRecordSize, now_ns);
+  output_.schedule_request(scheduler_, host_index, request, limits, kWireRecordSize, now_ns,
+                           first_sequence + kMaxSharedLossDistance > head.next_sequence);
 }
 
 bool RepairService::send_repair(const SegmentView& view, const StreamState& head, std::int64_t now_ns) noexcept {
