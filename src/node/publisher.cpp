@@ -9,7 +9,8 @@ namespace {
 // Nothing shows that two feed handlers normalize alike, so neither may publish under the other's numbers.
 ClusterConfig load_linked_config(const std::string& path) {
   ClusterConfig config = load_config(path).cluster;
-  config.mirror_source = MirrorSource::kActive;
+  // The other hosts cannot tell from the file that the publishers are linked, and still wait for their digests.
+  if (config.has_standby_mirror()) config.mirror_source = MirrorSource::kActiveWithDigests;
   return config;
 }
 

@@ -25,7 +25,7 @@ enum class Port : std::uint8_t {
 
 enum class TransportKind : std::uint8_t { kMulticast, kUnicast };
 // Who sends the second copy of the stream. kStandby needs a feed whose updates are identical at every publisher.
-enum class MirrorSource : std::uint8_t { kActive, kStandby };
+enum class MirrorSource : std::uint8_t { kActive, kActiveWithDigests, kStandby };
 enum class IdleStrategy : std::uint8_t { kSpin, kSleep };
 
 struct HostConfig {
@@ -95,9 +95,8 @@ struct ClusterConfig {
   [[nodiscard]] std::int64_t count_publishers() const noexcept {
     return std::ranges::count_if(hosts, &HostConfig::is_publisher);
   }
-  [[nodiscard]] bool has_standby_mirror() const noexcept {
-    return mirror_group != 0 && mirror_source == MirrorSource::kStandby;
-  }
+  [[nodiscard]] bool has_standby_mirror() const noexcept { return mirror_source == MirrorSource::kStandby; }
+  [[nodiscard]] bool has_digests() const noexcept { return mirror_source != MirrorSource::kActive; }
   // Where standbys mirror, the publishers alternate between the groups, and each keeps its own in either role. A
   // takeover therefore never moves the stream to a path that has failed.
   [[nodiscard]] std::optional<std::size_t> find_own_group_index(const HostConfig& host) const noexcept {

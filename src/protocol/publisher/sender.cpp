@@ -133,7 +133,7 @@ void Sender::start_epoch(StreamState& state) const noexcept {
 
 void Sender::begin_data() noexcept {
   encoder_.begin_data(MessageType::kLive, state_->epoch, is_origin_ ? context_.get_host().address : 0, state_->flags,
-                      context_.config.has_standby_mirror() ? shorten_digest(state_->digest) : 0);
+                      context_.config.has_digests() ? shorten_digest(state_->digest) : 0);
 }
 
 void Sender::encode_batch(std::int64_t now_ns) noexcept {
@@ -242,7 +242,7 @@ void Sender::add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_ti
     if (count == 0) return;
     for (const Record& record : std::span(records_).first(count)) {
       state_->apply_feed_step(record.update.reserved, record.sequence);
-      if (context_.config.has_standby_mirror()) state_->add_to_digest(record.update);
+      if (context_.config.has_digests()) state_->add_to_digest(record.update);
     }
     const Record& last = records_[count - 1];
     state_->skip_plain(state_->ring_position + count - 1, last.sequence, last.origin_time_ns);

@@ -73,7 +73,7 @@ std::optional<std::uint64_t> EpochTransition::find_common_end() const noexcept {
 
 TableVersion EpochTransition::get_table_version() const noexcept {
   const std::uint64_t next_sequence = writer_.get_state().next_sequence;
-  if (context_.config.has_standby_mirror()) return {};  // A server may have had other copies of these updates.
+  if (context_.config.has_digests()) return {};  // A server may have had other copies of these updates.
   return writer_.has_table() && find_common_end() == next_sequence ? TableVersion{epoch_, next_sequence}
                                                                    : TableVersion{};
 }

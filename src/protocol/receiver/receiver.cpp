@@ -30,7 +30,7 @@ Receiver::Receiver(const HostContext& context, SegmentWriter& writer)
       relay_lease_(context),
       epoch_(writer.get_state().epoch) {
   if (context.get_host().is_relay) relay_.emplace(context);
-  if (context.config.has_standby_mirror()) writer.enable_digests();
+  if (context.config.has_digests()) writer.enable_digests();
 }
 
 void Receiver::follow(const Epoch& epoch) noexcept {
@@ -285,7 +285,7 @@ void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
   }
   writer_.install(position, assembler_.get_entries(), {}, kInLossFlag, transition_.get_epoch_start(),
                   assembler_.get_user_values());
-  is_table_verified_ = !context_.config.has_standby_mirror();
+  is_table_verified_ = !context_.config.has_digests();
   snapshot_requester_.finish_transfer();
   finish_transition();
   context_.counters[Counter::kSnapshotsInstalled].add();
@@ -322,7 +322,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
     }
   }
   if (is_synchronized_) write_feed_mark();
-  if (is_table_verified_ && context_.config.has_standby_mirror())  // A server must not vouch for its own snapshot.
+  if (is_table_verified_ && context_.config.has_digests())  // A server must not vouch for its own snapshot.
     expect_digest(status.next_sequence, shorten_digest(status.digest));
   // Earlier, a status that overtook live datagrams would look like a loss.
   if (live_monitor_.is_silent(live_drained_ns_)) observe_heartbeat(status.next_sequence, status.origin_time_ns);
