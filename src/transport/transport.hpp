@@ -68,8 +68,21 @@ class Transport : public DatagramSink {
   // effect after it returns.
   virtual void join_groups() noexcept = 0;
   virtual void leave_groups() noexcept = 0;
+  // Calls one of the two if is_member has changed since the last call. It is initially true.
+  void set_membership(bool is_member) noexcept {
+    if (is_member == has_membership_) return;
+    has_membership_ = is_member;
+    if (is_member) {
+      join_groups();
+    } else {
+      leave_groups();
+    }
+  }
   // Returns when any channel has a datagram, or after timeout_ns.
   virtual void wait_for_datagram(std::int64_t timeout_ns) noexcept = 0;
+
+ private:
+  bool has_membership_ = true;
 };
 
 }  // namespace furlong

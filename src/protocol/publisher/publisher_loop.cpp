@@ -20,7 +20,7 @@ bool PublisherLoop::poll() noexcept {
 }
 
 bool PublisherLoop::run_pass() noexcept {
-  update_membership();  // PublisherCore::publish can change the role too.
+  context_.transport.set_membership(!core_.is_active());  // PublisherCore::publish can change the role too.
   const std::int64_t start_ns = context_.clock.read_time_ns();
   if (core_.is_active()) {
     has_work_ = context_.drain_channel(Channel::kControl, core_);
@@ -29,7 +29,7 @@ bool PublisherLoop::run_pass() noexcept {
   } else {
     has_work_ = standby_loop_.poll();
   }
-  update_membership();
+  context_.transport.set_membership(!core_.is_active());
   // A standby's feed may take twice as long as the pass took: lost stream can be repaired, and lost feed cannot.
   // While it mirrors, the stream mostly repeats its feed (journal/deployed-form.md).
   const std::int64_t end_ns = context_.clock.read_time_ns();
@@ -37,16 +37,6 @@ bool PublisherLoop::run_pass() noexcept {
       std::clamp((core_.is_mirroring() ? 16 : 2) * (end_ns - start_ns), kStandbyPassIntervalNs, kActivePassIntervalNs);
   next_pass_ns_ = end_ns + (core_.is_active() ? kActivePassIntervalNs : interval_ns);
   return has_work_;
-}
-
-void PublisherLoop::update_membership() noexcept {
-  if (is_group_member_ != core_.is_active()) return;
-  is_group_member_ = !is_group_member_;
-  if (is_group_member_) {
-    context_.transport.join_groups();
-  } else {
-    context_.transport.leave_groups();
-  }
 }
 
 }  // namespace furlong

@@ -27,7 +27,6 @@ class PublisherLoop {
 
  private:
   bool run_pass() noexcept;
-  void update_membership() noexcept;
 
   LoopContext context_;
   PublisherCore& core_;
@@ -35,7 +34,6 @@ class PublisherLoop {
   std::int64_t next_pass_ns_ = kNoTimeNs;
   bool has_new_feed_message_ = false;  // Since the last poll.
   bool has_work_ = false;              // In the last pass.
-  bool is_group_member_ = true;
 };
 
 }  // namespace furlong
