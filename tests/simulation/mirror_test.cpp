@@ -310,6 +310,22 @@ TEST_F(MirroringWithALastingDifference, CopyThatTheStandbyHasOnlyComparedIsNotFr
   EXPECT_EQ(world_.readers.back()->get_status(), Status::kLive);
 }
 
+TEST_F(MirroringWithALastingDifference, StandbyIsReadyOnceItsFeedHasMatchedAgain) {
+  world_.truth.has_standby_mirror = true;
+  world_.feed_lines[kStandby].base_delay_ns = 2 * kMillisecondNs;
+  world_.run_for(20 * kMillisecondNs);
+  start_feed_fault(world_, FaultKind::kDifferentDatagram, kStandby, world_.now_ns);
+  world_.run_for(10 * kMillisecondNs);
+  const PublisherCore& standby = *world_.hosts[kStandby]->get_publisher();
+  ASSERT_EQ(standby.get_readiness(), StandbyReadiness::kFeedDiffers);
+  world_.run_for(150 * kMillisecondNs);
+  EXPECT_TRUE(standby.is_ready());
+  world_.hosts[kPrimary]->crash_writer(kForeverNs);
+  EXPECT_EQ(count_fresh_altered_quotes_for(100 * kMillisecondNs), 0U);
+  EXPECT_TRUE(standby.is_active());
+  EXPECT_EQ(world_.readers.back()->get_gap_count(), 0U);
+}
+
 class MirroringWithAShortTimeout : public Mirroring {
  protected:
   MirroringWithAShortTimeout() : Mirroring(MirrorSource::kStandby, {}, 3 * kMillisecondNs, 3 * kMillisecondNs) {}

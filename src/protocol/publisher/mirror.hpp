@@ -30,16 +30,15 @@ class Mirror {
   // write. shift_ns converts their times to the epoch's clock.
   [[nodiscard]] std::optional<std::uint64_t> write_updates(std::int64_t shift_ns) noexcept {
     const StreamState& state = writer_.get_state();
-    const std::uint64_t first_sequence = state.next_sequence;
     const std::optional<std::uint64_t> index = standby_.find_continuation();
-    if (!index || state.epoch != epoch_ || first_sequence < granted_sequence_) return std::nullopt;
+    if (!index || state.epoch != epoch_ || state.next_sequence < granted_sequence_) return std::nullopt;
     standby_.compare_with_stream(1);
     const StreamComparator& comparator = standby_.get_comparator();
     if (!comparator.has_match() || comparator.has_other_details() || comparator.is_diverged()) return std::nullopt;
     // An update is no older than its predecessor.
     write_retained(writer_, standby_.get_retained_feed(), *index, shift_ns, state.origin_time_ns);
     standby_.skip_comparison();
-    return state.next_sequence - first_sequence;
+    return standby_.get_retained_feed().get_indexes().end - *index;
   }
 
  private:

@@ -113,6 +113,7 @@ void StandbyState::compare_with_stream(std::uint64_t min_count) noexcept {
 
 // With the ids of another handler, only what its own feed has stated since counts. A shared feed that differs is wrong.
 void StandbyState::discard_foreign_table() noexcept {
+  if (is_feed_shared_) comparator_.resume_comparison(writer_.get_state());
   if (is_feed_shared_ && comparator_.is_diverged()) invalidate_table();
   if (is_feed_shared_ || !comparator_.is_diverged() || !std::exchange(has_copied_stream_, false)) return;
   const Range sequences = retained_.get_sequences();

@@ -6,6 +6,7 @@ namespace furlong {
 namespace {
 
 constexpr std::uint64_t kMaxLookbackCount = 1024;
+constexpr std::uint64_t kMinMatchingMessageCount = 1024;
 constexpr std::uint64_t kNoIndex = UINT64_MAX;
 
 bool has_valid_symbol(const InstrumentState& entry, const StreamPosition& position) noexcept {
@@ -20,6 +21,12 @@ void StreamComparator::skip_records(const StreamState& segment) noexcept {
   awaited_record_.reset();
 }
 
+void StreamComparator::resume_comparison(const StreamState& segment) noexcept {
+  if (!std::exchange(is_diverged_, false)) return;
+  skip_records(segment);
+  difference_end_ = position_.next_sequence + kMinMatchingMessageCount;
+}
+
 void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWriter& writer,
                                        std::uint64_t min_count) noexcept {
   const StreamState& segment = writer.get_state();
@@ -27,6 +34,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
   // The table of another epoch may have another handler's ids.
   if (std::exchange(epoch_, segment.epoch) != segment.epoch && is_new_table) {
     has_match_ = is_diverged_ = has_other_details_ = false;
+    difference_end_ = 0;
   }
   if (is_new_table ||
       (!awaited_record_ && segment.ring_position - ring_position_ >= writer.get_geometry().ring_slots)) {

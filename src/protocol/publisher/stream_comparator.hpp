@@ -27,9 +27,11 @@ class StreamComparator {
   [[nodiscard]] bool compare_symbols(const StateTable& table, const RetainedFeed& feed, SegmentWriter& writer) noexcept;
   // Continues after the segment's records, which are this feed's own.
   void skip_records(const StreamState& segment) noexcept;
+  // After a difference, compares again from the segment's end. is_diverged ends once enough messages had no other.
+  void resume_comparison(const StreamState& segment) noexcept;
 
   // The two feed handlers normalize differently, so neither may continue the other's table.
-  [[nodiscard]] bool is_diverged() const noexcept { return is_diverged_; }
+  [[nodiscard]] bool is_diverged() const noexcept { return is_diverged_ || position_.next_sequence < difference_end_; }
   // Only the source times or flags differ, which costs a snapshot on the hosts that are ahead of a takeover.
   [[nodiscard]] bool has_other_details() const noexcept { return has_other_details_; }
   // An update or a symbol has shown that both give an instrument the same id.
@@ -37,6 +39,7 @@ class StreamComparator {
 
  private:
   bool is_diverged_ = false;
+  std::uint64_t difference_end_ = 0;  // A feed sequence.
   bool has_other_details_ = false;
   bool has_match_ = false;
   Epoch epoch_;
