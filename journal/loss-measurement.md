@@ -103,3 +103,50 @@ and the p99.9 is 193 µs. The two figures come from different machines. A repair
 at 10M/s share 32 cores, and the median reader's p99.9 is about 40 ms. A profile had no hot spot beyond writing the rings and tables.
 
 At the fixed 57.75 MB/s, the spare rate is about 2% of the stream, so the snapshot alone needs 4 s. In the third run a slowed sender probably made larger batches.
+
+## What is left of a repair
+
+Timestamps in both daemons, in one run of `loss-1-percent` at fd0b6f3. A host's state is already 95 µs old, with the clock bound, when the next send reveals the hole. Medians in µs:
+
+| Step | Time |
+|---|---|
+| The receiver prepares the request | 2.4 |
+| Its send call, through the bridge and the loss rules | 15 |
+| The server reads the ring's head | 2.7 |
+| It finds and encodes the updates | 3 |
+| Its send call | 13 |
+| The receiver writes the held updates | 3 |
+| From the hole to its last held update: a recovery host; a plain host | 37; 47 |
+
+| Change | Gain by itself |
+|---|---|
+| The ring is searched in growing steps from its head, instead of by 21 bisections of cold slots | Not measured alone. The search now takes under 1 µs |
+| A recovery host's small hole is multicast only after 100 ms without a request, instead of 2 ms. At 1% loss they are 4 ms apart | In two pairs of runs, its repair took 8 µs longer than a plain host's before, and between 5 less and 1 more after |
+| With a small `max_age`, every clock probe is a pair (d274c52) | The age that the bound adds fell from 26 to 17 µs, for 30 more probes a second |
+| Copies in the live stream from 1% loss on | Not built. They double the bandwidth, and at best give the tail without loss |
+
+Alternating runs on a 32-vCPU machine of their own, whose hypervisor became quieter from the first round to the last. No run had a violation. Times are in µs.
+
+| Scenario | Measure | 68cd64e | 5cc37dd | Median at 5cc37dd | Target |
+|---|---|---|---|---|---|
+| `loss-0.1-percent` | Worst reader's p99.9 | 2,741, 1,878, 296, 187 | 16,433, 2,534, 231, 163 | 1,383 | 200 |
+| `loss-0.1-percent` | Noise floor | 50, 26, 31, 22 | 1,040, 49, 36, 20 | | |
+| `loss-1-percent` | p99.9 | 432, 4,071, 317, 231, 159 | 1,096, 1,101, 696, 528, 140 | 696 | 200 |
+| `loss-1-percent` | Time live, % | 99.89, 98.85, 99.69, 100, 100 | 99.59, 99.63, 99.90, 99.75, 100 | 99.75 | 99.9 |
+| `loss-1-percent` | Noise floor | 25, 56, 35, 36, 23 | 40, 531, 281, 35, 21 | | |
+| `tight-max-age` | p99.9, which has no loss | 1,678, 1,068, 238, 78 | 9,432, 591, 153, 82 | 372 | |
+| `tight-max-age` | Changes to stale | 613, 287, 15, 0 | 637, 415, 17, 12 | 216 | 50 |
+| `tight-max-age` | Age that the clock bound adds, p50 | 27, 28, 25, 22 | 17, 20, 18, 15 | 17 | 25 |
+| `loss-5-percent` | p99.9 | | 496, 462, 264 | 462 | 500 |
+| `loss-20-percent` | Time live, % | | 99.6, 99.0, 99.9 | 99.6 | 90 |
+| `nak-storm` | Outage's end to live, p50 | | 6,438, 7,650, 5,670 | 6,438 | 5,000 |
+| `nak-storm` | Amplification | | 1.39, 1.32, 1.44 | 1.39 | 1.5 |
+| `nak-storm-20-hosts` | Outage's end to live, p50 | | 1,842 | | 5,000 |
+| Onload mock | Share of the raw-socket rate, % | | 88, 73 | 80 | 80 |
+| VMA mock | The same | | 84, 82 | 83 | 80 |
+
+**The 200 µs were met only in the last round,** by both commits. The hypervisor decides the other rounds, as the runs without loss show, so this set shows neither a gain nor a regression of the tail.
+
+**The storm's 5 ms are still missed with 60 hosts,** and no change was aimed at them. In two traced runs on a slower machine, a recovery host had the first repair 0.7 ms after the hole and the last after 4 to 5 ms:
+ten multicasts, each of which the bridge copies 59 times on the server's core. A plain host was already 3 ms behind when it saw the hole. Its receiver takes about 40 ns of CPU time an update, so a burst needs 23 cores
+before any repair. In a profile, the largest parts were the ring's stores (7 ns), the table (5), decoding (2) and the kernel's copy (2). Without CPU time, `TimedCluster` has 60 and 250 hosts live within 1.05 ms.

@@ -105,3 +105,17 @@ This also takes 1.9 MB/s off the scenario's stream, so the fixed 57.75 MB/s is n
 
 A chunk still decodes by itself. `TimedCluster`'s entries were nearly equal, and would have made its tests of narrow links several times lighter. Every field is now random, with symbols of 24 bytes.
 Behind a queue of 1 ms such a host is live after 338 ms at 1.2 times and 1,349 ms at 1.05, against 427 and 1,717 before. That is the snapshot's gain by itself, for the least favourable data.
+
+Real processes at 5cc37dd, on a 32-vCPU machine of their own, with no violation. `two-fixed-links` is ff4d157's scenario with the shaper off the sender's core.
+
+| Scenario | Measure | Runs | Median | Target |
+|---|---|---|---|---|
+| `two-narrow-links` | Live again at 1.2 times, ms | 231, 247, 211, 212, 235 | 231 | 1,000 |
+| `two-narrow-links` | Live again at 1.05 times, ms | 1,063, 1,277, 2,496, 956, 1,253 | 1,253 | 3,000 |
+| `two-narrow-links` | Time live at 1.05 times, % | 73.9, 70.4, 50.1, 75.7, 70.8 | 70.8 | 41.7 |
+| `two-fixed-links` | Live again at 66 MB/s, ms | 198, 185, 195, 248 | 197 | 1,000 |
+| `two-fixed-links` | Live again at 57.75 MB/s, ms | 598, 590, 718, 2,129 | 658 | 3,000 |
+| `two-fixed-links` | Time live at 57.75 MB/s, % | 70.4, 81.8, 79.7, 56.2 | 75.0 | 41.7 |
+
+The two slow runs were not traced. A faster sender makes smaller batches, whose headers take part of the spare rate. On a machine with a load average of 44, the sender stalled for 4 ms many times a second.
+Each stall takes a link at 1.05 times 80 ms to make up for, and its host was live for only 26 and 29% of two runs.

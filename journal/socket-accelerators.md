@@ -68,4 +68,4 @@ both look empty, and the datagram's wait since the previous read is forgotten: o
 | Read again after a pause of 1 ms, as the receiver did for its live socket | It leaves errors of up to 1 ms, and each user of a socket needs its own copy |
 | Chosen: under an accelerator, `UdpSocket` is drained only if two consecutive reads agree | It covers every socket, and replaces the receiver's rule. An accelerator's read is no system call, and kernel sockets pay nothing |
 
-The same 50 episodes then had no late deadline. A real library's lock can be held across both reads, which the mock never does. That remainder is the allowance of `feed.max_delay`, and the guarantees say so.
+Two more runs, of 101 episodes in all, then had no late deadline. The first shared its CPUs with a load average of 60, and four of its readers went blind once. A real library's lock can be held across both reads, which the mock never does. That remainder is the allowance of `feed.max_delay`, and the guarantees say so.
