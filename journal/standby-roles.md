@@ -70,6 +70,7 @@ partition or a mostly stopped cluster keeps a publisher.
 | 45009807 | Hosts behind a dead relay got the stream by repairs alone. Every 500 ms they tried two servers again that were still in an old epoch, which looked like a crash | A failed server stays so while it replies with an old epoch |
 | 45022145 | A standby accepted a handover while its host was behind its retained feed, and started with a snapshot | It waits for the repair |
 | 47000768 | A late handler passed messages without their updates, and then reported the loss. The comparison had already found them different, for the rest of the epoch | A reported loss starts the comparison again |
+| 48017434 | With an excess delay just below `max_age`, the late flag and the hosts' freshness alternated, and restarted the standby's measurement | The flag stays until the delay is 1 ms, or half of `max_age`, below it |
 
 "A quorum needs no backoff at all" was wrong twice, as runs with 3 or 4 constant faults instead of 1 to 3 showed. Two publishers whose servers were down
 both had a quorum, and no host could enter either epoch: 14 epochs in 1.5 s. A quorum now needs the own server. And hosts cannot enter a late publisher's epoch
@@ -100,8 +101,8 @@ publisher was ahead of the hold, so it could not enter that epoch and refused. I
 | P8 | 50419737, 50456953 | Of three publishers, a second one crashes at once. The remaining servers had taken a snapshot across a restatement, so none could repair a host that was behind |
 | P8 | 50379687 | The same double failure leaves only a late standby that has not verified the symbols |
 | P8 | 50571082 | The simulation withholds a reused session's messages from a standby that is still ready |
-| P4 | 50305995 | An excess delay of 2.3 ms with a `max_age` of 3 ms makes hosts alternate between live and stale, which is no reason for a takeover. A lower threshold would let an incomplete standby replace a fresh stream |
 | P7 | 40264758, 50378175, 50292031 | A rare feed around a reset. In the first two, a slow line's copies arrive just after it, and the checker expects their fields. Not traced further |
+| P7 | 50197931, 50353065 | The publishers got differing datagrams. Not traced |
 
 ## A more complete table
 

@@ -79,6 +79,7 @@ INSTANTIATE_TEST_SUITE_P(Simulation, ElectionSeeds,
                                                             {"DeadRelayAsTheClockSource", 45'009'807},
                                                             {"HandoverDuringARepair", 45'022'145},
                                                             {"ReportedLossOfALateStandby", 47'000'768},
+                                                            {"ExcessDelayJustBelowMaxAge", 48'017'434},
                                                             {"ResetThatOnlyAStandbyKnows", 40'123'482}}),
                          [](const auto& test) { return std::string(test.param.name); });
 

@@ -188,7 +188,7 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
   context_.counters[Counter::kFeedConflict].set(admission_.has_conflict() ? 1 : 0);
   context_.counters[Counter::kFeedExcessDelayNs].set(admission_.get_excess_delay_ns());
   context_.counters[Counter::kIsMirroring].set(is_mirroring_ ? 1 : 0);
-  if (is_active()) return poll_active(now_ns);
+  if (is_active()) return poll_active(admission_.get_times(), now_ns);
   if (role_ == Role::kFollowing) receiver_.poll(now_ns);
   if (admission_.get_times().arrival_ns != kNoTimeNs && !is_sole_) return poll_standby(now_ns);
   // An old segment keeps a publisher without any update from starting an epoch, so that must not wait for one.
@@ -199,20 +199,22 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
                                             : StandbyReadiness::kFeedSilent);
 }
 
-void PublisherCore::poll_active(std::int64_t now_ns) noexcept {
+void PublisherCore::poll_active(const FeedTimes& times, std::int64_t now_ns) noexcept {
   const ClusterConfig& config = context_.config;
   if (role_ == Role::kHoldingGap) {
     if (now_ns - gap_hold_start_ns_ < std::clamp(config.max_age_ns, kMinGapHoldNs, kMaxGapHoldNs)) return;
     release_held_gap(now_ns);
-    write_heartbeat(admission_.get_times().origin_ns);
+    write_heartbeat(times.origin_ns);
   }
   write_feed_mark();
   std::uint64_t flags = kOriginFlag | (now_ns < handover_end_ns_ ? kHandoverFlag : 0);
+  // A late feed stays so until other hosts have a margin for the network's delay.
+  const std::int64_t margin_ns = (writer_.get_state().flags & kFeedLateFlag) != 0 ? kMillisecondNs : 0;
+  const std::int64_t max_excess_ns = std::max(config.max_age_ns / 2, config.max_age_ns - margin_ns);
   if (admission_.has_conflict()) {
     flags |= kFeedConflictFlag;
-  } else if (std::max(now_ns - admission_.get_times().origin_ns, admission_.get_excess_delay_ns()) >
-             config.max_age_ns) {
-    flags |= now_ns - admission_.get_times().arrival_ns > config.max_age_ns ? kFeedSilentFlag : kFeedLateFlag;
+  } else if (now_ns - times.origin_ns > config.max_age_ns || admission_.get_excess_delay_ns() > max_excess_ns) {
+    flags |= now_ns - times.arrival_ns > config.max_age_ns ? kFeedSilentFlag : kFeedLateFlag;
   }
   if (config.has_standby_mirror() && now_ns >= next_grant_ns_) {
     granted_epoch_ = writer_.get_state().epoch;
@@ -225,13 +227,12 @@ void PublisherCore::poll_active(std::int64_t now_ns) noexcept {
 void PublisherCore::request_handover(std::int64_t now_ns) noexcept {
   if (!is_active()) return;
   handover_end_ns_ = now_ns + kHandoverTimeoutNs;
-  poll_active(now_ns);
+  poll_active(admission_.get_times(), now_ns);
 }
 
 void PublisherCore::reset_feed(std::int64_t now_ns) noexcept {
-  const std::uint64_t reset_count = get_reset_count(highest_epoch_) + 1;
-  highest_epoch_ = {reset_count << kResetCountShift};
-  admission_.reset(reset_count, now_ns);
+  highest_epoch_ = {(get_reset_count(highest_epoch_) + 1) << kResetCountShift};
+  admission_.reset(get_reset_count(highest_epoch_), now_ns);
   if (!is_active()) start_epoch(now_ns);
   context_.counters[Counter::kFeedResets].add();
 }

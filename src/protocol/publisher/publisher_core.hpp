@@ -72,7 +72,7 @@ class PublisherCore final : private FeedSink {
 
   void on_message(const Message& message, std::int64_t now_ns) noexcept;
   void on_active_data(const Message& message, std::int64_t now_ns) noexcept;
-  void poll_active(std::int64_t now_ns) noexcept;
+  void poll_active(const FeedTimes& times, std::int64_t now_ns) noexcept;
   void poll_standby(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool is_below_floor() const noexcept {
     return !admission_.get_version().may_replace(writer_.get_state().get_version());
