@@ -81,3 +81,20 @@ alternating runs:
 | Also without the histogram of ages | 0.95 | 8.8 |
 
 Both stay. Neither would reach half of Aeron's time, and the reading cannot be sampled, since the first slow callback is the one to explain.
+
+## What is left in a burst
+
+A profile of the 10M/s bursts of `deployed`, in ns an update, of the 100 that each thread has. The kernel's column includes empty receive calls, and so idle time.
+
+| Thread | Kernel | Copy from the socket | Ring | Tables | Digest | Codec |
+|---|---|---|---|---|---|---|
+| Active publisher | 47 | 7 | 5 | 4 | 3 | |
+| Standby | 30 | 11 | 9 | 20 | 3 | |
+| Sender | 63 | | 10 | | 4 | 5 |
+| Receiver | 49 | 5 | 7 | 5 | 4 | 2 |
+
+The standby spends 16 of its 20 on its own table, which it writes only while idle, so it keeps up. No stage of the product is more than about 7 ns above its roofline, which is 1 µs for a
+send of 150 updates, of a remote p50 of 31 µs. The sender's system call is the largest stage, and here it includes the emulated switch. Nothing in the daemons was changed.
+
+The worst reader's p99.9 is decided by 15,000 of the run's 15M updates, which is 1.5 ms of one burst. So one stall of that length, on any of about 20 vCPUs in 1.2 s of bursts, sets the figure.
+Three alternating runs with a floor of 44 to 114 µs had a local p50 of 9 to 12 µs from the arrival, against 12 to 13 at ff4d157, and a p90 of 16 to 22 against 26 to 28.

@@ -107,3 +107,32 @@ become blind. The bound costs such readers about a quarter more gaps: 4,316 and 
 One run with the crash moved from 10.95 s to 10.6 s, between two bursts, had the last reader live after 121 ms, against 379 ms inside a burst on an earlier
 commit and another machine. That suggests that most of the figure is readers that work off the burst on shared cores. The run with the crash inside the burst that
 followed it took 3.8 s and broke P5, while the hypervisor withheld CPU time, so it is no control.
+
+## Why half the CPU time is out of reach
+
+A profile of one run, in cores over its 15 s:
+
+| Work | Cores |
+|---|---|
+| Filtered readers: testing keys | 2.8 |
+| The same scan: prefetches of matched slots and their handles, which miss the TLB | 1.1 |
+| Readers: copying slots, and applying updates | 2.5 |
+| Readers: the kernel, mostly for 120,000 wake-ups a second | 2.9 |
+| The scenario's own callbacks and checks | 2.2 |
+| Receivers: decoding, ring and table | 2.5 |
+
+A reader whose cost followed only its own updates would save the first row, an eighth of the 21 cores, and each of 60 writers would pay for its index.
+
+A cheaper test was tried instead. A gather takes 0.74 ns a key while the core's other thread is busy. AVX-512 byte permutations over the bitmap folded to 16,384 bits take 0.19, and an exact test of their few
+candidates follows. Each reader of one run chose a variant at random for each wake-up, and timed its scans and copies, in ns a key:
+
+| Subscribed instruments | Gather | Folded bitmap | The same in one loop, without a branch on the exact test | Also prefetches after the scan |
+|---|---|---|---|---|
+| Under 50 | 0.89 | 0.72 | 0.69 | 0.67 |
+| 50 to 200 | 1.00 | 0.97 | 0.92 | 0.86 |
+| 200 to 800 | 1.22 | 1.34 | 1.21 | 1.16 |
+| 800 to 2,048 | 1.60 | 1.76 | 1.63 | 1.60 |
+| More | 2.17 | 2.45 | 2.41 | 2.45 |
+| All | 1.23 | 1.25 | 1.18 | 1.15 |
+
+We had expected 1.5 cores, and it saves 0.2. With cold caches and a mispredicted loop for each block, the test is not the limit. It was not taken. The portable filter took 1.73, so the gather stays.

@@ -98,3 +98,56 @@ Two more changes, in six runs on another quiet machine. Neither is outside the r
 | Instruments are prefetched inside the copy loop | 14.5 (12.0-18.7) | 16.4 (15.7-17.5) |
 | A quote skips the tests of validity while no instrument is invalid | 15.1 (13.3-16.6) | 14.6 (14.1-16.5) |
 | Both | 13.4 (11.9-14.2) | 15.2 (14.0-17.6) |
+
+## A batch that is delivered while it is read
+
+**Problem.** After the [histogram of every update](stale-causes.md), 20 readers at 10M/s had a p50 of 1.41 µs against 1.34 at ff4d157. One run of `same-host` had 1.57 against 0.93.
+The stream's digest was innocent, since it runs only with a mirror. So was the second read of an empty socket: `cross-host` had a remote p50 of 18.4, 18.4 and 24.9 µs with it, against
+16.7, 17.4 and 23.2 at ff4d157 in the same minutes. The run that had shown 29 µs was not repeatable.
+
+A profile showed readers that were never idle. Each single slot was a whole batch, with a clock reading of 28 ns and about 200 instructions. And a third of a reader's time went to
+probes: after four slots it tried 16, paid a cache miss of about 400 ns to learn that they were not written, and took four more. That is exactly the writer's pace, so its lag did not shrink.
+
+Now a reader near the writer appends each slot to an open batch and delivers it at once. Up to eight share one clock reading, and the step of four is gone.
+
+A temporary build switched the variant every 2 ms. Each figure is the median reader's p50 over that of the first row, as the median of three or five runs. The machine was also compiling, so
+most vCPUs shared a core, and the first row had 1.5 to 1.9 µs at 10M/s.
+
+| Variant, each by itself unless it says also | 10M/s | 2,000/s | 256 at once |
+|---|---|---|---|
+| 401649c | 1 | 1 | 1 |
+| No histogram | 0.92 | | 0.94 |
+| Reads append to one batch | 0.92 | 1.00 | 0.98 |
+| Also a short path for single slots, and eight of them between probes | 0.91 | 0.91 | 0.97 |
+| **Also no step of four** | 0.83 to 0.89 | 0.93 | 1.00 |
+| The same with 60 slots between probes | 0.90 | | |
+| The same with eight, and the states trail the callbacks by eight updates | 0.87 | | 1.02 |
+| Also the writer prefetches and changes its table 32 updates at a time | 0.94 | | 1.03 |
+| No states: the limit | 0.75 | | 0.88 |
+
+The guess that a lag would hide the states' cost was wrong. With 100 instruments it almost vanished, so it is probably the traffic of their write-backs.
+
+### Callbacks before states
+
+The latency by index in a group of 256 showed callbacks 36 ns apart, as with Aeron, and about 1 µs more for each batch of 64: half to copy and validate it, and half to apply its predecessor.
+
+| Variant | 256 at once |
+|---|---|
+| The bold row above | 1 |
+| The prefetches of the first run are spread over the single slots | 0.94 |
+| Runs of 16 instead of 64 | 0.95 |
+| No states | 0.79 |
+| All three, and no prefetch of the states | 0.75 |
+| Also no histogram, which then has a clock reading for each 16 | 0.71 |
+
+So behind a short backlog a reader now takes runs of 16, counts them 64 at a time, and leaves up to about 300 delivered updates unapplied, across polls. It applies them when it reaches the
+writer or waits, before anything else changes the states, and at the first query of a state. That query does work that would otherwise have preceded it, so it ends no later than before.
+A program that queries in every callback gains nothing from it. The states' prefetches stay for that program's sake.
+
+Five alternating runs gave 7.65 µs (7.48-7.77) against 8.21 (8.18-8.50) before, and 6.29 for Aeron. That is less than the table promised, because fewer vCPUs shared a core.
+
+### The scenario
+
+`same-host` stayed 13 to 50% above ff4d157 in nine pairs of runs on a busy hypervisor, whichever of these readers it had. Inside one run, no variant of the reader moved its p50 by more than about 5%:
+not longer polls, runs of 4 or 8, fewer prefetches, or the histogram's removal. That difference was not explained. The publisher had one new stall, a copy of a struct that waited for the previous slots'
+stores, with 3% of its samples. With that removed, and a quieter hypervisor, four pairs gave 0.91, 1.22, 0.99 and 0.93 µs against 0.99, 0.95, 1.03 and 1.01.
