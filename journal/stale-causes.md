@@ -41,6 +41,10 @@ The p99.9 shows no difference beyond the noise. The cost per update is 2 to 5% h
 largest near the writer, where batches are short, so we attribute it to the clock reading after each batch. Without that reading, a slow callback
 looks like a program that did not poll, and the updates behind it look early. We kept it.
 
+Since then, up to eight single slots [share that reading](subscriber-path.md#a-batch-that-is-delivered-while-it-is-read), and it no longer waits for the states' cache misses.
+A temporary build of 9060fb2 switched the whole histogram off and on every 2 ms, in five runs. It added 2.8% to the p50 at 10M/s, where it had added 9%; 0.8% at 2M/s; and 2.5% for 256
+updates at once. A reader that polls every 100 µs took 36.7 ns an update (35.6-37.1) against 35.0 (34.6-35.8) in seven alternating runs. So the loss is smaller, and still measurable.
+
 From an installed build, with a reader paused for 300 ms of 4 s:
 
 | Reader | True p99 | Its exported bucket | True p99.9 | Its exported bucket |

@@ -144,10 +144,10 @@ So behind a short backlog a reader now takes runs of 16, counts them 64 at a tim
 writer or waits, before anything else changes the states, and at the first query of a state. That query does work that would otherwise have preceded it, so it ends no later than before.
 A program that queries in every callback gains nothing from it. The states' prefetches stay for that program's sake.
 
-Five alternating runs gave 7.65 µs (7.48-7.77) against 8.21 (8.18-8.50) before, and 6.29 for Aeron. That is less than the table promised, because fewer vCPUs shared a core.
+Five alternating runs gave 7.65 µs (7.48-7.77) against 8.21 (8.18-8.50) before, and 6.29 for Aeron. Inside one run, the deferral by itself gained 9%. That is less than the table promised, probably because fewer vCPUs shared a core.
 
 ### The scenario
 
-`same-host` stayed 13 to 50% above ff4d157 in nine pairs of runs on a busy hypervisor, whichever of these readers it had. Inside one run, no variant of the reader moved its p50 by more than about 5%:
+`same-host` stayed 7 to 69% above ff4d157 in nine pairs of runs, most on a busy hypervisor, as did 401649c. Inside one run, no variant of the reader moved its p50 by more than about 5%:
 not longer polls, runs of 4 or 8, fewer prefetches, or the histogram's removal. That difference was not explained. The publisher had one new stall, a copy of a struct that waited for the previous slots'
 stores, with 3% of its samples. With that removed, and a quieter hypervisor, four pairs gave 0.91, 1.22, 0.99 and 0.93 µs against 0.99, 0.95, 1.03 and 1.01.
