@@ -3,16 +3,12 @@
 #include "protocol/clock_estimator.hpp"
 
 namespace furlong {
-namespace {
 
-// Between hosts, FeedMark::clock_offset_ns is a lower bound of the source's clock when the status was made.
 void add_source_time(const ClusterConfig& config, const std::optional<StreamState>& head, StatusMessage& status,
                      std::int64_t now_ns) noexcept {
   if (!head || head->feed_mark.clock_offset_ns == kNoTimeNs) return;
   status.feed_mark.clock_offset_ns = head->feed_mark.clock_offset_ns + get_slow_time_ns(config, now_ns);
 }
-
-}  // namespace
 
 StatusMessage describe_segment(const std::optional<StreamState>& head, const Epoch& highest_epoch) noexcept {
   StatusMessage status{.highest_epoch = highest_epoch};

@@ -30,5 +30,8 @@ void announce_to_publishers(const HostContext& context, const std::optional<Stre
 [[nodiscard]] inline std::int64_t get_announcement_interval_ns(const ClusterConfig& config) noexcept {
   return std::clamp(config.takeover_timeout_ns / 5, 10 * kMillisecondNs, 20 * kMillisecondNs);
 }
+// Between hosts, FeedMark::clock_offset_ns is a lower bound of the source's clock when the status was made.
+void add_source_time(const ClusterConfig& config, const std::optional<StreamState>& head, StatusMessage& status,
+                     std::int64_t now_ns) noexcept;
 
 }  // namespace furlong

@@ -79,7 +79,7 @@ void AgeChecker::record_delivery(std::uint32_t host_index, const FeedItem& item,
   if (item.feed_time_ns != kNoFeedTime) {
     const std::int64_t feed_time_ns = item.feed_time_ns - kWallOriginNs;
     const Delay sample{item.run_index, item.standstill_count, now_ns - feed_time_ns, now_ns};
-    std::int64_t& max_wall_error_ns = max_wall_errors_ns_[item.run_index];
+    std::int64_t& max_wall_error_ns = max_wall_errors_ns_[item.session_start_ns];
     max_wall_error_ns = std::max(max_wall_error_ns, -wall_error_ns);
     const Delay tolerated{item.run_index, item.standstill_count, config_.feed_clock_tolerance_ns + max_wall_error_ns};
     std::int64_t best_delay_ns = get_delay_ns(tolerated, sample).value_or(0);

@@ -84,6 +84,9 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
     record_progress(item);
   } else if (item.end_index > item.begin_index && item.is_true && context_.host.take_message_loss()) {
     lose_item(item, batch);
+    std::erase_if(lowest_items_, [&](const auto& entry) {
+      return entry.first == item.run_index && entry.second.first_sequence == item.first_sequence;
+    });
   } else {
     publish_item(item, batch);
   }

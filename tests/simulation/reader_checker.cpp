@@ -242,12 +242,17 @@ void ReaderChecker::advance_sequence(bool is_inserted) {
 }
 
 // Two private sessions have no order (journal/simulation-exemptions.md).
-void ReaderChecker::note_reset(std::uint64_t session_id) {
+void ReaderChecker::note_reset(const FeedPosition& position) {
+  const std::uint64_t session_id = position.session_id;
   const std::uint64_t serial = truth_.epochs.at(epoch_).reset_serial;
   // A reset also counts if the reader's host followed it, and was wiped before the reader's next snapshot.
   const std::size_t known_count = reset_serials_.size();
   reset_serials_.insert(serial);
-  if (has_new_segment_) reset_serials_.merge(abandoned_reset_serials_);
+  const auto goes_back = [&](const Cursor& cursor) {
+    return truth_.feed.is_earlier(cursor, newest_fresh_cursor_.value_or(cursor));
+  };
+  if (has_new_segment_ && std::ranges::any_of(truth_.feed.find_cursors(position), goes_back))
+    reset_serials_.merge(abandoned_reset_serials_);
   const bool is_reset = reset_serials_.size() != known_count;
   if (!is_reset && (session_id == session_id_ || !is_private_session(session_id))) return;
   newest_fresh_cursor_.reset();
@@ -418,7 +423,7 @@ void ReaderChecker::on_snapshot(const Snapshot& snapshot) {
   }
   const auto previous = candidates_.size() == 1 ? std::optional(candidates_.front()) : std::nullopt;
   epoch_ = snapshot.epoch;
-  note_reset(snapshot.feed_position.session_id);
+  note_reset(snapshot.feed_position);
   has_new_segment_ = false;
   has_loss_flag_ = snapshot.follows_feed_gap;
   next_sequence_ = snapshot.sequence + 1;

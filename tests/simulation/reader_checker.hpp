@@ -70,7 +70,7 @@ class ReaderChecker {
   void skip_unsubscribed(std::uint64_t sequence);
   void advance_sequence(bool is_inserted);
   void note_bindings();
-  void note_reset(std::uint64_t session_id);
+  void note_reset(const FeedPosition& position);
 
   void check_numbering();
   void check_content(const Update& update, const Delivery& delivery, const Cursor& cursor);

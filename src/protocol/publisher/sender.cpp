@@ -110,11 +110,12 @@ void Sender::follow_head(std::int64_t now_ns) noexcept {
   has_new_heartbeat_ = true;
   recent_sends_ = {};
   next_announcement_ns_ = kNoTimeNs;
-  if (state_ && is_origin_ && std::exchange(started_epoch_, state_->epoch) != state_->epoch) start_epoch(*state_);
+  if (state_ && is_origin_ && std::exchange(started_epoch_, state_->epoch) != state_->epoch)
+    start_epoch(*state_, now_ns);
 }
 
 // The status precedes the data on the live path, so hosts know how to enter the epoch without asking.
-void Sender::start_epoch(StreamState& state) const noexcept {
+void Sender::start_epoch(StreamState& state, std::int64_t now_ns) const noexcept {
   if (state.epoch_start.is_continuation()) {
     state.ring_position = state.epoch_ring_position;
     const FeedPosition position = view_.find_feed_position(state.ring_position).value_or(state.get_feed_position());
@@ -124,6 +125,7 @@ void Sender::start_epoch(StreamState& state) const noexcept {
     state.origin_time_ns = state.epoch_start.times.first_origin_time_ns;
   }
   StatusMessage status = describe_segment(state, {});
+  add_source_time(context_.config, state, status, now_ns);
   status.header.stream_id = get_stream_id(context_.config.stream);
   const std::span<std::byte> bytes = std::as_writable_bytes(std::span(&status, 1));
   write_checksum(bytes);

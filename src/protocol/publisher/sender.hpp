@@ -41,7 +41,7 @@ class Sender {
 
   void select_destinations() noexcept;
   void follow_head(std::int64_t now_ns) noexcept;
-  void start_epoch(StreamState& state) const noexcept;
+  void start_epoch(StreamState& state, std::int64_t now_ns) const noexcept;
   void begin_data() noexcept;
   void encode_batch(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool read_ring(std::int64_t end_time_ns) noexcept;

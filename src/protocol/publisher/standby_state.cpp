@@ -158,8 +158,8 @@ bool StandbyState::is_segment_in_session() const noexcept {
 bool StandbyState::is_segment_verified() const noexcept {
   const StreamState& segment = writer_.get_state();
   return is_segment_usable() && !has_unchecked_symbols_ &&
-         (is_feed_shared_ || comparator_.has_match() || segment.instrument_count == 0 ||
-          segment.install_ring_position == own_install_position_);
+         ((is_feed_shared_ && segment.is_mark_comparable(retained_.get_sequences().begin)) || comparator_.has_match() ||
+          segment.instrument_count == 0 || segment.install_ring_position == own_install_position_);
 }
 
 std::uint64_t StandbyState::get_complete_from() const noexcept {
