@@ -38,6 +38,8 @@ std::optional<StreamState> LocalSnapshot::take(const SegmentView& view, const St
 bool LocalSnapshot::begin(const StreamState& checkpoint) noexcept {
   if (checkpoint.epoch < previous_.epoch && !accepts_lower_epoch_) return false;
   is_same_epoch_ = checkpoint.epoch == previous_.epoch;
+  // A host that had a differing copy from a mirror installs other content under the same sequences.
+  is_same_table_ = is_same_epoch_ && checkpoint.install_ring_position == previous_.install_ring_position;
   entry_count_ = checkpoint.instrument_count;
   next_handle_ = 0;
   common_fields_ = detail::kRequiredFields;
@@ -82,7 +84,8 @@ void LocalSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState&
   if (table_.is_filtered()) subscribed_ids_.record_entry(instrument_id, entry.symbol);
   // This attempt can fail after it has overwritten `state`, and the next one can find another epoch. That one continues
   // the numbering, and a halt that ended in the gap leaves no other trace than the sequence.
-  const bool is_different = is_same_epoch_ ? state.sequence != entry.sequence : !has_same_content(state, entry);
+  const bool is_different =
+      (is_same_epoch_ && state.sequence != entry.sequence) || (!is_same_table_ && !has_same_content(state, entry));
   mark_changed(handle, std::max(is_different, entry.sequence >= previous_.next_sequence));  // Without a branch.
   if (state.is_defined == 0) mark_changed(handle);
   common_fields_ &= entry.valid_fields;

@@ -52,6 +52,7 @@ class LocalSnapshot {
   bool is_replay_start_ = false;
   bool was_abandoned_ = false;
   bool is_same_epoch_ = false;
+  bool is_same_table_ = false;
   std::uint8_t common_fields_ = 0;
   std::uint64_t position_offset_ = 0;  // Ring position minus sequence, unless the replay has control records.
   std::size_t used_id_count_ = 0;

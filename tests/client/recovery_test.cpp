@@ -124,6 +124,15 @@ TEST_F(Recovery, AcceptsLowerEpochOfWipedHostOnlyAfterHalfASecondAndIfFresh) {
   EXPECT_THAT(drain_fresh_segment(), ElementsAre("gap epoch_change 1..", "snapshot 1:3 IBM", "live"));
 }
 
+TEST_F(Recovery, ListsAnInstrumentThatTheHostCorrectsAtTheSameSequence) {
+  subscribe({.symbols = {"IBM"}});
+  const StreamPosition position = host.get_writer().get_state();
+  std::vector<InstrumentState> table = host.get_epoch().get_table(position.next_sequence - 1);
+  for (InstrumentState& entry : table) ++entry.quote.bid_size;
+  host.get_writer().install(position, table, {0, -kNoTimeNs, 0}, 0);
+  EXPECT_THAT(drain_after(kMaxAgeNs / 2), testing::Contains("snapshot 1:3 IBM"));
+}
+
 TEST_F(Recovery, WaitsForWipedHostWhoseHigherEpochIsAtAnEarlierFeedPosition) {
   subscribe({.symbols = {"IBM"}});
   host.replace_segment(geometry);
