@@ -45,6 +45,7 @@ void FeedLine::follow_process(std::int64_t now_ns) {
   if (host.get_publisher() == nullptr) return;
   process_count_ = host.get_process_count();
   handler_ = std::make_unique<FeedHandler>(context_, planted_bug);
+  if (is_forgetting_) handler_->forget_feed();  // A reset in this step voids what has arrived.
   if (context_.truth.feed.get_fault_kinds().contains(FaultKind::kRewinds) && process_count_ > 1 &&
       context_.random.draw_percent(rewind_percent)) {
     rewind(now_ns);

@@ -127,6 +127,7 @@ void Host::start_writer(std::int64_t now_ns) {
                                        .first_sequence = first_sequence_,
                                        .is_feed_shared = is_feed_shared};
   publisher_ = std::make_unique<PublisherCore>(start_thread(writer_thread, Port::kWriter), writer, options, now_ns);
+  writer_thread.transport->before_receive = [this] { observe_epoch(); };
   sender_ = std::make_unique<Sender>(start_thread(sender_thread, Port::kSender), writer);
   publisher_loop_ = std::make_unique<PublisherLoop>(make_loop_context(writer_thread), *publisher_);
   sender_loop_ = std::make_unique<SenderLoop>(make_loop_context(sender_thread), *sender_);
@@ -158,15 +159,20 @@ void Host::step_publisher(std::int64_t now_ns) {
   observe_segment();
 }
 
-void Host::observe_segment() {
+void Host::observe_epoch() {
   const StreamState& state = get_stream_state();
-  const Epoch epoch = get_active_epoch();
-  const Epoch previous_epoch = std::exchange(last_active_epoch_, epoch);
   // One pass can both start an epoch and end it, which leaves the publisher's own clock bound in the segment.
   if (std::exchange(last_segment_epoch_, state.epoch) != state.epoch &&
       state.clock_bound.valid_until_ns == kMaxTimeNs) {
     started_epochs_.push_back(state);
   }
+}
+
+void Host::observe_segment() {
+  const StreamState& state = get_stream_state();
+  const Epoch epoch = get_active_epoch();
+  const Epoch previous_epoch = std::exchange(last_active_epoch_, epoch);
+  observe_epoch();
   std::uint64_t position = std::exchange(observed_ring_position_, state.ring_position);
   if (!records_insertions || epoch == Epoch{}) return;
   const std::uint64_t epoch_position = std::max(state.epoch_ring_position, state.install_ring_position);

@@ -111,6 +111,7 @@ class Host final : public TimeSource {
   void start_writer(std::int64_t now_ns);
   void step_publisher(std::int64_t now_ns);
   void finish_call(PublishResult result);
+  void observe_epoch();
   void observe_segment();
 
   const ClusterConfig& config_;

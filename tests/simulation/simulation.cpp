@@ -188,7 +188,8 @@ void run_constant_faults(World& world) {
   world.feed_operator.suspend_until(end_ns + kSettlingNs);
   world.run_for(end_ns - kConstantFaultHalfNs - world.now_ns);
   const std::size_t earlier_epoch_count = world.truth.epoch_hosts.size();
-  world.run_for(end_ns - 2 * World::kMeanStepNs - world.now_ns);
+  // A fault may act one step before its end, and the last step can overshoot by one and a half.
+  world.run_for(end_ns - 3 * World::kMeanStepNs - world.now_ns);
   if (const std::size_t count = world.truth.epoch_hosts.size() - earlier_epoch_count; count > 1) {
     world.truth.report_liveness_violation(
         fmt::format("P5: epochs keep changing under constant faults: epoch_count={}", count));
@@ -237,14 +238,8 @@ bool wait_until_stable(World& world, Outcome& outcome) {
 }
 
 // P7 needs a sequenced feed. A state with other ids or quotes reaches readers only through its own line, which must not
-// be late. A standby that has found an altered quote cannot tell whether its own state is the wrong one.
+// be late.
 bool can_supply_state(const World& world, const FeedLine& line) {
-  const auto host_index = static_cast<std::uint32_t>(&line - world.feed_lines.data());
-  const Host& host = *world.hosts[host_index];
-  if (world.truth.contradicted_processes.contains({host_index, host.get_process_count()}) &&
-      host.get_publisher() != nullptr && host.get_publisher()->get_readiness() == StandbyReadiness::kFeedDiffers) {
-    return false;
-  }
   return !world.kinds.contains(kUnsequencedFeed) && (!world.kinds.contains_any({kDifferentIds, kDifferentDatagram}) ||
                                                      line.base_delay_ns <= world.config.max_feed_delay_ns);
 }
@@ -255,12 +250,14 @@ void check_recovery(World& world, Outcome& outcome) {
     truth.report_liveness_violation("P4: not live 1 s after the faults" + world.describe_readers());
     return;
   }
-  const std::uint64_t min_index =
-      truth.contradicted_end.run_index == world.feed.get_run_index() ? truth.contradicted_end.index : 0;
+  const auto get_index = [&](const Cursor& end) { return end.run_index == world.feed.get_run_index() ? end.index : 0; };
   for (const auto& reader : world.readers) {
     for (const FeedLine& line : world.feed_lines) {
       const FeedHandler* const handler = line.get_handler();
       const auto index = handler != nullptr ? handler->get_first_contiguous_index() : std::nullopt;
+      // A standby that has found an altered quote cannot tell whether its own state is the wrong one.
+      const std::uint64_t min_index =
+          std::max(get_index(truth.contradicted_end), get_index(truth.differing_ends[&line - world.feed_lines.data()]));
       if (index && can_supply_state(world, line))
         reader->check_completeness(std::max(*index, min_index),
                                    "P7: a field stays invalid although a running publisher has it");

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <deque>
+#include <functional>
 #include <vector>
 
 #include "core/time_source.hpp"
@@ -30,6 +31,7 @@ class SimulatedTransport final : public Transport {
   }
 
   ReceiveResult receive(Channel channel) noexcept override {
+    if (before_receive) before_receive();
     std::deque<Packet>& queue = get_queue(channel);
     received_packets_.clear();
     batches_.clear();
@@ -55,6 +57,8 @@ class SimulatedTransport final : public Transport {
       wait_end_ns_ = clock_.read_time_ns() + timeout_ns;
     }
   }
+
+  std::function<void()> before_receive;
 
  private:
   static constexpr std::size_t kQueueCapacity = 400;

@@ -100,6 +100,10 @@ void World::step_host(std::uint32_t host_index) {
   host.step(now_ns);
   for (const StreamState& state : host.take_started_epochs()) record_epoch(host_index, state);
   for (const auto& [epoch, sequence] : host.take_insertions()) truth.epochs[epoch].inserted_sequences.insert(sequence);
+  if (truth.contradicted_processes.contains({host_index, host.get_process_count()}) &&
+      host.get_publisher() != nullptr && host.get_publisher()->get_readiness() == StandbyReadiness::kFeedDiffers) {
+    truth.differing_ends[host_index] = {feed.get_run_index(), feed.get_run().get_size()};
+  }
   const ReaderChecker& reader = *readers[std::size_t{host_index} * kReadersPerHost];
   std::optional<std::uint32_t> active_index;
   if (reader.is_live() && host.can_publish()) active_index = truth.epoch_hosts.at(reader.get_epoch());
