@@ -47,6 +47,22 @@ and a 100 ms cut of each publisher's live traffic, inside bursts. That cut takes
 All three occupy the same spinning cores: the mirror's sender takes that of the standby's feed thread. Busy time was not measured. The
 mirror misses "nobody stale", and 200 µs by 4% at the median.
 
+## A restarted publisher's backlog
+
+In five alternating runs of `mirror-failover` on a quiet machine, the p99.9 was 259 to 888 µs against 85 to 153 µs at ff4d157. The late updates
+clustered 30 to 40 ms after each crash, and 15 ms after the pause. Since a crashed writer resumes, it repairs some 300,000 updates, and every other host got them twice
+on top of the burst: as a multicast repair, because a recovery host had asked, and from its sender, which forwards its ring. A plain host decoded 2.5M duplicates, against 86,000.
+
+Now a hole that is over 131,072 updates old is multicast only if two hosts ask, and a standby begins to forward only once it is fresh. The two were not measured apart.
+Five more pairs, on a machine that became busier during them:
+
+| Build | p99.9, µs | Changes to stale |
+|---|---|---|
+| ff4d157 | 232; 3,393; 191; 3,462; 3,599 | 51; 11; 51; 29; 21 |
+| db40903 | 348; 180; 168; 3,309; 7,258 | 1; 5; 0; 4; 44 |
+
+A smaller cluster remains about 25 ms after a crash, and was not traced.
+
 ## What failed
 
 On a busy development machine, one or two runs each, so the sizes are rough.

@@ -31,6 +31,28 @@ The price is more takeovers without a fault: 18 in 150 s of `healthy-short-timeo
 on a quiet one, with no gap in either. On a machine whose hypervisor
 withheld 140 to 230 CPU-seconds in a run, crashes at 10M/s lost updates with 2.5 ms and with 3 ms alike.
 
+The default was measured again at db40903, with pinned threads on a machine with a load of 35 or more: three alternating healthy runs of 12 s, and one run of crashes at 10M/s.
+None had a gap.
+
+| Timeout | Takeovers without a fault | Crashes, median | Crashes, slowest |
+|---|---|---|---|
+| 2 ms, kept | 0; 4; 4 | 3.7 ms (50 crashes, shortly before that commit) | 18.6 ms |
+| 4 ms | 7; 21; 2 | 7.8 ms (13 crashes) | 15.2 ms |
+| 8 ms | 0; 0; 0 | 15.5 ms (13 crashes) | 18.1 ms |
+
+A stall there is one time slice of 4 ms, so only 8 ms avoids them, at three times the target. Two rules changed instead:
+
+- A standby that is mirroring already hides the stall, so it waits 50 ms. Two runs of `deployed` then had 0 and 1 takeovers, against 4 and 1.
+- The backoff ends at an eighth of the buffers instead of half. A crash soon after a stall had taken 44 ms, close to the 52 ms that they cover; the slowest of 40 then took 30 ms.
+
+Tried and dropped: the backoff for a third takeover within 2 s. It also delays a real crash after stalls. So on one path, a busy machine can still
+break the scenarios' rule `epoch_stability`.
+
+A trial build logged the first cause of each `epoch_change` gap in 48 audit episodes on 8 shared CPUs. On a host that had continued the stream, every one was the
+reader's own lateness or lap, beside 371 such gaps within an epoch. The cause stays as it is, since programs rely on it whenever the epochs differ. Every host took
+a snapshot twice, each time after a standby with a feed had been cut off for over a second: the hosts were further ahead of its epoch's start than they can compare. A digest would
+prove that continuation, at a cost to every writer; it was not built. With a timeout of 50 ms, one host's snapshot followed 880,000 missed updates, more than its reorder window.
+
 ### What the simulation found
 
 At 207f250, 150 of 112,000 seeds broke P8, 3 had no takeover, and 10 repeated elections. Each fix was checked on the seed in its row.

@@ -53,9 +53,17 @@ publishers is impaired, or a publisher is paused. Leaving out a paused writer wa
 a1d66fa removed the feed gap to satisfy P7's check, on the guess that either copy is as good as the other. The audit then gave the standby an older quote,
 which replaced the stream's true one on every host in 5 of 5 episodes. The simulation had passed because it accepts either version, and asks only that the
 readers of one epoch agree. The gap is back. The same fault had a second way: a standby that had only compared the differing update reported
-`feed_differs`, and still published its table at a later crash. With a shared feed, its table is now invalid for as long as the difference stands. Two
+`feed_differs`, and still published its table at a later crash. With a shared feed, its table is now invalid until 1,024 messages have had no difference, and then a copy of the stream's. Two
 directed tests count fresh answers with the standby's version.
 
 Not chosen: invalidating only the instrument that differs, since a digest does not name it. Nor is the active publisher's table invalidated. Its own wrong
 copy goes unnoticed without a mirror too, and a faulty line of the standby would otherwise cost the whole state. Without a refresh cycle, 5 of 600 runs with
 differing datagrams end with invalid fields: the active publisher crashed, or the market stayed quiet, so that it had not yet passed the gap.
+
+The next audit found three more faults.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| One differing datagram left the standby unready for the rest of the epoch | The comparison ended at the first difference | The 1,024 messages above |
+| With linked publishers and a file that names a UDP feed, the other hosts stayed blind | They waited for a digest, which linked publishers did not send | They send one if the file says so |
+| A recording kept the wrong quote after its host had been corrected | Within an epoch, a subscriber's snapshot compared only sequences, and so listed no changed instrument | After an install it compares the content too |
