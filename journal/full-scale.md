@@ -136,3 +136,17 @@ candidates follows. Each reader of one run chose a variant at random for each wa
 | All | 1.23 | 1.25 | 1.18 | 1.15 |
 
 We had expected 1.5 cores, and it saves 0.2. With cold caches and a mispredicted loop for each block, the test is not the limit. It was not taken. The portable filter took 1.73, so the gather stays.
+
+## The figure is the burst's, not the failover's
+
+At f81e599, with little else on the machine:
+
+| Run | Last reader live, ms |
+|---|---|
+| The scenario, twice | 207, 228 |
+| The same instant of those runs' 26 other bursts, without a crash | 175 to 328, about 210 at the median |
+| The crash between two bursts | 74 |
+| A `takeover_timeout` of 2 ms instead of 12.5, which also gave 26 epochs | 224 |
+
+Readers and receivers use 17 cores at 2.96M updates/s, or 5.7 µs an update. A burst therefore needs 57 cores and has about 25, and 100 ms would need nearly half that cost.
+The largest item is the filtered readers' scan, with about a sixth, and no other function has more than 5%. So 100 ms is missed on one machine.

@@ -48,6 +48,9 @@ A stall there is one time slice of 4 ms, so only 8 ms avoids them, at three time
 Tried and dropped: the backoff for a third takeover within 2 s. It also delays a real crash after stalls. So on one path, a busy machine can still
 break the scenarios' rule `epoch_stability`.
 
+Ten minutes of `healthy-short-timeout` at db40903, unpinned beside builds and other scenarios, had 192 takeovers and lost no feed update, but missed "no gap".
+Of its 23 gaps, 19 came without a snapshot of the host. The other four are one instant at which both plain hosts took one; the daemons had stalls of up to 89 ms.
+
 A trial build logged the first cause of each `epoch_change` gap in 48 audit episodes on 8 shared CPUs. On a host that had continued the stream, every one was the
 reader's own lateness or lap, beside 371 such gaps within an epoch. The cause stays as it is, since programs rely on it whenever the epochs differ. Every host took
 a snapshot twice, each time after a standby with a feed had been cut off for over a second: the hosts were further ahead of its epoch's start than they can compare. A digest would
