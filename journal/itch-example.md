@@ -27,3 +27,15 @@ from taking over, so the planted bug replaces those too.
 
 The normalizer and a second decoder in Python agreed on 402 sample messages of Open-Markets-Initiative/omi-data-packets, and on the 12,012
 simulated ones of DavZim/RITCH. Of the samples, 139 refer to an order outside their file, which both reported. No whole real day was tried.
+
+## A handler and a sender written from the installed documents
+
+Senders in C++ and C worked at once. A handler's sequence from 0, a session start in seconds, a feed time since midnight and an arrival time on the wall clock
+were each refused with their cause, and a feed time that is an hour behind gave `feed_late`.
+
+| Finding | Result |
+|---|---|
+| Handlers that restart and reuse their session start all stay standbys, so `reset-feed` found no active publisher on a machine with several hosts | It takes a running standby |
+| Readers then have the cause `publisher`; the call's result, the log and the readiness name the conflict | Left, and in the runbook |
+| The log blamed `max_instruments` for refused calls | It also names the calls' results |
+| A feed time that is an hour ahead is accepted without a message | Left. It hides only a delay that the feed has had since the session began |

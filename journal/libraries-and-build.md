@@ -54,4 +54,31 @@ The first failure recurred once under load. We could not reproduce that in 3,700
 after 15 ms of silence still lets a status reveal the backlog as a loss.
 
 The sanitizer build took 22 minutes, and we stopped its C++ tests near their end, 70 minutes after the start. One had exceeded its 120 s, because it forks for
-each 70 µs of writing. The sanitizer's Python tests did not run on two cores.
+each 70 µs of writing.
+
+So `scripts/test` now omits the sanitizer build with fewer than 8 cores, and says so. It no longer builds the benchmarks, which CI does. CTest had four cores
+for every test; the simulation, the models, the fuzz targets and the configuration's tests now take one. Compiling the tests with -O1 saved 39% on one file, and was rejected because
+the subscriber's inline code would no longer be tested as it ships.
+
+Each column is one run on a shared machine. The load average was 45 to 70 in the last, whose builds had a compiler cache.
+
+| Step | 2 cores, 0900c26 | 2 cores, 4b2f9cd | 32 cores, 1c5754f |
+|---|---|---|---|
+| `scripts/demo` with its build | Not run | 316 s | 62 s |
+| Building the tests | Cached | 434 s | 129 s |
+| C++ tests | 548 s | 268 s | 142 s |
+| Python tests | 1,131 s | 943 s | 135 s |
+| The sanitizer build and its tests | Not run | Skipped | 247 s |
+| Failed tests | 9 | 1 | 1 |
+
+| Failure | Cause |
+|---|---|
+| Nine at 0900c26 | Threads of a higher priority were spinning on the same two cores. None recurred at 4b2f9cd. Their logs showed that receivers warned of being unready standbys |
+| One simulation test at 4b2f9cd | Deterministic, and independent of the cores. It passes at 2e97f22 |
+| The demo at 1c5754f: readers were blind | Its pinned, spinning threads shared their cores. It passed twice at a higher priority. `--cores 2` suits a busy machine |
+| `lost_state` in `default-socket-buffers` | The rule assumes that a publisher without a fault gets the whole feed. This one had 22 feed gaps, in a run with 21,737 socket drops. The rule is unchanged |
+
+A run on 12 cores at a load average of 90 had one failed Python test, and was stopped before it named it. The sanitizer's Python tests pass on two cores, in 107 s.
+
+One exhaustive model check takes 125 s, and is most of the C++ tests' time on 32 cores. CI now runs the model checks beside its other builds, and a Python worker has four
+cores instead of five. Neither change was timed alone.
