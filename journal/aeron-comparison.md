@@ -106,3 +106,43 @@ aeron --rate 0 --term-length 1048576  2.01 (1.85-2.18)  6300 (5690-6730)     737
 ```
 
 The lead at 10M/s is 1.7 times, short of the target of 2. No tail differs by more than its range.
+
+## At 53020d0
+
+After the subscriber began to [deliver a batch while it reads it](subscriber-path.md#a-batch-that-is-delivered-while-it-is-read). A mostly idle development machine, with the same columns.
+The first two commands drew the charts in docs/images.
+
+```
+bench/local/compare --repeats 5 -- --seconds 1
+furlong  10 (9.99-10)  0.86 (0.821-0.893)  131 (48.9-297)    275 (69.5-398)   26.8 (21.3-33.6)  0 (0-0)
+aeron    10 (9.99-10)  1.87 (1.73-2.05)    42.1 (37.3-45.2)  59.1 (48.3-293)  28.8 (23.5-29.8)  0 (0-0)
+bench/local/compare --repeats 5 --remote-hosts 1 furlong 'aeron --send-interval-ns 3000' -- --readers 16 --rate 2e6 --seconds 1
+furlong                        2 (2-2)      11.8 (11.4-13.9)  74.7 (66.8-435)   527 (255-768)    28.8 (26.4-32)    0 (0-0)
+aeron --send-interval-ns 3000  2 (2-2)      13 (12.7-13.7)    90.2 (55.2-1760)  201 (70.8-2290)  28.3 (26.1-31.3)  0 (0-0)
+bench/local/compare --repeats 5 furlong 'aeron --send-interval-ns 0' 'aeron --send-interval-ns 0 --keep-state' -- --rate 2e6 --group 256 --seconds 1
+furlong                                  2.01 (1.95-2.06)  7.28 (7.16-7.63)  102 (52.1-113)    157 (125-960)   34.3 (32.2-52.5)  0 (0-0)
+aeron --send-interval-ns 0               2.01 (1.95-2.06)  6.16 (5.86-6.39)  55.4 (43.4-103)   171 (133-583)   36.6 (29.5-37.6)  0 (0-0)
+aeron --send-interval-ns 0 --keep-state  2.01 (1.95-2.06)  7.38 (7.01-7.54)  61.5 (53.6-92.5)  286 (107-1110)  34.6 (29.7-44.6)  0 (0-0)
+bench/local/compare --repeats 5 furlong 'aeron --send-interval-ns 0' -- --rate 2000 --seconds 1
+furlong                     0.00203 (0.00202-0.00206)  0.85 (0.842-0.929)   42.5 (37.4-54.8)  95.7 (66.5-307)  32.9 (26.7-34.8)  0 (0-0)
+aeron --send-interval-ns 0  0.00203 (0.00202-0.00206)  0.779 (0.675-0.843)  42 (32.2-56.8)    102 (75.7-512)   30 (24.2-35.9)    0 (0-0)
+bench/local/compare --repeats 5 'furlong --rate 50e6' 'furlong --rate 64e6' 'aeron --send-interval-ns 20000 --mtu 65504 --rate 0' -- --seconds 1
+furlong --rate 50e6                                  50 (49.9-50.1)    2.22 (1.55-2.76)   69.1 (66.1-97)    990 (750-3640)      33.1 (25.5-35.3)  0 (0-0)
+furlong --rate 64e6                                  64.1 (62.8-65.1)  3.46 (2.43-15200)  3220 (106-44500)  37200 (5420-77600)  28.8 (27.1-33.4)  10 (0-28)
+aeron --send-interval-ns 20000 --mtu 65504 --rate 0  96.9 (77.2-102)   14.7 (14.1-17)     53.5 (51.4-87.7)  142 (76.7-965)      26.4 (24.7-33.9)  0 (0-0)
+```
+
+| Case | Furlong over Aeron | The same at 9060fb2, on a busy machine | Target | Result |
+|---|---|---|---|---|
+| p50 at 10M/s | 0.46 | 0.51 | 0.5 | Met, without slack |
+| p50 for 256 updates at once | 1.18 | 1.19 | 0.5 | Missed |
+| p50 at 2,000/s | 1.09 | 1.17 | Below 1 | Missed |
+| Highest rate without a gap | 0.52 | 50M/s had gaps | Above 1 | Missed |
+| Remote p50 | 0.91 | 0.90 | | |
+
+- **256 at once.** The 128 callbacks before the median update take over 4 µs by themselves, so no system can halve Aeron's 6.2 µs. Furlong now equals an Aeron whose readers keep the same state.
+- **2,000/s.** The publishing call takes 0.14 µs and Aeron's 0.07, which is about the difference.
+- **The tail at 10M/s** was higher than Aeron's in every run of this set. Six later runs each of this commit, 401649c and ff4d157 had 450, 390 and 317 µs, with ranges from under 90 to over 1,700, and most of it
+  before the publishing call returned. It was not traced.
+
+Aeron was built with CMake 3.30 or later: `cmake -DCMAKE_BUILD_TYPE=Release -DCMAKE_INSTALL_PREFIX=PREFIX -DBUILD_AERON_ARCHIVE_API=OFF`, with its tests, samples and documentation off, and then the target `install`.

@@ -98,3 +98,18 @@ send of 150 updates, of a remote p50 of 31 µs. The sender's system call is the 
 
 The worst reader's p99.9 is decided by 15,000 of the run's 15M updates, which is 1.5 ms of one burst. So one stall of that length, on any of about 20 vCPUs in 1.2 s of bursts, sets the figure.
 Three alternating runs with a floor of 44 to 114 µs had a local p50 of 9 to 12 µs from the arrival, against 12 to 13 at ff4d157, and a p90 of 16 to 22 against 26 to 28.
+
+Five alternating runs with a floor of 28 to 41 µs, none with a violation or a takeover, in µs:
+
+| Measure | 53020d0 | ff4d157 |
+|---|---|---|
+| `deployed`: local p99.9 | 118; 116; 223; 162; 104 | 88; 163; 140; 116; 471 |
+| Worst local reader's | 146; 127; 833; 633; 1,012 | 93; 600; 294; 127; 627 |
+| Remote p99.9 | 299; 383; 295; 231; 287 | 155; 400; 160; 183; 249 |
+| Worst remote reader's | 467; 456; 629; 353; 443 | 475; 560; 725; 569; 1,121 |
+| `same-host` for 2 s: p50 | 0.83; 1.08; 1.11; 1.13; 1.07 | 0.85; 1.19; 1.11; 1.18; 1.01 |
+| Its p99.9 | 91; 72; 59; 69; 629 | 90; 55; 792; 56; 86 |
+| `tail_attribution`: p99.9 | 46; 136; 199; 52; 1,002 | |
+| The product's share of it | 5.5; 21.1; 55.5; 6.1; 71.9 | |
+
+The targets of 50, 150 and 5 µs are missed. The remote p99.9 is higher than at ff4d157 in four pairs of five, and the worst remote reader's lower in all five.
