@@ -150,3 +150,6 @@ At f81e599, with little else on the machine:
 
 Readers and receivers use 17 cores at 2.96M updates/s, or 5.7 µs an update. A burst therefore needs 57 cores and has about 25, and 100 ms would need nearly half that cost.
 The largest item is the filtered readers' scan, with about a sixth, and no other function has more than 5%. So 100 ms is missed on one machine.
+
+Two runs of 53020d0 on a mostly idle machine had no violation, bursts of 10.2M/s and failovers of 217 and 224 ms. Readers and receivers took 18.6 and 18.2 cores. That is the machine's doing and no gain:
+beside other load, 9060fb2 took 18.1 and 17.8 cores, and 401649c 17.6 and 16.9. All four of those runs had blind readers after the opening, and one of 9060fb2 needed 651 ms for the failover.
