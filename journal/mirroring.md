@@ -61,6 +61,7 @@ Five more pairs, on a machine that became busier during them:
 | ff4d157 | 232; 3,393; 191; 3,462; 3,599 | 51; 11; 51; 29; 21 |
 | db40903 | 348; 180; 168; 3,309; 7,258 | 1; 5; 0; 4; 44 |
 
+Three pairs at f81e599 on a quieter machine gave 633, 235 and 160 µs against 232, 148 and 162, so it is still the slower one.
 A smaller cluster remains about 25 ms after a crash, and was not traced.
 
 ## What failed

@@ -39,6 +39,15 @@ thread that allocates the retained feed held the memory map lock for each huge p
 | An atomic addition of 0 to each page | `handover-50` | 42 ms | 377 ms | 10 |
 | That on four threads, which stay ahead of the feed | `failover-50` | 46 ms | 71 ms | 0 |
 
+## Result
+
+At f81e599, on a quieter machine. Neither run lost an update.
+
+| Run | Other hosts live, median | Slowest | Own host, slowest |
+|---|---|---|---|
+| `handover-50` | 0.88 ms | 1.18 ms | 54 ms |
+| `failover-linked-pauses`, 30 crashes | 3.9 ms | 10.1 ms | 237 ms |
+
 ## The scenario tool
 
 - It asked which publisher was active 100 ms before a fault. After a takeover in that time it killed the standby, and reported a failover of a second. It now asks again if the epoch has changed.
