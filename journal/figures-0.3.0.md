@@ -19,7 +19,7 @@ The harness alone, on the data path of ff4d157, in µs, as medians of the five r
 
 The guess was that the new harness would lower every figure. It lowers the p50 by 8 to 10 µs, and raises the tails, probably because two feeders send more and smaller batches in a burst.
 
-## What the runs found
+## What the runs of 5d037e8 found
 
 - The worst remote reader of `deployed` had a p99.9 of 8 to 27 ms, against 0.4 to 1.3 ms at ff4d157. In two more runs on the second machine, the readers on the
   mirroring standby's host went stale two to five times as often as the others. In one, their p90 was 1,615 µs against 36 to 61 µs elsewhere, which suggests that
@@ -202,3 +202,130 @@ fe4cd69 cross-host: noise_floor_p999_us=37.80 remote_p50_us=20.95 remote_p999_us
 fe4cd69 same-host: noise_floor_p999_us=41.70 local_p50_us=3.46 local_p999_us=68.03
 fe4cd69 cross-host: noise_floor_p999_us=49.66 remote_p50_us=21.54 remote_p999_us=1166.26
 ```
+
+## At 53020d0
+
+These are the published figures. Five rounds in turn with ff4d157's data path, both under today's harness; the vCPUs waited 0.05 to 2.8 s a round. No run is left out.
+The columns are as above, except that `deployed` has the floor, then p50, p99.9, worst p99.9 and p99.9 in bursts for local and for remote readers, then undelivered updates and changes
+to stale. `mirror-failover` counts from the arrival. `tight-max-age` has changes to stale, time live and the added age; `mirror-loss` changes to stale and the p99.9; `full-scale` no cores.
+
+```
+deployed 44.57 12.41 101 236 114 30.61 166 649 172 0 27
+deployed 38.54 11.27 250 251 330 29.79 328 424 406 0 21
+deployed 46.69 12.16 172 180 150 31.66 450 591 504 0 51
+deployed 34.35 10.92 122 154 99.91 29.91 255 727 276 0 35
+deployed 40.49 11.41 144 144 169 29.44 205 877 235 0 26
+same-host 33.85 1.05 1414 1971
+same-host 33.04 1.48 1437 1943
+same-host 43.32 1.52 1333 1784
+same-host 32.43 1.22 1310 2112
+same-host 35.82 1.12 145 2422
+bursts 33.63 0.82 72.99 87.24
+bursts 33.17 0.87 63.41 102
+bursts 35.65 0.78 68.01 101
+bursts 29.02 0.85 55.72 86.04
+bursts 28.55 0.89 56.78 65.78
+cross-host 39.24 24.89 132 143
+cross-host 34.05 23.25 118 125
+cross-host 30.78 25.21 155 172
+cross-host 42.74 19.80 150 2205
+cross-host 26.86 19.75 110 143
+mirror-failover 44.65 0 6 401
+mirror-failover 31.93 0 4 381
+mirror-failover 41.09 0 0 236
+mirror-failover 30.81 0 3 232
+mirror-failover 23.07 0 1 301
+loss-1-percent 45.97 222 227 1
+loss-1-percent 30.84 193 212 1
+loss-1-percent 36.02 197 215 1
+loss-1-percent 29.54 156 177 1
+loss-1-percent 23.29 169 205 1
+loss-0.1-percent 31.28 160 211 0.99984
+loss-0.1-percent 30.99 155 174 1
+loss-0.1-percent 35.53 157 163 1
+loss-0.1-percent 36.86 156 176 1
+loss-0.1-percent 18.53 126 136 1
+loss-5-percent 28.84 250 265 1
+loss-5-percent 36.97 297 303 1
+loss-5-percent 41.59 220 289 0.99977
+loss-5-percent 33.14 200 225 1
+loss-5-percent 22.85 182 233 1
+loss-20-percent 38.87 1269 4528 0.99847
+loss-20-percent 32.88 3057 8259 0.99736
+loss-20-percent 42.98 334161 349669 0.87365
+loss-20-percent 39.94 21442 25322 0.99259
+loss-20-percent 21.67 483 533 0.99997
+tight-max-age 21 0.99981 16.88
+tight-max-age 12 0.99987 13.28
+tight-max-age 24 0.99961 17.49
+tight-max-age 24 0.99963 15.71
+tight-max-age 35 0.99937 14.39
+mirror-loss 1 467
+mirror-loss 0 176
+mirror-loss 0 136
+mirror-loss 0 153
+mirror-loss 1 201
+lapped-reader 2308
+lapped-reader 2289
+lapped-reader 2103
+lapped-reader 2212
+lapped-reader 2457
+nak-storm 1.4471 9470 57734 0.99999 1.5736 1.3701
+nak-storm 1.3969 7177 57991 1 1.1276 1.2054
+nak-storm 1.4388 7993 63429 1 1.1174 1.2057
+nak-storm 1.4259 7149 72441 1 1.1054 1.0623
+nak-storm 1.4369 7638 52730 0.99997 1.2077 1.0195
+admission 1.22
+admission 1.22
+admission 1.23
+admission 1.22
+admission 1.25
+failover-50 72256 3968 5402 0
+failover-50 69843 3966 4744 0
+failover-50 73016 3985 4666 0
+handover-50 86996 862 1268 0
+handover-50 72821 807 1183 0
+handover-50 65912 737 987 0
+full-scale 9087333 467581 474824 15600392
+full-scale 9705991 468331 478974 15014016
+full-scale 9824364 414047 422284 13867793
+```
+
+ff4d157:
+
+```
+deployed 47.97 13.40 915 972 1162 34.10 809 1561 1030 0 182
+deployed 31.38 13.10 145 151 150 32.05 165 519 186 0 87
+deployed 45.28 12.99 428 670 546 31.15 464 1070 771 0 230
+deployed 44.25 10.62 759 759 1276 29.22 519 747 622 0 108
+deployed 39.48 10.14 231 234 351 29.82 515 542 506 0 133
+same-host 42.19 0.98 259 678
+same-host 34.03 0.99 193 607
+same-host 41.44 0.99 181 575
+same-host 38.50 0.96 206 986
+same-host 38.37 0.94 121 3302
+bursts 44.33 0.78 82.09 317
+bursts 35.80 0.74 60.78 83.99
+bursts 36.68 0.80 61.73 100
+bursts 38.34 0.74 107 124
+bursts 35.62 0.82 61.39 77.66
+cross-host 34.59 20.19 119 149
+cross-host 31.18 20.13 127 148
+cross-host 45.80 27.63 196 270
+cross-host 32.76 24.00 147 155
+cross-host 35.90 19.18 120 160
+mirror-failover 34.28 0 77 640
+mirror-failover 25.61 0 6 325
+mirror-failover 34.46 0 15 188
+mirror-failover 36.45 0 134 208
+mirror-failover 37.81 0 47 376
+loss-1-percent 34.73 191 205 0.99876
+loss-1-percent 27.73 169 467 0.99943
+loss-1-percent 34.95 224 256 0.99895
+loss-1-percent 32.14 159 177 0.99972
+loss-1-percent 30.48 155 162 0.99976
+```
+
+- The second `full-scale` run violated `unjustified_blind`: 26 ms, 1.5 s after the start.
+- `same-host` had a p99.9 of 1.3 to 1.4 ms in four runs of five, against 0.12 to 0.26 ms. Runs of 2 s on the development machine did not show that.
+- An earlier set at 401649c is not used, because the vCPUs waited up to 676 s a round. Its one quiet round found that the standby [fell behind its feed](standby-throughput.md).
