@@ -559,3 +559,26 @@ change has. Only sampled changes that are fresh are checked. The planted bug `la
 | edfd410 | The ITCH readers sample between messages, and the replay is longer | Right: the exchange has no state inside a message |
 | f133a3d | Which message of a restarted run is withheld | Still only at an earlier run's exact position |
 | The test of a killed writer | 300 rounds instead of 300,000 updates | Fewer rounds, with the same assertions |
+
+## Reviews: the changes after 0e5b741
+
+Read from the differences of `tests`, `tools` and `scenarios` by someone who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| A pending reset is no instability for P4 | Right for one that is withdrawn. **Too loose** at first: a reset after the stable period ended the run unchecked. b1e576b fixed that |
+| After a differing copy, P7 requires no field from before a publisher's next own table | **Too wide** at first: it outlived the process that knew of the difference. 0af1741 fixed that |
+| Nor does it require the state of a standby that got an altered quote and reports `feed_differs` | Narrow: it needs the fault in that process's life. It is a limit of P7 |
+| P8 excepts a host that was ahead across sibling epochs, or across handlers with other ids or times | Within P8's stated limits. It asks for the fault kind, and not whether that update differed |
+| P8 excepts a standby with other ids while the stream is empty | Within the same limits |
+| P8 does not count a feed gap that ended before the failover | Right: that gap exists without a failover, and a snapshot still counts |
+| A reset that a reader's host followed counts once the host has left it | A correction. Each reset still lets a reader go back once, and now only with a new segment |
+| A restarted run's held message is withheld if a late line brings the old run to its sequence | **Lighter**, but the two histories are indistinguishable |
+| No crash in a quiet market with a reused session start until a UDP standby is ready | **Lighter.** P5 needs a ready standby, but such a run no longer shows one that never becomes ready |
+| A withheld copy never lowers a handler's first contiguous index | A correction |
+| `DatagramThatDiffersAtTheStandbyEndsTheEpochWithinMaxAge` | As strict: it now says exactly which readers have a gap |
+| The election's table | It follows the new rules, and has more rows. Three delays are longer: a restart, a mirroring standby and an unreachable epoch without a quorum |
+| The encoder's tests and the fuzzer use the new encodings | As strict. An unknown status is tested inline and in an extension |
+| `TimedCluster` has random values | Heavier: constant ones would have shrunk its snapshots under the new encoding |
+| The injector finds the active publisher again after a takeover in its 100 ms lead | As strict: the fault hit the standby before. That one fault starts later |
+| `two-fixed-links` | Stricter: it restores the fixed rates beside `two-narrow-links` |
