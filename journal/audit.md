@@ -99,55 +99,75 @@ Three more findings followed. `furlong top` showed a starting publisher as ready
 episodes, and in 0 of 24 with the unset counter read as not ready. It and findings 1, 5, 6, 8, 9, 10 and the first half of 7 were fixed. Finding 2 was
 a lock that convoyed on shared CPUs. The other two are A and D below.
 
+### The audit of 401649c, and what followed
+
+Thirteen runs at 401649c (seeds 1811 to 1830) found A to H. Their two soaks were cut off before the check. Twenty-one runs of 100 to 220 s
+on a loaded machine (seeds 1901 to 1925) then checked the fixes, and found I to L.
+
+| | Finding | Outcome |
+|---|---|---|
+| A | With differing feeds under a mirror, the standby started an epoch from its own table. An older quote was fresh on every host, in 5 of 5 episodes | Fixed in aabed78 |
+| B | Under Onload's mock with a lossy feed line, deadlines were 15 µs to 1.25 ms too late, in 7 of 51 episodes | Fixed in 5b9ff73; 0 of 46 then |
+| C | A wipe of both publishers took 1,064 ms, and a restarted publisher's own readers 666 ms, at 4 to 5% steal time | Not traced |
+| D | A standby that was cut off for about 40 ms took over, and published its own feed gap | Fixed in eb64f9e |
+| E | A host took a snapshot in four failovers with a timeout of 50 ms, and in three rolling restarts | Probably finding 4 |
+| F | One to four readers of everything had a gap at an epoch change, in about 54 of 886 episodes | One cause was fixed in 7c721c9 |
+| G | A sleeping standby with a UDP feed was not ready after 4 of 18 episodes at a constant 10M/s | Fixed in 1bfc2a0 and 1ba09a1; 0 of 43 then |
+| H | `resource_growth` reported a recovery server's reloads, a reader's larger table, and four descriptors in one sample | The first was real, and fixed in 79acf5b. The rule was wrong about the others |
+| I | One differing datagram that a mirroring standby had only compared left it not ready for good, in 1 of 14 episodes | Fixed in db40903 |
+| J | A differing copy was fresh for 28 ms, with a `max_age` of 20 ms, while the publishers were starved of CPU | A limit of P1: only the other publisher's copy can show the difference |
+| K | With linked publishers, a mirror and a file that names a UDP feed, all other hosts were blind without any fault | Fixed in 545b011 |
+| L | A snapshot that corrected a differing copy at the reader's own sequence listed no changed instrument. A recording kept the wrong quote for 200 ms, in 2 runs of 18 episodes | Fixed in f81e599 |
+
+K needed only two features that no earlier run had combined. I and L needed one fault many times in a row, which a run of all kinds draws once in ten minutes.
+A wrong guess about L: the subscriber resumed across the install. It took the snapshot, but compared only sequences.
+
+`resource_growth` now differs in two ways. `test_resource_growth.py` plants twelve leaks, among them one descriptor, one segment mapping and a second step.
+
+| Change | Reason |
+|---|---|
+| The final value is the least of the last three samples, not the greatest of the last third | What a process has released is no leak |
+| One step in a process's life is subtracted: at most 73 MiB of a daemon's address space, or a reader's documented table in an episode that raises its host's `max_instruments` | The first is a thread's stack and malloc arena. In 52 episodes, two thirds of them reloads, each server made it once, with no resident growth |
+
 ### The final audit
 
-401649c is the last product commit that was audited. The two 30-minute soaks began before it, at 0117e66. `full` and `peak` had a quiet machine of
-32 vCPUs, and the other runs virtual machines of their own. Times are the worst of any reader, in ms; the limits of `small` and `mistakes` are 2 s and 3 s.
+Every run is of 53020d0, with a new seed, and ran once. A first start on the virtual machines lacked a library, and was abandoned without a feed.
+`full` and `peak` had priority on a machine of 32 vCPUs. The others had virtual machines of their own: 8 vCPUs for a soak, 2 each for `machines`, otherwise 4.
+Times are the worst of any reader, in ms. The limits of `small` and `mistakes` are 2 s and 3 s, and their timeout is 500 ms unless it is the default.
 
 | Seed | Profile and features | Seconds | Episodes | Failover | Recovery | Findings |
 |---|---|---|---|---|---|---|
-| 1811 | `full`, default timeout | 75 | 32 | 55 | 696 | None |
-| 1812 | `full`, only faults of readers | 70 | 35 | | 91 | None. P3's latency ratio was 0.97 |
-| 1813 | `peak`, default timeout | 45 | 18 | 121 | 662 | G |
-| 1830 | `machines`: nine power losses, two partitions, 3% loss | 118 | 11 | 147 | 876 | None |
-| 1821 | `sleeping` | 1,050 | 443 | 300 | 890 | E, H |
-| 1822 | `sleeping`, mirror, drift, default timeout | 1,050 | 440 | 666 | 1,064 | C, D, E, F, H |
-| 1823 | `sleeping`, linked, default timeout | 1,050 | 446 | 218 | 463 | F |
-| 1824 | `mistakes` | 1,000 | 196 | 523 | 2,647 | H |
-| 1825 | `mistakes`, linked, rewind, default timeout | 1,000 | 195 | 35 | 559 | D, H |
-| 1826 | `mistakes`, mirror, drift, default timeout | 1,000 | 197 | 157 | 832 | A, H |
-| 1827 | `mistakes`, linked, unicast | 1,000 | 199 | 528 | 2,645 | H |
-| 1828 | `small`, Onload's mock, mirror, drift | 600 | 136 | 639 | 2,677 | B |
-| 1829 | `small`, VMA's mock, unicast | 600 | 130 | 580 | 2,686 | None |
+| 2011 | `full`, default timeout | 130 | 57 | 69 | 342 | None |
+| 2015 | `full`, mirror, drift, default timeout | 70 | 30 | 75 | 238 | None |
+| 2012 | `full`, only faults of readers | 80 | 40 | | 94 | None. P3's latency ratio was 0.91 |
+| 2013 | `peak`, default timeout | 100 | 44 | 74 | 335 | None |
+| 2014 | `peak`, linked, default timeout | 70 | 29 | 935 | 339 | M |
+| 2030 | `machines`: eleven power losses, two partitions, 3% loss | 360 | 11 | 318 | 532 | N |
+| 2024 | `mistakes` | 1,100 | 216 | 565 | 2,690 | None |
+| 2025 | `mistakes`, linked, rewind, default timeout | 1,100 | 218 | 61 | 332 | None |
+| 2026 | `mistakes`, mirror, drift, default timeout | 1,100 | 216 | 122 | 362 | None |
+| 2027 | `mistakes`, linked, mirror | 1,100 | 218 | 522 | 2,738 | None |
+| 2031 | `mistakes`, mirror, default timeout, only differing feeds | 500 | 88 | | 14 | None |
+| 2028 | `small`, Onload's mock, mirror, drift | 1,100 | 244 | 660 | 2,659 | None |
+| 2029 | `small`, VMA's mock, unicast | 1,100 | 240 | 610 | 2,646 | None |
 
-The two soaks were cut off before their check, and have no result.
+The three soaks have no result yet.
 
-| Promise | Result at 401649c |
+| Promise | Result at 53020d0 |
 |---|---|
-| P1 | **Broken** when the publishers' feeds differ under a mirror (A). Otherwise held |
-| P2 | Held |
+| P1, P2, P6 | Held |
 | P3 | Held for the median latency of the other readers |
-| P4 | Held, but for one miss of 64 ms (C) |
-| P5 | Held, but for one miss on the failed publisher's own host (C) |
-| P6 | **Broken** by A, and by up to 1.25 ms under Onload's mock (B). Otherwise held |
-| P7 | Held in every plain crash and handover. Two episodes with the default timeout had a feed gap (D) |
-| P8 | Held in `full`, `peak` and `machines`. **Missed** on 8 shared vCPUs (D, E, F) |
-| Flat memory | Not shown (H) |
+| P4 | Held |
+| P5 | Held, but for one miss (M) |
+| P7 | Held |
+| P8 | Held, but for one miss (M) |
+| Flat memory | Held |
 
-- **A. Differing feeds under a mirror.** The standby finds the difference, and starts an epoch from its own table without invalidating it. Its copy,
-  here an older quote, is then fresh on every host, and some readers see the price go back: in 5 of 5 episodes. a1d66fa removed the invalidation.
-  With that line restored in a trial build, seed 1833 had no violation in 3 episodes.
-- **B. Onload's mock with a lossy feed line.** Deadlines of deliveries were 15 µs to 1.25 ms too late, and no sampled query was too old. With only that
-  fault, 7 of 51 episodes had it under the mock, and 0 of 51 without. The mock's false empty reads are the probable cause: `feed.max_delay` hides up to 5 ms.
-- **C. Two deadlines.** A wipe of both publishers took 1,064 ms, and the readers of a restarted publisher's host 666 ms, at 4 to 5% steal time. Not traced.
-- **D. A feed gap despite a second publisher.** A standby that is cut off for about 40 ms takes over, and publishes its own feed gap when its feed
-  returns (also seed 1755). In seed 1825 a gap came with one corrupt line; not traced.
-- **E. A host's snapshot** in four failovers with a timeout of 50 ms, and in three rolling restarts. Those traced earlier were finding 4.
-- **F. A gap at an epoch change, for one to four readers of everything,** in 14 episodes of seed 1823 and about 40 of 1822. Filtered readers beside them had none,
-  so the readers were probably late themselves, as in 0.2.0. With the default timeout on 8 vCPUs, seed 1822 had 962 epochs in 440 episodes.
-- **G. A sleeping standby with a UDP feed does not keep up with a constant 10M/s.** It missed parts of its feed, and said so: it was not ready after 4 of 18 episodes.
-- **H. `resource_growth`.** A recovery server gains 4.6 and 9.8 MB at its first reloads with other hosts, up to 73 MB in all; whether that is bounded was not
-  shown. A reader gains the documented 12 to 20 MB when its host restarts with more instruments. One receiver had 4 more descriptors in one sample.
+- **M. Linked handlers at a constant 10M/s.** The standby repeatedly reported `feed_silent`, and was not ready in time after 3 of 28 episodes. One crash met it in that state:
+  the failover took 935 ms, and cost every reader a gap. The feeder reached only 5.6M/s on average, and the last third had 10 to 20% steal time, though not that crash.
+  The audit's handler reads one datagram in each system call, and probably lost feed; not traced. So this audit does not show P5 or P8 for linked handlers at that rate.
+- **N. One `false_failover` at the end of `machines`.** All machines were stopped at once, and the active publisher handed over at its SIGTERM before the readers had ended.
+  The list of episodes lacks that stop. The report stands as recorded.
 
 ## The audit of 0.2.0
 
@@ -568,7 +588,7 @@ Read from the differences of `tests`, `tools` and `scenarios` by someone who wro
 |---|---|
 | A pending reset is no instability for P4 | Right for one that is withdrawn. **Too loose** at first: a reset after the stable period ended the run unchecked. b1e576b fixed that |
 | After a differing copy, P7 requires no field from before a publisher's next own table | **Too wide** at first: it outlived the process that knew of the difference. 0af1741 fixed that |
-| Nor does it require the state of a standby that got an altered quote and reports `feed_differs` | Narrow: it needs the fault in that process's life. It is a limit of P7 |
+| Nor does it require a standby's state from before it last reported `feed_differs` for an altered quote | Narrow: it needs the fault in that process's life. It reads the product's own readiness, so it would not show finding I, which has its own test |
 | P8 excepts a host that was ahead across sibling epochs, or across handlers with other ids or times | Within P8's stated limits. It asks for the fault kind, and not whether that update differed |
 | P8 excepts a standby with other ids while the stream is empty | Within the same limits |
 | P8 does not count a feed gap that ended before the failover | Right: that gap exists without a failover, and a snapshot still counts |
@@ -582,3 +602,9 @@ Read from the differences of `tests`, `tools` and `scenarios` by someone who wro
 | `TimedCluster` has random values | Heavier: constant ones would have shrunk its snapshots under the new encoding |
 | The injector finds the active publisher again after a takeover in its 100 ms lead | As strict: the fault hit the standby before. That one fault starts later |
 | `two-fixed-links` | Stricter: it restores the fixed rates beside `two-narrow-links` |
+| A wall clock that was behind loosens the tolerance of every run with that session start | **Looser** for P6, by that clock's error. A publisher cannot tell those runs apart |
+| A reset that a host has left is spent only when the reader goes back | **Looser**: the permission lasts longer. It is still one for each reset, and needs a new segment |
+| A message that a handler loses is not its run's lowest; a handler that starts in a reset's step forgets what has arrived | Corrections of the model |
+| The count of epochs under constant faults ends one step earlier | Right: that step could follow a fault's end |
+| Epochs are also observed before each receive | Stricter |
+| `failover-linked-pauses` no longer claims handovers | Only the description changed: its restarts always were crashes |
