@@ -137,6 +137,9 @@ Times are the worst of any reader, in ms. The limits of `small` and `mistakes` a
 
 | Seed | Profile and features | Seconds | Episodes | Failover | Recovery | Findings |
 |---|---|---|---|---|---|---|
+| 2021 | The soak: `sleeping` | 1,800 | 760 | 360 | 602 | E in 7 episodes, F in 5 |
+| 2022 | The soak: mirror, drift, default timeout | 1,800 | 761 | 252 | 579 | E in 2, F in 4, O in 1 |
+| 2023 | The soak: linked, default timeout | 1,800 | 773 | 243 | 525 | E in 1, F in 22, O in 1 |
 | 2011 | `full`, default timeout | 130 | 57 | 69 | 342 | None |
 | 2015 | `full`, mirror, drift, default timeout | 70 | 30 | 75 | 238 | None |
 | 2012 | `full`, only faults of readers | 80 | 40 | | 94 | None. P3's latency ratio was 0.91 |
@@ -151,23 +154,34 @@ Times are the worst of any reader, in ms. The limits of `small` and `mistakes` a
 | 2028 | `small`, Onload's mock, mirror, drift | 1,100 | 244 | 660 | 2,659 | None |
 | 2029 | `small`, VMA's mock, unicast | 1,100 | 240 | 610 | 2,646 | None |
 
-The three soaks have no result yet.
+The soaks checked 83G deliveries. None is clean, but all their reports are of gaps that the readers were told of.
 
 | Promise | Result at 53020d0 |
 |---|---|
-| P1, P2, P6 | Held |
+| P1 | Held. Finding J is a stated limit, and did not recur |
+| P2 | Held |
 | P3 | Held for the median latency of the other readers |
-| P4 | Held |
-| P5 | Held, but for one miss (M) |
-| P7 | Held |
-| P8 | Held, but for one miss (M) |
-| Flat memory | Held |
+| P4 | Held: 602 ms at worst where the limit is 1 s |
+| P5 | Held with a UDP feed: 360 ms at worst where the limit is 500 ms. **Missed** once with linked handlers (M) |
+| P6 | Held |
+| P7 | Held in every crash and handover. Two feed gaps followed takeovers without a fault (O) |
+| P8 | Held in `full`, `peak` with a UDP feed, `machines`, `small` and `mistakes`. **Missed** in 43 of the soaks' 2,294 episodes (E, F, O), and in M |
+| Flat memory | Held in all 338 series of at least five minutes, 78 of them in the soaks |
 
+The open weaknesses follow. E and F are told apart only by which readers reported, and their episodes were not traced.
+
+- **E. A gap for filtered readers too,** on up to four hosts: in six failovers with a timeout of 50 ms, two rolling restarts, and twice when a cut-off standby returned.
+  They probably exceeded the reorder window, which P8's limits state.
+- **F. A gap at an epoch change for one to five readers of everything,** in 31 episodes: 1.4% of them, against 6% in two runs at 401649c. Eighteen readers share 8 vCPUs with the daemons, and had
+  16,336 gaps from their own lateness, so these are probably the same. With the default timeout, the linked soak also had such gaps at takeovers without a publisher's fault.
+- **O. Two feed gaps, at 21% and 35% steal time.** One reached only the displaced publisher's own readers. In the other, the roles had changed 0.65 s before the fault, so the loss of both lines hit
+  the active publisher instead of the standby, and the new standby reported `feed_silent` too.
 - **M. Linked handlers at a constant 10M/s.** The standby repeatedly reported `feed_silent`, and was not ready in time after 3 of 28 episodes. One crash met it in that state:
   the failover took 935 ms, and cost every reader a gap. The feeder reached only 5.6M/s on average, and the last third had 10 to 20% steal time, though not that crash.
   The audit's handler reads one datagram in each system call, and probably lost feed; not traced. So this audit does not show P5 or P8 for linked handlers at that rate.
 - **N. One `false_failover` at the end of `machines`.** All machines were stopped at once, and the active publisher handed over at its SIGTERM before the readers had ended.
   The list of episodes lacks that stop. The report stands as recorded.
+- **Coverage.** With the default timeout, an episode that closely follows a takeover is not held to P5. `restart_gap` applied only at the low rates. Feed mistakes ran at 440 to 870 events/s.
 
 ## The audit of 0.2.0
 
