@@ -329,3 +329,5 @@ loss-1-percent 30.48 155 162 0.99976
 - The second `full-scale` run violated `unjustified_blind`: 26 ms, 1.5 s after the start.
 - `same-host` had a p99.9 of 1.3 to 1.4 ms in four runs of five, against 0.12 to 0.26 ms. Runs of 2 s on the development machine did not show that.
 - An earlier set at 401649c is not used, because the vCPUs waited up to 676 s a round. Its one quiet round found that the standby [fell behind its feed](standby-throughput.md).
+- On a noisier machine, `same-host` had 4,463, 1,592 and 1,212 µs at 401649c, and 2,286, 1,661 and 2,244 µs at 53020d0. At 5d037e8 its median was 65 µs, so the cause probably lies between that and 401649c.
+- That machine also ran the 500 linked failovers, while its vCPUs waited 51 s for the host. They had no violation.

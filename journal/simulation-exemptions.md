@@ -83,6 +83,8 @@ These follow from a promise's terms or from a choice, not from such a pair.
 | A restart within 3 ms was continued | Marks were compared with a tolerance of `feed.max_delay` | Only separate handlers need it; a UDP feed has none |
 | A new run's heartbeat confirmed the old run's state | It overtook the held messages that contradict that state | It is dropped |
 | Prices went back at an equal position | A host took the snapshot of an epoch that announced a conflict | It refuses that at any position |
+| A timely standby continued a late stream of an earlier run | The stream passed through the standby's first sequence, and the mark trailed it | A shared feed needs a message in common, unless a timely stream has stopped exactly there |
+| A standby 20 ms late was fresh | Only the epoch's first status reached it, without the best delay | That status has it |
 
 A wrong guess: the lag meter and the comparator can say whether a late standby should supply its state. Both start again when it
 steps down, so it displaced the timely publisher at once, every 170 ms. Its own excess delay decides now.
@@ -92,15 +94,24 @@ runs whose feeds were equal.
 
 ## Open
 
-These are not excused, and make `furlong-simulate` exit with 1. Of the 30,000 seeds from 22,000,000, 11 had a wrong answer and 50
-another violation. Causes are from the logs, unless the row says that there is none yet.
+These are not excused, and make `furlong-simulate` exit with 1. At 53020d0, the 1,000,000 seeds from 60,000,000 had 2 wrong answers and 20 other
+violations. The first 100,000 had none, which at that rate is luck.
 
-| Rule | Seed | Circumstances |
+| Rule | Seeds | Circumstances |
 |---|---|---|
-| P6, monotonicity | 22016125 | A session that opened with a message without updates left an empty state, which an earlier session may replace |
-| P1, P4, P6 | 21012543, 21017971, 22009593, 22021791, 22025267 | A reused session start on a feed with one message in 40 ms, at an empty or equal position or around a reset |
-| P6 | 22006703, 22016649, 22027074 | No cause yet. Fresh up to 7 ms too long, after a restored segment, a reset, or a step of the source's clock |
-| P4 | 1654, 1181 | Every server lost its segment, so the reset count starts again below a surviving reader's |
+| P1 | 60131497 | A linked standby continued a stream under a reused session start, after a reset, on a feed with one message in 40 ms. Not traced |
+| P6 | 60521946 | Fresh at 250.3 ms against 250, under a reused session start with heartbeats that have no time. Not traced |
+| P4 | 60896383 | Not traced |
+| P5: no takeover | 60392175, 60515896 | Not traced |
+| P5: epochs keep changing | 60119060, 60284922, 60602901, 60973934 | Not traced. Earlier ones had two late epochs while links failed in one direction |
+| P7: a field stays invalid | 60368606, 60382759, 60575273, 60667339, 60678743, 60848795 | Not traced |
+| P7: a field was lost | 60251065, 60464128, 60472524, 60807376, 60818508 | Not traced. The three sweeps before had none, so one of the last changes is the probable cause |
+| P8 | 60234563, 60577546 | Not traced. In earlier ones, two publishers failed within milliseconds, or the standby lost its feed at the crash |
+
+Those sweeps had 10 wrong answers and 21 other violations in 400,000 seeds, 11 and 23 in 600,000, and 1 and 15 in 420,000.
+
+A datagram that states its predecessor's feed time would prevent every join of two runs within one process. It was not built: a successor
+knows only the stream's mark, which trails the data, and no exchange gives a linked handler that time.
 
 ## Where the checkers were wrong
 
@@ -111,7 +122,10 @@ another violation. Causes are from the logs, unless the row says that there is n
 | A live host knows its publisher's best delay | Also after that publisher had crashed | Only while it is active |
 | The operator resets for a late publisher | An untimed heartbeat hid the delay from the operator | The operator remembers it for 8 ms |
 | A publisher knows a delay when an item arrives | The arbiter may hold it for 2 ms | When it is released |
-| A reset that the reader's host followed | It was counted at once, so a reader that was still in the earlier epoch lost its permission: 19 false reports in 400,000 seeds | It counts once the host has left it, and the reader has a new segment |
+| A reset that the reader's host followed | It was counted at once, so a reader that was still in the earlier epoch lost its permission: 19 false reports in 400,000 seeds | It counts once the host has left it, and the reader goes back on a new segment |
+| A wall clock that was behind | It loosened the tolerance of one run | Of every run with that session start |
+| A standby that saw an altered quote | It could supply no field while it reported `feed_differs`, and every field afterwards | Those stated since it last reported that |
+| The end of constant faults | The count of epochs could include the step in which a fault ends | It stops one step earlier |
 | An empty state | It was the start of later runs with that session start only | Of all of them |
 
 ## Replaced tests

@@ -70,7 +70,7 @@ def test_reloads_do_not_increase_the_memory_of_a_recovery_server(cluster):
     cluster.edit_config("max_instruments = 4096", "max_instruments = 131072")
     server = cluster.start_daemon("recovery", "alpha")
     wait_until(lambda: cluster.get_counter("alpha", "recovery", "last_poll_time_ns"), "the server polls")
-    if re.search("lib[at]san", Path(f"/proc/{server.pid}/maps").read_text()):
+    if re.search(b"__[at]san_init", Path(f"/proc/{server.pid}/exe").read_bytes()):  # Clang links it statically.
         pytest.skip("a sanitizer's allocator retains freed memory")
     max_kib = read_anonymous_kib(server.pid) + 4096
     for old_text, new_text, host_count in 6 * [(FIRST_HOST, NEW_HOST + FIRST_HOST, 4), (NEW_HOST, "", 3)]:

@@ -54,7 +54,7 @@ class UdpSource final : public FeedSource {
     std::int64_t next_arrival_bound_ns = 0;  // Applies once `batches` is consumed.
     bool is_blocked = false;                 // The arbiter returned kRetry in its last turn.
     bool is_drained = true;                  // As of the last receive call.
-    bool has_new_data = false;  // In its last turn.
+    bool has_new_data = false;               // In its last turn.
     PathCounters* path = nullptr;
   };
 
