@@ -105,7 +105,7 @@ violations. The first 100,000 had none, which at that rate is luck.
 | P5: no takeover | 60392175, 60515896 | Not traced |
 | P5: epochs keep changing | 60119060, 60284922, 60602901, 60973934 | Not traced. Earlier ones had two late epochs while links failed in one direction |
 | P7: a field stays invalid | 60368606, 60382759, 60575273, 60667339, 60678743, 60848795 | Not traced |
-| P7: a field was lost | 60251065, 60464128, 60472524, 60807376, 60818508 | Not traced. The three sweeps before had none, so one of the last changes is the probable cause |
+| P7: a field was lost | 60251065, 60464128, 60472524, 60807376, 60818508 | The first is not traced. The others were fixed after the sweep and the audit: in a quiet market, a restarted publisher had no message in common with a late stream, and discarded its table. A feed without messages now needs none |
 | P8 | 60234563, 60577546 | Not traced. In earlier ones, two publishers failed within milliseconds, or the standby lost its feed at the crash |
 
 Those sweeps had 10 wrong answers and 21 other violations in 400,000 seeds, 11 and 23 in 600,000, and 1 and 15 in 420,000.

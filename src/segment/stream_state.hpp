@@ -245,15 +245,17 @@ struct StreamState : StreamPosition {
   std::uint64_t invalidation_ring_position = 0;  // After the last update that invalidated a single instrument.
   FeedMark feed_mark;
 
+  // Without the feed time of any of its messages, it may be of an earlier use of the session start.
   [[nodiscard]] bool lacks_feed_mark() const noexcept {
     return feed_mark.next_sequence <= 1 && get_feed_position().next_sequence > complete_from &&
            !is_private_session(feed_session_id);
   }
   // Whether feed_mark would show that a feed from first_sequence on is of another use of the session start. That needs
-  // a message in common, unless the stream has stopped exactly there. A late stream passes through every such position.
-  [[nodiscard]] bool is_mark_comparable(std::uint64_t first_sequence) const noexcept {
+  // a message in common, unless the stream has stopped exactly there. A late stream passes through every such
+  // position, but a feed without messages has only joined where the stream already was.
+  [[nodiscard]] bool is_mark_comparable(std::uint64_t first_sequence, bool has_messages) const noexcept {
     return feed_mark.next_sequence > first_sequence ||
-           (first_sequence >= get_feed_position().next_sequence && (flags & kFeedLateFlag) == 0);
+           (first_sequence >= get_feed_position().next_sequence && (!has_messages || (flags & kFeedLateFlag) == 0));
   }
   // The latest feed position whose state the table is known to be.
   [[nodiscard]] FeedPosition get_known_feed_position() const noexcept {

@@ -157,8 +157,9 @@ bool StandbyState::is_segment_in_session() const noexcept {
 
 bool StandbyState::is_segment_verified() const noexcept {
   const StreamState& segment = writer_.get_state();
+  const Range own = retained_.get_sequences();
   return is_segment_usable() && !has_unchecked_symbols_ &&
-         ((is_feed_shared_ && segment.is_mark_comparable(retained_.get_sequences().begin)) || comparator_.has_match() ||
+         ((is_feed_shared_ && segment.is_mark_comparable(own.begin, !own.is_empty())) || comparator_.has_match() ||
           segment.instrument_count == 0 || segment.install_ring_position == own_install_position_);
 }
 
@@ -173,7 +174,6 @@ std::uint64_t StandbyState::get_complete_from() const noexcept {
 std::optional<std::uint64_t> StandbyState::find_segment_end() const noexcept {
   const StreamState& segment = writer_.get_state();
   if (!is_segment_verified() || segment.get_known_feed_position().next_sequence <= loss_sequence_) return std::nullopt;
-  // Without the feed time of any of its messages, it may be of an earlier use of the session start.
   if (segment.lacks_feed_mark()) return std::nullopt;
   const std::optional<std::uint64_t> index = retained_.find_index(segment.get_feed_position());
   return index ? index : retained_.find_index(segment.get_known_feed_position());
