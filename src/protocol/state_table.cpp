@@ -66,13 +66,17 @@ void StateTable::apply(std::span<const Update> updates) noexcept {
   }
 }
 
-void StateTable::apply_special(const Update& update) noexcept {
+SymbolDirectory& StateTable::synchronize_directory() noexcept {
   if (!std::exchange(is_directory_current_, true)) {
     directory_.synchronize(state_.instrument_count,
                            [&](std::uint32_t instrument_id) { return entries_[instrument_id].symbol; });
   }
+  return directory_;
+}
+
+void StateTable::apply_special(const Update& update) noexcept {
   const SymbolDirectory::Resolution resolution =
-      directory_.resolve_update(update, state_.next_sequence, [&](std::uint32_t instrument_id) {
+      synchronize_directory().resolve_update(update, state_.next_sequence, [&](std::uint32_t instrument_id) {
         return instrument_id < state_.instrument_count ? entries_[instrument_id] : InstrumentState{};
       });
   state_.former_symbol_count = directory_.get_former_symbols().size();
@@ -80,12 +84,6 @@ void StateTable::apply_special(const Update& update) noexcept {
   if (moves_symbol(record.update)) entries_[resolution.ended_id] = {.sequence = record.sequence};
   if (has_instrument(record.update)) on_update(record, state_.feed_gap);
   state_.advance(record);
-}
-
-void StateTable::start_epoch(const Epoch& epoch, std::uint64_t next_feed_sequence) noexcept {
-  state_.set_feed_position({state_.feed_session_id, next_feed_sequence});
-  state_.epoch = epoch;
-  state_.origin_time_ns = kNoTimeNs;  // The content has no known age until the next feed message.
 }
 
 }  // namespace furlong

@@ -24,6 +24,7 @@ class StateTable {
   // The entries and then the former symbols, until the next change.
   [[nodiscard]] std::span<const InstrumentState> make_snapshot_entries() noexcept;
   [[nodiscard]] const detail::UserValueTable& get_user_values() const noexcept { return user_values_; }
+  SymbolDirectory& synchronize_directory() noexcept;  // With the entries.
 
   // The start of a feed session.
   void reset(std::uint64_t feed_session_id, std::uint64_t first_sequence = 1) noexcept;
@@ -31,8 +32,6 @@ class StateTable {
   [[nodiscard]] bool copy_from(const SegmentView& view) noexcept;
   // Gives `updates` the next sequences. It does not follow their feed steps.
   void apply(std::span<const Update> updates) noexcept;
-  // Makes this the state before the first update of `epoch`, as of next_feed_sequence. The numbering continues.
-  void start_epoch(const Epoch& epoch, std::uint64_t next_feed_sequence) noexcept;
 
  private:
   friend class SegmentView;  // The sink of SegmentView::copy_table:

@@ -4,13 +4,8 @@
 
 namespace furlong {
 
-void add_source_time(const ClusterConfig& config, const std::optional<StreamState>& head, StatusMessage& status,
-                     std::int64_t now_ns) noexcept {
-  if (!head || head->feed_mark.clock_offset_ns == kNoTimeNs) return;
-  status.feed_mark.clock_offset_ns = head->feed_mark.clock_offset_ns + get_slow_time_ns(config, now_ns);
-}
-
-StatusMessage describe_segment(const std::optional<StreamState>& head, const Epoch& highest_epoch) noexcept {
+StatusMessage describe_segment(const std::optional<StreamState>& head, const Epoch& highest_epoch,
+                               std::optional<std::int64_t> slow_time_ns) noexcept {
   StatusMessage status{.highest_epoch = highest_epoch};
   if (!head) return status;
   status.header.epoch = head->epoch;
@@ -20,7 +15,8 @@ StatusMessage describe_segment(const std::optional<StreamState>& head, const Epo
   status.feed_position = head->get_feed_position();
   status.complete_from = head->complete_from;
   status.feed_mark = head->feed_mark;
-  status.feed_mark.clock_offset_ns = kNoTimeNs;
+  std::int64_t& offset_ns = status.feed_mark.clock_offset_ns;
+  offset_ns = slow_time_ns && offset_ns != kNoTimeNs ? offset_ns + *slow_time_ns : kNoTimeNs;
   status.epoch_start = head->epoch_start;
   status.flags = head->flags;
   status.digest = head->digest;
@@ -34,8 +30,9 @@ FeedMark get_local_mark(const ClusterConfig& config, const StatusMessage& status
 }
 
 void answer_probe(const HostContext& context, const Message& probe, const std::optional<StreamState>& head,
-                  StatusMessage status, std::int64_t now_ns) noexcept {
+                  const Epoch& highest_epoch, std::int64_t now_ns) noexcept {
   const auto body = probe.read<ProbeMessage>();
+  StatusMessage status = describe_segment(head, highest_epoch, get_slow_time_ns(context.config, now_ns));
   status.reason = StatusReason::kProbeReply;
   status.cookie = context.get_cookie(probe.host_index);
   status.nonce = body.nonce;
@@ -44,14 +41,12 @@ void answer_probe(const HostContext& context, const Message& probe, const std::o
     status.publisher_time_ns = get_latest_publisher_time_ns(head->clock_bound, now_ns, context.config.clock_drift_ppm);
     status.bound_age_ns = std::max<std::int64_t>(0, now_ns - head->clock_bound.measured_ns);
   }
-  add_source_time(context.config, head, status, now_ns);
   context.send_message(probe.host_index, Port::kWriter, status);
 }
 
 void announce_to_publishers(const HostContext& context, const std::optional<StreamState>& head,
                             const Epoch& highest_epoch, bool is_own_host_skipped, std::int64_t now_ns) noexcept {
-  StatusMessage status = describe_segment(head, highest_epoch);
-  add_source_time(context.config, head, status, now_ns);
+  const StatusMessage status = describe_segment(head, highest_epoch, get_slow_time_ns(context.config, now_ns));
   for (std::uint32_t index = 0; index < context.config.hosts.size(); ++index) {
     if (!context.config.hosts[index].is_publisher || (is_own_host_skipped && index == context.host_index)) continue;
     context.send_message(index, Port::kWriter, status);

@@ -41,6 +41,13 @@ class SymbolDirectory {
     }
   }
 
+  [[nodiscard]] std::uint32_t find_id(const Symbol& symbol) const noexcept {
+    std::uint32_t instrument_id = first_ids_[get_bucket(symbol)];
+    while (instrument_id != kNoId && nodes_[instrument_id].symbol != symbol) {
+      instrument_id = nodes_[instrument_id].next_id;
+    }
+    return instrument_id;
+  }
   void prefetch_symbol(const Symbol& symbol) const noexcept { prefetch_for_write(&first_ids_[get_bucket(symbol)]); }
 
   // For a definition of the id after the highest. False, with no effect, unless it resolves to itself.
@@ -106,13 +113,6 @@ class SymbolDirectory {
     return (instrument_id < nodes_.size() ? nodes_[instrument_id].symbol : Symbol{}) == symbol;
   }
   void assign_symbol(std::uint32_t instrument_id, const Symbol& symbol) noexcept;
-  [[nodiscard]] std::uint32_t find_id(const Symbol& symbol) const noexcept {
-    std::uint32_t instrument_id = first_ids_[get_bucket(symbol)];
-    while (instrument_id != kNoId && nodes_[instrument_id].symbol != symbol) {
-      instrument_id = nodes_[instrument_id].next_id;
-    }
-    return instrument_id;
-  }
   [[nodiscard]] std::size_t get_bucket(const Symbol& symbol) const noexcept {
     return hash_symbol(symbol) & (first_ids_.size() - 1);
   }

@@ -185,6 +185,13 @@ TEST_F(LineArbiterTest, AResetUndoesAWrongPosition) {
   expect_hole_is_filled(5, 3000);
 }
 
+TEST_F(LineArbiterTest, DatagramAfterAResetDoesNotInheritTheArrivalTimeOfAHeldOne) {
+  EXPECT_EQ(add_datagram({3, 2}, 0), "");
+  arbiter_.forget_positions();
+  EXPECT_EQ(add_datagram({3, 2}, 500), "");
+  EXPECT_EQ(take_messages(1500), "5:3+2/100@500 ");
+}
+
 struct Arrival {
   std::int64_t time_ns;
   Datagram datagram;

@@ -18,17 +18,16 @@ struct Source {
 std::vector<Source> read_sources(FuzzInput& input) {
   StateTable table(kFuzzMaxInstruments);
   table.reset(1);
-  table.start_epoch({1, 0}, 1);
+  Epoch epoch{1, 0};
   std::vector<Source> sources(1 + input.read_below(4));
   for (Source& source : sources) {
-    if (input.read_one_in(4))
-      table.start_epoch({table.get_position().epoch.counter + 1, 0},
-                        table.get_position().get_feed_position().next_sequence);
+    if (input.read_one_in(4)) ++epoch.counter;
     for (std::uint32_t count = input.read_below(24); count != 0; --count) {
       table.apply(std::array{input.read_update(kFuzzMaxInstruments)});
     }
     const std::span entries = table.get_entries();
     source = {table.get_position(), {entries.begin(), entries.end()}};
+    source.position.epoch = epoch;
   }
   return sources;
 }

@@ -29,6 +29,23 @@ TEST(StreamComparator, DifferenceEndsWithTheTableOfAnotherEpoch) {
   EXPECT_TRUE(standby.is_segment_verified());
 }
 
+// The publisher delays the next call only after one that returned true.
+TEST(StreamComparator, TablesCountAsReadOnlyOnceTheFeedHasReachedTheStream) {
+  const MemorySegment segment({.max_instruments = 4, .ring_slots = 64, .max_age_ns = kSecondNs});
+  SegmentWriter writer(segment.get_bytes());
+  const ClusterConfig config{.max_instruments = 4};
+  StandbyState standby(config, writer, 1, false);
+  standby.start_session({.position = {.session_id = 1, .next_sequence = 1}});
+  writer.install({.epoch = {1, 1}, .next_sequence = 3, .feed_session_id = 1, .instrument_count = 1},
+                 std::array<InstrumentState, 1>{}, {}, 0);
+  const Update own = define_symbol(0, "IBM");
+  for (const std::uint64_t sequence : {1, 2}) {
+    standby.apply_updates({.first_sequence = sequence, .updates = {&own, 1}}, 0);
+    standby.confirm_sequence(sequence + 1);
+    EXPECT_EQ(standby.reconcile_tables(), sequence == 2);
+  }
+}
+
 // Both the ring and the retained feed wrap within a run. Bit kBitCount stands for no difference.
 TEST(StreamComparator, FindsOneDifferentBitAtAnyIndexOfARun) {
   constexpr std::size_t kBitCount = 8 * sizeof(Update::payload_words);

@@ -33,6 +33,12 @@ bool has_differing_standby(const World& world) {
          });
 }
 
+bool has_withheld_updates(const World& world) {
+  return std::ranges::any_of(world.feed_lines, [](const FeedLine& line) {
+    return line.get_handler() != nullptr && line.get_handler()->is_withholding();
+  });
+}
+
 // True if the feed's sender skipped sequences within `range`, which no publisher can then have.
 bool has_sequence_jump(const World& world, const Range& range) {
   const std::vector<FeedItem>& items = world.truth.feed.get_run().get_sent_items();
@@ -132,7 +138,7 @@ std::int64_t run_clean_failovers(World& world, std::int64_t end_ns) {
       world.run_for(fault_end_ns - world.now_ns);
     }
     const std::optional<Epoch> epoch = world.find_settled_epoch();
-    if (!epoch || world.feed_operator.is_reset_pending() ||
+    if (!epoch || world.feed_operator.is_reset_pending() || has_withheld_updates(world) ||
         world.count_ready_standbys() + 1 != world.feed_lines.size() ||
         world.hosts[world.truth.epoch_hosts.at(*epoch)]->get_active_epoch() != epoch) {
       continue;

@@ -122,6 +122,29 @@ TEST_F(Election, PublisherWithASlowPathIsReplaced) {
   EXPECT_EQ(count_gaps(), 0U);
 }
 
+TEST_F(Election, PublisherWhoseFeedDelayLeavesNoMarginForTheNetworkIsReplaced) {
+  delay_feed(kPrimary, world_.config.max_feed_delay_ns + world_.config.max_age_ns - kMillisecondNs);
+  world_.run_for(500 * kMillisecondNs);
+  expect_settled_on(kStandby);
+  EXPECT_EQ(count_gaps(), 0U);
+}
+
+using ElectionWithResets = FailoverFixture<keep_config, FaultKind::kWrongSession, FaultKind::kReportedLosses>;
+
+TEST_F(ElectionWithResets, StandbyDoesNotContinueAFeedGapBeforeTheFirstMessage) {
+  world_.truth.allows_feed_gaps = true;
+  world_.quiet_market_end_ns = world_.now_ns + 200 * kMillisecondNs;
+  world_.feed.start_session();
+  world_.feed_operator.reset_feed(world_);
+  world_.run_for(150 * kMillisecondNs);
+  Host& active_host = *world_.hosts[world_.truth.epoch_hosts.rbegin()->second];
+  active_host.report_feed_loss();
+  world_.run_for(30 * kMillisecondNs);
+  active_host.crash_writer(world_.now_ns + 300 * kMillisecondNs);
+  world_.run_for(500 * kMillisecondNs);
+  expect_complete_state();
+}
+
 TEST_F(Election, SlowPathsOfBothPublishersCauseOneTakeoverEach) {
   world_.network.impair({.end_ns = kNeverNs, .port_mask = kLivePortMask, .delay_ns = 5 * kMillisecondNs});
   world_.run_for(4 * kSecondNs);
@@ -196,6 +219,17 @@ TEST_F(ElectionWithRareHeartbeats, StandbyTakesOverOnlyAfterACrash) {
   ASSERT_EQ(world_.find_settled_epoch(), first_epoch_);
   world_.hosts[kPrimary]->crash_writer(kNeverNs);
   EXPECT_LT(wait_until_live(get_successor(first_epoch_)), 150 * kMillisecondNs);
+}
+
+using ElectionWithUntimedHeartbeats = FailoverFixture<allow_rare_heartbeats, FaultKind::kRareHeartbeats,
+                                                      FaultKind::kUntimedHeartbeats, FaultKind::kVariableMessages>;
+
+TEST_F(ElectionWithUntimedHeartbeats, LateFeedsOfBothPublishersCauseNoTakeover) {
+  delay_feed(kPrimary, 150 * kMillisecondNs);
+  delay_feed(kStandby, 150 * kMillisecondNs);
+  world_.quiet_market_end_ns = kNeverNs;
+  world_.run_for(5 * kSecondNs);
+  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_) << world_.log;
 }
 
 }  // namespace

@@ -157,6 +157,7 @@ std::string alter_datagram(World& world, std::uint32_t host_index) {
   const std::uint32_t symbol_index = world.random.draw_index(3);
   if (!run.generate_lasting_quote(symbol_index)) return "nothing";
   FeedItem item = take_item(world);
+  item.has_differing_copies = true;
   std::int64_t arrival_ns = 0;
   for (std::uint32_t index = 0; index < world.feed_lines.size(); ++index) {
     item.has_altered_quote = index == host_index;

@@ -52,6 +52,9 @@ FeedBatch FeedHandler::make_batch(const FeedItem& item, std::int64_t now_ns) {
 bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
   follow_reset();
   if (withhold_item(item)) return true;
+  if (!item.is_heartbeat()) is_withholding_ = false;
+  if (item.has_differing_copies)
+    context_.truth.contradicted_processes.emplace(context_.host_index, context_.host.get_process_count());
   // With its wall clock far behind, it must refuse a new session as impossible. The other line's copy then counts.
   if (item.session_start_ns > context_.host.get_wall_time_ns() + kSecondNs &&
       std::cmp_not_equal(item.session_start_ns,
@@ -96,14 +99,19 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
 }
 
 void FeedHandler::record_progress(const FeedItem& item) {
-  if (!item.is_true || item.is_heartbeat()) return;
-  if (context_.host.get_local_time_ns(item.arrival_ns) < forgotten_until_ns_) {
-    // The reset voids it, and the other line's copy is a repeat.
-    if (arbiter_)
-      progress_[item.run_index] = {
-          .end_sequence = item.end_sequence, .end_index = item.end_index, .first_contiguous_index = item.end_index};
+  // A heartbeat that the stream confirms takes a publisher past the messages that it has missed.
+  const FeedPosition position{static_cast<std::uint64_t>(item.session_start_ns), item.first_sequence};
+  if (!item.is_true ||
+      (item.is_heartbeat() &&
+       (!arbiter_ || is_empty(position) || position != context_.host.get_publisher()->get_admission().get_position())))
     return;
+  // After a later item, a slower line's copy is a repeat, also if a reset voided that item.
+  if (arbiter_) {
+    std::uint64_t& end_sequence = arbitrated_ends_[item.run_index];
+    if (item.end_sequence <= end_sequence) return;
+    end_sequence = item.end_sequence;
   }
+  if (context_.host.get_local_time_ns(item.arrival_ns) < forgotten_until_ns_) return;
   // A publisher whose wall clock is far behind refuses a session that it does not have yet.
   if (context_.host.get_wall_error_ns() < -kSecondNs) return forget_feed();
   Progress& progress = progress_[item.run_index];
@@ -156,6 +164,7 @@ bool FeedHandler::withhold_item(const FeedItem& item) {
   std::uint64_t& first_index = progress_[item.run_index].first_contiguous_index;
   first_index = std::max(first_index, item.end_index);
   context_.truth.allows_feed_gaps = true;
+  is_withholding_ = is_withholding_ || !item.is_heartbeat();
   return true;
 }
 
@@ -260,6 +269,7 @@ bool FeedHandler::follow_reset() {
   context_.truth.ages.forget_process(context_.host_index);
   forget_feed();
   lowest_items_.clear();
+  arbitrated_ends_.clear();
   reset_ns_ = context_.host.read_time_ns();
   return true;
 }
@@ -272,7 +282,9 @@ void FeedHandler::poll(std::int64_t now_ns) {
   if (std::exchange(wall_error_ns_, wall_error_ns) > wall_error_ns) {
     for (const auto& [time_ns, item] : held_items_)
       context_.truth.ages.record_delivery(context_.host_index, item, wall_error_ns, now_ns);
+    if (wall_error_ns < -kSecondNs && hold_end_ns_ + kHoldResolutionNs > last_poll_ns_) forget_feed();
   }
+  last_poll_ns_ = now_ns;
   while (!held_items_.empty() && held_items_.front().first < now_ns - 2 * kHoldTimeoutNs) held_items_.pop_front();
   if (arbiter_) drain_arbiter(local_now_ns);
   const auto progress = last_run_index_ ? progress_.find(*last_run_index_) : progress_.end();

@@ -35,6 +35,8 @@ class FeedHandler {
 
   // The publisher got every update of the feed's run from this index on. Empty if it got none.
   [[nodiscard]] std::optional<std::uint64_t> get_first_contiguous_index() const;
+  // It has dropped updates of a reused session start, and no later message has shown the publisher that loss.
+  [[nodiscard]] bool is_withholding() const { return is_withholding_; }
 
  private:
   struct Progress {
@@ -69,8 +71,11 @@ class FeedHandler {
       held_items_;  // Those that arbiter_ may hold, with their delivery times.
   std::int64_t wall_error_ns_ = 0;
   std::int64_t hold_end_ns_ = 0;
-  std::map<std::uint32_t, FeedItem> lowest_items_;  // By run, since the last reset.
+  std::map<std::uint32_t, FeedItem> lowest_items_;          // By run, since the last reset.
+  std::map<std::uint32_t, std::uint64_t> arbitrated_ends_;  // The highest end sequence, likewise.
   std::int64_t reset_ns_ = 0;
+  std::int64_t last_poll_ns_ = 0;
+  bool is_withholding_ = false;
   std::optional<LineArbiter> arbiter_;
   std::vector<Update> updates_;
   std::vector<std::byte> datagram_;

@@ -13,6 +13,7 @@ struct World;
 class FeedOperator {
  public:
   void step(World& world);
+  void reset_feed(World& world);
   // No reset happens before end_ns.
   void suspend_until(std::int64_t end_ns) { suspended_until_ns_ = std::max(suspended_until_ns_, end_ns); }
 
@@ -21,8 +22,6 @@ class FeedOperator {
   [[nodiscard]] std::int64_t get_last_reset_ns() const { return last_reset_ns_; }
 
  private:
-  void reset_feed(World& world);
-
   std::int64_t suspended_until_ns_ = 0;
   std::optional<std::int64_t> reset_due_ns_;
   std::uint64_t reset_count_ = 0;

@@ -62,6 +62,7 @@ struct FeedItem {
   std::uint32_t standstill_count = 0;  // How many items of the run had a feed time ahead of the source's clock.
   bool is_true = true;                 // False if its session start or sequence is not the run's.
   bool has_altered_quote = false;      // Its last update is a quote, whose bid size is kSizeAlteration too high.
+  bool has_differing_copies = false;   // Some publisher gets it with has_altered_quote.
   std::int64_t send_ns = 0;
   std::int64_t arrival_ns = 0;
 

@@ -18,6 +18,8 @@ class ParallelSessions : public testing::Test {
     std::int64_t start_ns = 0;
     std::int64_t delay_ns = 0;  // Of its data behind the market.
     std::uint64_t next_sequence = 1;
+    std::uint32_t instrument_id = 0;
+    std::int64_t source_time_offset_ns = 0;
   };
 
   ParallelSessions() {
@@ -37,10 +39,13 @@ class ParallelSessions : public testing::Test {
     host.set_time(now_ns_);
     if (!host.can_publish() || now_ns_ < handler.start_ns) return;
     const std::int64_t time_ns = now_ns_ - handler.delay_ns;
+    const std::int64_t source_time_ns = time_ns + handler.source_time_offset_ns;
     std::vector<Update> updates;
-    if (handler.next_sequence == 1) updates.push_back(make_definition(0, time_ns, {{'A'}}));
-    if (time_ns == 100 * kMillisecondNs) updates.push_back(make_trade(0, time_ns, {1, 5000}));
-    updates.push_back(make_quote(0, time_ns, {time_ns, time_ns + 1, 1, 1}));
+    if (handler.next_sequence == 1) updates.push_back(make_definition(handler.instrument_id, source_time_ns, {{'A'}}));
+    if (time_ns == 100 * kMillisecondNs)
+      updates.push_back(make_trade(handler.instrument_id, source_time_ns, {1, 5000}));
+    if (time_ns < quiet_start_ns_)
+      updates.push_back(make_quote(handler.instrument_id, source_time_ns, {time_ns, time_ns + 1, 1, 1}));
     host.publish(
         FeedBatch{make_private_session(host_index), handler.next_sequence, kNoFeedTime, host.read_time_ns(), updates});
     handler.next_sequence += updates.size();
@@ -84,6 +89,7 @@ class ParallelSessions : public testing::Test {
   std::unique_ptr<Subscriber> subscriber_;
   std::array<Handler, 2> handlers_{};
   std::int64_t now_ns_ = 0;
+  std::int64_t quiet_start_ns_ = INT64_MAX;  // From then on, the feed has only heartbeats.
   Price last_bid_ = 0;
 };
 
@@ -92,6 +98,15 @@ TEST_F(ParallelSessions, StandbyWithTheSameStateKeepsIt) {
   EXPECT_TRUE(hosts_[1]->get_publisher()->is_ready());
   crash_first_publisher();
   run_until(1100 * kMillisecondNs);
+  EXPECT_EQ(subscriber_->get_fresh_volume({0}), 5000U);
+}
+
+TEST_F(ParallelSessions, StandbyWithOtherIdsAndEarlierSourceTimesTakesOverInAQuietMarket) {
+  handlers_[1] = {.instrument_id = 3, .source_time_offset_ns = -1};
+  quiet_start_ns_ = 900 * kMillisecondNs;
+  run_until(kSecondNs);
+  crash_first_publisher();
+  run_until(1150 * kMillisecondNs);
   EXPECT_EQ(subscriber_->get_fresh_volume({0}), 5000U);
 }
 

@@ -135,6 +135,16 @@ void run_random_faults(World& world) {
   }
 }
 
+// Only an update starts a session, so a reset lasts until the feed sends one.
+std::int64_t find_reset_end_ns(const World& world) {
+  if (world.feed_operator.get_reset_count() == 0) return 0;
+  const std::vector<FeedItem>& items = world.feed.get_run().get_sent_items();
+  const auto item = std::ranges::find_if(items, [&](const FeedItem& sent) {
+    return !sent.is_heartbeat() && sent.send_ns > world.feed_operator.get_last_reset_ns();
+  });
+  return item != items.end() ? item->send_ns : world.now_ns;
+}
+
 // Crashes the active publisher whenever the last crash is well in the past, among mild faults and one feed fault at a
 // time. Returns the longest takeover, which counts from the end of a feed fault that the crash falls into.
 std::int64_t run_crashes(World& world) {
@@ -151,7 +161,7 @@ std::int64_t run_crashes(World& world) {
     }
     const std::optional<Epoch> epoch = world.find_settled_epoch();
     if (crashed_epoch) {
-      const std::int64_t start_ns = std::max({crash_ns, feed_fault_end_ns, world.feed_operator.get_last_reset_ns()});
+      const std::int64_t start_ns = std::max({crash_ns, feed_fault_end_ns, find_reset_end_ns(world)});
       max_failover_ns = std::max(max_failover_ns, world.now_ns - start_ns);
       if (max_failover_ns > kMaxFailoverNs && world.truth.liveness_violation.empty()) {
         world.truth.report_liveness_violation("P5: no takeover" + world.describe_readers());

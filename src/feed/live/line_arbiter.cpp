@@ -136,6 +136,7 @@ const FeedBatch* LineArbiter::take_message(std::int64_t scanned_ns) noexcept {
 
 void LineArbiter::forget_positions() noexcept {
   for (Session& session : sessions_) {
+    while (!session.held.empty()) free_first_held(session);
     session.next_sequence = 1;
     session.feed_time_ns = 0;
   }

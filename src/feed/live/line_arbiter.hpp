@@ -43,7 +43,7 @@ class LineArbiter {
   // caller does not skip what is waiting in a socket.
   [[nodiscard]] const FeedBatch* take_message(std::int64_t scanned_ns) noexcept;
 
-  // For a reset of the feed: nothing counts as released any more.
+  // For a reset of the feed: nothing counts as released any more, and the held datagrams are dropped.
   void forget_positions() noexcept;
 
  private:

@@ -40,7 +40,7 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
                                                                     : 0;
   // A displaced publisher that still runs shows that stalls exceed takeover_timeout on these machines.
   std::int64_t silence_unit_ns = timeout_ns;
-  if (candidate.can_continue && stream.has_advanced && !stream.is_isolated && !candidate.is_mirroring) {
+  if (candidate.can_continue && is_complete && stream.has_advanced && !stream.is_bypassed && !candidate.is_mirroring) {
     const bool has_stalls = std::min(backoff.elapsed_ns, stream.steady_ns) < kStallMemoryNs;
     const std::uint32_t stall_level = std::min(level, !has_stalls ? 0 : candidate.is_backlog_full ? 1 : level);
     silence_unit_ns = std::min(config.takeover_timeout_ns << 2 * stall_level, timeout_ns);
@@ -58,18 +58,19 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
   // Two quorums share a host, which sees the other's epoch advance. So a takeover with one needs no backoff, if the
   // displaced publisher has no cause to undo it. Without one, a displacement shows that this host's own links fail.
   const std::uint32_t cutoff_level = stream.has_quorum || level == 0 ? 0 : kLongLevel;
-  const std::uint32_t improvement_level = level > 1 ? cutoff_level : 0;
-  const std::uint32_t silence_level = candidate.is_in_epoch ? 0 : std::max(std::min(level, kShortLevel), cutoff_level);
+  const bool has_stopped =
+      candidate.is_in_epoch || (stream.has_epoch && stream.has_quorum && stream.silence_ns >= timeout_ns);
+  const std::uint32_t silence_level = has_stopped ? 0 : std::max(std::min(level, kShortLevel), cutoff_level);
   const std::uint32_t preemption_level = std::max(level, cutoff_level);
   const std::int64_t handover_wait_ns = candidate.rank * std::min(config.takeover_timeout_ns / 2, 5 * kMillisecondNs);
-  if (candidate.completeness == Completeness::kMore) consider(kMoreComplete, 0, improvement_level);
+  if (candidate.completeness == Completeness::kMore) consider(kMoreComplete, 0, level > 1 ? cutoff_level : 0);
   if (stream.handover_ns) consider(kHandover, handover_wait_ns - *stream.handover_ns, 0);
   consider(kSilence, get_wait_ns(loss_factor, silence_unit_ns) - stream.silence_ns, silence_level);
   // A silent stream also lags and reaches nobody, but that is no other reason.
   if (stream.silence_ns >= timeout_ns / 2) return plan;
   if (is_complete) consider(kLag, get_wait_ns(1, timeout_ns) - stream.lag_ns, preemption_level);
   if (stream.is_feed_late) {
-    consider(kStaleness, get_wait_ns(loss_factor, timeout_ns) - stream.staleness_ns, improvement_level);
+    consider(kStaleness, get_wait_ns(loss_factor, timeout_ns) - stream.staleness_ns, cutoff_level);
   } else if (is_complete && stream.has_quorum) {
     consider(kStaleness, get_wait_ns(kPreemptionFactor, timeout_ns) - stream.staleness_ns, level);
   }

@@ -23,11 +23,12 @@ struct StreamHealth {
   std::int64_t undelivered_ns = 0;          // Only its publisher's host has seen it advance.
   std::optional<std::int64_t> handover_ns;  // Its publisher has asked for a takeover that this standby can give.
   std::int64_t steady_ns = INT64_MAX;       // Since the end of the last silence of takeover_timeout or more.
-  bool has_epoch = false;                   // The standby knows of one.
+  bool has_epoch = false;                   // Some host has reported its state in the highest known one.
   bool has_advanced = false;                // Any epoch has, since this process started.
   bool is_feed_late = false;                // Its publisher says that its own feed causes the staleness.
   bool has_quorum = false;                  // Its server runs, and most hosts have answered it during this failure.
   bool is_isolated = false;                 // None has, and its own feed has stopped too.
+  bool is_bypassed = false;                 // It advances without live data, so only statuses show its progress.
 };
 
 // Of the epoch that the standby would start, relative to the stream.

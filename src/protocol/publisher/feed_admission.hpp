@@ -37,6 +37,7 @@ class FeedAdmission {
   void report_loss(std::int64_t now_ns) noexcept;
   // Forgets the session. Messages that arrived before now_ns, and streams of an earlier reset count, count no more.
   void reset(std::uint64_t reset_count, std::int64_t now_ns) noexcept;
+  std::int64_t increment_origin_time() noexcept { return ++times_.origin_ns; }  // By 1 ns. Returns the new time.
 
   // Its session_id is 0 before the first message.
   [[nodiscard]] const FeedPosition& get_position() const noexcept { return position_; }

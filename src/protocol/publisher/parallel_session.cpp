@@ -14,7 +14,7 @@ bool is_market_event(const Update& update) noexcept {
 
 }  // namespace
 
-void ParallelSession::update_source_times() noexcept {
+std::pair<std::int64_t, std::int64_t> ParallelSession::find_source_times() noexcept {
   const RetainedFeed& feed = standby_.get_retained_feed();
   for (std::uint64_t age = 1; age <= std::min(kMaxSearchCount, feed.get_indexes().get_size()); ++age) {
     const Update& update = feed.get_entry(feed.get_indexes().end - age).update;
@@ -30,6 +30,7 @@ void ParallelSession::update_source_times() noexcept {
     stream_source_time_ns_ = record.update.source_time_ns;
     break;
   }
+  return {own_source_time_ns_, stream_source_time_ns_};
 }
 
 // A feed that started after the stream's last data is its successor, and has nothing to catch up with.
@@ -48,10 +49,10 @@ std::int64_t ParallelSession::get_data_time_ns() const noexcept {
 bool ParallelSession::reconcile(std::int64_t timeout_ns, std::int64_t now_ns) noexcept {
   if (now_ns < next_check_ns_) return false;
   next_check_ns_ = now_ns + kCheckIntervalNs;
-  update_source_times();
   const std::int64_t data_time_ns = writer_.get_state().clock_bound.is_known() ? get_data_time_ns() : start_ns_;
   if (covers_segment(data_time_ns - timeout_ns)) return true;
-  if (own_source_time_ns_ < stream_source_time_ns_ || now_ns - data_time_ns < timeout_ns) return false;
+  const auto [own_time_ns, stream_time_ns] = find_source_times();
+  if (own_time_ns < stream_time_ns || now_ns - data_time_ns < timeout_ns) return false;
   standby_.invalidate_table();
   return true;
 }
@@ -65,21 +66,22 @@ bool ParallelSession::covers_segment(std::int64_t status_cutoff_ns) noexcept {
     if (update.kind == UpdateKind::kStatus) has_new_status_[update.instrument_id] = true;
   }
   writer_.flush_table();
-  const StateTable& table = standby_.apply_pending_updates();
+  StateTable& table = standby_.apply_pending_updates();
   for (std::uint32_t instrument_id = 0; instrument_id < writer_.get_state().instrument_count; ++instrument_id) {
     const InstrumentState entry = writer_.get_entry(instrument_id);
     if (entry.is_defined == 0) continue;
-    if (instrument_id >= table.get_entries().size()) return false;
-    const InstrumentState& own = table.get_entries()[instrument_id];
+    const std::uint32_t own_id = table.synchronize_directory().find_id(entry.symbol);
+    if (own_id == SymbolDirectory::kNoId) return false;
+    const InstrumentState& own = table.get_entries()[own_id];
     bool has_user_values = (entry.user_kinds & ~own.user_kinds) == 0;
     detail::visit_user_kinds(entry.user_kinds, [&](std::uint32_t kind_index) {
       const UserValue value = writer_.load_user_value(instrument_id, kind_index);
-      const UserValue own_value = table.get_user_values().get_value(instrument_id, kind_index);
+      const UserValue own_value = table.get_user_values().get_value(own_id, kind_index);
       has_user_values &= own_value.payload == value.payload || own_value.source_time_ns >= value.source_time_ns;
     });
-    if (!has_user_values || own.symbol != entry.symbol || own.volume < entry.volume ||
+    if (!has_user_values || own.volume < entry.volume ||
         (own.quote != entry.quote && own.quote_time_ns < entry.quote_time_ns) ||
-        (own.status != entry.status && !has_new_status_[instrument_id])) {
+        (own.status != entry.status && !has_new_status_[own_id])) {
       return false;
     }
   }

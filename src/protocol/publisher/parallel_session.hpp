@@ -22,10 +22,8 @@ class ParallelSession {
   // silent for timeout_ns. What it lacks after that becomes a feed gap.
   [[nodiscard]] bool reconcile(std::int64_t timeout_ns, std::int64_t now_ns) noexcept;
 
-  // Finds the source time of the newest quote or trade on each side.
-  void update_source_times() noexcept;
-  [[nodiscard]] std::int64_t get_own_source_time_ns() const noexcept { return own_source_time_ns_; }
-  [[nodiscard]] std::int64_t get_stream_source_time_ns() const noexcept { return stream_source_time_ns_; }
+  // Of the newest quote or trade of the standby's feed, and of the stream.
+  [[nodiscard]] std::pair<std::int64_t, std::int64_t> find_source_times() noexcept;
 
  private:
   // The local time as of which the segment is exact.

@@ -22,6 +22,7 @@ constexpr std::uint64_t kComparisonBatchSize = 256;
 constexpr std::int64_t kMaintenanceIntervalNs = kMillisecondNs;
 // A feed gap after a grant costs an epoch, so a lossy feed gets no grant.
 constexpr std::int64_t kGrantDelayNs = 2 * kSecondNs;
+constexpr std::int64_t kDeliveryMarginNs = 3 * kMillisecondNs;  // Of max_age, for the network and a heartbeat interval.
 
 }  // namespace
 
@@ -36,8 +37,6 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
       parallel_session_(standby_, writer),
       mirror_(standby_, writer),
       admission_(context.config, clocks_, writer.get_state(), context.counters, *this, options.is_feed_shared),
-      is_sole_(context.config.count_publishers() == 1),
-      heartbeat_interval_ns_(std::min(context.config.max_age_ns / 8, kMillisecondNs)),
       clock_shift_(context.config.clock_drift_ppm) {
   if (is_sole_ && std::ranges::count_if(context.config.hosts, &HostConfig::is_recovery) > 1) {
     listening_end_ns_ = now_ns + get_election_timeout_ns(context.config);
@@ -206,11 +205,13 @@ void PublisherCore::poll_active(const FeedTimes& times, std::int64_t now_ns) noe
     release_held_gap(now_ns);
     write_heartbeat(times.origin_ns);
   }
+  // A late feed's origin time is constant after an untimed heartbeat, which standbys must not measure as silence.
+  const FeedTimes last = std::exchange(polled_times_, times);
+  if (times.origin_ns == last.origin_ns && times.arrival_ns > last.arrival_ns)
+    writer_.append_heartbeat(admission_.increment_origin_time());
   write_feed_mark();
   std::uint64_t flags = kOriginFlag | (now_ns < handover_end_ns_ ? kHandoverFlag : 0);
-  // A late feed stays so until other hosts have a margin for the network's delay.
-  const std::int64_t margin_ns = (writer_.get_state().flags & kFeedLateFlag) != 0 ? kMillisecondNs : 0;
-  const std::int64_t max_excess_ns = std::max(config.max_age_ns / 2, config.max_age_ns - margin_ns);
+  const std::int64_t max_excess_ns = std::max(config.max_age_ns / 2, config.max_age_ns - kDeliveryMarginNs);
   if (admission_.has_conflict()) {
     flags |= kFeedConflictFlag;
   } else if (now_ns - times.origin_ns > config.max_age_ns || admission_.get_excess_delay_ns() > max_excess_ns) {
@@ -279,10 +280,8 @@ void PublisherCore::measure_feed_lag(std::int64_t now_ns) noexcept {
                               now_ns);
   }
   if (parallel_session_.is_parallel()) {
-    parallel_session_.update_source_times();
-    feed_lag_.add_sample(parallel_session_.get_own_source_time_ns(), parallel_session_.get_stream_source_time_ns(),
-                         now_ns);
-    return;
+    const auto [own_time_ns, stream_time_ns] = parallel_session_.find_source_times();
+    return feed_lag_.add_sample(own_time_ns, stream_time_ns, now_ns);
   }
   const auto own_sequence = static_cast<std::int64_t>(admission_.get_position().next_sequence);
   const FeedPosition stream = writer_.get_state().get_feed_position();
@@ -384,7 +383,6 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
   if (origin_time_ns > writer_.get_state().origin_time_ns) writer_.append_heartbeat(origin_time_ns);
   write_feed_mark();
   writer_.commit();
-  if (!is_active()) handover_end_ns_ = kNoTimeNs;
   set_role(Role::kActive);
   set_readiness(StandbyReadiness::kReady);
   is_mirroring_ = false;
@@ -400,6 +398,7 @@ void PublisherCore::step_down(std::int64_t now_ns) noexcept {
     displacement_ns_ = now_ns;
     standby_.restart_from_segment(admission_.get_position().next_sequence);
   }
+  handover_end_ns_ = kNoTimeNs;
   set_readiness(StandbyReadiness::kNoStream);
   context_.counters[Counter::kStepDowns].add();
 }

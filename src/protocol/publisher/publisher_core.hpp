@@ -101,8 +101,8 @@ class PublisherCore final : private FeedSink {
   ParallelSession parallel_session_;
   Mirror mirror_;
   FeedAdmission admission_;
-  bool is_sole_;
-  std::int64_t heartbeat_interval_ns_;
+  bool is_sole_ = context_.config.count_publishers() == 1;
+  std::int64_t heartbeat_interval_ns_ = std::min(context_.config.max_age_ns / 8, kMillisecondNs);
 
   Role role_ = Role::kFollowing;
   StandbyReadiness readiness_ = StandbyReadiness::kNoStream;
@@ -112,6 +112,7 @@ class PublisherCore final : private FeedSink {
   std::int64_t gap_hold_start_ns_ = kNoTimeNs;
   std::int64_t next_maintenance_ns_ = kNoTimeNs;
   std::int64_t next_table_read_ns_ = kNoTimeNs;
+  FeedTimes polled_times_;  // At the last poll_active.
 
   TakeoverReason takeover_reason_ = TakeoverReason::kSilence;  // Of its last epoch.
   std::uint32_t backoff_level_ = 0;

@@ -69,7 +69,7 @@ void Sender::on_datagrams(const DatagramBatch& batch, const Endpoint& source, st
     ++valid_count;
     if (message.type != MessageType::kProbe) return;
     if (const auto probe = message.read<ProbeMessage>(); probe.purpose < ProbePurpose::kLossReport) {
-      answer_probe(context_, message, state_, describe_segment(state_, {}), now_ns);
+      answer_probe(context_, message, state_, {}, now_ns);
     } else if (state_ && message.epoch == state_->epoch) {
       redundancy_.on_report(message.host_index, probe, now_ns);
     }
@@ -124,8 +124,7 @@ void Sender::start_epoch(StreamState& state, std::int64_t now_ns) const noexcept
     state.set_feed_position(position);
     state.origin_time_ns = state.epoch_start.times.first_origin_time_ns;
   }
-  StatusMessage status = describe_segment(state, {});
-  add_source_time(context_.config, state, status, now_ns);
+  StatusMessage status = describe_segment(state, {}, get_slow_time_ns(context_.config, now_ns));
   status.header.stream_id = get_stream_id(context_.config.stream);
   const std::span<std::byte> bytes = std::as_writable_bytes(std::span(&status, 1));
   write_checksum(bytes);

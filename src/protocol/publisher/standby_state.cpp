@@ -40,7 +40,7 @@ void StandbyState::skip_by_copying() noexcept {
   if (const auto index = find_extension(); index && *index > table_index_ + copy_cost) copy_table(*index);
 }
 
-const StateTable& StandbyState::apply_pending_updates() noexcept {
+StateTable& StandbyState::apply_pending_updates() noexcept {
   skip_by_copying();
   replay_updates(kMaxSequence);
   return table_;
@@ -78,8 +78,7 @@ void StandbyState::start_session(const StateVersion& version) noexcept {
 
 void StandbyState::apply_gap(std::uint64_t next_sequence) noexcept {
   compare_with_stream(1);
-  apply_pending_updates();
-  table_.apply(std::array{make_gap_update(next_sequence, next_sequence)});
+  apply_pending_updates().apply(std::array{make_gap_update(next_sequence, next_sequence)});
   if (next_sequence == retained_.get_sequences().end) loss_sequence_ = next_sequence;
   if (next_sequence == loss_sequence_ && comparator_.is_diverged()) {  // The lost updates may be the only difference.
     comparator_ = {};
@@ -124,10 +123,11 @@ void StandbyState::discard_foreign_table() noexcept {
 
 bool StandbyState::reconcile_tables() noexcept {
   if (!is_segment_usable()) return false;
-  const bool is_compared = !is_segment_verified() && retained_.get_indexes().get_size() != 0;
+  bool is_compared = !is_segment_verified() && retained_.get_indexes().get_size() != 0;
   if (is_compared) {
     compare_with_stream(1);
-    if (comparator_.compare_symbols(apply_pending_updates(), retained_, writer_)) has_unchecked_symbols_ = false;
+    is_compared = comparator_.compare_symbols(apply_pending_updates(), retained_, writer_);
+    if (is_compared) has_unchecked_symbols_ = false;
     discard_foreign_table();
   }
   const std::optional<std::uint64_t> index = find_segment_end();
@@ -194,10 +194,11 @@ void StandbyState::copy_table(std::uint64_t next_index) noexcept {
 }
 
 void StandbyState::install_table(const Epoch& epoch) noexcept {
-  apply_pending_updates();
-  table_.start_epoch(epoch, retained_.get_sequences().end);
-  writer_.install(table_.get_position(), table_.make_snapshot_entries(), kOwnClockBound, kOriginFlag, {},
-                  table_.get_user_values());
+  StreamPosition position = apply_pending_updates().get_position();
+  position.set_feed_position({position.feed_session_id, retained_.get_sequences().end});
+  position.epoch = epoch;
+  position.origin_time_ns = kNoTimeNs;  // The content has no known age until the next feed message.
+  writer_.install(position, table_.make_snapshot_entries(), kOwnClockBound, kOriginFlag, {}, table_.get_user_values());
 }
 
 }  // namespace furlong

@@ -54,7 +54,7 @@ class StandbyState {
   bool reconcile_tables() noexcept;
   [[nodiscard]] const StreamComparator& get_comparator() const noexcept { return comparator_; }
 
-  const StateTable& apply_pending_updates() noexcept;  // Returns its own table.
+  StateTable& apply_pending_updates() noexcept;  // Returns its own table.
   [[nodiscard]] const RetainedFeed& get_retained_feed() const noexcept { return retained_; }
   // That of a stream with all of its updates.
   [[nodiscard]] FeedPosition get_feed_position() const noexcept {
@@ -67,7 +67,9 @@ class StandbyState {
   [[nodiscard]] bool is_segment_verified() const noexcept;
   // The first retained update that the segment lacks, if they continue it and no state is lost that way.
   [[nodiscard]] std::optional<std::uint64_t> find_extension() const noexcept {
-    return writer_.get_state().complete_from <= table_.get_position().complete_from ? find_segment_end() : std::nullopt;
+    // A gap before the session's first message leaves complete_from at 1.
+    const auto get_gap_end = [](const auto& table) { return table.feed_gap.sequence != 0 ? table.complete_from : 0; };
+    return get_gap_end(writer_.get_state()) <= get_gap_end(table_.get_position()) ? find_segment_end() : std::nullopt;
   }
   // The same, if the sender could also read them all from the ring.
   [[nodiscard]] std::optional<std::uint64_t> find_continuation() const noexcept;

@@ -92,6 +92,7 @@ void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns
   if (now_ns - own.feed_arrival_ns + own.excess_delay_ns <= max_age_ns / 2) staleness_.add_time(elapsed_ns, own, 0);
 
   const StatusMessage segment = receiver_.describe_stream(now_ns);
+  health_.is_bypassed = (segment.flags & kIsolatedFlag) != 0;
   if (receiver_.is_synchronized()) record_progress(segment, own);
   // A new epoch helps the other hosts only if this host's server is up, and if they are not merely waiting: for a
   // slow transfer, or for a more complete stream to reach their feed position.
@@ -138,7 +139,7 @@ StreamHealth StreamMonitor::measure_health(const StandbyStatus& own, std::int64_
   health_.handover_ns =
       can_serve_handover(own, now_ns) ? std::optional(now_ns - first_handover_request_ns_) : std::nullopt;
   health_.steady_ns = now_ns - stall_end_ns_;
-  health_.has_epoch = epoch_ != Epoch{};
+  health_.has_epoch = epoch_ != Epoch{} && stream_.header.epoch == epoch_;
   const std::size_t host_count = std::ranges::count(context_.config.hosts, false, &HostConfig::is_removed);
   health_.has_quorum = has_server() && witnesses_.count() >= std::min(host_count / 2, kMaxQuorumSize);
   const bool has_feed_stopped = now_ns - own.feed_arrival_ns > silence_ns / 2;

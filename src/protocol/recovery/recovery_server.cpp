@@ -64,7 +64,7 @@ void RecoveryServer::on_message(const Message& message, std::int64_t now_ns) noe
   segment_.highest_epoch = std::max(segment_.highest_epoch, message.epoch);
   if (message.type == MessageType::kProbe) {
     refresh_head();
-    answer_probe(context_, message, segment_.head, segment_.describe_head(), now_ns);
+    answer_probe(context_, message, segment_.head, segment_.highest_epoch, now_ns);
   } else if (message.type == MessageType::kRepairRequest || message.type == MessageType::kSnapshotRequest) {
     on_request(message, now_ns);
   } else if (message.type == MessageType::kRepair && message.epoch == served_epoch_) {

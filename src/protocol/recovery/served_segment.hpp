@@ -12,8 +12,6 @@ struct ServedSegment {
   std::optional<SegmentView> view;
   std::optional<StreamState> head;  // Empty if the segment has no table.
   Epoch highest_epoch;              // Heard of from any host.
-
-  [[nodiscard]] StatusMessage describe_head() const noexcept { return describe_segment(head, highest_epoch); }
 };
 
 }  // namespace furlong
