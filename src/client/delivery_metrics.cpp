@@ -12,8 +12,9 @@ namespace {
 // Ages of the top bucket. The limit keeps arithmetic on a damaged segment's times clear of overflow.
 constexpr std::int64_t kMaxRecordedAgeNs = std::int64_t{1} << Counters::kLatencyBucketCount;
 
-std::int64_t clamp_age_ns(std::int64_t age_ns) noexcept {
-  return std::clamp<std::int64_t>(age_ns, 0, kMaxRecordedAgeNs);
+std::optional<std::int64_t> find_age_ns(const StreamState& state, std::int64_t now_ns) noexcept {
+  if (!state.clock_bound.is_known() || state.origin_time_ns == kNoTimeNs) return std::nullopt;
+  return std::clamp<std::int64_t>(get_age_ns(state, now_ns), 0, kMaxRecordedAgeNs);
 }
 
 // Counts get_age_ns(0) to get_age_ns(count - 1). Ages in ring order are sorted, or nearly so. A binary search
@@ -76,9 +77,8 @@ void DeliveryMetrics::record_gap(std::int64_t now_ns, std::int64_t duration_ns, 
 
 void DeliveryMetrics::record_skipped_updates(const StreamState& previous, const StreamState& state, bool is_filtered,
                                              std::int64_t now_ns) noexcept {
-  const std::int64_t newest_age_ns = state.clock_bound.is_known() ? clamp_age_ns(get_age_ns(state, now_ns)) : 0;
-  const std::int64_t duration_ns =
-      previous.clock_bound.is_known() ? clamp_age_ns(get_age_ns(previous, now_ns)) : batch_.max_age_ns;
+  const std::int64_t newest_age_ns = find_age_ns(state, now_ns).value_or(0);
+  const std::int64_t duration_ns = find_age_ns(previous, now_ns).value_or(batch_.max_age_ns);
   // Earlier samples count half.
   sample_ = {sample_.delivered_count / 2 + static_cast<double>(delivered_count_),
              sample_.sequence_count / 2 + static_cast<double>(previous.next_sequence - snapshot_sequence_),

@@ -28,8 +28,11 @@ StaleReason StalePeriod::select_cause() const noexcept {
   }
   const StaleReason cause = find_longest(
       {kNone, kPacketLoss, kNoWriter, kHostLink, kPublisher, kFeedSilent, kFeedLate, kFeedConflict, kFeedReset});
+  if (cause == kFeedReset && get_duration_ns(kFeedConflict) != 0) return kFeedConflict;  // The reset ended it.
   // A new epoch often needs a repair or a snapshot. Without a cause, the remaining reasons are only symptoms.
-  if (has_epoch_changed_ && (cause == kNone || cause == kPacketLoss)) return kPublisher;
+  if (has_epoch_changed_ && (cause == kNone || cause == kPacketLoss)) {
+    return get_duration_ns(kFeedReset) != 0 ? kFeedReset : kPublisher;
+  }
   return cause != kNone ? cause : find_longest({kNoData, kNoSnapshot, kNoClockBound});
 }
 

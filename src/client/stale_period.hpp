@@ -21,7 +21,10 @@ class StalePeriod {
   // Accounts for the time that follows begin or the last call.
   void add_time(StaleReason reason, std::int64_t duration_ns, Counters& counters) noexcept;
   // The data stopped in one epoch and resumed in another.
-  void record_epoch_change() noexcept { has_epoch_changed_ = true; }
+  void record_epoch_change(bool is_reset) noexcept {
+    has_epoch_changed_ = true;
+    if (is_reset) ++durations_ns_[static_cast<std::size_t>(StaleReason::kFeedReset)];
+  }
   void end(Counters& counters) noexcept;
 
   [[nodiscard]] bool is_reported() const noexcept { return reported_cause_ != StaleReason::kNone; }

@@ -16,6 +16,12 @@ constexpr std::int64_t kResetDurationNs = 120 * kMillisecondNs;
 constexpr std::int64_t kMinDiagnosisIntervalNs = 100 * kMicrosecondNs;
 constexpr std::int64_t kMaxDiagnosisIntervalNs = 5 * kMillisecondNs;
 
+// After a reset, a publisher has first had no feed, and then a late one.
+bool is_symptom_of_reset(StaleReason reason) noexcept {
+  using enum StaleReason;
+  return reason == kFeedSilent || reason == kFeedLate || reason == kPublisher || reason == kNoData;
+}
+
 }  // namespace
 
 StatusTracker::~StatusTracker() {
@@ -74,8 +80,7 @@ StaleReason StatusTracker::get_reason(std::int64_t now_ns) const noexcept {
       now_ns - previous_poll_ns_ <= batch_.max_age_ns / 2) {
     return StaleReason::kNoData;
   }
-  if ((reason == StaleReason::kFeedLate || reason == StaleReason::kNoData) && now_ns < reset_ns_ + kResetDurationNs)
-    return StaleReason::kFeedReset;
+  if (now_ns < reset_ns_ + kResetDurationNs && is_symptom_of_reset(reason)) return StaleReason::kFeedReset;
   // A writer that runs would have written a flag or a clock bound by now.
   const bool is_writer_idle =
       reason == StaleReason::kNoData && segment_.is_real_time() && batch_.status != Status::kLive &&
@@ -124,7 +129,7 @@ void StatusTracker::record_stale_poll(std::int64_t now_ns) noexcept {
 
 void StatusTracker::account_until(std::int64_t now_ns) noexcept {
   if (const Epoch epoch = std::exchange(period_epoch_, batch_.epoch); epoch != batch_.epoch && epoch != Epoch{}) {
-    period_.record_epoch_change();
+    period_.record_epoch_change(get_reset_count(batch_.epoch) > get_reset_count(epoch));
   }
   const std::int64_t duration_ns = now_ns - std::exchange(accounted_until_ns_, now_ns);
   Counters& counters = segment_.get_counters();

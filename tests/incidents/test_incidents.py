@@ -244,6 +244,7 @@ def test_reset_of_a_healthy_feed_is_the_cause_of_its_stale_period(deployment):
     cluster.run_command("reset-feed", cluster.config_path, "--host", active_host)
     wait_until(lambda: "feed_reset" in [event["cause"] for event in deployment.list_events("stale")], "it is named")
     assert "feed_late" not in [event["cause"] for event in deployment.list_events("stale")]
+    assert all(event["duration_ns"] < TIMEOUT_SECONDS * 1e9 for event in deployment.list_events("gap"))
 
 
 def test_lost_state_in_a_quiet_feed_is_counted(deployment):
