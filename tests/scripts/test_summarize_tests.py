@@ -14,7 +14,9 @@ def test_summary_counts_what_ctest_and_pytest_report(source_directory, tmp_path)
         "import pytest\n"
         "def test_passes(): pass\n"
         "def test_skips(): pytest.skip('needs data')\n"
-        "def test_has_no_fixture(unknown_fixture): pass\n"
+        "@pytest.fixture\n"
+        "def broken(): raise OSError('no port')\n"
+        "def test_has_no_fixture(broken): pass\n"
     )
     options = {"cwd": tmp_path, "capture_output": True, "text": True}
     subprocess.run(["ctest", "--output-junit", "cpp.xml"], **options)
@@ -26,6 +28,6 @@ def test_summary_counts_what_ctest_and_pytest_report(source_directory, tmp_path)
         "FAILED [cpp] has_no_program",
         "SKIPPED [cpp] skips: needs root",
         "SKIPPED [python] test_skips: needs data",
-        "FAILED [python] test_has_no_fixture",
+        'FAILED [python] test_has_no_fixture: failed on setup with "OSError: no port"',
         "2 passed, 3 failed, 2 skipped",
     ]
