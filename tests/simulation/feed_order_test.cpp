@@ -329,6 +329,27 @@ TEST_F(VariableMessages, SessionWhoseFirstMessageHasNoUpdateStillEndsTheEarlierO
   expect_nothing_fresh_for(kSecondNs);
 }
 
+// Its feed may be an earlier use of the session start, with updates where the stream's messages had none.
+TEST_F(VariableMessages, StandbyThatIsBehindTheStreamsEmptyMessagesDoesNotTakeOver) {
+  world_.feed_operator.suspend_until(kNeverNs);
+  world_.quiet_market_end_ns = kNeverNs;
+  world_.run_for(20 * kMillisecondNs);
+  world_.feed_lines[kStandby].loss_percent = 100;
+  world_.feed_lines[kStandby].loss_end_ns = kNeverNs;
+  FeedRun& run = world_.feed.get_run();
+  const std::uint64_t next_sequence = run.get_next_sequence();
+  run.generate_empty_messages(100);
+  world_.run_for(50 * kMillisecondNs);
+  Host& standby = *world_.hosts[kStandby];
+  ASSERT_GE(standby.get_stream_state().get_known_feed_position().next_sequence, next_sequence + 100);
+  world_.hosts[kPrimary]->crash_writer(kNeverNs);
+  for (int step = 0; step < 500; ++step) {
+    standby.publish(FeedHeartbeat{run.get_session_start_ns(), next_sequence, kNoFeedTime, standby.read_time_ns()});
+    world_.run_for(kMillisecondNs);
+    ASSERT_EQ(standby.get_active_epoch(), Epoch{});
+  }
+}
+
 using HandlersWithOwnIds = FailoverFixture<keep_config, kDifferentIds>;
 
 TEST_F(HandlersWithOwnIds, DoNotContinueWhatTheOtherAddedToTheirEmptyTable) {

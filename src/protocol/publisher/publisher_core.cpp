@@ -284,7 +284,7 @@ void PublisherCore::measure_feed_lag(std::int64_t now_ns) noexcept {
     return feed_lag_.add_sample(own_time_ns, stream_time_ns, now_ns);
   }
   const auto own_sequence = static_cast<std::int64_t>(admission_.get_position().next_sequence);
-  const FeedPosition stream = writer_.get_state().get_feed_position();
+  const FeedPosition stream = writer_.get_state().get_known_feed_position();
   const bool is_same_session = stream.session_id == admission_.get_position().session_id;
   const std::int64_t floor_sequence = is_same_session ? static_cast<std::int64_t>(stream.next_sequence) + 1 : INT64_MAX;
   feed_lag_.add_sample(own_sequence, is_below_floor() ? floor_sequence : own_sequence, now_ns);
