@@ -89,6 +89,13 @@ void AgeChecker::record_delivery(std::uint32_t host_index, const FeedItem& item,
     bound_ns = std::min(bound_ns, feed_time_ns + best_delay_ns + config_.max_feed_delay_ns);
     if (!is_refused && !item.is_heartbeat()) learn_delay(publisher, sample);
   }
+  // A heartbeat before the first message is the same datagram in every run with that session start. It shows that the
+  // messages of later runs were produced after it.
+  std::map<std::uint32_t, std::int64_t>& empty_bounds_ns = empty_state_bounds_ns_[item.session_start_ns];
+  for (const auto& [run_index, empty_bound_ns] : empty_bounds_ns) {
+    if (run_index <= item.run_index) bound_ns = std::max(bound_ns, empty_bound_ns);
+  }
+  if (item.end_sequence == 1) empty_bounds_ns[item.run_index] = bound_ns;
   std::vector<std::int64_t>& bounds_ns = open_run(source_bounds_ns_, item.run_index);
   if (item.end_index >= bounds_ns.size()) {
     if (!bounds_ns.empty()) bounds_ns.back() = std::max(bounds_ns.back(), bound_ns);

@@ -68,6 +68,7 @@ class AgeChecker {
   // By run index. A delay that was accepted while a wall clock was behind stays the best known one.
   std::map<std::int64_t, std::int64_t> max_wall_errors_ns_;  // By session start.
   Times source_bounds_ns_;  // Feed time plus the allowed delay, for the most lenient publisher.
+  std::map<std::int64_t, std::map<std::uint32_t, std::int64_t>> empty_state_bounds_ns_;  // By session start and run.
 };
 
 }  // namespace furlong::simulation
