@@ -7,6 +7,8 @@ function(furlong_add_shared_library name)
   set_target_properties(furlong_${name} PROPERTIES EXPORT_NAME ${name} LINK_DEPENDS ${export_map}
                         VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
   target_include_directories(furlong_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+  # The C structs are accessed as the C++ structs of the same layout.
+  target_compile_options(furlong_${name} PRIVATE -fno-strict-aliasing)
   target_link_options(furlong_${name} PRIVATE LINKER:--version-script=${export_map} LINKER:--no-undefined
                                               LINKER:--undefined=furlong_get_version)
 endfunction()

@@ -12,14 +12,14 @@ constexpr int kMaxReadAttempts = 512;
 void load_entry(const TableEntry& entry, InstrumentState& state) noexcept {
   constexpr std::size_t kLastWordIndex = sizeof(InstrumentState) / 8 - 1;
   static_assert(kLastWordIndex % 2 == 0);
-  const auto* const source = reinterpret_cast<const PayloadWord*>(&entry);
-  auto* const copy = reinterpret_cast<PayloadWord*>(&state);
+  const auto* const source = reinterpret_cast<const std::uint64_t*>(&entry);
+  auto* const copy = reinterpret_cast<std::byte*>(&state);
 #pragma GCC unroll 8
   for (std::size_t index = 0; index < kLastWordIndex; index += 2) {
     const WordPair pair = load_shared_pair(source + index);
-    std::memcpy(copy + index, &pair, sizeof(pair));
+    std::memcpy(copy + 8 * index, &pair, sizeof(pair));
   }
-  copy[kLastWordIndex] = load_shared<std::uint64_t>(source[kLastWordIndex], std::memory_order_relaxed);
+  write_word(&state, kLastWordIndex, load_shared(source[kLastWordIndex], std::memory_order_relaxed));
 }
 
 }  // namespace

@@ -297,11 +297,11 @@ inline void SegmentWriter::advance_cursor() noexcept {
 inline void SegmentWriter::write_index_lines(std::uint64_t begin, std::uint64_t end) noexcept {
   for (std::uint64_t line = begin / kKeysPerIndexLine; line < end / kKeysPerIndexLine; ++line) {
     const std::uint64_t position = line * kKeysPerIndexLine;
-    const auto* const keys = reinterpret_cast<const WordPair*>(&staged_keys_[position % kStagedCount]);
+    const auto keys = std::as_bytes(std::span(&staged_keys_[position % kStagedCount], kKeysPerIndexLine));
     std::uint64_t* const words = get_index_words(position);
     const std::uint64_t laps = get_index_laps(position);
     for (std::size_t index = 0; index < kKeysPerIndexLine / 4; ++index)
-      stream_shared_vector(words + 2 * index, keys[index] | laps);
+      stream_shared_vector(words + 2 * index, read_unaligned<WordPair>(keys, index * sizeof(WordPair)) | laps);
   }
 }
 

@@ -139,9 +139,10 @@ class SegmentWriter : public SegmentView {
   // earlier store has left the store buffer, those of the slots included.
   [[nodiscard]] static WordLine<kPortableWidth> pack_record(const Update& update, std::uint64_t sequence,
                                                             std::int64_t origin_time_ns) noexcept {
-    const auto* const words = reinterpret_cast<const PayloadWord*>(&update);
-    return pack_record(WordLine<kPortableWidth>::make({words[0], words[1], words[2], words[3], words[4]}),
-                       pack_numbers<kPortableWidth>(sequence, origin_time_ns));
+    const auto get_word = [&](std::size_t index) { return read_word(&update, index); };
+    return pack_record(
+        WordLine<kPortableWidth>::make({get_word(0), get_word(1), get_word(2), get_word(3), get_word(4)}),
+        pack_numbers<kPortableWidth>(sequence, origin_time_ns));
   }
 
   // Appends up to max_count updates, which must fit the lap and staged_ without wrapping, and stops at one that is

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <type_traits>
 
+#include "core/unaligned.hpp"
 #include "segment/shared_access.hpp"
 
 // The one seqlock behind slots, table entries and checkpoints. A version never repeats for the same location, so a
@@ -13,8 +14,14 @@ namespace furlong {
 
 inline constexpr std::uint64_t kWriteInProgress = ~std::uint64_t{0};
 
-// A word that may overlay an object of any type.
-using PayloadWord [[gnu::may_alias]] = std::uint64_t;
+// A word of an object of any type, in private memory. A may_alias typedef is no substitute, because GCC drops that
+// attribute in `auto` and in template arguments (journal/strict-aliasing.md).
+[[nodiscard]] inline std::uint64_t read_word(const void* object, std::size_t index) noexcept {
+  return read_unaligned<std::uint64_t>({static_cast<const std::byte*>(object) + 8 * index, 8});
+}
+inline void write_word(void* object, std::size_t index, std::uint64_t word) noexcept {
+  std::memcpy(static_cast<std::byte*>(object) + 8 * index, &word, 8);
+}
 
 template <typename Value>
 inline constexpr bool kIsWordSized = std::is_trivially_copyable_v<Value> && sizeof(Value) % 8 == 0;
@@ -33,9 +40,8 @@ struct SharedStore {
       static_assert(kIsWordSized<Value>);
 #pragma GCC unroll 16
       for (std::size_t index = 0; index < sizeof(Value) / 8; ++index) {
-        // NOLINTNEXTLINE(clang-analyzer-core.CallAndMessage): the analyzer does not model the word-wise read.
-        store_shared<std::uint64_t>(reinterpret_cast<PayloadWord*>(&target)[index],
-                                    reinterpret_cast<const PayloadWord*>(&value)[index], std::memory_order_relaxed);
+        store_shared(reinterpret_cast<std::uint64_t*>(&target)[index], read_word(&value, index),
+                     std::memory_order_relaxed);
       }
     }
   }
@@ -47,8 +53,8 @@ inline void load_payload(const Value& source, Value& copy) noexcept {
   static_assert(kIsWordSized<Value>);
 #pragma GCC unroll 16
   for (std::size_t index = 0; index < sizeof(Value) / 8; ++index) {
-    reinterpret_cast<PayloadWord*>(&copy)[index] =
-        load_shared<std::uint64_t>(reinterpret_cast<const PayloadWord*>(&source)[index], std::memory_order_relaxed);
+    write_word(&copy, index,
+               load_shared(reinterpret_cast<const std::uint64_t*>(&source)[index], std::memory_order_relaxed));
   }
 }
 

@@ -84,8 +84,9 @@ class alignas(64) Slot {
     line.template store<std::min(sizeof(Target) / 8, kWordsPerLine)>(&target);
     if (version != base_version) [[unlikely]] {
       if (version >> kPositionShift != position + 1) return SlotStatus::kOverwritten;
-      auto* const copy = reinterpret_cast<PayloadWord*>(&target);
-      for (unsigned index = 0; index < kVersionIndex; ++index) copy[index] |= (version >> index) << 63U;
+      for (unsigned index = 0; index < kVersionIndex; ++index) {
+        write_word(&target, index, read_word(&target, index) | (version >> index) << 63U);
+      }
     }
     // A word of lap L + 1 also gives kPending, until that lap's version arrives. No version has a top bit.
     if (line.has_top_bit()) [[unlikely]]

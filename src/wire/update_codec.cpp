@@ -114,7 +114,7 @@ inline void encode_extended(const Record& source, const BaseTimes& base, std::ui
   // Rounded down and saturating, which can only make the update older.
   const auto delay = static_cast<std::uint64_t>(
       std::clamp<std::int64_t>((source.origin_time_ns - base.origin_time_ns) >> kDelayUnitBits, 0, kMaxDelay));
-  const RecordWords words{*reinterpret_cast<const PayloadWord*>(&source.update),
+  const RecordWords words{read_word(&source.update, 0),
                           second_word_bits | std::uint64_t{1} << kExtendedShift | delay << kDelayShift, third_word};
   // By words: one copy would load them from the stack, and wait for their stores.
   for (std::size_t index = 0; index < words.size(); ++index) std::memcpy(record + 8 * index, &words[index], 8);
