@@ -34,7 +34,7 @@ inline constexpr UpdateKind kInterruptRecord{131};   // What follows does not co
 inline constexpr UpdateKind kEpochRecord{132};
 inline constexpr UpdateKind kContinuationRecord{133};  // With its source time: continuations[flags].
 inline constexpr UpdateKind kEpochTimesRecord{134};    // The payload starts with an EpochTimes.
-inline constexpr UpdateKind kFeedMarkRecord{135};      // The source time, the payload and the id: a FeedMark.
+inline constexpr UpdateKind kFeedMarkRecord{135};      // Every other field of the update: a FeedMark.
 
 // In a stream, Update::reserved is the update's feed step. It is 0 for the only update of the feed's next message.
 inline constexpr std::uint16_t kRestatementStep = 0xFFFF;  // The update belongs to no message.
@@ -139,7 +139,8 @@ struct FeedMark {
   std::uint64_t first_empty_sequence = 0;    // The messages from here to next_sequence had no update.
   std::int64_t clock_offset_ns = kNoTimeNs;  // FeedDelay's, for this host's clock.
   // The steps back of the source's clock that precede clock_offset_ns. Each makes the earlier offsets obsolete.
-  std::uint64_t step_count = 0;
+  std::uint32_t step_count = 0;
+  std::uint32_t is_late = 0;  // 1 if the feed had an excess delay. Unlike kFeedLateFlag, it outlasts the publisher.
 
   [[nodiscard]] bool is_conflict() const noexcept { return next_sequence == kConflictSequence; }
   // Takes whatever `other`, which is of the same session, knows better.
@@ -255,7 +256,7 @@ struct StreamState : StreamPosition {
   // position, but a feed without messages has only joined where the stream already was.
   [[nodiscard]] bool is_mark_comparable(std::uint64_t first_sequence, bool has_messages) const noexcept {
     return feed_mark.next_sequence > first_sequence ||
-           (first_sequence >= get_feed_position().next_sequence && (!has_messages || (flags & kFeedLateFlag) == 0));
+           (first_sequence >= get_feed_position().next_sequence && (!has_messages || feed_mark.is_late == 0));
   }
   // The latest feed position whose state the table is known to be.
   [[nodiscard]] FeedPosition get_known_feed_position() const noexcept {
@@ -263,6 +264,9 @@ struct StreamState : StreamPosition {
     const bool has_empty_messages = feed_mark.first_empty_sequence <= position.next_sequence &&
                                     position.next_sequence < feed_mark.next_sequence && !feed_mark.is_conflict();
     return has_empty_messages ? FeedPosition{feed_session_id, feed_mark.next_sequence} : position;
+  }
+  [[nodiscard]] StateVersion get_known_version() const noexcept {
+    return {get_reset_count(epoch), get_known_feed_position()};
   }
 
   // Accounts for a plain record at `position`, and for the plain records before it, except for their feed steps.
@@ -305,8 +309,9 @@ struct StreamState : StreamPosition {
           update.payload_words[2],
           static_cast<std::uint64_t>(update.source_time_ns)};
     } else if (update.kind == kFeedMarkRecord) {
-      feed_mark = {update.source_time_ns, update.payload_words[0], update.payload_words[1],
-                   static_cast<std::int64_t>(update.payload_words[2]), update.instrument_id};
+      feed_mark = {update.source_time_ns,   update.payload_words[0],
+                   update.payload_words[1], static_cast<std::int64_t>(update.payload_words[2]),
+                   update.instrument_id,    update.flags};
     } else if (update.kind == kEpochTimesRecord) {
       epoch_start.times = std::bit_cast<EpochTimes>(std::array{update.payload_words[0], update.payload_words[1]});
     }

@@ -195,6 +195,18 @@ TEST_F(UdpFeed, StreamWhoseMessagesHaveNoMarkIsNotContinued) {
   EXPECT_FALSE(world_.hosts[1 - active_index]->get_stream_state().epoch_start.is_continuation()) << world_.log;
 }
 
+// A late stream passes through every position, so one that ends at a standby's first message may be of another run.
+TEST_F(UdpFeed, StandbyStillKnowsAfterTheCrashThatTheStreamWasLate) {
+  world_.feed_operator.suspend_until(kNeverNs);
+  delay_feed(kPrimary, 300 * kMillisecondNs);
+  delay_feed(kStandby, 2 * kSecondNs);
+  world_.run_for(400 * kMillisecondNs);
+  world_.hosts[kPrimary]->crash_writer(kNeverNs);
+  world_.run_for(100 * kMillisecondNs);
+  const StreamState stream = world_.hosts[kStandby]->get_stream_state();
+  EXPECT_FALSE(stream.is_mark_comparable(stream.get_feed_position().next_sequence, true));
+}
+
 TEST_F(UdpFeed, PublishersThatRestartInTurnInAQuietMarketKeepTheState) {
   world_.quiet_market_end_ns = world_.now_ns + 1500 * kMillisecondNs;
   for (const std::uint32_t host_index : {kPrimary, kStandby}) {

@@ -156,6 +156,7 @@ bool FeedAdmission::has_conflict() const noexcept {
 FeedMark FeedAdmission::make_mark() const noexcept {
   if (has_conflict()) return {.next_sequence = FeedMark::kConflictSequence};
   FeedMark mark = newest_.next_sequence >= stream_.feed_mark.next_sequence ? newest_ : stream_.feed_mark;
+  mark.is_late = excess_delay_ns_ != 0 ? 1 : 0;
   if (mark.next_sequence == newest_.next_sequence)
     mark.first_empty_sequence = stream_.get_feed_position().next_sequence;
   if (is_empty(position_)) mark = {std::max(mark.feed_time_ns, heartbeat_time_ns_), 1, 1};

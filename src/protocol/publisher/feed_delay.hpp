@@ -61,7 +61,7 @@ class FeedDelay {
     std::int64_t feed_time_ns = 0;       // The newest that was not late.
     std::int64_t first_arrival_ns = 0;   // Of that feed time.
     std::uint64_t standstill_count = 0;  // Of the last messages that had it again, more than the tolerance later.
-    std::uint64_t step_count = 0;        // As FeedMark::step_count.
+    std::uint32_t step_count = 0;        // As FeedMark::step_count.
   };
 
   void record_timely_message(std::int64_t feed_time_ns, std::int64_t arrival_ns) noexcept {

@@ -75,8 +75,7 @@ class PublisherCore final : private FeedSink {
   void poll_active(const FeedTimes& times, std::int64_t now_ns) noexcept;
   void poll_standby(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool is_below_floor() const noexcept {
-    const StreamState& stream = writer_.get_state();
-    return !admission_.get_version().may_replace({get_reset_count(stream.epoch), stream.get_known_feed_position()});
+    return !admission_.get_version().may_replace(writer_.get_state().get_known_version());
   }
   void measure_feed_lag(std::int64_t now_ns) noexcept;
   [[nodiscard]] StandbyStatus get_standby_status(std::int64_t now_ns) const noexcept;
