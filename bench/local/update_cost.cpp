@@ -135,6 +135,9 @@ void print_costs(const std::string& name, int round_count, const std::function<C
 void run_case(const std::string& name, const Workload& workload, std::size_t call_size) {
   const Updates opening = make_opening();
   if (name == "opening") return print_costs(name, 9, [&] { return Stream().run_round(opening, 30); });
+  if (name == "filtered-opening") {
+    return print_costs(name, 9, [&] { return Stream(workload.select_instruments(400)).run_round(opening, 30); });
+  }
   const std::map<std::string, std::uint32_t> subscribed_counts{{"zipf", 0},
                                                                {"hot", 0},
                                                                {"after-gap", 0},
@@ -158,8 +161,8 @@ void run_case(const std::string& name, const Workload& workload, std::size_t cal
 int main(int argument_count, char** arguments) try {
   using namespace furlong::bench;
   CLI::App app("Nanoseconds for each update in the publisher and in a subscriber");
-  std::vector<std::string> cases{"opening",     "zipf",        "hot",          "after-gap",
-                                 "one-invalid", "filtered-10", "filtered-400", "filtered-4000"};
+  std::vector<std::string> cases{"opening",     "filtered-opening", "zipf",         "hot",          "after-gap",
+                                 "one-invalid", "filtered-10",      "filtered-400", "filtered-4000"};
   Options options{.instrument_count = kInstrumentCount};
   app.option_defaults()->always_capture_default();
   app.add_option("cases", cases, "Names of cases, or feed files");

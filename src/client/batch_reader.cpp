@@ -108,31 +108,40 @@ std::optional<GapCause> BatchReader::read_backlog(const LapView& lap, std::uint6
   return read_slots<StatePrefetch::kNone>(lap, count, get_index, batch);
 }
 
-// Stops early at a slot that is not written yet, and after a record that changes more than its instrument's state.
+// Stops early at a slot that is not written yet, and after a record that changes more than its instrument's state and
+// binding. Every third update of a session's opening is a new definition, so a batch must not end there.
 template <StatePrefetch Prefetch, typename GetIndex>
 std::optional<GapCause> BatchReader::read_slots(const LapView& lap, std::uint64_t count, GetIndex get_index,
                                                 PollBatch& batch) noexcept {
-  PendingUpdate* const updates = &batch.updates[batch.update_count];
-  const SlotRun run = copy_slot_run<Prefetch>(table_, lap, count, get_index, updates);
-  batch.update_count += run.update_count;
   const std::uint64_t begin = state_.ring_position;
-  if (run.step_count != 0) {
-    const std::uint64_t last_position = begin + get_index(run.step_count - 1);
-    const PendingUpdate* const last = run.update_count != 0 ? &updates[run.update_count - 1] : nullptr;
-    if (last != nullptr && last->sequence > run.skipped_sequence) {
-      state_.skip_plain(last_position, last->sequence, last->origin_time_ns);
-    } else {
-      state_.skip_plain(last_position, run.skipped_sequence, run.skipped_origin_time_ns);
+  for (std::uint64_t step = 0; step != count; ++step) {
+    PendingUpdate* const updates = &batch.updates[batch.update_count];
+    const auto get_run_index = [get_index, step](std::uint64_t index) { return get_index(step + index); };
+    const SlotRun run = copy_slot_run<Prefetch>(table_, lap, count - step, get_run_index, updates);
+    batch.update_count += run.update_count;
+    step += run.step_count;
+    if (run.step_count != 0) {
+      const std::uint64_t last_position = begin + get_index(step - 1);
+      const PendingUpdate* const last = run.update_count != 0 ? &updates[run.update_count - 1] : nullptr;
+      if (last != nullptr && last->sequence > run.skipped_sequence) {
+        state_.skip_plain(last_position, last->sequence, last->origin_time_ns);
+      } else {
+        state_.skip_plain(last_position, run.skipped_sequence, run.skipped_origin_time_ns);
+      }
     }
+    if (step == count) break;
+    if (run.next_status != SlotStatus::kValid) {
+      planner_.record_ring_end();
+      return run.next_status == SlotStatus::kOverwritten ? std::optional(GapCause::kLapped) : std::nullopt;
+    }
+    state_.ring_position = begin + get_index(step);
+    const Update& special = updates[run.update_count].update;
+    const std::optional<GapCause> gap_cause = consume_special(batch);
+    if (gap_cause || special.kind != UpdateKind::kDefinition) return gap_cause;
+    // An index scan has omitted the later slots of an id that was unbound then.
+    if (table_.is_filtered() && table_.get_handle(special.instrument_id) != InstrumentTable::kNone) break;
   }
-  if (run.step_count == count) return std::nullopt;
-  if (run.next_status == SlotStatus::kValid) {
-    state_.ring_position = begin + get_index(run.step_count);
-    const PendingUpdate& special = updates[run.update_count];
-    return consume_special({special.update, special.sequence, special.origin_time_ns}, batch);
-  }
-  planner_.record_ring_end();
-  return run.next_status == SlotStatus::kOverwritten ? std::optional(GapCause::kLapped) : std::nullopt;
+  return std::nullopt;
 }
 
 // A session opens with a run of definitions, and the lookup of each new symbol is a cache miss.
@@ -145,7 +154,9 @@ void BatchReader::prefetch_later_symbols() noexcept {
   }
 }
 
-std::optional<GapCause> BatchReader::consume_special(const Record& record, PollBatch& batch) noexcept {
+// Consumes the record that copy_slot_run has left after the updates of `batch`.
+std::optional<GapCause> BatchReader::consume_special(PollBatch& batch) noexcept {
+  PendingUpdate& record = batch.updates[batch.update_count];
   const UpdateKind kind = record.update.kind;
   state_.next_sequence = record.sequence;  // Accounts for skipped slots, also if this record is not consumed.
   if (kind == kInterruptRecord) return GapCause::kHostRecovery;
@@ -162,7 +173,8 @@ std::optional<GapCause> BatchReader::consume_special(const Record& record, PollB
   const std::uint32_t handle = table_.get_handle(record.update.instrument_id);
   if (has_instrument(record.update) && handle != InstrumentTable::kNone) {
     if (detail::may_invalidate_instrument(record.update)) batch.is_all_valid = false;
-    batch.updates[batch.update_count++] = {record.update, record.sequence, record.origin_time_ns, {handle}};
+    record.instrument = {handle};
+    ++batch.update_count;
   }
   update_deadline_offset();
   return std::nullopt;

@@ -72,7 +72,7 @@ class BatchReader {
   [[nodiscard]] std::optional<GapCause> read_slots(const LapView& lap, std::uint64_t count, GetIndex get_index,
                                                    detail::PollBatch& batch) noexcept;
   void prefetch_later_symbols() noexcept;
-  [[nodiscard]] std::optional<GapCause> consume_special(const Record& record, detail::PollBatch& batch) noexcept;
+  [[nodiscard]] std::optional<GapCause> consume_special(detail::PollBatch& batch) noexcept;
 
   InstrumentTable& table_;
   SegmentView view_;

@@ -23,7 +23,7 @@ IndexScan scan_with_filter(const SegmentView& view, const InstrumentTable& table
     if (count == 0 || indexes[count - 1] != position - begin) indexes[count++] = position - begin;
     return IndexScan{count, is_at_end};
   };
-  const std::uint64_t end = begin + std::min(kMaxKeysPerScan, lap.get_slot_count());
+  std::uint64_t end = begin + std::min(kMaxKeysPerScan, lap.get_slot_count());
   std::uint64_t block = begin - begin % kKeysPerIndexBlock;
   for (; block < end; block += kKeysPerIndexBlock) {
     view.prefetch_index_block(block + kKeyPrefetchDistance);
@@ -34,10 +34,13 @@ IndexScan scan_with_filter(const SegmentView& view, const InstrumentTable& table
       const int index = std::countr_zero(matches);
       const std::uint64_t position = block + index;
       if (keys[index] >= needed_keys.get_max_key()) return stop_at(std::max(position, begin + 1) - 1, true);
-      // A record with key 0 can change the subscription.
-      if (keys[index] == 0 || count + 1 == indexes.size()) return stop_at(position, false);
+      if (count + 1 == indexes.size()) return stop_at(position, false);
       lap.prefetch_record(position - begin);
-      table.prefetch_handle(keys[index] - 1);
+      if (keys[index] != 0) {
+        table.prefetch_handle(keys[index] - 1);
+      } else {
+        end = block;  // The read can end at this record, so a scan of further blocks could be wasted.
+      }
       indexes[count++] = position - begin;
     }
   }

@@ -6,6 +6,9 @@
 namespace furlong {
 namespace {
 
+// A copy of a temporary would wait for the stores that initialized it.
+constexpr detail::SubscribedInstrument kEmptyInstrument;
+
 // Page faults would put a subscriber milliseconds behind the definitions that open a session, and lengthen its first
 // snapshot. Up to the default max_instruments, a limit keeps it under 16 MB; a larger setting is expected to be used.
 std::size_t choose_prefaulted_count(std::size_t capacity) noexcept {
@@ -59,7 +62,7 @@ std::uint32_t InstrumentTable::add_handle(const Symbol& symbol) {
   if (instruments_.size() == instruments_.capacity()) reserve_handles(2 * instruments_.size() + 1);
   const auto handle = static_cast<std::uint32_t>(instruments_.size());
   index_symbol(handle, symbol);
-  instruments_.push_back({.symbol = symbol});
+  instruments_.emplace_back(kEmptyInstrument).symbol = symbol;
   ids_.push_back(kNone);
   return handle;
 }
@@ -145,11 +148,12 @@ bool InstrumentTable::accept_definition(const Update& definition) noexcept {
   const std::uint32_t bound_handle = get_handle(definition.instrument_id);
   if (bound_handle != kNone) return instruments_[bound_handle].symbol == definition.symbol;
   if (is_filtered_) fingerprints_.record_symbol(definition.instrument_id, definition.symbol);
+  const std::size_t previous_count = instruments_.size();
   const std::uint32_t handle = resolve_symbol(definition.symbol);
   if (handle == kNone) return true;
   if (ids_[handle] != kNone) return false;
   bind(handle, definition.instrument_id);
-  instruments_[handle].state = {};
+  if (handle < previous_count) instruments_[handle].state = {};
   return true;
 }
 

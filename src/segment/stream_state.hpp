@@ -278,7 +278,8 @@ struct StreamState : StreamPosition {
 
   // Accounts for the record at ring_position. Plain records may be skipped, by increasing ring_position alone, if a
   // later record is then passed here. The feed position is then wrong; SegmentView::find_feed_position has it.
-  void advance(const Record& record) noexcept {
+  template <typename RecordType = Record>
+  void advance(const RecordType& record) noexcept {
     const Update& update = record.update;
     ++ring_position;
     origin_time_ns = record.origin_time_ns;

@@ -153,6 +153,50 @@ TEST_P(Backlog, StatesThatAreAppliedPollsLaterEqualThoseAppliedAtOnce) {
   }
 }
 
+constexpr std::uint32_t kOpeningInstrumentCount = 600;
+
+// Each new definition is followed by a trade of its instrument and one of an earlier instrument.
+std::vector<Update> make_opening() {
+  std::vector<Update> updates;
+  for (std::uint32_t instrument_id = 0; instrument_id < kOpeningInstrumentCount; ++instrument_id) {
+    updates.push_back(define_symbol(instrument_id, "S" + std::to_string(instrument_id)));
+    updates.push_back(make_distinct_trade(instrument_id, updates.size()));
+    updates.push_back(make_distinct_trade(instrument_id / 2, updates.size()));
+  }
+  return updates;
+}
+
+TEST_P(Backlog, OpeningIsExactWithAndWithoutFilter) {
+  TestHost large_host({.max_instruments = 1024, .ring_slots = 4096, .max_age_ns = 3600 * kSecondNs});
+  CheckingReader unfiltered(large_host, {});
+  CheckingReader filtered(large_host, {"S1", "S100", "S101", "S250", "S599"});
+  for (CheckingReader* const reader : {&unfiltered, &filtered}) reader->catch_up(large_host.get_epoch());
+  large_host.publish_batch(make_opening());
+  for (CheckingReader* const reader : {&unfiltered, &filtered}) {
+    reader->catch_up(large_host.get_epoch());
+    EXPECT_EQ(reader->get_violation(), "");
+  }
+  EXPECT_EQ(unfiltered.get_update_count(), 3 * kOpeningInstrumentCount);
+  EXPECT_EQ(filtered.get_update_count(), 4U * 4 + 2);  // S599 has no later trades.
+}
+
+// A batch costs a clock reading. With one for each definition, a reader falls behind an opening at 10M updates/s.
+TEST_P(Backlog, NewDefinitionDoesNotEndBatch) {
+  static std::uint32_t clock_reading_count = 0;
+  const ClockFunction read_counting_clock = []() noexcept {
+    ++clock_reading_count;
+    return get_test_time_ns();
+  };
+  TestHost large_host({.max_instruments = 1024, .ring_slots = 4096, .max_age_ns = 3600 * kSecondNs});
+  StateReader reader{{{.stream = "test", .clock = read_counting_clock}, large_host.make_provider()}, true};
+  reader.subscriber.poll(reader);
+  large_host.publish_batch(make_opening());
+  clock_reading_count = 0;
+  while (reader.subscriber.poll(reader) != 0) continue;
+  EXPECT_EQ(reader.subscriber.get_sequence(), 3 * kOpeningInstrumentCount);
+  EXPECT_LT(clock_reading_count, kOpeningInstrumentCount / 4);
+}
+
 INSTANTIATE_TEST_SUITE_P(, Backlog, testing::Bool(), [](const auto& test) { return test.param ? "avx2" : "portable"; });
 
 }  // namespace
