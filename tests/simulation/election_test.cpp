@@ -129,20 +129,39 @@ TEST_F(Election, PublisherWhoseFeedDelayLeavesNoMarginForTheNetworkIsReplaced) {
   EXPECT_EQ(count_gaps(), 0U);
 }
 
-using ElectionWithResets = FailoverFixture<keep_config, FaultKind::kWrongSession, FaultKind::kReportedLosses>;
+class ElectionWithResets : public FailoverFixture<keep_config, FaultKind::kWrongSession, FaultKind::kReportedLosses> {
+ protected:
+  // Returns the active publisher's host. The first message follows 50 ms later.
+  std::uint32_t start_empty_session() {
+    world_.truth.allows_feed_gaps = true;
+    world_.quiet_market_end_ns = world_.now_ns + 200 * kMillisecondNs;
+    world_.feed.start_session();
+    world_.feed_operator.reset_feed(world_);
+    world_.run_for(150 * kMillisecondNs);
+    return world_.truth.epoch_hosts.rbegin()->second;
+  }
+};
 
 TEST_F(ElectionWithResets, StandbyDoesNotContinueAFeedGapBeforeTheFirstMessage) {
-  world_.truth.allows_feed_gaps = true;
-  world_.quiet_market_end_ns = world_.now_ns + 200 * kMillisecondNs;
-  world_.feed.start_session();
-  world_.feed_operator.reset_feed(world_);
-  world_.run_for(150 * kMillisecondNs);
-  Host& active_host = *world_.hosts[world_.truth.epoch_hosts.rbegin()->second];
+  Host& active_host = *world_.hosts[start_empty_session()];
   active_host.report_feed_loss();
   world_.run_for(30 * kMillisecondNs);
   active_host.crash_writer(world_.now_ns + 300 * kMillisecondNs);
   world_.run_for(500 * kMillisecondNs);
   expect_complete_state();
+}
+
+TEST_F(ElectionWithResets, StandbyContinuesFirstMessagesWhoseFeedMarkWasLost) {
+  const std::uint32_t host_index = start_empty_session();
+  const std::uint64_t gap_count = count_gaps();
+  world_.network.impair({kNeverNs, 1U << host_index, Impairment::kAll, ~kLivePortMask, 100});
+  world_.quiet_market_end_ns = 0;
+  world_.run_for(3 * kMillisecondNs);
+  ASSERT_TRUE(world_.hosts[1 - host_index]->get_stream_state().lacks_feed_mark());
+  world_.hosts[host_index]->crash_writer(kNeverNs);
+  world_.run_for(200 * kMillisecondNs);
+  EXPECT_TRUE(are_plain_readers_live(first_epoch_));
+  EXPECT_EQ(count_gaps(), gap_count);
 }
 
 TEST_F(Election, SlowPathsOfBothPublishersCauseOneTakeoverEach) {

@@ -174,7 +174,7 @@ std::uint64_t StandbyState::get_complete_from() const noexcept {
 std::optional<std::uint64_t> StandbyState::find_segment_end() const noexcept {
   const StreamState& segment = writer_.get_state();
   if (!is_segment_verified() || segment.get_known_feed_position().next_sequence <= loss_sequence_) return std::nullopt;
-  if (segment.lacks_feed_mark()) return std::nullopt;
+  if (segment.lacks_feed_mark() && comparator_.get_matched_end() != segment.next_sequence) return std::nullopt;
   const std::optional<std::uint64_t> index = retained_.find_index(segment.get_feed_position());
   return index ? index : retained_.find_index(segment.get_known_feed_position());
 }

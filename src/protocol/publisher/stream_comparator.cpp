@@ -34,7 +34,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
   // The table of another epoch may have another handler's ids.
   if (std::exchange(epoch_, segment.epoch) != segment.epoch && is_new_table) {
     has_match_ = is_diverged_ = has_other_details_ = false;
-    difference_end_ = 0;
+    difference_end_ = matched_end_ = 0;
   }
   if (is_new_table ||
       (!awaited_record_ && segment.ring_position - ring_position_ >= writer.get_geometry().ring_slots)) {
@@ -45,6 +45,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
       std::tie(ring_position_, position_) = std::pair(segment.install_ring_position, *start);
     }
   }
+  if (segment.instrument_count == 0 && ring_position_ == segment.ring_position) matched_end_ = segment.next_sequence;
   if (segment.ring_position - ring_position_ < min_count) return;
   const Range sequences = feed.get_sequences();
   const std::uint64_t end_index = feed.get_indexes().end;
@@ -77,6 +78,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
       const Update& own = feed.get_entry(index++).update;
       const bool is_same = has_same_content(update, own);
       is_diverged_ = !is_same || is_partial != (own.reserved != 0);
+      ++matched_end_;
       if (own.kind == UpdateKind::kInvalidation) continue;
       has_match_ = has_match_ || is_same;
       has_other_details_ = has_other_details_ || update.source_time_ns != own.source_time_ns ||
@@ -89,6 +91,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
       };
       const auto count = is_partial ? 0 : writer.count_matching_records(ring_position_ + 1, end_index - index, matches);
       index += count;
+      matched_end_ += count;
       ring_position_ += count;
       position_.next_sequence += count;
     } else {  // Only a placeholder has no counterpart.

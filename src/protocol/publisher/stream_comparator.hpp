@@ -36,10 +36,13 @@ class StreamComparator {
   [[nodiscard]] bool has_other_details() const noexcept { return has_other_details_; }
   // An update or a symbol has shown that both give an instrument the same id.
   [[nodiscard]] bool has_match() const noexcept { return has_match_; }
+  // Equals the segment's next_sequence only if it has compared every update since the table was empty.
+  [[nodiscard]] std::uint64_t get_matched_end() const noexcept { return matched_end_; }
 
  private:
   bool is_diverged_ = false;
   std::uint64_t difference_end_ = 0;  // A feed sequence.
+  std::uint64_t matched_end_ = 0;
   bool has_other_details_ = false;
   bool has_match_ = false;
   Epoch epoch_;
