@@ -307,7 +307,8 @@ StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexc
           .is_lagging = feed_lag_.get_lag_ns(now_ns) > timeout_ns,
           .can_supply_state = admission_.get_excess_delay_ns() <
                               std::max(context_.config.max_age_ns / 2, can_be_copied ? timeout_ns : 0),
-          .is_mirroring = is_mirroring_};
+          .mirror_end_ns =
+              is_mirroring_ ? times.origin_ns + clock_shift_.get_bound(now_ns).offset_ns + timeout_ns / 2 : kNoTimeNs};
 }
 
 StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status, const StreamHealth& health,

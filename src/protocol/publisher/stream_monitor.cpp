@@ -44,7 +44,8 @@ void StreamMonitor::record_progress(const StatusMessage& status, const StandbySt
   const bool is_ahead = status.next_sequence > stream_.next_sequence || status.origin_time_ns > stream_.origin_time_ns;
   if (is_first_report || is_ahead) stream_ = status;
   if (!is_first_report && is_ahead) health_.has_advanced = true;
-  const bool may_be_own_work = own.is_mirroring && !is_earlier(own.feed_position, status.feed_position);
+  const bool may_be_own_work =
+      status.origin_time_ns < own.mirror_end_ns && !is_earlier(own.feed_position, status.feed_position);
   if (!may_be_own_work || (status.flags & kOriginFlag) != 0) silence_.on_progress(status, own);
   lag_.on_progress(status, own);
   if ((status.flags & kOriginFlag) == 0) undelivered_.on_progress(status, own);
