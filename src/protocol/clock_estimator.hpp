@@ -40,7 +40,6 @@ class ClockEstimator {
   [[nodiscard]] ClockBound get_bound(std::int64_t valid_until_ns) const noexcept {
     return best_.is_known() ? extend(best_, valid_until_ns) : ClockBound{};
   }
-  [[nodiscard]] bool is_known() const noexcept { return best_.is_known(); }
   [[nodiscard]] std::int64_t get_measured_ns() const noexcept { return best_.measured_ns; }
 
  private:

@@ -27,12 +27,14 @@ struct HostContext {
   }
 
   // Sends a fixed-size message. Each one is repeated by a timer, so a full buffer is treated as loss.
-  template <typename Body>
-  void send_message(std::uint32_t other_host_index, Port port, Body message) const noexcept {
+  void send_message(const Endpoint& endpoint, auto message) const noexcept {
     message.header.stream_id = get_stream_id(config.stream);
     const std::span<std::byte> bytes = std::as_writable_bytes(std::span(&message, 1));
     write_checksum(bytes);
-    transport.send(get_endpoint(other_host_index, port), {bytes, bytes.size()});
+    transport.send(endpoint, {bytes, bytes.size()});
+  }
+  void send_message(std::uint32_t other_host_index, Port port, const auto& message) const noexcept {
+    send_message(get_endpoint(other_host_index, port), message);
   }
 
   // A value that only a host that receives at that address can know, so a forged source gets no bulk data sent to it.

@@ -124,12 +124,8 @@ void Sender::start_epoch(StreamState& state, std::int64_t now_ns) const noexcept
     state.set_feed_position(position);
     state.origin_time_ns = state.epoch_start.times.first_origin_time_ns;
   }
-  StatusMessage status = describe_segment(state, {}, get_slow_time_ns(context_.config, now_ns));
-  status.header.stream_id = get_stream_id(context_.config.stream);
-  const std::span<std::byte> bytes = std::as_writable_bytes(std::span(&status, 1));
-  write_checksum(bytes);
-  for (const Destination& destination : destinations_)
-    context_.transport.send(destination.endpoint, {bytes, bytes.size()});
+  const StatusMessage status = describe_segment(state, {}, get_slow_time_ns(context_.config, now_ns));
+  for (const Destination& destination : destinations_) context_.send_message(destination.endpoint, status);
 }
 
 void Sender::begin_data() noexcept {

@@ -107,14 +107,16 @@ void StandbyState::restart_from_segment(std::uint64_t next_sequence) noexcept {
 void StandbyState::compare_with_stream(std::uint64_t min_count) noexcept {
   if (!is_segment_in_session()) return;
   comparator_.compare_updates(retained_, writer_, min_count);
-  discard_foreign_table();
+  if (comparator_.is_diverged()) on_divergence();
 }
 
 // With the ids of another handler, only what its own feed has stated since counts. A shared feed that differs is wrong.
-void StandbyState::discard_foreign_table() noexcept {
-  if (is_feed_shared_) comparator_.resume_comparison(writer_.get_state());
-  if (is_feed_shared_ && comparator_.is_diverged()) invalidate_table();
-  if (is_feed_shared_ || !comparator_.is_diverged() || !std::exchange(has_copied_stream_, false)) return;
+void StandbyState::on_divergence() noexcept {
+  if (is_feed_shared_) {
+    comparator_.resume_comparison(writer_.get_state());
+    return invalidate_table();
+  }
+  if (!std::exchange(has_copied_stream_, false)) return;
   const Range sequences = retained_.get_sequences();
   table_.reset(get_feed_position().session_id, table_.get_position().next_sequence);
   table_.apply(std::array{make_gap_update(sequences.begin, sequences.begin)});
@@ -128,7 +130,7 @@ bool StandbyState::reconcile_tables() noexcept {
     compare_with_stream(1);
     is_compared = comparator_.compare_symbols(apply_pending_updates(), retained_, writer_);
     if (is_compared) has_unchecked_symbols_ = false;
-    discard_foreign_table();
+    if (comparator_.is_diverged()) on_divergence();
   }
   const std::optional<std::uint64_t> index = find_segment_end();
   if (!index || writer_.get_state().complete_from == table_.get_position().complete_from) return is_compared;

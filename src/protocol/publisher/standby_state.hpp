@@ -96,7 +96,7 @@ class StandbyState {
   [[nodiscard]] std::optional<std::uint64_t> find_segment_end() const noexcept;
   [[nodiscard]] bool has_more_valid_fields() noexcept;  // Than the segment.
   void copy_table(std::uint64_t next_index) noexcept;
-  void discard_foreign_table() noexcept;
+  void on_divergence() noexcept;
 
   SegmentWriter& writer_;
   StateTable table_;

@@ -6,9 +6,17 @@
 #include "protocol/batch_encoder.hpp"
 #include "protocol/recovery/byte_budget.hpp"
 #include "protocol/recovery/send_scheduler.hpp"
-#include "protocol/recovery/served_segment.hpp"
+#include "protocol/status_message.hpp"
+#include "segment/segment_view.hpp"
 
 namespace furlong {
+
+// A recovery server's view of its host's segment.
+struct ServedSegment {
+  std::optional<SegmentView> view;
+  std::optional<StreamState> head;  // Empty if the segment has no table.
+  Epoch highest_epoch;              // Heard of from any host.
+};
 
 // Sends a recovery server's answers, and keeps its repairs and snapshots within the byte budgets.
 class RecoveryOutput {

@@ -2,7 +2,6 @@
 
 #include <stdexcept>
 #include <string>
-#include "protocol/status_message.hpp"
 
 namespace furlong {
 namespace {

@@ -30,12 +30,6 @@ bool SnapshotService::expire_requests(std::int64_t now_ns) noexcept {
   return has_requests;
 }
 
-bool SnapshotService::send_chunks(std::int64_t now_ns) noexcept {
-  bool has_sent = false;
-  for (SharedSnapshot& snapshot : snapshots_) has_sent = send_batch(snapshot, now_ns) || has_sent;
-  return has_sent;
-}
-
 void SnapshotService::on_request(const SegmentView& view, const StreamState& head, std::uint32_t host_index,
                                  const RequestMessage& request, std::int64_t now_ns) noexcept {
   const bool is_continuation = request.snapshot_sequence != 0;
@@ -106,17 +100,21 @@ SnapshotService::SharedSnapshot* SnapshotService::provide_snapshot(const Segment
   return target;
 }
 
-bool SnapshotService::send_batch(SharedSnapshot& snapshot, std::int64_t now_ns) noexcept {
-  const std::optional<SendScheduler::Job> job =
-      output_.find_job(snapshot.scheduler, kMaxSequence, kMaxSequence, now_ns);
-  if (!job) return false;
-  const std::uint64_t base_sequence = job->destination == SendScheduler::kRepairGroup
-                                          ? snapshot.shared_base_sequence
-                                          : snapshot.base_sequences[job->destination];
-  const DatagramBatch batch =
-      output_.get_encoder().encode_chunks(snapshot.table.get_position(), snapshot.entries, job->range, base_sequence,
-                                          snapshot.checksum, snapshot.table.get_user_values());
-  return output_.send_job(snapshot.scheduler, *job, batch, Counter::kSnapshotBytes, now_ns);
+bool SnapshotService::send_chunks(std::int64_t now_ns) noexcept {
+  bool has_sent = false;
+  for (SharedSnapshot& snapshot : snapshots_) {
+    const std::optional<SendScheduler::Job> job =
+        output_.find_job(snapshot.scheduler, kMaxSequence, kMaxSequence, now_ns);
+    if (!job) continue;
+    const std::uint64_t base_sequence = job->destination == SendScheduler::kRepairGroup
+                                            ? snapshot.shared_base_sequence
+                                            : snapshot.base_sequences[job->destination];
+    const DatagramBatch batch =
+        output_.get_encoder().encode_chunks(snapshot.table.get_position(), snapshot.entries, job->range, base_sequence,
+                                            snapshot.checksum, snapshot.table.get_user_values());
+    has_sent |= output_.send_job(snapshot.scheduler, *job, batch, Counter::kSnapshotBytes, now_ns);
+  }
+  return has_sent;
 }
 
 }  // namespace furlong

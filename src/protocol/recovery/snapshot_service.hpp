@@ -39,7 +39,6 @@ class SnapshotService {
   [[nodiscard]] SharedSnapshot* provide_snapshot(const SegmentView& view, const StreamState& head,
                                                  std::uint32_t host_index, std::uint64_t minimum_sequence,
                                                  std::int64_t now_ns) noexcept;
-  bool send_batch(SharedSnapshot& snapshot, std::int64_t now_ns) noexcept;
 
   Counters& counters_;
   RecoveryOutput& output_;
