@@ -174,7 +174,7 @@ TYPED_TEST(AnyFeedPath, StrayHeartbeatsAndImpossibleSessionsDisturbNobody) {
 using UdpFeed = FailoverFixture<keep_config, kUdpFeed>;
 
 // Nothing would show that the standby has another use of the session start.
-TEST_F(UdpFeed, StreamWhoseMessagesHaveNoMarkIsNotContinued) {
+TEST_F(UdpFeed, StreamWhoseMessagesHaveNoMarkIsNotContinuedFromASnapshot) {
   world_.truth.allows_feed_gaps = true;
   world_.feed_operator.suspend_until(kNeverNs);
   world_.feed.start_session();
@@ -186,10 +186,13 @@ TEST_F(UdpFeed, StreamWhoseMessagesHaveNoMarkIsNotContinued) {
   const std::uint32_t active_index = world_.truth.epoch_hosts.rbegin()->second;
   // Only the live data leaves the publisher, and no status.
   world_.network.impair({kNeverNs, 1U << active_index, Impairment::kAll, ~kLivePortMask, 100});
-  world_.run_for(4 * kMillisecondNs);
+  // The standby misses more of it than the rings hold.
+  lose_live_data(1U << (1 - active_index), 8 * kMillisecondNs, 100);
   ASSERT_TRUE(world_.hosts[kFirstPlainHost]->get_stream_state().lacks_feed_mark());
   world_.hosts[active_index]->crash_writer(kNeverNs);
   world_.hosts[active_index]->crash_server(kNeverNs);
+  world_.run_for(40 * kMillisecondNs);
+  ASSERT_TRUE(world_.hosts[1 - active_index]->get_stream_state().lacks_feed_mark());
   world_.run_for(500 * kMillisecondNs);
   EXPECT_TRUE(are_plain_readers_live(world_.hosts[1 - active_index]->get_active_epoch()));
   EXPECT_FALSE(world_.hosts[1 - active_index]->get_stream_state().epoch_start.is_continuation()) << world_.log;

@@ -122,9 +122,11 @@ TrueState ReaderChecker::get_reported_state(std::uint32_t symbol_index) const {
 
 bool ReaderChecker::follows_wrong_run() const {
   const FeedModel& feed = truth_.feed;
+  // Messages without updates also take a host beyond the feed.
+  const bool is_ahead = host_.get_position().get_feed_position().next_sequence > feed.get_run().get_next_sequence();
   return std::ranges::any_of(candidates_, [&](const Cursor& cursor) {
     const bool is_other_run = cursor.run_index != feed.get_run_index() && (candidates_.size() == 1 || !is_live_);
-    return is_other_run && cursor.index != 0 &&
+    return is_other_run && (cursor.index != 0 || is_ahead) &&
            feed.get_run(cursor.run_index).get_session_start_ns() >= feed.get_run().get_session_start_ns();
   });
 }
