@@ -159,7 +159,8 @@ FeedMark FeedAdmission::make_mark() const noexcept {
   mark.is_late = excess_delay_ns_ != 0 ? 1 : 0;
   if (mark.next_sequence == newest_.next_sequence)
     mark.first_empty_sequence = stream_.get_feed_position().next_sequence;
-  if (is_empty(position_)) mark = {std::max(mark.feed_time_ns, heartbeat_time_ns_), 1, 1};
+  const std::int64_t empty_time_ns = mark.next_sequence <= 1 ? mark.feed_time_ns : 0;  // A mark can precede its data.
+  if (is_empty(position_)) mark = {std::max(empty_time_ns, heartbeat_time_ns_), 1, 1};
   return delay_.complete_mark(mark);
 }
 
