@@ -26,6 +26,9 @@ StatusMessage describe_segment(const std::optional<StreamState>& head, const Epo
 FeedMark get_local_mark(const ClusterConfig& config, const StatusMessage& status, std::int64_t now_ns) noexcept {
   FeedMark mark = status.feed_mark;
   if (mark.clock_offset_ns != kNoTimeNs) mark.clock_offset_ns -= get_slow_time_ns(config, now_ns);
+  // The offset is too low by the status's delay, which only the round trip of a probe bounds.
+  const bool is_prompt = status.probe_time_ns >= now_ns - config.feed_clock_tolerance_ns / 10;
+  if (status.reason != StatusReason::kProbeReply || !is_prompt) mark.is_anchored = 0;
   return mark;
 }
 

@@ -217,7 +217,7 @@ void SegmentWriter::set_feed_mark(const FeedMark& mark) noexcept {
   if (mark == state_.feed_mark) return;
   Update update{.instrument_id = mark.step_count,
                 .kind = kFeedMarkRecord,
-                .flags = static_cast<std::uint8_t>(mark.is_late),
+                .flags = static_cast<std::uint8_t>(mark.is_late + 2 * mark.is_anchored),
                 .source_time_ns = mark.feed_time_ns};
   update.payload_words = {mark.next_sequence, mark.first_empty_sequence,
                           static_cast<std::uint64_t>(mark.clock_offset_ns)};

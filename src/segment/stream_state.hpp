@@ -140,7 +140,9 @@ struct FeedMark {
   std::int64_t clock_offset_ns = kNoTimeNs;  // FeedDelay's, for this host's clock.
   // The steps back of the source's clock that precede clock_offset_ns. Each makes the earlier offsets obsolete.
   std::uint32_t step_count = 0;
-  std::uint32_t is_late = 0;  // 1 if the feed had an excess delay. Unlike kFeedLateFlag, it outlasts the publisher.
+  std::uint16_t is_late = 0;  // 1 if the feed had an excess delay. Unlike kFeedLateFlag, it outlasts the publisher.
+  // 1 if clock_offset_ns is that of a message that agreed with a wall clock, and has not waited on its way here.
+  std::uint16_t is_anchored = 0;
 
   [[nodiscard]] bool is_conflict() const noexcept { return next_sequence == kConflictSequence; }
   // Takes whatever `other`, which is of the same session, knows better.
@@ -150,6 +152,8 @@ struct FeedMark {
                            std::tie(other.step_count, other.clock_offset_ns) > std::tie(step_count, clock_offset_ns);
     mark.step_count = is_better ? other.step_count : step_count;
     mark.clock_offset_ns = is_better ? other.clock_offset_ns : clock_offset_ns;
+    mark.is_anchored = (step_count == mark.step_count ? is_anchored : 0) |
+                       (other.step_count == mark.step_count ? other.is_anchored : 0);
     return mark;
   }
   friend bool operator==(const FeedMark&, const FeedMark&) = default;
@@ -310,9 +314,13 @@ struct StreamState : StreamPosition {
           update.payload_words[2],
           static_cast<std::uint64_t>(update.source_time_ns)};
     } else if (update.kind == kFeedMarkRecord) {
-      feed_mark = {update.source_time_ns,   update.payload_words[0],
-                   update.payload_words[1], static_cast<std::int64_t>(update.payload_words[2]),
-                   update.instrument_id,    update.flags};
+      feed_mark = {update.source_time_ns,
+                   update.payload_words[0],
+                   update.payload_words[1],
+                   static_cast<std::int64_t>(update.payload_words[2]),
+                   update.instrument_id,
+                   static_cast<std::uint16_t>(update.flags % 2),
+                   static_cast<std::uint16_t>(update.flags / 2)};
     } else if (update.kind == kEpochTimesRecord) {
       epoch_start.times = std::bit_cast<EpochTimes>(std::array{update.payload_words[0], update.payload_words[1]});
     }

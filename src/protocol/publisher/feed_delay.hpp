@@ -24,9 +24,9 @@ class FeedDelay {
   FeedDelay(const ClusterConfig& config, const PublisherClocks& clocks) noexcept : config_(config), clocks_(clocks) {}
 
   void reset() noexcept { state_ = {}; }
-  // Its clock offset is kNoTimeNs until a message has agreed with the wall clock, or a mark has been added.
   [[nodiscard]] FeedMark complete_mark(FeedMark mark) const noexcept {
-    mark.clock_offset_ns = state_.is_anchored ? state_.offset_ns : kNoTimeNs;
+    mark.clock_offset_ns = state_.offset_ns;
+    mark.is_anchored = state_.is_anchored ? 1 : 0;
     mark.step_count = state_.step_count;
     return mark;
   }
@@ -35,7 +35,7 @@ class FeedDelay {
     if (mark.clock_offset_ns == kNoTimeNs || mark.step_count < state_.step_count) return;
     if (mark.step_count > state_.step_count) state_ = {.step_count = mark.step_count};
     state_.offset_ns = std::max(state_.offset_ns, mark.clock_offset_ns);
-    state_.is_anchored = true;
+    state_.is_anchored = state_.is_anchored || mark.is_anchored != 0;
   }
 
   // The delay beyond the best one plus max_feed_delay_ns, or 0. arrival_ns may be too early, which gives a lower delay
