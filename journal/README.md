@@ -24,6 +24,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [What readers poll, and how slots are stored](ring-polling.md)
 - [An id index beside the ring](id-index.md)
 - [Huge pages](huge-pages.md)
+- [Wrong updates in a build with profile feedback](strict-aliasing.md)
 - [From slot to callback](subscriber-path.md)
 - [A filtered subscriber's snapshot](filtered-snapshots.md)
 - [Replay or snapshot, as lag grows](replay-or-snapshot.md)

@@ -73,3 +73,12 @@ Another guess was wrong: that a diagnosis may always read the ring. During a gap
 Readers append to a ring in their statistics file, with no system call. The writer's monitor thread copies the events ten times a second to a file of
 fixed-size records. A rotated text log was rejected without a trial: a period that lasts must be extended in place, and a flapping reader must
 not displace the day's other events.
+
+## A reset that was not named
+
+The test of a reset's cause failed in 9 of 160 runs on a loaded machine, and the product was wrong each time. A reset starts an empty epoch, and the
+next message starts another, which is less complete, so a host waits about 60 ms for a better one. A host that had entered the empty epoch reported
+`feed_silent` for that time. One that had not reported packet loss, which a change of epoch turns into `publisher`. Both are now symptoms of a
+reset if the period has one, and a conflict outranks the reset that ends it. Then 150 of 150 runs passed.
+
+The same histories had a gap that began 18 minutes earlier: the empty epoch has no origin time, and its age was the histogram's limit.
