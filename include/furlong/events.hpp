@@ -62,7 +62,7 @@ enum class GapCause : std::uint8_t {
   kLapped,        // The writer overwrote updates that this subscriber had not read.
   kLate,          // This subscriber was more than max_lag_ns behind.
   kHostRecovery,  // The host's writer restarted or took a snapshot from the network.
-  kEpochChange,   // Another epoch started. How the old one ended is unknown.
+  kEpochChange,   // An epoch started that does not continue the old one, whose end is unknown.
   kFeedGap,       // The publisher missed upstream updates. Fields stay invalid until the feed restates them.
   kSymbolChange,  // The feed gave a subscribed instrument another symbol, or its symbol another id.
 };
@@ -73,7 +73,8 @@ enum class GapCause : std::uint8_t {
 inline constexpr std::uint64_t kUnknownSequence = std::numeric_limits<std::uint64_t>::max();
 
 // The sequences [first_sequence, last_sequence] of `epoch` will not be delivered. A snapshot follows in the same
-// poll, except after kFeedGap, whose range is the one sequence that the feed gap itself takes.
+// poll, except after kFeedGap, whose range is the one sequence that the feed gap itself takes. The range and the
+// snapshot can reach into a later epoch that continues `epoch`.
 struct Gap {
   GapCause cause{};
   Epoch epoch;

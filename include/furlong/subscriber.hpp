@@ -29,7 +29,8 @@ struct SubscriberOptions {
   std::string directory;             // Where the host's segment is. Empty: $FURLONG_DIRECTORY, or else /dev/shm.
   std::string name;                  // Shown by `furlong top`. Empty: the program's name.
   std::int64_t max_age_ns = 0;       // 0: the stream's configured max_age.
-  std::int64_t max_lag_ns = 0;       // Lag at which a snapshot replaces replay. 0: the larger of 50 ms and 4 max_age.
+  // Lag at which a snapshot replaces replay. 0: the larger of 50 ms and 4 max_age, plus a recent pause between polls.
+  std::int64_t max_lag_ns = 0;
   bool replay_until_lapped = false;  // For recorders: ignore max_lag_ns.
   WaitStrategy wait_strategy = WaitStrategy::kSpin;
   std::int64_t sleep_interval_ns = 0;  // For kSleep. 0: a quarter of max_age.

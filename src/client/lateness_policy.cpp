@@ -9,6 +9,7 @@ constexpr std::int64_t kSnapshotRetryNs = 100 * kMicrosecondNs;
 constexpr std::int64_t kEntryCopyNs = 50;
 constexpr std::int64_t kMinMaxLagNs = 50 * kMillisecondNs;
 constexpr std::int64_t kMaxStaleReplayNs = 200 * kMillisecondNs;
+constexpr std::int64_t kMaxPauseNs = 500 * kMillisecondNs;  // Its replay ends well within the blind deadline.
 constexpr std::int64_t kLagChecksPerMaxLag = 256;
 // A backlog this short is replayed however old it is, unless the replay itself takes max_lag_ns.
 constexpr std::uint64_t kShortBacklog = 8192;
@@ -20,6 +21,7 @@ void LatenessPolicy::configure(const SubscriberOptions& options, std::int64_t ma
   replay_until_lapped_ = options.replay_until_lapped;
   max_age_ns_ = max_age_ns;
   max_lag_ns_ = options.max_lag_ns != 0 ? options.max_lag_ns : std::max(kMinMaxLagNs, 4 * max_age_ns);
+  max_pause_ns_ = options.max_lag_ns != 0 ? 0 : kMaxPauseNs;
   max_copy_ns_ = kEntryCopyNs * max_instruments;
 }
 
@@ -28,7 +30,9 @@ void LatenessPolicy::record_snapshot_attempt(std::int64_t start_ns, std::int64_t
   // what a full table takes was spent descheduled.
   const std::int64_t copy_ns = std::min(end_ns - start_ns, max_copy_ns_);
   next_snapshot_ns_ = end_ns + std::clamp(2 * copy_ns, kSnapshotRetryNs, 100 * kMillisecondNs);
-  if (has_succeeded) snapshot_start_ns_ = start_ns;
+  if (!has_succeeded) return;
+  snapshot_start_ns_ = start_ns;
+  pause_ns_ = 0;
 }
 
 void LatenessPolicy::record_live() noexcept {
@@ -38,7 +42,8 @@ void LatenessPolicy::record_live() noexcept {
 
 bool LatenessPolicy::check_lag(const BatchReader& reader, std::int64_t now_ns) noexcept {
   // A subscriber that only keeps pace, with a lag between max_age and max_lag, would otherwise stay stale.
-  const bool is_stuck = now_ns - std::max(fresh_ns_, caught_up_ns_) > std::max(max_lag_ns_, kMaxStaleReplayNs);
+  const bool is_stuck =
+      now_ns - std::max(fresh_ns_, caught_up_ns_) - pause_ns_ > std::max(max_lag_ns_, kMaxStaleReplayNs);
   const std::int64_t lag_limit_ns = is_stuck ? std::min(max_age_ns_, max_lag_ns_) : max_lag_ns_;
   if (reader.get_fresh_until_ns() >= now_ns + max_age_ns_ - lag_limit_ns) return false;
   // Every update is old when the publisher itself is late, and loading the cursor at each poll would slow it further.
@@ -49,7 +54,8 @@ bool LatenessPolicy::check_lag(const BatchReader& reader, std::int64_t now_ns) n
   const BatchReader::Lag lag = reader.measure_lag();
   const bool is_replay_slow = now_ns - replay_since_ns_ > max_lag_ns_;
   // Another snapshot would leave this subscriber as far behind as the last one did, so that lag does not count.
-  return lag.duration_ns > lag_limit_ns + snapshot_cost_ns_ && (lag.record_count > kShortBacklog || is_replay_slow);
+  const std::int64_t allowance_ns = std::max(snapshot_cost_ns_, is_stuck ? 0 : pause_ns_);
+  return lag.duration_ns > lag_limit_ns + allowance_ns && (lag.record_count > kShortBacklog || is_replay_slow);
 }
 
 }  // namespace furlong

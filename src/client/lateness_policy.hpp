@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "client/batch_reader.hpp"
 #include "furlong/subscriber.hpp"
@@ -15,7 +17,8 @@ class LatenessPolicy {
   void record_poll(std::int64_t now_ns, bool may_have_backlog) noexcept {
     if (!may_have_backlog) caught_up_ns_ = last_poll_ns_;
     if (!may_have_backlog) replay_since_ns_ = now_ns;
-    last_poll_ns_ = now_ns;
+    const std::int64_t interval_ns = now_ns - std::exchange(last_poll_ns_, now_ns);
+    pause_ns_ = std::max(pause_ns_ - interval_ns, std::min(interval_ns, max_pause_ns_));
     if (snapshot_start_ns_ != kNoTimeNs) [[unlikely]] {
       snapshot_cost_ns_ = now_ns - std::exchange(snapshot_start_ns_, kNoTimeNs);
     }
@@ -27,6 +30,7 @@ class LatenessPolicy {
   [[nodiscard]] bool check_lateness(const BatchReader& reader, std::int64_t now_ns) noexcept {
     if (reader.get_fresh_until_ns() < now_ns) return !replay_until_lapped_ && check_lag(reader, now_ns);
     fresh_ns_ = now_ns;
+    pause_ns_ = 0;
     return false;
   }
   [[nodiscard]] bool can_take_snapshot(std::int64_t now_ns) const noexcept { return now_ns >= next_snapshot_ns_; }
@@ -42,6 +46,10 @@ class LatenessPolicy {
   std::int64_t caught_up_ns_ = kNoTimeNs;     // The poll before that one, which left no backlog.
   std::int64_t fresh_ns_ = kNoTimeNs;         // The last poll that started within max_age.
   std::int64_t last_poll_ns_ = kNoTimeNs;
+  // A long interval between two polls, less the time since. The subscriber was probably descheduled, which does not
+  // show that it is too slow, so that is no lag while the replay runs at twice the stream's rate.
+  std::int64_t pause_ns_ = 0;
+  std::int64_t max_pause_ns_ = 0;
   // From the start of the last snapshot to the next poll, callbacks included. It counts until the subscriber is live.
   std::int64_t snapshot_start_ns_ = kNoTimeNs;
   std::int64_t snapshot_cost_ns_ = 0;

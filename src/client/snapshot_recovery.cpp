@@ -39,7 +39,10 @@ std::optional<StreamState> SnapshotRecovery::take_snapshot(const SegmentView& vi
 
 void SnapshotRecovery::resume_reading(const SegmentView& view, const StreamState& state, GapCause cause) noexcept {
   const StreamState& previous = reader_.get_state();
-  batch_.gap = state.epoch == previous.epoch
+  // Without an install between them, each later epoch has continued the numbering, and did not cause this gap.
+  const bool is_continued = !has_new_segment_ && state.install_ring_position == previous.install_ring_position &&
+                            cause != GapCause::kHostRecovery && state.next_sequence > previous.next_sequence;
+  batch_.gap = state.epoch == previous.epoch || is_continued
                    ? Gap{cause, previous.epoch, previous.next_sequence, state.next_sequence - 1}
                    : Gap{GapCause::kEpochChange, previous.epoch, previous.next_sequence, kUnknownSequence};
   may_have_unreported_loss_ = std::exchange(has_added_instruments_, false) || state.epoch != previous.epoch ||

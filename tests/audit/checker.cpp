@@ -233,6 +233,12 @@ class Checker {
     incomplete_count_ = validity_.size();
   }
 
+  // A reader's own gap can span an epoch that continues the stream.
+  [[nodiscard]] bool has_same_numbering(const ReaderRecord& snapshot, GapCause cause) const {
+    return snapshot.epoch == epoch_ || (snapshot.epoch > epoch_ && snapshot.feed_session_id == session_id_ &&
+                                        (cause == GapCause::kLate || cause == GapCause::kLapped));
+  }
+
   void check_snapshot(const ReaderRecord& record, const std::vector<std::uint8_t>& validity) {
     if (!gap_) {
       check_position(record, record.sequence + 1);  // Without a gap, it may skip nothing.
@@ -240,8 +246,8 @@ class Checker {
       report_violation("gap_without_snapshot", "updates were delivered between the two");
     } else if (static_cast<GapCause>(gap_->code) == GapCause::kEpochChange
                    ? record.epoch == epoch_ || gap_->last_sequence != furlong::kUnknownSequence
-                   : record.epoch != epoch_ || gap_->last_sequence != record.sequence ||
-                         gap_->last_sequence < gap_->sequence) {
+                   : !has_same_numbering(record, static_cast<GapCause>(gap_->code)) ||
+                         gap_->last_sequence != record.sequence || gap_->last_sequence < gap_->sequence) {
       report_violation("gap_range", "gap=[", gap_->sequence, ", ", gap_->last_sequence,
                        "] snapshot.sequence=", record.sequence, " snapshot.epoch=", record.epoch);
     }

@@ -184,9 +184,7 @@ def check_episode(findings: Findings, plan: Plan, episode: Episode, reader_name:
     may_lose_state = episode.may_lose_feed or (episode.may_change_epoch and is_named)
     may_change_epoch = episode.may_change_epoch or "default_timeout" in plan.features
     is_unfaulted = not is_named and "*" not in episode.targets
-    # A reader's own gap is reported as an epoch change if it spans one.
-    is_too_slow = any(event.kind in ("late", "lapped") for event in events)
-    must_continue = is_unfaulted and not is_too_slow and reader_name.split(".")[0] != episode.failed_host
+    must_continue = is_unfaulted and reader_name.split(".")[0] != episode.failed_host
     findings.counts["continuation_checks"] += must_continue and episode.is_failover
     takeover_gap_causes = ["epoch_change", *(["host_recovery"] if episode.may_change_epoch else [])]
     downtime_ns = episode.end_ns - episode.start_ns + MAX_START_DURATION_NS

@@ -42,6 +42,20 @@ TEST_F(ContinuedEpoch, TheDifferenceOfThePublishersClocksIsNoLag) {
   EXPECT_THAT(drain_after(100 * kMillisecondNs), ElementsAre("stale", "update 4 BAC not_fresh"));
 }
 
+TEST_F(ContinuedEpoch, GapOfALappedSubscriberKeepsItsCauseAndRange) {
+  subscribe();
+  continue_with_quotes(20'000);
+  EXPECT_THAT(drain(), testing::IsSupersetOf({"gap lapped 4..20003", "snapshot 2:20003 IBM"}));
+}
+
+TEST_F(ContinuedEpoch, GapOfALateSubscriberKeepsItsCauseAndRange) {
+  subscribe({.max_lag_ns = 50 * kMillisecondNs});
+  host.publish_quotes(0, 1);
+  test_time_ns += 100 * kMillisecondNs;
+  continue_with_quotes(10'000);
+  EXPECT_THAT(drain(), ElementsAre("stale", "gap late 4..10004", "snapshot 2:10004 IBM", "live"));
+}
+
 TEST_F(ContinuedEpoch, ChangeMergesUpdatesOfBothEpochs) {
   subscribe({.conflate = true});
   host.publish_quotes(0, 2);

@@ -210,10 +210,32 @@ class Lateness : public SubscriberFixture {
   }
 };
 
-TEST_F(Lateness, SubscriberFarBehindTakesSnapshot) {
-  subscribe();
+TEST_F(Lateness, SubscriberBeyondItsExplicitMaxLagTakesSnapshot) {
+  subscribe({.max_lag_ns = 50 * kMillisecondNs});
   publish_over(20'000, 100 * kMillisecondNs);
   EXPECT_THAT(drain(), ElementsAre("stale", "gap late 4..20003", "snapshot 1:20003 IBM", "live"));
+}
+
+TEST_F(Lateness, DescheduledSubscriberReplaysByDefault) {
+  subscribe();
+  publish_over(20'000, 400 * kMillisecondNs);
+  EXPECT_THAT(drain(), testing::SizeIs(20'002));
+  publish_over(20'000, 600 * kMillisecondNs);
+  EXPECT_THAT(drain(), ElementsAre("stale", "gap late 20004..40003", "snapshot 1:40003 IBM", "live"));
+}
+
+TEST_F(Lateness, DescheduledSubscriberThatOnlyKeepsPaceTakesSnapshotAfterMaxLag) {
+  subscribe();
+  publish_over(20'000, 400 * kMillisecondNs);
+  const std::int64_t start_ns = test_time_ns;
+  std::int64_t gap_time_ns = 0;
+  log.after_event = [&](const std::string& line) {
+    if (line.starts_with("gap late")) gap_time_ns = test_time_ns;
+    publish_over(1, 20 * kMicrosecondNs);
+  };
+  for (int poll_count = 0; poll_count < 1000 && gap_time_ns == 0; ++poll_count) subscriber->poll(log);
+  EXPECT_GT(gap_time_ns - start_ns, 45 * kMillisecondNs);
+  EXPECT_LT(gap_time_ns - start_ns, 55 * kMillisecondNs);
 }
 
 TEST_F(Lateness, BacklogThatIsWrittenAtOnceIsReplayed) {
@@ -281,7 +303,7 @@ TEST_F(Lateness, RecorderReplaysUntilLapped) {
 }
 
 TEST_F(Lateness, SnapshotThatTakesLongerThanMaxLagIsFollowedByReplay) {
-  subscribe();
+  subscribe({.max_lag_ns = 50 * kMillisecondNs});
   publish_over(20'000, 100 * kMillisecondNs);
   log.after_event = [&](const std::string& line) {
     if (line.starts_with("snapshot")) publish_over(20'000, 300 * kMillisecondNs);

@@ -121,7 +121,11 @@ class ReaderChecker {
   std::uint32_t sampled_symbol_index_ = 0;
   std::uint64_t gap_count_ = 0;
   std::uint64_t differing_copy_gap_count_ = 0;
-  test_support::EventOrderChecker order_{[](const char* violation) { throw std::runtime_error(violation); }};
+  test_support::EventOrderChecker order_{[](const char* violation) { throw std::runtime_error(violation); },
+                                         [this](const Epoch& earlier, const Epoch& later) {
+                                           return truth_.find_publishing_epoch(earlier, 0) ==
+                                                  truth_.find_publishing_epoch(later, 0);
+                                         }};
   std::optional<std::int64_t> stale_since_ns_;
 };
 

@@ -12,8 +12,13 @@ namespace furlong::test_support {
 // model of the stream, and the simulation's ReaderChecker one of the feed.
 class EventOrderChecker {
  public:
-  explicit EventOrderChecker(std::function<void(const char*)> report_violation)
-      : report_violation_(std::move(report_violation)) {}
+  // Tells from the model whether the later epoch continues the numbering of the earlier one.
+  using ContinuationQuery = std::function<bool(const Epoch& earlier, const Epoch& later)>;
+
+  explicit EventOrderChecker(
+      std::function<void(const char*)> report_violation,
+      ContinuationQuery is_continuation = [](const Epoch&, const Epoch&) { return false; })
+      : report_violation_(std::move(report_violation)), is_continuation_(std::move(is_continuation)) {}
 
   [[nodiscard]] Status get_status() const { return status_; }
 
@@ -29,13 +34,15 @@ class EventOrderChecker {
   // Returns the gap that the snapshot ends.
   std::optional<Gap> check_snapshot(const Snapshot& snapshot) {
     const std::optional<Gap> gap = std::exchange(open_gap_, std::nullopt);
-    if (gap && gap->epoch == snapshot.epoch) {
-      require(gap->cause != GapCause::kEpochChange && gap->first_sequence <= gap->last_sequence &&
-                  gap->last_sequence == snapshot.sequence,
+    if (gap && gap->cause != GapCause::kEpochChange) {
+      require(gap->first_sequence <= gap->last_sequence && gap->last_sequence == snapshot.sequence,
               "P2: a gap does not end at its snapshot");
+      const bool may_be_continued = snapshot.epoch > gap->epoch && gap->cause != GapCause::kHostRecovery &&
+                                    is_continuation_(gap->epoch, snapshot.epoch);
+      require(snapshot.epoch == gap->epoch || may_be_continued, "P2: a gap does not report its epoch change");
     } else if (gap) {
-      require(gap->cause == GapCause::kEpochChange && gap->last_sequence == kUnknownSequence,
-              "P2: a gap does not report its epoch change");
+      require(snapshot.epoch != gap->epoch && gap->last_sequence == kUnknownSequence,
+              "P2: an epoch change has the wrong epoch or range");
     }
     has_snapshot_ = true;
     return gap;
@@ -54,6 +61,7 @@ class EventOrderChecker {
   }
 
   std::function<void(const char*)> report_violation_;
+  ContinuationQuery is_continuation_;
   bool has_snapshot_ = false;
   std::optional<Gap> open_gap_;  // Until its snapshot.
   Status status_ = Status::kStale;

@@ -155,10 +155,13 @@ class HistoryParser {
       return add_violation(kSilentSkipRule, fmt::format("no gap preceded epoch={}", snapshot.epoch.counter));
     }
     const Gap& gap = open_gap_->gap;
-    const bool is_exact = is_same_epoch
-                              ? gap.cause != GapCause::kEpochChange && gap.last_sequence == snapshot.sequence &&
-                                    gap.first_sequence <= gap.last_sequence
-                              : gap.cause == GapCause::kEpochChange && gap.last_sequence == kUnknownSequence;
+    // A reader's own gap can span an epoch that continues the numbering.
+    const bool may_be_continued =
+        snapshot.epoch > previous.epoch && (gap.cause == GapCause::kLate || gap.cause == GapCause::kLapped);
+    const bool is_exact = gap.cause == GapCause::kEpochChange
+                              ? !is_same_epoch && gap.last_sequence == kUnknownSequence
+                              : (is_same_epoch || may_be_continued) && gap.last_sequence == snapshot.sequence &&
+                                    gap.first_sequence <= gap.last_sequence;
     if (!is_exact || open_gap_->totals != snapshot.totals) {
       add_violation(kGapRangeRule, fmt::format("gap [{}, {}] of epoch={} preceded a snapshot at epoch={} sequence={}",
                                                gap.first_sequence, gap.last_sequence, gap.epoch.counter,
