@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <type_traits>
 
 #include "core/time_source.hpp"
 #include "metrics/counters.hpp"
@@ -27,13 +26,13 @@ struct LoopContext {
     return result;
   }
 
-  // Receives while should_receive() holds, until `channel` is drained. The number of calls is bounded, so that a flood
+  // Receives until `channel` is drained. The number of calls is bounded, so that a flood
   // on one channel does not starve the others. Returns whether anything arrived.
-  template <typename Machine, typename ShouldReceive = std::true_type>
-  bool drain_channel(Channel channel, Machine& machine, ShouldReceive should_receive = {}) const noexcept {
+  template <typename Machine>
+  bool drain_channel(Channel channel, Machine& machine) const noexcept {
     constexpr int kMaxCallCount = 64;
     bool has_received = false;
-    for (int call_count = 0; call_count < kMaxCallCount && should_receive(); ++call_count) {
+    for (int call_count = 0; call_count < kMaxCallCount; ++call_count) {
       const ReceiveResult result = receive_once(channel, machine);
       has_received = has_received || !result.batches.empty();
       if (result.is_drained) break;

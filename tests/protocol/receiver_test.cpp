@@ -88,12 +88,31 @@ TEST_F(ReceiverTest, UpdateIsNoOlderThanItsPredecessor) {
 TEST_F(ReceiverTest, UnrequestedRepairBeyondTheReorderWindowCausesNoSnapshot) {
   synchronize();
   encoder.begin_data(MessageType::kRepair, kEpoch);
-  encoder.add_update({make_trade(0, 0, {1, 1}), 2 * config.reorder_window_updates});
+  encoder.add_update({make_trade(0, 0, {1, 1}), 2 * config.get_reorder_window_size()});
   receiver.on_datagrams(encoder.finish_data(), context.get_endpoint(1, Port::kRecovery), 0);
   poll_until(kMillisecondNs);
   EXPECT_EQ(counters[Counter::kDuplicateUpdates].get(), 1U);
   EXPECT_FALSE(receiver.is_recovering());
 }
+
+// The parameter is for how long the live socket has not been empty when a second hole appears.
+class PartlyAnsweredRepair : public ReceiverTest, public testing::WithParamInterface<std::int64_t> {};
+
+TEST_P(PartlyAnsweredRepair, BecomesASnapshotOnlyIfTheLinkLostLiveData) {
+  receiver.on_live_socket_drained(0);
+  synchronize();
+  receive_live_update(100'000);
+  receiver.poll(0);
+  encoder.begin_data(MessageType::kRepair, kEpoch);
+  encoder.add_update({make_trade(0, 0, {1, 1}), 99'999});
+  receiver.on_datagrams(encoder.finish_data(), context.get_endpoint(1, Port::kRecovery), 0);
+  receiver.on_live_socket_drained(-GetParam());
+  receive_live_update(200'000);
+  poll_until(50 * kMillisecondNs);
+  EXPECT_EQ(receiver.is_synchronized(), GetParam() != 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(ReceiverTest, PartlyAnsweredRepair, testing::Values(0, 20 * kMillisecondNs));
 
 TEST_F(ReceiverTest, SnapshotComesWithTheFeedMarkOfAnEarlierStatus) {
   receive_status({.feed_mark = {.next_sequence = FeedMark::kConflictSequence}}, 0);

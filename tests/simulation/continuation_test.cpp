@@ -99,6 +99,64 @@ TEST_F(ContinuedEpoch, RollingRestartCostsNoReaderAGap) {
   for (const auto& reader : world_.readers) EXPECT_EQ(reader->get_gap_count(), 0U);
 }
 
+// The reorder window is a small part of the rings, and the plain hosts have the smallest ones.
+void shrink_reorder_window(ClusterConfig& config) {
+  config.reorder_window_updates = 256;
+  for (HostConfig& host : config.hosts) host.ring_slots = host.is_recovery ? 16'384 : 4096;
+}
+
+class SmallReorderWindow : public FailoverFixture<shrink_reorder_window> {
+ protected:
+  void start_burst(std::int64_t duration_ns) {
+    world_.burst_size = 5;
+    world_.burst_end_ns = world_.now_ns + duration_ns;
+  }
+  [[nodiscard]] std::uint64_t get_sequence(std::uint32_t host_index) const {
+    return get_count(host_index, Counter::kSequence);
+  }
+};
+
+TEST_F(SmallReorderWindow, HostRepairsAnOutageThatExceedsIt) {
+  start_burst(100 * kMillisecondNs);
+  isolate_host(kFirstPlainHost, 50 * kMillisecondNs);
+  world_.run_for(50 * kMillisecondNs);
+  ASSERT_GT(get_sequence(kPrimary) - get_sequence(kFirstPlainHost), 2 * world_.config.reorder_window_updates);
+  world_.run_for(100 * kMillisecondNs);
+  expect_settled_on(kPrimary);
+  EXPECT_EQ(count_gaps(), 0U);
+}
+
+TEST_F(SmallReorderWindow, HostRepairsATakeoversBacklogThatExceedsIt) {
+  start_burst(100 * kMillisecondNs);
+  world_.hosts[kPrimary]->crash_writer(kNeverNs);
+  isolate_host(kFirstPlainHost, 60 * kMillisecondNs);
+  world_.run_for(60 * kMillisecondNs);
+  ASSERT_GT(get_sequence(kStandby) - get_sequence(kFirstPlainHost), 2 * world_.config.reorder_window_updates);
+  world_.run_for(100 * kMillisecondNs);
+  EXPECT_TRUE(are_plain_readers_live(get_successor(first_epoch_)));
+  EXPECT_EQ(count_gaps(), 0U);
+}
+
+TEST_F(SmallReorderWindow, StandbyThatWasCutOffForLongerThanTheRingsCostsOtherHostsNoGap) {
+  const std::uint64_t first_sequence = get_sequence(kFirstPlainHost);
+  start_burst(600 * kMillisecondNs);
+  isolate_host(kStandby, 600 * kMillisecondNs);
+  world_.run_for(599 * kMillisecondNs);
+  ASSERT_GT(world_.hosts[kStandby]->get_active_epoch(), first_epoch_);
+  ASSERT_GT(get_sequence(kFirstPlainHost) - first_sequence, world_.config.hosts[kFirstPlainHost].ring_slots);
+  world_.run_for(200 * kMillisecondNs);
+  expect_settled_on(kPrimary);
+  EXPECT_EQ(count_gaps(), 0U);
+}
+
+TEST_F(SmallReorderWindow, ActivePublisherThatWasCutOffForLongerThanTheRingsStepsDown) {
+  start_burst(600 * kMillisecondNs);
+  isolate_host(kPrimary, 600 * kMillisecondNs);
+  world_.run_for(800 * kMillisecondNs);
+  expect_settled_on(kStandby);
+  EXPECT_EQ(count_gaps(), 0U);
+}
+
 using HandlersWithOtherIds = FailoverFixture<shorten_takeover_timeout, FaultKind::kDifferentIds>;
 
 TEST_F(HandlersWithOtherIds, FallBackToAGapAndASnapshot) {

@@ -157,7 +157,7 @@ void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& sou
   const StreamState& state = writer_.get_state();
   if (std::exchange(clock_shift_epoch_, state.epoch) != state.epoch) clock_shift_.reset();
   if (state.origin_time_ns != kNoTimeNs) clock_shift_.add_sample(now_ns, 2 * now_ns - state.origin_time_ns, 0);
-  if (receiver_.has_difference()) try_take_over(now_ns);
+  if (std::exchange(should_reclaim_stream_, false) || receiver_.has_difference()) try_take_over(now_ns);
 }
 
 void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noexcept {
@@ -166,6 +166,13 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
   const auto status = message.read<StatusMessage>();
   highest_epoch_ = std::max({highest_epoch_, message.epoch, status.highest_epoch});
   if ((status.flags & kMirrorGrantFlag) != 0 && message.epoch == receiver_.get_epoch()) mirror_.on_grant(status);
+  const StreamState& state = writer_.get_state();
+  if (is_active() && message.epoch == state.epoch && message.host_index != context_.host_index) follower_ = status;
+  // A standby that was cut off returns with an epoch that starts far behind this publisher's hosts.
+  should_reclaim_stream_ |=
+      status.epoch_start.continuations[0].previous_epoch == state.epoch && follower_.header.epoch == state.epoch &&
+      now_ns - follower_.origin_time_ns < get_election_timeout_ns(context_.config) &&
+      follower_.next_sequence > status.epoch_start.get_first_sequence() + context_.config.get_reorder_window_size();
   monitor_.on_status(message, get_standby_status(now_ns), now_ns);
 }
 

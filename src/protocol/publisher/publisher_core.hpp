@@ -117,6 +117,8 @@ class PublisherCore final : private FeedSink {
   TakeoverReason takeover_reason_ = TakeoverReason::kSilence;  // Of its last epoch.
   std::uint32_t backoff_level_ = 0;
   std::int64_t displacement_ns_ = kNoTimeNs;
+  StatusMessage follower_;  // The last from another host in an epoch of this publisher.
+  bool should_reclaim_stream_ = false;
   LagMeter feed_lag_;
   LagMeter heartbeat_lag_;  // Progress is the time of the last message or heartbeat, on the active publisher's clock.
 

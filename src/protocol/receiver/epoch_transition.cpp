@@ -7,7 +7,7 @@ namespace furlong {
 namespace {
 
 constexpr std::int64_t kQueryIntervalNs = 2 * kMillisecondNs;
-// A table that is less complete than the host's waits this many announcements for a better publisher to take over.
+// A host that is more complete or far ahead waits this many announcements for a better publisher to take over.
 constexpr std::int64_t kIncompleteTableDelayFactor = 3;
 
 }  // namespace
@@ -97,11 +97,13 @@ void EpochTransition::enter_skipped_epoch() noexcept {
 
 bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t now_ns) noexcept {
   first_status_ns_ = std::min(first_status_ns_, now_ns);
-  if (writer_.has_table() && status.complete_from > writer_.get_state().complete_from &&
+  const StreamState& state = writer_.get_state();
+  const std::uint64_t lead = state.next_sequence - find_common_end().value_or(state.next_sequence);
+  if (writer_.has_table() &&
+      (status.complete_from > state.complete_from || lead > context_.config.get_reorder_window_size()) &&
       now_ns - first_status_ns_ < kIncompleteTableDelayFactor * get_announcement_interval_ns(context_.config)) {
     return false;
   }
-  const StreamState& state = writer_.get_state();
   // An equal or higher sequence with an earlier feed time is of an earlier use of the session start.
   const bool is_contradiction =
       status.feed_position.session_id == state.feed_session_id &&

@@ -12,6 +12,9 @@ constexpr std::int64_t kClockBoundHorizonNs = 20 * kMillisecondNs;
 // A full window takes 7 ms to write, in which the live socket could overflow and cause the next hole. This is more than
 // a batch holds, so the window shrinks even behind a backlog.
 constexpr std::uint64_t kMaxReleaseCount = 2048;
+// A hole within this time of a backlog may be an overflow of this host's own socket, which says nothing about its link.
+constexpr std::int64_t kOverflowDelayNs = 20 * kMillisecondNs;
+constexpr std::int64_t kMinBacklogAgeNs = 2 * kMillisecondNs;
 
 }  // namespace
 
@@ -36,7 +39,6 @@ Receiver::Receiver(const HostContext& context, SegmentWriter& writer)
 void Receiver::follow(const Epoch& epoch) noexcept {
   if (epoch <= epoch_) return;
   epoch_ = epoch;
-  highest_sequence_ = 0;
   highest_live_sequence_ = 0;
   publisher_address_ = 0;
   heartbeat_sequence_ = digest_sequence_ = 0;
@@ -57,11 +59,7 @@ void Receiver::follow(const Epoch& epoch) noexcept {
 
 // The epoch record waits for an origin time of the new epoch, so that readers stay fresh across it.
 void Receiver::continue_epoch(std::int64_t now_ns) noexcept {
-  if (!transition_.reconcile_updates(window_) ||
-      highest_sequence_ > transition_.get_next_sequence() + window_.get_capacity()) {
-    start_snapshot();
-    return;
-  }
+  if (!transition_.reconcile_updates(window_)) return start_snapshot();
   if (!transition_.is_reconciled()) return;
   if (const StreamState& state = writer_.get_state(); state.epoch != epoch_) {
     const EpochStart& start = transition_.get_epoch_start();
@@ -85,7 +83,6 @@ void Receiver::continue_epoch(std::int64_t now_ns) noexcept {
 }
 
 void Receiver::finish_transition() noexcept {
-  highest_sequence_ = std::max(highest_sequence_, writer_.get_state().next_sequence);
   is_synchronized_ = true;
   write_feed_mark();
   is_clock_bound_changed_ = true;
@@ -168,12 +165,7 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
     on_live(DataMessage(message), message.host_index, now_ns);
   } else if (message.type == MessageType::kSnapshotChunk) {
     on_chunk(message, now_ns);
-  } else if (const DataMessage data(message);
-             is_synchronized_ &&
-             data.get_range().begin >= std::max(highest_sequence_, find_hole() + window_.get_capacity() / 2)) {
-    // Another host's repair. Its live copy may be in this host's socket, which can be reported empty falsely.
-    context_.counters[Counter::kDuplicateUpdates].add(data.get_range().get_size());
-  } else if (store_updates(data, now_ns)) {
+  } else if (const DataMessage data(message); store_updates(data, now_ns)) {
     if (is_repairable()) last_recovery_ns_ = now_ns;
     requester_.on_progress(message.host_index, data.get_range(), now_ns);
   }
@@ -182,6 +174,9 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
 void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept {
   const DataHeader& header = data.get_header();
   live_monitor_.on_live(header, now_ns);
+  if (now_ns - live_drained_ns_ > kMinBacklogAgeNs + context_.config.idle_sleep_ns) backlog_ns_ = now_ns;
+  if (header.first_sequence > highest_live_sequence_ && live_drained_ns_ - backlog_ns_ > kOverflowDelayNs)
+    for (Requester* const requester : {&requester_, &snapshot_requester_}) requester->on_live_loss();
   queue_delay_.on_live_data(header.base.origin_time_ns, live_drained_ns_, now_ns);
   if (relay_) relay_->on_live(data, now_ns);
   if (header.short_digest != 0 && !expect_digest(header.first_sequence, header.short_digest)) return;
@@ -221,13 +216,10 @@ void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::i
 void Receiver::observe_live_range(const Range& range) noexcept {
   if (range.begin > highest_live_sequence_ && highest_live_sequence_ != 0) [[unlikely]] {
     loss_reporter_.on_hole(range.begin - highest_live_sequence_);
-    requester_.on_live_loss();
-    snapshot_requester_.on_live_loss();
     context_.counters[Counter::kLossEvents].add();
     context_.counters[Counter::kUpdatesMissed].add(range.begin - highest_live_sequence_);
   }
   highest_live_sequence_ = std::max(highest_live_sequence_, range.end);
-  highest_sequence_ = std::max(highest_sequence_, range.end);
 }
 
 void Receiver::observe_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept {
@@ -240,13 +232,12 @@ void Receiver::observe_heartbeat(std::uint64_t next_sequence, std::int64_t origi
 // Returns whether the message had any update that the host lacked.
 bool Receiver::store_updates(const DataMessage& data, std::int64_t now_ns) noexcept {
   Range range = data.get_range();
-  highest_sequence_ = std::max(highest_sequence_, range.end);
-  if (!is_synchronized_) return window_.insert(data, range);
   const std::uint64_t next_sequence = writer_.get_state().next_sequence;
-  if (range.begin > next_sequence) return window_.insert(data, range);
-  if (range.begin < next_sequence) [[unlikely]] {
-    context_.counters[Counter::kDuplicateUpdates].add(std::min(range.end, next_sequence) - range.begin);
-    range.begin = next_sequence;
+  if (!is_synchronized_ || range.begin != next_sequence) [[unlikely]] {
+    const bool is_early = !is_synchronized_ || range.begin > next_sequence;
+    if (is_early && window_.insert(data, range, is_repairable() ? get_window_end() : kMaxSequence)) return true;
+    range.begin = is_early ? range.end : std::min(range.end, next_sequence);
+    context_.counters[Counter::kDuplicateUpdates].add(range.begin - data.get_range().begin);
     if (range.is_empty()) return false;
   }
   const std::span<const TimedUpdate> updates = data.get_updates(range.begin);
@@ -262,7 +253,7 @@ bool Receiver::store_updates(const DataMessage& data, std::int64_t now_ns) noexc
 std::uint64_t Receiver::get_minimum_snapshot_sequence() const noexcept {
   const StreamState& state = writer_.get_state();
   // Half of the window is for the updates that precede the request, and half for those during the transfer.
-  const std::uint64_t reachable = highest_sequence_ - std::min(highest_sequence_, window_.get_capacity() / 2);
+  const std::uint64_t reachable = highest_live_sequence_ - std::min(highest_live_sequence_, window_.get_capacity() / 2);
   if (state.epoch != epoch_) return std::max(reachable, transition_.get_minimum_snapshot_sequence());
   // A snapshot at the host's own sequence would not get it past the hole that it could not repair.
   return std::max(reachable, state.next_sequence + (writer_.has_table() ? 1 : 0));
@@ -401,7 +392,6 @@ void Receiver::write_in_order(std::int64_t now_ns) noexcept {
   writer_.set_flags(get_flags(now_ns));
   writer_.commit();
   context_.counters[Counter::kSequence].set(state.next_sequence - 1);
-  if (highest_sequence_ - state.next_sequence > window_.get_capacity()) start_snapshot();
 }
 
 bool Receiver::verify_pending_digest() noexcept {
@@ -425,7 +415,10 @@ bool Receiver::verify_digest(std::uint64_t sequence, std::uint32_t expected_dige
 // A paced transfer can outlast both the reorder window and the servers' rings.
 void Receiver::poll_repairs(std::int64_t now_ns) noexcept {
   const std::uint64_t hole = find_hole();
-  requester_.poll_repairs(epoch_, window_.get_held(), {hole, std::max(hole, highest_live_sequence_)}, now_ns);
+  // Rounding keeps the requests large while the window advances.
+  const std::uint64_t end = get_window_end() - get_window_end() % (context_.config.get_reorder_window_size() / 4);
+  requester_.poll_repairs(epoch_, window_.get_held(), {hole, std::max(hole, std::min(end, highest_live_sequence_))},
+                          now_ns);
   if (requester_.is_paced() || !is_repairable()) window_.retain_from(get_first_unwritten_sequence());
 }
 
@@ -447,6 +440,9 @@ void Receiver::poll(std::int64_t now_ns) noexcept {
   if (is_synchronized_ &&
       requester_.get_overrun_size() > writer_.get_state().instrument_count * kTypicalEncodedStateSize)
     start_snapshot();
+  // A host repairs at least the longest backlog with which a standby can continue the stream.
+  const std::uint64_t max_backlog = std::max(window_.get_capacity(), context_.config.retained_feed_updates);
+  if (is_repairable() && highest_live_sequence_ > get_first_unwritten_sequence() + max_backlog) start_snapshot();
   window_.free_unused_memory();
   if (is_repairable()) {
     poll_repairs(now_ns);

@@ -74,12 +74,7 @@ class Receiver {
   // Whether the segment continues the followed epoch, as opposed to waiting to enter it.
   [[nodiscard]] bool is_synchronized() const noexcept { return is_synchronized_; }
   [[nodiscard]] bool is_recovering() const noexcept {
-    return is_synchronized_ ? writer_.get_state().next_sequence < highest_sequence_ : epoch_ != Epoch{};
-  }
-  // Behind a backlog of live data, repairs stay in their socket until the receiver reaches the hole that they fill.
-  // They could otherwise be further ahead than the reorder window, which would force a snapshot.
-  [[nodiscard]] bool should_read_repair_group(std::int64_t now_ns) const noexcept {
-    return now_ns - live_drained_ns_ <= kMinBacklogAgeNs || !is_synchronized_ || find_hole() < highest_live_sequence_;
+    return is_synchronized_ ? writer_.get_state().next_sequence < highest_live_sequence_ : epoch_ != Epoch{};
   }
   // Whether live data should stay in its socket, if that has room, while write_held_updates is called instead. It would
   // otherwise be held as well, and copied twice. A relay's hosts must not wait for it.
@@ -94,11 +89,13 @@ class Receiver {
   [[nodiscard]] StatusMessage describe_stream(std::int64_t now_ns) const noexcept;
 
  private:
-  static constexpr std::int64_t kMinBacklogAgeNs = kMillisecondNs;
-
   [[nodiscard]] std::uint64_t get_first_unwritten_sequence() const noexcept {
     if (is_synchronized_) return writer_.get_state().next_sequence;
     return assembler_.get_position() ? assembler_.get_position()->next_sequence : transition_.get_next_sequence();
+  }
+  // While is_repairable(), later updates are dropped, and requested once the window has reached them.
+  [[nodiscard]] std::uint64_t get_window_end() const noexcept {
+    return get_first_unwritten_sequence() + window_.get_capacity();
   }
   [[nodiscard]] std::uint64_t find_hole() const noexcept { return window_.find_hole(get_first_unwritten_sequence()); }
   [[nodiscard]] bool is_entering_by(EpochTransition::Method method) const noexcept {
@@ -162,9 +159,7 @@ class Receiver {
   bool is_clock_bound_changed_ = false;
   bool is_table_verified_ =
       true;  // False from a snapshot, whose server may have had other copies, to a matching digest.
-  std::uint64_t highest_sequence_ = 0;  // Every sequence below it is known to exist. 0 if none was seen.
-  // The same, without repairs. Only holes below it are requested: another host's repair can overtake live datagrams
-  // that still wait in this host's socket.
+  // Every sequence below it exists. Repairs do not raise it, since another host's can overtake queued live datagrams.
   std::uint64_t highest_live_sequence_ = 0;
   // A publisher's digest, until the segment has reached its sequence. That is 0 if none is waiting.
   std::uint64_t digest_sequence_ = 0;
@@ -178,6 +173,7 @@ class Receiver {
   std::int64_t heartbeat_origin_ns_ = kNoTimeNs;
   FeedMark feed_mark_;  // Of epoch_. The segment gets it with the epoch, before a standby can continue that.
   std::int64_t live_drained_ns_ = kNoTimeNs;
+  std::int64_t backlog_ns_ = kNoTimeNs;  // When it last read live data that had waited in its socket.
   std::int64_t last_recovery_ns_ = kNoTimeNs;
 };
 

@@ -67,8 +67,7 @@ class ReceiverLoop {
   // Returns whether the next pass should follow at once.
   bool poll_control() noexcept {
     const std::int64_t start_ns = context_.clock.read_time_ns();
-    const bool has_repairs = context_.drain_channel(Channel::kRepair, machine_,
-                                                    [&] { return receiver_.should_read_repair_group(start_ns); });
+    const bool has_repairs = context_.drain_channel(Channel::kRepair, machine_);
     const bool has_replies = context_.drain_channel(Channel::kControl, machine_);
     const std::int64_t now_ns = context_.clock.read_time_ns();
     if (!poll_gate_.is_open(start_ns, now_ns)) return true;

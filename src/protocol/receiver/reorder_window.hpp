@@ -37,8 +37,10 @@ class ReorderWindow {
     madvise(reinterpret_cast<std::byte*>(&extension_[0]) + unused_size_, kHugePageSize, MADV_DONTNEED);
   }
 
-  // Holds `range` of `data`. False if it had all of it already.
-  bool insert(const DataMessage& data, Range range) noexcept {
+  // Holds `range` of `data`, below max_end. False if it had all of that already.
+  bool insert(const DataMessage& data, Range range, std::uint64_t max_end = kMaxSequence) noexcept {
+    if (end_ > max_end) clear();
+    range.end = std::min(range.end, max_end);
     end_ = std::max(end_, range.end);
     if (end_ >= extension_range_.end + entries_.get_size()) end_extension();
     const std::uint64_t limit = std::max(end_, extension_range_.end);
@@ -46,7 +48,8 @@ class ReorderWindow {
     range.begin = std::max(range.begin, oldest);
     if (range.is_empty() || held_.contains(range)) return false;
     std::uint64_t sequence = range.begin;
-    for (const TimedUpdate& timed : data.get_updates(range.begin)) get_entry(sequence++) = timed;
+    for (const TimedUpdate& timed : data.get_updates(range.begin).first(range.get_size()))
+      get_entry(sequence++) = timed;
     held_.remove({0, oldest});
     held_.add(range);
     return true;
