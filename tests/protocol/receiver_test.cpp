@@ -95,24 +95,39 @@ TEST_F(ReceiverTest, UnrequestedRepairBeyondTheReorderWindowCausesNoSnapshot) {
   EXPECT_FALSE(receiver.is_recovering());
 }
 
-// The parameter is for how long the live socket has not been empty when a second hole appears.
-class PartlyAnsweredRepair : public ReceiverTest, public testing::WithParamInterface<std::int64_t> {};
+// The server was descheduled, or the link dropped most of its answer.
+class PartlyAnsweredRepair : public ReceiverTest {
+ protected:
+  PartlyAnsweredRepair() {
+    receiver.on_live_socket_drained(0);
+    synchronize();
+    receive_live_update(100'000);
+    receiver.poll(0);
+    encoder.begin_data(MessageType::kRepair, kEpoch);
+    encoder.add_update({make_trade(0, 0, {1, 1}), 99'999});
+    receiver.on_datagrams(encoder.finish_data(), context.get_endpoint(1, Port::kRecovery), 0);
+  }
+};
 
-TEST_P(PartlyAnsweredRepair, BecomesASnapshotOnlyIfTheLinkLostLiveData) {
-  receiver.on_live_socket_drained(0);
-  synchronize();
-  receive_live_update(100'000);
-  receiver.poll(0);
-  encoder.begin_data(MessageType::kRepair, kEpoch);
-  encoder.add_update({make_trade(0, 0, {1, 1}), 99'999});
-  receiver.on_datagrams(encoder.finish_data(), context.get_endpoint(1, Port::kRecovery), 0);
-  receiver.on_live_socket_drained(-GetParam());
+TEST_F(PartlyAnsweredRepair, BecomesASnapshotIfTheLinkLosesLiveData) {
   receive_live_update(200'000);
   poll_until(50 * kMillisecondNs);
-  EXPECT_EQ(receiver.is_synchronized(), GetParam() != 0);
+  EXPECT_FALSE(receiver.is_synchronized());
 }
 
-INSTANTIATE_TEST_SUITE_P(ReceiverTest, PartlyAnsweredRepair, testing::Values(0, 20 * kMillisecondNs));
+TEST_F(PartlyAnsweredRepair, ContinuesIfAHoleFollowsABacklogInTheLiveSocket) {
+  receiver.on_live_socket_drained(-20 * kMillisecondNs);
+  receive_live_update(200'000);
+  poll_until(50 * kMillisecondNs);
+  EXPECT_TRUE(receiver.is_synchronized());
+}
+
+TEST_F(PartlyAnsweredRepair, ContinuesIfAStatusOvertakesADescheduledSender) {
+  receiver.on_live_socket_drained(20 * kMillisecondNs);
+  receive_status({.next_sequence = 200'000}, 20 * kMillisecondNs);
+  poll_until(50 * kMillisecondNs);
+  EXPECT_TRUE(receiver.is_synchronized());
+}
 
 TEST_F(ReceiverTest, SnapshotComesWithTheFeedMarkOfAnEarlierStatus) {
   receive_status({.feed_mark = {.next_sequence = FeedMark::kConflictSequence}}, 0);
