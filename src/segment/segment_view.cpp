@@ -79,11 +79,15 @@ StreamState SegmentView::read_last_state() const noexcept {
     state.ring_position = cursor;
   }
   // Readers can have delivered the complete slots of a commit that the writer did not finish.
+  // A running writer's next commit includes them all. Following it further could take a whole lap.
   Record record;
-  while (state.ring_position - cursor < geometry_.ring_slots &&
-         poll_record(state.ring_position, record) == SlotStatus::kValid) {
+  std::uint64_t max_count = geometry_.ring_slots;
+  while (state.ring_position - cursor < max_count && poll_record(state.ring_position, record) == SlotStatus::kValid) {
     state.advance(record);
     state.add_to_digest(record.update);
+    if (max_count == geometry_.ring_slots && load_cursor() > cursor) {
+      max_count = std::min(max_count, load_cursor() - cursor);
+    }
   }
   return state;
 }
