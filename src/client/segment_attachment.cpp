@@ -44,8 +44,9 @@ bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live, bool ha
   if (is_live && !is_idle) return false;
   if (view_ && has_used_segment && !is_behind_earlier_segments()) {
     // A wiped host can learn of an old reset again, which must not count a second time.
-    const StateVersion version = view_->read_last_state().get_version();
-    version_ = {std::max(version_.reset_count, version.reset_count), version.position};
+    const StreamState state = view_->read_last_state();
+    version_ = {std::max(version_.reset_count, get_reset_count(state.epoch)), state.get_feed_position()};
+    feed_mark_ = state.feed_mark;
   }
   // A mapping keeps a removed file's memory allocated, and the next writer may need it. While the old writer still
   // writes, its prices are good.
@@ -62,13 +63,20 @@ bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live, bool ha
 
 bool SegmentAttachment::is_behind_earlier_segments() const noexcept {
   const std::optional<StreamState> state = view_ ? std::optional(view_->read_last_state()) : std::nullopt;
-  return !state || state->epoch == Epoch{} || !state->get_version().may_replace(version_);
+  if (!state || state->epoch == Epoch{} || !state->get_version().may_replace(version_)) return true;
+  return get_reset_count(state->epoch) <= version_.reset_count &&
+         state->feed_session_id == version_.position.session_id &&
+         state->feed_mark.is_of_earlier_run(state->get_feed_position().next_sequence, feed_mark_,
+                                            kDefaultMaxFeedDelayNs);
 }
 
-bool SegmentAttachment::check_repeated_reset(const StateVersion& own) noexcept {
+bool SegmentAttachment::check_repeated_reset(const StreamState& own) noexcept {
   const std::uint64_t reset_count = view_ ? get_reset_count(view_->read_last_state().epoch) : 0;
-  if (reset_count <= own.reset_count || reset_count > earlier_reset_count_) return false;
-  if (is_earlier(version_.position, own.position)) version_.position = own.position;
+  if (reset_count <= get_reset_count(own.epoch) || reset_count > earlier_reset_count_) return false;
+  if (is_earlier(version_.position, own.get_feed_position())) {
+    version_.position = own.get_feed_position();
+    feed_mark_ = own.feed_mark;
+  }
   return true;
 }
 

@@ -38,7 +38,7 @@ class SegmentAttachment {
   [[nodiscard]] bool is_behind_earlier_segments() const noexcept;
   // True if the segment has only learned again of a reset that the reader has had since it was at `own`. It must then
   // reach that position as a new segment must.
-  [[nodiscard]] bool check_repeated_reset(const StateVersion& own) noexcept;
+  [[nodiscard]] bool check_repeated_reset(const StreamState& own) noexcept;
 
  private:
   void publish_counters();
@@ -52,6 +52,7 @@ class SegmentAttachment {
   std::optional<SegmentView> view_;
   std::uint64_t checked_cursor_ = 0;
   StateVersion version_;  // The latest of any segment that the reader used, as of the last check that could replace it.
+  FeedMark feed_mark_;    // Of version_.
   std::uint64_t earlier_reset_count_ = 0;  // The highest one of the segments before the current one.
   std::int64_t next_check_ns_ = kNoTimeNs;
   std::string error_;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "furlong/clock.hpp"
+#include "segment/feed_order.hpp"
 #include "transport/transport.hpp"
 
 namespace furlong {
@@ -79,7 +80,7 @@ struct ClusterConfig {
 
   // Keys of [feed]. Delay beyond the best that the feed has shown, plus max_feed_delay_ns, adds to the age. Until it
   // has shown one, the source's clock must be within feed_clock_tolerance_ns of the wall clock.
-  std::int64_t max_feed_delay_ns = 5 * kMillisecondNs;
+  std::int64_t max_feed_delay_ns = kDefaultMaxFeedDelayNs;
   std::int64_t feed_clock_tolerance_ns = 100 * kMillisecondNs;
 
   std::int64_t takeover_timeout_ns = 50 * kMillisecondNs;

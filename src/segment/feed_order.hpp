@@ -21,6 +21,7 @@ inline constexpr std::uint64_t kPrivateSessionFlag = std::uint64_t{1} << 63U;
 }
 
 inline constexpr std::int64_t kMaxFeedTimeNs = std::int64_t{1} << 62U;
+inline constexpr std::int64_t kDefaultMaxFeedDelayNs = 5 * kMillisecondNs;
 
 // After the year 2000, and at most a second ahead. A wrong start in the future would outrank the true sessions.
 // After a step back of the wall clock, a sender counts up from its previous start, so those values are possible too.

@@ -145,6 +145,13 @@ struct FeedMark {
   std::uint16_t is_anchored = 0;
 
   [[nodiscard]] bool is_conflict() const noexcept { return next_sequence == kConflictSequence; }
+  // Whether a state at feed_sequence with this mark is of an earlier use of the session start than `current`: it has an
+  // equal or higher sequence, but an earlier feed time.
+  [[nodiscard]] bool is_of_earlier_run(std::uint64_t feed_sequence, const FeedMark& current,
+                                       std::int64_t tolerance_ns) const noexcept {
+    return next_sequence != 0 && std::max(feed_sequence, next_sequence) >= current.next_sequence &&
+           current.feed_time_ns > 0 && feed_time_ns < current.feed_time_ns - tolerance_ns;
+  }
   // Takes whatever `other`, which is of the same session, knows better.
   [[nodiscard]] FeedMark merge(const FeedMark& other) const noexcept {
     FeedMark mark = other.next_sequence < next_sequence ? *this : other;

@@ -104,12 +104,10 @@ bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t no
       now_ns - first_status_ns_ < kIncompleteTableDelayFactor * get_announcement_interval_ns(context_.config)) {
     return false;
   }
-  // An equal or higher sequence with an earlier feed time is of an earlier use of the session start.
-  const bool is_contradiction =
-      status.feed_position.session_id == state.feed_session_id &&
-      get_reset_count(epoch_) == get_reset_count(state.epoch) && status.feed_mark.next_sequence != 0 &&
-      std::max(status.feed_position.next_sequence, status.feed_mark.next_sequence) >= state.feed_mark.next_sequence &&
-      state.feed_mark.feed_time_ns - status.feed_mark.feed_time_ns > context_.config.max_feed_delay_ns;
+  const bool is_contradiction = status.feed_position.session_id == state.feed_session_id &&
+                                get_reset_count(epoch_) == get_reset_count(state.epoch) &&
+                                status.feed_mark.is_of_earlier_run(status.feed_position.next_sequence, state.feed_mark,
+                                                                   context_.config.max_feed_delay_ns);
   return !is_contradiction &&
          StateVersion{get_reset_count(epoch_), status.feed_position}.may_replace(state.get_version());
 }
