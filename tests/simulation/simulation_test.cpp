@@ -83,6 +83,26 @@ INSTANTIATE_TEST_SUITE_P(Simulation, ElectionSeeds,
                                                             {"ResetThatOnlyAStandbyKnows", 40'123'482}}),
                          [](const auto& test) { return std::string(test.param.name); });
 
+INSTANTIATE_TEST_SUITE_P(ReusedSessionStart, ElectionSeeds,
+                         testing::ValuesIn<RegressionSeed>({{"StandbyBelowEmptyMessages", 60'131'497},
+                                                            {"HeartbeatOfAnEmptyRun", 60'521'946},
+                                                            {"WipedHostFollowsAnEarlierRun", 72'608'439}}),
+                         [](const auto& test) { return std::string(test.param.name); });
+
+TEST(Simulation, LateStreamThatEndsAtAStandbysFirstMessageIsNotContinued) {
+  using enum FaultKind;
+  EXPECT_EQ(run_simulation(70'002'969, {kUdpFeed, kNoRefresh, kRareHeartbeats, kLateFeed, kTwoLines, kEarlierSession,
+                                        kReusedSession})
+                .violation,
+            "");
+  EXPECT_EQ(
+      run_simulation(89'843'545, {kUdpFeed, kRareHeartbeats, kQuietMarket, kLateFeed, kSymbolMoves, kReusedSession,
+                                  kEarlierSession, kImpossibleSession, kStrayHeartbeats, kOutlierSequence,
+                                  kSourceClockSteps, kMirror, kConflation, kChangingSubscriptions})
+          .violation,
+      "");
+}
+
 TEST(Simulation, SeedReproducesRun) {
   const Outcome outcome = run_simulation(7);
   EXPECT_EQ(run_simulation(7).digest, outcome.digest);

@@ -160,9 +160,12 @@ bool StandbyState::is_segment_in_session() const noexcept {
 bool StandbyState::is_segment_verified() const noexcept {
   const StreamState& segment = writer_.get_state();
   const Range own = retained_.get_sequences();
-  return is_segment_usable() && !has_unchecked_symbols_ &&
-         ((is_feed_shared_ && segment.is_mark_comparable(own.begin, !own.is_empty())) || comparator_.has_match() ||
-          segment.instrument_count == 0 || segment.install_ring_position == own_install_position_);
+  if (!is_segment_usable() || has_unchecked_symbols_) return false;
+  if (segment.install_ring_position == own_install_position_) return true;
+  const bool has_same_ids = comparator_.has_match() || segment.instrument_count == 0;
+  if (segment.is_mark_comparable(own.begin, !own.is_empty())) return is_feed_shared_ || has_same_ids;
+  // Another run has the same symbols too, so equal ids count only with a message in common.
+  return has_same_ids && (own.begin == 1 || own.begin < segment.get_feed_position().next_sequence);
 }
 
 std::uint64_t StandbyState::get_complete_from() const noexcept {
