@@ -45,7 +45,8 @@ Updates make_traffic(const Workload& workload, bool has_hot_set) {
 // The file's quotes and trades, repeated if it is short.
 Updates read_traffic(const std::string& path) {
   Updates updates;
-  TraceCursor cursor(make_trace({.path = path}, kInstrumentCount, TraceUse::kConversion));
+  TraceCursor cursor(
+      make_trace({.source = FeedSourceKind::kFile, .path = path}, kInstrumentCount, TraceUse::kConversion));
   for (; updates.size() < kRoundSize && cursor.has_entry(); cursor.advance()) {
     if (cursor.get_entry().kind <= UpdateKind::kTrade) updates.push_back(cursor.get_entry());
   }

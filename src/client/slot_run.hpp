@@ -88,12 +88,16 @@ template <StatePrefetch Prefetch, typename GetIndex>
                                     GetIndex get_index, detail::PendingUpdate* updates) noexcept {
   // A short run gains nothing from wide vectors or from definitions in its middle.
   constexpr std::uint64_t kMaxShortCount = 4;
-  if (count > kMaxShortCount) {
-    const SlotRun run = call_with_widest_vectors(
-        [&](auto width) { return copy_slots<width, Prefetch>(table, lap, count, get_index, true, updates); });
-    if (has_same_symbols(table, run, updates)) return run;
-  }
-  return copy_slots<kPortableWidth, Prefetch>(table, lap, count, get_index, false, updates);
+  const auto copy_wide = [&](auto width) {
+    return copy_slots<width, Prefetch>(table, lap, count, get_index, true, updates);
+  };
+  const auto copy_plain = [&] {
+    return copy_slots<kPortableWidth, Prefetch>(table, lap, count, get_index, false, updates);
+  };
+  // A single return statement elides the copy of `run`, which would wait for all stores of the loop.
+  SlotRun run = count > kMaxShortCount ? call_with_widest_vectors(copy_wide) : copy_plain();
+  if (!has_same_symbols(table, run, updates)) run = copy_plain();
+  return run;
 }
 
 }  // namespace furlong
