@@ -89,13 +89,13 @@ void AgeChecker::record_delivery(std::uint32_t host_index, const FeedItem& item,
     bound_ns = std::min(bound_ns, feed_time_ns + best_delay_ns + config_.max_feed_delay_ns);
     if (!is_refused && !item.is_heartbeat()) learn_delay(publisher, sample);
   }
-  // A heartbeat before the first message is the same datagram in every run with that session start. It shows that the
-  // messages of later runs were produced after it.
-  std::map<std::uint32_t, std::int64_t>& empty_bounds_ns = empty_state_bounds_ns_[item.session_start_ns];
-  for (const auto& [run_index, empty_bound_ns] : empty_bounds_ns) {
-    if (run_index <= item.run_index) bound_ns = std::max(bound_ns, empty_bound_ns);
+  // A heartbeat without a time is the same call in every run with that session start, so it also vouches for the
+  // states of later runs.
+  std::map<std::uint32_t, std::int64_t>& arrivals_ns = publisher.untimed_arrivals_ns[item.session_start_ns];
+  for (const auto& [run_index, arrival_ns] : arrivals_ns) {
+    if (run_index < item.run_index) bound_ns = std::max(bound_ns, arrival_ns);
   }
-  if (item.end_sequence == 1) empty_bounds_ns[item.run_index] = bound_ns;
+  if (item.is_heartbeat() && item.feed_time_ns == kNoFeedTime) arrivals_ns[item.run_index] = item.arrival_ns;
   std::vector<std::int64_t>& bounds_ns = open_run(source_bounds_ns_, item.run_index);
   if (item.end_index >= bounds_ns.size()) {
     if (!bounds_ns.empty()) bounds_ns.back() = std::max(bounds_ns.back(), bound_ns);
@@ -133,6 +133,7 @@ void AgeChecker::forget_process(std::uint32_t host_index) {
   Publisher& publisher = publishers_[host_index];
   publisher.latest_session_start_ns = 0;
   publisher.newest_indexes.clear();
+  publisher.untimed_arrivals_ns.clear();
   publisher.block_delay = publisher.own_delay = std::nullopt;
   publisher.active_index.reset();
 }

@@ -50,6 +50,7 @@ class AgeChecker {
     std::int64_t latest_session_start_ns = 0;               // Of the messages that its process got.
     std::optional<Delay> block_delay;                       // The worst one of the current block of items.
     int block_size = 0;
+    std::map<std::int64_t, std::map<std::uint32_t, std::int64_t>> untimed_arrivals_ns;  // By session start and run.
     std::optional<Delay> own_delay;
     std::optional<Delay> carried_delay;
     std::optional<Delay> pending_delay;  // Becomes carried_delay if the host stays live.
@@ -68,7 +69,6 @@ class AgeChecker {
   // By run index. A delay that was accepted while a wall clock was behind stays the best known one.
   std::map<std::int64_t, std::int64_t> max_wall_errors_ns_;  // By session start.
   Times source_bounds_ns_;  // Feed time plus the allowed delay, for the most lenient publisher.
-  std::map<std::int64_t, std::map<std::uint32_t, std::int64_t>> empty_state_bounds_ns_;  // By session start and run.
 };
 
 }  // namespace furlong::simulation
