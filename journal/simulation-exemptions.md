@@ -23,7 +23,7 @@ tell apart.
 | A restart under a reused session start is not delivered exactly at the old position | Messages 1 to 8, a pause, message 9 | Messages 1 to 8, a restart whose messages 1 to 8 are lost, its message 9 |
 | Nor is the lowest message that a publisher has of it, if it was held until a late line brought the old run there | Line A lost messages 1 to 8, and the slower line B supplies them | Line A lost the new run's messages 1 to 8, and line B still has the old run's |
 | No order between private sessions | The standby's handler is behind the stream | It is ahead, and the prices returned to the same values |
-| A heartbeat that is ahead ends no state | Messages were lost | The heartbeat's sequence is wrong, and the other line is right |
+| A heartbeat that is ahead ends no state, so after a reset P5 counts from the feed's next update | Messages were lost | The heartbeat's sequence is wrong, and the other line is right |
 | A step back of the source's clock may need a reset | The clock was 50 ms ahead, and was corrected while the publisher got nothing | The wall clock is 50 ms behind, and the feed became 50 ms late in that time |
 | A wall clock that was behind loosens the session's tolerance | The first messages were late while the wall clock was behind | They were timely, and the wall clock has since stepped ahead |
 | Differing copies under a mirror count only once the publishers hear each other | The active publisher crashed, which the mirror must hide | It is cut off, and serves other hosts another quote |
@@ -86,6 +86,8 @@ These follow from a promise's terms or from a choice, not from such a pair.
 | A timely standby continued a late stream of an earlier run | The stream passed through the standby's first sequence, and the mark trailed it | A shared feed needs a message in common, unless a timely stream has stopped exactly there |
 | A standby 20 ms late was fresh | Only the epoch's first status reached it, without the best delay | That status has it |
 
+[The last liveness violations](liveness-violations.md) have their own entry.
+
 A wrong guess: the lag meter and the comparator can say whether a late standby should supply its state. Both start again when it
 steps down, so it displaced the timely publisher at once, every 170 ms. Its own excess delay decides now.
 
@@ -101,12 +103,11 @@ violations. The first 100,000 had none, which at that rate is luck.
 |---|---|---|
 | P1 | 60131497 | A linked standby continued a stream under a reused session start, after a reset, on a feed with one message in 40 ms. Not traced |
 | P6 | 60521946 | Fresh at 250.3 ms against 250, under a reused session start with heartbeats that have no time. Not traced |
-| P4 | 60896383 | Not traced |
-| P5: no takeover | 60392175, 60515896 | Not traced |
-| P5: epochs keep changing | 60119060, 60284922, 60602901, 60973934 | Not traced. Earlier ones had two late epochs while links failed in one direction |
-| P7: a field stays invalid | 60368606, 60382759, 60575273, 60667339, 60678743, 60848795 | Not traced |
-| P7: a field was lost | 60251065, 60464128, 60472524, 60807376, 60818508 | The first is not traced. The others were fixed after the sweep and the audit: in a quiet market, a restarted publisher had no message in common with a late stream, and discarded its table. A feed without messages now needs none |
-| P8 | 60234563, 60577546 | Not traced. In earlier ones, two publishers failed within milliseconds, or the standby lost its feed at the crash |
+| P6 | 74851259 | Fresh although late, on a rare feed. Not traced |
+| P8 | 60577546, 50419737, 50456953 | Of three publishers, a second one fails within milliseconds. Its successor had just taken a snapshot across a restatement, so no running server can repair a host that is behind |
+| P8 | 52373261 | The same double failure leaves only standbys that are not ready: they have yet to take that snapshot, and then find no symbol that verifies it |
+| P5: epochs keep changing | 70330951 | A standby 150 ms late has the only complete table, and supplies it when an untimed heartbeat first hides its delay, after 2 s. The timely one then continues that epoch |
+| P4 | 86626357 with `--only udp_feed,no_refresh,rare_heartbeats,quiet_market,unequal_lines,two_lines,reused_session,wrong_session,source_clock_steps,paused_standby` | The feed has only heartbeats for 1 s after a reset |
 
 Those sweeps had 10 wrong answers and 21 other violations in 400,000 seeds, 11 and 23 in 600,000, and 1 and 15 in 420,000.
 
@@ -127,6 +128,13 @@ knows only the stream's mark, which trails the data, and no exchange gives a lin
 | A standby that saw an altered quote | It could supply no field while it reported `feed_differs`, and every field afterwards | Those stated since it last reported that |
 | The end of constant faults | The count of epochs could include the step in which a fault ends | It stops one step earlier |
 | An empty state | It was the start of later runs with that session start only | Of all of them |
+| A UDP publisher has every item that it got (60368606, 40264758) | Also a slower line's copy after a later item, if a reset had voided that one | Not an item below the highest that its arbiter has had since the reset |
+| The same (60848795) | Also after a heartbeat that the stream confirmed had taken it past that item | That heartbeat counts as a later item |
+| The same (60382759) | Also if its wall clock went an hour back while the arbiter held the item | As if the clock had been wrong at the arrival |
+| A publisher has had a differing copy (60678743) | From when it was sent, so an own table before its late arrival ended the allowance | Also from its delivery |
+| A clean failover has no feed loss (50571082, 52140448) | It could begin while the simulation itself withheld a reused session's updates from the standby | It waits for the next message that is delivered |
+| P5 after a reset (60515896) | It counted from the reset, although the publisher ran and the feed had no update for 500 ms | From the first update after the reset |
+| The operator resets for a host in another run (70132519) | Not if that run had only messages without updates | Also if the host is ahead of the feed |
 
 ## Replaced tests
 
@@ -137,4 +145,5 @@ knows only the stream's mark, which trails the data, and no exchange gives a lin
 | `StandbyWhoseFeedTrailsTheStreamAcceptsAHandover` | Live with a feed 10 ms late and a `max_age` of 3 ms | 4 ms, within `feed.max_delay`; 10 ms is stale |
 | `AddsTheLagOfTheStandbysFeedToItsAges` | The mirror measured its lag behind the stream | `AddsTheExcessDelayOfTheStandbysFeedToItsAges`: the same 4 ms, beyond `feed.max_delay` |
 | `ReusedSessionStartIsStaleUntilOneReset`, as first written for 0.3.0 | Live 54 ms after a reset | Stale for the 100 ms in which a message may predate the reset, and live 14 ms later |
+| `StreamWhoseMessagesHaveNoMarkIsNotContinued`, as first written for 0.3.0 | Not even by a standby that had compared every update | `...FromASnapshot`; `StandbyContinuesFirstMessagesWhoseFeedMarkWasLost` has the other case |
 | Kinds `restart_same_id`, `lower_session_id` | The restart was inferred from its content | `reused_session`, `earlier_session`: stale until a reset |

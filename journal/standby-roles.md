@@ -119,15 +119,7 @@ publisher was ahead of the hold, so it could not enter that epoch and refused. I
 
 ### What remains
 
-600,000 seeds at 1be774a had no repeated election and no missed takeover. These are not excused, and each occurs once or twice in a million seeds.
-
-| Rule | Seed | Cause |
-|---|---|---|
-| P8 | 50419737, 50456953 | Of three publishers, a second one crashes at once. The remaining servers had taken a snapshot across a restatement, so none could repair a host that was behind |
-| P8 | 50379687 | The same double failure leaves only a late standby that has not verified the symbols |
-| P8 | 50571082 | The simulation withholds a reused session's messages from a standby that is still ready |
-| P7 | 40264758, 50378175, 50292031 | A rare feed around a reset. In the first two, a slow line's copies arrive just after it, and the checker expects their fields. Not traced further |
-| P7 | 50197931, 50353065 | The publishers got differing datagrams. Not traced |
+600,000 seeds at 1be774a had no repeated election and no missed takeover, which was luck: [the next million](liveness-violations.md) had six.
 
 ## A more complete table
 

@@ -58,8 +58,8 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
   // Two quorums share a host, which sees the other's epoch advance. So a takeover with one needs no backoff, if the
   // displaced publisher has no cause to undo it. Without one, a displacement shows that this host's own links fail.
   const std::uint32_t cutoff_level = stream.has_quorum || level == 0 ? 0 : kLongLevel;
-  const bool has_stopped =
-      candidate.is_in_epoch || (stream.has_epoch && stream.has_quorum && stream.silence_ns >= timeout_ns);
+  const bool is_observable = stream.has_epoch && stream.has_quorum && !candidate.has_missed_epoch;
+  const bool has_stopped = candidate.is_in_epoch || (is_observable && stream.silence_ns >= timeout_ns);
   const std::uint32_t silence_level = has_stopped ? 0 : std::max(std::min(level, kShortLevel), cutoff_level);
   const std::uint32_t preemption_level = std::max(level, cutoff_level);
   const std::int64_t handover_wait_ns = candidate.rank * std::min(config.takeover_timeout_ns / 2, 5 * kMillisecondNs);

@@ -23,7 +23,7 @@ struct StreamHealth {
   std::int64_t undelivered_ns = 0;          // Only its publisher's host has seen it advance.
   std::optional<std::int64_t> handover_ns;  // Its publisher has asked for a takeover that this standby can give.
   std::int64_t steady_ns = INT64_MAX;       // Since the end of the last silence of takeover_timeout or more.
-  bool has_epoch = false;                   // Some host has reported its state in the highest known one.
+  bool has_epoch = false;                   // Some host has reported its state in the followed one.
   bool has_advanced = false;                // Any epoch has, since this process started.
   bool is_feed_late = false;                // Its publisher says that its own feed causes the staleness.
   bool has_quorum = false;                  // Its server runs, and most hosts have answered it during this failure.
@@ -36,10 +36,11 @@ enum class Completeness : std::uint8_t { kLess, kSame, kMore };
 
 struct Candidate {
   Completeness completeness = Completeness::kSame;
-  bool can_continue = false;     // Its epoch would cost readers no gap.
-  bool is_backlog_full = false;  // That would not hold after two more backoff levels.
-  bool is_in_epoch = false;      // Its host has entered the highest epoch that it has heard of.
-  bool is_mirroring = false;     // It already hides a silence from the readers.
+  bool can_continue = false;      // Its epoch would cost readers no gap.
+  bool is_backlog_full = false;   // That would not hold after two more backoff levels.
+  bool is_in_epoch = false;       // Its host has entered the highest epoch that it has heard of.
+  bool has_missed_epoch = false;  // It does not even follow that one.
+  bool is_mirroring = false;      // It already hides a silence from the readers.
   bool is_first_publisher = false;
   std::int64_t rank = 0;  // Among the standbys: first those that can continue, each in the configuration's order.
 };

@@ -269,6 +269,7 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
       .can_continue = can_continue,
       .is_backlog_full = end_index - standby_.find_continuation().value_or(end_index) > backlog_limit,
       .is_in_epoch = highest_epoch_ <= writer_.get_state().epoch,
+      .has_missed_epoch = highest_epoch_ > receiver_.get_epoch(),
       .is_mirroring = is_mirroring_,
       .is_first_publisher = earlier_count == 0,
       .rank = rank_offset + earlier_count - (receiver_.get_root().value_or(UINT32_MAX) < context_.host_index ? 1 : 0)};
