@@ -36,8 +36,11 @@ void SnapshotService::on_request(const SegmentView& view, const StreamState& hea
   // A snapshot that is not behind the host's own table can be sent as a difference.
   const std::uint64_t minimum_sequence =
       std::max(request.minimum_sequence, request.base.precedes(head) ? request.base.next_sequence : 0);
-  SharedSnapshot* const snapshot = is_continuation ? find_snapshot(request.snapshot_sequence)
-                                                   : provide_snapshot(view, head, host_index, minimum_sequence, now_ns);
+  SharedSnapshot* snapshot =
+      is_continuation ? nullptr : provide_snapshot(view, head, host_index, minimum_sequence, now_ns);
+  for (SharedSnapshot& shared : snapshots_) {
+    if (shared.build_time_ns && shared.get_sequence() == request.snapshot_sequence) snapshot = &shared;
+  }
   if (snapshot == nullptr) {
     output_.send_status(host_index, {is_continuation ? StatusReason::kSnapshotUnavailable : StatusReason::kPending,
                                      request.snapshot_sequence});
@@ -53,13 +56,6 @@ void SnapshotService::on_request(const SegmentView& view, const StreamState& hea
   }
   output_.schedule_request(snapshot->scheduler, host_index, request, get_entry_range(position),
                            kTypicalEncodedStateSize, now_ns);
-}
-
-SnapshotService::SharedSnapshot* SnapshotService::find_snapshot(std::uint64_t next_sequence) noexcept {
-  for (SharedSnapshot& snapshot : snapshots_) {
-    if (snapshot.build_time_ns && snapshot.get_sequence() == next_sequence) return &snapshot;
-  }
-  return nullptr;
 }
 
 SnapshotService::SharedSnapshot* SnapshotService::provide_snapshot(const SegmentView& view, const StreamState& head,

@@ -35,7 +35,6 @@ class SnapshotService {
     [[nodiscard]] std::uint64_t get_sequence() const noexcept { return table.get_position().next_sequence; }
   };
 
-  [[nodiscard]] SharedSnapshot* find_snapshot(std::uint64_t next_sequence) noexcept;
   [[nodiscard]] SharedSnapshot* provide_snapshot(const SegmentView& view, const StreamState& head,
                                                  std::uint32_t host_index, std::uint64_t minimum_sequence,
                                                  std::int64_t now_ns) noexcept;
