@@ -42,12 +42,7 @@ bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live, bool ha
   const std::uint64_t cursor = view_ ? view_->load_cursor() : 0;
   const bool is_idle = std::exchange(checked_cursor_, cursor) == cursor;
   if (is_live && !is_idle) return false;
-  if (view_ && has_used_segment && !is_behind_earlier_segments()) {
-    // A wiped host can learn of an old reset again, which must not count a second time.
-    const StreamState state = view_->read_last_state();
-    version_ = {std::max(version_.reset_count, get_reset_count(state.epoch)), state.get_feed_position()};
-    feed_mark_ = state.feed_mark;
-  }
+  if (view_ && has_used_segment) record_state(view_->read_last_state());
   // A mapping keeps a removed file's memory allocated, and the next writer may need it. While the old writer still
   // writes, its prices are good.
   const bool is_released = is_idle && provider_->release_removed_segment();
@@ -61,13 +56,19 @@ bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live, bool ha
   }
 }
 
+void SegmentAttachment::record_state(const StreamState& state) noexcept {
+  if (state.epoch == Epoch{} || !state.get_version().may_replace(version_)) return;
+  if (!is_in_known_session(state) || !state.feed_mark.is_conflict())
+    feed_mark_ = state.feed_mark;  // A conflict has no time.
+  // A wiped host can learn of an old reset again, which must not count a second time.
+  version_ = {std::max(version_.reset_count, get_reset_count(state.epoch)), state.get_feed_position()};
+}
+
 bool SegmentAttachment::is_behind_earlier_segments() const noexcept {
   const std::optional<StreamState> state = view_ ? std::optional(view_->read_last_state()) : std::nullopt;
   if (!state || state->epoch == Epoch{} || !state->get_version().may_replace(version_)) return true;
-  return get_reset_count(state->epoch) <= version_.reset_count &&
-         state->feed_session_id == version_.position.session_id &&
-         state->feed_mark.is_of_earlier_run(state->get_feed_position().next_sequence, feed_mark_,
-                                            kDefaultMaxFeedDelayNs);
+  return is_in_known_session(*state) && state->feed_mark.is_of_earlier_run(state->get_feed_position().next_sequence,
+                                                                           feed_mark_, kDefaultMaxFeedDelayNs);
 }
 
 bool SegmentAttachment::check_repeated_reset(const StreamState& own) noexcept {

@@ -42,6 +42,11 @@ class SegmentAttachment {
 
  private:
   void publish_counters();
+  void record_state(const StreamState& state) noexcept;
+  [[nodiscard]] bool is_in_known_session(const StreamState& state) const noexcept {
+    return state.feed_session_id == version_.position.session_id &&
+           get_reset_count(state.epoch) <= version_.reset_count;
+  }
 
   std::string directory_;
   std::string stream_;

@@ -22,5 +22,23 @@ TEST_F(ReusedSessionStart, NewSegmentAtTheSamePositionWithAnEarlierFeedTimeIsNot
   EXPECT_THAT(drain(), testing::Contains("live"));
 }
 
+TEST_F(ReusedSessionStart, PositionThatPrecededAConflictStillLimitsANewSegment) {
+  host.get_writer().set_feed_mark({10 * kSecondNs, 4});
+  host.publish_heartbeat();
+  subscribe();
+  drain_after(200 * kMillisecondNs);
+  host.publish_quotes(0, 5);
+  host.get_writer().set_feed_mark({.next_sequence = FeedMark::kConflictSequence});
+  host.publish_heartbeat();
+  drain();
+  host.replace_segment(geometry);
+  host.get_model_writer().install(host.get_epoch(), 5);
+  host.get_writer().append_heartbeat(test_time_ns += 200 * kMillisecondNs);
+  host.get_writer().commit();
+  drain();
+  drain_after(20 * kMillisecondNs);  // The next check finds the new segment.
+  EXPECT_THAT(subscriber->describe_staleness(), HasSubstr("behind the feed position"));
+}
+
 }  // namespace
 }  // namespace furlong::test_support
