@@ -12,6 +12,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Rooflines on one host](rooflines.md)
 - [The highest rate on one host](highest-rate.md)
 - [The opening, and the first update after an idle period](local-costs.md)
+- [Speed on traffic that nothing was tuned to](untuned-traffic.md)
 - [Where the latency tail comes from](tail-latency.md)
 - [The highest multicast rate](network-throughput.md)
 - [1,200 readers on one machine](full-scale.md)

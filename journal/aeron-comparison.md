@@ -146,3 +146,38 @@ aeron --send-interval-ns 20000 --mtu 65504 --rate 0  96.9 (77.2-102)   14.7 (14.
   before the publishing call returned. It was not traced.
 
 Aeron was built with CMake 3.30 or later: `cmake -DCMAKE_BUILD_TYPE=Release -DCMAKE_INSTALL_PREFIX=PREFIX -DBUILD_AERON_ARCHIVE_API=OFF`, with its tests, samples and documentation off, and then the target `install`.
+
+## At e01e0e7
+
+The development machine, with its builds paused. The columns are the same, and every command also had `--seconds 1 --noise-floor-seconds 0.1`.
+
+```
+bench/local/compare --repeats 5
+furlong  10 (9.99-10)  0.932 (0.907-0.982)  45.4 (39.4-50.9)  75.3 (67.3-82.8)  28 (24.8-29.6)    0 (0-0)
+aeron    10 (9.99-10)  2.34 (1.9-2.57)      38.2 (37.9-40.4)  61.4 (53.6-67.9)  29.7 (23.6-30.1)  0 (0-0)
+bench/local/compare --repeats 3 furlong 'aeron --send-interval-ns 0' -- --rate 2e6 --group 256
+furlong                     1.97 (1.95-2.01)  8.38 (8.24-8.64)  57.6 (49.7-65.3)  68.8 (62.7-101)   29.2 (28.9-36.8)  0 (0-0)
+aeron --send-interval-ns 0  1.97 (1.95-2.01)  6.77 (6.65-6.88)  43.6 (41.4-49.8)  60.6 (59.3-69.4)  28.3 (25.7-32.7)  0 (0-0)
+bench/local/compare --repeats 3 furlong 'aeron --send-interval-ns 0' -- --rate 2000
+furlong                     0.00203 (0.00203-0.00206)  0.743 (0.676-0.795)  36.8 (35.8-85)    229 (58.4-260)    26.5 (25.8-30.7)  0 (0-0)
+aeron --send-interval-ns 0  0.00203 (0.00203-0.00206)  0.788 (0.737-0.794)  28.7 (26.9-32.8)  49.1 (36.3-53.7)  27.5 (27.3-27.9)  0 (0-0)
+bench/local/compare --repeats 3 'furlong --rate 50e6' 'furlong --rate 64e6' 'aeron --send-interval-ns 20000 --mtu 65504 --rate 0'
+furlong --rate 50e6                                  50 (49.9-50.1)    3.73 (3.69-14.3)       162 (123-381)          5150 (188-46100)       29.7 (28.5-29.8)  0 (0-1)
+furlong --rate 64e6                                  53.3 (51-61.3)    119000 (31100-144000)  199000 (47600-239000)  199000 (71600-239000)  29.3 (29.1-30.1)  0 (0-46)
+aeron --send-interval-ns 20000 --mtu 65504 --rate 0  68.7 (55.9-69.2)  16 (15.3-16.5)         55.2 (53.1-61.2)       68.8 (62.9-349)        27.5 (23.1-28.3)  0 (0-0)
+bench/local/compare --repeats 3 --remote-hosts 1 furlong 'aeron --send-interval-ns 3000' -- --readers 16 --rate 2e6
+furlong                        2 (2-2)  12.4 (12-12.8)    99.2 (68.9-119)  148 (73.9-303)  22 (21.9-26.3)    0 (0-0)
+aeron --send-interval-ns 3000  2 (2-2)  14.4 (14.2-15.4)  83.9 (71.1-112)  103 (79.6-128)  23.9 (19.9-25.5)  0 (0-0)
+```
+
+| Case | Furlong over Aeron | Target | Result |
+|---|---|---|---|
+| p50 at 10M/s | 0.40 | 0.5 | Met |
+| p99.9 at 10M/s | 1.19 | | |
+| p50 for 256 updates at once | 1.24 | 0.5 | Missed |
+| p50 at 2,000/s | 0.94 | Below 1 | A tie: the ranges overlap |
+| Highest rate; one run of three at 50M/s had a gap | 0.73 | Above 1 | Missed |
+| Remote p50 | 0.86 | | |
+
+This benchmark does not time the opening, and nothing else on its path has changed much since 53020d0. So the differences from that set are the machine's: Aeron's own rate fell from 97 to 69M/s.
+The tail of 131 µs did not recur, here or in five earlier runs with 45 µs against 32. Three traces of the publisher's CPU showed no preemption by a thread of the product.

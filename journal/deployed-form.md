@@ -113,3 +113,17 @@ Five alternating runs with a floor of 28 to 41 µs, none with a violation or a t
 | The product's share of it | 5.5; 21.1; 55.5; 6.1; 71.9 | |
 
 The targets of 50, 150 and 5 µs are missed. The remote p99.9 is higher than at ff4d157 in four pairs of five, and the worst remote reader's lower in all five.
+
+Three runs of e01e0e7, after [the subscriber's opening](local-costs.md#a-subscriber-that-fell-behind-the-opening) became cheaper, with a floor of 30 to 31 µs. They did not alternate with another commit,
+and the three targets are still missed.
+
+| Measure, µs | e01e0e7 |
+|---|---|
+| `deployed`: worst local reader's p99.9 | 201; 211; 83 |
+| Median remote reader's | 211; 225; 147 |
+| Worst remote reader's | 303; 313; 278 |
+| `tail_attribution`: p99.9 | 135; 62; 115 |
+| The product's share of it | 47; 7.1; 32 |
+
+Two traced runs on a busier machine had late updates throughout, at the same sequences on all four hosts, so they arose in the feeders or the active publisher. In the one that was examined, that
+thread was never preempted for over 300 µs, and had no page fault between its start-up and its exit.

@@ -153,3 +153,17 @@ The largest item is the filtered readers' scan, with about a sixth, and no other
 
 Two runs of 53020d0 on a mostly idle machine had no violation, bursts of 10.2M/s and failovers of 217 and 224 ms. Readers and receivers took 18.6 and 18.2 cores. That is the machine's doing and no gain:
 beside other load, 9060fb2 took 18.1 and 17.8 cores, and 401649c 17.6 and 16.9. All four of those runs had blind readers after the opening, and one of 9060fb2 needed 651 ms for the failover.
+
+## On 20 cores
+
+`taskset -c 0-19 scripts/run-scenario full-scale --set cores=20` keeps the workload, and leaves 15 cores to processes that need about 18.
+
+| Run | Bursts, M/s | Last reader live after the crash, ms | Blind reader-seconds | Undelivered updates | Violations |
+|---|---|---|---|---|---|
+| 20 cores, 626ad2c | 10.2 | 4,376 | 2,134 | 32.2M | 1,974 |
+| 20 cores, e01e0e7 | 10.2 | 4,258 | 2,114 | 35.0M | 1,794 |
+| 32 cores, e01e0e7 | 10.2 | 245 | 0 | 6.5M | 0 |
+| 32 cores beside an audit and under a profiler, f048622 | 10.2 | 476 | 0.8 | 14.7M | 7 |
+
+The target of no violation on 20 cores is missed. The reports list only `unjustified_blind` and `failover_time`, and no wrong answer. A filtered reader's opening now costs
+[half as much](local-costs.md#a-subscriber-that-fell-behind-the-opening), but the seven violations beside other load were still blind readers after the opening. The steady state's cost is unchanged.

@@ -148,3 +148,35 @@ busy development machine:
 | **Copies of the newest 2,048, and digests of the opening and of every 1,024th** | 60.7 | 89.6 |
 
 The runs have two levels, depending on whether the core is shared, so the best runs compare better than the medians. The remaining 8% is the price of that safety.
+
+## A stale reader followed the writer
+
+A profile of 20 readers at an offered 80M/s had 3.4% of their samples in `read_last_state`, which a stale reader calls at each check of its segment and before each snapshot. It read past the cursor
+until it met an unwritten slot, for a writer that died in a commit. Behind a running writer each slot is a cache miss, during which the next is written, so the loop could last a whole lap.
+[The sender](tail-latency.md#the-senders-batch-stayed-open) once had the same fault. The loop now ends at the writer's next commit.
+
+Its gain is within the range between three alternating runs, and it stays because it bounds the call:
+
+| Measure | Before | After (f048622) |
+|---|---|---|
+| A stalled reader is live again at 10M/s, p50, ms | 1.36 (1.29-1.41) | 1.25 (1.25-1.38) |
+| The same at 30M/s | 1.59 (1.59-1.79) | 1.49 (1.26-1.87) |
+| `lapped-reader`, p50, ms | 2.53 (2.41-2.54) | 2.35 (1.42-2.41) |
+| 64M/s offered to 20 readers: published, M/s | 54 (53-55) | 55 (53-64) |
+| The same: gaps | 8 (1-16) | 9 (9-71) |
+
+## A longer lag of the table
+
+In that profile the generator, the slots and the table each took about a quarter of the publisher's time. A third of the table's time is the first load of an entry, so its prefetch seemed late:
+the lag is 64 records, and each checkpoint ends it. Unpaced writer with 20 readers, over seven alternating runs:
+
+| Variant | M/s |
+|---|---|
+| The product: a lag of 64, and a checkpoint every 512 records | 51 (49-59) |
+| A lag of 128 | 56 (48-73) |
+| A checkpoint every 4,096 | 54 (50-59) |
+| Both | 57 (51-69) |
+| The product, with 256 updates a call instead of 64 | 55 (53-63) |
+
+The ranges overlap, and both changes lengthen the replay of every snapshot, so neither was taken. Without any table the writer would reach about 70M/s on a shared core, where a reader's 14 ns
+are the same limit.

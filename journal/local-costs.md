@@ -57,3 +57,54 @@ Before these changes, medians of three alternating runs:
 
 After them and the feed's redesign, five alternating runs gave a p50 at 10M/s of 1.00 µs, against 1.00 for ff4d157 and 1.81 for Aeron. For 256 updates at once they gave
 7.83, 7.39 and 5.96 µs; 0.3 µs of the increase is in the publishing call. Other load made the runs of the two other rows unusable.
+
+## A subscriber that fell behind the opening
+
+**Problem.** At 53020d0, `same-host` had a p99.9 of 1,333 µs on the quiet machine, against 193 at ff4d157. The development machine did not show it.
+
+A temporary build kept the highest latency of each 10,000 updates, in the feeder and in every reader. Its first finding was a false one: the publisher stopped for 4 ms at random times,
+probably for a time slice of other tests on its CPU. But the quiet machine's figure was too steady for stalls, and the opening is the only part of the run that is longer than 0.1% of it
+and differs from the rest. So the rate was raised to stand for a slower processor:
+
+```sh
+bench/scenario-figures local_p999_ns,local_worst_p999_ns 'same-host --set workload.rate=13e6 --set workload.duration=300ms'
+```
+
+The lag of most readers then grew steadily through the opening, to as much as 2.8 ms, and ended with it. Others had none, probably those with a core to themselves.
+
+**Cause.** A new definition ended a reader's batch, so the opening was 40,000 batches of three updates. That was just affordable at ff4d157. Since then each batch has gained
+a clock reading and [a histogram of ages](stale-causes.md). The publisher's opening had been measured and improved, and the subscriber's left alone.
+
+`update_cost opening filtered-opening`, in the subscriber's ns an update. Runs have two levels, depending on whether the core is shared. Each row adds to those above it.
+
+| Change | Everything, own core | Shared core | 400 symbols, own core | Shared core |
+|---|---|---|---|---|
+| 660c445 | 45 | 66-75 | 31 | 40-51 |
+| A read continues after a definition | 32-34 | 45-50 | | |
+| An index scan finishes its block of 64 keys after a definition | 32-34 | 50 | 16 | 21-25 |
+| The definition is not copied, and its state is initialized once, from a constant | 26-29 | 40-44 | 16 | 24-26 |
+| A run's result is not copied | | 40-42 | 14 | 22-23 |
+
+The last two rows removed failed store forwardings and a `rep stos`. Three alternating runs of the command above, before the changes and after the first three, in µs:
+
+| Measure | 660c445 | ff4d157 | 7baadcc | ff4d157 |
+|---|---|---|---|---|
+| Median reader's lag at the end of the opening | 600; 1,181; 474 | 259; 334; 239 | 10; 52; 10 | 259; 314; 500 |
+| Worst reader's | 2,163; 2,753; 2,429 | 1,271; 589; 571 | 14; 83; 444 | 982; 1,480; 1,098 |
+| p99.9 | 677; 1,178; 540 | 383; 309; 282 | 59; 57; 776 | 524; 392; 1,589 |
+
+The unchanged scenario, with a floor of 27 to 31 µs:
+
+| Measure, µs | e01e0e7 | ff4d157 |
+|---|---|---|
+| p99.9 | 47; 44; 62 | 50; 45; 68 |
+| Worst reader's p99.9 | 353; 59; 82 | 61; 2,385; 77 |
+| p50 | 1.48; 1.14; 1.15 | 1.07; 1.02; 0.99 |
+
+The p50 is still higher than at ff4d157, and varies more. A `wait` that looks for a record before it reads the clock gave 0.92, 1.21, 1.34 and 1.64 µs, against 0.96, 1.16, 1.26 and 1.28
+without it and 0.93 to 1.03 at ff4d157. It was not taken.
+
+## After a feed gap
+
+`update_cost zipf after-gap one-invalid` on a shared core, in the subscriber's ns an update over three runs: 13.8 to 14.2, 14.8 to 15.1, and 14.7 to 15.7. The target of no difference is missed by 7%.
+That is one bit test for each update, which decides whether it may be called fresh. No user would notice its removal, so it was left.
