@@ -102,7 +102,8 @@ The unchanged scenario, with a floor of 27 to 31 µs:
 | p50 | 1.48; 1.14; 1.15 | 1.07; 1.02; 0.99 |
 
 The p50 is still higher than at ff4d157, and varies more. A `wait` that looks for a record before it reads the clock gave 0.92, 1.21, 1.34 and 1.64 µs, against 0.96, 1.16, 1.26 and 1.28
-without it and 0.93 to 1.03 at ff4d157. It was not taken.
+without it and 0.93 to 1.03 at ff4d157. It was not taken. The difference is mostly the readers': in later runs with a p50 of 1.37 to 2.48 µs against 1.22 to 1.34, the publishing call returned after
+0.26 to 0.36 µs against 0.23 to 0.27.
 
 ## After a feed gap
 
