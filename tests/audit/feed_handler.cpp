@@ -3,12 +3,15 @@
 #include <furlong/furlong.h>
 #include <furlong/clock.hpp>
 
+#include <netinet/udp.h>
 #include <sys/socket.h>
 
 #include <csignal>
+#include <cstring>
 #include <fstream>
 #include <memory>
 #include <random>
+#include <span>
 #include <thread>
 
 #include "commands.hpp"
@@ -29,7 +32,7 @@ struct Datagram {
   std::array<FurlongUpdate, kMaxDatagramUpdateCount> updates;
 };
 
-// Holds at most one datagram. The others wait in the socket.
+// Holds the datagrams of one receive call. The others wait in the socket.
 class LineReader {
  public:
   explicit LineReader(const std::string& endpoint_text) : descriptor_(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0)) {
@@ -39,6 +42,9 @@ class LineReader {
     for (const int option : {SO_RCVBUF, SO_RCVBUFFORCE}) {
       setsockopt(descriptor_, SOL_SOCKET, option, &buffer_bytes, sizeof buffer_bytes);
     }
+    // One system call for each datagram of both lines would take a whole core at 10M updates/s.
+    const int is_enabled = 1;
+    setsockopt(descriptor_, SOL_UDP, UDP_GRO, &is_enabled, sizeof is_enabled);
     check_call(bind(descriptor_, reinterpret_cast<const sockaddr*>(&endpoint), sizeof endpoint) == 0,
                "bind " + endpoint_text);
     if (!IN_MULTICAST(ntohl(endpoint.sin_addr.s_addr))) return;
@@ -50,14 +56,12 @@ class LineReader {
   // Null if the line has no valid datagram. The result stays the same until release_message.
   const FurlongFeedBatch* peek_message() {
     while (!has_message_) {
-      const std::int64_t now_ns = furlong::get_time_ns();
-      const ssize_t size = recv(descriptor_, &datagram_, sizeof datagram_, 0);
-      if (size < 0) {
-        empty_time_ns_ = now_ns;
-        return nullptr;
-      }
+      if (unread_bytes_.empty() && !receive_datagrams()) return nullptr;
+      const std::size_t size = std::min(unread_bytes_.size(), datagram_size_);
+      std::memcpy(&datagram_, unread_bytes_.data(), std::min(size, sizeof datagram_));
+      unread_bytes_ = unread_bytes_.subspan(size);
       const DatagramHeader& header = datagram_.header;
-      has_message_ = static_cast<std::size_t>(size) == sizeof header + header.update_count * sizeof(FurlongUpdate) &&
+      has_message_ = size <= sizeof datagram_ && size == sizeof header + header.update_count * sizeof(FurlongUpdate) &&
                      (header.version == DatagramHeader{}.version || is_restatement()) &&
                      header.checksum == compute_checksum(&datagram_, size);
       message_ = {header.session_start_ns, header.sequence,          header.feed_time_ns,
@@ -74,7 +78,28 @@ class LineReader {
   void release_message() { has_message_ = false; }
 
  private:
+  bool receive_datagrams() {
+    iovec vector{buffer_.data(), buffer_.size()};
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+    msghdr header{.msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+    const std::int64_t now_ns = furlong::get_time_ns();
+    const ssize_t size = recvmsg(descriptor_, &header, 0);
+    if (size < 0) {
+      empty_time_ns_ = now_ns;
+      return false;
+    }
+    int segment_size = static_cast<int>(size);
+    if (const cmsghdr* entry = CMSG_FIRSTHDR(&header))
+      std::memcpy(&segment_size, CMSG_DATA(entry), sizeof segment_size);
+    datagram_size_ = segment_size;
+    unread_bytes_ = std::span(buffer_).first(size);
+    return true;
+  }
+
   int descriptor_;  // Closed at the exit of the process.
+  std::vector<char> buffer_ = std::vector<char>(65536);
+  std::span<const char> unread_bytes_;  // Of buffer_.
+  std::size_t datagram_size_ = 0;       // Of each but the last in it.
   std::int64_t empty_time_ns_ = furlong::get_time_ns();
   Datagram datagram_{};
   FurlongFeedBatch message_{};
