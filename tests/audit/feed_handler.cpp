@@ -57,20 +57,25 @@ class LineReader {
   const FurlongFeedBatch* peek_message() {
     while (!has_message_) {
       if (unread_bytes_.empty() && !receive_datagrams()) return nullptr;
-      const std::size_t size = std::min(unread_bytes_.size(), datagram_size_);
-      std::memcpy(&datagram_, unread_bytes_.data(), std::min(size, sizeof datagram_));
-      unread_bytes_ = unread_bytes_.subspan(size);
-      const DatagramHeader& header = datagram_.header;
-      has_message_ = size <= sizeof datagram_ && size == sizeof header + header.update_count * sizeof(FurlongUpdate) &&
-                     (header.version == DatagramHeader{}.version || is_restatement()) &&
-                     header.checksum == compute_checksum(&datagram_, size);
-      message_ = {header.session_start_ns, header.sequence,          header.feed_time_ns,
-                  empty_time_ns_,          datagram_.updates.data(), header.update_count};
+      if (!parse_datagram()) {
+        skip_datagram();
+        continue;
+      }
+      header_ = datagram_.header;
+      updates_.clear();
+      do {
+        updates_.insert(updates_.end(), datagram_.updates.begin(),
+                        datagram_.updates.begin() + datagram_.header.update_count);
+        skip_datagram();
+      } while (parse_datagram() && continues_message(datagram_.header));
+      has_message_ = true;
+      message_ = {header_.session_start_ns, header_.sequence, header_.feed_time_ns,
+                  empty_time_ns_,           updates_.data(),  updates_.size()};
     }
     return &message_;
   }
 
-  [[nodiscard]] bool is_restatement() const { return datagram_.header.version == kRestatementVersion; }
+  [[nodiscard]] bool is_restatement() const { return header_.version == kRestatementVersion; }
 
   // No later than the arrival of any message that this line has yet to supply.
   [[nodiscard]] std::int64_t get_empty_time_ns() const { return empty_time_ns_; }
@@ -78,6 +83,25 @@ class LineReader {
   void release_message() { has_message_ = false; }
 
  private:
+  // Copies the first unread datagram to datagram_. False if there is none, or it is invalid.
+  bool parse_datagram() {
+    const std::size_t size = std::min(unread_bytes_.size(), datagram_size_);
+    if (size < sizeof(DatagramHeader) || size > sizeof datagram_) return false;
+    std::memcpy(&datagram_, unread_bytes_.data(), size);
+    const DatagramHeader& header = datagram_.header;
+    return size == sizeof header + header.update_count * sizeof(FurlongUpdate) &&
+           (header.version == DatagramHeader{}.version || header.version == kRestatementVersion) &&
+           header.checksum == compute_checksum(&datagram_, size);
+  }
+
+  void skip_datagram() { unread_bytes_ = unread_bytes_.subspan(std::min(unread_bytes_.size(), datagram_size_)); }
+
+  // One send of the feeder is published in one call, so that this parsing overlaps with a standby's other thread.
+  [[nodiscard]] bool continues_message(const DatagramHeader& header) const {
+    return header.version == header_.version && header.session_start_ns == header_.session_start_ns &&
+           header.feed_time_ns == header_.feed_time_ns && header.sequence == header_.sequence + updates_.size();
+  }
+
   bool receive_datagrams() {
     iovec vector{buffer_.data(), buffer_.size()};
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
@@ -102,6 +126,8 @@ class LineReader {
   std::size_t datagram_size_ = 0;       // Of each but the last in it.
   std::int64_t empty_time_ns_ = furlong::get_time_ns();
   Datagram datagram_{};
+  DatagramHeader header_;  // Of the first datagram of message_.
+  std::vector<FurlongUpdate> updates_;
   FurlongFeedBatch message_{};
   bool has_message_ = false;
 };
