@@ -67,7 +67,9 @@ std::size_t BatchEncoder::add_updates(std::span<const RecordLine> updates) noexc
   return index;
 }
 
-DatagramBatch BatchEncoder::finish_data() noexcept {
+DatagramBatch BatchEncoder::finish_data(std::uint32_t short_end_digest) noexcept {
+  const std::size_t offset = datagram_end_ - data_datagram_size_ + offsetof(DataHeader, short_end_digest);
+  if (datagram_end_ != 0) std::memcpy(&buffer_[offset], &short_end_digest, sizeof(short_end_digest));
   end_datagram();
   return finish(data_datagram_size_);
 }

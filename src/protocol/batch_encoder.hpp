@@ -30,7 +30,7 @@ class BatchEncoder {
   [[nodiscard]] bool is_full() const noexcept {
     return size_ + extensions_size_ + 2 * kWireRecordSize > max_data_batch_size_;  // No room for an extended record.
   }
-  [[nodiscard]] DatagramBatch finish_data() noexcept;
+  [[nodiscard]] DatagramBatch finish_data(std::uint32_t short_end_digest = 0) noexcept;
 
   // Settles as many of `ids` as fit, from the first on, with the entries whose sequence is at least base_sequence.
   [[nodiscard]] DatagramBatch encode_chunks(const StreamPosition& position, std::span<const InstrumentState> entries,

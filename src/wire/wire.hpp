@@ -55,7 +55,8 @@ struct DataHeader {
   // The short StreamPosition::digest before first_sequence, in the first datagram of each live send if a standby
   // may mirror. Otherwise 0.
   std::uint32_t short_digest = 0;
-  std::uint32_t padding = 0;
+  // The same after the last update, in the last datagram. Its sender may stall before the next send.
+  std::uint32_t short_end_digest = 0;
 };
 
 // kSnapshotChunk. It settles the ids [first_instrument_id, end_instrument_id). Of those, the entries whose sequence is

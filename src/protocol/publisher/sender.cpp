@@ -155,7 +155,7 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
     interval_ns = 3 * repeat_interval_ns_;
   }
   if (encoder_.is_empty()) return;
-  batch_ = encoder_.finish_data();
+  batch_ = encoder_.finish_data(state_ && context_.config.has_digests() ? shorten_digest(state_->digest) : 0);
   repeat_interval_ns_ = std::min(interval_ns, kMaxRepeatIntervalNs);
   next_repeat_ns_ = kNoTimeNs;
 }

@@ -112,8 +112,9 @@ void Receiver::start_snapshot() noexcept {
 bool Receiver::skip_duplicate(std::span<const std::byte> datagram) noexcept {
   if (!is_synchronized_ || datagram.size() < sizeof(DataHeader)) return false;
   const auto header = read_unaligned<DataHeader>(datagram);
+  const auto [begin, end] = get_data_range(datagram);
   if (header.header.type != MessageType::kLive || header.header.epoch != epoch_ ||
-      get_data_range(datagram).end > std::min(writer_.get_state().next_sequence, highest_live_sequence_)) {
+      end > std::min(writer_.get_state().next_sequence, highest_live_sequence_)) {
     return false;
   }
   const bool is_from_active = header.publisher_address != 0;
@@ -123,10 +124,9 @@ bool Receiver::skip_duplicate(std::span<const std::byte> datagram) noexcept {
   // Origin times are lower bounds, and a publisher with a backlog on one feed line has a loose one.
   if (header.base.origin_time_ns > writer_.get_state().origin_time_ns + context_.config.max_age_ns / 16) return false;
   // A standby also learns from the first datagram of each send that the active publisher runs.
-  if (header.short_digest != 0 && ((is_from_active && context_.get_host().is_publisher) ||
-                                   writer_.find_short_digest(header.first_sequence) != header.short_digest)) {
-    return false;
-  }
+  if (header.short_digest != 0 && is_from_active && context_.get_host().is_publisher) return false;
+  if (header.short_digest != 0 && writer_.find_short_digest(begin) != header.short_digest) return false;
+  if (header.short_end_digest != 0 && writer_.find_short_digest(end) != header.short_end_digest) return false;
   context_.counters[Counter::kDuplicateDatagrams].add();
   return true;
 }
@@ -210,6 +210,7 @@ void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::i
       observe_heartbeat(data.get_range().end, header.base.origin_time_ns);
     }
     store_updates(data, now_ns);
+    if (header.short_end_digest != 0) expect_digest(data.get_range().end, header.short_end_digest);
   }
 }
 
