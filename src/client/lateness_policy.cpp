@@ -41,6 +41,8 @@ void LatenessPolicy::record_live() noexcept {
 }
 
 bool LatenessPolicy::check_lag(const BatchReader& reader, std::int64_t now_ns) noexcept {
+  // A subscriber that has not been live since its last snapshot lacks CPU time, so a longer replay would not help.
+  if (snapshot_cost_ns_ != 0) pause_ns_ = 0;
   // A subscriber that only keeps pace, with a lag between max_age and max_lag, would otherwise stay stale.
   const bool is_stuck =
       now_ns - std::max(fresh_ns_, caught_up_ns_) - pause_ns_ > std::max(max_lag_ns_, kMaxStaleReplayNs);

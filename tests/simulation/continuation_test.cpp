@@ -88,6 +88,20 @@ TEST_F(ContinuedEpoch, CrashAfterStallsHaveEndedHasTheShortTimeout) {
   EXPECT_EQ(count_gaps(), 0U);
 }
 
+TEST_F(ContinuedEpoch, SecondFeedGapOfTheActivePublisherWaitsForADescheduledStandby) {
+  world_.hosts[kStandby]->writer_thread.paused_until_ns = world_.now_ns + 8 * kMillisecondNs;
+  for (int count = 0; count < 2; ++count) {
+    lose_feed_messages(kPrimary);
+    world_.burst_end_ns += 2 * kMillisecondNs;
+    world_.run_for(3 * kMillisecondNs);
+  }
+  world_.run_for(kMillisecondNs);
+  ASSERT_EQ(get_count(kPrimary, Counter::kFeedGaps), 2U);
+  world_.run_for(100 * kMillisecondNs);
+  expect_settled_on(kStandby);
+  EXPECT_EQ(count_gaps(), 0U);
+}
+
 TEST_F(ContinuedEpoch, RollingRestartCostsNoReaderAGap) {
   for (std::uint32_t index = 0; index < kHostCount; ++index) {
     if (index <= kStandby) request_handover(index);

@@ -51,8 +51,7 @@ void PublisherCore::start_session(std::int64_t now_ns) noexcept {
 
 void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
   context_.counters[Counter::kFeedGaps].add();
-  if (role_ == Role::kHoldingGap) release_held_gap(now_ns);
-  if (role_ == Role::kActive) {
+  if (role_ == Role::kActive) {  // A further gap extends the held one.
     if (is_sole_ || now_ns - gap_hold_start_ns_ < kGapHoldIntervalNs) return write_gap(next_sequence, now_ns);
     gap_hold_start_ns_ = now_ns;
     set_role(Role::kHoldingGap);
