@@ -417,7 +417,7 @@ bool Receiver::verify_digest(std::uint64_t sequence, std::uint32_t expected_dige
 void Receiver::poll_repairs(std::int64_t now_ns) noexcept {
   const std::uint64_t hole = find_hole();
   // Rounding keeps the requests large while the window advances.
-  const std::uint64_t end = get_window_end() - get_window_end() % (context_.config.get_reorder_window_size() / 4);
+  const std::uint64_t end = get_window_end() & ~(context_.config.get_reorder_window_size() / 4 - 1);
   requester_.poll_repairs(epoch_, window_.get_held(), {hole, std::max(hole, std::min(end, highest_live_sequence_))},
                           now_ns);
   if (requester_.is_paced() || !is_repairable()) window_.retain_from(get_first_unwritten_sequence());
