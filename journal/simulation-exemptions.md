@@ -32,6 +32,7 @@ tell apart.
 | A reset that every segment has lost must be repeated for a reader that outlived them | The wiped host follows a cut-off publisher that is still in reset 2, and the reader has had reset 3 | The operator has made a new reset, which is numbered 2 again. Only wall clocks could tell, and they may be wrong |
 | A datagram that a full socket dropped, or that a wrong wall clock refused, is not the first arrival | The kernel dropped line A's copy | The line lost it |
 | A host that was ahead of the standby across a restatement takes a snapshot | The old publisher's last restatement reached only that host. The standby's update at that sequence differs, so P1 forces the gap | It was never sent. Only an acknowledgement from the standby before each restatement would separate the two |
+| A heartbeat without a time also vouches for the later runs with its session start | It was timely, messages were lost, and the next one has a low feed time | It was the last one of a run, and the next run's first messages were lost |
 | A restarted linked standby is not ready in a quiet market | Its handler has the stream's ids | It has others, and has passed no update |
 
 ## Other allowances
@@ -83,6 +84,10 @@ These follow from a promise's terms or from a choice, not from such a pair.
 | A restart within 3 ms was continued | Marks were compared with a tolerance of `feed.max_delay` | Only separate handlers need it; a UDP feed has none |
 | A new run's heartbeat confirmed the old run's state | It overtook the held messages that contradict that state | It is dropped |
 | Prices went back at an equal position | A host took the snapshot of an epoch that announced a conflict | It refuses that at any position |
+| A late standby continued a later run whose messages had no updates | Only the stream's last update limited a takeover | Its messages without updates do too |
+| A standby joined its run to a late one that ended at its first message | A receiver clears the late flag when the publisher falls silent, and equal symbols bypassed the rule | The mark carries the lateness, and equal ids count only with a message in common |
+| A feed that was 188 ms late was fresh | Statuses had waited through the standby's pause, so their best delay was too high, and yet replaced the wall clock | Only the reply to a recent probe replaces it |
+| Prices went back at an equal position on a wiped host | Hosts compared feed times, but readers only positions | Both use one comparison |
 | A timely standby continued a late stream of an earlier run | The stream passed through the standby's first sequence, and the mark trailed it | A shared feed needs a message in common, unless a timely stream has stopped exactly there |
 | A standby 20 ms late was fresh | Only the epoch's first status reached it, without the best delay | That status has it |
 
