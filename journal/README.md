@@ -65,6 +65,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 ## Failover
 
 - [A failover that continues the stream](continuation.md)
+- [Failover on a busy machine](busy-failover.md)
 - [Which publisher may be active](publisher-election.md)
 - [What a standby starts its epoch from](standby-state.md)
 - [A standby's roles, election and threads](standby-roles.md)
