@@ -116,6 +116,15 @@ TEST_F(ReceiverTest, DifferingSecondCopyIsFoundWithoutALaterSend) {
   EXPECT_TRUE(receiver.has_difference());
 }
 
+TEST_F(ReceiverTest, RepairThatStaysBeyondTheReorderWindowBecomesASnapshot) {
+  synchronize();
+  receive_live_update(config.get_reorder_window_size() + 1000);
+  poll_until(190 * kMillisecondNs);
+  EXPECT_TRUE(receiver.is_synchronized());
+  poll_until(210 * kMillisecondNs);
+  EXPECT_FALSE(receiver.is_synchronized());
+}
+
 // The server was descheduled, or the link dropped most of its answer.
 class PartlyAnsweredRepair : public ReceiverTest {
  protected:

@@ -12,6 +12,7 @@ constexpr std::int64_t kClockBoundHorizonNs = 20 * kMillisecondNs;
 // A full window takes 7 ms to write, in which the live socket could overflow and cause the next hole. This is more than
 // a batch holds, so the window shrinks even behind a backlog.
 constexpr std::uint64_t kMaxReleaseCount = 2048;
+constexpr std::int64_t kMaxCatchUpNs = 200 * kMillisecondNs;
 // A hole within this time of a backlog may be an overflow of this host's own socket, which says nothing about its link.
 constexpr std::int64_t kOverflowDelayNs = 20 * kMillisecondNs;
 constexpr std::int64_t kMinBacklogAgeNs = 2 * kMillisecondNs;
@@ -441,9 +442,11 @@ void Receiver::poll(std::int64_t now_ns) noexcept {
   if (is_synchronized_ &&
       requester_.get_overrun_size() > writer_.get_state().instrument_count * kTypicalEncodedStateSize)
     start_snapshot();
-  // A host repairs at least the longest backlog with which a standby can continue the stream.
-  const std::uint64_t max_backlog = std::max(window_.get_capacity(), context_.config.retained_feed_updates);
-  if (is_repairable() && highest_live_sequence_ > get_first_unwritten_sequence() + max_backlog) start_snapshot();
+  // Beyond its window, a host repairs as far as a standby can continue the stream, unless it gains too slowly.
+  const bool is_beyond = is_repairable() && highest_live_sequence_ > get_window_end();
+  repair_deadline_ns_ = is_beyond ? std::min(repair_deadline_ns_, now_ns + kMaxCatchUpNs) : kMaxTimeNs;
+  const std::uint64_t max_sequence = get_first_unwritten_sequence() + context_.config.retained_feed_updates;
+  if (is_beyond && (highest_live_sequence_ > max_sequence || now_ns > repair_deadline_ns_)) start_snapshot();
   window_.free_unused_memory();
   if (is_repairable()) {
     poll_repairs(now_ns);

@@ -174,6 +174,7 @@ class Receiver {
   FeedMark feed_mark_;  // Of epoch_. The segment gets it with the epoch, before a standby can continue that.
   std::int64_t live_drained_ns_ = kNoTimeNs;
   std::int64_t backlog_ns_ = kNoTimeNs;  // When it last read live data that had waited in its socket.
+  std::int64_t repair_deadline_ns_ = kMaxTimeNs;
   std::int64_t last_recovery_ns_ = kNoTimeNs;
 };
 
