@@ -140,7 +140,7 @@ struct FeedMark {
   std::int64_t clock_offset_ns = kNoTimeNs;  // FeedDelay's, for this host's clock.
   // The steps back of the source's clock that precede clock_offset_ns. Each makes the earlier offsets obsolete.
   std::uint32_t step_count = 0;
-  std::uint16_t is_late = 0;  // 1 if the feed had an excess delay. Unlike kFeedLateFlag, it outlasts the publisher.
+  std::uint16_t is_late = 0;  // 1 if the excess delay was over half of max_age. It outlasts the publisher.
   // 1 if clock_offset_ns is that of a message that agreed with a wall clock, and has not waited on its way here.
   std::uint16_t is_anchored = 0;
 

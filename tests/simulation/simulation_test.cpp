@@ -86,7 +86,9 @@ INSTANTIATE_TEST_SUITE_P(Simulation, ElectionSeeds,
 INSTANTIATE_TEST_SUITE_P(ReusedSessionStart, ElectionSeeds,
                          testing::ValuesIn<RegressionSeed>({{"StandbyBelowEmptyMessages", 60'131'497},
                                                             {"HeartbeatOfAnEmptyRun", 60'521'946},
-                                                            {"WipedHostFollowsAnEarlierRun", 72'608'439}}),
+                                                            {"WipedHostFollowsAnEarlierRun", 72'608'439},
+                                                            {"SlowerLineIsNoLateStream", 100'443'528},
+                                                            {"MirrorWaitsForTheFirstMark", 100'692'436}}),
                          [](const auto& test) { return std::string(test.param.name); });
 
 TEST(Simulation, LateStreamThatEndsAtAStandbysFirstMessageIsNotContinued) {

@@ -156,7 +156,7 @@ bool FeedAdmission::has_conflict() const noexcept {
 FeedMark FeedAdmission::make_mark() const noexcept {
   if (has_conflict()) return {.next_sequence = FeedMark::kConflictSequence};
   FeedMark mark = newest_.next_sequence >= stream_.feed_mark.next_sequence ? newest_ : stream_.feed_mark;
-  mark.is_late = excess_delay_ns_ != 0 ? 1 : 0;
+  mark.is_late = excess_delay_ns_ > config_.max_age_ns / 2 ? 1 : 0;
   if (mark.next_sequence == newest_.next_sequence)
     mark.first_empty_sequence = stream_.get_feed_position().next_sequence;
   const std::int64_t empty_time_ns = mark.next_sequence <= 1 ? mark.feed_time_ns : 0;  // A mark can precede its data.

@@ -30,7 +30,7 @@ class Mirror {
   // write. shift_ns converts their times to the epoch's clock.
   [[nodiscard]] std::optional<std::uint64_t> write_updates(std::int64_t shift_ns) noexcept {
     const StreamState& state = writer_.get_state();
-    const std::optional<std::uint64_t> index = standby_.find_continuation();
+    const std::optional<std::uint64_t> index = state.lacks_feed_mark() ? std::nullopt : standby_.find_continuation();
     if (!index || state.epoch != epoch_ || state.next_sequence < granted_sequence_) return std::nullopt;
     standby_.compare_with_stream(1);
     const StreamComparator& comparator = standby_.get_comparator();
