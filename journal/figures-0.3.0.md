@@ -205,7 +205,7 @@ fe4cd69 cross-host: noise_floor_p999_us=49.66 remote_p50_us=21.54 remote_p999_us
 
 ## At 53020d0
 
-These are the published figures. Five rounds in turn with ff4d157's data path, both under today's harness; the vCPUs waited 0.05 to 2.8 s a round. No run is left out.
+Five rounds in turn with ff4d157's data path, both under today's harness; the vCPUs waited 0.05 to 2.8 s a round. No run is left out.
 The columns are as above, except that `deployed` has the floor, then p50, p99.9, worst p99.9 and p99.9 in bursts for local and for remote readers, then undelivered updates and changes
 to stale. `mirror-failover` counts from the arrival. `tight-max-age` has changes to stale, time live and the added age; `mirror-loss` changes to stale and the p99.9; `full-scale` no cores.
 
@@ -331,3 +331,139 @@ loss-1-percent 30.48 155 162 0.99976
 - An earlier set at 401649c is not used, because the vCPUs waited up to 676 s a round. Its one quiet round found that the standby [fell behind its feed](standby-throughput.md).
 - On a noisier machine, `same-host` had 4,463, 1,592 and 1,212 µs at 401649c, and 2,286, 1,661 and 2,244 µs at 53020d0. At 5d037e8 its median was 65 µs, so the cause probably lies between that and 401649c.
 - That machine also ran the 500 linked failovers, while its vCPUs waited 51 s for the host. They had no violation.
+
+### 500 linked failovers
+
+One run of `failover-linked-pauses --set workload.duration=751s`: 500 crashes of linked handlers at a constant 10M/s, with 1,500 pauses
+of the active one between them.
+
+| Measure | Value | Target | Result |
+|---|---|---|---|
+| Undelivered updates of 7.7 billion, other hosts | 0 | 0 | Met |
+| Median failover, other hosts | 4.5 ms | 5 ms | Met |
+| Slowest failover, other hosts | 40 ms | 20 ms | Missed |
+| Slowest failover, with the publisher's own host | 267 ms | 500 ms | Met |
+
+## At 258167a
+
+These are the published figures. Five rounds in turn with e5cbf75, which is ff4d157 with the scenarios `deployed` and `failover-linked-pauses` added. The compared scenarios have the same files in both,
+but the feeder and the checker have changed since e5cbf75. The vCPUs waited 0.05 to 2.2 s a round. No run is left out, and the columns are those of 53020d0.
+A time limit of 20 minutes allowed `failover-50`, `handover-50` and `full-scale` only in the first two rounds, and no run of `failover-linked-pauses`.
+
+```
+deployed 33.96 12.30 335.30 335.59 425.57 31.59 381.35 1035 491.27 0 23
+deployed 38.88 10.74 152.25 209.63 241.51 29.80 537.44 703.85 711.87 0 28
+deployed 38.92 8.96 229.29 232.95 395.42 27.69 270.45 913.90 337.61 0 41
+deployed 39.76 10.61 149.80 152.52 266.03 30.91 750.68 897.73 913.88 0 49
+deployed 28.36 11.14 141.52 208.43 244.87 30.03 576.62 1365 694.25 0 14
+same-host 30.42 1.68 65.28 142.15
+same-host 62.73 1.06 95.78 109.52
+same-host 44.48 0.99 77.93 145.33
+same-host 31.11 1.10 58.52 260.44
+same-host 29.96 1.05 60.11 100.17
+bursts 35.84 0.87 61.38 105.08
+bursts 49.35 0.79 93.91 105.89
+bursts 30.07 0.79 61.32 92.35
+bursts 41.33 0.83 65.26 114.10
+bursts 23.38 0.80 54.70 67.44
+cross-host 32.34 23.98 149.86 169.82
+cross-host 39.97 19.52 160.24 178.85
+cross-host 31.10 20.01 118.63 141.18
+cross-host 40.53 22.54 163.04 229.56
+cross-host 28.47 25.40 110.94 125.58
+mirror-failover 51.59 0 6 1591
+mirror-failover 36.71 0 0 231.84
+mirror-failover 31.74 0 2 191.10
+mirror-failover 36.08 0 0 238.86
+mirror-failover 39.14 0 0 266.14
+loss-0.1-percent 41.36 165.27 182.09 1
+loss-0.1-percent 23.62 172.99 185.35 0.99985
+loss-0.1-percent 29.39 136.56 142.68 1
+loss-0.1-percent 35.47 176.80 262.34 1
+loss-0.1-percent 40.15 148.97 151.90 1
+loss-1-percent 33.43 175.15 195.29 1
+loss-1-percent 38.87 180.00 219.38 0.99984
+loss-1-percent 30.46 147.62 153.79 1
+loss-1-percent 37.64 231.30 260.33 1
+loss-1-percent 39.05 180.17 189.28 1
+loss-5-percent 34.96 258.12 270.13 0.99988
+loss-5-percent 36.77 209.70 224.37 1
+loss-5-percent 30.50 200.29 216.79 1
+loss-5-percent 25.96 276.44 362.17 1
+loss-5-percent 31.52 246.36 3214 0.99908
+loss-20-percent 31.42 562.21 635.49 0.99988
+loss-20-percent 43.11 455.50 581.13 0.99992
+loss-20-percent 36.32 350143 364189 0.85079
+loss-20-percent 28.46 468.14 496.01 1
+loss-20-percent 24.18 378.78 398.90 1
+tight-max-age 25 0.99971 15.63
+tight-max-age 25 0.9994 16.11
+tight-max-age 15 0.99988 16.67
+tight-max-age 14 0.99987 16.70
+tight-max-age 13 0.99945 13.41
+mirror-loss 0 195.25
+mirror-loss 2 183.64
+mirror-loss 0 155.65
+mirror-loss 0 167.65
+mirror-loss 0 151.56
+lapped-reader 2118
+lapped-reader 2069
+lapped-reader 2025
+lapped-reader 2155
+lapped-reader 2059
+nak-storm 1.4214 7695 63457 1 1.1018 1.1293
+nak-storm 1.4235 8311 70273 1 1.19 1.2727
+nak-storm 1.4456 8413 63959 1 1.5272 1.8422
+nak-storm 1.4505 7861 63412 1 0.99183 1.0036
+nak-storm 1.4548 7710 62911 0.99993 1.0332 1.3655
+admission 1.22
+admission 1.25
+admission 1.22
+admission 1.23
+admission 1.22
+failover-50 77306 4039 4499 0
+failover-50 72020 3990 5237 0
+handover-50 74907 817.58 1239 0
+handover-50 68542 740.38 943.45 0
+full-scale 9527595 512229 523852 13416279
+full-scale 10152581 385373 362272 13561499
+```
+
+ff4d157:
+
+```
+deployed 45.50 11.78 385.81 386.29 513.84 30.23 678.28 843.21 706.94 0 96
+deployed 36.42 13.05 558.07 567.64 594.16 33.26 589.21 597.86 664.25 0 28
+deployed 44.12 12.57 660.06 669.13 944.60 29.81 681.91 945.99 989.49 0 34
+deployed 34.61 12.65 525.27 525.27 1272 29.61 695.18 1248 1326 0 168
+deployed 43.48 12.10 1653 1653 1783 29.15 1686 1945 1825 0 33
+same-host 51.17 1.01 317.08 1281
+same-host 39.43 1.04 170.16 519.20
+same-host 38.64 0.95 254.74 965.49
+same-host 31.88 0.92 174.16 529.39
+same-host 34.34 0.94 58.90 362.89
+bursts 45.42 0.82 70.76 147.37
+bursts 35.81 0.81 62.28 79.71
+bursts 38.40 0.77 63.30 66.89
+bursts 42.85 0.76 60.17 72.72
+bursts 37.19 0.76 62.08 690.44
+cross-host 39.11 24.77 235.54 598.62
+cross-host 37.45 21.05 118.87 163.06
+cross-host 38.50 19.60 135.11 143.17
+cross-host 33.85 20.56 136.99 152.77
+cross-host 39.06 21.76 122.59 264.78
+mirror-failover 35.74 0 100 2363
+mirror-failover 52.06 0 65 509.51
+mirror-failover 39.40 0 25 225.81
+mirror-failover 42.17 0 9 605.04
+mirror-failover 38.86 0 10 226.74
+```
+
+- The first `full-scale` run violated `failover_time`: the last reader was live 524 ms after the crash, against a limit of 500. At 53020d0 that took 422 to 479 ms. No other run had a violation.
+- [The regression of `same-host`](local-costs.md#a-subscriber-that-fell-behind-the-opening) is gone: its p99.9 was 59 to 96 µs, against 59 to 317 at ff4d157.
+- The remote p99.9 of `deployed` is 537 µs, against 255 at 53020d0, while the local one hardly changed. That of ff4d157 rose less, from 515 to 682 µs. The ranges overlap,
+  and 53020d0 did not run on this machine, so a regression is neither shown nor excluded.
+- The worst remote reader of `cross-host` now misses its 150 µs, with 170 against 143 at 53020d0. That of ff4d157 went from 155 to 163 µs.
+- With 20% loss, one run of five again had a p99.9 of over 300 ms, and was live for less than the target of 90%. The other four had 0.4 to 0.6 ms. That run was not traced.
+- `mirror-failover` meets its target of no change to stale only by the median: two runs had 2 and 6.
+- Two later fixes are not measured: decd890 limits the duration of a repair beyond the reorder window, and 7fd4cc2 changes when a stream counts as late and when a mirror starts.
