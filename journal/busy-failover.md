@@ -40,7 +40,7 @@ The audit had excused every gap of a reader that was late anywhere in the episod
 been replaying for 32 to 49 ms. `replay_until_lapped` avoids that kind. All three runs also broke `epoch_stability`. Ten minutes were not run again.
 
 **The longer repair has a cost.** At a constant 10M/s, a linked standby that resumed 1.96M updates behind repaired them while it also caught up with its feed.
-One of its readers was live after 1,019 ms, which misses P4. It used to take a snapshot.
+One of its readers was live after 1,019 ms, which misses P4. It used to take a snapshot, and now does so once it has been beyond its window for 200 ms.
 
 ## Linked handlers at 10M/s
 
