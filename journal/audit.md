@@ -622,3 +622,26 @@ Read from the differences of `tests`, `tools` and `scenarios` by someone who wro
 | The count of epochs under constant faults ends one step earlier | Right: that step could follow a fault's end |
 | Epochs are also observed before each receive | Stricter |
 | `failover-linked-pauses` no longer claims handovers | Only the description changed: its restarts always were crashes |
+
+## Reviews: the changes from 660c445 to 7fd4cc2
+
+Every difference in `tests` and `tools`, read by someone who wrote none of them. No scenario changed. New tests are not listed.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| d9ac377 | `update_lost` no longer excepts a reader that was also late or lapped | Stricter |
+| d9ac377 | The simulation's checker lets a reader's own gap span an epoch | As strict: the model must confirm the continuation |
+| d9ac377 | So do the audit's and the scenarios' checkers | **Looser.** It follows the documented contract, but neither confirms the continuation, so a failover's gap that was reported as `late` would pass. The final audit checked that separately. Part of finding F now has the cause `late`, and is still a gap |
+| d9ac377 | Two `Lateness` tests set `max_lag_ns` | The same assertions. The default changed, which CHANGELOG.md states, and two new tests bound it |
+| 8986433, 3d30c11 | The audit's linked handler reads with `UDP_GRO`, and publishes each send in one call | **Lighter.** Each datagram is still validated, and the system calls were the handler's cost. But no run now shows one call for each datagram at 10M/s |
+| 71b7561, 7a13e2d, e220106 | An untimed heartbeat bounds the age in later runs with its session start | **Looser** for P6, and justified: the calls equal those of one run with lost messages. The first two forms were too wide: any publisher, then any sequence |
+| 8865e6e | After a reset, P5 counts from the feed's next update | **Looser.** Only an update starts a session, so a reset in a quiet market leaves readers blind until then. That is a limit of the product |
+| 8865e6e | No clean failover while a handler withholds updates | **Lighter**, and narrow: the model itself dropped them, and the standby cannot know yet |
+| 8865e6e | A process that gets a differing copy after its restart counts as contradicted | **Looser** for P7, within the existing allowance: it needs that datagram |
+| 8865e6e | A confirmed heartbeat ends a handler's contiguous range, a slower line's copy does not extend it, and a wall clock that steps back during a hold voids it | **Looser** for P7, as corrections of what the publisher got. The first reads the product's own position, so it would excuse a publisher that skipped too early |
+| f4b3761 | The operator also resets for a host that is ahead by messages without updates | **Looser** for P4, within its limits: it needs another run that outranks the true one. The host names no reason that recommends the reset, so the model knows more than an operator does |
+| f4b3761 | `StreamWhoseMessagesHaveNoMarkIsNotContinued` now makes the standby take a snapshot | Narrower, with the same assertions and one more. The product now continues messages that it has compared, which has its own test |
+| 8865e6e, e631e99 | Four rows in the election's table | Stricter; no row changed |
+| 8865e6e | The snapshot fuzzer sets the epoch itself | As strict for entries and epochs; `StateTable::start_epoch` is gone |
+| 101f0ae, fb4ccf4 | The fixtures `ElectionWithResets` and `PartlyAnsweredRepair` | The same cases, and one more each |
+| 3026e52, 51f3174 | The reset's incident test bounds a gap's duration; the summary's test expects the message | Stricter |
