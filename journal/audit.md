@@ -129,59 +129,71 @@ A wrong guess about L: the subscriber resumed across the install. It took the sn
 | The final value is the least of the last three samples, not the greatest of the last third | What a process has released is no leak |
 | One step in a process's life is subtracted: at most 73 MiB of a daemon's address space, or a reader's documented table in an episode that raises its host's `max_instruments` | The first is a thread's stack and malloc arena. In 52 episodes, two thirds of them reloads, each server made it once, with no resident growth |
 
+### The audit of 53020d0
+
+Sixteen runs (seeds 2011 to 2031) included three soaks of 30 minutes, each on 8 vCPUs, with 83G deliveries. None had a wrong value.
+
+| | Finding | At 7fd4cc2 |
+|---|---|---|
+| E | Whole hosts had a gap in 10 of the soaks' 2,294 episodes, probably beyond the reorder window | 0 of 1,189 |
+| F | Readers of everything had a gap at an epoch change in 31 | They are now `late` gaps; see below |
+| M | With linked handlers at a constant 10M/s, the standby was often not ready, and one failover took 935 ms with a gap | Not seen, with a lighter handler |
+| N | Stopping all machines at once caused a handover that no episode listed | An error of the audit. The readers now stop first |
+| O | Two feed gaps followed takeovers without a fault, at 21% and 35% steal time | Not seen, at no more than 8% steal time |
+
 ### The final audit
 
-Every run is of 53020d0, with a new seed, and ran once. A first start on the virtual machines lacked a library, and was abandoned without a feed.
-`full` and `peak` had priority on a machine of 32 vCPUs. The others had virtual machines of their own: 8 vCPUs for a soak, 2 each for `machines`, otherwise 4.
+Every run is of 7fd4cc2, with a new seed, and ran once. All but `machines` ran on one machine of 32 vCPUs, the first ten beside each other and a simulation sweep.
+The short runs on 4 CPUs shared them in pairs. The soak had 15 CPUs, which is a **lighter** condition than the 8 before.
 Times are the worst of any reader, in ms. The limits of `small` and `mistakes` are 2 s and 3 s, and their timeout is 500 ms unless it is the default.
 
-| Seed | Profile and features | Seconds | Episodes | Failover | Recovery | Findings |
-|---|---|---|---|---|---|---|
-| 2021 | The soak: `sleeping` | 1,800 | 760 | 360 | 602 | E in 7 episodes, F in 5 |
-| 2022 | The soak: mirror, drift, default timeout | 1,800 | 761 | 252 | 579 | E in 2, F in 4, O in 1 |
-| 2023 | The soak: linked, default timeout | 1,800 | 773 | 243 | 525 | E in 1, F in 22, O in 1 |
-| 2011 | `full`, default timeout | 130 | 57 | 69 | 342 | None |
-| 2015 | `full`, mirror, drift, default timeout | 70 | 30 | 75 | 238 | None |
-| 2012 | `full`, only faults of readers | 80 | 40 | | 94 | None. P3's latency ratio was 0.91 |
-| 2013 | `peak`, default timeout | 100 | 44 | 74 | 335 | None |
-| 2014 | `peak`, linked, default timeout | 70 | 29 | 935 | 339 | M |
-| 2030 | `machines`: eleven power losses, two partitions, 3% loss | 360 | 11 | 318 | 532 | N |
-| 2024 | `mistakes` | 1,100 | 216 | 565 | 2,690 | None |
-| 2025 | `mistakes`, linked, rewind, default timeout | 1,100 | 218 | 61 | 332 | None |
-| 2026 | `mistakes`, mirror, drift, default timeout | 1,100 | 216 | 122 | 362 | None |
-| 2027 | `mistakes`, linked, mirror | 1,100 | 218 | 522 | 2,738 | None |
-| 2031 | `mistakes`, mirror, default timeout, only differing feeds | 500 | 88 | | 14 | None |
-| 2028 | `small`, Onload's mock, mirror, drift | 1,100 | 244 | 660 | 2,659 | None |
-| 2029 | `small`, VMA's mock, unicast | 1,100 | 240 | 610 | 2,646 | None |
+| Seed | Profile and features | CPUs | Seconds | Episodes | Failover | Recovery | Findings |
+|---|---|---|---|---|---|---|---|
+| 2321 | The soak: `sleeping`, drift | 15 | 1,800 | 757 | 192 | 451 | Q |
+| 2323 | `sleeping`, linked, default timeout | 8 | 1,020 | 432 | 232 | 482 | None |
+| 2324 | `mistakes` | 4 | 450 | 86 | 538 | 2,731 | R |
+| 2325 | `mistakes`, linked, rewind, default timeout | 4 | 400 | 78 | 24 | 597 | None |
+| 2326 | `mistakes`, mirror, drift, default timeout | 4 | 400 | 77 | 151 | 774 | None |
+| 2327 | `mistakes`, linked, mirror | 4 | 200 | 41 | 527 | 2,618 | None |
+| 2331 | `mistakes`, mirror, default timeout, only differing feeds | 4 | 120 | 23 | | 13 | None |
+| 2332 | `mistakes`, default timeout, only wipes, resets and other configurations | 8 | 200 | 44 | | 111 | None |
+| 2328 | `small`, Onload's mock, mirror, drift | 4 | 340 | 75 | 628 | 2,896 | None |
+| 2329 | `small`, VMA's mock, unicast | 4 | 340 | 72 | 607 | 2,696 | None |
+| 2311 | `full`, default timeout | 32 | 90 | 42 | 127 | 338 | None |
+| 2312 | `full`, only faults of readers | 32 | 60 | 32 | | 24 | None. P3's latency ratio was 0.99 |
+| 2313 | `peak`, default timeout | 17 | 80 | 33 | 83 | 526 | None |
+| 2314 | `peak`, linked, default timeout | 32 | 70 | 32 | 39 | 377 | None. The feeder reached 9.8M/s |
+| 2330 | `machines`: ten power losses, a partition, 3% loss | 1 or 2 each | 120 | 10 | 408 | 529 | None |
 
-The soaks checked 83G deliveries. None is clean, but all their reports are of gaps that the readers were told of.
+Runs of 258167a (seeds 2121 to 2128) were abandoned after 11 minutes for two more fixes; the only one that was checked was clean.
+A first start on 7fd4cc2 (seeds 2221 to 2228) was stopped unchecked within a minute, to assign other CPUs.
 
-| Promise | Result at 53020d0 |
+| Promise | Result at 7fd4cc2 |
 |---|---|
-| P1 | Held. Finding J is a stated limit, and did not recur |
-| P2 | Held |
+| P1 | Held, in 48G deliveries of the two soaks. Finding J is a stated limit, and did not recur |
+| P2 | Held for deliveries and fresh values. `changed_instruments` failed once (Q) |
 | P3 | Held for the median latency of the other readers |
-| P4 | Held: 602 ms at worst where the limit is 1 s |
-| P5 | Held with a UDP feed: 360 ms at worst where the limit is 500 ms. **Missed** once with linked handlers (M) |
+| P4 | Every snapshot was exact, and recovery took 529 ms at worst where the limit is 1 s. `state_content` **failed** once (Q) |
+| P5 | Held: 408 ms at worst where the limit is 500 ms. That one counts from the command to cut the power |
 | P6 | Held |
-| P7 | Held in every crash and handover. Two feed gaps followed takeovers without a fault (O) |
-| P8 | Held in `full`, `peak` with a UDP feed, `machines`, `small` and `mistakes`. **Missed** in 43 of the soaks' 2,294 episodes (E, F, O), and in M |
-| Flat memory | Held in all 338 series of at least five minutes, 78 of them in the soaks |
+| P7 | Held |
+| P8 | Held within its limits, which except a reader's own `late` gap (F) |
+| Flat memory | Resident memory was flat in all 115 series of at least five minutes. Address space grew in one (R) |
 
-The open weaknesses follow. E and F are told apart only by which readers reported, and their episodes were not traced.
+The open weaknesses follow.
 
-- **E. A gap for filtered readers too,** on up to four hosts: in six failovers with a timeout of 50 ms, two rolling restarts, and twice when a cut-off standby returned.
-  They probably exceeded the reorder window, which P8's limits state.
-- **F. A gap at an epoch change for one to five readers of everything,** in 31 episodes: 1.4% of them, against 6% in two runs at 401649c. Eighteen readers share 8 vCPUs with the daemons, and had
-  16,336 gaps from their own lateness, so these are probably the same. With the default timeout, the linked soak also had such gaps at takeovers without a publisher's fault.
-- **O. Two feed gaps, at 21% and 35% steal time.** One reached only the displaced publisher's own readers. In the other, the roles had changed 0.65 s before the fault, so the loss of both lines hit
-  the active publisher instead of the standby, and the new standby reported `feed_silent` too.
-- **M. Linked handlers at a constant 10M/s.** The standby repeatedly reported `feed_silent`, and was not ready in time after 3 of 28 episodes. One crash met it in that state:
-  the failover took 935 ms, and cost every reader a gap. The feeder reached only 5.6M/s on average, and the last third had 10 to 20% steal time, though not that crash.
-  The audit's handler reads one datagram in each system call, and probably lost feed; not traced. So this audit does not show P5 or P8 for linked handlers at that rate.
-- **N. One `false_failover` at the end of `machines`.** All machines were stopped at once, and the active publisher handed over at its SIGTERM before the readers had ended.
-  The list of episodes lacks that stop. The report stands as recorded.
-- **Coverage.** With the default timeout, an episode that closely follows a takeover is not held to P5. `restart_gap` applied only at the low rates. Feed mistakes ran at 440 to 870 events/s.
+- **Q. `get_last_state` was not the state at `get_sequence` for 5 ms.** A lapped reader of everything resumed, and its first poll took 0.6 ms without a gap or a snapshot.
+  Then 8,358 of its 40,000 instruments had changed. The next poll delivered the gap and an exact snapshot. The reader was stale throughout, and its fresh queries returned nothing.
+  `LocalSnapshot` copies in place, as at ff4d157, so an attempt that fails leaves newer entries. That cause is inferred from the record and the code, and not reproduced.
+  It is the product's: at 7fd4cc2 no document says so.
+- **R. A reader's address space grew by 12 MiB,** and its resident memory by 32 KiB. That is the size of its table of user values, which `InstrumentTable::reserve_ids`
+  allocates before it frees the old one. It appears bounded: 16 MiB in one other run, and no further step in eight wipes of one host (seed 2332).
+- **F. A reader of everything can still have a gap in a failover,** now with the cause `late`, which `update_lost` does not count. In the soak, one to three unfaulted readers had one
+  in 2 of 107 failovers, and in 5 of 357 episodes without an epoch change. In `peak` on 17 CPUs it was 2 of 5 and 0 of 12.
+  On 8 CPUs they were late in 98% of both kinds of episode, so that run shows P8 only for filtered readers.
+  Of 632 such gaps that spanned an epoch, a reader of the same host had continued into that epoch in 625. P8 did not apply to the other seven.
+- **Coverage.** With the default timeout, an episode that closely follows a takeover is not held to P5. `restart_gap` applied only at the low rates. Feed mistakes ran below 1,000 events/s.
+  No mirror ran at the full rate, and no linked handler for 30 minutes.
 
 ## The audit of 0.2.0
 
