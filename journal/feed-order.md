@@ -44,7 +44,7 @@ The step made wire and segment format 4 necessary. Without it, two handlers agre
 ## Size
 
 Ordering and admission had 1,168 lines at ff4d157 (`feed_admission`, `feed_session`, `feed_candidate`, `feed_history`, `feed_floor`, `feed_sink`).
-They have 565 (`feed_admission`, `feed_delay`, `feed_order`, `feed_sink`). `feed_writer`, which sets the feed steps, adds 104.
+They have 568 (`feed_admission`, `feed_delay`, `feed_order`, `feed_sink`). `feed_writer`, which sets the feed steps, adds 104.
 
 ## Open
 

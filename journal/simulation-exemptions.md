@@ -101,20 +101,25 @@ runs whose feeds were equal.
 
 ## Open
 
-These are not excused, and make `furlong-simulate` exit with 1. At 53020d0, the 1,000,000 seeds from 60,000,000 had 2 wrong answers and 20 other
-violations. The first 100,000 had none, which at that rate is luck.
+These are not excused, and make `furlong-simulate` exit with 1. At 7fd4cc2, the 1,000,000 seeds from 110,000,000 had 1 wrong answer and 4 other
+violations, none of them of P4's deadline. At 53020d0, a million had 2 and 20. The table also has seeds of earlier sweeps that still fail.
 
 | Rule | Seeds | Circumstances |
 |---|---|---|
-| P1 | 60131497 | A linked standby continued a stream under a reused session start, after a reset, on a feed with one message in 40 ms. Not traced |
-| P6 | 60521946 | Fresh at 250.3 ms against 250, under a reused session start with heartbeats that have no time. Not traced |
-| P6 | 74851259 | Fresh although late, on a rare feed. Not traced |
+| P6 | 110898951 | A price of 141 ms was fresh at a `max_age` of 5 ms. A sender's clock was 143 ms ahead, and line A replayed its session 159 ms late, after a reset. A reset forgets the best delay, and assumes a lead of at most 100 ms (`kMaxSourceLeadNs`). Keeping the last session's best delay across a reset would show it, but a reset is also the remedy for a wrong best delay |
+| P8 | 110093190, 110301834 | Of three publishers, the successor crashes within a millisecond of a handover. Not traced further |
+| P5: epochs keep changing | 110294464, 110387934 | In the first, two publishers with failed links displace each other every 400 ms in a quiet market. The second is not traced |
+| P7: a field stays invalid | Three of 319,500 seeds whose kinds were chosen with a bias to a rare, late and reused feed | All have `reported_losses`. In the two that were read, it is near a session's start |
+| P5: no takeover | One of the same | Not traced |
 | P8 | 60577546, 50419737, 50456953 | Of three publishers, a second one fails within milliseconds. Its successor had just taken a snapshot across a restatement, so no running server can repair a host that is behind |
 | P8 | 52373261 | The same double failure leaves only standbys that are not ready: they have yet to take that snapshot, and then find no symbol that verifies it |
 | P5: epochs keep changing | 70330951 | A standby 150 ms late has the only complete table, and supplies it when an untimed heartbeat first hides its delay, after 2 s. The timely one then continues that epoch |
 | P4 | 86626357 with `--only udp_feed,no_refresh,rare_heartbeats,quiet_market,unequal_lines,two_lines,reused_session,wrong_session,source_clock_steps,paused_standby` | The feed has only heartbeats for 1 s after a reset |
 
-Those sweeps had 10 wrong answers and 21 other violations in 400,000 seeds, 11 and 23 in 600,000, and 1 and 15 in 420,000.
+A sweep of 258167a was stopped after 130,000 seeds, because 7 missed P8. In six, the new lateness in the mark counted any excess delay, so a publisher on a slower line was never
+continued. It now counts above half of `max_age`. In the other, a standby mirrored before the stream's first mark, and then could not continue it.
+
+Earlier sweeps had 10 wrong answers and 21 other violations in 400,000 seeds, 11 and 23 in 600,000, and 1 and 15 in 420,000.
 
 A datagram that states its predecessor's feed time would prevent every join of two runs within one process. It was not built: a successor
 knows only the stream's mark, which trails the data, and no exchange gives a linked handler that time.
