@@ -42,6 +42,9 @@ been replaying for 32 to 49 ms. `replay_until_lapped` avoids that kind. All thre
 **The longer repair has a cost.** At a constant 10M/s, a linked standby that resumed 1.96M updates behind repaired them while it also caught up with its feed.
 One of its readers was live after 1,019 ms, which misses P4. It used to take a snapshot, and now does so once it has been beyond its window for 200 ms.
 
+**Merging gaps probably has one too.** In 40 runs each of `default-socket-buffers --cores=2`, sixteen at a time, both publishers often lost feed. Readers lost 1.4M feed updates
+in all at 7fd4cc2, and 0.6M before these changes. Every loss was reported as a feed gap. A few runs dominate both sums, and the change was not measured alone.
+
 ## Linked handlers at 10M/s
 
 Both the audit and the product had a part in seed 2014's `feed_silent`. One run of 7 episodes each:

@@ -76,7 +76,7 @@ Each column is one run on a shared machine. The load average was 45 to 70 in the
 | Nine at 0900c26 | Threads of a higher priority were spinning on the same two cores. None recurred at 4b2f9cd. Their logs showed that receivers warned of being unready standbys |
 | One simulation test at 4b2f9cd | Deterministic, and independent of the cores. It passes at 2e97f22 |
 | The demo at 1c5754f: readers were blind | Its pinned, spinning threads shared their cores. It passed twice at a higher priority. `--cores 2` suits a busy machine |
-| `lost_state` in `default-socket-buffers` | The rule assumes that a publisher without a fault gets the whole feed. This one had 22 feed gaps, in a run with 21,737 socket drops. The rule is unchanged |
+| `lost_state` in `default-socket-buffers` | The rule assumes that a publisher without a fault gets the whole feed. This one had 22 feed gaps, in a run with 21,737 socket drops. It now starts after the kernel's last drop on both lines, sampled every 20 ms, in a scenario that sets `socket_buffer_bytes`. An independent review agreed that the premise was wrong. It is looser where a late overflow follows an earlier loss of state |
 
 A run on 12 cores at a load average of 90 had one failed Python test, and was stopped before it named it. The sanitizer's Python tests pass on two cores, in 107 s.
 

@@ -63,7 +63,7 @@ def find_complete_feed_time_ns(cluster: Cluster, events: Sequence[FaultEvent]) -
             if event.end_ns is not None
         ]
         if len(end_times_ns) == len(own_events):
-            times_ns.append(max(end_times_ns, default=0))
+            times_ns.append(max([*end_times_ns, cluster.feed_overflow_times_ns.get(plan.name, 0)]))
     return min(times_ns, default=None)
 
 

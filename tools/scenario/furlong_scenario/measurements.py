@@ -1,13 +1,16 @@
 """Figures that the runner takes itself: resource use, the daemons' counters and bytes on the wire."""
 
+import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
 
 from .report import Report
 from .cluster import Cluster
 from .hosts import get_receive_buffer_drop_count
+from .link_faults import FEED_PORT_OFFSETS
 from .processes import ResourceUsage, read_resource_usage
 from .system import SECOND_NS, get_time_ns
 
@@ -25,6 +28,32 @@ def sample_resource_usage(cluster: Cluster) -> UsageSample:
             with suppress(OSError):  # It has just ended.
                 sample.usage_by_process[name] = read_resource_usage(process.process_id)
     return sample
+
+
+def count_socket_drops(process_id: int) -> Counter[int]:
+    """Return the kernel's count of dropped receives by port, for the UDP sockets in the process's namespace."""
+    drop_counts: Counter[int] = Counter()
+    for row in map(str.split, Path(f"/proc/{process_id}/net/udp").read_text().splitlines()[1:]):
+        drop_counts[int(row[1].partition(":")[2], 16)] += int(row[-1])
+    return drop_counts
+
+
+async def record_feed_overflows(cluster: Cluster, feed_end: asyncio.Event) -> None:
+    """Only a scenario that sets the socket buffers' size counts an overflow of both lines as a feed fault."""
+    ports = [cluster.base_port + offset for offset in FEED_PORT_OFFSETS]
+    first_times_ns: dict[tuple[int, int, int], int] = {}  # By process id, port and drop count.
+    is_running = "socket_buffer_bytes" in cluster.scenario.cluster.get("network", {})
+    while is_running:
+        await asyncio.sleep(0.02)
+        is_running = not feed_end.is_set()
+        for plan in cluster.topology.list_processes("publisher"):
+            if (process_id := cluster.processes[plan.name].process_id) is not None:
+                with suppress(OSError):  # It has just ended.
+                    counts = count_socket_drops(process_id)
+                    cluster.feed_overflow_times_ns[plan.name] = min(
+                        first_times_ns.setdefault((process_id, port, count), get_time_ns() if count else 0)
+                        for port, count in ((port, counts[port]) for port in ports)
+                    )
 
 
 def measure_processes(cluster: Cluster, first: UsageSample, last: UsageSample) -> Report:

@@ -12,7 +12,7 @@ from .cluster import Cluster, RunOptions
 from .hosts import raise_descriptor_limit
 from .injector import FaultEvent, Injector, sleep_until
 from .link_faults import LinkFaults
-from .measurements import measure_network, measure_processes, sample_resource_usage
+from .measurements import measure_network, measure_processes, record_feed_overflows, sample_resource_usage
 from .processes import FEEDER_FINISHED, FEEDER_READY, READER_LIVE, Process, Word
 from .scenario import Scenario
 from .schedule import Fault, schedule_faults
@@ -114,6 +114,8 @@ async def run_workload(cluster: Cluster, faults: Sequence[Fault]) -> tuple[Injec
     await start_processes(cluster, faults)
     cluster.update_local_host()
     first_usage = sample_resource_usage(cluster)
+    feed_end = asyncio.Event()
+    overflow_task = asyncio.create_task(record_feed_overflows(cluster, feed_end))
     link_faults.load_ruleset()
 
     injector = Injector(cluster, get_wall_clock_offset_ns())
@@ -129,6 +131,8 @@ async def run_workload(cluster: Cluster, faults: Sequence[Fault]) -> tuple[Injec
     await wait_for_readers(cluster)
 
     last_usage = sample_resource_usage(cluster)
+    feed_end.set()
+    await overflow_task
     byte_counts = link_faults.read_byte_counts()
     await stop_processes(cluster, cluster.readers)
     measurements = measure_processes(cluster, first_usage, last_usage) | measure_network(cluster, byte_counts)
