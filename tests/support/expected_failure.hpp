@@ -5,7 +5,7 @@
 
 #include <string_view>
 
-namespace furlong::test {
+namespace furlong::test_support {
 
 // Marks the assertions in `check` as expected to fail, for the README's known issue `bug_name`. The mark is strict: the
 // test fails if all of them pass. Assertions about the set-up belong outside `check`.
@@ -22,4 +22,4 @@ void expect_failure(std::string_view bug_name, const Check& check) {
   ADD_FAILURE() << "the test of bug_name=" << bug_name << " passes; remove its mark and its known issue";
 }
 
-}  // namespace furlong::test
+}  // namespace furlong::test_support
