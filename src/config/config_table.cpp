@@ -201,6 +201,10 @@ void ConfigTable::read_endpoint(std::string_view key, Endpoint& value) {
   value = {*address, port};
 }
 
+std::size_t ConfigTable::count_read_keys() const {
+  return std::ranges::count_if(known_keys_, [this](const std::string& key) { return has_key(key); });
+}
+
 void ConfigTable::require_key(std::string_view key, std::string_view rule) const {
   if (!has_key(key)) reject_value(key, rule);
 }

@@ -73,6 +73,8 @@ class ConfigTable {
 
   [[nodiscard]] bool has_key(std::string_view key) const { return table_->contains(key); }
   [[nodiscard]] std::size_t get_key_count() const { return table_->size(); }
+  // The keys that are present, and that a read_ or get_ function has asked for.
+  [[nodiscard]] std::size_t count_read_keys() const;
   void require_key(std::string_view key, std::string_view rule) const;
   // Throws for the first key that no read_ or get_ function has asked for.
   void reject_unknown_keys() const;
