@@ -1,7 +1,6 @@
 #include "segment/segment_file.hpp"
 
 #include <fcntl.h>
-#include <grp.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -11,11 +10,12 @@
 #include <filesystem>
 #include <stdexcept>
 #include <thread>
-#include <vector>
 
 #include "core/stream_name.hpp"
 #include "furlong/clock.hpp"
 #include "metrics/statistics_file.hpp"
+#include "os/accounts.hpp"
+#include "segment/segment_owner.hpp"
 
 namespace furlong {
 namespace {
@@ -41,12 +41,9 @@ void require_ownership(const FileDescriptor& descriptor, const std::string& path
 
 gid_t find_group_id(const std::string& name) {
   if (name.empty()) return getegid();
-  group entry{};
-  group* result = nullptr;
-  std::vector<char> buffer(std::size_t{1} << 20U);
-  getgrnam_r(name.c_str(), &entry, buffer.data(), buffer.size(), &result);
-  if (result == nullptr) throw std::runtime_error("no such group: segment_group=" + name);
-  return entry.gr_gid;
+  const std::optional<gid_t> group_id = find_group_by_name(name);
+  if (!group_id) throw std::runtime_error("no such group: segment_group=" + name);
+  return *group_id;
 }
 
 void set_permissions(const FileDescriptor& descriptor, const std::string& path, gid_t group_id, mode_t mode) {
@@ -196,6 +193,7 @@ std::optional<SegmentFile> SegmentFile::open_for_reader(const std::string& direc
     if (errno == ENOENT) return std::nullopt;
     throw_errno("cannot open the segment (readers must be members of segment_group): path=" + path);
   }
+  require_trusted_owner(get_file_status(descriptor, path), path);
   SegmentFile file(path, descriptor, Mapping::Access::kReadOnly);
   if (file.view_.get_geometry().stream_id != get_stream_id(stream)) {
     throw std::runtime_error("the segment belongs to another stream: path=" + path + " stream=" + stream);

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from support.loopback_cluster import TIMEOUT_SECONDS, wait_for_output
+from support.loopback_cluster import HOST_NAMES, TIMEOUT_SECONDS, wait_for_output, wait_until
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs the right to change its user id")
 
@@ -20,9 +20,9 @@ def start_as_user(cluster):
         for path in (Path(directory), cluster.directory):
             path.chmod(0o755)
 
-        def start_command(user_id, group_option, *arguments):
-            identity = [f"--reuid={user_id}", f"--regid={user_id}", group_option]
-            return cluster.start_program(["setpriv", *identity, binary, *arguments])
+        def start_command(user_id, group_option, *arguments, group_id=None, environment=None):
+            identity = [f"--reuid={user_id}", f"--regid={group_id or user_id}", group_option]
+            return cluster.start_program(["setpriv", *identity, binary, *arguments], environment)
 
         yield start_command
 
@@ -34,7 +34,8 @@ def test_unprivileged_daemons_serve_only_members_of_segment_group(cluster, start
     member_option = f"--groups={group.gr_gid}"
     wait_for_output(start_as_user(61001, member_option, "up", cluster.config_path), "the cluster is up")
     tail_arguments = ("tail", "--config", cluster.config_path, "--host", "gamma")
-    wait_for_output(start_as_user(61002, member_option, *tail_arguments), " fresh ")
+    environment = {"FURLONG_WRITER_USER": "61001"}
+    wait_for_output(start_as_user(61002, member_option, *tail_arguments, environment=environment), " fresh ")
     assert cluster.find_process("gamma", "reader")
     wait_for_output(start_as_user(61003, "--clear-groups", *tail_arguments), "members of segment_group")
 
@@ -52,3 +53,32 @@ def test_second_user_runs_the_cluster_after_a_clean_stop_and_doctor_names_the_ow
         assert process.wait(TIMEOUT_SECONDS) == 0
     doctor = start_as_user(61001, "--clear-groups", "doctor", cluster.config_path, "--host", "gamma")
     wait_for_output(doctor, "has owner_uid=61002, so uid=61001 cannot start the daemons")
+
+
+@pytest.mark.parametrize("other_group_id", [61003, 61001], ids=["outside_group", "inside_group"])
+def test_reader_refuses_segment_of_another_user_and_then_accepts_the_daemons(cluster, start_as_user, other_group_id):
+    cluster.directory.chmod(0o1777)
+    other_cluster = start_as_user(61003, "--clear-groups", "up", cluster.config_path, group_id=other_group_id)
+    wait_for_output(other_cluster, "the cluster is up")
+    (cluster.directory / "gamma" / "furlong-demo.segment").chmod(0o644)
+    tail_arguments = (61002, "--groups=61001", "tail", "--config", cluster.config_path, "--host", "gamma")
+    tail = start_as_user(*tail_arguments)
+    wait_until(lambda: tail.poll() is not None or " fresh " in tail.log_path.read_text(), "the reader has attached")
+    assert "untrusted user" in tail.log_path.read_text()
+    other_cluster.terminate()
+    assert other_cluster.wait(TIMEOUT_SECONDS) == 0
+    for host in HOST_NAMES:
+        shutil.rmtree(cluster.directory / host, ignore_errors=True)
+    wait_for_output(start_as_user(61001, "--clear-groups", "up", cluster.config_path), "the cluster is up")
+    wait_for_output(start_as_user(*tail_arguments), " fresh ")
+
+
+def test_reader_trusts_the_only_user_who_can_create_the_segment(cluster, start_as_user):
+    os.chown(cluster.directory, 61001, -1)
+    with tempfile.TemporaryDirectory(prefix="furlong-test-", dir="/run") as directory:
+        os.chown(directory, 61001, -1)
+        cluster.edit_config('directory = "gamma"', f'directory = "{directory}"')
+        wait_for_output(start_as_user(61001, "--clear-groups", "up", cluster.config_path), "the cluster is up")
+        cluster.wait_for_fresh_price("gamma")
+        wait_for_output(cluster.start_tail("alpha"), "FURLONG_WRITER_USER=61001")
+        cluster.stop_processes()
