@@ -79,12 +79,19 @@ class PricePrinter {
   void print_instrument(InstrumentHandle instrument) {
     const InstrumentState state = subscriber_.get_last_state(instrument);
     if (state.is_defined == 0) return;
+    // Only a valid volume shows that there was no trade.
+    const std::uint8_t trade_field = state.last_trade.price == kNoPrice ? kVolumeValid : kTradeValid;
+    const auto mask_invalid = [&](std::uint8_t field, const std::string& text) {
+      return state.has_valid(field) ? text : "?";
+    };
     fmt::print("{:<10} {}  bid {:<18} ask {:<18} last {:<18} volume {:<10} {}\n",
                escape_text(subscriber_.get_symbol(instrument)),
                subscriber_.get_fresh_quote(instrument) ? "fresh" : "STALE",
                format_level(state.quote.bid_price, state.quote.bid_size),
                format_level(state.quote.ask_price, state.quote.ask_size),
-               format_level(state.last_trade.price, state.last_trade.size), state.volume, get_name(state.status));
+               mask_invalid(trade_field, format_level(state.last_trade.price, state.last_trade.size)),
+               mask_invalid(kVolumeValid, std::to_string(state.volume)),
+               mask_invalid(kStatusValid, std::string(get_name(state.status))));
     ++line_count_;
   }
 
