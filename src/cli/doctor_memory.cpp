@@ -6,6 +6,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cctype>
+#include <cstring>
 #include <filesystem>
 #include <memory>
 
@@ -45,6 +48,25 @@ Mount find_mount(const std::filesystem::path& path) {
   return mount;
 }
 
+std::string quote_for_shell(const std::string& text) {
+  const auto is_literal = [](unsigned char character) {
+    return std::isalnum(character) != 0 || std::strchr("/._-", character) != nullptr;
+  };
+  if (std::ranges::all_of(text, is_literal)) return text;
+  std::string quoted_text = "'";
+  for (const char character : text) quoted_text += character == '\'' ? R"('\'')" : std::string(1, character);
+  return quoted_text + "'";
+}
+
+// A glob pattern would also match the files of a stream whose name is this one, a dot and a suffix.
+std::string format_removal_command(const std::string& directory, const std::string& stream) {
+  std::string command = "rm -rf";
+  for (const char* suffix : {".segment", ".control", ".statistics", ".lock"}) {
+    command += ' ' + quote_for_shell(std::filesystem::absolute(get_stream_path(directory, stream, suffix)));
+  }
+  return command;
+}
+
 }  // namespace
 
 Finding check_shared_memory(const ClusterConfig& cluster, const HostConfig& host) {
@@ -60,7 +82,8 @@ Finding check_shared_memory(const ClusterConfig& cluster, const HostConfig& host
   const std::string detail = fmt::format("directory={} filesystem={} required_bytes={} available_bytes={}",
                                          host.directory, mount.type, required_bytes, available_bytes);
   if (available_bytes < required_bytes) {
-    return {kError, detail, fmt::format("lower ring_slots, or: mount -o remount,size=BYTES {}", mount.directory)};
+    return {kError, detail,
+            fmt::format("lower ring_slots, or: mount -o remount,size=BYTES {}", quote_for_shell(mount.directory))};
   }
   if (!cluster.segment_group.empty() && getgrnam(cluster.segment_group.c_str()) == nullptr) {
     return {kError, fmt::format("segment_group={} does not exist", cluster.segment_group),
@@ -82,10 +105,10 @@ Finding check_file_owner(const ClusterConfig& cluster, const HostConfig& host) {
       return {kOk,
               "the files belong to the user furlong, so only that user can start the daemons, as the systemd units do"};
     }
-    return {kError,
-            fmt::format("path={} has owner_uid={}, so uid={} cannot start the daemons", path, status.st_uid, geteuid()),
-            fmt::format("run them as that user, or stop that user's and: rm -r {}",
-                        get_stream_path(host.directory, cluster.stream, ".*"))};
+    return {
+        kError,
+        fmt::format("path={} has owner_uid={}, so uid={} cannot start the daemons", path, status.st_uid, geteuid()),
+        "run them as that user, or stop that user's and: " + format_removal_command(host.directory, cluster.stream)};
   }
   const std::string directory = find_existing_ancestor(host.directory);
   if (access(directory.c_str(), W_OK | X_OK) == 0)
@@ -109,7 +132,7 @@ Finding check_huge_pages(const HostConfig& host) {
                               mount.options.find("huge=within_size") != std::string::npos;
   return {has_huge_pages ? kOk : kWarning, fmt::format("{} is mounted with {}", mount.directory, mount.options),
           fmt::format("mount -o remount,huge=within_size {}, then remove the segment and restart its writer",
-                      mount.directory)};
+                      quote_for_shell(mount.directory))};
 }
 
 }  // namespace furlong
