@@ -7,6 +7,7 @@
 #include <map>
 
 #include "options.hpp"
+#include "request_window.hpp"
 #include "session.hpp"
 
 namespace itch {
@@ -20,9 +21,16 @@ class FeedReceiver {
   void wait_for_datagram(std::int64_t timeout_ns);
 
  private:
-  void add_packet(const MoldPacket& packet);
-  void discover_session(const MoldPacket& packet);
-  void request_messages(std::string_view session_name, std::uint64_t first_sequence, std::uint64_t message_count);
+  struct KnownSession {
+    SessionDiscovery discovery;
+    std::int64_t packet_time_ns = 0;  // When its name was last received.
+    RequestWindow request_window;
+  };
+
+  void add_packet(const MoldPacket& packet, bool is_live, std::int64_t now_ns);
+  void discover_session(const MoldPacket& packet, std::int64_t now_ns);
+  void request_messages(std::string_view session_name, RequestWindow& window, MessageRange range, std::int64_t now_ns);
+  void renew_memberships(std::int64_t now_ns);
 
   const Options& options_;
   furlong::Publisher& publisher_;
@@ -31,10 +39,11 @@ class FeedReceiver {
   std::vector<char> buffer_ = std::vector<char>(65536);
   // When every socket was last found empty. No unread datagram arrived earlier, so this is the arrival time of each.
   std::int64_t empty_time_ns_ = furlong::get_time_ns();
-  std::map<std::string, SessionDiscovery> discoveries_;  // By session name.
+  std::int64_t start_time_ns_ = empty_time_ns_;
+  std::vector<std::int64_t> activity_times_ns_;         // Of each socket: its last datagram or renewal.
+  std::map<std::string, KnownSession> known_sessions_;  // By name.
   std::optional<Session> session_;
-  std::uint64_t requested_sequence_ = 0;
-  std::int64_t request_time_ns_ = 0;
+  RequestWindow request_window_;  // Of session_.
 };
 
 }  // namespace itch

@@ -36,6 +36,13 @@ struct MoldPacket {
 
   [[nodiscard]] bool is_heartbeat() const { return first_sequence == end_sequence; }
 
+  // Empty for a heartbeat, and if the first message is empty.
+  [[nodiscard]] std::optional<std::int64_t> find_first_timestamp_ns() const {
+    const std::size_t size = is_heartbeat() ? 0 : read_integer(datagram, kHeaderSize, 2);
+    if (size == 0) return std::nullopt;
+    return read_timestamp_ns(datagram.substr(kHeaderSize + 2, size));
+  }
+
   // Calls on_message(sequence, message) for each message.
   template <typename Callback>
   void visit_messages(const Callback& on_message) const {

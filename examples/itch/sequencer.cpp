@@ -12,8 +12,9 @@ void Sequencer::add_packet(const MoldPacket& packet, std::int64_t arrival_time_n
   if (packet.first_sequence <= next_sequence_) {
     deliver_packet(packet);
     deliver_held_packets();
-  } else if (!packet.is_heartbeat() && held_packets_.size() < kMaxHeldPacketCount) {
+  } else if (!packet.is_heartbeat()) {
     held_packets_.try_emplace(packet.first_sequence, packet.datagram);
+    if (held_packets_.size() > kMaxHeldPacketCount) held_packets_.erase(std::prev(held_packets_.end()));
   }
 }
 

@@ -15,15 +15,27 @@ Session::Session(furlong::Publisher& publisher, std::string_view name, const Ses
   if (snapshot_server != nullptr) {
     snapshot_client_.emplace(*snapshot_server, name, furlong::get_time_ns());
   } else {
+    feed_time_ns_ = times_.start_ns;
     sequencer_.start_delivery(1);  // The publisher drops whatever the stream already has.
+  }
+}
+
+// A timestamp has no date, so a message of a later day's session with the same name appears to be about a day old.
+void Session::check_live_packet(const MoldPacket& packet, std::int64_t now_ns) const {
+  constexpr std::int64_t kMaxLineDelayNs = furlong::kSecondNs * 12 * 3600;
+  const std::int64_t min_timestamp_ns = now_ns + wall_clock_offset_ns_ - kMaxLineDelayNs - times_.midnight_ns;
+  if (packet.find_first_timestamp_ns().value_or(min_timestamp_ns) < min_timestamp_ns) {
+    throw std::runtime_error("sequence=" + std::to_string(packet.first_sequence) +
+                             " is of a later day than its session");
   }
 }
 
 void Session::add_packet(const MoldPacket& packet, std::int64_t arrival_time_ns) {
   check_repeated_packet(packet);
   sequencer_.add_packet(packet, arrival_time_ns);
-  // Only the exchange can state that nothing has happened. Its heartbeats have no timestamp.
-  if (packet.is_heartbeat() && packet.first_sequence == sequencer_.get_next_sequence()) {
+  // Only the exchange can state that nothing has happened. Its heartbeats have no timestamp, and a slower line's
+  // can arrive after a later message.
+  if (packet.is_heartbeat() && packet.first_sequence == sequencer_.get_next_sequence() && !sequencer_.find_hole()) {
     log_refusal(publisher_.publish_heartbeat({.session_start_ns = times_.start_ns,
                                               .next_sequence = packet.first_sequence,
                                               .arrival_time_ns = arrival_time_ns}));
@@ -40,12 +52,19 @@ void Session::run_periodic_work(std::int64_t now_ns, std::int64_t restatement_pe
 }
 
 void Session::publish_message(std::uint64_t sequence, std::string_view message, std::int64_t arrival_time_ns) {
-  feed_time_ns_ = std::max(feed_time_ns_, times_.midnight_ns + read_timestamp_ns(message));
+  std::span<const furlong::Update> updates;
+  if (!message.empty()) {
+    feed_time_ns_ = std::max(feed_time_ns_, times_.midnight_ns + read_timestamp_ns(message));
+    updates = normalizer_.apply_message(message);
+  } else if (feed_time_ns_ == furlong::kNoFeedTime) {
+    // An empty message has its predecessor's time, which a snapshot does not state. The snapshot also holds after it.
+    return restate_all_instruments(sequence + 1);
+  }
   log_refusal(publisher_.publish_message({.session_start_ns = times_.start_ns,
                                           .sequence = sequence,
                                           .feed_time_ns = feed_time_ns_,
                                           .arrival_time_ns = arrival_time_ns,
-                                          .updates = normalizer_.apply_message(message)}));
+                                          .updates = updates}));
 }
 
 void Session::restate_instrument(std::uint32_t instrument_id, std::uint64_t next_sequence) {
@@ -53,12 +72,16 @@ void Session::restate_instrument(std::uint32_t instrument_id, std::uint64_t next
   if (!updates.empty()) log_refusal(publisher_.publish_restatement({times_.start_ns, next_sequence, updates}));
 }
 
+void Session::restate_all_instruments(std::uint64_t next_sequence) {
+  for (std::uint32_t id = 0; id < normalizer_.get_instrument_count(); ++id) restate_instrument(id, next_sequence);
+}
+
 void Session::receive_snapshot(std::int64_t now_ns) {
   const std::optional<std::uint64_t> next_sequence =
       snapshot_client_->receive_messages([&](std::string_view message) { normalizer_.apply_message(message); }, now_ns);
   if (!next_sequence) return;
   snapshot_client_.reset();
-  for (std::uint32_t id = 0; id < normalizer_.get_instrument_count(); ++id) restate_instrument(id, *next_sequence);
+  restate_all_instruments(*next_sequence);
   sequencer_.start_delivery(*next_sequence);
 }
 
@@ -67,12 +90,11 @@ void Session::receive_snapshot(std::int64_t now_ns) {
 void Session::check_repeated_packet(const MoldPacket& packet) const {
   constexpr std::int64_t kMaxTimestampJitterNs = 100 * furlong::kMillisecondNs;
   if (packet.first_sequence >= sequencer_.get_next_sequence() || feed_time_ns_ == furlong::kNoFeedTime) return;
-  packet.visit_messages([&](std::uint64_t sequence, std::string_view message) {
-    if (sequence == packet.first_sequence &&
-        times_.midnight_ns + read_timestamp_ns(message) > feed_time_ns_ + kMaxTimestampJitterNs) {
-      throw std::runtime_error("sequence=" + std::to_string(sequence) + " was sent again with a later timestamp");
-    }
-  });
+  const std::optional<std::int64_t> timestamp_ns = packet.find_first_timestamp_ns();
+  if (timestamp_ns && times_.midnight_ns + *timestamp_ns > feed_time_ns_ + kMaxTimestampJitterNs) {
+    throw std::runtime_error("sequence=" + std::to_string(packet.first_sequence) +
+                             " was sent again with a later timestamp");
+  }
 }
 
 // At most one line a second, because the same cause usually affects every call.

@@ -18,7 +18,8 @@ class Session {
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
 
-  // These two throw std::runtime_error if the books cannot be right.
+  // These three throw std::runtime_error if the books cannot be right.
+  void check_live_packet(const MoldPacket& packet, std::int64_t now_ns) const;
   void add_packet(const MoldPacket& packet, std::int64_t arrival_time_ns);
   // Receives the snapshot. After that, it restates every instrument once in each restatement_period_ns.
   void run_periodic_work(std::int64_t now_ns, std::int64_t restatement_period_ns);
@@ -30,6 +31,7 @@ class Session {
  private:
   void publish_message(std::uint64_t sequence, std::string_view message, std::int64_t arrival_time_ns);
   void restate_instrument(std::uint32_t instrument_id, std::uint64_t next_sequence);
+  void restate_all_instruments(std::uint64_t next_sequence);
   void receive_snapshot(std::int64_t now_ns);
   void check_repeated_packet(const MoldPacket& packet) const;
   void log_refusal(furlong::PublishResult result);
@@ -37,6 +39,8 @@ class Session {
   furlong::Publisher& publisher_;
   std::string name_;
   SessionTimes times_;
+  // Read once, so that a later step of the wall clock has no effect.
+  std::int64_t wall_clock_offset_ns_ = get_wall_time_ns() - furlong::get_time_ns();
   Normalizer normalizer_;
   Sequencer sequencer_;
   std::optional<SnapshotClient> snapshot_client_;

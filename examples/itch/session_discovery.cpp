@@ -2,6 +2,7 @@
 
 #include <furlong/clock.hpp>
 
+#include <chrono>
 #include <ctime>
 
 namespace itch {
@@ -22,21 +23,42 @@ std::int64_t find_midnight_ns(std::int64_t time_ns) {
 
 }  // namespace
 
-void SessionDiscovery::add_packet(const MoldPacket& packet, std::int64_t wall_time_ns) {
+std::int64_t get_wall_time_ns() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+void SessionDiscovery::add_packet(const MoldPacket& packet, std::int64_t wall_time_ns,
+                                  const furlong::FeedPosition& stream_position) {
   if (times_) return;
-  end_sequence_ = std::max(end_sequence_, packet.end_sequence);
+  if (packet.end_sequence > end_sequence_) {
+    end_sequence_ = packet.end_sequence;
+    newest_sequence_ = end_sequence_ - 1;
+  }
   packet.visit_messages([&](std::uint64_t sequence, std::string_view message) {
-    if (sequence == 1) first_timestamp_ns_ = read_timestamp_ns(message);
-    if (sequence == end_sequence_ - 1) newest_timestamp_ns_ = read_timestamp_ns(message);
+    if (message.empty()) {
+      if (sequence == first_sequence_) ++first_sequence_;
+      if (sequence == newest_sequence_) --newest_sequence_;
+      return;
+    }
+    if (sequence == first_sequence_) first_timestamp_ns_ = read_timestamp_ns(message);
+    if (sequence == newest_sequence_) newest_timestamp_ns_ = read_timestamp_ns(message);
   });
   if (!first_timestamp_ns_ || !newest_timestamp_ns_) return;
-  const std::int64_t midnight_ns = find_midnight_ns(wall_time_ns + kClockToleranceNs - *newest_timestamp_ns_);
+  // The stream has this session if its start has the same time of day, to the nanosecond.
+  const auto stream_midnight_ns = static_cast<std::int64_t>(stream_position.session_id - *first_timestamp_ns_);
+  const bool is_idle = newest_sequence_ < first_live_sequence_;
+  const bool uses_stream_date = is_idle && stream_position.next_sequence <= end_sequence_ && stream_midnight_ns > 0 &&
+                                stream_midnight_ns <= wall_time_ns &&
+                                find_midnight_ns(stream_midnight_ns) == stream_midnight_ns;
+  const std::int64_t midnight_ns = uses_stream_date
+                                       ? stream_midnight_ns
+                                       : find_midnight_ns(wall_time_ns + kClockToleranceNs - *newest_timestamp_ns_);
   times_ = {midnight_ns, midnight_ns + *first_timestamp_ns_};
 }
 
 std::optional<std::uint64_t> SessionDiscovery::get_missing_sequence() const {
-  if (times_ || end_sequence_ == 1) return std::nullopt;
-  return first_timestamp_ns_ ? end_sequence_ - 1 : 1;
+  if (times_ || first_sequence_ == end_sequence_) return std::nullopt;
+  return first_timestamp_ns_ ? newest_sequence_ : first_sequence_;
 }
 
 }  // namespace itch

@@ -51,10 +51,10 @@ Socket::Socket(const sockaddr_in& group, in_addr local_address) : Socket(SOCK_DG
   endpoint_text_ = format_endpoint(group);
   const int is_shared = 1;
   const int buffer_bytes = 16 << 20;  // Limited by net.core.rmem_max.
-  const ip_mreq membership{group.sin_addr, local_address};
+  membership_ = {group.sin_addr, local_address};
   if (setsockopt(descriptor_, SOL_SOCKET, SO_REUSEADDR, &is_shared, sizeof(is_shared)) != 0 ||
       setsockopt(descriptor_, SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof(buffer_bytes)) != 0 ||
-      setsockopt(descriptor_, IPPROTO_IP, IP_ADD_MEMBERSHIP, &membership, sizeof(membership)) != 0 ||
+      setsockopt(descriptor_, IPPROTO_IP, IP_ADD_MEMBERSHIP, &membership_, sizeof(membership_)) != 0 ||
       bind(descriptor_, reinterpret_cast<const sockaddr*>(&group), sizeof(group)) != 0) {
     throw_system_error("join group=" + endpoint_text_ + " on local_address=" + format_address(local_address));
   }
@@ -68,6 +68,14 @@ Socket::Socket(int type, const sockaddr_in& server) : Socket(type) {
 }
 
 Socket::~Socket() { close(descriptor_); }
+
+// EADDRINUSE means that the interface is unchanged, and ENODEV that it is absent.
+void Socket::renew_membership() const {
+  if (setsockopt(descriptor_, IPPROTO_IP, IP_ADD_MEMBERSHIP, &membership_, sizeof(membership_)) != 0 &&
+      errno != EADDRINUSE && errno != ENODEV) {
+    throw_system_error("rejoin group=" + endpoint_text_);
+  }
+}
 
 std::optional<std::string_view> Socket::receive_bytes(std::span<char> buffer) const {
   const ssize_t size = recv(descriptor_, buffer.data(), buffer.size(), 0);

@@ -24,6 +24,8 @@ class Socket {
   Socket& operator=(const Socket&) = delete;
   ~Socket();
 
+  // Joins the group on the interface that has local_address now, if that was created again.
+  void renew_membership() const;
   // A view of `buffer`, or nothing if no data is pending. An empty view from a stream means that it has ended.
   [[nodiscard]] std::optional<std::string_view> receive_bytes(std::span<char> buffer) const;
   // False if they cannot be sent now.
@@ -36,6 +38,7 @@ class Socket {
 
   bool is_stream_;
   int descriptor_;
+  ip_mreq membership_{};
   std::string endpoint_text_;
 };
 

@@ -56,6 +56,7 @@ class Result:
 class Cluster:
     def __init__(self, furlong_binary: Path, handler_binary: Path, directory: Path) -> None:
         self.handler_binary = handler_binary
+        self.handler_prefix: list[str] = []  # A command that runs the handler.
         self.directory = directory
         self.hosts = {
             name: create_host(name, index, True, index * 1000 * SECOND_NS, directory / name)
@@ -113,7 +114,7 @@ class Cluster:
             command += [option, f"{group}:{port}"]
         if uses_snapshot:
             command += ["--snapshot-server", f"{server_address}:{SNAPSHOT_PORT}"]
-        self.handlers[name] = self.start_process(name, "handler", command)
+        self.handlers[name] = self.start_process(name, "handler", [*self.handler_prefix, *command])
         self.wait_until(lambda: self.list_roles(name), f"the handler of host={name} runs")
 
     def kill_handler(self, name: str) -> None:

@@ -17,7 +17,7 @@ PASSWORD = "test"
 MESSAGE_INTERVAL_SECONDS = 0.0005
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 MAX_PACKET_MESSAGE_COUNT = 30
-RETRANSMISSION_DELAY_SECONDS = 0.004  # Makes a rewind last longer than an election.
+RETRANSMISSION_DELAY_SECONDS = 0.004
 HEADER = struct.Struct(">10sQH")
 
 Endpoint = tuple[str, int]
@@ -30,6 +30,7 @@ class Link:
     lines: tuple[Endpoint, Endpoint]
     delay_seconds: float = 0.0
     loss_probability: float = 0.0
+    last_reply_time: float = 0.0
     queue: list[tuple[float, bytes, Endpoint]] = field(default_factory=list)  # A heap, by the time of the send.
 
 
@@ -41,6 +42,8 @@ class Exchange:
         self.market = Market(self.history, midnight_ns)
         self.session_name = b"000000002B"
         self.is_trading = False  # Otherwise it sends only heartbeats.
+        self.serves_requests = True
+        self.reply_interval_seconds = 0.004  # To each host. Makes a rewind last longer than an election.
         self.request_count = 0
         self.snapshot_count = 0
         self.random = random.Random(0)
@@ -99,10 +102,13 @@ class Exchange:
     def serve_request(self) -> None:
         request, endpoint = self.socket.recvfrom(1500)
         session_name, first_sequence, message_count = HEADER.unpack(request)
-        if session_name == self.session_name and first_sequence <= self.sent_message_count:
+        if self.serves_requests and session_name == self.session_name and first_sequence <= self.sent_message_count:
             self.request_count += 1
             packet = self.encode_packet(first_sequence, message_count)
-            self.send_packet(self.links[endpoint[0]], packet, endpoint, RETRANSMISSION_DELAY_SECONDS)
+            link, now = self.links[endpoint[0]], time.monotonic()
+            delay_seconds = max(RETRANSMISSION_DELAY_SECONDS, link.last_reply_time + self.reply_interval_seconds - now)
+            link.last_reply_time = now + delay_seconds
+            self.send_packet(link, packet, endpoint, delay_seconds)
 
     def serve_snapshot(self, connection: socket.socket) -> None:
         credentials = f"{USERNAME:6}{PASSWORD:10}".encode()

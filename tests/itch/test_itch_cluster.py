@@ -1,13 +1,15 @@
 """Faults of two ITCH handlers and of their feed. Each function that takes a Cluster runs in a sandbox."""
 
+import glob
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
 import pytest
 
+from furlong_scenario.hosts import configure_interface, get_link_commands, run_ip_commands
 from furlong_scenario.sandbox import SandboxUnavailableError, call_in_sandbox
-from furlong_scenario.system import MILLISECOND_NS
+from furlong_scenario.system import MILLISECOND_NS, SECOND_NS
 
 from .checker import compute_vwap, find_violations, list_trades, select_records
 from .cluster import MAX_AGE_NS, MAX_FEED_DELAY_NS, PUBLISHER_HOSTS, REMOTE_HOST, Cluster, Result, run_case
@@ -234,6 +236,125 @@ def test_next_session_replaces_the_state(run_cluster: Runner, is_name_reused: bo
     result = run_cluster(partial(start_next_session, is_name_reused=is_name_reused))
     assert_no_violation(result)
     assert {"kind": "gap", "cause": "EPOCH_CHANGE"} in result.records[REMOTE_HOST]
+
+
+def start_next_day_with_the_same_name(cluster: Cluster) -> None:
+    """The first session's timestamps count from yesterday's midnight, so the second one's are a day lower."""
+    day_ns = 24 * 3600 * SECOND_NS
+    cluster.exchange.market.midnight_ns -= day_ns
+    cluster.open_market(["alpha"])
+    cluster.exchange.market.midnight_ns += day_ns
+    cluster.exchange.start_session(cluster.exchange.session_name)
+    assert cluster.wait_for_exit("alpha") == 1
+    assert "sequence=1 is of a later day" in cluster.get_output_path("alpha", "handler").with_suffix(".log").read_text()
+    cluster.start_handler("alpha")
+    cluster.wait_until_fresh()
+
+
+def return_to_an_earlier_name(cluster: Cluster) -> None:
+    cluster.open_market(["alpha"])
+    first_name = cluster.exchange.session_name
+    cluster.exchange.start_session(b"000000001A")
+    cluster.run_for(5.5)  # The handler remembers a name for 5 s.
+    cluster.exchange.start_session(first_name)
+    cluster.run_for(0.2)
+    cluster.wait_until_fresh()
+
+
+@pytest.mark.parametrize("case", [start_next_day_with_the_same_name, return_to_an_earlier_name])
+def test_later_session_with_a_used_name_replaces_the_state(run_cluster: Runner, case: Callable[..., None]) -> None:
+    result = run_cluster(case)
+    assert_no_violation(result)
+    assert {"kind": "gap", "cause": "EPOCH_CHANGE"} in result.records[REMOTE_HOST]
+
+
+def start_handler_after_an_idle_day(cluster: Cluster, host_name: str, faketime_library: str) -> None:
+    cluster.open_market(["alpha"])
+    cluster.exchange.is_trading = False
+    cluster.run_for(0.3)
+    if host_name == "alpha":
+        cluster.kill_handler("alpha")
+    cluster.handler_prefix = ["env", f"LD_PRELOAD={faketime_library}", "FAKETIME=+25h", "DONT_FAKE_MONOTONIC=1"]
+    cluster.start_handler(host_name)
+    cluster.wait_for_role(host_name, "active" if host_name == "alpha" else "ready")
+    cluster.wait_until_fresh()
+
+
+@pytest.mark.xfail(reason="itch-idle-session")
+@pytest.mark.parametrize("host_name", PUBLISHER_HOSTS)
+def test_session_that_is_idle_for_25_hours_keeps_its_date(run_cluster: Runner, host_name: str) -> None:
+    libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    if not libraries:
+        pytest.skip("libfaketime is not installed")
+    case = partial(start_handler_after_an_idle_day, host_name=host_name, faketime_library=libraries[0])
+    assert_no_gap(run_cluster(case))
+
+
+def deliver_old_heartbeat_during_a_repair(cluster: Cluster) -> None:
+    cluster.open_market(["alpha"])
+    exchange, link = cluster.exchange, cluster.links["alpha"]
+    heartbeat = exchange.encode_packet(exchange.sent_message_count + 1, 0)
+    exchange.serves_requests = False
+    for link.loss_probability in (1, 0):
+        cluster.run_for(0.3)
+    for _ in range(10):
+        exchange.send_packet(link, heartbeat, link.lines[1])
+        cluster.run_for(0.03)
+    exchange.serves_requests = True
+
+
+def test_heartbeat_of_a_slower_line_makes_nothing_fresh_during_a_repair(run_cluster: Runner) -> None:
+    assert_no_gap(run_cluster(deliver_old_heartbeat_during_a_repair))
+
+
+def send_empty_messages(cluster: Cluster, uses_snapshot: bool) -> None:
+    """They are the last before the standby starts, and the first after that."""
+    cluster.open_market(["alpha"])
+    cluster.exchange.is_trading = False
+    cluster.exchange.market.messages += [b"", b""]
+    cluster.start_handler("beta", uses_snapshot)
+    cluster.wait_for_role("beta", "ready")
+    cluster.exchange.market.messages.append(b"")
+    cluster.exchange.is_trading = True
+    cluster.run_for(0.5)
+    cluster.wait_for_role("beta", "ready")
+    cluster.kill_handler("alpha")
+    cluster.wait_for_role("beta", "active")
+    cluster.wait_until_fresh()
+
+
+@pytest.mark.parametrize("uses_snapshot", [False, True])
+def test_empty_message_is_published_without_updates(run_cluster: Runner, uses_snapshot: bool) -> None:
+    assert_no_gap(run_cluster(partial(send_empty_messages, uses_snapshot=uses_snapshot)))
+
+
+def lose_many_messages(cluster: Cluster) -> None:
+    """With one reply of 30 messages for each round trip of 4 ms, the repair would exceed the cluster's timeout."""
+    cluster.open_market(["alpha"])
+    exchange = cluster.exchange
+    exchange.reply_interval_seconds = 0
+    exchange.market.messages += [exchange.market.encode_message(b"I", 1, bytes(39))] * 160_000
+    exchange.sent_message_count = len(exchange.market.messages)
+    cluster.run_for(0.2)
+    cluster.wait_until_fresh()
+
+
+def test_repair_has_several_requests_outstanding(run_cluster: Runner) -> None:
+    assert_no_violation(run_cluster(lose_many_messages))
+
+
+def recreate_interface(cluster: Cluster) -> None:
+    cluster.open_market(["alpha"])
+    host = cluster.hosts["alpha"]
+    run_ip_commands([f"link delete {host.port_name}"])
+    run_ip_commands(get_link_commands(host, "eth0", host.port_name, host.mac_address))
+    configure_interface(host, list(cluster.hosts.values()))
+    cluster.run_for(0.2)
+    cluster.wait_until_fresh()
+
+
+def test_lines_are_joined_again_on_a_recreated_interface(run_cluster: Runner) -> None:
+    assert_no_violation(run_cluster(recreate_interface))
 
 
 @pytest.mark.parametrize(
