@@ -46,7 +46,8 @@ struct FeedHeartbeat {
 };
 
 // Current values from a snapshot channel or from the handler's own book, exact after every message below next_sequence.
-// They take no sequence, and make nothing fresh. A trade among them adds no volume.
+// They take no sequence, and make nothing fresh. A trade among them adds no volume. If they are ahead of the messages,
+// they wait for next_sequence.
 struct FeedRestatement {
   std::int64_t session_start_ns = 0;
   std::uint64_t next_sequence = 0;
@@ -65,7 +66,7 @@ enum class [[nodiscard]] PublishResult : std::uint8_t {
   kInvalidSequence,
   kInvalidArrivalTime,
   kSupersededSession,
-  kOutOfSequence,  // A heartbeat or a restatement that is not at the feed's position, or an arrival before a reset.
+  kOutOfSequence,  // A heartbeat ahead of the feed's position, a restatement behind it, or an arrival before a reset.
   kInvalidSessionStart,
   kInvalidFeedTime,
   kFeedConflict,  // Nothing more of this session is published, unless an operator resets the feed.

@@ -10,7 +10,7 @@ std::string_view describe_result(PublishResult result) noexcept {
       return "accepted";
     case PublishResult::kInvalidKind:
       return "kind must be quote, trade, status, definition, trade summary, invalidation, or a user-defined kind below "
-             "the stream's user_kind_count";
+             "the stream's user_kind_count; an invalidation must not have the reserved flag 32";
     case PublishResult::kInvalidInstrumentId:
       return "instrument_id must be below the stream's max_instruments";
     case PublishResult::kInvalidSymbol:

@@ -42,8 +42,8 @@ class Publisher::Implementation : public PublisherNode {
   }
 
   void publish_feed_gap() noexcept {
-    // An unsequenced feed has no session before its first call.
-    if (!is_sequenced_)
+    // Before the first update the feed may still prove to be sequenced, and a private session would outrank it.
+    if (!is_sequenced_ && next_sequence_ != 1)
       static_cast<void>(publish_batch({private_session_, ++next_sequence_, kNoFeedTime, get_time_ns()}));
     else
       static_cast<void>(admit_call(get_time_ns(), 0, [](FeedAdmission& admission, std::int64_t now_ns) {

@@ -205,6 +205,16 @@ TEST_F(LinkedFeedTest, StatedFeedGapOutlastsTheNextSequence) {
   expect_failover_without_a_gap();
 }
 
+TEST_F(LinkedFeedTest, FeedGapBeforeTheFirstMessageOpensNoPrivateSession) {
+  for (Publisher& publisher : publishers_) publisher.publish_feed_gap();
+  ASSERT_TRUE(poll_until([&] { return subscriber_->get_status() == Status::kLive; }));
+  EXPECT_EQ(std::ranges::count(gap_causes_, GapCause::kFeedGap), 0);
+  has_feed_heartbeats_ = true;
+  publish_message(make_opening(100));
+  ASSERT_TRUE(poll_until([&] { return get_fresh_bid() == 100; }));
+  EXPECT_FALSE(subscriber_->get_last_state(kInstrument).has_valid(kVolumeValid));
+}
+
 TEST_F(LinkedFeedTest, RefusedHaltIsAFeedGapEvenIfItsSequenceIsUsedAgain) {
   open_session(100);
   publish_message({make_status(0, 0, TradingStatus::kHalted)}, kInvalidArrivalTime, kSecondNs);

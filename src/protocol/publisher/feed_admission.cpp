@@ -11,6 +11,7 @@ namespace {
 using Numbering = UpdateRun::Numbering;
 
 constexpr std::int64_t kMinQuietNs = 50 * kMillisecondNs;        // Without a message.
+constexpr std::int64_t kJumpTimeoutNs = 500 * kMillisecondNs;    // For the messages that heartbeats are ahead of.
 constexpr std::int64_t kMaxSourceLeadNs = 100 * kMillisecondNs;  // Of its clock, over the wall clock.
 
 // True if the sink can take `updates` as they are.
@@ -27,6 +28,12 @@ inline bool are_publishable(std::span<const Update> updates, const ClusterConfig
   });
 }
 
+// Two restatements of every field of every instrument.
+std::size_t get_restatement_capacity(const ClusterConfig& config) noexcept {
+  return std::clamp<std::size_t>(std::size_t{2} * config.max_instruments * (4 + config.user_kind_count), 1U << 12U,
+                                 1U << 22U);
+}
+
 // Feed times never decrease with the sequence. The messages from first_sequence up to `own` have its feed time.
 inline bool contradicts(const FeedMark& mark, std::uint64_t first_sequence, const FeedMark& own,
                         std::int64_t tolerance_ns) noexcept {
@@ -37,13 +44,14 @@ inline bool contradicts(const FeedMark& mark, std::uint64_t first_sequence, cons
 }  // namespace
 
 FeedAdmission::FeedAdmission(const ClusterConfig& config, const PublisherClocks& clocks, const StreamState& stream,
-                             Counters& counters, FeedSink& sink, bool is_feed_shared) noexcept
+                             Counters& counters, FeedSink& sink, bool is_feed_shared)
     : config_(config),
       clocks_(clocks),
       stream_(stream),
       counters_(counters),
       sink_(sink),
       delay_(config, clocks),
+      pending_restatements_(is_feed_shared ? 0 : get_restatement_capacity(config)),
       mark_tolerance_ns_(is_feed_shared ? 0 : config.max_feed_delay_ns),
       reset_count_(get_reset_count(stream.epoch)) {}
 
@@ -54,6 +62,16 @@ PublishResult FeedAdmission::admit_message(const FeedMessage& message, std::int6
 }
 
 PublishResult FeedAdmission::admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept {
+  if (!pending_restatements_.is_empty() && batch.updates.size() > 1 &&
+      validate_call(batch, now_ns) == PublishResult::kAccepted) [[unlikely]] {
+    PublishResult result = PublishResult::kAccepted;
+    FeedBatch message = batch;
+    for (std::size_t index = 0; index < batch.updates.size(); ++index, ++message.first_sequence) {
+      message.updates = batch.updates.subspan(index, 1);
+      result = std::max(result, admit_numbered(message, 1, now_ns));
+    }
+    return result;
+  }
   if (!batch.updates.empty()) return admit_numbered(batch, batch.updates.size(), now_ns);
   return admit_heartbeat({batch.session_start_ns, batch.first_sequence, batch.feed_time_ns, batch.arrival_time_ns},
                          now_ns);
@@ -68,10 +86,8 @@ PublishResult FeedAdmission::admit_numbered(const FeedBatch& call, std::uint64_t
   if (result == PublishResult::kAccepted && !has_feed_time) result = PublishResult::kInvalidFeedTime;
   if (result != PublishResult::kAccepted) [[unlikely]] {
     counters_[Counter::kUpdatesRejected].add(call.updates.size());
-    // No later message need show the loss, since the handler may use the sequence again.
-    if (static_cast<std::uint64_t>(call.session_start_ns) == position_.session_id && !call.updates.empty()) {
-      report_loss(now_ns);
-    }
+    if (!call.updates.empty() && result != PublishResult::kInvalidSessionStart)
+      report_refusal(static_cast<std::uint64_t>(call.session_start_ns), now_ns);
     return result;
   }
   result = enter_position(call, end_sequence, now_ns);
@@ -92,12 +108,9 @@ PublishResult FeedAdmission::admit_numbered(const FeedBatch& call, std::uint64_t
     // An empty state precedes every other, so the stream must show that this session has ended the earlier ones.
     sink_.apply_updates({sequence, Numbering::kOneEach, std::array{make_invalidation(0, 0, 0)}}, times_.origin_ns);
   }
-  // A handler that forwards a gap as an update means that updates are missing.
-  if (result != PublishResult::kAccepted &&
-      std::ranges::count(call.updates, UpdateKind::kFeedGap, &Update::kind) != 0) {
-    report_loss(now_ns);
-  }
+  if (result != PublishResult::kAccepted) report_forwarded_gap(call.updates, now_ns);
   sink_.confirm_position(end_sequence, times_);
+  if (publish_pending_restatements(now_ns)) sink_.confirm_position(end_sequence, times_);
   return result;
 }
 
@@ -109,6 +122,7 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
   // Such a position discards no state: there is none yet, or the host's segment has all of it. A private session's
   // heartbeats come from this process, so its jumps are true.
   const bool may_move = is_private_session(position.session_id) || is_confirmed_by_stream(position) ||
+                        confirm_jump(position, call.arrival_time_ns) ||
                         (is_empty(position) && is_empty(position_) &&
                          (position_.session_id == 0 || is_private_session(position_.session_id)));
   const bool is_behind = is_earlier(position, position_);
@@ -125,25 +139,82 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
   return result;
 }
 
+// One heartbeat can overtake a message, so a jump takes kJumpTimeoutNs of heartbeats at one position, and nothing else.
+bool FeedAdmission::confirm_jump(const FeedPosition& position, std::int64_t arrival_ns) noexcept {
+  if (is_empty(position) || !pending_restatements_.contains(position)) return false;
+  if (std::exchange(jump_position_, position) != position || times_.arrival_ns > jump_start_ns_)
+    jump_start_ns_ = arrival_ns;
+  return arrival_ns - jump_start_ns_ >= kJumpTimeoutNs;
+}
+
 PublishResult FeedAdmission::admit_restatement(const FeedRestatement& restatement, std::int64_t now_ns) noexcept {
   const FeedBatch call{restatement.session_start_ns, restatement.next_sequence, kNoFeedTime, now_ns};
   PublishResult result = validate_call(call, now_ns);
   if (result != PublishResult::kAccepted || restatement.updates.empty()) return result;
+  const FeedPosition position{static_cast<std::uint64_t>(call.session_start_ns), call.first_sequence};
+  if (is_awaiting_message(position) && pending_restatements_.add_updates(position, restatement.updates)) {
+    for (const Update& update : restatement.updates) {
+      if (result == PublishResult::kAccepted) result = check_update(update, config_);
+    }
+    return result;
+  }
   result = enter_position(call, call.first_sequence, now_ns);
   if (result != PublishResult::kAccepted) return result;
   if (call.first_sequence != position_.next_sequence) return PublishResult::kOutOfSequence;
-  result = publish_run({call.first_sequence, Numbering::kRestated, restatement.updates});
+  result = publish_restated(restatement.updates, now_ns);
   sink_.confirm_position(position_.next_sequence, times_);
   return result;
 }
 
+// A restatement starts a session that is under way, but skips no message of the current one, and does not end it early.
+bool FeedAdmission::is_awaiting_message(const FeedPosition& position) const noexcept {
+  if (position.session_id == position_.session_id) return position.next_sequence > position_.next_sequence;
+  return is_empty(position) && !is_empty(position_) && position.session_id > position_.session_id;
+}
+
+PublishResult FeedAdmission::publish_restated(std::span<const Update> updates, std::int64_t now_ns) noexcept {
+  const PublishResult result = publish_run({position_.next_sequence, Numbering::kRestated, updates});
+  if (result != PublishResult::kAccepted) report_forwarded_gap(updates, now_ns);
+  return result;
+}
+
+inline bool FeedAdmission::publish_pending_restatements(std::int64_t now_ns) noexcept {
+  if (pending_restatements_.is_empty()) [[likely]]
+    return false;
+  const auto entries = pending_restatements_.take_entries(position_);
+  for (const auto& entry : entries) static_cast<void>(publish_restated({&entry.update, 1}, now_ns));
+  return !entries.empty();
+}
+
+// A handler that forwards a gap as an update means that updates are missing.
+void FeedAdmission::report_forwarded_gap(std::span<const Update> updates, std::int64_t now_ns) noexcept {
+  if (std::ranges::count(updates, UpdateKind::kFeedGap, &Update::kind) != 0) report_loss(now_ns);
+}
+
 void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
-  if (position_.session_id != 0) sink_.apply_gap(position_.next_sequence, now_ns);
+  pending_restatements_.clear();  // They may lack the lost updates.
+  if (position_.session_id == 0 || (is_private_session(position_.session_id) && is_empty(position_))) {
+    has_pending_loss_ = true;
+  } else {
+    sink_.apply_gap(position_.next_sequence, now_ns);
+  }
+}
+
+// No later message need show the loss, since the handler may use the sequence again.
+void FeedAdmission::report_refusal(std::uint64_t session_id, std::int64_t now_ns) noexcept {
+  if (session_id == 0) return;
+  if (session_id == position_.session_id) {
+    pending_restatements_.clear();
+    sink_.apply_gap(position_.next_sequence, now_ns);
+  } else if (!is_private_session(session_id) && !is_earlier({session_id, 2}, position_)) {
+    refused_session_id_ = session_id;
+  }
 }
 
 void FeedAdmission::reset(std::uint64_t reset_count, std::int64_t now_ns) noexcept {
   reset_count_ = reset_count;
   reset_ns_ = now_ns;
+  pending_restatements_.clear();
   enter_session({}, now_ns);
 }
 
@@ -208,6 +279,14 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
     position_ = first;
     sink_.apply_gap(first.next_sequence, now_ns);
   }
+  if (first.session_id == refused_session_id_) [[unlikely]]
+    report_refusal(std::exchange(refused_session_id_, 0), now_ns);
+  // Unsequenced heartbeats may precede a sequenced session.
+  if (has_pending_loss_ && (end_sequence != 1 || !is_private_session(first.session_id))) [[unlikely]] {
+    has_pending_loss_ = false;
+    sink_.apply_gap(position_.next_sequence, now_ns);
+  }
+  publish_pending_restatements(now_ns);
   return PublishResult::kAccepted;
 }
 

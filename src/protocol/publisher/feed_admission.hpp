@@ -7,12 +7,14 @@
 #include "metrics/counters.hpp"
 #include "protocol/publisher/feed_delay.hpp"
 #include "protocol/publisher/feed_sink.hpp"
+#include "protocol/publisher/pending_restatements.hpp"
 
 namespace furlong {
 
 inline PublishResult check_update(const Update& update, const ClusterConfig& config) noexcept {
   const bool is_unconfigured = is_user_kind(update.kind) && get_user_kind_index(update.kind) >= config.user_kind_count;
-  return is_unconfigured ? PublishResult::kInvalidKind : validate_update(update, config.max_instruments);
+  const bool is_internal = update.kind == UpdateKind::kInvalidation && (update.flags & detail::kBySymbolFlag) != 0;
+  return is_unconfigured || is_internal ? PublishResult::kInvalidKind : validate_update(update, config.max_instruments);
 }
 
 // The lead allows for a handler that converts its times from another clock.
@@ -20,20 +22,20 @@ inline PublishResult check_update(const Update& update, const ClusterConfig& con
   return arrival_time_ns <= now_ns + 100 * kMicrosecondNs && arrival_time_ns > -kMaxTimeNs;
 }
 
-// The one place that checks what a feed states, for every kind of feed. It keeps no history and has no timer.
+// The one place that checks what a feed states, for every kind of feed. It keeps no history.
 // docs/feeds.md has the rules, and journal/feed-order.md the reasons.
 class FeedAdmission {
  public:
   // `stream` is the state of the host's segment. All arguments must outlive this object.
   FeedAdmission(const ClusterConfig& config, const PublisherClocks& clocks, const StreamState& stream,
-                Counters& counters, FeedSink& sink, bool is_feed_shared = false) noexcept;
+                Counters& counters, FeedSink& sink, bool is_feed_shared = false);
 
   // An arrival time shortly after now_ns is lowered to it, and a later one is refused.
   PublishResult admit_message(const FeedMessage& message, std::int64_t now_ns) noexcept;
   PublishResult admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept;
   PublishResult admit_heartbeat(const FeedHeartbeat& heartbeat, std::int64_t now_ns) noexcept;
   PublishResult admit_restatement(const FeedRestatement& restatement, std::int64_t now_ns) noexcept;
-  // A feed gap without missing sequences.
+  // A feed gap without missing sequences. Before the first session, it waits for that.
   void report_loss(std::int64_t now_ns) noexcept;
   // Forgets the session. Messages that arrived before now_ns, and streams of an earlier reset count, count no more.
   void reset(std::uint64_t reset_count, std::int64_t now_ns) noexcept;
@@ -61,6 +63,12 @@ class FeedAdmission {
   [[nodiscard]] bool contradicts_stream(std::uint64_t first_sequence, const FeedMark& own) const noexcept;
   [[nodiscard]] bool is_confirmed_by_stream(const FeedPosition& position) const noexcept;
   PublishResult admit_numbered(const FeedBatch& call, std::uint64_t message_count, std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool confirm_jump(const FeedPosition& position, std::int64_t arrival_ns) noexcept;
+  [[nodiscard]] bool is_awaiting_message(const FeedPosition& position) const noexcept;
+  PublishResult publish_restated(std::span<const Update> updates, std::int64_t now_ns) noexcept;
+  bool publish_pending_restatements(std::int64_t now_ns) noexcept;  // Returns whether the position had any.
+  void report_forwarded_gap(std::span<const Update> updates, std::int64_t now_ns) noexcept;
+  void report_refusal(std::uint64_t session_id, std::int64_t now_ns) noexcept;
   void measure_times(const FeedBatch& call, std::int64_t untimed_delay_ns, std::int64_t now_ns) noexcept;
   PublishResult publish_run(const UpdateRun& run) noexcept;
 
@@ -70,6 +78,7 @@ class FeedAdmission {
   Counters& counters_;
   FeedSink& sink_;
   FeedDelay delay_;
+  PendingRestatements pending_restatements_;
   std::int64_t mark_tolerance_ns_;  // Another handler's running maximum can differ by the jitter of the source's times.
 
   FeedPosition position_;
@@ -77,9 +86,13 @@ class FeedAdmission {
   FeedMark oldest_;  // The same for the first one of the session.
   std::int64_t message_arrival_ns_ = kNoTimeNs;  // Of the newest one.
   std::int64_t heartbeat_time_ns_ = 0;  // The latest feed time of an accepted heartbeat, less max_feed_delay_ns.
+  FeedPosition jump_position_;          // Of the heartbeats since jump_start_ns_.
+  std::int64_t jump_start_ns_ = 0;
   FeedTimes times_;
   std::int64_t excess_delay_ns_ = 0;
   bool has_conflict_ = false;
+  bool has_pending_loss_ = false;         // report_loss preceded the first session.
+  std::uint64_t refused_session_id_ = 0;  // A session that lost a call before it was entered.
   std::uint64_t reset_count_;
   std::int64_t reset_ns_ = kNoTimeNs;
   std::array<Update, 64> copies_;  // Scratch space of publish_run.
