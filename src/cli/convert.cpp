@@ -14,6 +14,7 @@
 #include "feed/files/block_writer.hpp"
 #include "feed/files/csv_file.hpp"
 #include "feed/files/fixed_record_file.hpp"
+#include "feed/files/recording_parts.hpp"
 #include "feed/files/timestamp.hpp"
 #include "feed/files/trace_filters.hpp"
 
@@ -86,8 +87,9 @@ void validate_output(const ConvertOptions& options, bool is_csv) {
   // `furlong convert day.* --overwrite` would otherwise replace the last part of a recording.
   std::string magic(kRecordingMagic.size(), '\0');
   if (std::filesystem::is_regular_file(path)) std::ifstream(path).read(magic.data(), std::ssize(magic));
-  if (options.paths.size() > 2 && magic == kRecordingMagic) {
-    throw std::invalid_argument(fmt::format("{}: OUTPUT is a recording; name the output after the inputs", path));
+  if (magic == kRecordingMagic || is_unwritten_part(path)) {
+    throw std::invalid_argument(fmt::format(
+        "{}: OUTPUT is a recording, which convert never replaces; name another output after the inputs", path));
   }
 }
 

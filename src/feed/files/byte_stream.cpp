@@ -49,7 +49,7 @@ void InputFile::throw_error(std::string_view message) const {
   throw std::runtime_error(fmt::format("{}: {}", name, message));
 }
 
-ByteStream::ByteStream(InputFile file)
+ByteStream::ByteStream(InputFile file, bool may_be_empty)
     : file_(std::move(file)),
       source_(open_source(file_.path)),
       zstd_(nullptr, ZSTD_freeDCtx),
@@ -69,7 +69,7 @@ ByteStream::ByteStream(InputFile file)
     compressed_ = std::exchange(available_, {});
     is_source_finished_ = false;
   }
-  if (is_at_end()) file_.throw_error("the file is empty");
+  if (!may_be_empty && is_at_end()) file_.throw_error("the file is empty");
 }
 
 void ByteStream::fill_buffer(std::size_t size) {

@@ -38,7 +38,7 @@ class ByteStream {
  public:
   static constexpr std::size_t kMaxReadSize = 1U << 19U;
 
-  explicit ByteStream(InputFile file);
+  explicit ByteStream(InputFile file, bool may_be_empty = false);
 
   // A returned span is valid until the next call, and `size` is at most kMaxReadSize.
 

@@ -11,8 +11,8 @@ namespace furlong {
 
 RecordingOutput::RecordingOutput(RecordingOptions options, std::int64_t start_time_ns)
     : options_(std::move(options)),
-      lock_(is_rotated() ? lock_parts(options_.path) : FileDescriptor()),
-      start_time_ns_(is_rotated() ? continue_parts(start_time_ns) : start_time_ns),
+      lock_(lock_parts(options_.path)),
+      start_time_ns_(prepare_files(start_time_ns)),
       writer_(kRecordingMagic, start_time_ns_) {
   if (!is_rotated() && !options_.should_overwrite && std::filesystem::exists(options_.path)) {
     throw std::runtime_error(options_.path +
@@ -22,16 +22,31 @@ RecordingOutput::RecordingOutput(RecordingOptions options, std::int64_t start_ti
   open_next_file();
 }
 
-// Sets part_number_ to that of the last part that remains. Returns the start time, which follows that part's end even
-// if the wall clock has stepped back, because parts that overlap cannot be read together.
-std::int64_t RecordingOutput::continue_parts(std::int64_t start_time_ns) {
+// Removes the old recording in both of its forms, but no other file that only has the name of a part.
+void RecordingOutput::remove_old_files() const {
+  if (!is_rotated()) {
+    static_cast<void>(check_existing_output(options_.path, true));  // A refusal must precede the first removal.
+  } else if (read_part_number(options_.path) == 0U) {
+    std::filesystem::remove(options_.path);
+  }
+  for (const auto& [part_number, path] : find_parts(options_.path)) {
+    const bool is_part = read_part_number(path) == part_number || is_unwritten_part(path);
+    if (is_part && check_existing_output(path, true)) std::filesystem::remove(path);
+  }
+}
+
+// Sets part_number_ to precede the next part's. That replaces the highest part if it is unwritten, because it can be
+// the only evidence of the numbers of archived parts. Returns the start time, which follows the last part's end even if
+// the wall clock has stepped back, because parts that overlap cannot be read together.
+std::int64_t RecordingOutput::prepare_files(std::int64_t start_time_ns) {
+  if (options_.should_overwrite) remove_old_files();
+  if (!is_rotated()) return start_time_ns;
   for (auto parts = find_parts(options_.path); !parts.empty(); parts.erase(std::prev(parts.end()))) {
     const auto& [part_number, path] = *parts.rbegin();
-    if (options_.should_overwrite || is_unwritten_part(path)) {
-      if (check_existing_output(path, true)) std::filesystem::remove(path);
-      continue;
-    }
-    part_number_ = std::max(part_number_, part_number);
+    const bool is_replaced = part_number != 0 && parts.count(part_number) == 1 &&
+                             is_unwritten_part(format_part_path(options_.path, part_number));
+    part_number_ = std::max(part_number_, is_replaced ? part_number - 1 : part_number);
+    if (is_unwritten_part(path)) continue;
     if (const auto end_time_ns = find_part_end_time_ns(path))
       return std::max(start_time_ns, add_times(*end_time_ns, 1));
   }
@@ -40,7 +55,8 @@ std::int64_t RecordingOutput::continue_parts(std::int64_t start_time_ns) {
 
 void RecordingOutput::open_next_file() {
   const std::string path = is_rotated() ? format_part_path(options_.path, ++part_number_) : options_.path;
-  file_ = std::make_unique<OutputFile>(path, WriteMode::kInPlace, options_.should_overwrite);
+  file_ = std::make_unique<OutputFile>(path, WriteMode::kInPlace,
+                                       is_rotated() ? is_unwritten_part(path) : options_.should_overwrite);
   writer_.begin_file(*file_, part_number_);
   file_->flush();
   initial_size_ = file_->get_size();

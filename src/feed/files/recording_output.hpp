@@ -40,7 +40,8 @@ class RecordingOutput {
     return options_.rotate_size_bytes != 0 || options_.rotate_interval_ns != 0;
   }
   [[nodiscard]] bool is_rotation_due(std::int64_t time_ns) const noexcept;
-  [[nodiscard]] std::int64_t continue_parts(std::int64_t start_time_ns);
+  void remove_old_files() const;
+  [[nodiscard]] std::int64_t prepare_files(std::int64_t start_time_ns);
   void open_next_file();
   void close_file();
 

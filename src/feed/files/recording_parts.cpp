@@ -15,8 +15,13 @@ namespace {
 constexpr std::size_t kMinPartDigitCount = 6;
 constexpr std::size_t kMaxPartDigitCount = 7;  // Eight digits are a date.
 
+std::filesystem::path remove_compression_suffix(std::filesystem::path path) {
+  if (path.extension() == ".gz" || path.extension() == ".zst") path.replace_extension();
+  return path;
+}
+
 std::optional<std::uint32_t> parse_part_number(const std::filesystem::path& path) {
-  const std::string suffix = path.extension();
+  const std::string suffix = remove_compression_suffix(path).extension();
   if (suffix.size() <= kMinPartDigitCount || suffix.size() > kMaxPartDigitCount + 1 ||
       suffix.find_first_not_of("0123456789", 1) != std::string::npos)
     return std::nullopt;
@@ -29,12 +34,12 @@ std::string format_part_path(const std::string& recording_path, std::uint32_t pa
   return fmt::format("{}.{:0{}}", recording_path, part_number, kMinPartDigitCount);
 }
 
-std::map<std::uint32_t, std::string> find_parts(const std::string& recording_path) {
+std::multimap<std::uint32_t, std::string> find_parts(const std::string& recording_path) {
   const std::filesystem::path path = std::filesystem::absolute(recording_path);
-  std::map<std::uint32_t, std::string> parts;
+  std::multimap<std::uint32_t, std::string> parts;
   for (const std::filesystem::path& other : std::filesystem::directory_iterator(path.parent_path())) {
     const auto part_number = parse_part_number(other);
-    if (part_number && other.filename() == format_part_path(path.filename(), *part_number))
+    if (part_number && remove_compression_suffix(other).filename() == format_part_path(path.filename(), *part_number))
       parts.emplace(*part_number, other);
   }
   return parts;
@@ -50,16 +55,26 @@ FileDescriptor lock_parts(const std::string& recording_path) {
   throw_errno(fmt::format("{}: cannot lock {}", recording_path, path.string()));
 }
 
-bool is_unwritten_part(const std::string& path) {
+bool is_unwritten_part(const std::string& path) try {
   if (!parse_part_number(path) || !std::filesystem::is_regular_file(path)) return false;
-  if (std::filesystem::is_empty(path)) return true;
-  ByteStream stream({path});
+  ByteStream stream({path}, true);
   const std::string_view start = view_text(stream.peek_available(sizeof(BlockFileHeader) + sizeof(BlockHeader)));
   if (kRecordingMagic.starts_with(start.substr(0, kRecordingMagic.size()))) {
     if (start.size() < sizeof(BlockFileHeader) + sizeof(BlockHeader)) return true;
     stream.skip_bytes(sizeof(BlockFileHeader));
   }
   return stream.skip_zeros_to_end();
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+std::optional<std::uint32_t> read_part_number(const std::string& path) try {
+  if (!std::filesystem::is_regular_file(path)) return std::nullopt;
+  ByteStream stream({path});
+  if (!stream.starts_with(kRecordingMagic)) return std::nullopt;
+  return read_unaligned<BlockFileHeader>(stream.peek_bytes(sizeof(BlockFileHeader)), 0).part_number;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
 }
 
 std::optional<std::int64_t> find_part_end_time_ns(const std::string& path) try {

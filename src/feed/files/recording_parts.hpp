@@ -11,13 +11,15 @@
 namespace furlong {
 
 [[nodiscard]] std::string format_part_path(const std::string& recording_path, std::uint32_t part_number);
-// The existing parts' paths, by part number.
-[[nodiscard]] std::map<std::uint32_t, std::string> find_parts(const std::string& recording_path);
+// The existing parts' paths, by part number, including those with a further suffix .gz or .zst.
+[[nodiscard]] std::multimap<std::uint32_t, std::string> find_parts(const std::string& recording_path);
 // Excludes other recorders until the result is closed.
 [[nodiscard]] FileDescriptor lock_parts(const std::string& recording_path);
 
 // True for a part that a full disk, a crash or a power loss has left without even the header of a block.
 [[nodiscard]] bool is_unwritten_part(const std::string& path);
+// That of the header: 0 for a recording without parts. Empty if `path` is not a readable recording.
+[[nodiscard]] std::optional<std::uint32_t> read_part_number(const std::string& path);
 // The time of the part's last entry, in ns since the Unix epoch. Empty if the part is unreadable.
 [[nodiscard]] std::optional<std::int64_t> find_part_end_time_ns(const std::string& path);
 
