@@ -17,6 +17,7 @@
 namespace furlong {
 namespace {
 
+constexpr std::int64_t kBacklogTimeoutNs = 2 * kSecondNs;
 constexpr std::int64_t kCatchUpTimeoutNs = 200 * kMillisecondNs;
 constexpr std::int64_t kWatchdogIntervalNs = 100 * kMillisecondNs;
 constexpr std::int64_t kSupervisedRotateIntervalNs = 3600 * kSecondNs;
@@ -40,9 +41,19 @@ void record_until_stopped(Subscriber& subscriber, Recorder& recorder, const Reco
       fmt::print(stderr, "furlong: the recorder is blind: {}\n", subscriber.describe_staleness());
     subscriber.wait(Recorder::kFlushIntervalNs);
   }
+}
+
+// Records what the ring has at the time of the call. A busy stream always has work, so a deadline shows the progress.
+void record_backlog(Subscriber& subscriber, Recorder& recorder) {
+  const std::int64_t stop_ns = get_time_ns();
+  recorder.poll();
+  while (subscriber.has_work() && subscriber.get_fresh_until_ns() < stop_ns + subscriber.get_max_age_ns() &&
+         get_time_ns() - stop_ns < kBacklogTimeoutNs) {
+    recorder.poll();
+  }
   // A replay stays stale after a recording that ends stale, which a short delay of the recorder should not cause.
   const std::int64_t deadline_ns = get_time_ns() + kCatchUpTimeoutNs;
-  while (!recorder.is_live() && !is_blind && get_time_ns() < deadline_ns) {
+  while (!recorder.is_live() && subscriber.get_status() != Status::kBlind && get_time_ns() < deadline_ns) {
     recorder.poll();
     subscriber.wait(Recorder::kFlushIntervalNs);
   }
@@ -68,6 +79,7 @@ void run_record(RecordOptions& options) {
   notifier.send_state("READY=1");
   try {
     record_until_stopped(subscriber, recorder, options, is_stop_requested);
+    record_backlog(subscriber, recorder);
     recorder.flush();
     notifier.send_state("STOPPING=1");
     recorder.finish();

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "feed/fsync_hook.hpp"
 #include "feed/trace_helpers.hpp"
 
 namespace {
@@ -17,6 +18,7 @@ std::vector<std::string> synchronized_paths;
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" int __real_fsync(int descriptor);
 extern "C" int __wrap_fsync(int descriptor) {
+  if (furlong::get_fsync_hook()) furlong::get_fsync_hook()();
   synchronized_paths.push_back(std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor)));
   return __real_fsync(descriptor);
 }

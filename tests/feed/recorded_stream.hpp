@@ -50,7 +50,7 @@ class RecordedStream {
                      .symbols = symbols,
                      .directory = directory_.get_path(),
                      .replay_until_lapped = true,
-                     .clock = []() noexcept { return get_clock_ns(); }}),
+                     .clock = read_clock}),
         recorder_(subscriber_,
                   {.path = get_path(), .rotate_size_bytes = rotate_size_bytes, .read_wall_clock = read_wall_clock}) {
     start_session(seed);
@@ -103,8 +103,22 @@ class RecordedStream {
     return time_ns;
   }
 
+  // If set, it runs after each reading of the subscriber's clock.
+  static std::function<void()>& get_clock_hook() noexcept {
+    static std::function<void()> hook;
+    return hook;
+  }
+
+  static std::int64_t read_clock() noexcept {
+    const std::int64_t time_ns = get_clock_ns();
+    if (get_clock_hook()) get_clock_hook()();
+    return time_ns;
+  }
+
   // It is 100 ppm faster than the subscriber's clock.
   static std::int64_t read_wall_clock() noexcept { return get_clock_ns() + get_clock_ns() / 10'000; }
+
+  void poll_recorder() { recorder_.poll(); }
 
   // Polls until the recorder has seen everything, and returns the file.
   std::string record_all() {

@@ -23,6 +23,11 @@ bool BlockQueue::wait_for_space(std::int64_t timeout_ns) {
                                [&] { return is_closed_ || blocks_.size() < max_block_count_; });
 }
 
+bool BlockQueue::has_backlog() {
+  const std::scoped_lock lock(mutex_);
+  return !is_closed_ && !blocks_.empty();
+}
+
 bool BlockQueue::pop_block(TraceBlock& block) {
   std::unique_lock lock(mutex_);
   has_changed_.wait(lock, [&] { return is_closed_ || !blocks_.empty(); });

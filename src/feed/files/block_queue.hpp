@@ -20,6 +20,8 @@ class BlockQueue {
   [[nodiscard]] bool push_block(TraceBlock& block);
   // Returns false if push_block would still wait after timeout_ns.
   [[nodiscard]] bool wait_for_space(std::int64_t timeout_ns);
+  // True if the queue is open and not empty.
+  [[nodiscard]] bool has_backlog();
   // Waits for a block. Returns false if the queue is closed and empty.
   [[nodiscard]] bool pop_block(TraceBlock& block);
   // Where either operation would return false, it throws `error` if that is not null.

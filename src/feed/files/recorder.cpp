@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/batch_reader.hpp"
 #include "metrics/stale_reason.hpp"
 #include "os/blocked_signals.hpp"
 
@@ -28,16 +29,32 @@ void Recorder::write_blocks() try {
 }
 
 std::size_t Recorder::poll() {
-  poll_time_ns_ = std::max(poll_time_ns_, subscriber_.get_time_ns() - start_time_ns_);
-  // A recorder that was paused learns only now that it has been stale since its deadline.
-  if (get_fresh_until_ns() < poll_time_ns_)
-    record_freshness(false, std::max(get_fresh_until_ns(), last_entry_time_ns_));
+  read_clock();
   const std::size_t update_count = subscriber_.poll(*this);
+  adopt_deadline(subscriber_.get_fresh_until_ns());
   if (get_fresh_until_ns() >= poll_time_ns_) record_freshness(true, poll_time_ns_);
   totals_.update_count += update_count;
-  if (poll_time_ns_ >= next_flush_ns_) submit_block();  // Also an empty one, which reports a write error.
+  if (poll_time_ns_ >= next_flush_ns_) {
+    // The queue's limit counts blocks, so while the writing thread is behind it gets only full ones.
+    queue_.has_backlog() ? options_.report_liveness() : submit_block();  // Even an empty one reports a write error.
+  }
   if (poll_time_ns_ >= next_slew_ns_) slew_clock();
   return update_count;
+}
+
+// A recorder that was paused learns only now that it has been stale since its deadline.
+void Recorder::read_clock() {
+  const std::int64_t now_ns = subscriber_.get_time_ns();
+  poll_time_ns_ = std::max(poll_time_ns_, now_ns - start_time_ns_);
+  max_deadline_ns_ = now_ns + get_allowed_age_ns(subscriber_.get_max_age_ns());
+  if (get_fresh_until_ns() < poll_time_ns_)
+    record_freshness(false, std::max(get_fresh_until_ns(), last_entry_time_ns_));
+}
+
+// A poll can last for any time, so what it delivers can be newer than the last clock reading. Its deadline shows that.
+inline void Recorder::adopt_deadline(std::int64_t deadline_ns) {
+  if (deadline_ns > max_deadline_ns_) read_clock();
+  deadline_ns_ = deadline_ns;
 }
 
 // The subscriber's clock drifts from the wall clock by seconds a day. A step would distort the intervals of a replay.
@@ -77,6 +94,7 @@ void Recorder::submit_block() {
 }
 
 void Recorder::on_update(const Update& update, const Delivery& delivery) {
+  adopt_deadline(subscriber_.get_fresh_until_ns());  // `delivery` has no deadline for an invalid instrument.
   if (const ReaderPosition previous{delivery.epoch, delivery.sequence - 1}; previous != position_) {
     append_entry(poll_time_ns_, make_position_marker(kPositionMarker, previous));
   }
@@ -91,6 +109,7 @@ void Recorder::on_gap(const Gap& gap) {
   if (gap.cause != GapCause::kFeedGap) {
     gap_cause_ = gap.cause;
   } else {
+    read_clock();
     ++position_.sequence;
     const std::uint64_t missing_count = gap.feed_gap.next_sequence - gap.feed_gap.first_missing_sequence;
     append_entry(poll_time_ns_, make_feed_gap(0, std::clamp<std::uint64_t>(missing_count, 1, kMaxRecordedGapSize)));
@@ -98,6 +117,7 @@ void Recorder::on_gap(const Gap& gap) {
 }
 
 void Recorder::on_snapshot(const Snapshot& snapshot) {
+  read_clock();
   if (totals_.snapshot_count++ == 0) {
     append_entry(poll_time_ns_, make_freshness_marker(false));
   } else if (!gap_cause_ && snapshot.changed_instruments.empty()) {
@@ -122,6 +142,7 @@ void Recorder::on_snapshot(const Snapshot& snapshot) {
 
 void Recorder::on_status(Status status) {
   if (status == Status::kLive) return;
+  read_clock();
   record_freshness(false, poll_time_ns_);
   is_stale_reported_ = true;
 }
@@ -139,7 +160,7 @@ std::string_view Recorder::get_stale_cause() const noexcept {
 }
 
 std::int64_t Recorder::get_fresh_until_ns() const noexcept {
-  return std::max(subscriber_.get_fresh_until_ns(), start_time_ns_ - 1) - start_time_ns_;
+  return std::max(deadline_ns_, start_time_ns_ - 1) - start_time_ns_;
 }
 
 }  // namespace furlong

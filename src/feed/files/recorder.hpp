@@ -49,6 +49,8 @@ class Recorder {
   static constexpr std::int64_t kSlewIntervalNs = 10 * kMillisecondNs;
   static constexpr std::int64_t kMaxSlewStepNs = 10 * kMicrosecondNs;
 
+  void read_clock();
+  void adopt_deadline(std::int64_t deadline_ns);
   void append_entry(std::int64_t time_ns, const Update& entry);
   [[nodiscard]] std::string_view get_stale_cause() const noexcept;
   void record_freshness(bool is_live, std::int64_t time_ns);
@@ -59,9 +61,12 @@ class Recorder {
 
   Subscriber& subscriber_;
   RecordingOptions options_;
-  std::int64_t start_time_ns_;  // Entry time 0 on the subscriber's clock.
+  // These are on the subscriber's clock.
+  std::int64_t start_time_ns_;                    // Entry time 0.
+  std::int64_t deadline_ns_ = kNeverFreshNs;      // Of the state that has been recorded.
+  std::int64_t max_deadline_ns_ = kNeverFreshNs;  // Of anything that originated before the last clock reading.
   // These count from start_time_ns_.
-  std::int64_t poll_time_ns_ = 0;
+  std::int64_t poll_time_ns_ = 0;  // The last clock reading.
   std::int64_t last_entry_time_ns_ = 0;
   std::int64_t next_flush_ns_ = 0;
   std::int64_t next_slew_ns_ = kSlewIntervalNs;
