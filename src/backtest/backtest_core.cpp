@@ -89,15 +89,29 @@ void BacktestCore::publish_next_entries(std::int64_t deadline_ns) {
   now_ns_ = std::max(now_ns_, start_time_ns_ + input_.get_time_ns());
   const Update& entry = input_.get_entry();
   if (is_batched(entry.kind)) return publish_batch(deadline_ns);
-  if (entry.kind == kSnapshotBeginMarker) return install_snapshot();
+  if (entry.kind == kSnapshotBeginMarker) return install_snapshot(false);
+  if (entry.kind == kLiveMarker) return publish_live_marker();
   if (entry.kind == UpdateKind::kFeedGap) {
     host_->publish_feed_gap(get_missing_count(entry), now_ns_);
-  } else if (is_freshness_marker(entry.kind)) {
-    host_->set_live(entry.kind == kLiveMarker, now_ns_);
+  } else if (entry.kind == kStaleMarker) {
+    host_->set_live(false, now_ns_);
   } else {
     host_->publish_heartbeat(now_ns_);
   }
   input_.advance();
+}
+
+// A keyframe has its live marker before its snapshot, and so do the joins in a file that release 0.3 converted. The
+// state before the snapshot must not become fresh.
+void BacktestCore::publish_live_marker() {
+  const std::int64_t time_ns = input_.get_time_ns();
+  input_.advance();
+  const bool has_stale_state = !host_->is_live() && host_->get_position().epoch != Epoch{};
+  if (has_stale_state && input_.has_entry() && input_.get_time_ns() == time_ns &&
+      input_.get_entry().kind == kSnapshotBeginMarker) {
+    install_snapshot(true);
+  }
+  host_->set_live(true, now_ns_);
 }
 
 void BacktestCore::publish_batch(std::int64_t deadline_ns) {
@@ -121,13 +135,13 @@ void BacktestCore::publish_batch(std::int64_t deadline_ns) {
   if (poll_interval_ns_ != 0) batch_times_ns_.clear();
 }
 
-void BacktestCore::install_snapshot() {
+void BacktestCore::install_snapshot(bool is_after_gap) {
   MarketTable table;
   for (; input_.has_entry(); input_.advance()) {
     table.apply_entry(input_.get_entry());
     if (table.is_inside_snapshot()) continue;
     now_ns_ = std::max(now_ns_, start_time_ns_ + input_.get_time_ns());
-    host_->install_table(table, has_gap_cause(input_.get_entry()), now_ns_);
+    host_->install_table(table, is_after_gap || has_gap_cause(input_.get_entry()), now_ns_);
     return input_.advance();
   }
 }

@@ -25,7 +25,8 @@ class BacktestCore {
   [[nodiscard]] std::int64_t read_clock() const noexcept;
   void publish_next_entries(std::int64_t deadline_ns);
   void publish_batch(std::int64_t deadline_ns);
-  void install_snapshot();
+  void publish_live_marker();
+  void install_snapshot(bool is_after_gap);
 
   TraceCursor input_;
   std::int64_t start_time_ns_;

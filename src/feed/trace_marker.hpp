@@ -43,6 +43,13 @@ struct ReaderPosition {
   return marker.symbol.get_text();
 }
 
+// For a replay: until the next live marker, no arrival time exceeds this one's time minus lag_ns. 0: no limit.
+inline void set_arrival_lag(Update& live_marker, std::int64_t lag_ns) noexcept { live_marker.source_time_ns = lag_ns; }
+
+[[nodiscard]] inline std::int64_t get_arrival_lag_ns(const Update& live_marker) noexcept {
+  return live_marker.source_time_ns;
+}
+
 // `kind` is kPositionMarker or kSnapshotBeginMarker.
 [[nodiscard]] inline Update make_position_marker(UpdateKind kind, const ReaderPosition& position) noexcept {
   Update marker{.kind = kind};
@@ -63,5 +70,9 @@ struct ReaderPosition {
 }
 
 [[nodiscard]] inline bool has_gap_cause(const Update& end_marker) noexcept { return end_marker.payload_words[2] != 0; }
+
+inline void set_gap_cause(Update& end_marker, GapCause cause) noexcept {
+  end_marker.payload_words[2] = static_cast<std::uint64_t>(cause) + 1;
+}
 
 }  // namespace furlong

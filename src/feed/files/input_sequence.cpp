@@ -128,11 +128,29 @@ class ConcatenatedTrace final : public BufferedTrace {
       return part->omit_first_keyframe();
     }
     append_entry(time_ns_, make_freshness_marker(false));
-    if (!cursor_->has_entry() || is_marker(cursor_->get_entry().kind)) return;
-    // A feed starts live and without instruments.
-    append_entry(offset_ns_, make_position_marker(kSnapshotBeginMarker, {}));
-    append_entry(offset_ns_, make_snapshot_end_marker({}, GapCause::kEpochChange));
-    append_entry(offset_ns_, make_freshness_marker(true));
+    if (!cursor_->has_entry()) return;
+    // Freshness markers can precede the input's snapshot, but must not apply to the previous input's state.
+    Update freshness = make_freshness_marker(true);
+    const auto has_opening_entry = [&] { return cursor_->has_entry() && cursor_->get_time_ns() == 0; };
+    for (; has_opening_entry() && is_freshness_marker(cursor_->get_entry().kind); cursor_->advance())
+      freshness = cursor_->get_entry();
+    if (has_opening_entry() && cursor_->get_entry().kind == kSnapshotBeginMarker) {
+      copy_snapshot_with_gap();
+    } else {  // A feed starts without instruments.
+      append_entry(offset_ns_, make_position_marker(kSnapshotBeginMarker, {}));
+      append_entry(offset_ns_, make_snapshot_end_marker({}, GapCause::kEpochChange));
+    }
+    if (freshness.kind == kLiveMarker) append_entry(offset_ns_, freshness);
+    time_ns_ = offset_ns_;
+  }
+
+  void copy_snapshot_with_gap() {
+    for (bool is_complete = false; !is_complete && cursor_->has_entry(); cursor_->advance()) {
+      Update entry = cursor_->get_entry();
+      is_complete = entry.kind == kSnapshotEndMarker;
+      if (is_complete && !has_gap_cause(entry)) set_gap_cause(entry, GapCause::kHostRecovery);
+      append_entry(offset_ns_, entry);
+    }
   }
 
   std::int64_t get_offset_ns(std::size_t index) const {
