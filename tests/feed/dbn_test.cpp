@@ -225,5 +225,15 @@ TEST_F(DbnSample, OtherSchemasAgreeBetweenVersions) {
   EXPECT_THAT([] { decode_file(fmt::format("{}/test_data.mbp-1.v4.dbn.zst", kDirectory)); }, throws_error("version 4"));
 }
 
+TEST(DbnSampling, QuoteHasTheSampleTimeAndNotThatOfTheLastTrade) {
+  for (const std::uint8_t record_type : {0xC0, 0xC1, 0xC3, 0xC4}) {
+    DbnBuilder builder(2, {});
+    builder.add_book(1, '\0', {}, {1, 2, 3, 4})
+        .put_value(1, record_type)
+        .put_value(8, DbnBuilder::kTimeNs - 600 * kSecondNs);
+    EXPECT_EQ(decode_bytes(builder.get_bytes()).updates.back(), make_quote(0, DbnBuilder::kTimeNs, {1, 2, 3, 4}));
+  }
+}
+
 }  // namespace
 }  // namespace furlong

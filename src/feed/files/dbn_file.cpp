@@ -236,6 +236,7 @@ class DbnTrace final : public BufferedTrace {
       case kConsolidatedBboMinute:
       case kBboSecond:
       case kBboMinute:
+        header_.event_time_ns = receive_time_ns_;  // In these schemas, ts_event is the time of the last trade.
         return decode_tick(true, false);
       case kStatus:
         return decode_status();
