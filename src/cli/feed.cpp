@@ -41,13 +41,14 @@ void send_feed(PacedSource& source, FeedSender& sender, const FeedOptions& optio
     if (options.duration_ns != 0 && now_ns - start_ns >= options.duration_ns) break;
     const FeedBatch* message = source.poll(now_ns);
     if (message == nullptr) {
+      if (options.should_exit_at_end && source.is_finished()) break;  // A stale end has no heartbeat.
       idler.wait();
       continue;
     }
     if (message->first_sequence != expected_sequence) sender.report_feed_gap();
     expected_sequence = source.get_next_sequence();
     static_cast<void>(sender.send(message->updates, message->arrival_time_ns));  // A trace has only valid updates.
-    max_lag_ns = std::max(max_lag_ns, now_ns - message->arrival_time_ns);
+    max_lag_ns = std::max(max_lag_ns, now_ns - source.get_last_due_time_ns());
     if (options.should_exit_at_end && source.is_finished()) break;
   }
   spdlog::info("stopped: next_sequence={} max_lag={} failed_sends={}", sender.get_position().next_sequence,
@@ -61,7 +62,8 @@ void run_feed(const FeedOptions& options) {
   FeedConfig& feed = config.feed;
   if (!options.file_path.empty()) feed.path = options.file_path;
   const TraceUse use = options.should_exit_at_end ? TraceUse::kReplay : TraceUse::kEndlessReplay;
-  PacedSource source(make_trace(feed, config.cluster.max_instruments, use),
+  const std::int64_t max_age_ns = config.cluster.max_age_ns + config.cluster.max_feed_delay_ns;
+  PacedSource source(make_trace(feed, config.cluster.max_instruments, use, max_age_ns),
                      {.start_time_ns = feed.start_time_ns, .max_message_size = kMaxMessageSize});
   pin_thread(options.cpu, "--cpu");
   spdlog::info("sending {}", feed.path.empty() ? "generated prices" : escape_text(feed.path));

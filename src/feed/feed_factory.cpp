@@ -6,6 +6,7 @@
 #include <stdexcept>
 #include <system_error>
 
+#include "feed/expiring_trace.hpp"
 #include "feed/files/read_ahead_trace.hpp"
 #include "feed/files/trace_filters.hpp"
 #include "feed/generator/generator.hpp"
@@ -16,13 +17,14 @@
 namespace furlong {
 namespace {
 
-constexpr std::size_t kReadAheadBlockCount = 384;   // 1.5M updates, or 72 MiB.
-constexpr std::size_t kMaxDeferredCount = 100'000;  // They are sent at once, so they must fit the socket buffers.
+constexpr std::size_t kReadAheadBlockCount = 384;      // 1.5M updates, or 72 MiB.
+constexpr std::size_t kMaxLookaheadCount = 1U << 21U;  // 96 MiB.
 
 struct MeasuredTrace {
   std::unique_ptr<Trace> trace;
   std::int64_t duration_ns = 0;
   std::uint32_t instrument_count = 0;
+  bool may_be_stale = false;
 };
 
 // A replay decodes the files twice, so that no bad row interrupts it. So does a conversion that needs their duration.
@@ -33,9 +35,11 @@ MeasuredTrace measure_files(const FeedConfig& config, std::span<const InputFile>
   if (pipe != files.end() && config.replay_duration_ns != 0) {
     pipe->throw_error("replay_duration needs the input's duration, which a pipe does not tell; use speed");
   }
+  result.may_be_stale = pipe != files.end();
   if (pipe == files.end() && (use != TraceUse::kConversion || config.replay_duration_ns != 0)) {
     visit_trace(*open_files(files, options), [&](std::int64_t time_ns, const Update& update) {
       result.duration_ns = time_ns;
+      result.may_be_stale |= update.kind == kStaleMarker;
       if (update.instrument_id < options.max_instruments)
         result.instrument_count = std::max(result.instrument_count, update.instrument_id + 1);
     });
@@ -58,56 +62,64 @@ std::int64_t get_refresh_cycle_ns(const FeedConfig& config) {
   return config.refresh_cycle_ns.value_or(config.source == FeedSourceKind::kUdp ? kDefaultRefreshCycleNs : 0);
 }
 
-std::unique_ptr<Trace> schedule_trace(MeasuredTrace input, const FeedConfig& config, TraceUse use) {
+MeasuredTrace apply_speed(MeasuredTrace input, const FeedConfig& config) {
   double speed = config.speed;
   if (config.replay_duration_ns != 0 && input.duration_ns != 0) {
     speed = static_cast<double>(input.duration_ns) / static_cast<double>(config.replay_duration_ns);
   }
-  auto trace = scale_trace(std::move(input.trace), speed);
-  if (get_refresh_cycle_ns(config) == 0) return trace;
-  return std::make_unique<RefreshingTrace>(std::move(trace), get_refresh_cycle_ns(config), input.instrument_count,
+  input.trace = scale_trace(std::move(input.trace), speed);
+  return input;
+}
+
+std::unique_ptr<Trace> add_refresh_cycle(MeasuredTrace input, const FeedConfig& config, TraceUse use) {
+  if (get_refresh_cycle_ns(config) == 0) return std::move(input.trace);
+  return std::make_unique<RefreshingTrace>(std::move(input.trace), get_refresh_cycle_ns(config), input.instrument_count,
                                            use == TraceUse::kEndlessReplay);
 }
 
 }  // namespace
 
 std::unique_ptr<Trace> make_file_trace(const FeedConfig& config, std::span<const InputFile> files, FileOptions options,
-                                       TraceUse use) {
+                                       TraceUse use, std::int64_t max_age_ns) {
   validate_feed_config(config, options.max_instruments);
   options.user_kind_count = config.user_kind_count;
   options.csv = config.csv;
   options.report_warning = [](std::string_view message) { get_logger()->warn(message); };
-  MeasuredTrace input = measure_files(config, files, options, use);
+  MeasuredTrace input = apply_speed(measure_files(config, files, options, use), config);
   const bool is_replay = use != TraceUse::kConversion;
-  if (config.source == FeedSourceKind::kUdp)
-    input.trace = defer_stale_entries(std::move(input.trace), kMaxDeferredCount);
   if (is_replay || get_refresh_cycle_ns(config) != 0) input.trace = flatten_snapshots(std::move(input.trace));
   if (is_replay) {
+    if (input.may_be_stale)
+      input.trace = std::make_unique<ExpiringTrace>(std::move(input.trace), max_age_ns, kMaxLookaheadCount);
     auto trace = std::make_unique<ReadAheadTrace>(std::move(input.trace), kReadAheadBlockCount);
     trace->wait_until_full();
     input.trace = std::move(trace);
   }
-  return schedule_trace(std::move(input), config, use);
+  return add_refresh_cycle(std::move(input), config, use);
 }
 
-std::unique_ptr<Trace> make_trace(const FeedConfig& config, std::uint32_t max_instruments, TraceUse use) try {
+std::unique_ptr<Trace> make_trace(const FeedConfig& config, std::uint32_t max_instruments, TraceUse use,
+                                  std::int64_t max_age_ns) try {
   if (!config.path.empty()) {
-    return make_file_trace(config, find_input_files({&config.path, 1}), {.max_instruments = max_instruments}, use);
+    return make_file_trace(config, find_input_files({&config.path, 1}), {.max_instruments = max_instruments}, use,
+                           max_age_ns);
   }
   validate_feed_config(config, max_instruments);
-  return schedule_trace(make_generator(config.generator, max_instruments), config, use);
+  return add_refresh_cycle(apply_speed(make_generator(config.generator, max_instruments), config), config, use);
 } catch (const std::system_error& error) {
   throw std::runtime_error(fmt::format("feed.path = {}", error.what()));
 }
 
-std::unique_ptr<PacedSource> make_paced_source(const FeedConfig& config, std::uint32_t max_instruments) {
-  return std::make_unique<PacedSource>(make_trace(config, max_instruments, TraceUse::kReplay),
+std::unique_ptr<PacedSource> make_paced_source(const FeedConfig& config, std::uint32_t max_instruments,
+                                               std::int64_t max_age_ns) {
+  return std::make_unique<PacedSource>(make_trace(config, max_instruments, TraceUse::kReplay, max_age_ns),
                                        PacingOptions{.start_time_ns = config.start_time_ns});
 }
 
 std::unique_ptr<FeedSource> make_feed_source(const FeedConfig& config, const ClusterConfig& cluster,
                                              const HostConfig& host, Counters* counters) {
-  if (config.source != FeedSourceKind::kUdp) return make_paced_source(config, cluster.max_instruments);
+  if (config.source != FeedSourceKind::kUdp)
+    return make_paced_source(config, cluster.max_instruments, cluster.max_age_ns);
   validate_feed_config(config, cluster.max_instruments);
   return std::make_unique<UdpSource>(config, cluster, host, counters);
 }

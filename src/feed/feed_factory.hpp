@@ -27,13 +27,16 @@ enum class TraceUse : std::uint8_t {
 };
 
 // config.path, or the generator if that is empty, at the configured speed and with the configured refresh cycle.
-[[nodiscard]] std::unique_ptr<Trace> make_trace(const FeedConfig& config, std::uint32_t max_instruments, TraceUse use);
+// For a replay, max_age_ns is how long after its arrival time a message can be fresh.
+[[nodiscard]] std::unique_ptr<Trace> make_trace(const FeedConfig& config, std::uint32_t max_instruments, TraceUse use,
+                                                std::int64_t max_age_ns = 0);
 
 // The same for `files` instead of config.path. A conversion without a refresh cycle keeps a recording's snapshots.
 [[nodiscard]] std::unique_ptr<Trace> make_file_trace(const FeedConfig& config, std::span<const InputFile> files,
-                                                     FileOptions options, TraceUse use);
+                                                     FileOptions options, TraceUse use, std::int64_t max_age_ns = 0);
 
 // Plays that trace with the configured start time.
-[[nodiscard]] std::unique_ptr<PacedSource> make_paced_source(const FeedConfig& config, std::uint32_t max_instruments);
+[[nodiscard]] std::unique_ptr<PacedSource> make_paced_source(const FeedConfig& config, std::uint32_t max_instruments,
+                                                             std::int64_t max_age_ns = 0);
 
 }  // namespace furlong

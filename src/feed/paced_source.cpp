@@ -40,8 +40,10 @@ const FeedBatch* PacedSource::poll(std::int64_t now_ns) {
       next_sequence_ += get_missing_count(entry);
       return yield_message(due_time_ns, 0);
     }
-    if (message_.arrival_time_ns == 0) message_.arrival_time_ns = due_time_ns;
     is_live_ = entry.kind == kLiveMarker;
+    const std::int64_t lag_ns = std::clamp<std::int64_t>(get_arrival_lag_ns(entry), 0, kMaxScheduledTimeNs);
+    if (message_.arrival_time_ns == 0) message_.arrival_time_ns = due_time_ns;
+    max_arrival_ns_ = lag_ns == 0 ? kNoLimitNs : std::max(due_time_ns - lag_ns, message_.arrival_time_ns);
   }
   return is_live_ && now_ns >= next_heartbeat_ns_ ? yield_message(now_ns, 0) : nullptr;
 }
@@ -69,7 +71,7 @@ std::size_t PacedSource::find_due_end(std::int64_t elapsed_ns) {
 
 const FeedBatch* PacedSource::yield_message(std::int64_t arrival_time_ns, std::size_t count) noexcept {
   message_.first_sequence = next_sequence_;
-  if (is_live_) message_.arrival_time_ns = arrival_time_ns;
+  if (is_live_) message_.arrival_time_ns = std::min(arrival_time_ns, max_arrival_ns_);
   message_.updates = std::span(block_.updates).subspan(begin_, count);
   next_sequence_ += count;
   begin_ += count;

@@ -129,21 +129,6 @@ TEST(Recording, ReplaysAnOutageAsStaleWhetherOrNotTheRecorderRanDuringIt) {
   EXPECT_LT(measure_max_replay_age_ns(make_recording({50, 50})), 2 * kMillisecondNs);
 }
 
-TEST(Recording, SendsNothingToTheLiveFeedDuringAStalePeriod) {
-  TraceBlock block;
-  block.append(0, make_definition(0, 0, make_symbol("A")));
-  block.append(1, make_freshness_marker(false));
-  block.append(2, make_trade(0, 0, {1, 10}));
-  block.append(3, make_trade(0, 0, {2, 20}));
-  block.append(9, make_freshness_marker(true));
-  for (const std::size_t max_count : {1, 2}) {
-    const TraceBlock actual = decode_trace(defer_stale_entries(std::make_unique<BufferedTrace>(block), max_count));
-    EXPECT_THAT(actual.times_ns, testing::Each(testing::AnyOf(0, 9)));
-    EXPECT_EQ(std::ranges::count(actual.updates, UpdateKind::kFeedGap, &Update::kind), max_count == 1 ? 1 : 0);
-    EXPECT_THAT(describe_valid_fields(compute_state(actual.updates)), testing::HasSubstr("trade=2,20@0 volume=30"));
-  }
-}
-
 TEST(Recording, ThatEndsInsideASnapshotHasNoValidFieldAndStillConverts) {
   TraceBlock block;
   block.append(0, make_position_marker(kSnapshotBeginMarker, {}));

@@ -79,58 +79,19 @@ class IdLimitingTrace final : public Trace {
   InstrumentIdMap ids_{max_instruments_};
 };
 
-// Passes each entry of its input to Filter::convert_entry.
-template <typename Filter>
-class FilteredTrace : public BufferedTrace {
- public:
-  std::int64_t get_start_time_ns() final { return input_.get_trace().get_start_time_ns(); }
-
- private:
-  friend Filter;
-
-  explicit FilteredTrace(std::unique_ptr<Trace> input) : input_(std::move(input)) {}
-
-  bool decode_next() final {
-    if (!input_.has_entry()) return false;
-    for (; input_.has_buffered_entry(); input_.advance()) static_cast<Filter*>(this)->convert_entry(input_.get_entry());
-    return true;
-  }
-
-  TraceCursor input_;
-};
-
-class DeferringTrace final : public FilteredTrace<DeferringTrace> {
- public:
-  DeferringTrace(std::unique_ptr<Trace> input, std::size_t max_deferred_count)
-      : FilteredTrace(std::move(input)), max_deferred_count_(max_deferred_count) {}
-
-  void convert_entry(const Update& entry) {
-    const auto emit = [this](const Update& update) { append_entry(input_.get_time_ns(), update); };
-    table_.apply_entry(entry);
-    if (table_.is_live() || entry.kind == kStaleMarker) {
-      emit(entry);
-    } else if (deferred_.size() <= max_deferred_count_) {
-      deferred_.push_back(entry);
-    }
-    if (entry.kind != kLiveMarker) return;
-    if (deferred_.size() > max_deferred_count_) {
-      table_.emit_snapshot(emit);
-    } else {
-      std::ranges::for_each(deferred_, emit);
-    }
-    deferred_.clear();
-  }
-
- private:
-  std::size_t max_deferred_count_;
-  MarketTable table_;
-  std::vector<Update> deferred_;
-};
-
-class FlatTrace final : public FilteredTrace<FlatTrace> {
+class FlatTrace final : public BufferedTrace {
  public:
   FlatTrace(std::unique_ptr<Trace> input, std::function<void()> on_stale_period)
-      : FilteredTrace(std::move(input)), on_stale_period_(std::move(on_stale_period)) {}
+      : input_(std::move(input)), on_stale_period_(std::move(on_stale_period)) {}
+
+  std::int64_t get_start_time_ns() override { return input_.get_trace().get_start_time_ns(); }
+
+ private:
+  bool decode_next() override {
+    if (!input_.has_entry()) return false;
+    for (; input_.has_buffered_entry(); input_.advance()) convert_entry(input_.get_entry());
+    return true;
+  }
 
   void convert_entry(const Update& entry) {
     if (entry.kind == UpdateKind::kFeedGap) {
@@ -153,7 +114,6 @@ class FlatTrace final : public FilteredTrace<FlatTrace> {
     }
   }
 
- private:
   void convert_freshness(const Update& marker) {
     if (!on_stale_period_) return append_entry(input_.get_time_ns(), marker);
     if (stale_since_ns_ < input_.get_time_ns()) on_stale_period_();
@@ -181,6 +141,7 @@ class FlatTrace final : public FilteredTrace<FlatTrace> {
     restate_instrument(id, state, [this](const Update& update) { append_entry(input_.get_time_ns(), update); });
   }
 
+  TraceCursor input_;
   std::function<void()> on_stale_period_;
   std::int64_t stale_since_ns_ = kMaxScheduledTimeNs;
   std::vector<std::uint8_t> is_defined_;  // Since the last snapshot.
@@ -200,10 +161,6 @@ std::unique_ptr<Trace> select_time_range(std::unique_ptr<Trace> trace, std::int6
 std::unique_ptr<Trace> limit_instrument_ids(std::unique_ptr<Trace> trace, std::uint32_t max_instruments,
                                             std::string name) {
   return std::make_unique<IdLimitingTrace>(std::move(trace), max_instruments, std::move(name));
-}
-
-std::unique_ptr<Trace> defer_stale_entries(std::unique_ptr<Trace> trace, std::size_t max_deferred_count) {
-  return std::make_unique<DeferringTrace>(std::move(trace), max_deferred_count);
 }
 
 std::unique_ptr<Trace> flatten_snapshots(std::unique_ptr<Trace> trace, std::function<void()> on_stale_period) {

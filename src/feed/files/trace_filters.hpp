@@ -17,10 +17,6 @@ namespace furlong {
 [[nodiscard]] std::unique_ptr<Trace> limit_instrument_ids(std::unique_ptr<Trace> trace, std::uint32_t max_instruments,
                                                           std::string name);
 
-// For the live feed, which cannot say that an update is old: the entries of a stale period move to its end. A snapshot
-// replaces them if they are more than max_deferred_count, and they are dropped if the period does not end.
-[[nodiscard]] std::unique_ptr<Trace> defer_stale_entries(std::unique_ptr<Trace> trace, std::size_t max_deferred_count);
-
 // The feed that gives a publisher the same valid fields as `trace` has at each point: a snapshot becomes a feed gap and
 // a refresh. Only the freshness markers remain. With on_stale_period they are removed too, and it is called whenever a
 // stale period of some length is.
