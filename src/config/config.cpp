@@ -25,8 +25,12 @@ void read_network(ConfigTable& table, ClusterConfig& cluster) {
   table.read_address("live_group", cluster.live_group, AddressKind::kMulticast);
   table.read_address("repair_group", cluster.repair_group, AddressKind::kMulticast);
   table.read_address("mirror_group", cluster.mirror_group, AddressKind::kMulticast);
-  table.read_choice("mirror_source", cluster.mirror_source,
-                    {{"active", MirrorSource::kActive}, {"standby", MirrorSource::kStandby}});
+  std::string mirror_source = "active";
+  table.read_string("mirror_source", mirror_source);
+  if (mirror_source != "active") {
+    table.reject_value("mirror_source",
+                       R"(only "active" is supported; remove this key, and the active publisher sends on both groups)");
+  }
   table.read_integer("base_port", cluster.base_port, {1024, kMaxPort - static_cast<int>(Port::kSender)});
   table.read_integer("mtu", cluster.mtu, {576, 9000});
   table.read_integer("multicast_ttl", cluster.multicast_ttl, {0, 255});
@@ -39,8 +43,7 @@ void read_network(ConfigTable& table, ClusterConfig& cluster) {
   }
 }
 
-void resolve_mirror(const ConfigTable& table, Config& config) {
-  ClusterConfig& cluster = config.cluster;
+void validate_mirror(const ConfigTable& table, const ClusterConfig& cluster) {
   if (cluster.mirror_group == 0) {
     if (table.has_key("mirror_source")) table.reject_value("mirror_source", "requires network.mirror_group");
     return;
@@ -49,13 +52,6 @@ void resolve_mirror(const ConfigTable& table, Config& config) {
     table.reject_value("mirror_group", R"(requires transport = "multicast")");
   if (cluster.mirror_group == cluster.live_group || cluster.mirror_group == cluster.repair_group) {
     table.reject_value("mirror_group", "must differ from live_group and repair_group");
-  }
-  // Only a UDP feed gives every publisher the same updates by construction.
-  const bool can_standby_mirror =
-      config.has_feed_table && config.feed.source == FeedSourceKind::kUdp && has_standby_host(cluster);
-  if (can_standby_mirror && !table.has_key("mirror_source")) cluster.mirror_source = MirrorSource::kStandby;
-  if (!can_standby_mirror && cluster.has_standby_mirror()) {
-    table.reject_value("mirror_source", R"(requires two publishers and feed.source = "udp")");
   }
 }
 
@@ -156,7 +152,7 @@ Config parse_config(std::string_view text, const std::string& path) {
   if (std::ranges::none_of(cluster.hosts, &HostConfig::is_publisher)) {
     root.reject_value("hosts", R"(at least one [[hosts]] table needs roles = ["publisher"])");
   }
-  resolve_mirror(network_table, config);
+  validate_mirror(network_table, config.cluster);
   return config;
 }
 

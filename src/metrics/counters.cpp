@@ -100,8 +100,6 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
      kPublisher},
     {kSenderDatagramsDropped, "sender_datagrams_dropped", "Datagrams that the sender thread dropped as invalid", kTotal,
      kPublisher},
-    {kIsMirroring, "is_mirroring", "1 while this standby sends the stream from its own feed", kGauge, kPublisher},
-    {kUpdatesMirrored, "updates_mirrored", "Updates that this standby had from its own feed first", kTotal, kPublisher},
     {kDuplicateDatagrams, "duplicate_datagrams", "Second copies of live data, dropped without decoding", kTotal,
      kWriters},
     {kRecoveryOverruns, "recovery_overruns", "Transfers that overran the link and were then paced", kTotal, kWriters},

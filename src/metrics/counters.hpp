@@ -102,8 +102,6 @@ enum class Counter : std::uint8_t {
   kSenderDatagramsReceived,
   kSenderDatagramsDropped,
   // Mirroring
-  kIsMirroring,
-  kUpdatesMirrored,
   kDuplicateDatagrams,
   // Receiver and standby
   kRecoveryOverruns,

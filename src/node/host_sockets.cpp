@@ -105,13 +105,10 @@ std::unique_ptr<UdpTransport> open_host_transport(const ClusterConfig& config, c
   const auto make_options = [&](std::uint32_t local_address, Port port) {
     return make_socket_options(config, host, local_address, port);
   };
-  const std::optional<std::size_t> own_group_index = config.find_own_group_index(host);
   std::vector<std::unique_ptr<UdpSocket>> sockets;
   std::vector<UdpTransport::GroupRoute> routes;
   if (control_port == Port::kSender && config.mirror_group != 0) {
-    const auto add_sent_group = [&](std::size_t index) {
-      return own_group_index.value_or(index) == index ? &add_path(counters, PathKind::kSentGroup, index) : nullptr;
-    };
+    const auto add_sent_group = [&](std::size_t index) { return &add_path(counters, PathKind::kSentGroup, index); };
     sockets.push_back(open_socket(make_options(host.address, Port::kSender), add_sent_group(0)));
     // A send buffer of its own keeps a slow mirror from holding up the live group, also on the same interface.
     SocketOptions options = make_options(get_interface_address(config, host, config.mirror_group), Port::kSender);
@@ -128,9 +125,8 @@ std::unique_ptr<UdpTransport> open_host_transport(const ClusterConfig& config, c
   if (control_port == Port::kWriter) {
     const std::vector<std::uint32_t> addresses = is_multicast ? config.get_live_groups() : std::vector{host.address};
     for (std::size_t index = 0; index < addresses.size(); ++index) {
-      const bool is_path = is_multicast && index != own_group_index;
       sockets.push_back(open_socket(make_options(addresses[index], Port::kLive),
-                                    is_path ? &add_path(counters, PathKind::kReceivedGroup, index) : nullptr));
+                                    is_multicast ? &add_path(counters, PathKind::kReceivedGroup, index) : nullptr));
     }
     for (const HostConfig& other : config.hosts) {
       if (other.is_recovery && other.address != host.address)

@@ -4,17 +4,6 @@
 #include "node/publisher_node.hpp"
 
 namespace furlong {
-namespace {
-
-// Nothing shows that two feed handlers normalize alike, so neither may publish under the other's numbers.
-ClusterConfig load_linked_config(const std::string& path) {
-  ClusterConfig config = load_config(path).cluster;
-  // The other hosts cannot tell from the file that the publishers are linked, and still wait for their digests.
-  if (config.has_standby_mirror()) config.mirror_source = MirrorSource::kActiveWithDigests;
-  return config;
-}
-
-}  // namespace
 
 class Publisher::Implementation : public PublisherNode {
  public:
@@ -59,7 +48,7 @@ class Publisher::Implementation : public PublisherNode {
 };
 
 Publisher::Publisher(const PublisherOptions& options) {
-  const ClusterConfig config = load_linked_config(options.config_path);
+  const ClusterConfig config = load_config(options.config_path).cluster;
   implementation_ = std::make_unique<Implementation>(config, find_publisher_host(config, options.host),
                                                      PublisherNode::Options{options.notifies_supervisor});
 }

@@ -26,7 +26,7 @@ PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host
           get_time_ns()),
       loop_(host_.get_loop_context(), core_),
       follower_(host_.get_loop_context(), core_),
-      uses_follower_(config.count_publishers() > 1 && !config.has_standby_mirror()),
+      uses_follower_(config.count_publishers() > 1),
       feed_queue_(uses_follower_ && options.is_feed_shared ? FeedQueue(kMaxQueuedBatchCount, kMaxQueuedUpdateCount)
                                                            : FeedQueue(0, 0)),
       sender_thread_(host_.get_context(), host_.get_reloader(), host_.get_segment_file().get_view(), follower_),

@@ -96,7 +96,7 @@ class PublisherNode {
   PublisherCore core_;
   PublisherLoop loop_;
   StreamFollower follower_;
-  // A mirror needs the sender thread, and a sole publisher takes over in a feed call.
+  // A sole publisher takes over in a feed call.
   bool uses_follower_;
   FeedQueue feed_queue_;
   std::int64_t queue_admission_ns_ = kNoTimeNs;

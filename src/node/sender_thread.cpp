@@ -67,8 +67,7 @@ void SenderThread::run_sender(const std::stop_token& stop_token) noexcept {
       }
       continue;
     }
-    // A mirror is inactive for one pass at a takeover. A sleep there can lose its core for a time slice.
-    if (!sender_.is_active() && !context_.config.has_standby_mirror()) {
+    if (!sender_.is_active()) {
       std::this_thread::sleep_for(kStandbySleep);
     } else if (!has_sent) {
       idler.wait();

@@ -27,8 +27,7 @@ std::size_t BatchEncoder::get_max_update_count() const noexcept {
 }
 
 void BatchEncoder::begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address,
-                              std::uint64_t stream_flags, std::uint32_t short_digest) noexcept {
-  data_header_.short_digest = short_digest;
+                              std::uint64_t stream_flags) noexcept {
   data_header_.feed_flags = static_cast<std::uint16_t>(stream_flags & kFeedFaultFlags);
   data_header_.header.type = type;
   data_header_.header.epoch = epoch;
@@ -67,9 +66,7 @@ std::size_t BatchEncoder::add_updates(std::span<const RecordLine> updates) noexc
   return index;
 }
 
-DatagramBatch BatchEncoder::finish_data(std::uint32_t short_end_digest) noexcept {
-  const std::size_t offset = datagram_end_ - data_datagram_size_ + offsetof(DataHeader, short_end_digest);
-  if (datagram_end_ != 0) std::memcpy(&buffer_[offset], &short_end_digest, sizeof(short_end_digest));
+DatagramBatch BatchEncoder::finish_data() noexcept {
   end_datagram();
   return finish(data_datagram_size_);
 }
@@ -87,7 +84,6 @@ void BatchEncoder::begin_datagram(std::uint64_t first_sequence, std::int64_t ori
   data_header_.base.origin_time_ns = origin_time_ns;
   datagram_end_ = size_ + data_datagram_size_;
   append_bytes(std::as_bytes(std::span(&data_header_, 1)));
-  data_header_.short_digest = 0;
 }
 
 void BatchEncoder::append_bytes(std::span<const std::byte> bytes) noexcept {

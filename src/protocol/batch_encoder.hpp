@@ -13,7 +13,7 @@ class BatchEncoder {
   explicit BatchEncoder(const ClusterConfig& config);
 
   void begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address = 0,
-                  std::uint64_t stream_flags = 0, std::uint32_t short_digest = 0) noexcept;
+                  std::uint64_t stream_flags = 0) noexcept;
   // Adds updates, which must have consecutive sequences, until the batch is full. Returns their number.
   [[nodiscard]] std::size_t add_updates(std::span<const RecordLine> updates) noexcept;
   // There must be room.
@@ -29,7 +29,7 @@ class BatchEncoder {
   [[nodiscard]] bool is_full() const noexcept {
     return size_ + extensions_size_ + 2 * kWireRecordSize > max_data_batch_size_;  // No room for an extended record.
   }
-  [[nodiscard]] DatagramBatch finish_data(std::uint32_t short_end_digest = 0) noexcept;
+  [[nodiscard]] DatagramBatch finish_data() noexcept;
 
   // Settles as many of `ids` as fit, from the first on, with the entries whose sequence is at least base_sequence.
   [[nodiscard]] DatagramBatch encode_chunks(const StreamPosition& position, std::span<const InstrumentState> entries,

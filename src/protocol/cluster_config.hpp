@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,8 +24,6 @@ enum class Port : std::uint8_t {
 };
 
 enum class TransportKind : std::uint8_t { kMulticast, kUnicast };
-// Who sends the second copy of the stream. kStandby needs a feed whose updates are identical at every publisher.
-enum class MirrorSource : std::uint8_t { kActive, kActiveWithDigests, kStandby };
 enum class IdleStrategy : std::uint8_t { kSpin, kSleep };
 
 struct HostConfig {
@@ -62,10 +59,8 @@ struct ClusterConfig {
   TransportKind transport = TransportKind::kMulticast;
   std::uint32_t live_group = 0xEFFF'4601;    // 239.255.70.1
   std::uint32_t repair_group = 0xEFFF'4602;  // 239.255.70.2
-  // A second live path hides a crash, a dead switch and independent loss. It is off (0) because it doubles the traffic;
-  // turn it on where a few milliseconds without prices matter (journal/mirroring.md).
+  // A second live path hides a dead switch and independent loss. It is off (0) because it doubles the traffic.
   std::uint32_t mirror_group = 0;
-  MirrorSource mirror_source = MirrorSource::kActive;
   std::uint16_t base_port = 14'600;
   std::uint32_t mtu = 1500;  // 576 to 9000.
   int multicast_ttl = 1;
@@ -95,15 +90,6 @@ struct ClusterConfig {
   }
   [[nodiscard]] std::int64_t count_publishers() const noexcept {
     return std::ranges::count_if(hosts, &HostConfig::is_publisher);
-  }
-  [[nodiscard]] bool has_standby_mirror() const noexcept { return mirror_source == MirrorSource::kStandby; }
-  [[nodiscard]] bool has_digests() const noexcept { return mirror_source != MirrorSource::kActive; }
-  // Where standbys mirror, the publishers alternate between the groups, and each keeps its own in either role. A
-  // takeover therefore never moves the stream to a path that has failed.
-  [[nodiscard]] std::optional<std::size_t> find_own_group_index(const HostConfig& host) const noexcept {
-    if (!has_standby_mirror() || !host.is_publisher) return std::nullopt;
-    const auto end = std::ranges::find(hosts, host.address, &HostConfig::address);
-    return std::ranges::count_if(hosts.begin(), end, &HostConfig::is_publisher) % 2;
   }
   // The window also holds what arrives during a snapshot's transfer, which takes longer for a larger table.
   [[nodiscard]] std::uint64_t get_reorder_window_size() const noexcept {

@@ -19,7 +19,6 @@ StatusMessage describe_segment(const std::optional<StreamState>& head, const Epo
   offset_ns = slow_time_ns && offset_ns != kNoTimeNs ? offset_ns + *slow_time_ns : kNoTimeNs;
   status.epoch_start = head->epoch_start;
   status.flags = head->flags;
-  status.digest = head->digest;
   return status;
 }
 

@@ -84,7 +84,6 @@ StreamState SegmentView::read_last_state() const noexcept {
   std::uint64_t max_count = geometry_.ring_slots;
   while (state.ring_position - cursor < max_count && poll_record(state.ring_position, record) == SlotStatus::kValid) {
     state.advance(record);
-    state.add_to_digest(record.update);
     if (max_count == geometry_.ring_slots && load_cursor() > cursor) {
       max_count = std::min(max_count, load_cursor() - cursor);
     }

@@ -188,7 +188,6 @@ class SegmentView : public SegmentLayout {
     for (Record record; state.ring_position < cursor; state.advance(record)) {
       if (state.ring_position + kPrefetchDistance < cursor) prefetch_record(state.ring_position + kPrefetchDistance);
       if (!read_record(state.ring_position, record) || !on_record(record)) return false;
-      state.add_to_digest(record.update);
     }
     return true;
   }

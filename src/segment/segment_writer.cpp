@@ -147,7 +147,6 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
                                get_reset_count(position.epoch) == get_reset_count(state_.epoch);
   const FeedMark feed_mark = is_same_session ? state_.feed_mark : FeedMark{};
   state_ = {position, cursor_, cursor_, clock_bound, flags, epoch_start, cursor_, 0, feed_mark};
-  restart_digests();
   table_feed_gap_ = position.feed_gap;
   table_instrument_count_ = position.instrument_count;
   directory_.synchronize(entries.size(), [&](std::uint32_t instrument_id) { return entries[instrument_id].symbol; });
@@ -195,9 +194,8 @@ void SegmentWriter::continue_in_epoch(const Epoch& epoch, const EpochStart& epoc
                                      static_cast<std::uint64_t>(epoch_start.times.clock_shift_ns), 0});
   update = {.kind = kContinuationRecord};
   for (const Continuation& continuation : epoch_start.continuations) {
-    const auto& [previous_epoch, first_sequence, digest] = continuation;
+    const auto& [previous_epoch, first_sequence] = continuation;
     update.payload_words = {previous_epoch.counter, previous_epoch.incarnation, first_sequence};
-    update.source_time_ns = static_cast<std::int64_t>(digest);
     if (continuation.previous_epoch != Epoch{}) append_record(update, origin_time_ns);
     ++update.flags;
   }
@@ -251,34 +249,9 @@ void SegmentWriter::append_unindexed_record(const Update& update, std::int64_t o
   if (update.kind == UpdateKind::kDefinition && (is_known_id || moves_symbol(resolution.update))) mark_symbol_change();
 }
 
-void SegmentWriter::enable_digests() {
-  digests_.resize(kDigestCount);
-  restart_digests();
-}
-
-void SegmentWriter::restart_digests() noexcept {
-  first_digest_sequence_ = last_digest_sequence_ = state_.next_sequence;
-  if (!digests_.empty()) digests_[state_.next_sequence % kDigestCount] = shorten_digest(state_.digest);
-}
-
-void SegmentWriter::record_digests(std::uint64_t begin, std::uint64_t end) noexcept {
-  StreamPosition running{.digest = state_.digest};  // A local copy stays in a register across the stores.
-  std::uint32_t* const digests = digests_.data();
-  for (std::uint64_t position = begin; position != end; ++position) {
-    const Record& record = get_staged(position);
-    if (is_control(record.update.kind)) continue;
-    running.add_to_digest(record.update);
-    digests[(record.sequence + 1) % kDigestCount] = shorten_digest(running.digest);
-  }
-  state_.digest = running.digest;
-  last_digest_sequence_ = state_.next_sequence;
-}
-
 void SegmentWriter::commit() noexcept {
   if (cursor_ == state_.ring_position) return;
-  const std::uint64_t old_cursor = cursor_;
   advance_cursor();
-  if (!digests_.empty()) record_digests(old_cursor, cursor_);
   if (cursor_ >= next_checkpoint_position_) [[unlikely]] {
     advance_table(cursor_);
     write_checkpoint();

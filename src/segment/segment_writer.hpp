@@ -56,17 +56,6 @@ class SegmentWriter : public SegmentView {
                std::uint64_t flags, const EpochStart& epoch_start = {},
                const detail::UserValueTable& user_values = {}) noexcept;
 
-  // Readers see a gap, and the segment has no table until install().
-  void discard_table() noexcept;
-
-  // From this call on, each commit advances StreamPosition::digest.
-  void enable_digests();
-  // The short digest as it was before `sequence`. Empty unless that is recent and committed.
-  [[nodiscard]] std::optional<std::uint32_t> find_short_digest(std::uint64_t sequence) const noexcept {
-    const bool is_known = sequence >= first_digest_sequence_ && last_digest_sequence_ - sequence < digests_.size();
-    return is_known ? std::optional(digests_[sequence % kDigestCount]) : std::nullopt;
-  }
-
   // Tells readers that the segment has no writer. It must be the last call.
   void stop() noexcept;
 
@@ -119,7 +108,6 @@ class SegmentWriter : public SegmentView {
   // The table trails the cursor by up to this many records, so that its cache misses are over before it is written. A
   // store that misses would hold up the stores of the next slots.
   static constexpr std::uint64_t kMaxTableLag = 64;
-  static constexpr std::uint64_t kDigestCount = 65536;  // 6.5 ms at 10M updates/s.
   static constexpr std::uint64_t kStagedCount = 256;
   static_assert(kStagedCount >= kMaxBatchSize + std::max(kMaxTableLag, kKeysPerIndexLine));
 
@@ -250,9 +238,9 @@ class SegmentWriter : public SegmentView {
   void recover_state() noexcept;
   [[nodiscard]] bool complete_table() noexcept;
   [[nodiscard]] bool resume_table() noexcept;
+  // Readers see a gap, and the segment has no table until install().
+  void discard_table() noexcept;
   void append_first_record(const Update& update) noexcept;
-  void restart_digests() noexcept;
-  void record_digests(std::uint64_t begin, std::uint64_t end) noexcept;
   void advance_cursor() noexcept;
   void write_index_lines(std::uint64_t begin, std::uint64_t end) noexcept;
   void advance_table(std::uint64_t end) noexcept;
@@ -276,9 +264,6 @@ class SegmentWriter : public SegmentView {
   detail::FeedGapMark table_feed_gap_;
   std::uint64_t table_instrument_count_ = 0;
   bool has_table_ = false;
-  std::vector<std::uint32_t> digests_;  // By sequence. Empty until enable_digests.
-  std::uint64_t first_digest_sequence_ = 0;
-  std::uint64_t last_digest_sequence_ = 0;
 };
 
 }  // namespace furlong

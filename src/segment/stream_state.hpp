@@ -32,7 +32,7 @@ inline constexpr UpdateKind kInterruptRecord{131};   // What follows does not co
 // Starts an epoch that continues the numbering and the table. Origin times are on its publisher's clock from this
 // record on, so it has the new clock offset as its source time. The payload is the Epoch, then valid_until_ns.
 inline constexpr UpdateKind kEpochRecord{132};
-inline constexpr UpdateKind kContinuationRecord{133};  // With its source time: continuations[flags].
+inline constexpr UpdateKind kContinuationRecord{133};  // The payload is continuations[flags].
 inline constexpr UpdateKind kEpochTimesRecord{134};    // The payload starts with an EpochTimes.
 inline constexpr UpdateKind kFeedMarkRecord{135};      // Every other field of the update: a FeedMark.
 
@@ -102,8 +102,6 @@ inline constexpr std::uint64_t kInLossFlag = 1;    // Later updates exist that t
 inline constexpr std::uint64_t kOriginFlag = 2;    // This host's writer is the active publisher.
 inline constexpr std::uint64_t kHandoverFlag = 4;  // It asks a standby to take over.
 inline constexpr std::uint64_t kStoppedFlag = 8;   // The writer has stopped cleanly.
-// The active publisher will write no further feed gap in this epoch, so a standby may number its own feed alike.
-inline constexpr std::uint64_t kMirrorGrantFlag = 32;
 // Why the active publisher, which still runs, has no fresh data.
 inline constexpr std::uint64_t kFeedSilentFlag = 64;     // The feed has sent nothing for max_age.
 inline constexpr std::uint64_t kFeedLateFlag = 128;      // The feed's excess delay makes prices old.
@@ -118,7 +116,6 @@ inline constexpr std::uint64_t kIsolatedFlag = 1024;   // In addition, no other 
 struct Continuation {
   Epoch previous_epoch;  // Zero if the epoch started with a table of its own.
   std::uint64_t first_sequence = 0;
-  std::uint64_t digest = 0;  // StreamPosition::digest at first_sequence.
 };
 
 // On the clock of the epoch's publisher.
@@ -176,11 +173,6 @@ struct EpochStart {
   [[nodiscard]] std::uint64_t get_first_sequence() const noexcept { return continuations[0].first_sequence; }
 };
 
-// The part of StreamPosition::digest that hosts compare. It is never 0.
-[[nodiscard]] inline std::uint32_t shorten_digest(std::uint64_t digest) noexcept {
-  return static_cast<std::uint32_t>(digest >> 32U) | 1U;
-}
-
 // The part of a stream's state that is the same on every host, apart from the table.
 struct StreamPosition {
   Epoch epoch;
@@ -198,8 +190,6 @@ struct StreamPosition {
   // The last message of which only some updates were included, and their number.
   std::uint64_t partial_feed_sequence = 0;
   std::uint64_t partial_update_count = 0;
-  // A running hash of the updates before next_sequence, if the cluster has a standby's mirror. advance() ignores it.
-  std::uint64_t digest = 0;
 
   [[nodiscard]] std::uint64_t get_entry_count() const noexcept { return instrument_count + former_symbol_count; }
   [[nodiscard]] FeedPosition get_feed_position() const noexcept {
@@ -213,16 +203,6 @@ struct StreamPosition {
     partial_update_count = position.partial_update_count;
   }
   [[nodiscard]] StateVersion get_version() const noexcept { return {get_reset_count(epoch), get_feed_position()}; }
-
-  // Every factor is odd, so a difference in one word changes all later digests.
-  void add_to_digest(const Update& update) noexcept {
-    if (is_control(update.kind)) return;
-    digest = digest * 0x9E37'79B9'7F4A'7C15 +
-             (read_unaligned<std::uint64_t>(std::as_bytes(std::span(&update, 1))) * 0xBF58'476D'1CE4'E5B9 +
-              static_cast<std::uint64_t>(update.source_time_ns) * 0x94D0'49BB'1331'11EB +
-              update.payload_words[0] * 0xD6E8'FEB8'6659'FD93 + update.payload_words[1] * 0xC2B2'AE3D'27D4'EB4F +
-              update.payload_words[2] * 0xA076'1D64'78BD'642F);
-  }
 
   // Accounts for the feed step of the update with `sequence`, in any order relative to next_sequence.
   void apply_feed_step(std::uint16_t step, std::uint64_t sequence) noexcept {
@@ -317,9 +297,7 @@ struct StreamState : StreamPosition {
       epoch_ring_position = ring_position;
     } else if (update.kind == kContinuationRecord) {
       epoch_start.continuations[update.flags % epoch_start.continuations.size()] = {
-          {update.payload_words[0], update.payload_words[1]},
-          update.payload_words[2],
-          static_cast<std::uint64_t>(update.source_time_ns)};
+          {update.payload_words[0], update.payload_words[1]}, update.payload_words[2]};
     } else if (update.kind == kFeedMarkRecord) {
       feed_mark = {update.source_time_ns,
                    update.payload_words[0],

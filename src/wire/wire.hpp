@@ -18,7 +18,7 @@
 namespace furlong {
 
 inline constexpr std::uint16_t kWireMagic = 0x4C46;  // "FL"
-inline constexpr std::uint8_t kWireFormatVersion = 4;
+inline constexpr std::uint8_t kWireFormatVersion = 5;
 
 // Sequences, epoch counters and the magnitudes of times are below this, so that their sums do not overflow.
 inline constexpr std::uint64_t kMaxSequence = std::uint64_t{1} << 62U;
@@ -49,14 +49,9 @@ struct DataHeader {
   WireHeader header;
   std::uint64_t first_sequence = 0;
   BaseTimes base;
-  std::uint32_t publisher_address = 0;  // In kLive. 0 in the copy that a standby mirrors.
+  std::uint32_t publisher_address = 0;  // In kLive.
   std::uint16_t update_count = 0;
   std::uint16_t feed_flags = 0;  // In kLive: the sender's kFeedFaultFlags.
-  // The short StreamPosition::digest before first_sequence, in the first datagram of each live send if a standby
-  // may mirror. Otherwise 0.
-  std::uint32_t short_digest = 0;
-  // The same after the last update, in the last datagram. Its sender may stall before the next send.
-  std::uint32_t short_end_digest = 0;
 };
 
 // kSnapshotChunk. It settles the ids [first_instrument_id, end_instrument_id). Of those, the entries whose sequence is
@@ -110,7 +105,7 @@ struct ProbeMessage {
   std::uint64_t cookie = 0;  // For a relay.
   ProbePurpose purpose = ProbePurpose::kClock;
   std::uint8_t loss_percent = 0;
-  std::array<std::uint8_t, 294> padding{};
+  std::array<std::uint8_t, 254> padding{};
 };
 
 enum class StatusReason : std::uint8_t {
@@ -145,7 +140,6 @@ struct StatusMessage {
   std::uint8_t is_fresh = 0;  // In a witness's answer: 1 if its newest origin time is within max_age.
   std::uint16_t padding = 0;
   std::uint32_t snapshot_entry_count = 0;
-  std::uint64_t digest = 0;  // StreamPosition::digest.
 };
 
 // The fields of the StatusMessage with which a server refuses a request.
@@ -176,8 +170,8 @@ struct RequestMessage {
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
-static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 72 && sizeof(ChunkHeader) == 160);
-static_assert(sizeof(ProbeMessage) == 352 && sizeof(StatusMessage) == 352 && sizeof(RequestMessage) == 544);
+static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 152);
+static_assert(sizeof(ProbeMessage) == 312 && sizeof(StatusMessage) == 312 && sizeof(RequestMessage) == 544);
 
 // XXH3-64.
 [[nodiscard]] std::uint64_t hash_bytes(std::span<const std::byte> bytes) noexcept;

@@ -42,7 +42,7 @@ def test_promises_hold(audit_result):
     assert findings.counts["updates"] > 10**6 and findings.counts["fresh_queries"] > 500
 
 
-def test_promises_hold_for_linked_publishers_under_a_file_with_a_standby_mirror(record_audit, build_directory):
+def test_promises_hold_for_linked_publishers_with_a_mirror(record_audit, build_directory):
     directory = record_audit("--profile=small", "--seed=1", "--features", "linked", "mirror", "--faults", "kill_active")
     findings, _ = rules.check_directory(build_directory / "bin", directory)
     assert findings.violations == []

@@ -16,8 +16,8 @@ COUNT_MARKET_PACKETS = """awk '$1 == "market:" { print $3 }' /proc/net/dev"""
 pytestmark = pytest.mark.bridged
 
 
-def add_mirror(cluster, source="active", has_own_interface=True):
-    cluster.edit_config("[network]\n", f'[network]\nmirror_group = "{MIRROR_GROUP}"\nmirror_source = "{source}"\n')
+def add_mirror(cluster, has_own_interface=True):
+    cluster.edit_config("[network]\n", f'[network]\nmirror_group = "{MIRROR_GROUP}"\n')
     for host in HOST_NAMES if has_own_interface else ():
         name_line = f'name = "{host}"\n'
         cluster.edit_config(name_line, f'{name_line}mirror_address = "{get_address(host, "mirror")}"\n')
@@ -218,8 +218,8 @@ def test_slow_group_does_not_hold_up_the_other(cluster, has_own_interface, group
     wait_for_output(daemons["gamma", "receiver"], f"kind=received_group path={path} state=s")
 
 
-def test_publisher_without_the_interface_of_its_own_group_uses_the_other(cluster):
-    add_mirror(cluster, "standby")
+def test_publisher_without_the_interface_of_one_group_uses_the_other(cluster):
+    add_mirror(cluster)
     cluster.run_shell("beta", "ip link set mirror down")
     start_hosts(cluster, publishers=("beta",))
     missed_count = cluster.get_counter("gamma", "receiver", "updates_missed")
@@ -227,13 +227,29 @@ def test_publisher_without_the_interface_of_its_own_group_uses_the_other(cluster
     assert cluster.get_counter("gamma", "receiver", "updates_missed") - missed_count < 2000
 
 
+def test_only_the_active_publisher_sends_with_a_mirror(cluster):
+    add_mirror(cluster)
+    start_hosts(cluster, publishers=("alpha", "beta"))
+
+    def read_counters(name):
+        return [cluster.get_counter(host, "publisher", name) for host in ("alpha", "beta")]
+
+    def has_one_sender():
+        earlier_bytes = read_counters("live_bytes_sent")
+        wait_for_increase(cluster, "gamma", "receiver", "duplicate_datagrams")
+        return sum(later > earlier for earlier, later in zip(earlier_bytes, read_counters("live_bytes_sent"))) == 1
+
+    wait_until(lambda: any(read_counters("is_standby_ready")), "a standby is ready")
+    wait_until(has_one_sender, "one publisher sends both copies")
+
+
 def test_healthy_paths_are_not_reported(cluster):
-    add_mirror(cluster, "standby")
+    add_mirror(cluster)
     add_line_b(cluster)
     cluster.edit_config('max_age = "50ms"', 'max_age = "500ms"')  # On busy cores, a path would really be slow.
     start_hosts(cluster, publishers=("alpha", "beta"))
     for host in HOST_NAMES:
-        wait_until(lambda: re.search(r"ok +paths +path_count=[45]", run_doctor(cluster, host)), f"{host} has its paths")
+        wait_until(lambda: re.search(r"ok +paths +path_count=[47]", run_doctor(cluster, host)), f"{host} has its paths")
 
 
 def test_source_specific_groups_are_joined_for_their_senders(cluster):

@@ -18,11 +18,15 @@ ClusterConfig parse_cluster(std::string_view network_keys, std::string_view feed
   return parse_config(text, "c.toml").cluster;
 }
 
-TEST(MirrorConfig, StandbyMirrorsOnlyAUdpFeed) {
-  EXPECT_TRUE(parse_cluster("mirror_group = '239.0.0.3'", kUdpFeed).has_standby_mirror());
-  EXPECT_FALSE(parse_cluster("mirror_group = '239.0.0.3'", "").has_standby_mirror());
-  EXPECT_FALSE(parse_cluster("mirror_group = '239.0.0.3', mirror_source = 'active'", kUdpFeed).has_standby_mirror());
-  EXPECT_FALSE(parse_cluster("", kUdpFeed).has_standby_mirror());
+TEST(MirrorConfig, GivesTwoLiveGroupsWithAndWithoutMirrorSource) {
+  EXPECT_EQ(parse_cluster("mirror_group = '239.0.0.3'", kUdpFeed).get_live_groups().size(), 2U);
+  EXPECT_EQ(parse_cluster("mirror_group = '239.0.0.3', mirror_source = 'active'", "").get_live_groups().size(), 2U);
+  EXPECT_EQ(parse_cluster("", kUdpFeed).get_live_groups().size(), 1U);
+}
+
+TEST(MirrorConfig, RefusesStandbySourceWithTheUpgradeStep) {
+  EXPECT_THAT([] { parse_cluster("mirror_group = '239.0.0.3', mirror_source = 'standby'", kUdpFeed); },
+              testing::ThrowsMessage<ConfigError>(testing::HasSubstr("remove this key")));
 }
 
 TEST(MirrorConfig, RejectsInconsistentKeys) {
@@ -30,7 +34,7 @@ TEST(MirrorConfig, RejectsInconsistentKeys) {
     EXPECT_THAT([&] { parse_cluster(network_keys, "", host_keys); },
                 testing::ThrowsMessage<ConfigError>(testing::HasSubstr(message)));
   };
-  expect_error("mirror_group = '239.0.0.3', mirror_source = 'standby'", "", R"(feed.source = "udp")");
+  expect_error("mirror_group = '239.0.0.3', mirror_source = 'both'", "", R"(only "active")");
   expect_error("mirror_group = '239.0.0.3', transport = 'unicast'", "", R"(requires transport = "multicast")");
   expect_error("mirror_group = '239.255.70.1'", "", "must differ");
   expect_error("mirror_source = 'active'", "", "requires network.mirror_group");

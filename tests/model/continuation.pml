@@ -1,7 +1,7 @@
-/* Continuation and mirroring: epoch_transition.cpp, feed_floor.cpp and publisher_core.cpp of src/protocol.
+/* Continuation: epoch_transition.cpp, feed_floor.cpp and publisher_core.cpp of src/protocol.
 
    Every epoch keeps publishing for ever, so any number of publishers think that they are active. Each has its own feed
-   gaps, and one of two feed handlers that normalize differently. One host is observed. Any datagram of any epoch may
+   gaps, so every record has two possible contents. One host is observed. Any datagram of any epoch may
    reach it any number of times or never, so it can be ahead of or behind each standby, and can miss whole epochs.
 
    The invariant is that the host's segment is a prefix of what the segment's epoch published. A standby is such a host,
@@ -11,8 +11,7 @@
    -DBUG=NAME plants a bug that the search must find. test_spin_models.py runs the searches. */
 
 mtype = { NONE, AHEAD_WITHOUT_COMPARISON, CONTINUES_ANY_EPOCH, IGNORES_OWN_CHAIN, IGNORES_FOLLOWED_CHAIN,
-          STAYS_IN_ABANDONED_EPOCH, KEEPS_OLD_WINDOW, NO_FEED_FLOOR, MIRRORS_WITHOUT_COMPARISON, MIRRORS_OWN_FEED_GAP,
-          FEED_GAP_IN_MIRRORED_EPOCH };
+          STAYS_IN_ABANDONED_EPOCH, KEEPS_OLD_WINDOW, NO_FEED_FLOOR };
 #ifndef BUG
 #define BUG NONE
 #endif
@@ -22,22 +21,18 @@ mtype = { NONE, AHEAD_WITHOUT_COMPARISON, CONTINUES_ANY_EPOCH, IGNORES_OWN_CHAIN
 #ifndef SEQUENCE_COUNT
 #define SEQUENCE_COUNT 2
 #endif
-#ifndef HAS_MIRROR
-#define HAS_MIRROR 0
-#endif
 
-/* The content of a record. Handler 0 makes 1 of a feed update, and handler 1 makes 2. */
+/* The content of a record. */
 #define NO_RECORD 0
-#define NORMALIZED(handler) (1 + handler)
-#define FEED_GAP 3
+#define FEED_UPDATE 1
+#define FEED_GAP 2
 
 /* Epochs count from 1, and sequences from 0. */
 byte epoch_count;
-byte records[(EPOCH_COUNT + 1) * SEQUENCE_COUNT]; /* Sent by the epoch's publisher or by a mirror. */
+byte records[(EPOCH_COUNT + 1) * SEQUENCE_COUNT]; /* Sent by the epoch's publisher. */
 byte active_end[EPOCH_COUNT + 1];                 /* The publisher's own next sequence. */
 byte previous_of[EPOCH_COUNT + 1];                /* Continuation::previous_epoch, */
 byte first_of[EPOCH_COUNT + 1];                   /* and first_sequence. */
-bit handler_of[EPOCH_COUNT + 1];
 #define RECORD(epoch, sequence) records[(epoch) * SEQUENCE_COUNT + (sequence)]
 
 #define UNDECIDED 0
@@ -87,34 +82,15 @@ inline take_over() {
   first_of[epoch_count] = sequence;
   active_end[epoch_count] = sequence;
   for (index : 0 .. sequence - 1) { RECORD(epoch_count, index) = RECORD(epoch, index) }
-  /* Without a mirror, a feed gap already gives every record two possible contents. */
-  choose_up_to(handler_of[epoch_count], (HAS_MIRROR && epoch_count > 1))
 }
 
-/* With a mirror, a publisher that has a feed gap starts another epoch, whose first record it is. */
 inline publish() {
   sequence = active_end[epoch];
   if
-  :: send_record(NORMALIZED(handler_of[epoch]))
-  :: !HAS_MIRROR || sequence == first_of[epoch] || BUG == FEED_GAP_IN_MIRRORED_EPOCH -> send_record(FEED_GAP)
+  :: send_record(FEED_UPDATE)
+  :: send_record(FEED_GAP)
   fi;
   active_end[epoch]++
-}
-
-/* A standby whose feed has matched an update of this epoch sends the record after its segment's last. */
-#define HAS_MATCHED(handler) \
-  (sequence > first_of[epoch] && (RECORD(epoch, sequence - 1) == NORMALIZED(handler) || BUG == MIRRORS_WITHOUT_COMPARISON))
-inline mirror() {
-  choose_prefix();
-  choose_up_to(index, 1);
-  if
-  :: sequence < SEQUENCE_COUNT && HAS_MATCHED(index) ->
-     if
-     :: send_record(NORMALIZED(index))
-     :: BUG == MIRRORS_OWN_FEED_GAP -> send_record(FEED_GAP)
-     fi
-  :: else
-  fi
 }
 
 inline follow() {
@@ -224,7 +200,6 @@ init {
        if
        :: epoch_count < EPOCH_COUNT -> take_over()
        :: epoch != 0 && active_end[epoch] < SEQUENCE_COUNT -> publish()
-       :: epoch != 0 && HAS_MIRROR -> mirror()
        :: epoch != 0 && epoch >= followed -> receive_datagram()
        :: else
        fi;

@@ -14,7 +14,6 @@ SEARCHES = {
     "long": ("epoch_protocol.pml", {"FAULTY_TERM_COUNT": 2, "LAST_SEQUENCE": 2, "CHECKS_CONVERGENCE": 0}),
     "convergence": ("epoch_protocol.pml", {"FAULTY_TERM_COUNT": 2, "LAST_SEQUENCE": 0, "CHECKS_CONVERGENCE": 1}),
     "continuation": ("continuation.pml", {"EPOCH_COUNT": 3, "SEQUENCE_COUNT": 2}),
-    "mirror": ("continuation.pml", {"EPOCH_COUNT": 2, "SEQUENCE_COUNT": 3, "HAS_MIRROR": 1}),
 }
 
 
@@ -52,9 +51,6 @@ def test_protocol_has_no_error(tmp_path, search_name):
     ("STAYS_IN_ABANDONED_EPOCH", "continuation", r"segment\[index\]=="),
     ("KEEPS_OLD_WINDOW", "continuation", r"segment\[index\]=="),
     ("NO_FEED_FLOOR", "continuation", r">=segment_end"),
-    ("MIRRORS_WITHOUT_COMPARISON", "mirror", r"\(records\["),
-    ("MIRRORS_OWN_FEED_GAP", "mirror", r"\(records\["),
-    ("FEED_GAP_IN_MIRRORED_EPOCH", "mirror", r"\(records\["),
 ], ids=lambda value: value if isinstance(value, str) and value.isupper() else "")
 def test_search_finds_planted_bug(tmp_path, bug, search_name, assertion):
     output = run_search(tmp_path, search_name, bug, "-O0")

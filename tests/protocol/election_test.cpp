@@ -81,7 +81,6 @@ TEST(TakeoverPlan, FollowsTheTableOfDelays) {
       {"displaced once", silent, ready, {1, 199 * kMs}, {kSilence, 15 * kMs}},
       {"displaced twice, stalls recur", stalling, ready, {2, kSecondNs}, {kSilence, 49 * kMs}},
       {"displaced twice, stalls have ended", silent, ready, {2, 200 * kMs}, {kSilence, 3 * kMs}},
-      {"mirroring", silent, {.can_continue = true, .is_mirroring = true}, {}, {kSilence, 49 * kMs}},
       {"displaced long ago", stalling, ready, {2, 11 * kSecondNs}, {kSilence, 3 * kMs}},
       {"buffers limit the backoff",
        silent,

@@ -95,27 +95,6 @@ TEST_F(ReceiverTest, UnrequestedRepairBeyondTheReorderWindowCausesNoSnapshot) {
   EXPECT_FALSE(receiver.is_recovering());
 }
 
-TEST_F(ReceiverTest, DifferingSecondCopyIsFoundWithoutALaterSend) {
-  config.mirror_group = config.live_group + 2;
-  config.mirror_source = MirrorSource::kStandby;
-  writer.enable_digests();
-  synchronize();
-  const auto receive_copy = [&](const Update& update) {
-    StreamPosition position;
-    position.add_to_digest(update);
-    encoder.begin_data(MessageType::kLive, kEpoch, 0, 0, shorten_digest(0));
-    encoder.add_update({update, 1});
-    receiver.on_datagrams(encoder.finish_data(shorten_digest(position.digest)), context.get_endpoint(0, Port::kSender),
-                          0);
-  };
-  receive_copy(make_trade(0, 0, {1, 1}));
-  receive_copy(make_trade(0, 0, {1, 1}));
-  EXPECT_FALSE(receiver.has_difference());
-  EXPECT_EQ(counters[Counter::kDuplicateDatagrams].get(), 1U);
-  receive_copy(make_trade(0, 0, {2, 1}));
-  EXPECT_TRUE(receiver.has_difference());
-}
-
 TEST_F(ReceiverTest, RepairThatStaysBeyondTheReorderWindowBecomesASnapshot) {
   synchronize();
   receive_live_update(config.get_reorder_window_size() + 1000);

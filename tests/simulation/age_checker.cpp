@@ -149,8 +149,7 @@ void AgeChecker::forget_segment(std::uint32_t host_index) {
   publishers_[host_index].carried_delay.reset();
 }
 
-void AgeChecker::check_arrival_age(const Cursor& cursor, std::uint32_t active_index, bool is_mirrored,
-                                   std::int64_t now_ns) const {
+void AgeChecker::check_arrival_age(const Cursor& cursor, std::uint32_t active_index, std::int64_t now_ns) const {
   const auto is_recent = [&](const Publisher& publisher) {
     return now_ns - get_time_ns(publisher.arrivals_ns, cursor) <= config_.max_age_ns;
   };
@@ -160,14 +159,13 @@ void AgeChecker::check_arrival_age(const Cursor& cursor, std::uint32_t active_in
   const auto& newest_indexes = publishers_[active_index].newest_indexes;
   const bool is_newest =
       !newest_indexes.contains(cursor.run_index) || cursor.index >= newest_indexes.at(cursor.run_index);
-  if ((is_mirrored || is_newest) && std::ranges::any_of(publishers_, is_recent)) return;
+  if (is_newest && std::ranges::any_of(publishers_, is_recent)) return;
   throw std::runtime_error(fmt::format("P6: fresh at age_ns={} run={} index={}",
                                        now_ns - get_time_ns(arrivals_ns, cursor), cursor.run_index, cursor.index));
 }
 
-void AgeChecker::check_age(const Cursor& cursor, std::uint32_t active_index, bool is_mirrored,
-                           std::int64_t now_ns) const {
-  check_arrival_age(cursor, active_index, is_mirrored, now_ns);
+void AgeChecker::check_age(const Cursor& cursor, std::uint32_t active_index, std::int64_t now_ns) const {
+  check_arrival_age(cursor, active_index, now_ns);
   const std::int64_t age_ns = now_ns - get_time_ns(source_bounds_ns_, cursor);
   if (age_ns <= config_.max_age_ns) return;
   throw std::runtime_error(fmt::format("P6: fresh although late or superseded at the source: age_ns={} run={} index={}",

@@ -30,8 +30,8 @@ class AgeChecker {
   void forget_process(std::uint32_t host_index);
   void forget_segment(std::uint32_t host_index);
 
-  // Throws if the state at `cursor` must not be fresh. With is_mirrored, any publisher may have written it.
-  void check_age(const Cursor& cursor, std::uint32_t active_index, bool is_mirrored, std::int64_t now_ns) const;
+  // Throws if the state at `cursor` must not be fresh.
+  void check_age(const Cursor& cursor, std::uint32_t active_index, std::int64_t now_ns) const;
 
  private:
   // By run index and update index: the latest time at which the state before that update can have been current.
@@ -62,7 +62,7 @@ class AgeChecker {
   // The best delay that `known` allows for `item`. Empty if it says nothing about that item.
   [[nodiscard]] std::optional<std::int64_t> get_delay_ns(const std::optional<Delay>& known, const Delay& sample) const;
   void learn_delay(Publisher& publisher, const Delay& sample);
-  void check_arrival_age(const Cursor& cursor, std::uint32_t active_index, bool is_mirrored, std::int64_t now_ns) const;
+  void check_arrival_age(const Cursor& cursor, std::uint32_t active_index, std::int64_t now_ns) const;
 
   const ClusterConfig& config_;
   std::vector<Publisher> publishers_;  // By host index.

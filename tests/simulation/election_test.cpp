@@ -240,19 +240,16 @@ TEST_F(ElectionWithRareHeartbeats, StandbyTakesOverOnlyAfterACrash) {
   EXPECT_LT(wait_until_live(get_successor(first_epoch_)), 150 * kMillisecondNs);
 }
 
-void add_standby_mirror(ClusterConfig& config) {
+void add_mirror_group(ClusterConfig& config) {
   allow_rare_heartbeats(config);
   config.mirror_group = config.repair_group + 1;
-  config.mirror_source = MirrorSource::kStandby;
 }
-using ElectionWithAMirror = FailoverFixture<add_standby_mirror, FaultKind::kUdpFeed>;
+using ElectionWithAMirror = FailoverFixture<add_mirror_group, FaultKind::kUdpFeed>;
 
 TEST_F(ElectionWithAMirror, LateStandbyWithoutALinkToThePublisherTakesOverOnlyAfterACrash) {
-  world_.truth.has_standby_mirror = true;
   delay_feed(kStandby, 100 * kMillisecondNs);
   world_.quiet_market_end_ns = kNeverNs;
   world_.run_for(300 * kMillisecondNs);
-  ASSERT_TRUE(world_.hosts[kStandby]->get_publisher()->is_mirroring());
   world_.network.impair({kNeverNs, 1U << kPrimary, 1U << kStandby, Impairment::kAll, 100});
   world_.run_for(kSecondNs);
   EXPECT_EQ(get_count(kStandby, Counter::kTakeovers), 0U);

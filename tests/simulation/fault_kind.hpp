@@ -45,7 +45,7 @@ enum class FaultKind : std::uint8_t {
   kPausedStandby,      // The active publisher crashes and restarts while the standbys are paused.
   kConstantFaults,     // Faults stay unchanged for seconds.
   kCleanFailovers,     // Crashes and handovers only with ready standbys, which must cost no update.
-  kMirror,             // A second live path, which the standbys feed if the feed is a UDP one.
+  kMirror,             // A second live path.
   kConflation,         // Half of the readers conflate.
   kChangingSubscriptions,  // Readers add and remove symbols.
   kUserKinds,              // The feed has two user-defined kinds of update.

@@ -165,8 +165,7 @@ std::string alter_datagram(World& world, std::uint32_t host_index) {
     arrival_ns = std::max(arrival_ns, world.feed_lines[index].send_item(item));
   }
   const std::int64_t deadline_ns = arrival_ns + world.config.max_age_ns + World::kRoundTripNs;
-  world.truth.alterations.push_back(
-      {symbol_index, run.get_entry(item.end_index - 1).update.source_time_ns, deadline_ns});
+  world.truth.alterations.push_back({symbol_index, run.get_entry(item.end_index - 1).update.source_time_ns});
   world.schedule(std::min(deadline_ns, world.now_ns + 300 * kMillisecondNs) + 20 * kMillisecondNs,
                  [&run] { run.resume_symbol(); });
   return fmt::format("host={} symbol={} feed_sequence={}", host_index, get_symbol(symbol_index), item.first_sequence);

@@ -73,20 +73,6 @@ void Network::transmit(std::uint32_t source_index, Packet packet) {
   packets_.push(packet);
 }
 
-bool Network::is_live_data_impaired(std::size_t host_count) const {
-  const std::uint32_t host_mask = (1U << host_count) - 1;
-  return std::ranges::any_of(impairments_, [&](const Impairment& impairment) {
-    const std::uint32_t source_mask = impairment.source_mask & host_mask;
-    const std::uint32_t destination_mask = impairment.destination_mask & host_mask;
-    const bool has_pair =
-        source_mask != 0 && destination_mask != 0 && !std::has_single_bit(source_mask | destination_mask);
-    const bool is_harmful =
-        impairment.loss_percent + impairment.corrupt_percent + impairment.delay_ns + impairment.jitter_ns != 0;
-    return (source_mask != 0 && impairment.full_buffer_percent != 0) ||
-           (has_pair && is_harmful && has_bit(impairment.port_mask, static_cast<std::uint32_t>(Port::kLive)));
-  });
-}
-
 void Network::advance(std::int64_t now_ns, const std::function<void(Packet)>& deliver) {
   now_ns_ = now_ns;
   std::erase_if(impairments_, [&](const Impairment& impairment) { return impairment.end_ns <= now_ns; });

@@ -48,8 +48,6 @@ class Network {
  public:
   Network(const ClusterConfig& config, Random& random) : config_(config), random_(random) {}
 
-  // Whether live data between two of the first host_count hosts may be lost or late.
-  [[nodiscard]] bool is_live_data_impaired(std::size_t host_count) const;
   // An upper bound of what the current impairments add to one packet's latency.
   [[nodiscard]] std::int64_t get_max_delay_ns() const {
     std::int64_t delay_ns = 0;

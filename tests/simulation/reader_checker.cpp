@@ -520,7 +520,7 @@ void ReaderChecker::check_completeness(std::uint64_t begin_index, const char* vi
 void ReaderChecker::check_freshness() {
   ++truth_.fresh_answer_count;
   check_candidates([&](const Cursor& cursor) {
-    truth_.ages.check_age(cursor, truth_.epoch_hosts.at(epoch_), truth_.has_standby_mirror, true_ns_);
+    truth_.ages.check_age(cursor, truth_.epoch_hosts.at(epoch_), true_ns_);
     if (newest_fresh_cursor_ && truth_.feed.is_earlier(cursor, *newest_fresh_cursor_)) check_monotonicity(cursor);
   });
   const Cursor& cursor = candidates_.front();
@@ -532,7 +532,6 @@ void ReaderChecker::check_freshness() {
 
 void ReaderChecker::check_agreement() {
   for (Truth::Alteration& alteration : truth_.alterations) {
-    if (true_ns_ <= alteration.deadline_ns) continue;
     const auto instrument = subscriber_.find_instrument(get_symbol(alteration.symbol_index));
     const std::optional<Quote> quote = instrument ? subscriber_.get_fresh_quote(*instrument) : std::nullopt;
     if (!quote || subscriber_.get_last_state(*instrument).quote_time_ns != alteration.source_time_ns) continue;

@@ -40,7 +40,6 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
   if (kinds.contains(kMirror)) {
     config.transport = TransportKind::kMulticast;
     config.mirror_group = config.repair_group + 1;
-    config.mirror_source = kinds.contains(kUdpFeed) ? MirrorSource::kStandby : MirrorSource::kActive;
   }
   if (kinds.contains(kUserKinds)) config.user_kind_count = kUserKindCount;
   config.mtu = random.choose({576U, 1500U});
@@ -321,7 +320,6 @@ Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug, boo
   // A restarted standby with other ids or its own session cannot get its state from the stream.
   World world(random, std::move(config), !is_failover_run || kinds.contains_any({kDifferentIds, kUnsequencedFeed}),
               kinds);
-  world.truth.has_standby_mirror = world.config.has_standby_mirror();
   world.truth.defers_liveness_violations = true;
   world.is_traced = is_traced;
   draw_feed_paths(world);

@@ -24,8 +24,7 @@ struct Truth {
   struct Alteration {
     std::uint32_t symbol_index = 0;
     std::int64_t source_time_ns = 0;
-    std::int64_t deadline_ns = 0;      // From then on, all readers of an epoch have the same version or none.
-    std::map<Epoch, bool> is_altered;  // The version that was first fresh after the deadline.
+    std::map<Epoch, bool> is_altered;  // The version that was first fresh. All readers of the epoch must have it.
   };
 
   // For a missed deadline or a missing value, as opposed to a wrong answer, which is always thrown.
@@ -80,8 +79,6 @@ struct Truth {
   std::uint64_t stored_reset_count = 0;            // The highest one that a segment or a publisher still has.
   // By reset count: the serial of the last reset that had it. A count repeats if every host that knew it was wiped.
   std::map<std::uint64_t, std::uint64_t> reset_serials;
-  // A standby that mirrors is a publisher too. One that is cut off cannot know that its feed has just become late.
-  bool has_standby_mirror = false;
   std::uint64_t digest = 0;  // Of every event that any reader saw.
   std::uint64_t fresh_answer_count = 0;
 };

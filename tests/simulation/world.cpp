@@ -21,7 +21,7 @@ World::World(const Random& generator, ClusterConfig cluster, bool allows_feed_ga
   for (std::uint32_t index = 0; index < config.hosts.size(); ++index) {
     Host& host = *hosts.emplace_back(std::make_unique<Host>(config, index, network, random, first_sequence));
     host.clock_drift_ppm = random.choose({-1, 1}) * (config.clock_drift_ppm / 2 - 1);
-    host.is_feed_shared = kinds.contains(kUdpFeed) || config.has_standby_mirror();
+    host.is_feed_shared = kinds.contains(kUdpFeed);
     host.records_insertions = truth.has_insertions;
     for (std::uint32_t count = 0; count < kReadersPerHost; ++count) {
       readers.push_back(std::make_unique<ReaderChecker>(truth, host, random));
@@ -50,7 +50,6 @@ void World::step() {
   feed_operator.step(*this);
   truth.stored_reset_count = std::ranges::max(hosts | std::views::transform(&Host::get_known_reset_count));
   if (feed.has_reused_session()) record_feed_positions();
-  postpone_agreements();
   for (std::uint32_t index = 0; index < hosts.size(); ++index) step_host(index);
   if (is_traced) trace_hosts();
   for (std::size_t index = 0; index < readers.size(); ++index) {
@@ -61,22 +60,6 @@ void World::step() {
                             describe_epoch(readers[index]->get_epoch())));
       throw;
     }
-  }
-}
-
-// A publisher whose live data does not reach the others looks crashed to them, and they must mirror without a check.
-// A paused one writes its copy only when it resumes, so the deadline counts from then.
-void World::postpone_agreements() {
-  const auto is_sending = [&](const auto& host) {
-    return now_ns >= std::max(host->writer_thread.paused_until_ns, host->sender_thread.paused_until_ns);
-  };
-  if (!network.is_live_data_impaired(feed_lines.size()) &&
-      std::ranges::all_of(std::span(hosts).first(feed_lines.size()), is_sending)) {
-    return;
-  }
-  for (Truth::Alteration& alteration : truth.alterations) {
-    if (now_ns > alteration.deadline_ns) continue;
-    alteration.deadline_ns = std::max(alteration.deadline_ns, now_ns + config.max_age_ns + kRoundTripNs);
   }
 }
 

@@ -66,7 +66,6 @@ struct World {
   void record_epoch(std::uint32_t host_index, const StreamState& state);
   void trace_hosts();
   void record_feed_positions();
-  void postpone_agreements();
   void generate_feed();
   void run_stray_senders();
   void step_host(std::uint32_t host_index);

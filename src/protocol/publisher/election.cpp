@@ -40,7 +40,7 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
                                                                     : 0;
   // A displaced publisher that still runs shows that stalls exceed takeover_timeout on these machines.
   std::int64_t silence_unit_ns = timeout_ns;
-  if (candidate.can_continue && is_complete && stream.has_advanced && !stream.is_bypassed && !candidate.is_mirroring) {
+  if (candidate.can_continue && is_complete && stream.has_advanced && !stream.is_bypassed) {
     const bool has_stalls = std::min(backoff.elapsed_ns, stream.steady_ns) < kStallMemoryNs;
     const std::uint32_t stall_level = std::min(level, !has_stalls ? 0 : candidate.is_backlog_full ? 1 : level);
     silence_unit_ns = std::min(config.takeover_timeout_ns << 2 * stall_level, timeout_ns);

@@ -40,7 +40,6 @@ struct Candidate {
   bool is_backlog_full = false;   // That would not hold after two more backoff levels.
   bool is_in_epoch = false;       // Its host has entered the highest epoch that it has heard of.
   bool has_missed_epoch = false;  // It does not even follow that one.
-  bool is_mirroring = false;      // It already hides a silence from the readers.
   bool is_first_publisher = false;
   std::int64_t rank = 0;  // Among the standbys: first those that can continue, each in the configuration's order.
 };

@@ -54,11 +54,10 @@ void write_run(SegmentWriter& writer, const UpdateRun& run, std::int64_t origin_
   writer.append_updates(updates, origin_time_ns);
 }
 
-void write_retained(SegmentWriter& writer, const RetainedFeed& feed, std::uint64_t first_index, std::int64_t shift_ns,
-                    std::int64_t min_origin_ns) noexcept {
+void write_retained(SegmentWriter& writer, const RetainedFeed& feed, std::uint64_t first_index) noexcept {
   const auto get_update = [&](std::uint64_t index) {
     const RetainedFeed::Entry& entry = feed.get_entry(index);
-    return TimedUpdateView{entry.update, std::max(entry.origin_time_ns + shift_ns, min_origin_ns)};
+    return TimedUpdateView{entry.update, entry.origin_time_ns};
   };
   constexpr std::uint64_t kMaxRunSize = 128;  // The entries stay in the cache between the two passes.
   for (std::uint64_t index = first_index, end = feed.get_indexes().end; index != end;) {

@@ -10,8 +10,7 @@ namespace furlong {
 // their own timers are the same while they have no feed gap.
 void write_run(SegmentWriter& writer, const UpdateRun& run, std::int64_t origin_time_ns) noexcept;
 
-// Appends the entries from first_index on. No origin time is below min_origin_ns after shift_ns was added to it.
-void write_retained(SegmentWriter& writer, const RetainedFeed& feed, std::uint64_t first_index,
-                    std::int64_t shift_ns = 0, std::int64_t min_origin_ns = kNoTimeNs) noexcept;
+// Appends the entries from first_index on.
+void write_retained(SegmentWriter& writer, const RetainedFeed& feed, std::uint64_t first_index) noexcept;
 
 }  // namespace furlong

@@ -20,8 +20,6 @@ constexpr std::int64_t kGapHoldIntervalNs = 200 * kMillisecondNs;
 // Slots bypass the cache, so the comparison reads them in batches that overlap the misses.
 constexpr std::uint64_t kComparisonBatchSize = 256;
 constexpr std::int64_t kMaintenanceIntervalNs = kMillisecondNs;
-// A feed gap after a grant costs an epoch, so a lossy feed gets no grant.
-constexpr std::int64_t kGrantDelayNs = 2 * kSecondNs;
 constexpr std::int64_t kDeliveryMarginNs = 3 * kMillisecondNs;  // Of max_age, for the network and a heartbeat interval.
 
 }  // namespace
@@ -35,7 +33,6 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
       monitor_(context, receiver_),
       standby_(context.config, writer, options.first_sequence, options.is_feed_shared),
       parallel_session_(standby_, writer),
-      mirror_(standby_, writer),
       admission_(context.config, clocks_, writer.get_state(), context.counters, *this, options.is_feed_shared),
       clock_shift_(context.config.clock_drift_ppm) {
   if (is_sole_ && std::ranges::count_if(context.config.hosts, &HostConfig::is_recovery) > 1) {
@@ -52,7 +49,7 @@ void PublisherCore::start_session(std::int64_t now_ns) noexcept {
 void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
   context_.counters[Counter::kFeedGaps].add();
   if (role_ == Role::kActive) {  // A further gap extends the held one.
-    if (is_sole_ || now_ns - gap_hold_start_ns_ < kGapHoldIntervalNs) return write_gap(next_sequence, now_ns);
+    if (is_sole_ || now_ns - gap_hold_start_ns_ < kGapHoldIntervalNs) return write_gap(next_sequence);
     gap_hold_start_ns_ = now_ns;
     set_role(Role::kHoldingGap);
     writer_.set_flags(kOriginFlag | kHandoverFlag | kInLossFlag);
@@ -64,7 +61,7 @@ void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) 
 void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept {
   if (role_ == Role::kHoldingGap && standby_.get_retained_feed().get_indexes().get_size() + run.updates.size() >
                                         standby_.get_max_write_count()) [[unlikely]] {
-    release_held_gap(clocks_.get_time_ns());
+    release_held_gap();
   }
   if (role_ != Role::kActive) [[unlikely]] {
     // With no other publisher to wait for, a new session's first message is delivered.
@@ -85,7 +82,6 @@ void PublisherCore::confirm_position(std::uint64_t next_sequence, const FeedTime
     return;
   }
   standby_.confirm_sequence(next_sequence);
-  if (context_.config.has_standby_mirror()) mirror_updates(times);
   if (is_sole_ && !is_below_floor()) try_take_over(clocks_.get_time_ns());
 }
 
@@ -99,41 +95,23 @@ inline void PublisherCore::write_feed_mark() noexcept {
   if (!is_private_session(admission_.get_position().session_id)) writer_.set_feed_mark(admission_.make_mark());
 }
 
-void PublisherCore::write_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
+void PublisherCore::write_gap(std::uint64_t next_sequence) noexcept {
   const StreamState& state = writer_.get_state();
-  next_grant_ns_ = now_ns + kGrantDelayNs;
   // A series of refused calls is one gap.
   const bool follows_gap = state.feed_gap.sequence != 0 && state.feed_gap.sequence + 1 == state.next_sequence;
   if (follows_gap && state.complete_from == next_sequence) return;
-  // A standby may have given the gap's number to an update, so the gap starts an epoch that continues this one.
-  if (granted_epoch_ == state.epoch) {
-    writer_.set_flags(state.flags & ~kMirrorGrantFlag);
-    continue_segment(state.origin_time_ns, 0);
-  }
   writer_.append_update(make_gap_update(state.get_feed_position().next_sequence, next_sequence), state.origin_time_ns);
   writer_.commit();
 }
 
-void PublisherCore::release_held_gap(std::int64_t now_ns) noexcept {
+void PublisherCore::release_held_gap() noexcept {
   const RetainedFeed& feed = standby_.get_retained_feed();
-  write_gap(feed.get_sequences().begin, now_ns);
+  write_gap(feed.get_sequences().begin);
   writer_.set_flags(kOriginFlag);
   write_retained(writer_, feed, feed.get_indexes().begin);
   context_.counters[Counter::kUpdatesPublished].add(feed.get_indexes().get_size());
   writer_.commit();
   set_role(Role::kActive);
-}
-
-void PublisherCore::mirror_updates(const FeedTimes& times) noexcept {
-  const ClockBound shift = clock_shift_.get_bound(times.arrival_ns);
-  const bool is_in_epoch = role_ == Role::kFollowing && receiver_.is_synchronized() && !receiver_.has_difference() &&
-                           clock_shift_epoch_ == writer_.get_state().epoch && shift.is_known();
-  is_mirroring_ = is_in_epoch && receiver_.write_own_copy(times.arrival_ns, [&] {
-    const std::optional<std::uint64_t> count = mirror_.write_updates(shift.offset_ns);
-    context_.counters[Counter::kUpdatesMirrored].add(count.value_or(0));
-    if (count) write_heartbeat(times.origin_ns + shift.offset_ns);
-    return count.has_value();
-  });
 }
 
 void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
@@ -156,15 +134,13 @@ void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& sou
   const StreamState& state = writer_.get_state();
   if (std::exchange(clock_shift_epoch_, state.epoch) != state.epoch) clock_shift_.reset();
   if (state.origin_time_ns != kNoTimeNs) clock_shift_.add_sample(now_ns, 2 * now_ns - state.origin_time_ns, 0);
-  if (std::exchange(should_reclaim_stream_, false) || receiver_.has_difference()) try_take_over(now_ns);
+  if (std::exchange(should_reclaim_stream_, false)) try_take_over(now_ns);
 }
 
 void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noexcept {
-  if (message.type == MessageType::kLive && context_.config.has_standby_mirror()) on_active_data(message, now_ns);
   if (message.type != MessageType::kStatus) return;
   const auto status = message.read<StatusMessage>();
   highest_epoch_ = std::max({highest_epoch_, message.epoch, status.highest_epoch});
-  if ((status.flags & kMirrorGrantFlag) != 0 && message.epoch == receiver_.get_epoch()) mirror_.on_grant(status);
   const StreamState& state = writer_.get_state();
   if (is_active() && message.epoch == state.epoch && message.host_index != context_.host_index) follower_ = status;
   // A standby that was cut off returns with an epoch that starts far behind this publisher's hosts.
@@ -175,24 +151,9 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
   monitor_.on_status(message, get_standby_status(now_ns), now_ns);
 }
 
-// Other hosts also advance through the mirror, so only the active publisher's own datagrams show that it runs.
-void PublisherCore::on_active_data(const Message& message, std::int64_t now_ns) noexcept {
-  if (role_ != Role::kFollowing || !receiver_.is_synchronized() || message.epoch != writer_.get_state().epoch) return;
-  const DataMessage data(message);
-  if (data.get_header().publisher_address == 0 || message.epoch != clock_shift_epoch_) return;
-  const std::int64_t origin_time_ns = data.get_header().base.origin_time_ns;
-  if (origin_time_ns != kNoTimeNs) clock_shift_.add_sample(now_ns, 2 * now_ns - origin_time_ns, 0);
-  if (!is_mirroring_) return;
-  StreamState published = writer_.get_state();
-  published.next_sequence = data.get_range().end;
-  published.origin_time_ns = origin_time_ns;
-  monitor_.on_active_data(describe_segment(published, {}), get_standby_status(now_ns));
-}
-
 void PublisherCore::poll(std::int64_t now_ns) noexcept {
   context_.counters[Counter::kFeedConflict].set(admission_.has_conflict() ? 1 : 0);
   context_.counters[Counter::kFeedExcessDelayNs].set(admission_.get_excess_delay_ns());
-  context_.counters[Counter::kIsMirroring].set(is_mirroring_ ? 1 : 0);
   if (is_active()) return poll_active(admission_.get_times(), now_ns);
   if (role_ == Role::kFollowing) receiver_.poll(now_ns);
   if (admission_.get_times().arrival_ns != kNoTimeNs && !is_sole_) return poll_standby(now_ns);
@@ -208,7 +169,7 @@ void PublisherCore::poll_active(const FeedTimes& times, std::int64_t now_ns) noe
   const ClusterConfig& config = context_.config;
   if (role_ == Role::kHoldingGap) {
     if (now_ns - gap_hold_start_ns_ < std::clamp(config.max_age_ns, kMinGapHoldNs, kMaxGapHoldNs)) return;
-    release_held_gap(now_ns);
+    release_held_gap();
     write_heartbeat(times.origin_ns);
   }
   // A late feed's origin time is constant after an untimed heartbeat, which standbys must not measure as silence.
@@ -222,10 +183,6 @@ void PublisherCore::poll_active(const FeedTimes& times, std::int64_t now_ns) noe
     flags |= kFeedConflictFlag;
   } else if (now_ns - times.origin_ns > config.max_age_ns || admission_.get_excess_delay_ns() > max_excess_ns) {
     flags |= now_ns - times.arrival_ns > config.max_age_ns ? kFeedSilentFlag : kFeedLateFlag;
-  }
-  if (config.has_standby_mirror() && now_ns >= next_grant_ns_) {
-    granted_epoch_ = writer_.get_state().epoch;
-    flags |= kMirrorGrantFlag;
   }
   writer_.set_flags(flags);
   writer_.commit();
@@ -269,7 +226,6 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
       .is_backlog_full = end_index - standby_.find_continuation().value_or(end_index) > backlog_limit,
       .is_in_epoch = highest_epoch_ <= writer_.get_state().epoch,
       .has_missed_epoch = highest_epoch_ > receiver_.get_epoch(),
-      .is_mirroring = is_mirroring_,
       .is_first_publisher = earlier_count == 0,
       .rank = rank_offset + earlier_count - (receiver_.get_root().value_or(UINT32_MAX) < context_.host_index ? 1 : 0)};
   set_readiness(measure_readiness(status, health, candidate));
@@ -313,9 +269,7 @@ StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexc
           .is_below_floor = is_below_floor(),
           .is_lagging = feed_lag_.get_lag_ns(now_ns) > timeout_ns,
           .can_supply_state = admission_.get_excess_delay_ns() <
-                              std::max(context_.config.max_age_ns / 2, can_be_copied ? timeout_ns : 0),
-          .mirror_end_ns =
-              is_mirroring_ ? times.origin_ns + clock_shift_.get_bound(now_ns).offset_ns + timeout_ns / 2 : kNoTimeNs};
+                              std::max(context_.config.max_age_ns / 2, can_be_copied ? timeout_ns : 0)};
 }
 
 StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status, const StreamHealth& health,
@@ -349,7 +303,6 @@ bool PublisherCore::try_take_over(std::int64_t now_ns, TakeoverReason reason) no
   const Completeness completeness = monitor_.compare_completeness(get_standby_status(now_ns));
   if (reason == TakeoverReason::kMoreComplete && completeness != Completeness::kMore) return false;
   takeover_reason_ = reason;
-  if (receiver_.has_difference()) standby_.invalidate_table();
   start_epoch(now_ns);
   return true;
 }
@@ -368,7 +321,7 @@ void PublisherCore::continue_segment(std::int64_t first_origin_time_ns, std::int
   const StreamState& state = writer_.get_state();
   EpochStart start{state.epoch_start.continuations, {first_origin_time_ns, clock_shift_ns}};
   std::shift_right(start.continuations.begin(), start.continuations.end(), 1);
-  start.continuations[0] = {state.epoch, state.next_sequence, state.digest};
+  start.continuations[0] = {state.epoch, state.next_sequence};
   allocate_epoch();
   writer_.continue_in_epoch(highest_epoch_, start, kOwnClockBound, first_origin_time_ns);
 }
@@ -393,7 +346,6 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
   writer_.commit();
   set_role(Role::kActive);
   set_readiness(StandbyReadiness::kReady);
-  is_mirroring_ = false;
   context_.counters[Counter::kTakeovers].add();
 }
 

@@ -2,7 +2,6 @@
 
 #include "metrics/standby_readiness.hpp"
 #include "protocol/publisher/feed_admission.hpp"
-#include "protocol/publisher/mirror.hpp"
 #include "protocol/publisher/parallel_session.hpp"
 #include "protocol/publisher/stream_monitor.hpp"
 #include "protocol/receiver/receiver.hpp"
@@ -41,7 +40,6 @@ class PublisherCore final : private FeedSink {
   void reset_feed(std::int64_t now_ns) noexcept;
 
   [[nodiscard]] bool is_active() const noexcept { return role_ >= Role::kActive; }
-  [[nodiscard]] bool is_mirroring() const noexcept { return is_mirroring_; }
   // As of the last poll.
   [[nodiscard]] StandbyReadiness get_readiness() const noexcept { return readiness_; }
   [[nodiscard]] bool is_ready() const noexcept { return readiness_ == StandbyReadiness::kReady; }
@@ -66,12 +64,10 @@ class PublisherCore final : private FeedSink {
   void confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept override;
   void write_heartbeat(std::int64_t origin_time_ns) noexcept;
   void write_feed_mark() noexcept;
-  void write_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept;
-  void release_held_gap(std::int64_t now_ns) noexcept;
-  void mirror_updates(const FeedTimes& times) noexcept;
+  void write_gap(std::uint64_t next_sequence) noexcept;
+  void release_held_gap() noexcept;
 
   void on_message(const Message& message, std::int64_t now_ns) noexcept;
-  void on_active_data(const Message& message, std::int64_t now_ns) noexcept;
   void poll_active(const FeedTimes& times, std::int64_t now_ns) noexcept;
   void poll_standby(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool is_below_floor() const noexcept {
@@ -99,7 +95,6 @@ class PublisherCore final : private FeedSink {
   StreamMonitor monitor_;
   StandbyState standby_;
   ParallelSession parallel_session_;
-  Mirror mirror_;
   FeedAdmission admission_;
   bool is_sole_ = context_.config.count_publishers() == 1;
   std::int64_t heartbeat_interval_ns_ = std::min(context_.config.max_age_ns / 8, kMillisecondNs);
@@ -122,9 +117,6 @@ class PublisherCore final : private FeedSink {
   LagMeter feed_lag_;
   LagMeter heartbeat_lag_;  // Progress is the time of the last message or heartbeat, on the active publisher's clock.
 
-  bool is_mirroring_ = false;  // As of the last feed message.
-  Epoch granted_epoch_;        // The last one in which this publisher set kMirrorGrantFlag.
-  std::int64_t next_grant_ns_ = kNoTimeNs;
   ClockEstimator clock_shift_;  // Bounds (the clock of the segment's epoch - the local clock).
   Epoch clock_shift_epoch_;
 };

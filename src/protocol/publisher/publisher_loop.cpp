@@ -31,10 +31,8 @@ bool PublisherLoop::run_pass() noexcept {
   }
   context_.transport.set_membership(!core_.is_active());
   // A standby's feed may take twice as long as the pass took: lost stream can be repaired, and lost feed cannot.
-  // While it mirrors, the stream mostly repeats its feed (journal/deployed-form.md).
   const std::int64_t end_ns = context_.clock.read_time_ns();
-  const std::int64_t interval_ns =
-      std::clamp((core_.is_mirroring() ? 16 : 2) * (end_ns - start_ns), kStandbyPassIntervalNs, kActivePassIntervalNs);
+  const std::int64_t interval_ns = std::clamp(2 * (end_ns - start_ns), kStandbyPassIntervalNs, kActivePassIntervalNs);
   next_pass_ns_ = end_ns + (core_.is_active() ? kActivePassIntervalNs : interval_ns);
   return has_work_;
 }

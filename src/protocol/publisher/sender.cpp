@@ -1,8 +1,6 @@
 #include "protocol/publisher/sender.hpp"
 
-#include "metrics/path_status.hpp"
 #include "protocol/status_message.hpp"
-#include "segment/stream_diagnosis.hpp"
 
 namespace furlong {
 namespace {
@@ -40,18 +38,12 @@ Sender::Sender(const HostContext& context, const SegmentView& view)
   destinations_.reserve(ClusterConfig::kMaxHostCount);
 }
 
-// The active publisher also uses the other publishers' group while its own has no interface.
 void Sender::select_destinations() noexcept {
   const ClusterConfig& config = context_.config;
   destinations_.clear();
   if (config.transport == TransportKind::kMulticast) {
-    const std::optional<std::size_t> own_index = config.find_own_group_index(context_.get_host());
-    const bool uses_both =
-        !own_index ||
-        (is_origin_ && find_path(context_.counters, PathKind::kSentGroup, *own_index).has_interface_error.get() != 0);
-    for (std::size_t index = 0; const std::uint32_t group : {config.live_group, config.mirror_group}) {
-      if ((index++ == own_index || uses_both) && group != 0)
-        destinations_.push_back({config.get_endpoint(group, Port::kLive)});
+    for (const std::uint32_t group : {config.live_group, config.mirror_group}) {
+      if (group != 0) destinations_.push_back({config.get_endpoint(group, Port::kLive)});
     }
     return;
   }
@@ -90,8 +82,8 @@ bool Sender::poll(std::int64_t now_ns) noexcept {
   const bool has_batch = !batch_.bytes.empty();
   if (has_batch) send_batch();
   if (!batch_.bytes.empty() && redundancy_.get_copy_count(now_ns) != 0) redundancy_.on_congestion(now_ns);
-  if (state_ && is_origin_ && now_ns >= next_announcement_ns_) {
-    if (batch_.bytes.empty()) select_destinations();  // After a reload, or a change of an interface.
+  if (state_ && now_ns >= next_announcement_ns_) {
+    if (batch_.bytes.empty()) select_destinations();  // After a reload.
     next_announcement_ns_ = now_ns + get_announcement_interval_ns(context_.config);
     context_.counters[Counter::kRedundantCopies].set(redundancy_.get_copy_count(now_ns));
     announce_to_publishers(context_, state_, {}, true, now_ns);
@@ -102,16 +94,12 @@ bool Sender::poll(std::int64_t now_ns) noexcept {
 // Receivers see the skipped sequences as a hole, and repair it or take a snapshot.
 void Sender::follow_head(std::int64_t now_ns) noexcept {
   state_ = view_.read_head();
-  is_origin_ = state_ && (state_->flags & kOriginFlag) != 0;
-  // A stale standby has yet to catch up, and every host would receive that backlog again.
-  const bool is_fresh = state_ && get_age_ns(*state_, now_ns) <= context_.config.max_age_ns;
-  if (!is_origin_ && !(is_fresh && context_.config.has_standby_mirror())) state_.reset();
+  if (state_ && (state_->flags & kOriginFlag) == 0) state_.reset();
   if (batch_.bytes.empty()) select_destinations();
   has_new_heartbeat_ = true;
   recent_sends_ = {};
   next_announcement_ns_ = kNoTimeNs;
-  if (state_ && is_origin_ && std::exchange(started_epoch_, state_->epoch) != state_->epoch)
-    start_epoch(*state_, now_ns);
+  if (state_ && std::exchange(started_epoch_, state_->epoch) != state_->epoch) start_epoch(*state_, now_ns);
 }
 
 // The status precedes the data on the live path, so hosts know how to enter the epoch without asking.
@@ -120,7 +108,6 @@ void Sender::start_epoch(StreamState& state, std::int64_t now_ns) const noexcept
     state.ring_position = state.epoch_ring_position;
     const FeedPosition position = view_.find_feed_position(state.ring_position).value_or(state.get_feed_position());
     state.next_sequence = state.epoch_start.get_first_sequence();
-    state.digest = state.epoch_start.continuations[0].digest;
     state.set_feed_position(position);
     state.origin_time_ns = state.epoch_start.times.first_origin_time_ns;
   }
@@ -129,8 +116,7 @@ void Sender::start_epoch(StreamState& state, std::int64_t now_ns) const noexcept
 }
 
 void Sender::begin_data() noexcept {
-  encoder_.begin_data(MessageType::kLive, state_->epoch, is_origin_ ? context_.get_host().address : 0, state_->flags,
-                      context_.config.has_digests() ? shorten_digest(state_->digest) : 0);
+  encoder_.begin_data(MessageType::kLive, state_->epoch, context_.get_host().address, state_->flags);
 }
 
 void Sender::encode_batch(std::int64_t now_ns) noexcept {
@@ -138,7 +124,7 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
   if (next_repeat_ns_ == kNoTimeNs) next_repeat_ns_ = now_ns + repeat_interval_ns_;
   std::int64_t interval_ns = kMinRepeatIntervalNs * std::ssize(destinations_);
   begin_data();
-  std::int64_t end_time_ns = is_origin_ ? now_ns : now_ns - state_->clock_bound.offset_ns;
+  std::int64_t end_time_ns = now_ns;
   if (const std::size_t copy_count = redundancy_.get_copy_count(now_ns); copy_count != 0) [[unlikely]] {
     end_time_ns = std::max(end_time_ns, repeat_recent_updates(copy_count, now_ns));
   }
@@ -155,7 +141,7 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
     interval_ns = 3 * repeat_interval_ns_;
   }
   if (encoder_.is_empty()) return;
-  batch_ = encoder_.finish_data(state_ && context_.config.has_digests() ? shorten_digest(state_->digest) : 0);
+  batch_ = encoder_.finish_data();
   repeat_interval_ns_ = std::min(interval_ns, kMaxRepeatIntervalNs);
   next_repeat_ns_ = kNoTimeNs;
 }
@@ -187,7 +173,7 @@ std::int64_t Sender::repeat_recent_updates(std::size_t copy_count, std::int64_t 
   return next.origin_time_ns;
 }
 
-// False if the ring no longer continues the epoch in the same role. It polls slots, because each load of the cursor
+// False if the ring no longer continues this publisher's epoch. It polls slots, because each load of the cursor
 // would stall the publishing thread.
 //
 // Updates that originate after end_time_ns are left to the next batch. Each would be a separate cache miss, which takes
@@ -214,12 +200,11 @@ bool Sender::read_ring(std::int64_t end_time_ns) noexcept {
       end_time_ns = record.origin_time_ns;  // The first message is sent whole.
     }
     state.advance(record);
-    state.add_to_digest(record.update);
     has_new_heartbeat_ = is_control(record.update.kind);
     if (!has_new_heartbeat_) {
       encoder_.add_update(record);
     } else if (record.update.kind == kInterruptRecord || record.update.kind == kEpochRecord ||
-               ((state.flags & kOriginFlag) != 0) != is_origin_) {
+               (state.flags & kOriginFlag) == 0) {
       return false;
     } else if (record.update.kind == kFlagsRecord) {
       next_announcement_ns_ = kNoTimeNs;
@@ -239,7 +224,6 @@ void Sender::add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_ti
     if (count == 0) return;
     for (const Record& record : std::span(records_).first(count)) {
       state_->apply_feed_step(record.update.reserved, record.sequence);
-      if (context_.config.has_digests()) state_->add_to_digest(record.update);
     }
     const Record& last = records_[count - 1];
     state_->skip_plain(state_->ring_position + count - 1, last.sequence, last.origin_time_ns);

@@ -12,7 +12,7 @@
 
 namespace furlong {
 
-// Sends the live stream while its host's writer is the active publisher, or a standby that mirrors. It is one more
+// Sends the live stream while its host's writer is the active publisher. It is one more
 // reader of the ring and shares nothing else with the publishing thread. Whatever was committed during one send call
 // goes into the next, so batches grow with the load and no timer delays an update.
 //
@@ -57,7 +57,6 @@ class Sender {
   BatchEncoder encoder_;
   std::vector<Destination> destinations_;
   std::optional<StreamState> state_;
-  bool is_origin_ = false;  // state_ is that of the active publisher, not of a mirror.
   Epoch started_epoch_;
   std::array<RecordLine, 32> records_;  // Scratch space of add_plain_updates.
 

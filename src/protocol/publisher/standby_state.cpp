@@ -100,7 +100,7 @@ void StandbyState::restart_from_segment(std::uint64_t next_sequence) noexcept {
   retained_.confirm_sequence(next_sequence);
   copy_table(retained_.get_indexes().end);
   comparator_ = {};
-  skip_comparison();
+  comparator_.skip_records(segment);
   has_copied_stream_ = has_unchecked_symbols_ = false;
 }
 

@@ -48,8 +48,6 @@ class StandbyState {
 
   // Does nothing for fewer than min_count new records.
   void compare_with_stream(std::uint64_t min_count) noexcept;
-  // For updates that the segment has from this feed.
-  void skip_comparison() noexcept { comparator_.skip_records(writer_.get_state()); }
   // Compares the symbols and completes its own table, where that is needed. False if it read no whole table.
   bool reconcile_tables() noexcept;
   [[nodiscard]] const StreamComparator& get_comparator() const noexcept { return comparator_; }

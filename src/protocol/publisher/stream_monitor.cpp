@@ -15,7 +15,6 @@ void StreamMonitor::track_epoch(const StandbyStatus& own) noexcept {
   health_.is_feed_late = false;
   witnesses_.reset();
   handover_request_ns_ = kNoTimeNs;
-  live_sequence_ = 0;
 }
 
 void StreamMonitor::on_status(const Message& message, const StandbyStatus& own, std::int64_t now_ns) noexcept {
@@ -44,21 +43,10 @@ void StreamMonitor::record_progress(const StatusMessage& status, const StandbySt
   const bool is_ahead = status.next_sequence > stream_.next_sequence || status.origin_time_ns > stream_.origin_time_ns;
   if (is_first_report || is_ahead) stream_ = status;
   if (!is_first_report && is_ahead) health_.has_advanced = true;
-  const bool may_be_own_work =
-      status.origin_time_ns < own.mirror_end_ns && !is_earlier(own.feed_position, status.feed_position);
-  if (!may_be_own_work || (status.flags & kOriginFlag) != 0) silence_.on_progress(status, own);
+  silence_.on_progress(status, own);
   lag_.on_progress(status, own);
   if ((status.flags & kOriginFlag) == 0) undelivered_.on_progress(status, own);
   if (status.is_fresh != 0 && !health_.is_feed_late) staleness_.on_progress(status, own);
-}
-
-void StreamMonitor::on_active_data(const StatusMessage& status, const StandbyStatus& own) noexcept {
-  track_epoch(own);
-  silence_.on_progress(status, own);
-  // Data that a status has overtaken is no silence either: newer data waits behind it in this host's socket.
-  if (status.next_sequence <= live_sequence_) return;
-  live_sequence_ = status.next_sequence;
-  silence_.restart(own);
 }
 
 Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const noexcept {

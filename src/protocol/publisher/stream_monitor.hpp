@@ -18,8 +18,6 @@ class StreamMonitor {
 
   // Any host's view of its segment.
   void on_status(const Message& message, const StandbyStatus& own, std::int64_t now_ns) noexcept;
-  // What the active publisher's live data shows, for a standby whose segment is its own work.
-  void on_active_data(const StatusMessage& status, const StandbyStatus& own) noexcept;
   // Call it after draining the sockets. It may send probes to other hosts.
   [[nodiscard]] StreamHealth measure_health(const StandbyStatus& own, std::int64_t now_ns) noexcept;
 
@@ -41,8 +39,7 @@ class StreamMonitor {
   std::int64_t election_timeout_ns_;
 
   Epoch epoch_;
-  StatusMessage stream_;             // The most advanced report of the newest epoch that has had one.
-  std::uint64_t live_sequence_ = 0;  // The highest of on_active_data.
+  StatusMessage stream_;  // The most advanced report of the newest epoch that has had one.
   StreamHealth health_;
   std::int64_t stall_end_ns_ = kNoTimeNs;
   StallDetector silence_{false};  // Counts progress reported by any host.

@@ -73,7 +73,6 @@ std::optional<std::uint64_t> EpochTransition::find_common_end() const noexcept {
 
 TableVersion EpochTransition::get_table_version() const noexcept {
   const std::uint64_t next_sequence = writer_.get_state().next_sequence;
-  if (context_.config.has_digests()) return {};  // A server may have had other copies of these updates.
   return writer_.has_table() && find_common_end() == next_sequence ? TableVersion{epoch_, next_sequence}
                                                                    : TableVersion{};
 }
@@ -85,7 +84,7 @@ void EpochTransition::enter_skipped_epoch() noexcept {
   Epoch epoch = epoch_;
   std::span<const Continuation> continuations = epoch_start_.continuations;
   for (; !continuations.empty(); continuations = continuations.subspan(1)) {
-    const auto& [previous_epoch, first_sequence, digest] = continuations.front();
+    const auto& [previous_epoch, first_sequence] = continuations.front();
     if (next_sequence_ >= first_sequence || previous_epoch < segment_epoch) break;
     epoch = previous_epoch;
   }

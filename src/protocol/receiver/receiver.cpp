@@ -34,7 +34,6 @@ Receiver::Receiver(const HostContext& context, SegmentWriter& writer)
       relay_lease_(context),
       epoch_(writer.get_state().epoch) {
   if (context.get_host().is_relay) relay_.emplace(context);
-  if (context.config.has_digests()) writer.enable_digests();
 }
 
 void Receiver::follow(const Epoch& epoch) noexcept {
@@ -42,7 +41,7 @@ void Receiver::follow(const Epoch& epoch) noexcept {
   epoch_ = epoch;
   highest_live_sequence_ = 0;
   publisher_address_ = 0;
-  heartbeat_sequence_ = digest_sequence_ = 0;
+  heartbeat_sequence_ = 0;
   heartbeat_origin_ns_ = kNoTimeNs;
   feed_mark_ = {};
   window_.clear();
@@ -64,7 +63,6 @@ void Receiver::continue_epoch(std::int64_t now_ns) noexcept {
   if (!transition_.is_reconciled()) return;
   if (const StreamState& state = writer_.get_state(); state.epoch != epoch_) {
     const EpochStart& start = transition_.get_epoch_start();
-    if (!verify_digest(start.get_first_sequence(), shorten_digest(start.continuations[0].digest))) return;
     std::int64_t origin_time_ns = heartbeat_sequence_ <= state.next_sequence ? heartbeat_origin_ns_ : kNoTimeNs;
     for (const std::uint64_t sequence : {state.next_sequence - 1, state.next_sequence}) {
       if (sequence >= start.get_first_sequence() && window_.find_hole(sequence) != sequence) {
@@ -118,16 +116,9 @@ bool Receiver::skip_duplicate(std::span<const std::byte> datagram) noexcept {
       end > std::min(writer_.get_state().next_sequence, highest_live_sequence_)) {
     return false;
   }
-  const bool is_from_active = header.publisher_address != 0;
-  if (header.update_count == 0 && (is_from_active || header.base.origin_time_ns > writer_.get_state().origin_time_ns)) {
-    return false;
-  }
-  // Origin times are lower bounds, and a publisher with a backlog on one feed line has a loose one.
+  if (header.update_count == 0) return false;
+  // Origin times are lower bounds, and a repair from an earlier epoch has a loose one.
   if (header.base.origin_time_ns > writer_.get_state().origin_time_ns + context_.config.max_age_ns / 16) return false;
-  // A standby also learns from the first datagram of each send that the active publisher runs.
-  if (header.short_digest != 0 && is_from_active && context_.get_host().is_publisher) return false;
-  if (header.short_digest != 0 && writer_.find_short_digest(begin) != header.short_digest) return false;
-  if (header.short_end_digest != 0 && writer_.find_short_digest(end) != header.short_end_digest) return false;
   context_.counters[Counter::kDuplicateDatagrams].add();
   return true;
 }
@@ -180,7 +171,6 @@ void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::i
     for (Requester* const requester : {&requester_, &snapshot_requester_}) requester->on_live_loss();
   queue_delay_.on_live_data(header.base.origin_time_ns, live_drained_ns_, now_ns);
   if (relay_) relay_->on_live(data, now_ns);
-  if (header.short_digest != 0 && !expect_digest(header.first_sequence, header.short_digest)) return;
   if (header.publisher_address != publisher_address_ && header.publisher_address != 0) [[unlikely]] {
     publisher_address_ = header.publisher_address;
     const auto& hosts = context_.config.hosts;
@@ -211,7 +201,6 @@ void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::i
       observe_heartbeat(data.get_range().end, header.base.origin_time_ns);
     }
     store_updates(data, now_ns);
-    if (header.short_end_digest != 0) expect_digest(data.get_range().end, header.short_end_digest);
   }
 }
 
@@ -278,7 +267,6 @@ void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
   }
   writer_.install(position, assembler_.get_entries(), {}, kInLossFlag, transition_.get_epoch_start(),
                   assembler_.get_user_values());
-  is_table_verified_ = !context_.config.has_digests();
   snapshot_requester_.finish_transfer();
   finish_transition();
   context_.counters[Counter::kSnapshotsInstalled].add();
@@ -315,8 +303,6 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
     }
   }
   if (is_synchronized_) write_feed_mark();
-  if (is_table_verified_ && context_.config.has_digests())  // A server must not vouch for its own snapshot.
-    expect_digest(status.next_sequence, shorten_digest(status.digest));
   // Earlier, a status that overtook live datagrams would look like a loss.
   if (live_monitor_.is_silent(live_drained_ns_)) observe_heartbeat(status.next_sequence, status.origin_time_ns);
   if (live_monitor_.on_status(status.origin_time_ns, live_drained_ns_)) {
@@ -365,7 +351,6 @@ bool Receiver::write_held_updates(std::int64_t now_ns) noexcept {
 
 // The clocks also drifted since an old update's origin, so its bound must hold as far back as it holds ahead.
 void Receiver::renew_clock_bound(const TimedUpdate* next_update, std::int64_t now_ns) noexcept {
-  if (!is_table_verified_) return;
   const StreamState& state = writer_.get_state();
   const ClockBound bound = prober_.get_estimator().get_bound(now_ns);
   const std::int64_t origin_ns = std::max(state.origin_time_ns, next_update ? next_update->origin_time_ns : kNoTimeNs);
@@ -387,31 +372,12 @@ void Receiver::write_in_order(std::int64_t now_ns) noexcept {
   const StreamState& state = writer_.get_state();
   renew_clock_bound(has_writable_updates() ? &window_.get_update(state.next_sequence) : nullptr, now_ns);
   window_.release(writer_, kMaxReleaseCount);
-  if (!verify_pending_digest()) return;
   if (heartbeat_sequence_ <= state.next_sequence && heartbeat_origin_ns_ > state.origin_time_ns) {
     writer_.append_heartbeat(heartbeat_origin_ns_);
   }
   writer_.set_flags(get_flags(now_ns));
   writer_.commit();
   context_.counters[Counter::kSequence].set(state.next_sequence - 1);
-}
-
-bool Receiver::verify_pending_digest() noexcept {
-  if (!is_synchronized_ || digest_sequence_ == 0 || digest_sequence_ > writer_.get_state().next_sequence) return true;
-  writer_.commit();
-  if (!verify_digest(std::exchange(digest_sequence_, 0), expected_digest_)) differing_epoch_ = epoch_;
-  return is_synchronized_;
-}
-
-// A digest covers every earlier update, so the next one makes up for one that is lost or too old.
-bool Receiver::verify_digest(std::uint64_t sequence, std::uint32_t expected_digest) noexcept {
-  const std::optional<std::uint32_t> digest = writer_.find_short_digest(sequence);
-  if (digest == expected_digest) is_table_verified_ = true;
-  if (!digest || digest == expected_digest) return true;
-  window_.clear();
-  writer_.discard_table();
-  start_snapshot();
-  return false;
 }
 
 // A paced transfer can outlast both the reorder window and the servers' rings.

@@ -48,15 +48,6 @@ class Receiver {
         });
     finish_batch(now_ns);
   }
-  // For a standby's Mirror, while is_synchronized(): append_records() continues the segment, or returns false.
-  template <typename AppendRecords>
-  bool write_own_copy(std::int64_t now_ns, AppendRecords&& append_records) noexcept {
-    renew_clock_bound(nullptr, now_ns);
-    const bool has_appended = append_records();
-    if (has_appended) observe_live_range({0, writer_.get_state().next_sequence});
-    write_in_order(now_ns);
-    return has_appended;
-  }
   // Call it when no more live data is waiting, with a time from before the receive call that showed it. A relay then
   // forwards without waiting for poll. Returns whether it wrote held updates, in which case more may remain.
   bool on_live_socket_drained(std::int64_t now_ns) noexcept;
@@ -79,8 +70,6 @@ class Receiver {
   // Whether live data should stay in its socket, if that has room, while write_held_updates is called instead. It would
   // otherwise be held as well, and copied twice. A relay's hosts must not wait for it.
   [[nodiscard]] bool should_defer_live_data() const noexcept { return !relay_ && has_writable_updates(); }
-  // Whether this host has had other updates in the segment's epoch than one of the publishers.
-  [[nodiscard]] bool has_difference() const noexcept { return differing_epoch_ == writer_.get_state().epoch; }
   // The host of the publisher that was last known to be active.
   [[nodiscard]] std::optional<std::uint32_t> get_root() const noexcept { return servers_.get_root(); }
   // When a repair or a snapshot chunk last added something.
@@ -117,14 +106,6 @@ class Receiver {
   void on_refusal(const StatusMessage& status, std::uint32_t host_index, std::int64_t now_ns) noexcept;
   void finish_batch(std::int64_t now_ns) noexcept;
 
-  // False, and starts a snapshot, if the segment had other updates before `sequence`.
-  [[nodiscard]] bool verify_digest(std::uint64_t sequence, std::uint32_t expected_digest) noexcept;
-  bool expect_digest(std::uint64_t sequence, std::uint32_t digest) noexcept {
-    if (digest_sequence_ > writer_.get_state().next_sequence) return true;
-    std::tie(digest_sequence_, expected_digest_) = std::pair(sequence, digest);
-    return verify_pending_digest();
-  }
-  [[nodiscard]] bool verify_pending_digest() noexcept;
   void observe_live_range(const Range& range) noexcept;
   void observe_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept;
   void continue_epoch(std::int64_t now_ns) noexcept;
@@ -157,14 +138,8 @@ class Receiver {
   Epoch epoch_;
   bool is_synchronized_ = false;
   bool is_clock_bound_changed_ = false;
-  bool is_table_verified_ =
-      true;  // False from a snapshot, whose server may have had other copies, to a matching digest.
   // Every sequence below it exists. Repairs do not raise it, since another host's can overtake queued live datagrams.
   std::uint64_t highest_live_sequence_ = 0;
-  // A publisher's digest, until the segment has reached its sequence. That is 0 if none is waiting.
-  std::uint64_t digest_sequence_ = 0;
-  std::uint32_t expected_digest_ = 0;
-  std::optional<Epoch> differing_epoch_;
   std::uint32_t publisher_address_ = 0;
   std::uint64_t refused_sequence_ = 0;
   std::bitset<ClusterConfig::kMaxHostCount> refusing_hosts_;  // Those that lack refused_sequence_.
