@@ -121,7 +121,8 @@ void BacktestCore::publish_batch(std::int64_t deadline_ns) {
   while (count < updates.size() && times_ns[count] <= end_ns && is_batched(updates[count].kind)) {
     // A definition can cause a snapshot, which would replace the rest of the batch.
     const Update& update = updates[count++];
-    if (update.kind == UpdateKind::kDefinition && (update.flags & kRefreshFlag) == 0) break;
+    if (update.kind == UpdateKind::kDefinition && ((update.flags & kRefreshFlag) == 0 || host_->changes_symbol(update)))
+      break;
   }
   batch_first_sequence_ = host_->get_position().sequence + 1;
   batch_times_ns_.resize(count);

@@ -94,6 +94,11 @@ void PrivateHost::install_table(const MarketTable& table, bool is_after_gap, std
   writer_.install(position, entries, get_clock_bound(), 0, {}, table.get_user_values());
 }
 
+bool PrivateHost::changes_symbol(const Update& definition) const noexcept {
+  const std::uint32_t id = definition.instrument_id;
+  return id >= writer_.get_state().instrument_count || writer_.get_entry(id).symbol != definition.symbol;
+}
+
 void PrivateHost::publish_updates(std::span<const Update> updates, std::span<const std::int64_t> times_ns) noexcept {
   writer_.append_updates(updates.size(), [=](std::uint64_t index) {
     return TimedUpdateView{updates[index], times_ns[index]};

@@ -29,6 +29,7 @@ class PrivateHost {
   // May also precede install_table.
   void set_live(bool is_live, std::int64_t now_ns) noexcept;
 
+  [[nodiscard]] bool changes_symbol(const Update& definition) const noexcept;
   [[nodiscard]] bool is_live() const noexcept { return is_live_; }
   [[nodiscard]] ReaderPosition get_position() const noexcept {
     return {writer_.get_state().epoch, writer_.get_state().next_sequence - 1};

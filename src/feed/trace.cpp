@@ -44,8 +44,13 @@ std::int64_t add_times(std::int64_t start_time_ns, std::int64_t scheduled_time_n
 bool read_block(Trace& trace, TraceBlock& block, std::size_t max_count) {
   block.resize(max_count);
   std::size_t size = 0;
-  for (std::size_t count = 1; count != 0 && max_count - size >= TraceBuffer::kMinSize; size += count) {
-    count = trace.read(block.get_buffer().get_part(size, max_count - size));
+  try {
+    for (std::size_t count = 1; count != 0 && max_count - size >= TraceBuffer::kMinSize; size += count) {
+      count = trace.read(block.get_buffer().get_part(size, max_count - size));
+    }
+  } catch (...) {
+    block.resize(size);
+    throw;
   }
   block.resize(size);
   return size != 0;

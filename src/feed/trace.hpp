@@ -84,7 +84,8 @@ class Trace {
 // The inverse, limited to the range of the type.
 [[nodiscard]] std::int64_t add_times(std::int64_t start_time_ns, std::int64_t scheduled_time_ns) noexcept;
 
-// Replaces the entries of `block` with up to max_count of `trace`. Returns false if there are none.
+// Replaces the entries of `block` with up to max_count of `trace`. Returns false if there are none. If it throws,
+// `block` has the entries before the error.
 [[nodiscard]] bool read_block(Trace& trace, TraceBlock& block, std::size_t max_count);
 
 // Calls visit(time_ns, update) for the rest of `trace`.
@@ -135,6 +136,8 @@ class BufferedTrace : public Trace {
   explicit BufferedTrace(TraceBlock block = TraceBlock()) : block_(std::move(block)) {}
   [[nodiscard]] std::size_t read(const TraceBuffer& buffer) final;
   [[nodiscard]] std::int64_t get_start_time_ns() override;
+  // Whether a read would return any.
+  [[nodiscard]] bool has_entries() { return fill_block(); }
 
  protected:
   // Decodes the next piece of the input, which may yield no update. Returns false at its end.
