@@ -61,5 +61,16 @@ TEST(ReplayFreshness, HoldsIfTheLookaheadBufferOverflows) {
   expect_recorded_freshness(source);
 }
 
+TEST(FlattenedRecording, ReportsEachDroppedStalePeriodOnceEvenIfItHasNoEnd) {
+  for (const int stale_marker_count : {1, 3}) {
+    TraceBlock block;
+    for (int index = 0; index < stale_marker_count; ++index) block.append(index, make_freshness_marker(false));
+    block.append(10, make_trade(0, 0, {1, 1}));
+    int period_count = 0;
+    read_all(*flatten_snapshots(std::make_unique<BufferedTrace>(block), [&] { ++period_count; }));
+    EXPECT_EQ(period_count, 1);
+  }
+}
+
 }  // namespace
 }  // namespace furlong

@@ -5,11 +5,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "feed/files/timestamp.hpp"
+
 namespace furlong {
 namespace {
 
 constexpr std::uint64_t kSectorSize = 512;
 constexpr std::size_t kScanSize = 4096;
+constexpr std::uint64_t kNoEndOffset = UINT64_MAX;
 
 }  // namespace
 
@@ -22,6 +25,7 @@ BlockFileTrace::BlockFileTrace(ByteStream stream, const FileOptions& options)
   if (header_.checksum != compute_header_checksum(header_)) stream_.throw_error("damaged: wrong header checksum");
   stream_.read_bytes(sizeof(header_));
   if (!is_recording_) return;
+  if (!peek_block_header()) skip_invalid_block(sizeof(BlockHeader));  // The next valid one gives the start time.
   first_time_ns_ =
       std::clamp<std::int64_t>(peek_block_header().value_or(BlockHeader{}).time_ns, 0, kMaxScheduledTimeNs);
   header_.start_time_ns = std::min(header_.start_time_ns, 2 * kMaxScheduledTimeNs);
@@ -43,9 +47,8 @@ std::optional<BlockHeader> BlockFileTrace::peek_block_header() {
   return is_valid ? std::optional(header) : std::nullopt;
 }
 
-// Leaves the stream at the first block that starts in [begin_offset, end_offset).
-std::optional<BlockHeader> BlockFileTrace::find_block_header(std::uint64_t begin_offset, std::uint64_t end_offset) {
-  stream_.seek_to(begin_offset);
+// Advances the stream to the next block that starts before end_offset.
+std::optional<BlockHeader> BlockFileTrace::find_block_header(std::uint64_t end_offset) {
   while (stream_.get_offset() < end_offset && !stream_.is_at_end()) {
     if (stream_.starts_with(kBlockMagic)) {
       if (const auto header = peek_block_header()) return header;
@@ -62,7 +65,8 @@ std::optional<BlockHeader> BlockFileTrace::find_last_block(std::int64_t end_time
   std::uint64_t last_offset = sizeof(header_);
   for (std::uint64_t low = sizeof(header_), high = stream_.get_seekable_size().value_or(0); low < high;) {
     const std::uint64_t middle = low + (high - low) / 2;
-    const std::optional<BlockHeader> header = find_block_header(middle, high);
+    stream_.seek_to(middle);
+    const std::optional<BlockHeader> header = find_block_header(high);
     if (header && header->time_ns < end_time_ns) {
       last_header = header;
       last_offset = stream_.get_offset();
@@ -72,16 +76,18 @@ std::optional<BlockHeader> BlockFileTrace::find_last_block(std::int64_t end_time
     }
   }
   stream_.seek_to(last_offset);
+  invalid_block_.reset();
   return last_header;
 }
 
 void BlockFileTrace::skip_toward(std::int64_t time_ns) {
-  if (!stream_.get_seekable_size()) return;
+  if (!is_seekable()) return;
   if (const auto header = find_last_block(first_time_ns_ + time_ns)) stream_.seek_to(header->keyframe_offset);
 }
 
 // A block's times do not depend on earlier blocks.
 std::int64_t BlockFileTrace::find_end_time_ns() {
+  if (!is_seekable()) return get_start_time_ns();
   const BlockHeader header = find_last_block(kMaxScheduledTimeNs).value_or(BlockHeader{});
   const auto payload = header.entry_count != 0 ? peek_payload(header) : std::nullopt;
   TraceBlock block(header.entry_count);
@@ -101,12 +107,13 @@ std::optional<std::span<const std::byte>> BlockFileTrace::peek_payload(const Blo
 
 bool BlockFileTrace::decode_next() {
   if (is_finished_) return false;
+  if (const auto invalid_block = std::exchange(invalid_block_, std::nullopt)) return resume_after(*invalid_block);
   const std::optional<BlockHeader> header = peek_block_header();
   const auto payload = header ? peek_payload(*header) : std::nullopt;
   const std::size_t size = sizeof(BlockHeader) + (header ? header->payload_size : 0);
   if (!header || !payload) {
-    finish_at_invalid_block(size);
-    return false;
+    skip_invalid_block(size);
+    return true;
   }
   const bool has_new_type = std::exchange(previous_type_, header->type) != header->type;
   needs_keyframe_ &= header->type == BlockType::kKeyframe;
@@ -116,6 +123,7 @@ bool BlockFileTrace::decode_next() {
   }
   stream_.read_bytes(size);
   is_finished_ = header->type == BlockType::kEnd;
+  if (is_finished_ && !unwritten_error_.empty()) stream_.get_file().throw_error(unwritten_error_);
   if (is_finished_ && validator_.is_inside_snapshot()) stream_.throw_error("the last snapshot has no end marker");
   if (is_finished_ && !stream_.skip_zeros_to_end()) {
     stream_.throw_error("data follows the end block; name several files as separate inputs instead of joining them");
@@ -134,29 +142,70 @@ void BlockFileTrace::decode_entries(const BlockHeader& header, std::span<const s
     }
     entries.times_ns[index] -= first_time_ns_;
   }
+  has_entries_ = true;
 }
 
-// A recording may end inside a block. After a power loss, its last sectors can also read as zeros.
-void BlockFileTrace::finish_at_invalid_block(std::size_t block_size) {
-  const std::uint64_t offset = stream_.get_offset();
+// Advances to the next valid block header. A recording may end inside a block, and after a power loss any of its
+// sectors can read as zeros: a whole one, or the part after the previous block.
+void BlockFileTrace::skip_invalid_block(std::size_t block_size) {
+  InvalidBlock block{stream_.get_offset(), stream_.peek_available(block_size).size() != block_size};
+  while (!block.is_unwritten && stream_.get_offset() < block.offset + block_size) {
+    const std::string_view sector = view_text(stream_.peek_available(kSectorSize - stream_.get_offset() % kSectorSize));
+    block.is_unwritten = sector.find_first_not_of('\0') == std::string_view::npos;
+    stream_.skip_bytes(std::min<std::uint64_t>(sector.size(), block.offset + block_size - stream_.get_offset()));
+  }
+  if (stream_.get_offset() == block.offset) stream_.skip_bytes(stream_.peek_available(block_size).size());
+  block.is_last = block.is_unwritten && stream_.skip_zeros_to_end();
+  static_cast<void>(find_block_header(kNoEndOffset));
+  invalid_block_ = block;
+}
+
+// Continues an unfinished recording at the next keyframe. Returns false if there is none.
+bool BlockFileTrace::resume_after(const InvalidBlock& block) {
   const InputFile& file = stream_.get_file();
-  if (stream_.peek_available(block_size).size() == block_size) {
-    stream_.skip_bytes(std::max(offset, (offset + block_size - 1) / kSectorSize * kSectorSize) - offset);
-    if (!stream_.skip_zeros_to_end()) {
-      file.throw_error(fmt::format(
-          "byte {}: damaged: wrong block checksum; `furlong convert --to {}ns` extracts the intact part before it",
-          offset, std::max<std::int64_t>(0, validator_.get_time_ns() - first_time_ns_)));
+  if (block.is_last && !is_recording_) file.throw_error(fmt::format("byte {}: the file is truncated", block.offset));
+  unwritten_error_ = describe_damage(block.offset);
+  if (!block.is_unwritten || !is_recording_ || (!block.is_last && has_end_block())) file.throw_error(unwritten_error_);
+  std::optional<BlockHeader> header = find_block_header(kNoEndOffset);
+  for (; header && header->keyframe_offset != stream_.get_offset(); header = find_block_header(kNoEndOffset)) {
+    if (header->type == BlockType::kEnd) file.throw_error(unwritten_error_);
+    stream_.skip_bytes(sizeof(BlockHeader));
+  }
+  is_finished_ = !header;
+  std::string warning = fmt::format("{}: the recorder did not finish; the recording {} at byte {}", file.name,
+                                    is_finished_ ? "ends" : "has a gap", block.offset);
+  if (!block.is_last) warning += ", because the blocks after an unwritten sector cannot be decoded until a keyframe";
+  report_warning_(warning);
+  needs_keyframe_ = true;
+  previous_type_ = {};
+  const std::int64_t time_ns = std::max<std::int64_t>(0, validator_.get_time_ns() - first_time_ns_);
+  const bool is_inside_snapshot = validator_.is_inside_snapshot();
+  if (is_inside_snapshot) {  // Half a snapshot is no state that a reader had.
+    for (const Update& entry : {make_feed_gap(0), make_snapshot_end_marker({}, GapCause::kHostRecovery)}) {
+      static_cast<void>(validator_.accept_entry(validator_.get_time_ns(), entry));
+      append_entry(time_ns, entry);
     }
   }
-  if (!is_recording_) file.throw_error(fmt::format("byte {}: the file is truncated", offset));
-  report_warning_(fmt::format("{}: the recorder did not finish; the recording ends at byte {}", file.name, offset));
-  is_finished_ = true;
-  if (!validator_.is_inside_snapshot()) return;
-  // Half a snapshot is no state that a reader had.
-  for (const Update& entry :
-       {make_feed_gap(0), make_snapshot_end_marker({}, GapCause::kHostRecovery), make_freshness_marker(false)}) {
-    append_entry(validator_.get_time_ns() - first_time_ns_, entry);
-  }
+  if (is_inside_snapshot || !is_finished_) append_entry(time_ns, make_freshness_marker(false));
+  return !is_finished_;
+}
+
+// False if the file is not seekable.
+bool BlockFileTrace::has_end_block() {
+  if (!is_seekable()) return false;
+  const std::uint64_t offset = stream_.get_offset();
+  const BlockType last_type = find_last_block(kMaxScheduledTimeNs).value_or(BlockHeader{}).type;
+  stream_.seek_to(offset);
+  return last_type == BlockType::kEnd;
+}
+
+// The time is absolute, because a duration counts from the start of the first input.
+std::string BlockFileTrace::describe_damage(std::uint64_t offset) const {
+  const std::string remedy =
+      has_entries_ ? fmt::format("`furlong convert --to {}` extracts the intact part before it",
+                                 format_timestamp(add_times(header_.start_time_ns, validator_.get_time_ns())))
+                   : "leave this file out, or extract what follows its next keyframe with `furlong convert --from`";
+  return fmt::format("byte {}: damaged: wrong block checksum; {}", offset, remedy);
 }
 
 }  // namespace furlong

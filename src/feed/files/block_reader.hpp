@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "feed/files/block_format.hpp"
@@ -22,20 +23,35 @@ class BlockFileTrace final : public BufferedTrace {
   // Finds the keyframe by bisection, which needs no index and so also works in an unfinished recording.
   void skip_toward(std::int64_t time_ns) override;
   // The last entry's time on the file's clock, found in the same way. No call may follow.
+  // Unless is_seekable, it is the start time.
   [[nodiscard]] std::int64_t find_end_time_ns();
+  [[nodiscard]] bool is_seekable() const noexcept { return stream_.get_seekable_size().has_value(); }
+  // Equal in the parts of one run of a recorder. Empty for any other file.
+  [[nodiscard]] std::optional<std::int64_t> get_run_id() const noexcept {
+    return header_.part_number != 0 ? std::optional(header_.start_time_ns) : std::nullopt;
+  }
 
   // True if this file is the part of a recording after `previous`, and that one was read up to its end block.
   [[nodiscard]] bool is_continuation_of(const BlockFileTrace& previous) const noexcept;
   void omit_first_keyframe() noexcept { needs_keyframe_ = false; }
 
  private:
+  struct InvalidBlock {
+    std::uint64_t offset = 0;
+    bool is_unwritten = false;  // It is truncated, or has a sector of zeros.
+    bool is_last = false;       // It is unwritten, and only zeros follow.
+  };
+
   bool decode_next() override;
   [[nodiscard]] std::optional<BlockHeader> peek_block_header();
-  [[nodiscard]] std::optional<BlockHeader> find_block_header(std::uint64_t begin_offset, std::uint64_t end_offset);
+  [[nodiscard]] std::optional<BlockHeader> find_block_header(std::uint64_t end_offset);
   [[nodiscard]] std::optional<BlockHeader> find_last_block(std::int64_t end_time_ns);
   [[nodiscard]] std::optional<std::span<const std::byte>> peek_payload(const BlockHeader& header);
   void decode_entries(const BlockHeader& header, std::span<const std::byte> payload);
-  void finish_at_invalid_block(std::size_t block_size);
+  void skip_invalid_block(std::size_t block_size);
+  [[nodiscard]] bool resume_after(const InvalidBlock& block);
+  [[nodiscard]] bool has_end_block();
+  [[nodiscard]] std::string describe_damage(std::uint64_t offset) const;
 
   ByteStream stream_;
   std::function<void(std::string_view)> report_warning_;
@@ -45,6 +61,9 @@ class BlockFileTrace final : public BufferedTrace {
   EntryValidator validator_;
   std::int64_t first_time_ns_ = 0;  // The entry time that is scheduled time 0.
   BlockType previous_type_{};
+  std::optional<InvalidBlock> invalid_block_;  // Skipped, and not yet reported.
+  std::string unwritten_error_;  // Thrown at an end block, because a finished file has no unwritten sector.
+  bool has_entries_ = false;
   bool needs_keyframe_ = true;
   bool is_finished_ = false;
 };

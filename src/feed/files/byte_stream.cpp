@@ -54,6 +54,8 @@ ByteStream::ByteStream(InputFile file, bool may_be_empty)
       source_(open_source(file_.path)),
       zstd_(nullptr, ZSTD_freeDCtx),
       gzip_(nullptr, destroy_gzip) {
+  if (!source_.is_open() && errno == EMFILE)
+    file_.throw_error("too many open files; raise the limit with `ulimit -n`, or merge fewer files at a time");
   if (!source_.is_open()) throw std::system_error(errno, std::generic_category(), file_.name);
   if (is_zstd(peek_available(4))) {
     zstd_.reset(ZSTD_createDCtx());

@@ -9,6 +9,7 @@
 #include "feed/files/block_reader.hpp"
 #include "feed/files/overlap_filter.hpp"
 #include "feed/files/symbol_index.hpp"
+#include "feed/files/timestamp.hpp"
 
 namespace furlong {
 namespace {
@@ -90,7 +91,7 @@ class ConcatenatedTrace final : public BufferedTrace {
   std::int64_t get_start_time_ns() override { return inputs_.front().start_time_ns; }
 
   void skip_toward(std::int64_t time_ns) override {
-    while (next_index_ + 1 < inputs_.size() && get_offset_ns(next_index_ + 1) < time_ns) ++next_index_;
+    while (next_index_ + 1 < inputs_.size() && get_offset_ns(next_index_ + 1) < time_ns) skip_next_input();
     open_next_input().skip_toward(time_ns - offset_ns_);
   }
 
@@ -105,16 +106,37 @@ class ConcatenatedTrace final : public BufferedTrace {
       time_ns_ = std::min(offset_ns_ + cursor_->get_time_ns(), kMaxScheduledTimeNs);
       append_entry(time_ns_, cursor_->get_entry());
     }
+    check_overlap(next_index_ - 1, time_ns_);
     return true;
+  }
+
+  // A range must be refused wherever the whole input is, so the end of a skipped input matters.
+  void skip_next_input() {
+    const std::size_t index = next_index_++;
+    const TraceInput& input = inputs_[index];
+    const TraceInput& next = inputs_[next_index_];
+    if (input.run_id && input.run_id == next.run_id && input.start_time_ns != next.start_time_ns) return;
+    const std::unique_ptr<Trace> trace = input.open_trace();
+    std::int64_t duration_ns = 0;
+    if (auto* const file = dynamic_cast<BlockFileTrace*>(trace.get()); file != nullptr && file->is_seekable()) {
+      duration_ns = compute_scheduled_time_ns(file->find_end_time_ns(), input.start_time_ns);
+    } else {
+      visit_trace(*trace, [&](std::int64_t time_ns, const Update& /*entry*/) { duration_ns = time_ns; });
+    }
+    check_overlap(index, get_offset_ns(index) + duration_ns);
+  }
+
+  // The input at `index` has an entry at time_ns.
+  void check_overlap(std::size_t index, std::int64_t time_ns) const {
+    if (index + 1 == inputs_.size() || get_offset_ns(index + 1) >= time_ns) return;
+    inputs_[index + 1].file.throw_error(
+        fmt::format("it starts at {}, before the end of {}; binary inputs must not overlap in time",
+                    format_timestamp(inputs_[index + 1].start_time_ns), inputs_[index].file.name));
   }
 
   Trace& open_next_input() {
     const TraceInput& input = inputs_[next_index_];
     offset_ns_ = get_offset_ns(next_index_);
-    if (offset_ns_ < time_ns_) {
-      input.file.throw_error(fmt::format("it starts {} ns before the end of {}; binary inputs must not overlap in time",
-                                         time_ns_ - offset_ns_, inputs_[next_index_ - 1].file.name));
-    }
     ++next_index_;
     const auto previous = std::exchange(cursor_, std::make_unique<TraceCursor>(input.open_trace()));
     if (previous) join_input(previous->get_trace());

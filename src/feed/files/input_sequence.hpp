@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "feed/files/byte_stream.hpp"
@@ -17,6 +18,7 @@ struct TraceInput {
   InputFile file;
   std::int64_t start_time_ns = 0;
   std::function<std::unique_ptr<Trace>()> open_trace;  // Called at most once.
+  std::optional<std::int64_t> run_id;                  // See BlockFileTrace.
 };
 
 // In both functions, `inputs` is not empty and is sorted by start_time_ns.

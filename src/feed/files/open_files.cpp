@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <glob.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -16,6 +17,7 @@
 #include "feed/files/input_sequence.hpp"
 #include "feed/files/recording_parts.hpp"
 #include "feed/files/recording_v1.hpp"
+#include "feed/files/timestamp.hpp"
 #include "feed/files/trace_filters.hpp"
 
 namespace furlong {
@@ -48,15 +50,46 @@ void reject_duplicates(std::span<const InputFile> files) {
 TraceInput make_input(const InputFile& file, std::unique_ptr<Trace> trace, bool stays_open,
                       const FileOptions& options) {
   const std::int64_t start_time_ns = trace->get_start_time_ns();
-  if (!stays_open) return {file, start_time_ns, [=] { return open_stream(ByteStream(file), options); }};
+  const auto* const block_file = dynamic_cast<const BlockFileTrace*>(trace.get());
+  const std::optional<std::int64_t> run_id = block_file != nullptr ? block_file->get_run_id() : std::nullopt;
+  if (!stays_open) return {file, start_time_ns, [=] { return open_stream(ByteStream(file), options); }, run_id};
   return {file, start_time_ns,
-          [owner = std::make_shared<std::unique_ptr<Trace>>(std::move(trace))] { return std::move(*owner); }};
+          [owner = std::make_shared<std::unique_ptr<Trace>>(std::move(trace))] { return std::move(*owner); }, run_id};
+}
+
+// Such a file has the start time 0, from which the others would be scheduled.
+bool is_empty_feed(Trace& trace) {
+  auto* const buffered_trace = dynamic_cast<BufferedTrace*>(&trace);
+  return buffered_trace != nullptr && trace.get_start_time_ns() == 0 && !buffered_trace->has_entries();
+}
+
+// Merged files that overlap in time are all open at once.
+void raise_descriptor_limit(std::size_t file_count) {
+  constexpr rlim_t kOtherDescriptorCount = 512;
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_cur >= file_count + kOtherDescriptorCount) return;
+  limit.rlim_cur = std::min<rlim_t>(limit.rlim_max, file_count + kOtherDescriptorCount);
+  setrlimit(RLIMIT_NOFILE, &limit);  // If it is still too low, ByteStream names the remedy.
+}
+
+// A date is after the whole of an input that starts at 0, so as an end it would exclude nothing.
+void reject_date_without_clock(const TraceInput& first_input, const std::optional<FileTime>& time) {
+  constexpr std::int64_t kYear1980Ns = 315'532'800 * kSecondNs;
+  constexpr std::int64_t kYear2100Ns = 4'102'444'800 * kSecondNs;
+  if (first_input.start_time_ns != 0 || !time || time->is_relative) return;
+  if (time->time_ns < kYear1980Ns || time->time_ns >= kYear2100Ns) return;
+  first_input.file.throw_error(
+      fmt::format("the range names {}, but a generated or --fixed-records file has no dates and starts at time 0; "
+                  "give the time from its start, or use the original input",
+                  format_timestamp(time->time_ns)));
 }
 
 std::unique_ptr<Trace> combine_inputs(std::vector<TraceInput> inputs, bool is_native, const FileOptions& options) {
   std::ranges::stable_sort(inputs, {}, &TraceInput::start_time_ns);
   const bool is_single = inputs.size() == 1;
   if (!is_native) return is_single ? inputs.front().open_trace() : merge_inputs(std::move(inputs), options);
+  reject_date_without_clock(inputs.front(), options.begin_time);
+  reject_date_without_clock(inputs.front(), options.end_time);
   std::string name = inputs.front().file.name + (is_single ? "" : " to " + inputs.back().file.name);
   return limit_instrument_ids(is_single ? inputs.front().open_trace() : concatenate_inputs(std::move(inputs)),
                               options.max_instruments, std::move(name));
@@ -73,7 +106,14 @@ std::unique_ptr<Trace> combine_files(std::span<const InputFile> files, const Fil
       continue;
     }
     ByteStream stream(file);
-    if (!is_native) is_native = is_native_format(stream);
+    if (files.size() > 1 && has_unwritten_header(file.path, stream)) {
+      options.report_warning(file.name + ": the recorder did not finish; this part has no header and is skipped");
+      continue;
+    }
+    if (!is_native) {
+      is_native = is_native_format(stream);
+      if (!*is_native && files.size() > 1) raise_descriptor_limit(files.size());
+    }
     if (is_native != is_native_format(stream)) {
       file.throw_error("recordings and binary feed files cannot be combined with CSV or DBN files");
     }
@@ -83,13 +123,16 @@ std::unique_ptr<Trace> combine_files(std::span<const InputFile> files, const Fil
       continue;
     }
     if (files.size() == 1 && !*is_native) return open_stream(std::move(stream), options);
-    inputs.push_back(make_input(file, open_stream(std::move(stream), options), stays_open, options));
+    auto trace = open_stream(std::move(stream), options);
+    if (files.size() == 1 || !is_empty_feed(*trace))
+      inputs.push_back(make_input(file, std::move(trace), stays_open, options));
   }
   if (!is_native) files.front().throw_error("every part of the recording is empty");
   if (!dbn_inputs.empty()) {
     const InputFile file = dbn_inputs.front().file;
     inputs.push_back(make_input(file, open_dbn_trace(std::move(dbn_inputs), options), true, options));
   }
+  if (inputs.empty()) return std::make_unique<BufferedTrace>();
   return combine_inputs(std::move(inputs), *is_native, options);
 }
 

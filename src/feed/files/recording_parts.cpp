@@ -68,6 +68,10 @@ bool is_unwritten_part(const std::string& path) try {
   return false;
 }
 
+bool has_unwritten_header(const std::string& path, ByteStream& stream) {
+  return parse_part_number(path) && stream.starts_with(std::string(sizeof(BlockFileHeader), '\0'));
+}
+
 std::optional<std::uint32_t> read_part_number(const std::string& path) try {
   if (!std::filesystem::is_regular_file(path)) return std::nullopt;
   ByteStream stream({path});

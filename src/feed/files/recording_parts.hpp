@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "feed/files/byte_stream.hpp"
 #include "os/mapping.hpp"
 
 // The files PATH.000001, PATH.000002 and so on of a rotated recording. Every failure throws std::runtime_error.
@@ -18,6 +19,8 @@ namespace furlong {
 
 // True for a part that a full disk, a crash or a power loss has left without even the header of a block.
 [[nodiscard]] bool is_unwritten_part(const std::string& path);
+// True for a part whose first sector was lost. Its blocks cannot be verified without the file header.
+[[nodiscard]] bool has_unwritten_header(const std::string& path, ByteStream& stream);
 // That of the header: 0 for a recording without parts. Empty if `path` is not a readable recording.
 [[nodiscard]] std::optional<std::uint32_t> read_part_number(const std::string& path);
 // The time of the part's last entry, in ns since the Unix epoch. Empty if the part is unreadable.

@@ -88,7 +88,10 @@ class FlatTrace final : public BufferedTrace {
 
  private:
   bool decode_next() override {
-    if (!input_.has_entry()) return false;
+    if (!input_.has_entry()) {
+      if (std::exchange(stale_since_ns_, kMaxScheduledTimeNs) != kMaxScheduledTimeNs) on_stale_period_();
+      return false;
+    }
     for (; input_.has_buffered_entry(); input_.advance()) convert_entry(input_.get_entry());
     return true;
   }
@@ -116,8 +119,11 @@ class FlatTrace final : public BufferedTrace {
 
   void convert_freshness(const Update& marker) {
     if (!on_stale_period_) return append_entry(input_.get_time_ns(), marker);
-    if (stale_since_ns_ < input_.get_time_ns()) on_stale_period_();
-    stale_since_ns_ = marker.kind == kStaleMarker ? input_.get_time_ns() : kMaxScheduledTimeNs;
+    if (marker.kind == kStaleMarker) {
+      stale_since_ns_ = std::min(stale_since_ns_, input_.get_time_ns());
+    } else if (std::exchange(stale_since_ns_, kMaxScheduledTimeNs) < input_.get_time_ns()) {
+      on_stale_period_();
+    }
   }
 
   void emit_feed_gap(std::uint64_t missing_count) {

@@ -19,7 +19,7 @@ namespace furlong {
 
 // The feed that gives a publisher the same valid fields as `trace` has at each point: a snapshot becomes a feed gap and
 // a refresh. Only the freshness markers remain. With on_stale_period they are removed too, and it is called whenever a
-// stale period of some length is.
+// stale period of some length, or without an end, is.
 [[nodiscard]] std::unique_ptr<Trace> flatten_snapshots(std::unique_ptr<Trace> trace,
                                                        std::function<void()> on_stale_period = nullptr);
 
