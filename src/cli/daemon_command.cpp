@@ -1,5 +1,7 @@
 #include "cli/daemon_command.hpp"
 
+#include <sys/resource.h>
+
 #include <memory>
 #include <stdexcept>
 
@@ -23,11 +25,19 @@ void supervise_daemon(const std::string& command, const HostArguments& arguments
   supervise_service(std::move(service));
 }
 
+// A writer holds a descriptor for each reader, and systemd's soft limit is 1,024.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
 }  // namespace
 
 // systemd's restart timer has an accuracy of 250 ms, which is half of the time that a host's readers may be stale.
 void supervise_service(ServiceDefinition service) {
-  configure_logging("supervisor");
+  configure_daemon_logging("supervisor");
   const ServiceNotifier notifier;  // Before the Supervisor replaces the environment variables.
   Supervisor supervisor(kSecondNs, Supervisor::StopMode::kForwardSignal);
   supervisor.start_service(std::move(service));
@@ -66,6 +76,7 @@ void add_daemon_command(CLI::App& app, const std::string& name, const std::strin
       supervise_daemon(name, *arguments, *handler_command);
       return;
     }
+    raise_descriptor_limit();
     install_reload_handler();
     const std::atomic<bool>& is_stop_requested = install_stop_handler();
     try {

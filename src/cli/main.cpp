@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <sysexits.h>
+#include <unistd.h>
 
 #include <cstdio>
 #include <cstdlib>
@@ -9,6 +11,7 @@
 #include "config/config_values.hpp"
 #include "node/logging.hpp"
 #include "node/version.hpp"
+#include "os/mapping.hpp"
 
 namespace furlong {
 namespace {
@@ -32,7 +35,18 @@ void add_commands(CLI::App& app) {
   add_convert_command(app);
 }
 
+// Otherwise the next file would get a closed one's number, and the messages. Input and output still fail, but messages
+// are discarded.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0 && open("/dev/null", descriptor == STDOUT_FILENO ? O_RDONLY : O_WRONLY) < 0) {
+      throw_errno("cannot open path=/dev/null");
+    }
+  }
+}
+
 int run_command(int argc, char** argv) {
+  reserve_standard_descriptors();
   configure_logging("furlong");
   CLI::App app("Market data fan-out through shared memory and UDP multicast", "furlong");
   app.set_version_flag("--version", "furlong " + std::string(get_version()) + " (" + describe_formats() + ")");

@@ -24,8 +24,9 @@
 namespace furlong {
 namespace {
 
-// It starts again for a daemon that has used CPU time since, as one does that loads a large file.
+// It starts again whenever the daemon has used CPU time, as one does that loads a large file.
 constexpr std::int64_t kStartTimeoutNs = 60 * kSecondNs;
+constexpr std::int64_t kCpuCheckIntervalNs = 2 * kSecondNs;
 constexpr std::int64_t kStopTimeoutNs = 5 * kSecondNs;
 constexpr std::int64_t kShortRunNs = kSecondNs;
 
@@ -74,9 +75,19 @@ void kill_descendants() {
   }
 }
 
-std::uint64_t measure_cpu_ticks(pid_t process_id) {
-  std::uint64_t cpu_ticks = read_process_status(process_id).value_or(ProcessStatus{}).cpu_ticks;
-  for (const ProcessStatus& process : find_descendants(process_id)) cpu_ticks += process.cpu_ticks;
+// Furlong's background threads run even if the program hangs, so they do not count.
+std::uint64_t measure_cpu_ticks(pid_t process_id, bool may_have_children) {
+  std::vector<ProcessStatus> processes;
+  if (may_have_children) processes = find_descendants(process_id);
+  processes.push_back({.process_id = process_id});
+  std::uint64_t cpu_ticks = 0;
+  for (const ProcessStatus& process : processes) {
+    for (const ProcessStatus& thread : find_threads(process.process_id)) {
+      if (thread.name == "furlong-monitor" || thread.name == "furlong-sender" || thread.name == "furlong-groups")
+        continue;
+      cpu_ticks += thread.cpu_ticks;
+    }
+  }
   return cpu_ticks;
 }
 
@@ -100,7 +111,8 @@ std::uint64_t measure_cpu_ticks(pid_t process_id) {
   for (std::string& argument : arguments) pointers.push_back(argument.data());
   pointers.push_back(nullptr);
   execvp(executable_path.c_str(), pointers.data());
-  spdlog::error("cannot execute path={}: {}", executable_path, std::strerror(errno));
+  // A child of fork lacks the logger's thread.
+  dprintf(STDERR_FILENO, "furlong: cannot execute path=%s: %s\n", executable_path.c_str(), std::strerror(errno));
   _exit(EXIT_FAILURE);
 }
 
@@ -109,6 +121,12 @@ std::int64_t get_restart_delay_ns(int short_run_count) {
   constexpr int kImmediateRestartCount = 3;
   if (short_run_count <= kImmediateRestartCount) return 0;
   return (100 * kMillisecondNs) << std::min(short_run_count - kImmediateRestartCount - 1, 5);
+}
+
+// False for a signal that another process sends.
+bool is_own_failure(int wait_status) {
+  if (!WIFSIGNALED(wait_status)) return wait_status != 0;
+  return std::ranges::count(std::array{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV}, WTERMSIG(wait_status)) != 0;
 }
 
 std::string describe_exit(int wait_status) {
@@ -121,7 +139,7 @@ std::string describe_exit(int wait_status) {
 Supervisor::Supervisor(std::int64_t watchdog_timeout_ns, StopMode stop_mode)
     : watchdog_timeout_ns_(watchdog_timeout_ns),
       stop_mode_(stop_mode),
-      had_terminal_(depends_on_terminal()),
+      had_terminal_(stop_mode == StopMode::kInterrupt && depends_on_terminal()),
       // The path and not the inode, so that a restart runs an upgraded executable.
       executable_path_(std::filesystem::read_symlink("/proc/self/exe")),
       signal_descriptor_(create_signal_descriptor()) {
@@ -178,6 +196,7 @@ void Supervisor::spawn_process(Service& service) {
   service.is_ready = false;
   service.cpu_ticks = 0;
   service.start_time_ns = get_time_ns();
+  service.next_cpu_check_ns = service.start_time_ns + kCpuCheckIntervalNs;
   if (process_id < 0) {
     spdlog::error("cannot start {}: {}; retrying", service.definition.name, std::strerror(errno));
     service.deadline_ns = service.start_time_ns + kSecondNs;
@@ -210,6 +229,7 @@ Supervisor::Event Supervisor::handle_events() {
   for (Service& service : services_) {
     // While this process or the whole machine was suspended, a healthy daemon could not report.
     if (was_suspended) service.deadline_ns = std::max(service.deadline_ns, now_ns + watchdog_timeout_ns_);
+    if (!service.is_ready && now_ns >= service.next_cpu_check_ns) check_start_progress(service, now_ns);
     if (now_ns >= service.deadline_ns) handle_deadline(service);
     if (event == Event::kReload && !service.is_stopping) send_signal(service, SIGHUP);
   }
@@ -266,7 +286,7 @@ void Supervisor::handle_exit(Service& service, int wait_status) {
     kill_descendants();
     read_notifications();  // Discards theirs, which would count for the next run.
   }
-  if (WIFEXITED(wait_status) && wait_status != 0 && !service.was_ready && service.definition.is_start_failure_fatal) {
+  if (is_own_failure(wait_status) && !service.was_ready && service.definition.is_start_failure_fatal) {
     if (WEXITSTATUS(wait_status) == EX_CONFIG) throw ConfigError(event);
     throw std::runtime_error(event);
   }
@@ -282,18 +302,17 @@ void Supervisor::handle_exit(Service& service, int wait_status) {
   if (delay_ns == 0) spawn_process(service);
 }
 
+void Supervisor::check_start_progress(Service& service, std::int64_t now_ns) {
+  if (service.process_id == 0 || service.deadline_ns == kNoDeadlineNs) return;
+  service.next_cpu_check_ns = now_ns + kCpuCheckIntervalNs;
+  const std::uint64_t cpu_ticks = measure_cpu_ticks(service.process_id, !service.definition.program.empty());
+  if (std::exchange(service.cpu_ticks, cpu_ticks) != cpu_ticks) service.deadline_ns = now_ns + kStartTimeoutNs;
+}
+
 void Supervisor::handle_deadline(Service& service) {
   if (service.process_id == 0) {
     spawn_process(service);
     return;
-  }
-  if (!service.is_ready) {
-    const std::uint64_t cpu_ticks = measure_cpu_ticks(service.process_id);
-    if (std::exchange(service.cpu_ticks, cpu_ticks) != cpu_ticks) {
-      spdlog::info("{} is still starting", service.definition.name);
-      service.deadline_ns = get_time_ns() + kStartTimeoutNs;
-      return;
-    }
   }
   spdlog::error("{} missed its watchdog deadline; killing process_id={}", service.definition.name, service.process_id);
   send_signal(service, SIGKILL);

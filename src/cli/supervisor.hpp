@@ -25,7 +25,8 @@ struct ServiceDefinition {
 };
 
 // Runs subcommands of this executable as child processes, which the kernel kills if the supervisor dies.
-// The calling process must have one thread.
+// Every other thread of the calling process must block all signals. Call configure_daemon_logging first, so that a
+// blocked or closed log does not stop the supervision.
 class Supervisor {
  public:
   enum class StopMode : std::uint8_t {
@@ -42,9 +43,10 @@ class Supervisor {
 
   void start_service(ServiceDefinition definition);
   void stop_service(const std::string& name);
-  // Waits for the next event, for at most 250 ms, and handles it. Returns kStop after SIGINT, SIGTERM or the hangup of
-  // the terminal, and kReload after any other SIGHUP, which it forwards. Throws std::runtime_error if a service reports
-  // an error before it was ever ready, since a restart would meet the same error.
+  // Waits for the next event, for at most 250 ms, and handles it. Returns kStop after SIGINT, SIGTERM or, with
+  // kInterrupt, the hangup of the terminal, and kReload after any other SIGHUP, which it forwards. Throws
+  // std::runtime_error if a service reports an error before it was ever ready, since a restart would meet the same
+  // error.
   [[nodiscard]] Event handle_events();
   [[nodiscard]] bool is_every_daemon_ready() const;
 
@@ -60,8 +62,9 @@ class Supervisor {
     int short_run_count = 0;   // Consecutive.
     std::int64_t start_time_ns = 0;
     std::int64_t deadline_ns = kNoDeadlineNs;  // Of the watchdog while it runs, and otherwise of the restart.
-    std::uint64_t cpu_ticks = 0;               // At the last start deadline of this run.
-    FileDescriptor lifetime_pipe;              // Closing it kills another program's process group.
+    std::uint64_t cpu_ticks = 0;               // At the last check of this run.
+    std::int64_t next_cpu_check_ns = 0;
+    FileDescriptor lifetime_pipe;  // Closing it kills another program's process group.
   };
 
   static void send_signal(const Service& service, int signal_number);
@@ -70,6 +73,7 @@ class Supervisor {
   void read_notifications();
   void handle_notification(Service& service, const Notification& notification) const;
   void handle_exit(Service& service, int wait_status);
+  static void check_start_progress(Service& service, std::int64_t now_ns);
   void handle_deadline(Service& service);
 
   std::int64_t watchdog_timeout_ns_;

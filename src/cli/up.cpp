@@ -56,13 +56,15 @@ ServiceDefinition define_daemon(const Config& config, const HostConfig& host, Ro
   return {command + " " + host.name, {command, "--host", host.name, "--", config.path}};
 }
 
-// Starts the receivers of the plain hosts that the file gained, and stops those of the ones that it lost.
+// Starts the receivers of the plain hosts that the file gained, and stops those of the ones that it lost. A host with
+// another address is both, as when a removal shifts the default addresses.
 void reload_receivers(Supervisor& supervisor, const Config& config, std::vector<HostConfig>& hosts) try {
   const Config new_config = load_config(config.path);
   static_cast<void>(merge_host_lists(config.cluster, new_config.cluster));  // Throws if the daemons refuse the file.
   const std::vector<HostConfig> new_hosts = select_hosts(new_config, {});
   for (HostConfig& host : hosts) {
-    if (std::ranges::count(new_hosts, host.name, &HostConfig::name) != 0) continue;
+    const auto match = std::ranges::find(new_hosts, host.name, &HostConfig::name);
+    if (host.is_removed || (match != new_hosts.end() && match->address == host.address)) continue;
     supervisor.stop_service(define_daemon(config, host, Role::kReceiver).name);
     host.is_removed = true;
   }
@@ -110,7 +112,7 @@ bool supervise_cluster(const Config& config, std::vector<HostConfig>& hosts, con
 }
 
 void run_up(const UpOptions& options) {
-  configure_logging("up");
+  configure_daemon_logging("up");
   const Config config = load_config(options.config_path);
   std::vector<HostConfig> hosts = select_hosts(config, options.host_names);
   std::vector<std::string> created_directories;

@@ -50,6 +50,12 @@ void allocate_huge_pages(const FileDescriptor& descriptor, std::size_t size) {
 
 void throw_errno(const std::string& message) { throw std::system_error(errno, std::generic_category(), message); }
 
+FileDescriptor::FileDescriptor(int descriptor) noexcept : descriptor_(descriptor) {
+  if (descriptor < 0 || descriptor > STDERR_FILENO) return;
+  descriptor_ = fcntl(descriptor, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
+  close(descriptor);
+}
+
 FileDescriptor::~FileDescriptor() {
   if (is_closed_on_fork_) remove_close_on_fork(descriptor_);
   if (is_open()) close(descriptor_);

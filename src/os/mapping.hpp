@@ -16,7 +16,8 @@ inline constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE, from Linux 6.1, wh
 class FileDescriptor {
  public:
   FileDescriptor() = default;
-  explicit FileDescriptor(int descriptor) noexcept : descriptor_(descriptor) {}
+  // Renumbers 0, 1 and 2, which a program with closed standard streams gets, so that its output cannot reach the file.
+  explicit FileDescriptor(int descriptor) noexcept;
   FileDescriptor(FileDescriptor&& other) noexcept
       : descriptor_(std::exchange(other.descriptor_, -1)),
         is_closed_on_fork_(std::exchange(other.is_closed_on_fork_, false)) {}
