@@ -30,6 +30,7 @@ std::unique_ptr<Counters> find_publisher_counters(const ClusterConfig& cluster, 
 std::uint64_t read_publisher_counter(const ClusterConfig& cluster, const HostConfig& host, Counter counter) {
   const std::unique_ptr<Counters> counters = find_publisher_counters(cluster, host);
   if (!counters) {
+    require_statistics_access(host.directory, cluster.stream);
     throw std::runtime_error(
         fmt::format(R"(no publisher of host "{}" is running: directory={})", host.name, host.directory));
   }

@@ -51,6 +51,7 @@ void run_top(TopOptions& options) {
   resolve_segment_selection(options.segment);
   const SegmentSelection& segment = options.segment;
   if (options.is_json) {
+    require_statistics_access(segment.directory, segment.stream);
     fmt::print("{}\n", format_processes_json(read_statistics(segment.directory, segment.stream)));
     return;
   }

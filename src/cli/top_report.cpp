@@ -138,6 +138,7 @@ std::string format_daemon(const ClusterConfig& cluster, const ProcessStatistics&
     state = reason.empty() ? "  standby" : fmt::format("  standby, not ready: {}", reason);
     if (counters[Counter::kIsActive].get() != 0) state = "  active";
   }
+  if (is_stalled(counters)) state = "  stalled";
   const std::string mismatch = describe_wire_format_mismatch(cluster, counters);
   return fmt::format("\n{} {}  pid {}{}\n{}{}{}", get_name(daemon.role), escape_text(daemon.name), daemon.process_id,
                      state, mismatch.empty() ? "" : "  " + mismatch + "\n", format_counters(daemon),

@@ -25,7 +25,17 @@ bool SegmentAttachment::attach() {
   return true;
 }
 
+bool SegmentAttachment::has_writer_exited(std::int64_t now_ns) const noexcept {
+  if (now_ns >= next_writer_check_ns_) {
+    next_writer_check_ns_ = now_ns + kCheckIntervalNs;
+    has_writer_exited_ = statistics_file_ && statistics_file_->has_writer_exited();
+  }
+  return has_writer_exited_;
+}
+
 void SegmentAttachment::publish_counters() {
+  // It outlives a segment, with its totals and the events that no writer has collected.
+  if (statistics_file_) return statistics_file_->restore_now();
   const std::uint64_t status = get_counters()[Counter::kReaderStatus].get();
   try {
     statistics_file_ = std::make_unique<StatisticsFile>(directory_, stream_, Role::kReader, name_);

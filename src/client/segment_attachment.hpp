@@ -32,6 +32,8 @@ class SegmentAttachment {
   [[nodiscard]] bool is_real_time() const noexcept { return is_real_time_; }
   // Whether the host's writer has just seen this process stopped by a signal or a debugger. One system call.
   [[nodiscard]] bool was_stopped() const noexcept { return statistics_file_ && statistics_file_->was_stopped(); }
+  // As of at most kCheckIntervalNs ago.
+  [[nodiscard]] bool has_writer_exited(std::int64_t now_ns) const noexcept;
   // Why the current segment is not attached. Empty if it is.
   [[nodiscard]] std::string describe_problem() const;
   // True until the segment has reached the feed position of those that it replaced.
@@ -60,6 +62,8 @@ class SegmentAttachment {
   FeedMark feed_mark_;    // Of version_.
   std::uint64_t earlier_reset_count_ = 0;  // The highest one of the segments before the current one.
   std::int64_t next_check_ns_ = kNoTimeNs;
+  mutable std::int64_t next_writer_check_ns_ = kNoTimeNs;
+  mutable bool has_writer_exited_ = false;
   std::string error_;
 
   std::unique_ptr<Counters> private_counters_ = std::make_unique<Counters>();

@@ -81,12 +81,13 @@ StaleReason StatusTracker::get_reason(std::int64_t now_ns) const noexcept {
     return StaleReason::kNoData;
   }
   if (now_ns < reset_ns_ + kResetDurationNs && is_symptom_of_reset(reason)) return StaleReason::kFeedReset;
-  // A writer that runs would have written a flag or a clock bound by now.
   const bool is_writer_idle =
-      reason == StaleReason::kNoData && segment_.is_real_time() && batch_.status != Status::kLive &&
+      segment_.is_real_time() && segment_.get_view() && batch_.status != Status::kLive &&
       reader_.get_state().ring_position == ring_position_ && !diagnosis_.is_behind() &&
       now_ns - last_record_ns_ > get_diagnosis_age_ns(segment_.get_view()->get_geometry().max_age_ns);
-  return is_writer_idle ? StaleReason::kNoWriter : reason;
+  // A writer that runs would have written a flag or a clock bound by now. One that crashed has left its last flags.
+  const bool has_no_writer = is_writer_idle && (reason == StaleReason::kNoData || segment_.has_writer_exited(now_ns));
+  return has_no_writer ? StaleReason::kNoWriter : reason;
 }
 
 void StatusTracker::begin_period(std::int64_t start_ns) noexcept {

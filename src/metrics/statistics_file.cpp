@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -75,6 +76,10 @@ Value read_field(const FileDescriptor& descriptor, std::size_t offset) noexcept 
 
 std::string get_stop_marker_path(const std::string& path) { return path + ".stopped"; }
 
+FileDescriptor open_writer_marker(const std::string& path, int flags) noexcept {
+  return FileDescriptor(open(path.c_str(), flags | O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK, 0600));
+}
+
 bool write_page(const FileDescriptor& descriptor, const StatisticsPage& page) noexcept {
   return pwrite(descriptor.get(), &page, sizeof(page), 0) == sizeof(page);
 }
@@ -101,6 +106,13 @@ FileDescriptor create_locked_file(const std::string& path, const StatisticsPage&
   return {};
 }
 
+// A mirrored reader takes up to two descriptors, and the process keeps at least half of its limit for other uses.
+std::size_t get_max_mirrored_reader_count() noexcept {
+  constexpr rlim_t kMaxReaderCount = 4096;  // Bounds the duration of a check.
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 ? std::min(limit.rlim_cur / 4, kMaxReaderCount) : 0;
+}
+
 StatisticsPage* map_private_page() {
   void* const address =
       mmap(nullptr, sizeof(StatisticsPage), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -113,6 +125,7 @@ StatisticsPage* map_private_page() {
 StatisticsFile::StatisticsFile(const std::string& directory, const std::string& stream, Role role,
                                const std::string& name)
     : directory_path_(get_stream_path(directory, stream, ".statistics")),
+      writer_marker_path_(directory_path_ + "/writer"),
       page_(map_private_page(), [](StatisticsPage* page) { munmap(page, sizeof(StatisticsPage)); }) {
   page_->start_time_ns = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
   page_->process_id = getpid();
@@ -143,9 +156,33 @@ bool StatisticsFile::restore() noexcept {
   }
 }
 
+void StatisticsFile::restore_now() noexcept {
+  next_attempt_ns_ = 0;
+  restore();
+}
+
+bool StatisticsFile::has_writer_exited() const noexcept {
+  const FileDescriptor marker = open_writer_marker(writer_marker_path_, 0);
+  struct flock lock {
+    .l_type = F_WRLCK
+  };
+  return marker.is_open() && fcntl(marker.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type == F_UNLCK;
+}
+
+// Unlike a lock of flock, this one can be tested without taking it.
+void StatisticsFile::lock_writer_marker() {
+  FileDescriptor marker = open_writer_marker(writer_marker_path_, O_CREAT);
+  const struct flock lock { .l_type = F_RDLCK };
+  if (!marker.is_open() || fcntl(marker.get(), F_OFD_SETLK, &lock) != 0) return;
+  fchmod(marker.get(), 0644);  // The directory limits the access.
+  marker.set_close_on_fork();
+  writer_marker_ = std::move(marker);
+}
+
 bool StatisticsFile::was_stopped() const noexcept { return access(stop_marker_path_.c_str(), F_OK) == 0; }
 
 void StatisticsFile::create_file() {
+  if (page_->role == Role::kPublisher || page_->role == Role::kReceiver) lock_writer_marker();
   visit_live_files(directory_path_, [](const auto&...) {});  // Bounds the files that killed processes leave.
   // A new name each time, because StatisticsMirror may have taken the last one.
   path_ = directory_path_ + "/" + std::to_string(getpid()) + "-" + std::to_string(std::random_device{}()) + ".counters";
@@ -174,8 +211,9 @@ void StatisticsMirror::scan_directory() {
     if (is_dead) unlink(get_stop_marker_path(entry.first).c_str());
     return is_dead;
   });
+  const std::size_t max_reader_count = get_max_mirrored_reader_count();
   visit_live_files(directory_path_, [&](FileDescriptor& descriptor, const std::string& path) {
-    if (files_.contains(path)) return;
+    if (files_.contains(path) || files_.size() >= max_reader_count) return;
     const auto page = read_page(descriptor);
     if (!page || page->role != Role::kReader) return;
     files_[path] = {.original = std::move(descriptor), .name = page->get_name(), .process_id = page->process_id};
@@ -235,6 +273,13 @@ void StatisticsMirror::refresh_copies() {
   for (const auto& [path, file] : files_) {
     if (!file.copy.is_open()) continue;
     if (const auto page = read_page(file.original)) write_page(file.copy, *page);
+  }
+}
+
+void require_statistics_access(const std::string& directory, const std::string& stream) {
+  const std::string path = get_stream_path(directory, stream, ".statistics");
+  if (access(path.c_str(), R_OK | X_OK) != 0 && errno == EACCES) {
+    throw_errno("cannot read the statistics (only members of segment_group can): path=" + path);
   }
 }
 

@@ -33,13 +33,20 @@ class StatisticsFile {
   // Creates the file if it is missing, at most once a second after a failure. Returns whether it exists, in which case
   // the call is one system call.
   bool restore() noexcept;
+  // The same, also directly after a failure.
+  void restore_now() noexcept;
+  // True if the host had a writer, and none is running. Three system calls.
+  [[nodiscard]] bool has_writer_exited() const noexcept;
   // Whether StatisticsMirror::mark_stopped_readers has marked this process. One system call.
   [[nodiscard]] bool was_stopped() const noexcept;
 
  private:
   void create_file();
+  void lock_writer_marker();
 
   std::string directory_path_;
+  std::string writer_marker_path_;
+  FileDescriptor writer_marker_;
   std::string path_;
   std::string stop_marker_path_;
   FileDescriptor descriptor_;
@@ -63,7 +70,7 @@ class StatisticsMirror {
  public:
   StatisticsMirror(const std::string& directory, const std::string& stream);
 
-  // Opens the files of new readers, closes those of dead ones, and creates a copy of each deleted one.
+  // Opens the files of new readers up to a limit, closes those of dead ones, and creates a copy of each deleted one.
   void scan_directory();
   [[nodiscard]] bool has_directory_changed() const noexcept;
   void refresh_copies();
@@ -95,6 +102,9 @@ struct ProcessStatistics {
   std::string id;                      // Tells apart the readers of one process, and those of different PID namespaces.
   std::int64_t start_time_ns = 0;      // Since the Unix epoch.
 };
+
+// Throws std::system_error if this user may not read the statistics, for whom read_statistics finds no process.
+void require_statistics_access(const std::string& directory, const std::string& stream);
 
 // Reads the files of the live processes, and removes those of dead ones where permitted.
 [[nodiscard]] std::vector<ProcessStatistics> read_statistics(const std::string& directory, const std::string& stream);

@@ -25,14 +25,17 @@ namespace furlong {
 // Why the reader with these counters is not live at now_ns.
 [[nodiscard]] StaleReason diagnose_reader(const Counters& counters, bool has_writer, std::int64_t now_ns) noexcept;
 
-// Why the publisher with these counters is a standby that is not ready. Otherwise, and for other roles, kReady.
+// True if the daemon with these counters has stopped polling, so that its gauges are out of date.
+[[nodiscard]] bool is_stalled(const Counters& counters) noexcept;
+
+// Why the publisher with these counters is neither active nor a ready standby. Otherwise kReady.
 [[nodiscard]] StandbyReadiness get_readiness(const Counters& counters) noexcept;
 
 // Names the last host that sent this daemon another wire format. Empty if none did.
 [[nodiscard]] std::string describe_wire_format_mismatch(const ClusterConfig& cluster, const Counters& counters);
 
-// True if the feed announced the close and then stopped: most instruments are closed, and none is trading, in an
-// auction or in pre-open. It reads the table only while the stream is silent, so it never slows the writer.
+// True if the feed announced the close: most instruments are closed, and none is trading, in an
+// auction or in pre-open. It reads the table only up to the first such instrument, so it does not slow the writer.
 [[nodiscard]] bool is_market_closed(const SegmentView& view, const StreamState& head, std::int64_t now_ns) noexcept;
 
 }  // namespace furlong

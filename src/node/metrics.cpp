@@ -14,6 +14,7 @@
 #include <mutex>
 
 #include "config/config_values.hpp"
+#include "feed/wall_clock.hpp"
 #include "metrics/statistics_file.hpp"
 #include "node/host_diagnosis.hpp"
 #include "node/path_monitor.hpp"
@@ -85,9 +86,14 @@ void add_counter(SampleSet& samples, const CounterDescription& description, cons
                       add_label(labels, "peer", address != 0 ? describe_host_address(cluster, address) : ""),
                       gauge_value);
   } else if (description.counter == Counter::kLastPollTimeNs) {
-    if (value.get() == 0) return;
-    samples.add_gauge("poll_age_seconds", "Time since the process last polled", labels,
-                      (static_cast<double>(get_time_ns()) - gauge_value) * kSecondsPerNs);
+    if (value.get() == 0 && process.role != Role::kReader) return;
+    const double age_ns = value.get() != 0
+                              ? static_cast<double>(get_time_ns()) - gauge_value
+                              : static_cast<double>(get_wall_time_ns()) - static_cast<double>(process.start_time_ns);
+    samples.add_gauge("poll_age_seconds", "Time since the process last polled, or else attached", labels,
+                      age_ns * kSecondsPerNs);
+  } else if (description.counter == Counter::kIsActive || description.counter == Counter::kIsStandbyReady) {
+    samples.add_gauge(name, description.help, labels, is_stalled(*process.counters) ? 0 : gauge_value);
   } else if (description.counter == Counter::kFeedLineADatagrams ||
              description.counter == Counter::kFeedLineBDatagrams) {
     samples.add_total("feed_datagrams", "Valid upstream datagrams",
@@ -197,8 +203,8 @@ class StatisticsCollector final : public prometheus::Collectable {
     }
     const auto head = segment_file_ ? read_head_with_retries(segment_file_->get_view()) : std::nullopt;
     if (!head) return;
-    samples.add_gauge("is_market_closed", "1 while the feed is silent after it closed the instruments",
-                      make_labels(role_), is_market_closed(segment_file_->get_view(), *head, get_time_ns()) ? 1 : 0);
+    samples.add_gauge("is_market_closed", "1 after the feed has closed the instruments", make_labels(role_),
+                      is_market_closed(segment_file_->get_view(), *head, get_time_ns()) ? 1 : 0);
   }
 
   void add_process(SampleSet& samples, const ProcessStatistics& process, bool has_writer) const {
@@ -249,9 +255,14 @@ class StatisticsCollector final : public prometheus::Collectable {
   Role role_;
 };
 
+// A connection occupies a thread until its request is complete or times out.
+std::vector<std::string> make_server_options(const std::string& endpoint) {
+  return {"listening_ports", endpoint, "num_threads", "8", "request_timeout_ms", "1000"};
+}
+
 struct Exporter {
   Exporter(const std::string& endpoint, std::shared_ptr<StatisticsCollector> statistics_collector)
-      : collector(std::move(statistics_collector)), exposer(endpoint) {
+      : collector(std::move(statistics_collector)), exposer(make_server_options(endpoint)) {
     exposer.RegisterCollectable(collector);
   }
 

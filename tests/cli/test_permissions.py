@@ -38,6 +38,9 @@ def test_unprivileged_daemons_serve_only_members_of_segment_group(cluster, start
     wait_for_output(start_as_user(61002, member_option, *tail_arguments, environment=environment), " fresh ")
     assert cluster.find_process("gamma", "reader")
     wait_for_output(start_as_user(61003, "--clear-groups", *tail_arguments), "members of segment_group")
+    for arguments in (("top", "--json", "--config"), ("handover",)):
+        process = start_as_user(61003, "--clear-groups", *arguments, cluster.config_path, "--host", "alpha")
+        wait_for_output(process, "members of segment_group")
 
 
 def test_second_user_runs_the_cluster_after_a_clean_stop_and_doctor_names_the_owner(cluster, start_as_user):

@@ -44,11 +44,11 @@ def test_processes_reappear_after_their_files_are_deleted(cluster):
 def test_reader_stays_listed_after_its_forked_child_exits(cluster, build_directory):
     cluster.start_cluster()
     program = f"""
-import os, furlong
+import glob, os, furlong
 with furlong.Subscriber("demo", directory="{cluster.directory}/gamma"):
     if os.fork() != 0:
         os.wait()
-        print(len(os.listdir("{cluster.directory}/gamma/furlong-demo.statistics")), "files", flush=True)
+        print(len(glob.glob("{cluster.directory}/gamma/furlong-demo.statistics/*.counters")), "files", flush=True)
 """
     reader = cluster.start_program([sys.executable, "-c", program], {"PYTHONPATH": str(build_directory / "python")})
     wait_for_output(reader, "2 files")
