@@ -7,6 +7,7 @@
 
 #include <cerrno>
 #include <chrono>
+#include <csignal>
 #include <filesystem>
 #include <stdexcept>
 #include <thread>
@@ -78,6 +79,33 @@ void wait_for_free_space(const std::filesystem::path& directory, std::size_t req
     if (space.available >= required_bytes || space.capacity < required_bytes) return;
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
   }
+}
+
+// False if a new segment needs the memory of the one at `path`, and a process keeps that mapped. It is then unchanged.
+bool try_release_segment(const std::string& path, const FileDescriptor& descriptor, std::size_t required_bytes) {
+  const std::string temporary_path = path + ".new";  // Running readers unmap a segment that has lost its name.
+  if (std::filesystem::space(path).available >= required_bytes || rename(path.c_str(), temporary_path.c_str()) != 0) {
+    return true;
+  }
+  // The kernel refuses a write lease while the file is open or mapped elsewhere.
+  fcntl(descriptor.get(), F_SETSIG, SIGURG);  // For a broken lease. Unlike SIGIO, it is ignored by default.
+  const std::int64_t deadline_ns = get_time_ns() + 500 * kMillisecondNs;
+  while (fcntl(descriptor.get(), F_SETLEASE, F_WRLCK) != 0 && errno == EAGAIN) {
+    if (get_time_ns() > deadline_ns) return rename(temporary_path.c_str(), path.c_str()) != 0;
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+  return true;
+}
+
+// The geometry of the segment at `path`, if it cannot be replaced.
+std::optional<SegmentGeometry> find_retained_geometry(const std::string& path, std::size_t required_bytes) {
+  const FileDescriptor descriptor(open(path.c_str(), O_RDWR | kOpenFlags));
+  SegmentGeometry geometry;
+  if (pread(descriptor.get(), &geometry, sizeof(geometry), 0) != sizeof(geometry) ||
+      try_release_segment(path, descriptor, required_bytes)) {
+    return std::nullopt;
+  }
+  return geometry;
 }
 
 FileDescriptor create_segment(const std::string& path, const SegmentGeometry& geometry, gid_t group_id) {
@@ -180,6 +208,19 @@ SegmentFile SegmentFile::open_for_writer(const WriterOptions& options) {
 
   const std::string path = get_path(".segment");
   std::optional<SegmentFile> file = reuse_file(path, geometry, group_id);
+  if (const auto retained = file ? std::nullopt : find_retained_geometry(path, get_segment_size(geometry))) {
+    // Another ring size or a lower max_age makes no answer wrong, whereas the readers are blind without a writer.
+    SegmentGeometry fallback = geometry;
+    fallback.ring_slots = retained->ring_slots;
+    fallback.max_age_ns = std::min(geometry.max_age_ns, retained->max_age_ns);
+    file = reuse_file(path, fallback, group_id);
+    if (!file) {
+      throw std::runtime_error(
+          "cannot replace the segment, because another process maps it and the filesystem has no space for a second "
+          "one: path=" +
+          path + "; resume or end the reader that `furlong top` shows as stalled, or enlarge the filesystem");
+    }
+  }
   if (!file) file = SegmentFile(path, create_segment(path, geometry, group_id), Mapping::Access::kReadWrite);
   file->lock_ = std::move(lock);
   file->mapping_.exclude_from_fork();  // The child would be a second writer, without the lock.

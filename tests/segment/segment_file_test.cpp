@@ -273,6 +273,25 @@ TEST_F(SegmentFileTest, WriterWaitsUntilAReaderUnmapsTheRemovedSegment) {
   EXPECT_EQ(status, 0);
 }
 
+TEST_F(SegmentFileTest, ReaderThatKeepsTheOldSegmentMappedDoesNotStopTheWriter) {
+  ChildProcess child([&] {
+    mount_private_tmpfs(directory.get_path(), "size=12m");
+    options.ring_slots = 1U << 17U;
+    static_cast<void>(open_writer());
+    auto reader_file = SegmentFile::open_for_reader(options.directory, "test");
+    ++options.max_instruments;
+    EXPECT_THAT([&] { return open_writer(); }, ThrowsMessage<std::runtime_error>(HasSubstr("stalled")));
+    --options.max_instruments;
+    options.ring_slots = 1U << 16U;
+    EXPECT_EQ(open_writer().get_view().get_geometry().ring_slots, 1U << 17U);
+    reader_file.reset();
+    EXPECT_EQ(open_writer().get_view().get_geometry().ring_slots, 1U << 16U);
+  });
+  const int status = child.wait_for_exit();
+  if (status == ChildProcess::kSkippedStatus) GTEST_SKIP() << "needs a user namespace that can mount a tmpfs";
+  EXPECT_EQ(status, 0);
+}
+
 enum class TraceResult : std::uint8_t { kKilled, kCompleted, kUnsupported };
 
 // Kills a child that runs `run` at its `stop_count`th entry to or return from a system call.
