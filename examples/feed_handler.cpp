@@ -4,6 +4,9 @@
 
 #include <furlong/publisher.hpp>
 
+#include <poll.h>
+#include <unistd.h>
+
 #include <array>
 #include <chrono>
 #include <csignal>
@@ -22,7 +25,9 @@ std::int64_t get_wall_time_ns() {
 }
 
 void log_refusal(furlong::PublishResult result) {
-  if (result != furlong::PublishResult::kAccepted) std::cerr << furlong::describe_result(result) << '\n';
+  if (result == furlong::PublishResult::kAccepted) return;
+  pollfd request{STDERR_FILENO, POLLOUT, 0};  // A blocked or closed log must not stop the feed.
+  if (poll(&request, 1, 0) == 1 && request.revents == POLLOUT) std::cerr << furlong::describe_result(result) << '\n';
 }
 
 // Stands in for an exchange with one session a day, whose ten messages a second each quote IBM and BAC. Content and

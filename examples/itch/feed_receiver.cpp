@@ -1,6 +1,6 @@
 #include "feed_receiver.hpp"
 
-#include <iostream>
+#include "log.hpp"
 
 namespace itch {
 namespace {
@@ -74,8 +74,8 @@ void FeedReceiver::discover_session(const MoldPacket& packet, std::int64_t now_n
   const bool uses_snapshot = options_.snapshot_server && !session_ && discovery.is_late();
   session_.emplace(publisher_, packet.session_name, discovery, uses_snapshot ? &*options_.snapshot_server : nullptr,
                    empty_time_ns_);
-  std::cerr << "session_start_ns=" << session_->get_start_ns()
-            << (uses_snapshot ? ", from a snapshot\n" : ", from message 1\n");
+  write_line(STDERR_FILENO, "session_start_ns=" + std::to_string(session_->get_start_ns()) +
+                                (uses_snapshot ? ", from a snapshot" : ", from message 1"));
 }
 
 void FeedReceiver::request_messages(std::string_view session_name, RequestWindow& window, MessageRange range,

@@ -9,6 +9,7 @@
 #include <iostream>
 
 #include "feed_receiver.hpp"
+#include "log.hpp"
 
 namespace {
 
@@ -31,7 +32,7 @@ void run_handler(const itch::Options& options) {
     const bool has_worked = publisher.poll();
     if (const std::string_view new_role = describe_role(publisher); new_role != role) {
       role = new_role;
-      std::cout << "role: " << role << '\n' << std::flush;
+      itch::write_line(STDOUT_FILENO, "role: " + role);
     }
     if (options.sleeps && !has_received && !has_worked) receiver.wait_for_datagram(kSleepIntervalNs);
   };
@@ -58,6 +59,7 @@ int main(int argc, char** argv) try {
   tzset();
   for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, [](int) { is_stop_requested = 1; });
   std::signal(SIGHUP, [](int) { furlong::Publisher::request_reload(); });
+  std::signal(SIGPIPE, SIG_IGN);
   run_handler(options);
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

@@ -1,6 +1,6 @@
 #include "session.hpp"
 
-#include <iostream>
+#include "log.hpp"
 
 namespace itch {
 
@@ -101,7 +101,7 @@ void Session::check_repeated_packet(const MoldPacket& packet) const {
 void Session::log_refusal(furlong::PublishResult result) {
   if (result == furlong::PublishResult::kAccepted || furlong::get_time_ns() < next_log_time_ns_) return;
   next_log_time_ns_ = furlong::get_time_ns() + furlong::kSecondNs;
-  std::cerr << "refused: " << furlong::describe_result(result) << '\n';
+  write_line(STDERR_FILENO, "refused: " + std::string(furlong::describe_result(result)));
 }
 
 }  // namespace itch

@@ -2,11 +2,20 @@
 
 // Header-only, because the subscriber libraries, which share this component, must not depend on spdlog.
 
+#include <poll.h>
+#include <spdlog/details/null_mutex.h>
+#include <spdlog/sinks/base_sink.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <cerrno>
+#include <climits>
 #include <cstdlib>
 #include <memory>
+
+#include "os/blocked_signals.hpp"
 
 namespace furlong {
 
@@ -19,6 +28,26 @@ inline void set_log_format_and_level(spdlog::logger& logger) {
   if (level != spdlog::level::off || std::string_view(level_name) == "off") logger.set_level(level);
 }
 
+// Drops a line unless standard error can take it at once, and raises no SIGPIPE. It does not use stdio, whose lock a
+// blocked thread of the program may hold.
+class NonBlockingErrorSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    const BlockedSignals blocked_signals;
+    pollfd request{STDERR_FILENO, POLLOUT, 0};
+    if (poll(&request, 1, 0) != 1 || request.revents != POLLOUT) return;
+    if (write(STDERR_FILENO, line.data(), std::min<std::size_t>(line.size(), PIPE_BUF)) >= 0 || errno != EPIPE) return;
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGPIPE);
+    const timespec timeout{};
+    sigtimedwait(&signals, nullptr, &timeout);
+  }
+  void flush_() override {}
+};
+
 // The logger of library code: spdlog's default logger if the program installed one, or else one on standard error.
 // spdlog's initial logger has no name and writes to standard output, which belongs to the program.
 [[nodiscard]] inline std::shared_ptr<spdlog::logger> get_logger() {
@@ -27,7 +56,7 @@ inline void set_log_format_and_level(spdlog::logger& logger) {
                  !std::dynamic_pointer_cast<spdlog::sinks::stdout_color_sink_mt>(logger->sinks().front()))) {
     return logger;
   }
-  logger = std::make_shared<spdlog::logger>("furlong", std::make_shared<spdlog::sinks::stderr_color_sink_mt>());
+  logger = std::make_shared<spdlog::logger>("furlong", std::make_shared<NonBlockingErrorSink>());
   set_log_format_and_level(*logger);
   return logger;
 }

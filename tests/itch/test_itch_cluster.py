@@ -1,13 +1,16 @@
 """Faults of two ITCH handlers and of their feed. Each function that takes a Cluster runs in a sandbox."""
 
+import fcntl
 import glob
+import os
+import subprocess
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
 import pytest
 
-from furlong_scenario.hosts import configure_interface, get_link_commands, run_ip_commands
+from furlong_scenario.hosts import PREFIX_LENGTH, get_link_commands, run_ip_commands
 from furlong_scenario.sandbox import SandboxUnavailableError, call_in_sandbox
 from furlong_scenario.system import MILLISECOND_NS, SECOND_NS
 
@@ -348,13 +351,32 @@ def recreate_interface(cluster: Cluster) -> None:
     host = cluster.hosts["alpha"]
     run_ip_commands([f"link delete {host.port_name}"])
     run_ip_commands(get_link_commands(host, "eth0", host.port_name, host.mac_address))
-    configure_interface(host, list(cluster.hosts.values()))
+    address_command = f"address add {host.address}/{PREFIX_LENGTH} dev eth0"
+    run_ip_commands(["link set eth0 up", address_command, "route add 224.0.0.0/4 dev eth0"], host)
     cluster.run_for(0.2)
     cluster.wait_until_fresh()
 
 
 def test_lines_are_joined_again_on_a_recreated_interface(run_cluster: Runner) -> None:
     assert_no_violation(run_cluster(recreate_interface))
+
+
+def start_with_a_failed_log(cluster: Cluster, is_log_closed: bool) -> None:
+    read_end, write_end = os.pipe()
+    os.write(write_end, bytes(fcntl.fcntl(write_end, fcntl.F_GETPIPE_SZ)))
+    if is_log_closed:
+        os.close(read_end)
+    cluster.open_market(["alpha"])
+    command = cluster.handlers["alpha"].args
+    cluster.kill_handler("alpha")
+    cluster.handlers["alpha"] = subprocess.Popen(command, stdout=write_end, stderr=write_end)
+    cluster.run_for(0.2)
+    cluster.wait_until_fresh()
+
+
+@pytest.mark.parametrize("is_log_closed", [False, True])
+def test_handler_takes_over_while_its_log_is_blocked_or_closed(run_cluster: Runner, is_log_closed: bool) -> None:
+    assert_no_violation(run_cluster(partial(start_with_a_failed_log, is_log_closed=is_log_closed)))
 
 
 @pytest.mark.parametrize(
