@@ -102,7 +102,8 @@ Finding check_real_time_throttling(const HostConfig& host) {
 
 Finding check_noise_floor(const ClusterConfig& cluster, const HostConfig& host, int cpu, std::int64_t duration_ns) {
   constexpr std::int64_t kLimitNs = 25 * kMicrosecondNs;  // Half of the latency target on the publisher's host.
-  if (cpu < 0 && !read_statistics(host.directory, cluster.stream).empty()) {
+  if (cpu < 0 && (is_statistics_access_denied(host.directory, cluster.stream) ||
+                  !read_statistics(host.directory, cluster.stream).empty())) {
     return {kSkipped, "a spin loop would delay this host's running processes; pass --cpu with an idle CPU"};
   }
   if (cpu < 0) cpu = host.writer_cpu;

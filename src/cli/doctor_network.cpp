@@ -23,6 +23,8 @@ namespace {
 
 using enum Severity;
 
+constexpr const char* kAccessDeniedDetail = "only members of segment_group can read the daemons' statistics";
+
 int get_integer_option(const FileDescriptor& descriptor, int level, int option) {
   int value = 0;
   socklen_t length = sizeof value;
@@ -130,6 +132,7 @@ Finding check_multicast_route(const ClusterConfig& cluster, const HostConfig& ho
 }
 
 Finding check_paths(const ClusterConfig& cluster, const HostConfig& host) {
+  if (is_statistics_access_denied(host.directory, cluster.stream)) return {kSkipped, kAccessDeniedDetail};
   const std::vector<ProcessStatistics> processes = read_statistics(host.directory, cluster.stream);
   const ProcessStatistics* const writer = find_writer(processes);
   if (writer == nullptr) return {kSkipped, "the host's publisher or receiver, which measures them, is not running"};
@@ -148,6 +151,7 @@ Finding check_wire_format(const ClusterConfig& cluster, const HostConfig& host) 
   const auto get_mismatch_count = [](const ProcessStatistics& process) {
     return (*process.counters)[Counter::kDatagramsOtherWireFormat].get();
   };
+  if (is_statistics_access_denied(host.directory, cluster.stream)) return {kSkipped, kAccessDeniedDetail};
   const std::vector<ProcessStatistics> processes = read_statistics(host.directory, cluster.stream);
   if (find_writer(processes) == nullptr)
     return {kSkipped, "no publisher or receiver of this version is running on the host"};
@@ -164,6 +168,7 @@ Finding check_wire_format(const ClusterConfig& cluster, const HostConfig& host) 
 }
 
 Finding check_clock_offset(const ClusterConfig& cluster, const HostConfig& host) {
+  if (is_statistics_access_denied(host.directory, cluster.stream)) return {kSkipped, kAccessDeniedDetail};
   const std::vector<ProcessStatistics> processes = read_statistics(host.directory, cluster.stream);
   const ProcessStatistics* const writer = find_writer(processes);
   if (writer == nullptr) return {kSkipped, "the host's publisher or receiver, which measures it, is not running"};

@@ -276,11 +276,14 @@ void StatisticsMirror::refresh_copies() {
   }
 }
 
+bool is_statistics_access_denied(const std::string& directory, const std::string& stream) {
+  return access(get_stream_path(directory, stream, ".statistics").c_str(), R_OK | X_OK) != 0 && errno == EACCES;
+}
+
 void require_statistics_access(const std::string& directory, const std::string& stream) {
-  const std::string path = get_stream_path(directory, stream, ".statistics");
-  if (access(path.c_str(), R_OK | X_OK) != 0 && errno == EACCES) {
-    throw_errno("cannot read the statistics (only members of segment_group can): path=" + path);
-  }
+  if (!is_statistics_access_denied(directory, stream)) return;
+  throw std::runtime_error("only members of segment_group can read the statistics: path=" +
+                           get_stream_path(directory, stream, ".statistics"));
 }
 
 std::vector<ProcessStatistics> read_statistics(const std::string& directory, const std::string& stream) {

@@ -103,7 +103,9 @@ struct ProcessStatistics {
   std::int64_t start_time_ns = 0;      // Since the Unix epoch.
 };
 
-// Throws std::system_error if this user may not read the statistics, for whom read_statistics finds no process.
+// True for a user for whom read_statistics finds no process.
+[[nodiscard]] bool is_statistics_access_denied(const std::string& directory, const std::string& stream);
+// Throws std::runtime_error for such a user.
 void require_statistics_access(const std::string& directory, const std::string& stream);
 
 // Reads the files of the live processes, and removes those of dead ones where permitted.

@@ -41,6 +41,9 @@ def test_unprivileged_daemons_serve_only_members_of_segment_group(cluster, start
     for arguments in (("top", "--json", "--config"), ("handover",)):
         process = start_as_user(61003, "--clear-groups", *arguments, cluster.config_path, "--host", "alpha")
         wait_for_output(process, "members of segment_group")
+    doctor = start_as_user(61003, "--clear-groups", "doctor", cluster.config_path, "--host", "alpha")
+    wait_for_output(doctor, "a spin loop would delay")
+    assert "is not running" not in doctor.log_path.read_text()
 
 
 def test_second_user_runs_the_cluster_after_a_clean_stop_and_doctor_names_the_owner(cluster, start_as_user):
