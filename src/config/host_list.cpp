@@ -3,22 +3,35 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "transport/udp/address.hpp"
 
 namespace furlong {
 namespace {
 
-// In the file's order, which is the publishers' priority.
-std::string describe_role_hosts(const ClusterConfig& cluster) {
+bool has_host(const ClusterConfig& cluster, std::uint32_t address) {
+  return std::ranges::any_of(cluster.hosts,
+                             [&](const HostConfig& host) { return host.address == address && !host.is_removed; });
+}
+
+// The hosts with roles that a reload cannot change: those that `other` has too, and the relays.
+std::string describe_fixed_hosts(const ClusterConfig& cluster, const ClusterConfig& other) {
   std::vector<std::string> descriptions;
   for (const HostConfig& host : cluster.hosts) {
-    if (!host.is_recovery && !host.is_relay) continue;
+    if (!host.is_relay && !(host.is_recovery && has_host(other, host.address))) continue;
     descriptions.push_back(fmt::format("{} {}{}{}{}", host.name, format_address(host.address),
                                        host.is_publisher ? " publisher" : "", host.is_recovery ? " recovery" : "",
                                        host.is_relay ? " relay" : ""));
   }
+  std::ranges::sort(descriptions);
   return fmt::format("[{}]", fmt::join(descriptions, ", "));
+}
+
+bool has_source_specific_group(const ClusterConfig& cluster) {
+  return cluster.transport == TransportKind::kMulticast &&
+         std::ranges::any_of(std::array{cluster.live_group, cluster.mirror_group, cluster.repair_group},
+                             is_source_specific_group);
 }
 
 }  // namespace
@@ -28,15 +41,26 @@ std::vector<HostConfig> merge_host_lists(const ClusterConfig& running, const Clu
     throw ConfigError(
         fmt::format(R"(stream changed from "{}" to "{}", which needs a restart)", running.stream, reloaded.stream));
   }
-  if (describe_role_hosts(running) != describe_role_hosts(reloaded)) {
-    throw ConfigError(fmt::format("the hosts with roles changed from {} to {}, which needs a restart",
-                                  describe_role_hosts(running), describe_role_hosts(reloaded)));
+  const std::string old_roles = describe_fixed_hosts(running, reloaded);
+  const std::string new_roles = describe_fixed_hosts(reloaded, running);
+  if (old_roles != new_roles) {
+    throw ConfigError(
+        fmt::format("the hosts with roles changed from {} to {}, which needs a restart", old_roles, new_roles));
   }
   std::vector<HostConfig> hosts = running.hosts;
-  for (HostConfig& host : hosts)
-    host.is_removed = std::ranges::count(reloaded.hosts, host.address, &HostConfig::address) == 0;
+  for (HostConfig& host : hosts) {
+    if (has_host(reloaded, host.address)) continue;
+    host.is_removed = true;
+    host.is_publisher = host.is_recovery = false;
+  }
   for (const HostConfig& host : reloaded.hosts) {
-    if (std::ranges::count(hosts, host.address, &HostConfig::address) == 0) hosts.push_back(host);
+    if (has_host(running, host.address)) continue;
+    if (host.is_recovery && has_source_specific_group(running)) {
+      throw ConfigError(
+          fmt::format(R"(host "{}" is a new source of a source-specific group, which needs a restart)", host.name));
+    }
+    const auto entry = std::ranges::find(hosts, host.address, &HostConfig::address);
+    (entry != hosts.end() ? *entry : hosts.emplace_back()) = host;
   }
   if (hosts.size() > ClusterConfig::kMaxHostCount) {
     throw ConfigError(fmt::format("with the removed ones, host_count={} exceeds {}, which needs a restart",

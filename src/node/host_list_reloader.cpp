@@ -8,7 +8,10 @@
 namespace furlong {
 
 HostListReloader::HostListReloader(ClusterConfig config, HostConfig host, Counters& counters)
-    : config_(std::move(config)), host_(std::move(host)), counters_(counters) {
+    : config_(std::move(config)),
+      host_(std::move(host)),
+      counters_(counters),
+      is_sole_publisher_(host_.is_publisher && config_.count_publishers() == 1) {
   counters_[Counter::kConfiguredHosts].set(config_.hosts.size());
 }
 
@@ -26,6 +29,13 @@ void HostListReloader::reload_if_requested() {
 void HostListReloader::reload_file() {
   const ClusterConfig reloaded = load_config(config_.path).cluster;
   std::vector<HostConfig> hosts = merge_host_lists(config_, reloaded);
+  if (host_.is_recovery && std::ranges::count(reloaded.hosts, host_.address, &HostConfig::address) == 0) {
+    throw ConfigError(fmt::format(R"(the file does not have host "{}" any more; stop its daemons)", host_.name));
+  }
+  if (is_sole_publisher_ && reloaded.count_publishers() > 1) {
+    throw ConfigError(
+        fmt::format(R"(host "{}" started as the only publisher, so a second one needs a restart)", host_.name));
+  }
   if (!std::ranges::equal(hosts, config_.hosts, {}, &HostConfig::is_removed, &HostConfig::is_removed)) {
     const std::scoped_lock lock(mutex_);
     config_.hosts.swap(hosts);

@@ -11,8 +11,7 @@
 namespace furlong {
 
 // Carries a reloaded host list from the monitor thread, which reads the file, to the polling threads. Each of those
-// owns a ClusterConfig, and updates it between two polls. Only the sender, a relay and a recovery server exchange
-// datagrams with plain hosts, so the publishing thread takes no part.
+// owns a ClusterConfig, and updates it between two polls.
 class HostListReloader {
  public:
   HostListReloader(ClusterConfig config, HostConfig host, Counters& counters);
@@ -21,6 +20,8 @@ class HostListReloader {
   void reload_if_requested();
   [[nodiscard]] const ClusterConfig& get_config() const noexcept { return config_; }
   [[nodiscard]] const HostConfig& get_host() const noexcept { return host_; }
+
+  [[nodiscard]] std::uint64_t get_version() const noexcept { return version_.load(std::memory_order_relaxed); }
 
   // On the thread that owns `config`. Returns whether its hosts changed; if not, it costs one load.
   bool update_hosts(ClusterConfig& config) const {
@@ -38,6 +39,7 @@ class HostListReloader {
   ClusterConfig config_;
   HostConfig host_;
   Counters& counters_;
+  bool is_sole_publisher_;
   ReloadListener listener_;
   mutable std::mutex mutex_;  // Guards config_.hosts and changes of version_.
   std::atomic<std::uint64_t> version_{0};

@@ -99,6 +99,13 @@ SocketOptions make_socket_options(const ClusterConfig& config, const HostConfig&
   return options;
 }
 
+void add_server_paths(const ClusterConfig& config, const HostConfig& host, Counters& counters) noexcept {
+  for (const HostConfig& other : config.hosts) {
+    if (other.is_recovery && other.address != host.address)
+      add_path(counters, PathKind::kRecoveryServer, other.address);
+  }
+}
+
 std::unique_ptr<UdpTransport> open_host_transport(const ClusterConfig& config, const HostConfig& host,
                                                   Port control_port, Counters& counters) {
   const bool is_multicast = config.transport == TransportKind::kMulticast;
@@ -128,10 +135,7 @@ std::unique_ptr<UdpTransport> open_host_transport(const ClusterConfig& config, c
       sockets.push_back(open_socket(make_options(addresses[index], Port::kLive),
                                     is_multicast ? &add_path(counters, PathKind::kReceivedGroup, index) : nullptr));
     }
-    for (const HostConfig& other : config.hosts) {
-      if (other.is_recovery && other.address != host.address)
-        add_path(counters, PathKind::kRecoveryServer, other.address);
-    }
+    add_server_paths(config, host, counters);
   }
   if (sends_bulk_data(host, control_port)) check_routes(config, host, control_port);
   return std::make_unique<UdpTransport>(std::move(sockets), std::move(routes));

@@ -16,4 +16,7 @@ namespace furlong {
 [[nodiscard]] std::unique_ptr<UdpTransport> open_host_transport(const ClusterConfig& config, const HostConfig& host,
                                                                 Port control_port, Counters& counters);
 
+// Adds a path for each other host's recovery server that has none yet.
+void add_server_paths(const ClusterConfig& config, const HostConfig& host, Counters& counters) noexcept;
+
 }  // namespace furlong

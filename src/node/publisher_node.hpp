@@ -69,6 +69,10 @@ class PublisherNode {
     has_progress_.store(true, std::memory_order_relaxed);
     if (requests_.load(std::memory_order_relaxed) != 0) [[unlikely]]
       serve_requests();
+    if (host_.has_new_hosts()) [[unlikely]] {
+      const std::unique_lock lock = follower_.lock_core();
+      host_.update_hosts();
+    }
   }
   void admit_to_core(const FeedBatch& batch, std::int64_t now_ns) noexcept;
   void admit_queue(std::int64_t now_ns) noexcept;

@@ -31,7 +31,11 @@ class WriterHost {
   }
   [[nodiscard]] StatisticsFile& get_statistics_file() noexcept { return statistics_file_; }
   [[nodiscard]] HostListReloader& get_reloader() noexcept { return reloader_; }
-  void update_hosts() { reloader_.update_hosts(config_); }
+  [[nodiscard]] bool has_new_hosts() const noexcept { return reloader_.get_version() != config_.host_list_version; }
+  void update_hosts() {
+    if (reloader_.update_hosts(config_)) [[unlikely]]
+      add_server_paths(config_, context_.get_host(), context_.counters);
+  }
   void follow_interfaces() noexcept { transport_->follow_interfaces(); }
 
  private:

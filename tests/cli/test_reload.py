@@ -5,10 +5,12 @@ import pty
 import re
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
+from support.bridged_cluster import get_address
 from support.loopback_cluster import HOST_NAMES, TIMEOUT_SECONDS, wait_for_output, wait_until
 
 pytestmark = [pytest.mark.sanitize, pytest.mark.thread_sanitize]
@@ -113,6 +115,30 @@ def test_bad_file_is_refused_and_the_cluster_keeps_running(cluster):
         supervisor.send_signal(signal.SIGHUP)
         wait_for_every_daemon(cluster, "has_reload_failed", 0)
     assert "restarting" not in supervisor.log_path.read_text()
+
+
+@pytest.mark.bridged
+def test_added_host_is_a_witness_that_the_stream_advances(cluster):
+    cluster.edit_config("[network]\n", '[network]\ntransport = "unicast"\n')
+    cluster.edit_config('takeover_timeout = "200ms"', 'takeover_timeout = "1s"')
+    full_text = cluster.config_path.read_text()
+    cluster.config_path.write_text(full_text.rpartition("[[hosts]]")[0])
+    daemons = [cluster.start_daemon(role, host) for host in ("alpha", "beta") for role in ("publisher", "recovery")]
+    cluster.start_command("feed", "--sleep", cluster.config_path)
+    for daemon in daemons:
+        wait_for_output(daemon, "running")
+    cluster.config_path.write_text(full_text)
+    for daemon in daemons:
+        daemon.send_signal(signal.SIGHUP)
+        wait_for_output(daemon, "reloaded the hosts")
+    cluster.start_daemon("receiver", "gamma")
+    cluster.wait_for_fresh_price("gamma")
+    active_host, standby_host = cluster.wait_for_standby()
+    takeover_count = cluster.get_counter(standby_host, "publisher", "takeovers")
+    cluster.run_shell(active_host, f"ip neighbour replace {get_address(standby_host)} dev data lladdr 2:0:0:0:0:1")
+    time.sleep(4)
+    assert cluster.get_counter(standby_host, "publisher", "takeovers") == takeover_count
+    cluster.wait_for_fresh_price("gamma")
 
 
 def test_hangup_of_the_terminal_stops_the_cluster(cluster):

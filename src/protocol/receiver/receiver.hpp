@@ -37,6 +37,7 @@ class Receiver {
   template <typename OnMessage>
   void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns,
                     OnMessage&& on_message) noexcept {
+    servers_.update_hosts(context_);
     decoder_.visit_messages(
         batch, source,
         [&](const Message& message) {

@@ -16,11 +16,19 @@ constexpr std::int64_t kMaxRoundTripNs = 40 * kMillisecondNs;
 ServerDirectory::ServerDirectory(const HostContext& context)
     : prefers_root_(context.get_host().is_recovery),
       min_timeout_ns_(context.config.request_timeout_ns),
-      tolerated_delay_ns_(context.config.max_age_ns / 4),
-      peers_(context.config.hosts.size()) {
+      tolerated_delay_ns_(context.config.max_age_ns / 4) {
+  index_servers(context);
+}
+
+void ServerDirectory::index_servers(const HostContext& context) {
+  host_list_version_ = context.config.host_list_version;
+  peers_.resize(context.config.hosts.size());
+  std::vector<std::uint32_t> servers;
   for (std::uint32_t index = 0; index < context.config.hosts.size(); ++index) {
-    if (context.config.hosts[index].is_recovery && index != context.host_index) servers_.push_back(index);
+    if (context.config.hosts[index].is_recovery && index != context.host_index) servers.push_back(index);
   }
+  if (servers.empty()) return;  // A request that is in progress needs a server.
+  servers_ = std::move(servers);
   // Each host has its own order, which spreads the load whichever server is the root or is down.
   std::ranges::sort(servers_, {}, [&](std::uint32_t index) { return derive_secret(context.host_index, index); });
 }

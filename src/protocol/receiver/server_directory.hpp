@@ -15,6 +15,11 @@ class ServerDirectory {
  public:
   explicit ServerDirectory(const HostContext& context);
 
+  // Follows a reload of the hosts.
+  void update_hosts(const HostContext& context) {
+    if (host_list_version_ != context.config.host_list_version) [[unlikely]]
+      index_servers(context);
+  }
   // Host indexes.
   [[nodiscard]] const std::vector<std::uint32_t>& get_servers() const noexcept { return servers_; }
   [[nodiscard]] std::optional<std::uint32_t> get_root() const noexcept { return root_; }
@@ -61,9 +66,11 @@ class ServerDirectory {
     double timeout_fraction = 0;     // Of first attempts, smoothed.
   };
 
+  void index_servers(const HostContext& context);
   [[nodiscard]] bool is_silent(std::uint32_t host_index, std::int64_t now_ns) const noexcept;
   [[nodiscard]] bool has_failed(std::uint32_t host_index, std::int64_t now_ns) const noexcept;
 
+  std::uint64_t host_list_version_ = 0;
   bool prefers_root_;
   std::int64_t min_timeout_ns_;
   std::int64_t tolerated_delay_ns_;
