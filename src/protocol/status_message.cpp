@@ -3,6 +3,16 @@
 #include "protocol/clock_estimator.hpp"
 
 namespace furlong {
+namespace {
+
+void send_to_publishers(const HostContext& context, const StatusMessage& status, bool is_own_host_skipped) noexcept {
+  for (std::uint32_t index = 0; index < context.config.hosts.size(); ++index) {
+    if (!context.config.hosts[index].is_publisher || (is_own_host_skipped && index == context.host_index)) continue;
+    context.send_message(index, Port::kWriter, status);
+  }
+}
+
+}  // namespace
 
 StatusMessage describe_segment(const std::optional<StreamState>& head, const Epoch& highest_epoch,
                                std::optional<std::int64_t> slow_time_ns) noexcept {
@@ -14,6 +24,7 @@ StatusMessage describe_segment(const std::optional<StreamState>& head, const Epo
   status.origin_time_ns = head->origin_time_ns;
   status.feed_position = head->get_feed_position();
   status.complete_from = head->complete_from;
+  status.loss_sequence = head->loss_sequence;
   status.feed_mark = head->feed_mark;
   std::int64_t& offset_ns = status.feed_mark.clock_offset_ns;
   offset_ns = slow_time_ns && offset_ns != kNoTimeNs ? offset_ns + *slow_time_ns : kNoTimeNs;
@@ -49,10 +60,15 @@ void answer_probe(const HostContext& context, const Message& probe, const std::o
 void announce_to_publishers(const HostContext& context, const std::optional<StreamState>& head,
                             const Epoch& highest_epoch, bool is_own_host_skipped, std::int64_t now_ns) noexcept {
   const StatusMessage status = describe_segment(head, highest_epoch, get_slow_time_ns(context.config, now_ns));
-  for (std::uint32_t index = 0; index < context.config.hosts.size(); ++index) {
-    if (!context.config.hosts[index].is_publisher || (is_own_host_skipped && index == context.host_index)) continue;
-    context.send_message(index, Port::kWriter, status);
-  }
+  send_to_publishers(context, status, is_own_host_skipped);
+}
+
+void announce_loss(const HostContext& context, const Epoch& epoch, const FeedPosition& position) noexcept {
+  const StatusMessage status{.highest_epoch = epoch,
+                             .feed_position = position,
+                             .reason = StatusReason::kStatedLoss,
+                             .loss_sequence = position.next_sequence};
+  send_to_publishers(context, status, true);
 }
 
 }  // namespace furlong

@@ -63,10 +63,10 @@ inline constexpr std::uint64_t kMaxSkippedMessageCount = 0x7FFE;
   return step % 2U != 0 && step != kRestatementStep;
 }
 
-[[nodiscard]] inline Update make_gap_update(std::uint64_t first_missing_sequence,
-                                            std::uint64_t next_sequence) noexcept {
+[[nodiscard]] inline Update make_gap_update(std::uint64_t first_missing_sequence, std::uint64_t next_sequence,
+                                            std::uint64_t loss_sequence = 0) noexcept {
   Update update{.kind = UpdateKind::kFeedGap};
-  update.payload_words = {first_missing_sequence, next_sequence, 0};
+  update.payload_words = {first_missing_sequence, next_sequence, std::min(loss_sequence, next_sequence)};
   return update;
 }
 
@@ -184,9 +184,12 @@ struct StreamPosition {
   std::uint64_t instrument_count = 0;  // The highest id of any update, plus one.
   // Records do not advance it. It is exact in a writer, in a snapshot and in a StateTable.
   std::uint64_t former_symbol_count = 0;
-  // The table includes every message from this feed sequence on. Of two tables at one feed position, the one with the
-  // lower value has every valid field of the other.
-  std::uint64_t complete_from = 1;
+  // The feed sequence after the table's last feed gap, or 0 if it has none. Of two tables at one feed position, the one
+  // with the lower value has every message that counts in the other.
+  std::uint64_t complete_from = 0;
+  // The highest feed sequence at which a handler has stated a loss, or 0. It is at most complete_from. Such a loss has
+  // no position, so every table of the session needs a feed gap at or after it.
+  std::uint64_t loss_sequence = 0;
   // The last message of which only some updates were included, and their number.
   std::uint64_t partial_feed_sequence = 0;
   std::uint64_t partial_update_count = 0;
@@ -239,7 +242,8 @@ struct StreamState : StreamPosition {
 
   // Without the feed time of any of its messages, it may be of an earlier use of the session start.
   [[nodiscard]] bool lacks_feed_mark() const noexcept {
-    return feed_mark.next_sequence <= 1 && get_feed_position().next_sequence > complete_from &&
+    return feed_mark.next_sequence <= 1 &&
+           get_feed_position().next_sequence > std::max<std::uint64_t>(complete_from, 1) &&
            !is_private_session(feed_session_id);
   }
   // Whether feed_mark would show that a feed from first_sequence on is of another use of the session start. That needs
@@ -284,6 +288,7 @@ struct StreamState : StreamPosition {
     } else if (update.kind == UpdateKind::kFeedGap) {
       feed_gap = {record.sequence};
       complete_from = update.feed_gap.next_sequence;
+      loss_sequence = std::min(std::max(loss_sequence, update.payload_words[2]), complete_from);
       set_feed_position({feed_session_id, complete_from});
     } else if (update.kind == kClockBoundRecord) {
       clock_bound = std::bit_cast<ClockBound>(update.payload_words);

@@ -105,7 +105,7 @@ struct ProbeMessage {
   std::uint64_t cookie = 0;  // For a relay.
   ProbePurpose purpose = ProbePurpose::kClock;
   std::uint8_t loss_percent = 0;
-  std::array<std::uint8_t, 254> padding{};
+  std::array<std::uint8_t, 262> padding{};
 };
 
 enum class StatusReason : std::uint8_t {
@@ -115,6 +115,7 @@ enum class StatusReason : std::uint8_t {
   kPending,              // The server lacks the data, or is building a snapshot of snapshot_entry_count entries.
   kRepairUnavailable,    // The requested update at unavailable_sequence is gone.
   kSnapshotUnavailable,  // The snapshot whose next_sequence is unavailable_sequence is gone.
+  kStatedLoss,           // It describes no segment, and has only highest_epoch, the feed session and loss_sequence.
 };
 
 // What the sender's segment holds. Its epoch is zero if the segment has no table.
@@ -124,7 +125,7 @@ struct StatusMessage {
   std::uint64_t next_sequence = 1;
   std::int64_t origin_time_ns = kNoTimeNs;
   FeedPosition feed_position;
-  std::uint64_t complete_from = 1;  // StreamPosition::complete_from.
+  std::uint64_t complete_from = 0;  // StreamPosition::complete_from.
   EpochStart epoch_start;
   FeedMark feed_mark;       // Its clock_offset_ns, if any, is for a clock that read 0 when this was made.
   std::uint64_t flags = 0;  // StreamState::flags.
@@ -140,6 +141,7 @@ struct StatusMessage {
   std::uint8_t is_fresh = 0;  // In a witness's answer: 1 if its newest origin time is within max_age.
   std::uint16_t padding = 0;
   std::uint32_t snapshot_entry_count = 0;
+  std::uint64_t loss_sequence = 0;  // StreamPosition::loss_sequence.
 };
 
 // The fields of the StatusMessage with which a server refuses a request.
@@ -170,8 +172,8 @@ struct RequestMessage {
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
-static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 152);
-static_assert(sizeof(ProbeMessage) == 312 && sizeof(StatusMessage) == 312 && sizeof(RequestMessage) == 544);
+static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 160);
+static_assert(sizeof(ProbeMessage) == 320 && sizeof(StatusMessage) == 320 && sizeof(RequestMessage) == 544);
 
 // XXH3-64.
 [[nodiscard]] std::uint64_t hash_bytes(std::span<const std::byte> bytes) noexcept;

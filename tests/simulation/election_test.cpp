@@ -199,7 +199,7 @@ TEST_F(ElectionWithShortTimeout, DisplacedPublisherPreventsTheFeedGapOfAStandbyT
   world_.feed_lines[kStandby].loss_percent = 100;
   world_.feed_lines[kStandby].loss_end_ns = world_.now_ns + 35 * kMillisecondNs;
   for (const std::int64_t end_ns = world_.now_ns + 200 * kMillisecondNs; world_.now_ns < end_ns; world_.step()) {
-    for (const auto& host : world_.hosts) ASSERT_EQ(host->get_position().complete_from, 1U) << world_.log;
+    for (const auto& host : world_.hosts) ASSERT_EQ(host->get_position().complete_from, 0U) << world_.log;
   }
   expect_settled_on(kPrimary);
   EXPECT_EQ(count_gaps(), 0U);

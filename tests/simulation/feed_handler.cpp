@@ -217,6 +217,14 @@ void FeedHandler::publish_messages(const FeedItem& item, const FeedBatch& batch)
   }
 }
 
+void FeedHandler::state_loss() {
+  if (planted_bug_ == PlantedBug::kUnreportedLoss) return;
+  loss_position_ = context_.host.get_publisher()->get_admission().get_position();
+  std::uint64_t& loss_sequence = context_.truth.loss_sequences[loss_position_.session_id];
+  loss_sequence = std::max(loss_sequence, loss_position_.next_sequence);
+  context_.host.report_feed_loss();
+}
+
 // Either the calls are refused, or the handler passes the messages without their updates and reports that.
 void FeedHandler::lose_item(const FeedItem& item, FeedBatch batch) {
   if (context_.random.draw_percent(40)) {
@@ -226,11 +234,11 @@ void FeedHandler::lose_item(const FeedItem& item, FeedBatch batch) {
     FeedItem empty_item = item;
     empty_item.end_index = item.begin_index;
     // The report precedes the messages, which would otherwise vouch for the state. It applies to the current session.
-    if (planted_bug_ != PlantedBug::kUnreportedLoss) context_.host.report_feed_loss();
+    state_loss();
     const FeedPosition position{static_cast<std::uint64_t>(batch.session_start_ns), batch.first_sequence};
     if (context_.host.get_publisher()->get_admission().get_position() == position) {
       publish_messages(empty_item, batch);
-      if (planted_bug_ != PlantedBug::kUnreportedLoss) context_.host.report_feed_loss();
+      state_loss();
     }
   }
   last_run_index_.reset();
@@ -270,6 +278,7 @@ bool FeedHandler::follow_reset() {
   forget_feed();
   lowest_items_.clear();
   arbitrated_ends_.clear();
+  loss_position_ = {};
   reset_ns_ = context_.host.read_time_ns();
   return true;
 }

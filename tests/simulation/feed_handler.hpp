@@ -37,6 +37,8 @@ class FeedHandler {
   [[nodiscard]] std::optional<std::uint64_t> get_first_contiguous_index() const;
   // It has dropped updates of a reused session start, and no later message has shown the publisher that loss.
   [[nodiscard]] bool is_withholding() const { return is_withholding_; }
+  // Where it last stated a loss since the last reset. Its session id is 0 if it has stated none.
+  [[nodiscard]] const FeedPosition& get_loss_position() const { return loss_position_; }
 
  private:
   struct Progress {
@@ -57,6 +59,7 @@ class FeedHandler {
   void record_progress(const FeedItem& item);
   void publish_item(const FeedItem& item, const FeedBatch& batch);
   void publish_messages(const FeedItem& item, const FeedBatch& batch);
+  void state_loss();
   void lose_item(const FeedItem& item, FeedBatch batch);
   void restate_symbols(const Cursor& cursor, std::uint64_t next_sequence, std::uint32_t first_symbol_index,
                        std::uint32_t symbol_count);
@@ -75,6 +78,7 @@ class FeedHandler {
   std::map<std::uint32_t, std::uint64_t> arbitrated_ends_;  // The highest end sequence, likewise.
   std::int64_t reset_ns_ = 0;
   std::int64_t last_poll_ns_ = 0;
+  FeedPosition loss_position_;
   bool is_withholding_ = false;
   std::optional<LineArbiter> arbiter_;
   std::vector<Update> updates_;

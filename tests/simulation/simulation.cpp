@@ -253,12 +253,34 @@ bool can_supply_state(const World& world, const FeedLine& line) {
                                                      line.base_delay_ns <= world.config.max_feed_delay_ns);
 }
 
+void check_stated_losses(const World& world) {
+  for (const FeedLine& line : world.feed_lines) {
+    const FeedPosition loss = line.get_handler() != nullptr ? line.get_handler()->get_loss_position() : FeedPosition{};
+    for (const auto& host : world.hosts) {
+      const StreamPosition& table = host->get_position();
+      if (loss.session_id == 0 || table.feed_session_id != loss.session_id ||
+          is_earlier(table.get_feed_position(), loss))
+        continue;
+      if (table.feed_gap.sequence == 0 || table.complete_from < loss.next_sequence)
+        throw std::runtime_error("P7: a stated loss is no feed gap");
+    }
+  }
+}
+
+// No publisher may supply the updates of the last run below this index, because a handler has stated a loss there.
+std::uint64_t find_loss_index(World& world) {
+  const FeedRun& run = world.feed.get_run();
+  const std::uint64_t sequence = world.truth.loss_sequences[static_cast<std::uint64_t>(run.get_session_start_ns())];
+  return run.find_index({0, sequence}).value_or(0);
+}
+
 void check_recovery(World& world, Outcome& outcome) {
   Truth& truth = world.truth;
   if (!wait_until_stable(world, outcome)) {
     truth.report_liveness_violation("P4: not live 1 s after the faults" + world.describe_readers());
     return;
   }
+  check_stated_losses(world);
   const auto get_index = [&](const Cursor& end) { return end.run_index == world.feed.get_run_index() ? end.index : 0; };
   for (const auto& reader : world.readers) {
     for (const FeedLine& line : world.feed_lines) {
@@ -268,7 +290,7 @@ void check_recovery(World& world, Outcome& outcome) {
       const std::uint64_t min_index =
           std::max(get_index(truth.contradicted_end), get_index(truth.differing_ends[&line - world.feed_lines.data()]));
       if (index && can_supply_state(world, line))
-        reader->check_completeness(std::max(*index, min_index),
+        reader->check_completeness(std::max({*index, min_index, find_loss_index(world)}),
                                    "P7: a field stays invalid although a running publisher has it");
     }
     if (!world.kinds.contains(kNoRefresh) ||

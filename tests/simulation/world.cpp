@@ -101,7 +101,7 @@ void World::record_epoch(std::uint32_t host_index, const StreamState& state) {
   truth.epochs[state.epoch].reset_serial = truth.reset_serials[get_reset_count(state.epoch)];
   truth.epochs[state.epoch].previous_epoch = continuation.previous_epoch;
   truth.epochs[state.epoch].first_sequence = state.epoch_start.is_continuation() ? continuation.first_sequence : 0;
-  if (!state.epoch_start.is_continuation() && state.complete_from > 1 &&
+  if (!state.epoch_start.is_continuation() && state.complete_from != 0 &&
       truth.contradicted_processes.erase({host_index, hosts[host_index]->get_process_count()}) != 0)
     truth.contradicted_end = {feed.get_run_index(), feed.get_run().get_size()};
   write_log(fmt::format("host={} starts epoch={} {} complete_from={} sequence={} continues={}:{}", host_index,

@@ -196,7 +196,7 @@ void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
   if (position_.session_id == 0 || (is_private_session(position_.session_id) && is_empty(position_))) {
     has_pending_loss_ = true;
   } else {
-    sink_.apply_gap(position_.next_sequence, now_ns);
+    sink_.apply_stated_loss(position_.next_sequence, now_ns);
   }
 }
 

@@ -33,7 +33,12 @@ class FeedSink {
 
   // The feed is at FeedAdmission::get_position, with no instruments. Any earlier messages of the session are missing.
   virtual void start_session(std::int64_t now_ns) noexcept = 0;
+  // Messages before next_sequence, or a call for it, are missing. Another publisher may have them.
   virtual void apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept = 0;
+  // The handler has lost updates at an unknown position before next_sequence, so no other publisher can supply them.
+  virtual void apply_stated_loss(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
+    apply_gap(next_sequence, now_ns);
+  }
   virtual void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept = 0;
   // Ends each call, also one without updates: the state is exact as of next_sequence and times.origin_ns.
   virtual void confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept = 0;

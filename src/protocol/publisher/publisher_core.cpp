@@ -58,6 +58,35 @@ void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) 
   standby_.apply_gap(next_sequence);
 }
 
+void PublisherCore::apply_stated_loss(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
+  if (next_sequence == 1) return apply_gap(next_sequence, now_ns);  // No message precedes it, so it has a position.
+  context_.counters[Counter::kFeedGaps].add();
+  if (role_ == Role::kHoldingGap) release_held_gap();
+  standby_.raise_loss_sequence(next_sequence);
+  if (is_active()) return write_gap(next_sequence);
+  standby_.apply_stated_loss(next_sequence);
+  announce_stated_loss(now_ns);
+}
+
+void PublisherCore::enforce_stated_loss() noexcept {
+  standby_.raise_loss_sequence(standby_.get_segment_loss_sequence());
+  if (!is_active()) return standby_.enforce_stated_loss();
+  const std::uint64_t loss_sequence = standby_.get_loss_sequence();
+  const std::uint64_t next_sequence = admission_.get_position().next_sequence;
+  if (writer_.get_state().complete_from >= loss_sequence || next_sequence < loss_sequence) return;
+  if (role_ == Role::kHoldingGap) release_held_gap();
+  if (writer_.get_state().complete_from >= loss_sequence) return;
+  context_.counters[Counter::kFeedGaps].add();
+  write_gap(next_sequence);
+}
+
+void PublisherCore::announce_stated_loss(std::int64_t now_ns) noexcept {
+  const FeedPosition loss{admission_.get_position().session_id, standby_.get_loss_sequence()};
+  if (loss.next_sequence <= standby_.get_segment_loss_sequence() || is_private_session(loss.session_id)) return;
+  announce_loss(context_, highest_epoch_, loss);
+  next_loss_announcement_ns_ = now_ns + get_announcement_interval_ns(context_.config);
+}
+
 void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept {
   if (role_ == Role::kHoldingGap && standby_.get_retained_feed().get_indexes().get_size() + run.updates.size() >
                                         standby_.get_max_write_count()) [[unlikely]] {
@@ -73,6 +102,9 @@ void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time
 }
 
 void PublisherCore::confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept {
+  if (role_ != Role::kActive) standby_.confirm_sequence(next_sequence);
+  if (standby_.get_loss_sequence() != 0) [[unlikely]]
+    enforce_stated_loss();
   if (role_ == Role::kActive) [[likely]] {
     write_heartbeat(times.origin_ns);
     // Without any mark, a successor could not tell a reused session start from a repeat.
@@ -81,7 +113,6 @@ void PublisherCore::confirm_position(std::uint64_t next_sequence, const FeedTime
     context_.counters[Counter::kSequence].set(writer_.get_state().next_sequence - 1);
     return;
   }
-  standby_.confirm_sequence(next_sequence);
   if (is_sole_ && !is_below_floor()) try_take_over(clocks_.get_time_ns());
 }
 
@@ -99,8 +130,10 @@ void PublisherCore::write_gap(std::uint64_t next_sequence) noexcept {
   const StreamState& state = writer_.get_state();
   // A series of refused calls is one gap.
   const bool follows_gap = state.feed_gap.sequence != 0 && state.feed_gap.sequence + 1 == state.next_sequence;
-  if (follows_gap && state.complete_from == next_sequence) return;
-  writer_.append_update(make_gap_update(state.get_feed_position().next_sequence, next_sequence), state.origin_time_ns);
+  const std::uint64_t loss_sequence = std::min(standby_.get_loss_sequence(), next_sequence);
+  if (follows_gap && state.complete_from == next_sequence && state.loss_sequence >= loss_sequence) return;
+  writer_.append_update(make_gap_update(state.get_feed_position().next_sequence, next_sequence, loss_sequence),
+                        state.origin_time_ns);
   writer_.commit();
 }
 
@@ -141,6 +174,12 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
   if (message.type != MessageType::kStatus) return;
   const auto status = message.read<StatusMessage>();
   highest_epoch_ = std::max({highest_epoch_, message.epoch, status.highest_epoch});
+  const bool is_loss_report = status.reason == StatusReason::kStatedLoss;
+  if (status.feed_position.session_id == admission_.get_position().session_id &&
+      get_reset_count(is_loss_report ? status.highest_epoch : message.epoch) == admission_.get_version().reset_count) {
+    standby_.raise_loss_sequence(status.loss_sequence);
+  }
+  if (is_loss_report) return;
   const StreamState& state = writer_.get_state();
   if (is_active() && message.epoch == state.epoch && message.host_index != context_.host_index) follower_ = status;
   // A standby that was cut off returns with an epoch that starts far behind this publisher's hosts.
@@ -154,8 +193,10 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
 void PublisherCore::poll(std::int64_t now_ns) noexcept {
   context_.counters[Counter::kFeedConflict].set(admission_.has_conflict() ? 1 : 0);
   context_.counters[Counter::kFeedExcessDelayNs].set(admission_.get_excess_delay_ns());
-  if (is_active()) return poll_active(admission_.get_times(), now_ns);
   if (role_ == Role::kFollowing) receiver_.poll(now_ns);
+  enforce_stated_loss();
+  if (is_active()) return poll_active(admission_.get_times(), now_ns);
+  if (now_ns >= next_loss_announcement_ns_) announce_stated_loss(now_ns);
   if (admission_.get_times().arrival_ns != kNoTimeNs && !is_sole_) return poll_standby(now_ns);
   // An old segment keeps a publisher without any update from starting an epoch, so that must not wait for one.
   const FeedPosition& position = admission_.get_position();
@@ -298,6 +339,7 @@ bool PublisherCore::try_take_over(std::int64_t now_ns, TakeoverReason reason) no
   if (is_below_floor() || admission_.has_conflict()) return false;
   if (parallel_session_.is_parallel() && !parallel_session_.reconcile(get_election_timeout_ns(context_.config), now_ns))
     return false;
+  enforce_stated_loss();
   standby_.compare_with_stream(1);
   if (!standby_.find_continuation()) standby_.reconcile_tables();
   const Completeness completeness = monitor_.compare_completeness(get_standby_status(now_ns));

@@ -60,12 +60,16 @@ class PublisherCore final : private FeedSink {
 
   void start_session(std::int64_t now_ns) noexcept override;
   void apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept override;
+  void apply_stated_loss(std::uint64_t next_sequence, std::int64_t now_ns) noexcept override;
   void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept override;
   void confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept override;
   void write_heartbeat(std::int64_t origin_time_ns) noexcept;
   void write_feed_mark() noexcept;
   void write_gap(std::uint64_t next_sequence) noexcept;
   void release_held_gap() noexcept;
+  // Gives its table a feed gap if the feed has reached the session's stated loss, and the table has none since.
+  void enforce_stated_loss() noexcept;
+  void announce_stated_loss(std::int64_t now_ns) noexcept;  // If the stream lacks it.
 
   void on_message(const Message& message, std::int64_t now_ns) noexcept;
   void poll_active(const FeedTimes& times, std::int64_t now_ns) noexcept;
@@ -107,6 +111,7 @@ class PublisherCore final : private FeedSink {
   std::int64_t gap_hold_start_ns_ = kNoTimeNs;
   std::int64_t next_maintenance_ns_ = kNoTimeNs;
   std::int64_t next_table_read_ns_ = kNoTimeNs;
+  std::int64_t next_loss_announcement_ns_ = kNoTimeNs;
   FeedTimes polled_times_;  // At the last poll_active.
 
   TakeoverReason takeover_reason_ = TakeoverReason::kSilence;  // Of its last epoch.

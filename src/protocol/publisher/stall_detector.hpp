@@ -12,7 +12,7 @@ struct StandbyStatus {
   FeedPosition feed_position;
   std::int64_t feed_arrival_ns = kNoTimeNs;  // Of the newest feed message.
   std::int64_t excess_delay_ns = 0;
-  std::uint64_t complete_from = 1;  // Of the epoch that it would start.
+  std::uint64_t complete_from = 0;  // Of the epoch that it would start.
   bool is_feed_live = false;        // It has lately had a message or a heartbeat, and has no conflict.
   bool can_continue = false;        // That epoch would cost readers no gap.
   bool is_below_floor = false;      // Its feed has yet to reach the position of its host's segment.

@@ -68,7 +68,7 @@ void StandbyState::start_session(const StateVersion& version) noexcept {
   reset_count_ = version.reset_count;
   table_.reset(version.position.session_id, first_sequence_);
   retained_.restart(1);
-  loss_sequence_ = 0;
+  refusal_sequence_ = loss_sequence_ = own_loss_sequence_ = 0;
   table_index_ = retained_.get_indexes().end;
   comparator_ = {};
   own_install_position_.reset();
@@ -77,10 +77,21 @@ void StandbyState::start_session(const StateVersion& version) noexcept {
 }
 
 void StandbyState::apply_gap(std::uint64_t next_sequence) noexcept {
+  if (next_sequence == retained_.get_sequences().end) refusal_sequence_ = next_sequence;
+  restart_after_gap(next_sequence);
+}
+
+void StandbyState::apply_stated_loss(std::uint64_t next_sequence) noexcept {
+  restart_after_gap(next_sequence);
+  own_loss_sequence_ = next_sequence;
+  restated_read_count_ = 0;
+}
+
+void StandbyState::restart_after_gap(std::uint64_t next_sequence) noexcept {
   compare_with_stream(1);
   apply_pending_updates().apply(std::array{make_gap_update(next_sequence, next_sequence)});
-  if (next_sequence == retained_.get_sequences().end) loss_sequence_ = next_sequence;
-  if (next_sequence == loss_sequence_ && comparator_.is_diverged()) {  // The lost updates may be the only difference.
+  // If no sequence is missing, the lost updates may be the only difference.
+  if (next_sequence == retained_.get_sequences().end && comparator_.is_diverged()) {
     comparator_ = {};
     own_install_position_.reset();
   }
@@ -132,12 +143,28 @@ bool StandbyState::reconcile_tables() noexcept {
     if (is_compared) has_unchecked_symbols_ = false;
     if (comparator_.is_diverged()) on_divergence();
   }
+  if (shares_own_loss()) {
+    compare_restatements();
+    return true;
+  }
   const std::optional<std::uint64_t> index = find_segment_end();
   if (!index || writer_.get_state().complete_from == table_.get_position().complete_from) return is_compared;
   // Once refreshes have repaired a gap that only the stream had, its own table is not worth a gap for every reader.
   // Without further refreshes it is, because an instrument that is new after a gap needs one too.
   if (find_extension() || (!has_more_valid_fields() && retained_.has_refresh())) copy_table(*index);
   return true;
+}
+
+void StandbyState::compare_restatements() noexcept {
+  const StreamState& segment = writer_.get_state();
+  writer_.flush_table();
+  const auto is_published = [&](std::uint32_t index) { return has_valid_symbol(writer_.get_entry(index), segment); };
+  const auto is_restated = [&](const InstrumentState& entry) { return has_valid_symbol(entry, table_.get_position()); };
+  if (std::ranges::any_of(std::views::iota(0U, segment.instrument_count), is_published)) {
+    own_loss_sequence_ = 0;
+  } else if (std::ranges::any_of(apply_pending_updates().get_entries(), is_restated)) {
+    ++restated_read_count_;
+  }
 }
 
 bool StandbyState::has_more_valid_fields() noexcept {
@@ -172,13 +199,17 @@ std::uint64_t StandbyState::get_complete_from() const noexcept {
   const StreamState& segment = writer_.get_state();
   const std::uint64_t own = table_.get_position().complete_from;
   const bool is_covered = is_segment_verified() && segment.get_known_feed_position().next_sequence >=
-                                                       std::max(retained_.get_sequences().begin, loss_sequence_ + 1);
-  return is_covered ? std::min(own, segment.complete_from) : own;
+                                                       std::max(retained_.get_sequences().begin, refusal_sequence_ + 1);
+  if (has_only_restatement()) return own - 1;
+  return std::max(loss_sequence_,
+                  is_covered && segment.complete_from >= loss_sequence_ ? std::min(own, segment.complete_from) : own);
 }
 
 std::optional<std::uint64_t> StandbyState::find_segment_end() const noexcept {
   const StreamState& segment = writer_.get_state();
-  if (!is_segment_verified() || segment.get_known_feed_position().next_sequence <= loss_sequence_) return std::nullopt;
+  if (!is_segment_verified() || segment.get_known_feed_position().next_sequence <= refusal_sequence_)
+    return std::nullopt;
+  if (segment.complete_from < loss_sequence_ && loss_sequence_ <= retained_.get_sequences().end) return std::nullopt;
   if (segment.lacks_feed_mark() && comparator_.get_matched_end() != segment.next_sequence) return std::nullopt;
   const std::optional<std::uint64_t> index = retained_.find_index(segment.get_feed_position());
   return index ? index : retained_.find_index(segment.get_known_feed_position());
@@ -202,6 +233,7 @@ void StandbyState::install_table(const Epoch& epoch) noexcept {
   StreamPosition position = apply_pending_updates().get_position();
   position.set_feed_position({position.feed_session_id, retained_.get_sequences().end});
   position.epoch = epoch;
+  position.loss_sequence = std::min(loss_sequence_, position.complete_from);
   position.origin_time_ns = kNoTimeNs;  // The content has no known age until the next feed message.
   writer_.install(position, table_.make_snapshot_entries(), kOwnClockBound, kOriginFlag, {}, table_.get_user_values());
 }

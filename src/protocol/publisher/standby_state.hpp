@@ -41,8 +41,20 @@ class StandbyState {
   }
   void confirm_sequence(std::uint64_t next_sequence) noexcept { retained_.confirm_sequence(next_sequence); }
   void apply_gap(std::uint64_t next_sequence) noexcept;
+  void apply_stated_loss(std::uint64_t next_sequence) noexcept;  // By its own handler.
+  // Its session's StreamPosition::loss_sequence. It may be ahead of its own feed.
+  [[nodiscard]] std::uint64_t get_loss_sequence() const noexcept { return loss_sequence_; }
+  void raise_loss_sequence(std::uint64_t sequence) noexcept { loss_sequence_ = std::max(loss_sequence_, sequence); }
+  [[nodiscard]] std::uint64_t get_segment_loss_sequence() const noexcept {
+    return is_segment_in_session() ? writer_.get_state().loss_sequence : 0;
+  }
   // A feed gap without missing sequences, after which it can still continue a stream.
   void invalidate_table() noexcept;
+  // The same, if its feed has reached get_loss_sequence() and its table has no feed gap since.
+  void enforce_stated_loss() noexcept {
+    if (table_.get_position().complete_from < loss_sequence_ && loss_sequence_ <= retained_.get_sequences().end)
+      invalidate_table();
+  }
   // For a publisher that stops writing: the segment's table is its own state, up to next_sequence.
   void restart_from_segment(std::uint64_t next_sequence) noexcept;
 
@@ -65,9 +77,8 @@ class StandbyState {
   [[nodiscard]] bool is_segment_verified() const noexcept;
   // The first retained update that the segment lacks, if they continue it and no state is lost that way.
   [[nodiscard]] std::optional<std::uint64_t> find_extension() const noexcept {
-    // A gap before the session's first message leaves complete_from at 1.
-    const auto get_gap_end = [](const auto& table) { return table.feed_gap.sequence != 0 ? table.complete_from : 0; };
-    return get_gap_end(writer_.get_state()) <= get_gap_end(table_.get_position()) ? find_segment_end() : std::nullopt;
+    const bool is_as_complete = writer_.get_state().complete_from <= table_.get_position().complete_from;
+    return is_as_complete && !has_only_restatement() ? find_segment_end() : std::nullopt;
   }
   // The same, if the sender could also read them all from the ring.
   [[nodiscard]] std::optional<std::uint64_t> find_continuation() const noexcept;
@@ -93,6 +104,15 @@ class StandbyState {
   }
   [[nodiscard]] std::optional<std::uint64_t> find_segment_end() const noexcept;
   [[nodiscard]] bool has_more_valid_fields() noexcept;  // Than the segment.
+  void restart_after_gap(std::uint64_t next_sequence) noexcept;
+  // True if the last feed gap of both tables is the loss that its own handler stated.
+  [[nodiscard]] bool shares_own_loss() const noexcept {
+    return own_loss_sequence_ != 0 && own_loss_sequence_ == table_.get_position().complete_from &&
+           own_loss_sequence_ == writer_.get_state().complete_from;
+  }
+  // The active publisher's handler may not know of that loss, and then restates nothing. It has until the second read.
+  [[nodiscard]] bool has_only_restatement() const noexcept { return restated_read_count_ >= 2 && shares_own_loss(); }
+  void compare_restatements() noexcept;
   void copy_table(std::uint64_t next_index) noexcept;
   void on_divergence() noexcept;
 
@@ -106,8 +126,12 @@ class StandbyState {
   std::uint64_t max_write_count_;
   bool is_feed_shared_;
   std::uint64_t reset_count_ = 0;
-  // Follows a loss that no missing sequence shows. Only a segment beyond this sequence can have the lost updates.
+  // The position of its last refused call. Only a segment beyond this sequence can have that call's updates.
+  std::uint64_t refusal_sequence_ = 0;
   std::uint64_t loss_sequence_ = 0;
+  // Of a loss that its own handler stated, until the stream has a valid definition again. Otherwise 0.
+  std::uint64_t own_loss_sequence_ = 0;
+  std::uint32_t restated_read_count_ = 0;  // The table reads since then at which only its own table had one.
   std::optional<std::uint64_t> own_install_position_;  // Of the segment when this publisher last wrote it.
   bool has_copied_stream_ = false;      // The table has entries that another publisher's feed handler made.
   bool has_unchecked_symbols_ = false;  // It has restated a definition that the segment did not have then.

@@ -9,10 +9,6 @@ constexpr std::uint64_t kMaxLookbackCount = 1024;
 constexpr std::uint64_t kMinMatchingMessageCount = 1024;
 constexpr std::uint64_t kNoIndex = UINT64_MAX;
 
-bool has_valid_symbol(const InstrumentState& entry, const StreamPosition& position) noexcept {
-  return (detail::get_valid_fields(entry, position.feed_gap) & kDefinitionValid) != 0;
-}
-
 }  // namespace
 
 void StreamComparator::skip_records(const StreamState& segment) noexcept {

@@ -16,6 +16,10 @@ namespace furlong {
           (left.kind == UpdateKind::kStatus && left.status == right.status));
 }
 
+[[nodiscard]] inline bool has_valid_symbol(const InstrumentState& entry, const StreamPosition& position) noexcept {
+  return (detail::get_valid_fields(entry, position.feed_gap) & kDefinitionValid) != 0;
+}
+
 // Compares one session of a standby's own feed with the stream in its host's segment, whichever of them is ahead. The
 // segment must have a table in that session.
 class StreamComparator {

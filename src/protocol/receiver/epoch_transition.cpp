@@ -10,6 +10,12 @@ constexpr std::int64_t kQueryIntervalNs = 2 * kMillisecondNs;
 // A host that is more complete or far ahead waits this many announcements for a better publisher to take over.
 constexpr std::int64_t kIncompleteTableDelayFactor = 3;
 
+// True if a table at `version` would make fields valid again that a loss stated in `segment` has invalidated.
+bool lacks_stated_loss(const StateVersion& version, std::uint64_t complete_from, const StreamState& segment) noexcept {
+  return complete_from < segment.loss_sequence && version.position.session_id == segment.feed_session_id &&
+         version.reset_count == get_reset_count(segment.epoch);
+}
+
 }  // namespace
 
 EpochTransition::EpochTransition(const HostContext& context, SegmentWriter& writer,
@@ -38,6 +44,10 @@ void EpochTransition::require_snapshot() noexcept {
 }
 
 bool EpochTransition::on_status(const StatusMessage& status, std::int64_t now_ns) noexcept {
+  if (const StreamState& state = writer_.get_state();
+      lacks_stated_loss({get_reset_count(epoch_), status.feed_position}, status.complete_from, state)) {
+    announce_loss(context_, state.epoch, {state.feed_session_id, state.loss_sequence});
+  }
   if (method_ != Method::kRepair) epoch_start_ = status.epoch_start;
   if (method_ != Method::kUndecided) return false;
   if (const std::optional<std::uint64_t> common_end = find_common_end(); common_end && can_repair_) {
@@ -112,7 +122,10 @@ bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t no
 }
 
 bool EpochTransition::accept_snapshot(const StreamPosition& position) noexcept {
-  if (position.get_version().may_replace(writer_.get_state().get_version())) return true;
+  const StreamState& state = writer_.get_state();
+  const StateVersion version = position.get_version();
+  if (version.may_replace(state.get_version()) && !lacks_stated_loss(version, position.complete_from, state))
+    return true;
   minimum_snapshot_sequence_ = std::max(minimum_snapshot_sequence_, position.next_sequence + 1);
   return false;
 }
