@@ -22,7 +22,7 @@ class Strategy {
   // After a feed gap the status stays live, but no price is fresh until the feed restates it.
   void on_gap(const furlong::Gap& gap) {
     std::cout << "gap " << furlong::get_name(gap.cause) << '\n';
-    for (std::uint32_t index = 0; index < resting_prices_.size(); ++index) send_orders({index}, std::nullopt);
+    update_all_orders();
   }
 
   void on_status(furlong::Status status) {

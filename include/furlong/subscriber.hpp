@@ -58,7 +58,8 @@ class Subscriber {
   //   on_update(const Update&, const Delivery&), on_gap(const Gap&), on_snapshot(const Snapshot&), on_status(Status).
   // The state includes an update when its callback runs. A callback may query the subscriber; polling it throws
   // std::logic_error. If a callback throws, the next poll continues with the event after it. If an update expires
-  // before its callback returns, or the state after it before the next poll or wait, on_status(kStale) follows.
+  // before its callback returns, or the state before the next poll or wait, on_status follows with kStale. If kLive had
+  // not been reported yet, that call repeats the last status, kStale or kBlind.
   //
   // With `conflate`, it reads every pending update first, and then calls on_change(const InstrumentState&, const
   // Change&) for changed instruments, oldest change first, for about 20 us. It returns the number of those calls.
@@ -177,12 +178,14 @@ class Subscriber {
     }
   };
 
-  // Advances to the next step of the current poll and fills *batch_ for it.
+  // These advance to the first and the next step of a poll, and fill *batch_ for it.
+  [[nodiscard]] detail::PollStep start_poll() noexcept;
   [[nodiscard]] detail::PollStep advance_poll() noexcept;
 
   void finish_change() noexcept;
   // For a client that hands events to the program after the poll: they expired before the program was done with them.
-  void report_expiry(std::span<const InstrumentHandle> changed_instruments) noexcept;
+  void report_expiry() noexcept;
+  void repeat_changes(std::span<const InstrumentHandle> instruments) noexcept;
 
   [[noreturn]] void throw_wrong_callback() const;
   [[noreturn]] static void throw_nested_poll();
@@ -223,8 +226,8 @@ std::size_t Subscriber::poll(Handler&& handler) {
   if (std::exchange(batch_->is_polling, true)) throw_nested_poll();
   const std::unique_ptr<Subscriber, PollFinisher> finishes_on_exit(this);
   std::size_t update_count = 0;
-  for (;;) {
-    switch (advance_poll()) {
+  for (detail::PollStep step = start_poll();; step = advance_poll()) {
+    switch (step) {
       case detail::PollStep::kUpdates:
         update_count += deliver_updates(handler);
         break;

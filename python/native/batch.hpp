@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <span>
 #include <utility>
@@ -13,19 +14,36 @@
 
 namespace furlong::python {
 
+// What the subscriber needs to know of a batch that the program has found expired, however long it kept the batch.
+struct BatchExpiry {
+  std::vector<InstrumentHandle> changed_instruments;
+  bool ends_with_feed_gap = false;
+  bool has_expired = false;
+  // The result of get_fresh_until_ns, which the program can compare with the clock until its next read.
+  std::int64_t queried_deadline_ns = std::numeric_limits<std::int64_t>::max();
+};
+using ExpiredBatches = std::vector<std::shared_ptr<BatchExpiry>>;
+
 // Updates or changes of one epoch, and the event that followed them, if any.
 template <typename Row>
 class Batch {
  public:
-  // *has_expired is set when is_fresh finds that the deadline has passed.
-  Batch(BatchHandler<Row>&& handler, std::shared_ptr<bool> has_expired)
+  // The first is_fresh that fails appends `expiry` to *expired_batches.
+  Batch(BatchHandler<Row>&& handler, std::shared_ptr<BatchExpiry> expiry,
+        std::shared_ptr<ExpiredBatches> expired_batches)
       : rows_(make_array(handler.rows)),
         epoch_(handler.epoch),
         event_(std::move(handler.event)),
-        has_valid_rows_(handler.rows.size() > handler.invalid_row_indexes.size() && !handler.has_gap),
-        fresh_until_ns_(has_valid_rows_ ? handler.fresh_until_ns : kNeverFreshNs),
+        has_valid_rows_(handler.rows.size() > handler.invalid_row_indexes.size()),
+        fresh_until_ns_(has_valid_rows_ && !handler.gap_cause ? handler.fresh_until_ns : kNeverFreshNs),
         clock_(handler.clock),
-        has_expired_(std::move(has_expired)) {
+        expiry_(std::move(expiry)),
+        expired_batches_(std::move(expired_batches)) {
+    expiry_->ends_with_feed_gap = handler.gap_cause == GapCause::kFeedGap;
+    if constexpr (std::is_same_v<Row, ChangeRow>) {
+      expiry_->changed_instruments.reserve(handler.rows.size());
+      for (const Row& row : handler.rows) expiry_->changed_instruments.push_back({row.instrument});
+    }
     if (fresh_until_ns_ == kNeverFreshNs) return;
     // is_fresh vouches for every value in the rows.
     masked_rows_.reserve(handler.invalid_row_indexes.size());
@@ -44,10 +62,13 @@ class Batch {
   }
   [[nodiscard]] py::object get_epoch() const { return to_python(epoch_); }
   [[nodiscard]] py::object get_event() const { return event_; }
-  [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept { return fresh_until_ns_; }
+  [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept {
+    if (has_valid_rows_) expiry_->queried_deadline_ns = fresh_until_ns_;
+    return fresh_until_ns_;
+  }
   [[nodiscard]] bool is_fresh() const noexcept {
     if (clock_() <= fresh_until_ns_) return true;
-    if (has_valid_rows_) *has_expired_ = true;
+    if (has_valid_rows_ && !std::exchange(expiry_->has_expired, true)) expired_batches_->push_back(expiry_);
     return false;
   }
 
@@ -67,7 +88,8 @@ class Batch {
   bool has_valid_rows_;
   std::int64_t fresh_until_ns_;
   ClockFunction clock_;
-  std::shared_ptr<bool> has_expired_;
+  std::shared_ptr<BatchExpiry> expiry_;
+  std::shared_ptr<ExpiredBatches> expired_batches_;
 };
 
 }  // namespace furlong::python

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <exception>
 #include <limits>
+#include <optional>
 #include <vector>
 
 #include "batch_rows.hpp"
@@ -26,7 +27,7 @@ struct BatchHandler {
   Epoch epoch;
   std::int64_t fresh_until_ns = std::numeric_limits<std::int64_t>::max();  // The minimum over the valid rows.
   std::vector<std::uint32_t> invalid_row_indexes;  // Those whose instrument lacks its definition or status.
-  bool has_gap = false;
+  std::optional<GapCause> gap_cause;
   py::object event = py::none();
   ClockFunction clock = &get_time_ns;
 
@@ -51,7 +52,7 @@ struct BatchHandler {
     if (rows.size() == max_count) throw BatchComplete();
   }
   void on_gap(const Gap& gap) {
-    has_gap = true;
+    gap_cause = gap.cause;
     complete_batch(gap);
   }
   void on_snapshot(const Snapshot& snapshot) { complete_batch(snapshot); }

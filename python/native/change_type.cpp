@@ -26,9 +26,9 @@ py::object get_valid_member(Self self) {
 py::object get_state(Self self) { return to_python(self.state); }
 
 py::object format_change(Self self) {
-  return py::str("Change(instrument={}, first_sequence={}, update_count={}, state={})")
-      .format(self.delivery.instrument.index, self.delivery.first_sequence, self.delivery.update_count,
-              get_state(self));
+  return call_object(py::str("Change(instrument={}, first_sequence={}, update_count={}, state={})").attr("format"),
+                     self.delivery.instrument.index, self.delivery.first_sequence, self.delivery.update_count,
+                     get_state(self));
 }
 
 }  // namespace

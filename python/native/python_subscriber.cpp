@@ -121,17 +121,19 @@ Batch<Row> PythonSubscriber::read_rows(std::vector<Row>& rows, std::int64_t time
   } catch (const BatchComplete&) {  // NOLINT(bugprone-empty-catch): it only ends the loop.
   }
   if (handler.event.is_none() && std::exchange(is_live_unreported_, false)) handler.event = to_python(Status::kLive);
-  has_batch_expired_ = std::make_shared<bool>(false);
-  return {std::move(handler), has_batch_expired_};
+  last_batch_ = std::make_shared<BatchExpiry>();
+  return {std::move(handler), last_batch_, expired_batches_};
 }
 
 void PythonSubscriber::report_expired_batch() {
-  const std::shared_ptr<bool> has_expired = std::move(has_batch_expired_);
-  if (!has_expired || !*has_expired) return;
-  std::vector<InstrumentHandle> instruments;
-  instruments.reserve(change_rows_.size());
-  for (const ChangeRow& row : change_rows_) instruments.push_back({row.instrument});
-  subscriber_->report_expiry(instruments);
+  const std::shared_ptr<BatchExpiry> last = std::move(last_batch_);
+  if (last && subscriber_->get_time_ns() > last->queried_deadline_ns && !std::exchange(last->has_expired, true))
+    expired_batches_->push_back(last);
+  for (const std::shared_ptr<BatchExpiry>& batch : std::exchange(*expired_batches_, {})) {
+    // A feed gap has already told the program that every price is invalid, and the status stays live.
+    if (!batch->ends_with_feed_gap) subscriber_->report_expiry();
+    subscriber_->repeat_changes(batch->changed_instruments);
+  }
 }
 
 void PythonSubscriber::close() {
@@ -177,7 +179,7 @@ bool PythonSubscriber::wait_until(std::int64_t deadline_ns) {
       const ScopedFlag waiting(is_waiting_);
       PyThreadState* const thread_state = PyEval_SaveThread();
       subscriber_->wait(interval_end_ns - now_ns);
-      has_work = get_time_ns() < interval_end_ns;
+      has_work = subscriber_->has_work();
       call_interpreter([&] { PyEval_RestoreThread(thread_state); });
     }
     if (PyErr_CheckSignals() != 0) throw py::error_already_set();

@@ -45,7 +45,7 @@ class PythonSubscriber {
  private:
   template <typename Row>
   Batch<Row> read_rows(std::vector<Row>& rows, std::int64_t timeout_ns, std::int64_t max_count);
-  // Tells the subscriber if the program found the last batch expired.
+  // Tells the subscriber if the program found a batch expired.
   void report_expired_batch();
   // Raises ValueError unless the subscriber has that mode, which `feature` needs.
   void check_mode(bool is_conflating, const char* feature) const;
@@ -56,10 +56,11 @@ class PythonSubscriber {
   bool is_real_time_ = false;
   std::vector<UpdateRow> update_rows_;  // These two are reused.
   std::vector<ChangeRow> change_rows_;
-  std::shared_ptr<bool> has_batch_expired_;  // Shared with the last batch, if nothing was read since.
-  bool is_live_unreported_ = false;          // read_batch has deferred a change to kLive.
-  bool is_busy_ = false;                     // poll, wait or read_batch is running.
-  bool is_waiting_ = false;                  // A thread is using subscriber_ without the GIL.
+  std::shared_ptr<BatchExpiry> last_batch_;  // If nothing was read since.
+  std::shared_ptr<ExpiredBatches> expired_batches_ = std::make_shared<ExpiredBatches>();
+  bool is_live_unreported_ = false;  // read_batch has deferred a change to kLive.
+  bool is_busy_ = false;             // poll, wait or read_batch is running.
+  bool is_waiting_ = false;          // A thread is using subscriber_ without the GIL.
 };
 
 }  // namespace furlong::python

@@ -47,9 +47,10 @@ py::object get_volume(Self self) {
 }
 
 py::object format_update(Self self) {
-  return py::str("Update(sequence={}, instrument={}, kind={.name}, quote={}, trade={}, status={!r})")
-      .format(self.delivery.sequence, self.delivery.instrument.index, get_kind(self), get_quote(self), get_trade(self),
-              get_status(self));
+  return call_object(
+      py::str("Update(sequence={}, instrument={}, kind={.name}, quote={}, trade={}, status={!r})").attr("format"),
+      self.delivery.sequence, self.delivery.instrument.index, get_kind(self), get_quote(self), get_trade(self),
+      get_status(self));
 }
 
 }  // namespace

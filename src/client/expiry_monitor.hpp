@@ -20,6 +20,14 @@ class ExpiryMonitor {
     tolerance_ns_ = max_age_ns / kTolerancesPerMaxAge;
   }
 
+  // It is armed from when the program can first have seen a fresh price until a status tells it that none is.
+  void arm() noexcept { is_armed_ = true; }
+  void disarm() noexcept {
+    is_armed_ = false;
+    clear_deadline();
+  }
+  [[nodiscard]] bool is_armed() const noexcept { return is_armed_; }
+
   // True if check_expiry must precede the delivery of something with deadline_ns.
   [[nodiscard]] bool is_check_due(std::int64_t deadline_ns) const noexcept {
     return deadline_ns > deadline_ns_ && get_distance_ns(deadline_ns_, deadline_ns) > tolerance_ns_;
@@ -34,17 +42,30 @@ class ExpiryMonitor {
   void record_deadline(std::int64_t deadline_ns) noexcept {
     if (is_enabled_) deadline_ns_ = std::min(deadline_ns_, deadline_ns);
   }
+  void record_expiry() noexcept {
+    if (is_armed_) deadline_ns_ = kNeverFreshNs;
+  }
 
   // Records the batch's next update, and returns the end index of the updates that need no check between them.
-  [[nodiscard]] std::uint32_t record_updates(const detail::PollBatch& batch) noexcept {
+  [[nodiscard]] std::uint32_t record_updates(const detail::PollBatch& batch, std::int64_t now_ns) noexcept {
     const auto get_deadline = [&](std::uint32_t index) {
       return batch.deadline_rule.get_deadline(batch.updates[index].origin_time_ns);
     };
-    record_deadline(get_deadline(batch.delivered_count));
-    if (!is_check_due(get_deadline(batch.update_count - 1))) [[likely]]
-      return batch.update_count;
+    const std::int64_t first_deadline_ns = get_deadline(batch.delivered_count);
     std::uint32_t end_index = batch.delivered_count + 1;
-    while (end_index < batch.update_count && !is_check_due(get_deadline(end_index))) ++end_index;
+    if (first_deadline_ns < now_ns) {
+      while (end_index < batch.update_count && get_deadline(end_index) < now_ns) ++end_index;
+      return end_index;
+    }
+    arm();
+    record_deadline(first_deadline_ns);
+    // A subscriber that catches up is barely fresh at first. An early report there would set it back each time.
+    if (batch.status != Status::kLive && get_distance_ns(now_ns, first_deadline_ns) < 2 * tolerance_ns_)
+      return end_index;
+    for (; end_index < batch.update_count; ++end_index) {
+      const std::int64_t deadline_ns = get_deadline(end_index);
+      if (deadline_ns < first_deadline_ns || is_check_due(deadline_ns)) break;
+    }
     return end_index;
   }
 
@@ -58,6 +79,7 @@ class ExpiryMonitor {
   }
 
   bool is_enabled_ = false;
+  bool is_armed_ = false;
   std::uint64_t tolerance_ns_ = 0;
   std::int64_t deadline_ns_ = kNoDeadlineNs;
 };

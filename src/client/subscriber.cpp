@@ -15,12 +15,16 @@ Subscriber::Subscriber(Subscriber&&) noexcept = default;
 Subscriber& Subscriber::operator=(Subscriber&&) noexcept = default;
 Subscriber::~Subscriber() = default;
 
+detail::PollStep Subscriber::start_poll() noexcept { return core_->start_poll(); }
+
 detail::PollStep Subscriber::advance_poll() noexcept { return core_->advance_poll(); }
 
 void Subscriber::finish_change() noexcept { core_->finish_change(); }
 
-void Subscriber::report_expiry(std::span<const InstrumentHandle> changed_instruments) noexcept {
-  core_->report_expiry(changed_instruments);
+void Subscriber::report_expiry() noexcept { core_->report_expiry(); }
+
+void Subscriber::repeat_changes(std::span<const InstrumentHandle> instruments) noexcept {
+  core_->repeat_changes(instruments);
 }
 
 void Subscriber::wait(std::int64_t timeout_ns) noexcept { core_->wait(timeout_ns); }

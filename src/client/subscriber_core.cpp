@@ -93,18 +93,48 @@ inline bool SubscriberCore::extend_batch() noexcept {
 }
 
 // This is all that precedes a callback near the writer (journal/subscriber-path.md).
-[[gnu::flatten]] PollStep SubscriberCore::advance_poll() noexcept {
-  batch_.advance_position();
-  const bool has_delivered_events = stage_ != Stage::kBegin;
-  if (stage_ == Stage::kBegin) {
-    stage_ = Stage::kRead;
-    if (const PollStep step = begin_poll(); step != PollStep::kDone) return step;
-    if (open_batch()) stage_ = Stage::kExtend;
-  }
-  return stage_ == Stage::kExtend && extend_batch() ? PollStep::kUpdates : advance_stages(has_delivered_events);
+[[gnu::flatten]] PollStep SubscriberCore::start_poll() noexcept {
+  if (stage_ != Stage::kBegin && resume_poll()) [[unlikely]]
+    return advance_stages();
+  stage_ = Stage::kRead;
+  if (const PollStep step = begin_poll(); step != PollStep::kDone) return step;
+  if (open_batch()) stage_ = Stage::kExtend;
+  return advance_poll();
 }
 
-[[gnu::noinline]] PollStep SubscriberCore::advance_stages(bool has_delivered_events) noexcept {
+[[gnu::flatten]] PollStep SubscriberCore::advance_poll() noexcept {
+  batch_.advance_position();
+  return stage_ == Stage::kExtend && extend_batch() ? PollStep::kUpdates : advance_stages();
+}
+
+// A callback of the last poll threw, any time ago. False if only changes were left, which must have the latest state.
+[[gnu::noinline]] bool SubscriberCore::resume_poll() noexcept {
+  batch_.advance_position();
+  now_ns_ = batch_.clock();
+  if (stage_ == Stage::kDeliverChanges) finish_poll();
+  return stage_ != Stage::kBegin;
+}
+
+inline void SubscriberCore::finish_poll() noexcept {
+  changes_.finish_poll();
+  // The program can act on the state until its next poll or wait.
+  if (expiry_.is_armed()) expiry_.record_deadline(batch_.fresh_until_ns);
+  metrics_.finish_poll();
+  stage_ = Stage::kBegin;
+}
+
+// Precedes the return to the program, which can then query the state.
+inline void SubscriberCore::arm_expiry_if_fresh() noexcept {
+  if (!expiry_.is_armed() && batch_.fresh_until_ns >= now_ns_ && batch_.fresh_until_ns >= batch_.clock()) expiry_.arm();
+}
+
+[[gnu::noinline]] PollStep SubscriberCore::advance_stages() noexcept {
+  const PollStep step = find_next_step();
+  if (step != PollStep::kDone) arm_expiry_if_fresh();
+  return step;
+}
+
+inline PollStep SubscriberCore::find_next_step() noexcept {
   PollStep step = PollStep::kDone;
   while (step == PollStep::kDone) {
     switch (stage_) {
@@ -147,11 +177,8 @@ inline bool SubscriberCore::extend_batch() noexcept {
         break;
       case Stage::kDeliverChanges:
         if (batch_.is_conflating && prepare_change()) return PollStep::kChange;
-        changes_.finish_poll();
-        // The program can act on the events until its next poll or wait.
-        if (has_delivered_events) expiry_.record_deadline(batch_.fresh_until_ns);
-        metrics_.finish_poll();
-        stage_ = Stage::kBegin;
+        arm_expiry_if_fresh();
+        finish_poll();
         return PollStep::kDone;
     }
   }
@@ -176,32 +203,33 @@ PollStep SubscriberCore::begin_poll() noexcept {
   return expiry_.check_expiry(now_ns_) ? report_stale() : PollStep::kDone;
 }
 
+// Prices can be fresh before kLive is reported. If one of those expires, the program gets its last status again.
 PollStep SubscriberCore::report_stale() noexcept {
-  if (batch_.status != Status::kLive) return PollStep::kDone;
+  if (!expiry_.is_armed()) return PollStep::kDone;
   batch_.fresh_until_ns = kNeverFreshNs;
-  expiry_.clear_deadline();
-  status_.set_status(Status::kStale, now_ns_);
+  expiry_.disarm();
+  if (batch_.status == Status::kLive) status_.set_status(Status::kStale, now_ns_);
   metrics_.record_callback();
   return PollStep::kStatus;
 }
 
-// True if the subscriber is live, and what it delivered expired before something with deadline_ns followed.
+// True if a fresh price expired before something with deadline_ns followed, or if that itself is late.
 inline bool SubscriberCore::check_expiry_before(std::int64_t deadline_ns) noexcept {
-  if (batch_.status != Status::kLive || !expiry_.is_check_due(deadline_ns)) [[likely]]
-    return false;
-  now_ns_ = batch_.clock();
-  return expiry_.check_expiry(now_ns_);
+  if (batch_.status != Status::kLive || expiry_.is_check_due(deadline_ns)) [[unlikely]] {
+    now_ns_ = batch_.clock();
+    if (expiry_.check_expiry(now_ns_)) return true;
+  }
+  return now_ns_ > deadline_ns && expiry_.is_armed();
 }
 
 inline PollStep SubscriberCore::prepare_updates() noexcept {
   if (check_expiry_before(get_next_deadline_ns())) return report_stale();
-  batch_.end_update_index = batch_.status == Status::kLive ? expiry_.record_updates(batch_) : batch_.update_count;
+  batch_.end_update_index = expiry_.record_updates(batch_, now_ns_);
   return PollStep::kUpdates;
 }
 
-void SubscriberCore::report_expiry(std::span<const InstrumentHandle> changed_instruments) noexcept {
-  expiry_.record_deadline(kNeverFreshNs);
-  for (const InstrumentHandle instrument : changed_instruments) changes_.repeat_change(instrument);
+void SubscriberCore::repeat_changes(std::span<const InstrumentHandle> instruments) noexcept {
+  for (const InstrumentHandle instrument : instruments) changes_.repeat_change(instrument);
 }
 
 inline bool SubscriberCore::can_read_more() const noexcept {
@@ -352,10 +380,12 @@ void SubscriberCore::publish_instruments() noexcept {
 
 PollStep SubscriberCore::report_status() noexcept {
   if (check_expiry_before(batch_.fresh_until_ns)) return report_stale();
-  // now_ns_ predates the callbacks. That can only delay a change to stale until the next poll, where it comes first.
-  if (batch_.status != Status::kLive) now_ns_ = batch_.clock();
+  // While live, now_ns_ can predate the callbacks. That only delays kStale until the next poll, where it comes first.
   if (!status_.update_status(now_ns_)) return PollStep::kDone;
-  if (batch_.status == Status::kLive) lateness_.record_live();
+  if (batch_.status == Status::kLive) {
+    expiry_.arm();
+    lateness_.record_live();
+  }
   metrics_.record_callback();
   return PollStep::kStatus;
 }
@@ -370,7 +400,7 @@ bool SubscriberCore::has_work() const noexcept {
   if (has_undelivered_events() || has_new_records()) return true;
   const std::int64_t now_ns = batch_.clock();
   if (get_status(now_ns) != batch_.status) return true;
-  if (batch_.status == Status::kLive && expiry_.has_expired(now_ns)) return true;
+  if (expiry_.has_expired(now_ns) || (expiry_.is_armed() && now_ns > batch_.fresh_until_ns)) return true;
   if (batch_.status != Status::kLive && segment_.is_check_due(now_ns)) return true;
   return gap_cause_ && segment_.get_view() && lateness_.can_take_snapshot(now_ns);
 }
@@ -387,7 +417,7 @@ void SubscriberCore::wait(std::int64_t timeout_ns) noexcept {
   if (has_undelivered_events() || (reader_.may_have_backlog() && has_new_records()) || !segment_.is_real_time()) return;
   batch_.apply_delivered_updates();
   std::int64_t now_ns = batch_.clock();
-  if (batch_.status == Status::kLive && expiry_.has_expired(now_ns)) return;
+  if (expiry_.has_expired(now_ns)) return;
   expiry_.clear_deadline();
   const std::int64_t deadline_ns = now_ns + std::clamp<std::int64_t>(timeout_ns, 0, kMaxAgeLimitNs);
   while (now_ns < deadline_ns) {

@@ -27,10 +27,12 @@ class SubscriberCore {
   // Without a provider it reads the segment file and publishes its counters.
   SubscriberCore(const SubscriberOptions& options, std::unique_ptr<SegmentProvider> provider);
 
+  [[nodiscard]] detail::PollStep start_poll() noexcept;
   [[nodiscard]] detail::PollStep advance_poll() noexcept;
   // Follows the callback of a kChange step.
   void finish_change() noexcept;
-  void report_expiry(std::span<const InstrumentHandle> changed_instruments) noexcept;
+  void report_expiry() noexcept { expiry_.record_expiry(); }
+  void repeat_changes(std::span<const InstrumentHandle> instruments) noexcept;
   void wait(std::int64_t timeout_ns) noexcept;
   [[nodiscard]] bool has_work() const noexcept;
   [[nodiscard]] std::int64_t get_poll_timeout_ns() const noexcept;
@@ -64,7 +66,11 @@ class SubscriberCore {
     kDeliverChanges
   };
 
-  [[nodiscard]] detail::PollStep advance_stages(bool has_delivered_events) noexcept;
+  [[nodiscard]] detail::PollStep advance_stages() noexcept;
+  [[nodiscard]] detail::PollStep find_next_step() noexcept;
+  void arm_expiry_if_fresh() noexcept;
+  [[nodiscard]] bool resume_poll() noexcept;
+  void finish_poll() noexcept;
   [[nodiscard]] bool open_batch() noexcept;
   [[nodiscard]] bool extend_batch() noexcept;
   [[nodiscard]] detail::PollStep begin_poll() noexcept;

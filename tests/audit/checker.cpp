@@ -10,6 +10,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "commands.hpp"
 #include "records.hpp"
@@ -100,7 +101,7 @@ class Checker {
  private:
   void check_record(const ReaderRecord& record, const std::vector<std::uint8_t>& validity) {
     if (record.type == RecordType::kContinuation) return continue_epoch(record.epoch);
-    if (record.type == RecordType::kStatus) return track_status(static_cast<Status>(record.code));
+    if (record.type == RecordType::kStatus) return track_status(record);
     if (gap_ && record.type != RecordType::kSnapshot) {
       report_violation("gap_without_snapshot", "first_sequence=", gap_->sequence);
     }
@@ -329,8 +330,15 @@ class Checker {
     std::cout << (is_snapshot ? "snapshot " : "state ") << time_ns_ << ' ' << epoch_ << ' ' << lost_count << '\n';
   }
 
-  void track_status(Status status) {
-    if (status == reported_status_) report_violation("status_callback", "repeated ", furlong::get_name(status));
+  // A status is repeated only if a price was fresh since the last one.
+  void track_status(const ReaderRecord& record) {
+    const auto status = static_cast<Status>(record.code);
+    const bool was_fresh = record.claim_fresh_until_ns >= std::exchange(status_time_ns_, record.time_ns);
+    if (status == reported_status_) {
+      if (status == Status::kLive || !was_fresh)
+        report_violation("status_callback", "repeated ", furlong::get_name(status));
+      return;
+    }
     reported_status_ = status;
     unreported_sample_count_ = 0;
     if (status == Status::kBlind) std::cout << "blind " << time_ns_ << '\n';
@@ -404,6 +412,7 @@ class Checker {
   std::uint64_t incomplete_count_ = 0;
   std::optional<std::int64_t> stale_since_ns_;
   Status reported_status_ = Status::kStale;
+  std::int64_t status_time_ns_ = 0;  // On the reader's clock.
   std::uint64_t unreported_sample_count_ = 0;
   std::int64_t unreported_since_ns_ = 0;
   std::int64_t last_live_ns_ = 0;

@@ -62,6 +62,7 @@ class Reader {
       } catch (const CallbackException&) {
         continue;
       }
+      record_deadline();
       take_sample();
       if (sample_.time_ns >= next_state_ns) {
         write_current_state();
@@ -76,6 +77,7 @@ class Reader {
   }
 
   void on_update(const furlong::Update& update, const furlong::Delivery& delivery) {
+    record_deadline();
     note_continuation(delivery.epoch);
     if (delivery.epoch != epoch_ || delivery.sequence <= sequence_) ++totals_.disorder_count;
     sequence_ = delivery.sequence;
@@ -102,6 +104,7 @@ class Reader {
 
   // The checker compares the queries with the feed, so a change has only to agree with the queries.
   void on_change(const furlong::InstrumentState& state, const furlong::Change& change) {
+    record_deadline();
     const furlong::InstrumentState queried = subscriber_.get_last_state(change.instrument);
     totals_.update_digest += hash_state(state, state.valid_fields) - hash_state(queried, queried.valid_fields);
     if (change.sequence > subscriber_.get_sequence()) ++totals_.disorder_count;
@@ -116,6 +119,7 @@ class Reader {
   }
 
   void on_gap(const furlong::Gap& gap) {
+    record_deadline();
     if (gap.is_part_of_snapshot()) return;  // The snapshot has the validity of each field.
     note_continuation(gap.epoch);
     ReaderRecord record = make_record(RecordType::kGap, gap.epoch, gap.first_sequence);
@@ -128,6 +132,7 @@ class Reader {
   }
 
   void on_snapshot(const furlong::Snapshot& snapshot) {
+    record_deadline();
     epoch_ = snapshot.epoch;
     sequence_ = snapshot.sequence;
     for (const furlong::InstrumentHandle handle : snapshot.changed_instruments) {
@@ -143,10 +148,13 @@ class Reader {
   void on_status(furlong::Status status) {
     ReaderRecord record{.type = RecordType::kStatus, .time_ns = furlong::get_time_ns()};
     record.code = static_cast<std::uint64_t>(status);
+    record.claim_fresh_until_ns = std::exchange(fresh_until_ns_, furlong::kNeverFreshNs);
     write_event(record);
   }
 
  private:
+  void record_deadline() { fresh_until_ns_ = std::max(fresh_until_ns_, subscriber_.get_fresh_until_ns()); }
+
   static void delay_if_slow() {
     if (is_slow == 0) return;
     for (const std::int64_t end_ns = furlong::get_time_ns() + kSlowCallbackNs; furlong::get_time_ns() < end_ns;) {
@@ -283,6 +291,7 @@ class Reader {
   std::uint64_t sequence_ = 0;
   ReaderRecord totals_;
   std::int64_t claim_margin_ns_ = furlong::kNeverFreshNs;
+  std::int64_t fresh_until_ns_ = furlong::kNeverFreshNs;  // The latest deadline since the last status.
   ReaderRecord sample_;
   bool is_sample_pending_ = false;
   std::int64_t next_sample_ns_ = 0;

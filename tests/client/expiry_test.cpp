@@ -112,6 +112,7 @@ TEST_F(Expiry, NewerRecordOfTheSamePollDoesNotHideAnExpiredUpdate) {
 
 TEST_F(Expiry, SlowCallbacksThatKeepPaceStayLive) {
   subscribe();
+  subscriber->wait(0);
   for (int count = 0; count < 80; ++count, test_time_ns += kHeartbeatIntervalNs) host.publish_quotes(0, 1);
   log.after_event = [&](const std::string& line) {
     ASSERT_THAT(line, testing::MatchesRegex("update [0-9]+ IBM"));

@@ -190,6 +190,7 @@ TEST_F(Recovery, UpdateIsAppliedOnceWhicheverQueryItsCallbackMakesFirst) {
       ++trade_count;
       query();
     };
+    subscriber->wait(0);
     test_time_ns += 2 * kMaxAgeNs;  // Only the new trades make the subscriber fresh.
     for (int index = 0; index < 12; ++index) host.publish(make_trade(0, 0, {1, 10}));
     EXPECT_THAT(drain(), testing::SizeIs(12));

@@ -153,6 +153,8 @@ def test_batch_stride_does_not_depend_on_the_dtype_layout(publisher, subscriber)
         "changes.add_quote('A', 1, 2); changes.advance_clock(); changes.subscriber.poll(on_change=block)",
         "script.add_quote('A', 1, 2); script.run_to_end(on_update=lambda update: SlowFinalizer())",
         "script.subscriber.get_last_state(0)",
+        "furlong.Quote.__repr__ = block; script.add_quote('A', 1, 2); script.run_to_end(on_update=repr)",
+        "furlong.Quote.__repr__ = block; changes.add_quote('A', 1, 2); changes.run_to_end(on_change=repr)",
     ],
 )
 def test_interpreter_exits_while_a_daemon_thread_is_in_a_call(build_directory, tmp_path, call):
@@ -514,3 +516,82 @@ def test_enums_match_the_c_and_cpp_headers(source_directory, name):
     if cpp_names[-1] == "FirstUserKind":
         cpp_names[-1:] = [f"User{kind_index}" for kind_index in range(16)]
     assert [member.name.title().replace("_", "") for member in getattr(furlong, name)] == cpp_names
+
+
+def read_batch_until(read, condition):
+    deadline_ns = furlong.get_time_ns() + TIMEOUT_NS
+    while not condition(batch := read()):
+        assert furlong.get_time_ns() < deadline_ns
+    return batch
+
+
+def test_batch_that_ends_with_a_gap_is_followed_by_stale_and_live(publisher, tmp_path):
+    subscriber = furlong.Subscriber("python", directory=tmp_path)
+    read_batch_until(subscriber.read_batch, lambda batch: batch.event is furlong.Status.LIVE)
+    gap_batch_count = 0
+    for quote_count in range(1, 30):
+        publisher.publish(*[make_quote(IBM_ID, 1, 2)] * quote_count, make_definition(BAC_ID, b"N%d" % quote_count))
+        time.sleep(0.001)  # The rate limit of snapshots.
+        batch = read_batch_until(subscriber.read_batch, lambda batch: isinstance(batch.event, furlong.Gap))
+        is_skipped = batch.updates.size and not batch.is_fresh()
+        events = [subscriber.read_batch(0).event for _ in range(4)]
+        if is_skipped:
+            gap_batch_count += 1
+            assert events[1:] == [furlong.Status.STALE, furlong.Status.LIVE, None]
+    assert gap_batch_count
+
+
+def test_changes_of_a_batch_that_ends_with_a_gap_are_not_lost(publisher, tmp_path):
+    publisher.publish(*(make_definition(index, b"S%d" % index) for index in range(2, 6)))
+    subscriber = furlong.Subscriber("python", directory=tmp_path, conflate=True)
+    read_batch_until(subscriber.read_changes, lambda batch: batch.event is furlong.Status.LIVE)
+    for bid in range(1, 30):
+        publisher.publish(*(make_quote(index, bid, bid) for index in range(2, 6)))
+        batches = [subscriber.read_changes(0, max_count=1)]
+        publisher.publish(*[make_quote(IBM_ID, 0, 0)] * bid, make_definition(BAC_ID, b"N%d" % bid))
+        time.sleep(0.001)  # The rate limit of snapshots.
+        for _ in range(10):
+            if (batch := subscriber.read_changes(0)).is_fresh():
+                batches.append(batch)
+            publisher.publish(make_quote(IBM_ID, 0, 0))
+        instruments = {row["instrument"] for batch in batches for row in batch.changes if row["bid_price"] == bid}
+        assert instruments == {2, 3, 4, 5}
+
+
+def test_batch_whose_deadline_was_read_and_has_passed_is_followed_by_stale(publisher, tmp_path):
+    subscriber = furlong.Subscriber("python", directory=tmp_path, max_age_ns=10**9)
+    publisher.publish(make_quote(IBM_ID, 1, 2))
+    read_batch_until(subscriber.read_batch, lambda batch: batch.event is furlong.Status.LIVE)
+    publisher.publish(make_quote(IBM_ID, 1, 2))
+    time.sleep(0.4)
+    publisher.publish(make_quote(IBM_ID, 3, 4))
+    batch = subscriber.read_batch(TIMEOUT_NS)
+    while furlong.get_time_ns() <= batch.fresh_until_ns:
+        time.sleep(0.01)
+    assert furlong.Status.STALE in (batch.event, subscriber.read_batch(0).event)
+
+
+def test_kept_change_batch_that_is_found_expired_is_repeated(publisher, tmp_path):
+    subscriber = furlong.Subscriber("python", ["BAC", "IBM"], directory=tmp_path, max_age_ns=5 * 10**8, conflate=True)
+
+    def read_change():
+        publisher.publish(make_quote(BAC_ID, 3, 4))
+        return subscriber.read_changes(max_count=1)
+
+    def has_fresh_bid(batch):
+        return 1 in batch.changes["bid_price"] and batch.is_fresh()
+
+    publisher.publish(make_quote(IBM_ID, 1, 2))
+    kept_batch = read_batch_until(read_change, has_fresh_bid)
+    read_batch_until(read_change, lambda batch: not kept_batch.is_fresh())
+    read_batch_until(read_change, has_fresh_bid)
+
+
+def test_wait_with_a_long_sleep_interval_returns_on_work(publisher, tmp_path):
+    subscriber = furlong.Subscriber("python", directory=tmp_path, sleep_interval_ns=50_000_000)
+    read_batch_until(lambda: subscriber.read_batch(0), lambda batch: batch.event is furlong.Status.LIVE)
+    subscriber.poll()
+    publisher.publish(make_quote(IBM_ID, 1, 2))
+    start_ns = furlong.get_time_ns()
+    subscriber.wait(TIMEOUT_NS)
+    assert furlong.get_time_ns() - start_ns < TIMEOUT_NS / 2

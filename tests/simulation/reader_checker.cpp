@@ -56,14 +56,23 @@ struct ReaderChecker::Handler {
   ReaderChecker& checker;
 
   void on_update(const Update& update, const Delivery& delivery) requires(!kIsConflating) {
+    record_deadline();
     checker.on_update(update, delivery);
   }
   void on_change(const InstrumentState& state, const Change& change) requires(kIsConflating) {
+    record_deadline();
     checker.on_change(state, change);
   }
-  void on_gap(const Gap& gap) { checker.on_gap(gap); }
-  void on_snapshot(const Snapshot& snapshot) { checker.on_snapshot(snapshot); }
+  void on_gap(const Gap& gap) {
+    record_deadline();
+    checker.on_gap(gap);
+  }
+  void on_snapshot(const Snapshot& snapshot) {
+    record_deadline();
+    checker.on_snapshot(snapshot);
+  }
   void on_status(Status status) { checker.on_status(status); }
+  void record_deadline() { checker.order_.record_deadline(checker.subscriber_.get_fresh_until_ns()); }
 };
 
 ReaderChecker::ReaderChecker(Truth& truth, const Host& host, Random& random)
@@ -88,7 +97,10 @@ SubscriberOptions ReaderChecker::draw_options() {
 }
 
 std::size_t ReaderChecker::poll_subscriber() {
-  return subscriber_.is_conflating() ? subscriber_.poll(Handler<true>{*this}) : subscriber_.poll(Handler<false>{*this});
+  const std::size_t update_count =
+      subscriber_.is_conflating() ? subscriber_.poll(Handler<true>{*this}) : subscriber_.poll(Handler<false>{*this});
+  order_.record_deadline(subscriber_.get_fresh_until_ns());
+  return update_count;
 }
 
 void ReaderChecker::change_subscription() {
@@ -473,8 +485,8 @@ void ReaderChecker::check_changes(const Snapshot& snapshot, const Cursor& previo
 }
 
 void ReaderChecker::on_status(Status status) {
-  order_.check_status(status);
-  stale_since_ns_ = status == Status::kStale ? std::optional(true_ns_) : std::nullopt;
+  if (status != get_status()) stale_since_ns_ = status == Status::kStale ? std::optional(true_ns_) : std::nullopt;
+  order_.check_status(status, reader_time_ns);
 }
 
 void ReaderChecker::check_all_states() {

@@ -33,6 +33,7 @@ class CheckingReader {
 
   std::size_t poll() {
     const std::size_t update_count = subscriber_.poll(*this);
+    order_.record_deadline(subscriber_.get_fresh_until_ns());
     order_.require_no_open_gap();
     check_answers();
     return update_count;
@@ -85,6 +86,7 @@ class CheckingReader {
   [[nodiscard]] std::uint64_t get_gap_count(GapCause cause) const { return gap_counts_[static_cast<int>(cause)]; }
 
   void on_update(const Update& update, const Delivery& delivery) {
+    order_.record_deadline(subscriber_.get_fresh_until_ns());
     ++update_count_;
     if (!skip_until(delivery.epoch, delivery.sequence)) return;
     const EpochModel::Event& expected = epoch_->get_event(++sequence_);
@@ -104,6 +106,7 @@ class CheckingReader {
   }
 
   void on_change(const InstrumentState& state, const Change& change) {
+    order_.record_deadline(subscriber_.get_fresh_until_ns());
     ++update_count_;
     if (!enter_epoch(change.epoch) || !skip_through(subscriber_.get_sequence())) return;
     const std::string symbol(subscriber_.get_symbol(change.instrument));
@@ -132,6 +135,7 @@ class CheckingReader {
   }
 
   void on_gap(const Gap& gap) {
+    order_.record_deadline(subscriber_.get_fresh_until_ns());
     ++gap_counts_[static_cast<int>(gap.cause)];
     if (gap.is_part_of_snapshot()) {
       require(epoch_ != nullptr && gap.epoch == epoch_->get_epoch() && gap.last_sequence <= sequence_,
@@ -150,6 +154,7 @@ class CheckingReader {
   }
 
   void on_snapshot(const Snapshot& snapshot) {
+    order_.record_deadline(subscriber_.get_fresh_until_ns());
     const EpochModel* const epoch = model_.find_epoch(snapshot.epoch);
     const std::optional<Gap> gap = order_.check_snapshot(snapshot);
     if (!require(epoch != nullptr && snapshot.sequence <= epoch->get_last_sequence(), "no such snapshot")) return;
@@ -171,7 +176,7 @@ class CheckingReader {
     check_exact_states();
   }
 
-  void on_status(Status status) { order_.check_status(status); }
+  void on_status(Status status) { order_.check_status(status, clock_()); }
 
  private:
   template <typename Value>

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <utility>
@@ -48,8 +49,13 @@ class EventOrderChecker {
     return gap;
   }
 
-  void check_status(Status status) {
-    require(status != status_, "a status was repeated");
+  // The subscriber's deadline, in each callback and after each poll.
+  void record_deadline(std::int64_t fresh_until_ns) { fresh_until_ns_ = std::max(fresh_until_ns_, fresh_until_ns); }
+
+  void check_status(Status status, std::int64_t now_ns) {
+    const bool was_fresh = std::exchange(fresh_until_ns_, kNeverFreshNs) >= std::exchange(status_time_ns_, now_ns);
+    if (status == status_)
+      return require(status != Status::kLive && was_fresh, "a status was repeated without an expired price");
     require(status != Status::kBlind || status_ == Status::kStale, "blind did not follow stale");
     require(status != Status::kStale || status_ == Status::kLive, "stale did not follow live");
     status_ = status;
@@ -65,6 +71,8 @@ class EventOrderChecker {
   bool has_snapshot_ = false;
   std::optional<Gap> open_gap_;  // Until its snapshot.
   Status status_ = Status::kStale;
+  std::int64_t status_time_ns_ = kNeverFreshNs + 1;
+  std::int64_t fresh_until_ns_ = kNeverFreshNs;  // The latest deadline since the last status.
 };
 
 }  // namespace furlong::test_support

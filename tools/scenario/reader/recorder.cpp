@@ -53,7 +53,7 @@ void Recorder::poll(std::uint32_t min_query_count) {
   const std::size_t update_count = subscriber_.poll(*this);
   if (subscriber_.get_epoch() > epoch_) append_continuation(subscriber_.get_epoch());
   // A subscriber starts stale without a callback, and its time to blind counts from its first poll.
-  if (!has_status_) on_status(Status::kStale);
+  if (!status_) on_status(Status::kStale);
   const EventTime time = time_pending_deliveries();
   if (update_count > 0 && !has_state_event_ && instrument_count == subscriber_.get_instrument_count()) {
     header_.data_path_allocation_count += get_allocation_count() - allocation_count;
@@ -136,7 +136,7 @@ void Recorder::append_continuation(const Epoch& epoch) {
 }
 
 void Recorder::on_status(Status status) {
-  has_status_ = true;
+  if (std::exchange(status_, status) == status) return;  // A repetition does not restart the time to blind.
   records_.append(StatusRecord{time_pending_deliveries(), status});
   store_word(header_.status, static_cast<std::int64_t>(status));
 }

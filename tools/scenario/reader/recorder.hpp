@@ -104,7 +104,7 @@ class Recorder {
   std::int64_t next_memory_sample_ns_ = 0;
   std::uint32_t order_error_count_ = 0;
   std::uint32_t recorded_symbol_count_ = 0;
-  bool has_status_ = false;
+  std::optional<Status> status_;
   bool has_state_event_ = false;  // The current poll had an event for which this class allocates.
   std::vector<std::uint8_t> state_tail_;
 };
