@@ -56,25 +56,37 @@ ServiceDefinition define_daemon(const Config& config, const HostConfig& host, Ro
   return {command + " " + host.name, {command, "--host", host.name, "--", config.path}};
 }
 
-// Starts the receivers of the plain hosts that the file gained, and stops those of the ones that it lost. A host with
+std::vector<ServiceDefinition> define_services(const Config& config, const HostConfig& host) {
+  std::vector<ServiceDefinition> services;
+  if (is_writer_supervised(config, host)) {
+    services.push_back(define_daemon(config, host, get_writer_role(host)));
+  } else if (config.metrics.base_port != 0) {
+    services.push_back({"metrics " + host.name, {"metrics", "--host", host.name, "--", config.path}, false});
+  }
+  if (host.is_recovery) services.push_back(define_daemon(config, host, Role::kRecovery));
+  return services;
+}
+
+// Starts the daemons of the hosts that the file gained, and stops those of the ones that it lost. A host with
 // another address is both, as when a removal shifts the default addresses.
-void reload_receivers(Supervisor& supervisor, const Config& config, std::vector<HostConfig>& hosts) try {
+void reload_hosts(Supervisor& supervisor, const Config& config, std::vector<HostConfig>& hosts) try {
   const Config new_config = load_config(config.path);
   static_cast<void>(merge_host_lists(config.cluster, new_config.cluster));  // Throws if the daemons refuse the file.
   const std::vector<HostConfig> new_hosts = select_hosts(new_config, {});
   for (HostConfig& host : hosts) {
     const auto match = std::ranges::find(new_hosts, host.name, &HostConfig::name);
     if (host.is_removed || (match != new_hosts.end() && match->address == host.address)) continue;
-    supervisor.stop_service(define_daemon(config, host, Role::kReceiver).name);
+    for (const ServiceDefinition& service : define_services(config, host)) supervisor.stop_service(service.name);
     host.is_removed = true;
   }
   for (const HostConfig& host : new_hosts) {
     if (std::ranges::any_of(hosts,
                             [&](const HostConfig& other) { return other.name == host.name && !other.is_removed; }))
       continue;
-    ServiceDefinition receiver = define_daemon(config, host, Role::kReceiver);
-    receiver.is_start_failure_fatal = false;
-    supervisor.start_service(std::move(receiver));
+    for (ServiceDefinition& service : define_services(config, host)) {
+      service.is_start_failure_fatal = false;
+      supervisor.start_service(std::move(service));
+    }
     hosts.push_back(host);
   }
 } catch (const ConfigError& error) {
@@ -85,19 +97,14 @@ void reload_receivers(Supervisor& supervisor, const Config& config, std::vector<
 bool supervise_cluster(const Config& config, std::vector<HostConfig>& hosts, const UpOptions& options) {
   Supervisor supervisor(options.watchdog_timeout_ns, Supervisor::StopMode::kInterrupt);
   for (const HostConfig& host : hosts) {
-    if (is_writer_supervised(config, host)) {
-      supervisor.start_service(define_daemon(config, host, get_writer_role(host)));
-    } else {
+    if (!is_writer_supervised(config, host)) {
       spdlog::info("there is no [feed] table, so host {} waits for a linked feed handler", host.name);
-      if (config.metrics.base_port != 0) {
-        supervisor.start_service({"metrics " + host.name, {"metrics", "--host", host.name, "--", config.path}, false});
-      }
     }
-    if (host.is_recovery) supervisor.start_service(define_daemon(config, host, Role::kRecovery));
+    for (ServiceDefinition& service : define_services(config, host)) supervisor.start_service(std::move(service));
   }
   const auto handle_events = [&] {
     const Supervisor::Event event = supervisor.handle_events();
-    if (event == Supervisor::Event::kReload && options.host_names.empty()) reload_receivers(supervisor, config, hosts);
+    if (event == Supervisor::Event::kReload && options.host_names.empty()) reload_hosts(supervisor, config, hosts);
     return event != Supervisor::Event::kStop;
   };
   while (!supervisor.is_every_daemon_ready()) {

@@ -64,6 +64,20 @@ def test_host_is_added_and_removed_without_a_restart_or_an_epoch_change(cluster,
     assert "restarting" not in supervisor.log_path.read_text()
 
 
+def test_up_starts_and_stops_the_server_of_a_recovery_host(cluster):
+    supervisor = cluster.start_cluster()
+    host_table = NEW_HOST + 'roles = ["recovery"]\n'
+    cluster.edit_config(FIRST_HOST, host_table + FIRST_HOST)
+    supervisor.send_signal(signal.SIGHUP)
+    cluster.wait_for_fresh_price("delta")
+    wait_until(lambda: cluster.get_counter("delta", "recovery", "datagrams_received"), "the new server is probed")
+    cluster.edit_config(host_table, "")
+    supervisor.send_signal(signal.SIGHUP)
+    for role in ("receiver", "recovery"):
+        wait_for_output(supervisor, f"{role} delta finished")
+    cluster.wait_for_fresh_price("gamma")
+
+
 def read_anonymous_kib(process_id):
     return int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())[1])
 

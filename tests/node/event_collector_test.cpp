@@ -1,0 +1,57 @@
+#include "node/event_collector.hpp"
+
+#include <gtest/gtest.h>
+
+#include "metrics/stale_reason.hpp"
+#include "segment/segment_file.hpp"
+#include "support/expected_failure.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace furlong {
+namespace {
+
+// The stale periods of the history, after a reader had no writer for each of `durations_seconds`.
+std::vector<Event> collect_outages(const std::vector<int>& durations_seconds) {
+  const TemporaryDirectory directory;
+  const ClusterConfig config{.stream = "test"};
+  const HostConfig host{.directory = directory.get_path()};
+  const SegmentFile segment = SegmentFile::open_for_writer({.directory = host.directory,
+                                                            .stream = config.stream,
+                                                            .ring_slots = 16,
+                                                            .max_instruments = 4,
+                                                            .max_age_ns = kSecondNs});
+  StatisticsFile reader(host.directory, config.stream, Role::kReader, "reader");
+  StatisticsMirror mirror(host.directory, config.stream);
+  mirror.scan_directory();
+  const auto counters = std::make_unique<Counters>();
+  EventCollector collector(config, host, Role::kReceiver, *counters, segment.get_view(), mirror);
+  std::int64_t start_ns = get_time_ns() - 1000 * kSecondNs;
+  for (const int duration_seconds : durations_seconds) {
+    for (int index = 0; index < duration_seconds; ++index, start_ns += kSecondNs) {
+      reader.get_counters().events.append({.start_ns = start_ns,
+                                           .duration_ns = kSecondNs,
+                                           .cause = static_cast<std::uint8_t>(StaleReason::kNoWriter),
+                                           .is_continuation = static_cast<std::uint8_t>(index != 0)});
+    }
+    collector.collect_events();
+    start_ns += 10 * kSecondNs;
+  }
+  std::vector<Event> events = read_event_history(open_history_for_reader(host.directory, config.stream));
+  std::erase_if(events, [](const Event& event) { return event.kind != "stale"; });
+  return events;
+}
+
+TEST(EventCollector, LongOutageDoesNotExtendAnEarlierOne) {
+  const std::vector<Event> events = collect_outages({2, 280});
+  ASSERT_EQ(events.size(), 2);
+  EXPECT_EQ(events[0].duration_ns, 2 * kSecondNs);
+}
+
+TEST(EventCollector, LongOutageHasItsWholeDuration) {
+  const std::vector<Event> events = collect_outages({280});
+  ASSERT_EQ(events.size(), 1);
+  test_support::expect_failure("long-outage-in-history", [&] { EXPECT_EQ(events[0].duration_ns, 280 * kSecondNs); });
+}
+
+}  // namespace
+}  // namespace furlong
