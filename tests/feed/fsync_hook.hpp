@@ -4,7 +4,7 @@
 
 namespace furlong {
 
-// If set, it runs before each fsync of this test program, on the calling thread.
+// If set, it runs instead of each fsync of this test program, on the calling thread.
 inline std::function<void()>& get_fsync_hook() noexcept {
   static std::function<void()> hook;
   return hook;

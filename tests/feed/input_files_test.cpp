@@ -123,8 +123,15 @@ TEST_F(MergedCsvTest, RowsThatOverlappingExportsShareCountOnce) {
   for (std::size_t begin = 0; begin < rows.size(); ++begin) {
     for (std::size_t end = begin + 1; end <= rows.size(); ++end) {
       SCOPED_TRACE(fmt::format("begin={} end={}", begin, end));
-      expect_equal_state(merge_files({export_rows(0, rows.size()), export_rows(begin, end)}));
-      expect_equal_state(merge_files({export_rows(0, end), export_rows(begin, rows.size()), export_rows(begin, end)}));
+      const bool shares_trade = export_rows(begin, end).find("trade") != std::string::npos;
+      // Files that share only one time could also be the two halves of a file with equal trades.
+      const auto check_merge = [&](std::size_t first_end, const std::vector<std::string>& texts) {
+        if (!shares_trade || rows[begin].front() != rows[first_end - 1].front())
+          return expect_equal_state(merge_files(texts));
+        EXPECT_THAT([&] { merge_files(texts); }, throws_error("both have an equal trade"));
+      };
+      check_merge(rows.size(), {export_rows(0, rows.size()), export_rows(begin, end)});
+      check_merge(end, {export_rows(0, end), export_rows(begin, rows.size()), export_rows(begin, end)});
     }
   }
   EXPECT_THAT(warnings_, testing::Each(testing::HasSubstr("their common rows count once")));

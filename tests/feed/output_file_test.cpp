@@ -18,7 +18,10 @@ std::vector<std::string> synchronized_paths;
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" int __real_fsync(int descriptor);
 extern "C" int __wrap_fsync(int descriptor) {
-  if (furlong::get_fsync_hook()) furlong::get_fsync_hook()();
+  if (const auto& hook = furlong::get_fsync_hook()) {
+    hook();
+    return 0;
+  }
   synchronized_paths.push_back(std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor)));
   return __real_fsync(descriptor);
 }

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 #include <zstd.h>
+#include <zstd_errors.h>
 #define ZLIB_CONST
 #include <zlib.h>
 
@@ -126,6 +127,10 @@ std::size_t ByteStream::decompress_zstd(std::span<std::byte> bytes) {
   ZSTD_outBuffer output{bytes.data(), bytes.size(), 0};
   ZSTD_inBuffer input{compressed_.data(), compressed_.size(), 0};
   const std::size_t result = ZSTD_decompressStream(zstd_.get(), &output, &input);
+  if (ZSTD_getErrorCode(result) == ZSTD_error_frameParameter_windowTooLarge)
+    throw_error(
+        "zstd: the frame's window is too large; decompress it into a pipe: `zstd -dc --long=31 FILE | furlong convert "
+        "- OUTPUT`");
   if (ZSTD_isError(result) != 0) throw_error(fmt::format("zstd: {}", ZSTD_getErrorName(result)));
   is_inside_frame_ = result != 0;
   compressed_ = compressed_.subspan(input.pos);

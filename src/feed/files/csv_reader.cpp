@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <exception>
 #include <limits>
 #include <optional>
 #include <stdexcept>
@@ -37,15 +38,22 @@ bool has_exponent(std::string_view text) {
   return std::ranges::any_of(text, [](char value) { return value == 'e' || value == 'E'; });
 }
 
-// R's 1e+05 and NumPy's 1.000000000000000000e+05 are exact. A spreadsheet's 1.38E+12 and the six digits of printf's %g,
-// as in 1.23457e+06, may be rounded.
-bool may_be_rounded(std::string_view text) {
-  if (!has_exponent(text)) return false;
+enum class Precision : std::uint8_t { kExact, kUnknown, kRounded };
+
+// NumPy's 1.000000000000000000e+05 is exact. A spreadsheet's 1.38E+12 is rounded, and so is printf's %g, which writes a
+// million or more with up to six digits, as in 1.2346e+06. R writes exact values in that form, but only if it is
+// shorter than the integer, as 1e+06 is.
+Precision classify_precision(std::string_view text) {
+  if (!has_exponent(text)) return Precision::kExact;
   const std::size_t exponent_index = text.find_first_of("eE");
   const auto digit_count =
       std::ranges::count_if(text.substr(0, exponent_index), [](char value) { return value >= '0'; });
-  const bool omits_digits = parse_decimal(text.substr(exponent_index + 1), 0).value_or(0) >= digit_count;
-  return omits_digits && (digit_count == 6 || (digit_count >= 3 && text.substr(exponent_index).starts_with("E+")));
+  const std::int64_t exponent = parse_decimal(text.substr(exponent_index + 1), 0).value_or(0);
+  if (exponent < digit_count) return Precision::kExact;
+  if (digit_count == 6 || (digit_count >= 3 && text.substr(exponent_index).starts_with("E+")))
+    return Precision::kRounded;
+  if (exponent < 6 || digit_count > 6 || !text.substr(exponent_index + 1).starts_with('+')) return Precision::kExact;
+  return std::ssize(text) > exponent ? Precision::kRounded : Precision::kUnknown;
 }
 
 class CsvTrace final : public BufferedTrace {
@@ -81,48 +89,91 @@ class CsvTrace final : public BufferedTrace {
     Symbol symbol{};
     std::size_t line_number = 0;
     bool needs_definition = false;
+    bool is_opening = false;  // It is scheduled at start_time_ns_.
   };
 
+  // An error is thrown after the rows before it have been read.
   bool decode_next() override {
-    read_batch();
-    if (batch_.empty() && order_.is_mostly_reversed())
+    if (error_) std::rethrow_exception(error_);
+    batch_.clear();
+    defer_error([this] { read_batch(); });
+    if (batch_.empty() && !error_ && order_.is_mostly_reversed())
       throw_order_error(table_.get_line_number(), "the times mostly decrease");
-    for (Row& row : batch_) resolve_symbol(row);
-    for (const Row& row : batch_) {
-      if (!options_.csv.keep_row_order) check_order(row);
-      const Update& update = row.update;
-      const std::int64_t time_ns = opening_row_count_ != 0 ? start_time_ns_ : update.source_time_ns;
-      if (opening_row_count_ != 0) --opening_row_count_;
-      if (row.needs_definition && update.kind != UpdateKind::kDefinition)
-        emit_update(time_ns, make_definition(update.instrument_id, update.source_time_ns, row.symbol));
-      emit_update(time_ns, update);
-    }
-    return !batch_.empty();
+    std::size_t resolved_count = 0;
+    defer_error([&] {
+      for (; resolved_count < batch_.size(); ++resolved_count) resolve_symbol(batch_[resolved_count]);
+    });
+    defer_error([&] {
+      for (const Row& row : std::span(batch_).first(resolved_count)) emit_row(row);
+    });
+    return !batch_.empty() || error_;
   }
 
-  // A file may open with a restated state, whose times are arbitrarily old. Its schedule starts at the row after that.
+  template <typename Step>
+  void defer_error(const Step& step) try {
+    step();
+  } catch (const std::runtime_error&) {
+    error_ = std::current_exception();
+  }
+
+  void emit_row(const Row& row) {
+    if (!options_.csv.keep_row_order) check_order(row);
+    const Update& update = row.update;
+    const std::int64_t time_ns = row.is_opening ? start_time_ns_ : update.source_time_ns;
+    if (row.needs_definition && update.kind != UpdateKind::kDefinition)
+      emit_update(time_ns, make_definition(update.instrument_id, update.source_time_ns, row.symbol));
+    emit_update(time_ns, update);
+  }
+
   void read_batch() {
-    batch_.clear();
     while (batch_.size() < (is_opening_ ? kMaxOpeningRowCount : kBatchRowCount) && table_.read_row()) {
-      Row& row = batch_.emplace_back(Row{parse_update(parse_time())});
-      if (row.update.kind == UpdateKind{}) {
-        batch_.pop_back();
-        continue;
-      }
-      row.line_number = table_.get_line_number();
-      if (row.update.kind != UpdateKind::kFeedGap) row.symbol = parse_symbol();
-      if (row.update.kind == UpdateKind::kDefinition) row.update.symbol = row.symbol;
-      symbols_.prefetch_symbol(row.symbol);
-      const bool is_marked_refresh = apply_flags(row.update);
-      const bool is_value = row.update.kind != UpdateKind::kFeedGap && row.update.kind != UpdateKind::kInvalidation;
-      if (is_opening_ && is_value && !is_marked_refresh) {
-        is_opening_ = false;
-        opening_row_count_ = batch_.size();
-        start_time_ns_ = row.update.source_time_ns;
-        check_time_unit();
-      }
+      if (const std::optional<Row> row = parse_row()) batch_.push_back(*row);
     }
-    is_opening_ = false;
+    if (std::exchange(is_opening_, false) && batch_.size() == kMaxOpeningRowCount) scan_long_opening();
+  }
+
+  // Empty if the row is skipped. A file may open with a restated state, whose times are arbitrarily old. Its schedule
+  // starts at the row after that or, if there is none, at the newest time.
+  std::optional<Row> parse_row() {
+    Row row{.update = parse_update(parse_time()), .line_number = table_.get_line_number()};
+    if (const auto column = table_.find_unterminated_column()) [[unlikely]] {
+      options_.report_warning(table_.describe_field(*column) +
+                              ": the last line has no line break; if the file was truncated, this value is incomplete");
+    }
+    if (row.update.kind == UpdateKind{}) return std::nullopt;
+    if (row.update.kind != UpdateKind::kFeedGap) row.symbol = parse_symbol();
+    if (row.update.kind == UpdateKind::kDefinition) row.update.symbol = row.symbol;
+    symbols_.prefetch_symbol(row.symbol);
+    const bool is_marked_refresh = apply_flags(row.update);
+    row.is_opening = is_opening_;
+    if (!is_opening_) return row;
+    is_opening_ = is_marked_refresh || is_restated_invalidity(row.update);
+    has_incomplete_opening_ |= row.update.kind == UpdateKind::kFeedGap || row.update.kind == UpdateKind::kDefinition;
+    start_time_ns_ = is_opening_ ? std::max(start_time_ns_, row.update.source_time_ns) : row.update.source_time_ns;
+    if (!is_opening_) check_time_unit();
+    return row;
+  }
+
+  // An opening state with invalid fields has a feed gap at time 0 or a definition, and then invalidations. Any other
+  // such row that is in time order is an event, which must not play late.
+  bool is_restated_invalidity(const Update& update) const noexcept {
+    if (update.kind != UpdateKind::kFeedGap && update.kind != UpdateKind::kInvalidation) return false;
+    return update.source_time_ns == 0 || update.source_time_ns < start_time_ns_ ||
+           (update.kind == UpdateKind::kInvalidation && has_incomplete_opening_);
+  }
+
+  // Sets start_time_ns_ if the opening does not fit batch_.
+  void scan_long_opening() {
+    const InputFile& file = table_.get_file();
+    if (!file.can_reopen()) {
+      batch_.clear();
+      file.throw_error(fmt::format(
+          "its first {} rows only restate values, so its start time is unknown; read it from a file instead of a pipe",
+          kMaxOpeningRowCount));
+    }
+    CsvTrace scanner(ByteStream(file), {.csv = options_.csv});
+    while (scanner.is_opening_ && scanner.table_.read_row()) static_cast<void>(scanner.parse_row());
+    start_time_ns_ = scanner.start_time_ns_;
   }
 
   // A symbol is defined at its first row, and at its first row after each feed gap.
@@ -153,9 +204,8 @@ class CsvTrace final : public BufferedTrace {
   }
 
   [[noreturn]] void throw_order_error(std::size_t line_number, std::string_view reason) const {
-    throw std::runtime_error(
-        fmt::format("{}: {}; sort the rows by {}, oldest first, or set keep_row_order (--keep-row-order)",
-                    table_.format_location(line_number, kTime), reason, table_.get_column_name(kTime)));
+    throw OrderError(fmt::format("{}: {}; sort the rows by {}, oldest first, or set keep_row_order (--keep-row-order)",
+                                 table_.format_location(line_number, kTime), reason, table_.get_column_name(kTime)));
   }
 
   // A warning and no error, because times may count from any origin.
@@ -266,7 +316,7 @@ class CsvTrace final : public BufferedTrace {
   }
 
   // "100.0" is 100 and "1e-05" is exact, but an unscaled "1.000" may be a thousand.
-  std::uint64_t parse_size(CsvColumn column, std::int64_t maximum = kMaxInteger) const {
+  std::uint64_t parse_size(CsvColumn column, std::int64_t maximum = kMaxInteger) {
     const std::string_view text = table_.get_text(column);
     const std::int64_t value = parse_decimal(text, size_scale_digits_).value_or(-1);
     if (value < 0 || value > maximum || (size_scale_digits_ <= 0 && text.ends_with(".000"))) {
@@ -274,7 +324,10 @@ class CsvTrace final : public BufferedTrace {
                                                    "(--size-scale) turns into an integer from 0 to {}",
                                                    options_.csv.size_scale, maximum));
     }
-    if (may_be_rounded(text))
+    const Precision precision = classify_precision(text);
+    if (precision == Precision::kUnknown)
+      warn_once(column, "such values are read as exact, as R writes them, but printf's %g rounds them");
+    if (precision == Precision::kRounded)
       table_.throw_value_error(column, "the number may be rounded; export it with all digits and no exponent");
     return static_cast<std::uint64_t>(value);
   }
@@ -356,8 +409,9 @@ class CsvTrace final : public BufferedTrace {
   bool has_side_sizes_ = false;
   std::vector<Row> batch_;
   bool is_opening_ = true;
-  std::size_t opening_row_count_ = 0;  // The rows of batch_ that are scheduled at start_time_ns_.
-  std::int64_t start_time_ns_ = 0;
+  bool has_incomplete_opening_ = false;
+  std::int64_t start_time_ns_ = std::numeric_limits<std::int64_t>::min();
+  std::exception_ptr error_;
   RowOrderChecker order_;
   std::array<bool, kCsvColumnNames.size()> has_warned_{};
 };

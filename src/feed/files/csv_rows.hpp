@@ -28,6 +28,8 @@ class CsvRows {
   [[nodiscard]] std::string_view get_field(std::size_t index) const noexcept { return fields_[index]; }
   [[nodiscard]] const InputFile& get_file() const noexcept { return stream_.get_file(); }
   [[nodiscard]] std::size_t get_line_number() const noexcept { return row_line_number_; }
+  // True if the file ends inside the current row's last field, which is not quoted.
+  [[nodiscard]] bool is_unterminated() const noexcept { return is_unterminated_; }
   // The file, the line and column field_index + 1.
   [[nodiscard]] std::string format_location(std::size_t line_number, std::size_t field_index) const;
   // Throws std::runtime_error with the location in the current row.
@@ -54,6 +56,7 @@ class CsvRows {
   std::vector<std::string_view> fields_;
   std::string row_text_;  // The fields of a quoted row. Its capacity is never exceeded, so fields_ stays valid.
   bool is_row_complete_ = false;
+  bool is_unterminated_ = false;
 };
 
 }  // namespace furlong

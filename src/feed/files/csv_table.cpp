@@ -84,6 +84,12 @@ bool CsvTable::read_row() {
   return false;
 }
 
+std::optional<CsvColumn> CsvTable::find_unterminated_column() const noexcept {
+  if (!rows_.is_unterminated()) return std::nullopt;
+  const auto index = std::ranges::find(field_indexes_, std::optional(header_.size() - 1)) - field_indexes_.begin();
+  return index != std::ssize(field_indexes_) ? std::optional(static_cast<CsvColumn>(index)) : std::nullopt;
+}
+
 bool CsvTable::is_header() const noexcept {
   for (std::size_t index = 0; index < header_.size(); ++index) {
     if (rows_.get_field(index) != header_[index]) return false;

@@ -42,6 +42,8 @@ class CsvTable {
   [[nodiscard]] std::optional<int> get_time_scale_digits() const noexcept { return time_scale_digits_; }
   // Empty unless the current row's time is a recent Unix time in another unit than its column's.
   [[nodiscard]] std::string describe_time_unit_mismatch() const;
+  // The column of the current row's last field, if the file ends inside it.
+  [[nodiscard]] std::optional<CsvColumn> find_unterminated_column() const noexcept;
   // Quoted. Empty if the header has none.
   [[nodiscard]] const std::string& get_unknown_column() const noexcept { return unknown_column_; }
   [[nodiscard]] std::string_view get_column_name(CsvColumn column) const noexcept;

@@ -63,9 +63,7 @@ CsvColumn format_values(const Update& update, fmt::memory_buffer& row) {
     return CsvColumn::kInvalidFields;
   }
   if (update.kind == UpdateKind::kDefinition) {
-    const int fields = ((update.flags & detail::kUnknownStatusFlag) != 0 ? kStatusValid : 0) |
-                       ((update.flags & detail::kUnknownVolumeFlag) != 0 ? kVolumeValid : 0);
-    fmt::format_to(output, "definition,,,,,,,,,,,,{}", fields);
+    fmt::format_to(output, "definition,,,,,,,,,,,,{}", get_unknown_fields(update));
     return CsvColumn::kInvalidFields;
   }
   if (is_user_kind(update.kind)) {

@@ -3,86 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <queue>
 #include <utility>
 
 #include "feed/files/block_reader.hpp"
-#include "feed/files/overlap_filter.hpp"
-#include "feed/files/symbol_index.hpp"
 #include "feed/files/timestamp.hpp"
 
 namespace furlong {
 namespace {
-
-class MergedTrace final : public BufferedTrace {
- public:
-  MergedTrace(std::vector<TraceInput> inputs, const FileOptions& options)
-      : inputs_(std::move(inputs)),
-        sources_(inputs_.size()),
-        symbols_(options.max_instruments),
-        overlap_(options.report_warning) {
-    for (std::size_t index = 0; index < inputs_.size(); ++index) {
-      order_.emplace(inputs_[index].start_time_ns, index);
-      overlap_.add_input(inputs_[index].file.name);
-    }
-  }
-
- private:
-  struct Source {
-    TraceCursor cursor;
-    std::vector<Symbol> symbols;  // By the input's id. These formats define an id before they use it.
-  };
-  using NextEntry = std::pair<std::int64_t, std::size_t>;  // Its clock time and its input's index.
-
-  bool decode_next() override {
-    if (order_.empty()) return false;
-    const auto [time_ns, index] = order_.top();
-    order_.pop();
-    std::unique_ptr<Source>& source = sources_[index];
-    if (source) {
-      convert_entry(time_ns, *source, index);
-      source->cursor.advance();
-    } else {
-      source = std::make_unique<Source>(Source{TraceCursor(inputs_[index].open_trace()), {}});
-    }
-    if (source->cursor.has_entry()) {
-      order_.emplace(add_times(inputs_[index].start_time_ns, source->cursor.get_time_ns()), index);
-    } else {
-      source.reset();
-      overlap_.close_input(index);
-    }
-    return true;
-  }
-
-  void convert_entry(std::int64_t time_ns, Source& source, std::size_t input_index) {
-    Update update = source.cursor.get_entry();
-    if (update.kind == UpdateKind::kFeedGap) {
-      symbols_.invalidate_definitions();
-      return emit_update(time_ns, update);
-    }
-    if (update.kind == UpdateKind::kDefinition) {
-      source.symbols.resize(std::max<std::size_t>(source.symbols.size(), update.instrument_id + 1));
-      source.symbols[update.instrument_id] = update.symbol;
-    }
-    const Symbol& symbol = source.symbols.at(update.instrument_id);
-    const auto entry = symbols_.find_or_add(symbol);
-    if (!entry) {
-      inputs_[input_index].file.throw_error(
-          fmt::format("the files have more symbols than max_instruments={}", symbols_.get_max_instruments()));
-    }
-    update.instrument_id = entry->instrument_id;
-    if (entry->needs_definition)
-      emit_update(time_ns, make_definition(update.instrument_id, update.source_time_ns, symbol));
-    if (update.kind != UpdateKind::kDefinition && !overlap_.is_repetition(update, symbol, input_index))
-      emit_update(time_ns, update);
-  }
-
-  std::vector<TraceInput> inputs_;
-  std::vector<std::unique_ptr<Source>> sources_;  // Null unless the input is open.
-  std::priority_queue<NextEntry, std::vector<NextEntry>, std::greater<>> order_;
-  SymbolIndex symbols_;
-  OverlapFilter overlap_;
-};
 
 class ConcatenatedTrace final : public BufferedTrace {
  public:
@@ -187,10 +114,6 @@ class ConcatenatedTrace final : public BufferedTrace {
 };
 
 }  // namespace
-
-std::unique_ptr<Trace> merge_inputs(std::vector<TraceInput> inputs, const FileOptions& options) {
-  return std::make_unique<MergedTrace>(std::move(inputs), options);
-}
 
 std::unique_ptr<Trace> concatenate_inputs(std::vector<TraceInput> inputs) {
   return std::make_unique<ConcatenatedTrace>(std::move(inputs));

@@ -24,6 +24,12 @@ inline constexpr std::uint8_t kInitialFields = kDefinitionValid | kStatusValid |
          ((fields & kVolumeValid) != 0 ? detail::kUnknownVolumeFlag : 0);
 }
 
+// The inverse.
+[[nodiscard]] constexpr std::uint8_t get_unknown_fields(const Update& definition) noexcept {
+  return ((definition.flags & detail::kUnknownStatusFlag) != 0 ? kStatusValid : 0) |
+         ((definition.flags & detail::kUnknownVolumeFlag) != 0 ? kVolumeValid : 0);
+}
+
 // Emits the valid fields of `state` as one refresh event: definition, status, quote, trade summary, user values.
 void restate_instrument(std::uint32_t instrument_id, const InstrumentState& state, const EmitFunction& emit,
                         const detail::UserValueTable& user_values = {});

@@ -17,6 +17,7 @@
 #include "feed/files/input_sequence.hpp"
 #include "feed/files/recording_parts.hpp"
 #include "feed/files/recording_v1.hpp"
+#include "feed/files/row_order.hpp"
 #include "feed/files/timestamp.hpp"
 #include "feed/files/trace_filters.hpp"
 
@@ -95,11 +96,12 @@ std::unique_ptr<Trace> combine_inputs(std::vector<TraceInput> inputs, bool is_na
                               options.max_instruments, std::move(name));
 }
 
-std::unique_ptr<Trace> combine_files(std::span<const InputFile> files, const FileOptions& options) {
+// Sets is_native to whether the files are recordings and binary feed files.
+std::unique_ptr<Trace> combine_files(std::span<const InputFile> files, const FileOptions& options,
+                                     std::optional<bool>& is_native) {
   reject_duplicates(files);
   std::vector<TraceInput> inputs;
   std::vector<DbnInput> dbn_inputs;
-  std::optional<bool> is_native;
   for (const InputFile& file : files) {
     if (files.size() > 1 && is_unwritten_part(file.path)) {
       options.report_warning(file.name + ": the recorder did not finish; this part holds nothing and is skipped");
@@ -153,14 +155,27 @@ std::vector<InputFile> find_input_files(std::span<const std::string> paths) {
 
 std::unique_ptr<Trace> open_files(std::span<const InputFile> files, const FileOptions& options) {
   if (files.empty()) throw std::invalid_argument("paths must name at least one file");
-  auto trace = combine_files(files, options);
+  std::optional<bool> is_native;
+  auto trace = combine_files(files, options, is_native);
   if (!options.begin_time && !options.end_time) return trace;
   const auto get_scheduled_time_ns = [&](const FileTime& time) {
     return compute_scheduled_time_ns(time.time_ns, time.is_relative ? 0 : trace->get_start_time_ns());
   };
   const std::int64_t begin_ns = options.begin_time ? get_scheduled_time_ns(*options.begin_time) : 0;
   const std::int64_t end_ns = options.end_time ? get_scheduled_time_ns(*options.end_time) : kMaxScheduledTimeNs + 1;
-  return select_time_range(std::move(trace), begin_ns, end_ns);
+  if (is_native.value_or(false) || options.csv.keep_row_order)
+    return select_time_range(std::move(trace), begin_ns, end_ns);
+  // In a CSV or DBN file that is not sorted, rows of the range follow its end.
+  return select_time_range(std::move(trace), begin_ns, end_ns, [report_warning = options.report_warning](Trace& rest) {
+    try {
+      visit_trace(rest, [](std::int64_t /*time_ns*/, const Update& /*entry*/) {});
+    } catch (const OrderError&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      report_warning(
+          fmt::format("{}; that is after the range, but the order of later rows was not checked", error.what()));
+    }
+  });
 }
 
 }  // namespace furlong

@@ -13,6 +13,7 @@ RowOrderChecker::Result RowOrderChecker::check_update(const Update& update) {
   // The rows after a feed gap may restate older values, or belong to a session with another clock.
   if (update.kind == UpdateKind::kFeedGap) {
     if (update.source_time_ns < previous_time_ns) ++backward_count_;
+    has_feed_gap_ = true;
     values_.clear();
     user_values_.clear();
     newest_time_ns_ = kMinTimeNs;
@@ -47,7 +48,12 @@ RowOrderChecker::Result RowOrderChecker::check_value(Value& value, const Update&
   const std::int64_t time_ns = update.source_time_ns;
   const bool is_refresh = (update.flags & kRefreshFlag) != 0;
   const Value previous = std::exchange(value, {time_ns, std::max(value.newest_time_ns, time_ns), payload});
-  if (previous.time_ns == kMinTimeNs) return Result::kOrdered;
+  const std::int64_t lateness_ns = is_refresh ? 0 : compute_scheduled_time_ns(newest_time_ns_, time_ns);
+  if (previous.time_ns == kMinTimeNs) {
+    // Before any value has changed, and after a feed gap, it may be a restatement that is not marked as one.
+    if (lateness_ns > kMaxLatenessNs && forward_count_ != 0 && !has_feed_gap_) return Result::kUnsorted;
+    return lateness_ns > kMaxJitterNs ? Result::kLate : Result::kOrdered;
+  }
   // A restated value has its original time, also in a file that does not mark it as a refresh.
   if (previous.payload == payload) {
     value.time_ns = std::max(time_ns, previous.time_ns);
@@ -58,7 +64,6 @@ RowOrderChecker::Result RowOrderChecker::check_value(Value& value, const Update&
     return Result::kOrdered;
   }
   if (compute_scheduled_time_ns(previous.newest_time_ns, time_ns) > kMaxJitterNs) return Result::kReversed;
-  const std::int64_t lateness_ns = is_refresh ? 0 : compute_scheduled_time_ns(newest_time_ns_, time_ns);
   if (lateness_ns > kMaxLatenessNs) return Result::kUnsorted;
   if (time_ns > previous.time_ns) ++forward_count_;
   if (time_ns < previous.time_ns) ++backward_count_;

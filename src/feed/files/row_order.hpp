@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <limits>
+#include <stdexcept>
 #include <unordered_map>
 
 #include "furlong/clock.hpp"
@@ -10,6 +11,12 @@
 #include "os/huge_page_allocator.hpp"
 
 namespace furlong {
+
+// An input is not sorted by time, so any range of it may lack rows.
+class OrderError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
 
 // Distinguishes the jitter of real timestamps from a CSV that is not sorted by time, which would end on an old value.
 class RowOrderChecker {
@@ -57,6 +64,7 @@ class RowOrderChecker {
   std::int64_t previous_time_ns_ = kMinTimeNs;
   std::uint64_t backward_count_ = 0;
   std::uint64_t forward_count_ = 0;
+  bool has_feed_gap_ = false;
 };
 
 }  // namespace furlong

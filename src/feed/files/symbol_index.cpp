@@ -18,6 +18,11 @@ std::optional<SymbolIndex::Entry> SymbolIndex::find_or_add(const Symbol& symbol)
   return Entry{bucket.instrument_id, std::exchange(bucket.generation, generation_) != generation_, is_new};
 }
 
+std::optional<std::uint32_t> SymbolIndex::find_id(const Symbol& symbol) noexcept {
+  const Bucket& bucket = find_bucket(symbol);
+  return bucket.symbol == symbol ? std::optional(bucket.instrument_id) : std::nullopt;
+}
+
 void SymbolIndex::prefetch_symbol(const Symbol& symbol) const noexcept {
   __builtin_prefetch(&buckets_[XXH3_64bits(&symbol, sizeof(symbol)) & (buckets_.size() - 1)], 1);
 }

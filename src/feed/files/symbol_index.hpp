@@ -21,6 +21,7 @@ class SymbolIndex {
 
   // Empty if the id would reach max_instruments.
   [[nodiscard]] std::optional<Entry> find_or_add(const Symbol& symbol);
+  [[nodiscard]] std::optional<std::uint32_t> find_id(const Symbol& symbol) noexcept;
   void prefetch_symbol(const Symbol& symbol) const noexcept;
   // For a feed gap.
   void invalidate_definitions() noexcept { ++generation_; }

@@ -14,11 +14,13 @@ namespace {
 
 class RangeTrace final : public BufferedTrace {
  public:
-  RangeTrace(std::unique_ptr<Trace> input, std::int64_t begin_ns, std::int64_t end_ns)
+  RangeTrace(std::unique_ptr<Trace> input, std::int64_t begin_ns, std::int64_t end_ns,
+             std::function<void(Trace&)> check_rest)
       : start_time_ns_(add_times(input->get_start_time_ns(), begin_ns)),
         input_(std::move(input)),
         begin_ns_(begin_ns),
-        end_ns_(end_ns) {
+        end_ns_(end_ns),
+        check_rest_(std::move(check_rest)) {
     if (begin_ns != 0) input_.get_trace().skip_toward(begin_ns);
     MarketTable table;
     bool has_state = false;
@@ -41,8 +43,11 @@ class RangeTrace final : public BufferedTrace {
  private:
   bool decode_next() override {
     if (!input_.has_entry()) return false;
-    for (; input_.has_buffered_entry(); input_.advance()) {
-      if (input_.get_time_ns() >= end_ns_) return false;
+    if (input_.get_time_ns() >= end_ns_) {
+      if (check_rest_) std::exchange(check_rest_, nullptr)(input_.get_trace());
+      return false;
+    }
+    for (; input_.has_buffered_entry() && input_.get_time_ns() < end_ns_; input_.advance()) {
       Update entry = input_.get_entry();
       if (table_) table_->apply_and_flag_entry(entry);
       append_entry(input_.get_time_ns() - begin_ns_, entry);
@@ -54,6 +59,7 @@ class RangeTrace final : public BufferedTrace {
   TraceCursor input_;
   std::int64_t begin_ns_;
   std::int64_t end_ns_;
+  std::function<void(Trace&)> check_rest_;
   // Only if a symbol lost its id before the range. No update of the snapshot tells that, so its next definition must.
   std::optional<MarketTable> table_;
 };
@@ -160,8 +166,9 @@ class FlatTrace final : public BufferedTrace {
 
 }  // namespace
 
-std::unique_ptr<Trace> select_time_range(std::unique_ptr<Trace> trace, std::int64_t begin_ns, std::int64_t end_ns) {
-  return std::make_unique<RangeTrace>(std::move(trace), begin_ns, end_ns);
+std::unique_ptr<Trace> select_time_range(std::unique_ptr<Trace> trace, std::int64_t begin_ns, std::int64_t end_ns,
+                                         std::function<void(Trace&)> check_rest) {
+  return std::make_unique<RangeTrace>(std::move(trace), begin_ns, end_ns, std::move(check_rest));
 }
 
 std::unique_ptr<Trace> limit_instrument_ids(std::unique_ptr<Trace> trace, std::uint32_t max_instruments,

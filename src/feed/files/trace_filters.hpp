@@ -10,8 +10,10 @@
 namespace furlong {
 
 // The entries scheduled in [begin_ns, end_ns), with times from begin_ns, after a snapshot of the state before them.
+// Unless check_rest is null, the read after the last entry passes what remains of `trace` to it.
 [[nodiscard]] std::unique_ptr<Trace> select_time_range(std::unique_ptr<Trace> trace, std::int64_t begin_ns,
-                                                       std::int64_t end_ns);
+                                                       std::int64_t end_ns,
+                                                       std::function<void(Trace&)> check_rest = nullptr);
 
 // `trace` with the ids of an InstrumentIdMap. `name` identifies the input in errors.
 [[nodiscard]] std::unique_ptr<Trace> limit_instrument_ids(std::unique_ptr<Trace> trace, std::uint32_t max_instruments,

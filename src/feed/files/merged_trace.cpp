@@ -1,0 +1,191 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <queue>
+#include <utility>
+
+#include "feed/escaped_literal.hpp"
+#include "feed/files/input_sequence.hpp"
+#include "feed/files/market_table.hpp"
+#include "feed/files/overlap_filter.hpp"
+#include "feed/files/symbol_index.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::size_t kMaxOpeningCount = 1U << 20U;
+
+bool is_refresh(const Update& update) noexcept { return (update.flags & kRefreshFlag) != 0; }
+
+bool can_restate(const Update& update) noexcept {
+  return is_refresh(update) || update.kind == UpdateKind::kDefinition || update.kind == UpdateKind::kInvalidation ||
+         update.kind == UpdateKind::kFeedGap;
+}
+
+bool contradicts_state(const Update& refresh, const InstrumentState& state) noexcept {
+  if (refresh.kind == UpdateKind::kQuote) return state.has_valid(kQuoteValid) && refresh.quote != state.quote;
+  if (refresh.kind == UpdateKind::kStatus) return state.has_valid(kStatusValid) && refresh.status != state.status;
+  return refresh.kind == UpdateKind::kTradeSummary && state.has_valid(kVolumeValid) &&
+         refresh.trade_summary.volume != state.volume;
+}
+
+class MergedTrace final : public BufferedTrace {
+ public:
+  MergedTrace(std::vector<TraceInput> inputs, const FileOptions& options)
+      : inputs_(std::move(inputs)),
+        sources_(inputs_.size()),
+        symbols_(options.max_instruments),
+        overlap_(options.report_warning),
+        report_warning_(options.report_warning) {
+    for (std::size_t index = 0; index < inputs_.size(); ++index) {
+      order_.emplace(inputs_[index].start_time_ns, index);
+      overlap_.add_input(inputs_[index].file.name, inputs_[index].start_time_ns);
+    }
+  }
+
+ private:
+  struct Source {
+    TraceCursor cursor;
+    std::vector<Symbol> symbols;  // By the input's id. These formats define an id before they use it.
+    bool has_feed_gap = false;
+  };
+  struct Instrument {
+    std::int64_t time_ns = 0;     // Of its last row.
+    std::size_t input_index = 0;  // Of its last row.
+    bool needs_definition = false;
+  };
+  using NextEntry = std::pair<std::int64_t, std::size_t>;  // Its clock time and its input's index.
+
+  bool decode_next() override {
+    if (order_.empty()) return false;
+    std::tie(time_ns_, input_index_) = order_.top();
+    order_.pop();
+    std::unique_ptr<Source>& source = sources_[input_index_];
+    if (source) {
+      convert_entry(source->cursor.get_entry(), *source);
+      source->cursor.advance();
+    } else {
+      source = std::make_unique<Source>(Source{TraceCursor(inputs_[input_index_].open_trace()), {}});
+      convert_opening(*source);
+      ++open_count_;
+    }
+    if (source->cursor.has_entry()) {
+      order_.emplace(add_times(inputs_[input_index_].start_time_ns, source->cursor.get_time_ns()), input_index_);
+    } else {
+      source.reset();
+      overlap_.close_input(input_index_);
+      --open_count_;
+    }
+    return true;
+  }
+
+  // A CSV of a recording or of a range opens with the whole state, which includes statuses or quotes.
+  void convert_opening(Source& source) {
+    std::vector<Update> opening;
+    bool has_state = false;
+    for (TraceCursor& cursor = source.cursor; opening.size() < kMaxOpeningCount && cursor.has_entry() &&
+                                              cursor.get_time_ns() == 0 && can_restate(cursor.get_entry());
+         cursor.advance()) {
+      const UpdateKind kind = opening.emplace_back(cursor.get_entry()).kind;
+      has_state |= kind == UpdateKind::kStatus || kind == UpdateKind::kQuote;
+    }
+    const std::optional<Symbol> changed_symbol = has_state ? find_missed_change(opening) : std::nullopt;
+    if (changed_symbol) emit_gap(*changed_symbol);
+    for (const Update& entry : opening) convert_entry(entry, source);
+    if (changed_symbol) emit_entry(time_ns_, make_freshness_marker(true));
+  }
+
+  // A symbol whose opening state differs from the one with which an earlier input ended.
+  std::optional<Symbol> find_missed_change(const std::vector<Update>& opening) {
+    std::vector<std::optional<std::uint32_t>> merged_ids(opening.size());  // An input's ids are dense.
+    for (const Update& entry : opening) {
+      std::optional<std::uint32_t>& id = merged_ids.at(entry.instrument_id);
+      if (entry.kind == UpdateKind::kDefinition) id = symbols_.find_id(entry.symbol);
+      if (!id || !table_.is_defined(*id)) continue;
+      const Instrument& instrument = instruments_[*id];
+      if (instrument.time_ns < time_ns_ && !sources_[instrument.input_index] &&
+          contradicts_state(entry, table_.get_state(*id)))
+        return table_.get_state(*id).symbol;
+    }
+    return std::nullopt;
+  }
+
+  // As between two recordings.
+  void emit_gap(const Symbol& symbol) {
+    const InputFile& file = inputs_[input_index_].file;
+    const std::string cause = fmt::format(
+        "updates are missing before this file, because its opening state of symbol={} "
+        "is not the one with which an earlier file ended",
+        format_escaped_literal(symbol.get_text()));
+    if (open_count_ != 0) file.throw_error(cause + "; convert all parts of each recording with one command");
+    report_warning_(fmt::format("{}: {}; the time in between is a gap", file.name, cause));
+    emit_entry(last_emitted_ns_, make_freshness_marker(false));
+    emit_entry(time_ns_, make_position_marker(kSnapshotBeginMarker, {}));
+    emit_entry(time_ns_, make_snapshot_end_marker({}, GapCause::kHostRecovery));
+    symbols_.invalidate_definitions();
+  }
+
+  void convert_entry(Update update, Source& source) {
+    if (update.kind == UpdateKind::kFeedGap) {
+      source.has_feed_gap = true;
+      if (overlap_.is_repeated_gap(update, time_ns_, input_index_)) return;
+      symbols_.invalidate_definitions();
+      return emit_entry(time_ns_, update);
+    }
+    if (update.instrument_id >= source.symbols.size()) source.symbols.resize(update.instrument_id + 1);
+    Symbol& symbol = source.symbols[update.instrument_id];
+    const bool is_definition = update.kind == UpdateKind::kDefinition;
+    const bool is_first_use = symbol == Symbol{} && !source.has_feed_gap;
+    if (is_definition) symbol = update.symbol;
+    const auto entry = symbols_.find_or_add(symbol);
+    if (!entry) {
+      inputs_[input_index_].file.throw_error(
+          fmt::format("the files have more symbols than max_instruments={}", symbols_.get_max_instruments()));
+    }
+    const std::uint32_t id = update.instrument_id = entry->instrument_id;
+    if (id >= instruments_.size()) instruments_.resize(id + 1);
+    Instrument& instrument = instruments_[id];
+    instrument = {time_ns_, input_index_, instrument.needs_definition || entry->needs_definition};
+    if (is_definition && !entry->is_new && detail::may_invalidate_instrument(update)) {
+      update = make_invalidation(id, update.source_time_ns, get_unknown_fields(update));
+    } else if (is_definition && instrument.needs_definition) {
+      instrument.needs_definition = !entry->is_new && overlap_.is_before_gap(time_ns_, input_index_);
+      if (!instrument.needs_definition) emit_entry(time_ns_, update);
+      return;
+    } else if (is_definition && is_first_use && !is_refresh(update)) {
+      return;  // Every input defines a symbol at its first use.
+    }
+    if (overlap_.is_repetition(update, symbol, time_ns_, input_index_)) return;
+    if (std::exchange(instrument.needs_definition, false))
+      emit_entry(time_ns_, make_definition(id, update.source_time_ns, symbol));
+    emit_entry(time_ns_, update);
+  }
+
+  void emit_entry(std::int64_t time_ns, const Update& entry) {
+    table_.apply_entry(entry);
+    emit_update(time_ns, entry);
+    last_emitted_ns_ = time_ns;
+  }
+
+  std::vector<TraceInput> inputs_;
+  std::vector<std::unique_ptr<Source>> sources_;  // Null unless the input is open.
+  std::size_t open_count_ = 0;
+  std::priority_queue<NextEntry, std::vector<NextEntry>, std::greater<>> order_;
+  SymbolIndex symbols_;
+  OverlapFilter overlap_;
+  std::function<void(std::string_view)> report_warning_;
+  MarketTable table_;
+  std::vector<Instrument> instruments_;  // By merged id.
+  std::int64_t last_emitted_ns_ = 0;
+  // Of the current entry.
+  std::int64_t time_ns_ = 0;
+  std::size_t input_index_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Trace> merge_inputs(std::vector<TraceInput> inputs, const FileOptions& options) {
+  return std::make_unique<MergedTrace>(std::move(inputs), options);
+}
+
+}  // namespace furlong

@@ -1,0 +1,130 @@
+#include "feed/recorded_stream.hpp"
+
+namespace furlong {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class CsvIntegrity : public testing::Test {
+ protected:
+  static constexpr std::string_view kHeader =
+      "time_s,symbol,kind,bid_price,status,invalid_fields,update_flags,volume,price,size\n";
+
+  std::unique_ptr<Trace> open_rows(const std::vector<std::string>& contents, std::optional<FileTime> end_time = {}) {
+    std::vector<InputFile> files;
+    files.reserve(contents.size());
+    for (const std::string& rows : contents)
+      files.push_back({directory_.write_file(std::to_string(files.size()), std::string(kHeader) + rows)});
+    FileOptions options = collect_warnings(warnings_);
+    options.end_time = end_time;
+    return open_files(files, options);
+  }
+
+  MarketState merge_rows(const std::vector<std::string>& contents) {
+    return compute_state(decode_trace(open_rows(contents)).updates);
+  }
+
+  TemporaryDirectory directory_;
+  std::vector<std::string> warnings_;
+};
+
+TEST_F(CsvIntegrity, MergeKeepsTheInvalidFieldsOfADefinition) {
+  for (const char* other : {"0,B,quote,1,,,,,,\n", "0,A,quote,1,,,,,,\n"}) {
+    EXPECT_EQ(merge_rows({other, "1,A,definition,,,18,,,,\n1,A,quote,2,,,,,,\n"}).at("A").valid_fields,
+              kDefinitionValid | kQuoteValid);
+  }
+}
+
+TEST_F(CsvIntegrity, SplitInsideOneTimeKeepsQuotesAndRefusesAnEqualTrade) {
+  EXPECT_EQ(merge_rows({"1,A,quote,9,,,,,,\n2,A,quote,1,,,,,,\n", "2,A,quote,2,,,,,,\n2,A,quote,1,,,,,,\n"})
+                .at("A")
+                .quote.bid_price,
+            kPriceScale);
+  EXPECT_THAT(
+      [&] {
+        merge_rows({"1,A,trade,,,,,,1,5\n2,A,trade,,,,,,1,7\n", "2,A,trade,,,,,,1,7\n"});
+      },
+      throws_error("join them with cat"));
+}
+
+TEST_F(CsvIntegrity, FeedGapOfOverlappingExportsCountsOnce) {
+  const std::string common = "4,A,quote,1,,,,,,\n5,,feed_gap,,,,,,,\n5,A,status,,trading,,,,,\n6,A,quote,2,,,,,,\n";
+  EXPECT_TRUE(merge_rows({"1,A,quote,9,,,,,,\n" + common, common}).at("A").has_valid(kStatusValid));
+}
+
+TEST_F(CsvIntegrity, OpeningStateThatContradictsTheEarlierFileIsAGap) {
+  const std::string first = "1,A,quote,1,,,,,,\n2,A,trade,,,,,,1,1\n";
+  const auto make_second = [](int volume) {
+    return fmt::format("1,A,quote,1,,,2,,,\n2,A,trade_summary,,,,3,{},1,1\n9,A,trade,,,,,,1,300\n", volume);
+  };
+  const auto is_marker_entry = [](const Update& entry) { return is_marker(entry.kind); };
+  EXPECT_TRUE(std::ranges::none_of(read_all(*open_rows({first, make_second(1)})).updates, is_marker_entry));
+  const TraceBlock block = read_all(*open_rows({first, make_second(21)}));
+  EXPECT_EQ(block.updates.at(3).kind, kStaleMarker);
+  EXPECT_EQ(block.times_ns.at(3), kSecondNs);
+  MarketTable table;
+  for (const Update& entry : block.updates) table.apply_entry(entry);
+  EXPECT_TRUE(table.is_live());
+  EXPECT_THAT(describe_valid_fields({{"A", table.get_state(0)}}), testing::ContainsRegex("valid=31 .* volume=321"));
+  EXPECT_THAT(warnings_, ElementsAre(HasSubstr("updates are missing")));
+  EXPECT_THAT(
+      [&] {
+        merge_rows({first, make_second(21), "0,B,quote,1,,,,,,\n20,B,quote,2,,,,,,\n"});
+      },
+      throws_error("convert all parts"));
+}
+
+TEST_F(CsvIntegrity, RangeOfAFileThatIsSortedBySymbolIsRefused) {
+  std::string rows;
+  for (int second = 0; second < 1000; ++second) rows += fmt::format("{0},A,quote,1{0},,,,,,\n", second);
+  const FileTime end_time{10 * kSecondNs};
+  EXPECT_THAT([&] { decode_trace(open_rows({rows + "0,B,quote,1,,,,,,\n1,B,quote,2,,,,,,\n"}, end_time)); },
+              throws_error("sort the rows"));
+  EXPECT_EQ(decode_trace(open_rows({rows + "1000,A"}, end_time)).updates.size(), 11U);
+  EXPECT_THAT(warnings_, ElementsAre(HasSubstr("after the range")));
+}
+
+TEST_F(CsvIntegrity, LateFirstValueIsRefused) {
+  EXPECT_THAT([&] { merge_rows({"0,A,quote,1,,,,,,\n3600,A,quote,2,,,,,,\n600,A,status,,halted,,,,,\n"}); },
+              throws_error("line 4, column 1: an earlier row is more than 60 s newer"));
+}
+
+TEST_F(CsvIntegrity, SizeThatPrintfRoundedIsRefusedOrReported) {
+  for (const char* size : {"1.2346e+06", "1.235e+07", "1.2e+06"})
+    EXPECT_THAT([&] { merge_rows({fmt::format("1,A,trade,,,,,,1,{}\n", size)}); }, throws_error("may be rounded"));
+  EXPECT_EQ(merge_rows({"1,A,trade,,,,,,1,1e+06\n"}).at("A").volume, 1'000'000U);
+  EXPECT_THAT(warnings_, ElementsAre(HasSubstr("%g rounds")));
+}
+
+TEST_F(CsvIntegrity, FileThatEndsInsideAValueIsReported) {
+  merge_rows({"1,A,trade,,,,,,1,1500\r"});
+  merge_rows({"1,A,trade,,,,,,1,\"1500\""});
+  merge_rows({"1,A,trade,,,,,,1,15"});
+  EXPECT_THAT(warnings_, ElementsAre(HasSubstr(R"(size="15": the last line has no line break)")));
+}
+
+TEST_F(CsvIntegrity, EveryRowBeforeABadOneIsRead) {
+  std::size_t update_count = 0;
+  const auto read_rows = [&] {
+    visit_trace(*open_rows({"1,A,quote,1,,,,,,\n2,A,quote,2,,,,,,\n3,A,quote,x,,,,,,\n"}),
+                [&](std::int64_t /*time_ns*/, const Update& /*update*/) { ++update_count; });
+  };
+  EXPECT_THROW(read_rows(), std::runtime_error);
+  EXPECT_EQ(update_count, 3U);
+}
+
+TEST_F(CsvIntegrity, ScheduleStartsAfterAnOpeningOfAnyLength) {
+  std::string text = "time_s,bid_price,update_flags\n";
+  for (int index = 0; index < 1'050'000; ++index) text += "0,1,3\n";
+  const MemoryFile file(text + "500,2,\n");
+  EXPECT_EQ(open_files(std::array{file.get_input()}, {.csv = {.symbol = "A"}})->get_start_time_ns(), 500 * kSecondNs);
+}
+
+TEST_F(CsvIntegrity, RefusalOfALargeZstdWindowNamesTheRemedy) {
+  using namespace std::string_view_literals;
+  EXPECT_THAT([] { decode_bytes("\x28\xB5\x2F\xFD\x00\xA8\x09\x00\x00x"sv); }, throws_error("zstd -dc --long=31"));
+}
+
+}  // namespace
+}  // namespace furlong
