@@ -60,5 +60,107 @@ TEST(DbnMerge, TakesSymbolsFromAnotherFilesDefinitionsOfTheSameDayAndDataset) {
   EXPECT_EQ(merge_files({definitions, other_dataset}).at("A").volume, 0U);
 }
 
+TEST(DbnMerge, VenueKeepsSupplyingTheStatusOfAConsolidatedBook) {
+  DbnBuilder builder(3, {});
+  builder.add_status(1, 7, 'Y').add_book(1, 'A', {}, {1, 9}).add_book(1, 'A', {}, {2, 8}).put_publisher(95);
+  const MarketState state = merge_files({builder.add_status(1, 8, 'N').get_bytes()});
+  EXPECT_EQ(state.at("1").status, TradingStatus::kHalted);
+  EXPECT_EQ(state.at("1@1").status, TradingStatus::kHalted);
+}
+
+TEST(DbnMerge, StatusOfAnotherVenueDoesNotTakeTheSymbolFromTheOnlyBook) {
+  DbnBuilder builder(3, {});
+  builder.add_status(1, 7, 'Y').put_publisher(9).add_status(1, 8, 'N').add_book(1, 'A', {}, {1, 9});
+  const InstrumentState state = merge_files({builder.get_bytes()}).at("1");
+  EXPECT_EQ(state.quote.bid_price, 1);
+  EXPECT_EQ(state.status, TradingStatus::kHalted);
+}
+
+TEST(DbnMerge, SecondConsolidatedBookGetsASuffix) {
+  DbnBuilder builder(3, {});
+  builder.add_book(1, 'A', {}, {1, 9}).put_publisher(93).add_book(1, 'A', {}, {2, 8}).put_publisher(95);
+  const MarketState state = merge_files({builder.get_bytes()});
+  ASSERT_THAT(state, ElementsAre(Key("1"), Key("1@95")));
+  EXPECT_EQ(state.at("1").quote.bid_price, 1);
+}
+
+TEST(DbnMerge, TradesBeforeAVenuesFirstBookMoveToItsSymbol) {
+  DbnBuilder builder(3, {});
+  builder.add_trade(1, {1, 1}).add_trade(1, {2, 5000}).put_publisher(40);
+  builder.add_book(1, 'A', {}, {1, 9}).add_book(1, 'T', {2, 30}, {2, 8}).put_publisher(40);
+  const MarketState state = merge_files({builder.get_bytes()});
+  EXPECT_EQ(state.at("1").volume, 1U);
+  EXPECT_EQ(state.at("1").last_trade, (Trade{1, 1}));
+  EXPECT_EQ(state.at("1@40").volume, 5030U);
+}
+
+TEST(DbnMerge, EachContinuousSymbolOfAContractHasItsRecords) {
+  const DbnBuilder::Mapping calendar{"ES.c.0", 20201228, 20201229, "1"};
+  const DbnBuilder::Mapping volume{"ES.v.0", 20201228, 20201229, "1"};
+  const auto make_file = [](const std::vector<DbnBuilder::Mapping>& mappings) {
+    return DbnBuilder(3, mappings, 3).add_book(1, 'T', {2, 5}, {1, 2}).get_bytes();
+  };
+  for (MarketState state :
+       {merge_files({make_file({calendar, volume})}), merge_files({make_file({calendar}), make_file({volume})})}) {
+    for (const char* symbol : {"ES.c.0", "ES.v.0"}) {
+      EXPECT_EQ(state[symbol].volume, 5U) << symbol;
+      EXPECT_EQ(state[symbol].quote.ask_price, 2) << symbol;
+    }
+  }
+}
+
+TEST(DbnMerge, StatusIsInvalidAfterSkippedRecordsIfTheInputsHaveAnyStatus) {
+  for (const bool is_status_first : {true, false}) {
+    DbnBuilder builder(3, {});
+    if (is_status_first) builder.add_status(2, 7, 'Y');
+    builder.add_record(0x15, 320, 0).put_value(318, '\7').add_book(1, 'A', {}, {3, 4});
+    if (!is_status_first) builder.add_status(2, 7, 'Y');
+    EXPECT_FALSE(merge_files({builder.get_bytes()}).at("1").has_valid(kStatusValid));
+    EXPECT_TRUE(merge_files({builder.add_status(1, 7, 'Y').get_bytes()}).at("1").has_valid(kStatusValid));
+  }
+}
+
+TEST(DbnMerge, SnapshotRecordAddsNoVolume) {
+  const std::string first = DbnBuilder(3, {}).add_book(1, 'T', {2, 5}, {1, 2}).get_bytes();
+  const std::string second =
+      DbnBuilder(3, {}).add_book(1, 'T', {2, 5}, {1, 2}, 0xA8).put_value(32, kTimeNs + kDayNs).get_bytes();
+  EXPECT_EQ(merge_files({first, second}).at("1").volume, 5U);
+}
+
+TEST(DbnMerge, CaptureWithEveryTradeTwiceCountsEachOnceButRareEqualFillsCount) {
+  const auto compute_volume = [](std::initializer_list<int> copy_counts) {
+    DbnBuilder builder(3, {});
+    builder.put_value(24, std::uint16_t{0xFFFF});
+    std::uint32_t sequence = 0;
+    for (const int copy_count : copy_counts) {
+      ++sequence;
+      for (int index = 0; index < copy_count; ++index)
+        builder.add_book(1, 'T', {2, 1}, {1, 2})
+            .put_value(32, kTimeNs + 2 * kSecondNs * sequence)
+            .put_value(44, sequence);
+    }
+    return merge_files({builder.get_bytes()}).at("1").volume;
+  };
+  EXPECT_EQ(compute_volume({2, 2, 4}), 4U);
+  EXPECT_EQ(compute_volume({1, 1, 2}), 4U);
+}
+
+TEST(DbnMerge, RecordFromTheFutureIsRefusedAlsoForAnEarlierRange) {
+  DbnBuilder builder(3, {});
+  builder.add_trade(1, {1, 1}).add_trade(2, {1, 1}, kTimeNs + 3600 * kSecondNs).add_trade(1, {1, 1}, kTimeNs + 1);
+  EXPECT_THAT([&] { merge_files({builder.get_bytes()}); }, throws_error("sort the records"));
+  EXPECT_THAT(
+      [&] {
+        merge_files({builder.get_bytes()}, {.end_time = FileTime{kSecondNs, true}});
+      },
+      throws_error("sort the records"));
+  EXPECT_EQ(merge_files({builder.get_bytes()}, {.csv = {.keep_row_order = true}}).at("1").volume, 2U);
+}
+
+TEST(DbnMerge, RefusalOfImbalancesNamesTheOption) {
+  EXPECT_THAT([] { merge_files({DbnBuilder(3, {}).add_record(0x14, 112, 1).get_bytes()}); },
+              throws_error("--user-kind-count"));
+}
+
 }  // namespace
 }  // namespace furlong

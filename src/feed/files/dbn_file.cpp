@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <cstring>
-#include <limits>
 #include <map>
 #include <optional>
 #include <queue>
@@ -11,113 +10,20 @@
 #include <unordered_map>
 #include <utility>
 
-#include "feed/files/dbn_reader.hpp"
+#include "feed/files/dbn_records.hpp"
 #include "feed/files/dbn_symbol_router.hpp"
 #include "feed/files/dbn_trade_filter.hpp"
+#include "feed/files/row_order.hpp"
 #include "feed/files/symbol_index.hpp"
 #include "furlong/clock.hpp"
 
 namespace furlong {
 namespace {
 
+using namespace dbn;
 using Bytes = std::span<const std::byte>;
 
 constexpr std::int64_t kDayNs = 86'400 * kSecondNs;
-
-// A trade record, and the start of each book record.
-struct TickRecord {
-  static constexpr std::uint8_t kLastFlag = 0x80;
-  static constexpr std::uint8_t kBadBookFlag = 0x04;
-
-  DbnRecordHeader header;
-  Price price;
-  std::uint32_t size;
-  char action;
-  char side;
-  std::uint8_t flags;
-  std::uint8_t depth;
-  std::int64_t receive_time_ns;
-  std::array<std::uint32_t, 2> unused;
-};
-static_assert(sizeof(TickRecord) == 48);
-constexpr std::size_t kLevelSize = 32;
-constexpr std::size_t kBookRecordSize = sizeof(TickRecord) + kLevelSize;
-
-struct StatusRecord {
-  DbnRecordHeader header;
-  std::int64_t receive_time_ns;
-  std::uint16_t action;
-  std::array<std::uint16_t, 2> unused;
-  char is_trading;
-};
-static_assert(sizeof(StatusRecord) == 32);
-
-struct ImbalanceRecord {
-  DbnRecordHeader header;
-  std::int64_t receive_time_ns;
-  Price reference_price;
-  std::int64_t auction_time_ns;
-  Price clearing_price;
-  std::array<Price, 5> unused_prices;
-  std::uint32_t paired_size;
-  std::uint32_t imbalance_size;
-  std::array<std::uint32_t, 2> unused_sizes;
-  char auction_type;
-  char side;
-};
-static_assert(sizeof(ImbalanceRecord) == 112);
-
-// The user-defined kinds of docs/feeds.md: a Quote for each level, and then this.
-struct ImbalanceValue {
-  Price reference_price;
-  Price clearing_price;
-  std::uint32_t paired_size;
-  std::int32_t imbalance_size;
-};
-constexpr std::uint32_t kLevelCount = 10;
-constexpr std::uint32_t kImbalanceKindIndex = kLevelCount;
-
-// Empty if the record does not state the trading status.
-std::optional<TradingStatus> convert_status(const StatusRecord& record) {
-  switch (record.action) {
-    case 1:  // Pre-open
-    case 3:  // Quoting
-      return TradingStatus::kPreOpen;
-    case 2:  // Pre-cross
-    case 4:  // Cross
-    case 5:  // Rotation
-      return TradingStatus::kAuction;
-    case 7:
-      return TradingStatus::kTrading;
-    case 8:   // Halt
-    case 9:   // Pause
-    case 10:  // Suspend
-      return TradingStatus::kHalted;
-    case 11:  // Pre-close
-      return record.is_trading == 'N' ? TradingStatus::kAuction : TradingStatus::kTrading;
-    case 12:  // Close
-    case 13:  // Post-close
-    case 15:  // Not available
-      return TradingStatus::kClosed;
-    default:
-      return record.is_trading == 'Y' ? std::optional(TradingStatus::kTrading) : std::nullopt;
-  }
-}
-
-std::uint32_t convert_size(std::uint32_t size) { return size == std::numeric_limits<std::uint32_t>::max() ? 0 : size; }
-
-Side convert_side(char side) {
-  if (side == 'B') return Side::kBuy;
-  return side == 'A' ? Side::kSell : Side::kUnknown;
-}
-
-constexpr Quote kEmptyQuote{kNoPrice, kNoPrice, 0, 0};
-
-// A level starts with the layout of a Quote.
-Quote load_level(Bytes record, std::size_t level_index) {
-  const auto quote = read_unaligned<Quote>(record, sizeof(TickRecord) + level_index * kLevelSize);
-  return {quote.bid_price, quote.ask_price, convert_size(quote.bid_size), convert_size(quote.ask_size)};
-}
 
 class DbnTrace final : public BufferedTrace {
  public:
@@ -126,6 +32,7 @@ class DbnTrace final : public BufferedTrace {
         sources_(inputs_.size()),
         symbols_(options.max_instruments),
         user_kind_count_(options.user_kind_count),
+        keeps_row_order_(options.csv.keep_row_order),
         report_warning_(options.report_warning) {
     for (std::size_t index = 0; index < inputs_.size(); ++index)
       order_.emplace(inputs_[index].stream ? 0 : scan_file(inputs_[index].file), index);
@@ -134,12 +41,17 @@ class DbnTrace final : public BufferedTrace {
  private:
   using Content = DbnContract::Content;
 
-  // What one publisher's instrument id stands for.
+  // One name of a publisher's instrument id.
   struct Binding {
     DbnContract* contract = nullptr;
     Symbol plain_symbol{};
     Symbol suffixed_symbol{};
-    // It is resolved again when either has changed.
+  };
+
+  // An id has several names if continuous symbols of one request are the same contract.
+  struct BindingSet {
+    std::vector<Binding> bindings;
+    // They are resolved again when either has changed.
     std::int64_t day = -1;
     std::uint64_t naming_count = 0;
   };
@@ -155,9 +67,11 @@ class DbnTrace final : public BufferedTrace {
     DbnReader reader;
     std::uint32_t section_index = 0;  // The two maps belong to it.
     std::unordered_map<std::uint32_t, RecordSymbol> record_symbols;
-    std::unordered_map<std::uint64_t, Binding> bindings;
+    std::unordered_map<std::uint64_t, BindingSet> bindings;
     std::optional<std::uint8_t> skipped_type;
     bool has_usable_record = false;
+    bool has_late_record = false;
+    std::int64_t newest_time_ns = 0;
   };
   using NextRecord = std::pair<std::int64_t, std::size_t>;                     // Its time and its input's index.
   using DefinitionKey = std::tuple<std::int64_t, std::uint32_t, std::string>;  // Day, instrument id and dataset.
@@ -189,7 +103,12 @@ class DbnTrace final : public BufferedTrace {
 
   // The current record is consumed only here, so that its updates precede an error in the next one.
   void advance_source() {
-    if (source_->reader.read_record()) return order_.emplace(source_->reader.get_time_ns(), source_index_);
+    if (source_->reader.read_record()) {
+      if (!keeps_row_order_) check_order();
+      return order_.emplace(source_->reader.get_time_ns(), source_index_);
+    }
+    if (!source_->has_usable_record && source_->skipped_type == static_cast<std::uint8_t>(DbnRecordType::kImbalance))
+      throw_error("the file has only imbalances, which need user_kind_count (--user-kind-count) of at least 11");
     if (!source_->has_usable_record && source_->skipped_type) {
       throw_error(
           fmt::format("the file has no quote, trade, status or definition record (it has rtype {:#04x}); use the "
@@ -198,6 +117,25 @@ class DbnTrace final : public BufferedTrace {
     }
     sources_[source_index_].reset();
     source_ = nullptr;
+  }
+
+  // With the limits of a CSV. A definition has no value, and a live session repeats it with its original time.
+  void check_order() {
+    const DbnReader& reader = source_->reader;
+    if (!reader.has_own_time() || reader.get_header().type == DbnRecordType::kDefinition ||
+        reader.get_header().type == DbnRecordType::kError)
+      return;
+    source_->newest_time_ns = std::max(source_->newest_time_ns, reader.get_time_ns());
+    const std::int64_t lateness_ns = source_->newest_time_ns - reader.get_time_ns();
+    const bool is_unsorted = lateness_ns > RowOrderChecker::kMaxLatenessNs;
+    if (lateness_ns <= RowOrderChecker::kMaxJitterNs || (std::exchange(source_->has_late_record, true) && !is_unsorted))
+      return;
+    const std::string cause =
+        fmt::format("{}: byte {}: the ts_recv of an earlier record is {} ms newer", inputs_[source_index_].file.name,
+                    reader.get_stream().get_offset(), lateness_ns / kMillisecondNs);
+    if (is_unsorted)
+      throw OrderError(cause + "; sort the records by ts_recv, or set keep_row_order (--keep-row-order)");
+    report_warning_(cause + "; such records play in file order, at once");
   }
 
   bool decode_next() override {
@@ -223,6 +161,11 @@ class DbnTrace final : public BufferedTrace {
     }
     header_ = reader.get_header();
     if (header_.event_time_ns < 0) header_.event_time_ns = receive_time_ns_;
+    binding_count_ = 1;  // get_binding raises it.
+    for (binding_index_ = 0; binding_index_ < binding_count_; ++binding_index_) convert_record(reader);
+  }
+
+  void convert_record(const DbnReader& reader) {
     using enum DbnRecordType;
     switch (header_.type) {
       case kTrade:
@@ -260,17 +203,24 @@ class DbnTrace final : public BufferedTrace {
   void decode_tick(bool has_book, bool may_trade) {
     const Bytes record = source_->reader.get_record(has_book ? kBookRecordSize : sizeof(TickRecord));
     const auto tick = read_unaligned<TickRecord>(record, 0);
-    const bool has_trade = may_trade && tick.action == 'T' && tick.price != kNoPrice;
-    const auto [is_new_trade, is_new_book] =
+    // A snapshot repeats a record from before the file's start.
+    const bool has_trade =
+        may_trade && tick.action == 'T' && tick.price != kNoPrice && (tick.flags & TickRecord::kSnapshotFlag) == 0;
+    const auto [is_new_trade, is_new_book, is_presumed_copy] =
         has_trade ? filter_trade(tick, has_book) : DbnTradeFilter::Result{false, true};
+    if (is_presumed_copy && !std::exchange(has_presumed_copy_, true)) {
+      report_warning_(
+          fmt::format("{}: instrument_id={} has its trades twice, as a capture of both MBP-1 and TBBO does, so each "
+                      "pair counts once",
+                      inputs_[source_index_].file.name, header_.instrument_id));
+    }
     const std::uint8_t last_flags =
         (tick.flags & TickRecord::kLastFlag) != 0 || !has_book || !may_trade ? kEndOfEventFlag : 0;
     const Quote quote = has_book ? load_level(record, 0) : kEmptyQuote;
     // A venue that only reports trades has an empty book in every record.
     const bool has_prices = quote.bid_price != kNoPrice || quote.ask_price != kNoPrice;
     const std::uint32_t id = resolve_id(has_prices ? Content::kBook : Content::kOther);
-    if (has_prices ||
-        (has_book && !get_binding().contract->has_foreign_book(header_.publisher_id, is_consolidated()))) {
+    if (has_prices || (has_book && !get_binding().contract->has_foreign_book(header_.publisher_id))) {
       const bool is_bad_book = (tick.flags & TickRecord::kBadBookFlag) != 0;
       if (header_.type == DbnRecordType::kMbp10 && user_kind_count_ != 0) decode_levels(id, is_bad_book);
       Update update = make_quote(id, header_.event_time_ns, is_bad_book ? kEmptyQuote : quote);
@@ -281,14 +231,21 @@ class DbnTrace final : public BufferedTrace {
       Update update = make_trade(id, header_.event_time_ns, {tick.price, convert_size(tick.size)},
                                  {0, convert_side(tick.side), header_.publisher_id});
       update.flags = last_flags;
+      get_binding().contract->record_update(header_.publisher_id, update, gap_count_);
       emit_update(receive_time_ns_, update);
     }
   }
 
   DbnTradeFilter::Result filter_trade(const TickRecord& tick, bool has_book) {
+    const bool may_have_two_schemas =
+        source_->reader.get_metadata().has_mixed_schemas && header_.type == DbnRecordType::kMbp1;
+    const bool has_sequence = header_.type < DbnRecordType::kConsolidatedMbp1;
     return trade_filter_.add_trade(
-        {receive_time_ns_, header_.event_time_ns, tick.price, tick.size, header_.instrument_id, header_.publisher_id},
-        {static_cast<std::uint32_t>(source_index_), source_->section_index, header_.type}, has_book);
+        {receive_time_ns_, header_.event_time_ns, tick.price, tick.size, get_binding().contract->index,
+         header_.publisher_id},
+        has_sequence ? tick.venue_sequence : 0,
+        {static_cast<std::uint32_t>(source_index_), source_->section_index, header_.type, may_have_two_schemas},
+        has_book);
   }
 
   // Only the levels that differ from the instrument's previous record.
@@ -316,9 +273,18 @@ class DbnTrace final : public BufferedTrace {
 
   void decode_status() {
     const auto status_record = load_record<StatusRecord>();
+    has_status_record_ = true;
+    for (const std::uint32_t id : std::exchange(default_status_ids_, {}))
+      emit_update(receive_time_ns_, make_invalidation(id, header_.event_time_ns, kStatusValid));
     const std::uint32_t id = resolve_id(Content::kStatus);
-    if (const auto status = convert_status(status_record))
-      emit_update(receive_time_ns_, make_status(id, header_.event_time_ns, *status));
+    const std::optional<TradingStatus> status = convert_status(status_record);
+    if (!status) return;
+    const Binding& binding = get_binding();
+    const Update update = make_status(id, header_.event_time_ns, *status);
+    binding.contract->record_update(header_.publisher_id, update, gap_count_);
+    emit_update(receive_time_ns_, update);
+    if (binding.contract->shares_status(header_.publisher_id))
+      emit_update(receive_time_ns_, make_status(define_symbol(binding.plain_symbol), header_.event_time_ns, *status));
   }
 
   // The gateway of a live session reports the records that it left out. Older ones have no code, only the text.
@@ -334,7 +300,8 @@ class DbnTrace final : public BufferedTrace {
       return;
     symbols_.invalidate_definitions();
     books_.clear();
-    has_feed_gap_ = true;
+    ++gap_count_;
+    default_status_ids_.clear();
     emit_update(receive_time_ns_, make_feed_gap(header_.event_time_ns));
   }
 
@@ -346,54 +313,68 @@ class DbnTrace final : public BufferedTrace {
     ++naming_count_;
   }
 
-  // The dense id of the current record's instrument, which is defined at its first use and again after a feed gap.
+  // The dense id of the current record's instrument.
   std::uint32_t resolve_id(Content content) {
     const Binding& binding = get_binding();
-    const bool is_plain = binding.contract->route_record(header_.publisher_id, is_consolidated(), content);
-    const Symbol& symbol = is_plain ? binding.plain_symbol : binding.suffixed_symbol;
+    DbnContract& contract = *binding.contract;
+    const bool is_plain = contract.route_record(header_.publisher_id, is_consolidated(), content, gap_count_);
+    for (auto& [publisher_id, update] : contract.take_corrections()) {
+      update.instrument_id = define_symbol(contract.make_symbol(publisher_id));
+      if (update.kind != UpdateKind::kTradeSummary) update.source_time_ns = header_.event_time_ns;
+      emit_update(receive_time_ns_, update);
+    }
+    return define_symbol(is_plain ? binding.plain_symbol : binding.suffixed_symbol);
+  }
+
+  // Returns the dense id. A symbol is defined at its first use, and again after a feed gap.
+  std::uint32_t define_symbol(const Symbol& symbol) {
     const auto entry = symbols_.find_or_add(symbol);
     if (!entry)
       throw_error(fmt::format("the file has more symbols than max_instruments={}", symbols_.get_max_instruments()));
     const std::uint32_t id = entry->instrument_id;
     if (!entry->needs_definition) return id;
     emit_update(receive_time_ns_, make_definition(id, header_.event_time_ns, symbol));
-    // No price is fresh without a valid status, and a contract without status records would never get one.
-    if (has_feed_gap_ && !binding.contract->has_status()) {
+    // No price is fresh without a valid status, and inputs without status records would never give one.
+    if (gap_count_ != 0 && !has_status_record_) {
       emit_update(receive_time_ns_, make_status(id, header_.event_time_ns, TradingStatus::kUnspecified));
+      default_status_ids_.push_back(id);
     }
     return id;
   }
 
   const Binding& get_binding() {
     const std::int64_t day = receive_time_ns_ / kDayNs;
-    Binding& binding = source_->bindings[std::uint64_t{header_.publisher_id} << 32U | header_.instrument_id];
-    if (binding.day == day && binding.naming_count == naming_count_) return binding;
-    const std::string name = find_name(day);
-    DbnContract& contract = router_.get_contract(name, header_.instrument_id);
-    if (!Symbol::parse(name)) warn_of_numeric_symbol("a name of more than 24 bytes");
-    source_->has_usable_record = true;
-    const auto make_symbol = [&](const std::string& suffix) {
-      return Symbol::parse(name + suffix).value_or(Symbol::parse(contract.short_name + suffix).value_or(Symbol{}));
-    };
-    binding = {&contract, make_symbol(""), make_symbol(fmt::format("@{}", header_.publisher_id)), day, naming_count_};
-    return binding;
+    BindingSet& set = source_->bindings[std::uint64_t{header_.publisher_id} << 32U | header_.instrument_id];
+    if (set.day != day || set.naming_count != naming_count_) {
+      set = {{}, day, naming_count_};
+      for (const std::string& name : find_names(day)) {
+        DbnContract& contract = router_.get_contract(name, header_.instrument_id);
+        if (!Symbol::parse(name)) warn_of_numeric_symbol("a name of more than 24 bytes");
+        set.bindings.push_back(
+            {&contract, contract.make_symbol(std::nullopt), contract.make_symbol(header_.publisher_id)});
+      }
+      source_->has_usable_record = true;
+    }
+    binding_count_ = set.bindings.size();
+    return set.bindings[binding_index_];
   }
 
   // A record's symbol holds until the metadata maps the id anew. Another file's definition holds only for its day,
   // because many datasets assign their ids daily.
-  std::string find_name(std::int64_t day) {
+  std::vector<std::string> find_names(std::int64_t day) {
     const auto named = source_->record_symbols.find(header_.instrument_id);
-    const DbnSymbolInterval* const interval = source_->reader.get_metadata().find_interval(header_.instrument_id, day);
+    const DbnMetadata& metadata = source_->reader.get_metadata();
+    const DbnSymbolInterval* const interval = metadata.find_interval(header_.instrument_id, day);
     if (named == source_->record_symbols.end()) {
-      if (interval != nullptr) return interval->symbol;
+      if (interval != nullptr) return metadata.find_symbols(header_.instrument_id, day);
       const auto definition = definitions_.find(get_definition_key(source_->reader));
-      if (definition != definitions_.end() && !definition->second.empty()) return definition->second;
+      if (definition != definitions_.end() && !definition->second.empty()) return {definition->second};
       warn_of_numeric_symbol("no symbol mapping, and no definition of that UTC day in any input");
-      return std::to_string(header_.instrument_id);
+      return {std::to_string(header_.instrument_id)};
     }
     const bool is_mapped_anew =
         interval != nullptr && interval->begin_day > named->second.day && interval->begin_day <= day;
-    return is_mapped_anew ? interval->symbol : named->second.symbol;
+    return is_mapped_anew ? metadata.find_symbols(header_.instrument_id, day) : std::vector{named->second.symbol};
   }
 
   bool is_consolidated() const {
@@ -423,13 +404,19 @@ class DbnTrace final : public BufferedTrace {
   SymbolIndex symbols_;
   std::uint32_t user_kind_count_;
   std::unordered_map<std::uint32_t, std::array<Quote, kLevelCount>> books_;  // By dense id.
+  bool keeps_row_order_;
   std::function<void(std::string_view)> report_warning_;
   std::uint64_t naming_count_ = 0;
-  bool has_feed_gap_ = false;
+  std::uint64_t gap_count_ = 0;
+  std::vector<std::uint32_t> default_status_ids_;  // Those that got a status without a record after the last feed gap.
+  bool has_status_record_ = false;
+  bool has_presumed_copy_ = false;
   bool has_numeric_symbol_ = false;
   // Of the current record.
   std::size_t source_index_ = 0;
   Source* source_ = nullptr;
+  std::size_t binding_index_ = 0;
+  std::size_t binding_count_ = 0;
   DbnRecordHeader header_{};
   std::int64_t receive_time_ns_ = 0;
 };

@@ -15,6 +15,7 @@ constexpr std::size_t kPreludeSize = 8;
 constexpr std::size_t kFixedSize = 112;
 constexpr std::uint8_t kInstrumentIdSymbology = 0;
 constexpr std::uint8_t kParentSymbology = 4;
+constexpr std::uint16_t kMixedSchema = 0xFFFF;
 
 std::uint32_t read_count(ByteStream& stream) { return read_unaligned<std::uint32_t>(stream.read_bytes(4), 0); }
 
@@ -61,6 +62,17 @@ const DbnSymbolInterval* DbnMetadata::find_interval(std::uint32_t instrument_id,
   return &*std::ranges::min_element(entry->second, {}, get_distance);
 }
 
+std::vector<std::string> DbnMetadata::find_symbols(std::uint32_t instrument_id, std::int64_t day) const {
+  const DbnSymbolInterval& nearest = *find_interval(instrument_id, day);
+  const std::int64_t mapped_day = std::max(nearest.begin_day, std::min(day, nearest.end_day - 1));
+  std::vector names{nearest.symbol};
+  for (const auto& [begin_day, end_day, symbol] : symbols.at(instrument_id)) {
+    if (begin_day <= mapped_day && mapped_day < end_day && std::ranges::find(names, symbol) == names.end())
+      names.push_back(symbol);
+  }
+  return names;
+}
+
 DbnMetadata read_dbn_metadata(ByteStream& stream) {
   const auto prelude = stream.peek_bytes(kPreludeSize);
   DbnMetadata metadata{.version = read_unaligned<std::uint8_t>(prelude, 3)};
@@ -71,6 +83,7 @@ DbnMetadata read_dbn_metadata(ByteStream& stream) {
 
   const auto fixed = stream.read_bytes(kFixedSize);
   metadata.dataset = parse_dbn_symbol(fixed.subspan(kPreludeSize, 16));
+  metadata.has_mixed_schemas = read_unaligned<std::uint16_t>(fixed, 24) == kMixedSchema;
   const std::size_t symbology_offset = metadata.version == 1 ? 58 : 50;
   const auto input_symbology = read_unaligned<std::uint8_t>(fixed, symbology_offset);
   const auto output_symbology = read_unaligned<std::uint8_t>(fixed, symbology_offset + 1);

@@ -24,11 +24,14 @@ struct DbnSymbolInterval {
 struct DbnMetadata {
   std::uint8_t version = 0;
   std::string dataset;  // An instrument id has a meaning only within it.
+  bool has_mixed_schemas = false;
   std::size_t symbol_width = 0;
   std::unordered_map<std::uint32_t, std::vector<DbnSymbolInterval>> symbols;  // By the file's instrument id.
 
   // Null if the id has no mapping.
   [[nodiscard]] const DbnSymbolInterval* find_interval(std::uint32_t instrument_id, std::int64_t day) const;
+  // The distinct symbols of the id on the day of that interval that is nearest to `day`. The id must have a mapping.
+  [[nodiscard]] std::vector<std::string> find_symbols(std::uint32_t instrument_id, std::int64_t day) const;
 };
 
 // Leaves `stream` at the first record. Throws std::runtime_error.

@@ -51,6 +51,7 @@ class DbnReader {
   [[nodiscard]] std::string parse_symbol() const;
   // ts_recv, or else ts_event, or else the previous record's time. 0 until a record has had one.
   [[nodiscard]] std::int64_t get_time_ns() const noexcept { return time_ns_; }
+  [[nodiscard]] bool has_own_time() const { return parse_time_ns() >= 0; }
   [[nodiscard]] std::uint32_t get_section_index() const noexcept { return section_index_; }
   [[nodiscard]] const DbnMetadata& get_metadata() const noexcept { return metadata_; }
   [[nodiscard]] const ByteStream& get_stream() const noexcept { return stream_; }

@@ -7,38 +7,87 @@
 
 namespace furlong {
 
-bool DbnContract::route_record(std::uint16_t publisher_id, bool is_consolidated, Content content) {
-  has_status_ |= content == Content::kStatus;
-  if (is_consolidated && content == Content::kBook && !has_consolidated_book_) {
-    if (owner_id_ && has_owner_book_) separate_ids_.push_back(*owner_id_);
-    if (has_owner_book_) owner_id_.reset();
-    has_consolidated_book_ = true;
-  }
-  if (is_consolidated) return true;
-  if (is_separate(publisher_id)) return false;
-  if (content == Content::kOther) return true;
-  const bool is_book = content == Content::kBook;
-  if (owner_id_.value_or(publisher_id) != publisher_id || (is_book && has_consolidated_book_)) {
-    if (is_book) separate_ids_.push_back(publisher_id);
-    return false;
-  }
-  owner_id_ = publisher_id;
-  has_owner_book_ |= is_book;
-  return true;
+bool DbnContract::route_record(std::uint16_t publisher_id, bool is_consolidated, Content content,
+                               std::uint64_t gap_count) {
+  const Publisher& publisher = publishers_[publisher_id];
+  if (content == Content::kBook && book_owner_id_ != publisher_id && !publisher.is_separate)
+    assign_book(publisher_id, is_consolidated, gap_count);
+  if (content == Content::kBook || content == Content::kOther) return !publisher.is_separate;
+  std::optional<std::uint16_t>& owner_id = content == Content::kStatus ? status_owner_id_ : imbalance_owner_id_;
+  if (book_owner_id_ == publisher_id || (!owner_id && (!book_owner_id_ || is_book_consolidated_)))
+    owner_id = publisher_id;
+  return !publisher.is_separate && (owner_id == publisher_id || is_consolidated);
 }
 
-bool DbnContract::has_foreign_book(std::uint16_t publisher_id, bool is_consolidated) const noexcept {
-  if (is_consolidated) return has_owner_book_ && !has_consolidated_book_;
-  return !is_separate(publisher_id) && (has_consolidated_book_ || (has_owner_book_ && owner_id_ != publisher_id));
+void DbnContract::assign_book(std::uint16_t publisher_id, bool is_consolidated, std::uint64_t gap_count) {
+  if (book_owner_id_ && (is_book_consolidated_ || !is_consolidated)) return separate_publisher(publisher_id, gap_count);
+  if (book_owner_id_) separate_publisher(*book_owner_id_, gap_count);
+  book_owner_id_ = publisher_id;
+  is_book_consolidated_ = is_consolidated;
+  const Publisher& publisher = publishers_[publisher_id];
+  if (publisher.status && std::exchange(status_owner_id_, publisher_id) != publisher_id)
+    restate_status(publisher, std::nullopt, gap_count);
 }
 
-bool DbnContract::is_separate(std::uint16_t publisher_id) const noexcept {
-  return std::ranges::find(separate_ids_, publisher_id) != separate_ids_.end();
+void DbnContract::separate_publisher(std::uint16_t publisher_id, std::uint64_t gap_count) {
+  Publisher& publisher = publishers_[publisher_id];
+  publisher.is_separate = true;
+  restate_status(publisher, publisher_id, gap_count);
+  if (publisher.last_trade.price == kNoPrice) return;
+  if (gap_count != 0)
+    return corrections_.push_back({std::nullopt, make_invalidation(0, 0, kTradeValid)});  // No volume is valid.
+  Publisher rest;
+  for (const auto& [other_id, other] : publishers_) {
+    if (other.is_separate || other.last_trade.price == kNoPrice) continue;
+    rest.volume += other.volume;
+    if (other.trade_time_ns < rest.trade_time_ns) continue;
+    rest.last_trade = other.last_trade;
+    rest.trade_time_ns = other.trade_time_ns;
+  }
+  const auto make_summary = [](const Publisher& source) {
+    return make_trade_summary(0, source.trade_time_ns, {source.last_trade, source.volume});
+  };
+  corrections_.push_back({std::nullopt, make_summary(rest)});
+  corrections_.push_back({publisher_id, make_summary(publisher)});
+}
+
+void DbnContract::restate_status(const Publisher& publisher, std::optional<std::uint16_t> target_id,
+                                 std::uint64_t gap_count) {
+  if (!publisher.status) return;
+  corrections_.push_back({target_id, publisher.status_gap_count == gap_count ? make_status(0, 0, *publisher.status)
+                                                                             : make_invalidation(0, 0, kStatusValid)});
+}
+
+void DbnContract::record_update(std::uint16_t publisher_id, const Update& update, std::uint64_t gap_count) {
+  Publisher& publisher = publishers_[publisher_id];
+  if (update.kind == UpdateKind::kStatus) {
+    publisher.status = update.status;
+    publisher.status_gap_count = gap_count;
+  } else {
+    publisher.volume += update.trade.size;
+    publisher.last_trade = update.trade;
+    publisher.trade_time_ns = update.source_time_ns;
+  }
+}
+
+bool DbnContract::has_foreign_book(std::uint16_t publisher_id) {
+  return book_owner_id_.value_or(publisher_id) != publisher_id && !publishers_[publisher_id].is_separate;
+}
+
+bool DbnContract::shares_status(std::uint16_t publisher_id) {
+  return status_owner_id_ == publisher_id && publishers_[publisher_id].is_separate;
+}
+
+Symbol DbnContract::make_symbol(std::optional<std::uint16_t> publisher_id) const {
+  const std::string suffix = publisher_id ? fmt::format("@{}", *publisher_id) : "";
+  return Symbol::parse(name + suffix).value_or(Symbol::parse(short_name + suffix).value_or(Symbol{}));
 }
 
 DbnContract& DbnSymbolRouter::get_contract(const std::string& name, std::uint32_t instrument_id) {
   DbnContract& contract = contracts_[name];
   if (contract.short_name.empty()) {
+    contract.index = static_cast<std::uint32_t>(contracts_.size());
+    contract.name = name;
     const std::uint32_t count = ++contract_counts_[instrument_id];
     contract.short_name = count == 1 ? std::to_string(instrument_id) : fmt::format("{}#{}", instrument_id, count);
   }

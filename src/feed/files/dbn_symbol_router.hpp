@@ -1,10 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <unordered_map>
+#include <utility>
 #include <vector>
+
+#include "furlong/instrument_state.hpp"
 
 namespace furlong {
 
@@ -14,23 +18,53 @@ class DbnContract {
  public:
   enum class Content : std::uint8_t { kBook, kStatus, kImbalance, kOther };
 
-  // True if the record belongs to the plain symbol, and false if to SYMBOL@PUBLISHER_ID.
-  [[nodiscard]] bool route_record(std::uint16_t publisher_id, bool is_consolidated, Content content);
-  // True if an empty book of this publisher would replace another publisher's.
-  [[nodiscard]] bool has_foreign_book(std::uint16_t publisher_id, bool is_consolidated) const noexcept;
-  [[nodiscard]] bool has_status() const noexcept { return has_status_; }
+  // An update without an id, for SYMBOL@PUBLISHER_ID or else for the plain symbol.
+  struct Correction {
+    std::optional<std::uint16_t> publisher_id;
+    Update update;
+  };
 
+  // gap_count is the number of feed gaps so far.
+
+  // True if the record belongs to the plain symbol, and false if to SYMBOL@PUBLISHER_ID.
+  [[nodiscard]] bool route_record(std::uint16_t publisher_id, bool is_consolidated, Content content,
+                                  std::uint64_t gap_count);
+  // A publisher's first book can show that its earlier trades and status went to the wrong symbol. These move them.
+  [[nodiscard]] std::vector<Correction> take_corrections() noexcept { return std::exchange(corrections_, {}); }
+  // For each trade and status.
+  void record_update(std::uint16_t publisher_id, const Update& update, std::uint64_t gap_count);
+  // True if an empty book of this publisher would replace another publisher's.
+  [[nodiscard]] bool has_foreign_book(std::uint16_t publisher_id);
+  // True if this publisher's statuses belong to the plain symbol as well as to its own.
+  [[nodiscard]] bool shares_status(std::uint16_t publisher_id);
+  [[nodiscard]] Symbol make_symbol(std::optional<std::uint16_t> publisher_id) const;
+
+  std::uint32_t index = 0;  // Unique in the router.
+  std::string name;
   // What replaces a name that is too long for a symbol.
   std::string short_name;
 
  private:
-  [[nodiscard]] bool is_separate(std::uint16_t publisher_id) const noexcept;
+  struct Publisher {
+    bool is_separate = false;  // Its book is under a suffix.
+    std::uint64_t volume = 0;
+    Trade last_trade{kNoPrice, 0};
+    std::int64_t trade_time_ns = 0;
+    std::optional<TradingStatus> status;
+    std::uint64_t status_gap_count = 0;
+  };
 
-  std::optional<std::uint16_t> owner_id_;  // The venue whose book or status the plain symbol has.
-  bool has_status_ = false;
-  bool has_owner_book_ = false;
-  bool has_consolidated_book_ = false;
-  std::vector<std::uint16_t> separate_ids_;  // Venues with a book under a suffix.
+  void assign_book(std::uint16_t publisher_id, bool is_consolidated, std::uint64_t gap_count);
+  void separate_publisher(std::uint16_t publisher_id, std::uint64_t gap_count);
+  void restate_status(const Publisher& publisher, std::optional<std::uint16_t> target_id, std::uint64_t gap_count);
+
+  std::map<std::uint16_t, Publisher> publishers_;
+  std::vector<Correction> corrections_;
+  // Whose records the plain symbol has.
+  std::optional<std::uint16_t> book_owner_id_;
+  std::optional<std::uint16_t> status_owner_id_;
+  std::optional<std::uint16_t> imbalance_owner_id_;
+  bool is_book_consolidated_ = false;
 };
 
 // The contracts of all DBN files of one trace, so that daily files agree.

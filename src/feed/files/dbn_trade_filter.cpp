@@ -4,22 +4,42 @@
 
 namespace furlong {
 
-DbnTradeFilter::Result DbnTradeFilter::add_trade(const Key& key, const Origin& origin, bool has_book) {
-  while (!reports_.empty() && reports_.begin()->first.receive_time_ns < key.receive_time_ns - kRetentionNs)
-    reports_.erase(reports_.begin());
+DbnTradeFilter::Result DbnTradeFilter::add_trade(const Key& key, std::uint32_t venue_sequence, const Origin& origin,
+                                                 bool has_book) {
+  remove_expired_reports(key.receive_time_ns);
   const bool is_newest = reports_.empty() || reports_.rbegin()->first < key;
   const auto [begin, end] = is_newest ? std::pair(reports_.end(), reports_.end()) : reports_.equal_range(key);
+  Report* own_report = nullptr;
+  std::map<Origin, std::uint64_t> counts;
   std::uint64_t own_count = 0;
   std::uint64_t trade_count = 0;
   std::uint64_t book_count = 0;
   for (auto entry = begin; entry != end; ++entry) {
     Report& report = entry->second;
-    trade_count = std::max(trade_count, report.trade_count);
-    if (report.has_book) book_count = std::max(book_count, report.trade_count);
-    if (report.origin == origin) own_count = report.trade_count++;
+    if (report.venue_sequence != venue_sequence && report.venue_sequence != 0 && venue_sequence != 0) continue;
+    const std::uint64_t count = counts[report.origin] += report.trade_count;
+    trade_count = std::max(trade_count, count);
+    if (report.has_book) book_count = std::max(book_count, count);
+    if (report.origin != origin) continue;
+    own_count = count;
+    if (report.venue_sequence == venue_sequence) own_report = &report;
   }
-  if (own_count == 0) reports_.emplace_hint(end, key, Report{origin, has_book, 1});
+  if (own_report == nullptr)
+    own_report = &reports_.emplace_hint(end, key, Report{origin, venue_sequence, has_book})->second;
+  if (origin.may_have_two_schemas && venue_sequence != 0) {
+    own_report->is_unpaired = !own_report->is_unpaired;
+    if (!own_report->is_unpaired && ++pair_balances_[key.contract_index] > 0) return {false, false, true};
+  }
+  ++own_report->trade_count;
   return {own_count >= trade_count, own_count >= book_count};
+}
+
+void DbnTradeFilter::remove_expired_reports(std::int64_t receive_time_ns) {
+  for (; !reports_.empty(); reports_.erase(reports_.begin())) {
+    const auto& [key, report] = *reports_.begin();
+    if (key.receive_time_ns >= receive_time_ns - kRetentionNs) break;
+    if (report.is_unpaired) --pair_balances_[key.contract_index];
+  }
 }
 
 }  // namespace furlong

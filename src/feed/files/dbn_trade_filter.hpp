@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <unordered_map>
 
 #include "feed/files/dbn_reader.hpp"
 #include "furlong/clock.hpp"
@@ -11,6 +12,9 @@ namespace furlong {
 
 // Recognizes a trade that several files or schemas report. Equal trades of one origin are distinct fills, so a trade
 // counts as often as the origin that has it most often.
+//
+// MBP-1 and TBBO have one record type, so a capture of both is one origin that has every trade twice, with one venue
+// sequence. Equal fills can look the same, but are a minority of a contract's trades.
 class DbnTradeFilter {
  public:
   // A trade is remembered for at least this long. A live session's schemas are not exactly in time order.
@@ -21,7 +25,7 @@ class DbnTradeFilter {
     std::int64_t event_time_ns;
     Price price;
     std::uint32_t size;
-    std::uint32_t instrument_id;
+    std::uint32_t contract_index;
     std::uint16_t publisher_id;
     friend auto operator<=>(const Key&, const Key&) = default;
   };
@@ -30,24 +34,33 @@ class DbnTradeFilter {
     std::uint32_t input_index;
     std::uint32_t section_index;
     DbnRecordType type;
-    friend bool operator==(const Origin&, const Origin&) = default;
+    bool may_have_two_schemas;
+    friend auto operator<=>(const Origin&, const Origin&) = default;
   };
 
   struct Result {
     bool is_new_trade;
-    bool is_new_book;  // The book precedes the trade, so its repetition could replace a later book.
+    bool is_new_book;               // The book precedes the trade, so its repetition could replace a later book.
+    bool is_presumed_copy = false;  // Of a record of the same origin.
   };
 
-  [[nodiscard]] Result add_trade(const Key& key, const Origin& origin, bool has_book);
+  // Trades with different venue sequences are distinct. 0: the record has none.
+  [[nodiscard]] Result add_trade(const Key& key, std::uint32_t venue_sequence, const Origin& origin, bool has_book);
 
  private:
   struct Report {
     Origin origin;
+    std::uint32_t venue_sequence;
     bool has_book;
-    std::uint64_t trade_count;
+    std::uint64_t trade_count = 0;
+    bool is_unpaired = false;
   };
 
+  void remove_expired_reports(std::int64_t receive_time_ns);
+
   std::multimap<Key, Report> reports_;
+  // By contract index: the trades that had a copy, less those that expired without one.
+  std::unordered_map<std::uint32_t, std::int64_t> pair_balances_;
 };
 
 }  // namespace furlong
