@@ -21,6 +21,15 @@ static void send_update(FurlongFeedSender* sender, FurlongUpdate update, int64_t
   if (result != FURLONG_PUBLISH_ACCEPTED) fprintf(stderr, "%s\n", furlong_describe_publish_result(result));
 }
 
+// Reads one line. One that is too long, or that the end of the input cuts, becomes empty.
+static bool read_line(char* line, int size) {
+  if (fgets(line, size, stdin) == NULL) return false;
+  if (strchr(line, '\n') != NULL) return true;
+  while (fgets(line, size, stdin) != NULL && strchr(line, '\n') == NULL) continue;
+  line[0] = '\0';
+  return true;
+}
+
 static FurlongUpdate parse_quote(char* line) {
   FurlongUpdate update = {.kind = FURLONG_KIND_QUOTE, .quote = {.bid_size = 100, .ask_size = 100}};
   if (parse_price(&line, &update.quote.bid_price) && parse_price(&line, &update.quote.ask_price)) return update;
@@ -48,13 +57,17 @@ int main(int argc, char** argv) {
   send_update(sender, definition, empty_time_ns);
 
   setvbuf(stdin, NULL, _IONBF, 0);  // poll does not see buffered lines.
-  for (char line[256];;) {
+  // Lines from before the start have an unknown age. Only the last one is sent, once an empty input shows it current.
+  bool is_starting = true;
+  for (char line[256] = "";;) {
     const int64_t now_ns = furlong_get_time_ns();
     if (poll(&(struct pollfd){.fd = 0, .events = POLLIN}, 1, 0) == 0) {
       empty_time_ns = now_ns;
+      if (is_starting && line[0] != '\0') send_update(sender, parse_quote(line), empty_time_ns);
+      is_starting = false;
       furlong_feed_sender_send_heartbeat(sender, empty_time_ns);
-    } else if (fgets(line, sizeof(line), stdin) != NULL) {
-      send_update(sender, parse_quote(line), empty_time_ns);
+    } else if (read_line(line, sizeof(line))) {
+      if (!is_starting) send_update(sender, parse_quote(line), empty_time_ns);
     } else {
       break;
     }

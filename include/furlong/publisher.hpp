@@ -28,7 +28,7 @@ struct PublisherOptions {
 //
 // Call it from one thread. That thread must call publish, publish_heartbeat or poll continuously, because a standby
 // serves its own host's readers from inside these calls. One internal thread sends to the network.
-// A child of fork has neither its segment, its lock nor its ports, and gets SIGSEGV if it uses or destroys it.
+// A child of fork has neither its segment, its lock nor its ports, and may only destroy it.
 class Publisher {
  public:
   // Listens for a running publisher first, for at most the takeover timeout. Throws std::runtime_error for a bad
@@ -79,6 +79,8 @@ class Publisher {
   [[nodiscard]] Epoch get_epoch() const noexcept;
   // The last sequence of get_epoch() in this host's segment.
   [[nodiscard]] std::uint64_t get_sequence() const noexcept;
+  // The upstream position of this host's segment.
+  [[nodiscard]] FeedPosition get_feed_position() const noexcept;
   // True once the segment file was removed or replaced. This host's readers then need a new Publisher.
   [[nodiscard]] bool is_segment_removed() const noexcept;
   // For the daemons; the type is not part of the installed interface.

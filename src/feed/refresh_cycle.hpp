@@ -15,15 +15,20 @@ class RefreshCycle {
   RefreshCycle(std::int64_t cycle_ns, std::uint32_t max_instruments) : cycle_ns_(static_cast<double>(cycle_ns)) {
     if (max_instruments != 0) table_.set_state(max_instruments - 1, {});
     defined_ids_.reserve(max_instruments);
+    is_listed_.resize(max_instruments);
   }
 
   // time_ns does not decrease.
   void apply_entry(const Update& entry, std::int64_t time_ns) {
     entry_time_ns_ = time_ns;
     if (!is_marker(entry.kind)) is_inside_event_ = (entry.flags & kEndOfEventFlag) == 0;
-    const bool is_new = entry.kind == UpdateKind::kDefinition && !table_.is_defined(entry.instrument_id);
+    const bool is_new = entry.kind == UpdateKind::kDefinition && !is_listed(entry.instrument_id);
     if (!table_.is_live() || (is_new && defined_ids_.empty())) position_ns_ = static_cast<double>(time_ns);
-    if (is_new) defined_ids_.push_back(entry.instrument_id);
+    if (is_new) {
+      defined_ids_.push_back(entry.instrument_id);
+      is_listed_.resize(std::max<std::size_t>(is_listed_.size(), entry.instrument_id + 1));
+      is_listed_[entry.instrument_id] = true;
+    }
     table_.apply_entry(entry);
   }
 
@@ -38,7 +43,11 @@ class RefreshCycle {
   std::int64_t refresh_instrument(const EmitFunction& emit) {
     position_ns_ += cycle_ns_ / static_cast<double>(defined_ids_.size());
     if (next_index_ == defined_ids_.size()) next_index_ = 0;
-    table_.emit_instrument(defined_ids_[next_index_++], emit);
+    // Only a kTrade could restate a trade without the volume, and readers take that kind for a new trade.
+    const std::uint32_t instrument_id = defined_ids_[next_index_++];
+    InstrumentState state = table_.get_state(instrument_id);
+    if (!state.has_valid(kVolumeValid)) state.valid_fields &= ~kTradeValid;
+    restate_instrument(instrument_id, state, emit, table_.get_user_values());
     return static_cast<std::int64_t>(std::min<double>(position_ns_, kMaxScheduledTimeNs));
   }
 
@@ -47,13 +56,21 @@ class RefreshCycle {
     position_ns_ = std::max(position_ns_, static_cast<double>(time_ns) - cycle_ns_);
   }
 
+  // How many instruments become due in duration_ns.
+  [[nodiscard]] std::size_t count_refreshes(std::int64_t duration_ns) const noexcept {
+    return static_cast<std::size_t>(static_cast<double>(defined_ids_.size()) * static_cast<double>(duration_ns) /
+                                    cycle_ns_);
+  }
   [[nodiscard]] const MarketTable& get_table() const noexcept { return table_; }
   [[nodiscard]] std::size_t get_instrument_count() const noexcept { return defined_ids_.size(); }
 
  private:
+  [[nodiscard]] bool is_listed(std::uint32_t id) const noexcept { return id < is_listed_.size() && is_listed_[id]; }
+
   double cycle_ns_;
   MarketTable table_;
-  std::vector<std::uint32_t> defined_ids_;
+  std::vector<std::uint32_t> defined_ids_;  // Each once, also if it has lost its symbol and got another.
+  std::vector<bool> is_listed_;             // By id.
   std::size_t next_index_ = 0;
   double position_ns_ = 0;  // When the last refresh was due.
   std::int64_t entry_time_ns_ = 0;

@@ -47,7 +47,7 @@ inline constexpr std::size_t kStaleReasonCount = static_cast<std::size_t>(StaleR
                                  "the stream does not reach this host",
                                  "the publisher has stopped or is paused, and no standby has taken over",
                                  "the publisher runs, but its feed is silent",
-                                 "the feed reaches the publisher late",
+                                 "the feed is late, or its clock went back and needs `furlong reset-feed --clock`",
                                  "the feed contradicted itself",
                                  "an operator has just reset the feed",
                              });

@@ -38,6 +38,7 @@ LineSenderOptions select_lines(const Config& config, const std::string& address_
   }
   LineSenderOptions options = make_sender_options(config.feed, config.cluster);
   options.source_address = *address;
+  if (!address_text.empty()) options.line_addresses.clear();
   return options;
 }
 
@@ -69,6 +70,8 @@ class FeedSender::Implementation {
     }
     // Refreshes share the updates' system call.
     collect_refreshes(lines_.get_batch_size() - std::min(updates.size(), lines_.get_batch_size() / 2));
+    if (std::exchange(has_unsent_jump_, false) && buffer_.empty() && updates.empty()) [[unlikely]]
+      buffer_.push_back(make_invalidation(0, 0, 0));  // A heartbeat does not move the publishers' position.
     const std::size_t copied_count =
         buffer_.empty() ? 0 : std::min(updates.size(), buffer_.capacity() - buffer_.size());
     std::ranges::copy(updates.first(copied_count), std::back_inserter(buffer_));
@@ -79,13 +82,14 @@ class FeedSender::Implementation {
 
   // The jump in the sequence shows the gap, also if the next datagrams are lost.
   void report_feed_gap() noexcept {
-    ++next_sequence_;
+    has_unsent_jump_ = next_sequence_++ != 1;
     if (refresh_cycle_) refresh_cycle_->apply_entry(make_feed_gap(0), time_ns_);
   }
 
   void end_session() {
     session_start_ns_ = 0;
     next_sequence_ = 1;
+    has_unsent_jump_ = false;
     if (refresh_cycle_ns_ != 0) refresh_cycle_.emplace(refresh_cycle_ns_, cluster_.max_instruments);
   }
 
@@ -97,11 +101,17 @@ class FeedSender::Implementation {
   }
 
  private:
+  // Calls can be max_age apart, so each sends up to that part of a cycle, and leaves one batch of it in buffer_.
   void collect_refreshes(std::size_t update_limit) noexcept {
     buffer_.clear();
     if (!refresh_cycle_) return;
     refresh_cycle_->skip_missed_cycles(time_ns_);
-    while (buffer_.size() < update_limit && refresh_cycle_->is_refresh_due(time_ns_)) {
+    for (std::size_t count = 0; refresh_cycle_->is_refresh_due(time_ns_); ++count) {
+      if (buffer_.size() >= update_limit) {
+        if (count >= refresh_cycle_->count_refreshes(cluster_.max_age_ns)) break;
+        send_batch(buffer_);
+        buffer_.clear();
+      }
       refresh_cycle_->refresh_instrument([this](const Update& update) { buffer_.push_back(update); });
     }
   }
@@ -139,6 +149,7 @@ class FeedSender::Implementation {
   std::int64_t session_start_ns_ = 0;
   std::uint64_t next_sequence_ = 1;
   std::int64_t time_ns_ = 0;  // The latest arrival time that was sent.
+  bool has_unsent_jump_ = false;
   bool is_error_logged_ = false;
 };
 

@@ -1,5 +1,9 @@
 #include "furlong/publisher.hpp"
 
+#include <unistd.h>
+
+#include <tuple>
+
 #include "config/config.hpp"
 #include "node/publisher_node.hpp"
 
@@ -32,16 +36,21 @@ class Publisher::Implementation : public PublisherNode {
 
   void publish_feed_gap() noexcept {
     // Before the first update the feed may still prove to be sequenced, and a private session would outrank it.
-    if (!is_sequenced_ && next_sequence_ != 1)
-      static_cast<void>(publish_batch({private_session_, ++next_sequence_, kNoFeedTime, get_time_ns()}));
-    else
-      static_cast<void>(admit_call(get_time_ns(), 0, [](FeedAdmission& admission, std::int64_t now_ns) {
-        admission.report_loss(now_ns);
-        return PublishResult::kAccepted;
-      }));
+    if (!is_sequenced_ && next_sequence_ != 1) {
+      constexpr std::int64_t kEarliestTimeNs = -kMaxTimeNs / 2;  // A later one would vouch for the handler's backlog.
+      static_cast<void>(publish_batch({private_session_, ++next_sequence_, kNoFeedTime, kEarliestTimeNs}));
+      return;
+    }
+    static_cast<void>(admit_call(get_time_ns(), 0, [](FeedAdmission& admission, std::int64_t now_ns) {
+      admission.report_loss(now_ns);
+      return PublishResult::kAccepted;
+    }));
   }
 
+  [[nodiscard]] bool is_in_forked_child() const noexcept { return getpid() != process_id_; }
+
  private:
+  pid_t process_id_ = getpid();
   std::int64_t private_session_ = make_private_session(generate_random_seed());
   std::uint64_t next_sequence_ = 1;
   bool is_sequenced_ = false;
@@ -58,8 +67,17 @@ Publisher::Publisher(const ClusterConfig& config, const std::string& host)
           std::make_unique<Implementation>(config, find_publisher_host(config, host), PublisherNode::Options{})) {}
 
 Publisher::Publisher(Publisher&&) noexcept = default;
-Publisher& Publisher::operator=(Publisher&&) noexcept = default;
-Publisher::~Publisher() = default;
+
+Publisher& Publisher::operator=(Publisher&& other) noexcept {
+  Publisher previous(std::move(other));
+  implementation_.swap(previous.implementation_);
+  return *this;
+}
+
+// A child of fork has neither the threads nor the mappings that the destructors use.
+Publisher::~Publisher() {
+  if (implementation_ && implementation_->is_in_forked_child()) std::ignore = implementation_.release();
+}
 
 PublishResult Publisher::publish_message(const FeedMessage& message) noexcept {
   return implementation_->publish_sequenced<&FeedAdmission::admit_message>(message, message.arrival_time_ns,
@@ -107,6 +125,10 @@ std::string_view Publisher::describe_readiness() const noexcept {
 Epoch Publisher::get_epoch() const noexcept { return implementation_->read_position().epoch; }
 
 std::uint64_t Publisher::get_sequence() const noexcept { return implementation_->read_position().next_sequence - 1; }
+
+FeedPosition Publisher::get_feed_position() const noexcept {
+  return implementation_->read_position().get_feed_position();
+}
 
 bool Publisher::is_segment_removed() const noexcept { return implementation_->is_segment_removed(); }
 

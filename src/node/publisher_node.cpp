@@ -110,6 +110,10 @@ void PublisherNode::serve_requests() noexcept {
   const std::uint8_t requests = requests_.exchange(0);
   const std::unique_lock lock = follower_.lock_core();
   if ((requests & kFeedResetRequest) != 0) core_.reset_feed(get_time_ns());
+  if ((requests & kClockResetRequest) != 0 && core_.is_active()) {  // Its marks tell the standbys.
+    core_.get_admission().forget_best_delay();
+    host_.get_context().counters[Counter::kFeedResets].add();
+  }
   if ((requests & kHandoverRequest) != 0) core_.request_handover(get_time_ns());
 }
 

@@ -42,7 +42,7 @@ TEST_F(SessionClockTest, WorksWithoutAUsableFileAndFollowsNoLink) {
   EXPECT_EQ(std::ifstream(other_path).get(), 't');
 }
 
-// The sender's oscillator is also 90 ppm slower than the publisher's.
+// The sender's oscillator is also 90 ppm slower than the publisher's and than its own wall clock.
 TEST_F(SessionClockTest, NoStepOfTheWallClockAddsToTheAge) {
   CheckingFeedSink sink(1);
   SessionClock clock = make_clock();
@@ -52,6 +52,7 @@ TEST_F(SessionClockTest, NoStepOfTheWallClockAddsToTheAge) {
   for (const std::int64_t step_ns : {0L, -20 * kMillisecondNs, -kHourNs, 2 * kHourNs, -kSecondNs, -kHourNs}) {
     wall_offset_ns_ += step_ns;
     for (const std::int64_t end_ns = sink.now_ns + kHourNs; sink.now_ns < end_ns; sink.now_ns += 30 * kMillisecondNs) {
+      wall_offset_ns_ += 30 * 90;
       const std::int64_t feed_time_ns = clock.get_feed_time_ns(sink.now_ns - sink.now_ns / kMillisecondNs * 90);
       ASSERT_EQ(sink.admission.admit_batch({start_ns, ++sequence, feed_time_ns, sink.now_ns, updates}, sink.now_ns),
                 PublishResult::kAccepted);
@@ -60,14 +61,27 @@ TEST_F(SessionClockTest, NoStepOfTheWallClockAddsToTheAge) {
   }
 }
 
-TEST_F(SessionClockTest, FollowsAStepForwardAtOnceAndAStepBackSlowly) {
+TEST_F(SessionClockTest, FollowsASmallStepSlowlyAndALargeOneNotAtAll) {
   SessionClock clock = make_clock();
   EXPECT_EQ(clock.start_session(0), kOffsetNs);
-  wall_offset_ns_ += kSecondNs;
-  EXPECT_EQ(clock.get_feed_time_ns(kSecondNs), wall_offset_ns_ + kSecondNs);
-  wall_offset_ns_ -= kMillisecondNs;
-  EXPECT_EQ(clock.get_feed_time_ns(2 * kSecondNs), wall_offset_ns_ + 2 * kSecondNs + 900 * kMicrosecondNs);
+  wall_offset_ns_ = kOffsetNs + kSecondNs;
+  EXPECT_EQ(clock.get_feed_time_ns(kSecondNs), kOffsetNs + kSecondNs);
+  wall_offset_ns_ = kOffsetNs + kMillisecondNs;
+  EXPECT_EQ(clock.get_feed_time_ns(2 * kSecondNs), kOffsetNs + 2 * kSecondNs + 100 * kMicrosecondNs);
   EXPECT_EQ(clock.get_feed_time_ns(20 * kSecondNs), wall_offset_ns_ + 20 * kSecondNs);
+  wall_offset_ns_ = kOffsetNs;
+  EXPECT_EQ(clock.get_feed_time_ns(21 * kSecondNs), kOffsetNs + 21 * kSecondNs + 900 * kMicrosecondNs);
+  EXPECT_EQ(clock.get_feed_time_ns(40 * kSecondNs), kOffsetNs + 40 * kSecondNs);
+}
+
+TEST_F(SessionClockTest, ALaterProcessContinuesTheClockAfterAStepBackWithinTheSession) {
+  SessionClock first = make_clock();
+  EXPECT_EQ(first.start_session(0), kOffsetNs);
+  EXPECT_EQ(first.get_feed_time_ns(kHourNs), kOffsetNs + kHourNs);
+  wall_offset_ns_ -= 2 * kSecondNs;
+  SessionClock second = make_clock();
+  EXPECT_GT(second.start_session(kHourNs + kSecondNs), kOffsetNs);
+  EXPECT_EQ(second.get_feed_time_ns(kHourNs + kSecondNs), kOffsetNs + kHourNs + kSecondNs);
 }
 
 }  // namespace

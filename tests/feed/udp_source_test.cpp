@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "core/stream_name.hpp"
 #include "feed/live/line_sender.hpp"
 #include "feed/trace_helpers.hpp"
 #include "segment/feed_order.hpp"
@@ -117,6 +118,36 @@ TEST_P(UdpSourceTest, LossOnBothLinesIsAJumpEvenBeyondTheWindow) {
   make_line_sender(0).send({kStartNs, 1'000'000, kStartNs, 0, std::span(updates_).first(100)});
   poll_until([&] { return received_.size() == 100; });
   EXPECT_EQ(last_message_.first_sequence + last_message_.updates.size(), 1'000'100U);
+}
+
+TEST_P(UdpSourceTest, FullArbiterSkipsOnlyWhatBothLinesLost) {
+  constexpr std::size_t kEnd = LineArbiter::kDefaultCapacity + 10;
+  const std::int64_t now_ns = get_time_ns();
+  const auto poll_without_timeout = [&] {
+    for (int count = 0; count < 4; ++count) ASSERT_EQ(source_->poll(now_ns), nullptr);
+  };
+  LineSender sender = make_line_sender(0);
+  for (std::size_t index = 1; index < kEnd; ++index) {
+    if (index != 100) sender.send(get_range(index, index + 1));
+    poll_without_timeout();
+  }
+  make_line_sender(1).send(get_range(100, 101));
+  poll_without_timeout();
+  poll_until([&] { return last_message_.first_sequence == kEnd; });
+  EXPECT_EQ(received_.size(), kEnd - 1);
+}
+
+TEST_P(UdpSourceTest, CorruptRepeatIsCountedAsDropped) {
+  make_line_sender(0).send(get_range(0, 1));
+  poll_until([&] { return received_.size() == 1; });
+  std::vector<std::byte> bytes(get_feed_datagram_size(1));
+  encode_feed_datagram(get_range(0, 1), get_stream_id(cluster_.stream), bytes);
+  bytes.back() ^= std::byte{1};
+  UdpSocket({.host_address = kSenderAddress, .local_endpoint = {kSenderAddress, 0}})
+      .send(make_sender_options(feed_, cluster_).destinations[1], {bytes});
+  const SharedValue& line_b_count = (*counters_)[Counter::kFeedLineBDatagrams];
+  poll_until([&] { return line_b_count.get() + source_->get_drop_count(FeedDropReason::kChecksum) == 1; });
+  EXPECT_EQ(line_b_count.get(), 0U);
 }
 
 TEST_P(UdpSourceTest, CountsAndDropsWhatIsNotItsFeed) {

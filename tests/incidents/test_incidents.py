@@ -257,8 +257,7 @@ def test_lost_state_in_a_quiet_feed_is_counted(deployment):
     time.sleep(0.1)
     deployment.exchange.send_signal(signal.SIGHUP)
     time.sleep(0.1)
-    wait_for_output(cluster.start_daemon("publisher", "alpha"), "reason=feed_silent")
-    deployment.exchange.send_signal(signal.SIGHUP)  # Only an update moves the feed's position.
+    cluster.start_daemon("publisher", "alpha")
     wait_until(lambda: deployment.list_events("gap", "--reader", "strategy"), "the reader has a gap")
     wait_until(lambda: deployment.get_samples("feed_gaps_total", "host", 1).get("alpha"), "the gap is counted")
     wait_until(lambda: deployment.get_samples("invalid_instruments", "host")["gamma"], "the lost state is counted")

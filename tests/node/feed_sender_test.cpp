@@ -20,6 +20,7 @@ class FeedSenderTest : public testing::Test {
     const auto ports = find_free_ports();
     return directory_.write_file("cluster.toml", fmt::format(R"(stream = "test"
 max_instruments = 2000
+max_age = "1s"
 network.socket_buffer_bytes = 200_000
 hosts = [{{ name = "alpha", address = "127.0.0.1", roles = ["publisher"] }}]
 [feed]
@@ -105,8 +106,35 @@ TEST_F(FeedSenderTest, RestatesNothingThatAnInvalidUpdateOrAGapCouldHaveChanged)
 
   const std::uint64_t sequence = sender_.get_position().next_sequence;
   EXPECT_EQ(sender_.send(opening_[1], get_wall_time_ns()), PublishResult::kInvalidArrivalTime);
-  EXPECT_THAT(get_refreshed_kinds(), testing::IsEmpty());
+  EXPECT_THAT(send({}, kSecondNs), ElementsAre(make_invalidation(0, 0, 0)));
   EXPECT_GT(batches_.at(0).first_sequence, sequence);
+}
+
+TEST_F(FeedSenderTest, HeartbeatAfterAFeedGapShowsTheJumpWithAnUpdate) {
+  send(opening_, 0);
+  sender_.report_feed_gap();
+  EXPECT_THAT(send({}, kMillisecondNs), testing::SizeIs(1));
+  EXPECT_EQ(batches_.at(0).first_sequence, 4U);
+  EXPECT_THAT(send({}, kMillisecondNs), testing::IsEmpty());
+}
+
+TEST_F(FeedSenderTest, RefreshRepeatsNoTradeWhileTheVolumeIsUnknown) {
+  sender_.report_feed_gap();
+  send(opening_, 0);
+  send({make_trade(0, 0, {1, 300})}, 1);
+  EXPECT_THAT(get_refreshed_kinds(), ElementsAre(UpdateKind::kDefinition, UpdateKind::kQuote));
+}
+
+TEST_F(FeedSenderTest, SymbolMovesDoNotLengthenTheRefreshCycle) {
+  for (std::uint32_t index = 0; index < 20; ++index) send({make_definition(index % 2, 0, make_symbol("IBM"))}, 0);
+  EXPECT_EQ(std::ranges::count(get_refreshed_kinds(), UpdateKind::kDefinition), 1);
+}
+
+TEST_F(FeedSenderTest, AFewHeartbeatsPerMaxAgeCompleteTheRefreshCycle) {
+  send(generate_trace({.instrument_count = 1900, .update_count = 5700}).updates, 0);
+  const std::uint64_t sequence = sender_.get_position().next_sequence;
+  for (int count = 0; count < 3; ++count) send({}, 334 * kMillisecondNs);
+  EXPECT_GE(sender_.get_position().next_sequence - sequence, 4U * 1900);
 }
 
 TEST_F(FeedSenderTest, TheNextSessionIsLaterAndHasNoInstruments) {

@@ -1,6 +1,7 @@
 // Scripted calls of two linked handlers of one sequenced feed, and a reader on a third host.
 
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -69,7 +70,8 @@ class LinkedFeedTest : public ::testing::Test {
   bool poll_until(const std::function<bool()>& is_done, std::int64_t timeout_ns = 5 * kSecondNs) {
     for (const std::int64_t deadline_ns = get_time_ns() + timeout_ns; get_time_ns() < deadline_ns;) {
       for (Publisher& publisher : publishers_) {
-        publisher.publish_heartbeat(get_time_ns());
+        if (has_unsequenced_heartbeats_) publisher.publish_heartbeat(get_time_ns());
+        if (!has_unsequenced_heartbeats_) publisher.poll();
         if (!has_feed_heartbeats_) continue;
         static_cast<void>(publisher.publish_heartbeat({session_start_ns_, next_sequence_, kNoFeedTime, get_time_ns()}));
       }
@@ -140,6 +142,7 @@ class LinkedFeedTest : public ::testing::Test {
   std::int64_t session_start_ns_ = read_wall_clock_ns();
   std::uint64_t next_sequence_ = 1;
   bool has_feed_heartbeats_ = false;
+  bool has_unsequenced_heartbeats_ = true;
 };
 
 TEST_F(LinkedFeedTest, UnsequencedHeartbeatsBeforeTheFeedDelayNeitherItNorAFailover) {
@@ -213,6 +216,38 @@ TEST_F(LinkedFeedTest, FeedGapBeforeTheFirstMessageOpensNoPrivateSession) {
   publish_message(make_opening(100));
   ASSERT_TRUE(poll_until([&] { return get_fresh_bid() == 100; }));
   EXPECT_FALSE(subscriber_->get_last_state(kInstrument).has_valid(kVolumeValid));
+}
+
+TEST_F(LinkedFeedTest, FeedGapOfAnUnsequencedFeedHidesNoBacklog) {
+  publishers_.pop_back();
+  Publisher& publisher = publishers_[0];
+  ASSERT_TRUE(poll_until([&] { return publisher.is_active(); }));
+  EXPECT_EQ(publisher.publish(make_opening(100), get_time_ns()), kAccepted);
+  ASSERT_TRUE(poll_until([&] { return get_fresh_bid() == 100; }));
+  const std::int64_t arrival_time_ns = get_time_ns();
+  has_unsequenced_heartbeats_ = false;
+  expect_nothing_fresh();
+  publisher.publish_feed_gap();
+  EXPECT_EQ(publisher.publish(make_opening(101), arrival_time_ns), kAccepted);
+  EXPECT_FALSE(poll_until([&] { return get_fresh_bid().has_value(); }, 300 * kMillisecondNs));
+  has_unsequenced_heartbeats_ = true;
+  EXPECT_TRUE(poll_until([&] { return get_fresh_bid() == 101; }));
+  EXPECT_FALSE(subscriber_->get_last_state(kInstrument).has_valid(kVolumeValid));
+}
+
+TEST_F(LinkedFeedTest, ChildOfForkMayDestroyAPublisher) {
+  open_session(100);
+  const pid_t child_id = fork();
+  if (child_id == 0) {
+    alarm(5);
+    publishers_.clear();
+    _exit(0);
+  }
+  int status = -1;
+  ASSERT_TRUE(poll_until([&] { return waitpid(child_id, &status, WNOHANG) == child_id; }, 10 * kSecondNs));
+  EXPECT_EQ(status, 0);
+  publish_message({make_bid(101)});
+  EXPECT_TRUE(poll_until([&] { return get_fresh_bid() == 101; }));
 }
 
 TEST_F(LinkedFeedTest, RefusedHaltIsAFeedGapEvenIfItsSequenceIsUsedAgain) {

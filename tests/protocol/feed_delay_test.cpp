@@ -15,7 +15,7 @@ std::int64_t measure_excess_ns(StatusReason reason, std::int64_t status_delay_ns
   StatusMessage status;
   status.reason = reason;
   status.probe_time_ns = kNowNs - status_delay_ns;
-  status.feed_mark = {.clock_offset_ns = kSourceTimeNs - status_delay_ns, .is_anchored = 1};
+  status.feed_mark = {.clock_offset_ns = kSourceTimeNs - status_delay_ns};
   FeedDelay delay(config, clocks);
   delay.add_mark(FeedMark{}.merge(get_local_mark(config, status, kNowNs)));
   return delay.measure_excess_ns(kSourceTimeNs - feed_delay_ns, kNowNs);
@@ -27,8 +27,10 @@ TEST(FeedDelay, StatusThatWaitedDoesNotHideWhatTheWallClockShows) {
   }
 }
 
-TEST(FeedDelay, PromptProbeReplyMakesTheWallClockIrrelevant) {
-  EXPECT_EQ(measure_excess_ns(StatusReason::kProbeReply, kMillisecondNs, 0, 3600 * kSecondNs), 0);
+// The stream's best delay may have decayed for hours, so it does not replace the wall clock.
+TEST(FeedDelay, PromptProbeReplyAndWallClockBothApply) {
+  EXPECT_GT(measure_excess_ns(StatusReason::kProbeReply, kMillisecondNs, 0, 170 * kMillisecondNs), 60 * kMillisecondNs);
+  EXPECT_EQ(measure_excess_ns(StatusReason::kProbeReply, kMillisecondNs, 0, -3600 * kSecondNs), 0);
   EXPECT_GT(measure_excess_ns(StatusReason::kProbeReply, kMillisecondNs, 50 * kMillisecondNs, 0), 40 * kMillisecondNs);
 }
 

@@ -260,12 +260,17 @@ def test_feed_that_is_held_before_the_socket_is_not_fresh(market: Market, has_fa
     market.expect_live()
 
 
-def test_step_back_of_the_source_clock_is_stale_only_for_its_length(market: Market) -> None:
+def test_step_back_of_the_source_clock_is_stale_until_a_clock_reset(market: Market) -> None:
+    gap_count = market.sum_counters("feed_gaps")
     market.session.clock_error_ns = 300 * MILLISECOND_NS
     market.expect_line_b_fills_losses()
     market.session.clock_error_ns = 0
     market.run_for(0.3)
+    market.expect_stale("furlong reset-feed --clock")
+    market.run_command("reset-feed", market.cluster.config_path, "--clock")
     market.expect_live(0.7)
+    market.wait_for_standby()
+    assert market.sum_counters("feed_gaps") == gap_count
 
 
 def test_example_sender_supersedes_a_session_and_refreshes(market: Market, build_directory: Path) -> None:
@@ -288,3 +293,21 @@ def test_example_sender_supersedes_a_session_and_refreshes(market: Market, build
         market.cluster.start_daemon("publisher", "alpha")
         wait_until(lambda: has_bid(7_000_000_000), "a refresh restates the missed quote")
     assert sender.returncode == 0
+
+
+def test_loss_before_a_quiet_period_is_a_feed_gap(market: Market) -> None:
+    market.session.next_sequence += 1
+    market.actions = [lambda: market.session.send_updates([])]
+    market.run_until(lambda: market.sum_counters("feed_gaps") > 0, 5)
+    market.run_until(lambda: not market.fresh_bids and market.readers["gamma"].get_status() == furlong.Status.LIVE, 5)
+    market.actions = [market.send_quote]
+    market.expect_live()
+
+
+def test_reset_in_a_quiet_market_leaves_readers_live(market: Market) -> None:
+    market.actions = [lambda: market.session.send_updates([])]
+    market.run_command("reset-feed", market.cluster.config_path)
+    market.run_for(0.3)
+    market.run_until(lambda: not market.fresh_bids and market.readers["gamma"].get_status() == furlong.Status.LIVE, 5)
+    market.actions = [market.send_quote]
+    market.expect_live()

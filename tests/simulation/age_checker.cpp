@@ -149,6 +149,12 @@ void AgeChecker::forget_segment(std::uint32_t host_index) {
   publishers_[host_index].carried_delay.reset();
 }
 
+void AgeChecker::forget_best_delay(std::uint32_t host_index) {
+  Publisher& publisher = publishers_[host_index];
+  publisher.block_delay = publisher.own_delay = publisher.carried_delay = std::nullopt;
+  publisher.active_index.reset();
+}
+
 void AgeChecker::check_arrival_age(const Cursor& cursor, std::uint32_t active_index, std::int64_t now_ns) const {
   const auto is_recent = [&](const Publisher& publisher) {
     return now_ns - get_time_ns(publisher.arrivals_ns, cursor) <= config_.max_age_ns;

@@ -29,6 +29,7 @@ class AgeChecker {
   // What the publisher learned ends with its process, and what the stream carried with its segment.
   void forget_process(std::uint32_t host_index);
   void forget_segment(std::uint32_t host_index);
+  void forget_best_delay(std::uint32_t host_index);
 
   // Throws if the state at `cursor` must not be fresh.
   void check_age(const Cursor& cursor, std::uint32_t active_index, std::int64_t now_ns) const;

@@ -27,6 +27,7 @@ bool has_unexplained_delay(const World& world) {
   for (std::size_t index = 0; index < world.feed_lines.size(); ++index) {
     const FeedLine& line = world.feed_lines[index];
     if (!world.hosts[index]->can_publish() || world.now_ns < line.delay_end_ns + line.delay_ns) continue;
+    if (line.get_handler() != nullptr && line.get_handler()->is_withholding()) continue;  // It measures nothing.
     const std::int64_t excess_ns = line.base_delay_ns - min_delay_ns - world.config.max_feed_delay_ns + kMillisecondNs;
     if (world.hosts[index]->get_publisher()->get_admission().get_excess_delay_ns() >
         std::max<std::int64_t>(excess_ns, 0) + line.links.back().skew_ns)
@@ -45,8 +46,9 @@ bool has_wrong_session(const World& world) {
            (host->get_publisher() != nullptr && is_wrong(host->get_publisher()->get_admission().get_position()));
   };
   return std::ranges::any_of(world.hosts, is_host_wrong) || std::ranges::any_of(world.readers, [&](const auto& reader) {
-           return reader->follows_wrong_run() || (world.kinds.contains_any(kResetKinds) && !reader->is_live() &&
-                                                  reader->describe_staleness().find("reset-feed") != std::string::npos);
+           return reader->follows_wrong_run() ||
+                  (world.kinds.contains_any(kResetKinds) && !reader->is_live() &&
+                   reader->describe_staleness().find("reset-feed`") != std::string::npos);
          });
 }
 
@@ -58,13 +60,15 @@ void FeedOperator::step(World& world) {
     world.truth.report_liveness_violation("a feed conflict without a reused session start");
   }
   if (has_unexplained_delay(world)) late_until_ns_ = world.now_ns + kLateMemoryNs;
-  if (!is_conflict && world.now_ns >= late_until_ns_ &&
-      (world.feed.get_run_count() == 1 || !has_wrong_session(world))) {
+  const bool needs_feed_reset = is_conflict || (world.feed.get_run_count() != 1 && has_wrong_session(world));
+  if (!needs_feed_reset && world.now_ns >= late_until_ns_) {
     reset_due_ns_.reset();
   } else if (!reset_due_ns_) {
     reset_due_ns_ = world.now_ns + world.random.draw(10 * kMillisecondNs, 200 * kMillisecondNs);
   } else if (world.now_ns >= std::max(*reset_due_ns_, suspended_until_ns_)) {
-    reset_feed(world);
+    // With both symptoms, the commands alternate.
+    const bool is_clock_next = !is_conflict && world.now_ns < late_until_ns_ && was_feed_reset_last_;
+    needs_feed_reset && !is_clock_next ? reset_feed(world) : reset_clock(world);
   }
 }
 
@@ -81,9 +85,25 @@ void FeedOperator::reset_feed(World& world) {
   world.truth.reset_count = std::max(world.truth.reset_count, host.get_reset_count());
   for (FeedLine& line : world.feed_lines) line.forget_feed();
   ++reset_count_;
-  last_reset_ns_ = world.now_ns;
+  was_feed_reset_last_ = true;
+  finish_command(world.now_ns);
+}
+
+void FeedOperator::reset_clock(World& world) {
+  was_feed_reset_last_ = false;
+  Host& host = **std::ranges::max_element(world.hosts, {}, [](const auto& other) { return other->get_active_epoch(); });
+  if (host.get_active_epoch() == Epoch{} || !host.can_publish()) return;
+  world.write_log("the operator resets the clock");
+  host.get_publisher()->get_admission().forget_best_delay();
+  for (std::uint32_t index = 0; index < world.feed_lines.size(); ++index) world.truth.ages.forget_best_delay(index);
+  ++clock_reset_count_;
+  finish_command(world.now_ns);
+}
+
+void FeedOperator::finish_command(std::int64_t now_ns) {
+  last_reset_ns_ = now_ns;
   reset_due_ns_.reset();
-  suspend_until(world.now_ns + kResetEffectNs);
+  suspend_until(now_ns + kResetEffectNs);
 }
 
 }  // namespace furlong::simulation

@@ -63,17 +63,20 @@ TEST_F(FeedOrder, HeldFeedIsStaleUntilItIsTimelyAgain) {
   EXPECT_EQ(get_total(Counter::kTakeovers), 1U);
 }
 
-TEST_F(FeedOrder, CorrectedSourceClockNeedsNoResetAlsoAfterARestart) {
+TEST_F(FeedOrder, ClockResetAfterACorrectedSourceClockOutlastsARestart) {
   world_.feed.clock_error_ns = 50 * kMillisecondNs;
   world_.run_for(200 * kMillisecondNs);
   world_.hosts[kStandby]->crash_writer(world_.now_ns + 100 * kMillisecondNs);
   world_.feed.clock_error_ns = 0;
-  world_.run_for(55 * kMillisecondNs);
+  world_.run_for(50 * kMillisecondNs);
+  world_.feed_operator.reset_clock(world_);
+  world_.run_for(5 * kMillisecondNs);
   EXPECT_TRUE(are_plain_readers_live(first_epoch_));
   world_.run_for(300 * kMillisecondNs);
   world_.hosts[kPrimary]->crash_writer(kNeverNs);
   EXPECT_LT(wait_until_live(get_successor(first_epoch_)), 80 * kMillisecondNs);
   EXPECT_EQ(world_.feed_operator.get_reset_count(), 0U);
+  EXPECT_EQ(world_.feed_operator.get_clock_reset_count(), 1U);
 }
 
 TEST_F(FeedOrder, SeriesOfLossesWithoutAnUpdateIsOneGap) {
@@ -109,7 +112,9 @@ TEST_F(FeedOrder, StandbyThatMissedAStepOfTheSourceClockLearnsOfIt) {
   world_.feed_lines[kStandby].loss_percent = 100;
   world_.feed_lines[kStandby].loss_end_ns = world_.now_ns + 100 * kMillisecondNs;
   world_.feed.clock_error_ns = 0;
-  world_.run_for(300 * kMillisecondNs);
+  world_.run_for(50 * kMillisecondNs);
+  world_.feed_operator.reset_clock(world_);
+  world_.run_for(250 * kMillisecondNs);
   EXPECT_EQ(world_.hosts[kStandby]->get_publisher()->get_admission().get_excess_delay_ns(), 0);
 }
 
@@ -132,12 +137,14 @@ TEST_F(FeedOrder, OneWayLinkFailureCausesNoRepeatedElections) {
 void remove_max_delay(ClusterConfig& config) { config.max_feed_delay_ns = 0; }
 using NoFeedDelay = FailoverFixture<remove_max_delay>;
 
-TEST_F(NoFeedDelay, CorrectedSourceClockNeedsNoReset) {
+TEST_F(NoFeedDelay, CorrectedSourceClockNeedsOnlyAClockReset) {
   world_.feed_operator.suspend_until(kNeverNs);
   world_.feed.clock_error_ns = 30 * kMillisecondNs;
   world_.run_for(200 * kMillisecondNs);
   world_.feed.clock_error_ns = 10 * kMicrosecondNs;
-  world_.run_for(40 * kMillisecondNs);
+  world_.run_for(35 * kMillisecondNs);
+  world_.feed_operator.reset_clock(world_);
+  world_.run_for(5 * kMillisecondNs);
   EXPECT_TRUE(are_plain_readers_live(first_epoch_));
 }
 

@@ -226,13 +226,15 @@ bool wait_until_stable(World& world, Outcome& outcome) {
       feed_operator.get_reset_count() + 1 + world.truth.reset_count - world.truth.stored_reset_count;
   std::int64_t start_ns = world.now_ns;
   std::int64_t unstable_ns = start_ns;
+  const std::uint64_t max_clock_reset_count = feed_operator.get_clock_reset_count() + 1;
   std::optional<Epoch> settled_epoch;
   while ((world.now_ns - unstable_ns < kStableNs + kRefreshCycleNs || feed_operator.is_reset_pending()) &&
          outcome.recovery_ns <= kSecondNs) {
     // After a feed gap, even a new instrument needs a refresh, so the last definitions get one more cycle.
     if (world.now_ns - unstable_ns >= kStableNs) world.feed.get_run().stop_defining();
     world.step();
-    if (feed_operator.get_reset_count() > max_command_count) {
+    if (feed_operator.get_reset_count() > max_command_count ||
+        feed_operator.get_clock_reset_count() > max_clock_reset_count) {
       world.truth.report_liveness_violation("P4: one reset of the feed was not enough" + world.describe_readers());
       return false;
     }

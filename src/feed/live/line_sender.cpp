@@ -16,6 +16,14 @@ std::size_t count_datagram_updates(std::uint32_t mtu) {
   return (ClusterConfig{.mtu = mtu}.get_max_datagram_size() - sizeof(FeedDatagramHeader)) / sizeof(Update);
 }
 
+// True if a line has a usable interface with another address than `address`.
+bool has_other_interface(const LineSenderOptions& options, std::uint32_t address) {
+  return std::ranges::any_of(options.line_addresses, [&](const auto& line) {
+    return line.second != address &&
+           describe_interface_error({.host_address = line.second, .mtu = options.mtu}).empty();
+  });
+}
+
 }  // namespace
 
 LineSenderOptions make_sender_options(const FeedConfig& feed, const ClusterConfig& cluster) {
@@ -24,8 +32,11 @@ LineSenderOptions make_sender_options(const FeedConfig& feed, const ClusterConfi
                             .mtu = cluster.mtu,
                             .multicast_ttl = cluster.multicast_ttl,
                             .send_buffer_bytes = cluster.socket_buffer_bytes};
-  for (const Endpoint& line : {feed.line_a, feed.line_b}) {
+  for (const auto& [line, interface_name] :
+       {std::pair(feed.line_a, feed.line_a_interface), std::pair(feed.line_b, feed.line_b_interface)}) {
     if (line.port == 0) continue;
+    const std::uint32_t address = interface_name.empty() ? 0 : find_interface_address(interface_name).value_or(0);
+    if (std::ranges::count(feed.sender_addresses, address) != 0) options.line_addresses.emplace_back(line, address);
     if (line.address != 0) options.destinations.push_back(line);
     for (const HostConfig& host : cluster.hosts) {
       if (line.address == 0 && host.is_publisher) options.destinations.push_back({host.address, line.port});
@@ -42,12 +53,17 @@ LineSender::LineSender(const LineSenderOptions& options)
                   std::min(kMaxDatagramsPerSend, kMaxBytesPerSend / get_feed_datagram_size(datagram_update_count_))),
       buffer_(kMaxBytesPerSend) {
   if (destinations_.empty()) throw std::invalid_argument("the feed has no destination");
-  while (sockets_.size() != destinations_.size()) {
-    sockets_.push_back(std::make_unique<UdpSocket>(SocketOptions{.host_address = options.source_address,
-                                                                 .local_endpoint = {options.source_address, 0},
-                                                                 .mtu = options.mtu,
-                                                                 .multicast_ttl = options.multicast_ttl,
-                                                                 .send_buffer_bytes = options.send_buffer_bytes}));
+  for (const Endpoint& destination : destinations_) {
+    const auto line =
+        std::ranges::find(options.line_addresses, destination, &std::pair<Endpoint, std::uint32_t>::first);
+    const std::uint32_t address = line != options.line_addresses.end() ? line->second : options.source_address;
+    sockets_.push_back(
+        std::make_unique<UdpSocket>(SocketOptions{.host_address = address,
+                                                  .local_endpoint = {address, 0},
+                                                  .mtu = options.mtu,
+                                                  .multicast_ttl = options.multicast_ttl,
+                                                  .send_buffer_bytes = options.send_buffer_bytes,
+                                                  .is_redundant = has_other_interface(options, address)}));
     sockets_.back()->share_statistics(*sockets_.front());
   }
 }
@@ -68,6 +84,17 @@ void LineSender::send(const FeedBatch& message) noexcept {
     const DatagramBatch batch{std::span(buffer_).first(size), get_feed_datagram_size(datagram_update_count_)};
     for (std::size_t index = 0; index < sockets_.size(); ++index) sockets_[index]->send(destinations_[index], batch);
   } while (sent_count != message.updates.size());
+  if (get_statistics().send_errors.get() != error_count_) [[unlikely]]
+    follow_interfaces();
+}
+
+// A sender has no thread of its own, and only a failed send shows that its interface may have been replaced.
+void LineSender::follow_interfaces() noexcept {
+  error_count_ = get_statistics().send_errors.get();
+  const std::int64_t now_ns = get_time_ns();
+  if (now_ns < next_follow_ns_) return;
+  next_follow_ns_ = now_ns + 100 * kMillisecondNs;
+  for (const auto& socket : sockets_) socket->get_binding().follow_interface();
 }
 
 }  // namespace furlong

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "feed/feed_config.hpp"
@@ -20,9 +21,10 @@ struct LineSenderOptions {
   std::uint32_t mtu = 1500;
   int multicast_ttl = 1;
   int send_buffer_bytes = 0;
+  std::vector<std::pair<Endpoint, std::uint32_t>> line_addresses;  // Each replaces source_address for one destination.
 };
 
-// Both lines of `feed`, from its first sender address.
+// Both lines of `feed`, each from the sender address of its interface, or else from the first one.
 [[nodiscard]] LineSenderOptions make_sender_options(const FeedConfig& feed, const ClusterConfig& cluster);
 
 // Sends batches as live feed datagrams, with the session start, sequence and feed time that they have. Each destination
@@ -40,12 +42,16 @@ class LineSender {
   [[nodiscard]] const SocketStatistics& get_statistics() const noexcept { return sockets_.front()->get_statistics(); }
 
  private:
+  void follow_interfaces() noexcept;
+
   std::uint64_t stream_id_;
   std::vector<Endpoint> destinations_;
   std::size_t datagram_update_count_;
   std::size_t batch_size_;
   std::vector<std::byte> buffer_;
   std::vector<std::unique_ptr<UdpSocket>> sockets_;  // In the order of destinations_.
+  std::uint64_t error_count_ = 0;
+  std::int64_t next_follow_ns_ = 0;
 };
 
 }  // namespace furlong

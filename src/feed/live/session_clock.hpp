@@ -4,13 +4,16 @@
 #include <functional>
 #include <string>
 
+#include "os/mapping.hpp"
+
 namespace furlong {
 
-// Stamps a sender's session starts and feed times. Neither follows a step back of the wall clock. Every other time
-// parameter is on get_time_ns().
+// Stamps a sender's session starts and feed times. Neither follows a step back of the wall clock, and a session's feed
+// times follow no step at all. Every other time parameter is on get_time_ns().
 class SessionClock {
  public:
-  // The file at `path` carries the last session start to the next process. If it is unusable, that is only logged.
+  // The file at `path` carries the last session start and feed time to the next process. If it is unusable, that is
+  // only logged.
   SessionClock(std::string path, std::int64_t max_slew_ppm, std::function<std::int64_t()> get_wall_offset_ns);
 
   // Returns the wall clock at time_ns, or the previous session start plus 1 if that is later.
@@ -21,15 +24,20 @@ class SessionClock {
  private:
   struct State {
     std::int64_t session_start_ns = 0;
-    std::int64_t offset_ns = 0;  // The feed time minus get_time_ns().
+    std::int64_t offset_ns = 0;     // The feed time minus get_time_ns().
+    std::int64_t feed_time_ns = 0;  // A file of release 0.3.0 ends before it.
   };
+
+  void adjust_offset(std::int64_t time_ns) noexcept;
+  bool store_state() noexcept;
 
   std::string path_;
   std::int64_t max_slew_ppm_;
   std::function<std::int64_t()> get_wall_offset_ns_;
   State state_;
   std::int64_t adjustment_time_ns_ = 0;
-  std::int64_t feed_time_ns_ = 0;
+  std::int64_t wall_step_ns_ = 0;  // The sum of the wall clock's steps that this session does not follow.
+  FileDescriptor file_;
 };
 
 }  // namespace furlong

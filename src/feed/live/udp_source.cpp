@@ -35,6 +35,7 @@ UdpSource::UdpSource(const FeedConfig& config, const ClusterConfig& cluster, con
       arbiter_(config.hold_timeout_ns, get_wall_time_ns) {
   for (SocketOptions& options : make_line_options(config, host)) {
     if (counters != nullptr) options.path = &add_path(*counters, PathKind::kFeedLine, lines_.size());
+    options.is_coalescing_delay_allowed = false;
     options.receive_buffer_bytes = cluster.socket_buffer_bytes;
     Line& line =
         lines_.emplace_back(Line{lines_.empty() ? Counter::kFeedLineADatagrams : Counter::kFeedLineBDatagrams});
@@ -52,7 +53,10 @@ void UdpSource::maintain_input() {
 // has mostly repeats, until the other's arrival bound is max_deferral_ns_ old (journal/deployed-form.md).
 const FeedBatch* UdpSource::poll(std::int64_t now_ns) noexcept {
   for (std::size_t turn_count = 0;;) {
-    if (const FeedBatch* const message = arbiter_.take_message(get_scanned_time_ns(now_ns))) return message;
+    if (const FeedBatch* const message = arbiter_.take_message(get_scanned_time_ns(now_ns))) {
+      for (Line& line : lines_) line.is_blocked = false;  // Its next datagram may fill the next hole.
+      return message;
+    }
     if (Line& line = lines_[line_index_]; !line.batches.empty() && !line.is_blocked) {
       offer_datagrams(line, now_ns);
       continue;
@@ -89,7 +93,12 @@ void UdpSource::offer_datagrams(Line& line, std::int64_t now_ns) noexcept {
                                 ? decode_feed_header(bytes, stream_id_, datagram)
                                 : FeedDropReason::kSender;
     is_new = reason == FeedDropReason::kNone && !arbiter_.is_repeat(datagram);
-    if (is_new && !has_valid_feed_checksum(bytes)) reason = FeedDropReason::kChecksum;
+    // Of a healthy line's repeats, only the first of each coalesced batch is verified.
+    if ((is_new || (reason == FeedDropReason::kNone && (line.batch_offset == 0 || line.has_corruption))) &&
+        !has_valid_feed_checksum(bytes)) {
+      reason = FeedDropReason::kChecksum;
+      line.has_corruption = true;
+    }
     if (reason == FeedDropReason::kNone) [[likely]] {
       datagram.arrival_time_ns = std::min(lines_.front().arrival_bound_ns, lines_.back().arrival_bound_ns);
       line.is_blocked = is_new && arbiter_.add_datagram(datagram, now_ns) == LineArbiter::Result::kRetry;

@@ -55,6 +55,7 @@ class UdpSource final : public FeedSource {
     bool is_blocked = false;                 // The arbiter returned kRetry in its last turn.
     bool is_drained = true;                  // As of the last receive call.
     bool has_new_data = false;               // In its last turn.
+    bool has_corruption = false;             // A checksum has been wrong.
     PathCounters* path = nullptr;
   };
 

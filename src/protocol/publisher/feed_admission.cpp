@@ -10,8 +10,9 @@ namespace {
 
 using Numbering = UpdateRun::Numbering;
 
-constexpr std::int64_t kMinQuietNs = 50 * kMillisecondNs;        // Without a message.
-constexpr std::int64_t kJumpTimeoutNs = 500 * kMillisecondNs;    // For the messages that heartbeats are ahead of.
+constexpr std::int64_t kMinQuietNs = 50 * kMillisecondNs;      // Without a message.
+constexpr std::int64_t kJumpTimeoutNs = 500 * kMillisecondNs;  // For the messages that heartbeats are ahead of.
+constexpr std::uint64_t kMaxHeartbeatJump = 1U << 16U;
 constexpr std::int64_t kMaxSourceLeadNs = 100 * kMillisecondNs;  // Of its clock, over the wall clock.
 
 // True if the sink can take `updates` as they are.
@@ -52,6 +53,7 @@ FeedAdmission::FeedAdmission(const ClusterConfig& config, const PublisherClocks&
       sink_(sink),
       delay_(config, clocks),
       pending_restatements_(is_feed_shared ? 0 : get_restatement_capacity(config)),
+      is_feed_shared_(is_feed_shared),
       mark_tolerance_ns_(is_feed_shared ? 0 : config.max_feed_delay_ns),
       reset_count_(get_reset_count(stream.epoch)) {}
 
@@ -130,6 +132,10 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
   if (is_behind || (position != position_ && !may_move)) return PublishResult::kOutOfSequence;
   const PublishResult result = enter_position(call, call.first_sequence, now_ns);
   if (result != PublishResult::kAccepted) return result;
+  if (call.feed_time_ns != kNoFeedTime && call.feed_time_ns < heartbeat_time_ns_) {  // A slower line's copy.
+    sink_.confirm_position(position_.next_sequence, times_);
+    return result;
+  }
   // In a quiet market, a standby that has every message of the stream is not late, however old the last one was.
   const bool is_quiet = call.arrival_time_ns - message_arrival_ns_ > kMinQuietNs;
   if (is_quiet && (stream_.flags & kOriginFlag) == 0 && is_confirmed_by_stream(position)) excess_delay_ns_ = 0;
@@ -141,7 +147,13 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
 
 // One heartbeat can overtake a message, so a jump takes kJumpTimeoutNs of heartbeats at one position, and nothing else.
 bool FeedAdmission::confirm_jump(const FeedPosition& position, std::int64_t arrival_ns) noexcept {
-  if (is_empty(position) || !pending_restatements_.contains(position)) return false;
+  // Nothing repairs a shared feed. Its heartbeats may therefore skip a plausible loss, or start the state after a
+  // reset.
+  const FeedPosition known =
+      is_earlier(position_, stream_.get_feed_position()) ? stream_.get_feed_position() : position_;
+  const bool is_plausible = is_empty(known) || (position.session_id == known.session_id &&
+                                                position.next_sequence - known.next_sequence <= kMaxHeartbeatJump);
+  if (is_empty(position) || !(is_feed_shared_ ? is_plausible : pending_restatements_.contains(position))) return false;
   if (std::exchange(jump_position_, position) != position || times_.arrival_ns > jump_start_ns_)
     jump_start_ns_ = arrival_ns;
   return arrival_ns - jump_start_ns_ >= kJumpTimeoutNs;
@@ -297,7 +309,7 @@ void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now
   times_ = {};
   has_conflict_ = false;
   excess_delay_ns_ = 0;
-  delay_.reset();
+  delay_.enter_session(position.session_id);
   sink_.start_session(now_ns);
 }
 

@@ -39,6 +39,7 @@ class FeedAdmission {
   void report_loss(std::int64_t now_ns) noexcept;
   // Forgets the session. Messages that arrived before now_ns, and streams of an earlier reset count, count no more.
   void reset(std::uint64_t reset_count, std::int64_t now_ns) noexcept;
+  void forget_best_delay() noexcept { delay_.forget_best_delay(); }
   std::int64_t increment_origin_time() noexcept { return ++times_.origin_ns; }  // By 1 ns. Returns the new time.
 
   // Its session_id is 0 before the first message.
@@ -79,6 +80,7 @@ class FeedAdmission {
   FeedSink& sink_;
   FeedDelay delay_;
   PendingRestatements pending_restatements_;
+  bool is_feed_shared_;
   std::int64_t mark_tolerance_ns_;  // Another handler's running maximum can differ by the jitter of the source's times.
 
   FeedPosition position_;

@@ -94,6 +94,19 @@ bool is_interface_running(const NetworkInterface& interface) noexcept {
          ioctl(descriptor.get(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0;
 }
 
+bool has_gro_flush_timeout(const std::string& interface_name) {
+  std::vector<std::filesystem::path> directories{"/sys/class/net/" + interface_name};
+  for (std::size_t index = 0; index < directories.size(); ++index) {
+    std::uint64_t timeout_ns = 0;
+    if (std::ifstream(directories[index] / "gro_flush_timeout") >> timeout_ns && timeout_ns != 0) return true;
+    std::error_code error;
+    for (const auto& entry : std::filesystem::directory_iterator(directories[index], error)) {
+      if (entry.path().filename().string().starts_with("lower_")) directories.push_back(entry.path());
+    }
+  }
+  return false;
+}
+
 std::optional<std::uint32_t> find_path_mtu(std::uint32_t source_address, const Endpoint& destination) {
   const FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   const sockaddr_in source = to_socket_address({source_address, 0});

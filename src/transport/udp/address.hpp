@@ -43,6 +43,9 @@ struct NetworkInterface {
 // True if it still exists with the same index, is up and has a carrier.
 [[nodiscard]] bool is_interface_running(const NetworkInterface& interface) noexcept;
 
+// True if the interface with this name, or one below it, has a nonzero gro_flush_timeout.
+[[nodiscard]] bool has_gro_flush_timeout(const std::string& interface_name);
+
 // The MTU of the kernel's route from `source_address` to `destination`. Empty if there is no route. It sends nothing.
 [[nodiscard]] std::optional<std::uint32_t> find_path_mtu(std::uint32_t source_address, const Endpoint& destination);
 

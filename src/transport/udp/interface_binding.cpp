@@ -76,6 +76,8 @@ void InterfaceBinding::follow_interface() noexcept {
       get_logger()->info("interface={} is new, and port={} now uses it", interface->name, options_.local_endpoint.port);
     } else if (is_silent && is_lookup_due) {
       attach_interface(*interface);
+    } else {
+      update_coalescing(*interface);
     }
     std::string error = describe_error(options_, interface);
     if (error.empty() && interface && !is_interface_running(*interface)) {
@@ -106,6 +108,7 @@ std::optional<NetworkInterface> InterfaceBinding::get_interface() const {
 void InterfaceBinding::attach_interface(const NetworkInterface& interface) {
   interface_.reset();
   if (options_.local_endpoint.address == 0 && bound_address_ != interface.address) bind_address(interface.address);
+  update_coalescing(interface);
   set_multicast_interface(descriptor_, interface);
   if (joined_index_ != 0) leave_group(descriptor_, bound_address_, std::exchange(joined_index_, 0));
   if (is_member_ && is_multicast_address(bound_address_)) {
@@ -113,6 +116,16 @@ void InterfaceBinding::attach_interface(const NetworkInterface& interface) {
     join_group(descriptor_, options_, interface);
   }
   interface_ = interface;
+}
+
+void InterfaceBinding::update_coalescing(const NetworkInterface& interface) {
+  if (options_.is_coalescing_delay_allowed) return;
+  const bool has_timeout = has_gro_flush_timeout(interface.name);
+  set_coalescing(descriptor_, !has_timeout);
+  if (!std::exchange(has_flush_timeout_, has_timeout) && has_timeout) {
+    get_logger()->info("interface={} has a gro_flush_timeout, so port={} receives without UDP_GRO", interface.name,
+                       options_.local_endpoint.port);
+  }
 }
 
 // A socket binds only once, so for a second address another socket takes over its descriptor.

@@ -34,6 +34,7 @@ class InterfaceBinding {
 
  private:
   void attach_interface(const NetworkInterface& interface);
+  void update_coalescing(const NetworkInterface& interface);
   void bind_address(std::uint32_t address);
   void report_error(std::string error);
 
@@ -46,6 +47,7 @@ class InterfaceBinding {
   std::string error_;
   unsigned follow_count_ = 0;
   bool is_member_ = true;
+  bool has_flush_timeout_ = false;
 };
 
 }  // namespace furlong

@@ -23,8 +23,9 @@ struct SocketOptions {
   // For a group socket: filter out what host_address sends. The kernel caches the route for this host's own sends to
   // the group only while every member socket on the interface does so.
   bool is_own_source_blocked = false;
-  bool is_coalescing_allowed = true;  // Whether to use UDP_GRO where it works.
-  int receive_buffer_bytes = 0;       // 0 keeps the kernel's default.
+  // If false, UDP_GRO is off while the interface has a gro_flush_timeout, for which the kernel would hold datagrams.
+  bool is_coalescing_delay_allowed = true;
+  int receive_buffer_bytes = 0;  // 0 keeps the kernel's default.
   int send_buffer_bytes = 0;
   // For a socket that only receives. If not empty, this interface's current address replaces host_address, and a
   // local_endpoint.address of 0.

@@ -57,12 +57,14 @@ FileDescriptor create_udp_socket() {
   return descriptor;
 }
 
+void set_coalescing(int descriptor, bool is_enabled) {
+  if (get_offloads().has_coalescing) set_option(descriptor, SOL_UDP, UDP_GRO, is_enabled ? 1 : 0, "UDP_GRO");
+}
+
 void configure_socket(int descriptor, const SocketOptions& options) {
   set_buffer_size(descriptor, kReceiveBuffer, options.receive_buffer_bytes);
   set_buffer_size(descriptor, kSendBuffer, options.send_buffer_bytes);
-  if (get_offloads().has_coalescing) {
-    set_option(descriptor, SOL_UDP, UDP_GRO, 1, "UDP_GRO");
-  }
+  set_coalescing(descriptor, options.is_coalescing_delay_allowed);
   set_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO, "IP_MTU_DISCOVER");
   // By default a socket also receives what other sockets joined, on any interface.
   set_option(descriptor, IPPROTO_IP, IP_MULTICAST_ALL, 0, "IP_MULTICAST_ALL");

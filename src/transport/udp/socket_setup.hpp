@@ -11,6 +11,8 @@ namespace furlong {
 [[nodiscard]] FileDescriptor create_udp_socket();
 // Applies the options that do not depend on the interface.
 void configure_socket(int descriptor, const SocketOptions& options);
+// Sets UDP_GRO where it works.
+void set_coalescing(int descriptor, bool is_enabled);
 void bind_socket(int descriptor, const Endpoint& endpoint);
 
 void set_multicast_interface(int descriptor, const NetworkInterface& interface);

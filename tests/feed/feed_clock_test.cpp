@@ -1,0 +1,148 @@
+// A late message is never fresh, whatever the clocks of its source and of its publisher have done.
+
+#include "feed/linked_admission_fixture.hpp"
+#include "support/expected_failure.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::int64_t kHourNs = 3600 * kSecondNs;
+
+class FeedClock : public LinkedAdmissionFixture {
+ protected:
+  FeedClock() {
+    sink_.clocks.get_wall_time_ns = [this] { return get_true_time_ns() + wall_error_ns_; };
+  }
+
+  // The publisher's oscillator is slow by drift_ppm_.
+  [[nodiscard]] std::int64_t get_true_time_ns() const {
+    return CheckingFeedSink::kWallOffsetNs + now_ns_ + now_ns_ / kMillisecondNs * drift_ppm_;
+  }
+  // Returns the message's age at its arrival.
+  std::int64_t admit_timed_message(std::int64_t feed_time_ns) {
+    const Updates updates{make_bid(100)};
+    EXPECT_EQ(admission_.admit_message({session_start_ns_, ++sequence_, feed_time_ns, now_ns_, updates}, now_ns_),
+              kAccepted);
+    return now_ns_ - sink_.get_origin_time_ns();
+  }
+  // Admits a message every 20 ms, and returns the fraction of them that are fresh.
+  double measure_fresh_fraction(std::int64_t duration_ns) {
+    const std::int64_t message_count = duration_ns / (20 * kMillisecondNs);
+    double fresh_count = 0;
+    for (std::int64_t index = 0; index < message_count; ++index) {
+      now_ns_ += 20 * kMillisecondNs;
+      feed_time_ns_ = std::max(feed_time_ns_, get_true_time_ns() + source_error_ns_ - feed_delay_ns_);
+      if (admit_timed_message(feed_time_ns_) <= sink_.config.max_age_ns) ++fresh_count;
+    }
+    return fresh_count / static_cast<double>(message_count);
+  }
+  void expect_stale_only_while_delayed(std::int64_t delay_ns, std::int64_t duration_ns) {
+    feed_delay_ns_ = delay_ns;
+    EXPECT_EQ(measure_fresh_fraction(duration_ns), 0);
+    feed_delay_ns_ = 0;
+    EXPECT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  }
+
+  std::int64_t wall_error_ns_ = 0;
+  std::int64_t source_error_ns_ = 0;
+  std::int64_t drift_ppm_ = 0;
+  std::int64_t feed_time_ns_ = 0;
+  std::uint64_t sequence_ = 0;
+};
+
+TEST_F(FeedClock, LastingDelayStaysStale) {
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  expect_stale_only_while_delayed(170 * kMillisecondNs, kHourNs);
+}
+
+TEST_F(FeedClock, LastingDelayOfASourceThatIsAheadStaysStale) {
+  source_error_ns_ = 500 * kMillisecondNs;
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  expect_stale_only_while_delayed(500 * kMillisecondNs, kHourNs);
+}
+
+TEST_F(FeedClock, QuietPeriodHidesNoDelay) {
+  drift_ppm_ = 90;
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  now_ns_ += 10 * kHourNs;
+  expect_stale_only_while_delayed(170 * kMillisecondNs, kSecondNs);
+}
+
+TEST_F(FeedClock, StepOfTheWallClockNeitherAddsNorHidesDelay) {
+  drift_ppm_ = -90;
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  for (const std::int64_t error_ns : {kHourNs, -kHourNs, 0L, 150 * kMillisecondNs, 0L}) {
+    wall_error_ns_ = error_ns;
+    EXPECT_EQ(measure_fresh_fraction(kHourNs / 2), 1) << "error_ns=" << error_ns;
+    expect_stale_only_while_delayed(170 * kMillisecondNs, kHourNs / 2);
+  }
+}
+
+TEST_F(FeedClock, CorrectionOfAWallClockThatWasAheadEndsTheStaleness) {
+  wall_error_ns_ = kSecondNs;
+  EXPECT_EQ(measure_fresh_fraction(kSecondNs), 0);
+  wall_error_ns_ = 0;
+  EXPECT_EQ(measure_fresh_fraction(kSecondNs), 1);
+}
+
+TEST_F(FeedClock, SlewOfAWallClockThatWasBehindAddsNoDelay) {
+  for (const std::int64_t slew_ppm : {500, 83'333}) {
+    for (wall_error_ns_ = -kSecondNs / 2; wall_error_ns_ < 0; wall_error_ns_ += 20 * slew_ppm) {
+      ASSERT_EQ(measure_fresh_fraction(20 * kMillisecondNs), 1) << "slew_ppm=" << slew_ppm;
+    }
+  }
+}
+
+TEST_F(FeedClock, BacklogOfEqualFeedTimesIsNoStepOfTheSourceClock) {
+  source_error_ns_ = 90 * kMillisecondNs;
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  now_ns_ += 90 * kMillisecondNs;
+  for (int count = 0; count < 8; ++count) EXPECT_GT(admit_timed_message(feed_time_ns_), 80 * kMillisecondNs);
+  expect_stale_only_while_delayed(90 * kMillisecondNs, kSecondNs);
+}
+
+TEST_F(FeedClock, ResetOfTheFeedHidesNoDelay) {
+  source_error_ns_ = 500 * kMillisecondNs;
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  admission_.reset(1, now_ns_);
+  admission_.reset(2, now_ns_);
+  expect_stale_only_while_delayed(500 * kMillisecondNs, 10 * kSecondNs);
+}
+
+TEST_F(FeedClock, SlowerLinesCopyOfAHeartbeatDoesNotMakeTheFeedLate) {
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  now_ns_ += kSecondNs;
+  EXPECT_EQ(admit_heartbeat(sequence_ + 1), kAccepted);
+  feed_delay_ns_ = 300 * kMillisecondNs;
+  EXPECT_EQ(admit_heartbeat(sequence_ + 1), kAccepted);
+  EXPECT_EQ(admission_.get_excess_delay_ns(), 0);
+}
+
+TEST_F(FeedClock, ForgettingTheBestDelayEndsTheStalenessOfACorrection) {
+  source_error_ns_ = 500 * kMillisecondNs;
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  source_error_ns_ = 0;
+  measure_fresh_fraction(kSecondNs);
+  admission_.forget_best_delay();
+  EXPECT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  expect_stale_only_while_delayed(10 * kMillisecondNs, kSecondNs);
+}
+
+TEST_F(FeedClock, StepBackOfTheSourceClockNeedsNoOperator) {
+  source_error_ns_ = 80 * kMillisecondNs;
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  source_error_ns_ = -10 * kMillisecondNs;
+  test_support::expect_failure("source-clock-correction",
+                               [&] { EXPECT_GT(measure_fresh_fraction(2 * kSecondNs), 0.5); });
+}
+
+TEST_F(FeedClock, SlewBackOfTheSourceClockNeedsNoOperator) {
+  for (source_error_ns_ = 80 * kMillisecondNs; source_error_ns_ > 0; source_error_ns_ -= kMillisecondNs) {
+    measure_fresh_fraction(20 * kMillisecondNs);
+  }
+  test_support::expect_failure("source-clock-correction",
+                               [&] { EXPECT_GT(measure_fresh_fraction(2 * kSecondNs), 0.5); });
+}
+
+}  // namespace
+}  // namespace furlong
