@@ -65,7 +65,7 @@ void FeedReceiver::discover_session(const MoldPacket& packet, std::int64_t now_n
       known_sessions_.try_emplace(std::string(packet.session_name), KnownSession{SessionDiscovery(packet)})
           .first->second;
   packet_time_ns = now_ns;
-  discovery.add_packet(packet, get_wall_time_ns());
+  discovery.add_packet(packet, get_wall_time_ns(), publisher_.get_feed_position());
   if (const std::optional<std::uint64_t> sequence = discovery.get_missing_sequence()) {
     request_messages(packet.session_name, request_window, {*sequence, 1}, now_ns);
   }

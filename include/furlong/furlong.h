@@ -405,6 +405,8 @@ const char* furlong_publisher_describe_readiness(const FurlongPublisher* publish
 bool furlong_publisher_is_segment_removed(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 FurlongEpoch furlong_publisher_get_epoch(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 uint64_t furlong_publisher_get_sequence(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
+void furlong_publisher_get_feed_position(const FurlongPublisher* publisher, uint64_t* session_id,
+                                         uint64_t* next_sequence) FURLONG_NOEXCEPT;
 
 // A static sentence that states the violated rule.
 const char* furlong_describe_publish_result(FurlongPublishResult result) FURLONG_NOEXCEPT;

@@ -67,7 +67,7 @@ class Publisher {
   // Asks a standby to take over now. Keep publishing until is_active() is false.
   void request_handover() noexcept;
   // Makes each Publisher of this process read its cluster file again, on an internal thread, for added and removed
-  // plain hosts. It is async-signal-safe: call it from the program's SIGHUP handler.
+  // hosts. It is async-signal-safe: call it from the program's SIGHUP handler.
   static void request_reload() noexcept;
 
   [[nodiscard]] bool is_active() const noexcept;

@@ -101,6 +101,13 @@ uint64_t furlong_publisher_get_sequence(const FurlongPublisher* publisher) noexc
   return publisher->instance.get_sequence();
 }
 
+void furlong_publisher_get_feed_position(const FurlongPublisher* publisher, uint64_t* session_id,
+                                         uint64_t* next_sequence) noexcept {
+  const furlong::FeedPosition position = publisher->instance.get_feed_position();
+  *session_id = position.session_id;
+  *next_sequence = position.next_sequence;
+}
+
 // describe_result returns views of string literals, which are NUL-terminated.
 const char* furlong_describe_publish_result(FurlongPublishResult result) noexcept {
   return describe_result(static_cast<PublishResult>(result)).data();

@@ -368,6 +368,11 @@ TEST_F(SequencedStreamTest, MessageTakesOneSequenceAndBatchOneForEachUpdate) {
   EXPECT_EQ(publish_message(3, updates), FURLONG_PUBLISH_ACCEPTED);
   const FurlongFeedBatch batch{session_start_ns_, 4, get_wall_time_ns(), furlong_get_time_ns(), updates.data(), 2};
   EXPECT_EQ(furlong_publisher_publish_feed_batch(publisher_, &batch), FURLONG_PUBLISH_ACCEPTED);
+  std::uint64_t session_id = 0;
+  std::uint64_t next_sequence = 0;
+  furlong_publisher_get_feed_position(publisher_, &session_id, &next_sequence);
+  EXPECT_EQ(session_id, static_cast<std::uint64_t>(session_start_ns_));
+  EXPECT_EQ(next_sequence, 6);
   EXPECT_EQ(publish_heartbeat(7), FURLONG_PUBLISH_OUT_OF_SEQUENCE);
   EXPECT_EQ(publish_heartbeat(6), FURLONG_PUBLISH_ACCEPTED);
   poll_until_current();

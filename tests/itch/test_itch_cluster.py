@@ -283,7 +283,6 @@ def start_handler_after_an_idle_day(cluster: Cluster, host_name: str, faketime_l
     cluster.wait_until_fresh()
 
 
-@pytest.mark.xfail(reason="itch-idle-session")
 @pytest.mark.parametrize("host_name", PUBLISHER_HOSTS)
 def test_session_that_is_idle_for_25_hours_keeps_its_date(run_cluster: Runner, host_name: str) -> None:
     libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
