@@ -19,7 +19,6 @@ bool SegmentAttachment::attach() {
   const std::optional<SegmentView> view = provider_->find_new_segment();
   if (!view) return false;
   view_ = view;
-  earlier_reset_count_ = version_.reset_count;
   error_.clear();
   if (publishes_counters_) publish_counters();
   return true;
@@ -70,8 +69,7 @@ void SegmentAttachment::record_state(const StreamState& state) noexcept {
   if (state.epoch == Epoch{} || !state.get_version().may_replace(version_)) return;
   if (!is_in_known_session(state) || !state.feed_mark.is_conflict())
     feed_mark_ = state.feed_mark;  // A conflict has no time.
-  // A wiped host can learn of an old reset again, which must not count a second time.
-  version_ = {std::max(version_.reset_count, get_reset_count(state.epoch)), state.get_feed_position()};
+  version_ = state.get_version();
 }
 
 bool SegmentAttachment::is_behind_earlier_segments() const noexcept {
@@ -79,16 +77,6 @@ bool SegmentAttachment::is_behind_earlier_segments() const noexcept {
   if (!state || state->epoch == Epoch{} || !state->get_version().may_replace(version_)) return true;
   return is_in_known_session(*state) && state->feed_mark.is_of_earlier_run(state->get_feed_position().next_sequence,
                                                                            feed_mark_, kDefaultMaxFeedDelayNs);
-}
-
-bool SegmentAttachment::check_repeated_reset(const StreamState& own) noexcept {
-  const std::uint64_t reset_count = view_ ? get_reset_count(view_->read_last_state().epoch) : 0;
-  if (reset_count <= get_reset_count(own.epoch) || reset_count > earlier_reset_count_) return false;
-  if (is_earlier(version_.position, own.get_feed_position())) {
-    version_.position = own.get_feed_position();
-    feed_mark_ = own.feed_mark;
-  }
-  return true;
 }
 
 void SegmentAttachment::reject_segment(const std::exception& error) noexcept {

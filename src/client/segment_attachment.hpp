@@ -38,16 +38,12 @@ class SegmentAttachment {
   [[nodiscard]] std::string describe_problem() const;
   // True until the segment has reached the feed position of those that it replaced.
   [[nodiscard]] bool is_behind_earlier_segments() const noexcept;
-  // True if the segment has only learned again of a reset that the reader has had since it was at `own`. It must then
-  // reach that position as a new segment must.
-  [[nodiscard]] bool check_repeated_reset(const StreamState& own) noexcept;
 
  private:
   void publish_counters();
   void record_state(const StreamState& state) noexcept;
   [[nodiscard]] bool is_in_known_session(const StreamState& state) const noexcept {
-    return state.feed_session_id == version_.position.session_id &&
-           get_reset_count(state.epoch) <= version_.reset_count;
+    return state.is_in_session(version_.position.session_id, version_.times);
   }
 
   std::string directory_;
@@ -60,7 +56,6 @@ class SegmentAttachment {
   std::uint64_t checked_cursor_ = 0;
   StateVersion version_;  // The latest of any segment that the reader used, as of the last check that could replace it.
   FeedMark feed_mark_;    // Of version_.
-  std::uint64_t earlier_reset_count_ = 0;  // The highest one of the segments before the current one.
   std::int64_t next_check_ns_ = kNoTimeNs;
   mutable std::int64_t next_writer_check_ns_ = kNoTimeNs;
   mutable bool has_writer_exited_ = false;

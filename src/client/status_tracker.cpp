@@ -54,7 +54,7 @@ void StatusTracker::set_status(Status status, std::int64_t now_ns) noexcept {
   } else if (status == Status::kBlind) {
     counters[Counter::kBlindTransitions].add();
   } else {
-    known_epoch_ = batch_.epoch;
+    known_times_ = reader_.get_state().times;
     account_until(now_ns);
     end_period();
   }
@@ -93,6 +93,7 @@ StaleReason StatusTracker::get_reason(std::int64_t now_ns) const noexcept {
 void StatusTracker::begin_period(std::int64_t start_ns) noexcept {
   period_.begin(start_ns);
   period_epoch_ = batch_.epoch;
+  period_times_ = reader_.get_state().times;
   accounted_until_ns_ = last_record_ns_ = start_ns;
   reason_ = StaleReason::kNone;
 }
@@ -111,8 +112,8 @@ void StatusTracker::record_stale_poll(std::int64_t now_ns) noexcept {
     begin_period(now_ns);
   }
   const StreamState& state = reader_.get_state();
-  if (get_reset_count(state.epoch) > get_reset_count(known_epoch_) && known_epoch_ != Epoch{}) {
-    known_epoch_ = state.epoch;
+  if (known_times_ && known_times_->is_voided_by(state.times)) {
+    known_times_ = state.times;
     reset_ns_ = now_ns;
   }
   const std::int64_t interval_ns = std::clamp(batch_.max_age_ns / 4, kMinDiagnosisIntervalNs, kMaxDiagnosisIntervalNs);
@@ -130,7 +131,8 @@ void StatusTracker::record_stale_poll(std::int64_t now_ns) noexcept {
 
 void StatusTracker::account_until(std::int64_t now_ns) noexcept {
   if (const Epoch epoch = std::exchange(period_epoch_, batch_.epoch); epoch != batch_.epoch && epoch != Epoch{}) {
-    period_.record_epoch_change(get_reset_count(batch_.epoch) > get_reset_count(epoch));
+    const StateTimes& times = reader_.get_state().times;
+    period_.record_epoch_change(std::exchange(period_times_, times).is_voided_by(times));
   }
   const std::int64_t duration_ns = now_ns - std::exchange(accounted_until_ns_, now_ns);
   Counters& counters = segment_.get_counters();

@@ -59,12 +59,13 @@ class StatusTracker {
   std::int64_t callbacks_end_ns_ = kNoTimeNs;
   std::int64_t last_deadline_ns_ = kNoTimeNs;  // At the start of the last live poll.
   std::int64_t stale_since_ns_ = kNoTimeNs;
-  Epoch known_epoch_;                  // As of the last change to live, or the last reset.
-  std::int64_t reset_ns_ = kNoTimeNs;  // When a poll found the last reset of the feed.
+  std::optional<StateTimes> known_times_;  // As of the last change to live, or the last reset.
+  std::int64_t reset_ns_ = kNoTimeNs;      // When a poll found the last reset of the feed.
 
   // While not live:
   StalePeriod period_;
   Epoch period_epoch_;
+  StateTimes period_times_;  // Of period_epoch_.
   std::int64_t accounted_until_ns_ = kNoTimeNs;
   StaleReason reason_ = StaleReason::kNone;  // The last diagnosis.
   std::int64_t diagnosis_ns_ = kNoTimeNs;

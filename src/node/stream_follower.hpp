@@ -40,8 +40,7 @@ class StreamFollower {
     return is_running() ? readiness_.load(std::memory_order_relaxed) : core_.get_readiness();
   }
   [[nodiscard]] std::uint64_t get_reset_count() const noexcept {
-    return is_running() ? reset_count_.load(std::memory_order_relaxed)
-                        : core_.get_admission().get_version().reset_count;
+    return is_running() ? reset_count_.load(std::memory_order_relaxed) : core_.get_admission().get_reset_count();
   }
 
   // For the sender thread, while is_running. Never blocks. Returns whether it did any work.
@@ -82,7 +81,7 @@ class StreamFollower {
   void publish_status() noexcept {
     has_taken_over_ = core_.is_active();
     readiness_.store(core_.get_readiness(), std::memory_order_relaxed);
-    reset_count_.store(core_.get_admission().get_version().reset_count, std::memory_order_relaxed);
+    reset_count_.store(core_.get_admission().get_reset_count(), std::memory_order_relaxed);
   }
 
   PublisherCore& core_;

@@ -26,10 +26,10 @@ bool is_valid_status(const StatusMessage& status) noexcept {
                           [](const Continuation& entry) { return entry.first_sequence >= kMaxSequence; })) {
     return false;
   }
-  return status.highest_epoch.counter < kMaxSequence && is_valid_sequence(status.next_sequence) &&
-         is_valid_time(status.origin_time_ns) && is_valid_time(status.probe_time_ns) &&
-         is_valid_time(status.publisher_time_ns) && status.bound_age_ns >= 0 && status.bound_age_ns < kMaxTimeNs &&
-         status.reason <= StatusReason::kStatedLoss;
+  return status.highest_epoch.counter < kMaxSequence && status.highest_reset_ms < kMaxSequence &&
+         is_valid_sequence(status.next_sequence) && is_valid_time(status.origin_time_ns) &&
+         is_valid_time(status.probe_time_ns) && is_valid_time(status.publisher_time_ns) && status.bound_age_ns >= 0 &&
+         status.bound_age_ns < kMaxTimeNs && status.reason <= StatusReason::kStatedLoss;
 }
 
 bool is_valid_request(const RequestMessage& request) noexcept {
@@ -124,6 +124,7 @@ bool MessageDecoder::parse_body(const WireHeader& header, std::span<const std::b
       return has_epoch && is_valid_chunk(datagram);
     case MessageType::kProbe:
       return datagram.size() == sizeof(ProbeMessage) &&
+             read_unaligned<ProbeMessage>(datagram).reset_ms < kMaxSequence &&
              read_unaligned<ProbeMessage>(datagram).purpose <= ProbePurpose::kCongestionReport &&
              is_valid_time(read_unaligned<ProbeMessage>(datagram).send_time_ns);
     case MessageType::kStatus:
@@ -186,7 +187,8 @@ bool MessageDecoder::is_valid_chunk(std::span<const std::byte> datagram) const n
   const auto chunk = read_unaligned<ChunkHeader>(datagram);
   const StreamPosition& position = chunk.position;
   if (position.epoch != chunk.header.epoch || !is_valid_sequence(position.next_sequence) ||
-      !is_valid_time(position.origin_time_ns) || position.feed_gap.sequence >= position.next_sequence ||
+      !is_valid_time(position.origin_time_ns) || position.times.reset_ms >= kMaxSequence ||
+      position.feed_gap.sequence >= position.next_sequence ||
       !check_instrument_id(std::max<std::uint64_t>(position.instrument_count, 1) - 1) ||
       position.former_symbol_count > get_max_former_symbols(config_.max_instruments) ||
       get_chunk_range(datagram).is_empty() || get_chunk_range(datagram).end > get_entry_range(position).end) {

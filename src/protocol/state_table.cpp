@@ -4,12 +4,13 @@
 
 namespace furlong {
 
-void StateTable::reset(std::uint64_t feed_session_id, std::uint64_t first_sequence) noexcept {
+void StateTable::reset(std::uint64_t feed_session_id, std::uint64_t first_sequence, const StateTimes& times) noexcept {
   is_directory_current_ = false;
   directory_.clear_former_symbols();
   state_ = {{.next_sequence = first_sequence,
              .feed_session_id = feed_session_id,
-             .feed_sequence_offset = 1 - first_sequence}};
+             .feed_sequence_offset = 1 - first_sequence,
+             .times = times}};
 }
 
 bool StateTable::copy_from(const SegmentView& view) noexcept {

@@ -27,7 +27,7 @@ class StateTable {
   SymbolDirectory& synchronize_directory() noexcept;  // With the entries.
 
   // The start of a feed session.
-  void reset(std::uint64_t feed_session_id, std::uint64_t first_sequence = 1) noexcept;
+  void reset(std::uint64_t feed_session_id, std::uint64_t first_sequence = 1, const StateTimes& times = {}) noexcept;
   // False if the segment has no table or the copy raced with its writer. The content is then garbage.
   [[nodiscard]] bool copy_from(const SegmentView& view) noexcept;
   // Gives `updates` the next sequences. It does not follow their feed steps.

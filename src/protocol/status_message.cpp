@@ -14,12 +14,14 @@ void send_to_publishers(const HostContext& context, const StatusMessage& status,
 
 }  // namespace
 
-StatusMessage describe_segment(const std::optional<StreamState>& head, const Epoch& highest_epoch,
+StatusMessage describe_segment(const std::optional<StreamState>& head, const HighestKnown& highest,
                                std::optional<std::int64_t> slow_time_ns) noexcept {
-  StatusMessage status{.highest_epoch = highest_epoch};
+  StatusMessage status{.highest_epoch = highest.epoch, .highest_reset_ms = highest.reset_ms};
   if (!head) return status;
   status.header.epoch = head->epoch;
-  status.highest_epoch = std::max(highest_epoch, head->epoch);
+  status.highest_epoch = std::max(highest.epoch, head->epoch);
+  status.highest_reset_ms = std::max(highest.reset_ms, head->times.reset_ms);
+  status.times = head->times;
   status.next_sequence = head->next_sequence;
   status.origin_time_ns = head->origin_time_ns;
   status.feed_position = head->get_feed_position();
@@ -43,9 +45,9 @@ FeedMark get_local_mark(const ClusterConfig& config, const StatusMessage& status
 }
 
 void answer_probe(const HostContext& context, const Message& probe, const std::optional<StreamState>& head,
-                  const Epoch& highest_epoch, std::int64_t now_ns) noexcept {
+                  const HighestKnown& highest, std::int64_t now_ns) noexcept {
   const auto body = probe.read<ProbeMessage>();
-  StatusMessage status = describe_segment(head, highest_epoch, get_slow_time_ns(context.config, now_ns));
+  StatusMessage status = describe_segment(head, highest, get_slow_time_ns(context.config, now_ns));
   status.reason = StatusReason::kProbeReply;
   status.cookie = context.get_cookie(probe.host_index);
   status.nonce = body.nonce;
@@ -58,13 +60,16 @@ void answer_probe(const HostContext& context, const Message& probe, const std::o
 }
 
 void announce_to_publishers(const HostContext& context, const std::optional<StreamState>& head,
-                            const Epoch& highest_epoch, bool is_own_host_skipped, std::int64_t now_ns) noexcept {
-  const StatusMessage status = describe_segment(head, highest_epoch, get_slow_time_ns(context.config, now_ns));
+                            const HighestKnown& highest, bool is_own_host_skipped, std::int64_t now_ns) noexcept {
+  const StatusMessage status = describe_segment(head, highest, get_slow_time_ns(context.config, now_ns));
   send_to_publishers(context, status, is_own_host_skipped);
 }
 
-void announce_loss(const HostContext& context, const Epoch& epoch, const FeedPosition& position) noexcept {
+void announce_loss(const HostContext& context, const Epoch& epoch, const StateTimes& times,
+                   const FeedPosition& position) noexcept {
   const StatusMessage status{.highest_epoch = epoch,
+                             .highest_reset_ms = times.reset_ms,
+                             .times = times,
                              .feed_position = position,
                              .reason = StatusReason::kStatedLoss,
                              .loss_sequence = position.next_sequence};

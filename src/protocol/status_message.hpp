@@ -6,9 +6,15 @@
 
 namespace furlong {
 
+// The maxima of what a process has heard of from any host.
+struct HighestKnown {
+  Epoch epoch;
+  std::uint64_t reset_ms = 0;
+};
+
 // `head` is empty if the segment has no table. With slow_time_ns, the mark's clock_offset_ns becomes a lower bound of
 // the source's clock now; without it, the status has none.
-[[nodiscard]] StatusMessage describe_segment(const std::optional<StreamState>& head, const Epoch& highest_epoch,
+[[nodiscard]] StatusMessage describe_segment(const std::optional<StreamState>& head, const HighestKnown& highest,
                                              std::optional<std::int64_t> slow_time_ns = {}) noexcept;
 
 // A local time on a clock that no feed's clock is slower than. FeedMark::clock_offset_ns is relative to it.
@@ -22,14 +28,15 @@ namespace furlong {
 
 // Describes `head` to the sender of `probe`.
 void answer_probe(const HostContext& context, const Message& probe, const std::optional<StreamState>& head,
-                  const Epoch& highest_epoch, std::int64_t now_ns) noexcept;
+                  const HighestKnown& highest, std::int64_t now_ns) noexcept;
 
 // Describes `head` to the writer of every publisher host, except this host's if is_own_host_skipped.
 void announce_to_publishers(const HostContext& context, const std::optional<StreamState>& head,
-                            const Epoch& highest_epoch, bool is_own_host_skipped, std::int64_t now_ns) noexcept;
+                            const HighestKnown& highest, bool is_own_host_skipped, std::int64_t now_ns) noexcept;
 
 // Tells every other publisher that a handler has stated a loss at `position`, under the reset count of `epoch`.
-void announce_loss(const HostContext& context, const Epoch& epoch, const FeedPosition& position) noexcept;
+void announce_loss(const HostContext& context, const Epoch& epoch, const StateTimes& times,
+                   const FeedPosition& position) noexcept;
 
 [[nodiscard]] inline std::int64_t get_announcement_interval_ns(const ClusterConfig& config) noexcept {
   return std::clamp(config.takeover_timeout_ns / 5, 10 * kMillisecondNs, 20 * kMillisecondNs);

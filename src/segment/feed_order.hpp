@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <tuple>
 
@@ -45,21 +46,30 @@ inline constexpr std::int64_t kDefaultMaxFeedDelayNs = 5 * kMillisecondNs;
   return is_empty(position) || (position.session_id < other.session_id && !is_private_session(other.session_id));
 }
 
-// The high bits of an epoch's counter count an operator's resets of the feed, so a reset reaches every process that
-// hears of the epoch. The low bits hold the wall clock in milliseconds until the year 2527.
-inline constexpr unsigned kResetCountShift = 44;
+// Times on the clock of the epoch counters: the publishers' wall clock in milliseconds, but above every counter that
+// they have heard of. An operator's reset voids exactly the states that started before it, so a process that learns of
+// a reset late, or a second time, keeps a later state.
+struct StateTimes {
+  std::uint64_t reset_ms = 0;  // Of the latest reset that the state's publisher knew, or 0.
+  std::uint64_t start_ms = 0;  // When the table was empty. At least reset_ms. Copies and continuations keep it.
 
-[[nodiscard]] constexpr std::uint64_t get_reset_count(const Epoch& epoch) noexcept {
-  return epoch.counter >> kResetCountShift;
+  [[nodiscard]] constexpr bool is_voided_by(const StateTimes& other) const noexcept {
+    return start_ms < other.reset_ms;
+  }
+};
+
+[[nodiscard]] constexpr std::uint64_t to_epoch_time_ms(std::int64_t wall_time_ns) noexcept {
+  return static_cast<std::uint64_t>(std::max<std::int64_t>(wall_time_ns, 0) / kMillisecondNs);
 }
 
 // Which of two states is the later one.
 struct StateVersion {
-  std::uint64_t reset_count = 0;
+  StateTimes times;
   FeedPosition position;
 
   [[nodiscard]] constexpr bool may_replace(const StateVersion& current) const noexcept {
-    return reset_count > current.reset_count || !is_earlier(position, current.position);
+    return current.times.is_voided_by(times) ||
+           (!times.is_voided_by(current.times) && !is_earlier(position, current.position));
   }
 };
 

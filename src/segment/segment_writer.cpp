@@ -143,8 +143,7 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
       store_user_value(instrument_id, kind_index, user_values.get_value(instrument_id, kind_index));
     });
   }
-  const bool is_same_session = position.feed_session_id == state_.feed_session_id &&
-                               get_reset_count(position.epoch) == get_reset_count(state_.epoch);
+  const bool is_same_session = state_.is_in_session(position.feed_session_id, position.times);
   const FeedMark feed_mark = is_same_session ? state_.feed_mark : FeedMark{};
   state_ = {position, cursor_, cursor_, clock_bound, flags, epoch_start, cursor_, 0, feed_mark};
   table_feed_gap_ = position.feed_gap;

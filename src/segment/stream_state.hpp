@@ -193,7 +193,12 @@ struct StreamPosition {
   // The last message of which only some updates were included, and their number.
   std::uint64_t partial_feed_sequence = 0;
   std::uint64_t partial_update_count = 0;
+  StateTimes times;
 
+  // False if the reset of `other` has ended this use of the session.
+  [[nodiscard]] bool is_in_session(std::uint64_t session_id, const StateTimes& other) const noexcept {
+    return feed_session_id == session_id && !times.is_voided_by(other);
+  }
   [[nodiscard]] std::uint64_t get_entry_count() const noexcept { return instrument_count + former_symbol_count; }
   [[nodiscard]] FeedPosition get_feed_position() const noexcept {
     const std::uint64_t feed_sequence = next_sequence + feed_sequence_offset;
@@ -205,7 +210,7 @@ struct StreamPosition {
     partial_feed_sequence = position.next_sequence;
     partial_update_count = position.partial_update_count;
   }
-  [[nodiscard]] StateVersion get_version() const noexcept { return {get_reset_count(epoch), get_feed_position()}; }
+  [[nodiscard]] StateVersion get_version() const noexcept { return {times, get_feed_position()}; }
 
   // Accounts for the feed step of the update with `sequence`, in any order relative to next_sequence.
   void apply_feed_step(std::uint16_t step, std::uint64_t sequence) noexcept {
@@ -260,9 +265,7 @@ struct StreamState : StreamPosition {
                                     position.next_sequence < feed_mark.next_sequence && !feed_mark.is_conflict();
     return has_empty_messages ? FeedPosition{feed_session_id, feed_mark.next_sequence} : position;
   }
-  [[nodiscard]] StateVersion get_known_version() const noexcept {
-    return {get_reset_count(epoch), get_known_feed_position()};
-  }
+  [[nodiscard]] StateVersion get_known_version() const noexcept { return {times, get_known_feed_position()}; }
 
   // Accounts for a plain record at `position`, and for the plain records before it, except for their feed steps.
   void skip_plain(std::uint64_t position, std::uint64_t sequence, std::int64_t record_origin_time_ns) noexcept {

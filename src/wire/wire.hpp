@@ -102,10 +102,11 @@ struct ProbeMessage {
   WireHeader header{.type = MessageType::kProbe};
   std::uint64_t nonce = 0;
   std::int64_t send_time_ns = 0;
-  std::uint64_t cookie = 0;  // For a relay.
+  std::uint64_t cookie = 0;    // For a relay.
+  std::uint64_t reset_ms = 0;  // Of its segment, while the host cannot enter the epoch.
   ProbePurpose purpose = ProbePurpose::kClock;
   std::uint8_t loss_percent = 0;
-  std::array<std::uint8_t, 262> padding{};
+  std::array<std::uint8_t, 278> padding{};
 };
 
 enum class StatusReason : std::uint8_t {
@@ -121,7 +122,9 @@ enum class StatusReason : std::uint8_t {
 // What the sender's segment holds. Its epoch is zero if the segment has no table.
 struct StatusMessage {
   WireHeader header{.type = MessageType::kStatus};
-  Epoch highest_epoch;  // Heard of from any host.
+  Epoch highest_epoch;                 // Heard of from any host.
+  std::uint64_t highest_reset_ms = 0;  // Likewise.
+  StateTimes times;                    // StreamPosition::times.
   std::uint64_t next_sequence = 1;
   std::int64_t origin_time_ns = kNoTimeNs;
   FeedPosition feed_position;
@@ -172,8 +175,8 @@ struct RequestMessage {
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
-static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 160);
-static_assert(sizeof(ProbeMessage) == 320 && sizeof(StatusMessage) == 320 && sizeof(RequestMessage) == 544);
+static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 176);
+static_assert(sizeof(ProbeMessage) == 344 && sizeof(StatusMessage) == 344 && sizeof(RequestMessage) == 544);
 
 // XXH3-64.
 [[nodiscard]] std::uint64_t hash_bytes(std::span<const std::byte> bytes) noexcept;

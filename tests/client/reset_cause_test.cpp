@@ -10,8 +10,8 @@ using ResetCause = SubscriberFixture;
 
 TEST_F(ResetCause, PublisherThatHasHadNoFeedSinceTheResetIsNotYetASilentFeed) {
   subscribe();
-  host.get_writer().install({.epoch = {std::uint64_t{1} << kResetCountShift}}, {}, {0, -kNoTimeNs, 0}, kFeedSilentFlag,
-                            {}, detail::UserValueTable(0, 0));
+  host.get_writer().install({.epoch = {1000}, .times = {1, 1}}, {}, {0, -kNoTimeNs, 0}, kFeedSilentFlag, {},
+                            detail::UserValueTable(0, 0));
   drain();
   EXPECT_THAT(subscriber->describe_staleness(), HasSubstr("reason=feed_reset"));
   drain_after(200 * kMillisecondNs);

@@ -201,7 +201,8 @@ TEST_P(FeedAdmissionTest, ReusedSessionStartIsAConflictUntilAResetOrALaterSessio
     EXPECT_TRUE(admission_.has_conflict());
     EXPECT_EQ(get_fresh_bid("BAC"), std::nullopt);
     if (is_reset) {
-      admission_.reset(1, now_ns_);
+      admission_.set_reset_time(1);
+      admission_.reset(now_ns_);
       arbiter_.forget_positions();
     }
     position_ = {kSession + (is_reset ? 0UL : 1UL), 1};

@@ -104,8 +104,10 @@ TEST_F(FeedClock, BacklogOfEqualFeedTimesIsNoStepOfTheSourceClock) {
 TEST_F(FeedClock, ResetOfTheFeedHidesNoDelay) {
   source_error_ns_ = 500 * kMillisecondNs;
   ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
-  admission_.reset(1, now_ns_);
-  admission_.reset(2, now_ns_);
+  admission_.set_reset_time(1);
+  admission_.reset(now_ns_);
+  admission_.set_reset_time(2);
+  admission_.reset(now_ns_);
   expect_stale_only_while_delayed(500 * kMillisecondNs, 10 * kSecondNs);
 }
 

@@ -39,8 +39,9 @@ class DatagramBuilder {
         append_chunk();
         break;
       case MessageType::kProbe:
-        append_value(bytes_, ProbeMessage{header_, 1, test_time_ns, read_cookie(),
-                                          static_cast<ProbePurpose>(input_.read_below(3))});
+        append_value(
+            bytes_,
+            ProbeMessage{header_, 1, test_time_ns, read_cookie(), {}, static_cast<ProbePurpose>(input_.read_below(3))});
         break;
       case MessageType::kStatus:
         append_status();
@@ -101,6 +102,8 @@ class DatagramBuilder {
   void append_status() {
     StatusMessage status{header_,
                          header_.epoch,
+                         {},
+                         {},
                          read_sequence(),
                          read_time_ns(),
                          {1, read_sequence()},

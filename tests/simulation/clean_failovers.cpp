@@ -113,8 +113,7 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
   // P8 needs a sequenced feed. A reset, a new session, a more complete table or a jump of the feed's sequence
   // costs a gap with or without a failover.
   const StreamPosition& after = world.hosts.back()->get_position();
-  const bool is_replaced = get_reset_count(after.epoch) > get_reset_count(epoch) ||
-                           after.feed_session_id != before.feed_session_id ||
+  const bool is_replaced = before.times.is_voided_by(after.times) || after.feed_session_id != before.feed_session_id ||
                            after.complete_from < before.complete_from ||
                            has_sequence_jump(world, {before.get_feed_position().next_sequence, after.complete_from});
   if (count_gaps(world, host_index) != gap_count && is_standby_ready && !is_replaced &&

@@ -8,8 +8,8 @@ namespace furlong::simulation {
 
 std::string describe_epoch(const Epoch& epoch) {
   if (epoch == Epoch{}) return "none";
-  const auto wall_ms = static_cast<std::int64_t>(epoch.counter % (std::uint64_t{1} << kResetCountShift));
-  return fmt::format("{}/{}", get_reset_count(epoch), wall_ms - kWallOriginNs / kMillisecondNs);
+  const auto wall_ms = static_cast<std::int64_t>(epoch.counter);
+  return fmt::format("{}", wall_ms - kWallOriginNs / kMillisecondNs);
 }
 
 std::string describe_position(const FeedPosition& position) {
@@ -56,8 +56,8 @@ void World::trace_hosts() {
       const FeedAdmission& admission = publisher->get_admission();
       session_id = admission.get_position().session_id;
       text += fmt::format(" is_active={} {} reset_count={} has_conflict={} is_late={}", publisher->is_active(),
-                          get_name(publisher->get_readiness()), admission.get_version().reset_count,
-                          admission.has_conflict(), admission.get_excess_delay_ns() != 0);
+                          get_name(publisher->get_readiness()), admission.get_reset_count(), admission.has_conflict(),
+                          admission.get_excess_delay_ns() != 0);
       details += fmt::format(" feed: {} excess_delay_ns={}", describe_position(admission.get_position()),
                              admission.get_excess_delay_ns());
     }

@@ -18,7 +18,7 @@ FeedHandler::FeedHandler(const Context& context, PlantedBug planted_bug)
       uses_batches_(!has_kind(FaultKind::kVariableMessages) &&
                     (has_kind(FaultKind::kUnsequencedFeed) || context.random.draw_percent(70))),
       private_session_(make_private_session(context.random.draw_word())),
-      reset_count_(context.host.get_publisher()->get_admission().get_version().reset_count) {
+      reset_count_(context.host.get_publisher()->get_admission().get_reset_count()) {
   if (!has_kind(FaultKind::kUdpFeed)) return;
   arbiter_.emplace(
       kHoldTimeoutNs, [&host = context_.host] { return host.get_wall_time_ns(); }, kArbiterCapacity);
@@ -271,7 +271,7 @@ void FeedHandler::record_empty_runs(FeedItem item, std::int64_t now_ns) {
 
 // A publisher can learn of a reset inside any call.
 bool FeedHandler::follow_reset() {
-  const std::uint64_t reset_count = context_.host.get_publisher()->get_admission().get_version().reset_count;
+  const std::uint64_t reset_count = context_.host.get_publisher()->get_admission().get_reset_count();
   if (std::exchange(reset_count_, reset_count) == reset_count) return false;
   if (arbiter_) arbiter_->forget_positions();
   context_.truth.ages.forget_process(context_.host_index);

@@ -34,8 +34,10 @@ void FeedLine::forget_feed() {
 
 void FeedLine::follow_process(std::int64_t now_ns) {
   const Host& host = context_.host;
-  // A reset can reach this host at any time until its segment shows it.
-  const bool awaits_reset = std::exchange(reset_count_, host.get_reset_count()) < context_.truth.stored_reset_count;
+  // A reset can reach this host at any time while it has an earlier state.
+  const StateTimes reset{context_.truth.stored_reset_ms};
+  const bool is_void = host.get_position().times.is_voided_by(reset) || host.get_admission_times().is_voided_by(reset);
+  const bool awaits_reset = std::exchange(was_void_, is_void) || is_void;
   if (segment_count_ != host.get_segment_count() || awaits_reset) forget_feed();
   segment_count_ = host.get_segment_count();
   if (host.get_publisher() != nullptr && handler_ && process_count_ == host.get_process_count()) return;

@@ -50,7 +50,7 @@ class FeedLine {
   FeedHandler::Context context_;
   std::uint64_t process_count_ = 0;
   std::uint64_t segment_count_ = 0;
-  std::uint64_t reset_count_ = 0;
+  bool was_void_ = false;  // In the previous step, the host had a state from before a reset.
   bool is_forgetting_ = false;
   // These end with the publisher's process.
   std::deque<FeedItem> socket_;

@@ -80,9 +80,8 @@ void FeedOperator::reset_feed(World& world) {
   if (!world.kinds.contains_any(kResetKinds) && !world.feed.has_reused_session())
     world.truth.report_liveness_violation("P4: a reset without a cause");
   host.reset_feed();
-  world.truth.reset_serials[host.get_reset_count()] = reset_count_ + 1;
+  world.truth.reset_serials[host.get_reset_time_ms()] = reset_count_ + 1;
   world.truth.allows_feed_gaps = true;
-  world.truth.reset_count = std::max(world.truth.reset_count, host.get_reset_count());
   for (FeedLine& line : world.feed_lines) line.forget_feed();
   ++reset_count_;
   was_feed_reset_last_ = true;

@@ -35,7 +35,7 @@ TEST_F(FeedOrder, ResetThatAWipedHostLearnsAgainDoesNotTakeItsReadersBack) {
   world_.feed_operator.suspend_until(kNeverNs);
   const std::int64_t first_start_ns = world_.feed.get_run().get_session_start_ns();
   world_.hosts[kPrimary]->reset_feed();
-  world_.truth.reset_count = world_.truth.reset_serials[1] = 1;
+  world_.truth.reset_serials[world_.hosts[kPrimary]->get_reset_time_ms()] = 1;
   world_.run_for(300 * kMillisecondNs);
   isolate_host(kPrimary, 1500 * kMillisecondNs);
   world_.hosts[kStandby]->crash_writer(kNeverNs);
@@ -46,13 +46,17 @@ TEST_F(FeedOrder, ResetThatAWipedHostLearnsAgainDoesNotTakeItsReadersBack) {
   world_.run_for(1490 * kMillisecondNs);
   ReaderChecker& reader = *world_.readers.front();
   ASSERT_TRUE(reader.is_live()) << world_.log;
-  ASSERT_EQ(get_reset_count(reader.get_epoch()), 0U);
+  ASSERT_EQ(world_.hosts[kPrimary]->get_admission_times().reset_ms, 0);
 
   world_.feed.start_session(first_start_ns + kSecondNs);
   world_.run_for(kSecondNs);
-  EXPECT_EQ(world_.hosts[kPrimary]->get_reset_count(), 1U);
+  EXPECT_NE(world_.hosts[kPrimary]->get_admission_times().reset_ms, 0);
   reader.step(world_.now_ns);  // Selects its clock.
-  EXPECT_NE(reader.describe_staleness().find("reset-feed"), std::string::npos) << reader.describe_staleness();
+  EXPECT_FALSE(reader.is_live());
+  world_.hosts[kPrimary]->reset_feed();
+  world_.truth.reset_serials[world_.hosts[kPrimary]->get_reset_time_ms()] = 2;
+  world_.run_for(kSecondNs);
+  EXPECT_TRUE(reader.is_live());
 }
 
 TEST_F(FeedOrder, HeldFeedIsStaleUntilItIsTimelyAgain) {
@@ -187,7 +191,7 @@ TEST_F(UdpFeed, StreamWhoseMessagesHaveNoMarkIsNotContinuedFromASnapshot) {
   world_.feed.start_session();
   world_.quiet_market_end_ns = world_.now_ns + 300 * kMillisecondNs;
   world_.hosts[kPrimary]->reset_feed();
-  world_.truth.reset_count = world_.truth.reset_serials[1] = 1;
+  world_.truth.reset_serials[world_.hosts[kPrimary]->get_reset_time_ms()] = 1;
   world_.run_for(299 * kMillisecondNs);
 
   const std::uint32_t active_index = world_.truth.epoch_hosts.rbegin()->second;

@@ -52,9 +52,10 @@ class Host final : public TimeSource {
   [[nodiscard]] Epoch get_active_epoch() const;
   // Of its segment, as its writer last had it.
   [[nodiscard]] const StreamPosition& get_position() const { return writer_ ? writer_->get_state() : last_position_; }
-  [[nodiscard]] std::uint64_t get_reset_count() const { return furlong::get_reset_count(get_position().epoch); }
-  [[nodiscard]] std::uint64_t get_known_reset_count() const {
-    return std::max(get_reset_count(), publisher_ ? publisher_->get_admission().get_version().reset_count : 0);
+  [[nodiscard]] std::uint64_t get_reset_time_ms() const { return get_position().times.reset_ms; }
+  // Of its publisher's own feed, or else of its segment.
+  [[nodiscard]] StateTimes get_admission_times() const {
+    return publisher_ ? publisher_->get_admission().get_version().times : get_position().times;
   }
   [[nodiscard]] std::uint64_t get_process_count() const { return process_count_; }  // Of its writer.
   [[nodiscard]] std::uint64_t get_segment_count() const { return segment_count_; }

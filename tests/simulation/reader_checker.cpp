@@ -172,7 +172,7 @@ void ReaderChecker::step(std::int64_t true_ns) {
   true_ns_ = true_ns;
   reader_time_ns = host_.get_local_time_ns(true_ns);
   const std::uint64_t serial =
-      host_.get_reset_count() == 0 ? 0 : truth_.epochs.at(host_.get_position().epoch).reset_serial;
+      host_.get_reset_time_ms() == 0 ? 0 : truth_.epochs.at(host_.get_position().epoch).reset_serial;
   if (serial != host_reset_serial_) abandoned_reset_serials_.insert(std::exchange(host_reset_serial_, serial));
   // An empty state is the start of every run with that session start.
   if (truth_.feed.has_reused_session() && std::ranges::count(candidates_, 0U, &Cursor::index) != 0) {

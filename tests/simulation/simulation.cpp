@@ -221,9 +221,7 @@ std::int64_t find_last_arrival_ns(const World& world) {
 bool wait_until_stable(World& world, Outcome& outcome) {
   FeedOperator& feed_operator = world.feed_operator;
   feed_operator.suspend_until(std::max(world.now_ns + kSettlingNs, find_last_arrival_ns(world) + World::kRoundTripNs));
-  // Each lost reset must be repeated first (journal/simulation-exemptions.md).
-  const std::uint64_t max_command_count =
-      feed_operator.get_reset_count() + 1 + world.truth.reset_count - world.truth.stored_reset_count;
+  const std::uint64_t max_command_count = feed_operator.get_reset_count() + 1;
   std::int64_t start_ns = world.now_ns;
   std::int64_t unstable_ns = start_ns;
   const std::uint64_t max_clock_reset_count = feed_operator.get_clock_reset_count() + 1;

@@ -76,12 +76,10 @@ struct Truth {
   std::map<std::uint32_t, Cursor> differing_ends;  // By host: where such a process last reported feed_differs.
   // By session id: the highest feed sequence at which a handler has stated a loss.
   std::map<std::uint64_t, std::uint64_t> loss_sequences;
-  std::uint64_t reset_count = 0;             // The highest one that the operator has started.
-  std::vector<FeedPosition> feed_positions;  // Of every segment, at the start of this step.
-  std::uint64_t stored_reset_count = 0;      // The highest one that a segment or a publisher still has.
-  // By reset count: the serial of the last reset that had it. A count repeats if every host that knew it was wiped.
-  std::map<std::uint64_t, std::uint64_t> reset_serials;
-  std::uint64_t digest = 0;  // Of every event that any reader saw.
+  std::vector<FeedPosition> feed_positions;              // Of every segment, at the start of this step.
+  std::uint64_t stored_reset_ms = 0;                     // The latest reset that a segment or a publisher still has.
+  std::map<std::uint64_t, std::uint64_t> reset_serials;  // By StateTimes::reset_ms.
+  std::uint64_t digest = 0;                              // Of every event that any reader saw.
   std::uint64_t fresh_answer_count = 0;
 };
 

@@ -48,7 +48,10 @@ void World::step() {
   run_stray_senders();
   for (const auto& host : hosts) host->set_time(now_ns);
   feed_operator.step(*this);
-  truth.stored_reset_count = std::ranges::max(hosts | std::views::transform(&Host::get_known_reset_count));
+  truth.stored_reset_ms =
+      std::ranges::max(hosts | std::views::transform([](const auto& host) {
+                         return std::max(host->get_reset_time_ms(), host->get_admission_times().reset_ms);
+                       }));
   if (feed.has_reused_session()) record_feed_positions();
   for (std::uint32_t index = 0; index < hosts.size(); ++index) step_host(index);
   if (is_traced) trace_hosts();
@@ -98,7 +101,7 @@ void World::step_host(std::uint32_t host_index) {
 void World::record_epoch(std::uint32_t host_index, const StreamState& state) {
   if (!truth.epoch_hosts.emplace(state.epoch, host_index).second) throw std::runtime_error("P1: an epoch was reused");
   const Continuation& continuation = state.epoch_start.continuations[0];
-  truth.epochs[state.epoch].reset_serial = truth.reset_serials[get_reset_count(state.epoch)];
+  truth.epochs[state.epoch].reset_serial = truth.reset_serials[state.times.reset_ms];
   truth.epochs[state.epoch].previous_epoch = continuation.previous_epoch;
   truth.epochs[state.epoch].first_sequence = state.epoch_start.is_continuation() ? continuation.first_sequence : 0;
   if (!state.epoch_start.is_continuation() && state.complete_from != 0 &&

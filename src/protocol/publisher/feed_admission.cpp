@@ -55,7 +55,7 @@ FeedAdmission::FeedAdmission(const ClusterConfig& config, const PublisherClocks&
       pending_restatements_(is_feed_shared ? 0 : get_restatement_capacity(config)),
       is_feed_shared_(is_feed_shared),
       mark_tolerance_ns_(is_feed_shared ? 0 : config.max_feed_delay_ns),
-      reset_count_(get_reset_count(stream.epoch)) {}
+      state_times_(make_state_times(stream.times.reset_ms)) {}
 
 PublishResult FeedAdmission::admit_message(const FeedMessage& message, std::int64_t now_ns) noexcept {
   return admit_numbered(
@@ -223,8 +223,8 @@ void FeedAdmission::report_refusal(std::uint64_t session_id, std::int64_t now_ns
   }
 }
 
-void FeedAdmission::reset(std::uint64_t reset_count, std::int64_t now_ns) noexcept {
-  reset_count_ = reset_count;
+void FeedAdmission::reset(std::int64_t now_ns) noexcept {
+  ++reset_count_;
   reset_ns_ = now_ns;
   pending_restatements_.clear();
   enter_session({}, now_ns);
@@ -271,7 +271,7 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
     const FeedPosition end{first.session_id, end_sequence};
     const bool is_superseded =
         is_earlier(end, position_) || (!is_empty(end) && !is_stream_in(first.session_id) &&
-                                       !StateVersion{reset_count_, end}.may_replace(stream_.get_version()));
+                                       !StateVersion{state_times_, end}.may_replace(stream_.get_version()));
     if (call.arrival_time_ns < reset_ns_ && !is_private_session(first.session_id)) return PublishResult::kOutOfSequence;
     if (is_superseded) {
       counters_[Counter::kFeedMessagesIgnored].add();
@@ -304,6 +304,8 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
 
 void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now_ns) noexcept {
   position_ = position;
+  state_times_ = make_state_times(state_times_.reset_ms);
+  entry_ns_ = now_ns;
   oldest_ = newest_ = {};
   heartbeat_time_ns_ = 0;
   times_ = {};

@@ -37,14 +37,22 @@ class FeedAdmission {
   PublishResult admit_restatement(const FeedRestatement& restatement, std::int64_t now_ns) noexcept;
   // A feed gap without missing sequences. Before the first session, it waits for that.
   void report_loss(std::int64_t now_ns) noexcept;
-  // Forgets the session. Messages that arrived before now_ns, and streams of an earlier reset count, count no more.
-  void reset(std::uint64_t reset_count, std::int64_t now_ns) noexcept;
   void forget_best_delay() noexcept { delay_.forget_best_delay(); }
+  // Streams that started before reset_ms count no more. If its own state did too, reset() must follow.
+  void set_reset_time(std::uint64_t reset_ms) noexcept { state_times_.reset_ms = reset_ms; }
+  // By the wall clock as it was when the session was entered, or as it is now.
+  [[nodiscard]] bool has_started_before(std::uint64_t time_ms, std::int64_t now_ns) const noexcept {
+    return std::min(state_times_.start_ms, to_epoch_time_ms(clocks_.get_wall_time_ns() - (now_ns - entry_ns_))) <
+           time_ms;
+  }
+  // Forgets the session. Messages that arrived before now_ns count no more.
+  void reset(std::int64_t now_ns) noexcept;
   std::int64_t increment_origin_time() noexcept { return ++times_.origin_ns; }  // By 1 ns. Returns the new time.
 
   // Its session_id is 0 before the first message.
   [[nodiscard]] const FeedPosition& get_position() const noexcept { return position_; }
-  [[nodiscard]] StateVersion get_version() const noexcept { return {reset_count_, position_}; }
+  [[nodiscard]] StateVersion get_version() const noexcept { return {state_times_, position_}; }
+  [[nodiscard]] std::uint64_t get_reset_count() const noexcept { return reset_count_; }  // Calls of reset().
   [[nodiscard]] const FeedTimes& get_times() const noexcept { return times_; }
   [[nodiscard]] std::int64_t get_excess_delay_ns() const noexcept { return excess_delay_ns_; }
   [[nodiscard]] bool has_conflict() const noexcept;
@@ -53,7 +61,10 @@ class FeedAdmission {
 
  private:
   [[nodiscard]] bool is_stream_in(std::uint64_t session_id) const noexcept {
-    return stream_.feed_session_id == session_id && get_reset_count(stream_.epoch) == reset_count_;
+    return stream_.is_in_session(session_id, state_times_);
+  }
+  [[nodiscard]] StateTimes make_state_times(std::uint64_t reset_ms) const noexcept {
+    return {reset_ms, std::max(reset_ms, to_epoch_time_ms(clocks_.get_wall_time_ns()))};
   }
   [[nodiscard]] PublishResult validate_call(const FeedBatch& call, std::int64_t now_ns) const noexcept;
   // Checks the messages [call.first_sequence, end_sequence), and moves the position to the first of them if that is
@@ -95,7 +106,9 @@ class FeedAdmission {
   bool has_conflict_ = false;
   bool has_pending_loss_ = false;         // report_loss preceded the first session.
   std::uint64_t refused_session_id_ = 0;  // A session that lost a call before it was entered.
-  std::uint64_t reset_count_;
+  StateTimes state_times_;
+  std::int64_t entry_ns_ = clocks_.get_time_ns();  // The local time of state_times_.start_ms.
+  std::uint64_t reset_count_ = 0;
   std::int64_t reset_ns_ = kNoTimeNs;
   std::array<Update, 64> copies_;  // Scratch space of publish_run.
 };

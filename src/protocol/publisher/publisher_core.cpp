@@ -83,7 +83,7 @@ void PublisherCore::enforce_stated_loss() noexcept {
 void PublisherCore::announce_stated_loss(std::int64_t now_ns) noexcept {
   const FeedPosition loss{admission_.get_position().session_id, standby_.get_loss_sequence()};
   if (loss.next_sequence <= standby_.get_segment_loss_sequence() || is_private_session(loss.session_id)) return;
-  announce_loss(context_, highest_epoch_, loss);
+  announce_loss(context_, highest_epoch_, admission_.get_version().times, loss);
   next_loss_announcement_ns_ = now_ns + get_announcement_interval_ns(context_.config);
 }
 
@@ -152,17 +152,15 @@ void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& sou
   if (role_ != Role::kFollowing) {
     const Epoch known_epoch = highest_epoch_;
     decoder_.visit_messages(batch, source, visit_message);
-    if (highest_epoch_ <= known_epoch) return;
+    if (highest_epoch_ <= known_epoch) return follow_reset(now_ns);
     if (is_active()) step_down(now_ns);
     set_role(Role::kFollowing);
     receiver_.follow(highest_epoch_);
   }
   receiver_.on_datagrams(batch, source, now_ns, visit_message);
   highest_epoch_ = std::max(highest_epoch_, receiver_.get_epoch());
-  if (get_reset_count(highest_epoch_) > admission_.get_version().reset_count) [[unlikely]] {
-    admission_.reset(get_reset_count(highest_epoch_), now_ns);
-    receiver_.follow(highest_epoch_);  // Its probes tell the servers, and they the other publishers.
-  }
+  highest_reset_ms_ = std::max(highest_reset_ms_, writer_.get_state().times.reset_ms);
+  follow_reset(now_ns);
   // The publisher's clock had passed the newest origin time when that reached this host.
   const StreamState& state = writer_.get_state();
   if (std::exchange(clock_shift_epoch_, state.epoch) != state.epoch) clock_shift_.reset();
@@ -174,12 +172,12 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
   if (message.type != MessageType::kStatus) return;
   const auto status = message.read<StatusMessage>();
   highest_epoch_ = std::max({highest_epoch_, message.epoch, status.highest_epoch});
-  const bool is_loss_report = status.reason == StatusReason::kStatedLoss;
+  highest_reset_ms_ = std::max(highest_reset_ms_, status.highest_reset_ms);
   if (status.feed_position.session_id == admission_.get_position().session_id &&
-      get_reset_count(is_loss_report ? status.highest_epoch : message.epoch) == admission_.get_version().reset_count) {
+      !status.times.is_voided_by({highest_reset_ms_})) {
     standby_.raise_loss_sequence(status.loss_sequence);
   }
-  if (is_loss_report) return;
+  if (status.reason == StatusReason::kStatedLoss) return;
   const StreamState& state = writer_.get_state();
   if (is_active() && message.epoch == state.epoch && message.host_index != context_.host_index) follower_ = status;
   // A standby that was cut off returns with an epoch that starts far behind this publisher's hosts.
@@ -236,10 +234,22 @@ void PublisherCore::request_handover(std::int64_t now_ns) noexcept {
 }
 
 void PublisherCore::reset_feed(std::int64_t now_ns) noexcept {
-  highest_epoch_ = {(get_reset_count(highest_epoch_) + 1) << kResetCountShift};
-  admission_.reset(get_reset_count(highest_epoch_), now_ns);
+  highest_reset_ms_ = std::max(get_next_epoch_counter(), highest_reset_ms_ + 1);
+  apply_reset(true, now_ns);
   if (!is_active()) start_epoch(now_ns);
   context_.counters[Counter::kFeedResets].add();
+}
+
+void PublisherCore::follow_reset(std::int64_t now_ns) noexcept {
+  if (highest_reset_ms_ <= admission_.get_version().times.reset_ms) return;
+  apply_reset(admission_.has_started_before(highest_reset_ms_, now_ns) || standby_.is_voided_by({highest_reset_ms_}),
+              now_ns);
+}
+
+void PublisherCore::apply_reset(bool is_state_void, std::int64_t now_ns) noexcept {
+  admission_.set_reset_time(highest_reset_ms_);
+  standby_.set_reset_time(highest_reset_ms_);
+  if (is_state_void) admission_.reset(now_ns);
 }
 
 void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
@@ -349,11 +359,12 @@ bool PublisherCore::try_take_over(std::int64_t now_ns, TakeoverReason reason) no
   return true;
 }
 
+std::uint64_t PublisherCore::get_next_epoch_counter() const noexcept {
+  return std::max({highest_epoch_.counter + 1, highest_reset_ms_, to_epoch_time_ms(clocks_.get_wall_time_ns())});
+}
+
 void PublisherCore::allocate_epoch() noexcept {
-  const auto wall_time_ms =
-      static_cast<std::uint64_t>(std::max<std::int64_t>(clocks_.get_wall_time_ns(), 0) / 1'000'000);
-  const std::uint64_t counter =
-      std::max(highest_epoch_.counter + 1, (get_reset_count(highest_epoch_) << kResetCountShift) + wall_time_ms);
+  const std::uint64_t counter = get_next_epoch_counter();
   highest_epoch_ = {counter, derive_secret(~context_.random_seed, counter)};
   context_.counters[Counter::kEpochCounter].set(counter);
 }

@@ -73,6 +73,9 @@ class PublisherCore final : private FeedSink {
 
   void on_message(const Message& message, std::int64_t now_ns) noexcept;
   void poll_active(const FeedTimes& times, std::int64_t now_ns) noexcept;
+  // Adopts highest_reset_ms_ if it is new, and forgets the session if that started before it.
+  void follow_reset(std::int64_t now_ns) noexcept;
+  void apply_reset(bool is_state_void, std::int64_t now_ns) noexcept;
   void poll_standby(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool is_below_floor() const noexcept {
     return !admission_.get_version().may_replace(writer_.get_state().get_known_version());
@@ -84,6 +87,7 @@ class PublisherCore final : private FeedSink {
 
   // False if its feed has yet to reach the state that its host has had.
   bool try_take_over(std::int64_t now_ns, TakeoverReason reason = TakeoverReason::kSilence) noexcept;
+  [[nodiscard]] std::uint64_t get_next_epoch_counter() const noexcept;
   void allocate_epoch() noexcept;  // Into highest_epoch_.
   void continue_segment(std::int64_t first_origin_time_ns, std::int64_t clock_shift_ns) noexcept;
   void start_epoch(std::int64_t now_ns) noexcept;
@@ -106,6 +110,7 @@ class PublisherCore final : private FeedSink {
   Role role_ = Role::kFollowing;
   StandbyReadiness readiness_ = StandbyReadiness::kNoStream;
   Epoch highest_epoch_ = writer_.get_state().epoch;  // At least that of the segment, and that of the receiver.
+  std::uint64_t highest_reset_ms_ = writer_.get_state().times.reset_ms;
   std::int64_t listening_end_ns_ = kNoTimeNs;
   std::int64_t handover_end_ns_ = kNoTimeNs;
   std::int64_t gap_hold_start_ns_ = kNoTimeNs;

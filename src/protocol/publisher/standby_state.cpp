@@ -65,8 +65,8 @@ void StandbyState::apply_special_run(UpdateRun run, std::int64_t origin_time_ns)
 }
 
 void StandbyState::start_session(const StateVersion& version) noexcept {
-  reset_count_ = version.reset_count;
-  table_.reset(version.position.session_id, first_sequence_);
+  times_ = version.times;
+  table_.reset(version.position.session_id, first_sequence_, times_);
   retained_.restart(1);
   refusal_sequence_ = loss_sequence_ = own_loss_sequence_ = 0;
   table_index_ = retained_.get_indexes().end;
@@ -129,7 +129,7 @@ void StandbyState::on_divergence() noexcept {
   }
   if (!std::exchange(has_copied_stream_, false)) return;
   const Range sequences = retained_.get_sequences();
-  table_.reset(get_feed_position().session_id, table_.get_position().next_sequence);
+  table_.reset(get_feed_position().session_id, table_.get_position().next_sequence, times_);
   table_.apply(std::array{make_gap_update(sequences.begin, sequences.begin)});
   table_index_ = retained_.find_index({0, sequences.begin}).value_or(retained_.get_indexes().end);
 }
@@ -180,8 +180,12 @@ bool StandbyState::has_more_valid_fields() noexcept {
 
 bool StandbyState::is_segment_in_session() const noexcept {
   const StreamState& segment = writer_.get_state();
-  return writer_.has_table() && segment.feed_session_id == get_feed_position().session_id &&
-         get_reset_count(segment.epoch) == reset_count_;
+  return writer_.has_table() && segment.is_in_session(get_feed_position().session_id, times_);
+}
+
+bool StandbyState::is_voided_by(const StateTimes& other) const noexcept {
+  return table_.get_position().times.is_voided_by(other) ||
+         (is_segment_in_session() && writer_.get_state().times.is_voided_by(other));
 }
 
 bool StandbyState::is_segment_verified() const noexcept {
@@ -234,6 +238,8 @@ void StandbyState::install_table(const Epoch& epoch) noexcept {
   position.set_feed_position({position.feed_session_id, retained_.get_sequences().end});
   position.epoch = epoch;
   position.loss_sequence = std::min(loss_sequence_, position.complete_from);
+  // A reset by any publisher that has heard of this epoch voids the table, whatever the wall clocks showed.
+  position.times = {times_.reset_ms, std::min(position.times.start_ms, epoch.counter)};
   position.origin_time_ns = kNoTimeNs;  // The content has no known age until the next feed message.
   writer_.install(position, table_.make_snapshot_entries(), kOwnClockBound, kOriginFlag, {}, table_.get_user_values());
 }

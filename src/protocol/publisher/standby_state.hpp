@@ -22,6 +22,9 @@ class StandbyState {
   StandbyState(const ClusterConfig& config, SegmentWriter& writer, std::uint64_t first_sequence, bool is_feed_shared);
 
   void start_session(const StateVersion& version) noexcept;
+  void set_reset_time(std::uint64_t reset_ms) noexcept { times_.reset_ms = reset_ms; }
+  // True if the reset of `other` voids its table, or the segment that completes it.
+  [[nodiscard]] bool is_voided_by(const StateTimes& other) const noexcept;
   void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept {
     if (get_pending_count() + run.updates.size() > retained_.get_capacity() ||
         run.numbering == UpdateRun::Numbering::kRestated) [[unlikely]] {
@@ -125,7 +128,7 @@ class StandbyState {
   std::uint64_t first_sequence_;
   std::uint64_t max_write_count_;
   bool is_feed_shared_;
-  std::uint64_t reset_count_ = 0;
+  StateTimes times_;  // Of a table that only its own feed has filled.
   // The position of its last refused call. Only a segment beyond this sequence can have that call's updates.
   std::uint64_t refusal_sequence_ = 0;
   std::uint64_t loss_sequence_ = 0;

@@ -13,7 +13,7 @@ constexpr std::int64_t kIncompleteTableDelayFactor = 3;
 // True if a table at `version` would make fields valid again that a loss stated in `segment` has invalidated.
 bool lacks_stated_loss(const StateVersion& version, std::uint64_t complete_from, const StreamState& segment) noexcept {
   return complete_from < segment.loss_sequence && version.position.session_id == segment.feed_session_id &&
-         version.reset_count == get_reset_count(segment.epoch);
+         !segment.times.is_voided_by(version.times);
 }
 
 }  // namespace
@@ -45,8 +45,8 @@ void EpochTransition::require_snapshot() noexcept {
 
 bool EpochTransition::on_status(const StatusMessage& status, std::int64_t now_ns) noexcept {
   if (const StreamState& state = writer_.get_state();
-      lacks_stated_loss({get_reset_count(epoch_), status.feed_position}, status.complete_from, state)) {
-    announce_loss(context_, state.epoch, {state.feed_session_id, state.loss_sequence});
+      lacks_stated_loss({status.times, status.feed_position}, status.complete_from, state)) {
+    announce_loss(context_, state.epoch, state.times, {state.feed_session_id, state.loss_sequence});
   }
   if (method_ != Method::kRepair) epoch_start_ = status.epoch_start;
   if (method_ != Method::kUndecided) return false;
@@ -113,12 +113,10 @@ bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t no
       now_ns - first_status_ns_ < kIncompleteTableDelayFactor * get_announcement_interval_ns(context_.config)) {
     return false;
   }
-  const bool is_contradiction = status.feed_position.session_id == state.feed_session_id &&
-                                get_reset_count(epoch_) == get_reset_count(state.epoch) &&
+  const bool is_contradiction = state.is_in_session(status.feed_position.session_id, status.times) &&
                                 status.feed_mark.is_of_earlier_run(status.feed_position.next_sequence, state.feed_mark,
                                                                    context_.config.max_feed_delay_ns);
-  return !is_contradiction &&
-         StateVersion{get_reset_count(epoch_), status.feed_position}.may_replace(state.get_version());
+  return !is_contradiction && StateVersion{status.times, status.feed_position}.may_replace(state.get_version());
 }
 
 bool EpochTransition::accept_snapshot(const StreamPosition& position) noexcept {
@@ -133,7 +131,7 @@ bool EpochTransition::accept_snapshot(const StreamPosition& position) noexcept {
 void EpochTransition::poll(std::int64_t now_ns) noexcept {
   if (method_ != Method::kUndecided || now_ns < next_query_ns_) return;
   next_query_ns_ = now_ns + kQueryIntervalNs;
-  ProbeMessage probe;
+  ProbeMessage probe{.reset_ms = writer_.get_state().times.reset_ms};
   probe.header.epoch = epoch_;
   for (const std::uint32_t index : servers_.get_servers()) context_.send_message(index, Port::kRecovery, probe);
   if (const auto root = servers_.get_root()) context_.send_message(*root, Port::kSender, probe);

@@ -26,7 +26,7 @@ void RecoveryOutput::send_status(std::uint32_t host_index, const Refusal& refusa
   if (refusal.reason == StatusReason::kUnverified) counter = Counter::kRequestsUnverified;
   if (refusal.reason == StatusReason::kPending) counter = Counter::kRequestsPending;
   context_.counters[counter].add();
-  StatusMessage status = describe_segment(segment_.head, segment_.highest_epoch);
+  StatusMessage status = describe_segment(segment_.head, segment_.highest);
   refusal.write_to(status);
   status.cookie = context_.get_cookie(host_index);
   context_.send_message(host_index, Port::kWriter, status);

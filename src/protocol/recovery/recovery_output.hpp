@@ -15,7 +15,7 @@ namespace furlong {
 struct ServedSegment {
   std::optional<SegmentView> view;
   std::optional<StreamState> head;  // Empty if the segment has no table.
-  Epoch highest_epoch;              // Heard of from any host.
+  HighestKnown highest;
 };
 
 // Sends a recovery server's answers, and keeps its repairs and snapshots within the byte budgets.

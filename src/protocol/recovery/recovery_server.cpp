@@ -45,7 +45,7 @@ RecoveryServer::RecoveryServer(const HostContext& context, SegmentProvider& prov
 void RecoveryServer::refresh_head() noexcept {
   segment_.head = segment_.view ? segment_.view->read_head() : std::nullopt;
   if (!segment_.head) return;
-  segment_.highest_epoch = std::max(segment_.highest_epoch, segment_.head->epoch);
+  segment_.highest.epoch = std::max(segment_.highest.epoch, segment_.head->epoch);
   context_.counters[Counter::kEpochCounter].set(segment_.head->epoch.counter);
   context_.counters[Counter::kSequence].set(segment_.head->next_sequence - 1);
   if (segment_.head->epoch == served_epoch_) return;
@@ -60,10 +60,11 @@ void RecoveryServer::on_datagrams(const DatagramBatch& batch, const Endpoint& so
 }
 
 void RecoveryServer::on_message(const Message& message, std::int64_t now_ns) noexcept {
-  segment_.highest_epoch = std::max(segment_.highest_epoch, message.epoch);
+  segment_.highest.epoch = std::max(segment_.highest.epoch, message.epoch);
   if (message.type == MessageType::kProbe) {
+    segment_.highest.reset_ms = std::max(segment_.highest.reset_ms, message.read<ProbeMessage>().reset_ms);
     refresh_head();
-    answer_probe(context_, message, segment_.head, segment_.highest_epoch, now_ns);
+    answer_probe(context_, message, segment_.head, segment_.highest, now_ns);
   } else if (message.type == MessageType::kRepairRequest || message.type == MessageType::kSnapshotRequest) {
     on_request(message, now_ns);
   } else if (message.type == MessageType::kRepair && message.epoch == served_epoch_) {
@@ -96,7 +97,7 @@ bool RecoveryServer::poll(std::int64_t now_ns) {
       validate_segment(*view, context_.config);
     }
     refresh_head();
-    announce_to_publishers(context_, segment_.head, segment_.highest_epoch, false, now_ns);
+    announce_to_publishers(context_, segment_.head, segment_.highest, false, now_ns);
   }
   const bool has_repair_requests = repairs_.expire_requests(now_ns);
   // Each read of the cursor stalls the writer, so requests that only wait for their budget cause none.
