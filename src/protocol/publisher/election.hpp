@@ -29,6 +29,9 @@ struct StreamHealth {
   bool has_quorum = false;                  // Its server runs, and most hosts have answered it during this failure.
   bool is_isolated = false;                 // None has, and its own feed has stopped too.
   bool is_bypassed = false;                 // It advances without live data, so only statuses show its progress.
+  bool has_witness = false;                 // Any other host has answered it during this failure.
+  bool is_server_down = false;              // The recovery server of the standby's host does not run.
+  bool is_multicast_down = false;           // The standby's multicast reaches no other host's recovery server.
 };
 
 // Of the epoch that the standby would start, relative to the stream.

@@ -24,7 +24,8 @@ struct StandbyStatus {
 class LagMeter {
  public:
   void add_sample(std::int64_t own_progress, std::int64_t stream_progress, std::int64_t now_ns) noexcept {
-    if (own_progress < std::min(target_, stream_progress)) return;
+    target_ = std::min(target_, stream_progress);  // A new session restarts the progress.
+    if (own_progress < target_) return;
     reached_ns_ = own_progress >= stream_progress ? now_ns : target_ns_;
     target_ = stream_progress;
     target_ns_ = now_ns;
@@ -44,14 +45,16 @@ class StallDetector {
   // standby's feed had when the measurement began, which a publisher that lags does not.
   explicit StallDetector(bool requires_catch_up) noexcept : requires_catch_up_(requires_catch_up) {}
 
-  void on_progress(const StatusMessage& stream, const StandbyStatus& own) noexcept {
-    if (stream.origin_time_ns <= newest_origin_ns_ && stream.next_sequence <= newest_sequence_) return;
+  // Returns whether the report counted.
+  bool on_progress(const StatusMessage& stream, const StandbyStatus& own) noexcept {
+    if (stream.origin_time_ns <= newest_origin_ns_ && stream.next_sequence <= newest_sequence_) return false;
     if (is_earlier(own.feed_position, target_)) target_ = own.feed_position;  // After a reset of the feed.
-    if (requires_catch_up_ && is_earlier(stream.feed_position, target_)) return;
+    if (requires_catch_up_ && is_earlier(stream.feed_position, target_)) return false;
     newest_origin_ns_ = std::max(newest_origin_ns_, stream.origin_time_ns);
     newest_sequence_ = std::max(newest_sequence_, stream.next_sequence);
     stream_position_ = stream.feed_position;
     restart(own);
+    return true;
   }
 
   void restart(const StandbyStatus& own) noexcept {
@@ -79,6 +82,7 @@ class StallDetector {
       stall_ns_ = min_span_ns;
     }
   }
+  void raise_stall(std::int64_t min_stall_ns) noexcept { stall_ns_ = std::max(get_stall_ns(), min_stall_ns); }
   [[nodiscard]] std::int64_t get_stall_ns() const noexcept { return stall_ns_.value_or(0); }
 
  private:

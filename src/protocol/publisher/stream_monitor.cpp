@@ -3,8 +3,9 @@
 namespace furlong {
 namespace {
 
-constexpr std::uint32_t kWitnessCount = 4;  // In one round of probes.
-constexpr std::size_t kMaxQuorumSize = 32;  // Limits the number of rounds in a large cluster.
+constexpr std::uint32_t kWitnessCount = 4;                          // In one round of probes.
+constexpr std::size_t kMaxQuorumSize = 32;                          // Limits the number of rounds in a large cluster.
+constexpr std::int64_t kMaxServerSilenceNs = 500 * kMillisecondNs;  // Longer than a restart or a scheduling delay.
 
 }  // namespace
 
@@ -13,6 +14,7 @@ void StreamMonitor::track_epoch(const StandbyStatus& own) noexcept {
   epoch_ = receiver_.get_epoch();
   for (StallDetector* detector : {&silence_, &lag_, &undelivered_, &staleness_}) detector->start_epoch(own);
   health_.is_feed_late = false;
+  min_uncarried_arrival_ns_ = INT64_MAX;
   witnesses_.reset();
   handover_request_ns_ = kNoTimeNs;
 }
@@ -23,12 +25,14 @@ void StreamMonitor::on_status(const Message& message, const StandbyStatus& own, 
   const bool is_origin = (status.flags & kOriginFlag) != 0;
   if (message.host_index == context_.host_index) {
     own_server_heard_ns_ = now_ns;
+    server_silence_ns_ = 0;
   } else if (status.reason != StatusReason::kAnnouncement || (!message.is_from_server && !is_origin)) {
     witnesses_[message.host_index] = true;
   }
+  multicast_.on_status(message, status, now_ns);
   if (message.epoch != epoch_ || epoch_ == Epoch{}) return;
   if (is_origin) health_.is_feed_late = (status.flags & kFeedLateFlag) != 0;
-  record_progress(status, own);
+  record_progress(status, own, now_ns);
   if ((status.flags & kHandoverFlag) != 0) {
     if (now_ns - std::exchange(handover_request_ns_, now_ns) >= election_timeout_ns_)
       first_handover_request_ns_ = now_ns;
@@ -38,15 +42,21 @@ void StreamMonitor::on_status(const Message& message, const StandbyStatus& own, 
   }
 }
 
-void StreamMonitor::record_progress(const StatusMessage& status, const StandbyStatus& own) noexcept {
+void StreamMonitor::record_progress(const StatusMessage& status, const StandbyStatus& own,
+                                    std::int64_t now_ns) noexcept {
   const bool is_first_report = stream_.header.epoch != epoch_;
   const bool is_ahead = status.next_sequence > stream_.next_sequence || status.origin_time_ns > stream_.origin_time_ns;
   if (is_first_report || is_ahead) stream_ = status;
   if (!is_first_report && is_ahead) health_.has_advanced = true;
-  silence_.on_progress(status, own);
+  if (silence_.on_progress(status, own)) {
+    // The stream has carried the feed message whose arrival here is nearest to now_ns.
+    min_uncarried_arrival_ns_ = now_ns + std::max(2 * election_timeout_ns_, now_ns - own.feed_arrival_ns);
+  }
   lag_.on_progress(status, own);
   if ((status.flags & kOriginFlag) == 0) undelivered_.on_progress(status, own);
-  if (status.is_fresh != 0 && !health_.is_feed_late) staleness_.on_progress(status, own);
+  // A host without live data is fresh only for a moment after each repair.
+  if (status.is_fresh == 0 || (status.flags & kIsolatedFlag) != 0 || health_.is_feed_late) return;
+  if (!staleness_.on_progress(status, own)) staleness_.restart(own);
 }
 
 Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const noexcept {
@@ -65,16 +75,20 @@ bool StreamMonitor::can_serve_handover(const StandbyStatus& own, std::int64_t no
   if (now_ns - handover_request_ns_ >= election_timeout_ns_ || own.is_lagging || is_late) return false;
   const auto& gap = held_gap_position_;  // A standby that is ahead of it cannot enter the epoch during the hold.
   const bool has_no_gap = gap && is_earlier(*gap, own.feed_position) && own.complete_from <= gap->next_sequence;
-  return (gap ? has_no_gap : receiver_.is_synchronized()) && compare_completeness(own) != Completeness::kLess;
+  const bool can_serve_hosts = receiver_.is_synchronized() && !health_.is_server_down && !health_.is_multicast_down;
+  return (gap ? has_no_gap : can_serve_hosts) && compare_completeness(own) != Completeness::kLess;
 }
 
 void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns) noexcept {
   // Time during which this process did not run says nothing about the stream.
   const std::int64_t elapsed_ns = std::min(now_ns - std::exchange(last_check_ns_, now_ns), election_timeout_ns_ / 5);
+  server_silence_ns_ += elapsed_ns;
   const std::int64_t max_age_ns = context_.config.max_age_ns;
   if (own.is_feed_live) {
     const std::int64_t timeout_ns = own.can_continue ? context_.config.takeover_timeout_ns : election_timeout_ns_;
     silence_.add_time(std::min(elapsed_ns, timeout_ns / 5), own, timeout_ns / 2);
+    if (own.feed_arrival_ns - own.excess_delay_ns > min_uncarried_arrival_ns_ && !own.is_below_floor)
+      silence_.raise_stall(timeout_ns / 2);
     lag_.add_time(elapsed_ns, own, election_timeout_ns_ / 2);
     undelivered_.add_time(elapsed_ns, own, election_timeout_ns_ / 2);
   }
@@ -82,7 +96,7 @@ void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns
 
   const StatusMessage segment = receiver_.describe_stream(now_ns);
   health_.is_bypassed = (segment.flags & kIsolatedFlag) != 0;
-  if (receiver_.is_synchronized()) record_progress(segment, own);
+  if (receiver_.is_synchronized()) record_progress(segment, own, now_ns);
   // A new epoch helps the other hosts only if this host's server is up, and if they are not merely waiting: for a
   // slow transfer, or for a more complete stream to reach their feed position.
   const bool is_incomplete = compare_completeness(own) == Completeness::kLess;
@@ -119,6 +133,9 @@ StreamHealth StreamMonitor::measure_health(const StandbyStatus& own, std::int64_
   track_epoch(own);
   measure_stalls(own, now_ns);
   if (own.is_feed_live) probe_witnesses(own, now_ns);
+  multicast_.poll(now_ns);
+  health_.is_server_down = server_silence_ns_ > kMaxServerSilenceNs;
+  health_.is_multicast_down = multicast_.has_failed();
   const std::int64_t timeout_ns = context_.config.takeover_timeout_ns;
   const std::int64_t silence_ns = silence_.get_stall_ns();
   if (std::exchange(health_.silence_ns, silence_ns) >= timeout_ns && silence_ns < timeout_ns) stall_end_ns_ = now_ns;
@@ -131,6 +148,7 @@ StreamHealth StreamMonitor::measure_health(const StandbyStatus& own, std::int64_
   health_.has_epoch = epoch_ != Epoch{} && stream_.header.epoch == epoch_;
   const std::size_t host_count = std::ranges::count(context_.config.hosts, false, &HostConfig::is_removed);
   health_.has_quorum = has_server() && witnesses_.count() >= std::min(host_count / 2, kMaxQuorumSize);
+  health_.has_witness = witnesses_.any();
   const bool has_feed_stopped = now_ns - own.feed_arrival_ns > silence_ns / 2;
   health_.is_isolated = silence_ns >= timeout_ns && health_.has_advanced && witnesses_.none() && has_feed_stopped;
   return health_;

@@ -5,6 +5,7 @@
 
 #include "protocol/host_context.hpp"
 #include "protocol/publisher/election.hpp"
+#include "protocol/publisher/multicast_prober.hpp"
 #include "protocol/publisher/stall_detector.hpp"
 #include "protocol/receiver/receiver.hpp"
 
@@ -29,7 +30,7 @@ class StreamMonitor {
     return last_check_ns_ - own_server_heard_ns_ <= election_timeout_ns_;
   }
   void track_epoch(const StandbyStatus& own) noexcept;
-  void record_progress(const StatusMessage& status, const StandbyStatus& own) noexcept;
+  void record_progress(const StatusMessage& status, const StandbyStatus& own, std::int64_t now_ns) noexcept;
   void measure_stalls(const StandbyStatus& own, std::int64_t now_ns) noexcept;
   void probe_witnesses(const StandbyStatus& own, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool can_serve_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept;
@@ -48,7 +49,11 @@ class StreamMonitor {
   StallDetector undelivered_{false};
   StallDetector staleness_{false};  // Counts only the other hosts, and only while they are fresh.
   std::int64_t last_check_ns_ = kNoTimeNs;
+  // The stream has not carried a message or heartbeat that arrives after this time.
+  std::int64_t min_uncarried_arrival_ns_ = INT64_MAX;
   std::int64_t own_server_heard_ns_ = kNoTimeNs;
+  std::int64_t server_silence_ns_ = 0;  // Since then, without the time in which this process did not run.
+  MulticastProber multicast_{context_};
 
   std::int64_t first_handover_request_ns_ = kNoTimeNs;
   std::int64_t handover_request_ns_ = kNoTimeNs;
