@@ -56,7 +56,9 @@ TEST_F(CsvIntegrity, FeedGapOfOverlappingExportsCountsOnce) {
 TEST_F(CsvIntegrity, OpeningStateThatContradictsTheEarlierFileIsAGap) {
   const std::string first = "1,A,quote,1,,,,,,\n2,A,trade,,,,,,1,1\n";
   const auto make_second = [](int volume) {
-    return fmt::format("1,A,quote,1,,,2,,,\n2,A,trade_summary,,,,3,{},1,1\n9,A,trade,,,,,,1,300\n", volume);
+    return fmt::format(
+        "1,A,status,,unspecified,,2,,,\n1,A,quote,1,,,2,,,\n2,A,trade_summary,,,,3,{},1,1\n9,A,trade,,,,,,1,300\n",
+        volume);
   };
   const auto is_marker_entry = [](const Update& entry) { return is_marker(entry.kind); };
   EXPECT_TRUE(std::ranges::none_of(read_all(*open_rows({first, make_second(1)})).updates, is_marker_entry));
@@ -73,6 +75,22 @@ TEST_F(CsvIntegrity, OpeningStateThatContradictsTheEarlierFileIsAGap) {
         merge_rows({first, make_second(21), "0,B,quote,1,,,,,,\n20,B,quote,2,,,,,,\n"});
       },
       throws_error("convert all parts"));
+}
+
+TEST_F(CsvIntegrity, GapInvalidatesOnlyTheSymbolsOfTheContradictedFile) {
+  const std::string other = "1,B,trade,,,,,,1,500\n1,B,status,,halted,,,,,\n";
+  const std::string first = "1,A,definition,,,,2,,,\n2,A,quote,1,,,,,,\n";
+  const std::string new_session = "8,C,definition,,,,2,,,\n9,C,quote,1,,,,,,\n";
+  const MarketState state = merge_rows({other, first, new_session, "10,B,trade,,,,,,1,7\n"});
+  EXPECT_EQ(state.at("A").valid_fields, kDefinitionValid);
+  EXPECT_THAT(describe_valid_fields(state), testing::ContainsRegex("B valid=27 halted .* volume=507.C valid=23"));
+}
+
+TEST_F(CsvIntegrity, SplitAtARefreshRowIsNoGap) {
+  EXPECT_TRUE(merge_rows({"1,B,trade,,,,,,1,500\n2,A,quote,1,,,,,,\n", "3,A,quote,2,,,3,,,\n4,B,trade,,,,,,1,7\n"})
+                  .at("B")
+                  .has_valid(kVolumeValid));
+  EXPECT_THAT(warnings_, testing::IsEmpty());
 }
 
 TEST_F(CsvIntegrity, RangeOfAFileThatIsSortedBySymbolIsRefused) {

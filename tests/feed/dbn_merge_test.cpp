@@ -135,14 +135,13 @@ TEST(DbnMerge, CaptureWithEveryTradeTwiceCountsEachOnceButRareEqualFillsCount) {
     for (const int copy_count : copy_counts) {
       ++sequence;
       for (int index = 0; index < copy_count; ++index)
-        builder.add_book(1, 'T', {2, 1}, {1, 2})
-            .put_value(32, kTimeNs + 2 * kSecondNs * sequence)
-            .put_value(44, sequence);
+        builder.add_book(1, 'T', {2, 1}, {1, 2}).put_value(32, kTimeNs + sequence).put_value(44, sequence);
     }
     return merge_files({builder.get_bytes()}).at("1").volume;
   };
   EXPECT_EQ(compute_volume({2, 2, 4}), 4U);
   EXPECT_EQ(compute_volume({1, 1, 2}), 4U);
+  EXPECT_EQ(compute_volume({2, 1, 1}), 4U);
 }
 
 TEST(DbnMerge, RecordFromTheFutureIsRefusedAlsoForAnEarlierRange) {

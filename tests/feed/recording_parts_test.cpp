@@ -83,5 +83,16 @@ TEST_F(RecordingParts, OverwriteIsRefusedWhileAnotherRecorderRuns) {
   EXPECT_THAT(list_files(), ElementsAre("day"));
 }
 
+TEST_F(RecordingParts, ReadOnlyLockFileOfAnotherUserIsUsable) {
+  using std::filesystem::perms;
+  std::filesystem::permissions(directory_.get_path(), perms::all);
+  std::filesystem::permissions(directory_.write_file(".day.lock", ""),
+                               perms::owner_read | perms::group_read | perms::others_read);
+  const uid_t user_id = geteuid();
+  if (user_id == 0 && seteuid(65534) != 0) GTEST_SKIP() << "root cannot become another user here";
+  EXPECT_NO_THROW(static_cast<void>(lock_parts(options_.path)));
+  ASSERT_EQ(seteuid(user_id), 0);
+}
+
 }  // namespace
 }  // namespace furlong

@@ -121,7 +121,9 @@ class CsvWriter {
         write_row(definition.symbol, update);
       });
     }
-    if (!entry.needs_definition || detail::may_invalidate_instrument(definition))
+    // A merge takes a restated definition in the first row as the sign of a whole opening state.
+    const bool opens_state = row_count_ == 0 && !pending_definition_ && (definition.flags & kRefreshFlag) != 0;
+    if (opens_state || !entry.needs_definition || detail::may_invalidate_instrument(definition))
       return write_row(definition.symbol, definition);
     flush_definition();
     pending_definition_ = definition;

@@ -10,6 +10,7 @@
 #include <unordered_map>
 #include <utility>
 
+#include "feed/files/dbn_doubled_trades.hpp"
 #include "feed/files/dbn_records.hpp"
 #include "feed/files/dbn_symbol_router.hpp"
 #include "feed/files/dbn_trade_filter.hpp"
@@ -71,6 +72,8 @@ class DbnTrace final : public BufferedTrace {
     std::optional<std::uint8_t> skipped_type;
     bool has_usable_record = false;
     bool has_late_record = false;
+    bool has_reported_pair = false;
+    std::optional<std::set<DbnInstrument>> doubled_instruments;
     std::int64_t newest_time_ns = 0;
   };
   using NextRecord = std::pair<std::int64_t, std::size_t>;                     // Its time and its input's index.
@@ -206,14 +209,9 @@ class DbnTrace final : public BufferedTrace {
     // A snapshot repeats a record from before the file's start.
     const bool has_trade =
         may_trade && tick.action == 'T' && tick.price != kNoPrice && (tick.flags & TickRecord::kSnapshotFlag) == 0;
-    const auto [is_new_trade, is_new_book, is_presumed_copy] =
+    const auto [is_new_trade, is_new_book, is_second_of_pair] =
         has_trade ? filter_trade(tick, has_book) : DbnTradeFilter::Result{false, true};
-    if (is_presumed_copy && !std::exchange(has_presumed_copy_, true)) {
-      report_warning_(
-          fmt::format("{}: instrument_id={} has its trades twice, as a capture of both MBP-1 and TBBO does, so each "
-                      "pair counts once",
-                      inputs_[source_index_].file.name, header_.instrument_id));
-    }
+    if (is_second_of_pair) report_pair();
     const std::uint8_t last_flags =
         (tick.flags & TickRecord::kLastFlag) != 0 || !has_book || !may_trade ? kEndOfEventFlag : 0;
     const Quote quote = has_book ? load_level(record, 0) : kEmptyQuote;
@@ -237,15 +235,35 @@ class DbnTrace final : public BufferedTrace {
   }
 
   DbnTradeFilter::Result filter_trade(const TickRecord& tick, bool has_book) {
-    const bool may_have_two_schemas =
-        source_->reader.get_metadata().has_mixed_schemas && header_.type == DbnRecordType::kMbp1;
     const bool has_sequence = header_.type < DbnRecordType::kConsolidatedMbp1;
     return trade_filter_.add_trade(
         {receive_time_ns_, header_.event_time_ns, tick.price, tick.size, get_binding().contract->index,
          header_.publisher_id},
         has_sequence ? tick.venue_sequence : 0,
-        {static_cast<std::uint32_t>(source_index_), source_->section_index, header_.type, may_have_two_schemas},
+        {static_cast<std::uint32_t>(source_index_), source_->section_index, header_.type, has_doubled_trades()},
         has_book);
+  }
+
+  bool may_have_two_schemas() const {
+    return source_->reader.get_metadata().has_mixed_schemas && header_.type == DbnRecordType::kMbp1;
+  }
+
+  bool has_doubled_trades() {
+    if (!may_have_two_schemas()) return false;
+    const InputFile& file = inputs_[source_index_].file;
+    auto& instruments = source_->doubled_instruments;
+    if (!instruments) instruments = file.can_reopen() ? find_doubled_instruments(file) : std::set<DbnInstrument>();
+    return instruments->contains({source_->section_index, header_.instrument_id});
+  }
+
+  void report_pair() {
+    const InputFile& file = inputs_[source_index_].file;
+    if (source_->has_reported_pair || !may_have_two_schemas() || (!has_doubled_trades() && file.can_reopen())) return;
+    source_->has_reported_pair = true;
+    report_warning_(fmt::format("{}: instrument_id={} has a trade twice, as a capture of both MBP-1 and TBBO does; {}",
+                                file.name, header_.instrument_id,
+                                has_doubled_trades() ? "so have most of its trades, so each pair counts once"
+                                                     : "both count, unless the input is a file instead of a pipe"));
   }
 
   // Only the levels that differ from the instrument's previous record.
@@ -410,7 +428,6 @@ class DbnTrace final : public BufferedTrace {
   std::uint64_t gap_count_ = 0;
   std::vector<std::uint32_t> default_status_ids_;  // Those that got a status without a record after the last feed gap.
   bool has_status_record_ = false;
-  bool has_presumed_copy_ = false;
   bool has_numeric_symbol_ = false;
   // Of the current record.
   std::size_t source_index_ = 0;

@@ -6,7 +6,8 @@ namespace furlong {
 
 DbnTradeFilter::Result DbnTradeFilter::add_trade(const Key& key, std::uint32_t venue_sequence, const Origin& origin,
                                                  bool has_book) {
-  remove_expired_reports(key.receive_time_ns);
+  while (!reports_.empty() && reports_.begin()->first.receive_time_ns < key.receive_time_ns - kRetentionNs)
+    reports_.erase(reports_.begin());
   const bool is_newest = reports_.empty() || reports_.rbegin()->first < key;
   const auto [begin, end] = is_newest ? std::pair(reports_.end(), reports_.end()) : reports_.equal_range(key);
   Report* own_report = nullptr;
@@ -26,20 +27,12 @@ DbnTradeFilter::Result DbnTradeFilter::add_trade(const Key& key, std::uint32_t v
   }
   if (own_report == nullptr)
     own_report = &reports_.emplace_hint(end, key, Report{origin, venue_sequence, has_book})->second;
-  if (origin.may_have_two_schemas && venue_sequence != 0) {
+  if (venue_sequence != 0) {
     own_report->is_unpaired = !own_report->is_unpaired;
-    if (!own_report->is_unpaired && ++pair_balances_[key.contract_index] > 0) return {false, false, true};
+    if (!own_report->is_unpaired && origin.is_doubled) return {false, false, true};
   }
   ++own_report->trade_count;
-  return {own_count >= trade_count, own_count >= book_count};
-}
-
-void DbnTradeFilter::remove_expired_reports(std::int64_t receive_time_ns) {
-  for (; !reports_.empty(); reports_.erase(reports_.begin())) {
-    const auto& [key, report] = *reports_.begin();
-    if (key.receive_time_ns >= receive_time_ns - kRetentionNs) break;
-    if (report.is_unpaired) --pair_balances_[key.contract_index];
-  }
+  return {own_count >= trade_count, own_count >= book_count, venue_sequence != 0 && !own_report->is_unpaired};
 }
 
 }  // namespace furlong

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <map>
-#include <unordered_map>
 
 #include "feed/files/dbn_reader.hpp"
 #include "furlong/clock.hpp"
@@ -12,9 +11,6 @@ namespace furlong {
 
 // Recognizes a trade that several files or schemas report. Equal trades of one origin are distinct fills, so a trade
 // counts as often as the origin that has it most often.
-//
-// MBP-1 and TBBO have one record type, so a capture of both is one origin that has every trade twice, with one venue
-// sequence. Equal fills can look the same, but are a minority of a contract's trades.
 class DbnTradeFilter {
  public:
   // A trade is remembered for at least this long. A live session's schemas are not exactly in time order.
@@ -34,14 +30,14 @@ class DbnTradeFilter {
     std::uint32_t input_index;
     std::uint32_t section_index;
     DbnRecordType type;
-    bool may_have_two_schemas;
+    bool is_doubled;  // It has each trade twice, so the second of two with one venue sequence is dropped.
     friend auto operator<=>(const Origin&, const Origin&) = default;
   };
 
   struct Result {
     bool is_new_trade;
-    bool is_new_book;               // The book precedes the trade, so its repetition could replace a later book.
-    bool is_presumed_copy = false;  // Of a record of the same origin.
+    bool is_new_book;                // The book precedes the trade, so its repetition could replace a later book.
+    bool is_second_of_pair = false;  // Of a record of the same origin.
   };
 
   // Trades with different venue sequences are distinct. 0: the record has none.
@@ -56,11 +52,7 @@ class DbnTradeFilter {
     bool is_unpaired = false;
   };
 
-  void remove_expired_reports(std::int64_t receive_time_ns);
-
   std::multimap<Key, Report> reports_;
-  // By contract index: the trades that had a copy, less those that expired without one.
-  std::unordered_map<std::uint32_t, std::int64_t> pair_balances_;
 };
 
 }  // namespace furlong

@@ -79,39 +79,56 @@ class MergedTrace final : public BufferedTrace {
     return true;
   }
 
-  // A CSV of a recording or of a range opens with the whole state, which includes statuses or quotes.
+  // A CSV of a recording or of a range opens with the whole state. Its first row is then a restated definition, except
+  // in a file of release 0.3, where only a status together with a trade summary suggests it.
   void convert_opening(Source& source) {
     std::vector<Update> opening;
-    bool has_state = false;
     for (TraceCursor& cursor = source.cursor; opening.size() < kMaxOpeningCount && cursor.has_entry() &&
                                               cursor.get_time_ns() == 0 && can_restate(cursor.get_entry());
          cursor.advance()) {
-      const UpdateKind kind = opening.emplace_back(cursor.get_entry()).kind;
-      has_state |= kind == UpdateKind::kStatus || kind == UpdateKind::kQuote;
+      opening.push_back(cursor.get_entry());
     }
-    const std::optional<Symbol> changed_symbol = has_state ? find_missed_change(opening) : std::nullopt;
-    if (changed_symbol) emit_gap(*changed_symbol);
+    const auto find_kind = [&](UpdateKind kind) { return std::ranges::find(opening, kind, &Update::kind); };
+    const auto definition = find_kind(UpdateKind::kDefinition);
+    const bool is_whole_state = definition != opening.end() && is_refresh(*definition);
+    std::optional<std::uint32_t> changed_id;
+    if (is_whole_state ||
+        std::max(find_kind(UpdateKind::kStatus), find_kind(UpdateKind::kTradeSummary)) != opening.end())
+      changed_id = find_missed_change(opening, is_whole_state);
+    if (is_whole_state) whole_state_index_ = input_index_;
+    if (changed_id) emit_gap(*changed_id);
     for (const Update& entry : opening) convert_entry(entry, source);
-    if (changed_symbol) emit_entry(time_ns_, make_freshness_marker(true));
+    if (changed_id) emit_entry(time_ns_, make_freshness_marker(true));
   }
 
-  // A symbol whose opening state differs from the one with which an earlier input ended.
-  std::optional<Symbol> find_missed_change(const std::vector<Update>& opening) {
+  // An instrument whose opening state differs from the one with which an earlier input ended, or which one whole state
+  // has and the next lacks.
+  std::optional<std::uint32_t> find_missed_change(const std::vector<Update>& opening, bool is_whole_state) {
     std::vector<std::optional<std::uint32_t>> merged_ids(opening.size());  // An input's ids are dense.
+    std::vector<bool> is_restated(instruments_.size());
     for (const Update& entry : opening) {
       std::optional<std::uint32_t>& id = merged_ids.at(entry.instrument_id);
       if (entry.kind == UpdateKind::kDefinition) id = symbols_.find_id(entry.symbol);
-      if (!id || !table_.is_defined(*id)) continue;
-      const Instrument& instrument = instruments_[*id];
-      if (instrument.time_ns < time_ns_ && !sources_[instrument.input_index] &&
-          contradicts_state(entry, table_.get_state(*id)))
-        return table_.get_state(*id).symbol;
+      if (!id || !has_ended(*id)) continue;
+      if (contradicts_state(entry, table_.get_state(*id))) return id;
+      is_restated[*id] = true;
+    }
+    for (std::uint32_t id = 0; is_whole_state && open_count_ == 0 && id < instruments_.size(); ++id) {
+      if (!is_restated[id] && has_ended(id) && instruments_[id].input_index == whole_state_index_ &&
+          table_.get_state(id).valid_fields != 0)
+        return id;
     }
     return std::nullopt;
   }
 
-  // As between two recordings.
-  void emit_gap(const Symbol& symbol) {
+  // True if the instrument's last row is before the current time, in an input that has ended.
+  bool has_ended(std::uint32_t id) const noexcept {
+    return table_.is_defined(id) && instruments_[id].time_ns < time_ns_ && !sources_[instruments_[id].input_index];
+  }
+
+  // As between two recordings, but only the instruments of the input that had changed_id lose their values.
+  void emit_gap(std::uint32_t changed_id) {
+    const Symbol symbol = table_.get_state(changed_id).symbol;
     const InputFile& file = inputs_[input_index_].file;
     const std::string cause = fmt::format(
         "updates are missing before this file, because its opening state of symbol={} "
@@ -120,9 +137,12 @@ class MergedTrace final : public BufferedTrace {
     if (open_count_ != 0) file.throw_error(cause + "; convert all parts of each recording with one command");
     report_warning_(fmt::format("{}: {}; the time in between is a gap", file.name, cause));
     emit_entry(last_emitted_ns_, make_freshness_marker(false));
-    emit_entry(time_ns_, make_position_marker(kSnapshotBeginMarker, {}));
-    emit_entry(time_ns_, make_snapshot_end_marker({}, GapCause::kHostRecovery));
-    symbols_.invalidate_definitions();
+    MarketTable remaining = table_;
+    for (std::uint32_t id = 0; id < instruments_.size(); ++id) {
+      if (instruments_[id].input_index == instruments_[changed_id].input_index)
+        remaining.apply_entry(make_invalidation(id, time_ns_, kAllFieldsValid & ~kDefinitionValid));
+    }
+    remaining.emit_snapshot([this](const Update& entry) { emit_entry(time_ns_, entry); }, GapCause::kHostRecovery);
   }
 
   void convert_entry(Update update, Source& source) {
@@ -170,6 +190,7 @@ class MergedTrace final : public BufferedTrace {
   std::vector<TraceInput> inputs_;
   std::vector<std::unique_ptr<Source>> sources_;  // Null unless the input is open.
   std::size_t open_count_ = 0;
+  std::optional<std::size_t> whole_state_index_;  // The last input that opened with a whole state.
   std::priority_queue<NextEntry, std::vector<NextEntry>, std::greater<>> order_;
   SymbolIndex symbols_;
   OverlapFilter overlap_;

@@ -50,6 +50,10 @@ FileDescriptor lock_parts(const std::string& recording_path) {
   std::filesystem::path path = recording_path;
   path.replace_filename("." + path.filename().string() + ".lock");
   FileDescriptor descriptor(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));
+  if (!descriptor.is_open() && errno == EACCES) {  // It may be another user's.
+    descriptor = FileDescriptor(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    errno = EACCES;
+  }
   if (descriptor.is_open() && flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return descriptor;
   if (errno == EWOULDBLOCK) throw std::runtime_error(recording_path + ": another recorder is writing this recording");
   throw_errno(fmt::format("{}: cannot lock {}", recording_path, path.string()));
