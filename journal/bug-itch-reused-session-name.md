@@ -14,3 +14,7 @@ The age is measured on the monotonic clock. A name is forgotten 5 s after its la
 
 **Test.** `test_later_session_with_a_used_name_replaces_the_state`, which fails without the fix. The script exits with 0 in 5 of 5 runs, and with
 `--control`.
+
+**Retest.** `files2/itch_repairs_next_day_into_old_books.py` showed the same wrong bid when the lines lost the new day's start, and it came by retransmission.
+The check now also covers retransmissions of messages that are newer than the handler's start. That test's case `lose_start_of_next_day` fails without
+it, and the script exits with 0 in 5 of 5 runs, and with `--control`.

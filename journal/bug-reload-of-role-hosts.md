@@ -17,3 +17,11 @@ rank.
 
 **Test.** `test_both_publisher_hosts_are_replaced_by_reloads`, `test_active_publisher_host_is_removed_by_a_reload`,
 `test_added_host_is_a_witness_that_the_stream_advances`, which fail without the fix. Each script exits with 0 in 5 of 5 runs, and with `--control`.
+
+**Retest.** The first version let `furlong up` apply a change of the publishers in one step. It lost all state when the only publisher was replaced, left a new
+one without a feed, and skipped the handover (`files2/up_applies_file_that_sole_publisher_refuses.py`, `files2/up_leaves_new_publisher_without_feed.py`,
+`files2/up_removes_publisher_without_handover.py`). `up` refuses that change again, as in 0.3.0, and `test_up_refuses_a_change_of_the_publishers` fails otherwise.
+With the refusal, the first and third script exit with 0 in 5 of 5 runs and with `--control`, and the second in its one run.
+
+`files2/role_change_is_refused_by_plain_hosts.py` showed that a host which skipped the reload of a removal refuses that host's return with roles. The
+documented steps now reload every host, which is that script's control. The refusal itself remains.

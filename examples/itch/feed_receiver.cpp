@@ -52,7 +52,7 @@ void FeedReceiver::add_packet(const MoldPacket& packet, bool is_live, std::int64
   const auto is_current = [&] { return session_ && session_->get_name() == packet.session_name; };
   if (!is_current()) discover_session(packet, now_ns);
   if (!is_current()) return;
-  if (is_live) session_->check_live_packet(packet, now_ns);
+  session_->check_packet_date(packet, is_live, now_ns);
   session_->add_packet(packet, empty_time_ns_);
 }
 

@@ -9,6 +9,7 @@ Session::Session(furlong::Publisher& publisher, std::string_view name, const Ses
     : publisher_(publisher),
       name_(name),
       times_(discovery.get_times().value()),
+      first_new_sequence_(discovery.get_end_sequence()),
       normalizer_(times_.midnight_ns, snapshot_server == nullptr),
       sequencer_(std::bind_front(&Session::publish_message, this)) {
   sequencer_.announce_messages(discovery.get_end_sequence(), arrival_time_ns);
@@ -21,7 +22,8 @@ Session::Session(furlong::Publisher& publisher, std::string_view name, const Ses
 }
 
 // A timestamp has no date, so a message of a later day's session with the same name appears to be about a day old.
-void Session::check_live_packet(const MoldPacket& packet, std::int64_t now_ns) const {
+void Session::check_packet_date(const MoldPacket& packet, bool is_live, std::int64_t now_ns) const {
+  if (!is_live && packet.first_sequence < first_new_sequence_) return;  // A rewind may have any age.
   constexpr std::int64_t kMaxLineDelayNs = furlong::kSecondNs * 12 * 3600;
   const std::int64_t min_timestamp_ns = now_ns + wall_clock_offset_ns_ - kMaxLineDelayNs - times_.midnight_ns;
   if (packet.find_first_timestamp_ns().value_or(min_timestamp_ns) < min_timestamp_ns) {

@@ -19,7 +19,7 @@ class Session {
   Session& operator=(const Session&) = delete;
 
   // These three throw std::runtime_error if the books cannot be right.
-  void check_live_packet(const MoldPacket& packet, std::int64_t now_ns) const;
+  void check_packet_date(const MoldPacket& packet, bool is_live, std::int64_t now_ns) const;
   void add_packet(const MoldPacket& packet, std::int64_t arrival_time_ns);
   // Receives the snapshot. After that, it restates every instrument once in each restatement_period_ns.
   void run_periodic_work(std::int64_t now_ns, std::int64_t restatement_period_ns);
@@ -39,6 +39,7 @@ class Session {
   furlong::Publisher& publisher_;
   std::string name_;
   SessionTimes times_;
+  std::uint64_t first_new_sequence_;  // The earlier messages predate this object.
   // Read once, so that a later step of the wall clock has no effect.
   std::int64_t wall_clock_offset_ns_ = get_wall_time_ns() - furlong::get_time_ns();
   Normalizer normalizer_;

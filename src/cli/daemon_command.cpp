@@ -44,7 +44,8 @@ void supervise_service(ServiceDefinition service) {
   bool is_ready = false;
   constexpr std::int64_t kExtensionIntervalNs = 30 * kSecondNs;
   std::int64_t next_extension_ns = get_time_ns() + kExtensionIntervalNs;
-  while (supervisor.handle_events() != Supervisor::Event::kStop) {
+  for (auto event = supervisor.handle_events(); event != Supervisor::Event::kStop; event = supervisor.handle_events()) {
+    if (event == Supervisor::Event::kReload) supervisor.reload_services();
     if (supervisor.is_every_daemon_ready()) {
       notifier.send_state(std::exchange(is_ready, true) ? "WATCHDOG=1" : "READY=1");
     } else if (get_time_ns() >= next_extension_ns) {

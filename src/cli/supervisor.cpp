@@ -183,6 +183,12 @@ void Supervisor::stop_service(const std::string& name) {
   }
 }
 
+void Supervisor::reload_services() const {
+  for (const Service& service : services_) {
+    if (!service.is_stopping) send_signal(service, SIGHUP);
+  }
+}
+
 void Supervisor::spawn_process(Service& service) {
   const pid_t parent_id = getpid();
   const std::string& program = service.definition.program;
@@ -231,7 +237,6 @@ Supervisor::Event Supervisor::handle_events() {
     if (was_suspended) service.deadline_ns = std::max(service.deadline_ns, now_ns + watchdog_timeout_ns_);
     if (!service.is_ready && now_ns >= service.next_cpu_check_ns) check_start_progress(service, now_ns);
     if (now_ns >= service.deadline_ns) handle_deadline(service);
-    if (event == Event::kReload && !service.is_stopping) send_signal(service, SIGHUP);
   }
   return event;
 }

@@ -43,8 +43,9 @@ class Supervisor {
 
   void start_service(ServiceDefinition definition);
   void stop_service(const std::string& name);
+  void reload_services() const;
   // Waits for the next event, for at most 250 ms, and handles it. Returns kStop after SIGINT, SIGTERM or, with
-  // kInterrupt, the hangup of the terminal, and kReload after any other SIGHUP, which it forwards. Throws
+  // kInterrupt, the hangup of the terminal, and kReload after any other SIGHUP. Throws
   // std::runtime_error if a service reports an error before it was ever ready, since a restart would meet the same
   // error.
   [[nodiscard]] Event handle_events();

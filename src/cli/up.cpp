@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <map>
 #include <memory>
 
 #include "cli/commands.hpp"
@@ -67,12 +68,29 @@ std::vector<ServiceDefinition> define_services(const Config& config, const HostC
   return services;
 }
 
+std::map<std::string, std::uint32_t> list_publishers(const ClusterConfig& cluster) {
+  std::map<std::string, std::uint32_t> addresses;
+  for (const HostConfig& host : cluster.hosts) {
+    if (host.is_publisher) addresses[host.name] = host.address;
+  }
+  return addresses;
+}
+
 // Starts the daemons of the hosts that the file gained, and stops those of the ones that it lost. A host with
 // another address is both, as when a removal shifts the default addresses.
 void reload_hosts(Supervisor& supervisor, const Config& config, std::vector<HostConfig>& hosts) try {
   const Config new_config = load_config(config.path);
-  static_cast<void>(merge_host_lists(config.cluster, new_config.cluster));  // Throws if the daemons refuse the file.
+  ClusterConfig running = config.cluster;
+  running.hosts = hosts;
+  std::erase_if(running.hosts, [](const HostConfig& host) { return host.is_removed; });
+  static_cast<void>(merge_host_lists(running, new_config.cluster));  // Throws if the daemons refuse the file.
+  // That takes several steps in order: a feed for the new publisher, its readiness, and a handover.
+  if (list_publishers(running) != list_publishers(new_config.cluster)) {
+    spdlog::error("the reload was refused: the publisher hosts changed, which needs a restart of `furlong up`");
+    return;
+  }
   const std::vector<HostConfig> new_hosts = select_hosts(new_config, {});
+  supervisor.reload_services();
   for (HostConfig& host : hosts) {
     const auto match = std::ranges::find(new_hosts, host.name, &HostConfig::name);
     if (host.is_removed || (match != new_hosts.end() && match->address == host.address)) continue;
@@ -91,6 +109,7 @@ void reload_hosts(Supervisor& supervisor, const Config& config, std::vector<Host
   }
 } catch (const ConfigError& error) {
   spdlog::error("the reload was refused: {}", error.what());
+  supervisor.reload_services();  // They set has_reload_failed.
 }
 
 // Returns after a stop signal. The result says whether the cluster had started by then.
@@ -105,6 +124,7 @@ bool supervise_cluster(const Config& config, std::vector<HostConfig>& hosts, con
   const auto handle_events = [&] {
     const Supervisor::Event event = supervisor.handle_events();
     if (event == Supervisor::Event::kReload && options.host_names.empty()) reload_hosts(supervisor, config, hosts);
+    if (event == Supervisor::Event::kReload && !options.host_names.empty()) supervisor.reload_services();
     return event != Supervisor::Event::kStop;
   };
   while (!supervisor.is_every_daemon_ready()) {

@@ -78,6 +78,15 @@ def test_up_starts_and_stops_the_server_of_a_recovery_host(cluster):
     cluster.wait_for_fresh_price("gamma")
 
 
+def test_up_refuses_a_change_of_the_publishers(cluster):
+    supervisor = cluster.start_cluster()
+    cluster.edit_config('address = "127.0.0.1"', 'address = "127.0.0.9"')
+    supervisor.send_signal(signal.SIGHUP)
+    wait_for_output(supervisor, "the reload was refused: the publisher hosts changed")
+    cluster.wait_for_fresh_price("gamma")
+    assert not re.search("reloaded the hosts|finished", supervisor.log_path.read_text())
+
+
 def read_anonymous_kib(process_id):
     return int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())[1])
 

@@ -254,6 +254,22 @@ def start_next_day_with_the_same_name(cluster: Cluster) -> None:
     cluster.wait_until_fresh()
 
 
+def lose_start_of_next_day(cluster: Cluster) -> None:
+    """Only heartbeats and retransmissions of the second session arrive."""
+    day_ns, exchange = 24 * 3600 * SECOND_NS, cluster.exchange
+    exchange.market.midnight_ns -= day_ns
+    cluster.open_market(["alpha"])
+    exchange.market.midnight_ns += day_ns
+    message_count = exchange.sent_message_count
+    exchange.start_session(exchange.session_name)
+    exchange.market.messages += [exchange.market.encode_message(b"I", 1, bytes(39))] * message_count
+    exchange.sent_message_count, exchange.is_trading = len(exchange.market.messages), False
+    assert cluster.wait_for_exit("alpha") == 1
+    exchange.is_trading = True
+    cluster.start_handler("alpha")
+    cluster.wait_until_fresh()
+
+
 def return_to_an_earlier_name(cluster: Cluster) -> None:
     cluster.open_market(["alpha"])
     first_name = cluster.exchange.session_name
@@ -264,7 +280,7 @@ def return_to_an_earlier_name(cluster: Cluster) -> None:
     cluster.wait_until_fresh()
 
 
-@pytest.mark.parametrize("case", [start_next_day_with_the_same_name, return_to_an_earlier_name])
+@pytest.mark.parametrize("case", [start_next_day_with_the_same_name, lose_start_of_next_day, return_to_an_earlier_name])
 def test_later_session_with_a_used_name_replaces_the_state(run_cluster: Runner, case: Callable[..., None]) -> None:
     result = run_cluster(case)
     assert_no_violation(result)
