@@ -20,7 +20,7 @@ std::string StaleDiagnosis::format_reason(StaleReason reason) const {
   if (std::string problem = segment_.describe_problem(); !problem.empty()) return problem;
   if (gap_cause_ && segment_.get_view() && segment_.get_view()->read_head() && segment_.is_behind_earlier_segments()) {
     return "the host's new segment is behind the feed position that this reader has had; if that position was wrong, "
-           "run `furlong reset-feed` until this ends, or restart the reader: reason=" +
+           "run `furlong reset-feed`, or restart the reader: reason=" +
            std::string(get_name(reason));
   }
   return std::string(describe_reason(reason)) + ": reason=" + std::string(get_name(reason)) +
