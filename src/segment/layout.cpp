@@ -11,8 +11,13 @@ std::size_t get_index_offset(const SegmentGeometry& geometry) noexcept {
   return kSegmentHeaderSize + geometry.ring_slots * sizeof(Slot);
 }
 
+// The record checksums have the same size.
+std::size_t get_index_size(const SegmentGeometry& geometry) noexcept {
+  return std::max(geometry.ring_slots * sizeof(std::uint32_t), sizeof(TableEntry));
+}
+
 std::size_t get_table_offset(const SegmentGeometry& geometry) noexcept {
-  return get_index_offset(geometry) + std::max(geometry.ring_slots * sizeof(std::uint32_t), sizeof(TableEntry));
+  return get_index_offset(geometry) + get_index_size(geometry);
 }
 
 std::size_t get_user_values_offset(const SegmentGeometry& geometry) noexcept {
@@ -23,10 +28,15 @@ std::size_t get_former_symbols_offset(const SegmentGeometry& geometry) noexcept 
   return get_user_values_offset(geometry) + geometry.max_instruments * geometry.user_kind_count * sizeof(UserValue);
 }
 
+std::size_t get_record_checksums_offset(const SegmentGeometry& geometry) noexcept {
+  return get_former_symbols_offset(geometry) +
+         get_max_former_symbols(geometry.max_instruments) * sizeof(Checksummed<FormerSymbol>);
+}
+
 }  // namespace
 
 std::size_t get_segment_size(const SegmentGeometry& geometry) noexcept {
-  return get_former_symbols_offset(geometry) + get_max_former_symbols(geometry.max_instruments) * sizeof(FormerSymbol);
+  return get_record_checksums_offset(geometry) + get_index_size(geometry);
 }
 
 void validate_geometry(const SegmentGeometry& geometry) {
@@ -52,7 +62,7 @@ void initialize_segment(std::span<std::byte> memory, const SegmentGeometry& geom
   auto& header = *reinterpret_cast<SegmentHeader*>(memory.data());
   header.geometry = geometry;
   header.generation = 1;
-  header.checkpoints[0].value = StreamState{};
+  header.checkpoints[0].value = Checksummed<StreamState>::make({});
 }
 
 SegmentLayout::SegmentLayout(std::span<std::byte> memory) {
@@ -71,7 +81,8 @@ SegmentLayout::SegmentLayout(std::span<std::byte> memory) {
   index_ = reinterpret_cast<std::uint64_t*>(memory.data() + get_index_offset(geometry_));
   table_ = reinterpret_cast<TableEntry*>(memory.data() + get_table_offset(geometry_));
   user_values_ = reinterpret_cast<UserValue*>(memory.data() + get_user_values_offset(geometry_));
-  former_symbols_ = reinterpret_cast<FormerSymbol*>(memory.data() + get_former_symbols_offset(geometry_));
+  former_symbols_ = reinterpret_cast<Checksummed<FormerSymbol>*>(memory.data() + get_former_symbols_offset(geometry_));
+  record_checksums_ = reinterpret_cast<std::uint32_t*>(memory.data() + get_record_checksums_offset(geometry_));
 }
 
 }  // namespace furlong

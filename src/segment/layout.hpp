@@ -9,12 +9,13 @@
 #include "furlong/clock.hpp"
 #include "furlong/instrument_state.hpp"
 #include "os/clock_identity.hpp"
+#include "segment/checksum.hpp"
 #include "segment/former_symbol.hpp"
 #include "segment/seqlock.hpp"
 #include "segment/slot.hpp"
 #include "segment/stream_state.hpp"
 
-// The bytes of a segment: header, ring, id index, state table, user values, former symbols.
+// The bytes of a segment: header, ring, id index, state table, user values, former symbols, record checksums.
 // docs/segment-format.md is the contract.
 namespace furlong {
 
@@ -48,7 +49,7 @@ struct SegmentHeader {
   // The table includes every record before checkpoint number n, which is in checkpoints[n % 2]. With two copies, a
   // writer that dies in one leaves the other.
   alignas(128) std::uint64_t checkpoint_number;
-  alignas(128) std::array<Versioned<StreamState>, 2> checkpoints;
+  alignas(128) std::array<Versioned<Checksummed<StreamState>>, 2> checkpoints;
   // From this ring position on, ids were only added, and none changed its symbol. It counts only while
   // symbol_generation == generation.
   alignas(128) std::uint64_t symbol_change_position;
@@ -59,8 +60,16 @@ struct SegmentHeader {
 // state.sequence is the version.
 struct alignas(128) TableEntry {
   InstrumentState state;
+  std::uint64_t checksum = 0;  // Of `state`, and of the user values that state.user_kinds names.
 };
 static_assert(sizeof(TableEntry) == 128);
+
+[[nodiscard]] inline std::uint64_t fold_user_value(const UserValue& value, std::uint32_t kind_index) noexcept {
+  return fold_words(value, (sizeof(TableEntry) + kind_index * sizeof(UserValue)) / 8);
+}
+[[nodiscard]] inline std::uint32_t compute_record_checksum(const Record& record, std::uint64_t position) noexcept {
+  return static_cast<std::uint32_t>(get_checksum_seed(position ^ fold_words(record, 1)) >> 32U);
+}
 
 // An id index entry is 32 bits, two to a word: (lap << 24) | key. The key is instrument_id + 1 for a plain update, and
 // 0 for a record that every reader must see.
@@ -112,7 +121,8 @@ class SegmentLayout {
   std::uint64_t* index_ = nullptr;
   TableEntry* table_ = nullptr;
   UserValue* user_values_ = nullptr;  // user_kind_count for each id.
-  FormerSymbol* former_symbols_ = nullptr;
+  Checksummed<FormerSymbol>* former_symbols_ = nullptr;
+  std::uint32_t* record_checksums_ = nullptr;  // One for each slot below the cursor.
 };
 
 }  // namespace furlong

@@ -151,7 +151,9 @@ std::optional<SegmentFile> SegmentFile::reuse_file(const std::string& path, cons
     return std::nullopt;
   }
   set_permissions(descriptor, path, group_id, kSegmentMode);
-  return SegmentFile(path, descriptor, Mapping::Access::kReadWrite);
+  SegmentFile file(path, descriptor, Mapping::Access::kReadWrite);
+  if (!file.view_.has_intact_header()) return std::nullopt;
+  return file;
 }
 
 void create_statistics_directory(const std::string& directory, const std::string& stream, const std::string& group) {

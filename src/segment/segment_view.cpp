@@ -5,9 +5,6 @@
 namespace furlong {
 namespace {
 
-// About 20 us. A write takes nanoseconds, so a writer that stays longer is descheduled or dead.
-constexpr int kMaxReadAttempts = 512;
-
 // By pairs of words, because the caller's copy of `state` would stall on loads that span two stores.
 void load_entry(const TableEntry& entry, InstrumentState& state) noexcept {
   constexpr std::size_t kLastWordIndex = sizeof(InstrumentState) / 8 - 1;
@@ -45,7 +42,12 @@ bool SegmentView::wait_for_record(std::uint64_t position, Record& record) const 
 }
 
 std::optional<StreamState> SegmentView::read_checkpoint() const noexcept {
-  StreamState state;
+  const std::optional<Checksummed<StreamState>> checkpoint = read_stored_checkpoint();
+  return checkpoint ? std::optional(checkpoint->value) : std::nullopt;
+}
+
+std::optional<Checksummed<StreamState>> SegmentView::read_stored_checkpoint() const noexcept {
+  Checksummed<StreamState> state;
   for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
     // Pairs with the store in SegmentWriter::write_checkpoint.
     const std::uint64_t number = load_shared(header_->checkpoint_number, std::memory_order_acquire);
@@ -72,7 +74,8 @@ std::optional<StreamState> SegmentView::read_head() const noexcept {
 }
 
 StreamState SegmentView::read_last_state() const noexcept {
-  StreamState state = read_checkpoint().value_or(StreamState{});
+  const std::optional<Checksummed<StreamState>> checkpoint = read_stored_checkpoint();
+  StreamState state = checkpoint && checkpoint->is_intact() ? checkpoint->value : StreamState{};
   const std::uint64_t cursor = load_cursor();
   // A failed replay means foreign damage. The checkpoint is then the best available state.
   if (!replay_to_cursor(state, [](const Record&) { return true; }) || state.ring_position > load_cursor()) {

@@ -125,6 +125,13 @@ class SegmentView : public SegmentLayout {
 
   [[nodiscard]] std::optional<StreamState> read_checkpoint() const noexcept;
 
+  // Whether the checkpoint, the cursor and the records between them agree. The segment must have no running writer.
+  [[nodiscard]] bool has_intact_header() const noexcept;
+  // Whether the entries, user values and former symbols match their checksums. False without a table.
+  [[nodiscard]] bool has_intact_table() const noexcept;
+  // `record` is the result of read_record(position).
+  [[nodiscard]] bool is_record_intact(std::uint64_t position, const Record& record) const noexcept;
+
   // For a sink's begin(). True only if, from `position` to the checkpoint, ids were only added and none changed its
   // symbol.
   [[nodiscard]] bool has_same_symbols_since(std::uint64_t position) const noexcept;
@@ -156,6 +163,11 @@ class SegmentView : public SegmentLayout {
 
  protected:
   static constexpr std::uint64_t kPrefetchDistance = 48;  // In slots or entries.
+  // About 20 us. A write takes nanoseconds, so a writer that stays longer is descheduled or dead.
+  static constexpr int kMaxReadAttempts = 512;
+
+  [[nodiscard]] std::optional<Checksummed<StreamState>> read_stored_checkpoint() const noexcept;
+  [[nodiscard]] bool is_entry_intact(std::uint32_t instrument_id) const noexcept;
 
   template <typename Value>
   [[nodiscard]] static Value peek_payload(const Value& source) noexcept {
@@ -172,7 +184,7 @@ class SegmentView : public SegmentLayout {
     const std::uint64_t count = std::min<std::uint64_t>(peek_payload(header_->former_symbol_count),
                                                         get_max_former_symbols(geometry_.max_instruments));
     for (std::uint64_t index = 0; index < count; ++index) {
-      const FormerSymbol former = peek_payload(former_symbols_[index]);
+      const FormerSymbol former = peek_payload(former_symbols_[index].value);
       if (former.sequence < next_sequence) visit(former);
     }
   }

@@ -5,18 +5,28 @@
 namespace furlong {
 namespace {
 
-[[gnu::always_inline]] inline void apply_to_entry(InstrumentState& entry, const Record& record,
-                                                  detail::FeedGapMark feed_gap) noexcept {
-  const std::uint8_t valid_fields = detail::get_valid_fields(entry, feed_gap);
-  begin_write(entry.sequence);
-  detail::apply_fields(entry, record.update, valid_fields, feed_gap, SharedStore{});
-  end_write(entry.sequence, record.sequence);
+// change_fields(store) changes the entry through `store`.
+template <typename ChangeFields>
+[[gnu::always_inline]] inline void change_entry(TableEntry& entry, std::uint64_t sequence,
+                                                ChangeFields change_fields) noexcept {
+  std::uint64_t change = get_checksum_term(entry.state.sequence ^ sequence, 0);
+  begin_write(entry.state.sequence);
+  change_fields(ChecksummingStore{&entry, &change});
+  SharedStore{}(entry.checksum, entry.checksum ^ change);
+  end_write(entry.state.sequence, sequence);
 }
 
-void clear_entry(InstrumentState& entry, std::uint64_t sequence) noexcept {
-  begin_write(entry.sequence);
-  SharedStore{}(entry, InstrumentState{.sequence = entry.sequence});
-  end_write(entry.sequence, sequence);
+// The caller guards these stores.
+void replace_entry(TableEntry& entry, const InstrumentState& state, std::uint64_t checksum) noexcept {
+  SharedStore{}(entry.state, state);
+  SharedStore{}(entry.checksum, checksum);
+}
+
+void clear_entry(TableEntry& entry, std::uint32_t instrument_id, std::uint64_t sequence) noexcept {
+  begin_write(entry.state.sequence);
+  replace_entry(entry, {.sequence = kWriteInProgress},
+                compute_part_checksum(InstrumentState{.sequence = sequence}, instrument_id));
+  end_write(entry.state.sequence, sequence);
 }
 
 }  // namespace
@@ -40,6 +50,9 @@ void SegmentWriter::recover_state() noexcept {
   state_ = read_last_state();
   cursor_ = table_position_ = state_.ring_position;
   write_index_lines(old_cursor, cursor_);
+  Record record;
+  for (std::uint64_t position = old_cursor; position < cursor_ && read_record(position, record); ++position)
+    store_record_checksum(position, record);
 }
 
 void SegmentWriter::stop() noexcept {
@@ -66,21 +79,17 @@ bool SegmentWriter::complete_table() noexcept {
     if (!read_record(position, record) || update.kind == kInterruptRecord) return false;
     if (is_control(update.kind)) continue;
     if (update.instrument_id >= state_.instrument_count) return false;
-    InstrumentState& entry = table_[update.instrument_id].state;
+    const InstrumentState& entry = table_[update.instrument_id].state;
     const bool repeats_symbol =
         update.kind == UpdateKind::kDefinition && !moves_symbol(update) && entry.symbol == update.symbol;
     if (!is_plain(update.kind) && !repeats_symbol) return false;
-    if (record.sequence > entry.sequence) apply_to_entry(entry, record, state_.feed_gap);
-    store_user_value(update.instrument_id, get_user_kind_index(update.kind),
-                     {update.source_time_ns, update.user_payload});
+    if (record.sequence > entry.sequence) apply_to_entry(record, state_.feed_gap);
   }
   return true;
 }
 
 bool SegmentWriter::resume_table() noexcept {
-  if (header_->generation % 2 != 0 || state_.instrument_count > geometry_.max_instruments || !complete_table()) {
-    return false;
-  }
+  if (!has_intact_table() || !complete_table()) return false;
   has_table_ = true;
   table_feed_gap_ = state_.feed_gap;
   table_instrument_count_ = state_.instrument_count;
@@ -102,7 +111,7 @@ void SegmentWriter::store_former_symbols(std::size_t first_index) noexcept {
   state_.former_symbol_count = symbols.size();
   if (symbols.empty() && header_->former_symbol_count == 0) return;
   for (std::size_t index = first_index; index < symbols.size(); ++index) {
-    SharedStore{}(former_symbols_[index], symbols[index]);
+    SharedStore{}(former_symbols_[index], Checksummed<FormerSymbol>::make(symbols[index], index));
   }
   end_write(header_->former_symbol_count, symbols.size());
   fence_streamed();  // Pairs with the first load in Slot::read: the count covers every record that was read.
@@ -138,10 +147,13 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
   for (std::uint32_t instrument_id = 0; instrument_id < entries.size(); ++instrument_id) {
     has_same_symbols &=
         instrument_id >= table_instrument_count_ || table_[instrument_id].state.symbol == entries[instrument_id].symbol;
-    SharedStore{}(table_[instrument_id].state, entries[instrument_id]);  // The generation guards these stores.
     detail::visit_user_kinds(entries[instrument_id].user_kinds, [&](std::uint32_t kind_index) {
       store_user_value(instrument_id, kind_index, user_values.get_value(instrument_id, kind_index));
     });
+    // The generation guards these stores.
+    replace_entry(table_[instrument_id], entries[instrument_id],
+                  compute_part_checksum(entries[instrument_id], instrument_id) ^
+                      fold_user_values(instrument_id, entries[instrument_id].user_kinds));
   }
   const bool is_same_session = state_.is_in_session(position.feed_session_id, position.times);
   const FeedMark feed_mark = is_same_session ? state_.feed_mark : FeedMark{};
@@ -262,6 +274,8 @@ void SegmentWriter::commit() noexcept {
 inline void SegmentWriter::advance_cursor() noexcept {
   const std::uint64_t end = state_.ring_position;
   write_index_lines(cursor_, end);
+  for (std::uint64_t position = cursor_; position != end; ++position)
+    store_record_checksum(position, get_staged(position));
   cursor_ = end;
   store_shared(header_->cursor, end, std::memory_order_relaxed);
 }
@@ -292,7 +306,11 @@ void SegmentWriter::advance_table(std::uint64_t end) noexcept {
       const Update& update = record->update;
       if (update.kind > UpdateKind::kTrade || update.instrument_id >= instrument_count) [[unlikely]]
         break;
-      apply_to_entry(table[update.instrument_id].state, *record, feed_gap);
+      TableEntry& entry = table[update.instrument_id];
+      const std::uint8_t valid_fields = detail::get_valid_fields(entry.state, feed_gap);
+      change_entry(entry, record->sequence, [&](ChecksummingStore store) {
+        detail::apply_fields(entry.state, update, valid_fields, feed_gap, store);
+      });
     }
     if (record != last) [[unlikely]]
       apply_to_table(*record++);
@@ -305,13 +323,34 @@ void SegmentWriter::apply_to_table(const Record& record) noexcept {
   if (update.kind == UpdateKind::kFeedGap) table_feed_gap_ = {record.sequence};
   if (!has_instrument(update)) return;
   // Entries past the count hold leftovers of earlier installs. Readers ignore them until a checkpoint covers them.
-  while (table_instrument_count_ <= update.instrument_id) {
-    SharedStore{}(table_[table_instrument_count_++].state, InstrumentState{});
+  for (; table_instrument_count_ <= update.instrument_id; ++table_instrument_count_) {
+    replace_entry(table_[table_instrument_count_], {},
+                  compute_part_checksum(InstrumentState{}, table_instrument_count_));
   }
-  if (moves_symbol(update)) clear_entry(table_[ended_id_].state, record.sequence);
-  apply_to_entry(table_[update.instrument_id].state, record, table_feed_gap_);
-  store_user_value(update.instrument_id, get_user_kind_index(update.kind),
-                   {update.source_time_ns, update.user_payload});
+  if (moves_symbol(update)) clear_entry(table_[ended_id_], ended_id_, record.sequence);
+  apply_to_entry(record, table_feed_gap_);
+}
+
+void SegmentWriter::apply_to_entry(const Record& record, detail::FeedGapMark feed_gap) noexcept {
+  const Update& update = record.update;
+  InstrumentState& state = table_[update.instrument_id].state;
+  const std::uint8_t valid_fields = detail::get_valid_fields(state, feed_gap);
+  change_entry(table_[update.instrument_id], record.sequence, [&](ChecksummingStore store) {
+    *store.change ^= fold_user_values(update.instrument_id, state.user_kinds);
+    detail::apply_fields(state, update, valid_fields, feed_gap, store);
+    store_user_value(update.instrument_id, get_user_kind_index(update.kind),
+                     {update.source_time_ns, update.user_payload});
+    *store.change ^= fold_user_values(update.instrument_id, state.user_kinds);
+  });
+}
+
+std::uint64_t SegmentWriter::fold_user_values(std::uint32_t instrument_id, std::uint32_t user_kinds) const noexcept {
+  std::uint64_t checksum = 0;
+  detail::visit_user_kinds(user_kinds, [&](std::uint32_t kind_index) {
+    if (kind_index < geometry_.user_kind_count)
+      checksum ^= fold_user_value(user_values_[instrument_id * geometry_.user_kind_count + kind_index], kind_index);
+  });
+  return checksum;
 }
 
 void SegmentWriter::store_user_value(std::uint32_t instrument_id, std::uint32_t kind_index,
@@ -322,7 +361,7 @@ void SegmentWriter::store_user_value(std::uint32_t instrument_id, std::uint32_t 
 
 void SegmentWriter::write_checkpoint() noexcept {
   const std::uint64_t number = header_->checkpoint_number + 1;
-  header_->checkpoints[number % 2].write(number, state_);
+  header_->checkpoints[number % 2].write(number, Checksummed<StreamState>::make(state_));
   // Pairs with the load in read_checkpoint. It also keeps the number from moving before its checkpoint, which a
   // successor of this writer could not read if the process died between the two.
   store_shared(header_->checkpoint_number, number, std::memory_order_release);

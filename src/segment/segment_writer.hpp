@@ -15,7 +15,8 @@ namespace furlong {
 class SegmentWriter : public SegmentView {
  public:
   // Takes over from any earlier writer, wherever that one died. get_state() is the last state that readers can have
-  // seen. If that writer died in a change that cannot be completed, the segment has no table until install().
+  // seen. If that writer died in a change that cannot be completed, or the table is damaged, the segment has no table
+  // until install(). The caller must replace a segment unless it has_intact_header().
   explicit SegmentWriter(std::span<std::byte> memory);
 
   // Includes records that are not committed yet.
@@ -174,7 +175,7 @@ class SegmentWriter : public SegmentView {
       WordLine<Width> record = pack_record(WordLine<Width>::template load<sizeof(Update) / 8>(&timed.update),
                                            pack_numbers<Width>(0, timed.origin_time_ns) | sequence);
       slots[count].write(stamp, record);
-      stage_record(record, instrument_id, kind, staged[count], table);
+      stage_record(record, instrument_id, staged[count], table);
       keys[count] = key;
       state_.apply_feed_step(timed.update.reserved, state_.next_sequence + count);
       stamp.advance();
@@ -185,10 +186,11 @@ class SegmentWriter : public SegmentView {
     return count;
   }
   template <std::size_t Width>
-  static void stage_record(const WordLine<Width>& record, std::uint32_t instrument_id, UpdateKind kind,
-                           RecordLine& staged, const TableEntry* table) noexcept {
+  static void stage_record(const WordLine<Width>& record, std::uint32_t instrument_id, RecordLine& staged,
+                           const TableEntry* table) noexcept {
     record.template store<kWordsPerLine>(&staged);
-    detail::prefetch_fields(table[instrument_id].state, kind, prefetch_for_write);
+    prefetch_for_write(&table[instrument_id].state);
+    prefetch_for_write(&table[instrument_id].checksum);
   }
   // The slot for the next record. Every store to it must follow this call.
   [[nodiscard]] Slot& open_slot() noexcept {
@@ -201,7 +203,7 @@ class SegmentWriter : public SegmentView {
     const std::uint64_t position = state_.ring_position;
     WordLine<kPortableWidth> record = pack_record(update, state_.next_sequence, origin_time_ns);
     open_slot().write({position, get_lap_tag(position)}, record);
-    stage_record(record, update.instrument_id, update.kind, get_staged(position), table_);
+    stage_record(record, update.instrument_id, get_staged(position), table_);
     staged_keys_[position % kStagedCount] = update.instrument_id + 1;
   }
   void append_record(const Update& update, std::int64_t origin_time_ns) noexcept {
@@ -245,6 +247,12 @@ class SegmentWriter : public SegmentView {
   void write_index_lines(std::uint64_t begin, std::uint64_t end) noexcept;
   void advance_table(std::uint64_t end) noexcept;
   void apply_to_table(const Record& record) noexcept;
+  void apply_to_entry(const Record& record, detail::FeedGapMark feed_gap) noexcept;
+  [[nodiscard]] std::uint64_t fold_user_values(std::uint32_t instrument_id, std::uint32_t user_kinds) const noexcept;
+  void store_record_checksum(std::uint64_t position, const Record& record) noexcept {
+    store_shared(record_checksums_[get_offset(position)], compute_record_checksum(record, position),
+                 std::memory_order_relaxed);
+  }
   void store_user_value(std::uint32_t instrument_id, std::uint32_t kind_index, const UserValue& value) noexcept;
   void write_checkpoint() noexcept;
 

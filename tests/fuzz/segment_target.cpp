@@ -1,6 +1,5 @@
 // A segment whose header or content is damaged, before or after its users attach. They may report anything or refuse
-// it, but must stay inside the mapping and return. A new writer's first install must make it usable again, unless the
-// damage moved the cursor, from which every later ring position derives.
+// it, but must stay inside the mapping and return. A new writer's first install must make it usable again.
 
 #include <stdexcept>
 
@@ -66,7 +65,6 @@ bool run_segment_input(FuzzInput input) {
   use_segment(memory, readers, table);
   use_segment(memory, readers, table);
   publish_updates(input, host, 128);
-  const std::uint64_t cursor = host.get_writer().load_cursor();
 
   // The writer has died, since a running one trusts what it wrote.
   for (int round = 0; round < 4 && !input.is_exhausted(); ++round) {
@@ -74,9 +72,12 @@ bool run_segment_input(FuzzInput input) {
     use_segment(input.read_one_in(16) ? memory.first(input.read_below(memory.size())) : memory, readers, table);
   }
 
-  // SegmentFile keeps only a file that has the configured geometry.
+  // SegmentFile keeps only a file that has the configured geometry and an intact header.
   std::memcpy(memory.data(), &geometry, sizeof(geometry));
-  const bool is_cursor_intact = SegmentView(memory).load_cursor() == cursor;
+  if (!SegmentView(memory).has_intact_header()) {
+    std::ranges::fill(memory, std::byte{});
+    initialize_segment(memory, geometry);
+  }
   host.restart_writer();
   host.begin_epoch();
   host.publish(define_symbol(3, "A"));
@@ -85,7 +86,7 @@ bool run_segment_input(FuzzInput input) {
   reader.catch_up(host.get_epoch());
   host.publish_quotes(3, 3);
   reader.catch_up(host.get_epoch());
-  require(!is_cursor_intact || reader.get_violation().empty(), reader.get_violation().c_str());
+  require(reader.get_violation().empty(), reader.get_violation().c_str());
   return std::ranges::any_of(readers, &QueryingReader::poll);
 }
 

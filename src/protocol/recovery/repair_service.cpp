@@ -44,6 +44,7 @@ bool RepairService::send_repair(const SegmentView& view, const StreamState& head
     for (; count != max_count && position < head.ring_position && view.read_record(position, records[count]);
          ++position) {
       view.prefetch_record(std::min(position + kPrefetchDistance, head.ring_position - 1));
+      if (!view.is_record_intact(position, records[count])) break;
       if (position < head.epoch_ring_position) [[unlikely]] {  // Its origin time is on another clock.
         const bool is_in_epoch = records[count].sequence >= head.epoch_start.get_first_sequence();
         records[count].origin_time_ns = is_in_epoch ? head.epoch_start.times.first_origin_time_ns : kNoTimeNs;
@@ -53,7 +54,7 @@ bool RepairService::send_repair(const SegmentView& view, const StreamState& head
     count = encoder.add_updates(std::span(records).first(count));
   }
   if (encoder.is_empty()) {
-    // The ring was overwritten while the request waited.
+    // The ring was overwritten while the request waited, or the record is damaged.
     scheduler_.cancel({0, job->range.end}, [&](std::uint32_t host_index) {
       output_.send_status(host_index, {StatusReason::kRepairUnavailable, sequence});
     });

@@ -88,7 +88,8 @@ SnapshotService::SharedSnapshot* SnapshotService::provide_snapshot(const Segment
   target->scheduler.clear();
   target->build_time_ns.reset();
   target->shared_base_sequence = kMaxSequence;
-  if (!target->table.copy_from(view) || target->table.get_position().epoch != head.epoch) return nullptr;
+  if (!target->table.copy_from(view) || target->table.get_position().epoch != head.epoch || !view.has_intact_table())
+    return nullptr;
   target->build_time_ns = now_ns;
   target->entries = target->table.make_snapshot_entries();
   target->checksum = compute_table_checksum(target->entries, target->table.get_user_values());

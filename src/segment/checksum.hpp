@@ -1,0 +1,72 @@
+#pragma once
+
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+
+#include "segment/seqlock.hpp"
+
+// The checksum of a segment's parts: a seed, XORed with each word rotated by its index. It detects every change within
+// one word. It is linear, so a writer adjusts it by what it changes, and never includes earlier damage in a new
+// checksum (journal/bug-damaged-segment.md).
+namespace furlong {
+
+// Never zero, so that zeroed memory is damaged. `index` is an instrument id, a ring position or a list index.
+[[nodiscard]] inline std::uint64_t get_checksum_seed(std::uint64_t index) noexcept {
+  return (index + 1) * 0x9E37'79B9'7F4A'7C15;
+}
+
+[[nodiscard]] inline std::uint64_t get_checksum_term(std::uint64_t word, std::size_t word_index) noexcept {
+  return std::rotl(word, static_cast<int>(word_index * 19 % 64));
+}
+
+template <typename Value>
+[[nodiscard]] inline std::uint64_t fold_words(const Value& value, std::size_t first_word_index = 0) noexcept {
+  static_assert(kIsWordSized<Value>);
+  std::uint64_t checksum = 0;
+#pragma GCC unroll 16
+  for (std::size_t index = 0; index < sizeof(Value) / 8; ++index)
+    checksum ^= get_checksum_term(read_word(&value, index), first_word_index + index);
+  return checksum;
+}
+
+template <typename Value>
+[[nodiscard]] inline std::uint64_t compute_part_checksum(const Value& value, std::uint64_t index) noexcept {
+  return get_checksum_seed(index) ^ fold_words(value);
+}
+
+template <typename Value>
+struct Checksummed {
+  Value value;
+  std::uint64_t checksum = 0;
+
+  [[nodiscard]] static Checksummed make(const Value& value, std::uint64_t index = 0) noexcept {
+    Checksummed result{value};
+    result.checksum = compute_part_checksum(result.value, index);
+    return result;
+  }
+  [[nodiscard]] bool is_intact(std::uint64_t index = 0) const noexcept {
+    return checksum == compute_part_checksum(value, index);
+  }
+};
+
+// A SharedStore to the fields of `object`, which accumulates the change of its checksum.
+struct ChecksummingStore {
+  const void* object;
+  std::uint64_t* change;
+
+  template <typename Field>
+  [[gnu::always_inline]] void operator()(Field& field, const Field& value) const noexcept {
+    const auto offset =
+        static_cast<std::size_t>(reinterpret_cast<const std::byte*>(&field) - static_cast<const std::byte*>(object));
+    if constexpr (kIsWordSized<Field>) {
+      *change ^= fold_words(field, offset / 8) ^ fold_words(value, offset / 8);
+    } else {
+      const std::uint64_t difference = static_cast<std::uint64_t>(field) ^ static_cast<std::uint64_t>(value);
+      *change ^= get_checksum_term(difference << (offset % 8 * 8), offset / 8);
+    }
+    SharedStore{}(field, value);
+  }
+};
+
+}  // namespace furlong
