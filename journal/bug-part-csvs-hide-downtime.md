@@ -1,0 +1,21 @@
+# One CSV for each part hid the recorder's downtime
+
+**Found by** independent model-run tests: `inputs/part_csvs_hide_recorder_downtime.py`, `files2/part_csvs_hide_new_session.py`,
+`files2/csv_gap_resets_other_files_symbols.py`, `files2/split_csv_at_refresh_row_resets_volumes.py`.
+
+**Symptom.** A trade was missing with no gap, and the old quote stayed fresh.
+
+**Cause.** A merge applied a later file's opening state like any refresh.
+
+**Fix.** An opening state that contradicts the end of an earlier file, or lacks one of its symbols, makes the time between them stale and a gap. If a
+third file spans that time, the merge is refused. `convert` marks a whole state with a restated definition in its first row. The first version emptied
+the whole table at any contradicting refresh, which gave other files' symbols a wrong volume; now only the contradicted file's symbols lose their
+values.
+
+**Cost.** A merge keeps a table of the state; not measured. **Still undetected:** a downtime after which every compared value is the same again, and a
+lost symbol if either opening state is empty or from release 0.3. CSV does not record the downtime itself.
+
+**Test.** `CsvIntegrity.OpeningStateThatContradictsTheEarlierFileIsAGap`, `GapInvalidatesOnlyTheSymbolsOfTheContradictedFile` and
+`SplitAtARefreshRowIsNoGap`, seen to fail without the fix. Each script exits with 0 in 5 of 5 runs, and with `--control`.
+
+**Open.** The remaining case above has an expected failure in `tests/feed/ambiguous_input_test.cpp`.
