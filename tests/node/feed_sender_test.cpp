@@ -7,6 +7,7 @@
 #include "feed/live/udp_source.hpp"
 #include "feed/trace_helpers.hpp"
 #include "feed/wall_clock.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -135,6 +136,13 @@ TEST_F(FeedSenderTest, AFewHeartbeatsPerMaxAgeCompleteTheRefreshCycle) {
   const std::uint64_t sequence = sender_.get_position().next_sequence;
   for (int count = 0; count < 3; ++count) send({}, 334 * kMillisecondNs);
   EXPECT_GE(sender_.get_position().next_sequence - sequence, 4U * 1900);
+}
+
+TEST_F(FeedSenderTest, OldFirstInputStillSupersedesASessionThatStartedSince) {
+  const std::int64_t other_session_start_ns = get_wall_time_ns() - kSecondNs;
+  ASSERT_EQ(send(opening_, 0), opening_);
+  test_support::expect_failure("backup-sender-backlog",
+                               [&] { EXPECT_GT(batches_.at(0).session_start_ns, other_session_start_ns); });
 }
 
 TEST_F(FeedSenderTest, TheNextSessionIsLaterAndHasNoInstruments) {

@@ -1,0 +1,15 @@
+# A correction of the source's clock blinds readers (open)
+
+**Found by** independent model-run tests: `inputs/slewed_source_clock_blinds_readers.py`, `connectors/seen_clock_step_blinds_readers.py`.
+
+**Symptom.** After the source's clock steps or slews back, readers are stale for 5 s for each millisecond beyond `max_delay` and `max_age`.
+`FeedSender` does not cause it.
+
+**Cause.** The feed times fall behind the best delay.
+
+**Why it is open.** A clock that is 80 ms ahead and is corrected gives the same datagrams, at the same times, as one that stays ahead while a queue
+fills to 80 ms. The earlier inference [made late prices fresh](bug-inferred-clock-step.md). Crediting the length of a standstill would hide any delay
+that grows during it. The readers' cause names the remedy, `furlong reset-feed --clock`, which keeps all prices.
+
+**Test.** `FeedClock.StepBackOfTheSourceClockNeedsNoOperator` and `SlewBackOfTheSourceClockNeedsNoOperator` are expected to fail. Both scripts exit
+with 1. So does the second one's control, which is a step too.
