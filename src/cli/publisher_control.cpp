@@ -44,8 +44,10 @@ bool send_and_await_change(const ClusterConfig& cluster, const HostConfig& host,
   const std::uint64_t value = read_publisher_counter(cluster, host, counter);
   ControlPipe::send_request(cluster, host, request);
   const std::int64_t deadline_ns = get_time_ns() + timeout_ns;
-  while (read_publisher_counter(cluster, host, counter) == value) {
+  for (int poll_count = 1; read_publisher_counter(cluster, host, counter) == value; ++poll_count) {
     if (get_time_ns() > deadline_ns) return false;
+    // The publisher drops a handover request after a second, so that it does not outlast this command.
+    if (request == kHandoverRequest && poll_count % 100 == 0) ControlPipe::send_request(cluster, host, request);
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
   }
   return true;

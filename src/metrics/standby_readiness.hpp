@@ -19,11 +19,14 @@ enum class StandbyReadiness : std::uint8_t {
   kFeedUnverified,
   kStateIncomplete,
   kStalled,
+  kNoRecoveryServer,
+  kNoMulticast,
 };
 
 [[nodiscard]] inline std::string_view get_name(StandbyReadiness readiness) noexcept {
-  return select_name(readiness, {"ready", "no_stream", "feed_silent", "feed_conflict", "feed_behind", "stream_behind",
-                                 "feed_differs", "feed_unverified", "state_incomplete", "stalled"});
+  return select_name(
+      readiness, {"ready", "no_stream", "feed_silent", "feed_conflict", "feed_behind", "stream_behind", "feed_differs",
+                  "feed_unverified", "state_incomplete", "stalled", "no_recovery_server", "no_multicast"});
 }
 
 // Empty for kReady. Each is a string literal.
@@ -35,7 +38,8 @@ enum class StandbyReadiness : std::uint8_t {
        "its feed is late, or has not reached the stream", "its host's segment is far behind its feed",
        "its feed differs from the stream at equal positions",
        "no update or restated definition has shown that it has the stream's instrument ids",
-       "it has missed a part of the feed that its host's segment has not reached", "it has not polled for a second"});
+       "it has missed a part of the feed that its host's segment has not reached", "it has not polled for a second",
+       "the recovery server of its host does not run", "its multicast reaches no other host's recovery server"});
 }
 
 }  // namespace furlong
