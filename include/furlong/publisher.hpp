@@ -58,7 +58,9 @@ class Publisher {
   // loop. In a sequenced feed it states nothing, and only polls.
   void publish_heartbeat(std::int64_t arrival_time_ns) noexcept;
 
-  // States that the feed lost updates that no jump in a sequence will show.
+  // States that the feed lost updates that no jump in a sequence will show. With a sequenced feed, every reader gets a
+  // feed gap, also if this publisher is a standby. To let another publisher supply a lost message, skip its sequence
+  // instead.
   void publish_feed_gap() noexcept;
 
   // Does the periodic work without a heartbeat. Returns whether there was any.

@@ -13,7 +13,7 @@ PacedSource::PacedSource(std::unique_ptr<Trace> trace, const PacingOptions& opti
       start_time_ns_(options.start_time_ns),
       is_started_(options.start_time_ns != 0),
       block_(2 * max_message_size_ + kReadSize),
-      message_{.session_start_ns = make_private_session(std::uint64_t{std::random_device()()} << 32U ^ get_time_ns())} {
+      message_{.session_start_ns = make_replay_session(std::uint64_t{std::random_device()()} << 32U ^ get_time_ns())} {
   read_more();
 }
 

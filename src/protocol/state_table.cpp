@@ -67,6 +67,17 @@ void StateTable::apply(std::span<const Update> updates) noexcept {
   }
 }
 
+void StateTable::invalidate_derived_fields(std::uint64_t feed_sequence) noexcept {
+  const detail::FeedGapMark earlier_gap = state_.feed_gap;
+  apply_special(make_gap_update(feed_sequence, feed_sequence));
+  for (InstrumentState& entry : std::span(entries_).first(state_.instrument_count)) {
+    const unsigned derived_fields =
+        entry.status == TradingStatus::kUnspecified ? kVolumeValid | kStatusValid : kVolumeValid;
+    entry.valid_fields = static_cast<std::uint8_t>(detail::get_valid_fields(entry, earlier_gap) & ~derived_fields);
+    entry.sequence = state_.feed_gap.sequence;
+  }
+}
+
 SymbolDirectory& StateTable::synchronize_directory() noexcept {
   if (!std::exchange(is_directory_current_, true)) {
     directory_.synchronize(state_.instrument_count,

@@ -32,6 +32,8 @@ class StateTable {
   [[nodiscard]] bool copy_from(const SegmentView& view) noexcept;
   // Gives `updates` the next sequences. It does not follow their feed steps.
   void apply(std::span<const Update> updates) noexcept;
+  // Applies a feed gap, but keeps the fields that single updates have stated: all except volumes and default statuses.
+  void invalidate_derived_fields(std::uint64_t feed_sequence) noexcept;
 
  private:
   friend class SegmentView;  // The sink of SegmentView::copy_table:

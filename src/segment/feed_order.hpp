@@ -12,13 +12,24 @@ namespace furlong {
 
 // A private session is one publisher's own numbering of a file, of the generator or of a feed without sequences.
 inline constexpr std::uint64_t kPrivateSessionFlag = std::uint64_t{1} << 63U;
+// A file or the generator. Its session starts at the beginning of the feed, so its table lacks nothing.
+inline constexpr std::uint64_t kReplaySessionFlag = std::uint64_t{1} << 62U;
 
 [[nodiscard]] constexpr bool is_private_session(std::uint64_t session_id) noexcept {
   return (session_id & kPrivateSessionFlag) != 0;
 }
+[[nodiscard]] constexpr bool is_replay_session(std::uint64_t session_id) noexcept {
+  return is_private_session(session_id) && (session_id & kReplaySessionFlag) != 0;
+}
+[[nodiscard]] constexpr bool is_unsequenced_session(std::uint64_t session_id) noexcept {
+  return is_private_session(session_id) && !is_replay_session(session_id);
+}
 // As FeedBatch::session_start_ns.
 [[nodiscard]] constexpr std::int64_t make_private_session(std::uint64_t random_seed) noexcept {
-  return static_cast<std::int64_t>(random_seed | kPrivateSessionFlag);
+  return static_cast<std::int64_t>((random_seed & ~kReplaySessionFlag) | kPrivateSessionFlag);
+}
+[[nodiscard]] constexpr std::int64_t make_replay_session(std::uint64_t random_seed) noexcept {
+  return static_cast<std::int64_t>(random_seed | kReplaySessionFlag | kPrivateSessionFlag);
 }
 
 inline constexpr std::int64_t kMaxFeedTimeNs = std::int64_t{1} << 62U;
@@ -34,6 +45,12 @@ inline constexpr std::int64_t kDefaultMaxFeedDelayNs = 5 * kMillisecondNs;
 
 [[nodiscard]] constexpr bool is_empty(const FeedPosition& position) noexcept {
   return position.next_sequence == 1 && position.partial_update_count == 0;
+}
+
+// Nothing shows that an unsequenced session has every update of another session's state at `replaced`. Its table then
+// needs a feed gap, as if its handler had stated a loss at sequence 1.
+[[nodiscard]] constexpr bool may_lack_updates(std::uint64_t session_id, const FeedPosition& replaced) noexcept {
+  return is_unsequenced_session(session_id) && session_id != replaced.session_id && !is_empty(replaced);
 }
 
 // Only an update discards state, so an empty state precedes every other. Two private sessions have no order at all.

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "furlong/subscriber.hpp"
-#include "simulation/host.hpp"
+#include "simulation/failover_fixture.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -20,6 +20,7 @@ class ParallelSessions : public testing::Test {
     std::uint64_t next_sequence = 1;
     std::uint32_t instrument_id = 0;
     std::int64_t source_time_offset_ns = 0;
+    std::uint64_t restart_count = 0;
   };
 
   ParallelSessions() {
@@ -32,7 +33,7 @@ class ParallelSessions : public testing::Test {
     subscriber_ = std::make_unique<Subscriber>(options, hosts_.back()->make_provider());
   }
 
-  // The bid is the market's time. The only trade is at 100 ms.
+  // The bid is the market's time. The first trade is at 100 ms, and the only trade summary at summary_time_ns_.
   void publish_updates(std::uint32_t host_index) {
     Handler& handler = handlers_[host_index];
     Host& host = *hosts_[host_index];
@@ -41,13 +42,20 @@ class ParallelSessions : public testing::Test {
     const std::int64_t time_ns = now_ns_ - handler.delay_ns;
     const std::int64_t source_time_ns = time_ns + handler.source_time_offset_ns;
     std::vector<Update> updates;
-    if (handler.next_sequence == 1) updates.push_back(make_definition(handler.instrument_id, source_time_ns, {{'A'}}));
+    if (handler.next_sequence == 1) {
+      updates.push_back(make_definition(handler.instrument_id, source_time_ns, {{'A'}}));
+      if (has_status_) updates.push_back(make_status(handler.instrument_id, source_time_ns, TradingStatus::kTrading));
+    }
+    if (time_ns == summary_time_ns_)
+      updates.push_back(make_trade_summary(handler.instrument_id, source_time_ns, {{1, 5000}, 5000}));
     if (time_ns == 100 * kMillisecondNs)
       updates.push_back(make_trade(handler.instrument_id, source_time_ns, {1, 5000}));
+    if (time_ns == second_trade_ns_) updates.push_back(make_trade(handler.instrument_id, source_time_ns, {1, 6000}));
     if (time_ns < quiet_start_ns_)
       updates.push_back(make_quote(handler.instrument_id, source_time_ns, {time_ns, time_ns + 1, 1, 1}));
-    host.publish(
-        FeedBatch{make_private_session(host_index), handler.next_sequence, kNoFeedTime, host.read_time_ns(), updates});
+    const std::uint64_t seed = host_index + 2 * handler.restart_count;
+    host.publish(FeedBatch{is_replay_ ? make_replay_session(seed) : make_private_session(seed), handler.next_sequence,
+                           kNoFeedTime, host.read_time_ns(), updates});
     handler.next_sequence += updates.size();
   }
 
@@ -67,7 +75,8 @@ class ParallelSessions : public testing::Test {
         ASSERT_GE(quote->bid_price, std::exchange(last_bid_, quote->bid_price));
       }
       if (now_ns_ > 200 * kMillisecondNs) {
-        ASSERT_EQ(subscriber_->get_fresh_volume({0}).value_or(5000), 5000U);
+        const std::uint64_t volume = subscriber_->get_fresh_volume({0}).value_or(5000);
+        ASSERT_TRUE(volume == 5000 || (volume == 11'000 && now_ns_ >= second_trade_ns_)) << "volume=" << volume;
       }
     }
   }
@@ -90,10 +99,15 @@ class ParallelSessions : public testing::Test {
   std::array<Handler, 2> handlers_{};
   std::int64_t now_ns_ = 0;
   std::int64_t quiet_start_ns_ = INT64_MAX;  // From then on, the feed has only heartbeats.
+  std::int64_t summary_time_ns_ = INT64_MAX;
+  std::int64_t second_trade_ns_ = INT64_MAX;
+  bool has_status_ = true;
+  bool is_replay_ = false;
   Price last_bid_ = 0;
 };
 
-TEST_F(ParallelSessions, StandbyWithTheSameStateKeepsIt) {
+TEST_F(ParallelSessions, StandbyKeepsTheVolumeThatItsFeedHasStated) {
+  summary_time_ns_ = 300 * kMillisecondNs;
   run_until(kSecondNs);
   EXPECT_TRUE(hosts_[1]->get_publisher()->is_ready());
   crash_first_publisher();
@@ -102,6 +116,7 @@ TEST_F(ParallelSessions, StandbyWithTheSameStateKeepsIt) {
 }
 
 TEST_F(ParallelSessions, StandbyWithOtherIdsAndEarlierSourceTimesTakesOverInAQuietMarket) {
+  summary_time_ns_ = 300 * kMillisecondNs;
   handlers_[1] = {.instrument_id = 3, .source_time_offset_ns = -1};
   quiet_start_ns_ = 900 * kMillisecondNs;
   run_until(kSecondNs);
@@ -111,6 +126,8 @@ TEST_F(ParallelSessions, StandbyWithOtherIdsAndEarlierSourceTimesTakesOverInAQui
 }
 
 TEST_F(ParallelSessions, ReplayThatStartedLateWaitsUntilItHasCaughtUp) {
+  is_replay_ = true;
+  has_status_ = false;
   handlers_[1] = {.start_ns = 12 * kSecondNs, .delay_ns = 12 * kSecondNs};
   run_until(13 * kSecondNs);
   EXPECT_FALSE(hosts_[1]->get_publisher()->is_ready());
@@ -127,6 +144,84 @@ TEST_F(ParallelSessions, HandlerThatMissedATradeStartsWithAFeedGap) {
   EXPECT_EQ(subscriber_->get_status(), Status::kLive);
   EXPECT_FALSE(subscriber_->get_fresh_volume({0}));
   EXPECT_EQ(hosts_[1]->get_counters()[Counter::kFeedGaps].get(), 1U);
+}
+
+TEST_F(ParallelSessions, LaterTradeDoesNotHideAMissedOne) {
+  handlers_[1] = {.start_ns = 500 * kMillisecondNs};
+  second_trade_ns_ = 1010 * kMillisecondNs;
+  run_until(kSecondNs);
+  crash_first_publisher();
+  run_until(1150 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+  EXPECT_FALSE(subscriber_->get_fresh_volume({0}));
+}
+
+TEST_F(ParallelSessions, DefaultStatusIsNotValidAfterAFailover) {
+  has_status_ = false;
+  run_until(kSecondNs);
+  crash_first_publisher();
+  run_until(1150 * kMillisecondNs);
+  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+  EXPECT_TRUE(subscriber_->get_last_state({0}).has_valid(kDefinitionValid));
+  EXPECT_FALSE(subscriber_->get_last_state({0}).has_valid(kStatusValid));
+}
+
+TEST_F(ParallelSessions, StandbyThatRebootsInAPartitionPublishesNoPartialVolume) {
+  run_until(500 * kMillisecondNs);
+  network_.impair({1500 * kMillisecondNs, 2U, ~2U, Impairment::kAll, 100});
+  network_.impair({1500 * kMillisecondNs, ~2U, 2U, Impairment::kAll, 100});
+  hosts_[1]->crash_writer(now_ns_);
+  hosts_[1]->crash_server(now_ns_);
+  hosts_[1]->wipe_segment();
+  handlers_[1] = {.restart_count = 1};
+  run_until(2 * kSecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+  summary_time_ns_ = now_ns_;
+  run_until(now_ns_ + 10 * kMillisecondNs);
+  EXPECT_EQ(subscriber_->get_fresh_volume({0}), 5000U);
+}
+
+TEST_F(ParallelSessions, HandoverToASlowerStandbyTakesNoQuoteBack) {
+  handlers_[1] = {.start_ns = 20 * kMillisecondNs, .delay_ns = 20 * kMillisecondNs};
+  run_until(kSecondNs);
+  hosts_[0]->get_publisher()->request_handover(hosts_[0]->read_time_ns());
+  run_until(1200 * kMillisecondNs);
+  hosts_[0]->stop_writer(1000 * kSecondNs);
+  run_until(1300 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessions, LaterReplayKeepsFollowingAPublisherThatPaused) {
+  is_replay_ = true;
+  handlers_[1] = {.start_ns = 2 * kSecondNs, .delay_ns = 2 * kSecondNs};
+  run_until(3 * kSecondNs);
+  network_.impair({1000 * kSecondNs, 4U, 2U, Impairment::kAll, 100});  // The standby has no witness.
+  hosts_[0]->writer_thread.paused_until_ns = 3500 * kMillisecondNs;
+  run_until(3700 * kMillisecondNs);
+  EXPECT_LT(hosts_[0]->get_position().next_sequence - hosts_[1]->get_position().next_sequence, 5U);
+  run_until(6 * kSecondNs);
+  EXPECT_TRUE(hosts_[0]->get_publisher()->is_active());
+}
+
+TEST_F(ParallelSessions, StandbyIsReadyAfterAFeedGapOfBothHandlers) {
+  run_until(500 * kMillisecondNs);
+  for (Handler& handler : handlers_) ++handler.next_sequence;
+  run_until(kSecondNs);
+  EXPECT_TRUE(hosts_[0]->get_publisher()->is_active());
+  EXPECT_TRUE(hosts_[1]->get_publisher()->is_ready());
+}
+
+using SessionChange = FailoverFixture<>;
+
+TEST_F(SessionChange, FeedGapOfTheLastSessionCausesNoTakeover) {
+  world_.truth.allows_feed_gaps = true;
+  for (const std::uint32_t host_index : {kPrimary, kStandby}) lose_feed_messages(host_index);
+  world_.run_for(300 * kMillisecondNs);
+  delay_feed(kPrimary, 2 * kMillisecondNs);
+  world_.feed.start_session();
+  world_.run_for(300 * kMillisecondNs);
+  EXPECT_EQ(get_count(kStandby, Counter::kTakeovers), 0U) << world_.log;
+  expect_settled_on(kPrimary);
 }
 
 }  // namespace

@@ -1,44 +1,42 @@
 #pragma once
 
-#include <vector>
+#include <utility>
 
 #include "protocol/publisher/standby_state.hpp"
 
 namespace furlong {
 
-// Compares a standby's state with a stream of another session that runs at the same time. Unsequenced, file and
-// generator feeds give each publisher a session of its own, so only the content shows what the standby lacks.
+// Orders a standby's feed and a stream of another session that runs at the same time. Unsequenced, file and generator
+// feeds give each publisher a session of its own, so only the source times show which one is ahead.
 class ParallelSession {
  public:
-  ParallelSession(StandbyState& standby, SegmentWriter& writer)
-      : standby_(standby), writer_(writer), has_new_status_(writer.get_geometry().max_instruments) {}
+  ParallelSession(const StandbyState& standby, SegmentWriter& writer) noexcept : standby_(standby), writer_(writer) {}
 
   void start_session(std::int64_t now_ns) noexcept {
     start_ns_ = now_ns;
-    own_source_time_ns_ = kNoTimeNs;
+    own_event_ = kNoEvent;
   }
   [[nodiscard]] bool is_parallel() const noexcept;
-  // Before a takeover. False while the standby's feed is behind the stream's source time, or the stream has not been
-  // silent for timeout_ns. What it lacks after that becomes a feed gap.
-  [[nodiscard]] bool reconcile(std::int64_t timeout_ns, std::int64_t now_ns) noexcept;
-
-  // Of the newest quote or trade of the standby's feed, and of the stream.
-  [[nodiscard]] std::pair<std::int64_t, std::int64_t> find_source_times() noexcept;
+  // True while a takeover would take the readers back to an earlier source time.
+  [[nodiscard]] bool is_behind_stream(std::int64_t now_ns) noexcept;
+  // Of the newest quote, trade or status of the standby's feed, and of the stream.
+  [[nodiscard]] std::pair<std::int64_t, std::int64_t> find_source_times(std::int64_t now_ns) noexcept;
 
  private:
+  static constexpr Update kNoEvent{.source_time_ns = kNoTimeNs};
+
   // The local time as of which the segment is exact.
   [[nodiscard]] std::int64_t get_data_time_ns() const noexcept;
-  // True if the standby's table has every instrument of the segment's, with the same or a later quote, volume and
-  // status. A status that arrived after status_cutoff_ns counts as later. It reads both tables.
-  [[nodiscard]] bool covers_segment(std::int64_t status_cutoff_ns) noexcept;
+  void find_own_event(std::int64_t now_ns) noexcept;
+  void find_stream_event() noexcept;
 
-  StandbyState& standby_;
+  const StandbyState& standby_;
   SegmentWriter& writer_;
-  std::vector<bool> has_new_status_;  // By the standby's instrument id.
   std::int64_t start_ns_ = kNoTimeNs;
-  std::int64_t next_check_ns_ = kNoTimeNs;
-  std::int64_t own_source_time_ns_ = kNoTimeNs;
-  std::int64_t stream_source_time_ns_ = kNoTimeNs;
+  Update own_event_ = kNoEvent;
+  std::int64_t own_change_ns_ = kNoTimeNs;  // When the source time of own_event_ last changed.
+  Update stream_event_ = kNoEvent;
+  std::optional<std::uint64_t> install_ring_position_;  // Of the table that stream_event_ belongs to.
 };
 
 }  // namespace furlong

@@ -43,13 +43,15 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
 void PublisherCore::start_session(std::int64_t now_ns) noexcept {
   standby_.start_session(admission_.get_version());
   parallel_session_.start_session(now_ns);
-  if (is_active()) start_epoch(now_ns);
+  if (is_active()) return start_epoch(now_ns);
+  enforce_stated_loss(now_ns);
 }
 
 void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
   context_.counters[Counter::kFeedGaps].add();
   if (role_ == Role::kActive) {  // A further gap extends the held one.
-    if (is_sole_ || now_ns - gap_hold_start_ns_ < kGapHoldIntervalNs) return write_gap(next_sequence);
+    const bool has_other_copy = !is_sole_ && !is_private_session(admission_.get_position().session_id);
+    if (!has_other_copy || now_ns - gap_hold_start_ns_ < kGapHoldIntervalNs) return write_gap(next_sequence);
     gap_hold_start_ns_ = now_ns;
     set_role(Role::kHoldingGap);
     writer_.set_flags(kOriginFlag | kHandoverFlag | kInLossFlag);
@@ -68,12 +70,22 @@ void PublisherCore::apply_stated_loss(std::uint64_t next_sequence, std::int64_t 
   announce_stated_loss(now_ns);
 }
 
-void PublisherCore::enforce_stated_loss() noexcept {
+void PublisherCore::enforce_stated_loss(std::int64_t now_ns) noexcept {
   standby_.raise_loss_sequence(standby_.get_segment_loss_sequence());
-  if (!is_active()) return standby_.enforce_stated_loss();
+  const std::uint64_t session_id = admission_.get_position().session_id;
+  if (!is_active()) {
+    if (!is_sole_ && may_lack_updates(session_id, writer_.get_state().get_feed_position()))
+      standby_.raise_loss_sequence(1);
+    return standby_.enforce_stated_loss();
+  }
   const std::uint64_t loss_sequence = standby_.get_loss_sequence();
   const std::uint64_t next_sequence = admission_.get_position().next_sequence;
   if (writer_.get_state().complete_from >= loss_sequence || next_sequence < loss_sequence) return;
+  if (is_unsequenced_session(session_id)) {  // A gap record would also invalidate what its own feed has stated.
+    standby_.restart_from_segment(next_sequence);
+    standby_.enforce_stated_loss();
+    return start_epoch(now_ns);
+  }
   if (role_ == Role::kHoldingGap) release_held_gap();
   if (writer_.get_state().complete_from >= loss_sequence) return;
   context_.counters[Counter::kFeedGaps].add();
@@ -104,7 +116,7 @@ void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time
 void PublisherCore::confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept {
   if (role_ != Role::kActive) standby_.confirm_sequence(next_sequence);
   if (standby_.get_loss_sequence() != 0) [[unlikely]]
-    enforce_stated_loss();
+    enforce_stated_loss(times.arrival_ns);
   if (role_ == Role::kActive) [[likely]] {
     write_heartbeat(times.origin_ns);
     // Without any mark, a successor could not tell a reused session start from a repeat.
@@ -192,7 +204,7 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
   context_.counters[Counter::kFeedConflict].set(admission_.has_conflict() ? 1 : 0);
   context_.counters[Counter::kFeedExcessDelayNs].set(admission_.get_excess_delay_ns());
   if (role_ == Role::kFollowing) receiver_.poll(now_ns);
-  enforce_stated_loss();
+  enforce_stated_loss(now_ns);
   if (is_active()) return poll_active(admission_.get_times(), now_ns);
   if (now_ns >= next_loss_announcement_ns_) announce_stated_loss(now_ns);
   if (admission_.get_times().arrival_ns != kNoTimeNs && !is_sole_) return poll_standby(now_ns);
@@ -283,7 +295,10 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   if (readiness_ == StandbyReadiness::kStreamBehind && !can_continue) health.handover_ns.reset();  // Until a repair.
   const TakeoverPlan plan = plan_takeover(config, health, candidate, {backoff_level_, now_ns - displacement_ns_});
   if (plan.delay_ns != 0 || !status.is_feed_live) return set_role(Role::kFollowing);
-  if (!try_take_over(now_ns, plan.reason)) set_role(Role::kAwaitingFeed);
+  if (try_take_over(now_ns, plan.reason)) return;
+  // Hosts cannot order a private session, so the segment must not fall behind a stream that still advances.
+  const bool is_unordered = is_private_session(status.feed_position.session_id | writer_.get_state().feed_session_id);
+  set_role(is_unordered ? Role::kFollowing : Role::kAwaitingFeed);
 }
 
 // Progress is the feed sequence, or the source time if the stream has a parallel session.
@@ -294,7 +309,7 @@ void PublisherCore::measure_feed_lag(std::int64_t now_ns) noexcept {
                               now_ns);
   }
   if (parallel_session_.is_parallel()) {
-    const auto [own_time_ns, stream_time_ns] = parallel_session_.find_source_times();
+    const auto [own_time_ns, stream_time_ns] = parallel_session_.find_source_times(now_ns);
     return feed_lag_.add_sample(own_time_ns, stream_time_ns, now_ns);
   }
   const auto own_sequence = static_cast<std::int64_t>(admission_.get_position().next_sequence);
@@ -347,9 +362,8 @@ StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status, c
 
 bool PublisherCore::try_take_over(std::int64_t now_ns, TakeoverReason reason) noexcept {
   if (is_below_floor() || admission_.has_conflict()) return false;
-  if (parallel_session_.is_parallel() && !parallel_session_.reconcile(get_election_timeout_ns(context_.config), now_ns))
-    return false;
-  enforce_stated_loss();
+  if (parallel_session_.is_behind_stream(now_ns)) return false;
+  enforce_stated_loss(now_ns);
   standby_.compare_with_stream(1);
   if (!standby_.find_continuation()) standby_.reconcile_tables();
   const Completeness completeness = monitor_.compare_completeness(get_standby_status(now_ns));

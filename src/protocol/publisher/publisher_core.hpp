@@ -68,7 +68,7 @@ class PublisherCore final : private FeedSink {
   void write_gap(std::uint64_t next_sequence) noexcept;
   void release_held_gap() noexcept;
   // Gives its table a feed gap if the feed has reached the session's stated loss, and the table has none since.
-  void enforce_stated_loss() noexcept;
+  void enforce_stated_loss(std::int64_t now_ns) noexcept;
   void announce_stated_loss(std::int64_t now_ns) noexcept;  // If the stream lacks it.
 
   void on_message(const Message& message, std::int64_t now_ns) noexcept;

@@ -103,6 +103,13 @@ void StandbyState::invalidate_table() noexcept {
   table_.apply(std::array{make_gap_update(retained_.get_sequences().end, retained_.get_sequences().end)});
 }
 
+void StandbyState::enforce_stated_loss() noexcept {
+  const std::uint64_t next_sequence = retained_.get_sequences().end;
+  if (table_.get_position().complete_from >= loss_sequence_ || next_sequence < loss_sequence_) return;
+  if (loss_sequence_ != 1) return invalidate_table();
+  apply_pending_updates().invalidate_derived_fields(next_sequence);  // The loss precedes every update of the session.
+}
+
 void StandbyState::restart_from_segment(std::uint64_t next_sequence) noexcept {
   // Any publisher may continue an empty table, with its own ids.
   const StreamState& segment = writer_.get_state();

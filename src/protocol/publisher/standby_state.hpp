@@ -54,10 +54,7 @@ class StandbyState {
   // A feed gap without missing sequences, after which it can still continue a stream.
   void invalidate_table() noexcept;
   // The same, if its feed has reached get_loss_sequence() and its table has no feed gap since.
-  void enforce_stated_loss() noexcept {
-    if (table_.get_position().complete_from < loss_sequence_ && loss_sequence_ <= retained_.get_sequences().end)
-      invalidate_table();
-  }
+  void enforce_stated_loss() noexcept;
   // For a publisher that stops writing: the segment's table is its own state, up to next_sequence.
   void restart_from_segment(std::uint64_t next_sequence) noexcept;
 

@@ -61,12 +61,14 @@ void StreamMonitor::record_progress(const StatusMessage& status, const StandbySt
 
 Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const noexcept {
   const FeedPosition& position = own.feed_position;
-  const bool is_same_session = stream_.feed_position.session_id == position.session_id;
-  if (own.complete_from > (is_same_session ? stream_.complete_from : 0)) return Completeness::kLess;
+  if (stream_.feed_position.session_id != position.session_id) {  // The feed sequences of two sessions have no order.
+    return own.complete_from != 0 && !is_private_session(position.session_id) ? Completeness::kLess
+                                                                              : Completeness::kSame;
+  }
+  if (own.complete_from > stream_.complete_from) return Completeness::kLess;
   if (stream_.header.epoch != epoch_ || own.complete_from >= stream_.complete_from) return Completeness::kSame;
   // Until its own feed has passed the stream's gap, it may turn out to have the same one.
-  const bool has_passed_gap = is_same_session ? position.next_sequence > stream_.complete_from
-                                              : !is_empty(position) && !own.is_lagging && !own.is_below_floor;
+  const bool has_passed_gap = position.next_sequence > stream_.complete_from;
   return has_passed_gap && own.can_supply_state && has_server() ? Completeness::kMore : Completeness::kSame;
 }
 

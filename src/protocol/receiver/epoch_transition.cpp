@@ -10,10 +10,13 @@ constexpr std::int64_t kQueryIntervalNs = 2 * kMillisecondNs;
 // A host that is more complete or far ahead waits this many announcements for a better publisher to take over.
 constexpr std::int64_t kIncompleteTableDelayFactor = 3;
 
-// True if a table at `version` would make fields valid again that a loss stated in `segment` has invalidated.
-bool lacks_stated_loss(const StateVersion& version, std::uint64_t complete_from, const StreamState& segment) noexcept {
-  return complete_from < segment.loss_sequence && version.position.session_id == segment.feed_session_id &&
-         !segment.times.is_voided_by(version.times);
+// A table at `version` may replace `segment` only if it has a feed gap at or after this feed sequence. 0: it needs
+// none.
+std::uint64_t get_required_gap_sequence(const ClusterConfig& config, const StateVersion& version,
+                                        const StreamState& segment) noexcept {
+  const std::uint64_t session_id = version.position.session_id;
+  if (segment.is_in_session(session_id, version.times)) return segment.loss_sequence;
+  return may_lack_updates(session_id, segment.get_feed_position()) && config.count_publishers() > 1 ? 1 : 0;
 }
 
 }  // namespace
@@ -44,10 +47,10 @@ void EpochTransition::require_snapshot() noexcept {
 }
 
 bool EpochTransition::on_status(const StatusMessage& status, std::int64_t now_ns) noexcept {
-  if (const StreamState& state = writer_.get_state();
-      lacks_stated_loss({status.times, status.feed_position}, status.complete_from, state)) {
-    announce_loss(context_, state.epoch, state.times, {state.feed_session_id, state.loss_sequence});
-  }
+  const std::uint64_t gap_sequence =
+      get_required_gap_sequence(context_.config, {status.times, status.feed_position}, writer_.get_state());
+  if (status.complete_from < gap_sequence)
+    announce_loss(context_, epoch_, status.times, {status.feed_position.session_id, gap_sequence});
   if (method_ != Method::kRepair) epoch_start_ = status.epoch_start;
   if (method_ != Method::kUndecided) return false;
   if (const std::optional<std::uint64_t> common_end = find_common_end(); common_end && can_repair_) {
@@ -122,7 +125,8 @@ bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t no
 bool EpochTransition::accept_snapshot(const StreamPosition& position) noexcept {
   const StreamState& state = writer_.get_state();
   const StateVersion version = position.get_version();
-  if (version.may_replace(state.get_version()) && !lacks_stated_loss(version, position.complete_from, state))
+  if (version.may_replace(state.get_version()) &&
+      position.complete_from >= get_required_gap_sequence(context_.config, version, state))
     return true;
   minimum_snapshot_sequence_ = std::max(minimum_snapshot_sequence_, position.next_sequence + 1);
   return false;
