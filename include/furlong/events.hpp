@@ -33,8 +33,8 @@ struct Delivery {
   Epoch epoch;
   std::uint64_t sequence = 0;
   InstrumentHandle instrument;
-  // The time on get_time_ns() at which the update stops being fresh. kNeverFreshNs if its age has no bound, if the
-  // host has lost later updates, or if a feed gap invalidated the instrument's definition or status.
+  // The time on get_time_ns() at which the update stops being fresh. kNeverFreshNs if its age has no bound, or if
+  // the instrument's definition or status is invalid.
   std::int64_t fresh_until_ns = kNeverFreshNs;
   ClockFunction clock = &get_time_ns;
 
@@ -60,8 +60,8 @@ struct Change : Delivery {
 
 enum class GapCause : std::uint8_t {
   kLapped,        // The writer overwrote updates that this subscriber had not read.
-  kLate,          // This subscriber was more than max_lag_ns behind.
-  kHostRecovery,  // The host's writer restarted or took a snapshot from the network.
+  kLate,          // This subscriber was max_lag_ns behind, or stayed max_age behind for 200 ms or max_lag_ns.
+  kHostRecovery,  // The host took a snapshot, after a long loss or a restart that could not resume.
   kEpochChange,   // An epoch started that does not continue the old one, whose end is unknown.
   kFeedGap,       // The publisher missed upstream updates. Fields stay invalid until the feed restates them.
   kSymbolChange,  // The feed gave a subscribed instrument another symbol, or its symbol another id.

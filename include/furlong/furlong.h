@@ -297,7 +297,8 @@ uint32_t furlong_subscriber_get_instrument_count(const FurlongSubscriber* subscr
 FurlongEpoch furlong_subscriber_get_epoch(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
 uint64_t furlong_subscriber_get_sequence(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
 int64_t furlong_subscriber_get_max_age_ns(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
-// Writes why the subscriber is not live (empty if it is), truncated to text_size bytes with the NUL. Returns `text`.
+// Writes why the subscriber is not live or lacks the state of an instrument, and otherwise an empty text. It is
+// truncated to text_size bytes with the NUL. Returns `text`.
 const char* furlong_subscriber_describe_staleness(const FurlongSubscriber* subscriber, char* text,
                                                   size_t text_size) FURLONG_NOEXCEPT;
 

@@ -68,9 +68,10 @@ class Subscriber {
   template <typename Handler>
   std::size_t poll(Handler&& handler);
   // Polls until it has delivered what was pending at the call, for a program that polls from a timer or an event loop.
-  // It stops early at a change of epoch.
   template <typename Handler>
-  std::size_t poll_pending(Handler&& handler);
+  std::size_t poll_pending(Handler&& handler) {
+    return poll_pending_while(handler, [] { return true; });
+  }
   // Whether a poll would read or deliver anything now.
   [[nodiscard]] bool has_work() const noexcept;
   // How long a program that does not use wait may block before its next poll: sleep_interval_ns, or 0 if events are
@@ -119,7 +120,7 @@ class Subscriber {
   // The time on get_time_ns() at which the subscriber becomes stale unless it reads more; or kNeverFreshNs.
   [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept { return get_position().fresh_until_ns; }
 
-  // The last known state, of any age. Not for trading decisions.
+  // The state at get_sequence(), of any age. Not for trading decisions.
   [[nodiscard]] InstrumentState get_last_state(InstrumentHandle instrument) const noexcept {
     // One copy and one return statement: a second copy would wait for the store of valid_fields.
     static constexpr InstrumentState kEmpty;
@@ -181,6 +182,12 @@ class Subscriber {
   // These advance to the first and the next step of a poll, and fill *batch_ for it.
   [[nodiscard]] detail::PollStep start_poll() noexcept;
   [[nodiscard]] detail::PollStep advance_poll() noexcept;
+
+  template <typename Handler, typename Condition>
+  std::size_t poll_pending_while(Handler& handler, Condition condition);
+  [[nodiscard]] detail::PendingWork get_pending_work() const noexcept;
+  // Follows a poll that returned delivered_count. False if no work remains.
+  [[nodiscard]] bool update_pending_work(detail::PendingWork& work, std::size_t delivered_count) const noexcept;
 
   void finish_change() noexcept;
   // For a client that hands events to the program after the poll: they expired before the program was done with them.
@@ -252,18 +259,14 @@ std::size_t Subscriber::poll(Handler&& handler) {
   }
 }
 
-// It must not poll until a poll is empty: on a busy stream none is.
-template <typename Handler>
-std::size_t Subscriber::poll_pending(Handler&& handler) {
-  constexpr int kMaxPollCount = 4096;
-  const std::int64_t target_fresh_until_ns = get_time_ns() + get_max_age_ns();
-  const Epoch epoch = get_epoch();
-  std::size_t update_count = 0;
-  for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
-    update_count += poll(handler);
-    if (get_fresh_until_ns() >= target_fresh_until_ns || get_epoch() != epoch || !has_work()) break;
+template <typename Handler, typename Condition>
+std::size_t Subscriber::poll_pending_while(Handler& handler, Condition condition) {
+  detail::PendingWork work = get_pending_work();
+  for (std::size_t total_count = 0;;) {
+    const std::size_t delivered_count = poll(handler);
+    total_count += delivered_count;
+    if (!condition() || !update_pending_work(work, delivered_count)) return total_count;
   }
-  return update_count;
 }
 
 // Updates are applied after their callbacks, or at the first query of a state, so that a callback that needs only its

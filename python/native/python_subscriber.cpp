@@ -107,7 +107,6 @@ Batch<Row> PythonSubscriber::read_rows(std::vector<Row>& rows, std::int64_t time
   const std::int64_t deadline_ns = compute_deadline_ns(timeout_ns);
   report_expired_batch();
   rows.clear();
-  // poll_pending stops at a change of epoch, so the rows have one.
   BatchHandler<Row> handler{.subscriber = *subscriber_,
                             .rows = rows,
                             .max_count = static_cast<std::size_t>(max_count),
@@ -116,7 +115,9 @@ Batch<Row> PythonSubscriber::read_rows(std::vector<Row>& rows, std::int64_t time
   try {
     // The GIL is kept while there is work: reacquiring it can take another thread's whole switch interval.
     do {
-      subscriber_->poll_pending(handler);
+      // The rows have one epoch.
+      subscriber_->poll_pending_while(handler,
+                                      [&] { return rows.empty() || subscriber_->get_epoch() == handler.epoch; });
     } while (rows.empty() && !is_live_unreported_ && wait_until(deadline_ns));
   } catch (const BatchComplete&) {  // NOLINT(bugprone-empty-catch): it only ends the loop.
   }

@@ -23,8 +23,9 @@ class BatchReader {
   void start(const SegmentView& view, const StreamState& state, std::int64_t max_age_ns) noexcept;
 
   // Appends to batch.updates at most max_count updates, and often fewer than are available. A result says why the batch
-  // ended at a gap. After kFeedGap, whose record is consumed and described in batch.gap, reading can continue; after
-  // any other cause the caller needs a snapshot.
+  // ended at a gap. After kFeedGap, whose record is consumed and described in batch.gap, reading can continue. After
+  // kSymbolChange it can once the definition is passed to skip_record. After any other cause the caller needs a
+  // snapshot.
   [[nodiscard]] std::optional<GapCause> read(detail::PollBatch& batch, std::uint64_t max_count) noexcept;
 
   // An alternative to read() near the writer, where each slot is a cache miss for which the callbacks before it must
@@ -36,6 +37,9 @@ class BatchReader {
     return !is_scanning_ && planner_.plan_single_reads(view_, state_.ring_position);
   }
   [[nodiscard]] bool extend_batch(detail::PollBatch& batch) noexcept;
+
+  // Consumes the next record, which the caller has applied.
+  void skip_record(const Record& record) noexcept { state_.advance(record); }
 
   // Makes the next read() start with the id index, if it can, instead of single slots.
   void expect_backlog() noexcept;

@@ -74,7 +74,7 @@ void ChangeQueue::remove(std::uint32_t handle) noexcept {
   Entry& entry = entries_[handle];
   if (entry.kind_bits != 0) --size_;
   entry.reset_change(0);
-  entry.is_deferred = false;
+  entry.is_deferred = entry.was_invalid = false;
 }
 
 void ChangeQueue::begin_delivery(std::int64_t fresh_until_ns, bool is_live) noexcept {
@@ -108,7 +108,9 @@ void ChangeQueue::pop(detail::PollBatch& batch) noexcept {
   state = batch.instruments[handle].state;
   state.valid_fields = detail::get_valid_fields(state, batch.feed_gap);
   clear_invalid_fields(state);
-  const std::int64_t fresh_until_ns = state.has_valid(detail::kRequiredFields) ? batch.fresh_until_ns : kNeverFreshNs;
+  const bool is_valid = state.has_valid(detail::kRequiredFields);
+  if (std::exchange(entries_[handle].was_invalid, !is_valid)) entry.kind_bits |= kRequestKinds;
+  const std::int64_t fresh_until_ns = is_valid ? batch.fresh_until_ns : kNeverFreshNs;
   batch.change = {{batch.epoch, state.sequence, {handle}, fresh_until_ns, batch.clock},
                   entry.first_sequence,
                   entry.update_count,

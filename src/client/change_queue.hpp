@@ -61,6 +61,7 @@ class ChangeQueue {
     std::uint32_t reported_round = 0;  // After round_ wraps, a match only defers a request by one round.
     bool is_deferred = false;
     bool is_in_deferred_handles = false;
+    bool was_invalid = false;  // At its last change, which the program could therefore not use.
   };
 
   void grow(std::size_t instrument_count);

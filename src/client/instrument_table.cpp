@@ -25,7 +25,7 @@ InstrumentTable::InstrumentTable(bool is_filtered, std::size_t symbol_count) : i
 }
 
 void InstrumentTable::reserve_ids(std::uint32_t max_instruments, std::uint32_t user_kind_count) {
-  user_values_ = {instruments_.capacity(), user_kind_count};
+  if (user_values_.get_kind_count() != user_kind_count) user_values_ = {instruments_.capacity(), user_kind_count};
   if (!is_filtered_ && max_instruments > instruments_.capacity()) {
     reserve_handles(max_instruments);
     const std::size_t count = instruments_.size();
@@ -114,8 +114,12 @@ std::uint32_t InstrumentTable::resolve_symbol(const Symbol& symbol) noexcept {
 }
 
 void InstrumentTable::unfollow(std::uint32_t handle) noexcept {
-  if (ids_[handle] != kNone) set_handle(std::exchange(ids_[handle], kNone), kNone);
   is_followed_[handle] = false;
+  clear_instrument(handle);
+}
+
+void InstrumentTable::clear_instrument(std::uint32_t handle) noexcept {
+  if (ids_[handle] != kNone) set_handle(std::exchange(ids_[handle], kNone), kNone);
   instruments_[handle].state = {};
 }
 

@@ -73,9 +73,10 @@ class InstrumentTable {
   // Takes `handle` away from the id that it had, if any. `instrument_id` must be unbound.
   void bind(std::uint32_t handle, std::uint32_t instrument_id) noexcept;
   void unbind_all() noexcept;
+  // Removes its binding and its state.
+  void clear_instrument(std::uint32_t handle) noexcept;
 
-  // Binds a subscribed symbol at its first definition. False if the definition contradicts a binding, which only a
-  // snapshot can resolve: the symbol's state may then include updates that this subscriber filtered out.
+  // Binds a subscribed symbol at its first definition. False if the definition contradicts a binding.
   [[nodiscard]] bool accept_definition(const Update& definition) noexcept;
 
  private:

@@ -7,6 +7,7 @@
 
 #include "client/instrument_table.hpp"
 #include "client/subscribed_ids.hpp"
+#include "client/table_copy.hpp"
 #include "segment/segment_view.hpp"
 
 namespace furlong {
@@ -20,7 +21,7 @@ class LocalSnapshot {
   void reserve(std::uint32_t max_instruments);
 
   // `previous` is where the table was last exact. Fails for a segment that is behind it, except that with
-  // accepts_lower_epoch any other epoch will do. After a failure the table is not exact.
+  // accepts_lower_epoch any other epoch will do. A failure changes no state and no binding.
   [[nodiscard]] std::optional<StreamState> take(const SegmentView& view, const StreamState& previous,
                                                 bool accepts_lower_epoch) noexcept;
 
@@ -33,6 +34,7 @@ class LocalSnapshot {
 
  private:
   friend class SegmentView;  // The sink of SegmentView::copy_table:
+  static constexpr bool kAppliesSymbolMoves = true;
   bool begin(const StreamState& checkpoint) noexcept;
   bool needs_all_entries() const noexcept { return !table_.is_filtered(); }
   bool needs_entry(std::uint32_t instrument_id) const noexcept;
@@ -40,8 +42,7 @@ class LocalSnapshot {
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
 
   [[nodiscard]] bool should_copy_again(const Record& first_record) noexcept;
-  [[nodiscard]] bool is_superseded(const Record& definition) const noexcept;
-  void prefetch_later_state(std::uint64_t sequence) const noexcept;
+  void install_copy() noexcept;
   void mark_changed(std::uint32_t handle, bool is_changed = true) noexcept;
   void collect_changes(const StreamState& state) noexcept;
 
@@ -57,7 +58,8 @@ class LocalSnapshot {
   std::uint64_t position_offset_ = 0;  // Ring position minus sequence, unless the replay has control records.
   std::size_t used_id_count_ = 0;
   std::uint64_t entry_count_ = 0;
-  std::uint32_t next_handle_ = 0;
+  std::uint32_t move_count_ = 0;
+  TableCopy copy_;
   SubscribedIds subscribed_ids_{table_};
   std::vector<std::uint8_t> is_changed_;  // By handle. It accumulates over failed attempts.
   std::vector<InstrumentHandle> changed_;

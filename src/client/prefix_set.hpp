@@ -24,6 +24,7 @@ class PrefixSet {
     return true;
   }
 
+  [[nodiscard]] bool is_empty() const noexcept { return prefixes_.empty(); }
   [[nodiscard]] bool contains(const Symbol& prefix) const noexcept { return prefixes_.contains(prefix.get_text()); }
   [[nodiscard]] bool has_prefix_of(const Symbol& symbol) const noexcept {
     for (std::uint32_t bits = length_bits_; bits != 0; bits &= bits - 1) {

@@ -44,12 +44,13 @@ void SnapshotRecovery::resume_reading(const SegmentView& view, const StreamState
   batch_.gap = state.epoch == previous.epoch || is_continued
                    ? Gap{cause, previous.epoch, previous.next_sequence, state.next_sequence - 1}
                    : Gap{GapCause::kEpochChange, previous.epoch, previous.next_sequence, kUnknownSequence};
-  may_have_unreported_loss_ = std::exchange(has_added_instruments_, false) || state.epoch != previous.epoch ||
-                              state.feed_gap.sequence != previous.feed_gap.sequence ||
+  may_have_unreported_loss_ = std::exchange(has_added_instruments_, false) || has_new_segment_ ||
+                              state.epoch != previous.epoch || state.feed_gap.sequence != previous.feed_gap.sequence ||
                               state.install_ring_position != previous.install_ring_position ||
                               state.invalidation_ring_position > previous.ring_position;
   has_new_segment_ = false;
   reader_.start(view, state, batch_.max_age_ns);
+  exact_state_ = state;
   describe_snapshot(snapshot_.get_changed_instruments());
   batch_.is_all_valid = snapshot_.is_all_valid() && state.feed_gap.sequence == 0;
   table_.set_all_handles_invalid(false);
@@ -58,25 +59,79 @@ void SnapshotRecovery::resume_reading(const SegmentView& view, const StreamState
 }
 
 bool SnapshotRecovery::add_instruments(const SegmentView& view) noexcept {
-  // The reader skips feed steps. If the ring no longer has them, its next read finds a gap.
-  const std::optional<FeedPosition> feed_position = view.find_feed_position(reader_.get_state().ring_position);
-  if (!feed_position) return false;
   const Subscription::Progress progress = subscription_.advance_additions(view, reader_.get_state().ring_position);
   if (progress == Subscription::Progress::kFailed) next_addition_ns_ = batch_.clock() + kAdditionRetryNs;
   if (progress != Subscription::Progress::kAdded) return false;
-  const std::span added_instruments = subscription_.get_added_instruments();
-  may_have_unreported_loss_ = std::ranges::any_of(added_instruments, [&](InstrumentHandle instrument) {
-    return detail::is_incomplete(table_.get_instruments()[instrument.index].state, batch_.feed_gap);
-  });
-  if (may_have_unreported_loss_) batch_.is_all_valid = false;
-  for (const InstrumentHandle instrument : added_instruments) update_validity(instrument.index);
-  describe_snapshot(added_instruments);
-  batch_.snapshot.feed_position = *feed_position;
+  describe_partial_snapshot(subscription_.get_added_instruments(), subscription_.get_addition_feed_position());
+  if (batch_.feed_gap.sequence != 0 && subscription_.may_addition_lack_symbols()) may_have_unreported_loss_ = true;
   return true;
 }
 
+// A definition with another symbol starts a new instrument, so its state needs nothing of the segment's table.
+bool SnapshotRecovery::change_symbol(const SegmentView& view) noexcept {
+  Record record;
+  if (!view.read_record(reader_.get_state().ring_position, record) || record.update.kind != UpdateKind::kDefinition ||
+      record.update.instrument_id >= table_.get_id_count() || !advance_exact_state(view)) {
+    return false;
+  }
+  const Update& definition = record.update;
+  const std::uint32_t old_handle = table_.get_handle(definition.instrument_id);
+  const std::uint32_t new_handle = table_.resolve_symbol(definition.symbol);
+  if (table_.is_filtered()) table_.get_fingerprints().record_symbol(definition.instrument_id, definition.symbol);
+  std::size_t changed_count = 0;
+  for (const std::uint32_t handle : {std::min(old_handle, new_handle), std::max(old_handle, new_handle)}) {
+    if (handle == InstrumentTable::kNone) continue;
+    table_.clear_instrument(handle);
+    renamed_instruments_[changed_count++] = {handle};
+  }
+  if (new_handle != InstrumentTable::kNone) {
+    table_.bind(new_handle, definition.instrument_id);
+    detail::apply_update(table_.get_instruments()[new_handle].state, definition, record.sequence, batch_.feed_gap);
+  }
+  reader_.skip_record(record);
+  exact_state_.advance(record);
+  batch_.gap = {GapCause::kSymbolChange, batch_.epoch, record.sequence, record.sequence};
+  describe_partial_snapshot(std::span(renamed_instruments_).first(changed_count), exact_state_.get_feed_position());
+  return true;
+}
+
+// The reader skips feed steps. This reads them from the nearer of exact_state_ and the writer's cursor, so that a
+// backlog with many changes of symbol takes linear time.
+bool SnapshotRecovery::advance_exact_state(const SegmentView& view) noexcept {
+  constexpr std::uint64_t kCheckpointDistance = 512;
+  const std::uint64_t position = reader_.get_state().ring_position;
+  const std::uint64_t backlog = std::max(view.load_cursor(), position) - position;
+  if (position - exact_state_.ring_position > backlog + kCheckpointDistance) {
+    if (const std::optional<FeedPosition> feed_position = view.find_feed_position(position)) {
+      exact_state_ = reader_.get_state();
+      exact_state_.set_feed_position(*feed_position);
+    }
+  }
+  for (Record record; exact_state_.ring_position < position; exact_state_.advance(record)) {
+    if (!view.read_record(exact_state_.ring_position, record)) return false;
+  }
+  return true;
+}
+
+void SnapshotRecovery::describe_partial_snapshot(std::span<const InstrumentHandle> instruments,
+                                                 const FeedPosition& feed_position) noexcept {
+  may_have_unreported_loss_ = false;
+  for (const InstrumentHandle instrument : instruments) {
+    const InstrumentState& state = table_.get_instruments()[instrument.index].state;
+    if (state.is_defined == 0) continue;
+    if (detail::is_incomplete(state, batch_.feed_gap)) may_have_unreported_loss_ = true;
+    update_validity(instrument.index);
+  }
+  if (may_have_unreported_loss_) batch_.is_all_valid = false;
+  describe_snapshot(instruments);
+  batch_.snapshot.feed_position = feed_position;
+}
+
 bool SnapshotRecovery::prepare_incomplete_state_gap() noexcept {
-  if (!may_have_unreported_loss_ || batch_.is_all_valid || count_incomplete_instruments() == 0) return false;
+  // No table shows which symbols a feed gap has hidden from a subscriber that does not list them.
+  const bool may_lack_symbols =
+      batch_.feed_gap.sequence != 0 && (!table_.is_filtered() || subscription_.has_prefixes());
+  if (!may_have_unreported_loss_ || (!may_lack_symbols && count_incomplete_instruments() == 0)) return false;
   const std::uint64_t sequence = batch_.feed_gap.sequence != 0 ? batch_.feed_gap.sequence : batch_.sequence;
   batch_.gap = {GapCause::kFeedGap, batch_.epoch, sequence, sequence};
   return true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -36,14 +37,20 @@ class SnapshotRecovery {
   [[nodiscard]] bool is_addition_due(std::int64_t now_ns) const noexcept { return now_ns >= next_addition_ns_; }
   // True if it added instruments, and so set batch.snapshot.
   [[nodiscard]] bool add_instruments(const SegmentView& view) noexcept;
+  // Applies the definition at which the reader has stopped with kSymbolChange, and sets batch.gap and batch.snapshot.
+  // False if the ring no longer has the records for that.
+  [[nodiscard]] bool change_symbol(const SegmentView& view) noexcept;
 
-  // True, with batch.gap set, if the last snapshot has incomplete instruments that no gap has reported.
+  // True, with batch.gap set, if the last snapshot can lack something that no gap has reported.
   [[nodiscard]] bool prepare_incomplete_state_gap() noexcept;
   // How many followed instruments lack a field that the feed has to restate.
   [[nodiscard]] std::size_t count_incomplete_instruments() const noexcept;
 
  private:
   void describe_snapshot(std::span<const InstrumentHandle> changed_instruments) noexcept;
+  void describe_partial_snapshot(std::span<const InstrumentHandle> instruments,
+                                 const FeedPosition& feed_position) noexcept;
+  [[nodiscard]] bool advance_exact_state(const SegmentView& view) noexcept;
   void update_validity(std::uint32_t handle) noexcept;
 
   detail::PollBatch& batch_;
@@ -52,6 +59,8 @@ class SnapshotRecovery {
   Subscription& subscription_;
   BatchReader& reader_;
   LocalSnapshot snapshot_{table_};
+  StreamState exact_state_;  // A state that the reader has passed, with its exact feed position.
+  std::array<InstrumentHandle, 2> renamed_instruments_{};
   bool may_have_unreported_loss_ = false;  // As of the last snapshot.
   bool has_added_instruments_ = false;     // Since the last snapshot.
   bool has_new_segment_ = false;           // The last snapshot was of another segment.

@@ -10,22 +10,13 @@ constexpr std::uint32_t kSymbolPrefetchDistance = 64;
 
 }  // namespace
 
-void SubscribedIds::reset() {
-  source_ = Source::kNone;
-  bound_keys_ = table_.get_needed_keys();  // So that begin_copy does not allocate.
-}
-
 void SubscribedIds::begin_copy(const SegmentView& view, const StreamState& checkpoint,
                                const StreamState& previous) noexcept {
   view_ = &view;
   entry_count_ = checkpoint.instrument_count;
   table_.get_fingerprints().truncate(entry_count_);
-  if (source_ == Source::kTable) {
-    bound_keys_ = table_.get_needed_keys();
-    source_ = Source::kBoundKeys;
-  }
-  const bool is_known = source_ == Source::kBoundKeys &&
-                        view.has_same_symbols_since(std::min(previous.ring_position, checkpoint.ring_position));
+  const bool is_known =
+      has_bindings_ && view.has_same_symbols_since(std::min(previous.ring_position, checkpoint.ring_position));
   known_count_ = is_known ? std::min(previous.instrument_count, entry_count_) : 0;
   for (std::uint32_t instrument_id = 0; instrument_id < kEntryPrefetchDistance; ++instrument_id) {
     prefetch_entry(instrument_id);

@@ -14,39 +14,32 @@ class SubscribedIds {
   explicit SubscribedIds(InstrumentTable& table) noexcept : table_(table) {}
 
   // Precedes the first copy from a segment, and one that has more symbols to look for.
-  void reset();
+  void reset() noexcept { has_bindings_ = false; }
 
-  // `previous` is where the table was last exact. Its bindings must not have changed since, except by failed copies.
+  // `previous` is where the table was last exact.
   void begin_copy(const SegmentView& view, const StreamState& checkpoint, const StreamState& previous) noexcept;
   // Takes each id below the checkpoint's instrument count, in increasing order.
   [[nodiscard]] bool is_subscribed(std::uint32_t instrument_id) const noexcept {
     if (instrument_id >= known_count_) return look_up_symbol(instrument_id);
     prefetch_entry(instrument_id + kEntryPrefetchDistance);
-    return bound_keys_.contains(instrument_id + 1);
-  }
-  // A copied entry can have a newer symbol than the one that is_subscribed looked up.
-  void record_entry(std::uint32_t instrument_id, const Symbol& symbol) noexcept {
-    if (instrument_id >= known_count_) table_.get_fingerprints().record_symbol(instrument_id, symbol);
+    return table_.get_needed_keys().contains(instrument_id + 1);
   }
   // Follows a successful copy.
-  void finish_copy() noexcept { source_ = Source::kTable; }
+  void finish_copy() noexcept { has_bindings_ = true; }
 
  private:
-  // What has every subscribed id as of `previous`.
-  enum class Source : std::uint8_t { kNone, kTable, kBoundKeys };
-
   static constexpr std::uint32_t kEntryPrefetchDistance = 256;
 
   [[nodiscard]] bool look_up_symbol(std::uint32_t instrument_id) const noexcept;
   void prefetch_entry(std::uint32_t instrument_id) const noexcept {
-    if (instrument_id < known_count_ && bound_keys_.contains(instrument_id + 1)) view_->prefetch_entry(instrument_id);
+    if (instrument_id < known_count_ && table_.get_needed_keys().contains(instrument_id + 1))
+      view_->prefetch_entry(instrument_id);
   }
 
   InstrumentTable& table_;
   const SegmentView* view_ = nullptr;
-  Source source_ = Source::kNone;
-  KeySet bound_keys_;
-  std::uint64_t known_count_ = 0;  // The current copy takes the ids below it from bound_keys_.
+  bool has_bindings_ = false;      // The table has every subscribed id as of `previous`.
+  std::uint64_t known_count_ = 0;  // The current copy takes the ids below it from the bindings.
   std::uint64_t entry_count_ = 0;
 };
 

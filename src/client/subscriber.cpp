@@ -19,6 +19,12 @@ detail::PollStep Subscriber::start_poll() noexcept { return core_->start_poll();
 
 detail::PollStep Subscriber::advance_poll() noexcept { return core_->advance_poll(); }
 
+detail::PendingWork Subscriber::get_pending_work() const noexcept { return core_->get_pending_work(); }
+
+bool Subscriber::update_pending_work(detail::PendingWork& work, std::size_t delivered_count) const noexcept {
+  return core_->update_pending_work(work, delivered_count);
+}
+
 void Subscriber::finish_change() noexcept { core_->finish_change(); }
 
 void Subscriber::report_expiry() noexcept { core_->report_expiry(); }

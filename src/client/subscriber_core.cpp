@@ -239,21 +239,21 @@ inline bool SubscriberCore::can_read_more() const noexcept {
       batch_.is_conflating ? reader_.get_fresh_until_ns() > current_deadline_ns
                            : reader_.is_near_writer() && reader_.get_fresh_until_ns() > current_deadline_ns - kRecentNs;
   if (is_current) return false;
-  return !gap_cause_ && !has_feed_gap_ && reader_.may_have_backlog() && reader_.get_state().epoch == batch_.epoch &&
+  return !gap_cause_ && !record_gap_cause_ && reader_.may_have_backlog() && reader_.get_state().epoch == batch_.epoch &&
          reader_.get_state().ring_position < poll_end_position_;
 }
 
 inline void SubscriberCore::read_batch() noexcept {
   gap_cause_ =
       reader_.read(batch_, std::min<std::uint64_t>(detail::PollBatch::kMaxUpdateCount, get_remaining_update_count()));
-  has_feed_gap_ = gap_cause_ == GapCause::kFeedGap;
-  if (has_feed_gap_) gap_cause_.reset();
+  if (gap_cause_ == GapCause::kFeedGap || gap_cause_ == GapCause::kSymbolChange)
+    record_gap_cause_ = std::exchange(gap_cause_, std::nullopt);
   publish_instruments();
 }
 
 // Behind a short backlog, the callbacks of all its updates precede their changes to the states, unless one is queried.
 inline bool SubscriberCore::can_defer_states() const noexcept {
-  return reader_.has_short_backlog() && !batch_.is_conflating && !gap_cause_ && !has_feed_gap_ &&
+  return reader_.has_short_backlog() && !batch_.is_conflating && !gap_cause_ && !record_gap_cause_ &&
          !subscription_.has_removals() && !subscription_.has_additions();
 }
 
@@ -289,7 +289,7 @@ inline std::int64_t SubscriberCore::get_next_deadline_ns() const noexcept {
 
 bool SubscriberCore::prepare_change() noexcept {
   if (batch_.is_delivering_change) finish_change();
-  // A failed snapshot leaves states that are not exact, and an interrupted read some that are not the latest.
+  // A gap or an interrupted read leaves states that are not the latest.
   if (gap_cause_ || (is_read_interrupted_ && has_new_records())) return false;
   return changes_.prepare_change(now_ns_);
 }
@@ -301,10 +301,26 @@ void SubscriberCore::finish_change() noexcept {
 }
 
 PollStep SubscriberCore::finish_batch() noexcept {
-  is_read_interrupted_ = has_feed_gap_ || reader_.get_state().epoch != batch_.epoch;
+  is_read_interrupted_ = record_gap_cause_ || reader_.get_state().epoch != batch_.epoch;
   publish_position();
-  if (!std::exchange(has_feed_gap_, false)) return PollStep::kDone;
+  const std::optional<GapCause> cause = std::exchange(record_gap_cause_, std::nullopt);
+  if (!cause) return PollStep::kDone;
+  if (cause == GapCause::kSymbolChange) return change_symbol();
   table_.set_all_handles_invalid(true);
+  metrics_.record_gap(now_ns_);
+  return PollStep::kGap;
+}
+
+[[gnu::noinline]] PollStep SubscriberCore::change_symbol() noexcept {
+  const std::optional<SegmentView>& view = segment_.get_view();
+  if (!view || !recovery_.change_symbol(*view)) {
+    gap_cause_ = GapCause::kSymbolChange;
+    publish_position();
+    return report_stale();
+  }
+  publish_instruments();
+  publish_position();
+  schedule_snapshot_event();
   metrics_.record_gap(now_ns_);
   return PollStep::kGap;
 }
@@ -323,11 +339,13 @@ PollStep SubscriberCore::recover() noexcept {
 
   recovery_.resume_reading(*view, *state, gap_cause_.value_or(GapCause::kHostRecovery));
   gap_cause_.reset();
+  ++recovery_count_;
   publish_position();
   schedule_snapshot_event();
   if (previous.epoch == Epoch{}) metrics_.start_sample(*state, now_ns_);
   if (previous.epoch == Epoch{} || batch_.gap.first_sequence > batch_.gap.last_sequence) return PollStep::kDone;
-  changes_.get_queue().merge_queued_into_snapshot();
+  if (batch_.gap.cause != GapCause::kSymbolChange || batch_.gap.first_sequence != batch_.gap.last_sequence)
+    changes_.get_queue().merge_queued_into_snapshot();
   metrics_.record_skipped_updates(previous, *state, table_.is_filtered(), now_ns_);
   return PollStep::kGap;
 }
@@ -355,9 +373,18 @@ void SubscriberCore::schedule_snapshot_event() noexcept {
 
 void SubscriberCore::apply_subscription() noexcept {
   publish_instruments();
-  if (batch_.update_count != first_open_index_) return;
-  clear_batch();
+  const bool is_batch_open = batch_.update_count != first_open_index_;
+  if (is_batch_open && batch_.is_polling) return;
+  if (!is_batch_open) clear_batch();
+  batch_.apply_delivered_updates();
   subscription_.apply_removals(changes_.get_queue());
+  // A callback that threw can have left undelivered updates.
+  const auto is_removed = [&](const detail::PendingUpdate& update) {
+    return !table_.is_followed(update.instrument.index);
+  };
+  const std::span updates = std::span(batch_.updates).first(batch_.update_count).subspan(batch_.delivered_count);
+  batch_.update_count -=
+      static_cast<std::uint32_t>(updates.end() - std::remove_if(updates.begin(), updates.end(), is_removed));
 }
 
 void SubscriberCore::publish_position() noexcept {
@@ -388,6 +415,30 @@ PollStep SubscriberCore::report_status() noexcept {
   }
   metrics_.record_callback();
   return PollStep::kStatus;
+}
+
+detail::PendingWork SubscriberCore::get_pending_work() const noexcept {
+  return {.fresh_until_ns = batch_.clock() + batch_.max_age_ns, .recovery_count = recovery_count_};
+}
+
+// It must not poll until a poll is empty: on a busy stream none is.
+bool SubscriberCore::update_pending_work(detail::PendingWork& work, std::size_t delivered_count) const noexcept {
+  constexpr std::uint32_t kPollsBeforeCursorLoad = 16;
+  if (work.is_read) {
+    work.change_count =
+        std::min(work.change_count - std::min(work.change_count, delivered_count), get_pending_change_count());
+  } else {
+    // A late stream never reaches work.fresh_until_ns. Its end is the writer's cursor, which is costly to load.
+    const std::optional<SegmentView>& view = segment_.get_view();
+    if (++work.poll_count == kPollsBeforeCursorLoad && view) work.ring_position = view->load_cursor();
+    // A snapshot of the whole table is as of the cursor, and can be of another segment.
+    const bool has_passed_cursor = work.poll_count >= kPollsBeforeCursorLoad &&
+                                   (gap_cause_ || !has_new_records() || recovery_count_ != work.recovery_count ||
+                                    reader_.get_state().ring_position >= work.ring_position);
+    work.is_read = batch_.fresh_until_ns >= work.fresh_until_ns || has_passed_cursor;
+    work.change_count = get_pending_change_count();
+  }
+  return (!work.is_read || (work.change_count != 0 && !gap_cause_)) && has_work();
 }
 
 bool SubscriberCore::has_undelivered_events() const noexcept {

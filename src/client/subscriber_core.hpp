@@ -33,6 +33,8 @@ class SubscriberCore {
   void finish_change() noexcept;
   void report_expiry() noexcept { expiry_.record_expiry(); }
   void repeat_changes(std::span<const InstrumentHandle> instruments) noexcept;
+  [[nodiscard]] detail::PendingWork get_pending_work() const noexcept;
+  [[nodiscard]] bool update_pending_work(detail::PendingWork& work, std::size_t delivered_count) const noexcept;
   void wait(std::int64_t timeout_ns) noexcept;
   [[nodiscard]] bool has_work() const noexcept;
   [[nodiscard]] std::int64_t get_poll_timeout_ns() const noexcept;
@@ -88,6 +90,7 @@ class SubscriberCore {
   void clear_batch() noexcept;
   [[nodiscard]] std::int64_t get_next_deadline_ns() const noexcept;
   [[nodiscard]] detail::PollStep finish_batch() noexcept;
+  [[nodiscard]] detail::PollStep change_symbol() noexcept;
   [[nodiscard]] detail::PollStep recover() noexcept;
   [[nodiscard]] detail::PollStep add_instruments() noexcept;
   void schedule_snapshot_event() noexcept;
@@ -124,9 +127,10 @@ class SubscriberCore {
   std::uint64_t poll_update_count_ = 0;  // Of its closed batches.
   std::uint64_t poll_update_limit_ = 0;
   std::int64_t poll_start_ns_ = kNoTimeNs;
-  std::uint32_t first_open_index_ = 0;  // Updates of batch_ below it belong to closed batches.
-  bool is_read_interrupted_ = false;    // This poll stopped reading at a feed gap or a new epoch.
-  bool has_feed_gap_ = false;
+  std::uint32_t first_open_index_ = 0;        // Updates of batch_ below it belong to closed batches.
+  bool is_read_interrupted_ = false;          // This poll stopped reading at a gap of one record or a new epoch.
+  std::optional<GapCause> record_gap_cause_;  // Of the one record after the batch: kFeedGap or kSymbolChange.
+  std::uint64_t recovery_count_ = 0;
 };
 
 }  // namespace furlong

@@ -59,19 +59,24 @@ bool Subscription::remove_prefix(std::string_view text) {
   return has_removals_ = true;
 }
 
+// What was removed and then added again, before this call, also loses its state and gets a snapshot.
 void Subscription::apply_removals(ChangeQueue& changes) noexcept {
-  const auto remove_unless_requested = [&](std::uint32_t handle) {
-    if (is_listed(handle) || prefixes_.has_prefix_of(table_.get_instruments()[handle].symbol)) return;
+  const bool has_removed_prefixes = !removed_prefixes_.empty();
+  for (const Symbol& prefix : removed_prefixes_) table_.get_followed_prefixes().erase(prefix);
+  // This leaves those that were added again, which select nothing until the end of this function.
+  std::erase_if(removed_prefixes_, [&](const Symbol& prefix) { return !prefixes_.erase(prefix); });
+  const auto remove_unless_prefix_selects = [&](std::uint32_t handle) {
+    const Symbol& symbol = table_.get_instruments()[handle].symbol;
+    if (!table_.is_followed(handle) || prefixes_.has_prefix_of(symbol)) return;
     table_.unfollow(handle);
     changes.remove(handle);
+    if (is_listed(handle)) additions_.push_back({symbol, false});
   };
-  for (const std::uint32_t handle : removed_handles_) remove_unless_requested(handle);
-  for (const Symbol& prefix : removed_prefixes_) {
-    if (!prefixes_.contains(prefix)) table_.get_followed_prefixes().erase(prefix);
+  for (const std::uint32_t handle : removed_handles_) remove_unless_prefix_selects(handle);
+  for (std::uint32_t handle = 0; has_removed_prefixes && handle < table_.get_instrument_count(); ++handle) {
+    if (!is_listed(handle)) remove_unless_prefix_selects(handle);
   }
-  for (std::uint32_t handle = 0; !removed_prefixes_.empty() && handle < table_.get_instrument_count(); ++handle) {
-    if (table_.is_followed(handle)) remove_unless_requested(handle);
-  }
+  for (const Symbol& prefix : removed_prefixes_) prefixes_.insert(prefix);
   removed_handles_.clear();
   removed_prefixes_.clear();
   has_removals_ = false;
@@ -106,8 +111,12 @@ Subscription::Progress Subscription::advance_additions(const SegmentView& view, 
     copied_count_ = 0;
     return Progress::kFailed;
   }
+  const std::vector patterns(additions_.begin(), additions_.begin() + static_cast<std::ptrdiff_t>(copied_count_));
   follow_additions(copied_count_);
   install_copies();
+  may_addition_lack_symbols_ = std::ranges::any_of(patterns, [&](const SymbolPattern& pattern) {
+    return pattern.is_prefix || table_.get_id(table_.find_symbol(pattern.text)) == kNone;
+  });
   return Progress::kAdded;
 }
 

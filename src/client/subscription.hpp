@@ -42,6 +42,10 @@ class Subscription {
   [[nodiscard]] Progress advance_additions(const SegmentView& view, std::uint64_t ring_position) noexcept;
   // The defined instruments of the last kAdded.
   [[nodiscard]] std::span<const InstrumentHandle> get_added_instruments() const noexcept { return added_instruments_; }
+  [[nodiscard]] FeedPosition get_addition_feed_position() const noexcept { return copies_.get_feed_position(); }
+  // Whether the last kAdded had a prefix, or a symbol without a definition.
+  [[nodiscard]] bool may_addition_lack_symbols() const noexcept { return may_addition_lack_symbols_; }
+  [[nodiscard]] bool has_prefixes() const noexcept { return !prefixes_.is_empty(); }
 
   // Whether the symbol itself was requested, as opposed to a prefix of it.
   [[nodiscard]] bool is_listed(std::uint32_t handle) const noexcept {
@@ -66,6 +70,7 @@ class Subscription {
   PartialSnapshot copies_;
   std::uint64_t fingerprint_version_ = 0;  // When the ids of copies_ were chosen.
   std::vector<InstrumentHandle> added_instruments_;
+  bool may_addition_lack_symbols_ = false;
 };
 
 }  // namespace furlong

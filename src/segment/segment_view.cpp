@@ -96,11 +96,17 @@ StreamState SegmentView::read_last_state() const noexcept {
 
 // Subtracts the steps up to the next known position, which is a feed gap or the end of the ring.
 std::optional<FeedPosition> SegmentView::find_feed_position(std::uint64_t ring_position) const noexcept {
-  const StreamState last = read_last_state();
-  if (ring_position < last.install_ring_position || ring_position > last.ring_position) return std::nullopt;
+  std::optional<StreamState> state = read_checkpoint();
+  if (!state || !replay_to_cursor(*state, [](const Record&) { return true; })) return std::nullopt;
+  StreamState& last = *state;
+  Record record;
+  // A reader can be ahead of the cursor.
+  for (; last.ring_position < ring_position; last.advance(record)) {
+    if (poll_record(last.ring_position, record) != SlotStatus::kValid) return std::nullopt;
+  }
+  if (ring_position < last.install_ring_position) return std::nullopt;
   FeedPosition result = last.get_feed_position();
   if (ring_position == last.ring_position) return result;
-  Record record;
   std::uint64_t advance = 0;
   for (std::uint64_t position = ring_position; position != last.ring_position; ++position) {
     if (!read_record(position, record)) return std::nullopt;

@@ -158,6 +158,7 @@ class SegmentView : public SegmentLayout {
   //   void on_entry(std::uint32_t instrument_id, const InstrumentState&);
   //   bool on_update(const Record&, const detail::FeedGapMark&);   applies it unless the entry already includes it
   //   void on_former_symbol(const FormerSymbol&);   optional
+  //   kAppliesSymbolMoves;   optional: on_update ends the entry that a moved symbol has left
   template <typename Sink>
   [[nodiscard]] std::optional<StreamState> copy_table(Sink& sink) const noexcept;
 
@@ -230,7 +231,7 @@ std::optional<StreamState> SegmentView::copy_table(Sink& sink) const noexcept {
   const bool is_replayed = replay_to_cursor(*state, [&](const Record& record) {
     const UpdateKind kind = record.update.kind;
     if (!has_instrument(record.update)) return kind != kInterruptRecord;
-    if (moves_symbol(record.update))
+    if (moves_symbol(record.update) && !requires { Sink::kAppliesSymbolMoves; })
       return false;  // The copy may have the symbol twice. The next checkpoint is past it.
     return record.update.instrument_id < geometry_.max_instruments && sink.on_update(record, state->feed_gap);
   });

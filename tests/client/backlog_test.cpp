@@ -50,7 +50,7 @@ TEST_P(Backlog, RandomBatchesAreExactOverManyLaps) {
   EXPECT_GT(unfiltered.get_update_count(), published_count / 2);
 }
 
-TEST_P(Backlog, SymbolChangeAmongRestatementsEndsDeliveryBeforeIt) {
+TEST_P(Backlog, SymbolChangeAmongRestatementsSkipsOnlyItsDefinition) {
   for (std::uint32_t change_index = 700; change_index < 700 + detail::PollBatch::kMaxUpdateCount; ++change_index) {
     host.begin_epoch();
     host.publish(define_symbol(0, "IBM"));
@@ -65,7 +65,7 @@ TEST_P(Backlog, SymbolChangeAmongRestatementsEndsDeliveryBeforeIt) {
     host.publish_batch(updates);
     reader.catch_up(host.get_epoch());
     EXPECT_EQ(reader.get_violation(), "");
-    EXPECT_EQ(reader.get_update_count(), change_index);
+    EXPECT_EQ(reader.get_update_count(), updates.size() - 1);
     EXPECT_EQ(reader.get_gap_count(GapCause::kSymbolChange), 1U);
   }
 }

@@ -31,8 +31,7 @@ TEST_F(ContinuedEpoch, EachUpdateHasItsOwnEpochAndStaysFresh) {
     static void on_snapshot(const Snapshot&) { ADD_FAILURE(); }
     static void on_status(Status) { ADD_FAILURE(); }
   } handler;
-  EXPECT_EQ(subscriber->poll_pending(handler), 100U);
-  EXPECT_EQ(subscriber->poll_pending(handler), 100U);
+  EXPECT_EQ(subscriber->poll_pending(handler), 200U);
 }
 
 TEST_F(ContinuedEpoch, TheDifferenceOfThePublishersClocksIsNoLag) {

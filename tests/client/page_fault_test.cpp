@@ -32,5 +32,13 @@ TEST(InstrumentTable, AcceptsTheDefinitionsOfASessionWithoutPageFaults) {
   EXPECT_LT(get_page_fault_count() - first_count, 20);
 }
 
+TEST(InstrumentTable, ReusesItsUserValuesForANewSegment) {
+  InstrumentTable table(false, 0);
+  table.reserve_ids(1024, 2);
+  const UserValue* const first_row = table.get_user_values().open_row(0).data();
+  table.reserve_ids(1024, 2);
+  EXPECT_EQ(table.get_user_values().open_row(0).data(), first_row);
+}
+
 }  // namespace
 }  // namespace furlong

@@ -47,7 +47,7 @@ TEST_F(Subscription, ReportsSymbolChangeAndForgetsOldInstrument) {
   subscribe({.symbols = {"IBM", "NEW"}});
   host.publish(define_symbol(0, "NEW"));
   host.publish_quotes(0, 1);
-  EXPECT_THAT(drain(), ElementsAre("stale", "gap symbol_change 5..6", "snapshot 1:6 IBM NEW", "live"));
+  EXPECT_THAT(drain(), ElementsAre("gap symbol_change 5..5", "snapshot 1:5 IBM NEW", "update 6 NEW"));
   EXPECT_EQ(subscriber->get_last_state(kFirstHandle), InstrumentState{});
   EXPECT_TRUE(subscriber->get_fresh_quote({1}));
 }
@@ -55,14 +55,14 @@ TEST_F(Subscription, ReportsSymbolChangeAndForgetsOldInstrument) {
 TEST_F(Subscription, FollowsSymbolToAnotherId) {
   subscribe({.symbols = {"IBM"}});
   host.publish(define_symbol(5, "IBM"));
-  EXPECT_THAT(drain(), ElementsAre("stale", "gap symbol_change 4..4", "snapshot 1:4 IBM", "live"));
+  EXPECT_THAT(drain(), ElementsAre("gap symbol_change 4..4", "snapshot 1:4 IBM"));
   host.publish_quotes(0, 1);
   host.publish_quotes(5, 1);
   EXPECT_THAT(drain(), ElementsAre("update 6 IBM"));
 
   test_time_ns += kMaxAgeNs / 4;
   host.publish(define_symbol(5, "NEW"));  // Id 0 still has the symbol, and its last update is older than the gap.
-  EXPECT_THAT(drain(), ElementsAre("stale", "gap symbol_change 7..7", "snapshot 1:7 IBM", "live"));
+  EXPECT_THAT(drain(), ElementsAre("gap symbol_change 7..7", "snapshot 1:7 IBM"));
 }
 
 TEST_F(Subscription, IgnoresSymbolChangeOfUnsubscribedInstrument) {
@@ -158,9 +158,10 @@ TEST_F(Subscription, ReportsAnEarlierFeedGapWhileItsInstrumentsAreInvalid) {
 
   host.publish(define_symbol(0, "IBM"));
   host.publish(make_status(0, 0, TradingStatus::kTrading));
+  host.publish(make_trade_summary(0, 0, {{kNoPrice, 0}, 0}));
   drain();
   EXPECT_EQ(subscriber->describe_staleness(), "");
-  EXPECT_THAT(subscribe({.symbols = {"IBM"}}), ElementsAre("snapshot 2:6 IBM", "live"));
+  EXPECT_THAT(subscribe({.symbols = {"IBM"}}), ElementsAre("snapshot 2:7 IBM", "live"));
 }
 
 TEST_F(Subscription, CountsIdsWhoseDefinitionsWereLostInAFeedGap) {
@@ -168,6 +169,7 @@ TEST_F(Subscription, CountsIdsWhoseDefinitionsWereLostInAFeedGap) {
   host.publish(make_gap_update(1, 50));
   host.publish(define_symbol(0, "IBM"));
   host.publish(make_status(0, 0, TradingStatus::kTrading));
+  host.publish(make_trade_summary(0, 0, {{kNoPrice, 0}, 0}));
   host.publish(make_distinct_quote(2, 1));
   host.publish(make_distinct_quote(5, 1));
   EXPECT_THAT(subscribe({}), testing::Contains("gap feed_gap 1..1"));

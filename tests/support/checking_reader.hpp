@@ -45,6 +45,7 @@ class CheckingReader {
     if (texts.erase(text) != 0) {
       require(is_prefix ? subscriber_.unsubscribe_prefix(text) : subscriber_.unsubscribe(text), "a removal failed");
       std::erase_if(changes_, [&](const auto& entry) { return !is_requested(entry.first); });
+      std::erase_if(invalid_symbols_, [&](const std::string& symbol) { return !is_requested(symbol); });
       std::erase_if(expired_symbols_, [&](const std::string& symbol) { return !is_requested(symbol); });
       for (const std::string& symbol : get_all_symbols()) {
         if (!is_requested(symbol)) awaited_symbols_.erase(symbol);
@@ -126,6 +127,9 @@ class CheckingReader {
     const bool is_repeated = expired_symbols_.erase(symbol) != 0;
     if (state.has_valid(kDefinitionValid | kStatusValid) && !change.is_fresh()) expired_symbols_.insert(symbol);
     if (is_repeated) changes_[symbol].kind_bits |= ~std::uint64_t{1};
+    if (invalid_symbols_.erase(symbol) != 0 && changes_.contains(symbol))
+      changes_[symbol].kind_bits |= ~std::uint64_t{1};
+    if (!state.has_valid(kDefinitionValid | kStatusValid)) invalid_symbols_.insert(symbol);
     const auto expected = changes_.extract(symbol);
     if (!require(!expected.empty(), "an instrument was delivered without a change")) return;
     const auto get_fields = [](const Change& any) {
@@ -172,7 +176,9 @@ class CheckingReader {
     check_changed_instruments(snapshot, *epoch);
     epoch_ = epoch;
     sequence_ = snapshot.sequence;
-    expect_snapshot_changes(snapshot, gap.has_value());
+    const bool is_one_definition =
+        gap && gap->cause == GapCause::kSymbolChange && gap->first_sequence == gap->last_sequence;
+    expect_snapshot_changes(snapshot, gap && !is_one_definition);
     check_exact_states();
   }
 
@@ -290,19 +296,6 @@ class CheckingReader {
     }
   }
 
-  // During a gap a last known state can be of any sequence and epoch, but it is never torn.
-  void check_last_known_state(InstrumentHandle instrument) {
-    const InstrumentState state = subscriber_.get_last_state(instrument);
-    if (state.is_defined == 0) return;
-    const auto has_published = [&](const EpochModel& epoch) {
-      if (state.sequence > epoch.get_last_sequence()) return false;
-      InstrumentState expected = epoch.find_state(subscriber_.get_symbol(instrument), state.sequence);
-      expected.valid_fields = state.valid_fields;
-      return state == expected;
-    };
-    require(std::ranges::any_of(model_.get_epochs(), has_published), "a last known state was never published");
-  }
-
   void check_answers() {
     if (epoch_ != nullptr) {
       require(subscriber_.get_epoch() == epoch_->get_epoch(), "get_epoch is wrong");
@@ -312,11 +305,11 @@ class CheckingReader {
     const bool is_live = subscriber_.get_status() == Status::kLive;
     if (is_live && require(epoch_ != nullptr, "live before the first snapshot")) {
       require(now_ns <= epoch_->get_exact_until_ns(sequence_) + subscriber_.get_max_age_ns(), "live beyond max_age");
-      check_exact_states();
     }
+    if (epoch_ != nullptr) check_exact_states();
     for (std::uint32_t index = 0; index < subscriber_.get_instrument_count(); ++index) {
-      if (!is_live) check_last_known_state({index});
       const InstrumentState state = subscriber_.get_last_state({index});
+      require(epoch_ != nullptr || state == InstrumentState{}, "a state precedes the first snapshot");
       const auto check_answer = [&](const auto& answer, std::uint8_t field, const auto& value) {
         const bool is_expected = is_live && state.has_valid(field | kDefinitionValid | kStatusValid);
         require(is_expected ? answer == value : !answer, "a fresh query is wrong");
@@ -345,6 +338,7 @@ class CheckingReader {
   std::span<const InstrumentHandle> added_instruments_;
   std::map<std::string, Change> changes_;  // Not delivered yet.
   std::set<std::string> expired_symbols_;  // Their last change was not fresh.
+  std::set<std::string> invalid_symbols_;  // At their last change.
   ClockFunction clock_;
   Subscriber subscriber_;
 

@@ -65,9 +65,10 @@ inline void prefetch_fields(const InstrumentState& state, UpdateKind kind, Prefe
 // True if the entry lacks something that the feed has stated, and has to restate.
 [[nodiscard]] inline bool is_incomplete(const InstrumentState& state, const FeedGapMark& gap) noexcept {
   if (state.is_defined == 0) return get_missed_fields(state) != 0;
-  std::uint8_t expected_fields = kDefinitionValid | kStatusValid;
+  std::uint8_t expected_fields = kDefinitionValid | kStatusValid | kVolumeValid;
   if (state.quote != InstrumentState{}.quote) expected_fields |= kQuoteValid;
-  if (state.volume != 0) expected_fields |= kVolumeValid;
+  if (state.last_trade.price != kNoPrice) expected_fields |= kTradeValid;
+  if (state.user_kinds != 0) expected_fields |= kUserValuesValid;
   return (expected_fields & ~get_valid_fields(state, gap)) != 0;
 }
 

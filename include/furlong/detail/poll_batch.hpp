@@ -16,6 +16,16 @@ namespace furlong::detail {
 
 enum class PollStep : std::uint8_t { kDone, kUpdates, kChange, kGap, kSnapshot, kStatus };
 
+// What remains of a call of poll_pending.
+struct PendingWork {
+  std::int64_t fresh_until_ns = 0;  // A record with this deadline was written after the call.
+  std::uint64_t recovery_count = 0;
+  std::uint64_t poll_count = 0;
+  std::uint64_t ring_position = 0;
+  bool is_read = false;          // Every record from before the call.
+  std::size_t change_count = 0;  // Of the changes that were queued by then.
+};
+
 // Without these, nothing of an instrument is fresh.
 inline constexpr std::uint8_t kRequiredFields = kDefinitionValid | kStatusValid;
 

@@ -1,0 +1,59 @@
+// One call of poll_pending delivers everything that was pending, and ends although the stream goes on.
+
+#include "client/subscriber_fixture.hpp"
+
+namespace furlong::test_support {
+namespace {
+
+class PendingWork : public SubscriberFixture {
+ protected:
+  PendingWork() : SubscriberFixture(1U << 19U) {}
+};
+
+TEST_F(PendingWork, LongBacklogOfALateStreamIsDeliveredByOneCall) {
+  constexpr std::uint64_t kBacklog = 300'000;
+  subscribe({.replay_until_lapped = true});
+  host.publish_quotes(0, kBacklog);
+  struct Handler {
+    TestHost* host;
+    void on_update(const Update&, const Delivery&) const {
+      test_time_ns += kMicrosecondNs;
+      host->publish_quotes(0, 1);
+    }
+  };
+  const std::size_t update_count = subscriber->poll_pending(Handler{&host});
+  EXPECT_GE(update_count, kBacklog);
+  EXPECT_LT(update_count, kBacklog + 10'000);
+}
+
+TEST_F(PendingWork, EveryQueuedChangeIsDeliveredByOneCall) {
+  subscribe({.conflate = true});
+  for (const std::uint32_t instrument_id : {0, 1, 2}) host.publish_quotes(instrument_id, 1);
+  log.after_event = [&](const std::string&) {
+    test_time_ns += kMaxAgeNs / 10;
+    host.publish_quotes(0, 1);
+  };
+  subscriber->poll_pending(log);
+  EXPECT_THAT(log.lines, testing::Contains("change XOM 6..6 count=1"));
+}
+
+// The processor time of the replay is quadratic if each poll reads the ring up to the writer's cursor.
+TEST_F(PendingWork, AdditionDoesNotSlowTheReplayOfABacklog) {
+  subscribe({.symbols = {"IBM"}});
+  const auto measure_replay_ns = [&] {
+    struct {
+      void on_status(Status /*status*/) {}
+    } handler;
+    host.publish_quotes(0, 200'000);
+    const std::int64_t start_ns = detail::read_clock_ns(CLOCK_THREAD_CPUTIME_ID);
+    EXPECT_EQ(subscriber->poll_pending(handler), 200'000U);
+    return detail::read_clock_ns(CLOCK_THREAD_CPUTIME_ID) - start_ns;
+  };
+  const std::int64_t baseline_ns = measure_replay_ns();
+  const InstrumentHandle instrument = subscriber->subscribe("BAC");
+  EXPECT_LT(measure_replay_ns(), 10 * baseline_ns + 100 * kMillisecondNs);
+  EXPECT_TRUE(subscriber->get_fresh_volume(instrument));
+}
+
+}  // namespace
+}  // namespace furlong::test_support
