@@ -16,8 +16,9 @@ constexpr std::uint64_t kShortBacklog = 8192;
 
 }  // namespace
 
-void LatenessPolicy::configure(const SubscriberOptions& options, std::int64_t max_age_ns,
-                               std::uint32_t max_instruments) noexcept {
+void LatenessPolicy::configure(const SubscriberOptions& options, std::int64_t max_age_ns, std::uint32_t max_instruments,
+                               bool is_real_time) noexcept {
+  is_real_time_ = is_real_time;
   replay_until_lapped_ = options.replay_until_lapped;
   max_age_ns_ = max_age_ns;
   max_lag_ns_ = options.max_lag_ns != 0 ? options.max_lag_ns : std::max(kMinMaxLagNs, 4 * max_age_ns);
@@ -31,6 +32,7 @@ void LatenessPolicy::record_snapshot_attempt(std::int64_t start_ns, std::int64_t
   const std::int64_t copy_ns = std::min(end_ns - start_ns, max_copy_ns_);
   next_snapshot_ns_ = end_ns + std::clamp(2 * copy_ns, kSnapshotRetryNs, 100 * kMillisecondNs);
   if (!has_succeeded) return;
+  if (!is_real_time_) next_snapshot_ns_ = end_ns;  // A backtest has no writer to protect, and waiting moves its clock.
   snapshot_start_ns_ = start_ns;
   pause_ns_ = 0;
 }

@@ -12,7 +12,8 @@ namespace furlong {
 // Decides when a snapshot replaces the replay of a backlog, and how often snapshots may be attempted.
 class LatenessPolicy {
  public:
-  void configure(const SubscriberOptions& options, std::int64_t max_age_ns, std::uint32_t max_instruments) noexcept;
+  void configure(const SubscriberOptions& options, std::int64_t max_age_ns, std::uint32_t max_instruments,
+                 bool is_real_time) noexcept;
 
   void record_poll(std::int64_t now_ns, bool may_have_backlog) noexcept {
     if (!may_have_backlog) caught_up_ns_ = last_poll_ns_;
@@ -39,6 +40,7 @@ class LatenessPolicy {
   [[nodiscard]] bool check_lag(const BatchReader& reader, std::int64_t now_ns) noexcept;
 
   bool replay_until_lapped_ = false;
+  bool is_real_time_ = true;
   std::int64_t max_age_ns_ = 0;
   std::int64_t max_lag_ns_ = 0;
   std::int64_t max_copy_ns_ = 0;

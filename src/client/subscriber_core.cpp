@@ -62,7 +62,7 @@ void SubscriberCore::adopt_segment() {
   if (batch_.is_conflating && !table_.is_filtered()) changes_.get_queue().reserve(geometry.max_instruments);
   batch_.max_age_ns = options_.max_age_ns != 0 ? options_.max_age_ns : geometry.max_age_ns;
   expiry_.configure(batch_.max_age_ns, segment_.is_real_time());
-  lateness_.configure(options_, batch_.max_age_ns, geometry.max_instruments);
+  lateness_.configure(options_, batch_.max_age_ns, geometry.max_instruments, segment_.is_real_time());
   get_counter(Counter::kEpochCounter).set(batch_.epoch.counter);
 }
 

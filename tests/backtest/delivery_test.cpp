@@ -2,7 +2,6 @@
 #include "feed/files/block_writer.hpp"
 #include "feed/files/recording_output.hpp"
 #include "feed/trace_helpers.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -56,8 +55,7 @@ TEST(BacktestDelivery, GapsTakeNoRecordedTime) {
   TradeCounter counter;
   script.run_to_end(counter);
   EXPECT_EQ(counter.trade_count, 3U);
-  test_support::expect_failure("backtest-gap-advances-clock",
-                               [&] { EXPECT_EQ(script.get_subscriber().get_time_ns(), 0); });
+  EXPECT_EQ(script.get_subscriber().get_time_ns(), 0);
 }
 
 }  // namespace
