@@ -98,7 +98,7 @@ bool PublisherNode::poll() noexcept {
 
 void PublisherNode::request_handover() noexcept {
   const std::unique_lock lock = follower_.lock_core();
-  core_.request_handover(get_time_ns());
+  core_.request_handover(get_time_ns(), true);
 }
 
 StreamPosition PublisherNode::read_position() noexcept {

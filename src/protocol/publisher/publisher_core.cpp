@@ -54,7 +54,7 @@ void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) 
     if (!has_other_copy || now_ns - gap_hold_start_ns_ < kGapHoldIntervalNs) return write_gap(next_sequence);
     gap_hold_start_ns_ = now_ns;
     set_role(Role::kHoldingGap);
-    writer_.set_flags(kOriginFlag | kHandoverFlag | kInLossFlag);
+    writer_.set_flags(get_origin_flags(now_ns) | kHandoverFlag | kInLossFlag);
     standby_.restart_from_segment(next_sequence);
   }
   standby_.apply_gap(next_sequence);
@@ -152,7 +152,7 @@ void PublisherCore::write_gap(std::uint64_t next_sequence) noexcept {
 void PublisherCore::release_held_gap() noexcept {
   const RetainedFeed& feed = standby_.get_retained_feed();
   write_gap(feed.get_sequences().begin);
-  writer_.set_flags(kOriginFlag);
+  writer_.set_flags(get_origin_flags(clocks_.get_time_ns()));
   write_retained(writer_, feed, feed.get_indexes().begin);
   context_.counters[Counter::kUpdatesPublished].add(feed.get_indexes().get_size());
   writer_.commit();
@@ -177,7 +177,7 @@ void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& sou
   const StreamState& state = writer_.get_state();
   if (std::exchange(clock_shift_epoch_, state.epoch) != state.epoch) clock_shift_.reset();
   if (state.origin_time_ns != kNoTimeNs) clock_shift_.add_sample(now_ns, 2 * now_ns - state.origin_time_ns, 0);
-  if (std::exchange(should_reclaim_stream_, false)) try_take_over(now_ns);
+  if (isolation_.take_reclaim_request() && standby_.find_continuation()) try_take_over(now_ns);
 }
 
 void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noexcept {
@@ -190,13 +190,7 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
     standby_.raise_loss_sequence(status.loss_sequence);
   }
   if (status.reason == StatusReason::kStatedLoss) return;
-  const StreamState& state = writer_.get_state();
-  if (is_active() && message.epoch == state.epoch && message.host_index != context_.host_index) follower_ = status;
-  // A standby that was cut off returns with an epoch that starts far behind this publisher's hosts.
-  should_reclaim_stream_ |=
-      status.epoch_start.continuations[0].previous_epoch == state.epoch && follower_.header.epoch == state.epoch &&
-      now_ns - follower_.origin_time_ns < get_election_timeout_ns(context_.config) &&
-      follower_.next_sequence > status.epoch_start.get_first_sequence() + context_.config.get_reorder_window_size();
+  isolation_.on_status(message, writer_.get_state(), now_ns);
   monitor_.on_status(message, get_standby_status(now_ns), now_ns);
 }
 
@@ -228,7 +222,8 @@ void PublisherCore::poll_active(const FeedTimes& times, std::int64_t now_ns) noe
   if (times.origin_ns == last.origin_ns && times.arrival_ns > last.arrival_ns)
     writer_.append_heartbeat(admission_.increment_origin_time());
   write_feed_mark();
-  std::uint64_t flags = kOriginFlag | (now_ns < handover_end_ns_ ? kHandoverFlag : 0);
+  if (!is_sole_) isolation_.poll(writer_.get_state(), now_ns);
+  std::uint64_t flags = get_origin_flags(now_ns) | (now_ns < handover_end_ns_ ? kHandoverFlag : 0);
   const std::int64_t max_excess_ns = std::max(config.max_age_ns / 2, config.max_age_ns - kDeliveryMarginNs);
   if (admission_.has_conflict()) {
     flags |= kFeedConflictFlag;
@@ -239,9 +234,9 @@ void PublisherCore::poll_active(const FeedTimes& times, std::int64_t now_ns) noe
   writer_.commit();
 }
 
-void PublisherCore::request_handover(std::int64_t now_ns) noexcept {
+void PublisherCore::request_handover(std::int64_t now_ns, bool is_persistent) noexcept {
   if (!is_active()) return;
-  handover_end_ns_ = now_ns + kHandoverTimeoutNs;
+  handover_end_ns_ = is_persistent ? kMaxTimeNs : std::max(handover_end_ns_, now_ns + kHandoverTimeoutNs);
   poll_active(admission_.get_times(), now_ns);
 }
 
@@ -294,7 +289,10 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   set_readiness(measure_readiness(status, health, candidate));
   if (readiness_ == StandbyReadiness::kStreamBehind && !can_continue) health.handover_ns.reset();  // Until a repair.
   const TakeoverPlan plan = plan_takeover(config, health, candidate, {backoff_level_, now_ns - displacement_ns_});
-  if (plan.delay_ns != 0 || !status.is_feed_live) return set_role(Role::kFollowing);
+  // Between the heartbeats of a quiet market, readiness shows that its feed has missed none.
+  const bool has_feed = status.is_feed_live || (plan.reason == TakeoverReason::kHandover && is_ready() && can_continue);
+  if (plan.delay_ns != 0 || !has_feed) return set_role(Role::kFollowing);
+  isolation_.prepare_takeover(plan.reason == TakeoverReason::kSilence && !health.has_witness, now_ns);
   if (try_take_over(now_ns, plan.reason)) return;
   // Hosts cannot order a private session, so the segment must not fall behind a stream that still advances.
   const bool is_unordered = is_private_session(status.feed_position.session_id | writer_.get_state().feed_session_id);
@@ -351,6 +349,8 @@ StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status, c
       heartbeat_lag_.get_lag_ns(next_maintenance_ns_) > get_election_timeout_ns(context_.config);
   if (!status.is_feed_live && (is_private || has_missed_heartbeat)) return kFeedSilent;
   if (!has_stream) return kNoStream;
+  if (health.is_server_down) return kNoRecoveryServer;
+  if (health.is_multicast_down) return kNoMulticast;
   if (status.is_lagging || admission_.get_excess_delay_ns() > context_.config.max_age_ns) return kFeedBehind;
   if (is_private) return candidate.completeness == Completeness::kLess ? kStateIncomplete : kReady;
   const StreamComparator& comparator = standby_.get_comparator();
@@ -400,12 +400,12 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
     const bool has_shift = clock_shift_epoch_ == writer_.get_state().epoch;
     continue_segment(*index == feed.get_indexes().end ? origin_time_ns : feed.get_entry(*index).origin_time_ns,
                      has_shift ? clock_shift_.get_bound(now_ns).offset_ns : kNoTimeNs);
-    writer_.set_flags(kOriginFlag);
+    writer_.set_flags(get_origin_flags(now_ns));
     write_retained(writer_, feed, *index);
     context_.counters[Counter::kUpdatesPublished].add(feed.get_indexes().end - *index);
   } else {
     allocate_epoch();
-    standby_.install_table(highest_epoch_);
+    standby_.install_table(highest_epoch_, get_origin_flags(now_ns));
     if (writer_.get_state().feed_gap.sequence != 0) context_.counters[Counter::kFeedGaps].add();
   }
   if (origin_time_ns > writer_.get_state().origin_time_ns) writer_.append_heartbeat(origin_time_ns);

@@ -2,6 +2,7 @@
 
 #include "metrics/standby_readiness.hpp"
 #include "protocol/publisher/feed_admission.hpp"
+#include "protocol/publisher/isolation_monitor.hpp"
 #include "protocol/publisher/parallel_session.hpp"
 #include "protocol/publisher/stream_monitor.hpp"
 #include "protocol/receiver/receiver.hpp"
@@ -12,8 +13,8 @@ namespace furlong {
 // says, and changes the role.
 //
 // Its transport is the Port::kWriter socket. As a standby it needs the Receiver's three sockets and regular polls, also
-// between publish calls. While active it sends nothing, and needs only the Port::kWriter socket and a poll about once
-// a millisecond; leave the groups then, and discard their queues before they are used again.
+// between publish calls. While active it needs only the Port::kWriter socket and a poll about once a millisecond;
+// leave the groups then, and discard their queues before they are used again.
 class PublisherCore final : private FeedSink {
  public:
   struct Options {
@@ -35,7 +36,8 @@ class PublisherCore final : private FeedSink {
   }
   void poll(std::int64_t now_ns) noexcept;
   bool advance_table() noexcept { return !is_active() && standby_.advance_table(); }
-  void request_handover(std::int64_t now_ns) noexcept;
+  // The request expires after a second, unless is_persistent.
+  void request_handover(std::int64_t now_ns, bool is_persistent = false) noexcept;
   // Starts an empty epoch that makes every publisher, host and reader forget its feed position.
   void reset_feed(std::int64_t now_ns) noexcept;
 
@@ -73,6 +75,9 @@ class PublisherCore final : private FeedSink {
 
   void on_message(const Message& message, std::int64_t now_ns) noexcept;
   void poll_active(const FeedTimes& times, std::int64_t now_ns) noexcept;
+  [[nodiscard]] std::uint64_t get_origin_flags(std::int64_t now_ns) const noexcept {
+    return kOriginFlag | (!is_sole_ && isolation_.is_isolated(now_ns) ? kUnfollowedFlag : 0);
+  }
   // Adopts highest_reset_ms_ if it is new, and forgets the session if that started before it.
   void follow_reset(std::int64_t now_ns) noexcept;
   void apply_reset(bool is_state_void, std::int64_t now_ns) noexcept;
@@ -122,8 +127,7 @@ class PublisherCore final : private FeedSink {
   TakeoverReason takeover_reason_ = TakeoverReason::kSilence;  // Of its last epoch.
   std::uint32_t backoff_level_ = 0;
   std::int64_t displacement_ns_ = kNoTimeNs;
-  StatusMessage follower_;  // The last from another host in an epoch of this publisher.
-  bool should_reclaim_stream_ = false;
+  IsolationMonitor isolation_{context_};
   LagMeter feed_lag_;
   LagMeter heartbeat_lag_;  // Progress is the time of the last message or heartbeat, on the active publisher's clock.
 

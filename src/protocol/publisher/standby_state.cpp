@@ -240,7 +240,7 @@ void StandbyState::copy_table(std::uint64_t next_index) noexcept {
   has_copied_stream_ = true;
 }
 
-void StandbyState::install_table(const Epoch& epoch) noexcept {
+void StandbyState::install_table(const Epoch& epoch, std::uint64_t flags) noexcept {
   StreamPosition position = apply_pending_updates().get_position();
   position.set_feed_position({position.feed_session_id, retained_.get_sequences().end});
   position.epoch = epoch;
@@ -248,7 +248,7 @@ void StandbyState::install_table(const Epoch& epoch) noexcept {
   // A reset by any publisher that has heard of this epoch voids the table, whatever the wall clocks showed.
   position.times = {times_.reset_ms, std::min(position.times.start_ms, epoch.counter)};
   position.origin_time_ns = kNoTimeNs;  // The content has no known age until the next feed message.
-  writer_.install(position, table_.make_snapshot_entries(), kOwnClockBound, kOriginFlag, {}, table_.get_user_values());
+  writer_.install(position, table_.make_snapshot_entries(), kOwnClockBound, flags, {}, table_.get_user_values());
 }
 
 }  // namespace furlong

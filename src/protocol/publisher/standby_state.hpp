@@ -84,7 +84,7 @@ class StandbyState {
   [[nodiscard]] std::optional<std::uint64_t> find_continuation() const noexcept;
   [[nodiscard]] std::uint64_t get_max_write_count() const noexcept { return max_write_count_; }
   // Installs its table as the start of `epoch`.
-  void install_table(const Epoch& epoch) noexcept;
+  void install_table(const Epoch& epoch, std::uint64_t flags) noexcept;
 
  private:
   // The table overlaps cache misses only within a call (journal/linked-standby.md).

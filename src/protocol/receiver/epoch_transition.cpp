@@ -7,7 +7,8 @@ namespace furlong {
 namespace {
 
 constexpr std::int64_t kQueryIntervalNs = 2 * kMillisecondNs;
-// A host that is more complete or far ahead waits this many announcements for a better publisher to take over.
+// A host waits this many announcements for a better publisher to take over, if it is more complete or far ahead, or if
+// the epoch has no follower.
 constexpr std::int64_t kIncompleteTableDelayFactor = 3;
 
 // A table at `version` may replace `segment` only if it has a feed gap at or after this feed sequence. 0: it needs
@@ -112,7 +113,8 @@ bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t no
   const StreamState& state = writer_.get_state();
   const std::uint64_t lead = state.next_sequence - find_common_end().value_or(state.next_sequence);
   if (writer_.has_table() &&
-      (status.complete_from > state.complete_from || lead > context_.config.get_reorder_window_size()) &&
+      (status.complete_from > state.complete_from || lead > context_.config.get_reorder_window_size() ||
+       (status.flags & kUnfollowedFlag) != 0) &&
       now_ns - first_status_ns_ < kIncompleteTableDelayFactor * get_announcement_interval_ns(context_.config)) {
     return false;
   }

@@ -7,6 +7,9 @@
 
 namespace furlong {
 
+// A bit of StreamState::flags: the active publisher has lately heard no other host.
+inline constexpr std::uint64_t kUnfollowedFlag = 16;
+
 // Decides how a host's segment enters the epoch that its receiver follows, and takes it across a continuation.
 //
 // A host that is behind the continuation's first sequence repairs up to it. One that is ahead compares the updates that
