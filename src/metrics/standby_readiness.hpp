@@ -39,7 +39,7 @@ enum class StandbyReadiness : std::uint8_t {
        "its feed differs from the stream at equal positions",
        "no update or restated definition has shown that it has the stream's instrument ids",
        "it has missed a part of the feed that its host's segment has not reached", "it has not polled for a second",
-       "the recovery server of its host does not run", "its multicast reaches no other host's recovery server"});
+       "the recovery server of its host does not run", "its multicast reaches no other host"});
 }
 
 }  // namespace furlong

@@ -21,5 +21,15 @@ TEST_F(MulticastFailure, StandbyReplacesAPublisherThatReachesHostsOnlyByRepairs)
   EXPECT_EQ(reader_.gap_count, 0U);
 }
 
+TEST_F(MulticastFailure, StandbyIsReadyIfOnlyTheActivePublishersHostReceivesNone) {
+  open_session();
+  network_.impair({kNeverNs, kAllHosts, 1U << kPrimary, 1U << static_cast<unsigned>(Port::kRepair), 100});
+  send_updates_for(2 * kSecondNs, make_bid(101));
+  EXPECT_TRUE(get_publisher(kStandby).is_ready());
+  get_publisher(kPrimary).request_handover(hosts_[kPrimary]->read_time_ns());
+  send_updates_for(20 * kMillisecondNs, make_bid(102));
+  EXPECT_TRUE(get_publisher(kStandby).is_active());
+}
+
 }  // namespace
 }  // namespace furlong::simulation

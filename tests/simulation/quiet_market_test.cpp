@@ -55,5 +55,32 @@ TEST_F(QuietMarketWithLongMaxAge, SlowerStandbyDoesNotTakeOver) {
   EXPECT_EQ(get_fresh_bid(), 100);
 }
 
+class QuietUnsequencedFeeds : public ScriptedClusterFixture {
+ protected:
+  QuietUnsequencedFeeds() : ScriptedClusterFixture(2, 3 * kSecondNs) {}
+
+  void publish_updates(std::uint32_t host_index, std::uint64_t sequence, const std::vector<Update>& updates) {
+    Host& host = *hosts_[host_index];
+    host.publish(FeedBatch{make_private_session(host_index), sequence, kNoFeedTime, host.read_time_ns(), updates});
+  }
+};
+
+TEST_F(QuietUnsequencedFeeds, HeartbeatsWithDifferentPhasesCauseNoTakeover) {
+  const std::vector<Update> opening = make_opening(100);
+  const std::uint64_t next_sequence = opening.size() + 1;
+  for (const std::uint32_t host_index : {kPrimary, kStandby}) publish_updates(host_index, 1, opening);
+  for (; now_ns_ < 500 * kMillisecondNs; run_for(kMillisecondNs)) {
+    for (const std::uint32_t host_index : {kPrimary, kStandby}) publish_updates(host_index, next_sequence, {});
+  }
+  ASSERT_TRUE(get_publisher(kPrimary).is_active());
+  for (int index = 0; index < 4; ++index) {
+    run_for(150 * kMillisecondNs);
+    publish_updates(kPrimary, next_sequence, {});
+    run_for(850 * kMillisecondNs);
+    publish_updates(kStandby, next_sequence, {});
+  }
+  EXPECT_EQ(hosts_[kStandby]->get_counters()[Counter::kTakeovers].get(), 0U);
+}
+
 }  // namespace
 }  // namespace furlong::simulation

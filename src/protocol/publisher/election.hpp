@@ -31,7 +31,7 @@ struct StreamHealth {
   bool is_bypassed = false;                 // It advances without live data, so only statuses show its progress.
   bool has_witness = false;                 // Any other host has answered it during this failure.
   bool is_server_down = false;              // The recovery server of the standby's host does not run.
-  bool is_multicast_down = false;           // The standby's multicast reaches no other host's recovery server.
+  bool is_multicast_down = false;           // The standby's multicast reaches no other host.
 };
 
 // Of the epoch that the standby would start, relative to the stream.

@@ -6,7 +6,7 @@
 namespace furlong {
 
 // Tests whether a standby's multicast reaches another host, which a takeover needs. It probes the repair group, where
-// only the recovery servers answer.
+// the recovery servers answer. Every host answers a retry, since the fault may be on the servers' side.
 class MulticastProber {
  public:
   explicit MulticastProber(const HostContext& context) noexcept : context_(context) {}
@@ -14,7 +14,9 @@ class MulticastProber {
   void on_status(const Message& message, const StatusMessage& status, std::int64_t now_ns) noexcept {
     if (!message.is_from_server || message.host_index == context_.host_index) return;
     has_heard_server_ = true;
-    if (status.reason != StatusReason::kProbeReply || status.nonce != get_nonce()) return;
+    if (status.reason == StatusReason::kProbeReply && status.nonce == get_nonce()) on_reply(now_ns);
+  }
+  void on_reply(std::int64_t now_ns) noexcept {
     unanswered_count_ = 0;
     next_probe_ns_ = now_ns + kProbeIntervalNs;
   }
@@ -25,8 +27,9 @@ class MulticastProber {
     has_heard_server_ = false;
     ++unanswered_count_;
     next_probe_ns_ = now_ns + (has_failed() ? kProbeIntervalNs : kRetryIntervalNs);
+    const ProbePurpose purpose = unanswered_count_ == 1 ? ProbePurpose::kClock : ProbePurpose::kWitness;
     context_.send_message(config.get_endpoint(config.repair_group, Port::kRepair),
-                          ProbeMessage{.nonce = get_nonce(), .send_time_ns = now_ns});
+                          ProbeMessage{.nonce = get_nonce(), .send_time_ns = now_ns, .purpose = purpose});
   }
   [[nodiscard]] bool has_failed() const noexcept { return unanswered_count_ > kMaxUnansweredCount; }
 

@@ -28,6 +28,9 @@ void StreamMonitor::on_status(const Message& message, const StandbyStatus& own, 
     server_silence_ns_ = 0;
   } else if (status.reason != StatusReason::kAnnouncement || (!message.is_from_server && !is_origin)) {
     witnesses_[message.host_index] = true;
+    // A witness's answer has no nonce. Without a recent unicast probe, it is that of a multicast one.
+    if (status.reason == StatusReason::kAnnouncement && now_ns - witness_probe_ns_ > election_timeout_ns_)
+      multicast_.on_reply(now_ns);
   }
   multicast_.on_status(message, status, now_ns);
   if (message.epoch != epoch_ || epoch_ == Epoch{}) return;
@@ -89,7 +92,9 @@ void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns
   if (own.is_feed_live) {
     const std::int64_t timeout_ns = own.can_continue ? context_.config.takeover_timeout_ns : election_timeout_ns_;
     silence_.add_time(std::min(elapsed_ns, timeout_ns / 5), own, timeout_ns / 2);
-    if (own.feed_arrival_ns - own.excess_delay_ns > min_uncarried_arrival_ns_ && !own.is_below_floor)
+    // A private session has heartbeats of its own, and its takeover costs a feed gap.
+    if (own.feed_arrival_ns - own.excess_delay_ns > min_uncarried_arrival_ns_ && !own.is_below_floor &&
+        !is_private_session(own.feed_position.session_id))
       silence_.raise_stall(timeout_ns / 2);
     lag_.add_time(elapsed_ns, own, election_timeout_ns_ / 2);
     undelivered_.add_time(elapsed_ns, own, election_timeout_ns_ / 2);

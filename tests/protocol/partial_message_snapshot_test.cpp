@@ -1,0 +1,36 @@
+#include <gtest/gtest.h>
+
+#include "protocol/publisher/feed_writer.hpp"
+#include "protocol/publisher/standby_state.hpp"
+#include "support/expected_failure.hpp"
+#include "support/test_host.hpp"
+
+namespace furlong::test_support {
+namespace {
+
+TEST(PartialMessageSnapshot, DoesNotMakeAnIdenticalFeedDiffer) {
+  const MemorySegment segment({.max_instruments = 4, .ring_slots = 64, .max_age_ns = kSecondNs});
+  SegmentWriter writer(segment.get_bytes());
+  const ClusterConfig config{.max_instruments = 4};
+  StandbyState standby(config, writer, 1, false);
+  standby.start_session({.position = {.session_id = 1, .next_sequence = 1}});
+  const Update first = define_symbol(0, "IBM");
+  const Update last = define_symbol(1, "BAC");
+  const UpdateRun last_run{.first_sequence = 1, .updates = {&last, 1}};
+  UpdateRun first_run{.first_sequence = 1, .updates = {&first, 1}};
+  first_run.numbering = UpdateRun::Numbering::kPartial;
+  standby.apply_updates(first_run, 0);
+  standby.apply_updates(last_run, 0);
+  standby.confirm_sequence(2);
+
+  StreamPosition position{.epoch = {1, 1}, .next_sequence = 2, .instrument_count = 1};
+  position.set_feed_position({.session_id = 1, .next_sequence = 1, .partial_update_count = 1});
+  writer.install(position, std::array<InstrumentState, 1>{}, {}, 0);
+  write_run(writer, last_run, 0);
+  writer.commit();
+  standby.compare_with_stream(1);
+  expect_failure("snapshot-inside-message", [&] { EXPECT_TRUE(standby.is_segment_verified()); });
+}
+
+}  // namespace
+}  // namespace furlong::test_support
