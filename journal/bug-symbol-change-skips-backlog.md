@@ -16,7 +16,7 @@ a snapshot of that one sequence. A snapshot's replay applies renames, and up to 
 **Changed tests.** The first two of those and `Backlog.SymbolChangeAmongRestatements*` expected the stale period or the
 loss.
 
-**Cost.** Each change has its own snapshot event, at which the recorder writes its whole table.
+**Cost.** Each change has its own snapshot event, which caused bug-recorder-table-for-each-rename.md.
 
 | Script | Exit statuses after the fix | With `--control` |
 |---|---|---|

@@ -100,7 +100,33 @@ void Recorder::on_update(const Update& update, const Delivery& delivery) {
   }
   position_ = {delivery.epoch, delivery.sequence};
   append_entry(poll_time_ns_, update);
-  block_.updates.back().instrument_id = delivery.instrument.index;  // Unlike an id, it is stable across epochs.
+  block_.updates.back().instrument_id = get_recorded_id(delivery.instrument);
+}
+
+std::uint32_t& Recorder::get_recorded_id(InstrumentHandle instrument) {
+  while (recorded_ids_.size() < subscriber_.get_instrument_count()) recorded_ids_.push_back(id_count_++);
+  return recorded_ids_[instrument.index];
+}
+
+// Records the one definition that the gap has skipped, because a feed can rename thousands of instruments at once, and
+// a recorded snapshot has the whole table. False if the new symbol is not subscribed.
+bool Recorder::record_symbol_change(const Snapshot& snapshot) {
+  const std::span instruments = snapshot.changed_instruments;
+  const auto is_defined = [&](InstrumentHandle handle) { return subscriber_.get_last_state(handle).is_defined != 0; };
+  if (instruments.size() > 2 || std::ranges::count_if(instruments, is_defined) != 1) return false;
+  const InstrumentHandle instrument = *std::ranges::find_if(instruments, is_defined);
+  // The symbol takes the id of the one that it replaces, or else an unused one. Its own former id is then unused.
+  if (const auto replaced = std::ranges::find_if_not(instruments, is_defined); replaced != instruments.end()) {
+    std::swap(get_recorded_id(instrument), get_recorded_id(*replaced));
+  } else {
+    if (!unused_id_) unused_id_ = id_count_++;
+    std::swap(get_recorded_id(instrument), *unused_id_);
+  }
+  const InstrumentState state = subscriber_.get_last_state(instrument);
+  Update definition = make_definition(0, 0, state.symbol);
+  definition.flags |= get_unknown_field_flags(static_cast<std::uint8_t>(~state.valid_fields));
+  on_update(definition, {snapshot.epoch, snapshot.sequence, instrument});
+  return true;
 }
 
 void Recorder::on_gap(const Gap& gap) {
@@ -108,6 +134,7 @@ void Recorder::on_gap(const Gap& gap) {
   ++totals_.gap_count;
   if (gap.cause != GapCause::kFeedGap) {
     gap_cause_ = gap.cause;
+    is_gap_one_definition_ = gap.cause == GapCause::kSymbolChange && gap.first_sequence == gap.last_sequence;
   } else {
     read_clock();
     ++position_.sequence;
@@ -118,6 +145,10 @@ void Recorder::on_gap(const Gap& gap) {
 
 void Recorder::on_snapshot(const Snapshot& snapshot) {
   read_clock();
+  if (std::exchange(is_gap_one_definition_, false) && record_symbol_change(snapshot)) {
+    gap_cause_.reset();
+    return;
+  }
   if (totals_.snapshot_count++ == 0) {
     append_entry(poll_time_ns_, make_freshness_marker(false));
   } else if (!gap_cause_ && snapshot.changed_instruments.empty()) {
@@ -130,9 +161,10 @@ void Recorder::on_snapshot(const Snapshot& snapshot) {
   table.set_positions(position_, snapshot.feed_position);
   for (std::uint32_t index = 0; index < subscriber_.get_instrument_count(); ++index) {
     const InstrumentState state = subscriber_.get_last_state({index});
-    table.set_state(index, state);
+    const std::uint32_t instrument_id = get_recorded_id({index});
+    table.set_state(instrument_id, state);
     detail::visit_user_kinds(state.user_kinds, [&](std::uint32_t kind_index) {
-      table.set_user_value(index, kind_index,
+      table.set_user_value(instrument_id, kind_index,
                            subscriber_.get_last_user_value({index}, kind_index).value_or(UserValue{}));
     });
   }

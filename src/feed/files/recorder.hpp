@@ -49,6 +49,8 @@ class Recorder {
   static constexpr std::int64_t kSlewIntervalNs = 10 * kMillisecondNs;
   static constexpr std::int64_t kMaxSlewStepNs = 10 * kMicrosecondNs;
 
+  [[nodiscard]] std::uint32_t& get_recorded_id(InstrumentHandle instrument);
+  [[nodiscard]] bool record_symbol_change(const Snapshot& snapshot);
   void read_clock();
   void adopt_deadline(std::int64_t deadline_ns);
   void append_entry(std::int64_t time_ns, const Update& entry);
@@ -74,6 +76,11 @@ class Recorder {
   std::optional<GapCause> gap_cause_;  // From a gap until its snapshot.
   bool is_stale_reported_ = false;     // By the subscriber, since the last freshness marker.
   bool is_live_ = false;
+  bool is_gap_one_definition_ = false;
+  // By handle, and equal to it until a symbol changes. Unlike the stream's ids, they are stable across epochs.
+  std::vector<std::uint32_t> recorded_ids_;
+  std::optional<std::uint32_t> unused_id_;
+  std::uint32_t id_count_ = 0;
   Totals totals_;
   TraceBlock block_;
   BlockQueue queue_{kMaxQueuedBlockCount};
