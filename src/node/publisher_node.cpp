@@ -14,6 +14,7 @@ constexpr std::size_t kMaxQueuedUpdateCount = 1U << 16U;
 constexpr std::size_t kMaxQueuedBatchCount = 1U << 12U;
 // Each turn at the lock moves the core's cache lines between two CPUs.
 constexpr std::int64_t kQueueAdmissionIntervalNs = 40 * kMicrosecondNs;
+constexpr std::int64_t kLossAnnouncementTimeoutNs = 500 * kMillisecondNs;
 
 }  // namespace
 
@@ -40,6 +41,17 @@ PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host
   has_progress_ = false;  // The watchdog starts at the handler's first call, after the rest of its set-up.
   is_constructed_ = true;
   start_follower();
+}
+
+PublisherNode::~PublisherNode() {
+  const auto has_unpublished_loss = [&] {
+    const std::unique_lock lock = follower_.lock_core();
+    return !core_.is_active() && core_.has_unpublished_loss();
+  };
+  const std::int64_t deadline_ns = get_time_ns() + kLossAnnouncementTimeoutNs;
+  while (has_unpublished_loss() && get_time_ns() < deadline_ns) {
+    if (!poll()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
 }
 
 PublishResult PublisherNode::publish_batch(const FeedBatch& batch) noexcept {

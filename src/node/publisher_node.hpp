@@ -24,6 +24,10 @@ class PublisherNode {
 
   // Throws std::runtime_error.
   PublisherNode(const ClusterConfig& config, const HostConfig& host, const Options& options);
+  PublisherNode(const PublisherNode&) = delete;
+  PublisherNode& operator=(const PublisherNode&) = delete;
+  // A standby first repeats a stated loss until the stream has it, for at most 500 ms.
+  ~PublisherNode();
 
   // Runs admit(FeedAdmission&, now_ns), and then the periodic work if that is due.
   template <typename Admit>

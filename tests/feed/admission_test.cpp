@@ -327,14 +327,14 @@ TEST(FeedMark, OfAnEmptyStreamContradictsAMessageFromBeforeItsHeartbeats) {
 TEST(FeedMark, OfAnEmptyStreamDoesNotInheritTheTimeOfALaterMessage) {
   CheckingFeedSink successor(kMaxInstruments);
   successor.stream.feed_session_id = kSession;
-  successor.stream.feed_mark = {kSession + kSecondNs, 100, 100};
+  successor.stream.feed_mark = {kSession + kSecondNs, 100};
   ASSERT_EQ(successor.admission.admit_heartbeat({kSession, 1, kSession, successor.now_ns}, successor.now_ns),
             PublishResult::kAccepted);
   EXPECT_EQ(admit_under_mark(successor.admission.make_mark(), kSession, true), PublishResult::kAccepted);
 }
 
 TEST(FeedMark, AllowsJitterOnlyBetweenSeparateHandlers) {
-  const FeedMark mark{kSession, 2, 2};
+  const FeedMark mark{kSession, 2};
   EXPECT_EQ(admit_under_mark(mark, kSession + kMillisecondNs, false), PublishResult::kAccepted);
   EXPECT_EQ(admit_under_mark(mark, kSession + kMillisecondNs, true), PublishResult::kFeedConflict);
 }

@@ -279,11 +279,28 @@ TEST_F(LinkedFeedTest, InvalidStatusOutlastsTheNextSequence) {
   expect_failover_without_a_gap();
 }
 
-TEST_F(LinkedFeedTest, LongRunOfMessagesWithoutUpdatesCostsNoGap) {
+TEST_F(LinkedFeedTest, DestructorOfAStandbyWaitsUntilTheStreamHasItsLoss) {
   open_session(100);
-  for (int index = 0; index < 100'000; ++index) publish_message({});
+  Publisher& standby = publishers_[publishers_[0].is_active() ? 1 : 0];
+  standby.publish_feed_gap();
+  const std::int64_t start_ns = get_time_ns();
+  { const Publisher destroyed = std::move(standby); }
+  EXPECT_GE(get_time_ns() - start_ns, 500 * kMillisecondNs);  // The timeout, because the active handler makes no call.
+}
+
+TEST_F(LinkedFeedTest, LongRunOfMessagesWithoutUpdatesCostsNoGap) {
+  // Each message takes a slot, so the reader must poll within a lap of the ring.
+  const auto publish_empty_messages = [&] {
+    for (int batch_index = 0; batch_index < 100; ++batch_index) {
+      const std::uint64_t sequence = subscriber_->get_sequence();
+      for (int index = 0; index < 1000; ++index) publish_message({});
+      ASSERT_TRUE(poll_until([&] { return subscriber_->get_sequence() >= sequence + 1000; }));
+    }
+  };
+  open_session(100);
+  publish_empty_messages();
   publish_message({make_trade(0, 0, {100, 1}), make_bid(101)});
-  for (int index = 0; index < 100'000; ++index) publish_message({});
+  publish_empty_messages();
   ASSERT_TRUE(poll_until([&] { return get_fresh_bid() == 101 && has_ready_standby(); }));
   EXPECT_EQ(gap_causes_, std::vector<GapCause>{});
   expect_failover_without_a_gap();

@@ -21,7 +21,6 @@ TEST(PartialMessageSnapshot, DoesNotMakeAnIdenticalFeedDiffer) {
   first_run.numbering = UpdateRun::Numbering::kPartial;
   standby.apply_updates(first_run, 0);
   standby.apply_updates(last_run, 0);
-  standby.confirm_sequence(2);
 
   StreamPosition position{.epoch = {1, 1}, .next_sequence = 2, .instrument_count = 1};
   position.set_feed_position({.session_id = 1, .next_sequence = 1, .partial_update_count = 1});

@@ -20,7 +20,6 @@ TEST(StreamComparator, DifferenceEndsWithTheTableOfAnotherEpoch) {
     writer.commit();
     const Update own = define_symbol(0, "IBM");
     standby.apply_updates({.first_sequence = sequence, .updates = {&own, 1}}, 0);
-    standby.confirm_sequence(sequence + 1);
     standby.compare_with_stream(1);
   };
   run_epoch(1, define_symbol(0, "BAC"));
@@ -41,7 +40,6 @@ TEST(StreamComparator, TablesCountAsReadOnlyOnceTheFeedHasReachedTheStream) {
   const Update own = define_symbol(0, "IBM");
   for (const std::uint64_t sequence : {1, 2}) {
     standby.apply_updates({.first_sequence = sequence, .updates = {&own, 1}}, 0);
-    standby.confirm_sequence(sequence + 1);
     EXPECT_EQ(standby.reconcile_tables(), sequence == 2);
   }
 }
@@ -67,7 +65,6 @@ TEST(StreamComparator, FindsOneDifferentBitAtAnyIndexOfARun) {
         update.payload_words[bit_index / 64] ^= std::uint64_t{1} << bit_index % 64;
       }
       standby.apply_updates({.first_sequence = index + 1, .updates = {&update, 1}}, 0);
-      standby.confirm_sequence(index + 2);
       standby.compare_with_stream(12);
     }
     EXPECT_EQ(standby.get_comparator().is_diverged(), bit_index != kBitCount) << "bit_index=" << bit_index;

@@ -177,7 +177,7 @@ bool FeedHandler::continues_other_run(const FeedItem& item) const {
   if (lowest != lowest_items_.end() && lowest->second.first_sequence < item.first_sequence) return false;
   const FeedPosition position{static_cast<std::uint64_t>(item.session_start_ns), item.first_sequence};
   if (std::ranges::count(context_.truth.feed_positions, position) == 0 &&
-      position != context_.host.get_stream_state().get_known_feed_position() &&
+      position != context_.host.get_stream_state().get_feed_position() &&
       position != context_.host.get_publisher()->get_admission().get_position()) {
     return false;
   }

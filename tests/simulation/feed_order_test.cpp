@@ -367,7 +367,7 @@ TEST_F(VariableMessages, StandbyThatIsBehindTheStreamsEmptyMessagesDoesNotTakeOv
   run.generate_empty_messages(100);
   world_.run_for(50 * kMillisecondNs);
   Host& standby = *world_.hosts[kStandby];
-  ASSERT_GE(standby.get_stream_state().get_known_feed_position().next_sequence, next_sequence + 100);
+  ASSERT_GE(standby.get_stream_state().get_feed_position().next_sequence, next_sequence + 100);
   world_.hosts[kPrimary]->crash_writer(kNeverNs);
   for (int step = 0; step < 500; ++step) {
     standby.publish(FeedHeartbeat{run.get_session_start_ns(), next_sequence, kNoFeedTime, standby.read_time_ns()});

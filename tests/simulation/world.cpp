@@ -70,8 +70,6 @@ void World::record_feed_positions() {
   truth.feed_positions.clear();
   for (const auto& host : hosts) {
     truth.feed_positions.push_back(host->get_position().get_feed_position());
-    if (host->get_publisher() == nullptr) continue;
-    truth.feed_positions.push_back(host->get_stream_state().get_known_feed_position());
   }
 }
 

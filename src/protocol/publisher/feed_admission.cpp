@@ -106,11 +106,11 @@ PublishResult FeedAdmission::admit_numbered(const FeedBatch& call, std::uint64_t
     updates = updates.last(1);
   }
   if (!updates.empty()) result = std::max(result, publish_run({sequence, Numbering::kOneEach, updates}));
-  if (updates.empty() && sequence == 1) [[unlikely]] {
-    // An empty state precedes every other, so the stream must show that this session has ended the earlier ones.
+  if (updates.empty()) {  // Every message takes a slot, so the stream's feed position is that of its publisher.
     sink_.apply_updates({sequence, Numbering::kOneEach, std::array{make_invalidation(0, 0, 0)}}, times_.origin_ns);
   }
-  if (result != PublishResult::kAccepted) report_forwarded_gap(call.updates, now_ns);
+  if (result != PublishResult::kAccepted && updates.size() == 1)
+    report_forwarded_gap(message_count == 1 ? call.updates : updates, now_ns);
   sink_.confirm_position(end_sequence, times_);
   if (publish_pending_restatements(now_ns)) sink_.confirm_position(end_sequence, times_);
   return result;
@@ -240,10 +240,8 @@ FeedMark FeedAdmission::make_mark() const noexcept {
   if (has_conflict()) return {.next_sequence = FeedMark::kConflictSequence};
   FeedMark mark = newest_.next_sequence >= stream_.feed_mark.next_sequence ? newest_ : stream_.feed_mark;
   mark.is_late = excess_delay_ns_ > config_.max_age_ns / 2 ? 1 : 0;
-  if (mark.next_sequence == newest_.next_sequence)
-    mark.first_empty_sequence = stream_.get_feed_position().next_sequence;
   const std::int64_t empty_time_ns = mark.next_sequence <= 1 ? mark.feed_time_ns : 0;  // A mark can precede its data.
-  if (is_empty(position_)) mark = {std::max(empty_time_ns, heartbeat_time_ns_), 1, 1};
+  if (is_empty(position_)) mark = {std::max(empty_time_ns, heartbeat_time_ns_), 1};
   return delay_.complete_mark(mark);
 }
 
@@ -321,7 +319,7 @@ inline bool FeedAdmission::contradicts_stream(std::uint64_t first_sequence, cons
 }
 
 bool FeedAdmission::is_confirmed_by_stream(const FeedPosition& position) const noexcept {
-  return is_stream_in(position.session_id) && position.next_sequence == stream_.get_known_feed_position().next_sequence;
+  return is_stream_in(position.session_id) && position.next_sequence == stream_.get_feed_position().next_sequence;
 }
 
 inline void FeedAdmission::measure_times(const FeedBatch& call, std::int64_t untimed_delay_ns,
@@ -347,8 +345,13 @@ PublishResult FeedAdmission::publish_run(const UpdateRun& run) noexcept {
     return PublishResult::kAccepted;
   }
   PublishResult result = PublishResult::kAccepted;
-  for (std::size_t index = 0; index < run.updates.size(); index += copies_.size()) {
-    const auto copies = std::span(copies_).first(std::min(run.updates.size() - index, copies_.size()));
+  const bool is_batch = run.numbering == Numbering::kOneEach && run.updates.size() > 1;
+  for (std::size_t index = 0; index < run.updates.size();) {
+    // A forwarded gap is stated right after its own message, so that its sequence is the same for every handler.
+    const auto rest = run.updates.subspan(index, std::min(run.updates.size() - index, copies_.size()));
+    const auto gap = is_batch ? std::ranges::find(rest, UpdateKind::kFeedGap, &Update::kind) : rest.end();
+    const auto copies =
+        std::span(copies_).first(gap != rest.end() ? static_cast<std::size_t>(gap - rest.begin()) + 1 : rest.size());
     std::ranges::transform(run.updates.subspan(index, copies.size()), copies.begin(), [&](Update update) {
       if (const PublishResult error = check_update(update, config_); error != PublishResult::kAccepted) {
         if (result == PublishResult::kAccepted) result = error;
@@ -361,6 +364,8 @@ PublishResult FeedAdmission::publish_run(const UpdateRun& run) noexcept {
     });
     const std::uint64_t sequence = run.first_sequence + (run.numbering == Numbering::kOneEach ? index : 0);
     sink_.apply_updates({sequence, run.numbering, copies}, times_.origin_ns);
+    index += copies.size();
+    if (gap != rest.end()) sink_.apply_stated_loss(run.first_sequence + index, times_.arrival_ns);
   }
   return result;
 }

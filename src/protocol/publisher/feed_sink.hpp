@@ -9,7 +9,7 @@ namespace furlong {
 
 // Valid updates whose reserved field is 0.
 struct UpdateRun {
-  // The values are the feed steps of an update that follows no empty message.
+  // The values are feed steps.
   enum class Numbering : std::uint16_t {
     kOneEach = 0,                  // Each update is the last of a message, from first_sequence on.
     kPartial = 1,                  // They belong to the message first_sequence, which has more.

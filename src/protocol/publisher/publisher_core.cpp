@@ -17,6 +17,7 @@ constexpr std::int64_t kHandoverTimeoutNs = kSecondNs;
 constexpr std::int64_t kMinGapHoldNs = 10 * kMillisecondNs;
 constexpr std::int64_t kMaxGapHoldNs = 50 * kMillisecondNs;
 constexpr std::int64_t kGapHoldIntervalNs = 200 * kMillisecondNs;
+constexpr std::size_t kMaxHeldGapCount = 4096;
 // Slots bypass the cache, so the comparison reads them in batches that overlap the misses.
 constexpr std::uint64_t kComparisonBatchSize = 256;
 constexpr std::int64_t kMaintenanceIntervalNs = kMillisecondNs;
@@ -35,6 +36,7 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
       parallel_session_(standby_, writer),
       admission_(context.config, clocks_, writer.get_state(), context.counters, *this, options.is_feed_shared),
       clock_shift_(context.config.clock_drift_ppm) {
+  held_gaps_.reserve(kMaxHeldGapCount);
   if (is_sole_ && std::ranges::count_if(context.config.hosts, &HostConfig::is_recovery) > 1) {
     listening_end_ns_ = now_ns + get_election_timeout_ns(context.config);
   }
@@ -43,31 +45,45 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
 void PublisherCore::start_session(std::int64_t now_ns) noexcept {
   standby_.start_session(admission_.get_version());
   parallel_session_.start_session(now_ns);
+  repeated_losses_.start_session();
+  if (role_ == Role::kActive && !is_empty(admission_.get_position()) && try_hold_gap(now_ns)) return;
   if (is_active()) return start_epoch(now_ns);
   enforce_stated_loss(now_ns);
 }
 
 void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
   context_.counters[Counter::kFeedGaps].add();
-  if (role_ == Role::kActive) {  // A further gap extends the held one.
-    const bool has_other_copy = !is_sole_ && !is_private_session(admission_.get_position().session_id);
-    if (!has_other_copy || now_ns - gap_hold_start_ns_ < kGapHoldIntervalNs) return write_gap(next_sequence);
-    gap_hold_start_ns_ = now_ns;
-    set_role(Role::kHoldingGap);
-    writer_.set_flags(get_origin_flags(now_ns) | kHandoverFlag | kInLossFlag);
-    standby_.restart_from_segment(next_sequence);
+  if (role_ == Role::kHoldingGap && held_gaps_.size() == kMaxHeldGapCount) release_held_gap();
+  if (role_ == Role::kActive) {
+    if (!try_hold_gap(now_ns)) return write_gap(next_sequence);
+    standby_.restart_from_segment();
   }
   standby_.apply_gap(next_sequence);
+  if (role_ == Role::kHoldingGap && writer_.get_state().feed_session_id == admission_.get_position().session_id)
+    held_gaps_.push_back({next_sequence, standby_.get_retained_feed().get_indexes().end});
+}
+
+bool PublisherCore::try_hold_gap(std::int64_t now_ns) noexcept {
+  if (is_sole_ || is_private_session(admission_.get_position().session_id) ||
+      now_ns - gap_hold_start_ns_ < kGapHoldIntervalNs)
+    return false;
+  gap_hold_start_ns_ = now_ns;
+  held_gaps_.clear();
+  set_role(Role::kHoldingGap);
+  writer_.set_flags(get_origin_flags(now_ns) | kHandoverFlag | kInLossFlag);
+  writer_.commit();
+  return true;
 }
 
 void PublisherCore::apply_stated_loss(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
-  if (next_sequence == 1) return apply_gap(next_sequence, now_ns);  // No message precedes it, so it has a position.
+  // If no update precedes it, it has a position.
+  if (next_sequence == 1 && !repeated_losses_.follows_restatement(1)) return apply_gap(next_sequence, now_ns);
   context_.counters[Counter::kFeedGaps].add();
   if (role_ == Role::kHoldingGap) release_held_gap();
   standby_.raise_loss_sequence(next_sequence);
-  if (is_active()) return write_gap(next_sequence);
-  standby_.apply_stated_loss(next_sequence);
+  repeated_losses_.record_own_loss(next_sequence, writer_.get_state());
   announce_stated_loss(now_ns);
+  is_active() ? write_gap(next_sequence) : standby_.apply_stated_loss(next_sequence);
 }
 
 void PublisherCore::enforce_stated_loss(std::int64_t now_ns) noexcept {
@@ -76,32 +92,53 @@ void PublisherCore::enforce_stated_loss(std::int64_t now_ns) noexcept {
   if (!is_active()) {
     if (!is_sole_ && may_lack_updates(session_id, writer_.get_state().get_feed_position()))
       standby_.raise_loss_sequence(1);
+    const std::uint64_t end_sequence = standby_.get_feed_position().next_sequence;
+    if (repeated_losses_.take_gap_request(end_sequence, standby_.get_complete_from()))
+      standby_.restart_after_gap(end_sequence);
     return standby_.enforce_stated_loss();
   }
   const std::uint64_t loss_sequence = standby_.get_loss_sequence();
   const std::uint64_t next_sequence = admission_.get_position().next_sequence;
-  if (writer_.get_state().complete_from >= loss_sequence || next_sequence < loss_sequence) return;
+  const bool is_requested = repeated_losses_.take_gap_request(next_sequence, writer_.get_state().complete_from);
+  const auto needs_gap = [&] { return writer_.get_state().complete_from < loss_sequence + (is_requested ? 1 : 0); };
+  if (!needs_gap() || next_sequence < loss_sequence) return;
   if (is_unsequenced_session(session_id)) {  // A gap record would also invalidate what its own feed has stated.
-    standby_.restart_from_segment(next_sequence);
+    standby_.restart_from_segment();
     standby_.enforce_stated_loss();
     return start_epoch(now_ns);
   }
   if (role_ == Role::kHoldingGap) release_held_gap();
-  if (writer_.get_state().complete_from >= loss_sequence) return;
+  if (!needs_gap()) return;
   context_.counters[Counter::kFeedGaps].add();
   write_gap(next_sequence);
 }
 
+bool PublisherCore::has_unpublished_loss() const noexcept {
+  const StreamState& state = writer_.get_state();
+  const std::uint64_t session_id = admission_.get_position().session_id;
+  if (state.feed_session_id != session_id || is_private_session(session_id)) return false;
+  const bool needs_another_gap =
+      repeated_losses_.get_pending_nonce(state) != 0 && state.feed_gap.sequence + 1 != state.next_sequence;
+  return state.complete_from < standby_.get_loss_sequence() + (needs_another_gap ? 1 : 0);
+}
+
 void PublisherCore::announce_stated_loss(std::int64_t now_ns) noexcept {
   const FeedPosition loss{admission_.get_position().session_id, standby_.get_loss_sequence()};
-  if (loss.next_sequence <= standby_.get_segment_loss_sequence() || is_private_session(loss.session_id)) return;
-  announce_loss(context_, highest_epoch_, admission_.get_version().times, loss);
+  if ((loss.next_sequence <= standby_.get_segment_loss_sequence() && !has_unpublished_loss()) ||
+      is_private_session(loss.session_id))
+    return;
+  const StateTimes times = admission_.get_version().times;
+  announce_loss(context_, highest_epoch_, times, loss);
+  repeated_losses_.announce_nonce(context_, times, loss, writer_.get_state());
   next_loss_announcement_ns_ = now_ns + get_announcement_interval_ns(context_.config);
 }
 
 void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept {
-  if (role_ == Role::kHoldingGap && standby_.get_retained_feed().get_indexes().get_size() + run.updates.size() >
-                                        standby_.get_max_write_count()) [[unlikely]] {
+  if (run.numbering == UpdateRun::Numbering::kRestated) [[unlikely]]
+    repeated_losses_.record_restatement(run.first_sequence);
+  if (role_ == Role::kHoldingGap && !held_gaps_.empty() &&
+      standby_.get_retained_feed().get_indexes().end + run.updates.size() >
+          held_gaps_.front().next_index + standby_.get_max_write_count()) [[unlikely]] {
     release_held_gap();
   }
   if (role_ != Role::kActive) [[unlikely]] {
@@ -113,8 +150,7 @@ void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time
   context_.counters[Counter::kUpdatesPublished].add(run.updates.size());
 }
 
-void PublisherCore::confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept {
-  if (role_ != Role::kActive) standby_.confirm_sequence(next_sequence);
+void PublisherCore::confirm_position(std::uint64_t /*next_sequence*/, const FeedTimes& times) noexcept {
   if (standby_.get_loss_sequence() != 0) [[unlikely]]
     enforce_stated_loss(times.arrival_ns);
   if (role_ == Role::kActive) [[likely]] {
@@ -150,11 +186,15 @@ void PublisherCore::write_gap(std::uint64_t next_sequence) noexcept {
 }
 
 void PublisherCore::release_held_gap() noexcept {
+  if (held_gaps_.empty()) return start_epoch(clocks_.get_time_ns());
   const RetainedFeed& feed = standby_.get_retained_feed();
-  write_gap(feed.get_sequences().begin);
-  writer_.set_flags(get_origin_flags(clocks_.get_time_ns()));
-  write_retained(writer_, feed, feed.get_indexes().begin);
-  context_.counters[Counter::kUpdatesPublished].add(feed.get_indexes().get_size());
+  for (auto gap = held_gaps_.begin(); gap != held_gaps_.end(); ++gap) {
+    const Range indexes{gap->next_index, gap + 1 != held_gaps_.end() ? (gap + 1)->next_index : feed.get_indexes().end};
+    write_gap(gap->next_sequence);
+    writer_.set_flags(get_origin_flags(clocks_.get_time_ns()));
+    write_retained(writer_, feed, indexes);
+    context_.counters[Counter::kUpdatesPublished].add(indexes.get_size());
+  }
   writer_.commit();
   set_role(Role::kActive);
 }
@@ -188,6 +228,7 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
   if (status.feed_position.session_id == admission_.get_position().session_id &&
       !status.times.is_voided_by({highest_reset_ms_})) {
     standby_.raise_loss_sequence(status.loss_sequence);
+    if (status.reason == StatusReason::kStatedLoss) repeated_losses_.on_report(message.host_index, status);
   }
   if (status.reason == StatusReason::kStatedLoss) return;
   isolation_.on_status(message, writer_.get_state(), now_ns);
@@ -311,7 +352,7 @@ void PublisherCore::measure_feed_lag(std::int64_t now_ns) noexcept {
     return feed_lag_.add_sample(own_time_ns, stream_time_ns, now_ns);
   }
   const auto own_sequence = static_cast<std::int64_t>(admission_.get_position().next_sequence);
-  const FeedPosition stream = writer_.get_state().get_known_feed_position();
+  const FeedPosition stream = writer_.get_state().get_feed_position();
   const bool is_same_session = stream.session_id == admission_.get_position().session_id;
   const std::int64_t floor_sequence = is_same_session ? static_cast<std::int64_t>(stream.next_sequence) + 1 : INT64_MAX;
   feed_lag_.add_sample(own_sequence, is_below_floor() ? floor_sequence : own_sequence, now_ns);
@@ -401,7 +442,7 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
     continue_segment(*index == feed.get_indexes().end ? origin_time_ns : feed.get_entry(*index).origin_time_ns,
                      has_shift ? clock_shift_.get_bound(now_ns).offset_ns : kNoTimeNs);
     writer_.set_flags(get_origin_flags(now_ns));
-    write_retained(writer_, feed, *index);
+    write_retained(writer_, feed, {*index, feed.get_indexes().end});
     context_.counters[Counter::kUpdatesPublished].add(feed.get_indexes().end - *index);
   } else {
     allocate_epoch();
@@ -423,9 +464,9 @@ void PublisherCore::step_down(std::int64_t now_ns) noexcept {
     const Backoff backoff{backoff_level_, now_ns - displacement_ns_};
     backoff_level_ = now_ns < handover_end_ns_ ? 0 : raise_backoff_level(backoff, takeover_reason_);
     displacement_ns_ = now_ns;
-    standby_.restart_from_segment(admission_.get_position().next_sequence);
+    standby_.restart_from_segment();
   }
-  handover_end_ns_ = kNoTimeNs;
+  handover_end_ns_ = gap_hold_start_ns_ = kNoTimeNs;
   set_readiness(StandbyReadiness::kNoStream);
   context_.counters[Counter::kStepDowns].add();
 }

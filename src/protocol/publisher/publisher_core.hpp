@@ -4,6 +4,7 @@
 #include "protocol/publisher/feed_admission.hpp"
 #include "protocol/publisher/isolation_monitor.hpp"
 #include "protocol/publisher/parallel_session.hpp"
+#include "protocol/publisher/repeated_loss.hpp"
 #include "protocol/publisher/stream_monitor.hpp"
 #include "protocol/receiver/receiver.hpp"
 
@@ -42,6 +43,8 @@ class PublisherCore final : private FeedSink {
   void reset_feed(std::int64_t now_ns) noexcept;
 
   [[nodiscard]] bool is_active() const noexcept { return role_ >= Role::kActive; }
+  // True while it knows of a stated loss for which the stream has no feed gap.
+  [[nodiscard]] bool has_unpublished_loss() const noexcept;
   // As of the last poll.
   [[nodiscard]] StandbyReadiness get_readiness() const noexcept { return readiness_; }
   [[nodiscard]] bool is_ready() const noexcept { return readiness_ == StandbyReadiness::kReady; }
@@ -60,6 +63,11 @@ class PublisherCore final : private FeedSink {
     kHoldingGap,    // It goes to standby_, while a standby has the chance to continue without the feed gap.
   };
 
+  struct HeldGap {
+    std::uint64_t next_sequence = 0;
+    std::uint64_t next_index = 0;  // In the retained feed.
+  };
+
   void start_session(std::int64_t now_ns) noexcept override;
   void apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept override;
   void apply_stated_loss(std::uint64_t next_sequence, std::int64_t now_ns) noexcept override;
@@ -68,6 +76,8 @@ class PublisherCore final : private FeedSink {
   void write_heartbeat(std::int64_t origin_time_ns) noexcept;
   void write_feed_mark() noexcept;
   void write_gap(std::uint64_t next_sequence) noexcept;
+  // False if no standby can avoid the gap.
+  [[nodiscard]] bool try_hold_gap(std::int64_t now_ns) noexcept;
   void release_held_gap() noexcept;
   // Gives its table a feed gap if the feed has reached the session's stated loss, and the table has none since.
   void enforce_stated_loss(std::int64_t now_ns) noexcept;
@@ -83,7 +93,7 @@ class PublisherCore final : private FeedSink {
   void apply_reset(bool is_state_void, std::int64_t now_ns) noexcept;
   void poll_standby(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool is_below_floor() const noexcept {
-    return !admission_.get_version().may_replace(writer_.get_state().get_known_version());
+    return !admission_.get_version().may_replace(writer_.get_state().get_version());
   }
   void measure_feed_lag(std::int64_t now_ns) noexcept;
   [[nodiscard]] StandbyStatus get_standby_status(std::int64_t now_ns) const noexcept;
@@ -109,6 +119,7 @@ class PublisherCore final : private FeedSink {
   StandbyState standby_;
   ParallelSession parallel_session_;
   FeedAdmission admission_;
+  RepeatedLosses repeated_losses_{context_.random_seed};
   bool is_sole_ = context_.config.count_publishers() == 1;
   std::int64_t heartbeat_interval_ns_ = std::min(context_.config.max_age_ns / 8, kMillisecondNs);
 
@@ -119,6 +130,7 @@ class PublisherCore final : private FeedSink {
   std::int64_t listening_end_ns_ = kNoTimeNs;
   std::int64_t handover_end_ns_ = kNoTimeNs;
   std::int64_t gap_hold_start_ns_ = kNoTimeNs;
+  std::vector<HeldGap> held_gaps_;  // Of Role::kHoldingGap. Empty if it holds the start of a session.
   std::int64_t next_maintenance_ns_ = kNoTimeNs;
   std::int64_t next_table_read_ns_ = kNoTimeNs;
   std::int64_t next_loss_announcement_ns_ = kNoTimeNs;

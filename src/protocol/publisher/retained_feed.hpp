@@ -28,7 +28,7 @@ class RetainedFeed {
 
   void restart(std::uint64_t next_sequence) noexcept {
     first_index_ = end_index_;
-    first_sequence_ = update_end_sequence_ = next_sequence_ = next_sequence;
+    first_sequence_ = next_sequence_ = next_sequence;
   }
   void append(const UpdateRun& run, std::int64_t origin_time_ns) noexcept {
     const std::uint64_t increment = run.numbering == UpdateRun::Numbering::kOneEach ? 1 : 0;
@@ -46,15 +46,14 @@ class RetainedFeed {
       sequence += increment;
     }
     end_index_ = index;
-    if (increment != 0) update_end_sequence_ = sequence;
+    if (increment != 0) next_sequence_ = sequence;
   }
-  void confirm_sequence(std::uint64_t next_sequence) noexcept { next_sequence_ = next_sequence; }
 
   [[nodiscard]] std::uint64_t get_capacity() const noexcept { return capacity_; }
   [[nodiscard]] Range get_indexes() const noexcept {
     return {end_index_ - std::min(end_index_ - first_index_, capacity_), end_index_};
   }
-  // `index` is in get_indexes().
+  // `index` is one of the last get_capacity(). It may precede a restart.
   [[nodiscard]] const Entry& get_entry(std::uint64_t index) const noexcept {
     return entries_.get_data()[index & (capacity_ - 1)];
   }
@@ -63,8 +62,6 @@ class RetainedFeed {
     const std::uint64_t begin = get_indexes().begin;
     return {begin == first_index_ ? first_sequence_ : get_entry(begin).feed_sequence + 1, next_sequence_};
   }
-  // Follows the last message that had an update.
-  [[nodiscard]] std::uint64_t get_update_end_sequence() const noexcept { return update_end_sequence_; }
   [[nodiscard]] bool has_refresh() const noexcept {
     return std::ranges::any_of(std::views::iota(get_indexes().begin, end_index_), [&](std::uint64_t index) {
       return (get_entry(index).update.flags & kRefreshFlag) != 0;
@@ -79,7 +76,7 @@ class RetainedFeed {
       return std::nullopt;
     }
     // Exact for a feed with one update a message, which saves the search its cache misses.
-    const std::uint64_t distance = update_end_sequence_ - position.next_sequence;
+    const std::uint64_t distance = next_sequence_ - position.next_sequence;
     const auto is_before = [&](std::uint64_t index) { return get_entry(index).feed_sequence < position.next_sequence; };
     std::uint64_t index = end_index_ - distance;
     if (distance >= get_indexes().get_size() || !is_before(index - 1) || (distance != 0 && is_before(index))) {
@@ -98,7 +95,6 @@ class RetainedFeed {
   std::uint64_t first_index_ = 0;
   std::uint64_t end_index_ = 0;
   std::uint64_t first_sequence_ = 1;
-  std::uint64_t update_end_sequence_ = 1;
   std::uint64_t next_sequence_ = 1;
   UninitializedArray<Entry> entries_;
 };

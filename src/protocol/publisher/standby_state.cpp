@@ -3,6 +3,8 @@
 #include <exception>
 #include <utility>
 
+#include "protocol/publisher/feed_writer.hpp"
+
 namespace furlong {
 namespace {
 
@@ -20,7 +22,7 @@ StandbyState::StandbyState(const ClusterConfig& config, SegmentWriter& writer, s
       is_feed_shared_(is_feed_shared) {}
 
 bool StandbyState::is_catching_up() const noexcept {
-  const std::uint64_t own = retained_.get_update_end_sequence();
+  const std::uint64_t own = retained_.get_sequences().end;
   const std::uint64_t stream = writer_.get_state().get_feed_position().next_sequence;
   return std::max(own, stream) - std::min(own, stream) > kMinCatchUpDistance && is_segment_usable();
 }
@@ -55,6 +57,8 @@ void StandbyState::apply_special_run(UpdateRun run, std::int64_t origin_time_ns)
   if (run.numbering == UpdateRun::Numbering::kRestated && std::ranges::any_of(run.updates, is_unknown_symbol)) {
     has_unchecked_symbols_ = true;
   }
+  if (run.numbering == UpdateRun::Numbering::kRestated && is_segment_verified() && !is_catching_up())
+    return retain_changes(run, origin_time_ns);
   skip_by_copying();
   for (std::span<const Update> rest = run.updates; !rest.empty(); rest = rest.subspan(run.updates.size())) {
     run.updates = rest.first(std::min<std::uint64_t>(rest.size(), retained_.get_capacity()));
@@ -64,10 +68,23 @@ void StandbyState::apply_special_run(UpdateRun run, std::int64_t origin_time_ns)
   }
 }
 
+void StandbyState::retain_changes(const UpdateRun& restatement, std::int64_t origin_time_ns) noexcept {
+  has_restatements_ = true;
+  std::optional<std::uint32_t> changed_id;
+  for (const Update& update : restatement.updates) {
+    if (!changes_table(apply_pending_updates(), update) && !changes_table(writer_, update) &&
+        update.instrument_id != changed_id)
+      continue;
+    changed_id = update.instrument_id;
+    retained_.append({restatement.first_sequence, restatement.numbering, {&update, 1}}, origin_time_ns);
+  }
+}
+
 void StandbyState::start_session(const StateVersion& version) noexcept {
   times_ = version.times;
   table_.reset(version.position.session_id, first_sequence_, times_);
   retained_.restart(1);
+  has_restatements_ = false;
   refusal_sequence_ = loss_sequence_ = own_loss_sequence_ = 0;
   table_index_ = retained_.get_indexes().end;
   comparator_ = {};
@@ -84,7 +101,8 @@ void StandbyState::apply_gap(std::uint64_t next_sequence) noexcept {
 void StandbyState::apply_stated_loss(std::uint64_t next_sequence) noexcept {
   restart_after_gap(next_sequence);
   own_loss_sequence_ = next_sequence;
-  restated_read_count_ = 0;
+  restated_id_.reset();
+  is_restated_id_confirmed_ = false;
 }
 
 void StandbyState::restart_after_gap(std::uint64_t next_sequence) noexcept {
@@ -96,6 +114,7 @@ void StandbyState::restart_after_gap(std::uint64_t next_sequence) noexcept {
     own_install_position_.reset();
   }
   retained_.restart(next_sequence);
+  has_restatements_ = false;
 }
 
 void StandbyState::invalidate_table() noexcept {
@@ -110,12 +129,11 @@ void StandbyState::enforce_stated_loss() noexcept {
   apply_pending_updates().invalidate_derived_fields(next_sequence);  // The loss precedes every update of the session.
 }
 
-void StandbyState::restart_from_segment(std::uint64_t next_sequence) noexcept {
+void StandbyState::restart_from_segment() noexcept {
   // Any publisher may continue an empty table, with its own ids.
   const StreamState& segment = writer_.get_state();
   own_install_position_ = segment.instrument_count != 0 ? std::optional(segment.install_ring_position) : std::nullopt;
   retained_.restart(segment.get_feed_position().next_sequence);
-  retained_.confirm_sequence(next_sequence);
   copy_table(retained_.get_indexes().end);
   comparator_ = {};
   comparator_.skip_records(segment);
@@ -152,26 +170,41 @@ bool StandbyState::reconcile_tables() noexcept {
   }
   if (shares_own_loss()) {
     compare_restatements();
-    return true;
+    is_compared = true;
   }
   const std::optional<std::uint64_t> index = find_segment_end();
-  if (!index || writer_.get_state().complete_from == table_.get_position().complete_from) return is_compared;
+  if (!index) return is_compared;
+  if (const std::uint64_t complete_from = table_.get_position().complete_from;
+      complete_from == writer_.get_state().complete_from) {
+    // What could not be compared is taken from the stream: a shared feed may differ, and a handler may have restated.
+    if (!comparator_.has_skipped_updates() || (!is_feed_shared_ && complete_from == 0)) return is_compared;
+    if (is_feed_shared_ || !has_more_valid_fields()) copy_table(*index);
+    return true;
+  }
   // Once refreshes have repaired a gap that only the stream had, its own table is not worth a gap for every reader.
   // Without further refreshes it is, because an instrument that is new after a gap needs one too.
-  if (find_extension() || (!has_more_valid_fields() && retained_.has_refresh())) copy_table(*index);
+  if (find_extension() || (!has_more_valid_fields() && (has_restatements_ || retained_.has_refresh())))
+    copy_table(*index);
   return true;
 }
 
 void StandbyState::compare_restatements() noexcept {
   const StreamState& segment = writer_.get_state();
   writer_.flush_table();
-  const auto is_published = [&](std::uint32_t index) { return has_valid_symbol(writer_.get_entry(index), segment); };
+  const std::span<const InstrumentState> entries = apply_pending_updates().get_entries();
   const auto is_restated = [&](const InstrumentState& entry) { return has_valid_symbol(entry, table_.get_position()); };
-  if (std::ranges::any_of(std::views::iota(0U, segment.instrument_count), is_published)) {
-    own_loss_sequence_ = 0;
-  } else if (std::ranges::any_of(apply_pending_updates().get_entries(), is_restated)) {
-    ++restated_read_count_;
+  const auto is_unpublished = [&](std::uint32_t index) {
+    return index < entries.size() && is_restated(entries[index]) &&
+           (index >= segment.instrument_count || !has_valid_symbol(writer_.get_entry(index), segment));
+  };
+  is_restated_id_confirmed_ = restated_id_ && is_unpublished(*restated_id_);
+  if (is_restated_id_confirmed_) return;
+  restated_id_.reset();
+  for (std::uint32_t index = 0; index < entries.size(); ++index) {
+    if (is_unpublished(index)) restated_id_ = index;
   }
+  const auto is_complete = [&](const InstrumentState& entry) { return entry.is_defined == 0 || is_restated(entry); };
+  if (!restated_id_ && std::ranges::all_of(entries, is_complete)) own_loss_sequence_ = 0;
 }
 
 bool StandbyState::has_more_valid_fields() noexcept {
@@ -209,7 +242,7 @@ bool StandbyState::is_segment_verified() const noexcept {
 std::uint64_t StandbyState::get_complete_from() const noexcept {
   const StreamState& segment = writer_.get_state();
   const std::uint64_t own = table_.get_position().complete_from;
-  const bool is_covered = is_segment_verified() && segment.get_known_feed_position().next_sequence >=
+  const bool is_covered = is_segment_verified() && segment.get_feed_position().next_sequence >=
                                                        std::max(retained_.get_sequences().begin, refusal_sequence_ + 1);
   if (has_only_restatement()) return own - 1;
   return std::max(loss_sequence_,
@@ -218,12 +251,10 @@ std::uint64_t StandbyState::get_complete_from() const noexcept {
 
 std::optional<std::uint64_t> StandbyState::find_segment_end() const noexcept {
   const StreamState& segment = writer_.get_state();
-  if (!is_segment_verified() || segment.get_known_feed_position().next_sequence <= refusal_sequence_)
-    return std::nullopt;
+  if (!is_segment_verified() || segment.get_feed_position().next_sequence <= refusal_sequence_) return std::nullopt;
   if (segment.complete_from < loss_sequence_ && loss_sequence_ <= retained_.get_sequences().end) return std::nullopt;
   if (segment.lacks_feed_mark() && comparator_.get_matched_end() != segment.next_sequence) return std::nullopt;
-  const std::optional<std::uint64_t> index = retained_.find_index(segment.get_feed_position());
-  return index ? index : retained_.find_index(segment.get_known_feed_position());
+  return retained_.find_index(segment.get_feed_position());
 }
 
 std::optional<std::uint64_t> StandbyState::find_continuation() const noexcept {
@@ -237,6 +268,7 @@ void StandbyState::copy_table(std::uint64_t next_index) noexcept {
   writer_.commit();
   if (!table_.copy_from(writer_)) std::terminate();
   table_index_ = next_index;
+  comparator_.clear_skipped_updates();
   has_copied_stream_ = true;
 }
 

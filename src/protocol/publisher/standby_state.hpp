@@ -42,8 +42,8 @@ class StandbyState {
     replay_updates(kTableBatchSize + extra_count);
     return true;
   }
-  void confirm_sequence(std::uint64_t next_sequence) noexcept { retained_.confirm_sequence(next_sequence); }
   void apply_gap(std::uint64_t next_sequence) noexcept;
+  void restart_after_gap(std::uint64_t next_sequence) noexcept;  // A feed gap that also ends the retained feed.
   void apply_stated_loss(std::uint64_t next_sequence) noexcept;  // By its own handler.
   // Its session's StreamPosition::loss_sequence. It may be ahead of its own feed.
   [[nodiscard]] std::uint64_t get_loss_sequence() const noexcept { return loss_sequence_; }
@@ -55,8 +55,8 @@ class StandbyState {
   void invalidate_table() noexcept;
   // The same, if its feed has reached get_loss_sequence() and its table has no feed gap since.
   void enforce_stated_loss() noexcept;
-  // For a publisher that stops writing: the segment's table is its own state, up to next_sequence.
-  void restart_from_segment(std::uint64_t next_sequence) noexcept;
+  // For a publisher that stops writing: the segment's table is its own state.
+  void restart_from_segment() noexcept;
 
   // Does nothing for fewer than min_count new records.
   void compare_with_stream(std::uint64_t min_count) noexcept;
@@ -68,7 +68,7 @@ class StandbyState {
   [[nodiscard]] const RetainedFeed& get_retained_feed() const noexcept { return retained_; }
   // That of a stream with all of its updates.
   [[nodiscard]] FeedPosition get_feed_position() const noexcept {
-    return {table_.get_position().feed_session_id, retained_.get_update_end_sequence()};
+    return {table_.get_position().feed_session_id, retained_.get_sequences().end};
   }
   // StreamPosition::complete_from of the best epoch that it could start, once its feed has reached the segment.
   [[nodiscard]] std::uint64_t get_complete_from() const noexcept;
@@ -104,15 +104,16 @@ class StandbyState {
   }
   [[nodiscard]] std::optional<std::uint64_t> find_segment_end() const noexcept;
   [[nodiscard]] bool has_more_valid_fields() noexcept;  // Than the segment.
-  void restart_after_gap(std::uint64_t next_sequence) noexcept;
   // True if the last feed gap of both tables is the loss that its own handler stated.
   [[nodiscard]] bool shares_own_loss() const noexcept {
     return own_loss_sequence_ != 0 && own_loss_sequence_ == table_.get_position().complete_from &&
            own_loss_sequence_ == writer_.get_state().complete_from;
   }
   // The active publisher's handler may not know of that loss, and then restates nothing. It has until the second read.
-  [[nodiscard]] bool has_only_restatement() const noexcept { return restated_read_count_ >= 2 && shares_own_loss(); }
+  [[nodiscard]] bool has_only_restatement() const noexcept { return is_restated_id_confirmed_ && shares_own_loss(); }
   void compare_restatements() noexcept;
+  // Retains only the updates that change its table or the segment, and the rest of those instruments.
+  void retain_changes(const UpdateRun& restatement, std::int64_t origin_time_ns) noexcept;
   void copy_table(std::uint64_t next_index) noexcept;
   void on_divergence() noexcept;
 
@@ -129,11 +130,14 @@ class StandbyState {
   // The position of its last refused call. Only a segment beyond this sequence can have that call's updates.
   std::uint64_t refusal_sequence_ = 0;
   std::uint64_t loss_sequence_ = 0;
-  // Of a loss that its own handler stated, until the stream has a valid definition again. Otherwise 0.
+  // Of a loss that its own handler stated, until both tables have every definition again. Otherwise 0.
   std::uint64_t own_loss_sequence_ = 0;
-  std::uint32_t restated_read_count_ = 0;  // The table reads since then at which only its own table had one.
+  // An instrument whose definition only its own table had at the last read, and whether that was so before too.
+  std::optional<std::uint32_t> restated_id_;
+  bool is_restated_id_confirmed_ = false;
   std::optional<std::uint64_t> own_install_position_;  // Of the segment when this publisher last wrote it.
   bool has_copied_stream_ = false;      // The table has entries that another publisher's feed handler made.
+  bool has_restatements_ = false;       // Since its last feed gap.
   bool has_unchecked_symbols_ = false;  // It has restated a definition that the segment did not have then.
 };
 

@@ -35,6 +35,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
   if (is_new_table ||
       (!awaited_record_ && segment.ring_position - ring_position_ >= writer.get_geometry().ring_slots)) {
     skip_records(segment);
+    has_skipped_updates_ = true;
     // In a quiet market, the few updates since the install may be the only ones that both feeds have.
     const bool is_recent = is_new_table && ring_position_ - segment.install_ring_position <= kMaxLookbackCount;
     if (const auto start = is_recent ? writer.find_feed_position(segment.install_ring_position) : std::nullopt) {
@@ -50,19 +51,20 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
        ++ring_position_, awaited_record_.reset()) {
     if (!awaited_record_ && !writer.read_record(ring_position_, record)) return;
     const Update& update = record.update;
+    has_skipped_updates_ = has_skipped_updates_ || update.reserved == kRestatementStep;
     if (is_control(update.kind) || update.reserved == kRestatementStep) continue;
     if (update.kind == UpdateKind::kFeedGap) [[unlikely]] {
       position_ = {position_.session_id, update.feed_gap.next_sequence};
       index = kNoIndex;
       continue;
     }
-    const std::uint64_t sequence = position_.next_sequence + update.reserved / 2;
+    const std::uint64_t sequence = position_.next_sequence;
     if (sequence >= sequences.end) {
       awaited_record_ = record;
       return;
     }
     const bool is_partial = is_partial_step(update.reserved);
-    const std::uint64_t earlier_count = sequence == position_.next_sequence ? position_.partial_update_count : 0;
+    const std::uint64_t earlier_count = position_.partial_update_count;
     if (index == kNoIndex && sequence >= sequences.begin) [[unlikely]] {
       index = feed.find_index({0, sequence, earlier_count}).value_or(kNoIndex);
       is_diverged_ = index == kNoIndex;
@@ -90,9 +92,8 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
       matched_end_ += count;
       ring_position_ += count;
       position_.next_sequence += count;
-    } else {  // Only a placeholder has no counterpart.
-      is_diverged_ =
-          !detail::is_placeholder(update) || (index != end_index && feed.get_entry(index).feed_sequence < sequence);
+    } else {
+      is_diverged_ = true;
     }
   }
 }
@@ -100,10 +101,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
 bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFeed& feed,
                                        SegmentWriter& writer) noexcept {
   // The one that is ahead may have changed a symbol since the position that both have reached.
-  std::optional<std::uint64_t> first_index = feed.find_index(position_);
-  if (!first_index && ring_position_ == writer.get_state().ring_position) {
-    first_index = feed.find_index(writer.get_state().get_known_feed_position());
-  }
+  const std::optional<std::uint64_t> first_index = feed.find_index(position_);
   if (!first_index || !writer.has_same_symbols_since(ring_position_)) return false;
   const auto is_redefined = [&](std::uint32_t instrument_id, std::uint8_t ignored_flags) {
     return std::ranges::any_of(std::views::iota(*first_index, feed.get_indexes().end), [&](std::uint64_t index) {

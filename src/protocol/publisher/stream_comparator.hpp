@@ -42,8 +42,13 @@ class StreamComparator {
   [[nodiscard]] bool has_match() const noexcept { return has_match_; }
   // Equals the segment's next_sequence only if it has compared every update since the table was empty.
   [[nodiscard]] std::uint64_t get_matched_end() const noexcept { return matched_end_; }
+  // The stream has had updates that it could not compare: restated ones, or those before a snapshot or a lap of the
+  // ring.
+  [[nodiscard]] bool has_skipped_updates() const noexcept { return has_skipped_updates_; }
+  void clear_skipped_updates() noexcept { has_skipped_updates_ = false; }
 
  private:
+  bool has_skipped_updates_ = false;
   bool is_diverged_ = false;
   std::uint64_t difference_end_ = 0;  // A feed sequence.
   std::uint64_t matched_end_ = 0;

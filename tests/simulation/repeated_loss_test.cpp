@@ -1,0 +1,76 @@
+// Stated losses among restatements and rewinds.
+
+#include "simulation/scripted_cluster_fixture.hpp"
+
+namespace furlong::simulation {
+namespace {
+
+class RepeatedLoss : public ScriptedClusterFixture {
+ protected:
+  static Update make_other_definition() { return make_definition(1, 1, Symbol::parse("BAC").value_or(Symbol{})); }
+  static Update make_other_quote() { return make_quote(1, 1, {10, 11, 1, 1}); }
+  void send_heartbeats_for(std::int64_t duration_ns) {
+    for (const std::int64_t end_ns = now_ns_ + duration_ns; now_ns_ < end_ns; run_for(kMillisecondNs)) send_heartbeat();
+  }
+};
+
+TEST_F(RepeatedLoss, AtOneSequenceInvalidatesTheRestatementBetweenThem) {
+  open_session();
+  for (const std::uint32_t host_index : {kPrimary, kStandby}) hosts_[host_index]->report_feed_loss();
+  for (const std::uint32_t host_index : {kPrimary, kStandby}) restate_values(host_index, make_opening(100));
+  send_heartbeats_for(10 * kMillisecondNs);
+  ASSERT_EQ(get_fresh_bid(), 100);
+  hosts_[kStandby]->report_feed_loss();
+  send_heartbeats_for(10 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_bid(), 0);
+  for (const std::uint32_t host_index : {kPrimary, kStandby}) restate_values(host_index, make_opening(101));
+  send_updates_for(300 * kMillisecondNs, make_other_quote());
+  EXPECT_EQ(get_fresh_bid(), 101);
+}
+
+TEST_F(RepeatedLoss, LossAfterAnOpeningRestatementIsAFeedGap) {
+  for (const std::uint32_t host_index : {kPrimary, kStandby}) restate_values(host_index, make_opening(100));
+  send_heartbeats_for(500 * kMillisecondNs);
+  ASSERT_EQ(get_fresh_bid(), 100);
+  hosts_[kPrimary]->report_feed_loss();
+  send_updates_for(300 * kMillisecondNs, make_other_quote());
+  EXPECT_EQ(subscriber_->get_status(), Status::kLive);
+  EXPECT_EQ(get_fresh_bid(), 0);
+}
+
+TEST_F(RepeatedLoss, ForwardedGapInsideABatchHasItsOwnSequence) {
+  open_session();
+  const std::array updates{make_bid(101), make_gap_update(1, 2), make_bid(102), make_bid(103)};
+  Host& host = *hosts_[kPrimary];
+  host.publish(FeedBatch{kWallOriginNs, next_sequence_, kWallOriginNs + now_ns_, host.read_time_ns(), updates});
+  EXPECT_EQ(host.get_position().loss_sequence, next_sequence_ + 2);
+  EXPECT_EQ(host.get_position().get_feed_position().next_sequence, next_sequence_ + updates.size());
+}
+
+TEST_F(RepeatedLoss, NewListingDoesNotHideTheStandbysRestatement) {
+  open_session();
+  hosts_[kStandby]->report_feed_loss();
+  restate_values(kStandby, make_opening(100));
+  send_heartbeats_for(10 * kMillisecondNs);
+  send_message({make_other_definition()});
+  send_updates_for(500 * kMillisecondNs, make_other_quote());
+  EXPECT_EQ(get_fresh_bid(), 100);
+}
+
+TEST_F(RepeatedLoss, StandbyCopiesTheActiveHandlersRestatement) {
+  open_session();
+  hosts_[kPrimary]->report_feed_loss();
+  restate_values(kPrimary, make_opening(100));
+  send_heartbeats_for(10 * kMillisecondNs);
+  send_updates_for(300 * kMillisecondNs, make_other_quote());
+  crash_host(kPrimary);
+  for (std::uint64_t count = 0; count <= config_.retained_feed_updates; ++count) {
+    send_message({make_other_quote()});
+    get_publisher(kStandby).advance_table();
+  }
+  send_updates_for(300 * kMillisecondNs, make_other_quote());
+  EXPECT_EQ(get_fresh_bid(), 100);
+}
+
+}  // namespace
+}  // namespace furlong::simulation
