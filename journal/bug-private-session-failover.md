@@ -33,6 +33,9 @@ The election also compared feed sequences of different sessions.
 Two older tests expected a volume that the feed had never stated; their feeds now have a status and a trade summary, and their assertions are unchanged.
 A third now marks its session as a replay.
 
+Each script exited with 0 in 5 of 5 runs, and once with `--control`.
+This fix had [regressions](bug-private-session-order.md).
+
 ## Cost
 
 - After a failover of an unsequenced feed, a volume is valid only if the standby has had a trade summary since it joined the stream, and an

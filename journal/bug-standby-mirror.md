@@ -35,6 +35,9 @@ active publisher sends on both groups.
 The simulation's checker became stricter. Readers of one epoch must agree at once instead of after `max_age`, and an age no longer counts
 from a standby's arrival. The tests and the Spin search of grants, digests and hidden crashes were deleted with that behaviour.
 
+Each script exited with 0 in 5 of 5 runs, and once with `--control`. Their wait for `is_mirroring` was changed to `is_standby_ready`,
+and `discarded_table_is_served_from_snapshot_cache.py` no longer waits for the standby's bid.
+
 ## Cost
 
 - A mirror no longer hides a crash or a stall of the active publisher: readers wait for the takeover.

@@ -40,6 +40,8 @@ The simulation's new rule "a stated loss is no feed gap" failed in 140 of 500 se
 
 The simulation's rule "a field stays invalid although a running publisher has it" required the behaviour that was the bug. It now counts from the session's highest stated loss.
 
+Each script exited with 0 in 5 of 5 runs, and once with `--control`.
+
 ## Cost
 
 - One handler's stated loss, a standby's too, is a feed gap for every reader. A rewind does not repair it; a restatement or the feed does.

@@ -4,6 +4,7 @@
 
 #include "furlong/subscriber.hpp"
 #include "simulation/failover_fixture.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -40,9 +41,9 @@ class ParallelSessions : public testing::Test {
     host.set_time(now_ns_);
     if (!host.can_publish() || now_ns_ < handler.start_ns) return;
     const std::int64_t time_ns = now_ns_ - handler.delay_ns;
-    const std::int64_t source_time_ns = time_ns + handler.source_time_offset_ns;
+    const std::int64_t source_time_ns = has_source_times_ ? time_ns + handler.source_time_offset_ns : 0;
     std::vector<Update> updates;
-    if (handler.next_sequence == 1) {
+    if (handler.next_sequence == 1 || time_ns == restatement_time_ns_) {
       updates.push_back(make_definition(handler.instrument_id, source_time_ns, {{'A'}}));
       if (has_status_) updates.push_back(make_status(handler.instrument_id, source_time_ns, TradingStatus::kTrading));
     }
@@ -101,6 +102,8 @@ class ParallelSessions : public testing::Test {
   std::int64_t quiet_start_ns_ = INT64_MAX;  // From then on, the feed has only heartbeats.
   std::int64_t summary_time_ns_ = INT64_MAX;
   std::int64_t second_trade_ns_ = INT64_MAX;
+  std::int64_t restatement_time_ns_ = INT64_MAX;
+  bool has_source_times_ = true;
   bool has_status_ = true;
   bool is_replay_ = false;
   Price last_bid_ = 0;
@@ -206,9 +209,76 @@ TEST_F(ParallelSessions, LaterReplayKeepsFollowingAPublisherThatPaused) {
 TEST_F(ParallelSessions, StandbyIsReadyAfterAFeedGapOfBothHandlers) {
   run_until(500 * kMillisecondNs);
   for (Handler& handler : handlers_) ++handler.next_sequence;
+  run_until(600 * kMillisecondNs);
+  EXPECT_FALSE(hosts_[1]->get_publisher()->is_ready());
+  restatement_time_ns_ = now_ns_;
   run_until(kSecondNs);
   EXPECT_TRUE(hosts_[0]->get_publisher()->is_active());
   EXPECT_TRUE(hosts_[1]->get_publisher()->is_ready());
+}
+
+TEST_F(ParallelSessions, ReplayWithoutSourceTimesWaitsUntilItHasCaughtUp) {
+  is_replay_ = true;
+  has_source_times_ = false;
+  handlers_[1] = {.start_ns = kSecondNs, .delay_ns = kSecondNs};
+  run_until(2 * kSecondNs);
+  crash_first_publisher();
+  run_until(3200 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessions, FormerActiveReplayTakesOverInAQuietMarket) {
+  is_replay_ = true;
+  quiet_start_ns_ = 900 * kMillisecondNs;
+  run_until(kSecondNs);
+  hosts_[0]->get_publisher()->request_handover(hosts_[0]->read_time_ns());
+  run_until(1500 * kMillisecondNs);
+  ASSERT_TRUE(hosts_[1]->get_publisher()->is_active());
+  hosts_[1]->crash_writer(1000 * kSecondNs);
+  run_until(1800 * kMillisecondNs);
+  EXPECT_EQ(subscriber_->get_fresh_volume({0}), 5000U);
+}
+
+TEST_F(ParallelSessions, ClockOffsetOfTheStandbyDoesNotPreventATakeover) {
+  handlers_[1] = {.source_time_offset_ns = -20 * kMillisecondNs};
+  quiet_start_ns_ = 900 * kMillisecondNs;
+  run_until(kSecondNs);
+  crash_first_publisher();
+  run_until(1300 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+class ParallelSessionsWithAMissedQuote : public ParallelSessions {
+ protected:
+  void miss_last_quotes_and_crash() {
+    quiet_start_ns_ = 900 * kMillisecondNs;
+    run_until(quiet_start_ns_ - kMillisecondNs);
+    handlers_[1].start_ns = quiet_start_ns_;
+    run_until(kSecondNs);
+    crash_first_publisher();
+    run_until(1500 * kMillisecondNs);
+  }
+};
+
+TEST_F(ParallelSessionsWithAMissedQuote, EqualSourceTimesKeepNoOlderQuote) {
+  has_source_times_ = false;
+  miss_last_quotes_and_crash();
+  EXPECT_EQ(subscriber_->get_status(), Status::kLive);
+  EXPECT_FALSE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessionsWithAMissedQuote, StandbyTakesOverInAQuietMarket) {
+  miss_last_quotes_and_crash();
+  test_support::expect_failure("private-session-order", [&] { EXPECT_EQ(subscriber_->get_status(), Status::kLive); });
+}
+
+TEST_F(ParallelSessions, RestartedReplayTakesNoQuoteBack) {
+  is_replay_ = true;
+  handlers_[1] = {.start_ns = 2 * kSecondNs, .delay_ns = 2 * kSecondNs};
+  run_until(3 * kSecondNs);
+  hosts_[0]->crash_writer(now_ns_);
+  handlers_[0] = {.start_ns = now_ns_, .delay_ns = now_ns_, .restart_count = 1};
+  test_support::expect_failure("private-session-order", [&] { run_until(4 * kSecondNs); });
 }
 
 using SessionChange = FailoverFixture<>;

@@ -3,12 +3,10 @@
 namespace furlong {
 namespace {
 
-// Between two calls of find_source_times, a quiet market adds fewer heartbeats than this.
+// Between two calls of find_progress, a quiet market adds fewer heartbeats than this.
 constexpr std::uint64_t kMaxSearchCount = 64;
-// Updates with one source time arrive within this interval.
-constexpr std::int64_t kMaxEventDurationNs = 5 * kMillisecondNs;
-// Between the source times that two unsequenced handlers give one update, if each uses its own clock.
-constexpr std::int64_t kSourceTimeToleranceNs = 5 * kMillisecondNs;
+// The check reads both tables, which delays the standby's own readers.
+constexpr std::int64_t kCheckIntervalNs = 5 * kMillisecondNs;
 
 bool is_market_event(const Update& update) noexcept {
   using enum UpdateKind;
@@ -31,12 +29,11 @@ std::optional<Update> find_newest_event(std::uint64_t count, GetUpdate get_updat
 
 }  // namespace
 
-void ParallelSession::find_own_event(std::int64_t now_ns) noexcept {
+void ParallelSession::find_own_event() noexcept {
   const RetainedFeed& feed = standby_.get_retained_feed();
   const Range indexes = feed.get_indexes();
   const auto get_update = [&](std::uint64_t age) { return std::optional(feed.get_entry(indexes.end - age).update); };
-  const Update event = find_newest_event(indexes.get_size(), get_update).value_or(own_event_);
-  if (std::exchange(own_event_, event).source_time_ns != event.source_time_ns) own_change_ns_ = now_ns;
+  own_event_ = find_newest_event(indexes.get_size(), get_update).value_or(own_event_);
 }
 
 void ParallelSession::find_stream_event() noexcept {
@@ -59,8 +56,12 @@ void ParallelSession::find_stream_event() noexcept {
       find_newest_event(state.ring_position - state.install_ring_position, get_update).value_or(stream_event_);
 }
 
-std::pair<std::int64_t, std::int64_t> ParallelSession::find_source_times(std::int64_t now_ns) noexcept {
-  find_own_event(now_ns);
+std::pair<std::int64_t, std::int64_t> ParallelSession::find_progress() noexcept {
+  if (are_both_replays()) {
+    return {static_cast<std::int64_t>(standby_.get_feed_position().next_sequence),
+            static_cast<std::int64_t>(writer_.get_state().get_feed_position().next_sequence)};
+  }
+  find_own_event();
   find_stream_event();
   return {own_event_.source_time_ns, stream_event_.source_time_ns};
 }
@@ -78,17 +79,58 @@ std::int64_t ParallelSession::get_data_time_ns() const noexcept {
   return state.clock_bound.is_known() ? state.origin_time_ns + state.clock_bound.offset_ns : kMaxTimeNs;
 }
 
-bool ParallelSession::is_behind_stream(std::int64_t now_ns) noexcept {
-  if (!is_parallel()) return false;
-  const auto [own_time_ns, stream_time_ns] = find_source_times(now_ns);
-  if (own_time_ns > stream_time_ns) return false;
-  if (!is_replay_session(standby_.get_feed_position().session_id)) {
-    if (own_time_ns == kNoTimeNs) return false;  // A live feed without any event has no value that could go back.
-    const bool is_same_event =
-        own_event_.kind == stream_event_.kind && own_event_.payload_words == stream_event_.payload_words;
-    if (is_same_event && own_time_ns >= std::max(stream_time_ns, kNoTimeNs) - kSourceTimeToleranceNs) return false;
+template <typename Visit>
+void ParallelSession::visit_older_fields(Visit visit) noexcept {
+  // A table has no time for a status, so only one that arrived after the stream's last data counts as newer.
+  std::fill(has_new_status_.begin(), has_new_status_.end(), false);
+  const RetainedFeed& feed = standby_.get_retained_feed();
+  for (Range range = feed.get_indexes(); !range.is_empty(); --range.end) {
+    const RetainedFeed::Entry& entry = feed.get_entry(range.end - 1);
+    const std::int64_t time_ns = entry.update.source_time_ns;
+    if (entry.origin_time_ns <= get_data_time_ns() && time_ns <= stream_event_.source_time_ns) break;
+    if (entry.update.kind == UpdateKind::kStatus && time_ns >= stream_event_.source_time_ns)
+      has_new_status_[entry.update.instrument_id] = true;
   }
-  return own_time_ns < stream_time_ns || now_ns - own_change_ns_ < kMaxEventDurationNs;
+  writer_.flush_table();
+  StateTable& table = standby_.apply_pending_updates();
+  const StreamState& segment = writer_.get_state();
+  for (std::uint32_t instrument_id = 0; instrument_id < segment.instrument_count; ++instrument_id) {
+    const InstrumentState entry = writer_.get_entry(instrument_id);
+    const std::uint32_t own_id =
+        entry.is_defined != 0 ? table.synchronize_directory().find_id(entry.symbol) : SymbolDirectory::kNoId;
+    if (own_id == SymbolDirectory::kNoId) continue;
+    const InstrumentState& own = table.get_entries()[own_id];
+    unsigned fields = own.volume < entry.volume ? kVolumeValid : 0U;
+    if (own.quote != entry.quote && own.quote_time_ns <= entry.quote_time_ns) fields |= kQuoteValid;
+    if (own.last_trade != entry.last_trade && own.trade_time_ns <= entry.trade_time_ns) fields |= kTradeValid;
+    if (own.status != entry.status && !has_new_status_[own_id]) fields |= kStatusValid;
+    detail::visit_user_kinds(entry.user_kinds & own.user_kinds, [&](std::uint32_t kind_index) {
+      const UserValue value = writer_.load_user_value(instrument_id, kind_index);
+      const UserValue own_value = table.get_user_values().get_value(own_id, kind_index);
+      if (own_value.payload != value.payload && own_value.source_time_ns <= value.source_time_ns)
+        fields |= kUserValuesValid;
+    });
+    fields &= detail::get_valid_fields(own, table.get_position().feed_gap);
+    fields &= detail::get_valid_fields(entry, segment.feed_gap);
+    if (fields != 0) visit(own_id, static_cast<std::uint8_t>(fields));
+  }
+}
+
+bool ParallelSession::prepare_takeover(std::int64_t now_ns) noexcept {
+  if (!is_parallel()) return true;
+  const auto [own_progress, stream_progress] = find_progress();
+  if (is_replay_session(standby_.get_feed_position().session_id)) return own_progress >= stream_progress;
+  if (own_progress >= stream_progress) {
+    visit_older_fields([&](std::uint32_t instrument_id, std::uint8_t fields) {
+      standby_.apply_pending_updates().apply(std::array{make_invalidation(instrument_id, 0, fields)});
+    });
+    return true;
+  }
+  if (now_ns < next_check_ns_) return false;
+  next_check_ns_ = now_ns + kCheckIntervalNs;
+  bool has_older_field = false;
+  visit_older_fields([&](std::uint32_t /*instrument_id*/, std::uint8_t /*fields*/) { has_older_field = true; });
+  return !has_older_field;
 }
 
 }  // namespace furlong

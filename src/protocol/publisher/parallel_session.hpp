@@ -1,40 +1,52 @@
 #pragma once
 
 #include <utility>
+#include <vector>
 
 #include "protocol/publisher/standby_state.hpp"
 
 namespace furlong {
 
 // Orders a standby's feed and a stream of another session that runs at the same time. Unsequenced, file and generator
-// feeds give each publisher a session of its own, so only the source times show which one is ahead.
+// feeds give each publisher a session of its own, so only the source times show which one is ahead. Two replays also
+// number their input alike.
 class ParallelSession {
  public:
-  ParallelSession(const StandbyState& standby, SegmentWriter& writer) noexcept : standby_(standby), writer_(writer) {}
+  ParallelSession(StandbyState& standby, SegmentWriter& writer)
+      : standby_(standby), writer_(writer), has_new_status_(writer.get_geometry().max_instruments) {}
 
   void start_session(std::int64_t now_ns) noexcept {
     start_ns_ = now_ns;
     own_event_ = kNoEvent;
   }
   [[nodiscard]] bool is_parallel() const noexcept;
-  // True while a takeover would take the readers back to an earlier source time.
-  [[nodiscard]] bool is_behind_stream(std::int64_t now_ns) noexcept;
-  // Of the newest quote, trade or status of the standby's feed, and of the stream.
-  [[nodiscard]] std::pair<std::int64_t, std::int64_t> find_source_times(std::int64_t now_ns) noexcept;
+  // False while its feed has yet to reach the stream. Otherwise it invalidates each field that may still be older than
+  // the stream's.
+  [[nodiscard]] bool prepare_takeover(std::int64_t now_ns) noexcept;
+  // Of the standby's feed, and of the stream: the feed sequences of two replays, or else the newest source times.
+  [[nodiscard]] std::pair<std::int64_t, std::int64_t> find_progress() noexcept;
 
  private:
   static constexpr Update kNoEvent{.source_time_ns = kNoTimeNs};
 
   // The local time as of which the segment is exact.
   [[nodiscard]] std::int64_t get_data_time_ns() const noexcept;
-  void find_own_event(std::int64_t now_ns) noexcept;
+  void find_own_event() noexcept;
   void find_stream_event() noexcept;
+  [[nodiscard]] bool are_both_replays() const noexcept {
+    return is_replay_session(standby_.get_feed_position().session_id & writer_.get_state().feed_session_id);
+  }
+  // Calls visit(instrument_id, fields) for the valid fields of its own table that differ from the segment's, and are
+  // not known to be newer.
+  template <typename Visit>
+  void visit_older_fields(Visit visit) noexcept;
 
-  const StandbyState& standby_;
+  StandbyState& standby_;
   SegmentWriter& writer_;
+  std::vector<bool> has_new_status_;  // Scratch space of visit_older_fields, by the standby's instrument id.
+  std::int64_t next_check_ns_ = kNoTimeNs;
   std::int64_t start_ns_ = kNoTimeNs;
   Update own_event_ = kNoEvent;
-  std::int64_t own_change_ns_ = kNoTimeNs;  // When the source time of own_event_ last changed.
   Update stream_event_ = kNoEvent;
   std::optional<std::uint64_t> install_ring_position_;  // Of the table that stream_event_ belongs to.
 };

@@ -348,8 +348,8 @@ void PublisherCore::measure_feed_lag(std::int64_t now_ns) noexcept {
                               now_ns);
   }
   if (parallel_session_.is_parallel()) {
-    const auto [own_time_ns, stream_time_ns] = parallel_session_.find_source_times(now_ns);
-    return feed_lag_.add_sample(own_time_ns, stream_time_ns, now_ns);
+    const auto [own_progress, stream_progress] = parallel_session_.find_progress();
+    return feed_lag_.add_sample(own_progress, stream_progress, now_ns);
   }
   const auto own_sequence = static_cast<std::int64_t>(admission_.get_position().next_sequence);
   const FeedPosition stream = writer_.get_state().get_feed_position();
@@ -403,7 +403,7 @@ StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status, c
 
 bool PublisherCore::try_take_over(std::int64_t now_ns, TakeoverReason reason) noexcept {
   if (is_below_floor() || admission_.has_conflict()) return false;
-  if (parallel_session_.is_behind_stream(now_ns)) return false;
+  if (!parallel_session_.prepare_takeover(now_ns)) return false;
   enforce_stated_loss(now_ns);
   standby_.compare_with_stream(1);
   if (!standby_.find_continuation()) standby_.reconcile_tables();

@@ -84,6 +84,7 @@ void StandbyState::start_session(const StateVersion& version) noexcept {
   times_ = version.times;
   table_.reset(version.position.session_id, first_sequence_, times_);
   retained_.restart(1);
+  lacks_definitions_ = false;
   has_restatements_ = false;
   refusal_sequence_ = loss_sequence_ = own_loss_sequence_ = 0;
   table_index_ = retained_.get_indexes().end;
@@ -114,6 +115,7 @@ void StandbyState::restart_after_gap(std::uint64_t next_sequence) noexcept {
     own_install_position_.reset();
   }
   retained_.restart(next_sequence);
+  lacks_definitions_ = is_private_session(get_feed_position().session_id);
   has_restatements_ = false;
 }
 
@@ -160,6 +162,12 @@ void StandbyState::on_divergence() noexcept {
 }
 
 bool StandbyState::reconcile_tables() noexcept {
+  if (lacks_definitions_) {
+    lacks_definitions_ = std::ranges::none_of(apply_pending_updates().get_entries(), [&](const InstrumentState& entry) {
+      return has_valid_symbol(entry, table_.get_position());
+    });
+    return true;
+  }
   if (!is_segment_usable()) return false;
   bool is_compared = !is_segment_verified() && retained_.get_indexes().get_size() != 0;
   if (is_compared) {
@@ -240,6 +248,7 @@ bool StandbyState::is_segment_verified() const noexcept {
 }
 
 std::uint64_t StandbyState::get_complete_from() const noexcept {
+  if (is_private_session(get_feed_position().session_id) && !is_segment_in_session()) return lacks_definitions_ ? 1 : 0;
   const StreamState& segment = writer_.get_state();
   const std::uint64_t own = table_.get_position().complete_from;
   const bool is_covered = is_segment_verified() && segment.get_feed_position().next_sequence >=

@@ -71,6 +71,7 @@ class StandbyState {
     return {table_.get_position().feed_session_id, retained_.get_sequences().end};
   }
   // StreamPosition::complete_from of the best epoch that it could start, once its feed has reached the segment.
+  // For a private session, it is nonzero only while no instrument could be fresh.
   [[nodiscard]] std::uint64_t get_complete_from() const noexcept;
 
   // True if the segment is of its session, and is known to have the same ids.
@@ -137,6 +138,7 @@ class StandbyState {
   bool is_restated_id_confirmed_ = false;
   std::optional<std::uint64_t> own_install_position_;  // Of the segment when this publisher last wrote it.
   bool has_copied_stream_ = false;      // The table has entries that another publisher's feed handler made.
+  bool lacks_definitions_ = false;      // Of a private session: its own feed has stated none since it lost updates.
   bool has_restatements_ = false;       // Since its last feed gap.
   bool has_unchecked_symbols_ = false;  // It has restated a definition that the segment did not have then.
 };

@@ -65,8 +65,7 @@ void StreamMonitor::record_progress(const StatusMessage& status, const StandbySt
 Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const noexcept {
   const FeedPosition& position = own.feed_position;
   if (stream_.feed_position.session_id != position.session_id) {  // The feed sequences of two sessions have no order.
-    return own.complete_from != 0 && !is_private_session(position.session_id) ? Completeness::kLess
-                                                                              : Completeness::kSame;
+    return own.complete_from != 0 ? Completeness::kLess : Completeness::kSame;
   }
   if (own.complete_from > stream_.complete_from) return Completeness::kLess;
   if (stream_.header.epoch != epoch_ || own.complete_from >= stream_.complete_from) return Completeness::kSame;
