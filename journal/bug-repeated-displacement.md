@@ -7,6 +7,7 @@
 **Cause.** Not fully traced. Their tables have different feed gaps, and feed positions that differ only by messages without updates. Neither host
 enters the other's epoch, and that backoff is at most 400 ms.
 
-**Open.** No fix was tried. Seed 70330951 had another cause; it passes now, but no change was aimed at it.
+**Fix.** Both seeds pass since [every message takes a slot](bug-empty-messages.md), which removes that difference of positions. That change also alters
+the runs, so it does not prove the cause. Seed 70330951 had another cause; it passes now, but no change was aimed at it.
 
-**Test.** Expected to fail: `RepeatedDisplacement.EndsUnderConstantFaults`.
+**Test.** `RepeatedDisplacement.EndsUnderConstantFaults` failed before.

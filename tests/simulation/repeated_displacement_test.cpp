@@ -1,5 +1,6 @@
+#include <gtest/gtest.h>
+
 #include "simulation/simulation.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -12,7 +13,7 @@ TEST(RepeatedDisplacement, EndsUnderConstantFaults) {
     ASSERT_TRUE(outcome.violation.empty() || outcome.violation.starts_with("P5: epochs keep changing")) << outcome.log;
     violations += outcome.violation;
   }
-  test_support::expect_failure("repeated-displacement", [&] { EXPECT_EQ(violations, ""); });
+  EXPECT_EQ(violations, "");
 }
 
 }  // namespace
