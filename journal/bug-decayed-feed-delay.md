@@ -19,5 +19,5 @@ exits with 0 in 5 of 5 runs, and with `--control`.
 **What remains.** A delay within the tolerance, plus the source's lead, still decays. A source whose clock drifts by as much sends the same datagrams
 at the same times. A source that is far ahead is accepted without a message.
 
-**Replaced tests.** `FeedDelay.PromptProbeReplyMakesTheWallClockIrrelevant` asserted the cause. `PromptProbeReplyAndWallClockBothApply` keeps its
-assertion about a late feed.
+**Open.** Two earlier tests state the lost availability, and are expected to fail: `SessionClockTest.NoStepOfTheWallClockAddsToTheAge`
+(`unsynchronized-feed-clock`), whose wall clocks drift 90 ppm apart, and [one about a restart](bug-restart-after-clock-step.md).

@@ -14,5 +14,4 @@ leave `clock_tolerance`.
 **Test.** `SessionClockTest.FollowsASmallStepSlowlyAndALargeOneNotAtAll` fails without the fix. The script exits with 0 in 5 of 5 runs, and with
 `--control`.
 
-**Replaced tests.** That test replaces one that required the step. In `NoStepOfTheWallClockAddsToTheAge`, the sender's wall clock drifted 2 s from the
-publisher's, which is now late; only its oscillator drifts now.
+**Replaced tests.** That test replaces one that required the step.

@@ -101,14 +101,18 @@ class FeedSender::Implementation {
   }
 
  private:
-  // Calls can be max_age apart, so each sends up to that part of a cycle, and leaves one batch of it in buffer_.
+  // Calls can be max_age apart, so each sends up to that part of a cycle or half a socket buffer, and leaves one batch
+  // of it in buffer_.
   void collect_refreshes(std::size_t update_limit) noexcept {
     buffer_.clear();
     if (!refresh_cycle_) return;
     refresh_cycle_->skip_missed_cycles(time_ns_);
+    const std::uint64_t max_sequence = next_sequence_ + cluster_.socket_buffer_bytes / 2 / sizeof(Update);
     for (std::size_t count = 0; refresh_cycle_->is_refresh_due(time_ns_); ++count) {
       if (buffer_.size() >= update_limit) {
-        if (count >= refresh_cycle_->count_refreshes(cluster_.max_age_ns)) break;
+        if (count >= refresh_cycle_->count_refreshes(cluster_.max_age_ns) ||
+            next_sequence_ + buffer_.size() >= max_sequence)
+          break;
         send_batch(buffer_);
         buffer_.clear();
       }

@@ -1,4 +1,5 @@
 #include "client/subscriber_fixture.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong::test_support {
 namespace {
@@ -20,6 +21,22 @@ TEST_F(ReusedSessionStart, NewSegmentAtTheSamePositionWithAnEarlierFeedTimeIsNot
   test_time_ns += 200 * kMillisecondNs;
   write_mark(10 * kSecondNs);
   EXPECT_THAT(drain(), testing::Contains("live"));
+}
+
+// With a feed.max_delay of 50 ms, which nothing in the segment states yet.
+TEST_F(ReusedSessionStart, EarlierFeedTimeWithinThePublishersMaxDelayIsFollowed) {
+  const auto write_mark = [&](std::int64_t feed_time_ns) {
+    host.get_writer().set_feed_mark({feed_time_ns, host.get_writer().get_state().get_feed_position().next_sequence});
+    host.publish_heartbeat();
+  };
+  write_mark(10 * kSecondNs);
+  subscribe();
+  host.replace_segment(geometry);
+  host.install_current_state();
+  test_time_ns += 200 * kMillisecondNs;
+  write_mark(10 * kSecondNs - 20 * kMillisecondNs);
+  drain();
+  expect_failure("reader-max-delay", [&] { EXPECT_EQ(subscriber->get_status(), Status::kLive); });
 }
 
 TEST_F(ReusedSessionStart, PositionThatPrecededAConflictStillLimitsANewSegment) {

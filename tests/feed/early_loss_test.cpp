@@ -50,5 +50,13 @@ TEST_F(StatedInvalidation, ReservedFlagDoesNotCancelIt) {
   EXPECT_EQ(get_valid_bid(), std::nullopt);
 }
 
+TEST_F(StatedInvalidation, FeedGapInsideABatchAppliesAtItsOwnSequence) {
+  Updates updates = make_opening(100);
+  updates.insert(updates.begin(), Update{1, UpdateKind::kFeedGap});
+  EXPECT_EQ(admission_.admit_batch({session_start_ns_, 1, get_feed_time_ns(), now_ns_, updates}, now_ns_),
+            kInvalidKind);
+  EXPECT_EQ(get_valid_bid(), 100);
+}
+
 }  // namespace
 }  // namespace furlong

@@ -80,5 +80,13 @@ TEST_F(EarlyRestatement, OfTheNextSessionWaitsForItsFirstMessage) {
   EXPECT_EQ(get_valid_bid(), 200);
 }
 
+TEST_F(EarlyRestatement, OfTheNextSessionOutlastsALossInThisOne) {
+  ++session_start_ns_;
+  EXPECT_EQ(admit_restatement(1, make_opening(200)), kAccepted);
+  admission_.report_loss(now_ns_);
+  EXPECT_EQ(admit_message(1, {}), kAccepted);
+  EXPECT_EQ(get_valid_bid(), 200);
+}
+
 }  // namespace
 }  // namespace furlong

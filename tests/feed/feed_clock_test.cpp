@@ -120,6 +120,24 @@ TEST_F(FeedClock, SlowerLinesCopyOfAHeartbeatDoesNotMakeTheFeedLate) {
   EXPECT_EQ(admission_.get_excess_delay_ns(), 0);
 }
 
+TEST_F(FeedClock, ResetUndoesAFutureFeedTimeThatNothingConfirmed) {
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  admit_timed_message(get_true_time_ns() + kHourNs);
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(admit_heartbeat(sequence_ + 1), kAccepted);
+  admission_.reset(now_ns_);
+  EXPECT_GT(measure_fresh_fraction(kSecondNs), 0.8);
+}
+
+TEST_F(FeedClock, SuccessorIgnoresAStepOfTheWallClockAsItsPredecessorDid) {
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  wall_error_ns_ = 300 * kMillisecondNs;
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  FeedDelay successor(sink_.config, sink_.clocks);
+  successor.add_mark(admission_.make_mark());
+  test_support::expect_failure("restart-after-clock-step",
+                               [&] { EXPECT_EQ(successor.measure_excess_ns(feed_time_ns_, now_ns_), 0); });
+}
+
 TEST_F(FeedClock, ForgettingTheBestDelayEndsTheStalenessOfACorrection) {
   source_error_ns_ = 500 * kMillisecondNs;
   ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);

@@ -2,6 +2,7 @@
 
 #include "feed/trace_helpers.hpp"
 #include "support/checking_feed_sink.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -13,6 +14,26 @@ class SessionClockTest : public testing::Test {
  protected:
   SessionClock make_clock(const std::string& file_name = "session") {
     return {directory_.get_path(file_name), ClusterConfig().clock_drift_ppm / 2, [this] { return wall_offset_ns_; }};
+  }
+
+  // The sender's wall clock steps, and its oscillator is 90 ppm slower than the publisher's.
+  void expect_no_added_age(std::int64_t wall_correction_ppm) {
+    CheckingFeedSink sink(1);
+    SessionClock clock = make_clock();
+    const std::int64_t start_ns = clock.start_session(sink.now_ns);
+    const std::array updates{make_quote(0, 0, {1, 2, 1, 1})};
+    std::uint64_t sequence = 0;
+    for (const std::int64_t step_ns : {0L, -20 * kMillisecondNs, -kHourNs, 2 * kHourNs, -kSecondNs, -kHourNs}) {
+      wall_offset_ns_ += step_ns;
+      for (const std::int64_t end_ns = sink.now_ns + kHourNs; sink.now_ns < end_ns;
+           sink.now_ns += 30 * kMillisecondNs) {
+        wall_offset_ns_ += 30 * wall_correction_ppm;
+        const std::int64_t feed_time_ns = clock.get_feed_time_ns(sink.now_ns - sink.now_ns / kMillisecondNs * 90);
+        ASSERT_EQ(sink.admission.admit_batch({start_ns, ++sequence, feed_time_ns, sink.now_ns, updates}, sink.now_ns),
+                  PublishResult::kAccepted);
+        ASSERT_EQ(sink.get_origin_time_ns(), sink.now_ns) << "step_ns=" << step_ns;
+      }
+    }
   }
 
   TemporaryDirectory directory_;
@@ -42,23 +63,10 @@ TEST_F(SessionClockTest, WorksWithoutAUsableFileAndFollowsNoLink) {
   EXPECT_EQ(std::ifstream(other_path).get(), 't');
 }
 
-// The sender's oscillator is also 90 ppm slower than the publisher's and than its own wall clock.
+TEST_F(SessionClockTest, NoStepOfASynchronizedWallClockAddsToTheAge) { expect_no_added_age(90); }
+
 TEST_F(SessionClockTest, NoStepOfTheWallClockAddsToTheAge) {
-  CheckingFeedSink sink(1);
-  SessionClock clock = make_clock();
-  const std::int64_t start_ns = clock.start_session(sink.now_ns);
-  const std::array updates{make_quote(0, 0, {1, 2, 1, 1})};
-  std::uint64_t sequence = 0;
-  for (const std::int64_t step_ns : {0L, -20 * kMillisecondNs, -kHourNs, 2 * kHourNs, -kSecondNs, -kHourNs}) {
-    wall_offset_ns_ += step_ns;
-    for (const std::int64_t end_ns = sink.now_ns + kHourNs; sink.now_ns < end_ns; sink.now_ns += 30 * kMillisecondNs) {
-      wall_offset_ns_ += 30 * 90;
-      const std::int64_t feed_time_ns = clock.get_feed_time_ns(sink.now_ns - sink.now_ns / kMillisecondNs * 90);
-      ASSERT_EQ(sink.admission.admit_batch({start_ns, ++sequence, feed_time_ns, sink.now_ns, updates}, sink.now_ns),
-                PublishResult::kAccepted);
-      ASSERT_EQ(sink.get_origin_time_ns(), sink.now_ns) << "step_ns=" << step_ns;
-    }
-  }
+  test_support::expect_failure("unsynchronized-feed-clock", [&] { expect_no_added_age(0); });
 }
 
 TEST_F(SessionClockTest, FollowsASmallStepSlowlyAndALargeOneNotAtAll) {

@@ -138,6 +138,13 @@ TEST_F(FeedSenderTest, AFewHeartbeatsPerMaxAgeCompleteTheRefreshCycle) {
   EXPECT_GE(sender_.get_position().next_sequence - sequence, 4U * 1900);
 }
 
+TEST_F(FeedSenderTest, OneCallsRefreshFitsTheSocketBuffer) {
+  send(generate_trace({.instrument_count = 1900, .update_count = 5700}).updates, 0);
+  const std::uint64_t sequence = sender_.get_position().next_sequence;
+  send({}, kSecondNs);
+  EXPECT_LE((sender_.get_position().next_sequence - sequence) * sizeof(Update), 200'000U);
+}
+
 TEST_F(FeedSenderTest, OldFirstInputStillSupersedesASessionThatStartedSince) {
   const std::int64_t other_session_start_ns = get_wall_time_ns() - kSecondNs;
   ASSERT_EQ(send(opening_, 0), opening_);

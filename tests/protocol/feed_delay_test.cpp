@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/expected_failure.hpp"
+
 namespace furlong {
 namespace {
 
@@ -32,6 +34,12 @@ TEST(FeedDelay, PromptProbeReplyAndWallClockBothApply) {
   EXPECT_GT(measure_excess_ns(StatusReason::kProbeReply, kMillisecondNs, 0, 170 * kMillisecondNs), 60 * kMillisecondNs);
   EXPECT_EQ(measure_excess_ns(StatusReason::kProbeReply, kMillisecondNs, 0, -3600 * kSecondNs), 0);
   EXPECT_GT(measure_excess_ns(StatusReason::kProbeReply, kMillisecondNs, 50 * kMillisecondNs, 0), 40 * kMillisecondNs);
+}
+
+TEST(FeedDelay, PromptProbeReplyMakesTheWallClockIrrelevant) {
+  test_support::expect_failure("restart-after-clock-step", [] {
+    EXPECT_EQ(measure_excess_ns(StatusReason::kProbeReply, kMillisecondNs, 0, 3600 * kSecondNs), 0);
+  });
 }
 
 }  // namespace

@@ -64,7 +64,10 @@ PublishResult FeedAdmission::admit_message(const FeedMessage& message, std::int6
 }
 
 PublishResult FeedAdmission::admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept {
-  if (!pending_restatements_.is_empty() && batch.updates.size() > 1 &&
+  // A restatement or a forwarded gap applies at its own sequence, wherever a handler's batches end.
+  if (batch.updates.size() > 1 &&
+      (!pending_restatements_.is_empty() ||
+       std::ranges::count(batch.updates, UpdateKind::kFeedGap, &Update::kind) != 0) &&
       validate_call(batch, now_ns) == PublishResult::kAccepted) [[unlikely]] {
     PublishResult result = PublishResult::kAccepted;
     FeedBatch message = batch;
@@ -204,7 +207,7 @@ void FeedAdmission::report_forwarded_gap(std::span<const Update> updates, std::i
 }
 
 void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
-  pending_restatements_.clear();  // They may lack the lost updates.
+  pending_restatements_.discard_session(position_.session_id);  // They may lack the lost updates.
   if (position_.session_id == 0 || (is_private_session(position_.session_id) && is_empty(position_))) {
     has_pending_loss_ = true;
   } else {
@@ -216,7 +219,7 @@ void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
 void FeedAdmission::report_refusal(std::uint64_t session_id, std::int64_t now_ns) noexcept {
   if (session_id == 0) return;
   if (session_id == position_.session_id) {
-    pending_restatements_.clear();
+    pending_restatements_.discard_session(session_id);
     sink_.apply_gap(position_.next_sequence, now_ns);
   } else if (!is_private_session(session_id) && !is_earlier({session_id, 2}, position_)) {
     refused_session_id_ = session_id;

@@ -28,7 +28,9 @@ std::int64_t FeedDelay::measure_with_clocks(std::int64_t feed_time_ns, std::int6
   const std::int64_t tolerance_ns = config_.feed_clock_tolerance_ns;
   const std::int64_t now_ns = clocks_.get_time_ns();
   const std::int64_t wall_time_ns = clocks_.get_wall_time_ns();
-  previous_state_ = state_;
+  const bool has_jumped = previous_state_.session_id == state_.session_id && previous_state_.offset_ns != kNoTimeNs &&
+                          state_.offset_ns - previous_state_.offset_ns > tolerance_ns;
+  if (!has_jumped || get_proven_time_ns(arrival_ns) - feed_time_ns <= tolerance_ns) previous_state_ = state_;
   state_.next_reading_ns = now_ns + kReadingIntervalNs;
   state_.wall_offset_ns = wall_time_ns - now_ns;
   raise_proven_time(feed_time_ns, now_ns);

@@ -86,7 +86,7 @@ class FeedDelay {
   const ClusterConfig& config_;
   const PublisherClocks& clocks_;
   State state_;
-  State previous_state_;  // Without the last reading, whose message may be the mistake that a reset undoes.
+  State previous_state_;  // Without the last reading or an unconfirmed jump, which a reset may be meant to undo.
   State state_before_reset_;
 };
 

@@ -44,6 +44,7 @@ class PendingRestatements {
 
   [[nodiscard]] bool contains(const FeedPosition& position) const noexcept { return !find_entries(position).empty(); }
   [[nodiscard]] bool is_empty() const noexcept { return first_index_ == std::ssize(entries_); }
+  void discard_session(std::uint64_t session_id) noexcept { static_cast<void>(take_entries({session_id, UINT64_MAX})); }
   void clear() noexcept { first_index_ = std::ssize(entries_); }
 
  private:
