@@ -7,6 +7,8 @@
 namespace furlong {
 namespace {
 
+constexpr std::uint32_t kMaxRelativeId = (1U << 24U) - 2;  // Of a StateCodec.
+
 std::size_t get_max_datagram_count(std::size_t datagram_size) noexcept {
   return std::min(kMaxDatagramsPerSend, kMaxBytesPerSend / datagram_size);
 }
@@ -109,9 +111,10 @@ DatagramBatch BatchEncoder::encode_chunks(const StreamPosition& position, std::s
       if (instrument_id >= entries.size() || entries[instrument_id].sequence < base_sequence) continue;
       const std::uint16_t user_kinds = entries[instrument_id].user_kinds;
       std::array<std::byte, kMaxEncodedStateSize> entry_bytes{};
-      const std::size_t entry_size = codec.encode_state(instrument_id, entries[instrument_id], entry_bytes);
+      const std::uint32_t relative_id = instrument_id - chunk.first_instrument_id;
+      const std::size_t entry_size = codec.encode_state(relative_id, entries[instrument_id], entry_bytes);
       const std::size_t free_size = chunk_offset + chunk_datagram_size_ - size_;
-      if (free_size < entry_size + std::popcount(user_kinds) * sizeof(UserValue)) {
+      if (relative_id > kMaxRelativeId || free_size < entry_size + std::popcount(user_kinds) * sizeof(UserValue)) {
         std::fill_n(buffer_.data() + std::exchange(size_, size_ + free_size), free_size, std::byte{});
         break;
       }

@@ -165,8 +165,12 @@ EncodeSummary encode_records(std::span<const RecordLine> updates, const BaseTime
 
 DecodeSummary decode_compact(std::span<const std::byte> records, const BaseTimes& base, std::uint32_t max_instruments,
                              TimedUpdate* updates) noexcept {
-  return call_with_widest_vectors(
+  const DecodeSummary summary = call_with_widest_vectors(
       [&](auto width) { return decode_groups<width>(records, base, max_instruments - std::uint64_t{1}, updates); });
+  if (base.origin_time_ns == kNoTimeNs) [[unlikely]] {  // A delay after an unknown time gives an unknown time.
+    for (TimedUpdate& timed : std::span(updates, records.size() / kWireRecordSize)) timed.origin_time_ns = kNoTimeNs;
+  }
+  return summary;
 }
 
 }  // namespace furlong

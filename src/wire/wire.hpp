@@ -117,6 +117,7 @@ enum class StatusReason : std::uint8_t {
   kRepairUnavailable,    // The requested update at unavailable_sequence is gone.
   kSnapshotUnavailable,  // The snapshot whose next_sequence is unavailable_sequence is gone.
   kStatedLoss,           // It describes no segment, and has only highest_epoch, the feed session and loss_sequence.
+  kQueued,               // The requested snapshot chunks wait for the server's byte budget.
 };
 
 // What the sender's segment holds. Its epoch is zero if the segment has no table.
@@ -238,12 +239,13 @@ bool visit_entries(std::span<const std::byte> bytes, OnEntry&& on_entry) noexcep
   const auto is_padding = [](std::byte byte) { return byte == std::byte{}; };
   StateCodec codec;
   InstrumentState entry;
-  std::uint32_t instrument_id = 0;
+  const std::uint32_t first_instrument_id = read_unaligned<ChunkHeader>(bytes).first_instrument_id;
+  std::uint32_t relative_id = 0;
   for (bytes = bytes.subspan(sizeof(ChunkHeader)); !std::ranges::all_of(bytes, is_padding);) {
-    const std::size_t entry_size = codec.decode_state(bytes, instrument_id, entry);
+    const std::size_t entry_size = codec.decode_state(bytes, relative_id, entry);
     const std::size_t values_size = std::popcount(entry.user_kinds) * sizeof(UserValue);
     if (entry_size == 0 || bytes.size() < entry_size + values_size) return false;
-    on_entry(instrument_id, entry, bytes.subspan(entry_size, values_size));
+    on_entry(first_instrument_id + relative_id, entry, bytes.subspan(entry_size, values_size));
     bytes = bytes.subspan(entry_size + values_size);
   }
   return true;

@@ -94,7 +94,7 @@ class DatagramBuilder {
       std::array<std::byte, kMaxEncodedStateSize> entry{};
       const Symbol symbol{{static_cast<char>('A' + input_.read_below(8))}};
       const std::size_t size =
-          codec.encode_state(index, {.valid_fields = 31, .is_defined = 1, .symbol = symbol}, entry);
+          codec.encode_state(index - begin, {.valid_fields = 31, .is_defined = 1, .symbol = symbol}, entry);
       bytes_.insert(bytes_.end(), entry.data(), entry.data() + size);
     }
   }
@@ -114,7 +114,7 @@ class DatagramBuilder {
     status.nonce = host_.last_probe.nonce;
     status.probe_time_ns = host_.last_probe.send_time_ns;
     status.publisher_time_ns = test_time_ns;
-    status.reason = static_cast<StatusReason>(input_.read_below(6));
+    status.reason = static_cast<StatusReason>(input_.read_below(8));
     append_value(bytes_, status);
   }
 

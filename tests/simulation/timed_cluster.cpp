@@ -19,6 +19,7 @@ ClusterConfig make_config(const TimedCluster::Options& options) {
                             .is_recovery = index < TimedCluster::kFirstPlainHost,
                             .ring_slots = options.ring_slots});
   }
+  if (options.adjust_config) options.adjust_config(config);
   return config;
 }
 
@@ -79,6 +80,7 @@ void TimedCluster::enqueue_packet(Packet packet) {
   Link& link = links[packet.host_index];
   const std::size_t datagram_count = (packet.bytes->size() + packet.datagram_size - 1) / packet.datagram_size;
   link.offered_size += packet.bytes->size() + datagram_count * kFrameHeaderSize;
+  if (packet.is_multicast && (packet.port == Port::kLive ? link.drops_live_group : link.drops_repair_group)) return;
   if (link.loss_probability > 0 && static_cast<double>(random_.draw(0, 999'999)) < link.loss_probability * 1e6) return;
   const std::int64_t delay_ns = options_.one_way_delay_ns + link.extra_delay_ns;
   if (link.bytes_per_second == 0) {

@@ -22,10 +22,13 @@ class TimedCluster {
     std::int64_t one_way_delay_ns = 15 * kMicrosecondNs;
     std::int64_t max_age_ns = kMillisecondNs;
     TransportKind transport = TransportKind::kMulticast;
+    std::function<void(ClusterConfig&)> adjust_config;  // Optional.
   };
   // The switch port that leads to one host.
   struct Link {
     double loss_probability = 0;  // Of each send.
+    bool drops_live_group = false;
+    bool drops_repair_group = false;
     std::int64_t extra_delay_ns = 0;
     double bytes_per_second = 0;  // 0: unlimited.
     std::int64_t max_queue_delay_ns = 0;

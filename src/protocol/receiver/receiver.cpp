@@ -190,7 +190,7 @@ void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::i
       is_late = age_ns > context_.config.max_age_ns;
     }
   }
-  relay_lease_.on_live_data(host_index, data.get_range(), is_late, now_ns);
+  relay_lease_.on_live_data(host_index, data.get_range(), header.base.origin_time_ns, is_late, now_ns);
   if (data.get_range().is_empty()) {
     observe_heartbeat(header.first_sequence, header.base.origin_time_ns);
   } else {
@@ -287,6 +287,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
     if (status.reason == StatusReason::kUnverified) requester->on_unverified(message.host_index, status.cookie);
     if (status.reason == StatusReason::kPending) requester->on_pending(message.host_index, status.snapshot_entry_count);
   }
+  if (status.reason == StatusReason::kQueued) snapshot_requester_.on_queued(message.host_index, now_ns);
   if (status.reason == StatusReason::kProbeReply && prober_.on_reply(message, epoch_, now_ns)) {
     is_clock_bound_changed_ = true;
   }
@@ -386,7 +387,7 @@ void Receiver::poll_repairs(std::int64_t now_ns) noexcept {
   // Rounding keeps the requests large while the window advances.
   const std::uint64_t end = get_window_end() & ~(context_.config.get_reorder_window_size() / 4 - 1);
   requester_.poll_repairs(epoch_, window_.get_held(), {hole, std::max(hole, std::min(end, highest_live_sequence_))},
-                          now_ns);
+                          !catch_up_.is_active(), now_ns);
   if (requester_.is_paced() || !is_repairable()) window_.retain_from(get_first_unwritten_sequence());
 }
 
@@ -395,19 +396,28 @@ void Receiver::poll_snapshot(std::int64_t now_ns) noexcept {
   // Repairs have precedence on a saturated link, because a server keeps a snapshot longer than an update.
   if (!requester_.is_paced())
     snapshot_requester_.poll_snapshot(epoch_, assembler_, get_minimum_snapshot_sequence(), now_ns);
-  if (assembler_.get_position() && snapshot_requester_.is_paced()) {
+  if (assembler_.get_position() && (snapshot_requester_.is_paced() || snapshot_requester_.is_throttled())) {
     poll_repairs(now_ns);
   } else {
     requester_.finish_transfer();
   }
 }
 
+// Over a link that cannot carry the repair in time, the smaller transfer ends the outage sooner.
+void Receiver::check_paced_repair(std::int64_t now_ns) noexcept {
+  std::uint64_t missing_size = 0;
+  if (is_synchronized_ && requester_.is_paced()) {
+    window_.get_held().visit_holes({find_hole(), std::max(find_hole(), highest_live_sequence_)},
+                                   [&](const Range& hole) { missing_size += hole.get_size() * kWireRecordSize; });
+  }
+  if (missing_size <= writer_.get_state().instrument_count * kTypicalEncodedStateSize) return catch_up_.cancel();
+  if ((catch_up_.is_active() || requester_.has_overrun()) && !catch_up_.check_progress(missing_size, now_ns))
+    start_snapshot();
+}
+
 void Receiver::poll(std::int64_t now_ns) noexcept {
   if (is_synchronized_ && writer_.get_state().flags != get_flags(now_ns)) write_in_order(now_ns);
-  // Over a saturated link, the smaller transfer ends the outage sooner.
-  if (is_synchronized_ &&
-      requester_.get_overrun_size() > writer_.get_state().instrument_count * kTypicalEncodedStateSize)
-    start_snapshot();
+  check_paced_repair(now_ns);
   // Beyond its window, a host repairs as far as a standby can continue the stream, unless it gains too slowly.
   const bool is_beyond = is_repairable() && highest_live_sequence_ > get_window_end();
   repair_deadline_ns_ = is_beyond ? std::min(repair_deadline_ns_, now_ns + kMaxCatchUpNs) : kMaxTimeNs;

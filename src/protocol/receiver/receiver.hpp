@@ -5,6 +5,7 @@
 
 #include "metrics/path_status.hpp"
 #include "protocol/message_decoder.hpp"
+#include "protocol/receiver/catch_up_schedule.hpp"
 #include "protocol/receiver/clock_prober.hpp"
 #include "protocol/receiver/epoch_transition.hpp"
 #include "protocol/receiver/live_monitor.hpp"
@@ -117,6 +118,7 @@ class Receiver {
   void renew_clock_bound(const TimedUpdate* next_update, std::int64_t now_ns) noexcept;
   [[nodiscard]] std::uint64_t get_flags(std::int64_t now_ns) const noexcept;
   void poll_snapshot(std::int64_t now_ns) noexcept;
+  void check_paced_repair(std::int64_t now_ns) noexcept;
   void poll_repairs(std::int64_t now_ns) noexcept;
   void write_in_order(std::int64_t now_ns) noexcept;
 
@@ -130,6 +132,7 @@ class Receiver {
   LossReporter loss_reporter_{context_};
   Requester requester_;
   Requester snapshot_requester_;
+  CatchUpSchedule catch_up_;
   ReorderWindow window_;
   SnapshotAssembler assembler_;
   EpochTransition transition_;

@@ -30,7 +30,7 @@ RelayLease::RelayLease(const HostContext& context) : context_(context) {
                     [&](const Path& relay) { return derive_secret(context.host_index, relay.host_index); });
 }
 
-void RelayLease::on_live_data(std::uint32_t host_index, const Range& range, bool is_late,
+void RelayLease::on_live_data(std::uint32_t host_index, const Range& range, std::int64_t origin_time_ns, bool is_late,
                               std::int64_t now_ns) noexcept {
   last_data_ns_ = now_ns;
   const auto relay = std::ranges::find(relays_, host_index, &Path::host_index);
@@ -42,6 +42,12 @@ void RelayLease::on_live_data(std::uint32_t host_index, const Range& range, bool
   relay->next_sequence = std::max(relay->next_sequence, range.end);
   relay->total_count += count;
   if (!is_late) relay->timely_count += count;
+  if (origin_time_ns <= relay->origin_time_ns) return;
+  const std::int64_t interval_ns = relay->origin_time_ns != kNoTimeNs ? origin_time_ns - relay->origin_time_ns : 0;
+  relay->origin_time_ns = origin_time_ns;
+  relay->total_interval_ns += interval_ns;
+  relay->max_interval_ns = std::max(relay->max_interval_ns, interval_ns);
+  if (interval_ns > context_.config.max_age_ns) relay->expired_interval_ns += interval_ns;
 }
 
 void RelayLease::on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept {
@@ -93,8 +99,11 @@ void RelayLease::end_trial(std::size_t trial_index, std::int64_t window_ns, std:
     const std::uint64_t random = derive_secret(context_.random_seed, now_ns) % trial_interval_ns_;
     next_trial_ns_ = now_ns + (trial_interval_ns_ + static_cast<std::int64_t>(random)) / 2;
   }
+  // One window is too short to show every expiry, but it shows that heartbeats of the current relay are missing.
+  const bool lacks_heartbeats = relays_[trial_index].max_interval_ns >
+                                std::max(2 * relays_[current_index_].max_interval_ns, context_.config.max_age_ns / 4);
   if (failure_rate < relays_[current_index_].get_failure_rate() / 2 ||
-      (trial_index == 0 && failure_rate <= kMaxFailureRate / 2)) {
+      (trial_index == 0 && failure_rate <= kMaxFailureRate / 2 && !lacks_heartbeats)) {
     if (trial_index != 0) context_.counters[Counter::kRelayFailovers].add();
     std::swap(current_index_, trial_index);
   }

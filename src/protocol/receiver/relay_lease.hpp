@@ -14,7 +14,8 @@ class RelayLease {
   explicit RelayLease(const HostContext& context);
 
   // is_late: the datagram was already older than max_age.
-  void on_live_data(std::uint32_t host_index, const Range& range, bool is_late, std::int64_t now_ns) noexcept;
+  void on_live_data(std::uint32_t host_index, const Range& range, std::int64_t origin_time_ns, bool is_late,
+                    std::int64_t now_ns) noexcept;
   void on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept;
   void poll(std::int64_t request_timeout_ns, std::int64_t now_ns) noexcept;
 
@@ -26,10 +27,18 @@ class RelayLease {
     std::uint64_t next_sequence = 0;
     std::uint64_t timely_count = 0;
     std::uint64_t total_count = 0;
+    std::int64_t origin_time_ns = kNoTimeNs;  // The newest.
+    // The intervals between consecutive origin times, and those of them that exceeded max_age. A lost heartbeat leaves
+    // no hole in the sequence.
+    std::int64_t total_interval_ns = 0;
+    std::int64_t expired_interval_ns = 0;
+    std::int64_t max_interval_ns = 0;
 
-    // The share of updates that were lost or late; 1 for a silent relay.
+    // The share of updates that were lost or late, or of the time that had none; 1 for a silent relay.
     [[nodiscard]] double get_failure_rate() const noexcept {
-      return total_count == 0 ? 1 : 1 - static_cast<double>(timely_count) / static_cast<double>(total_count);
+      if (total_count == 0) return 1;
+      return std::max(1 - static_cast<double>(timely_count) / static_cast<double>(total_count),
+                      static_cast<double>(expired_interval_ns) / static_cast<double>(total_interval_ns + 1));
     }
   };
 

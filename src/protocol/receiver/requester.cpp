@@ -44,7 +44,9 @@ Requester::Requester(const HostContext& context, ServerDirectory& servers, const
 void Requester::reset() noexcept {
   requests_.clear();
   requested_end_ = 0;
-  overrun_size_ = 0;
+  has_overrun_ = false;
+  queued_since_ns_.reset();
+  is_throttled_ = false;
 }
 
 bool Requester::is_queued() const noexcept {
@@ -62,7 +64,20 @@ void Requester::on_pending(std::uint32_t host_index, std::uint64_t entry_count) 
   server_timeout_.on_pending(count * kMaxEntryCopyNs);
 }
 
+// The wait is bounded, because a server can answer while all of its chunks are lost.
+void Requester::on_queued(std::uint32_t host_index, std::int64_t now_ns) noexcept {
+  if (host_index != server_index_ || requests_.empty()) return;
+  const ClusterConfig& config = context_.config;
+  const std::uint64_t bytes_per_second =
+      std::min(config.host_repair_bytes_per_second, config.total_repair_bytes_per_second / config.hosts.size());
+  const std::uint64_t max_size = 4 * kMaxBytesPerSend + 2 * kTypicalEncodedStateSize * config.max_instruments;
+  queued_since_ns_ = queued_since_ns_.value_or(now_ns);
+  is_throttled_ = now_ns - *queued_since_ns_ < static_cast<std::int64_t>(max_size * kSecondNs / bytes_per_second);
+  if (is_throttled_) server_timeout_.restart(now_ns);
+}
+
 void Requester::on_progress(std::uint32_t host_index, const Range& items, std::int64_t now_ns) noexcept {
+  queued_since_ns_.reset();
   bool follows_bulk_data = false;
   for (OutstandingRequest& request : requests_) {
     // A server sends in ascending order, so later requests wait for a bulk one.
@@ -90,9 +105,11 @@ bool Requester::check_server(std::int64_t max_pending_timeouts, std::int64_t now
     server_timeout_.restart(now_ns);
     return false;
   }
-  const std::int64_t timeout_ns =
-      servers_.get_timeout_ns(server_index_) + queue_delay_ns_ + (is_paced() ? kPacedServerTimeoutNs : 0);
+  const std::int64_t timeout_ns = servers_.get_timeout_ns(server_index_) + queue_delay_ns_ +
+                                  (is_paced() || is_throttled_ ? kPacedServerTimeoutNs : 0);
   if (!server_timeout_.check_failure(timeout_ns, max_pending_timeouts, now_ns)) return false;
+  queued_since_ns_.reset();
+  is_throttled_ = false;
   servers_.report_failure(server_index_, now_ns);
   server_index_ = servers_.select_server(now_ns);
   context_.counters[Counter::kServerFailovers].add();
@@ -101,7 +118,7 @@ bool Requester::check_server(std::int64_t max_pending_timeouts, std::int64_t now
 }
 
 void Requester::poll_repairs(const Epoch& epoch, const RangeSet& held, const Range& expected,
-                             std::int64_t now_ns) noexcept {
+                             bool may_displace_live_data, std::int64_t now_ns) noexcept {
   if (expected.is_empty() || servers_.get_servers().empty()) {
     finish_transfer();
     return;
@@ -115,7 +132,7 @@ void Requester::poll_repairs(const Epoch& epoch, const RangeSet& held, const Ran
   Transfer transfer{{{.type = MessageType::kRepairRequest, .epoch = epoch}}, held, expected, kWireRecordSize};
   if (is_paced()) {
     const std::uint64_t missing_size = transfer.get_missing_size(expected);
-    window_.raise_to(missing_size * get_round_trip_ns() / kMaxPacedRepairNs);
+    if (may_displace_live_data) window_.raise_to(missing_size * get_round_trip_ns() / kMaxPacedRepairNs);
     if (missing_size <= window_.get_size()) window_.remove_limit();
   }
   poll_transfer(transfer, now_ns);
@@ -146,7 +163,7 @@ void Requester::poll_snapshot(const Epoch& epoch, SnapshotAssembler& assembler, 
 
 void Requester::poll_transfer(Transfer& transfer, std::int64_t now_ns) noexcept {
   item_size_ = transfer.item_size;
-  overrun_size_ = 0;
+  has_overrun_ = false;
   std::erase_if(requests_, [&](const OutstandingRequest& request) {
     return transfer.present.contains(request.range.intersect(transfer.expected));
   });
@@ -193,7 +210,7 @@ void Requester::repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcep
       window_.limit_to((request.size - std::min(request.size, missing_size)) / 4, now_ns + get_round_trip_ns());
       context_.counters[Counter::kRecoveryOverruns].add();
       reset();
-      overrun_size_ = transfer.get_missing_size(transfer.expected);
+      has_overrun_ = true;
       return;
     }
     if (is_timed_out && request.attempt == 0 && !request.is_bulk() && !request.is_answered && !is_queued()) {

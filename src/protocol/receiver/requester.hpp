@@ -29,6 +29,7 @@ class Requester {
   void on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept;
   // `entry_count` is not 0 if the server is silent until it has copied that many entries into a snapshot.
   void on_pending(std::uint32_t host_index, std::uint64_t entry_count) noexcept;
+  void on_queued(std::uint32_t host_index, std::int64_t now_ns) noexcept;
   // The server of host_index supplied `items`, of which some were missing.
   void on_progress(std::uint32_t host_index, const Range& items, std::int64_t now_ns) noexcept;
   void on_live_loss() noexcept {
@@ -37,14 +38,17 @@ class Requester {
   }
 
   // Requests the holes that `held` leaves in `expected`, whose end must not decrease between resets.
-  void poll_repairs(const Epoch& epoch, const RangeSet& held, const Range& expected, std::int64_t now_ns) noexcept;
+  void poll_repairs(const Epoch& epoch, const RangeSet& held, const Range& expected, bool may_displace_live_data,
+                    std::int64_t now_ns) noexcept;
   void poll_snapshot(const Epoch& epoch, SnapshotAssembler& assembler, std::uint64_t minimum_sequence,
                      std::int64_t now_ns) noexcept;
 
   // Whether recovery is slowed to what the link can carry.
   [[nodiscard]] bool is_paced() const noexcept { return window_.is_limited(); }
-  // The bytes that were missing if the last poll found that the link was overrun, or else 0.
-  [[nodiscard]] std::uint64_t get_overrun_size() const noexcept { return overrun_size_; }
+  // Whether the last poll found that the link was overrun.
+  [[nodiscard]] bool has_overrun() const noexcept { return has_overrun_; }
+  // Whether the server's byte budget slows it.
+  [[nodiscard]] bool is_throttled() const noexcept { return is_throttled_; }
 
  private:
   struct OutstandingRequest {
@@ -96,10 +100,12 @@ class Requester {
   std::uint64_t item_size_ = 0;               // Of the last poll's transfer.
   std::int64_t queue_delay_ns_ = 0;           // At the last poll.
   std::int64_t next_request_ns_ = kNoTimeNs;
-  std::uint64_t overrun_size_ = 0;
+  std::optional<std::int64_t> queued_since_ns_;  // The first "queued" since the last progress.
   std::uint64_t live_loss_count_ = 0;
   std::uint64_t sent_cookie_ = 0;
   std::uint32_t server_index_ = 0;
+  bool has_overrun_ = false;
+  bool is_throttled_ = false;
   bool has_loss_ = false;  // Since the last poll.
 };
 

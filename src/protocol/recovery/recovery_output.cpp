@@ -24,7 +24,8 @@ RecoveryOutput::RecoveryOutput(const HostContext& context, const ServedSegment& 
 void RecoveryOutput::send_status(std::uint32_t host_index, const Refusal& refusal) noexcept {
   Counter counter = Counter::kRequestsUnavailable;
   if (refusal.reason == StatusReason::kUnverified) counter = Counter::kRequestsUnverified;
-  if (refusal.reason == StatusReason::kPending) counter = Counter::kRequestsPending;
+  if (refusal.reason == StatusReason::kPending || refusal.reason == StatusReason::kQueued)
+    counter = Counter::kRequestsPending;
   context_.counters[counter].add();
   StatusMessage status = describe_segment(segment_.head, segment_.highest);
   refusal.write_to(status);
@@ -39,7 +40,7 @@ void RecoveryOutput::schedule_request(SendScheduler& scheduler, std::uint32_t ho
   // Frequent small holes are random loss instead, which differs between hosts.
   const bool is_frequent = now_ns - std::exchange(request_times_ns_[host_index], now_ns) < kMinOutageIntervalNs &&
                            request.ranges[0].get_size() * item_size <= kMaxBytesPerSend;
-  const bool presumes_sharing = is_recent && !is_frequent && context_.config.transport == TransportKind::kMulticast &&
+  const bool presumes_sharing = is_recent && !is_frequent && scheduler.can_multicast_to(host_index, now_ns) &&
                                 context_.config.hosts[host_index].is_recovery;
   const std::int64_t linger_ns = request.attempt == 0 ? kFirstRequestLingerNs : request.linger_ns;
   for (const Range& requested : std::span(request.ranges).first(request.range_count)) {

@@ -38,7 +38,7 @@ RecoveryServer::RecoveryServer(const HostContext& context, SegmentProvider& prov
       provider_(provider),
       decoder_(context.config, context.counters),
       output_(context, segment_),
-      repairs_(context.config, output_),
+      repairs_(context.config, context.get_host().ring_slots, output_),
       snapshots_(context, output_),
       should_spin_(context.get_host().idle_strategy == IdleStrategy::kSpin && has_spinning_client(context)) {}
 
@@ -94,9 +94,11 @@ bool RecoveryServer::poll(std::int64_t now_ns) {
     if (provider_.release_removed_segment()) segment_.view.reset();
     if (const std::optional<SegmentView> view = provider_.find_new_segment()) {
       segment_.view = view;
+      repairs_.get_history().clear();
       validate_segment(*view, context_.config);
     }
     refresh_head();
+    if (segment_.view && segment_.head) repairs_.get_history().copy_oldest_updates(*segment_.view, *segment_.head);
     announce_to_publishers(context_, segment_.head, segment_.highest, false, now_ns);
   }
   const bool has_repair_requests = repairs_.expire_requests(now_ns);

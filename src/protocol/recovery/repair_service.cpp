@@ -7,12 +7,21 @@ constexpr std::uint64_t kPrefetchDistance = 48;  // In slots.
 // A host that is more updates behind has usually restarted or paused (journal/mirroring.md).
 constexpr std::uint64_t kMaxSharedLossDistance = 1U << 17U;
 
+// The origin time of a record from before the epoch's own is on another clock.
+void convert_origin_time(const StreamState& head, std::uint64_t ring_position, Record& record) noexcept {
+  if (ring_position >= head.epoch_ring_position) [[likely]]
+    return;
+  const bool is_in_epoch = record.sequence >= head.epoch_start.get_first_sequence();
+  record.origin_time_ns = is_in_epoch ? head.epoch_start.times.first_origin_time_ns : kNoTimeNs;
+}
+
 }  // namespace
 
 void RepairService::on_request(const SegmentView& view, const StreamState& head, std::uint32_t host_index,
                                const RequestMessage& request, std::int64_t now_ns) noexcept {
   const std::uint64_t first_sequence = request.ranges[0].begin;
-  if (first_sequence < head.next_sequence && !view.find_ring_position(head, first_sequence)) {
+  if (first_sequence < head.next_sequence && !find_copy(head, first_sequence) &&
+      !view.find_ring_position(head, first_sequence)) {
     output_.send_status(host_index, {StatusReason::kRepairUnavailable, first_sequence});
     return;
   }
@@ -36,6 +45,13 @@ bool RepairService::send_repair(const SegmentView& view, const StreamState& head
 
   encoder.begin_data(MessageType::kRepair, head.epoch);
   std::uint64_t sequence = job->range.begin;
+  for (; sequence != job->range.end && !encoder.is_full(); ++sequence) {
+    const RepairHistory::Entry* const entry = find_copy(head, sequence);
+    if (entry == nullptr) break;
+    Record record = entry->record;
+    convert_origin_time(head, entry->ring_position, record);
+    encoder.add_update(record);
+  }
   std::uint64_t position = view.find_ring_position(head, sequence).value_or(head.ring_position);
   std::array<RecordLine, 32> records;
   for (std::size_t count = records.size(); count == records.size(); sequence += count) {
@@ -45,10 +61,7 @@ bool RepairService::send_repair(const SegmentView& view, const StreamState& head
          ++position) {
       view.prefetch_record(std::min(position + kPrefetchDistance, head.ring_position - 1));
       if (!view.is_record_intact(position, records[count])) break;
-      if (position < head.epoch_ring_position) [[unlikely]] {  // Its origin time is on another clock.
-        const bool is_in_epoch = records[count].sequence >= head.epoch_start.get_first_sequence();
-        records[count].origin_time_ns = is_in_epoch ? head.epoch_start.times.first_origin_time_ns : kNoTimeNs;
-      }
+      convert_origin_time(head, position, records[count]);
       if (!is_control(records[count].update.kind)) ++count;
     }
     count = encoder.add_updates(std::span(records).first(count));

@@ -1,16 +1,18 @@
 #pragma once
 
 #include "protocol/recovery/recovery_output.hpp"
+#include "protocol/recovery/repair_history.hpp"
 
 namespace furlong {
 
 // Serves ranges of updates from the host's ring.
 class RepairService {
  public:
-  RepairService(const ClusterConfig& config, RecoveryOutput& output)
+  RepairService(const ClusterConfig& config, std::uint64_t ring_slots, RecoveryOutput& output)
       : window_size_(config.get_reorder_window_size()),
         output_(output),
         scheduler_(output.make_scheduler()),
+        history_(ring_slots),
         pending_interval_ns_(config.request_timeout_ns / 8),
         next_pending_times_ns_(config.hosts.size(), kNoTimeNs) {}
 
@@ -18,6 +20,7 @@ class RepairService {
     scheduler_.clear();
     requested_end_ = 0;
   }
+  [[nodiscard]] RepairHistory& get_history() noexcept { return history_; }
   // No request since clear() had a sequence at or above it.
   [[nodiscard]] std::uint64_t get_requested_end() const noexcept { return requested_end_; }
   void on_request(const SegmentView& view, const StreamState& head, std::uint32_t host_index,
@@ -32,9 +35,15 @@ class RepairService {
   bool send_repair(const SegmentView& view, const StreamState& head, std::int64_t now_ns) noexcept;
 
  private:
+  [[nodiscard]] const RepairHistory::Entry* find_copy(const StreamState& head, std::uint64_t sequence) const noexcept {
+    const RepairHistory::Entry* const entry = history_.find_entry(sequence);
+    return entry != nullptr && entry->ring_position >= head.install_ring_position ? entry : nullptr;
+  }
+
   std::uint64_t window_size_;
   RecoveryOutput& output_;
   SendScheduler scheduler_;
+  RepairHistory history_;
   // A host needs one "pending" in each request_timeout, however often it asks.
   std::int64_t pending_interval_ns_;
   std::vector<std::int64_t> next_pending_times_ns_;  // By host index.

@@ -14,7 +14,7 @@ constexpr std::int64_t kRequestLifetimeNs = 200 * kMillisecondNs;
 }  // namespace
 
 SendScheduler::SendScheduler(std::size_t host_count, bool can_multicast)
-    : can_multicast_(can_multicast), hosts_(host_count) {}
+    : can_multicast_(can_multicast), hosts_(host_count), reachabilities_(host_count) {}
 
 void SendScheduler::clear() noexcept {
   shared_.ranges.clear();
@@ -25,10 +25,12 @@ void SendScheduler::clear() noexcept {
 }
 
 void SendScheduler::add_request(const Request& request, std::int64_t now_ns) noexcept {
+  reachabilities_[request.host_index].on_request(request.range, request.linger_ns, now_ns);
+  const bool can_multicast = can_multicast_to(request.host_index, now_ns);
   needed_.clear();
   needed_.add(request.range);
   for (const Event& multicast : multicasts_.events) {
-    if (now_ns - multicast.time_ns < request.linger_ns) needed_.remove(multicast.range);
+    if (can_multicast && now_ns - multicast.time_ns < request.linger_ns) needed_.remove(multicast.range);
   }
   if (needed_.is_empty()) return;
 
@@ -38,7 +40,7 @@ void SendScheduler::add_request(const Request& request, std::int64_t now_ns) noe
   for (const Range& range : needed_.get_ranges()) {
     // A shared range stays in the host's queue as well, until the multicast removes it from all queues.
     queue.ranges.add(range);
-    if (!can_multicast_) continue;
+    if (!can_multicast) continue;
     if (request.is_shared) share(range, now_ns);
     for (const Event& other : requests_.events) {
       if (other.host_index != request.host_index && now_ns - other.time_ns < kCoalescingWindowNs) {
@@ -46,7 +48,7 @@ void SendScheduler::add_request(const Request& request, std::int64_t now_ns) noe
       }
     }
   }
-  requests_.add({request.range, now_ns, request.host_index});
+  if (can_multicast) requests_.add({request.range, now_ns, request.host_index});
 }
 
 void SendScheduler::share(const Range& range, std::int64_t now_ns) noexcept {
@@ -60,9 +62,15 @@ void SendScheduler::complete(const Job& job, std::int64_t now_ns) noexcept {
   if (job.destination != kRepairGroup) {
     hosts_[job.destination].ranges.remove(job.range);
     hosts_[job.destination].last_activity_ns = now_ns;
+    reachabilities_[job.destination].on_unicast(job.range);
     return;
   }
-  if (has_requests_) cancel(job.range, [&](std::uint32_t host_index) { hosts_[host_index].last_activity_ns = now_ns; });
+  shared_.ranges.remove(job.range);
+  for (std::size_t index = 0; has_requests_ && index < hosts_.size(); ++index) {
+    reachabilities_[index].on_multicast(job.range, now_ns);
+    if (reachabilities_[index].is_reachable(now_ns) && hosts_[index].remove_range(job.range))
+      hosts_[index].last_activity_ns = now_ns;
+  }
   shared_.last_activity_ns = now_ns;
   Event& newest = multicasts_.events[multicasts_.newest_index];
   if (newest.range.end == job.range.begin && now_ns - newest.time_ns < kHistoryResolutionNs) {

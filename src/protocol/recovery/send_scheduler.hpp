@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/recovery/multicast_reachability.hpp"
 #include "segment/stream_state.hpp"
 #include "wire/range_set.hpp"
 
@@ -34,6 +35,12 @@ class SendScheduler {
   void clear() noexcept;
   void forget_multicasts() noexcept { multicasts_ = {}; }
   void add_request(const Request& request, std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool can_multicast_to(std::uint32_t host_index, std::int64_t now_ns) const noexcept {
+    return can_multicast_ && reachabilities_[host_index].is_reachable(now_ns);
+  }
+  [[nodiscard]] bool is_queued(std::uint32_t host_index, std::uint64_t item) const noexcept {
+    return hosts_[host_index].ranges.contains({item, item + 1});
+  }
 
   // The next items below available_end, for the group or else for the next host in turn that is_allowed(host_index).
   template <typename IsAllowed>
@@ -60,10 +67,7 @@ class SendScheduler {
   void cancel(const Range& range, OnHost&& on_host) noexcept {
     shared_.ranges.remove(range);
     for (std::uint32_t index = 0; index < hosts_.size(); ++index) {
-      RangeSet& ranges = hosts_[index].ranges;
-      if (ranges.is_empty() || ranges.get_ranges().front().begin >= range.end) continue;
-      ranges.remove(range);
-      on_host(index);
+      if (hosts_[index].remove_range(range)) on_host(index);
     }
   }
 
@@ -77,6 +81,13 @@ class SendScheduler {
   struct Queue {
     RangeSet ranges{kRangeCapacity};
     std::int64_t last_activity_ns = kNoTimeNs;
+
+    // False if it had nothing below range.end.
+    bool remove_range(const Range& range) noexcept {
+      if (ranges.is_empty() || ranges.get_ranges().front().begin >= range.end) return false;
+      ranges.remove(range);
+      return true;
+    }
   };
   struct Event {
     Range range;
@@ -96,6 +107,7 @@ class SendScheduler {
   bool has_requests_ = false;
   Queue shared_;
   std::vector<Queue> hosts_;
+  std::vector<MulticastReachability> reachabilities_;  // By host index.
   std::uint32_t last_host_index_ = 0;
   History requests_;
   History multicasts_;

@@ -54,6 +54,8 @@ void SnapshotService::on_request(const SegmentView& view, const StreamState& hea
     snapshot->shared_base_sequence = base_sequence;
     snapshot->scheduler.forget_multicasts();  // They left out entries that this host needs.
   }
+  if (snapshot->scheduler.is_queued(host_index, request.ranges[0].begin))
+    output_.send_status(host_index, {StatusReason::kQueued});
   output_.schedule_request(snapshot->scheduler, host_index, request, get_entry_range(position),
                            kTypicalEncodedStateSize, now_ns);
 }
