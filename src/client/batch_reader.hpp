@@ -21,6 +21,10 @@ class BatchReader {
   explicit BatchReader(InstrumentTable& table) noexcept : table_(table) {}
 
   void start(const SegmentView& view, const StreamState& state, std::int64_t max_age_ns) noexcept;
+  void set_max_age_ns(std::int64_t max_age_ns) noexcept {
+    max_age_ns_ = max_age_ns;
+    update_deadline_offset();
+  }
 
   // Appends to batch.updates at most max_count updates, and often fewer than are available. A result says why the batch
   // ended at a gap. After kFeedGap, whose record is consumed and described in batch.gap, reading can continue. After

@@ -24,6 +24,8 @@ class SegmentAttachment {
   [[nodiscard]] bool is_check_due(std::int64_t now_ns) const noexcept { return now_ns >= next_check_ns_; }
   // Looks for a new segment, and unmaps a removed one. True if that invalidated the earlier view, or found the first.
   [[nodiscard]] bool check_segment(std::int64_t now_ns, bool is_live, bool has_used_segment) noexcept;
+  // True if a new writer has changed the segment's max_age_ns.
+  [[nodiscard]] bool refresh_max_age() noexcept { return view_ && view_->refresh_max_age(); }
   // Stops using the segment because of `error`.
   void reject_segment(const std::exception& error) noexcept;
 

@@ -60,13 +60,20 @@ void SubscriberCore::adopt_segment() {
   publish_instruments();
   recovery_.reserve(geometry.max_instruments);
   if (batch_.is_conflating && !table_.is_filtered()) changes_.get_queue().reserve(geometry.max_instruments);
-  batch_.max_age_ns = options_.max_age_ns != 0 ? options_.max_age_ns : geometry.max_age_ns;
-  expiry_.configure(batch_.max_age_ns, segment_.is_real_time());
-  lateness_.configure(options_, batch_.max_age_ns, geometry.max_instruments, segment_.is_real_time());
+  apply_max_age(geometry);
   get_counter(Counter::kEpochCounter).set(batch_.epoch.counter);
 }
 
+void SubscriberCore::apply_max_age(const SegmentGeometry& geometry) noexcept {
+  batch_.max_age_ns = options_.max_age_ns != 0 ? options_.max_age_ns : geometry.max_age_ns;
+  expiry_.configure(batch_.max_age_ns, segment_.is_real_time());
+  lateness_.configure(options_, batch_.max_age_ns, geometry.max_instruments, segment_.is_real_time());
+  reader_.set_max_age_ns(batch_.max_age_ns);
+  batch_.fresh_until_ns = std::min(batch_.fresh_until_ns, reader_.get_fresh_until_ns());
+}
+
 [[gnu::noinline]] void SubscriberCore::check_segment(std::int64_t now_ns) noexcept {
+  if (const auto& view = segment_.get_view(); view && segment_.refresh_max_age()) apply_max_age(view->get_geometry());
   try {
     if (segment_.check_segment(now_ns, batch_.status == Status::kLive, recovery_.has_used_segment())) adopt_segment();
   } catch (const std::exception& error) {

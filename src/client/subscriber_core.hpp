@@ -104,6 +104,7 @@ class SubscriberCore {
   void publish_instruments() noexcept;
   void check_segment(std::int64_t now_ns) noexcept;
   void adopt_segment();
+  void apply_max_age(const SegmentGeometry& geometry) noexcept;
 
   SubscriberOptions options_;
   SegmentAttachment segment_;

@@ -85,4 +85,10 @@ SegmentLayout::SegmentLayout(std::span<std::byte> memory) {
   record_checksums_ = reinterpret_cast<std::uint32_t*>(memory.data() + get_record_checksums_offset(geometry_));
 }
 
+bool SegmentLayout::refresh_max_age() noexcept {
+  const std::int64_t max_age_ns = load_shared(header_->geometry.max_age_ns, std::memory_order_relaxed);
+  return max_age_ns > 0 && max_age_ns <= kMaxAgeLimitNs &&
+         std::exchange(geometry_.max_age_ns, max_age_ns) != max_age_ns;
+}
+
 }  // namespace furlong

@@ -28,7 +28,7 @@ inline constexpr std::uint64_t kMaxRingSlots = std::uint64_t{1} << 28U;
 inline constexpr std::uint32_t kMaxInstrumentLimit = (1U << 24U) - 2;
 inline constexpr std::int64_t kMaxAgeLimitNs = 86'400 * kSecondNs;
 
-// Constant for the lifetime of a segment file.
+// Constant for the lifetime of a segment file, except that a new writer sets max_age_ns.
 struct SegmentGeometry {
   std::uint64_t magic = kSegmentMagic;
   std::uint32_t format_version = kSegmentFormatVersion;
@@ -96,6 +96,8 @@ class SegmentLayout {
   explicit SegmentLayout(std::span<std::byte> memory);
 
   [[nodiscard]] const SegmentGeometry& get_geometry() const noexcept { return geometry_; }
+  // Takes the current writer's max_age_ns. Returns whether that changed it.
+  bool refresh_max_age() noexcept;
 
  protected:
   [[nodiscard]] std::uint64_t get_offset(std::uint64_t position) const noexcept {

@@ -145,12 +145,17 @@ std::optional<SegmentFile> SegmentFile::reuse_file(const std::string& path, cons
                                                    gid_t group_id) {
   const FileDescriptor descriptor(open(path.c_str(), O_RDWR | kOpenFlags));
   SegmentGeometry existing;
-  if (!descriptor.is_open() || pread(descriptor.get(), &existing, sizeof(existing), 0) != sizeof(existing) ||
-      existing != geometry ||
+  if (!descriptor.is_open() || pread(descriptor.get(), &existing, sizeof(existing), 0) != sizeof(existing))
+    return std::nullopt;
+  existing.max_age_ns = geometry.max_age_ns;
+  if (existing != geometry ||
       static_cast<std::size_t>(get_file_status(descriptor, path).st_size) != get_segment_size(geometry)) {
     return std::nullopt;
   }
   set_permissions(descriptor, path, group_id, kSegmentMode);
+  const Mapping header(descriptor, kSegmentHeaderSize, Mapping::Access::kReadWrite, path);
+  store_shared(reinterpret_cast<SegmentHeader*>(header.get_bytes().data())->geometry.max_age_ns, geometry.max_age_ns,
+               std::memory_order_relaxed);
   SegmentFile file(path, descriptor, Mapping::Access::kReadWrite);
   if (!file.view_.has_intact_header()) return std::nullopt;
   return file;
