@@ -17,9 +17,11 @@ example, would give damage under a running writer a valid checksum at the instru
 neither a crash nor a server.
 
 **Limits.** Subscribers do not verify checksums, so damage under a running writer reaches that host's own readers until the writer restarts.
-A server that refuses a snapshot answers "pending", and does not log why.
+A server that refuses a snapshot answers "pending", and does not log why; if it is the only server, new hosts stay blind until its writer restarts.
+This part is open, and nothing was tried. `DamagedTable.GivesNoWrongStateToAReaderOfARunningWriter` is expected to fail.
 
 **Cost.** Segment format 5, with 4 more bytes for each slot. A quote now writes both cache lines of its entry, and a server reads the table
 twice for a snapshot. A host with a damaged table needs a snapshot, and a sole publisher loses that state.
 
-**Tests.** `DamagedTable` and `DamagedHeader` in tests/segment/damaged_segment_test.cpp. Both scripts exit with 0 in 5 of 5 runs, and with `--control`.
+**Tests.** `DamagedTable` and `DamagedHeader` in tests/segment/damaged_segment_test.cpp, and `DamagedServer`. They were not run without the fix.
+Both scripts exit with 0 in 5 of 5 runs, and with `--control`.

@@ -121,6 +121,9 @@ class PartlyAnsweredRepair : public ReceiverTest {
 TEST_F(PartlyAnsweredRepair, BecomesASnapshotIfTheLinkLosesLiveData) {
   receive_live_update(200'000);
   poll_until(50 * kMillisecondNs);
+  EXPECT_EQ(counters[Counter::kRecoveryOverruns].get(), 1U);
+  EXPECT_TRUE(receiver.is_synchronized());
+  receiver.poll(100 * kMillisecondNs);  // The paced repair has made no progress.
   EXPECT_FALSE(receiver.is_synchronized());
 }
 
@@ -129,6 +132,7 @@ TEST_F(PartlyAnsweredRepair, ContinuesIfAHoleFollowsABacklogInTheLiveSocket) {
   receive_live_update(200'000);
   poll_until(50 * kMillisecondNs);
   EXPECT_TRUE(receiver.is_synchronized());
+  EXPECT_EQ(counters[Counter::kRecoveryOverruns].get(), 0U);
 }
 
 TEST_F(PartlyAnsweredRepair, ContinuesIfAStatusOvertakesADescheduledSender) {
@@ -136,6 +140,7 @@ TEST_F(PartlyAnsweredRepair, ContinuesIfAStatusOvertakesADescheduledSender) {
   receive_status({.next_sequence = 200'000}, 20 * kMillisecondNs);
   poll_until(50 * kMillisecondNs);
   EXPECT_TRUE(receiver.is_synchronized());
+  EXPECT_EQ(counters[Counter::kRecoveryOverruns].get(), 0U);
 }
 
 TEST_F(ReceiverTest, SnapshotComesWithTheFeedMarkOfAnEarlierStatus) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "support/checking_reader.hpp"
+#include "support/expected_failure.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace furlong::test_support {
@@ -61,6 +62,16 @@ TEST_F(DamagedTable, IsNotResumedAfterLaterUpdatesOfTheEntry) {
   host_.get_writer().stop();
   host_.restart_writer();
   EXPECT_FALSE(host_.get_writer().has_table());
+}
+
+TEST_F(DamagedTable, GivesNoWrongStateToAReaderOfARunningWriter) {
+  CheckingReader intact_reader(host_, {});
+  intact_reader.catch_up(host_.get_epoch());
+  ASSERT_EQ(intact_reader.get_violation(), "");
+  find_last_copy(host_.get_bytes(), host_.get_writer().get_entry(0))[offsetof(InstrumentState, volume)] ^= std::byte{4};
+  CheckingReader reader(host_, {});
+  reader.catch_up(host_.get_epoch());
+  expect_failure("damage-under-running-writer", [&] { EXPECT_EQ(reader.get_violation(), ""); });
 }
 
 // Changes one bit of a word in the header between two writers, and returns the surviving reader's violation.

@@ -6,7 +6,7 @@
 namespace furlong::simulation {
 namespace {
 
-// The spare rate carries the snapshot in about 350 ms, but the extended reorder window lasts 70 ms.
+// The spare rate carries the snapshot in a few hundred milliseconds, but the extended reorder window lasts 70 ms.
 TEST(NarrowLinkWithSmallWindow, CarriesASnapshotThatOutlastsTheWindow) {
   TimedCluster cluster(
       {.host_count = 4, .instrument_count = 4000, .ring_slots = 1U << 14U, .step_ns = 20 * kMicrosecondNs});

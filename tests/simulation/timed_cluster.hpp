@@ -48,6 +48,7 @@ class TimedCluster {
 
   Measurement run_for(std::int64_t duration_ns);
   void set_loss_probability(double probability);
+  [[nodiscard]] std::int64_t get_time_ns() const { return now_ns_; }
   [[nodiscard]] Host& get_host(std::uint32_t host_index) { return *hosts_[host_index]; }
   [[nodiscard]] std::uint64_t get_count(std::uint32_t host_index, Counter counter) const;
   [[nodiscard]] std::uint64_t get_total(Counter counter) const;

@@ -1,0 +1,63 @@
+#include <gtest/gtest.h>
+
+#include "simulation/timed_cluster.hpp"
+#include "support/expected_failure.hpp"
+
+namespace furlong::simulation {
+namespace {
+
+// Pauses a random thread for 1 to 10 ms in each interval. Returns the mean live fraction of each interval's worst host.
+double run_with_stalls(TimedCluster& cluster, std::int64_t interval_ns, int interval_count, Random& random) {
+  double live_sum = 0;
+  for (int index = 0; index < interval_count; ++index) {
+    Host& host = cluster.get_host(static_cast<std::uint32_t>(random.draw(0, std::ssize(cluster.links) - 1)));
+    const std::array threads{&host.writer_thread, &host.sender_thread, &host.server_thread};
+    threads[random.draw(0, 2)]->paused_until_ns = cluster.get_time_ns() + random.draw(1, 10) * kMillisecondNs;
+    live_sum += cluster.run_for(interval_ns).live_fraction;
+  }
+  return live_sum / interval_count;
+}
+
+TEST(RecoveryUnderStalls, KeepsHostsLiveAtTwentyPercentLoss) {
+  for (int seed = 1; seed <= 3; ++seed) {
+    TimedCluster cluster({.instrument_count = 40'000, .ring_slots = 1U << 20U, .step_ns = 10 * kMicrosecondNs});
+    Random random(seed);
+    cluster.set_loss_probability(0.2);
+    EXPECT_GT(run_with_stalls(cluster, 100 * kMillisecondNs, 10, random), 0.8) << "seed=" << seed;
+  }
+}
+
+TEST(RecoveryUnderStalls, KeepsRedundantCopiesAfterAPassingDelayOfOneHost) {
+  TimedCluster cluster({});
+  cluster.set_loss_probability(0.2);
+  cluster.run_for(150 * kMillisecondNs);
+  ASSERT_EQ(cluster.get_count(0, Counter::kRedundantCopies), 2U);
+  cluster.links.back().extra_delay_ns = kMillisecondNs;
+  cluster.run_for(40 * kMillisecondNs);
+  cluster.links.back().extra_delay_ns = 0;
+  cluster.run_for(200 * kMillisecondNs);
+  test_support::expect_failure("heavy-loss-collapse",
+                               [&] { EXPECT_NE(cluster.get_count(0, Counter::kRedundantCopies), 0U); });
+}
+
+TEST(RecoveryUnderStalls, RepairsASharedOutageAtMostThreeTimes) {
+  TimedCluster cluster({.host_count = 60, .ring_slots = 1U << 17U, .step_ns = 50 * kMicrosecondNs});
+  Random random(1);
+  const std::uint64_t initial_size = cluster.get_recovery_size();
+  constexpr std::uint64_t kOutageCount = 4;
+  for (std::uint64_t outage = 0; outage < kOutageCount; ++outage) {
+    cluster.updates_per_second = 10'000'000;
+    cluster.set_loss_probability(1);
+    cluster.run_for(2 * kMillisecondNs);
+    cluster.set_loss_probability(0);
+    cluster.updates_per_second = 500'000;
+    for (std::uint32_t index = 0; index < TimedCluster::kFirstPlainHost; ++index)
+      cluster.get_host(index).server_thread.paused_until_ns =
+          cluster.get_time_ns() + random.draw(0, 30) * kMillisecondNs;
+    run_with_stalls(cluster, 100 * kMicrosecondNs, 600, random);
+  }
+  EXPECT_LT(cluster.get_recovery_size() - initial_size, 3 * kOutageCount * 20'000 * kWireRecordSize);
+}
+
+}  // namespace
+}  // namespace furlong::simulation
