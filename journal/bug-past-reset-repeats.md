@@ -22,8 +22,14 @@ no longer outranks a running stream, and the reader's special case for a repeate
 | The same on the clock of the epoch counters | Chosen: 0 of the same 3,000 seeds (from 200000001). A table never starts after its epoch, and a reset follows every epoch that its publisher has heard of |
 
 **Cost.** 24 more bytes in a status and a probe, and 16 in a snapshot chunk (wire and segment format 5). A publisher that starts within the wall clocks'
-difference of a reset, and has not heard of it, can misjudge which came first; a second reset then helps. If an epoch was started by a clock far ahead and
-every segment is lost afterwards, a surviving reader accepts a reset only once that time has passed, or needs a restart.
+difference of a reset, and has not heard of it, can misjudge which came first; a second reset then helps.
+
+**Regressions of the first fix,** found by independent model-run tests:
+
+- A paused standby read a wrong session's message after the reset, dated the session then, and kept it. A session now starts at its first call's
+  arrival time (`FeedClock.SessionThatArrivedBeforeAResetHasStartedBeforeIt`).
+- No reset voided a surviving reader's state that a clock an hour ahead had dated. A reader now also accepts a reset that followed its attachment to the
+  segment, by its own wall clock (`RemovedSegment.ResetOfTheNextOneVoidsAStateThatStartedInTheFuture`).
 
 **Changed checks.**
 

@@ -19,6 +19,7 @@ bool SegmentAttachment::attach() {
   const std::optional<SegmentView> view = provider_->find_new_segment();
   if (!view) return false;
   view_ = view;
+  attach_time_ms_ = provider_->get_wall_time_ms();
   error_.clear();
   if (publishes_counters_) publish_counters();
   return true;
@@ -65,8 +66,14 @@ bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live, bool ha
   }
 }
 
+bool SegmentAttachment::may_follow(const StreamState& state) const noexcept {
+  // A reset since the attachment also voids a state that a wall clock in the future has dated.
+  const bool is_reset = state.times.reset_ms > attach_time_ms_ && state.times.reset_ms != version_.times.reset_ms;
+  return state.epoch != Epoch{} && (is_reset || state.get_version().may_replace(version_));
+}
+
 void SegmentAttachment::record_state(const StreamState& state) noexcept {
-  if (state.epoch == Epoch{} || !state.get_version().may_replace(version_)) return;
+  if (!may_follow(state)) return;
   if (!is_in_known_session(state) || !state.feed_mark.is_conflict())
     feed_mark_ = state.feed_mark;  // A conflict has no time.
   version_ = state.get_version();
@@ -74,7 +81,7 @@ void SegmentAttachment::record_state(const StreamState& state) noexcept {
 
 bool SegmentAttachment::is_behind_earlier_segments() const noexcept {
   const std::optional<StreamState> state = view_ ? std::optional(view_->read_last_state()) : std::nullopt;
-  if (!state || state->epoch == Epoch{} || !state->get_version().may_replace(version_)) return true;
+  if (!state || !may_follow(*state)) return true;
   return is_in_known_session(*state) && state->feed_mark.is_of_earlier_run(state->get_feed_position().next_sequence,
                                                                            feed_mark_, kDefaultMaxFeedDelayNs);
 }

@@ -43,6 +43,7 @@ class SegmentAttachment {
 
  private:
   void publish_counters();
+  [[nodiscard]] bool may_follow(const StreamState& state) const noexcept;
   void record_state(const StreamState& state) noexcept;
   [[nodiscard]] bool is_in_known_session(const StreamState& state) const noexcept {
     return state.is_in_session(version_.position.session_id, version_.times);
@@ -55,6 +56,7 @@ class SegmentAttachment {
   std::unique_ptr<SegmentProvider> provider_;
   bool is_real_time_;
   std::optional<SegmentView> view_;
+  std::uint64_t attach_time_ms_ = 0;  // On the wall clock.
   std::uint64_t checked_cursor_ = 0;
   StateVersion version_;  // The latest of any segment that the reader used, as of the last check that could replace it.
   FeedMark feed_mark_;    // Of version_.

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
@@ -56,6 +57,26 @@ class RemovedSegment : public testing::TestWithParam<std::int64_t> {
   Subscriber subscriber{{.stream = "test", .directory = directory.get_path(), .clock = &get_test_time_ns}};
   EventLog log;
 };
+
+TEST_P(RemovedSegment, ResetOfTheNextOneVoidsAStateThatStartedInTheFuture) {
+  const auto install_state = [&](const StreamPosition& position) {
+    writer->get_writer().install(position, {}, {0, -kNoTimeNs, 0}, 0, {}, detail::UserValueTable(0, 0));
+    return poll_later();
+  };
+  const std::uint64_t now_ms = static_cast<std::uint64_t>(std::time(nullptr)) * 1000;
+  ASSERT_EQ(install_state(
+                {.epoch = {100}, .next_sequence = 9, .feed_session_id = 1U << 31U, .times = {0, now_ms + 3'600'000}}),
+            Status::kLive);
+  stop_writer();
+  std::filesystem::remove(get_stream_path(directory.get_path(), "test", ".segment"));
+  poll_later();
+  start_writer();
+  for (const std::uint64_t reset_ms : {now_ms - 60'000, now_ms + 60'000}) {
+    const Status status =
+        install_state({.epoch = {reset_ms}, .next_sequence = 9, .feed_session_id = 1, .times = {reset_ms, reset_ms}});
+    EXPECT_EQ(status == Status::kLive, reset_ms > now_ms);
+  }
+}
 
 TEST_P(RemovedSegment, TruncationDoesNotEndTheProgram) {
   stop_writer();

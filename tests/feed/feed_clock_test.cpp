@@ -50,6 +50,16 @@ class FeedClock : public LinkedAdmissionFixture {
   std::uint64_t sequence_ = 0;
 };
 
+TEST_F(FeedClock, SessionThatArrivedBeforeAResetHasStartedBeforeIt) {
+  const std::int64_t arrival_ns = now_ns_;
+  const std::int64_t feed_time_ns = get_true_time_ns();
+  now_ns_ += kSecondNs;
+  const Updates updates{make_bid(100)};
+  ASSERT_EQ(admission_.admit_message({session_start_ns_, 1, feed_time_ns, arrival_ns, updates}, now_ns_), kAccepted);
+  EXPECT_TRUE(admission_.has_started_before(to_epoch_time_ms(feed_time_ns) + 500, now_ns_));
+  EXPECT_FALSE(admission_.has_started_before(to_epoch_time_ms(feed_time_ns) - 500, now_ns_));
+}
+
 TEST_F(FeedClock, LastingDelayStaysStale) {
   ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
   expect_stale_only_while_delayed(170 * kMillisecondNs, kHourNs);

@@ -55,7 +55,7 @@ FeedAdmission::FeedAdmission(const ClusterConfig& config, const PublisherClocks&
       pending_restatements_(is_feed_shared ? 0 : get_restatement_capacity(config)),
       is_feed_shared_(is_feed_shared),
       mark_tolerance_ns_(is_feed_shared ? 0 : config.max_feed_delay_ns),
-      state_times_(make_state_times(stream.times.reset_ms)) {}
+      state_times_(make_state_times(stream.times.reset_ms, 0)) {}
 
 PublishResult FeedAdmission::admit_message(const FeedMessage& message, std::int64_t now_ns) noexcept {
   return admit_numbered(
@@ -230,7 +230,7 @@ void FeedAdmission::reset(std::int64_t now_ns) noexcept {
   ++reset_count_;
   reset_ns_ = now_ns;
   pending_restatements_.clear();
-  enter_session({}, now_ns);
+  enter_session({}, now_ns, now_ns);
 }
 
 // The stream's mark can arrive after the message that it contradicts.
@@ -278,7 +278,7 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
       counters_[Counter::kFeedMessagesIgnored].add();
       return PublishResult::kSupersededSession;
     }
-    enter_session(first, now_ns);
+    enter_session(first, call.arrival_time_ns, now_ns);
   }
   if (is_stream_in(position_.session_id)) delay_.add_mark(stream_.feed_mark);
   const FeedMark own{call.feed_time_ns, end_sequence};
@@ -303,10 +303,10 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
   return PublishResult::kAccepted;
 }
 
-void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now_ns) noexcept {
+void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t arrival_ns, std::int64_t now_ns) noexcept {
   position_ = position;
-  state_times_ = make_state_times(state_times_.reset_ms);
-  entry_ns_ = now_ns;
+  entry_ns_ = std::min(arrival_ns, now_ns);
+  state_times_ = make_state_times(state_times_.reset_ms, now_ns - entry_ns_);
   oldest_ = newest_ = {};
   heartbeat_time_ns_ = 0;
   times_ = {};

@@ -63,15 +63,15 @@ class FeedAdmission {
   [[nodiscard]] bool is_stream_in(std::uint64_t session_id) const noexcept {
     return stream_.is_in_session(session_id, state_times_);
   }
-  [[nodiscard]] StateTimes make_state_times(std::uint64_t reset_ms) const noexcept {
-    return {reset_ms, std::max(reset_ms, to_epoch_time_ms(clocks_.get_wall_time_ns()))};
+  [[nodiscard]] StateTimes make_state_times(std::uint64_t reset_ms, std::int64_t age_ns) const noexcept {
+    return {reset_ms, std::max(reset_ms, to_epoch_time_ms(clocks_.get_wall_time_ns() - age_ns))};
   }
   [[nodiscard]] PublishResult validate_call(const FeedBatch& call, std::int64_t now_ns) const noexcept;
   // Checks the messages [call.first_sequence, end_sequence), and moves the position to the first of them if that is
   // ahead. Nothing may be published after another result than kAccepted.
   [[nodiscard]] PublishResult enter_position(const FeedBatch& call, std::uint64_t end_sequence,
                                              std::int64_t now_ns) noexcept;
-  void enter_session(const FeedPosition& position, std::int64_t now_ns) noexcept;
+  void enter_session(const FeedPosition& position, std::int64_t arrival_ns, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool contradicts_stream(std::uint64_t first_sequence, const FeedMark& own) const noexcept;
   [[nodiscard]] bool is_confirmed_by_stream(const FeedPosition& position) const noexcept;
   PublishResult admit_numbered(const FeedBatch& call, std::uint64_t message_count, std::int64_t now_ns) noexcept;
