@@ -11,7 +11,8 @@ standby took over in a quiet market. An unsequenced standby without any valid fi
 and invalidates those that remain when it takes over. After its own feed gap, it is not ready until its feed has stated a definition.
 
 **Test.** `ParallelSessions.ReplayWithoutSourceTimesWaitsUntilItHasCaughtUp`, `FormerActiveReplayTakesOverInAQuietMarket`,
-`ClockOffsetOfTheStandbyDoesNotPreventATakeover`, `StandbyIsReadyAfterAFeedGapOfBothHandlers` and `EqualSourceTimesKeepNoOlderQuote`.
+`ClockOffsetOfTheStandbyDoesNotPreventATakeover`, `StandbyIsReadyAfterAFeedGapOfBothHandlers` and `EqualSourceTimesKeepNoOlderQuote`
+failed before the fix. The ten scripts of these symptoms each exited with 0 in at least 2 runs, and once with `--control`.
 
 **Cost.** A replay that started later waits for that long, also if only refreshes remain.
 
@@ -19,5 +20,7 @@ and invalidates those that remain when it takes over. After its own feed gap, it
 
 - A restarted file or generator publisher replays from the beginning, so fresh values go back after an epoch change (`replay_goes_back.py --restart`,
   `RestartedReplayTakesNoQuoteBack`). Nothing tells that from an intended new run; an identity of the input in the session id is untried.
-- An unsequenced standby that missed the last update takes over only at the feed's next one (`unsequenced_missed_update_prevents_takeover.py`,
-  `StandbyTakesOverInAQuietMarket`). A timeout would let a slow feed take prices back.
+- An unsequenced standby that missed the last quote, and has an older one, takes over only at the feed's next update
+  (`StandbyTakesOverInAQuietMarket`). A timeout would let a slow feed take prices back.
+- An unsequenced standby that was cut off has published its own session. When it returns, the stream gets a feed gap, which ends volumes and default statuses
+  (`isolated_standby_ends_fresh_prices.py`, `IsolationOfTheStandbyCostsNoVolume`). The first fix caused this, and no remedy was tried.

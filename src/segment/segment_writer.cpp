@@ -77,7 +77,7 @@ bool SegmentWriter::complete_table() noexcept {
   for (std::uint64_t position = checkpoint->ring_position; position < cursor_; ++position) {
     const Update& update = record.update;
     if (!read_record(position, record) || update.kind == kInterruptRecord) return false;
-    if (is_control(update.kind)) continue;
+    if (is_control(update.kind) || is_empty_message(update)) continue;
     if (update.instrument_id >= state_.instrument_count) return false;
     const InstrumentState& entry = table_[update.instrument_id].state;
     const bool repeats_symbol =
@@ -228,8 +228,7 @@ void SegmentWriter::set_feed_mark(const FeedMark& mark) noexcept {
                 .kind = kFeedMarkRecord,
                 .flags = static_cast<std::uint8_t>(mark.is_late + 2 * mark.is_anchored),
                 .source_time_ns = mark.feed_time_ns};
-  update.payload_words = {mark.next_sequence, mark.first_empty_sequence,
-                          static_cast<std::uint64_t>(mark.clock_offset_ns)};
+  update.payload_words = {mark.next_sequence, mark.reserved, static_cast<std::uint64_t>(mark.clock_offset_ns)};
   append_record(update, state_.origin_time_ns);
 }
 
@@ -255,7 +254,7 @@ void SegmentWriter::append_unindexed_record(const Update& update, std::int64_t o
   state_.advance(get_staged(position));
   // A reader cannot replay across a change of symbol, so its next snapshot must start after it.
   // get_entry relies on the same checkpoint after the other updates without a key.
-  if (!is_control(update.kind)) next_checkpoint_position_ = 0;
+  if (!is_control(update.kind) && !is_empty_message(update)) next_checkpoint_position_ = 0;
   if (moves_symbol(resolution.update)) ended_id_ = resolution.ended_id;
   if (update.kind == UpdateKind::kDefinition && (is_known_id || moves_symbol(resolution.update))) mark_symbol_change();
 }

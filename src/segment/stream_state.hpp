@@ -36,9 +36,10 @@ inline constexpr UpdateKind kContinuationRecord{133};  // The payload is continu
 inline constexpr UpdateKind kEpochTimesRecord{134};    // The payload starts with an EpochTimes.
 inline constexpr UpdateKind kFeedMarkRecord{135};      // Every other field of the update: a FeedMark.
 
-// In a stream, Update::reserved is the update's feed step. It is 0 for the only update of the feed's next message.
+// In a stream, Update::reserved is the update's feed step. It is 0 for the last update of the feed's next message. A
+// message without updates has a placeholder.
+inline constexpr std::uint16_t kPartialStep = 1;           // Its message has further updates.
 inline constexpr std::uint16_t kRestatementStep = 0xFFFF;  // The update belongs to no message.
-inline constexpr std::uint64_t kMaxSkippedMessageCount = 0x7FFE;
 
 // Compares every byte, the feed step included.
 [[nodiscard]] inline bool is_identical(const Update& left, const Update& right) noexcept {
@@ -51,17 +52,9 @@ inline constexpr std::uint64_t kMaxSkippedMessageCount = 0x7FFE;
   return difference == 0;
 }
 
-// For an update that follows skipped_count messages without any. is_partial: its message has further updates.
-[[nodiscard]] inline std::uint16_t make_feed_step(std::uint64_t skipped_count, bool is_partial) noexcept {
-  return static_cast<std::uint16_t>(2 * skipped_count + (is_partial ? 1 : 0));
-}
 // The number of feed sequences that an update with `step` completes.
-[[nodiscard]] inline std::uint64_t get_feed_advance(std::uint16_t step) noexcept {
-  return step == kRestatementStep ? 0 : step / 2U + 1 - step % 2U;
-}
-[[nodiscard]] inline bool is_partial_step(std::uint16_t step) noexcept {
-  return step % 2U != 0 && step != kRestatementStep;
-}
+[[nodiscard]] inline std::uint64_t get_feed_advance(std::uint16_t step) noexcept { return step == 0 ? 1 : 0; }
+[[nodiscard]] inline bool is_partial_step(std::uint16_t step) noexcept { return step == kPartialStep; }
 
 [[nodiscard]] inline Update make_gap_update(std::uint64_t first_missing_sequence, std::uint64_t next_sequence,
                                             std::uint64_t loss_sequence = 0) noexcept {
@@ -80,6 +73,11 @@ inline constexpr std::uint64_t kMaxSkippedMessageCount = 0x7FFE;
 // True if the update is applied to the entry of its instrument_id.
 [[nodiscard]] inline bool has_instrument(const Update& update) noexcept {
   return !is_control(update.kind) && update.kind != UpdateKind::kFeedGap && !detail::is_placeholder(update);
+}
+
+// True for the placeholder of a message without updates, which changes nothing.
+[[nodiscard]] inline bool is_empty_message(const Update& update) noexcept {
+  return detail::is_placeholder(update) && (update.flags & detail::kBySymbolFlag) == 0;
 }
 
 // True for a definition that also ends the entry of another id.
@@ -133,7 +131,7 @@ struct FeedMark {
 
   std::int64_t feed_time_ns = 0;  // Of the message before next_sequence; if there is none, of the newest heartbeat.
   std::uint64_t next_sequence = 0;
-  std::uint64_t first_empty_sequence = 0;    // The messages from here to next_sequence had no update.
+  std::uint64_t reserved = 0;
   std::int64_t clock_offset_ns = kNoTimeNs;  // FeedDelay's, for this host's clock.
   // The steps back of the source's clock that precede clock_offset_ns. Each makes the earlier offsets obsolete.
   std::uint32_t step_count = 0;
@@ -258,14 +256,6 @@ struct StreamState : StreamPosition {
     return feed_mark.next_sequence > first_sequence ||
            (first_sequence >= get_feed_position().next_sequence && (!has_messages || feed_mark.is_late == 0));
   }
-  // The latest feed position whose state the table is known to be.
-  [[nodiscard]] FeedPosition get_known_feed_position() const noexcept {
-    const FeedPosition position = get_feed_position();
-    const bool has_empty_messages = feed_mark.first_empty_sequence <= position.next_sequence &&
-                                    position.next_sequence < feed_mark.next_sequence && !feed_mark.is_conflict();
-    return has_empty_messages ? FeedPosition{feed_session_id, feed_mark.next_sequence} : position;
-  }
-  [[nodiscard]] StateVersion get_known_version() const noexcept { return {times, get_known_feed_position()}; }
 
   // Accounts for a plain record at `position`, and for the plain records before it, except for their feed steps.
   void skip_plain(std::uint64_t position, std::uint64_t sequence, std::int64_t record_origin_time_ns) noexcept {

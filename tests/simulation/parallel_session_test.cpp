@@ -281,6 +281,15 @@ TEST_F(ParallelSessions, RestartedReplayTakesNoQuoteBack) {
   test_support::expect_failure("private-session-order", [&] { run_until(4 * kSecondNs); });
 }
 
+TEST_F(ParallelSessions, IsolationOfTheStandbyCostsNoVolume) {
+  run_until(500 * kMillisecondNs);
+  network_.impair({kSecondNs, 2U, ~2U, Impairment::kAll, 100});
+  network_.impair({kSecondNs, ~2U, 2U, Impairment::kAll, 100});
+  run_until(2 * kSecondNs);
+  ASSERT_TRUE(subscriber_->get_fresh_quote({0}));
+  test_support::expect_failure("private-session-order", [&] { EXPECT_EQ(subscriber_->get_fresh_volume({0}), 5000U); });
+}
+
 using SessionChange = FailoverFixture<>;
 
 TEST_F(SessionChange, FeedGapOfTheLastSessionCausesNoTakeover) {

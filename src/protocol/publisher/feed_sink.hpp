@@ -12,7 +12,7 @@ struct UpdateRun {
   // The values are feed steps.
   enum class Numbering : std::uint16_t {
     kOneEach = 0,                  // Each update is the last of a message, from first_sequence on.
-    kPartial = 1,                  // They belong to the message first_sequence, which has more.
+    kPartial = kPartialStep,       // They belong to the message first_sequence, which has more.
     kRestated = kRestatementStep,  // They precede that message.
   };
 

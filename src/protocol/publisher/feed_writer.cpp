@@ -9,7 +9,7 @@ constexpr std::uint64_t kMaxLookbackCount = 32;  // More than the restatement of
 template <typename GetUserValue>
 bool changes_entry(InstrumentState before, const detail::FeedGapMark& feed_gap, const Update& update,
                    GetUserValue get_user_value) noexcept {
-  if (detail::is_placeholder(update)) return (update.flags & detail::kBySymbolFlag) != 0;
+  if (detail::is_placeholder(update)) return !is_empty_message(update);
   before.valid_fields = detail::get_valid_fields(before, feed_gap);
   InstrumentState after = before;
   detail::apply_fields(after, update, before.valid_fields, feed_gap);
