@@ -128,7 +128,9 @@ Batch<Row> PythonSubscriber::read_rows(std::vector<Row>& rows, std::int64_t time
 
 void PythonSubscriber::report_expired_batch() {
   const std::shared_ptr<BatchExpiry> last = std::move(last_batch_);
-  if (last && subscriber_->get_time_ns() > last->queried_deadline_ns && !std::exchange(last->has_expired, true))
+  // In a backtest the program takes no time, and the clock advances only after it is done with a batch.
+  if (last && is_real_time_ && subscriber_->get_time_ns() > last->queried_deadline_ns &&
+      !std::exchange(last->has_expired, true))
     expired_batches_->push_back(last);
   for (const std::shared_ptr<BatchExpiry>& batch : std::exchange(*expired_batches_, {})) {
     // A feed gap has already told the program that every price is invalid, and the status stays live.

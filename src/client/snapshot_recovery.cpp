@@ -51,6 +51,7 @@ void SnapshotRecovery::resume_reading(const SegmentView& view, const StreamState
   has_new_segment_ = false;
   reader_.start(view, state, batch_.max_age_ns);
   exact_state_ = state;
+  is_known_incomplete_ = false;
   describe_snapshot(snapshot_.get_changed_instruments());
   batch_.is_all_valid = snapshot_.is_all_valid() && state.feed_gap.sequence == 0;
   table_.set_all_handles_invalid(false);
@@ -115,14 +116,15 @@ bool SnapshotRecovery::advance_exact_state(const SegmentView& view) noexcept {
 
 void SnapshotRecovery::describe_partial_snapshot(std::span<const InstrumentHandle> instruments,
                                                  const FeedPosition& feed_position) noexcept {
-  may_have_unreported_loss_ = false;
+  is_known_incomplete_ = false;
   for (const InstrumentHandle instrument : instruments) {
     const InstrumentState& state = table_.get_instruments()[instrument.index].state;
     if (state.is_defined == 0) continue;
-    if (detail::is_incomplete(state, batch_.feed_gap)) may_have_unreported_loss_ = true;
+    if (detail::is_incomplete(state, batch_.feed_gap)) is_known_incomplete_ = true;
     update_validity(instrument.index);
   }
-  if (may_have_unreported_loss_) batch_.is_all_valid = false;
+  may_have_unreported_loss_ = is_known_incomplete_;
+  if (is_known_incomplete_) batch_.is_all_valid = false;
   describe_snapshot(instruments);
   batch_.snapshot.feed_position = feed_position;
 }
@@ -131,7 +133,8 @@ bool SnapshotRecovery::prepare_incomplete_state_gap() noexcept {
   // No table shows which symbols a feed gap has hidden from a subscriber that does not list them.
   const bool may_lack_symbols =
       batch_.feed_gap.sequence != 0 && (!table_.is_filtered() || subscription_.has_prefixes());
-  if (!may_have_unreported_loss_ || (!may_lack_symbols && count_incomplete_instruments() == 0)) return false;
+  if (!may_have_unreported_loss_ || (!is_known_incomplete_ && !may_lack_symbols && count_incomplete_instruments() == 0))
+    return false;
   const std::uint64_t sequence = batch_.feed_gap.sequence != 0 ? batch_.feed_gap.sequence : batch_.sequence;
   batch_.gap = {GapCause::kFeedGap, batch_.epoch, sequence, sequence};
   return true;

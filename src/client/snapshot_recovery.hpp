@@ -62,6 +62,7 @@ class SnapshotRecovery {
   StreamState exact_state_;  // A state that the reader has passed, with its exact feed position.
   std::array<InstrumentHandle, 2> renamed_instruments_{};
   bool may_have_unreported_loss_ = false;  // As of the last snapshot.
+  bool is_known_incomplete_ = false;       // The last snapshot, without a scan of the table.
   bool has_added_instruments_ = false;     // Since the last snapshot.
   bool has_new_segment_ = false;           // The last snapshot was of another segment.
   std::int64_t next_addition_ns_ = kNoTimeNs;

@@ -55,5 +55,29 @@ TEST_F(PendingWork, AdditionDoesNotSlowTheReplayOfABacklog) {
   EXPECT_TRUE(subscriber->get_fresh_volume(instrument));
 }
 
+TEST_F(PendingWork, MovesOfSymbolsTakeLinearTime) {
+  constexpr std::uint32_t kMoveCount = 20'000;
+  geometry.max_instruments = 2 * kMoveCount;
+  host.replace_segment(geometry);
+  host.begin_epoch();
+  subscribe({.replay_until_lapped = true});
+  const auto measure_definitions_ns = [&](std::uint32_t first_id) {
+    SegmentWriter& writer = host.get_writer();
+    for (std::uint32_t index = 0; index < kMoveCount; ++index) {
+      writer.append_update(define_symbol(first_id + index, "S" + std::to_string(index)), test_time_ns);
+      writer.append_update(make_trade(first_id + index, 0, {1, 1}), test_time_ns);
+    }
+    writer.commit();
+    struct {
+      void on_status(Status /*status*/) {}
+    } handler;
+    const std::int64_t start_ns = detail::read_clock_ns(CLOCK_THREAD_CPUTIME_ID);
+    EXPECT_GE(subscriber->poll_pending(handler), kMoveCount);
+    return detail::read_clock_ns(CLOCK_THREAD_CPUTIME_ID) - start_ns;
+  };
+  const std::int64_t baseline_ns = measure_definitions_ns(0);
+  EXPECT_LT(measure_definitions_ns(kMoveCount), 30 * baseline_ns + 200 * kMillisecondNs);
+}
+
 }  // namespace
 }  // namespace furlong::test_support
