@@ -9,10 +9,11 @@
 **Fix.** A first pass over a file with mixed schemas finds the instruments of whose trades over 80% are pairs with one venue sequence. Their pairs
 count once, with a warning. The first version decided from the trades so far, and dropped real fills in an instrument's first second.
 
-**Cost.** Such a file is read twice. **Still ambiguous:** a pipe cannot be, so both copies count, with a warning; and a capture whose trades are
-nearly all true pairs is halved, with a warning. No real capture of both schemas was tested.
+What that pass cannot decide is refused: a capture with under 40 trade records that are mostly pairs, an instrument with only a stretch of them, as after
+a second subscription during the day, and a pipe at its first pair. Before, the last two counted each trade twice.
 
-**Test.** `DbnMerge.CaptureWithEveryTradeTwiceCountsEachOnceButRareEqualFillsCount`, seen to fail without the fix. Each script exits with 0 in 5 of 5
-runs, and with `--control`.
+**Cost.** Such a file is read twice. A capture of MBP-1 alone in which over 80% of at least 40 trade records are equal fills of one packet would be halved,
+with a warning; no byte tells it from two schemas. No real capture of both schemas was tested.
 
-**Open.** The remaining case above has an expected failure in `tests/feed/ambiguous_input_test.cpp`.
+**Test.** `DbnMerge.CaptureWithEveryTradeTwiceCountsEachOnceButRareEqualFillsCount` and `PairsThatCanBeEqualFillsOrTwoSchemasAreRefused`, seen to fail
+without the fix. Each script exits with 0 in 5 of 5 runs, and with `--control`.

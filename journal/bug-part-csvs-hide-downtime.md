@@ -12,10 +12,13 @@ third file spans that time, the merge is refused. `convert` marks a whole state 
 the whole table at any contradicting refresh, which gave other files' symbols a wrong volume; now only the contradicted file's symbols lose their
 values.
 
-**Cost.** A merge keeps a table of the state; not measured. **Still undetected:** a downtime after which every compared value is the same again, and a
-lost symbol if either opening state is empty or from release 0.3. CSV does not record the downtime itself.
+A whole state also has the source time of each quote, trade and user value, so one that changed and changed back is a contradiction too.
 
-**Test.** `CsvIntegrity.OpeningStateThatContradictsTheEarlierFileIsAGap`, `GapInvalidatesOnlyTheSymbolsOfTheContradictedFile` and
+**Cost.** A merge keeps a table of the state; not measured. **Still undetected:** a downtime in which nothing happened but a status that changed back, because
+the state has no time of its status; and a lost symbol if either opening state is empty or from release 0.3. CSV does not record the downtime itself.
+
+**Test.** `CsvIntegrity.OpeningStateThatContradictsTheEarlierFileIsAGap`, `HoleBetweenRangesIsAGapAlsoIfAValueChangedBack`,
+`GapInvalidatesOnlyTheSymbolsOfTheContradictedFile` and
 `SplitAtARefreshRowIsNoGap`, seen to fail without the fix. Each script exits with 0 in 5 of 5 runs, and with `--control`.
 
 **Open.** The remaining case above has an expected failure in `tests/feed/ambiguous_input_test.cpp`.

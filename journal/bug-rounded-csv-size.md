@@ -6,12 +6,9 @@
 
 **Cause.** The check needed six digits, but `%g` omits trailing zeros.
 
-**Fix.** Fewer digits are refused too, unless the text is shorter than the integer.
+**Fix.** Every form that `%g` can give a rounded number is refused. A first attempt read forms like `1e+06` with a warning, although `%g` writes 1000001 so.
 
-**Cost.** **Still ambiguous:** R writes an exact million as `1e+06`, and `%g` writes 1000001 with the same bytes. That form is read as exact, with a
-warning.
+**Cost.** R writes an exact million with the same bytes, so such a file needs `options(scipen = 99)`. The error says so.
 
-**Test.** `CsvIntegrity.SizeThatPrintfRoundedIsRefusedOrReported`, seen to fail without the fix. The script exits with 0 in 5 of 5 runs, and with
-`--control`.
-
-**Open.** The remaining case above has an expected failure in `tests/feed/ambiguous_input_test.cpp`.
+**Test.** `CsvIntegrity.SizeThatPrintfMayHaveRoundedIsRefused`, seen to fail without the fix. `Csv.ReadsASizeWithAnExponentUnlessItMayBeRounded` took
+`1.25e+09` for exact, and now expects its refusal. The script exits with 0 in 5 of 5 runs, and with `--control`.

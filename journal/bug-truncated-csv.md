@@ -1,17 +1,15 @@
-# A CSV that was cut inside its last number was read silently
+# A CSV that was cut inside its last number was read as valid
 
 **Found by** independent model-run tests: `inputs/k9_truncated_csv_and_mixed_dbn_schemas.py`.
 
 **Symptom.** Volume 15 for 1,500. It was a known limit before the script showed it.
 
-**Cause.** A last line needs no line break.
+**Cause.** A last line needed no line break.
 
-**Fix.** A file that ends inside an unquoted value of a known column causes a warning with that value.
+**Fix.** Reading the field in which the file ends is an error that names the remedy. A status is exempt, since none is a prefix of another, and so are a
+quoted field and one that the row does not use. A first attempt only warned, and still gave the wrong volume.
 
-**Cost.** **Still ambiguous:** a complete file without a last line break, which is valid and common, has the same bytes. So the value is read, and no
-refusal is possible.
+**Cost.** A complete file without a last line break has the same bytes, so it is refused too until one is added.
 
-**Test.** `CsvIntegrity.FileThatEndsInsideAValueIsReported`, seen to fail without the fix. The script exits with 0 in 5 of 5 runs, and with
-`--control`.
-
-**Open.** The remaining case above has an expected failure in `tests/feed/ambiguous_input_test.cpp`.
+**Test.** `CsvIntegrity.FileThatEndsInsideAValueThatItsRowUsesIsRefused`, seen to fail without the fix. One case of `Csv.ReadsCommonVariantsAlike` was
+such a file, and now ends with its carriage return. The script exits with 0 in 5 of 5 runs, and with `--control`.

@@ -1,3 +1,4 @@
+#include "feed/files/csv_file.hpp"
 #include "feed/recorded_stream.hpp"
 
 namespace furlong {
@@ -108,18 +109,42 @@ TEST_F(CsvIntegrity, LateFirstValueIsRefused) {
               throws_error("line 4, column 1: an earlier row is more than 60 s newer"));
 }
 
-TEST_F(CsvIntegrity, SizeThatPrintfRoundedIsRefusedOrReported) {
-  for (const char* size : {"1.2346e+06", "1.235e+07", "1.2e+06"})
+TEST_F(CsvIntegrity, SizeThatPrintfMayHaveRoundedIsRefused) {
+  for (const char* size : {"1.2346e+06", "1.235e+07", "1.2e+06", "1e+06", "1.5e+09"})
     EXPECT_THAT([&] { merge_rows({fmt::format("1,A,trade,,,,,,1,{}\n", size)}); }, throws_error("may be rounded"));
-  EXPECT_EQ(merge_rows({"1,A,trade,,,,,,1,1e+06\n"}).at("A").volume, 1'000'000U);
-  EXPECT_THAT(warnings_, ElementsAre(HasSubstr("%g rounds")));
+  EXPECT_EQ(merge_rows({"1,A,trade,,,,,,1,1e+05\n"}).at("A").volume, 100'000U);
 }
 
-TEST_F(CsvIntegrity, FileThatEndsInsideAValueIsReported) {
-  merge_rows({"1,A,trade,,,,,,1,1500\r"});
-  merge_rows({"1,A,trade,,,,,,1,\"1500\""});
-  merge_rows({"1,A,trade,,,,,,1,15"});
-  EXPECT_THAT(warnings_, ElementsAre(HasSubstr(R"(size="15": the last line has no line break)")));
+TEST_F(CsvIntegrity, FileThatEndsInsideAValueThatItsRowUsesIsRefused) {
+  EXPECT_EQ(merge_rows({"1,A,trade,,,,,,1,1500\r"}).at("A").volume, 1500U);
+  EXPECT_EQ(merge_rows({"1,A,trade,,,,,,1,\"1500\""}).at("A").volume, 1500U);
+  EXPECT_EQ(merge_rows({"1,A,quote,1,,,,,,"}).at("A").quote.bid_price, kPriceScale);
+  EXPECT_EQ(decode_bytes("time_s,symbol,kind,status\n1,A,status,halted").updates.size(), 2U);
+  EXPECT_THAT(warnings_, testing::IsEmpty());
+  EXPECT_THAT([&] { merge_rows({"1,A,trade,,,,,,1,15"}); },
+              throws_error(R"(size="15": the last line has no line break)"));
+  EXPECT_THAT([] { decode_bytes("time_s,symbol,bid_price\n1,A,"); }, throws_error("no line break"));
+}
+
+TEST_F(CsvIntegrity, HoleBetweenRangesIsAGapAlsoIfAValueChangedBack) {
+  const auto count_gaps = [](const std::string& rows, std::int64_t first_end_ns) {
+    const TemporaryDirectory directory;
+    for (const auto& [begin_ns, end_ns] : {std::pair<std::int64_t, std::int64_t>(10, first_end_ns), {40, 45}}) {
+      auto range = open_bytes("time_ns,symbol,kind,bid_price,price,size,payload\n" + rows + "40,A,quote,3,,,\n",
+                              {.begin_time = FileTime{begin_ns}, .end_time = FileTime{end_ns}});
+      static_cast<void>(
+          directory.write_file(std::to_string(begin_ns), encode_trace(decode_trace(std::move(range)), write_csv_feed)));
+    }
+    return std::ranges::count(decode_paths({directory.get_path("*")}).updates, UpdateKind::kFeedGap, &Update::kind);
+  };
+  const std::string payload = "0x" + std::string(48, '1');
+  for (const std::string& rows :
+       {std::string("10,A,quote,1,,,\n20,A,quote,2,,,\n30,A,quote,1,,,\n"),
+        std::string("10,A,trade,,1,5,\n30,A,trade,,1,0,\n"),
+        fmt::format("10,A,user_0,,,,{0}\n20,A,user_0,,,,0x{1:048}\n30,A,user_0,,,,{0}\n", payload, 0)}) {
+    EXPECT_EQ(count_gaps(rows, 15), 1) << rows;
+    EXPECT_EQ(count_gaps(rows, 40), 0) << rows;
+  }
 }
 
 TEST_F(CsvIntegrity, EveryRowBeforeABadOneIsRead) {

@@ -77,7 +77,7 @@ TEST(Csv, ReadsCommonVariantsAlike) {
   ASSERT_EQ(expected.updates.size(), 2U);
   for (const char* text : {
            "\xEF\xBB\xBFtime_ns,symbol,kind,price,size\r\n1,A b,trade,2.5,3\r\n",
-           "time_ns,symbol,kind,price,size\r1,A b,trade,2.5,3",
+           "time_ns,symbol,kind,price,size\r1,A b,trade,2.5,3\r",
            "time_ns;symbol;kind;price;size\n1;A b;trade;2.5;3\n",
            "time_ns\tsymbol\tkind\tbid_price\tprice\tsize\n1\tA b\ttrade\t\t2.5\t3\n",
            "Time NS,SYMBOL,Kind,Price,Size\n1,A b,TRADE,2.50,3.0\n",
@@ -368,8 +368,9 @@ TEST(Csv, ReadsASizeWithAnExponentUnlessItMayBeRounded) {
   };
   for (const char* text : {"1e+05", "1E+05", "1.0E5", "1.000000000000000000e+05", "1.00000E+05"})
     EXPECT_EQ(read_size(text), 100'000U) << text;
-  EXPECT_EQ(read_size("1.25e+09"), 1'250'000'000U);
-  for (const char* text : {"1.38E+12", "1.23457e+06"})
+  EXPECT_EQ(read_size("1.250000e+06"), 1'250'000U);
+  EXPECT_EQ(read_size("1.25e9"), 1'250'000'000U);
+  for (const char* text : {"1.38E+12", "1.23457e+06", "1.25e+09"})
     EXPECT_THAT([&] { read_size(text); }, throws_error("may be rounded")) << text;
 }
 

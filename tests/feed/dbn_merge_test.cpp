@@ -127,21 +127,36 @@ TEST(DbnMerge, SnapshotRecordAddsNoVolume) {
   EXPECT_EQ(merge_files({first, second}).at("1").volume, 5U);
 }
 
-TEST(DbnMerge, CaptureWithEveryTradeTwiceCountsEachOnceButRareEqualFillsCount) {
-  const auto compute_volume = [](std::initializer_list<int> copy_counts) {
-    DbnBuilder builder(3, {});
-    builder.put_value(24, std::uint16_t{0xFFFF});
-    std::uint32_t sequence = 0;
-    for (const int copy_count : copy_counts) {
-      ++sequence;
-      for (int index = 0; index < copy_count; ++index)
-        builder.add_book(1, 'T', {2, 1}, {1, 2}).put_value(32, kTimeNs + sequence).put_value(44, sequence);
+// A capture with mixed schemas. Each run is a number of trades, and the number of copies of each.
+std::string build_capture(std::initializer_list<std::pair<int, int>> runs) {
+  DbnBuilder builder(3, {});
+  builder.put_value(24, std::uint16_t{0xFFFF});
+  std::uint32_t sequence = 0;
+  for (const auto& [trade_count, copy_count] : runs) {
+    for (int index = 0; index < trade_count * copy_count; ++index) {
+      if (index % copy_count == 0) ++sequence;
+      builder.add_book(1, 'T', {2, 1}, {1, 2}).put_value(32, kTimeNs + sequence).put_value(44, sequence);
     }
-    return merge_files({builder.get_bytes()}).at("1").volume;
-  };
-  EXPECT_EQ(compute_volume({2, 2, 4}), 4U);
-  EXPECT_EQ(compute_volume({1, 1, 2}), 4U);
-  EXPECT_EQ(compute_volume({2, 1, 1}), 4U);
+  }
+  return builder.get_bytes();
+}
+
+TEST(DbnMerge, CaptureWithEveryTradeTwiceCountsEachOnceButRareEqualFillsCount) {
+  EXPECT_EQ(merge_files({build_capture({{20, 2}, {1, 4}})}).at("1").volume, 22U);
+  EXPECT_EQ(merge_files({build_capture({{2, 1}, {1, 2}})}).at("1").volume, 4U);
+  EXPECT_EQ(merge_files({build_capture({{1, 2}, {2, 1}})}).at("1").volume, 4U);
+}
+
+TEST(DbnMerge, PairsThatCanBeEqualFillsOrTwoSchemasAreRefused) {
+  EXPECT_THAT([] { merge_files({build_capture({{2, 2}})}); }, throws_error("a file of its own"));
+  EXPECT_THAT([] { merge_files({build_capture({{100, 1}, {100, 2}})}); }, throws_error("a file of its own"));
+
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe(descriptors.data()), 0);
+  const FileDescriptor read_end(descriptors[0]);
+  const std::string bytes = build_capture({{20, 2}});
+  ASSERT_EQ(write(FileDescriptor(descriptors[1]).get(), bytes.data(), bytes.size()), std::ssize(bytes));
+  EXPECT_THAT([&] { decode_paths({"/dev/fd/" + std::to_string(read_end.get())}); }, throws_error("instead of a pipe"));
 }
 
 TEST(DbnMerge, RecordFromTheFutureIsRefusedAlsoForAnEarlierRange) {

@@ -38,22 +38,17 @@ bool has_exponent(std::string_view text) {
   return std::ranges::any_of(text, [](char value) { return value == 'e' || value == 'E'; });
 }
 
-enum class Precision : std::uint8_t { kExact, kUnknown, kRounded };
-
 // NumPy's 1.000000000000000000e+05 is exact. A spreadsheet's 1.38E+12 is rounded, and so is printf's %g, which writes a
-// million or more with up to six digits, as in 1.2346e+06. R writes exact values in that form, but only if it is
-// shorter than the integer, as 1e+06 is.
-Precision classify_precision(std::string_view text) {
-  if (!has_exponent(text)) return Precision::kExact;
+// million or more with up to six digits: 1000001 becomes 1e+06.
+bool may_be_rounded(std::string_view text) {
+  if (!has_exponent(text)) return false;
   const std::size_t exponent_index = text.find_first_of("eE");
   const auto digit_count =
       std::ranges::count_if(text.substr(0, exponent_index), [](char value) { return value >= '0'; });
   const std::int64_t exponent = parse_decimal(text.substr(exponent_index + 1), 0).value_or(0);
-  if (exponent < digit_count) return Precision::kExact;
-  if (digit_count == 6 || (digit_count >= 3 && text.substr(exponent_index).starts_with("E+")))
-    return Precision::kRounded;
-  if (exponent < 6 || digit_count > 6 || !text.substr(exponent_index + 1).starts_with('+')) return Precision::kExact;
-  return std::ssize(text) > exponent ? Precision::kRounded : Precision::kUnknown;
+  if (exponent < digit_count) return false;
+  if (digit_count == 6 || (digit_count >= 3 && text.substr(exponent_index).starts_with("E+"))) return true;
+  return exponent >= 6 && digit_count <= 6 && text.substr(exponent_index + 1).starts_with('+');
 }
 
 class CsvTrace final : public BufferedTrace {
@@ -136,10 +131,6 @@ class CsvTrace final : public BufferedTrace {
   // starts at the row after that or, if there is none, at the newest time.
   std::optional<Row> parse_row() {
     Row row{.update = parse_update(parse_time()), .line_number = table_.get_line_number()};
-    if (const auto column = table_.find_unterminated_column()) [[unlikely]] {
-      options_.report_warning(table_.describe_field(*column) +
-                              ": the last line has no line break; if the file was truncated, this value is incomplete");
-    }
     if (row.update.kind == UpdateKind{}) return std::nullopt;
     if (row.update.kind != UpdateKind::kFeedGap) row.symbol = parse_symbol();
     if (row.update.kind == UpdateKind::kDefinition) row.update.symbol = row.symbol;
@@ -316,7 +307,7 @@ class CsvTrace final : public BufferedTrace {
   }
 
   // "100.0" is 100 and "1e-05" is exact, but an unscaled "1.000" may be a thousand.
-  std::uint64_t parse_size(CsvColumn column, std::int64_t maximum = kMaxInteger) {
+  std::uint64_t parse_size(CsvColumn column, std::int64_t maximum = kMaxInteger) const {
     const std::string_view text = table_.get_text(column);
     const std::int64_t value = parse_decimal(text, size_scale_digits_).value_or(-1);
     if (value < 0 || value > maximum || (size_scale_digits_ <= 0 && text.ends_with(".000"))) {
@@ -324,11 +315,11 @@ class CsvTrace final : public BufferedTrace {
                                                    "(--size-scale) turns into an integer from 0 to {}",
                                                    options_.csv.size_scale, maximum));
     }
-    const Precision precision = classify_precision(text);
-    if (precision == Precision::kUnknown)
-      warn_once(column, "such values are read as exact, as R writes them, but printf's %g rounds them");
-    if (precision == Precision::kRounded)
-      table_.throw_value_error(column, "the number may be rounded; export it with all digits and no exponent");
+    if (may_be_rounded(text)) {
+      table_.throw_value_error(column,
+                               "the number may be rounded; export it with all digits and no exponent (in R: "
+                               "options(scipen = 99))");
+    }
     return static_cast<std::uint64_t>(value);
   }
 

@@ -84,10 +84,11 @@ bool CsvTable::read_row() {
   return false;
 }
 
-std::optional<CsvColumn> CsvTable::find_unterminated_column() const noexcept {
-  if (!rows_.is_unterminated()) return std::nullopt;
-  const auto index = std::ranges::find(field_indexes_, std::optional(header_.size() - 1)) - field_indexes_.begin();
-  return index != std::ssize(field_indexes_) ? std::optional(static_cast<CsvColumn>(index)) : std::nullopt;
+void CsvTable::throw_unterminated_error(CsvColumn column) const {
+  const std::size_t index = header_.size() - 1;
+  rows_.throw_error(index, fmt::format("{}={}: the last line has no line break, so this value may be truncated; if the "
+                                       "file is complete, end it with a line break (echo >> FILE)",
+                                       get_column_name(column), quote_csv_text(rows_.get_field(index))));
 }
 
 bool CsvTable::is_header() const noexcept {

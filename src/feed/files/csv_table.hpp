@@ -32,18 +32,20 @@ class CsvTable {
   bool read_row();
 
   [[nodiscard]] bool has_column(CsvColumn column) const noexcept { return get_index(column).has_value(); }
-  // A missing column is empty, unless the header has an unknown name, which may be its misspelling.
+  // A missing column is empty, unless the header has an unknown name, which may be its misspelling. A field that the
+  // file ends in is an error, unless it is a status, of which none is a prefix of another.
   [[nodiscard]] std::string_view get_text(CsvColumn column) const {
-    if (const auto index = get_index(column)) return rows_.get_field(*index);
-    if (!unknown_column_.empty()) throw_missing_column(column);
-    return {};
+    const auto index = get_index(column);
+    if (!index && !unknown_column_.empty()) throw_missing_column(column);
+    if (!index) return {};
+    if (rows_.is_unterminated() && *index + 1 == header_.size() && column != CsvColumn::kStatus)
+      throw_unterminated_error(column);
+    return rows_.get_field(*index);
   }
   // From the time column's unit to nanoseconds. Empty for ISO 8601.
   [[nodiscard]] std::optional<int> get_time_scale_digits() const noexcept { return time_scale_digits_; }
   // Empty unless the current row's time is a recent Unix time in another unit than its column's.
   [[nodiscard]] std::string describe_time_unit_mismatch() const;
-  // The column of the current row's last field, if the file ends inside it.
-  [[nodiscard]] std::optional<CsvColumn> find_unterminated_column() const noexcept;
   // Quoted. Empty if the header has none.
   [[nodiscard]] const std::string& get_unknown_column() const noexcept { return unknown_column_; }
   [[nodiscard]] std::string_view get_column_name(CsvColumn column) const noexcept;
@@ -67,6 +69,7 @@ class CsvTable {
     return field_indexes_[static_cast<std::size_t>(column)];
   }
   [[noreturn]] void throw_missing_column(CsvColumn column) const;
+  [[noreturn]] void throw_unterminated_error(CsvColumn column) const;
 
   CsvRows rows_;
   std::vector<std::string> header_;

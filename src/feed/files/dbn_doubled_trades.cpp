@@ -1,8 +1,11 @@
 #include "feed/files/dbn_doubled_trades.hpp"
 
+#include <fmt/format.h>
+
 #include <map>
 #include <stdexcept>
 #include <tuple>
+#include <utility>
 
 #include "feed/files/dbn_records.hpp"
 #include "feed/files/dbn_trade_filter.hpp"
@@ -10,14 +13,20 @@
 namespace furlong {
 namespace {
 
-// With fewer trade records, an instrument's pairs count only if most trades of the whole file are pairs too.
+// This many trade records that are mostly pairs are taken for two schemas, and not for equal fills.
 constexpr std::uint64_t kMinRecordCount = 40;
 
 struct TradeCounts {
   std::uint64_t record_count = 0;
   std::uint64_t pair_count = 0;
 
-  [[nodiscard]] bool has_mostly_pairs() const noexcept { return pair_count > 4 * (record_count - 2 * pair_count); }
+  [[nodiscard]] bool has_mostly_pairs() const noexcept { return 9 * pair_count > 4 * record_count; }
+};
+
+struct InstrumentCounts {
+  TradeCounts total;
+  TradeCounts window;  // Of fewer than kMinRecordCount records.
+  bool has_doubled_window = false;
 };
 
 // The error is reported when the file is decoded.
@@ -32,7 +41,7 @@ bool try_read_record(DbnReader& reader) try {
 
 std::set<DbnInstrument> find_doubled_instruments(const InputFile& file) {
   std::set<std::tuple<std::int64_t, DbnInstrument, std::uint32_t, Price, std::uint32_t>> unpaired_trades;
-  std::map<DbnInstrument, TradeCounts> counts;
+  std::map<DbnInstrument, InstrumentCounts> counts;
   TradeCounts file_counts;
   for (DbnReader reader{ByteStream(file)}; try_read_record(reader);) {
     if (reader.get_header().type != DbnRecordType::kMbp1) continue;
@@ -45,15 +54,25 @@ std::set<DbnInstrument> find_doubled_instruments(const InputFile& file) {
     const auto [trade, is_first] =
         unpaired_trades.emplace(reader.get_time_ns(), instrument, tick.venue_sequence, tick.price, tick.size);
     if (!is_first) unpaired_trades.erase(trade);
-    for (TradeCounts* target : {&counts[instrument], &file_counts}) {
+    InstrumentCounts& own_counts = counts[instrument];
+    for (TradeCounts* target : {&own_counts.total, &own_counts.window, &file_counts}) {
       ++target->record_count;
       if (!is_first) ++target->pair_count;
     }
+    if (own_counts.window.record_count == kMinRecordCount)
+      own_counts.has_doubled_window |= std::exchange(own_counts.window, {}).has_mostly_pairs();
   }
   std::set<DbnInstrument> instruments;
   for (const auto& [instrument, own_counts] : counts) {
-    if (own_counts.has_mostly_pairs() && (own_counts.record_count >= kMinRecordCount || file_counts.has_mostly_pairs()))
-      instruments.insert(instrument);
+    const bool is_doubled = own_counts.total.has_mostly_pairs() &&
+                            (own_counts.total.record_count >= kMinRecordCount || file_counts.has_mostly_pairs());
+    if (is_doubled ? file_counts.record_count < kMinRecordCount : own_counts.has_doubled_window) {
+      file.throw_error(
+          fmt::format("instrument_id={} has {} pairs among {} trade records, which can be equal fills or a capture of "
+                      "both MBP-1 and TBBO; request each schema as a file of its own",
+                      instrument.second, own_counts.total.pair_count, own_counts.total.record_count));
+    }
+    if (is_doubled) instruments.insert(instrument);
   }
   return instruments;
 }

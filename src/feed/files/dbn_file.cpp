@@ -260,10 +260,10 @@ class DbnTrace final : public BufferedTrace {
     const InputFile& file = inputs_[source_index_].file;
     if (source_->has_reported_pair || !may_have_two_schemas() || (!has_doubled_trades() && file.can_reopen())) return;
     source_->has_reported_pair = true;
-    report_warning_(fmt::format("{}: instrument_id={} has a trade twice, as a capture of both MBP-1 and TBBO does; {}",
-                                file.name, header_.instrument_id,
-                                has_doubled_trades() ? "so have most of its trades, so each pair counts once"
-                                                     : "both count, unless the input is a file instead of a pipe"));
+    const std::string cause = fmt::format(
+        "instrument_id={} has a trade twice, as a capture of both MBP-1 and TBBO does", header_.instrument_id);
+    if (!file.can_reopen()) file.throw_error(cause + "; read it from a file instead of a pipe, so that it is checked");
+    report_warning_(fmt::format("{}: {}; so have most of its trades, so each pair counts once", file.name, cause));
   }
 
   // Only the levels that differ from the instrument's previous record.

@@ -29,6 +29,19 @@ bool contradicts_state(const Update& refresh, const InstrumentState& state) noex
          refresh.trade_summary.volume != state.volume;
 }
 
+// A value that changed and changed back has a later source time.
+bool is_newer_than_state(const Update& refresh, std::uint32_t id, const MarketTable& table) noexcept {
+  const InstrumentState state = table.get_state(id);
+  if (refresh.kind == UpdateKind::kQuote)
+    return state.has_valid(kQuoteValid) && refresh.source_time_ns > state.quote_time_ns;
+  if (refresh.kind == UpdateKind::kTrade || refresh.kind == UpdateKind::kTradeSummary)
+    return state.has_valid(kTradeValid) && refresh.source_time_ns > state.trade_time_ns;
+  if (!is_user_kind(refresh.kind) || !state.has_valid(kUserValuesValid)) return false;
+  const std::uint32_t kind_index = get_user_kind_index(refresh.kind);
+  return ((state.user_kinds >> kind_index) & 1U) != 0 &&
+         refresh.source_time_ns > table.get_user_values().get_value(id, kind_index).source_time_ns;
+}
+
 class MergedTrace final : public BufferedTrace {
  public:
   MergedTrace(std::vector<TraceInput> inputs, const FileOptions& options)
@@ -111,6 +124,7 @@ class MergedTrace final : public BufferedTrace {
       if (entry.kind == UpdateKind::kDefinition) id = symbols_.find_id(entry.symbol);
       if (!id || !has_ended(*id)) continue;
       if (contradicts_state(entry, table_.get_state(*id))) return id;
+      if (is_whole_state && is_newer_than_state(entry, *id, table_)) return id;
       is_restated[*id] = true;
     }
     for (std::uint32_t id = 0; is_whole_state && open_count_ == 0 && id < instruments_.size(); ++id) {
