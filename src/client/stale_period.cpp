@@ -41,12 +41,16 @@ void StalePeriod::report(StaleReason cause, Counters& counters) noexcept {
   StaleTotals& totals = counters.stale_totals[static_cast<std::size_t>(cause)];
   totals.period_count.add(is_continuation ? 0 : 1);
   totals.duration_ns.add(duration_ns_);
+  const std::int64_t earlier_duration_ns = is_continuation ? reported_duration_ns_ : 0;
+  const std::int64_t total_duration_ns = earlier_duration_ns + duration_ns_;
   counters.events.append({.start_ns = start_ns_,
                           .duration_ns = duration_ns_,
                           .cause = static_cast<std::uint8_t>(cause),
-                          .is_continuation = static_cast<std::uint8_t>(is_continuation)});
+                          .is_continuation = static_cast<std::uint8_t>(is_continuation),
+                          .earlier_duration_ms = static_cast<std::uint32_t>(earlier_duration_ns / kMillisecondNs)});
   begin(start_ns_ + duration_ns_);
   reported_cause_ = cause;
+  reported_duration_ns_ = total_duration_ns;
 }
 
 }  // namespace furlong

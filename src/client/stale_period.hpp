@@ -41,6 +41,7 @@ class StalePeriod {
   std::array<std::int64_t, kStaleReasonCount> durations_ns_{};
   bool has_epoch_changed_ = false;
   StaleReason reported_cause_ = StaleReason::kNone;
+  std::int64_t reported_duration_ns_ = 0;  // Since reported_cause_ last changed.
 };
 
 }  // namespace furlong

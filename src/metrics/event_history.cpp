@@ -131,6 +131,15 @@ void EventHistory::add_event(const Event& event, bool is_continuation) {
   remember_event(entry.number, entry.event);
 }
 
+void EventHistory::add_period_end(Event event, std::int64_t earlier_duration_ns) {
+  event.start_time_ns -= earlier_duration_ns;
+  const auto match = open_events_.find({event.source_id, event.kind, event.cause, event.detail});
+  const bool has_start = match != open_events_.end() && match->second.event.end_time_ns > event.start_time_ns;
+  if (has_start) event.start_time_ns = std::min(match->second.event.end_time_ns, event.end_time_ns);
+  event.duration_ns = event.end_time_ns - event.start_time_ns;
+  add_event(event, has_start);
+}
+
 void EventHistory::remember_event(std::uint64_t number, const Event& event) {
   if (open_events_.size() >= kMaxOpenEventCount) {
     std::erase_if(open_events_, [&](const auto& entry) {

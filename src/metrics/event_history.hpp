@@ -43,6 +43,9 @@ class EventHistory {
 
   // With is_continuation, it extends the last event with the same source, kind, cause and detail, if there is one.
   void add_event(const Event& event, bool is_continuation = false);
+  // `event` ends a period that began earlier_duration_ns before it. Adds the part of that period which the history
+  // lacks.
+  void add_period_end(Event event, std::int64_t earlier_duration_ns);
   // As of the construction.
   [[nodiscard]] std::uint64_t get_next_source_index(std::uint64_t source_id) const;
   [[nodiscard]] bool is_removed() const noexcept;

@@ -14,8 +14,9 @@ struct ReaderEvent {
   std::int64_t duration_ns = 0;
   std::uint64_t skipped_count = 0;  // A gap's updates of subscribed instruments. It may be an estimate.
   Kind kind = Kind::kStale;
-  std::uint8_t cause = 0;            // A StaleReason or a GapCause.
-  std::uint8_t is_continuation = 0;  // 1 if it extends the last stale event, which has the same cause.
+  std::uint8_t cause = 0;                 // A StaleReason or a GapCause.
+  std::uint8_t is_continuation = 0;       // 1 if it extends the last stale event, which has the same cause.
+  std::uint32_t earlier_duration_ms = 0;  // Of the events that it extends, which the ring may have overwritten.
 };
 
 // The newest events, in the reader's statistics file. The reader never waits: the host's writer collects them ten

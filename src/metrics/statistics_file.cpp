@@ -244,6 +244,7 @@ std::vector<ReaderEventBatch> StatisticsMirror::read_events() {
     const std::uint64_t count = std::max(end_index, read_field<std::uint64_t>(file.original, kCountOffset));
     ReaderEventBatch batch{std::filesystem::path(path).stem(), file.name, file.process_id,
                            std::max(file.next_event_index, count - std::min(count, kCapacity - 1))};
+    batch.has_lost_events = batch.first_index != file.next_event_index;
     for (std::uint64_t index = batch.first_index; index < end_index; ++index) {
       batch.events.push_back(events[index % kCapacity]);
     }

@@ -60,6 +60,7 @@ struct ReaderEventBatch {
   std::string name;
   int process_id = 0;
   std::uint64_t first_index = 0;  // Counts the reader's events from 0.
+  bool has_lost_events = false;   // The ring overwrote some since the last call.
   std::vector<ReaderEvent> events;
 };
 

@@ -72,8 +72,8 @@ void EventCollector::collect_events() {
 void EventCollector::collect_reader_events(const ReaderEventBatch& batch) {
   const std::uint64_t source_id = hash_bytes(std::as_bytes(std::span(batch.id)));
   std::uint64_t next_index = batch.first_index;
-  // After the ring has overwritten the start of a stale period, its remainder must not extend an earlier one.
-  bool is_start_lost = batch.first_index > history_->get_next_source_index(source_id);
+  // The next stale event then stands for its whole period so far.
+  bool is_start_lost = batch.has_lost_events && batch.first_index > history_->get_next_source_index(source_id);
   for (const ReaderEvent& source : batch.events) {
     if (next_index++ < history_->get_next_source_index(source_id)) continue;  // The last writer collected it.
     const bool is_stale = source.kind == ReaderEvent::Kind::kStale;
@@ -91,8 +91,11 @@ void EventCollector::collect_reader_events(const ReaderEventBatch& batch) {
                       .skipped_count = source.skipped_count,
                       .source_id = source_id,
                       .next_source_index = next_index};
-    history_->add_event(event, source.is_continuation != 0 && !is_start_lost);
-    is_start_lost = is_start_lost && !is_stale;
+    if (is_stale && std::exchange(is_start_lost, false)) {
+      history_->add_period_end(event, source.earlier_duration_ms * kMillisecondNs);
+    } else {
+      history_->add_event(event, source.is_continuation != 0);
+    }
     if (!is_stale || source.is_continuation != 0 || duration_ns < kMinLoggedDurationNs) continue;
     // An outage has the same cause for all readers, so one line stands for them.
     if (std::int64_t& next_log_time_ns = next_log_times_ns_[event.cause]; now_ns_ >= next_log_time_ns) {

@@ -2,16 +2,17 @@
 
 #include <gtest/gtest.h>
 
+#include "client/stale_period.hpp"
 #include "metrics/stale_reason.hpp"
 #include "segment/segment_file.hpp"
-#include "support/expected_failure.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace furlong {
 namespace {
 
-// The stale periods of the history, after a reader had no writer for each of `durations_seconds`.
-std::vector<Event> collect_outages(const std::vector<int>& durations_seconds) {
+// The stale periods of the history, after a reader had no writer for each of `durations_seconds`. They are
+// collected at each one's end, and in each of its first `collected_seconds`.
+std::vector<Event> collect_outages(const std::vector<int>& durations_seconds, int collected_seconds = 0) {
   const TemporaryDirectory directory;
   const ClusterConfig config{.stream = "test"};
   const HostConfig host{.directory = directory.get_path()};
@@ -27,11 +28,11 @@ std::vector<Event> collect_outages(const std::vector<int>& durations_seconds) {
   EventCollector collector(config, host, Role::kReceiver, *counters, segment.get_view(), mirror);
   std::int64_t start_ns = get_time_ns() - 1000 * kSecondNs;
   for (const int duration_seconds : durations_seconds) {
+    StalePeriod period;
+    period.begin(start_ns);
     for (int index = 0; index < duration_seconds; ++index, start_ns += kSecondNs) {
-      reader.get_counters().events.append({.start_ns = start_ns,
-                                           .duration_ns = kSecondNs,
-                                           .cause = static_cast<std::uint8_t>(StaleReason::kNoWriter),
-                                           .is_continuation = static_cast<std::uint8_t>(index != 0)});
+      period.add_time(StaleReason::kNoWriter, kSecondNs, reader.get_counters());
+      if (index < collected_seconds) collector.collect_events();
     }
     collector.collect_events();
     start_ns += 10 * kSecondNs;
@@ -47,10 +48,12 @@ TEST(EventCollector, LongOutageDoesNotExtendAnEarlierOne) {
   EXPECT_EQ(events[0].duration_ns, 2 * kSecondNs);
 }
 
-TEST(EventCollector, LongOutageHasItsWholeDuration) {
-  const std::vector<Event> events = collect_outages({280});
-  ASSERT_EQ(events.size(), 1);
-  test_support::expect_failure("long-outage-in-history", [&] { EXPECT_EQ(events[0].duration_ns, 280 * kSecondNs); });
+TEST(EventCollector, OutageIsOneEventWithItsWholeDuration) {
+  for (const int collected_seconds : {0, 3, 280}) {
+    const std::vector<Event> events = collect_outages({280}, collected_seconds);
+    ASSERT_EQ(events.size(), 1) << collected_seconds;
+    EXPECT_NEAR(events[0].duration_ns, 280 * kSecondNs, 10 * kMillisecondNs) << collected_seconds;
+  }
 }
 
 }  // namespace
