@@ -40,8 +40,7 @@ TEST_F(AmbiguousFeed, LateMessageAfterAnUntimedHeartbeatIsNotFresh) {
   ASSERT_EQ(admission_.admit_heartbeat({session_start_ns_, 2, kNoFeedTime, now_ns_}, now_ns_), kAccepted);
   feed_delay_ns_ = 300 * kMillisecondNs;
   ASSERT_EQ(admit_message(5, make_opening(101)), kAccepted);
-  expect_failure("untimed-heartbeat",
-                 [&] { EXPECT_GT(now_ns_ - sink_.get_origin_time_ns(), sink_.config.max_age_ns); });
+  EXPECT_GT(now_ns_ - sink_.get_origin_time_ns(), sink_.config.max_age_ns);
 }
 
 }  // namespace

@@ -89,19 +89,6 @@ void AgeChecker::record_delivery(std::uint32_t host_index, const FeedItem& item,
     bound_ns = std::min(bound_ns, feed_time_ns + best_delay_ns + config_.max_feed_delay_ns);
     if (!is_refused && !item.is_heartbeat()) learn_delay(publisher, sample);
   }
-  // A heartbeat without a time is the same call in every run with that session start, so it also vouches for the
-  // states of later runs from its sequence on.
-  std::vector<FeedItem>& heartbeats = publisher.untimed_heartbeats;
-  for (const FeedItem& heartbeat : heartbeats) {
-    if (heartbeat.session_start_ns == item.session_start_ns && heartbeat.run_index < item.run_index &&
-        heartbeat.end_sequence <= item.first_sequence) {
-      bound_ns = std::max(bound_ns, heartbeat.arrival_ns);
-    }
-  }
-  if (item.is_heartbeat() && item.feed_time_ns == kNoFeedTime) {
-    std::erase_if(heartbeats, [&](const FeedItem& heartbeat) { return heartbeat.run_index == item.run_index; });
-    heartbeats.push_back(item);
-  }
   std::vector<std::int64_t>& bounds_ns = open_run(source_bounds_ns_, item.run_index);
   if (item.end_index >= bounds_ns.size()) {
     if (!bounds_ns.empty()) bounds_ns.back() = std::max(bounds_ns.back(), bound_ns);
@@ -139,7 +126,6 @@ void AgeChecker::forget_process(std::uint32_t host_index) {
   Publisher& publisher = publishers_[host_index];
   publisher.latest_session_start_ns = 0;
   publisher.newest_indexes.clear();
-  publisher.untimed_heartbeats.clear();
   publisher.block_delay = publisher.own_delay = std::nullopt;
   publisher.active_index.reset();
 }

@@ -51,7 +51,6 @@ class AgeChecker {
     std::int64_t latest_session_start_ns = 0;               // Of the messages that its process got.
     std::optional<Delay> block_delay;                       // The worst one of the current block of items.
     int block_size = 0;
-    std::vector<FeedItem> untimed_heartbeats;  // The last one of each run.
     std::optional<Delay> own_delay;
     std::optional<Delay> carried_delay;
     std::optional<Delay> pending_delay;  // Becomes carried_delay if the host stays live.

@@ -265,7 +265,11 @@ TEST_F(ElectionWithUntimedHeartbeats, LateFeedsOfBothPublishersCauseNoTakeover) 
   delay_feed(kStandby, 150 * kMillisecondNs);
   world_.quiet_market_end_ns = kNeverNs;
   world_.run_for(5 * kSecondNs);
-  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_) << world_.log;
+  // A late message after an untimed heartbeat continues the stream in another epoch, without a change of roles.
+  expect_settled_on(kPrimary);
+  EXPECT_EQ(get_count(kPrimary, Counter::kTakeovers), 1U) << world_.log;
+  EXPECT_EQ(get_count(kStandby, Counter::kTakeovers), 0U) << world_.log;
+  EXPECT_EQ(count_gaps(), 0U);
 }
 
 }  // namespace

@@ -35,7 +35,7 @@ class CheckingFeedSink final : private FeedSink {
  private:
   void start_session(std::int64_t /*now_ns*/) noexcept override {
     table_.reset(admission.get_position().session_id);
-    origin_time_ns_ = kNoTimeNs;
+    origin_time_ns_ = proven_origin_ns_ = kNoTimeNs;
     next_sequence_ = 1;
     if (admission.get_position().next_sequence != 1) apply_gap(admission.get_position().next_sequence, now_ns);
   }
@@ -43,7 +43,7 @@ class CheckingFeedSink final : private FeedSink {
     table_.apply(std::array{make_gap_update(next_sequence_, next_sequence)});
     advance_to(next_sequence);
   }
-  void apply_updates(const UpdateRun& run, std::int64_t /*origin_time_ns*/) noexcept override {
+  void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept override {
     if (run.first_sequence != next_sequence_) violation_ = "a sequence is out of order";
     if (run.numbering == UpdateRun::Numbering::kOneEach) next_sequence_ += run.updates.size();
     for (const Update& update : run.updates) {
@@ -52,10 +52,14 @@ class CheckingFeedSink final : private FeedSink {
       }
     }
     if (violation_.empty()) table_.apply(run.updates);
+    if (origin_time_ns < proven_origin_ns_) violation_ = "an update is older than a message before it";
+    origin_time_ns_ = std::min(origin_time_ns_, origin_time_ns);
   }
   void confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept override {
     advance_to(next_sequence);
-    if (times.origin_ns < origin_time_ns_) violation_ = "an origin time decreases";
+    if (times.origin_ns < origin_time_ns_ || admission.get_proven_origin_ns() < proven_origin_ns_)
+      violation_ = "an origin time decreases";
+    proven_origin_ns_ = admission.get_proven_origin_ns();
     origin_time_ns_ = times.origin_ns;
   }
   void advance_to(std::uint64_t sequence) noexcept {
@@ -66,6 +70,7 @@ class CheckingFeedSink final : private FeedSink {
   StateTable table_;
   std::uint64_t next_sequence_ = 0;
   std::int64_t origin_time_ns_ = kNoTimeNs;
+  std::int64_t proven_origin_ns_ = kNoTimeNs;
   std::string_view violation_;
 };
 

@@ -98,7 +98,11 @@ PublishResult FeedAdmission::admit_numbered(const FeedBatch& call, std::uint64_t
   result = enter_position(call, end_sequence, now_ns);
   if (result != PublishResult::kAccepted || end_sequence <= position_.next_sequence) return result;
 
-  measure_times(call, 0, now_ns);
+  measure_times(call, now_ns);
+  if (times_.origin_ns > proven_origin_ns_) [[unlikely]] {  // The untimed heartbeats before it were late too.
+    times_.origin_ns = proven_origin_ns_;
+    late_heartbeat_ns_ = call.arrival_time_ns;
+  }
   message_arrival_ns_ = call.arrival_time_ns;
   if (newest_.next_sequence == 0) oldest_ = {call.feed_time_ns, position_.next_sequence + 1};
   newest_ = {call.feed_time_ns, end_sequence};
@@ -143,7 +147,16 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
   const bool is_quiet = call.arrival_time_ns - message_arrival_ns_ > kMinQuietNs;
   if (is_quiet && (stream_.flags & kOriginFlag) == 0 && is_confirmed_by_stream(position)) excess_delay_ns_ = 0;
   heartbeat_time_ns_ = std::max(heartbeat_time_ns_, call.feed_time_ns - config_.max_feed_delay_ns);
-  measure_times(call, is_quiet ? 0 : excess_delay_ns_, now_ns);  // It was in the same backlog as that message.
+  if (call.feed_time_ns != kNoFeedTime || is_private_session(position_.session_id)) {
+    measure_times(call, now_ns);
+  } else {
+    times_.arrival_ns = std::max(times_.arrival_ns, std::min(call.arrival_time_ns, now_ns));
+    // Unless the market is quiet, it was in the same backlog as the last message. The interval after late heartbeats
+    // limits how often a message lowers the origin time.
+    const std::int64_t origin_ns = std::min(call.arrival_time_ns, now_ns) - (is_quiet ? 0 : excess_delay_ns_);
+    if (call.arrival_time_ns - late_heartbeat_ns_ > kMinQuietNs)
+      times_.origin_ns = std::max(times_.origin_ns, origin_ns);
+  }
   sink_.confirm_position(position_.next_sequence, times_);
   return result;
 }
@@ -310,6 +323,7 @@ void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t arr
   oldest_ = newest_ = {};
   heartbeat_time_ns_ = 0;
   times_ = {};
+  proven_origin_ns_ = late_heartbeat_ns_ = kNoTimeNs;
   has_conflict_ = false;
   excess_delay_ns_ = 0;
   delay_.enter_session(position.session_id);
@@ -325,21 +339,21 @@ bool FeedAdmission::is_confirmed_by_stream(const FeedPosition& position) const n
   return is_stream_in(position.session_id) && position.next_sequence == stream_.get_feed_position().next_sequence;
 }
 
-inline void FeedAdmission::measure_times(const FeedBatch& call, std::int64_t untimed_delay_ns,
-                                         std::int64_t now_ns) noexcept {
+// `call` has a feed time, or is of a private session.
+inline void FeedAdmission::measure_times(const FeedBatch& call, std::int64_t now_ns) noexcept {
   const std::int64_t arrival_ns = std::min(call.arrival_time_ns, now_ns);
-  std::int64_t origin_ns = arrival_ns - untimed_delay_ns;
-  if (call.feed_time_ns != kNoFeedTime && !is_private_session(position_.session_id)) {
+  std::int64_t origin_ns = arrival_ns;
+  if (!is_private_session(position_.session_id)) {
     excess_delay_ns_ = delay_.measure_excess_ns(call.feed_time_ns, arrival_ns);
     origin_ns = arrival_ns - excess_delay_ns_;
     // A reset forgets what would show that a message is a late copy, so one from before it has its greatest age.
-    if (times_.origin_ns < reset_ns_) [[unlikely]] {
+    if (proven_origin_ns_ < reset_ns_) [[unlikely]] {
       const std::int64_t earliest_ns = now_ns - (clocks_.get_wall_time_ns() - call.feed_time_ns) - kMaxSourceLeadNs;
       if (earliest_ns < reset_ns_) origin_ns = std::min(origin_ns, std::max(earliest_ns, -kMaxTimeNs / 2));
     }
   }
-  // A message is no older than its predecessor.
-  times_ = {std::max(times_.arrival_ns, arrival_ns), std::max(times_.origin_ns, origin_ns)};
+  proven_origin_ns_ = std::max(proven_origin_ns_, origin_ns);  // A message is no older than its predecessor.
+  times_ = {std::max(times_.arrival_ns, arrival_ns), std::max(times_.origin_ns, proven_origin_ns_)};
 }
 
 PublishResult FeedAdmission::publish_run(const UpdateRun& run) noexcept {

@@ -47,13 +47,19 @@ class FeedAdmission {
   }
   // Forgets the session. Messages that arrived before now_ns count no more.
   void reset(std::int64_t now_ns) noexcept;
-  std::int64_t increment_origin_time() noexcept { return ++times_.origin_ns; }  // By 1 ns. Returns the new time.
+  // By 1 ns. Returns the new time.
+  std::int64_t increment_origin_time() noexcept {
+    ++proven_origin_ns_;
+    return ++times_.origin_ns;
+  }
 
   // Its session_id is 0 before the first message.
   [[nodiscard]] const FeedPosition& get_position() const noexcept { return position_; }
   [[nodiscard]] StateVersion get_version() const noexcept { return {state_times_, position_}; }
   [[nodiscard]] std::uint64_t get_reset_count() const noexcept { return reset_count_; }  // Calls of reset().
   [[nodiscard]] const FeedTimes& get_times() const noexcept { return times_; }
+  // The origin time without the untimed heartbeats. It never decreases in a session.
+  [[nodiscard]] std::int64_t get_proven_origin_ns() const noexcept { return proven_origin_ns_; }
   [[nodiscard]] std::int64_t get_excess_delay_ns() const noexcept { return excess_delay_ns_; }
   [[nodiscard]] bool has_conflict() const noexcept;
   // For the stream of an active publisher, which has every admitted update.
@@ -81,7 +87,7 @@ class FeedAdmission {
   bool publish_pending_restatements(std::int64_t now_ns) noexcept;  // Returns whether the position had any.
   void report_forwarded_gap(std::span<const Update> updates, std::int64_t now_ns) noexcept;
   void report_refusal(std::uint64_t session_id, std::int64_t now_ns) noexcept;
-  void measure_times(const FeedBatch& call, std::int64_t untimed_delay_ns, std::int64_t now_ns) noexcept;
+  void measure_times(const FeedBatch& call, std::int64_t now_ns) noexcept;
   PublishResult publish_run(const UpdateRun& run) noexcept;
 
   const ClusterConfig& config_;
@@ -102,6 +108,8 @@ class FeedAdmission {
   FeedPosition jump_position_;          // Of the heartbeats since jump_start_ns_.
   std::int64_t jump_start_ns_ = 0;
   FeedTimes times_;
+  std::int64_t proven_origin_ns_ = kNoTimeNs;
+  std::int64_t late_heartbeat_ns_ = kNoTimeNs;  // When a message last showed that an untimed heartbeat was late.
   std::int64_t excess_delay_ns_ = 0;
   bool has_conflict_ = false;
   bool has_pending_loss_ = false;         // report_loss preceded the first session.

@@ -23,7 +23,9 @@ struct UpdateRun {
 
 struct FeedTimes {
   std::int64_t arrival_ns = kNoTimeNs;
-  std::int64_t origin_ns = kNoTimeNs;  // The arrival less the feed's excess delay. It never decreases in a session.
+  // The arrival less the feed's excess delay. In a session, it decreases only at a message that is older than the
+  // untimed heartbeat before it.
+  std::int64_t origin_ns = kNoTimeNs;
 };
 
 // Takes an admitted feed: each message once and in order, with every discontinuity explicit.

@@ -142,10 +142,13 @@ void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time
     release_held_gap();
   }
   if (role_ != Role::kActive) [[unlikely]] {
+    // Retained origin times must not decrease, so a restatement does not get that of an untimed heartbeat.
+    const std::int64_t proven_ns = admission_.get_proven_origin_ns();
     // With no other publisher to wait for, a new session's first message is delivered.
     const bool is_new_session = is_sole_ && admission_.get_position().session_id != writer_.get_state().feed_session_id;
-    if (!is_new_session || !try_take_over(clocks_.get_time_ns())) return standby_.apply_updates(run, origin_time_ns);
+    if (!is_new_session || !try_take_over(clocks_.get_time_ns())) return standby_.apply_updates(run, proven_ns);
   }
+  lower_origin_time(origin_time_ns);
   write_run(writer_, run, origin_time_ns);
   context_.counters[Counter::kUpdatesPublished].add(run.updates.size());
 }
@@ -170,6 +173,12 @@ inline void PublisherCore::write_heartbeat(std::int64_t origin_time_ns) noexcept
   }
 }
 
+// Origin times never decrease within an epoch, so an update that is older than an untimed heartbeat starts another.
+inline void PublisherCore::lower_origin_time(std::int64_t origin_time_ns) noexcept {
+  if (origin_time_ns < writer_.get_state().origin_time_ns) [[unlikely]]
+    continue_segment(origin_time_ns, 0);
+}
+
 inline void PublisherCore::write_feed_mark() noexcept {
   if (!is_private_session(admission_.get_position().session_id)) writer_.set_feed_mark(admission_.make_mark());
 }
@@ -192,6 +201,7 @@ void PublisherCore::release_held_gap() noexcept {
     const Range indexes{gap->next_index, gap + 1 != held_gaps_.end() ? (gap + 1)->next_index : feed.get_indexes().end};
     write_gap(gap->next_sequence);
     writer_.set_flags(get_origin_flags(clocks_.get_time_ns()));
+    if (!indexes.is_empty()) lower_origin_time(feed.get_entry(indexes.begin).origin_time_ns);
     write_retained(writer_, feed, indexes);
     context_.counters[Counter::kUpdatesPublished].add(indexes.get_size());
   }

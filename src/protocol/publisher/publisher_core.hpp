@@ -74,6 +74,7 @@ class PublisherCore final : private FeedSink {
   void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept override;
   void confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept override;
   void write_heartbeat(std::int64_t origin_time_ns) noexcept;
+  void lower_origin_time(std::int64_t origin_time_ns) noexcept;
   void write_feed_mark() noexcept;
   void write_gap(std::uint64_t next_sequence) noexcept;
   // False if no standby can avoid the gap.

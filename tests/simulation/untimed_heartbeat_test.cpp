@@ -1,0 +1,60 @@
+#include "simulation/scripted_cluster_fixture.hpp"
+
+namespace furlong::simulation {
+namespace {
+
+// A quiet market whose feed is held for 300 ms, and then delivers a heartbeat without a time.
+class LateUntimedHeartbeat : public ScriptedClusterFixture {
+ protected:
+  LateUntimedHeartbeat() : ScriptedClusterFixture(2, 100 * kMillisecondNs) {}
+  void SetUp() override {
+    open_session();
+    run_for(kSecondNs);
+    publish_call(FeedHeartbeat{kWallOriginNs, next_sequence_, kNoFeedTime});
+    run_for(kMillisecondNs);
+    ASSERT_EQ(get_fresh_bid(), 100);
+  }
+
+  void publish_call(auto call, std::uint32_t first_host_index = kPrimary) {
+    for (std::uint32_t index = first_host_index; index <= kStandby; ++index) {
+      call.arrival_time_ns = hosts_[index]->read_time_ns();
+      hosts_[index]->publish(call);
+    }
+  }
+  void send_late_message(const std::vector<Update>& updates, std::uint32_t first_host_index = kPrimary) {
+    const std::int64_t feed_time_ns = kWallOriginNs + now_ns_ - 300 * kMillisecondNs;
+    publish_call(FeedMessage{kWallOriginNs, next_sequence_++, feed_time_ns, 0, updates}, first_host_index);
+  }
+  void expect_only_timely_bid_is_fresh() {
+    for (int count = 0; count < 1200; ++count) {
+      run_for(kStepNs);
+      ASSERT_NE(get_fresh_bid(), 101) << "count=" << count;
+    }
+    ASSERT_EQ(hosts_.back()->get_position().get_feed_position().next_sequence, next_sequence_);
+    send_updates_for(5 * kMillisecondNs, make_bid(102));
+    EXPECT_EQ(get_fresh_bid(), 102);
+  }
+};
+
+TEST_F(LateUntimedHeartbeat, DoesNotMakeTheNextMessageFresh) {
+  send_late_message({make_bid(101)});
+  expect_only_timely_bid_is_fresh();
+  EXPECT_EQ(reader_.gap_count, 0U);
+  EXPECT_TRUE(get_publisher(kPrimary).is_active());
+}
+
+TEST_F(LateUntimedHeartbeat, DoesNotMakeAMessageAfterAHeldGapFresh) {
+  ++next_sequence_;
+  send_late_message(make_opening(101));
+  expect_only_timely_bid_is_fresh();
+}
+
+TEST_F(LateUntimedHeartbeat, DoesNotMakeAStandbysRetainedMessageFresh) {
+  restate_values(kStandby, {make_bid(99)});
+  send_late_message({make_bid(101)}, kStandby);
+  crash_host(kPrimary);
+  expect_only_timely_bid_is_fresh();
+}
+
+}  // namespace
+}  // namespace furlong::simulation
