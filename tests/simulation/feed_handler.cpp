@@ -93,7 +93,7 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
   } else {
     publish_item(item, batch);
   }
-  if (follow_reset())
+  if (const bool is_clock_reset = follow_clock_reset(); follow_reset() || is_clock_reset)
     context_.truth.ages.record_delivery(context_.host_index, delivered, context_.host.get_wall_error_ns(), now_ns);
   return true;
 }
@@ -220,8 +220,7 @@ void FeedHandler::publish_messages(const FeedItem& item, const FeedBatch& batch)
 void FeedHandler::state_loss() {
   if (planted_bug_ == PlantedBug::kUnreportedLoss) return;
   loss_position_ = context_.host.get_publisher()->get_admission().get_position();
-  std::uint64_t& loss_sequence = context_.truth.loss_sequences[loss_position_.session_id];
-  loss_sequence = std::max(loss_sequence, loss_position_.next_sequence);
+  context_.truth.stated_losses.push_back(loss_position_);
   context_.host.report_feed_loss();
 }
 
@@ -283,6 +282,15 @@ bool FeedHandler::follow_reset() {
   return true;
 }
 
+bool FeedHandler::follow_clock_reset() {
+  const std::uint32_t step_count = context_.host.get_publisher()->get_admission().make_mark().step_count;
+  if (std::exchange(step_count_, step_count) >= step_count ||
+      context_.truth.clock_reset_hosts.erase(context_.host_index) == 0)
+    return false;
+  context_.truth.ages.forget_best_delay(context_.host_index);
+  return true;
+}
+
 void FeedHandler::poll(std::int64_t now_ns) {
   const std::int64_t local_now_ns = context_.host.get_local_time_ns(now_ns);
   follow_reset();
@@ -296,6 +304,7 @@ void FeedHandler::poll(std::int64_t now_ns) {
   last_poll_ns_ = now_ns;
   while (!held_items_.empty() && held_items_.front().first < now_ns - 2 * kHoldTimeoutNs) held_items_.pop_front();
   if (arbiter_) drain_arbiter(local_now_ns);
+  follow_clock_reset();
   const auto progress = last_run_index_ ? progress_.find(*last_run_index_) : progress_.end();
   if (progress == progress_.end()) return;
   const auto& [run_index, position] = *progress;

@@ -55,7 +55,8 @@ class FeedHandler {
   [[nodiscard]] bool withhold_item(const FeedItem& item);
   void record_session(const FeedBatch& batch);
   void record_empty_runs(FeedItem item, std::int64_t now_ns);
-  bool follow_reset();  // True if there was one.
+  bool follow_reset();        // True if there was one.
+  bool follow_clock_reset();  // True if its publisher has just learned of one.
   void record_progress(const FeedItem& item);
   void publish_item(const FeedItem& item, const FeedBatch& batch);
   void publish_messages(const FeedItem& item, const FeedBatch& batch);
@@ -69,6 +70,7 @@ class FeedHandler {
   bool uses_batches_;
   std::int64_t private_session_;
   std::uint64_t reset_count_;
+  std::uint32_t step_count_ = 0;         // FeedMark::step_count of its publisher, at the last call.
   std::int64_t forgotten_until_ns_ = 0;  // A local arrival time.
   std::deque<std::pair<std::int64_t, FeedItem>>
       held_items_;  // Those that arbiter_ may hold, with their delivery times.

@@ -10,8 +10,7 @@ namespace {
 constexpr std::int64_t kResetEffectNs = 300 * kMillisecondNs;  // How long the operator waits for a reset to work.
 // A heartbeat without a feed time hides a standby's delay until its next message.
 constexpr std::int64_t kLateMemoryNs = 8 * kMillisecondNs;
-constexpr FaultKinds kResetKinds{FaultKind::kReusedSession, FaultKind::kEarlierSession, FaultKind::kWrongSession,
-                                 FaultKind::kSourceClockSteps};
+constexpr FaultKinds kResetKinds{FaultKind::kReusedSession, FaultKind::kEarlierSession, FaultKind::kWrongSession};
 
 bool has_conflict(const World& world) {
   return std::ranges::any_of(world.hosts, [](const auto& host) {
@@ -27,7 +26,6 @@ bool has_unexplained_delay(const World& world) {
   for (std::size_t index = 0; index < world.feed_lines.size(); ++index) {
     const FeedLine& line = world.feed_lines[index];
     if (!world.hosts[index]->can_publish() || world.now_ns < line.delay_end_ns + line.delay_ns) continue;
-    if (line.get_handler() != nullptr && line.get_handler()->is_withholding()) continue;  // It measures nothing.
     const std::int64_t excess_ns = line.base_delay_ns - min_delay_ns - world.config.max_feed_delay_ns + kMillisecondNs;
     if (world.hosts[index]->get_publisher()->get_admission().get_excess_delay_ns() >
         std::max<std::int64_t>(excess_ns, 0) + line.links.back().skew_ns)
@@ -66,9 +64,7 @@ void FeedOperator::step(World& world) {
   } else if (!reset_due_ns_) {
     reset_due_ns_ = world.now_ns + world.random.draw(10 * kMillisecondNs, 200 * kMillisecondNs);
   } else if (world.now_ns >= std::max(*reset_due_ns_, suspended_until_ns_)) {
-    // With both symptoms, the commands alternate.
-    const bool is_clock_next = !is_conflict && world.now_ns < late_until_ns_ && was_feed_reset_last_;
-    needs_feed_reset && !is_clock_next ? reset_feed(world) : reset_clock(world);
+    needs_feed_reset ? reset_feed(world) : reset_clock(world);
   }
 }
 
@@ -82,19 +78,24 @@ void FeedOperator::reset_feed(World& world) {
   host.reset_feed();
   world.truth.reset_serials[host.get_reset_time_ms()] = reset_count_ + 1;
   world.truth.allows_feed_gaps = true;
+  world.truth.stated_losses.clear();
   for (FeedLine& line : world.feed_lines) line.forget_feed();
   ++reset_count_;
-  was_feed_reset_last_ = true;
   finish_command(world.now_ns);
 }
 
 void FeedOperator::reset_clock(World& world) {
-  was_feed_reset_last_ = false;
   Host& host = **std::ranges::max_element(world.hosts, {}, [](const auto& other) { return other->get_active_epoch(); });
   if (host.get_active_epoch() == Epoch{} || !host.can_publish()) return;
   world.write_log("the operator resets the clock");
   host.get_publisher()->get_admission().forget_best_delay();
-  for (std::uint32_t index = 0; index < world.feed_lines.size(); ++index) world.truth.ages.forget_best_delay(index);
+  for (std::uint32_t index = 0; index < world.feed_lines.size(); ++index) {
+    if (world.hosts[index].get() == &host) {
+      world.truth.ages.forget_best_delay(index);
+    } else {
+      world.truth.clock_reset_hosts.insert(index);
+    }
+  }
   ++clock_reset_count_;
   finish_command(world.now_ns);
 }

@@ -30,7 +30,6 @@ class FeedOperator {
   std::optional<std::int64_t> reset_due_ns_;
   std::uint64_t reset_count_ = 0;
   std::uint64_t clock_reset_count_ = 0;
-  bool was_feed_reset_last_ = false;
   std::int64_t late_until_ns_ = 0;
   std::int64_t last_reset_ns_ = 0;
 };

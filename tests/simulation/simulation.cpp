@@ -221,19 +221,23 @@ std::int64_t find_last_arrival_ns(const World& world) {
 bool wait_until_stable(World& world, Outcome& outcome) {
   FeedOperator& feed_operator = world.feed_operator;
   feed_operator.suspend_until(std::max(world.now_ns + kSettlingNs, find_last_arrival_ns(world) + World::kRoundTripNs));
-  const std::uint64_t max_command_count = feed_operator.get_reset_count() + 1;
+  const std::uint64_t feed_reset_count = feed_operator.get_reset_count();
+  const std::uint64_t clock_reset_count = feed_operator.get_clock_reset_count();
   std::int64_t start_ns = world.now_ns;
   std::int64_t unstable_ns = start_ns;
-  const std::uint64_t max_clock_reset_count = feed_operator.get_clock_reset_count() + 1;
   std::optional<Epoch> settled_epoch;
   while ((world.now_ns - unstable_ns < kStableNs + kRefreshCycleNs || feed_operator.is_reset_pending()) &&
          outcome.recovery_ns <= kSecondNs) {
     // After a feed gap, even a new instrument needs a refresh, so the last definitions get one more cycle.
     if (world.now_ns - unstable_ns >= kStableNs) world.feed.get_run().stop_defining();
     world.step();
-    if (feed_operator.get_reset_count() > max_command_count ||
-        feed_operator.get_clock_reset_count() > max_clock_reset_count) {
-      world.truth.report_liveness_violation("P4: one reset of the feed was not enough" + world.describe_readers());
+    const std::uint64_t new_feed_reset_count = feed_operator.get_reset_count() - feed_reset_count;
+    const std::uint64_t new_clock_reset_count = feed_operator.get_clock_reset_count() - clock_reset_count;
+    if (new_feed_reset_count + new_clock_reset_count > 1) {
+      world.truth.report_liveness_violation((new_feed_reset_count == new_clock_reset_count
+                                                 ? "P4: the feed and the clock each needed a reset"
+                                                 : "P4: one reset was not enough") +
+                                            world.describe_readers());
       return false;
     }
     start_ns = std::max(start_ns, feed_operator.get_last_reset_ns());
@@ -267,11 +271,16 @@ void check_stated_losses(const World& world) {
   }
 }
 
-// No publisher may supply the updates of the last run below this index, because a handler has stated a loss there.
-std::uint64_t find_loss_index(World& world) {
-  const FeedRun& run = world.feed.get_run();
-  const std::uint64_t sequence = world.truth.loss_sequences[static_cast<std::uint64_t>(run.get_session_start_ns())];
-  return run.find_index({0, sequence}).value_or(0);
+// No publisher may supply the updates of the last run below this index: a handler has stated a loss there, and the
+// stream has the feed gap of that loss.
+std::uint64_t find_loss_index(const World& world) {
+  const StreamPosition& stream = world.hosts.back()->get_position();
+  std::uint64_t sequence = 0;
+  for (const FeedPosition& loss : world.truth.stated_losses) {
+    if (loss.session_id == stream.feed_session_id && loss.next_sequence <= stream.loss_sequence)
+      sequence = std::max(sequence, loss.next_sequence);
+  }
+  return world.feed.get_run().find_index({0, sequence}).value_or(0);
 }
 
 void check_recovery(World& world, Outcome& outcome) {

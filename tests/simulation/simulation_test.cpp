@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/expected_failure.hpp"
+
 namespace furlong::simulation {
 namespace {
 
@@ -103,6 +105,13 @@ TEST(Simulation, LateStreamThatEndsAtAStandbysFirstMessageIsNotContinued) {
                                   kSourceClockSteps, kMirror, kConflation, kChangingSubscriptions})
           .violation,
       "");
+}
+
+TEST(Simulation, OneCommandEndsAWrongSessionAndAClockStep) {
+  test_support::expect_failure("two-reset-commands", [] {
+    for (const std::uint64_t seed : {394, 2761, 3165, 3275, 3802, 4026, 4587})
+      EXPECT_EQ(run_simulation(seed, draw_fault_kinds(seed)).violation, "") << "seed=" << seed;
+  });
 }
 
 TEST(Simulation, SeedReproducesRun) {

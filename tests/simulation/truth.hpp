@@ -74,8 +74,9 @@ struct Truth {
   std::set<std::pair<std::uint32_t, std::uint64_t>> contradicted_processes;  // Host index and process count.
   Cursor contradicted_end;
   std::map<std::uint32_t, Cursor> differing_ends;  // By host: where such a process last reported feed_differs.
-  // By session id: the highest feed sequence at which a handler has stated a loss.
-  std::map<std::uint64_t, std::uint64_t> loss_sequences;
+  std::vector<FeedPosition> stated_losses;         // Since the last reset of the feed.
+  // The publishers that have yet to learn of the last reset of the clock, and so must keep their best delay.
+  std::set<std::uint32_t> clock_reset_hosts;
   std::vector<FeedPosition> feed_positions;              // Of every segment, at the start of this step.
   std::uint64_t stored_reset_ms = 0;                     // The latest reset that a segment or a publisher still has.
   std::map<std::uint64_t, std::uint64_t> reset_serials;  // By StateTimes::reset_ms.

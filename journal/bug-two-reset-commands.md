@@ -1,0 +1,21 @@
+# A wrong session together with a clock step needs two commands (open)
+
+**Found by** a model-run review of the simulation, whose operator had become more lenient than that of 0.3.0.
+
+**Symptom.** If a source both used a wrong session start and stepped its clock back, readers stay stale after `furlong reset-feed`, until
+`furlong reset-feed --clock`. Seven of the seeds 1 to 5,000 show it.
+
+**Cause.** The feed's reset [keeps the best delay](bug-reset-forgets-feed-delay.md). In 0.3.0 it forgot that, which made a late line fresh.
+
+**Open.** A step back and a delay are [the same history](bug-source-clock-correction.md), so only the operator can tell them apart. The second
+symptom shows only once the first is gone.
+
+**The simulation.** It excuses none of that, and these checks are again as strict as in 0.3.0, or stricter:
+
+- The operator has one command in all after the faults.
+- A step of the source's clock is no longer a cause for a reset of the feed, and the commands do not alternate.
+- A handler whose messages the simulation withholds counts as late again.
+- After a clock reset, a standby must keep its best delay until the stream has told it of that reset.
+- A stated loss excuses fields only while the stream has that loss's feed gap, and not after a reset of the feed.
+
+**Test.** Expected to fail: `Simulation.OneCommandEndsAWrongSessionAndAClockStep`.
