@@ -1,12 +1,17 @@
-# A backup sender with old input is ignored (open)
+# A backup sender with old input was ignored
 
 **Found by** independent model-run tests: `api/backup_sender_with_backlog_is_ignored.py`.
 
-**Symptom.** Readers stay blind, and each call returns `kAccepted`.
+**Symptom.** Readers stayed blind, and each call returned `kAccepted`.
 
-**Cause.** The session start is the first call's arrival time, which can precede the failed sender's.
+**Cause.** The session start was the first call's arrival time, which can precede the failed sender's.
 
-**Why it is open.** A feed time cannot precede the session start, so starting at the present time would make the old input fresh. Holding that input
-needs an unbounded queue, and the alternative is a new format of the live feed. Neither was tried.
+**Fix.** If the first input is over 1 ms old, the session starts at the present time. That input keeps its own feed time, so it is not fresh.
 
-**Test.** `FeedSenderTest.OldFirstInputStillSupersedesASessionThatStartedSince` is expected to fail. The script exits with 1.
+**Cost.** A datagram whose feed time precedes its session start has version 3, which a publisher of 0.3.0 drops. All others keep version 2.
+
+**Test.** `FeedSenderTest.OldFirstInputStillSupersedesASessionThatStartedSince` was an expected failure. With a limit of 10 ms, the script failed once in
+5 runs. With 1 ms, it exits with 0 in 10 of 10 runs, and with `--control`.
+
+**Replaced tests.** `FeedSenderTest.StampsTheArrivalTime*` required an input of 60 s ago to date the session. It now compares the feed time with the
+arrival time itself.

@@ -15,8 +15,8 @@ any number if there is no state.
 **Test.** `test_loss_before_a_quiet_period_is_a_feed_gap` and `test_reset_in_a_quiet_market_leaves_readers_live` fail without the fix. Each script
 exits with 0 in 5 of 5 runs, and with `--control`.
 
-**Open.** A linked handler's heartbeats still move nothing, because it may be repairing or rewinding. It ends the wait with a restatement.
-`AmbiguousFeed.LinkedHeartbeatsStartTheStateAfterAReset` is expected to fail.
+**Linked handlers.** One may be repairing or rewinding, and its heartbeats are then the same calls as after a loss that it has given up. So they skip
+a hole only after `publish_feed_gap()` or a restatement, and start the state only at its position before the reset. `QuietLinkedFeed.*` has both.
 
 **Replaced tests.** `test_lost_state_in_a_quiet_feed_is_counted` waited for the blindness, and then sent an update. It now expects the same gap
 without one.

@@ -1,12 +1,18 @@
-# One misnumbered datagram blinds readers (open)
+# One misnumbered datagram blinded readers
 
 **Found by** independent model-run tests: `cluster/k13_misnumbered_datagram_blinds_readers.py`.
 
-**Symptom.** After a datagram whose sequence is 1,000,000 too high, readers have a feed conflict until `furlong reset-feed`.
+**Symptom.** After a datagram whose sequence was 1,000,000 too high, readers had a feed conflict until `furlong reset-feed`.
 
-**Cause.** The position follows it, and the true feed then has lower sequences with later times.
+**Cause.** The position followed it, and the true feed then had lower sequences with later times.
 
-**Why it is open.** A true jump, followed by a restart under the same session start, looks alike. Readers have had the higher position, so only a
-reset may take them back. Holding a jump until a second datagram confirms it was not tried; it would delay the gap of a sparse feed.
+**Fix.** Admission holds a call that is over 65,536 ahead of both its own position and the stream's. The feed's next call decides: one that follows it
+publishes it, and one with a lower sequence and a later time refuses it, with a feed gap. Nothing keeps a price fresh meanwhile.
 
-**Test.** `AmbiguousFeed.TrueFeedContinuesAfterAMisnumberedMessage` is expected to fail. The script exits with 1.
+**Cost.** The gap of such a jump, and its first call, wait for the next message or heartbeat.
+
+**Limit.** A smaller error, two misnumbered calls in a row, or a wrong first message is followed, and still needs the reset. Each is the same history as
+a true loss followed by a restart under the same session start.
+
+**Test.** `AmbiguousFeed.TrueFeedContinuesAfterAMisnumberedMessage` was an expected failure. `MisnumberedMessageIsAFeedGapAndIsNotPublished` and
+`TrueJumpKeepsNothingFreshAndLosesNoMessage` are new. The script exits with 0 in 5 of 5 runs, and with `--control`.

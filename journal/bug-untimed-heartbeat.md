@@ -10,13 +10,15 @@
 origin times that never decrease within an epoch, which defeated a first attempt. So the active publisher continues the stream in a new epoch before
 it writes an older time. A standby retains no time of an untimed heartbeat.
 
-**Cost.** One epoch change without a gap for each such message. Untimed heartbeats then prove nothing for 50 ms, which limits the changes to 20 a
-second. A quiet feed that stayed 150 ms late had about four a second in the simulation.
+**Cost.** One epoch change without a gap. A feed that stayed late then had one for each message (seed 1575). So after such a message, untimed
+heartbeats prove nothing for 50 ms, and count as twice as late as the last message, until one is timely or none has come for 800 ms. A quiet market can
+therefore be stale for 800 ms after a delay has ended.
 
-**Test.** The three tests of `LateUntimedHeartbeat` and `AmbiguousFeed.LateMessageAfterAnUntimedHeartbeatIsNotFresh`. The age checker's allowance for
+**Test.** The tests of `LateUntimedHeartbeat` and `AmbiguousFeed.LateMessageAfterAnUntimedHeartbeatIsNotFresh`. The age checker's allowance for
 later runs is deleted. With that checker, seed 60521946 fails without the fix. The two other seeds no longer draw the trigger. All three pass, and so
 do 110898951, 1,500 new seeds, and 1,500 that all have untimed heartbeats.
 
-**Replaced tests.** `ElectionWithUntimedHeartbeats.LateFeedsOfBothPublishersCauseNoTakeover` required the first epoch to last. It now requires, of the
-same run, live readers, no takeover by either publisher and no gap. `CheckingFeedSink` lets an update, and nothing else, lower the origin time, down
+**Replaced tests.** `ElectionWithUntimedHeartbeats.LateFeedsOfBothPublishersCauseNoTakeover` required the first epoch to last, and live readers although
+the feed was 150 ms late. It now requires, of the same run, at most one more epoch, no takeover, no gap, and live readers once the delay has ended.
+`CheckingFeedSink` lets an update, and nothing else, lower the origin time, down
 to that of the last message or timed heartbeat.

@@ -22,6 +22,8 @@
 namespace furlong {
 namespace {
 
+constexpr std::int64_t kMaxSessionStartAgeNs = kMillisecondNs;
+
 // An empty address_text selects the first sender address that this machine has.
 LineSenderOptions select_lines(const Config& config, const std::string& address_text) {
   if (config.feed.source != FeedSourceKind::kUdp) {
@@ -65,7 +67,9 @@ class FeedSender::Implementation {
     }
     time_ns_ = std::max(time_ns_, std::min(arrival_time_ns, now_ns));
     if (session_start_ns_ == 0) [[unlikely]] {
-      session_start_ns_ = clock_.start_session(time_ns_);
+      // An old first input must not date the session before that of a sender which has failed since.
+      const std::int64_t start_ns = now_ns - time_ns_ > kMaxSessionStartAgeNs ? now_ns : time_ns_;
+      session_start_ns_ = clock_.start_session(start_ns, start_ns - time_ns_);
       get_logger()->info("started a feed session: session_start_ns={}", session_start_ns_);
     }
     // Refreshes share the updates' system call.

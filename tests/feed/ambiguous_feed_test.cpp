@@ -1,12 +1,10 @@
 // Feeds whose messages also fit another history, in which the opposite decision is right.
 
 #include "feed/linked_admission_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
 
-using test_support::expect_failure;
 using AmbiguousFeed = LinkedAdmissionFixture;
 
 TEST_F(AmbiguousFeed, TrueFeedContinuesAfterAMisnumberedMessage) {
@@ -16,7 +14,29 @@ TEST_F(AmbiguousFeed, TrueFeedContinuesAfterAMisnumberedMessage) {
     now_ns_ += 100 * kMillisecondNs;
     static_cast<void>(admit_message(sequence, make_opening(102)));
   }
-  expect_failure("misnumbered-datagram", [&] { EXPECT_EQ(get_valid_bid(), 102); });
+  EXPECT_EQ(get_valid_bid(), 102);
+}
+
+TEST_F(AmbiguousFeed, MisnumberedMessageIsAFeedGapAndIsNotPublished) {
+  ASSERT_EQ(admit_message(1, make_opening(100)), kAccepted);
+  for (int copy_count = 0; copy_count < 2; ++copy_count) static_cast<void>(admit_message(1'000'002, {make_bid(101)}));
+  EXPECT_EQ(get_valid_bid(), 100);
+  now_ns_ += kMillisecondNs;
+  EXPECT_EQ(admit_heartbeat(2), kAccepted);
+  EXPECT_EQ(get_valid_bid(), std::nullopt);
+}
+
+TEST_F(AmbiguousFeed, TrueJumpKeepsNothingFreshAndLosesNoMessage) {
+  ASSERT_EQ(admit_message(1, make_opening(100)), kAccepted);
+  const std::int64_t origin_time_ns = sink_.get_origin_time_ns();
+  now_ns_ += kSecondNs;
+  ASSERT_EQ(admit_message(1'000'002, make_opening(101)), kAccepted);
+  feed_delay_ns_ = kMillisecondNs;
+  EXPECT_EQ(admit_heartbeat(2), kOutOfSequence);  // A slower line's copy.
+  EXPECT_EQ(sink_.get_origin_time_ns(), origin_time_ns);
+  now_ns_ += kSecondNs;
+  EXPECT_EQ(admit_heartbeat(1'000'003), kAccepted);
+  EXPECT_EQ(get_valid_bid(), 101);
 }
 
 TEST_F(AmbiguousFeed, TimestampJitterAtASnapshotStartIsNoConflict) {
@@ -24,14 +44,57 @@ TEST_F(AmbiguousFeed, TimestampJitterAtASnapshotStartIsNoConflict) {
   sink_.stream.feed_mark = {get_feed_time_ns(), 10};
   ASSERT_EQ(admit_restatement(10, make_opening(100)), kAccepted);
   feed_delay_ns_ = 8 * kMillisecondNs;
-  expect_failure("snapshot-start-jitter", [&] { EXPECT_EQ(admit_message(10, {make_bid(101)}), kAccepted); });
+  EXPECT_EQ(admit_message(10, {make_bid(101)}), kAccepted);
+  EXPECT_EQ(admission_.make_mark().feed_time_ns, sink_.stream.feed_mark.feed_time_ns);
+  now_ns_ += kSecondNs;
+  EXPECT_EQ(admit_message(11, {make_bid(102)}), kAccepted);
+  EXPECT_FALSE(admission_.has_conflict());
 }
 
-TEST_F(AmbiguousFeed, LinkedHeartbeatsStartTheStateAfterAReset) {
-  ASSERT_EQ(admit_message(1, make_opening(100)), kAccepted);
+TEST_F(AmbiguousFeed, EarlierRunAtASnapshotStartIsAConflict) {
+  sink_.stream.feed_session_id = session_start_ns_;
+  sink_.stream.feed_mark = {get_feed_time_ns(), 10};
+  ASSERT_EQ(admit_restatement(10, make_opening(100)), kAccepted);
+  feed_delay_ns_ = 110 * kMillisecondNs;
+  EXPECT_EQ(admit_message(10, {make_bid(101)}), kFeedConflict);
+}
+
+class QuietLinkedFeed : public LinkedAdmissionFixture {
+ protected:
+  void SetUp() override { ASSERT_EQ(admit_message(1, make_opening(100)), kAccepted); }
+  // Returns the result of the last one.
+  PublishResult admit_heartbeats_for_a_second(std::uint64_t next_sequence) {
+    for (int count = 0; count < 10; ++count, now_ns_ += 100 * kMillisecondNs)
+      static_cast<void>(admit_heartbeat(next_sequence));
+    return admit_heartbeat(next_sequence);
+  }
+};
+
+TEST_F(QuietLinkedFeed, HeartbeatsStartTheStateAfterAReset) {
   admission_.reset(now_ns_);
-  for (int count = 0; count < 10; ++count, now_ns_ += 100 * kMillisecondNs) static_cast<void>(admit_heartbeat(2));
-  expect_failure("loss-in-quiet-market", [&] { EXPECT_EQ(admit_heartbeat(2), kAccepted); });
+  EXPECT_EQ(admit_heartbeats_for_a_second(2), kAccepted);
+}
+
+TEST_F(QuietLinkedFeed, HeartbeatsSkipAHoleOnlyAfterAStatedLoss) {
+  EXPECT_EQ(admit_heartbeats_for_a_second(5), kOutOfSequence);
+  EXPECT_EQ(get_valid_bid(), 100);
+  admission_.report_loss(now_ns_);
+  EXPECT_EQ(admit_heartbeats_for_a_second(5), kAccepted);
+  EXPECT_EQ(sink_.get_origin_time_ns(), now_ns_);
+}
+
+TEST_F(AmbiguousFeed, PastResetRefusesOnlyWhatArrivedBeforeIt) {
+  now_ns_ += 10 * kSecondNs;
+  admission_.set_reset_time(to_epoch_time_ms(get_feed_time_ns() - 5 * kSecondNs));
+  admission_.reset(now_ns_);
+  const Updates updates = make_opening(100);
+  const auto admit_with_age = [&](std::int64_t age_ns) {
+    return admission_.admit_message({session_start_ns_, 1, get_feed_time_ns() - age_ns, now_ns_ - age_ns, updates},
+                                    now_ns_);
+  };
+  EXPECT_EQ(admit_with_age(6 * kSecondNs), kOutOfSequence);
+  EXPECT_EQ(admit_with_age(kMillisecondNs), kAccepted);
+  EXPECT_EQ(sink_.get_origin_time_ns(), now_ns_ - kMillisecondNs);
 }
 
 TEST_F(AmbiguousFeed, LateMessageAfterAnUntimedHeartbeatIsNotFresh) {

@@ -7,7 +7,6 @@
 #include "feed/live/udp_source.hpp"
 #include "feed/trace_helpers.hpp"
 #include "feed/wall_clock.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -69,7 +68,7 @@ session_file = "session"
 TEST_F(FeedSenderTest, StampsTheArrivalTimeOnBothLinesAndLimitsHeartbeats) {
   EXPECT_EQ(send(opening_, 0), opening_);
   const FeedBatch first = batches_.at(0);
-  EXPECT_EQ(first.feed_time_ns, first.session_start_ns);
+  EXPECT_LT(std::abs(first.feed_time_ns - time_ns_ - get_wall_offset_ns()), 50 * kMillisecondNs);
   EXPECT_GE(get_wall_time_ns() - first.feed_time_ns, 59 * kSecondNs);
   send({}, kFeedHeartbeatIntervalNs - 1);
   EXPECT_THAT(batches_, testing::IsEmpty());
@@ -148,8 +147,8 @@ TEST_F(FeedSenderTest, OneCallsRefreshFitsTheSocketBuffer) {
 TEST_F(FeedSenderTest, OldFirstInputStillSupersedesASessionThatStartedSince) {
   const std::int64_t other_session_start_ns = get_wall_time_ns() - kSecondNs;
   ASSERT_EQ(send(opening_, 0), opening_);
-  test_support::expect_failure("backup-sender-backlog",
-                               [&] { EXPECT_GT(batches_.at(0).session_start_ns, other_session_start_ns); });
+  EXPECT_GT(batches_.at(0).session_start_ns, other_session_start_ns);
+  EXPECT_LT(batches_.at(0).feed_time_ns, other_session_start_ns - 50 * kSecondNs);
 }
 
 TEST_F(FeedSenderTest, TheNextSessionIsLaterAndHasNoInstruments) {

@@ -265,7 +265,10 @@ TEST_F(ElectionWithUntimedHeartbeats, LateFeedsOfBothPublishersCauseNoTakeover) 
   delay_feed(kStandby, 150 * kMillisecondNs);
   world_.quiet_market_end_ns = kNeverNs;
   world_.run_for(5 * kSecondNs);
-  // A late message after an untimed heartbeat continues the stream in another epoch, without a change of roles.
+  // The first late message after an untimed heartbeat continues the stream in another epoch.
+  EXPECT_LE(world_.truth.epoch_hosts.size(), 2U) << world_.log;
+  for (const std::uint32_t host_index : {kPrimary, kStandby}) delay_feed(host_index, 0);
+  world_.run_for(kSecondNs);
   expect_settled_on(kPrimary);
   EXPECT_EQ(get_count(kPrimary, Counter::kTakeovers), 1U) << world_.log;
   EXPECT_EQ(get_count(kStandby, Counter::kTakeovers), 0U) << world_.log;

@@ -43,6 +43,16 @@ TEST_F(LateUntimedHeartbeat, DoesNotMakeTheNextMessageFresh) {
   EXPECT_TRUE(get_publisher(kPrimary).is_active());
 }
 
+TEST_F(LateUntimedHeartbeat, KeepsAQuietMarketStaleForLessThanASecond) {
+  send_late_message({make_bid(101)});
+  for (int count = 1; count <= 9; ++count) {
+    run_for(95 * kMillisecondNs);
+    publish_call(FeedHeartbeat{kWallOriginNs, next_sequence_, kNoFeedTime});
+    run_for(5 * kMillisecondNs);
+    EXPECT_EQ(get_fresh_bid(), count == 9 ? 101 : 0) << "count=" << count;
+  }
+}
+
 TEST_F(LateUntimedHeartbeat, DoesNotMakeAMessageAfterAHeldGapFresh) {
   ++next_sequence_;
   send_late_message(make_opening(101));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "feed/live/live_format.hpp"
 #include "segment/feed_order.hpp"
 
 namespace furlong {
@@ -58,8 +59,11 @@ bool LineArbiter::is_possible_start(std::int64_t start_ns) const noexcept {
 
 LineArbiter::Result LineArbiter::add_datagram(const FeedBatch& datagram, std::int64_t now_ns) noexcept {
   auto* session = std::ranges::find(sessions_, datagram.session_start_ns, &Session::start_ns);
+  // Only a sender's backlog at the start of its session has feed times before that start.
+  const std::int64_t released_time_ns = session != sessions_.end() ? session->feed_time_ns : 0;
+  const std::int64_t min_time_ns = std::max(kMinFeedTimeNs, std::min(datagram.session_start_ns, released_time_ns));
   const bool has_timed_updates =
-      !datagram.updates.empty() && datagram.feed_time_ns >= datagram.session_start_ns && datagram.session_start_ns != 0;
+      !datagram.updates.empty() && datagram.feed_time_ns >= min_time_ns && datagram.session_start_ns != 0;
   if (session == sessions_.end() && has_timed_updates && is_possible_start(datagram.session_start_ns)) [[unlikely]] {
     session = std::ranges::min_element(sessions_, {}, &Session::last_use_ns);
     session->is_flushing = !session->held.empty();  // Waiting for each timeout would stall every session.

@@ -78,7 +78,7 @@ void LineSender::send(const FeedBatch& message) noexcept {
           message.updates.subspan(sent_count, std::min(datagram_update_count_, batch_end - sent_count));
       size += encode_feed_datagram(
           {message.session_start_ns, message.first_sequence + sent_count, message.feed_time_ns, 0, updates}, stream_id_,
-          std::span(buffer_).subspan(size));
+          std::span(buffer_).subspan(size), message.feed_time_ns < message.session_start_ns);
       sent_count += updates.size();
     } while (sent_count != batch_end);
     const DatagramBatch batch{std::span(buffer_).first(size), get_feed_datagram_size(datagram_update_count_)};

@@ -20,18 +20,19 @@ std::uint32_t compute_feed_checksum(std::span<const std::byte> datagram) noexcep
 }  // namespace
 
 std::string_view describe_reason(FeedDropReason reason) noexcept {
-  return select_name(
-      reason,
-      {"none", "its magic number, size or sequence is not that of a feed datagram",
-       "it has live feed format 1; upgrade its sender to format 2 (CHANGELOG.md, 0.3.0)", "its format version is not 2",
-       "its checksum is wrong", "it belongs to another stream; the sender must use the same stream name",
-       "its session start is not a past time in nanoseconds since 1970, or its feed time is before that",
-       "its source address is not in feed.sender_addresses"});
+  return select_name(reason,
+                     {"none", "its magic number, size or sequence is not that of a feed datagram",
+                      "it has live feed format 1; upgrade its sender to format 2 (CHANGELOG.md, 0.3.0)",
+                      "its format version is not 2 or 3", "its checksum is wrong",
+                      "it belongs to another stream; the sender must use the same stream name",
+                      "its session start is not a past time in nanoseconds since 1970, or its feed time is before that",
+                      "its source address is not in feed.sender_addresses"});
 }
 
-std::size_t encode_feed_datagram(const FeedBatch& message, std::uint64_t stream_id,
-                                 std::span<std::byte> bytes) noexcept {
-  const FeedDatagramHeader header{.update_count = static_cast<std::uint16_t>(message.updates.size()),
+std::size_t encode_feed_datagram(const FeedBatch& message, std::uint64_t stream_id, std::span<std::byte> bytes,
+                                 bool is_backlog) noexcept {
+  const FeedDatagramHeader header{.version = is_backlog ? kBacklogDatagramVersion : kFeedDatagramVersion,
+                                  .update_count = static_cast<std::uint16_t>(message.updates.size()),
                                   .stream_id = static_cast<std::uint32_t>(stream_id),
                                   .session_start_ns = message.session_start_ns,
                                   .first_sequence = message.first_sequence,
@@ -52,7 +53,8 @@ FeedDropReason decode_feed_header(std::span<const std::byte> bytes, std::uint64_
   }
   // Before the size, because a heartbeat of format 1 is shorter than this header.
   const auto version = read_unaligned<std::uint16_t>(bytes, offsetof(FeedDatagramHeader, version));
-  if (version != kFeedDatagramVersion) return version == 1 ? FeedDropReason::kVersion1 : FeedDropReason::kVersion;
+  if (version != kFeedDatagramVersion && version != kBacklogDatagramVersion)
+    return version == 1 ? FeedDropReason::kVersion1 : FeedDropReason::kVersion;
   // A datagram is misaligned only if it was coalesced with malformed ones.
   if (bytes.size() < sizeof(FeedDatagramHeader) || std::bit_cast<std::uintptr_t>(bytes.data()) % alignof(Update) != 0) {
     return FeedDropReason::kMalformed;
@@ -64,8 +66,9 @@ FeedDropReason decode_feed_header(std::span<const std::byte> bytes, std::uint64_
   }
   if (header.stream_id != static_cast<std::uint32_t>(stream_id)) return FeedDropReason::kStream;
   // Admission compares a new session's start with this host's wall clock.
-  if (!is_possible_session_start(header.session_start_ns, header.feed_time_ns) ||
-      header.feed_time_ns < header.session_start_ns || header.feed_time_ns >= kMaxFeedTimeNs) {
+  const std::int64_t min_time_ns = version == kBacklogDatagramVersion ? kMinFeedTimeNs : header.session_start_ns;
+  if (header.session_start_ns < kMinFeedTimeNs || header.feed_time_ns < min_time_ns ||
+      std::max(header.session_start_ns, header.feed_time_ns) >= kMaxFeedTimeNs) {
     return FeedDropReason::kSessionStart;
   }
   const auto* const updates = reinterpret_cast<const Update*>(bytes.subspan(sizeof(header)).data());

@@ -6,6 +6,7 @@
 #include <span>
 #include <string_view>
 
+#include "furlong/clock.hpp"
 #include "furlong/feed_message.hpp"
 
 namespace furlong {
@@ -13,7 +14,10 @@ namespace furlong {
 // The live feed's datagram of docs/feeds.md: this header, then update_count updates.
 inline constexpr std::array<char, 4> kFeedDatagramMagic{'F', 'U', 'R', 'F'};
 inline constexpr std::uint16_t kFeedDatagramVersion = 2;
-inline constexpr std::size_t kMaxFeedDatagramUpdates = 1636;  // What the largest UDP payload holds.
+// The same layout, for a feed time before the session start.
+inline constexpr std::uint16_t kBacklogDatagramVersion = 3;
+inline constexpr std::int64_t kMinFeedTimeNs = 946'684'800 * kSecondNs;  // The year 2000.
+inline constexpr std::size_t kMaxFeedDatagramUpdates = 1636;             // What the largest UDP payload holds.
 
 struct FeedDatagramHeader {
   std::array<char, 4> magic = kFeedDatagramMagic;
@@ -46,8 +50,8 @@ enum class FeedDropReason : std::uint8_t {
 }
 
 // Writes `message` as one datagram at the start of `bytes`, which must hold it, and returns its size.
-std::size_t encode_feed_datagram(const FeedBatch& message, std::uint64_t stream_id,
-                                 std::span<std::byte> bytes) noexcept;
+std::size_t encode_feed_datagram(const FeedBatch& message, std::uint64_t stream_id, std::span<std::byte> bytes,
+                                 bool is_backlog = false) noexcept;
 
 // Sets `datagram`, which then refers to `bytes`, and returns kNone if `bytes` is valid for this stream. Neither its
 // updates nor its times are validated, and its arrival time is 0.

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "feed/live/live_format.hpp"
 #include "feed/wall_clock.hpp"
 #include "os/logger.hpp"
 #include "os/mapping.hpp"
@@ -31,7 +32,7 @@ SessionClock::SessionClock(std::string path, std::int64_t max_slew_ppm,
                            std::function<std::int64_t()> get_wall_offset_ns)
     : path_(std::move(path)), max_slew_ppm_(max_slew_ppm), get_wall_offset_ns_(std::move(get_wall_offset_ns)) {}
 
-std::int64_t SessionClock::start_session(std::int64_t time_ns) {
+std::int64_t SessionClock::start_session(std::int64_t time_ns, std::int64_t backlog_ns) {
   file_ = FileDescriptor(open(path_.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600));
   if (!is_session_file(file_.get(), sizeof(State))) file_ = {};
   if (State stored; file_.is_open() && pread(file_.get(), &stored, sizeof(stored), 0) > 0) {
@@ -53,7 +54,7 @@ std::int64_t SessionClock::start_session(std::int64_t time_ns) {
         (last_time_ns - time_ns - offset_ns) / kMillisecondNs, path_);
     state_ = {state_.session_start_ns + 1, std::max(state_.offset_ns, offset_ns)};
   }
-  state_.feed_time_ns = state_.session_start_ns;
+  state_.feed_time_ns = std::max(state_.session_start_ns - backlog_ns, kMinFeedTimeNs);
   wall_step_ns_ = offset_ns - state_.offset_ns;
   if (!store_state()) {
     get_logger()->warn(

@@ -16,9 +16,10 @@ class SessionClock {
   // only logged.
   SessionClock(std::string path, std::int64_t max_slew_ppm, std::function<std::int64_t()> get_wall_offset_ns);
 
-  // Returns the wall clock at time_ns, or the previous session start plus 1 if that is later.
-  [[nodiscard]] std::int64_t start_session(std::int64_t time_ns);
-  // It never decreases within a session, and is at least the session start.
+  // Returns the wall clock at time_ns, or the previous session start plus 1 if that is later. Feed times may precede
+  // that by backlog_ns.
+  [[nodiscard]] std::int64_t start_session(std::int64_t time_ns, std::int64_t backlog_ns = 0);
+  // It never decreases within a session.
   [[nodiscard]] std::int64_t get_feed_time_ns(std::int64_t time_ns) noexcept;
 
  private:

@@ -12,7 +12,10 @@ using Numbering = UpdateRun::Numbering;
 
 constexpr std::int64_t kMinQuietNs = 50 * kMillisecondNs;      // Without a message.
 constexpr std::int64_t kJumpTimeoutNs = 500 * kMillisecondNs;  // For the messages that heartbeats are ahead of.
-constexpr std::uint64_t kMaxHeartbeatJump = 1U << 16U;
+constexpr std::int64_t kLastingDelayTimeoutNs =
+    800 * kMillisecondNs;                                        // Without a message. Within the recovery's second.
+constexpr std::uint64_t kMaxPlausibleJump = 1U << 16U;           // In messages.
+constexpr std::int64_t kMaxJitterNs = 100 * kMillisecondNs;      // Of the times whose running maximum a handler passes.
 constexpr std::int64_t kMaxSourceLeadNs = 100 * kMillisecondNs;  // Of its clock, over the wall clock.
 
 // True if the sink can take `updates` as they are.
@@ -27,6 +30,14 @@ inline bool are_publishable(std::span<const Update> updates, const ClusterConfig
       return true;
     return update.reserved == 0 && check_update(update, config) == PublishResult::kAccepted;
   });
+}
+
+// The first error, or kAccepted.
+PublishResult check_updates(std::span<const Update> updates, const ClusterConfig& config) noexcept {
+  for (const Update& update : updates) {
+    if (const PublishResult result = check_update(update, config); result != PublishResult::kAccepted) return result;
+  }
+  return PublishResult::kAccepted;
 }
 
 // Two restatements of every field of every instrument.
@@ -85,7 +96,6 @@ PublishResult FeedAdmission::admit_batch(const FeedBatch& batch, std::int64_t no
 // `call` is one message, or has one update for each.
 PublishResult FeedAdmission::admit_numbered(const FeedBatch& call, std::uint64_t message_count,
                                             std::int64_t now_ns) noexcept {
-  const std::uint64_t end_sequence = call.first_sequence + message_count;
   const bool has_feed_time = call.feed_time_ns != kNoFeedTime || is_private_session(call.session_start_ns);
   PublishResult result = validate_call(call, now_ns);
   if (result == PublishResult::kAccepted && !has_feed_time) result = PublishResult::kInvalidFeedTime;
@@ -95,15 +105,61 @@ PublishResult FeedAdmission::admit_numbered(const FeedBatch& call, std::uint64_t
       report_refusal(static_cast<std::uint64_t>(call.session_start_ns), now_ns);
     return result;
   }
-  result = enter_position(call, end_sequence, now_ns);
+  if (!resolve_held_jump(call, now_ns)) [[unlikely]]
+    return PublishResult::kAccepted;
+  if (is_implausible_jump(call)) [[unlikely]] {
+    held_jump_.hold_call(call, message_count);
+    return check_updates(call.updates, config_);
+  }
+  return publish_numbered(call, message_count, now_ns);
+}
+
+inline bool FeedAdmission::is_implausible_jump(const FeedBatch& call) const noexcept {
+  if (call.first_sequence <= position_.next_sequence + kMaxPlausibleJump) [[likely]]
+    return false;
+  const auto session_id = static_cast<std::uint64_t>(call.session_start_ns);
+  return session_id == position_.session_id && !is_private_session(session_id) && !is_empty(position_) &&
+         call.updates.size() <= HeldJump::kMaxUpdateCount &&
+         !pending_restatements_.contains({session_id, call.first_sequence}) &&
+         !(is_stream_in(session_id) &&
+           call.first_sequence <= stream_.get_feed_position().next_sequence + kMaxPlausibleJump);
+}
+
+inline bool FeedAdmission::resolve_held_jump(const FeedBatch& call, std::int64_t now_ns) noexcept {
+  if (held_jump_.is_empty() || static_cast<std::uint64_t>(call.session_start_ns) != position_.session_id) [[likely]]
+    return true;
+  const FeedBatch& held = held_jump_.get_call();
+  const std::uint64_t message_count = held_jump_.get_message_count();
+  if (call.first_sequence >= held.first_sequence + message_count) {
+    held_jump_.clear();
+    static_cast<void>(publish_numbered(held, message_count, now_ns));
+    return true;
+  }
+  const bool is_refuted = call.feed_time_ns == kNoFeedTime ? call.first_sequence == position_.next_sequence
+                                                           : call.feed_time_ns > held.feed_time_ns;
+  if (!is_refuted) return false;
+  held_jump_.clear();
+  counters_[Counter::kUpdatesRejected].add(held.updates.size());
+  report_refusal(position_.session_id, now_ns);
+  return true;
+}
+
+inline PublishResult FeedAdmission::publish_numbered(const FeedBatch& call, std::uint64_t message_count,
+                                                     std::int64_t now_ns) noexcept {
+  const std::uint64_t end_sequence = call.first_sequence + message_count;
+  PublishResult result = enter_position(call, end_sequence, now_ns);
   if (result != PublishResult::kAccepted || end_sequence <= position_.next_sequence) return result;
 
   measure_times(call, now_ns);
   if (times_.origin_ns > proven_origin_ns_) [[unlikely]] {  // The untimed heartbeats before it were late too.
     times_.origin_ns = proven_origin_ns_;
     late_heartbeat_ns_ = call.arrival_time_ns;
+    lasting_delay_end_ns_ = call.arrival_time_ns + kLastingDelayTimeoutNs;
+  } else if (call.arrival_time_ns < lasting_delay_end_ns_) [[unlikely]] {
+    lasting_delay_end_ns_ = excess_delay_ns_ != 0 ? call.arrival_time_ns + kLastingDelayTimeoutNs : kNoTimeNs;
   }
   message_arrival_ns_ = call.arrival_time_ns;
+  has_stated_loss_ = false;
   if (newest_.next_sequence == 0) oldest_ = {call.feed_time_ns, position_.next_sequence + 1};
   newest_ = {call.feed_time_ns, end_sequence};
   const std::uint64_t sequence = std::exchange(position_.next_sequence, end_sequence);
@@ -127,6 +183,7 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
   const FeedBatch call{heartbeat.session_start_ns, heartbeat.next_sequence, heartbeat.feed_time_ns,
                        heartbeat.arrival_time_ns};
   if (const PublishResult result = validate_call(call, now_ns); result != PublishResult::kAccepted) return result;
+  if (!resolve_held_jump(call, now_ns)) return PublishResult::kOutOfSequence;
   const FeedPosition position{static_cast<std::uint64_t>(call.session_start_ns), call.first_sequence};
   // Such a position discards no state: there is none yet, or the host's segment has all of it. A private session's
   // heartbeats come from this process, so its jumps are true.
@@ -144,16 +201,19 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
     return result;
   }
   // In a quiet market, a standby that has every message of the stream is not late, however old the last one was.
-  const bool is_quiet = call.arrival_time_ns - message_arrival_ns_ > kMinQuietNs;
+  const bool is_delay_lasting = call.arrival_time_ns < lasting_delay_end_ns_;
+  const bool is_quiet = call.arrival_time_ns - message_arrival_ns_ > kMinQuietNs && !is_delay_lasting;
   if (is_quiet && (stream_.flags & kOriginFlag) == 0 && is_confirmed_by_stream(position)) excess_delay_ns_ = 0;
   heartbeat_time_ns_ = std::max(heartbeat_time_ns_, call.feed_time_ns - config_.max_feed_delay_ns);
   if (call.feed_time_ns != kNoFeedTime || is_private_session(position_.session_id)) {
     measure_times(call, now_ns);
   } else {
     times_.arrival_ns = std::max(times_.arrival_ns, std::min(call.arrival_time_ns, now_ns));
-    // Unless the market is quiet, it was in the same backlog as the last message. The interval after late heartbeats
-    // limits how often a message lowers the origin time.
-    const std::int64_t origin_ns = std::min(call.arrival_time_ns, now_ns) - (is_quiet ? 0 : excess_delay_ns_);
+    // Unless the market is quiet, it was in the same backlog as the last message. Each message that lowers the origin
+    // time costs an epoch, so after one a lasting delay gets a margin, and heartbeats prove nothing for kMinQuietNs.
+    const std::int64_t delay_ns =
+        is_quiet ? 0 : std::min(excess_delay_ns_ * (is_delay_lasting ? 2 : 1), kMaxTimeNs / 2);
+    const std::int64_t origin_ns = std::min(call.arrival_time_ns, now_ns) - delay_ns;
     if (call.arrival_time_ns - late_heartbeat_ns_ > kMinQuietNs)
       times_.origin_ns = std::max(times_.origin_ns, origin_ns);
   }
@@ -164,12 +224,14 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
 // One heartbeat can overtake a message, so a jump takes kJumpTimeoutNs of heartbeats at one position, and nothing else.
 bool FeedAdmission::confirm_jump(const FeedPosition& position, std::int64_t arrival_ns) noexcept {
   // Nothing repairs a shared feed. Its heartbeats may therefore skip a plausible loss, or start the state after a
-  // reset.
+  // reset. A linked handler may still be repairing, unless it has shown otherwise.
   const FeedPosition known =
       is_earlier(position_, stream_.get_feed_position()) ? stream_.get_feed_position() : position_;
   const bool is_plausible = is_empty(known) || (position.session_id == known.session_id &&
-                                                position.next_sequence - known.next_sequence <= kMaxHeartbeatJump);
-  if (is_empty(position) || !(is_feed_shared_ ? is_plausible : pending_restatements_.contains(position))) return false;
+                                                position.next_sequence - known.next_sequence <= kMaxPlausibleJump);
+  const bool is_unrepaired = is_feed_shared_ || has_stated_loss_ || position == position_before_reset_;
+  if (is_empty(position) || !((is_plausible && is_unrepaired) || pending_restatements_.contains(position)))
+    return false;
   if (std::exchange(jump_position_, position) != position || times_.arrival_ns > jump_start_ns_)
     jump_start_ns_ = arrival_ns;
   return arrival_ns - jump_start_ns_ >= kJumpTimeoutNs;
@@ -180,15 +242,13 @@ PublishResult FeedAdmission::admit_restatement(const FeedRestatement& restatemen
   PublishResult result = validate_call(call, now_ns);
   if (result != PublishResult::kAccepted || restatement.updates.empty()) return result;
   const FeedPosition position{static_cast<std::uint64_t>(call.session_start_ns), call.first_sequence};
-  if (is_awaiting_message(position) && pending_restatements_.add_updates(position, restatement.updates)) {
-    for (const Update& update : restatement.updates) {
-      if (result == PublishResult::kAccepted) result = check_update(update, config_);
-    }
-    return result;
-  }
+  static_cast<void>(resolve_held_jump(call, now_ns));
+  if (is_awaiting_message(position) && pending_restatements_.add_updates(position, restatement.updates))
+    return check_updates(restatement.updates, config_);
   result = enter_position(call, call.first_sequence, now_ns);
   if (result != PublishResult::kAccepted) return result;
   if (call.first_sequence != position_.next_sequence) return PublishResult::kOutOfSequence;
+  if (newest_.next_sequence == 0 && !is_empty(position_)) has_snapshot_start_ = true;
   result = publish_restated(restatement.updates, now_ns);
   sink_.confirm_position(position_.next_sequence, times_);
   return result;
@@ -220,6 +280,7 @@ void FeedAdmission::report_forwarded_gap(std::span<const Update> updates, std::i
 }
 
 void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
+  has_stated_loss_ = true;
   pending_restatements_.discard_session(position_.session_id);  // They may lack the lost updates.
   if (position_.session_id == 0 || (is_private_session(position_.session_id) && is_empty(position_))) {
     has_pending_loss_ = true;
@@ -240,8 +301,12 @@ void FeedAdmission::report_refusal(std::uint64_t session_id, std::int64_t now_ns
 }
 
 void FeedAdmission::reset(std::int64_t now_ns) noexcept {
-  ++reset_count_;
-  reset_ns_ = now_ns;
+  // A process that has had no session may be learning of a reset that preceded its start.
+  const bool is_new_process = reset_count_++ == 0 && position_.session_id == 0;
+  const std::uint64_t wall_time_ms = to_epoch_time_ms(clocks_.get_wall_time_ns());
+  const std::uint64_t age_ms = is_new_process ? wall_time_ms - std::min(wall_time_ms, state_times_.reset_ms + 1) : 0;
+  reset_ns_ = now_ns - static_cast<std::int64_t>(age_ms) * kMillisecondNs;
+  if (!is_empty(position_)) position_before_reset_ = position_;
   pending_restatements_.clear();
   enter_session({}, now_ns, now_ns);
 }
@@ -255,6 +320,7 @@ bool FeedAdmission::has_conflict() const noexcept {
 FeedMark FeedAdmission::make_mark() const noexcept {
   if (has_conflict()) return {.next_sequence = FeedMark::kConflictSequence};
   FeedMark mark = newest_.next_sequence >= stream_.feed_mark.next_sequence ? newest_ : stream_.feed_mark;
+  if (has_snapshot_start_) mark.feed_time_ns = std::max(mark.feed_time_ns, stream_.feed_mark.feed_time_ns);
   mark.is_late = excess_delay_ns_ > config_.max_age_ns / 2 ? 1 : 0;
   const std::int64_t empty_time_ns = mark.next_sequence <= 1 ? mark.feed_time_ns : 0;  // A mark can precede its data.
   if (is_empty(position_)) mark = {std::max(empty_time_ns, heartbeat_time_ns_), 1};
@@ -274,7 +340,9 @@ inline PublishResult FeedAdmission::validate_call(const FeedBatch& call, std::in
                                                      static_cast<std::int64_t>(stream_.feed_session_id)))) {
     return PublishResult::kInvalidSessionStart;
   }
-  const bool is_valid_time = call.feed_time_ns >= call.session_start_ns && call.feed_time_ns < kMaxFeedTimeNs;
+  // The live feed's decoder has checked a time before the session start.
+  const std::int64_t min_time_ns = is_feed_shared_ ? 0 : call.session_start_ns;
+  const bool is_valid_time = call.feed_time_ns >= min_time_ns && call.feed_time_ns < kMaxFeedTimeNs;
   return is_valid_time || call.feed_time_ns == kNoFeedTime ? PublishResult::kAccepted : PublishResult::kInvalidFeedTime;
 }
 
@@ -318,12 +386,14 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
 
 void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t arrival_ns, std::int64_t now_ns) noexcept {
   position_ = position;
+  held_jump_.clear();
+  has_snapshot_start_ = false;
   entry_ns_ = std::min(arrival_ns, now_ns);
   state_times_ = make_state_times(state_times_.reset_ms, now_ns - entry_ns_);
   oldest_ = newest_ = {};
   heartbeat_time_ns_ = 0;
   times_ = {};
-  proven_origin_ns_ = late_heartbeat_ns_ = kNoTimeNs;
+  proven_origin_ns_ = late_heartbeat_ns_ = lasting_delay_end_ns_ = kNoTimeNs;
   has_conflict_ = false;
   excess_delay_ns_ = 0;
   delay_.enter_session(position.session_id);
@@ -331,8 +401,15 @@ void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t arr
 }
 
 inline bool FeedAdmission::contradicts_stream(std::uint64_t first_sequence, const FeedMark& own) const noexcept {
-  return is_stream_in(position_.session_id) &&
-         (stream_.feed_mark.is_conflict() || contradicts(stream_.feed_mark, first_sequence, own, mark_tolerance_ns_));
+  const FeedMark& mark = stream_.feed_mark;
+  if (!is_stream_in(position_.session_id)) return false;
+  if (mark.is_conflict()) return true;
+  if (!contradicts(mark, first_sequence, own, mark_tolerance_ns_)) [[likely]]
+    return false;
+  // After a start from a snapshot, the handler's running maximum lacks the earlier messages.
+  const std::int64_t first_time_ns = newest_.next_sequence == 0 ? own.feed_time_ns : oldest_.feed_time_ns;
+  return !has_snapshot_start_ || own.feed_time_ns > mark.feed_time_ns ||
+         mark.feed_time_ns - first_time_ns > kMaxJitterNs;
 }
 
 bool FeedAdmission::is_confirmed_by_stream(const FeedPosition& position) const noexcept {

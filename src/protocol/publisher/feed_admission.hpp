@@ -7,6 +7,7 @@
 #include "metrics/counters.hpp"
 #include "protocol/publisher/feed_delay.hpp"
 #include "protocol/publisher/feed_sink.hpp"
+#include "protocol/publisher/held_jump.hpp"
 #include "protocol/publisher/pending_restatements.hpp"
 
 namespace furlong {
@@ -81,6 +82,11 @@ class FeedAdmission {
   [[nodiscard]] bool contradicts_stream(std::uint64_t first_sequence, const FeedMark& own) const noexcept;
   [[nodiscard]] bool is_confirmed_by_stream(const FeedPosition& position) const noexcept;
   PublishResult admit_numbered(const FeedBatch& call, std::uint64_t message_count, std::int64_t now_ns) noexcept;
+  PublishResult publish_numbered(const FeedBatch& call, std::uint64_t message_count, std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool is_implausible_jump(const FeedBatch& call) const noexcept;
+  // Publishes the held call if `call` follows it, and refuses it if `call` has a lower sequence and a later feed time.
+  // False if it is still held, and `call` is therefore a repeat.
+  [[nodiscard]] bool resolve_held_jump(const FeedBatch& call, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool confirm_jump(const FeedPosition& position, std::int64_t arrival_ns) noexcept;
   [[nodiscard]] bool is_awaiting_message(const FeedPosition& position) const noexcept;
   PublishResult publish_restated(std::span<const Update> updates, std::int64_t now_ns) noexcept;
@@ -97,10 +103,12 @@ class FeedAdmission {
   FeedSink& sink_;
   FeedDelay delay_;
   PendingRestatements pending_restatements_;
+  HeldJump held_jump_;
   bool is_feed_shared_;
   std::int64_t mark_tolerance_ns_;  // Another handler's running maximum can differ by the jitter of the source's times.
 
   FeedPosition position_;
+  FeedPosition position_before_reset_;
   FeedMark newest_;  // Only its feed_time_ns and next_sequence: the newest admitted message.
   FeedMark oldest_;  // The same for the first one of the session.
   std::int64_t message_arrival_ns_ = kNoTimeNs;  // Of the newest one.
@@ -109,9 +117,12 @@ class FeedAdmission {
   std::int64_t jump_start_ns_ = 0;
   FeedTimes times_;
   std::int64_t proven_origin_ns_ = kNoTimeNs;
-  std::int64_t late_heartbeat_ns_ = kNoTimeNs;  // When a message last showed that an untimed heartbeat was late.
+  std::int64_t late_heartbeat_ns_ = kNoTimeNs;     // When a message last showed that an untimed heartbeat was late.
+  std::int64_t lasting_delay_end_ns_ = kNoTimeNs;  // Late messages since then extend it.
   std::int64_t excess_delay_ns_ = 0;
   bool has_conflict_ = false;
+  bool has_snapshot_start_ = false;       // A restatement preceded the first message, in a session that was under way.
+  bool has_stated_loss_ = false;          // Since the newest message.
   bool has_pending_loss_ = false;         // report_loss preceded the first session.
   std::uint64_t refused_session_id_ = 0;  // A session that lost a call before it was entered.
   StateTimes state_times_;

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "furlong/feed_message.hpp"
+
+namespace furlong {
+
+// A call whose sequence is so far ahead that it may be misnumbered. Positions never decrease, so it waits until the
+// feed's next call shows whether the numbering continues from it. It allocates only in its constructor.
+class HeldJump {
+ public:
+  static constexpr std::size_t kMaxUpdateCount = 2048;  // More than a datagram has.
+
+  HeldJump() { updates_.reserve(kMaxUpdateCount); }
+
+  // `call` has at most kMaxUpdateCount updates.
+  void hold_call(const FeedBatch& call, std::uint64_t message_count) noexcept {
+    updates_.assign(call.updates.begin(), call.updates.end());
+    call_ = call;
+    call_.updates = updates_;
+    message_count_ = message_count;
+  }
+  void clear() noexcept { message_count_ = 0; }
+
+  [[nodiscard]] bool is_empty() const noexcept { return message_count_ == 0; }
+  // Valid until the next hold_call.
+  [[nodiscard]] const FeedBatch& get_call() const noexcept { return call_; }
+  [[nodiscard]] std::uint64_t get_message_count() const noexcept { return message_count_; }
+
+ private:
+  std::vector<Update> updates_;
+  FeedBatch call_;
+  std::uint64_t message_count_ = 0;
+};
+
+}  // namespace furlong
