@@ -41,9 +41,17 @@ class SymbolDirectory {
     }
   }
 
+  // The empty symbol stands for an undefined id. It does not end another id of `symbol`.
+  void assign_symbol(std::uint32_t instrument_id, const Symbol& symbol) noexcept;
+
   [[nodiscard]] std::uint32_t find_id(const Symbol& symbol) const noexcept {
+    return find_id(symbol, [](std::uint32_t /*instrument_id*/) { return true; });
+  }
+  // The first for which is_accepted(id) holds.
+  template <typename IsAccepted>
+  [[nodiscard]] std::uint32_t find_id(const Symbol& symbol, IsAccepted is_accepted) const noexcept {
     std::uint32_t instrument_id = first_ids_[get_bucket(symbol)];
-    while (instrument_id != kNoId && nodes_[instrument_id].symbol != symbol) {
+    while (instrument_id != kNoId && (nodes_[instrument_id].symbol != symbol || !is_accepted(instrument_id))) {
       instrument_id = nodes_[instrument_id].next_id;
     }
     return instrument_id;
@@ -112,7 +120,6 @@ class SymbolDirectory {
   [[nodiscard]] bool has_symbol(std::uint32_t instrument_id, const Symbol& symbol) const noexcept {
     return (instrument_id < nodes_.size() ? nodes_[instrument_id].symbol : Symbol{}) == symbol;
   }
-  void assign_symbol(std::uint32_t instrument_id, const Symbol& symbol) noexcept;
   [[nodiscard]] std::size_t get_bucket(const Symbol& symbol) const noexcept {
     return hash_symbol(symbol) & (first_ids_.size() - 1);
   }

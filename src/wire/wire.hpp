@@ -64,7 +64,7 @@ struct ChunkHeader {
   std::uint32_t first_instrument_id = 0;
   std::uint32_t end_instrument_id = 0;
   std::uint64_t base_sequence = 0;
-  std::uint64_t table_checksum = 0;  // Of all entries, for a host that combines the chunks with its own table.
+  std::uint64_t table_checksum = 0;  // Of all entries, for a host that combines the chunks with other entries.
 };
 
 [[nodiscard]] std::uint64_t compute_table_checksum(std::span<const InstrumentState> entries,
@@ -115,9 +115,8 @@ enum class StatusReason : std::uint8_t {
   kUnverified,           // The request lacked the cookie that this message carries.
   kPending,              // The server lacks the data, or is building a snapshot of snapshot_entry_count entries.
   kRepairUnavailable,    // The requested update at unavailable_sequence is gone.
-  kSnapshotUnavailable,  // The snapshot whose next_sequence is unavailable_sequence is gone.
-  kStatedLoss,           // It describes no segment, and has only highest_epoch, the feed session and loss_sequence.
   kQueued,               // The requested snapshot chunks wait for the server's byte budget.
+  kStatedLoss,           // It describes no segment, and has only highest_epoch, the feed session and loss_sequence.
 };
 
 // What the sender's segment holds. Its epoch is zero if the segment has no table.
@@ -167,8 +166,8 @@ struct RequestMessage {
 
   WireHeader header;
   std::uint64_t cookie = 0;
-  std::uint64_t snapshot_sequence = 0;  // The next_sequence of the snapshot being assembled, or 0 for any snapshot...
-  std::uint64_t minimum_sequence = 0;   // ...whose next_sequence is at least this.
+  std::uint64_t snapshot_sequence = 0;  // The next_sequence of the latest snapshot of this transfer, or 0.
+  std::uint64_t minimum_sequence = 0;   // The lowest next_sequence of a snapshot that the host can use.
   TableVersion base;                    // For a snapshot.
   std::int64_t linger_ns = 0;           // With an attempt above 0: a multicast this recent answers the request.
   std::uint32_t attempt = 0;            // 0 unless an earlier request for these ranges timed out.

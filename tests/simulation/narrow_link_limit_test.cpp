@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "simulation/timed_cluster.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -19,8 +18,41 @@ TEST(NarrowLinkWithSmallWindow, CarriesASnapshotThatOutlastsTheWindow) {
   link.loss_probability = 1;
   cluster.run_for(kSecondNs / 10);
   link.loss_probability = 0;
-  const std::int64_t last_stale_ns = cluster.run_for(3 * kSecondNs).last_stale_ns;
-  test_support::expect_failure("narrow-link-snapshot", [&] { EXPECT_LT(last_stale_ns, 2900 * kMillisecondNs); });
+  EXPECT_LT(cluster.run_for(3 * kSecondNs).last_stale_ns, 2900 * kMillisecondNs);
+}
+
+// The table is too small for one attempt to count as an overrun.
+TEST(NarrowLinkWithSmallWindow, PacesASmallSnapshot) {
+  TimedCluster cluster(
+      {.host_count = 4, .instrument_count = 4000, .ring_slots = 1U << 14U, .step_ns = 20 * kMicrosecondNs});
+  TimedCluster::Link& link = cluster.links[TimedCluster::kFirstPlainHost];
+  const std::uint64_t offered_size = link.offered_size;
+  cluster.run_for(kSecondNs / 10);
+  link.bytes_per_second = static_cast<double>(link.offered_size - offered_size) * 10 * 1.05;
+  link.max_queue_delay_ns = 200 * kMicrosecondNs;
+  link.loss_probability = 1;
+  cluster.run_for(kSecondNs / 10);
+  link.loss_probability = 0;
+  const std::uint64_t initial_size = cluster.get_total(Counter::kSnapshotBytes);
+  EXPECT_LT(cluster.run_for(kSecondNs / 2).last_stale_ns, 400 * kMillisecondNs);
+  EXPECT_LT(cluster.get_total(Counter::kSnapshotBytes) - initial_size, 3'000'000U);
+}
+
+// At the lowest budget the snapshot takes 450 ms and one datagram 14 ms. The servers' rings last 8 ms.
+TEST(LowBudgetWithSmallWindow, CarriesASnapshotThatOutlastsTheWindow) {
+  TimedCluster cluster({.host_count = 4,
+                        .instrument_count = 500,
+                        .ring_slots = 1U << 13U,
+                        .updates_per_second = 1000,
+                        .step_ns = 50 * kMicrosecondNs,
+                        .max_age_ns = 20 * kMillisecondNs,
+                        .adjust_config = [](ClusterConfig& config) { config.host_repair_bytes_per_second = 100'000; }});
+  cluster.updates_per_second = 1'000'000;
+  TimedCluster::Link& link = cluster.links[TimedCluster::kFirstPlainHost];
+  link.loss_probability = 1;
+  cluster.run_for(kSecondNs / 10);
+  link.loss_probability = 0.0005;
+  EXPECT_LT(cluster.run_for(1500 * kMillisecondNs).last_stale_ns, 1200 * kMillisecondNs);
 }
 
 }  // namespace

@@ -252,20 +252,25 @@ std::uint64_t Receiver::get_minimum_snapshot_sequence() const noexcept {
 
 void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
   assembler_.set_base(transition_.get_table_version());
-  if (!is_entering_by(Method::kSnapshot) || !transition_.accept_snapshot(message.read<ChunkHeader>().position) ||
+  const StreamPosition position = message.read<ChunkHeader>().position;
+  const std::uint64_t instrument_count = assembler_.get_position().value_or(position).instrument_count;
+  if (!is_entering_by(Method::kSnapshot) || !transition_.accept_snapshot(position) ||
       !assembler_.add_chunk(message, get_minimum_snapshot_sequence())) {
     return;
   }
   last_recovery_ns_ = now_ns;
   snapshot_requester_.on_progress(message.host_index, get_chunk_range(message.bytes), now_ns);
-  const StreamPosition position = assembler_.get_position().value_or(StreamPosition{});
-  if (!assembler_.is_complete()) return;
+  if (position.instrument_count != instrument_count) snapshot_requester_.reset();  // The former symbols have moved.
+  if (assembler_.is_complete()) install_snapshot();
+}
+
+void Receiver::install_snapshot() noexcept {
   if (!assembler_.verify()) {
     context_.counters[Counter::kSnapshotsRefused].add();
     start_snapshot();
     return;
   }
-  writer_.install(position, assembler_.get_entries(), {}, kInLossFlag, transition_.get_epoch_start(),
+  writer_.install(assembler_.get_position().value_or(StreamPosition{}), assembler_.get_entries(), {}, kInLossFlag, transition_.get_epoch_start(),
                   assembler_.get_user_values());
   snapshot_requester_.finish_transfer();
   finish_transition();
@@ -317,8 +322,6 @@ void Receiver::on_refusal(const StatusMessage& status, std::uint32_t host_index,
   const std::optional<StreamPosition>& position = assembler_.get_position();
   const bool is_repair_refused = status.reason == StatusReason::kRepairUnavailable && (is_repairable() || position) &&
                                  find_hole() <= status.unavailable_sequence && is_recovering();
-  const bool is_snapshot_refused = status.reason == StatusReason::kSnapshotUnavailable && !is_synchronized_ &&
-                                   position && position->next_sequence == status.unavailable_sequence;
   // A server whose ring cannot have lapped the hole has lately taken a snapshot, and another may reach further back.
   if (is_repair_refused && status.next_sequence - find_hole() < context_.config.hosts[host_index].ring_slots / 2) {
     if (std::exchange(refused_sequence_, find_hole()) != find_hole()) refusing_hosts_.reset();
@@ -329,7 +332,9 @@ void Receiver::on_refusal(const StatusMessage& status, std::uint32_t host_index,
       return;
     }
   }
-  if (is_repair_refused || is_snapshot_refused) start_snapshot();
+  if (!is_repair_refused) return;
+  snapshot_requester_.on_repair_refused();
+  start_snapshot();
 }
 
 void Receiver::finish_batch(std::int64_t now_ns) noexcept {
@@ -386,20 +391,34 @@ void Receiver::poll_repairs(std::int64_t now_ns) noexcept {
   const std::uint64_t hole = find_hole();
   // Rounding keeps the requests large while the window advances.
   const std::uint64_t end = get_window_end() & ~(context_.config.get_reorder_window_size() / 4 - 1);
-  requester_.poll_repairs(epoch_, window_.get_held(), {hole, std::max(hole, std::min(end, highest_live_sequence_))},
+  const std::uint64_t known_end =
+      is_repairable() || !assembler_.has_all_entries() ? highest_live_sequence_ : std::max(highest_live_sequence_, assembler_.get_position().value_or(StreamPosition{}).next_sequence);
+  requester_.poll_repairs(epoch_, window_.get_held(), {hole, std::max(hole, std::min(end, known_end))},
                           !catch_up_.is_active(), now_ns);
   if (requester_.is_paced() || !is_repairable()) window_.retain_from(get_first_unwritten_sequence());
 }
 
 void Receiver::poll_snapshot(std::int64_t now_ns) noexcept {
   assembler_.set_base(transition_.get_table_version());
-  // Repairs have precedence on a saturated link, because a server keeps a snapshot longer than an update.
+  // A server sends no chunk that is over half a window behind its stream, and the window extends at three quarters.
+  const std::uint64_t window_size = context_.config.get_reorder_window_size();
+  assembler_.apply_updates(window_, highest_live_sequence_ - std::min(highest_live_sequence_, window_size / 8 * 5));
+  if (assembler_.is_complete()) {
+    install_snapshot();
+    return finish_batch(now_ns);
+  }
+  // Repairs have precedence on a saturated link, because a server's ring soon loses an update.
   if (!requester_.is_paced())
     snapshot_requester_.poll_snapshot(epoch_, assembler_, get_minimum_snapshot_sequence(), now_ns);
-  if (assembler_.get_position() && (snapshot_requester_.is_paced() || snapshot_requester_.is_throttled())) {
-    poll_repairs(now_ns);
-  } else {
-    requester_.finish_transfer();
+  const std::optional<StreamPosition>& position = assembler_.get_position();
+  const bool is_slow = snapshot_requester_.is_paced() || snapshot_requester_.is_throttled() ||
+                       highest_live_sequence_ > assembler_.get_next_sequence() + window_size / 2;
+  if (!position || !(is_slow || assembler_.has_all_entries())) return requester_.finish_transfer();
+  poll_repairs(now_ns);
+  const bool needs_updates = assembler_.get_next_sequence() < position->next_sequence;
+  if (needs_updates && (highest_live_sequence_ > get_window_end() ||
+                        (assembler_.has_all_entries() && requester_.has_left_pending_server()))) {
+    start_snapshot();
   }
 }
 

@@ -82,7 +82,7 @@ class Receiver {
  private:
   [[nodiscard]] std::uint64_t get_first_unwritten_sequence() const noexcept {
     if (is_synchronized_) return writer_.get_state().next_sequence;
-    return assembler_.get_position() ? assembler_.get_position()->next_sequence : transition_.get_next_sequence();
+    return assembler_.get_position() ? assembler_.get_next_sequence() : transition_.get_next_sequence();
   }
   // While is_repairable(), later updates are dropped, and requested once the window has reached them.
   [[nodiscard]] std::uint64_t get_window_end() const noexcept {
@@ -104,6 +104,7 @@ class Receiver {
   void on_live(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept;
   bool store_updates(const DataMessage& data, std::int64_t now_ns) noexcept;
   void on_chunk(const Message& message, std::int64_t now_ns) noexcept;
+  void install_snapshot() noexcept;
   void on_status(const Message& message, std::int64_t now_ns) noexcept;
   void on_refusal(const StatusMessage& status, std::uint32_t host_index, std::int64_t now_ns) noexcept;
   void finish_batch(std::int64_t now_ns) noexcept;

@@ -17,7 +17,8 @@ constexpr std::uint32_t kMaxRequestsPerPoll = 8;
 constexpr std::uint32_t kAttemptsWithoutBackoff = 8;
 constexpr std::uint32_t kMaxBackoffShift = 10;
 constexpr std::int64_t kMinPacedQueueDelayNs = 50 * kMicrosecondNs;  // An overrun has shown that the link is not idle.
-// A full queue can drop every answer for the length of a burst, and a change of server discards a snapshot's chunks.
+constexpr std::int64_t kMinAvoidedQueueDelayNs = kMillisecondNs;
+// A full queue can drop every answer for the length of a burst, and a second server would add to it.
 constexpr std::int64_t kPacedServerTimeoutNs = 100 * kMillisecondNs;
 // Holes must be repaired while a server's ring has them, even if the repairs displace newer live data.
 constexpr std::int64_t kMaxPacedRepairNs = 200 * kMillisecondNs;
@@ -143,9 +144,14 @@ void Requester::poll_snapshot(const Epoch& epoch, SnapshotAssembler& assembler, 
   if (servers_.get_servers().empty()) return;
   // Without an overrun, the delay is probably the sender's backlog, which chunks do not share.
   queue_delay_ns_ = is_paced() ? queue_delay_.get_upstream_delay_ns(now_ns) : 0;
+  has_loss_ = has_loss_ || (avoids_queues_ && queue_delay_ns_ >= kMinAvoidedQueueDelayNs);
   if (check_server(kMaxPendingSnapshotTimeouts, now_ns) && assembler.get_position()) {
-    assembler.reset();
-    reset();
+    assembler.forget_server();
+    // Possibly no server that still runs has reached the snapshot.
+    if (has_left_pending_server()) {
+      assembler.reset();
+      reset();
+    }
   }
   Transfer transfer{{.header = {.type = MessageType::kSnapshotRequest, .epoch = epoch},
                      .minimum_sequence = minimum_sequence,
@@ -154,7 +160,8 @@ void Requester::poll_snapshot(const Epoch& epoch, SnapshotAssembler& assembler, 
                     {0, context_.config.max_instruments},
                     kTypicalEncodedStateSize};
   if (const std::optional<StreamPosition>& position = assembler.get_position()) {
-    server_index_ = assembler.get_server_index();  // Only the server that built a snapshot has the rest of it.
+    server_index_ = assembler.get_server_index().value_or(server_index_);  // Another would have to build a snapshot.
+    transfer.message.minimum_sequence = assembler.get_next_sequence();
     transfer.message.snapshot_sequence = position->next_sequence;
     transfer.expected = get_entry_range(*position);
   }
@@ -191,12 +198,15 @@ std::int64_t Requester::get_timeout_ns(const OutstandingRequest& request) const 
 
 // Most of a transfer is also missing if its server was preempted, or if this host joined a multicast late. Neither
 // costs live data.
-bool Requester::has_overrun_link(const Transfer& transfer, const OutstandingRequest& request,
+bool Requester::check_overrun(const Transfer& transfer, OutstandingRequest& request,
                                  std::int64_t now_ns) const noexcept {
   if (live_loss_count_ == request.live_loss_count) return false;
-  if (!is_paced() && queue_delay_.get_upstream_delay_ns(now_ns) >= QueueDelayEstimator::kMaxNoiseNs)
-    return transfer.get_missing_size({0, requested_end_}) > kMinOverrunSize;
-  return request.is_answered && transfer.get_missing_size(request.range) > std::max(request.size / 2, kMinOverrunSize);
+  // A transfer below kMinOverrunSize would otherwise overrun the link at every attempt, and never be paced.
+  const std::uint64_t missing_size = transfer.get_missing_size(request.range);
+  if (request.is_answered && missing_size > request.size / 2) request.lost_size += missing_size;
+  return request.lost_size > kMinOverrunSize ||
+         (!is_paced() && queue_delay_.get_upstream_delay_ns(now_ns) >= QueueDelayEstimator::kMaxNoiseNs &&
+          transfer.get_missing_size({0, requested_end_}) > kMinOverrunSize);
 }
 
 void Requester::repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcept {
@@ -204,7 +214,7 @@ void Requester::repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcep
   for (OutstandingRequest& request : requests_) {
     const bool is_timed_out = now_ns - request.start_ns >= get_timeout_ns(request);
     if (!is_timed_out && !request.is_repeat_due) continue;
-    if (has_overrun_link(transfer, request, now_ns)) {
+    if (check_overrun(transfer, request, now_ns)) {
       const std::uint64_t missing_size = transfer.get_missing_size(request.range);
       // What arrived includes the content of a full queue.
       window_.limit_to((request.size - std::min(request.size, missing_size)) / 4, now_ns + get_round_trip_ns());
@@ -266,7 +276,8 @@ bool Requester::send_request(Transfer& transfer, OutstandingRequest& request, st
              item_count * transfer.item_size,
              now_ns,
              request.attempt,
-             live_loss_count_};
+             live_loss_count_,
+             request.lost_size};
 
   // A host that continues a transfer has seen the earlier multicasts, and really lacks these items.
   message.attempt = std::max(request.attempt, message.snapshot_sequence != 0 || is_paced() ? 1U : 0U);

@@ -25,7 +25,10 @@ class Requester {
   void finish_transfer() noexcept {
     reset();
     window_.remove_limit();
+    avoids_queues_ = false;
   }
+  // A hole could not be repaired during the snapshot. A paced one then slows down before a queue overflows.
+  void on_repair_refused() noexcept { avoids_queues_ = is_paced(); }
   void on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept;
   // `entry_count` is not 0 if the server is silent until it has copied that many entries into a snapshot.
   void on_pending(std::uint32_t host_index, std::uint64_t entry_count) noexcept;
@@ -47,6 +50,10 @@ class Requester {
   [[nodiscard]] bool is_paced() const noexcept { return window_.is_limited(); }
   // Whether the last poll found that the link was overrun.
   [[nodiscard]] bool has_overrun() const noexcept { return has_overrun_; }
+  // Whether it has left a server that answers but lacks the data, and has got none since.
+  [[nodiscard]] bool has_left_pending_server() const noexcept {
+    return !requests_.empty() && server_timeout_.was_failure_pending();
+  }
   // Whether the server's byte budget slows it.
   [[nodiscard]] bool is_throttled() const noexcept { return is_throttled_; }
 
@@ -57,6 +64,7 @@ class Requester {
     std::int64_t start_ns = 0;  // Of its timer.
     std::uint32_t attempt = 0;
     std::uint64_t live_loss_count = 0;  // The Requester's, when it was last sent.
+    std::uint64_t lost_size = 0;        // Of its earlier attempts that were mostly lost, together with live data.
     bool is_answered = false;           // In part, since it was last sent.
     bool is_repeat_due = false;
 
@@ -76,7 +84,7 @@ class Requester {
   // Returns whether it changed to another server.
   bool check_server(std::int64_t max_pending_timeouts, std::int64_t now_ns) noexcept;
   void poll_transfer(Transfer& transfer, std::int64_t now_ns) noexcept;
-  [[nodiscard]] bool has_overrun_link(const Transfer& transfer, const OutstandingRequest& request,
+  [[nodiscard]] bool check_overrun(const Transfer& transfer, OutstandingRequest& request,
                                       std::int64_t now_ns) const noexcept;
   void repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcept;
   void add_requests(Transfer& transfer, std::int64_t now_ns) noexcept;
@@ -106,6 +114,7 @@ class Requester {
   std::uint32_t server_index_ = 0;
   bool has_overrun_ = false;
   bool is_throttled_ = false;
+  bool avoids_queues_ = false;
   bool has_loss_ = false;  // Since the last poll.
 };
 

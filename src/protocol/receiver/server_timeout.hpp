@@ -38,10 +38,12 @@ class ServerTimeout {
     if (silent_count_ == 0 ? now_ns - last_progress_ns_ < max_pending_ns : silent_count_ < kMaxSilentCount)
       return false;
     last_progress_ns_ = now_ns;
-    silent_count_ = 0;
+    was_failure_pending_ = std::exchange(silent_count_, 0) == 0;
     ++failure_count_;
     return true;
   }
+  // Whether the last server that failed since the last progress kept answering "pending".
+  [[nodiscard]] bool was_failure_pending() const noexcept { return was_failure_pending_; }
 
  private:
   static constexpr std::size_t kMaxSilentCount = 2;
@@ -57,6 +59,7 @@ class ServerTimeout {
   std::size_t silent_count_ = 0;   // Timeouts since this server last answered.
   std::size_t failure_count_ = 0;  // Since the last progress.
   bool is_pending_ = false;
+  bool was_failure_pending_ = false;
 };
 
 }  // namespace furlong

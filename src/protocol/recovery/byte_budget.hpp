@@ -13,14 +13,15 @@ class ByteBudget {
   explicit ByteBudget(std::uint64_t bytes_per_second) noexcept
       : ns_per_byte_(static_cast<double>(kSecondNs) / static_cast<double>(bytes_per_second)) {}
 
-  [[nodiscard]] bool is_available(std::int64_t now_ns) const noexcept {
-    return virtual_finish_time_ns_ <= now_ns + kBurstNs;
+  // credit_size bytes of the earlier charges do not count.
+  [[nodiscard]] bool is_available(std::int64_t now_ns, std::uint64_t credit_size = 0) const noexcept {
+    return virtual_finish_time_ns_ - get_duration_ns(credit_size) <= now_ns + kBurstNs;
   }
 
   // Returns true once for each kExhaustionNs in which the budget was the limit without a pause.
   bool charge(std::uint64_t size, std::int64_t now_ns) noexcept {
     if (virtual_finish_time_ns_ < now_ns) virtual_finish_time_ns_ = busy_since_ns_ = now_ns;
-    virtual_finish_time_ns_ += static_cast<std::int64_t>(static_cast<double>(size) * ns_per_byte_);
+    virtual_finish_time_ns_ += get_duration_ns(size);
     if (now_ns - busy_since_ns_ < kExhaustionNs) return false;
     busy_since_ns_ = now_ns;
     return true;
@@ -30,6 +31,10 @@ class ByteBudget {
   // Longer than a server's sleep, so that sleeping does not lower the rate.
   static constexpr std::int64_t kBurstNs = 500 * kMicrosecondNs;
   static constexpr std::int64_t kExhaustionNs = 100 * kMillisecondNs;
+
+  [[nodiscard]] std::int64_t get_duration_ns(std::uint64_t size) const noexcept {
+    return static_cast<std::int64_t>(static_cast<double>(size) * ns_per_byte_);
+  }
 
   double ns_per_byte_;
   std::int64_t virtual_finish_time_ns_ = kNoTimeNs;

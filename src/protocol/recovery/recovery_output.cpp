@@ -6,6 +6,8 @@ namespace {
 // A first request can be late because its host was descheduled. A retry means that the host really lacks the range.
 constexpr std::int64_t kFirstRequestLingerNs = 20 * kMillisecondNs;
 constexpr std::int64_t kMinOutageIntervalNs = 100 * kMillisecondNs;
+// A send takes at most this much of a budget, or one datagram, so that a later repair does not wait long behind it.
+constexpr std::uint64_t kMinSendsPerSecond = 200;
 
 }  // namespace
 
@@ -52,20 +54,25 @@ void RecoveryOutput::schedule_request(SendScheduler& scheduler, std::uint32_t ho
 }
 
 std::optional<SendScheduler::Job> RecoveryOutput::find_job(SendScheduler& scheduler, std::uint64_t available_end,
-                                                           std::uint64_t max_size, std::int64_t now_ns) noexcept {
-  if (!total_budget_.is_available(now_ns)) return std::nullopt;
+                                                           std::uint64_t max_size, std::uint64_t credit_size, std::int64_t now_ns) noexcept {
+  if (!total_budget_.is_available(now_ns, credit_size)) return std::nullopt;
   return scheduler.find_job(available_end, max_size,
-                            [&](std::uint32_t host_index) { return host_budgets_[host_index].is_available(now_ns); });
+                            [&](std::uint32_t host_index) { return host_budgets_[host_index].is_available(now_ns, credit_size); });
 }
 
 bool RecoveryOutput::send_job(SendScheduler& scheduler, SendScheduler::Job job, const DatagramBatch& batch,
                               Counter counter, std::int64_t now_ns) noexcept {
   const ClusterConfig& config = context_.config;
   const bool is_multicast = job.destination == SendScheduler::kRepairGroup;
+  const std::uint64_t bytes_per_second =
+      is_multicast ? config.total_repair_bytes_per_second
+                   : std::min(config.total_repair_bytes_per_second, config.host_repair_bytes_per_second);
+  const std::size_t max_size =
+      std::max<std::size_t>(bytes_per_second / kMinSendsPerSecond / batch.datagram_size, 1) * batch.datagram_size;
   const std::size_t size =
       context_.transport.send(is_multicast ? config.get_endpoint(config.repair_group, Port::kRepair)
                                            : context_.get_endpoint(job.destination, Port::kWriter),
-                              batch);
+                              {batch.bytes.first(std::min(batch.bytes.size(), max_size)), batch.datagram_size});
   if (size == 0) return false;
   const auto last_datagram = batch.bytes.first(size).subspan((size - 1) / batch.datagram_size * batch.datagram_size);
   job.range.end =

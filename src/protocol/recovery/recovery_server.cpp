@@ -108,7 +108,7 @@ bool RecoveryServer::poll(std::int64_t now_ns) {
   bool has_sent = has_repair_requests && segment_.view && segment_.head &&
                   repairs_.send_repair(*segment_.view, *segment_.head, now_ns);
   const bool has_snapshot_requests = snapshots_.expire_requests(now_ns);
-  has_sent = (has_snapshot_requests && snapshots_.send_chunks(now_ns)) || has_sent;
+  has_sent = (has_snapshot_requests && segment_.view && snapshots_.send_chunks(*segment_.view, now_ns)) || has_sent;
   next_poll_ns_ =
       has_repair_requests || has_snapshot_requests ? now_ns + kPendingPollIntervalNs : next_announcement_ns_;
   return has_sent;

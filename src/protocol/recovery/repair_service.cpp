@@ -40,7 +40,7 @@ void RepairService::on_request(const SegmentView& view, const StreamState& head,
 bool RepairService::send_repair(const SegmentView& view, const StreamState& head, std::int64_t now_ns) noexcept {
   BatchEncoder& encoder = output_.get_encoder();
   std::optional<SendScheduler::Job> job =
-      output_.find_job(scheduler_, head.next_sequence, encoder.get_max_update_count(), now_ns);
+      output_.find_job(scheduler_, head.next_sequence, encoder.get_max_update_count(), credit_size_, now_ns);
   if (!job) return false;
 
   encoder.begin_data(MessageType::kRepair, head.epoch);

@@ -10,6 +10,7 @@ class RepairService {
  public:
   RepairService(const ClusterConfig& config, std::uint64_t ring_slots, RecoveryOutput& output)
       : window_size_(config.get_reorder_window_size()),
+        credit_size_(2 * config.get_max_datagram_size()),
         output_(output),
         scheduler_(output.make_scheduler()),
         history_(ring_slots),
@@ -41,6 +42,7 @@ class RepairService {
   }
 
   std::uint64_t window_size_;
+  std::uint64_t credit_size_;  // A repair does not wait for the budget that the last chunk took.
   RecoveryOutput& output_;
   SendScheduler scheduler_;
   RepairHistory history_;

@@ -42,6 +42,10 @@ class SendScheduler {
     return hosts_[host_index].ranges.contains({item, item + 1});
   }
 
+  [[nodiscard]] bool has_request(std::uint32_t host_index) const noexcept {
+    return !hosts_[host_index].ranges.is_empty();
+  }
+
   // The next items below available_end, for the group or else for the next host in turn that is_allowed(host_index).
   template <typename IsAllowed>
   [[nodiscard]] std::optional<Job> find_job(std::uint64_t available_end, std::uint64_t max_size,

@@ -11,7 +11,8 @@ constexpr std::uint64_t kMinAnnouncedEntryCount = 50'000;
 }  // namespace
 
 SnapshotService::SnapshotService(const HostContext& context, RecoveryOutput& output)
-    : counters_(context.counters),
+    : config_(context.config),
+      counters_(context.counters),
       output_(output),
       snapshots_{
           {{StateTable(context.config.max_instruments, context.config.user_kind_count), output.make_scheduler()},
@@ -32,20 +33,16 @@ bool SnapshotService::expire_requests(std::int64_t now_ns) noexcept {
 
 void SnapshotService::on_request(const SegmentView& view, const StreamState& head, std::uint32_t host_index,
                                  const RequestMessage& request, std::int64_t now_ns) noexcept {
-  const bool is_continuation = request.snapshot_sequence != 0;
   // A snapshot that is not behind the host's own table can be sent as a difference.
   const std::uint64_t minimum_sequence =
       std::max(request.minimum_sequence, request.base.precedes(head) ? request.base.next_sequence : 0);
-  SharedSnapshot* snapshot =
-      is_continuation ? nullptr : provide_snapshot(view, head, host_index, minimum_sequence, now_ns);
-  for (SharedSnapshot& shared : snapshots_) {
-    if (shared.build_time_ns && shared.get_sequence() == request.snapshot_sequence) snapshot = &shared;
+  SharedSnapshot* snapshot = nullptr;
+  if (head.next_sequence >= minimum_sequence) {
+    snapshot = find_transfer(host_index, request.snapshot_sequence);
+    if (snapshot == nullptr) snapshot = provide_snapshot(view, head, host_index, minimum_sequence, now_ns);
   }
-  if (snapshot == nullptr) {
-    output_.send_status(host_index, {is_continuation ? StatusReason::kSnapshotUnavailable : StatusReason::kPending,
-                                     request.snapshot_sequence});
-    return;
-  }
+  if (snapshot == nullptr) return output_.send_status(host_index, {StatusReason::kPending});
+  snapshot->minimum_sequence = std::max(snapshot->minimum_sequence, request.minimum_sequence);
   snapshot->last_request_ns = now_ns;
   const StreamPosition& position = snapshot->table.get_position();
   const std::uint64_t base_sequence = request.base.precedes(position) ? request.base.next_sequence : 0;
@@ -60,11 +57,22 @@ void SnapshotService::on_request(const SegmentView& view, const StreamState& hea
                            kTypicalEncodedStateSize, now_ns);
 }
 
+SnapshotService::SharedSnapshot* SnapshotService::find_transfer(std::uint32_t host_index,
+                                                                std::uint64_t snapshot_sequence) noexcept {
+  SharedSnapshot* result = nullptr;
+  for (SharedSnapshot& snapshot : snapshots_) {
+    if (!snapshot.build_time_ns) continue;
+    if (snapshot.scheduler.has_request(host_index)) return &snapshot;
+    const bool is_candidate = snapshot_sequence != 0 && snapshot.get_sequence() >= snapshot_sequence;
+    if (is_candidate && (result == nullptr || snapshot.get_sequence() < result->get_sequence())) result = &snapshot;
+  }
+  return result;
+}
+
 SnapshotService::SharedSnapshot* SnapshotService::provide_snapshot(const SegmentView& view, const StreamState& head,
                                                                    std::uint32_t host_index,
                                                                    std::uint64_t minimum_sequence,
                                                                    std::int64_t now_ns) noexcept {
-  if (head.next_sequence < minimum_sequence) return nullptr;
   if (snapshots_[0].build_time_ns < snapshots_[1].build_time_ns) std::swap(snapshots_[0], snapshots_[1]);
   SharedSnapshot& newer = snapshots_[0];
   SharedSnapshot& older = snapshots_[1];
@@ -84,27 +92,53 @@ SnapshotService::SharedSnapshot* SnapshotService::provide_snapshot(const Segment
       return nullptr;
     }
   }
-  // The host would otherwise take the silence for a failure, and a second server would send the table too.
-  if (head.instrument_count >= kMinAnnouncedEntryCount)
-    output_.send_status(host_index, {.snapshot_entry_count = static_cast<std::uint32_t>(head.instrument_count)});
+  announce_build(host_index, head);
   target->scheduler.clear();
-  target->build_time_ns.reset();
   target->shared_base_sequence = kMaxSequence;
-  if (!target->table.copy_from(view) || target->table.get_position().epoch != head.epoch || !view.has_intact_table())
-    return nullptr;
-  target->build_time_ns = now_ns;
-  target->entries = target->table.make_snapshot_entries();
-  target->checksum = compute_table_checksum(target->entries, target->table.get_user_values());
-  counters_[Counter::kSnapshotsBuilt].add();
-  return target;
+  return build_snapshot(*target, view, head.epoch, now_ns) ? target : nullptr;
 }
 
-bool SnapshotService::send_chunks(std::int64_t now_ns) noexcept {
+// The host would otherwise take the silence for a failure, and a second server would send the table too.
+void SnapshotService::announce_build(std::uint32_t host_index, const StreamState& head) noexcept {
+  if (head.instrument_count >= kMinAnnouncedEntryCount)
+    output_.send_status(host_index, {.snapshot_entry_count = static_cast<std::uint32_t>(head.instrument_count)});
+}
+
+bool SnapshotService::build_snapshot(SharedSnapshot& snapshot, const SegmentView& view, Epoch epoch,
+                                     std::int64_t now_ns) noexcept {
+  snapshot.minimum_sequence = 0;
+  if (!snapshot.table.copy_from(view) || snapshot.table.get_position().epoch != epoch || !view.has_intact_table()) {
+    snapshot.build_time_ns.reset();
+    snapshot.scheduler.clear();
+    return false;
+  }
+  snapshot.build_time_ns = now_ns;
+  snapshot.entries = snapshot.table.make_snapshot_entries();
+  snapshot.checksum = compute_table_checksum(snapshot.entries, snapshot.table.get_user_values());
+  counters_[Counter::kSnapshotsBuilt].add();
+  return true;
+}
+
+// Returns whether the snapshot is still valid.
+bool SnapshotService::renew_snapshot(SharedSnapshot& snapshot, const SegmentView& view, std::int64_t now_ns) noexcept {
+  const std::optional<StreamState> head = view.read_head();
+  const std::uint64_t sequence = snapshot.get_sequence();
+  if (!head || (sequence >= snapshot.minimum_sequence &&
+                head->next_sequence <= sequence + config_.get_reorder_window_size() / 2)) {
+    return true;
+  }
+  for (std::uint32_t host_index = 0; host_index < config_.hosts.size(); ++host_index) {
+    if (snapshot.scheduler.has_request(host_index)) announce_build(host_index, *head);
+  }
+  return build_snapshot(snapshot, view, snapshot.table.get_position().epoch, now_ns);
+}
+
+bool SnapshotService::send_chunks(const SegmentView& view, std::int64_t now_ns) noexcept {
   bool has_sent = false;
   for (SharedSnapshot& snapshot : snapshots_) {
     const std::optional<SendScheduler::Job> job =
-        output_.find_job(snapshot.scheduler, kMaxSequence, kMaxSequence, now_ns);
-    if (!job) continue;
+        output_.find_job(snapshot.scheduler, kMaxSequence, kMaxSequence, 0, now_ns);
+    if (!job || !renew_snapshot(snapshot, view, now_ns)) continue;
     const std::uint64_t base_sequence = job->destination == SendScheduler::kRepairGroup
                                             ? snapshot.shared_base_sequence
                                             : snapshot.base_sequences[job->destination];
