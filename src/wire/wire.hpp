@@ -112,11 +112,11 @@ struct ProbeMessage {
 enum class StatusReason : std::uint8_t {
   kAnnouncement,
   kProbeReply,
-  kUnverified,           // The request lacked the cookie that this message carries.
-  kPending,              // The server lacks the data, or is building a snapshot of snapshot_entry_count entries.
-  kRepairUnavailable,    // The requested update at unavailable_sequence is gone.
-  kQueued,               // The requested snapshot chunks wait for the server's byte budget.
-  kStatedLoss,           // It describes no segment, and has only highest_epoch, the feed session and loss_sequence.
+  kUnverified,         // The request lacked the cookie that this message carries.
+  kPending,            // The server lacks the data, or is building a snapshot of snapshot_entry_count entries.
+  kRepairUnavailable,  // The requested update at unavailable_sequence is gone.
+  kQueued,             // The requested snapshot chunks wait for the server's byte budget.
+  kStatedLoss,         // It describes no segment, and has only highest_epoch, the feed session and loss_sequence.
 };
 
 // What the sender's segment holds. Its epoch is zero if the segment has no table.

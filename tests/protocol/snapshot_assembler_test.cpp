@@ -71,9 +71,9 @@ class ContinuedSnapshot : public testing::TestWithParam<bool> {
     if (ids.is_empty()) ids = all_ids;
     ids.end = std::min(ids.end, ids.begin + 1 + draw_below(6));
     const detail::UserValueTable& values = table_.get_user_values();
-    const DatagramBatch batch = encoder_.encode_chunks(table_.get_position(), entries, ids,
-                                                       assembler.get_base().next_sequence,
-                                                       compute_table_checksum(entries, values), values);
+    const DatagramBatch batch =
+        encoder_.encode_chunks(table_.get_position(), entries, ids, assembler.get_base().next_sequence,
+                               compute_table_checksum(entries, values), values);
     return {batch.bytes.begin(), batch.bytes.end()};
   }
 

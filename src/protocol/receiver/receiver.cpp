@@ -270,8 +270,8 @@ void Receiver::install_snapshot() noexcept {
     start_snapshot();
     return;
   }
-  writer_.install(assembler_.get_position().value_or(StreamPosition{}), assembler_.get_entries(), {}, kInLossFlag, transition_.get_epoch_start(),
-                  assembler_.get_user_values());
+  writer_.install(assembler_.get_position().value_or(StreamPosition{}), assembler_.get_entries(), {}, kInLossFlag,
+                  transition_.get_epoch_start(), assembler_.get_user_values());
   snapshot_requester_.finish_transfer();
   finish_transition();
   context_.counters[Counter::kSnapshotsInstalled].add();
@@ -392,7 +392,9 @@ void Receiver::poll_repairs(std::int64_t now_ns) noexcept {
   // Rounding keeps the requests large while the window advances.
   const std::uint64_t end = get_window_end() & ~(context_.config.get_reorder_window_size() / 4 - 1);
   const std::uint64_t known_end =
-      is_repairable() || !assembler_.has_all_entries() ? highest_live_sequence_ : std::max(highest_live_sequence_, assembler_.get_position().value_or(StreamPosition{}).next_sequence);
+      is_repairable() || !assembler_.has_all_entries()
+          ? highest_live_sequence_
+          : std::max(highest_live_sequence_, assembler_.get_position().value_or(StreamPosition{}).next_sequence);
   requester_.poll_repairs(epoch_, window_.get_held(), {hole, std::max(hole, std::min(end, known_end))},
                           !catch_up_.is_active(), now_ns);
   if (requester_.is_paced() || !is_repairable()) window_.retain_from(get_first_unwritten_sequence());

@@ -199,7 +199,7 @@ std::int64_t Requester::get_timeout_ns(const OutstandingRequest& request) const 
 // Most of a transfer is also missing if its server was preempted, or if this host joined a multicast late. Neither
 // costs live data.
 bool Requester::check_overrun(const Transfer& transfer, OutstandingRequest& request,
-                                 std::int64_t now_ns) const noexcept {
+                              std::int64_t now_ns) const noexcept {
   if (live_loss_count_ == request.live_loss_count) return false;
   // A transfer below kMinOverrunSize would otherwise overrun the link at every attempt, and never be paced.
   const std::uint64_t missing_size = transfer.get_missing_size(request.range);

@@ -85,7 +85,7 @@ class Requester {
   bool check_server(std::int64_t max_pending_timeouts, std::int64_t now_ns) noexcept;
   void poll_transfer(Transfer& transfer, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool check_overrun(const Transfer& transfer, OutstandingRequest& request,
-                                      std::int64_t now_ns) const noexcept;
+                                   std::int64_t now_ns) const noexcept;
   void repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcept;
   void add_requests(Transfer& transfer, std::int64_t now_ns) noexcept;
   // Asks for the leading holes of request.range, up to max_size bytes, and shrinks the range to them. Returns whether

@@ -54,10 +54,12 @@ void RecoveryOutput::schedule_request(SendScheduler& scheduler, std::uint32_t ho
 }
 
 std::optional<SendScheduler::Job> RecoveryOutput::find_job(SendScheduler& scheduler, std::uint64_t available_end,
-                                                           std::uint64_t max_size, std::uint64_t credit_size, std::int64_t now_ns) noexcept {
+                                                           std::uint64_t max_size, std::uint64_t credit_size,
+                                                           std::int64_t now_ns) noexcept {
   if (!total_budget_.is_available(now_ns, credit_size)) return std::nullopt;
-  return scheduler.find_job(available_end, max_size,
-                            [&](std::uint32_t host_index) { return host_budgets_[host_index].is_available(now_ns, credit_size); });
+  return scheduler.find_job(available_end, max_size, [&](std::uint32_t host_index) {
+    return host_budgets_[host_index].is_available(now_ns, credit_size);
+  });
 }
 
 bool RecoveryOutput::send_job(SendScheduler& scheduler, SendScheduler::Job job, const DatagramBatch& batch,

@@ -30,7 +30,8 @@ class RecoveryOutput {
                         bool is_recent = true) noexcept;
   // The next job that the budgets allow, if credit_size of the bytes sent do not count.
   [[nodiscard]] std::optional<SendScheduler::Job> find_job(SendScheduler& scheduler, std::uint64_t available_end,
-                                                           std::uint64_t max_size, std::uint64_t credit_size, std::int64_t now_ns) noexcept;
+                                                           std::uint64_t max_size, std::uint64_t credit_size,
+                                                           std::int64_t now_ns) noexcept;
   // Sends `batch`, which has the leading items of `job`. Returns whether the transport took any.
   bool send_job(SendScheduler& scheduler, SendScheduler::Job job, const DatagramBatch& batch, Counter counter,
                 std::int64_t now_ns) noexcept;

@@ -44,8 +44,7 @@ class SnapshotService {
   [[nodiscard]] SharedSnapshot* find_transfer(std::uint32_t host_index, std::uint64_t snapshot_sequence) noexcept;
   void announce_build(std::uint32_t host_index, const StreamState& head) noexcept;
   // Keeps the snapshot's requests, unless it fails.
-  bool build_snapshot(SharedSnapshot& snapshot, const SegmentView& view, Epoch epoch,
-                      std::int64_t now_ns) noexcept;
+  bool build_snapshot(SharedSnapshot& snapshot, const SegmentView& view, Epoch epoch, std::int64_t now_ns) noexcept;
   bool renew_snapshot(SharedSnapshot& snapshot, const SegmentView& view, std::int64_t now_ns) noexcept;
 
   const ClusterConfig& config_;
