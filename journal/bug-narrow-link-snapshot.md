@@ -1,13 +1,31 @@
-# Open: a host on a narrow link can stay blind
+# A host on a narrow link, or under a low budget, stayed blind
 
 **Found by** the measurements of [recovery-pacing.md](recovery-pacing.md), which left it as a documented limit.
 
-**Symptom.** If a snapshot takes longer than the extended reorder window lasts (4.4 s at 2M updates/s by default), the host never becomes live.
-In `TimedCluster`, with 4,000 instruments, a window of 8,192 and a link of 1.02 times the stream, it is not live 3 s after an outage.
+**Symptom.** If a snapshot took longer than the extended reorder window lasts (4.4 s at 2M updates/s by default), the host never became live.
 
-**Cause, by reading.** A snapshot is exact at one sequence, so the host must hold every later update until the last chunk arrives.
+**Cause.** A snapshot is exact at one sequence, so the host had to hold every later update until the last chunk arrived.
 
-**Not fixed; nothing was tried.** The host would have to apply live updates to the entries that it has, and take each further chunk from a newer
-snapshot. The other recorded form, a queue of 0.2 ms under a rate that swings by 40%, was not run again.
+**Fix.** A server sends no chunk that is over half a reorder window behind its stream. It rebuilds the snapshot in place, and keeps the queued requests.
+The host applies the updates that are five eighths of a window old to the entries that it has. An entry's own sequence says whether it lacks an update, so
+entries of different snapshots mix. With the last chunk the host applies the rest, and installs the table only if it has the latest snapshot's checksum.
+A replaced snapshot or a dead server no longer discards chunks either, so the status "snapshot unavailable" is gone.
 
-**Test.** `NarrowLinkWithSmallWindow.CarriesASnapshotThatOutlastsTheWindow` is expected to fail.
+A matrix of `TimedCluster` runs (budgets of 0.1 to 40 MB/s, links of 1.02 and 1.05 times the stream, queues of 0.2 to 50 ms, rings of 8 to 500 ms, one and
+four hosts, random loss) showed three more causes:
+
+- A snapshot below 256 kB never counted as an overrun, so it was never paced: 500 MB were sent for 0.4 MB. The losses of its attempts now add up.
+- At 100 kB/s one batch took the budget for 0.64 s, in which a hole left the ring. A send now takes at most 5 ms of a budget, and repairs have a credit of two datagrams.
+- The congestion window grows until the queue overflows. If the ring lasts less than twice the queue, that hole cannot be repaired. After such a refusal,
+  a queue of 1 ms counts as congestion.
+
+**What stays.** Behind a queue of 0.2 ms, a rate that swings by 40% each millisecond loses 13% of the stream without any recovery traffic. A single such host
+recovers with rings of 65 and 500 ms, but not of 8 ms. With rings of 8 or 65 ms, a queue of 50 ms and random loss, a host can go on taking snapshots,
+since it learns of a hole after the ring has lost it.
+
+**Tests.** `NarrowLinkWithSmallWindow`, `LowBudgetWithSmallWindow`, and `ContinuedSnapshot` for moved symbols, new ids, feed gaps and user-defined kinds.
+With real processes, 8,000 instruments, 500,000 updates/s, a window of 16,384 and 100 kB/s, the new host was live after 4.5 to 5.5 s in five runs, and after
+0.1 s with the default budget. 0.3.0 was not live after 15 s. `recovery/snapshot_under_byte_budget_never_completes.py` still passes.
+
+**Cost.** During a long transfer a server copies its table once in each half window, which is at most one entry for each update. A receiver has a second symbol
+directory, of which about 3 MiB are resident by default. Status reason 5 is now "queued".
