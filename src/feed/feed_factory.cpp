@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <random>
 #include <stdexcept>
 #include <system_error>
 
@@ -13,6 +14,7 @@
 #include "feed/live/udp_source.hpp"
 #include "feed/refreshing_trace.hpp"
 #include "os/logger.hpp"
+#include "wire/wire.hpp"
 
 namespace furlong {
 namespace {
@@ -24,8 +26,14 @@ struct MeasuredTrace {
   std::unique_ptr<Trace> trace;
   std::int64_t duration_ns = 0;
   std::uint32_t instrument_count = 0;
+  std::uint64_t input_hash = 0;
   bool may_be_stale = false;
 };
+
+template <typename... Values>
+void add_to_hash(std::uint64_t& hash, const Values&... values) {
+  ((hash = derive_secret(hash, hash_bytes(std::as_bytes(std::span(&values, 1))))), ...);
+}
 
 // A replay decodes the files twice, so that no bad row interrupts it. So does a conversion that needs their duration.
 MeasuredTrace measure_files(const FeedConfig& config, std::span<const InputFile> files, FileOptions options,
@@ -36,9 +44,11 @@ MeasuredTrace measure_files(const FeedConfig& config, std::span<const InputFile>
     pipe->throw_error("replay_duration needs the input's duration, which a pipe does not tell; use speed");
   }
   result.may_be_stale = pipe != files.end();
+  if (pipe != files.end()) result.input_hash = std::random_device()();  // Its content is unknown.
   if (pipe == files.end() && (use != TraceUse::kConversion || config.replay_duration_ns != 0)) {
     visit_trace(*open_files(files, options), [&](std::int64_t time_ns, const Update& update) {
       result.duration_ns = time_ns;
+      add_to_hash(result.input_hash, time_ns, update);
       result.may_be_stale |= update.kind == kStaleMarker;
       if (update.instrument_id < options.max_instruments)
         result.instrument_count = std::max(result.instrument_count, update.instrument_id + 1);
@@ -55,7 +65,14 @@ MeasuredTrace make_generator(GeneratorConfig config, std::uint32_t max_instrumen
                                             config.instrument_count, max_instruments));
   }
   config.max_listing_count = std::min(config.max_listing_count, max_instruments - config.instrument_count);
-  return {std::make_unique<Generator>(config), config.duration_ns, config.instrument_count + config.max_listing_count};
+  MeasuredTrace result{std::make_unique<Generator>(config), config.duration_ns,
+                       config.instrument_count + config.max_listing_count};
+  add_to_hash(result.input_hash, config.seed, config.instrument_count, config.duration_ns, config.update_count,
+              config.rate, config.burst_rate, config.burst_period_ns, config.burst_duration_ns, config.burstiness,
+              config.updates_per_instant, config.zipf_exponent, config.hot_set_period_ns, config.dormant_fraction,
+              config.trade_fraction, config.halts_per_second, config.halt_duration_ns, config.listings_per_second,
+              config.max_listing_count);
+  return result;
 }
 
 std::int64_t get_refresh_cycle_ns(const FeedConfig& config) {
@@ -71,16 +88,16 @@ MeasuredTrace apply_speed(MeasuredTrace input, const FeedConfig& config) {
   return input;
 }
 
-std::unique_ptr<Trace> add_refresh_cycle(MeasuredTrace input, const FeedConfig& config, TraceUse use) {
-  if (get_refresh_cycle_ns(config) == 0) return std::move(input.trace);
-  return std::make_unique<RefreshingTrace>(std::move(input.trace), get_refresh_cycle_ns(config), input.instrument_count,
-                                           use == TraceUse::kEndlessReplay);
+MeasuredTrace add_refresh_cycle(MeasuredTrace input, const FeedConfig& config, TraceUse use) {
+  if (get_refresh_cycle_ns(config) == 0) return input;
+  add_to_hash(input.input_hash, get_refresh_cycle_ns(config), config.speed, config.replay_duration_ns);
+  input.trace = std::make_unique<RefreshingTrace>(std::move(input.trace), get_refresh_cycle_ns(config),
+                                                  input.instrument_count, use == TraceUse::kEndlessReplay);
+  return input;
 }
 
-}  // namespace
-
-std::unique_ptr<Trace> make_file_trace(const FeedConfig& config, std::span<const InputFile> files, FileOptions options,
-                                       TraceUse use, std::int64_t max_age_ns) {
+MeasuredTrace open_file_input(const FeedConfig& config, std::span<const InputFile> files, FileOptions options,
+                              TraceUse use, std::int64_t max_age_ns) {
   validate_feed_config(config, options.max_instruments);
   options.user_kind_count = config.user_kind_count;
   options.csv = config.csv;
@@ -98,10 +115,10 @@ std::unique_ptr<Trace> make_file_trace(const FeedConfig& config, std::span<const
   return add_refresh_cycle(std::move(input), config, use);
 }
 
-std::unique_ptr<Trace> make_trace(const FeedConfig& config, std::uint32_t max_instruments, TraceUse use,
-                                  std::int64_t max_age_ns) try {
+MeasuredTrace open_input(const FeedConfig& config, std::uint32_t max_instruments, TraceUse use,
+                         std::int64_t max_age_ns) try {
   if (!config.path.empty()) {
-    return make_file_trace(config, find_input_files({&config.path, 1}), {.max_instruments = max_instruments}, use,
+    return open_file_input(config, find_input_files({&config.path, 1}), {.max_instruments = max_instruments}, use,
                            max_age_ns);
   }
   validate_feed_config(config, max_instruments);
@@ -110,10 +127,24 @@ std::unique_ptr<Trace> make_trace(const FeedConfig& config, std::uint32_t max_in
   throw std::runtime_error(fmt::format("feed.path = {}", error.what()));
 }
 
+}  // namespace
+
+std::unique_ptr<Trace> make_file_trace(const FeedConfig& config, std::span<const InputFile> files, FileOptions options,
+                                       TraceUse use, std::int64_t max_age_ns) {
+  return open_file_input(config, files, std::move(options), use, max_age_ns).trace;
+}
+
+std::unique_ptr<Trace> make_trace(const FeedConfig& config, std::uint32_t max_instruments, TraceUse use,
+                                  std::int64_t max_age_ns) {
+  return open_input(config, max_instruments, use, max_age_ns).trace;
+}
+
 std::unique_ptr<PacedSource> make_paced_source(const FeedConfig& config, std::uint32_t max_instruments,
                                                std::int64_t max_age_ns) {
-  return std::make_unique<PacedSource>(make_trace(config, max_instruments, TraceUse::kReplay, max_age_ns),
-                                       PacingOptions{.start_time_ns = config.start_time_ns});
+  MeasuredTrace input = open_input(config, max_instruments, TraceUse::kReplay, max_age_ns);
+  return std::make_unique<PacedSource>(
+      std::move(input.trace),
+      PacingOptions{.start_time_ns = config.start_time_ns, .input_hash = static_cast<std::uint32_t>(input.input_hash)});
 }
 
 std::unique_ptr<FeedSource> make_feed_source(const FeedConfig& config, const ClusterConfig& cluster,

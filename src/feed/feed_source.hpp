@@ -24,6 +24,9 @@ class FeedSource {
   // value read before the call. Never blocks or allocates.
   [[nodiscard]] virtual const FeedBatch* poll(std::int64_t now_ns) = 0;
 
+  // For a file or the generator: moves the schedule ahead, so that every update before next_sequence is due at once.
+  virtual void fast_forward(std::uint64_t /*next_sequence*/) noexcept {}
+
   // True if a poll that returned null left input unread. The caller must then poll again instead of sleeping.
   [[nodiscard]] virtual bool has_backlog() const noexcept { return false; }
 

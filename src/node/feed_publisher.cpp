@@ -28,6 +28,7 @@ void FeedPublisher::poll_feed() {
     reset_count_ = reset_count;
     source_->forget_positions();
   }
+  if (!is_feed_shared_) source_->fast_forward(node_->get_resume_sequence());
   const FeedBatch* const polled = source_->poll(now_ns);
   if (polled != nullptr) node_->admit_batch(*polled, now_ns);
   if (polled != nullptr || source_->has_backlog()) {

@@ -21,10 +21,12 @@ constexpr std::int64_t kLossAnnouncementTimeoutNs = 500 * kMillisecondNs;
 PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host, const Options& options)
     : host_(config, host, Role::kPublisher),
       control_pipe_(config, host),
-      core_(
-          host_.get_context(), host_.get_writer(),
-          {.get_time_ns = get_time_ns, .get_wall_time_ns = get_wall_time_ns, .is_feed_shared = options.is_feed_shared},
-          get_time_ns()),
+      core_(host_.get_context(), host_.get_writer(),
+            {.get_time_ns = get_time_ns,
+             .get_wall_time_ns = get_wall_time_ns,
+             .is_feed_shared = options.is_feed_shared,
+             .is_new_run = !host_.has_last_writer_crashed()},
+            get_time_ns()),
       loop_(host_.get_loop_context(), core_),
       follower_(host_.get_loop_context(), core_),
       uses_follower_(config.count_publishers() > 1),
@@ -52,6 +54,7 @@ PublisherNode::~PublisherNode() {
   while (has_unpublished_loss() && get_time_ns() < deadline_ns) {
     if (!poll()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
+  if (is_active()) core_.announce_stop();
 }
 
 PublishResult PublisherNode::publish_batch(const FeedBatch& batch) noexcept {

@@ -60,6 +60,7 @@ class PublisherNode {
   [[nodiscard]] StandbyReadiness get_readiness() const noexcept { return follower_.get_readiness(); }
   [[nodiscard]] bool is_ready() const noexcept { return get_readiness() == StandbyReadiness::kReady; }
   [[nodiscard]] std::uint64_t get_reset_count() const noexcept { return follower_.get_reset_count(); }
+  [[nodiscard]] std::uint64_t get_resume_sequence() const noexcept { return follower_.get_resume_sequence(); }
   [[nodiscard]] StreamPosition read_position() noexcept;
   [[nodiscard]] const WriterHost& get_host() const noexcept { return host_; }
   [[nodiscard]] bool is_segment_removed() const noexcept { return monitor_.is_segment_removed(); }

@@ -31,6 +31,10 @@ class WriterHost {
   }
   [[nodiscard]] StatisticsFile& get_statistics_file() noexcept { return statistics_file_; }
   [[nodiscard]] HostListReloader& get_reloader() noexcept { return reloader_; }
+  // False if the segment is new, or its last writer stopped cleanly.
+  [[nodiscard]] bool has_last_writer_crashed() const noexcept {
+    return last_state_.epoch != Epoch{} && (last_state_.flags & kStoppedFlag) == 0;
+  }
   [[nodiscard]] bool has_new_hosts() const noexcept { return reloader_.get_version() != config_.host_list_version; }
   void update_hosts() {
     if (reloader_.update_hosts(config_)) [[unlikely]]
@@ -43,6 +47,7 @@ class WriterHost {
   SegmentFile segment_file_;  // Before the sockets, so that a second writer is told about the lock, not about a port.
   StatisticsFile statistics_file_;
   std::unique_ptr<UdpTransport> transport_;
+  StreamState last_state_ = segment_file_.get_view().read_last_state();  // Before writer_ changes its flags.
   SegmentWriter writer_;
   HostContext context_;
   HostClock clock_;

@@ -30,7 +30,7 @@ std::size_t BatchEncoder::get_max_update_count() const noexcept {
 
 void BatchEncoder::begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address,
                               std::uint64_t stream_flags) noexcept {
-  data_header_.feed_flags = static_cast<std::uint16_t>(stream_flags & kFeedFaultFlags);
+  data_header_.feed_flags = static_cast<std::uint16_t>(stream_flags & (kFeedFaultFlags | kStoppedFlag));
   data_header_.header.type = type;
   data_header_.header.epoch = epoch;
   data_header_.publisher_address = publisher_address;

@@ -14,6 +14,7 @@ namespace furlong {
 inline constexpr std::uint64_t kPrivateSessionFlag = std::uint64_t{1} << 63U;
 // A file or the generator. Its session starts at the beginning of the feed, so its table lacks nothing.
 inline constexpr std::uint64_t kReplaySessionFlag = std::uint64_t{1} << 62U;
+inline constexpr unsigned kReplayNonceBitCount = 30;  // The 32 bits above them are a hash of the replay's input.
 
 [[nodiscard]] constexpr bool is_private_session(std::uint64_t session_id) noexcept {
   return (session_id & kPrivateSessionFlag) != 0;
@@ -28,8 +29,15 @@ inline constexpr std::uint64_t kReplaySessionFlag = std::uint64_t{1} << 62U;
 [[nodiscard]] constexpr std::int64_t make_private_session(std::uint64_t random_seed) noexcept {
   return static_cast<std::int64_t>((random_seed & ~kReplaySessionFlag) | kPrivateSessionFlag);
 }
-[[nodiscard]] constexpr std::int64_t make_replay_session(std::uint64_t random_seed) noexcept {
-  return static_cast<std::int64_t>(random_seed | kReplaySessionFlag | kPrivateSessionFlag);
+// input_hash identifies the updates and their numbering.
+[[nodiscard]] constexpr std::int64_t make_replay_session(std::uint64_t random_seed,
+                                                         std::uint32_t input_hash = 0) noexcept {
+  const std::uint64_t nonce = random_seed % (std::uint64_t{1} << kReplayNonceBitCount);
+  return static_cast<std::int64_t>(nonce | std::uint64_t{input_hash} << kReplayNonceBitCount | kReplaySessionFlag |
+                                   kPrivateSessionFlag);
+}
+[[nodiscard]] constexpr bool are_replays_of_one_input(std::uint64_t session_id, std::uint64_t other_id) noexcept {
+  return is_replay_session(session_id) && (session_id ^ other_id) >> kReplayNonceBitCount == 0;
 }
 
 inline constexpr std::int64_t kMaxFeedTimeNs = std::int64_t{1} << 62U;

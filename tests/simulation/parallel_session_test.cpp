@@ -4,7 +4,6 @@
 
 #include "furlong/subscriber.hpp"
 #include "simulation/failover_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -24,7 +23,8 @@ class ParallelSessions : public testing::Test {
     std::uint64_t restart_count = 0;
   };
 
-  ParallelSessions() {
+  explicit ParallelSessions(std::uint32_t publisher_count = 2) {
+    config_.hosts[1].is_publisher = config_.hosts[1].is_recovery = publisher_count == 2;
     for (std::uint32_t index = 0; index < config_.hosts.size(); ++index) {
       hosts_.push_back(std::make_unique<Host>(config_, index, network_, random_, 1));
       hosts_.back()->step(0);
@@ -269,7 +269,19 @@ TEST_F(ParallelSessionsWithAMissedQuote, EqualSourceTimesKeepNoOlderQuote) {
 
 TEST_F(ParallelSessionsWithAMissedQuote, StandbyTakesOverInAQuietMarket) {
   miss_last_quotes_and_crash();
-  test_support::expect_failure("private-session-order", [&] { EXPECT_EQ(subscriber_->get_status(), Status::kLive); });
+  EXPECT_EQ(subscriber_->get_status(), Status::kLive);
+  EXPECT_FALSE(subscriber_->get_fresh_quote({0}));
+  quiet_start_ns_ = INT64_MAX;
+  run_until(now_ns_ + 10 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessionsWithAMissedQuote, SlowFeedTakesNoQuoteBackAfterTheTakeover) {
+  miss_last_quotes_and_crash();
+  ASSERT_TRUE(hosts_[1]->get_publisher()->is_active());
+  handlers_[1].delay_ns = now_ns_ - 890 * kMillisecondNs;
+  run_until(now_ns_ + 20 * kMillisecondNs);
+  EXPECT_EQ(subscriber_->get_fresh_quote({0}).value_or(Quote{}).bid_price, quiet_start_ns_ - kStepNs);
 }
 
 TEST_F(ParallelSessions, RestartedReplayTakesNoQuoteBack) {
@@ -278,7 +290,8 @@ TEST_F(ParallelSessions, RestartedReplayTakesNoQuoteBack) {
   run_until(3 * kSecondNs);
   hosts_[0]->crash_writer(now_ns_);
   handlers_[0] = {.start_ns = now_ns_, .delay_ns = now_ns_, .restart_count = 1};
-  test_support::expect_failure("private-session-order", [&] { run_until(4 * kSecondNs); });
+  run_until(5200 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
 }
 
 TEST_F(ParallelSessions, IsolationOfTheStandbyCostsNoVolume) {
@@ -287,8 +300,29 @@ TEST_F(ParallelSessions, IsolationOfTheStandbyCostsNoVolume) {
   network_.impair({kSecondNs, ~2U, 2U, Impairment::kAll, 100});
   run_until(2 * kSecondNs);
   ASSERT_TRUE(subscriber_->get_fresh_quote({0}));
-  test_support::expect_failure("private-session-order", [&] { EXPECT_EQ(subscriber_->get_fresh_volume({0}), 5000U); });
+  EXPECT_EQ(subscriber_->get_fresh_volume({0}), 5000U);
+  EXPECT_EQ(hosts_[1]->get_position().epoch, hosts_[0]->get_active_epoch());
 }
+
+class SoleUnsequencedPublisher : public ParallelSessions, public testing::WithParamInterface<bool> {
+ protected:
+  SoleUnsequencedPublisher() : ParallelSessions(1) {}
+};
+
+TEST_P(SoleUnsequencedPublisher, RestartGivesNoPartialVolume) {
+  run_until(500 * kMillisecondNs);
+  ASSERT_EQ(subscriber_->get_fresh_volume({0}), 5000U);
+  hosts_[0]->crash_writer(now_ns_);
+  if (GetParam()) hosts_[0]->wipe_segment();
+  handlers_[0] = {.restart_count = 1};
+  run_until(kSecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+  summary_time_ns_ = now_ns_;
+  run_until(now_ns_ + 10 * kMillisecondNs);
+  EXPECT_EQ(subscriber_->get_fresh_volume({0}), 5000U);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsSegmentWiped, SoleUnsequencedPublisher, testing::Bool());
 
 using SessionChange = FailoverFixture<>;
 

@@ -7,12 +7,8 @@ namespace {
 constexpr std::uint64_t kMaxSearchCount = 64;
 // The check reads both tables, which delays the standby's own readers.
 constexpr std::int64_t kCheckIntervalNs = 5 * kMillisecondNs;
-
-bool is_market_event(const Update& update) noexcept {
-  using enum UpdateKind;
-  return (update.kind == kQuote || update.kind == kTrade || update.kind == kStatus) &&
-         (update.flags & kRefreshFlag) == 0;
-}
+// A feed that has only heartbeats for this long has probably missed the stream's last updates.
+constexpr std::int64_t kCatchUpTimeoutNs = 150 * kMillisecondNs;
 
 // Of the last `count` updates, the newest market event among those with the highest source time. get_update(age) is
 // empty for one that is gone.
@@ -21,7 +17,8 @@ std::optional<Update> find_newest_event(std::uint64_t count, GetUpdate get_updat
   std::optional<Update> newest;
   for (std::uint64_t age = 1; age <= std::min(kMaxSearchCount, count); ++age) {
     const std::optional<Update> update = get_update(age);
-    if (update && is_market_event(*update) && (!newest || update->source_time_ns > newest->source_time_ns))
+    if (update && SourceTimeFloor::is_market_event(*update) &&
+        (!newest || update->source_time_ns > newest->source_time_ns))
       newest = update;
   }
   return newest;
@@ -66,8 +63,17 @@ std::pair<std::int64_t, std::int64_t> ParallelSession::find_progress() noexcept 
   return {own_event_.source_time_ns, stream_event_.source_time_ns};
 }
 
-// A feed that started after the stream's last data is its successor, and has nothing to catch up with.
+std::uint64_t ParallelSession::get_resume_sequence() const noexcept {
+  const FeedPosition stream = writer_.get_state().get_feed_position();
+  const std::uint64_t own_id = standby_.get_feed_position().session_id;
+  if (own_id == stream.session_id || !are_replays_of_one_input(own_id, stream.session_id)) return 0;
+  const bool has_advanced = writer_.get_state().clock_bound.is_known() && start_ns_ < get_data_time_ns();
+  return has_advanced || !is_new_run_ ? stream.next_sequence : 0;
+}
+
+// Any other feed that started after the stream's last data is its successor, and has nothing to catch up with.
 bool ParallelSession::is_parallel() const noexcept {
+  if (get_resume_sequence() != 0) return true;
   const StreamState& state = writer_.get_state();
   const std::uint64_t own_id = standby_.get_feed_position().session_id;
   return writer_.has_table() && state.feed_session_id != own_id && is_private_session(state.feed_session_id | own_id) &&
@@ -77,6 +83,17 @@ bool ParallelSession::is_parallel() const noexcept {
 std::int64_t ParallelSession::get_data_time_ns() const noexcept {
   const StreamState& state = writer_.get_state();
   return state.clock_bound.is_known() ? state.origin_time_ns + state.clock_bound.offset_ns : kMaxTimeNs;
+}
+
+template <typename Visit>
+void ParallelSession::visit_common_instruments(Visit visit) noexcept {
+  writer_.flush_table();
+  const SymbolDirectory& directory = standby_.apply_pending_updates().synchronize_directory();
+  for (std::uint32_t stream_id = 0; stream_id < writer_.get_state().instrument_count; ++stream_id) {
+    const InstrumentState entry = writer_.get_entry(stream_id);
+    const std::uint32_t own_id = entry.is_defined != 0 ? directory.find_id(entry.symbol) : SymbolDirectory::kNoId;
+    if (own_id != SymbolDirectory::kNoId) visit(own_id, stream_id, entry);
+  }
 }
 
 template <typename Visit>
@@ -91,21 +108,16 @@ void ParallelSession::visit_older_fields(Visit visit) noexcept {
     if (entry.update.kind == UpdateKind::kStatus && time_ns >= stream_event_.source_time_ns)
       has_new_status_[entry.update.instrument_id] = true;
   }
-  writer_.flush_table();
-  StateTable& table = standby_.apply_pending_updates();
+  const StateTable& table = standby_.apply_pending_updates();
   const StreamState& segment = writer_.get_state();
-  for (std::uint32_t instrument_id = 0; instrument_id < segment.instrument_count; ++instrument_id) {
-    const InstrumentState entry = writer_.get_entry(instrument_id);
-    const std::uint32_t own_id =
-        entry.is_defined != 0 ? table.synchronize_directory().find_id(entry.symbol) : SymbolDirectory::kNoId;
-    if (own_id == SymbolDirectory::kNoId) continue;
+  visit_common_instruments([&](std::uint32_t own_id, std::uint32_t stream_id, const InstrumentState& entry) {
     const InstrumentState& own = table.get_entries()[own_id];
     unsigned fields = own.volume < entry.volume ? kVolumeValid : 0U;
     if (own.quote != entry.quote && own.quote_time_ns <= entry.quote_time_ns) fields |= kQuoteValid;
     if (own.last_trade != entry.last_trade && own.trade_time_ns <= entry.trade_time_ns) fields |= kTradeValid;
     if (own.status != entry.status && !has_new_status_[own_id]) fields |= kStatusValid;
     detail::visit_user_kinds(entry.user_kinds & own.user_kinds, [&](std::uint32_t kind_index) {
-      const UserValue value = writer_.load_user_value(instrument_id, kind_index);
+      const UserValue value = writer_.load_user_value(stream_id, kind_index);
       const UserValue own_value = table.get_user_values().get_value(own_id, kind_index);
       if (own_value.payload != value.payload && own_value.source_time_ns <= value.source_time_ns)
         fields |= kUserValuesValid;
@@ -113,24 +125,31 @@ void ParallelSession::visit_older_fields(Visit visit) noexcept {
     fields &= detail::get_valid_fields(own, table.get_position().feed_gap);
     fields &= detail::get_valid_fields(entry, segment.feed_gap);
     if (fields != 0) visit(own_id, static_cast<std::uint8_t>(fields));
-  }
+  });
 }
 
-bool ParallelSession::prepare_takeover(std::int64_t now_ns) noexcept {
+bool ParallelSession::prepare_takeover(bool is_stream_silent, std::int64_t now_ns) noexcept {
   if (!is_parallel()) return true;
-  const auto [own_progress, stream_progress] = find_progress();
+  const auto progress = find_progress();
+  const auto [own_progress, stream_progress] = progress;
   if (is_replay_session(standby_.get_feed_position().session_id)) return own_progress >= stream_progress;
-  if (own_progress >= stream_progress) {
-    visit_older_fields([&](std::uint32_t instrument_id, std::uint8_t fields) {
-      standby_.apply_pending_updates().apply(std::array{make_invalidation(instrument_id, 0, fields)});
+  if (own_progress < stream_progress) {
+    if (now_ns < next_check_ns_) return false;
+    next_check_ns_ = now_ns + kCheckIntervalNs;
+    if (std::exchange(checked_progress_, progress) != progress || !is_stream_silent) progress_change_ns_ = now_ns;
+    bool has_older_field = false;
+    visit_older_fields([&](std::uint32_t /*instrument_id*/, std::uint8_t /*fields*/) { has_older_field = true; });
+    if (!has_older_field) return true;
+    if (now_ns - progress_change_ns_ < kCatchUpTimeoutNs) return false;
+    floor_.start(stream_progress, standby_.apply_pending_updates().get_entries().size());
+    visit_common_instruments([&](std::uint32_t own_id, std::uint32_t /*stream_id*/, const InstrumentState& entry) {
+      floor_.set_floor(own_id, entry);
     });
-    return true;
   }
-  if (now_ns < next_check_ns_) return false;
-  next_check_ns_ = now_ns + kCheckIntervalNs;
-  bool has_older_field = false;
-  visit_older_fields([&](std::uint32_t /*instrument_id*/, std::uint8_t /*fields*/) { has_older_field = true; });
-  return !has_older_field;
+  visit_older_fields([&](std::uint32_t instrument_id, std::uint8_t fields) {
+    standby_.apply_pending_updates().apply(std::array{make_invalidation(instrument_id, 0, fields)});
+  });
+  return true;
 }
 
 }  // namespace furlong

@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/publisher/source_time_floor.hpp"
 #include "protocol/publisher/standby_state.hpp"
 
 namespace furlong {
@@ -12,17 +13,28 @@ namespace furlong {
 // number their input alike.
 class ParallelSession {
  public:
-  ParallelSession(StandbyState& standby, SegmentWriter& writer)
-      : standby_(standby), writer_(writer), has_new_status_(writer.get_geometry().max_instruments) {}
+  // is_new_run: the segment is new, or its last writer stopped cleanly.
+  ParallelSession(StandbyState& standby, SegmentWriter& writer, bool is_new_run)
+      : standby_(standby),
+        writer_(writer),
+        has_new_status_(writer.get_geometry().max_instruments),
+        floor_(writer.get_geometry().max_instruments),
+        is_new_run_(is_new_run) {}
 
   void start_session(std::int64_t now_ns) noexcept {
     start_ns_ = now_ns;
     own_event_ = kNoEvent;
+    floor_.clear();
   }
+  // A replay continues the stream, instead of starting its input again.
+  void continue_run() noexcept { is_new_run_ = false; }
+  // The feed sequence that a replay must reach before it continues the stream, or 0.
+  [[nodiscard]] std::uint64_t get_resume_sequence() const noexcept;
+  [[nodiscard]] SourceTimeFloor& get_floor() noexcept { return floor_; }
   [[nodiscard]] bool is_parallel() const noexcept;
-  // False while its feed has yet to reach the stream. Otherwise it invalidates each field that may still be older than
-  // the stream's.
-  [[nodiscard]] bool prepare_takeover(std::int64_t now_ns) noexcept;
+  // False while its feed has yet to reach the stream, unless is_stream_silent and an unsequenced feed has only
+  // heartbeats. Otherwise it invalidates each field that may still be older than the stream's.
+  [[nodiscard]] bool prepare_takeover(bool is_stream_silent, std::int64_t now_ns) noexcept;
   // Of the standby's feed, and of the stream: the feed sequences of two replays, or else the newest source times.
   [[nodiscard]] std::pair<std::int64_t, std::int64_t> find_progress() noexcept;
 
@@ -36,6 +48,9 @@ class ParallelSession {
   [[nodiscard]] bool are_both_replays() const noexcept {
     return is_replay_session(standby_.get_feed_position().session_id & writer_.get_state().feed_session_id);
   }
+  // Calls visit(own_id, stream_id, entry) for each symbol of both tables. `entry` is the segment's.
+  template <typename Visit>
+  void visit_common_instruments(Visit visit) noexcept;
   // Calls visit(instrument_id, fields) for the valid fields of its own table that differ from the segment's, and are
   // not known to be newer.
   template <typename Visit>
@@ -44,6 +59,10 @@ class ParallelSession {
   StandbyState& standby_;
   SegmentWriter& writer_;
   std::vector<bool> has_new_status_;  // Scratch space of visit_older_fields, by the standby's instrument id.
+  SourceTimeFloor floor_;
+  bool is_new_run_;
+  std::pair<std::int64_t, std::int64_t> checked_progress_;  // find_progress() at the last check.
+  std::int64_t progress_change_ns_ = kNoTimeNs;             // Of the last check at which it differed.
   std::int64_t next_check_ns_ = kNoTimeNs;
   std::int64_t start_ns_ = kNoTimeNs;
   Update own_event_ = kNoEvent;

@@ -33,7 +33,7 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
       receiver_(context, writer),
       monitor_(context, receiver_),
       standby_(context.config, writer, options.first_sequence, options.is_feed_shared),
-      parallel_session_(standby_, writer),
+      parallel_session_(standby_, writer, options.is_new_run),
       admission_(context.config, clocks_, writer.get_state(), context.counters, *this, options.is_feed_shared),
       clock_shift_(context.config.clock_drift_ppm) {
   held_gaps_.reserve(kMaxHeldGapCount);
@@ -90,8 +90,7 @@ void PublisherCore::enforce_stated_loss(std::int64_t now_ns) noexcept {
   standby_.raise_loss_sequence(standby_.get_segment_loss_sequence());
   const std::uint64_t session_id = admission_.get_position().session_id;
   if (!is_active()) {
-    if (!is_sole_ && may_lack_updates(session_id, writer_.get_state().get_feed_position()))
-      standby_.raise_loss_sequence(1);
+    if (may_lack_updates(session_id, writer_.get_state().get_feed_position())) standby_.raise_loss_sequence(1);
     const std::uint64_t end_sequence = standby_.get_feed_position().next_sequence;
     if (repeated_losses_.take_gap_request(end_sequence, standby_.get_complete_from()))
       standby_.restart_after_gap(end_sequence);
@@ -149,8 +148,19 @@ void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time
     if (!is_new_session || !try_take_over(clocks_.get_time_ns())) return standby_.apply_updates(run, proven_ns);
   }
   lower_origin_time(origin_time_ns);
-  write_run(writer_, run, origin_time_ns);
+  if (parallel_session_.get_floor().is_set()) [[unlikely]] {
+    write_above_floor(run, origin_time_ns);
+  } else {
+    write_run(writer_, run, origin_time_ns);
+  }
   context_.counters[Counter::kUpdatesPublished].add(run.updates.size());
+}
+
+void PublisherCore::write_above_floor(const UpdateRun& run, std::int64_t origin_time_ns) noexcept {
+  for (std::size_t index = 0; index < run.updates.size(); ++index) {
+    const Update update = parallel_session_.get_floor().filter_update(run.updates[index]);
+    write_run(writer_, {run.first_sequence + index, run.numbering, {&update, 1}}, origin_time_ns);
+  }
 }
 
 void PublisherCore::confirm_position(std::uint64_t /*next_sequence*/, const FeedTimes& times) noexcept {
@@ -241,6 +251,9 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
     if (status.reason == StatusReason::kStatedLoss) repeated_losses_.on_report(message.host_index, status);
   }
   if (status.reason == StatusReason::kStatedLoss) return;
+  if (message.epoch == highest_epoch_ && (status.flags & (kOriginFlag | kPublisherLostFlag)) != 0 &&
+      (status.flags & kStoppedFlag) == 0)
+    parallel_session_.continue_run();
   isolation_.on_status(message, writer_.get_state(), now_ns);
   monitor_.on_status(message, get_standby_status(now_ns), now_ns);
 }
@@ -255,8 +268,11 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
   if (admission_.get_times().arrival_ns != kNoTimeNs && !is_sole_) return poll_standby(now_ns);
   // An old segment keeps a publisher without any update from starting an epoch, so that must not wait for one.
   const FeedPosition& position = admission_.get_position();
-  const bool is_awaiting_update = is_private_session(position.session_id) && is_empty(position) && is_below_floor();
+  const bool is_resuming = get_resume_sequence() != 0;
+  const bool is_awaiting_update =
+      is_private_session(position.session_id) && is_empty(position) && (is_below_floor() || is_resuming);
   set_readiness(is_awaiting_update          ? StandbyReadiness::kReady
+                : is_resuming               ? StandbyReadiness::kFeedBehind
                 : admission_.has_conflict() ? StandbyReadiness::kFeedConflict
                                             : StandbyReadiness::kFeedSilent);
 }
@@ -289,6 +305,12 @@ void PublisherCore::request_handover(std::int64_t now_ns, bool is_persistent) no
   if (!is_active()) return;
   handover_end_ns_ = is_persistent ? kMaxTimeNs : std::max(handover_end_ns_, now_ns + kHandoverTimeoutNs);
   poll_active(admission_.get_times(), now_ns);
+}
+
+void PublisherCore::announce_stop() noexcept {
+  if (!is_active()) return;
+  writer_.set_flags(writer_.get_state().flags | kStoppedFlag);
+  writer_.commit();
 }
 
 void PublisherCore::reset_feed(std::int64_t now_ns) noexcept {
@@ -393,7 +415,8 @@ StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status, c
   const bool is_private = is_private_session(status.feed_position.session_id);
   const bool has_stream = receiver_.is_synchronized() && health.has_advanced;
   // A handler or a file may wait for this before its first update.
-  if (is_private && is_empty(status.feed_position)) return has_stream || status.is_below_floor ? kReady : kNoStream;
+  if (is_private && is_empty(status.feed_position))
+    return has_stream || status.is_below_floor || get_resume_sequence() != 0 ? kReady : kNoStream;
   if (admission_.has_conflict()) return kFeedConflict;
   // In a quiet market, the stream has had no later heartbeat either.
   const bool has_missed_heartbeat =
@@ -413,7 +436,7 @@ StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status, c
 
 bool PublisherCore::try_take_over(std::int64_t now_ns, TakeoverReason reason) noexcept {
   if (is_below_floor() || admission_.has_conflict()) return false;
-  if (!parallel_session_.prepare_takeover(now_ns)) return false;
+  if (!parallel_session_.prepare_takeover(reason == TakeoverReason::kSilence, now_ns)) return false;
   enforce_stated_loss(now_ns);
   standby_.compare_with_stream(1);
   if (!standby_.find_continuation()) standby_.reconcile_tables();
@@ -468,8 +491,9 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
 }
 
 void PublisherCore::step_down(std::int64_t now_ns) noexcept {
-  writer_.set_flags(writer_.get_state().flags & kInLossFlag);  // Stops the sender.
+  writer_.set_flags(writer_.get_state().flags & (kInLossFlag | kUnfollowedFlag));  // Stops the sender.
   writer_.commit();
+  parallel_session_.get_floor().clear();
   if (role_ == Role::kActive) {
     const Backoff backoff{backoff_level_, now_ns - displacement_ns_};
     backoff_level_ = now_ns < handover_end_ns_ ? 0 : raise_backoff_level(backoff, takeover_reason_);

@@ -23,6 +23,9 @@ class PublisherCore final : private FeedSink {
     std::function<std::int64_t()> get_wall_time_ns;
     std::uint64_t first_sequence = 1;  // Of each feed session.
     bool is_feed_shared = false;       // Every publisher gets the same updates, as from a UDP feed.
+    // The segment is new, or its last writer stopped cleanly. A replay then starts again, unless other hosts show
+    // that the stream did not stop cleanly.
+    bool is_new_run = false;
   };
 
   PublisherCore(const HostContext& context, SegmentWriter& writer, Options options, std::int64_t now_ns);
@@ -39,6 +42,8 @@ class PublisherCore final : private FeedSink {
   bool advance_table() noexcept { return !is_active() && standby_.advance_table(); }
   // The request expires after a second, unless is_persistent.
   void request_handover(std::int64_t now_ns, bool is_persistent = false) noexcept;
+  // Tells the hosts that the stream ends cleanly. It must be the last call.
+  void announce_stop() noexcept;
   // Starts an empty epoch that makes every publisher, host and reader forget its feed position.
   void reset_feed(std::int64_t now_ns) noexcept;
 
@@ -53,6 +58,8 @@ class PublisherCore final : private FeedSink {
   [[nodiscard]] bool is_listening(std::int64_t now_ns) const noexcept {
     return now_ns < listening_end_ns_ && !receiver_.is_synchronized();
   }
+  // The feed sequence that a standby's replay must reach before it continues the stream, or 0.
+  [[nodiscard]] std::uint64_t get_resume_sequence() const noexcept { return parallel_session_.get_resume_sequence(); }
   [[nodiscard]] const Receiver& get_receiver() const noexcept { return receiver_; }
 
  private:
@@ -73,6 +80,7 @@ class PublisherCore final : private FeedSink {
   void apply_stated_loss(std::uint64_t next_sequence, std::int64_t now_ns) noexcept override;
   void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept override;
   void confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept override;
+  void write_above_floor(const UpdateRun& run, std::int64_t origin_time_ns) noexcept;
   void write_heartbeat(std::int64_t origin_time_ns) noexcept;
   void lower_origin_time(std::int64_t origin_time_ns) noexcept;
   void write_feed_mark() noexcept;

@@ -11,15 +11,6 @@ constexpr std::int64_t kQueryIntervalNs = 2 * kMillisecondNs;
 // the epoch has no follower.
 constexpr std::int64_t kIncompleteTableDelayFactor = 3;
 
-// A table at `version` may replace `segment` only if it has a feed gap at or after this feed sequence. 0: it needs
-// none.
-std::uint64_t get_required_gap_sequence(const ClusterConfig& config, const StateVersion& version,
-                                        const StreamState& segment) noexcept {
-  const std::uint64_t session_id = version.position.session_id;
-  if (segment.is_in_session(session_id, version.times)) return segment.loss_sequence;
-  return may_lack_updates(session_id, segment.get_feed_position()) && config.count_publishers() > 1 ? 1 : 0;
-}
-
 }  // namespace
 
 EpochTransition::EpochTransition(const HostContext& context, SegmentWriter& writer,
@@ -28,7 +19,17 @@ EpochTransition::EpochTransition(const HostContext& context, SegmentWriter& writ
   begin(writer.get_state().epoch);
 }
 
+std::uint64_t EpochTransition::get_required_gap_sequence(const StateVersion& version) const noexcept {
+  const StreamState& segment = writer_.get_state();
+  const std::uint64_t session_id = version.position.session_id;
+  if (segment.is_in_session(session_id, version.times)) return segment.loss_sequence;
+  // An epoch that no other host followed did not interrupt a session that had started before it.
+  if (segment.epoch == unfollowed_epoch_ && version.times.start_ms < segment.epoch.counter) return 0;
+  return may_lack_updates(session_id, segment.get_feed_position()) ? 1 : 0;
+}
+
 void EpochTransition::begin(const Epoch& epoch) noexcept {
+  if ((writer_.get_state().flags & kUnfollowedFlag) != 0) unfollowed_epoch_ = writer_.get_state().epoch;
   epoch_ = epoch;
   epoch_start_ = {};
   method_ = Method::kUndecided;
@@ -48,8 +49,7 @@ void EpochTransition::require_snapshot() noexcept {
 }
 
 bool EpochTransition::on_status(const StatusMessage& status, std::int64_t now_ns) noexcept {
-  const std::uint64_t gap_sequence =
-      get_required_gap_sequence(context_.config, {status.times, status.feed_position}, writer_.get_state());
+  const std::uint64_t gap_sequence = get_required_gap_sequence({status.times, status.feed_position});
   if (status.complete_from < gap_sequence)
     announce_loss(context_, epoch_, status.times, {status.feed_position.session_id, gap_sequence});
   if (method_ != Method::kRepair) epoch_start_ = status.epoch_start;
@@ -127,8 +127,7 @@ bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t no
 bool EpochTransition::accept_snapshot(const StreamPosition& position) noexcept {
   const StreamState& state = writer_.get_state();
   const StateVersion version = position.get_version();
-  if (version.may_replace(state.get_version()) &&
-      position.complete_from >= get_required_gap_sequence(context_.config, version, state))
+  if (version.may_replace(state.get_version()) && position.complete_from >= get_required_gap_sequence(version))
     return true;
   minimum_snapshot_sequence_ = std::max(minimum_snapshot_sequence_, position.next_sequence + 1);
   return false;

@@ -50,6 +50,8 @@ class EpochTransition {
  private:
   // The sequence below which the segment and the followed epoch agree. Empty if they have no common epoch.
   [[nodiscard]] std::optional<std::uint64_t> find_common_end() const noexcept;
+  // A table at `version` may replace the segment's only if it has a feed gap at or after this feed sequence, or 0.
+  [[nodiscard]] std::uint64_t get_required_gap_sequence(const StateVersion& version) const noexcept;
   void enter_skipped_epoch() noexcept;
   [[nodiscard]] bool plan_snapshot(const StatusMessage& status, std::int64_t now_ns) noexcept;
 
@@ -58,6 +60,7 @@ class EpochTransition {
   const ServerDirectory& servers_;
 
   Epoch epoch_;
+  Epoch unfollowed_epoch_;  // The last that this host's publisher ended with kUnfollowedFlag.
   EpochStart epoch_start_;
   Method method_ = Method::kUndecided;
   bool can_repair_ = false;

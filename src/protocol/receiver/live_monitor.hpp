@@ -7,6 +7,9 @@
 
 namespace furlong {
 
+// A bit of StreamState::flags: live data has stopped, and its publisher did not announce a clean stop.
+inline constexpr std::uint64_t kPublisherLostFlag = 2048;
+
 // Tracks the arrival of live data, and derives the flags that tell a stale reader why it has stopped.
 class LiveMonitor {
  public:
@@ -16,6 +19,7 @@ class LiveMonitor {
     arrival_ns_ = now_ns;
     if (header.base.origin_time_ns < origin_time_ns_) return;  // From the slower path.
     feed_flags_ = header.feed_flags & kFeedFaultFlags;
+    is_publisher_running_ = (header.feed_flags & kStoppedFlag) == 0;
     if (std::exchange(origin_time_ns_, header.base.origin_time_ns) == header.base.origin_time_ns) return;
     advance_ns_ = now_ns;
     is_bypassed_ = false;
@@ -32,7 +36,8 @@ class LiveMonitor {
   template <typename IsUnanswered>
   [[nodiscard]] std::uint64_t get_flags(std::int64_t drained_ns, IsUnanswered is_unanswered) const noexcept {
     if (!is_silent(drained_ns)) return feed_flags_ | (drained_ns - advance_ns_ > kSilenceNs ? kLiveSilentFlag : 0);
-    return kLiveSilentFlag | (is_bypassed_ || is_unanswered() ? kIsolatedFlag : 0);
+    return kLiveSilentFlag | (is_publisher_running_ ? kPublisherLostFlag : 0) |
+           (is_bypassed_ || is_unanswered() ? kIsolatedFlag : 0);
   }
 
  private:
@@ -43,6 +48,7 @@ class LiveMonitor {
   std::int64_t advance_ns_ = kNoTimeNs;
   std::uint64_t feed_flags_ = 0;
   bool is_bypassed_ = false;
+  bool is_publisher_running_ = false;  // According to its last live datagram.
 };
 
 }  // namespace furlong

@@ -1,0 +1,130 @@
+"""A file or generator publisher that starts again, or later, while a reader follows the run."""
+
+import signal
+import time
+
+import furlong
+import pytest
+
+from support.loopback_cluster import TIMEOUT_SECONDS
+
+GENERATOR_TABLE = """[feed]
+source = "generator"
+instrument_count = 2
+dormant_fraction = 0
+rate = 2000
+trade_fraction = 0.5
+halts_per_second = 0
+listings_per_second = 0
+"""
+
+
+class Replay:
+    """Host alpha publishes, and a reader on host gamma records the fresh volumes of SYM0."""
+
+    def __init__(self, cluster, source="generator"):
+        self.cluster = cluster
+        cluster.replace_feed_table(GENERATOR_TABLE)
+        if source == "file":
+            path = cluster.directory / "input.feed"
+            options = "--instrument-count 2 --dormant-fraction 0 --rate 2000 --trade-fraction 0.5 --halts-per-second 0"
+            cluster.run_command("convert", "--generate", *options.split(), "--duration", "100s", path)
+            cluster.replace_feed_table(f'[feed]\nsource = "file"\npath = "{path}"\n')
+        cluster.start_daemon("receiver", "gamma")
+        self.server = cluster.start_daemon("recovery", "alpha")
+        self.publisher = cluster.start_daemon("publisher", "alpha")
+        self.reader = furlong.Subscriber("demo", ["SYM0"], directory=cluster.directory / "gamma")
+        self.volumes = []
+        self.epochs = []
+        self.run_until(lambda: len(self.volumes) >= 200)
+
+    def run_until(self, condition):
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while not condition():
+            assert time.monotonic() < deadline, f"timeout: volume_count={len(self.volumes)}"
+            time.sleep(0.002)
+            self.reader.poll(on_snapshot=lambda snapshot: self.epochs.append(snapshot.epoch))
+            volume = self.reader.get_fresh_volume(0)
+            if volume is not None and [volume] != self.volumes[-1:]:
+                self.volumes.append(volume)
+
+    def stop_publisher(self, signal_number):
+        self.publisher.send_signal(signal_number)
+        self.publisher.wait(TIMEOUT_SECONDS)
+
+    def wait_for_volumes_of_next_epoch(self):
+        epoch = self.epochs[-1]
+        self.run_until(lambda: self.epochs[-1] != epoch)
+        volume_count = len(self.volumes)
+        self.run_until(lambda: len(self.volumes) >= volume_count + 5)
+
+    def has_volume_decreased(self):
+        return self.volumes != sorted(self.volumes)
+
+
+@pytest.mark.parametrize("source", ["generator", "file"])
+def test_crashed_publisher_resumes_its_run(cluster, source):
+    cluster.remove_standby()
+    replay = Replay(cluster, source)
+    replay.stop_publisher(signal.SIGKILL)
+    cluster.start_daemon("publisher", "alpha")
+    replay.wait_for_volumes_of_next_epoch()
+    assert not replay.has_volume_decreased()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGINT])
+def test_publisher_without_a_segment_resumes_only_a_crashed_run(cluster, signal_number):
+    cluster.edit_config('roles = ["publisher"]  # The standby.', 'roles = ["recovery"]')
+    for role in ("receiver", "recovery"):
+        cluster.start_daemon(role, "beta")
+    replay = Replay(cluster)
+    replay.stop_publisher(signal_number)
+    replay.server.kill()
+    replay.server.wait(TIMEOUT_SECONDS)
+    (cluster.directory / "alpha" / "furlong-demo.segment").unlink()
+    server_reader = furlong.Subscriber("demo", ["SYM0"], directory=cluster.directory / "beta")
+    replay.run_until(lambda: server_reader.poll() >= 0 and server_reader.get_status() == furlong.Status.BLIND)
+    for role in ("recovery", "publisher"):
+        cluster.start_daemon(role, "alpha")
+    replay.wait_for_volumes_of_next_epoch()
+    assert replay.has_volume_decreased() == (signal_number == signal.SIGINT)
+
+
+def test_standby_that_starts_after_the_crash_resumes_the_run(cluster):
+    replay = Replay(cluster)
+    replay.stop_publisher(signal.SIGKILL)
+    for role in ("recovery", "publisher"):
+        cluster.start_daemon(role, "beta")
+    replay.wait_for_volumes_of_next_epoch()
+    assert not replay.has_volume_decreased()
+
+
+def test_clean_stop_ends_the_run(cluster):
+    cluster.remove_standby()
+    replay = Replay(cluster)
+    replay.stop_publisher(signal.SIGTERM)
+    cluster.start_daemon("publisher", "alpha")
+    replay.wait_for_volumes_of_next_epoch()
+    assert replay.has_volume_decreased()
+
+
+def test_another_input_starts_at_its_first_update(cluster):
+    cluster.remove_standby()
+    replay = Replay(cluster)
+    replay.stop_publisher(signal.SIGKILL)
+    cluster.edit_config("rate = 2000", "rate = 1999")
+    cluster.start_daemon("publisher", "alpha")
+    replay.wait_for_volumes_of_next_epoch()
+    assert replay.has_volume_decreased()
+
+
+def test_later_standby_joins_the_run(cluster):
+    replay = Replay(cluster)
+    replay.run_until(lambda: len(replay.volumes) >= 400)
+    for role in ("recovery", "publisher"):
+        cluster.start_daemon(role, "beta")
+    replay.run_until(lambda: cluster.get_counter("beta", "publisher", "is_standby_ready"))
+    replay.stop_publisher(signal.SIGTERM)
+    assert "handed over" in replay.publisher.log_path.read_text()
+    replay.wait_for_volumes_of_next_epoch()
+    assert not replay.has_volume_decreased()
