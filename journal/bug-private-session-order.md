@@ -1,4 +1,4 @@
-# Source times alone did not order private sessions (partly open)
+# Source times alone did not order private sessions
 
 **Found by** independent model-run tests of [the first fix](bug-private-session-failover.md), in `failover2/`.
 
@@ -14,13 +14,29 @@ and invalidates those that remain when it takes over. After its own feed gap, it
 `ClockOffsetOfTheStandbyDoesNotPreventATakeover`, `StandbyIsReadyAfterAFeedGapOfBothHandlers` and `EqualSourceTimesKeepNoOlderQuote`
 failed before the fix. The ten scripts of these symptoms each exited with 0 in at least 2 runs, and once with `--control`.
 
-**Cost.** A replay that started later waits for that long, also if only refreshes remain.
+**Cost.** A replay that is behind the stream takes over only when it has [caught up](bug-restarted-replay.md).
 
-**Open.** Each has a test that is expected to fail.
+## A standby that missed the last update
 
-- A restarted file or generator publisher replays from the beginning, so fresh values go back after an epoch change (`replay_goes_back.py --restart`,
-  `RestartedReplayTakesNoQuoteBack`). Nothing tells that from an intended new run; an identity of the input in the session id is untried.
-- An unsequenced standby that missed the last quote, and has an older one, takes over only at the feed's next update
-  (`StandbyTakesOverInAQuietMarket`). A timeout would let a slow feed take prices back.
-- An unsequenced standby that was cut off has published its own session. When it returns, the stream gets a feed gap, which ends volumes and default statuses
-  (`isolated_standby_ends_fresh_prices.py`, `IsolationOfTheStandbyCostsNoVolume`). The first fix caused this, and no remedy was tried.
+**Symptom.** In a quiet market, an unsequenced standby with an older quote never replaced a crashed publisher (`StandbyTakesOverInAQuietMarket`).
+
+**Cause.** It waited for the stream's source time without a timeout, because a slow feed looks the same, and would deliver older values after the takeover.
+
+**Fix.** It takes over after 150 ms in which the stream is silent and its own feed has only heartbeats. `SourceTimeFloor` keeps the stream's last state, and turns each
+later update that may be older into an invalidation, until the feed has passed the stream's source time.
+
+**Test.** `ParallelSessionsWithAMissedQuote.StandbyTakesOverInAQuietMarket`, which failed before, and `SlowFeedTakesNoQuoteBackAfterTheTakeover`.
+`unsequenced_missed_update_prevents_takeover.py` exits with 0 in 5 of 5 runs, and once with `--control`.
+
+**Cost.** The missed fields are invalid until the feed states them again.
+
+## A standby that returns from isolation
+
+**Symptom.** Half a second of isolation of the standby ended every reader's volumes and default statuses. The first fix caused this.
+
+**Cause.** The standby had published its own session for its own readers. On its return, its host demanded a feed gap from the healthy publisher, as from any
+unsequenced session that replaces another.
+
+**Fix.** A host whose own epoch had no follower demands no gap from a session that started before that epoch.
+
+**Test.** `ParallelSessions.IsolationOfTheStandbyCostsNoVolume`, which failed before. `isolated_standby_ends_fresh_prices.py` exits with 0 in 5 of 5 runs, and once with `--control`.
