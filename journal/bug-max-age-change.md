@@ -10,4 +10,4 @@
 
 **Cost.** A running subscriber keeps the old value for up to 10 ms after the new writer has opened the file.
 
-**Tests.** `MaxAgeChange` in tests/segment/max_age_change_test.cpp; it was not run without the fix. Both scripts exit with 0 in 5 of 5 runs, and with `--control`.
+**Tests.** `MaxAgeChange` in tests/segment/max_age_change_test.cpp, which fails without the fix. Both scripts exit with 0 in 5 of 5 runs, and with `--control`.

@@ -32,7 +32,8 @@ std::optional<StreamState> LocalSnapshot::take(const SegmentView& view, const St
   previous_ = previous;
   accepts_lower_epoch_ = accepts_lower_epoch;
   const std::optional<StreamState> state = view.copy_table(*this);
-  if (!state || (is_same_epoch_ && state->next_sequence < previous.next_sequence)) return std::nullopt;
+  if (!state || subscribed_ids_.has_unread_entry() || (is_same_epoch_ && state->next_sequence < previous.next_sequence))
+    return std::nullopt;
   subscribed_ids_.finish_copy();
   install_copy();
   collect_changes(*state);
@@ -57,7 +58,7 @@ bool LocalSnapshot::begin(const StreamState& checkpoint) noexcept {
   return true;
 }
 
-inline bool LocalSnapshot::needs_entry(std::uint32_t instrument_id) const noexcept {
+inline bool LocalSnapshot::needs_entry(std::uint32_t instrument_id) noexcept {
   return !table_.is_filtered() || subscribed_ids_.is_subscribed(instrument_id);
 }
 

@@ -37,7 +37,7 @@ class LocalSnapshot {
   static constexpr bool kAppliesSymbolMoves = true;
   bool begin(const StreamState& checkpoint) noexcept;
   bool needs_all_entries() const noexcept { return !table_.is_filtered(); }
-  bool needs_entry(std::uint32_t instrument_id) const noexcept;
+  bool needs_entry(std::uint32_t instrument_id) noexcept;
   void on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept;
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
 

@@ -19,6 +19,7 @@ bool SegmentAttachment::attach() {
   const std::optional<SegmentView> view = provider_->find_new_segment();
   if (!view) return false;
   view_ = view;
+  checked_cursor_ = 0;
   attach_time_ms_ = provider_->get_wall_time_ms();
   error_.clear();
   if (publishes_counters_) publish_counters();

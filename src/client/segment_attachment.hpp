@@ -30,6 +30,8 @@ class SegmentAttachment {
   void reject_segment(const std::exception& error) noexcept;
 
   [[nodiscard]] const std::optional<SegmentView>& get_view() const noexcept { return view_; }
+  // The segment's cursor at the last check_segment, or 0.
+  [[nodiscard]] std::uint64_t get_checked_cursor() const noexcept { return checked_cursor_; }
   [[nodiscard]] Counters& get_counters() const noexcept { return *counters_; }
   [[nodiscard]] bool is_real_time() const noexcept { return is_real_time_; }
   // Whether the host's writer has just seen this process stopped by a signal or a debugger. One system call.

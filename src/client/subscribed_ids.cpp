@@ -14,6 +14,7 @@ void SubscribedIds::begin_copy(const SegmentView& view, const StreamState& check
                                const StreamState& previous) noexcept {
   view_ = &view;
   entry_count_ = checkpoint.instrument_count;
+  has_unread_entry_ = false;
   table_.get_fingerprints().truncate(entry_count_);
   const bool is_known =
       has_bindings_ && view.has_same_symbols_since(std::min(previous.ring_position, checkpoint.ring_position));
@@ -23,13 +24,17 @@ void SubscribedIds::begin_copy(const SegmentView& view, const StreamState& check
   }
 }
 
-bool SubscribedIds::look_up_symbol(std::uint32_t instrument_id) const noexcept {
+bool SubscribedIds::look_up_symbol(std::uint32_t instrument_id) noexcept {
+  if (has_unread_entry_) return false;
   const std::uint32_t later_id = instrument_id + kSymbolPrefetchDistance;
-  if (later_id < entry_count_) view_->prefetch_symbol(later_id);
-  // A torn symbol is harmless: the definition that is being written is part of the replay.
-  const Symbol symbol = view_->peek_symbol(instrument_id);
-  table_.get_fingerprints().record_symbol(instrument_id, symbol);
-  return table_.follows_symbol(symbol);
+  if (later_id < entry_count_) view_->prefetch_entry(later_id);
+  InstrumentState entry;
+  if (!view_->read_entry(instrument_id, entry)) {
+    has_unread_entry_ = true;
+    return false;
+  }
+  table_.get_fingerprints().record_symbol(instrument_id, entry.symbol);
+  return table_.follows_symbol(entry.symbol);
 }
 
 }  // namespace furlong

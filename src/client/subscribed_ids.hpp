@@ -19,18 +19,20 @@ class SubscribedIds {
   // `previous` is where the table was last exact.
   void begin_copy(const SegmentView& view, const StreamState& checkpoint, const StreamState& previous) noexcept;
   // Takes each id below the checkpoint's instrument count, in increasing order.
-  [[nodiscard]] bool is_subscribed(std::uint32_t instrument_id) const noexcept {
+  [[nodiscard]] bool is_subscribed(std::uint32_t instrument_id) noexcept {
     if (instrument_id >= known_count_) return look_up_symbol(instrument_id);
     prefetch_entry(instrument_id + kEntryPrefetchDistance);
     return table_.get_needed_keys().contains(instrument_id + 1);
   }
+  // If so, is_subscribed may have missed an id, and the copy has failed.
+  [[nodiscard]] bool has_unread_entry() const noexcept { return has_unread_entry_; }
   // Follows a successful copy.
   void finish_copy() noexcept { has_bindings_ = true; }
 
  private:
   static constexpr std::uint32_t kEntryPrefetchDistance = 256;
 
-  [[nodiscard]] bool look_up_symbol(std::uint32_t instrument_id) const noexcept;
+  [[nodiscard]] bool look_up_symbol(std::uint32_t instrument_id) noexcept;
   void prefetch_entry(std::uint32_t instrument_id) const noexcept {
     if (instrument_id < known_count_ && table_.get_needed_keys().contains(instrument_id + 1))
       view_->prefetch_entry(instrument_id);
@@ -38,7 +40,8 @@ class SubscribedIds {
 
   InstrumentTable& table_;
   const SegmentView* view_ = nullptr;
-  bool has_bindings_ = false;      // The table has every subscribed id as of `previous`.
+  bool has_bindings_ = false;  // The table has every subscribed id as of `previous`.
+  bool has_unread_entry_ = false;
   std::uint64_t known_count_ = 0;  // The current copy takes the ids below it from the bindings.
   std::uint64_t entry_count_ = 0;
 };

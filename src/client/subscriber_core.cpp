@@ -73,7 +73,11 @@ void SubscriberCore::apply_max_age(const SegmentGeometry& geometry) noexcept {
 }
 
 [[gnu::noinline]] void SubscriberCore::check_segment(std::int64_t now_ns) noexcept {
-  if (const auto& view = segment_.get_view(); view && segment_.refresh_max_age()) apply_max_age(view->get_geometry());
+  if (const std::optional<SegmentView>& view = segment_.get_view()) {
+    if (segment_.refresh_max_age()) apply_max_age(view->get_geometry());
+    if (!gap_cause_ && view->is_slot_blocked(reader_.get_state().ring_position, segment_.get_checked_cursor()))
+      gap_cause_ = GapCause::kLapped;
+  }
   try {
     if (segment_.check_segment(now_ns, batch_.status == Status::kLive, recovery_.has_used_segment())) adopt_segment();
   } catch (const std::exception& error) {

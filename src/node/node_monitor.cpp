@@ -119,6 +119,7 @@ void NodeMonitor::run_checks(const std::stop_token& stop_token) {
     if (statistics_file_.get_role() == Role::kPublisher) log_publisher_state();
     if (events_) events_->collect_events();
     if (stop_token.stop_requested()) return;
+    if (segment_file_ != nullptr) scrubber_.check_segment(segment_file_->get_view());
     if (periodic_task_) periodic_task_();
     path_monitor_.check_paths(reloader_.get_config());
     reloader_.reload_if_requested();

@@ -14,6 +14,7 @@
 #include "node/host_list_reloader.hpp"
 #include "node/invalid_instrument_counter.hpp"
 #include "node/path_monitor.hpp"
+#include "node/segment_scrubber.hpp"
 #include "segment/segment_file.hpp"
 #include "transport/udp/udp_socket.hpp"
 
@@ -22,7 +23,7 @@ namespace furlong {
 // A thread that does a node's slow work ten times a second, so that the polling threads neither log nor touch the
 // filesystem. It logs changes of the counters, a bounded number of lines a second, totals the sockets' statistics,
 // reloads the hosts, writes the event history, restores deleted statistics files, and checks that the segment file
-// still exists and is fresh.
+// still exists, and is intact and fresh.
 class NodeMonitor {
  public:
   // The arguments outlive the monitor. `segment_file` is null for a node that is not the writer.
@@ -30,6 +31,7 @@ class NodeMonitor {
               const SegmentFile* segment_file, std::function<void()> periodic_task = {});
 
   [[nodiscard]] bool is_segment_removed() const noexcept { return is_segment_removed_.load(std::memory_order_relaxed); }
+  [[nodiscard]] SegmentScrubber& get_scrubber() noexcept { return scrubber_; }
 
  private:
   struct LogState {
@@ -63,6 +65,7 @@ class NodeMonitor {
   bool is_conflict_logged_ = false;
   StandbyReadiness logged_readiness_ = StandbyReadiness::kReady;
   alignas(64) std::atomic<bool> is_segment_removed_ = false;
+  SegmentScrubber scrubber_;
   std::jthread thread_;  // Last, so that it is joined first.
 };
 

@@ -15,6 +15,7 @@ constexpr std::size_t kMaxQueuedBatchCount = 1U << 12U;
 // Each turn at the lock moves the core's cache lines between two CPUs.
 constexpr std::int64_t kQueueAdmissionIntervalNs = 40 * kMicrosecondNs;
 constexpr std::int64_t kLossAnnouncementTimeoutNs = 500 * kMillisecondNs;
+constexpr std::uint8_t kRepairRequest = 128;  // Beside those of the control pipe.
 
 }  // namespace
 
@@ -124,6 +125,7 @@ StreamPosition PublisherNode::read_position() noexcept {
 void PublisherNode::serve_requests() noexcept {
   const std::uint8_t requests = requests_.exchange(0);
   const std::unique_lock lock = follower_.lock_core();
+  if ((requests & kRepairRequest) != 0) monitor_.get_scrubber().repair_segment(host_.get_writer());
   if ((requests & kFeedResetRequest) != 0) core_.reset_feed(get_time_ns());
   if ((requests & kClockResetRequest) != 0 && core_.is_active()) {  // Its marks tell the standbys.
     core_.get_admission().forget_best_delay();
@@ -137,6 +139,7 @@ void PublisherNode::run_periodic_task(bool notifies_supervisor) noexcept {
   host_.follow_interfaces();
   sender_thread_.follow_interfaces();
   requests_ |= control_pipe_.receive_requests();
+  if (monitor_.get_scrubber().is_repair_due()) requests_ |= kRepairRequest;
   if (!notifies_supervisor || !is_constructed_ || !has_progress_.exchange(false, std::memory_order_relaxed)) return;
   notifier_.send_state(std::exchange(is_ready_reported_, true) ? "WATCHDOG=1" : "READY=1");
 }

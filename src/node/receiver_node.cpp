@@ -27,6 +27,8 @@ class ReceiverNode final : public Node {
       throw std::runtime_error("the segment file was removed or replaced: path=" +
                                get_stream_path(context.get_host().directory, context.config.stream, ".segment"));
     }
+    if (monitor_.get_scrubber().is_repair_due()) [[unlikely]]
+      monitor_.get_scrubber().repair_segment(host_.get_writer());
     host_.update_hosts();
     return loop_.poll();
   }

@@ -7,8 +7,7 @@
 #include "segment/seqlock.hpp"
 
 // The checksum of a segment's parts: a seed, XORed with each word rotated by its index. It detects every change within
-// one word. It is linear, so a writer adjusts it by what it changes, and never includes earlier damage in a new
-// checksum (journal/bug-damaged-segment.md).
+// one word. It is linear, so a writer adjusts it by what it changes (journal/bug-damaged-segment.md).
 namespace furlong {
 
 // Never zero, so that zeroed memory is damaged. `index` is an instrument id, a ring position or a list index.
@@ -46,26 +45,7 @@ struct Checksummed {
     return result;
   }
   [[nodiscard]] bool is_intact(std::uint64_t index = 0) const noexcept {
-    return checksum == compute_part_checksum(value, index);
-  }
-};
-
-// A SharedStore to the fields of `object`, which accumulates the change of its checksum.
-struct ChecksummingStore {
-  const void* object;
-  std::uint64_t* change;
-
-  template <typename Field>
-  [[gnu::always_inline]] void operator()(Field& field, const Field& value) const noexcept {
-    const auto offset =
-        static_cast<std::size_t>(reinterpret_cast<const std::byte*>(&field) - static_cast<const std::byte*>(object));
-    if constexpr (kIsWordSized<Field>) {
-      *change ^= fold_words(field, offset / 8) ^ fold_words(value, offset / 8);
-    } else {
-      const std::uint64_t difference = static_cast<std::uint64_t>(field) ^ static_cast<std::uint64_t>(value);
-      *change ^= get_checksum_term(difference << (offset % 8 * 8), offset / 8);
-    }
-    SharedStore{}(field, value);
+    return is_checksum_equal(checksum, compute_part_checksum(value, index));
   }
 };
 

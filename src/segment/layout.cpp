@@ -11,7 +11,6 @@ std::size_t get_index_offset(const SegmentGeometry& geometry) noexcept {
   return kSegmentHeaderSize + geometry.ring_slots * sizeof(Slot);
 }
 
-// The record checksums have the same size.
 std::size_t get_index_size(const SegmentGeometry& geometry) noexcept {
   return std::max(geometry.ring_slots * sizeof(std::uint32_t), sizeof(TableEntry));
 }
@@ -28,15 +27,23 @@ std::size_t get_former_symbols_offset(const SegmentGeometry& geometry) noexcept 
   return get_user_values_offset(geometry) + geometry.max_instruments * geometry.user_kind_count * sizeof(UserValue);
 }
 
-std::size_t get_record_checksums_offset(const SegmentGeometry& geometry) noexcept {
-  return get_former_symbols_offset(geometry) +
-         get_max_former_symbols(geometry.max_instruments) * sizeof(Checksummed<FormerSymbol>);
+StoredGeometry add_checksums(const SegmentGeometry& geometry) noexcept {
+  SegmentGeometry constant_part = geometry;
+  constant_part.max_age_ns = 0;
+  return {geometry, compute_part_checksum(constant_part, 0), compute_part_checksum(geometry.max_age_ns, 0)};
+}
+
+StoredGeometry load_geometry(const SegmentHeader& header) noexcept {
+  StoredGeometry stored;
+  load_payload(static_cast<const StoredGeometry&>(header), stored);
+  return stored;
 }
 
 }  // namespace
 
 std::size_t get_segment_size(const SegmentGeometry& geometry) noexcept {
-  return get_record_checksums_offset(geometry) + get_index_size(geometry);
+  return get_former_symbols_offset(geometry) +
+         get_max_former_symbols(geometry.max_instruments) * sizeof(Checksummed<FormerSymbol>);
 }
 
 void validate_geometry(const SegmentGeometry& geometry) {
@@ -58,9 +65,16 @@ void validate_geometry(const SegmentGeometry& geometry) {
   }
 }
 
+bool store_geometry(SegmentHeader& header, const SegmentGeometry& geometry) noexcept {
+  const StoredGeometry stored = add_checksums(geometry);
+  if (load_geometry(header) == stored) return false;
+  SharedStore{}(static_cast<StoredGeometry&>(header), stored);
+  return true;
+}
+
 void initialize_segment(std::span<std::byte> memory, const SegmentGeometry& geometry) noexcept {
   auto& header = *reinterpret_cast<SegmentHeader*>(memory.data());
-  header.geometry = geometry;
+  store_geometry(header, geometry);
   header.generation = 1;
   header.checkpoints[0].value = Checksummed<StreamState>::make({});
 }
@@ -82,13 +96,19 @@ SegmentLayout::SegmentLayout(std::span<std::byte> memory) {
   table_ = reinterpret_cast<TableEntry*>(memory.data() + get_table_offset(geometry_));
   user_values_ = reinterpret_cast<UserValue*>(memory.data() + get_user_values_offset(geometry_));
   former_symbols_ = reinterpret_cast<Checksummed<FormerSymbol>*>(memory.data() + get_former_symbols_offset(geometry_));
-  record_checksums_ = reinterpret_cast<std::uint32_t*>(memory.data() + get_record_checksums_offset(geometry_));
+  if (load_geometry(*header_).geometry_checksum != add_checksums(geometry_).geometry_checksum)
+    throw std::runtime_error("damaged segment: wrong geometry_checksum; the host's writer repairs or replaces it");
+  geometry_.max_age_ns = 1;  // Nothing is fresh until the header has an intact value.
+  refresh_max_age();
 }
 
 bool SegmentLayout::refresh_max_age() noexcept {
-  const std::int64_t max_age_ns = load_shared(header_->geometry.max_age_ns, std::memory_order_relaxed);
-  return max_age_ns > 0 && max_age_ns <= kMaxAgeLimitNs &&
-         std::exchange(geometry_.max_age_ns, max_age_ns) != max_age_ns;
+  const StoredGeometry stored = load_geometry(*header_);
+  const std::int64_t max_age_ns = stored.geometry.max_age_ns;
+  return stored.max_age_checksum == compute_part_checksum(max_age_ns, 0) && max_age_ns > 0 &&
+         max_age_ns <= kMaxAgeLimitNs && std::exchange(geometry_.max_age_ns, max_age_ns) != max_age_ns;
 }
+
+bool SegmentLayout::has_intact_geometry() const noexcept { return load_geometry(*header_) == add_checksums(geometry_); }
 
 }  // namespace furlong

@@ -15,7 +15,7 @@
 #include "segment/slot.hpp"
 #include "segment/stream_state.hpp"
 
-// The bytes of a segment: header, ring, id index, state table, user values, former symbols, record checksums.
+// The bytes of a segment: header, ring, id index, state table, user values, former symbols.
 // docs/segment-format.md is the contract.
 namespace furlong {
 
@@ -41,9 +41,15 @@ struct SegmentGeometry {
   friend bool operator==(const SegmentGeometry&, const SegmentGeometry&) = default;
 };
 
-// Groups are 128 bytes apart because processors fetch cache lines in pairs.
-struct SegmentHeader {
+struct StoredGeometry {
   SegmentGeometry geometry;
+  std::uint64_t geometry_checksum = 0;  // Without max_age_ns.
+  std::uint64_t max_age_checksum = 0;
+  friend bool operator==(const StoredGeometry&, const StoredGeometry&) = default;
+};
+
+// Groups are 128 bytes apart because processors fetch cache lines in pairs.
+struct SegmentHeader : StoredGeometry {
   alignas(128) std::uint64_t cursor;      // Every position below it is committed.
   alignas(128) std::uint64_t generation;  // Odd while the table is not usable.
   // The table includes every record before checkpoint number n, which is in checkpoints[n % 2]. With two copies, a
@@ -51,9 +57,10 @@ struct SegmentHeader {
   alignas(128) std::uint64_t checkpoint_number;
   alignas(128) std::array<Versioned<Checksummed<StreamState>>, 2> checkpoints;
   // From this ring position on, ids were only added, and none changed its symbol. It counts only while
-  // symbol_generation == generation.
+  // symbol_generation == generation, and its checksum matches.
   alignas(128) std::uint64_t symbol_change_position;
   std::uint64_t symbol_generation;
+  std::uint64_t symbol_change_checksum;
   std::uint64_t former_symbol_count;  // It can include those of records after the cursor.
 };
 
@@ -67,15 +74,20 @@ static_assert(sizeof(TableEntry) == 128);
 [[nodiscard]] inline std::uint64_t fold_user_value(const UserValue& value, std::uint32_t kind_index) noexcept {
   return fold_words(value, (sizeof(TableEntry) + kind_index * sizeof(UserValue)) / 8);
 }
-[[nodiscard]] inline std::uint32_t compute_record_checksum(const Record& record, std::uint64_t position) noexcept {
-  return static_cast<std::uint32_t>(get_checksum_seed(position ^ fold_words(record, 1)) >> 32U);
-}
 
-// An id index entry is 32 bits, two to a word: (lap << 24) | key. The key is instrument_id + 1 for a plain update, and
-// 0 for a record that every reader must see.
+// An id index entry is 32 bits, two to a word: (lap << 24) | key, passed through toggle_index_parity. The key is
+// instrument_id + 1 for a plain update, and 0 for a record that every reader must see.
 inline constexpr unsigned kIndexKeyBits = 24;
 inline constexpr std::uint64_t kKeysPerIndexLine = 16;
 static_assert(kMinRingSlots % kKeysPerIndexLine == 0);
+
+// XORs the key's three bytes into the lap byte of each of four entries, so that a damaged one seems to be of another
+// lap. It is its own inverse.
+[[nodiscard]] inline WordPair toggle_index_parity(WordPair pair) noexcept {
+  using Entries [[gnu::vector_size(16)]] = std::uint32_t;
+  const auto entries = reinterpret_cast<Entries>(pair);
+  return reinterpret_cast<WordPair>(entries ^ (entries >> 16U ^ entries >> 8U ^ entries) << kIndexKeyBits);
+}
 
 inline constexpr std::size_t kSegmentHeaderSize = 4096;
 static_assert(sizeof(SegmentHeader) <= kSegmentHeaderSize);
@@ -84,6 +96,9 @@ static_assert(sizeof(SegmentHeader) <= kSegmentHeaderSize);
 
 // Throws std::runtime_error unless `geometry` is of this format version and within its limits.
 void validate_geometry(const SegmentGeometry& geometry);
+
+// Stores `geometry` and its checksums. Returns false if `header` had them already.
+bool store_geometry(SegmentHeader& header, const SegmentGeometry& geometry) noexcept;
 
 // Makes zeroed memory of get_segment_size(geometry) bytes, aligned to 128, a segment that has no table yet.
 void initialize_segment(std::span<std::byte> memory, const SegmentGeometry& geometry) noexcept;
@@ -96,8 +111,10 @@ class SegmentLayout {
   explicit SegmentLayout(std::span<std::byte> memory);
 
   [[nodiscard]] const SegmentGeometry& get_geometry() const noexcept { return geometry_; }
-  // Takes the current writer's max_age_ns. Returns whether that changed it.
+  // Takes the current writer's max_age_ns, unless it is damaged. Returns whether that changed it.
   bool refresh_max_age() noexcept;
+  // Whether the header still has get_geometry(), and its checksums.
+  [[nodiscard]] bool has_intact_geometry() const noexcept;
 
  protected:
   [[nodiscard]] std::uint64_t get_offset(std::uint64_t position) const noexcept {
@@ -111,9 +128,8 @@ class SegmentLayout {
   [[nodiscard]] std::uint64_t get_index_laps(std::uint64_t position) const noexcept {
     return (((position >> lap_shift_) + 1) & 0xFFU) * 0x1'0000'0001 << kIndexKeyBits;
   }
-  // Set in even laps, so that zeroed memory looks like the lap before the first.
-  [[nodiscard]] std::uint64_t get_lap_tag(std::uint64_t position) const noexcept {
-    return (~position >> lap_shift_) << 63U;
+  [[nodiscard]] Slot::Lap get_slot_lap(std::uint64_t position) const noexcept {
+    return Slot::Lap(position >> lap_shift_);
   }
 
   SegmentGeometry geometry_;
@@ -124,7 +140,6 @@ class SegmentLayout {
   TableEntry* table_ = nullptr;
   UserValue* user_values_ = nullptr;  // user_kind_count for each id.
   Checksummed<FormerSymbol>* former_symbols_ = nullptr;
-  std::uint32_t* record_checksums_ = nullptr;  // One for each slot below the cursor.
 };
 
 }  // namespace furlong

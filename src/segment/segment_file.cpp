@@ -154,8 +154,7 @@ std::optional<SegmentFile> SegmentFile::reuse_file(const std::string& path, cons
   }
   set_permissions(descriptor, path, group_id, kSegmentMode);
   const Mapping header(descriptor, kSegmentHeaderSize, Mapping::Access::kReadWrite, path);
-  store_shared(reinterpret_cast<SegmentHeader*>(header.get_bytes().data())->geometry.max_age_ns, geometry.max_age_ns,
-               std::memory_order_relaxed);
+  store_geometry(*reinterpret_cast<SegmentHeader*>(header.get_bytes().data()), geometry);
   SegmentFile file(path, descriptor, Mapping::Access::kReadWrite);
   if (!file.view_.has_intact_header()) return std::nullopt;
   return file;

@@ -22,11 +22,17 @@ void load_entry(const TableEntry& entry, InstrumentState& state) noexcept {
 }  // namespace
 
 bool SegmentView::read_entry(std::uint32_t instrument_id, InstrumentState& state) const noexcept {
-  const InstrumentState& entry = table_[instrument_id].state;
+  const TableEntry& entry = table_[instrument_id];
   for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
-    const std::uint64_t version = begin_read(entry.sequence);
-    load_entry(table_[instrument_id], state);
-    if (version != kWriteInProgress && validate_read(entry.sequence, version)) return true;
+    const std::uint64_t version = begin_read(entry.state.sequence);
+    load_entry(entry, state);
+    std::uint64_t checksum = compute_part_checksum(state, instrument_id);
+    detail::visit_user_kinds(state.user_kinds, [&](std::uint32_t kind_index) {
+      checksum ^= fold_user_value(peek_user_value(instrument_id, kind_index), kind_index);
+    });
+    const std::uint64_t stored_checksum = load_shared(entry.checksum, std::memory_order_relaxed);
+    if (version != kWriteInProgress && validate_read(entry.state.sequence, version))
+      return is_checksum_equal(stored_checksum, checksum);
     pause_cpu();
   }
   return false;
@@ -42,16 +48,12 @@ bool SegmentView::wait_for_record(std::uint64_t position, Record& record) const 
 }
 
 std::optional<StreamState> SegmentView::read_checkpoint() const noexcept {
-  const std::optional<Checksummed<StreamState>> checkpoint = read_stored_checkpoint();
-  return checkpoint ? std::optional(checkpoint->value) : std::nullopt;
-}
-
-std::optional<Checksummed<StreamState>> SegmentView::read_stored_checkpoint() const noexcept {
   Checksummed<StreamState> state;
   for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
     // Pairs with the store in SegmentWriter::write_checkpoint.
     const std::uint64_t number = load_shared(header_->checkpoint_number, std::memory_order_acquire);
-    if (header_->checkpoints[number % 2].read(number, state)) return state;
+    if (header_->checkpoints[number % 2].read(number, state))
+      return state.is_intact() ? std::optional(state.value) : std::nullopt;
   }
   return std::nullopt;
 }
@@ -59,7 +61,10 @@ std::optional<Checksummed<StreamState>> SegmentView::read_stored_checkpoint() co
 bool SegmentView::has_same_symbols_since(std::uint64_t position) const noexcept {
   const bool is_maintained = load_shared(header_->symbol_generation, std::memory_order_relaxed) ==
                              load_shared(header_->generation, std::memory_order_relaxed);
-  return is_maintained && load_shared(header_->symbol_change_position, std::memory_order_relaxed) <= position;
+  const std::uint64_t change_position = load_shared(header_->symbol_change_position, std::memory_order_relaxed);
+  return is_maintained && change_position <= position &&
+         is_checksum_equal(load_shared(header_->symbol_change_checksum, std::memory_order_relaxed),
+                           compute_part_checksum(change_position, 0));
 }
 
 std::optional<StreamState> SegmentView::read_head() const noexcept {
@@ -74,8 +79,7 @@ std::optional<StreamState> SegmentView::read_head() const noexcept {
 }
 
 StreamState SegmentView::read_last_state() const noexcept {
-  const std::optional<Checksummed<StreamState>> checkpoint = read_stored_checkpoint();
-  StreamState state = checkpoint && checkpoint->is_intact() ? checkpoint->value : StreamState{};
+  StreamState state = read_checkpoint().value_or(StreamState{});
   const std::uint64_t cursor = load_cursor();
   // A failed replay means foreign damage. The checkpoint is then the best available state.
   if (!replay_to_cursor(state, [](const Record&) { return true; }) || state.ring_position > load_cursor()) {
@@ -92,6 +96,25 @@ StreamState SegmentView::read_last_state() const noexcept {
     }
   }
   return state;
+}
+
+bool SegmentView::has_intact_header() const noexcept {
+  std::optional<StreamState> state = read_checkpoint();
+  return state && state->ring_position <= load_cursor() && replay_to_cursor(*state, [](const Record&) { return true; });
+}
+
+bool SegmentView::has_intact_table(std::uint64_t first_id, std::uint64_t end_id) const noexcept {
+  const std::uint64_t generation = begin_read(header_->generation);
+  const std::optional<StreamState> checkpoint = read_checkpoint();
+  if (generation % 2 != 0 || !checkpoint || checkpoint->instrument_count > geometry_.max_instruments ||
+      !visit_former_symbols(*checkpoint, [](const FormerSymbol&) {})) {
+    return false;
+  }
+  InstrumentState state;
+  for (std::uint64_t index = first_id; index < std::min(end_id, checkpoint->instrument_count); ++index) {
+    if (!read_entry(static_cast<std::uint32_t>(index), state)) return false;
+  }
+  return validate_read(header_->generation, generation);
 }
 
 // Subtracts the steps up to the next known position, which is a feed gap or the end of the ring.

@@ -15,14 +15,13 @@ using IndexBlock = std::array<std::uint32_t, kKeysPerIndexBlock>;
 // The slots from one position to the end of its lap, with what a loop over them needs in registers.
 class LapView {
  public:
-  LapView(const Slot* first_slot, std::uint64_t first_position, std::uint64_t slot_count,
-          std::uint64_t lap_tag) noexcept
-      : first_slot_(first_slot), first_position_(first_position), slot_count_(slot_count), lap_tag_(lap_tag) {}
+  LapView(const Slot* first_slot, std::uint64_t first_position, std::uint64_t slot_count, Slot::Lap lap) noexcept
+      : first_slot_(first_slot), first_position_(first_position), slot_count_(slot_count), lap_(lap) {}
 
   [[nodiscard]] std::uint64_t get_slot_count() const noexcept { return slot_count_; }
   template <std::size_t Width = kPortableWidth, typename Target>
   [[nodiscard]] SlotStatus poll_record(std::uint64_t index, Target& record) const noexcept {
-    return first_slot_[index].read<Width>(first_position_ + index, lap_tag_, record);
+    return first_slot_[index].read<Width>(first_position_ + index, lap_, record);
   }
   [[nodiscard]] Slot::Header peek_header(std::uint64_t index) const noexcept {
     return first_slot_[index].peek_header();
@@ -39,10 +38,11 @@ class LapView {
   const Slot* first_slot_;
   std::uint64_t first_position_;
   std::uint64_t slot_count_;
-  std::uint64_t lap_tag_;
+  Slot::Lap lap_;
 };
 
 // Read-only access to a segment. No function waits without bound, since the writer may be dead.
+// Every record, entry and checkpoint is verified against its checksum, and a damaged one reads as a lost race.
 class SegmentView : public SegmentLayout {
  public:
   using SegmentLayout::SegmentLayout;
@@ -56,15 +56,22 @@ class SegmentView : public SegmentLayout {
   // writer.
   template <typename Target>
   [[nodiscard]] SlotStatus poll_record(std::uint64_t position, Target& record) const noexcept {
-    return slots_[get_offset(position)].read(position, get_lap_tag(position), record);
+    return slots_[get_offset(position)].read(position, get_slot_lap(position), record);
   }
   [[nodiscard]] LapView get_lap(std::uint64_t position) const noexcept {
     const std::uint64_t offset = get_offset(position);
-    return {&slots_[offset], position, geometry_.ring_slots - offset, get_lap_tag(position)};
+    return {&slots_[offset], position, geometry_.ring_slots - offset, get_slot_lap(position)};
   }
   // Whether the writer has reached `position`.
   [[nodiscard]] bool is_reached(std::uint64_t position) const noexcept {
-    return slots_[get_offset(position)].is_reached(position);
+    return slots_[get_offset(position)].is_reached(get_slot_lap(position));
+  }
+
+  // True if the slot is incomplete although earlier_cursor, which the caller loaded a while ago, is past it. It is then
+  // damaged, and the caller must skip it.
+  [[nodiscard]] bool is_slot_blocked(std::uint64_t position, std::uint64_t earlier_cursor) const noexcept {
+    Record record;
+    return position < earlier_cursor && poll_record(position, record) == SlotStatus::kPending;
   }
 
   // `position` must be below a cursor that the caller loaded. False if the slot was overwritten.
@@ -73,16 +80,16 @@ class SegmentView : public SegmentLayout {
   }
   void prefetch_record(std::uint64_t position) const noexcept { __builtin_prefetch(&slots_[get_offset(position)]); }
 
-  // The keys of the block that starts at `position`, for a ring of at least one block. A key of another lap is at least
-  // 2^24. A cache line of keys appears once its last slot is written. The lap number repeats after 256 laps, so a run
-  // of keys counts only once its last slot, or a later one, has been read successfully.
+  // The keys of the block that starts at `position`, for a ring of at least one block. A damaged key, or one of another
+  // lap, is at least 2^24. A cache line of keys appears once its last slot is written. The lap number repeats after 256
+  // laps, so a run of keys counts only once its last slot, or a later one, has been read successfully.
   [[nodiscard]] IndexBlock load_index_block(std::uint64_t position) const noexcept {
     const std::uint64_t* const words = get_index_words(position);
     const std::uint64_t laps = get_index_laps(position);
     IndexBlock keys;
 #pragma GCC unroll 16
     for (std::size_t index = 0; index < kKeysPerIndexBlock / 4; ++index) {
-      const WordPair pair = load_shared_pair(words + 2 * index) ^ laps;
+      const WordPair pair = toggle_index_parity(load_shared_pair(words + 2 * index)) ^ laps;
       std::memcpy(&keys[4 * index], &pair, sizeof(pair));
     }
     return keys;
@@ -94,7 +101,8 @@ class SegmentView : public SegmentLayout {
     }
   }
 
-  // False if the writer stayed inside the entry for the whole bounded wait.
+  // False if the entry or its user values are damaged, or if the writer stayed inside the entry for the whole bounded
+  // wait.
   [[nodiscard]] bool read_entry(std::uint32_t instrument_id, InstrumentState& state) const noexcept;
   // For a sink's on_entry. A value can be torn or newer than `entry`, but only through a record of the replay, so the
   // sink must apply every user update that on_update gets, whatever its sequence.
@@ -102,35 +110,22 @@ class SegmentView : public SegmentLayout {
                         std::size_t row_index) const noexcept {
     detail::visit_user_kinds(entry.user_kinds, [&](std::uint32_t kind_index) {
       if (kind_index < table.get_kind_count()) {
-        table.open_row(row_index)[kind_index] = load_user_value(instrument_id, kind_index);
+        table.open_row(row_index)[kind_index] = peek_user_value(instrument_id, kind_index);
       }
     });
   }
-  // Not validated.
-  [[nodiscard]] UserValue load_user_value(std::uint32_t instrument_id, std::uint32_t kind_index) const noexcept {
-    if (kind_index >= geometry_.user_kind_count) return {};
-    return peek_payload(user_values_[instrument_id * geometry_.user_kind_count + kind_index]);
-  }
-  void prefetch_symbol(std::uint32_t instrument_id) const noexcept {
-    __builtin_prefetch(&table_[instrument_id].state.symbol);
-  }
   void prefetch_entry(std::uint32_t instrument_id) const noexcept {
     __builtin_prefetch(&table_[instrument_id]);
-    prefetch_symbol(instrument_id);
-  }
-  // Not validated: torn if the instrument is being defined.
-  [[nodiscard]] Symbol peek_symbol(std::uint32_t instrument_id) const noexcept {
-    return peek_payload(table_[instrument_id].state.symbol);
+    __builtin_prefetch(&table_[instrument_id].checksum);
   }
 
   [[nodiscard]] std::optional<StreamState> read_checkpoint() const noexcept;
 
-  // Whether the checkpoint, the cursor and the records between them agree. The segment must have no running writer.
+  // Whether the checkpoint, the cursor and the records between them agree.
   [[nodiscard]] bool has_intact_header() const noexcept;
-  // Whether the entries, user values and former symbols match their checksums. False without a table.
-  [[nodiscard]] bool has_intact_table() const noexcept;
-  // `record` is the result of read_record(position).
-  [[nodiscard]] bool is_record_intact(std::uint64_t position, const Record& record) const noexcept;
+  // Whether the former symbols, and the checkpoint's entries from first_id to below end_id, match their checksums.
+  // False without a table.
+  [[nodiscard]] bool has_intact_table(std::uint64_t first_id = 0, std::uint64_t end_id = UINT64_MAX) const noexcept;
 
   // For a sink's begin(). True only if, from `position` to the checkpoint, ids were only added and none changed its
   // symbol.
@@ -167,9 +162,6 @@ class SegmentView : public SegmentLayout {
   // About 20 us. A write takes nanoseconds, so a writer that stays longer is descheduled or dead.
   static constexpr int kMaxReadAttempts = 512;
 
-  [[nodiscard]] std::optional<Checksummed<StreamState>> read_stored_checkpoint() const noexcept;
-  [[nodiscard]] bool is_entry_intact(std::uint32_t instrument_id) const noexcept;
-
   template <typename Value>
   [[nodiscard]] static Value peek_payload(const Value& source) noexcept {
     Value value;
@@ -179,15 +171,24 @@ class SegmentView : public SegmentLayout {
     return value;
   }
 
-  // Visits the former symbols that updates below next_sequence added. Only the generation guards them.
+  // Not validated.
+  [[nodiscard]] UserValue peek_user_value(std::uint32_t instrument_id, std::uint32_t kind_index) const noexcept {
+    if (kind_index >= geometry_.user_kind_count) return {};
+    return peek_payload(user_values_[instrument_id * geometry_.user_kind_count + kind_index]);
+  }
+
+  // Visits the former symbols that updates below state.next_sequence added. Only the generation guards them. False if
+  // the list is damaged.
   template <typename Visit>
-  void visit_former_symbols(std::uint64_t next_sequence, Visit visit) const noexcept {
-    const std::uint64_t count = std::min<std::uint64_t>(peek_payload(header_->former_symbol_count),
-                                                        get_max_former_symbols(geometry_.max_instruments));
+  [[nodiscard]] bool visit_former_symbols(const StreamState& state, Visit visit) const noexcept {
+    const std::uint64_t count = peek_payload(header_->former_symbol_count);
+    if (count > get_max_former_symbols(geometry_.max_instruments)) return false;
     for (std::uint64_t index = 0; index < count; ++index) {
-      const FormerSymbol former = peek_payload(former_symbols_[index].value);
-      if (former.sequence < next_sequence) visit(former);
+      const Checksummed<FormerSymbol> former = peek_payload(former_symbols_[index]);
+      if (!former.is_intact(index)) return false;
+      if (former.value.sequence < state.next_sequence) visit(former.value);
     }
+    return count >= state.former_symbol_count;
   }
 
   // The cursor can overtake the non-temporal stores of its slots, by about a microsecond.
@@ -213,6 +214,7 @@ std::optional<StreamState> SegmentView::copy_table(Sink& sink) const noexcept {
   std::optional<StreamState> state = read_checkpoint();
   if (!state || state->instrument_count > geometry_.max_instruments || !sink.begin(*state)) return std::nullopt;
   InstrumentState entry;
+  std::uint64_t highest_sequence = 0;
   for (std::uint32_t instrument_id = 0; instrument_id < state->instrument_count; ++instrument_id) {
     if constexpr (requires { sink.get_next_id(); }) {
       instrument_id = sink.get_next_id();
@@ -225,6 +227,7 @@ std::optional<StreamState> SegmentView::copy_table(Sink& sink) const noexcept {
     }
     // Only the generation guards an install's stores, and a sink must never see a torn symbol or price.
     if (!read_entry(instrument_id, entry) || !validate_read(header_->generation, generation)) return std::nullopt;
+    highest_sequence = std::max(highest_sequence, entry.sequence);
     sink.on_entry(instrument_id, entry);
   }
   // The writer commits the cursor before it changes the table, so no copied entry is ahead of the cursor loaded here.
@@ -236,8 +239,10 @@ std::optional<StreamState> SegmentView::copy_table(Sink& sink) const noexcept {
     return record.update.instrument_id < geometry_.max_instruments && sink.on_update(record, state->feed_gap);
   });
   if constexpr (requires { sink.on_former_symbol(FormerSymbol{}); }) {
-    visit_former_symbols(state->next_sequence, [&](const FormerSymbol& former) { sink.on_former_symbol(former); });
+    if (!visit_former_symbols(*state, [&](const FormerSymbol& former) { sink.on_former_symbol(former); }))
+      return std::nullopt;
   }
+  if (highest_sequence >= state->next_sequence) return std::nullopt;  // The cursor is damaged.
   if (!is_replayed || !validate_read(header_->generation, generation)) return std::nullopt;
   return state;
 }

@@ -3,33 +3,6 @@
 #include <algorithm>
 
 namespace furlong {
-namespace {
-
-// change_fields(store) changes the entry through `store`.
-template <typename ChangeFields>
-[[gnu::always_inline]] inline void change_entry(TableEntry& entry, std::uint64_t sequence,
-                                                ChangeFields change_fields) noexcept {
-  std::uint64_t change = get_checksum_term(entry.state.sequence ^ sequence, 0);
-  begin_write(entry.state.sequence);
-  change_fields(ChecksummingStore{&entry, &change});
-  SharedStore{}(entry.checksum, entry.checksum ^ change);
-  end_write(entry.state.sequence, sequence);
-}
-
-// The caller guards these stores.
-void replace_entry(TableEntry& entry, const InstrumentState& state, std::uint64_t checksum) noexcept {
-  SharedStore{}(entry.state, state);
-  SharedStore{}(entry.checksum, checksum);
-}
-
-void clear_entry(TableEntry& entry, std::uint32_t instrument_id, std::uint64_t sequence) noexcept {
-  begin_write(entry.state.sequence);
-  replace_entry(entry, {.sequence = kWriteInProgress},
-                compute_part_checksum(InstrumentState{.sequence = sequence}, instrument_id));
-  end_write(entry.state.sequence, sequence);
-}
-
-}  // namespace
 
 SegmentWriter::SegmentWriter(std::span<std::byte> memory)
     : SegmentView(memory),
@@ -50,9 +23,6 @@ void SegmentWriter::recover_state() noexcept {
   state_ = read_last_state();
   cursor_ = table_position_ = state_.ring_position;
   write_index_lines(old_cursor, cursor_);
-  Record record;
-  for (std::uint64_t position = old_cursor; position < cursor_ && read_record(position, record); ++position)
-    store_record_checksum(position, record);
 }
 
 void SegmentWriter::stop() noexcept {
@@ -71,6 +41,7 @@ bool SegmentWriter::complete_table() noexcept {
       std::ranges::any_of(std::span(table_, state_.instrument_count), is_torn)) {
     return false;
   }
+  table_writer_.adopt_entries(state_.instrument_count);
   // A reader's snapshot relies on no entry being ahead of the cursor.
   store_shared(header_->cursor, cursor_, std::memory_order_relaxed);
   RecordLine record;
@@ -79,25 +50,24 @@ bool SegmentWriter::complete_table() noexcept {
     if (!read_record(position, record) || update.kind == kInterruptRecord) return false;
     if (is_control(update.kind) || is_empty_message(update)) continue;
     if (update.instrument_id >= state_.instrument_count) return false;
-    const InstrumentState& entry = table_[update.instrument_id].state;
+    const InstrumentState& entry = table_writer_.get_state(update.instrument_id);
     const bool repeats_symbol =
         update.kind == UpdateKind::kDefinition && !moves_symbol(update) && entry.symbol == update.symbol;
     if (!is_plain(update.kind) && !repeats_symbol) return false;
-    if (record.sequence > entry.sequence) apply_to_entry(record, state_.feed_gap);
+    if (record.sequence > entry.sequence) table_writer_.apply_record(record, state_.feed_gap);
   }
   return true;
 }
 
 bool SegmentWriter::resume_table() noexcept {
   if (!has_intact_table() || !complete_table()) return false;
+  if (!visit_former_symbols(state_, [&](const FormerSymbol& former) { directory_.append_former_symbol(former); }))
+    return false;
   has_table_ = true;
   table_feed_gap_ = state_.feed_gap;
   table_instrument_count_ = state_.instrument_count;
   directory_.synchronize(table_instrument_count_,
-                         [&](std::uint32_t instrument_id) { return table_[instrument_id].state.symbol; });
-  directory_.clear_former_symbols();
-  visit_former_symbols(state_.next_sequence,
-                       [&](const FormerSymbol& former) { directory_.append_former_symbol(former); });
+                         [&](std::uint32_t instrument_id) { return peek_symbol(instrument_id); });
   store_former_symbols(get_former_symbols().size());
   Update update{.kind = kFlagsRecord};
   update.payload_words = {state_.flags & kInLossFlag, 0, 0};
@@ -120,13 +90,14 @@ void SegmentWriter::store_former_symbols(std::size_t first_index) noexcept {
 void SegmentWriter::discard_table() noexcept {
   commit();
   has_table_ = false;
-  begin_write(header_->generation, header_->generation | 1U);
+  generation_ |= 1U;
+  begin_write(header_->generation, generation_);
   append_first_record({.kind = kInterruptRecord});
 }
 
 // A dead writer may have begun its slot.
 void SegmentWriter::append_first_record(const Update& update) noexcept {
-  open_slot().prepare_rewrite(get_lap_tag(cursor_), pack_record(update, state_.next_sequence, state_.origin_time_ns));
+  open_slot().prepare_rewrite(get_slot_lap(cursor_), pack_record(update, state_.next_sequence, state_.origin_time_ns));
   append_record(update, state_.origin_time_ns);
   advance_cursor();
   table_position_ = cursor_;
@@ -146,14 +117,8 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
   bool has_same_symbols = table_instrument_count_ != 0 && table_instrument_count_ <= entries.size();
   for (std::uint32_t instrument_id = 0; instrument_id < entries.size(); ++instrument_id) {
     has_same_symbols &=
-        instrument_id >= table_instrument_count_ || table_[instrument_id].state.symbol == entries[instrument_id].symbol;
-    detail::visit_user_kinds(entries[instrument_id].user_kinds, [&](std::uint32_t kind_index) {
-      store_user_value(instrument_id, kind_index, user_values.get_value(instrument_id, kind_index));
-    });
-    // The generation guards these stores.
-    replace_entry(table_[instrument_id], entries[instrument_id],
-                  compute_part_checksum(entries[instrument_id], instrument_id) ^
-                      fold_user_values(instrument_id, entries[instrument_id].user_kinds));
+        instrument_id >= table_instrument_count_ || peek_symbol(instrument_id) == entries[instrument_id].symbol;
+    table_writer_.replace_entry(instrument_id, entries[instrument_id], user_values);  // The generation guards it.
   }
   const bool is_same_session = state_.is_in_session(position.feed_session_id, position.times);
   const FeedMark feed_mark = is_same_session ? state_.feed_mark : FeedMark{};
@@ -162,9 +127,9 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
   table_instrument_count_ = position.instrument_count;
   directory_.synchronize(entries.size(), [&](std::uint32_t instrument_id) { return entries[instrument_id].symbol; });
   if (!has_same_symbols) mark_symbol_change();
-  store_shared(header_->symbol_generation, header_->generation + 1, std::memory_order_relaxed);
+  store_shared(header_->symbol_generation, ++generation_, std::memory_order_relaxed);
   write_checkpoint();
-  end_write(header_->generation, header_->generation + 1);
+  end_write(header_->generation, generation_);
   has_table_ = true;
 }
 
@@ -175,8 +140,11 @@ InstrumentState SegmentWriter::get_entry(std::uint32_t instrument_id) const noex
 
 InstrumentState SegmentWriter::get_entry(std::uint32_t instrument_id,
                                          detail::UserValueTable& user_values) const noexcept {
-  InstrumentState entry = table_[instrument_id].state;
-  copy_user_values(instrument_id, entry, user_values, instrument_id);
+  InstrumentState entry = table_writer_.get_state(instrument_id);
+  detail::visit_user_kinds(entry.user_kinds, [&](std::uint32_t kind_index) {
+    if (kind_index < user_values.get_kind_count())
+      user_values.open_row(instrument_id)[kind_index] = load_user_value(instrument_id, kind_index);
+  });
   // Only plain updates, which have keys, can still be missing from the table.
   for (std::uint64_t position = table_position_; position < cursor_; ++position) {
     if (staged_keys_[position % kStagedCount] != instrument_id + 1) continue;
@@ -243,7 +211,7 @@ void SegmentWriter::append_unindexed_record(const Update& update, std::int64_t o
       directory_.resolve_update(update, state_.next_sequence, [&](std::uint32_t instrument_id) {
         if (instrument_id >= state_.instrument_count) return InstrumentState{};
         flush_table();
-        return table_[instrument_id].state;
+        return table_writer_.get_state(instrument_id);
       });
   if (get_former_symbols().size() != state_.former_symbol_count) store_former_symbols(state_.former_symbol_count);
   const std::uint64_t position = state_.ring_position;
@@ -273,8 +241,6 @@ void SegmentWriter::commit() noexcept {
 inline void SegmentWriter::advance_cursor() noexcept {
   const std::uint64_t end = state_.ring_position;
   write_index_lines(cursor_, end);
-  for (std::uint64_t position = cursor_; position != end; ++position)
-    store_record_checksum(position, get_staged(position));
   cursor_ = end;
   store_shared(header_->cursor, end, std::memory_order_relaxed);
 }
@@ -286,34 +252,21 @@ inline void SegmentWriter::write_index_lines(std::uint64_t begin, std::uint64_t 
     const auto keys = std::as_bytes(std::span(&staged_keys_[position % kStagedCount], kKeysPerIndexLine));
     std::uint64_t* const words = get_index_words(position);
     const std::uint64_t laps = get_index_laps(position);
-    for (std::size_t index = 0; index < kKeysPerIndexLine / 4; ++index)
-      stream_shared_vector(words + 2 * index, read_unaligned<WordPair>(keys, index * sizeof(WordPair)) | laps);
+    for (std::size_t index = 0; index < kKeysPerIndexLine / 4; ++index) {
+      const WordPair entries = read_unaligned<WordPair>(keys, index * sizeof(WordPair)) | laps;
+      stream_shared_vector(words + 2 * index, toggle_index_parity(entries));
+    }
   }
 }
 
 void SegmentWriter::advance_table(std::uint64_t end) noexcept {
   while (table_position_ < end) {
-    // Local copies stay in registers across the stores.
-    TableEntry* const table = table_;
-    const std::uint64_t instrument_count = table_instrument_count_;
-    const detail::FeedGapMark feed_gap = table_feed_gap_;
-    const RecordLine* const first = &get_staged(table_position_);
-    const RecordLine* const last =
-        first + std::min(end - table_position_, kStagedCount - table_position_ % kStagedCount);
-    const RecordLine* record = first;
-    for (; record != last; ++record) {
-      const Update& update = record->update;
-      if (update.kind > UpdateKind::kTrade || update.instrument_id >= instrument_count) [[unlikely]]
-        break;
-      TableEntry& entry = table[update.instrument_id];
-      const std::uint8_t valid_fields = detail::get_valid_fields(entry.state, feed_gap);
-      change_entry(entry, record->sequence, [&](ChecksummingStore store) {
-        detail::apply_fields(entry.state, update, valid_fields, feed_gap, store);
-      });
-    }
-    if (record != last) [[unlikely]]
-      apply_to_table(*record++);
-    table_position_ += record - first;
+    const std::span<const RecordLine> records(
+        &get_staged(table_position_), std::min(end - table_position_, kStagedCount - table_position_ % kStagedCount));
+    std::size_t count = table_writer_.apply_quotes_and_trades(records, table_instrument_count_, table_feed_gap_);
+    if (count != records.size()) [[unlikely]]
+      apply_to_table(records[count++]);
+    table_position_ += count;
   }
 }
 
@@ -322,44 +275,36 @@ void SegmentWriter::apply_to_table(const Record& record) noexcept {
   if (update.kind == UpdateKind::kFeedGap) table_feed_gap_ = {record.sequence};
   if (!has_instrument(update)) return;
   // Entries past the count hold leftovers of earlier installs. Readers ignore them until a checkpoint covers them.
-  for (; table_instrument_count_ <= update.instrument_id; ++table_instrument_count_) {
-    replace_entry(table_[table_instrument_count_], {},
-                  compute_part_checksum(InstrumentState{}, table_instrument_count_));
+  while (table_instrument_count_ <= update.instrument_id) table_writer_.replace_entry(table_instrument_count_++, {});
+  if (moves_symbol(update)) table_writer_.clear_entry(ended_id_, record.sequence);
+  table_writer_.apply_record(record, table_feed_gap_);
+}
+
+bool SegmentWriter::has_intact_former_symbols() const noexcept {
+  return header_->former_symbol_count == state_.former_symbol_count &&
+         visit_former_symbols(state_, [](const FormerSymbol&) {});
+}
+
+std::uint64_t SegmentWriter::repair_segment() noexcept {
+  flush_table();
+  std::uint64_t part_count = store_geometry(*header_, geometry_) ? 1 : 0;
+  if (has_table_) part_count += table_writer_.repair_entries(table_instrument_count_);
+  if (has_table_ && !has_intact_former_symbols()) {
+    store_former_symbols(0);
+    ++part_count;
   }
-  if (moves_symbol(update)) clear_entry(table_[ended_id_], ended_id_, record.sequence);
-  apply_to_entry(record, table_feed_gap_);
-}
-
-void SegmentWriter::apply_to_entry(const Record& record, detail::FeedGapMark feed_gap) noexcept {
-  const Update& update = record.update;
-  InstrumentState& state = table_[update.instrument_id].state;
-  const std::uint8_t valid_fields = detail::get_valid_fields(state, feed_gap);
-  change_entry(table_[update.instrument_id], record.sequence, [&](ChecksummingStore store) {
-    *store.change ^= fold_user_values(update.instrument_id, state.user_kinds);
-    detail::apply_fields(state, update, valid_fields, feed_gap, store);
-    store_user_value(update.instrument_id, get_user_kind_index(update.kind),
-                     {update.source_time_ns, update.user_payload});
-    *store.change ^= fold_user_values(update.instrument_id, state.user_kinds);
-  });
-}
-
-std::uint64_t SegmentWriter::fold_user_values(std::uint32_t instrument_id, std::uint32_t user_kinds) const noexcept {
-  std::uint64_t checksum = 0;
-  detail::visit_user_kinds(user_kinds, [&](std::uint32_t kind_index) {
-    if (kind_index < geometry_.user_kind_count)
-      checksum ^= fold_user_value(user_values_[instrument_id * geometry_.user_kind_count + kind_index], kind_index);
-  });
-  return checksum;
-}
-
-void SegmentWriter::store_user_value(std::uint32_t instrument_id, std::uint32_t kind_index,
-                                     const UserValue& value) noexcept {
-  if (kind_index >= geometry_.user_kind_count) return;
-  SharedStore{}(user_values_[instrument_id * geometry_.user_kind_count + kind_index], value);
+  if (header_->cursor == cursor_ && header_->generation == generation_ &&
+      header_->checkpoint_number == checkpoint_number_ && has_intact_header()) {
+    return part_count;
+  }
+  store_shared(header_->cursor, cursor_, std::memory_order_relaxed);
+  write_checkpoint();  // No snapshot needs the records before it.
+  end_write(header_->generation, generation_);
+  return part_count + 1;
 }
 
 void SegmentWriter::write_checkpoint() noexcept {
-  const std::uint64_t number = header_->checkpoint_number + 1;
+  const std::uint64_t number = ++checkpoint_number_;
   header_->checkpoints[number % 2].write(number, Checksummed<StreamState>::make(state_));
   // Pairs with the load in read_checkpoint. It also keeps the number from moving before its checkpoint, which a
   // successor of this writer could not read if the process died between the two.

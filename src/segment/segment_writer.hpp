@@ -8,6 +8,7 @@
 #include "core/spin.hpp"
 #include "segment/segment_view.hpp"
 #include "segment/symbol_directory.hpp"
+#include "segment/table_writer.hpp"
 
 namespace furlong {
 
@@ -27,6 +28,14 @@ class SegmentWriter : public SegmentView {
   // The same, and copies its user values to the row instrument_id.
   [[nodiscard]] InstrumentState get_entry(std::uint32_t instrument_id,
                                           detail::UserValueTable& user_values) const noexcept;
+  // As of the table, which trails the last commit until flush_table().
+  [[nodiscard]] const Symbol& peek_symbol(std::uint32_t instrument_id) const noexcept {
+    return table_writer_.get_state(instrument_id).symbol;
+  }
+  [[nodiscard]] UserValue load_user_value(std::uint32_t instrument_id, std::uint32_t kind_index) const noexcept {
+    const detail::UserValueTable& values = table_writer_.get_user_values();
+    return kind_index < values.get_kind_count() ? values.get_value(instrument_id, kind_index) : UserValue{};
+  }
   [[nodiscard]] std::span<const FormerSymbol> get_former_symbols() const noexcept {
     return directory_.get_former_symbols();
   }
@@ -56,6 +65,10 @@ class SegmentWriter : public SegmentView {
   void install(const StreamPosition& position, std::span<const InstrumentState> entries, const ClockBound& clock_bound,
                std::uint64_t flags, const EpochStart& epoch_start = {},
                const detail::UserValueTable& user_values = {}) noexcept;
+
+  // Commits, and rewrites whatever a snapshot reads and was damaged. Returns the number of such parts. It reads the
+  // whole table.
+  std::uint64_t repair_segment() noexcept;
 
   // Tells readers that the segment has no writer. It must be the last call.
   void stop() noexcept;
@@ -142,11 +155,11 @@ class SegmentWriter : public SegmentView {
                                      GetUpdate get_update) noexcept {
     // Local copies stay in registers across the stores.
     const std::uint64_t position = state_.ring_position;
-    const TableEntry* const table = table_;
+    const TableWriter::Prefetcher table = table_writer_.get_prefetcher();
     Slot* const slots = &open_slot();
     RecordLine* const staged = &get_staged(position);
     std::uint32_t* const keys = &staged_keys_[position % kStagedCount];
-    Slot::Stamp<Width> stamp(position, get_lap_tag(position));
+    const Slot::Lap lap = get_slot_lap(position);
     WordLine<Width> sequence = pack_numbers<Width>(state_.next_sequence, 0);
     std::uint64_t instrument_count = state_.instrument_count;
     std::uint64_t count = 0;
@@ -165,20 +178,17 @@ class SegmentWriter : public SegmentView {
         }
         if (!directory_.try_add_listing(timed.update)) break;
         // The checkpoint leaves the table no lag, so the entries of the next ids are prefetched instead.
-        detail::prefetch_fields(
-            reinterpret_cast<std::uintptr_t>(table + instrument_id) + kSymbolPrefetchDistance * sizeof(TableEntry),
-            kind, prefetch_for_write);
+        table.prefetch_entry(instrument_id + kSymbolPrefetchDistance);
         state_.instrument_count = ++instrument_count;
         next_checkpoint_position_ = 0;
         key = 0;
       }
       WordLine<Width> record = pack_record(WordLine<Width>::template load<sizeof(Update) / 8>(&timed.update),
                                            pack_numbers<Width>(0, timed.origin_time_ns) | sequence);
-      slots[count].write(stamp, record);
+      slots[count].write(position + count, lap, record);
       stage_record(record, instrument_id, staged[count], table);
       keys[count] = key;
       state_.apply_feed_step(timed.update.reserved, state_.next_sequence + count);
-      stamp.advance();
       sequence += pack_numbers<Width>(1, 0);
     }
     state_.ring_position += count;
@@ -187,10 +197,9 @@ class SegmentWriter : public SegmentView {
   }
   template <std::size_t Width>
   static void stage_record(const WordLine<Width>& record, std::uint32_t instrument_id, RecordLine& staged,
-                           const TableEntry* table) noexcept {
+                           const TableWriter::Prefetcher& table) noexcept {
     record.template store<kWordsPerLine>(&staged);
-    prefetch_for_write(&table[instrument_id].state);
-    prefetch_for_write(&table[instrument_id].checksum);
+    table.prefetch_entry(instrument_id);
   }
   // The slot for the next record. Every store to it must follow this call.
   [[nodiscard]] Slot& open_slot() noexcept {
@@ -202,8 +211,8 @@ class SegmentWriter : public SegmentView {
   void write_slot(const Update& update, std::int64_t origin_time_ns) noexcept {
     const std::uint64_t position = state_.ring_position;
     WordLine<kPortableWidth> record = pack_record(update, state_.next_sequence, origin_time_ns);
-    open_slot().write({position, get_lap_tag(position)}, record);
-    stage_record(record, update.instrument_id, get_staged(position), table_);
+    open_slot().write(position, get_slot_lap(position), record);
+    stage_record(record, update.instrument_id, get_staged(position), table_writer_.get_prefetcher());
     staged_keys_[position % kStagedCount] = update.instrument_id + 1;
   }
   void append_record(const Update& update, std::int64_t origin_time_ns) noexcept {
@@ -228,12 +237,14 @@ class SegmentWriter : public SegmentView {
     if (update.kind != UpdateKind::kDefinition || update.instrument_id >= table_instrument_count_) return false;
     if (moves_symbol(update)) return false;            // A feed can set the flag, and only the directory clears it.
     if (next_checkpoint_position_ == 0) return false;  // The table lacks a definition or a feed gap of this batch.
-    const InstrumentState& entry = table_[update.instrument_id].state;
+    const InstrumentState& entry = table_writer_.get_state(update.instrument_id);
     return entry.symbol == update.symbol && (detail::get_valid_fields(entry, table_feed_gap_) & kDefinitionValid) != 0;
   }
   // Relaxed: a reader loads it after a checkpoint, and every checkpoint that includes the change is written later.
   void mark_symbol_change() noexcept {
     store_shared(header_->symbol_change_position, state_.ring_position, std::memory_order_relaxed);
+    store_shared(header_->symbol_change_checksum, compute_part_checksum(state_.ring_position, 0),
+                 std::memory_order_relaxed);
   }
   void append_control(UpdateKind kind, const std::array<std::uint64_t, 3>& payload_words) noexcept;
   void store_former_symbols(std::size_t first_index) noexcept;
@@ -247,13 +258,7 @@ class SegmentWriter : public SegmentView {
   void write_index_lines(std::uint64_t begin, std::uint64_t end) noexcept;
   void advance_table(std::uint64_t end) noexcept;
   void apply_to_table(const Record& record) noexcept;
-  void apply_to_entry(const Record& record, detail::FeedGapMark feed_gap) noexcept;
-  [[nodiscard]] std::uint64_t fold_user_values(std::uint32_t instrument_id, std::uint32_t user_kinds) const noexcept;
-  void store_record_checksum(std::uint64_t position, const Record& record) noexcept {
-    store_shared(record_checksums_[get_offset(position)], compute_record_checksum(record, position),
-                 std::memory_order_relaxed);
-  }
-  void store_user_value(std::uint32_t instrument_id, std::uint32_t kind_index, const UserValue& value) noexcept;
+  [[nodiscard]] bool has_intact_former_symbols() const noexcept;
   void write_checkpoint() noexcept;
 
   // The newest records. Slots bypass the cache, so reading them back would be a cache miss each.
@@ -261,8 +266,12 @@ class SegmentWriter : public SegmentView {
   alignas(64) std::array<std::uint32_t, kStagedCount> staged_keys_{};
   StreamState state_;
   SymbolDirectory directory_{geometry_.max_instruments};
+  TableWriter table_writer_{geometry_, table_, user_values_};
   std::uint32_t ended_id_ = 0;  // Of the last definition that moved a symbol.
+  // The header's values, which are not read back.
   std::uint64_t cursor_ = 0;
+  std::uint64_t generation_ = header_->generation;
+  std::uint64_t checkpoint_number_ = header_->checkpoint_number;
   std::uint64_t max_batch_size_;
   std::uint64_t checkpoint_interval_;
   std::uint64_t table_lag_;

@@ -21,6 +21,11 @@ inline void store_shared(Word& word, Word value, std::memory_order order) noexce
 
 inline void fence_shared(std::memory_order order) noexcept { std::atomic_thread_fence(order); }
 
+// The memory-model tests ignore checksums, so that none can hide a missing ordering.
+[[nodiscard]] inline bool is_checksum_equal(std::uint64_t stored, std::uint64_t computed) noexcept {
+  return stored == computed;
+}
+
 // Each word of a vector is a relaxed atomic; nothing relies on the vector being one.
 [[nodiscard]] inline WordPair load_shared_pair(const std::uint64_t* words) noexcept {
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)  // ThreadSanitizer takes a vector load for a plain one.

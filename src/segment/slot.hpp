@@ -4,11 +4,13 @@
 #include <array>
 #include <cstdint>
 
+#include "segment/checksum.hpp"
 #include "segment/seqlock.hpp"
 #include "segment/stream_state.hpp"
 
 namespace furlong {
 
+// A damaged slot is kOverwritten or, if the damage is to its lap number or a lap tag, kPending.
 enum class SlotStatus : std::uint8_t { kValid, kPending, kOverwritten };
 
 // One cache line of the ring: a seqlock whose writer needs no ordering between the words of a slot, so it can use
@@ -19,41 +21,38 @@ enum class SlotStatus : std::uint8_t { kValid, kPending, kOverwritten };
 // before and after the payload has words of laps L - 1, L and L + 1 only, and the tag tells L from the other two.
 class alignas(64) Slot {
  public:
-  // What write() adds to the record at one position: the lap tags and the version.
-  template <std::size_t Width>
-  class Stamp {
-   public:
-    // `lap_tag` is 0 or 2^63.
-    Stamp(std::uint64_t position, std::uint64_t lap_tag) noexcept
-        : line_(make_line<Width>(lap_tag, get_base_version(position))) {}
-    // To the next position of the same lap.
-    void advance() noexcept { line_ += make_line<Width>(0, std::uint64_t{1} << kPositionShift); }
+  // What the slots of one lap have in common. The first lap has index 0, and zeroed memory looks like the one before.
+  struct Lap {
+    explicit Lap(std::uint64_t index) noexcept
+        : tag(~index << 63U), base_version((index + 1) << kLapShift & ~kTopBit) {}
 
-   private:
-    friend Slot;
-    WordLine<Width> line_;
+    std::uint64_t tag;
+    std::uint64_t base_version;
   };
 
   // `record` is a Record and a zero word. The version is last in program order, so a dead writer's slot is complete if
   // it has its version.
   template <std::size_t Width>
-  void write(const Stamp<Width>& stamp, const WordLine<Width>& record) noexcept {
+  void write(std::uint64_t position, const Lap& lap, const WordLine<Width>& record) noexcept {
+    std::array<std::uint64_t, kWordsPerLine> words;
+    record.template store<kWordsPerLine>(&words);
+    const std::uint64_t version = lap.base_version | compute_checksum(position, words);
     if (record.has_top_bit()) [[unlikely]] {
-      WordLine<Width> displaced_bits = make_line<Width>(0, record.collect_top_bits());
-      return stream_shared_line(words_.data(), clear_top_bits(record) | stamp.line_ | displaced_bits);
+      return stream_shared_line(
+          words_.data(), clear_top_bits(record) | make_line<Width>(lap.tag, version | record.collect_top_bits()));
     }
-    stream_shared_line(words_.data(), record | stamp.line_);
+    stream_shared_line(words_.data(), record | make_line<Width>(lap.tag, version));
   }
 
   // Precedes write() in a slot that a dead writer may have begun, whose words can have the current lap tag already.
-  void prepare_rewrite(std::uint64_t lap_tag, const WordLine<kPortableWidth>& record) noexcept {
+  void prepare_rewrite(const Lap& lap, const WordLine<kPortableWidth>& record) noexcept {
     stream_shared_line(words_.data(),
-                       clear_top_bits(record) | make_line<kPortableWidth>(lap_tag, words_[kVersionIndex]));
+                       clear_top_bits(record) | make_line<kPortableWidth>(lap.tag, words_[kVersionIndex]));
     fence_streamed();  // Pairs with the first load in read.
   }
 
-  [[nodiscard]] bool is_reached(std::uint64_t position) const noexcept {
-    return load_shared(words_[kVersionIndex], std::memory_order_relaxed) >= get_base_version(position);
+  [[nodiscard]] bool is_reached(const Lap& lap) const noexcept {
+    return !is_of_earlier_lap(load_shared(words_[kVersionIndex], std::memory_order_relaxed), lap);
   }
 
   struct Header {
@@ -70,20 +69,20 @@ class alignas(64) Slot {
   // Copies the record to the start of `target`, and garbage to the word after it if `target` has one. Unless the result
   // is kValid, all of that is garbage.
   template <std::size_t Width = kPortableWidth, typename Target>
-  [[nodiscard]] SlotStatus read(std::uint64_t position, std::uint64_t lap_tag, Target& target) const noexcept {
+  [[nodiscard]] SlotStatus read(std::uint64_t position, const Lap& lap, Target& target) const noexcept {
     static_assert(kIsWordSized<Target> && sizeof(Target) >= sizeof(Record));
     // Pairs with the writer's fence before this lap: no word below is older than the previous lap.
     const std::uint64_t version = begin_read(words_[kVersionIndex]);
-    const std::uint64_t base_version = get_base_version(position);
-    if (version < base_version) [[unlikely]]
+    if (is_of_earlier_lap(version, lap)) [[unlikely]]
       return SlotStatus::kPending;
+    std::uint64_t lap_tag = lap.tag;
     WordLine<Width> line = load_shared_line<Width>(words_.data()) ^ make_line<Width>(lap_tag, 0);
     // Pairs with the writer's fence before each later lap: after a word of lap L + 2, the version has changed.
     if (!validate_read(words_[kVersionIndex], version)) [[unlikely]]
       return SlotStatus::kOverwritten;
     line.template store<std::min(sizeof(Target) / 8, kWordsPerLine)>(&target);
-    if (version != base_version) [[unlikely]] {
-      if (version >> kPositionShift != position + 1) return SlotStatus::kOverwritten;
+    if ((version & ~kChecksumMask) != lap.base_version) [[unlikely]] {
+      if (version >> kLapShift != lap.base_version >> kLapShift) return SlotStatus::kOverwritten;
       for (unsigned index = 0; index < kVersionIndex; ++index) {
         write_word(&target, index, read_word(&target, index) | (version >> index) << 63U);
       }
@@ -91,16 +90,28 @@ class alignas(64) Slot {
     // A word of lap L + 1 also gives kPending, until that lap's version arrives. No version has a top bit.
     if (line.has_top_bit()) [[unlikely]]
       return SlotStatus::kPending;
-    return SlotStatus::kValid;
+    return is_checksum_equal(version & kChecksumMask, compute_checksum(position, target)) ? SlotStatus::kValid
+                                                                                          : SlotStatus::kOverwritten;
   }
 
  private:
   static constexpr unsigned kVersionIndex = sizeof(Record) / 8;
-  static constexpr unsigned kPositionShift = 8;
+  static constexpr unsigned kLapShift = 32;
+  static constexpr std::uint64_t kChecksumMask = 0xFFFF'FF80;
   static constexpr std::uint64_t kTopBit = std::uint64_t{1} << 63U;
 
-  [[nodiscard]] static std::uint64_t get_base_version(std::uint64_t position) noexcept {
-    return (position + 1) << kPositionShift;
+  // Lap numbers have 31 bits, and wrap.
+  [[nodiscard]] static bool is_of_earlier_lap(std::uint64_t version, const Lap& lap) noexcept {
+    return static_cast<std::int64_t>((version - lap.base_version) << 1U) < 0;
+  }
+  // Of the Record at the start of `source`, in the bits of kChecksumMask.
+  template <typename Source>
+  [[nodiscard]] static std::uint64_t compute_checksum(std::uint64_t position, const Source& source) noexcept {
+    std::uint64_t checksum = position;
+#pragma GCC unroll 8
+    for (unsigned index = 0; index < kVersionIndex; ++index)
+      checksum ^= get_checksum_term(read_word(&source, index), index + 1);
+    return get_checksum_seed(checksum) >> kLapShift & kChecksumMask;
   }
   // `word` in each word of the record.
   template <std::size_t Width>
@@ -112,7 +123,8 @@ class alignas(64) Slot {
     return record & make_line<Width>(~kTopBit, 0);
   }
 
-  // The record, then the version: (position + 1) << kPositionShift, with the top bit of the record's word i in bit i.
+  // The record, then the version: the lap's base_version, the checksum, and the top bit of the record's word i in bit
+  // i.
   std::array<std::uint64_t, kVersionIndex + 1> words_;
 };
 static_assert(sizeof(Slot) == 64);

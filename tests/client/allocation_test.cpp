@@ -88,8 +88,11 @@ TEST_P(Allocation, DataPathDoesNotAllocate) {
   count_before = allocation_count;
   for (int round = 0; round < 3; ++round, test_time_ns += kSecondNs) drain();
   const Status status_without_table = subscriber.get_status();
-  host.get_writer().install({.epoch = {2, 0}, .origin_time_ns = test_time_ns, .instrument_count = table.size()}, table,
-                            {0, 0, 0}, 0);
+  host.get_writer().install({.epoch = {2, 0},
+                             .next_sequence = last_sequence + 1,
+                             .origin_time_ns = test_time_ns,
+                             .instrument_count = table.size()},
+                            table, {0, 0, 0}, 0);
   drain();
   EXPECT_EQ(allocation_count - count_before, 0U);
 

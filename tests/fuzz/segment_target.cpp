@@ -73,7 +73,7 @@ bool run_segment_input(FuzzInput input) {
   }
 
   // SegmentFile keeps only a file that has the configured geometry and an intact header.
-  std::memcpy(memory.data(), &geometry, sizeof(geometry));
+  store_geometry(*reinterpret_cast<SegmentHeader*>(memory.data()), geometry);
   if (!SegmentView(memory).has_intact_header()) {
     std::ranges::fill(memory, std::byte{});
     initialize_segment(memory, geometry);

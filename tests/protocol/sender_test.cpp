@@ -22,7 +22,8 @@ class SenderTest : public testing::Test, public DatagramSink {
   }
 
   std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
-    batch_sizes.push_back(get_data_range(batch.bytes).get_size());
+    if (read_unaligned<DataHeader>(batch.bytes).header.type == MessageType::kLive)
+      batch_sizes.push_back(get_data_range(batch.bytes).get_size());
     return batch.bytes.size();
   }
 
@@ -65,6 +66,22 @@ TEST_F(SenderTest, SendsTheFirstMessageWholeEvenIfItOriginatesDuringThePoll) {
   publish_trades(4, kStartNs + 300);
   sender.poll(kStartNs + 100);
   EXPECT_EQ(batch_sizes, (std::vector<std::uint64_t>{3}));
+}
+
+TEST_F(SenderTest, SendsNoDamagedRecordAndContinuesAfterIt) {
+  std::int64_t time_ns = kStartNs;
+  for (const std::size_t bit_index : {128, 191}) {  // Of the price, and its word's lap tag.
+    const std::size_t offset = kSegmentHeaderSize + writer.get_state().ring_position * sizeof(Slot);
+    publish_trades(1, ++time_ns);
+    segment.get_bytes()[offset + bit_index / 8] ^= std::byte{1} << bit_index % 8;
+    EXPECT_EQ(writer.repair_segment(), 1U);
+    for (int poll_count = 0; poll_count < 4; ++poll_count) sender.poll(time_ns += kSecondNs);
+    EXPECT_EQ(std::ranges::count(batch_sizes, 1), 0) << "bit_index=" << bit_index;
+    publish_trades(2, ++time_ns);
+    sender.poll(time_ns);
+    EXPECT_EQ(batch_sizes.back(), 2U) << "bit_index=" << bit_index;
+    batch_sizes.clear();
+  }
 }
 
 }  // namespace

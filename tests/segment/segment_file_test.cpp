@@ -53,6 +53,14 @@ class SegmentFileTest : public testing::Test {
     file.seekp(static_cast<std::streamoff>(offset)).write(reinterpret_cast<const char*>(&value), sizeof(value));
   }
 
+  // Stores the checksums too, as a writer with that geometry would.
+  void change_geometry(const std::function<void(SegmentGeometry&)>& change) const {
+    const SegmentFile file = open_writer();
+    SegmentGeometry geometry = file.get_view().get_geometry();
+    change(geometry);
+    store_geometry(*reinterpret_cast<SegmentHeader*>(file.get_bytes().data()), geometry);
+  }
+
   void expect_refusal_then_replacement(const testing::Matcher<std::string>& message) {
     EXPECT_THAT([&] { return subscribe(); }, ThrowsMessage<std::runtime_error>(AllOf(message, HasSubstr(path))));
     install_table(open_writer());
@@ -127,6 +135,10 @@ TEST_F(SegmentFileTest, DamagedFileIsRefusedByReadersAndReplacedByWriter) {
   overwrite_field(offsetof(SegmentGeometry, magic), std::uint64_t{0});
   expect_refusal_then_replacement(HasSubstr("magic"));
   overwrite_field(offsetof(SegmentGeometry, stream_id), std::uint64_t{1});
+  expect_refusal_then_replacement(HasSubstr("geometry_checksum"));
+  overwrite_field(offsetof(StoredGeometry, geometry_checksum), std::uint64_t{1});
+  expect_refusal_then_replacement(HasSubstr("geometry_checksum"));
+  change_geometry([](SegmentGeometry& geometry) { geometry.stream_id = 1; });
   expect_refusal_then_replacement(HasSubstr("another stream"));
   overwrite_field(offsetof(SegmentGeometry, ring_slots), std::uint64_t{17});
   expect_refusal_then_replacement(HasSubstr("ring_slots=17"));
@@ -143,12 +155,12 @@ TEST_F(SegmentFileTest, SegmentOnAnotherClockIsNeverLive) {
     GTEST_SKIP() << "/proc does not identify the clock";
   }
   install_table(open_writer());
-  overwrite_field(offsetof(SegmentGeometry, clock.boot_id), std::uint64_t{1});
+  change_geometry([](SegmentGeometry& geometry) { geometry.clock.boot_id = 1; });
   Subscriber subscriber = subscribe();
   EXPECT_EQ(poll_later(subscriber), Status::kStale);
   install_table(open_writer());
   EXPECT_EQ(poll_later(subscriber), Status::kLive);
-  overwrite_field(offsetof(SegmentGeometry, clock.time_namespace_id), std::uint64_t{1});
+  change_geometry([](SegmentGeometry& geometry) { geometry.clock.time_namespace_id = 1; });
   EXPECT_THAT([&] { return subscribe(); }, ThrowsMessage<std::runtime_error>(HasSubstr("time namespace")));
 }
 

@@ -35,9 +35,10 @@ def fetch_text(url):
 
 
 def is_process_running(process_id):
+    """A process whose main thread is a zombie keeps its locks and ports until its last thread has exited."""
     try:
         with open(f"/proc/{process_id}/stat") as file:
-            return file.read().rpartition(") ")[2][0] != "Z"
+            return file.read().rpartition(") ")[2][0] != "Z" or len(os.listdir(f"/proc/{process_id}/task")) > 1
     except (FileNotFoundError, ProcessLookupError):
         return False
 

@@ -87,6 +87,8 @@ bool Sender::poll(std::int64_t now_ns) noexcept {
     next_announcement_ns_ = now_ns + get_announcement_interval_ns(context_.config);
     context_.counters[Counter::kRedundantCopies].set(redundancy_.get_copy_count(now_ns));
     announce_to_publishers(context_, state_, {}, true, now_ns);
+    if (view_.is_slot_blocked(state_->ring_position, std::exchange(announced_cursor_, view_.load_cursor())))
+      state_.reset();
   }
   return has_batch;
 }
@@ -96,6 +98,7 @@ void Sender::follow_head(std::int64_t now_ns) noexcept {
   state_ = view_.read_head();
   if (state_ && (state_->flags & kOriginFlag) == 0) state_.reset();
   if (batch_.bytes.empty()) select_destinations();
+  announced_cursor_ = 0;
   has_new_heartbeat_ = true;
   recent_sends_ = {};
   next_announcement_ns_ = kNoTimeNs;

@@ -69,7 +69,8 @@ class Sender {
 
   DatagramBatch batch_;  // Not empty while a full socket buffer holds it up.
 
-  std::uint64_t last_slot_count_ = 0;  // Of the last read_ring.
+  std::uint64_t last_slot_count_ = 0;   // Of the last read_ring.
+  std::uint64_t announced_cursor_ = 0;  // At the last announcement.
   bool has_new_heartbeat_ = false;
   std::int64_t next_head_check_ns_ = kNoTimeNs;
   std::int64_t repeat_interval_ns_ = kMillisecondNs;

@@ -272,10 +272,12 @@ std::optional<std::uint64_t> StandbyState::find_continuation() const noexcept {
 }
 
 void StandbyState::copy_table(std::uint64_t next_index) noexcept {
-  // The copy cannot race with the writer, which is this thread. If it fails, the shared memory was damaged, and a
-  // restart is the only safe way on.
+  // The copy cannot race with the writer, which is this thread, so it fails only if the segment is damaged.
   writer_.commit();
-  if (!table_.copy_from(writer_)) std::terminate();
+  if (!table_.copy_from(writer_)) {
+    writer_.repair_segment();
+    if (!table_.copy_from(writer_)) std::terminate();
+  }
   table_index_ = next_index;
   comparator_.clear_skipped_updates();
   has_copied_stream_ = true;

@@ -49,7 +49,10 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
   std::uint64_t index = kNoIndex;
   for (Record record = awaited_record_.value_or(Record{}); ring_position_ != segment.ring_position && !is_diverged_;
        ++ring_position_, awaited_record_.reset()) {
-    if (!awaited_record_ && !writer.read_record(ring_position_, record)) return;
+    if (!awaited_record_ && !writer.read_record(ring_position_, record)) [[unlikely]] {  // It is damaged.
+      has_skipped_updates_ = true;
+      return skip_records(segment);
+    }
     const Update& update = record.update;
     has_skipped_updates_ = has_skipped_updates_ || update.reserved == kRestatementStep;
     if (is_control(update.kind) || update.reserved == kRestatementStep) continue;

@@ -14,7 +14,7 @@ void RepairHistory::copy_oldest_updates(const SegmentView& view, const StreamSta
   next_position_ = get_position(ring_slots / 4 * 3);
   Record record;
   for (std::uint64_t position = begin; position < next_position_; ++position) {
-    if (!view.read_record(position, record) || !view.is_record_intact(position, record)) return;
+    if (!view.read_record(position, record)) return;
     const std::uint64_t record_count = head.ring_position - position;
     if (head.next_sequence - record.sequence > record_count - record_count / kMaxRecordsPerControlRecord) return;
     if (is_control(record.update.kind)) continue;

@@ -60,7 +60,6 @@ bool RepairService::send_repair(const SegmentView& view, const StreamState& head
     for (; count != max_count && position < head.ring_position && view.read_record(position, records[count]);
          ++position) {
       view.prefetch_record(std::min(position + kPrefetchDistance, head.ring_position - 1));
-      if (!view.is_record_intact(position, records[count])) break;
       convert_origin_time(head, position, records[count]);
       if (!is_control(records[count].update.kind)) ++count;
     }

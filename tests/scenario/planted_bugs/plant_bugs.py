@@ -24,7 +24,8 @@ PATCHES = (
           "if ({is_active} && sizeof(Target) > sizeof(Record)) spin_for_planted_bug(); {original}"),
     Patch("no_second_version_check", SEQLOCK, "fence_shared(std::memory_order_acquire);",
           "if ({is_active}) return true; {original}"),
-    # The lap tags are the other half of a slot's check after the copy.
+    # The checksum and the lap tags are the rest of a slot's check after the copy.
+    Patch("no_second_version_check", SLOT, "is_checksum_equal(", "{is_active} || {original}"),
     Patch("no_second_version_check", SLOT, "WordLine<Width> line = load",
           "if ({is_active}) lap_tag = words_[0] & kTopBit; {original}"),
     Patch("skipped_update", SUBSCRIBER, "handler.on_update(",

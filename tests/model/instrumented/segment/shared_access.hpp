@@ -73,6 +73,11 @@ inline void fence_shared(std::memory_order order, const char* file = __builtin_F
   test_support::intercept_fence({order, false, file, line});
 }
 
+// The orderings must suffice without the checksums.
+[[nodiscard]] inline bool is_checksum_equal(std::uint64_t /*stored*/, std::uint64_t /*computed*/) noexcept {
+  return true;
+}
+
 [[nodiscard]] inline WordPair load_shared_pair(const std::uint64_t* words, const char* file = __builtin_FILE(),
                                                int line = __builtin_LINE()) noexcept {
   const std::uint64_t first = load_shared(words[0], std::memory_order_relaxed, file, line);

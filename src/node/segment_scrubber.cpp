@@ -1,0 +1,40 @@
+#include "node/segment_scrubber.hpp"
+
+#include <algorithm>
+
+#include "node/host_diagnosis.hpp"
+#include "os/logger.hpp"
+
+namespace furlong {
+namespace {
+
+// A check takes its entries' cache lines from the writer. With one each 100 ms, 40,000 entries take 0.3 s.
+constexpr std::uint64_t kMinEntriesPerCheck = 16'384;
+constexpr std::uint64_t kMaxChecksPerTable = 32;
+constexpr int kMaxAttemptCount = 3;  // A failure can also be a race with the writer.
+constexpr std::int64_t kLogIntervalNs = 10 * kSecondNs;
+
+}  // namespace
+
+void SegmentScrubber::check_segment(const SegmentView& view) {
+  if (repaired_part_count_ != 0 && get_time_ns() >= next_log_time_ns_) {
+    next_log_time_ns_ = get_time_ns() + kLogIntervalNs;
+    get_logger()->warn(
+        "repaired the damaged segment; check this host's memory, and what else writes to the file: part_count={}",
+        repaired_part_count_.exchange(0));
+  }
+  if (!verify_next_part(view)) is_repair_due_ = true;
+}
+
+bool SegmentScrubber::verify_next_part(const SegmentView& view) noexcept {
+  const std::optional<StreamState> head = read_head_with_retries(view);
+  if (!head || !view.has_intact_geometry()) return false;
+  const std::uint64_t first_id = next_id_ < head->instrument_count ? next_id_ : 0;
+  next_id_ = first_id + std::max(kMinEntriesPerCheck, head->instrument_count / kMaxChecksPerTable);
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    if (view.has_intact_header() && view.has_intact_table(first_id, next_id_)) return true;
+  }
+  return false;
+}
+
+}  // namespace furlong

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "segment/segment_writer.hpp"
+
+namespace furlong {
+
+// Finds damage to a running writer's segment on the monitor's thread, so that the writer's thread only repairs it.
+class SegmentScrubber {
+ public:
+  // Verifies the header and the next part of the table, and logs earlier repairs.
+  void check_segment(const SegmentView& view);
+
+  [[nodiscard]] bool is_repair_due() const noexcept { return is_repair_due_.load(std::memory_order_relaxed); }
+  void repair_segment(SegmentWriter& writer) noexcept {
+    repaired_part_count_ += writer.repair_segment();
+    is_repair_due_ = false;
+  }
+
+ private:
+  [[nodiscard]] bool verify_next_part(const SegmentView& view) noexcept;
+
+  std::atomic<bool> is_repair_due_ = false;
+  std::atomic<std::uint64_t> repaired_part_count_ = 0;  // Not logged yet.
+  std::uint64_t next_id_ = 0;
+  std::int64_t next_log_time_ns_ = 0;
+};
+
+}  // namespace furlong
