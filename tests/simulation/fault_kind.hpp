@@ -49,6 +49,7 @@ enum class FaultKind : std::uint8_t {
   kConflation,         // Half of the readers conflate.
   kChangingSubscriptions,  // Readers add and remove symbols.
   kUserKinds,              // The feed has two user-defined kinds of update.
+  kSplitRestatements,      // After a loss, each handler restates other symbols. No seed draws it.
 };
 
 // clang-format off
@@ -59,9 +60,9 @@ inline constexpr auto kFaultKindNames = std::to_array<std::string_view>({
     "old_session", "sequence_jumps", "outlier_sequence", "source_clock_steps", "variable_messages", "rewinds",
     "late_joins", "timed_restatements", "untimed_heartbeats", "reported_losses", "different_ids", "different_times",
     "paused_standby", "constant_faults", "clean_failovers", "mirror", "conflation", "changing_subscriptions",
-    "user_kinds"});
+    "user_kinds", "split_restatements"});
 // clang-format on
-static_assert(kFaultKindNames.size() == static_cast<std::size_t>(FaultKind::kUserKinds) + 1);
+static_assert(kFaultKindNames.size() == static_cast<std::size_t>(FaultKind::kSplitRestatements) + 1);
 
 class FaultKinds {
  public:
@@ -70,6 +71,7 @@ class FaultKinds {
   }
 
   constexpr void insert(FaultKind kind) { bits_ |= std::uint64_t{1} << static_cast<unsigned>(kind); }
+  constexpr void insert(FaultKinds kinds) { bits_ |= kinds.bits_; }
   constexpr void erase(FaultKinds kinds) { bits_ &= ~kinds.bits_; }
   [[nodiscard]] constexpr bool contains(FaultKind kind) const {
     return ((bits_ >> static_cast<unsigned>(kind)) & 1U) != 0;

@@ -29,6 +29,13 @@ std::optional<std::uint64_t> FeedHandler::get_first_contiguous_index() const {
   return progress != progress_.end() ? std::optional(progress->second.first_contiguous_index) : std::nullopt;
 }
 
+std::optional<FeedHandler::Restatement> FeedHandler::find_restatement() const {
+  const auto entry = progress_.find(context_.truth.feed.get_run_index());
+  if (entry == progress_.end()) return std::nullopt;
+  const Progress& progress = entry->second;
+  return progress.restatement && progress.restatement->index == progress.first_contiguous_index ? progress.restatement : std::nullopt;
+}
+
 FeedBatch FeedHandler::make_batch(const FeedItem& item, std::int64_t now_ns) {
   const FeedModel& feed = context_.truth.feed;
   const FeedRun& run = feed.get_run(item.run_index);
@@ -119,6 +126,7 @@ void FeedHandler::record_progress(const FeedItem& item) {
   // A publisher cannot know that a jump at the start of a run skipped no update.
   if (item.first_sequence != progress.end_sequence) {
     progress.first_contiguous_index = std::max<std::uint64_t>(item.begin_index, 1);
+    progress.restatement.reset();
   }
   progress.end_sequence = item.end_sequence;
   progress.end_index = item.end_index;
@@ -191,9 +199,8 @@ void FeedHandler::publish_item(const FeedItem& item, const FeedBatch& batch) {
   const auto progress = progress_.find(item.run_index);
   const bool has_missed_messages =
       item.is_true && item.first_sequence > (progress != progress_.end() ? progress->second.end_sequence : 1);
-  if (has_missed_messages && !item.is_heartbeat() && has_kind(FaultKind::kLateJoins)) {
-    restate_symbols({item.run_index, item.begin_index}, item.first_sequence, 0, context_.truth.feed.get_symbol_count());
-  }
+  std::optional<Restatement> restatement;
+  if (has_missed_messages && !item.is_heartbeat() && has_kind(FaultKind::kLateJoins)) restatement = restate_after_loss(item);
   if (uses_batches_) {
     context_.host.publish(batch);
   } else if (item.is_heartbeat()) {
@@ -204,6 +211,17 @@ void FeedHandler::publish_item(const FeedItem& item, const FeedBatch& batch) {
   }
   if (!item.is_heartbeat()) record_session(batch);
   record_progress(item);
+  if (restatement && progress_.contains(item.run_index)) progress_[item.run_index].restatement = restatement;
+}
+
+FeedHandler::Restatement FeedHandler::restate_after_loss(const FeedItem& item) {
+  Restatement restatement{.index = item.begin_index, .time_ns = item.arrival_ns};
+  for (std::uint32_t index = 0; index < context_.truth.feed.get_symbol_count(); ++index) {
+    if (!has_kind(FaultKind::kSplitRestatements) || index % 3 != context_.host_index)
+      restatement.symbol_indexes.push_back(index);
+  }
+  restate_symbols({item.run_index, item.begin_index}, item.first_sequence, restatement.symbol_indexes);
+  return restatement;
 }
 
 void FeedHandler::publish_messages(const FeedItem& item, const FeedBatch& batch) {
@@ -243,18 +261,16 @@ void FeedHandler::lose_item(const FeedItem& item, FeedBatch batch) {
   last_run_index_.reset();
   for (auto& [run_index, progress] : progress_) {
     progress.first_contiguous_index = std::max<std::uint64_t>(progress.end_index, 1);
+    progress.restatement.reset();
   }
 }
 
-void FeedHandler::restate_symbols(const Cursor& cursor, std::uint64_t next_sequence, std::uint32_t first_symbol_index,
-                                  std::uint32_t symbol_count) {
+void FeedHandler::restate_symbols(const Cursor& cursor, std::uint64_t next_sequence, std::span<const std::uint32_t> symbol_indexes) {
   const FeedModel& feed = context_.truth.feed;
   const FeedRun& run = feed.get_run(cursor.run_index);
   const std::uint64_t index = planted_bug_ == PlantedBug::kOldRestatement ? cursor.index / 2 : cursor.index;
   std::vector<Update> updates;
-  for (std::uint32_t offset = 0; offset < symbol_count; ++offset) {
-    run.restate_symbol(first_symbol_index + offset, index, updates);
-  }
+  for (const std::uint32_t symbol_index : symbol_indexes) run.restate_symbol(symbol_index, index, updates);
   for (Update& update : updates) update = feed.normalize_update(update, context_.host_index);
   context_.host.publish(FeedRestatement{run.get_session_start_ns(), next_sequence, updates});
 }
@@ -315,7 +331,7 @@ void FeedHandler::poll(std::int64_t now_ns) {
   if (!has_kind(FaultKind::kTimedRestatements) || now_ns < next_restatement_ns_) return;
   next_restatement_ns_ = now_ns + context_.random.draw(0, 3 * kMillisecondNs);
   restate_symbols({run_index, position.end_index}, position.end_sequence,
-                  restated_symbol_index_++ % context_.truth.feed.get_symbol_count(), 1);
+                  std::array{restated_symbol_index_++ % context_.truth.feed.get_symbol_count()});
 }
 
 }  // namespace furlong::simulation

@@ -22,6 +22,12 @@ class FeedHandler {
     Random& random;
   };
 
+  struct Restatement {
+    std::uint64_t index = 0;  // Of the next update.
+    std::int64_t time_ns = 0;
+    std::vector<std::uint32_t> symbol_indexes;
+  };
+
   FeedHandler(const Context& context, PlantedBug planted_bug);
 
   // Returns false if the item must be offered again.
@@ -35,6 +41,8 @@ class FeedHandler {
 
   // The publisher got every update of the feed's run from this index on. Empty if it got none.
   [[nodiscard]] std::optional<std::uint64_t> get_first_contiguous_index() const;
+  // The one with which it rejoined the feed's run, unless it has missed an update since.
+  [[nodiscard]] std::optional<Restatement> find_restatement() const;
   // It has dropped updates of a reused session start, and no later message has shown the publisher that loss.
   [[nodiscard]] bool is_withholding() const { return is_withholding_; }
   // Where it last stated a loss since the last reset. Its session id is 0 if it has stated none.
@@ -45,6 +53,7 @@ class FeedHandler {
     std::uint64_t end_sequence = 1;
     std::uint64_t end_index = 0;
     std::uint64_t first_contiguous_index = 0;
+    std::optional<Restatement> restatement;
   };
 
   [[nodiscard]] bool has_kind(FaultKind kind) const { return context_.truth.feed.get_fault_kinds().contains(kind); }
@@ -62,8 +71,8 @@ class FeedHandler {
   void publish_messages(const FeedItem& item, const FeedBatch& batch);
   void state_loss();
   void lose_item(const FeedItem& item, FeedBatch batch);
-  void restate_symbols(const Cursor& cursor, std::uint64_t next_sequence, std::uint32_t first_symbol_index,
-                       std::uint32_t symbol_count);
+  void restate_symbols(const Cursor& cursor, std::uint64_t next_sequence, std::span<const std::uint32_t> symbol_indexes);
+  [[nodiscard]] Restatement restate_after_loss(const FeedItem& item);
 
   Context context_;
   PlantedBug planted_bug_;

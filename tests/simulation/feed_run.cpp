@@ -79,6 +79,7 @@ void FeedRun::append_entry(FeedEntry entry, const TrueState& state) {
 Update FeedRun::draw_quote(std::uint32_t instrument_id, TrueState& state) {
   const std::int64_t serial = get_serial();
   state.existing_fields |= kQuoteValid;
+  state.quote_time_ns = serial;
   state.quote = {serial - 1000, random_.draw_percent(2) ? kNoPrice : serial, random_.draw_index(100),
                  random_.draw_index(100)};
   return make_quote(instrument_id, serial, state.quote);
@@ -199,6 +200,20 @@ void FeedRun::restate_symbol(std::uint32_t symbol_index, std::uint64_t index, st
   restate_field(make_trade_summary(instrument_id, state.trade_time_ns, {state.last_trade, state.volume}));
 }
 
+std::vector<Update> FeedRun::get_current_values(std::uint32_t symbol_index, std::uint64_t index) const {
+  std::vector<Update> updates;
+  restate_symbol(symbol_index, index, updates);
+  const TrueState state = get_state(symbol_index, index);
+  for (Update update : std::vector(updates)) {
+    if (update.kind == UpdateKind::kQuote) update.source_time_ns = state.quote_time_ns;
+    if (is_user_kind(update.kind)) update.source_time_ns = state.user_values[get_user_kind_index(update.kind)];
+    if (update.kind == UpdateKind::kTradeSummary && (state.existing_fields & kTradeValid) != 0)
+      update = make_trade(update.instrument_id, state.trade_time_ns, state.last_trade);
+    updates.emplace_back(update).flags |= kRefreshFlag;
+  }
+  return updates;
+}
+
 std::optional<std::uint64_t> FeedRun::find_index(const FeedPosition& position) const {
   if (position.next_sequence == 0 || position.next_sequence > next_sequence_) return std::nullopt;
   const auto first_entry = std::ranges::lower_bound(entries_, position.next_sequence, {}, &FeedEntry::sequence);
@@ -219,12 +234,19 @@ TrueState FeedRun::get_state(std::uint32_t symbol_index, std::uint64_t index) co
   return version != nullptr ? version->state : TrueState{};
 }
 
-std::vector<std::uint8_t> FeedRun::get_stated_fields(std::uint64_t begin_index, std::uint64_t end_index) const {
+std::vector<std::uint8_t> FeedRun::get_stated_fields(std::uint64_t begin_index, std::uint64_t end_index, std::span<const std::uint32_t> restated_symbol_indexes) const {
   // After a missed update, a new instrument may have had a halt and trades.
   const std::uint8_t initial_fields = begin_index == 0 ? kAllFields : kDefinitionValid;
   std::vector<std::uint8_t> stated_fields(get_symbol_count());
+  for (const std::uint32_t symbol_index : restated_symbol_indexes) {
+    const TrueState state = get_state(symbol_index, begin_index);
+    stated_fields[symbol_index] = state.is_defined() ? state.existing_fields : 0;
+  }
   for (std::uint64_t index = begin_index; index < end_index; ++index) {
     const auto& [update, symbol_index, is_applicable, sequence] = entries_[index];
+    // A malformed update can invalidate the restated definition, without which no other table can take a field.
+    if (!is_applicable && symbol_index != FeedEntry::kNoSymbol && !restated_symbol_indexes.empty())
+      stated_fields[symbol_index] = 0;
     if (!is_applicable) continue;
     std::uint8_t& fields = stated_fields[symbol_index];
     const bool is_definition = update.kind == UpdateKind::kDefinition;

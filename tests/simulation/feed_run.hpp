@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,7 @@ struct TrueState {
   std::uint8_t optional_fields = 0;
   TradingStatus status = TradingStatus::kUnspecified;
   Quote quote{};
+  std::int64_t quote_time_ns = 0;
   Trade last_trade{kNoPrice, 0};
   std::int64_t trade_time_ns = 0;
   std::uint64_t volume = 0;
@@ -108,8 +110,11 @@ class FeedRun {
   [[nodiscard]] TrueState get_state(std::uint32_t symbol_index, std::uint64_t index) const;
   // Appends the updates that state all of it.
   void restate_symbol(std::uint32_t symbol_index, std::uint64_t index, std::vector<Update>& updates) const;
-  // By symbol index: the validity bits that the updates [begin_index, end_index) justify alone.
-  [[nodiscard]] std::vector<std::uint8_t> get_stated_fields(std::uint64_t begin_index, std::uint64_t end_index) const;
+  // The same, and the updates that repeat its quote, last trade and user values with their original source times.
+  [[nodiscard]] std::vector<Update> get_current_values(std::uint32_t symbol_index, std::uint64_t index) const;
+  // By symbol index: the validity bits that the updates [begin_index, end_index) justify alone, after a restatement
+  // of restated_symbol_indexes at begin_index.
+  [[nodiscard]] std::vector<std::uint8_t> get_stated_fields(std::uint64_t begin_index, std::uint64_t end_index, std::span<const std::uint32_t> restated_symbol_indexes) const;
 
  private:
   struct Version {

@@ -68,6 +68,7 @@ int run_command(int argc, char** argv) {
   unsigned thread_count = std::max(1U, std::thread::hardware_concurrency());
   std::vector<std::string> only_names;
   std::vector<std::string> excluded_names;
+  std::vector<std::string> added_names;
   std::vector<std::string> valid_names(kFaultKindNames.begin(), kFaultKindNames.end());
   valid_names.emplace_back("none");
   CLI::App app("Runs the protocol and the client under simulated faults. A single seed also prints its log.");
@@ -78,6 +79,10 @@ int run_command(int argc, char** argv) {
       ->delimiter(',')
       ->check(CLI::IsMember(valid_names));
   app.add_option("--without", excluded_names, "Fault kinds to leave out of the random subsets")
+      ->delimiter(',')
+      ->check(CLI::IsMember(valid_names))
+      ->excludes("--only");
+  app.add_option("--with", added_names, "Fault kinds to add to the random subsets")
       ->delimiter(',')
       ->check(CLI::IsMember(valid_names))
       ->excludes("--only");
@@ -92,9 +97,9 @@ int run_command(int argc, char** argv) {
     thread = std::jthread([&] {
       for (std::uint64_t offset = next_offset++; offset < seed_count; offset = next_offset++) {
         const std::uint64_t seed = first_seed + offset;
-        const Outcome outcome = run_simulation(
-            seed, only_names.empty() ? draw_fault_kinds(seed, parse_kinds(excluded_names)) : parse_kinds(only_names),
-            PlantedBug::kNone, is_traced);
+        FaultKinds kinds = only_names.empty() ? draw_fault_kinds(seed, parse_kinds(excluded_names)) : parse_kinds(only_names);
+        kinds.insert(parse_kinds(added_names));
+        const Outcome outcome = run_simulation(seed, kinds, PlantedBug::kNone, is_traced);
         if (seed_count == 1) fmt::print("{}", outcome.log);
         totals.add_outcome(seed, outcome);
       }

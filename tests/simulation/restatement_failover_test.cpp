@@ -27,7 +27,7 @@ TEST_F(RestatementFailover, StandbyWithoutValidFieldsDoesNotReplaceRestatedOnes)
   restate_values(kPrimary, make_opening(100));
   send_updates_for(kSecondNs, make_bid(101));
   ASSERT_EQ(subscriber_->get_status(), Status::kLive);
-  expect_failure("unmerged-restatements", [&] { EXPECT_EQ(get_fresh_bid(), 101); });
+  EXPECT_EQ(get_fresh_bid(), 101);
 }
 
 TEST_F(RestatementFailover, TakeoverKeepsTheStandbysRestatement) {
@@ -37,7 +37,8 @@ TEST_F(RestatementFailover, TakeoverKeepsTheStandbysRestatement) {
   crash_host(kPrimary);
   send_updates_for(kSecondNs, make_bid(103));
   ASSERT_EQ(subscriber_->get_status(), Status::kLive);
-  expect_failure("unmerged-restatements", [&] { EXPECT_EQ(get_fresh_bid(), 103); });
+  EXPECT_EQ(get_fresh_bid(), 103);
+  EXPECT_EQ(reader_.gap_count, 0U);
 }
 
 TEST_F(RestatementFailover, VolumeThatOnlyTheStandbyRestatesReachesReaders) {
@@ -46,7 +47,70 @@ TEST_F(RestatementFailover, VolumeThatOnlyTheStandbyRestatesReachesReaders) {
   restate_values(kStandby, {make_trade_summary(0, 1, {.last_trade = {101, 30}, .volume = 30})});
   send_updates_for(kSecondNs, make_bid(102));
   ASSERT_EQ(get_fresh_bid(), 102);
-  expect_failure("unmerged-restatements", [&] { EXPECT_EQ(subscriber_->get_fresh_volume(InstrumentHandle{0}), 30U); });
+  EXPECT_EQ(subscriber_->get_fresh_volume(InstrumentHandle{0}), 30U);
+  EXPECT_EQ(reader_.gap_count, 0U);
+}
+
+TEST_F(RestatementFailover, ValueThatTheActiveHandlerWithdrewDoesNotReturn) {
+  open_session_with_feed_gap();
+  for (const std::uint32_t host_index : {kStandby, kPrimary}) restate_values(host_index, make_opening(101));
+  const Update status = make_status(0, 1, TradingStatus::kTrading);
+  send_updates_for(150 * kMillisecondNs, status);
+  ASSERT_EQ(get_fresh_bid(), 101);
+  restate_values(kPrimary, {make_invalidation(0, 1, kQuoteValid)});
+  restate_values(kStandby, {make_trade_summary(0, 1, {.last_trade = {101, 30}, .volume = 30})});
+  send_updates_for(kSecondNs, status);
+  EXPECT_EQ(subscriber_->get_fresh_volume(InstrumentHandle{0}), 30U);
+  EXPECT_EQ(get_fresh_bid(), 0);
+}
+
+TEST_F(RestatementFailover, HandlersThatRestateAtDifferentTimesCauseNoTakeover) {
+  open_session_with_feed_gap();
+  restate_values(kStandby, make_opening(101));
+  send_updates_for(150 * kMillisecondNs, make_bid(101));
+  restate_values(kPrimary, make_opening(101));
+  send_updates_for(2 * kSecondNs, make_bid(102));
+  EXPECT_EQ(get_fresh_bid(), 102);
+  EXPECT_EQ(hosts_[kStandby]->get_counters()[Counter::kTakeovers].get(), 0U);
+}
+
+TEST_F(RestatementFailover, UpdatesThatTheActiveHandlerLostLeaveTheStandbyReady) {
+  open_session();
+  send_message({make_bid(101)}, 1U << kStandby);
+  --next_sequence_;
+  send_message({}, 1U << kPrimary);
+  hosts_[kPrimary]->report_feed_loss();
+  restate_values(kPrimary, make_opening(101));
+  send_updates_for(300 * kMillisecondNs, make_bid(102));
+  EXPECT_EQ(get_publisher(kStandby).get_readiness(), StandbyReadiness::kReady);
+  crash_host(kPrimary);
+  send_updates_for(300 * kMillisecondNs, make_bid(103));
+  EXPECT_EQ(get_fresh_bid(), 103);
+  EXPECT_EQ(reader_.gap_count, 1U);
+}
+
+TEST_F(RestatementFailover, StandbyThatIsAheadByAFirstTradeDoesNotReplaceARefreshedStream) {
+  open_session();
+  std::vector<Update> refresh = make_opening(101);
+  refresh.push_back(make_trade_summary(0, 1, {.last_trade = {kNoPrice, 0}}));
+  for (Update& update : refresh) update.flags |= kRefreshFlag;
+  const std::uint64_t first_sequence = next_sequence_++;
+  const std::int64_t feed_time_ns = kWallOriginNs + now_ns_;
+  send_message(refresh, 1U << kPrimary);
+  for (int count = 0; count < 100; ++count, run_for(kMillisecondNs)) send_heartbeat(1U << kPrimary);
+  ASSERT_EQ(get_fresh_bid(), 101);
+  reader_.gap_count = 0;
+
+  Host& standby = *hosts_[kStandby];
+  standby.publish(FeedMessage{kWallOriginNs, first_sequence, feed_time_ns, standby.read_time_ns(), {}});
+  standby.publish(FeedMessage{kWallOriginNs, first_sequence + 1, feed_time_ns, standby.read_time_ns(), refresh});
+  send_message({make_trade(0, 1, {101, 500})}, 1U << kStandby);
+  run_for(3 * kMillisecondNs);
+  --next_sequence_;
+  send_message({make_trade(0, 1, {101, 500})}, 1U << kPrimary);
+  send_updates_for(300 * kMillisecondNs, make_bid(102));
+  EXPECT_EQ(get_fresh_bid(), 102);
+  EXPECT_EQ(reader_.gap_count, 0U);
 }
 
 TEST_F(RestatementFailover, HostAheadOfTheStandbyAcrossARestatementHasNoGap) {

@@ -290,6 +290,7 @@ void check_recovery(World& world, Outcome& outcome) {
     return;
   }
   check_stated_losses(world);
+  const std::uint64_t loss_index = find_loss_index(world);
   const auto get_index = [&](const Cursor& end) { return end.run_index == world.feed.get_run_index() ? end.index : 0; };
   for (const auto& reader : world.readers) {
     for (const FeedLine& line : world.feed_lines) {
@@ -298,9 +299,16 @@ void check_recovery(World& world, Outcome& outcome) {
       // A standby that has found an altered quote cannot tell whether its own state is the wrong one.
       const std::uint64_t min_index =
           std::max(get_index(truth.contradicted_end), get_index(truth.differing_ends[&line - world.feed_lines.data()]));
-      if (index && can_supply_state(world, line))
-        reader->check_completeness(std::max({*index, min_index, find_loss_index(world)}),
-                                   "P7: a field stays invalid although a running publisher has it");
+      if (!index || !can_supply_state(world, line)) continue;
+      reader->check_completeness(std::max({*index, min_index, loss_index}),
+                                 "P7: a field stays invalid although a running publisher has it");
+      const std::optional<FeedHandler::Restatement> restatement = handler->find_restatement();
+      // Tables with other ids cannot be merged.
+      if (restatement && restatement->index > loss_index && world.now_ns - restatement->time_ns > kMaxFailoverNs &&
+          !world.kinds.contains(kDifferentIds)) {
+        reader->check_completeness(restatement->index, "P7: a field stays invalid although a handler has restated it",
+                                   restatement->symbol_indexes);
+      }
     }
     if (!world.kinds.contains(kNoRefresh) ||
         (world.kinds.contains(kTimedRestatements) && !world.kinds.contains(kRareHeartbeats))) {
@@ -317,6 +325,10 @@ void check_recovery(World& world, Outcome& outcome) {
 }  // namespace
 
 FaultKinds resolve_fault_kinds(FaultKinds kinds) {
+  if (kinds.contains(kSplitRestatements)) {
+    kinds.insert(FaultKinds{kLateJoins, kNoRefresh, kSequenceJumps});
+    kinds.erase({kTimedRestatements, kUnsequencedFeed});
+  }
   if (kinds.contains(kUnsequencedFeed)) kinds.erase(kSequencedKinds);
   if (kinds.contains_any(kLinkedKinds)) kinds.erase(kUdpKinds);
   if (kinds.contains_any(kUdpKinds)) kinds.insert(kUdpFeed);
@@ -328,7 +340,7 @@ FaultKinds draw_fault_kinds(std::uint64_t seed, FaultKinds excluded) {
   Random random(~seed);
   const std::int64_t percent = random.choose({10, 25, 50});
   FaultKinds kinds;
-  for (std::size_t index = 0; index < kFaultKindNames.size(); ++index) {
+  for (std::size_t index = 0; index < static_cast<std::size_t>(kSplitRestatements); ++index) {
     const auto kind = static_cast<FaultKind>(index);
     const bool is_rare = FaultKinds{kConstantFaults, kCleanFailovers, kUnsequencedFeed}.contains(kind);
     if (random.draw_percent(is_rare ? 10 : percent)) kinds.insert(kind);

@@ -16,7 +16,7 @@ World::World(const Random& generator, ClusterConfig cluster, bool allows_feed_ga
       truth{feed, AgeChecker(config), allows_feed_gaps},
       network(config, random) {
   using enum FaultKind;
-  truth.has_insertions = kinds.contains_any({kVariableMessages, kLateJoins, kTimedRestatements, kReportedLosses});
+  truth.has_insertions = !kinds.contains_any({kUdpFeed, kUnsequencedFeed});
   const auto first_sequence = random.choose<std::uint64_t>({1, (std::uint64_t{1} << 32U) - 300});
   for (std::uint32_t index = 0; index < config.hosts.size(); ++index) {
     Host& host = *hosts.emplace_back(std::make_unique<Host>(config, index, network, random, first_sequence));

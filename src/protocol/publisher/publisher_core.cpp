@@ -83,7 +83,7 @@ void PublisherCore::apply_stated_loss(std::uint64_t next_sequence, std::int64_t 
   standby_.raise_loss_sequence(next_sequence);
   repeated_losses_.record_own_loss(next_sequence, writer_.get_state());
   announce_stated_loss(now_ns);
-  is_active() ? write_gap(next_sequence) : standby_.apply_stated_loss(next_sequence);
+  is_active() ? write_gap(next_sequence) : standby_.restart_after_gap(next_sequence);
 }
 
 void PublisherCore::enforce_stated_loss(std::int64_t now_ns) noexcept {
@@ -406,7 +406,8 @@ StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexc
           .is_below_floor = is_below_floor(),
           .is_lagging = feed_lag_.get_lag_ns(now_ns) > timeout_ns,
           .can_supply_state = admission_.get_excess_delay_ns() <
-                              std::max(context_.config.max_age_ns / 2, can_be_copied ? timeout_ns : 0)};
+                              std::max(context_.config.max_age_ns / 2, can_be_copied ? timeout_ns : 0),
+          .has_unpublished_fields = standby_.has_unpublished_fields() && receiver_.is_synchronized()};
 }
 
 StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status, const StreamHealth& health,
@@ -476,6 +477,7 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
                      has_shift ? clock_shift_.get_bound(now_ns).offset_ns : kNoTimeNs);
     writer_.set_flags(get_origin_flags(now_ns));
     write_retained(writer_, feed, {*index, feed.get_indexes().end});
+    standby_.write_unpublished_fields(origin_time_ns);
     context_.counters[Counter::kUpdatesPublished].add(feed.get_indexes().end - *index);
   } else {
     allocate_epoch();

@@ -18,6 +18,7 @@ struct StandbyStatus {
   bool is_below_floor = false;      // Its feed has yet to reach the position of its host's segment.
   bool is_lagging = false;          // Its feed trails the stream by more than a moment.
   bool can_supply_state = true;     // Its epoch would be fresh, or let a timely standby copy its table.
+  bool has_unpublished_fields = false;  // That epoch would have more valid fields, at an equal complete_from.
 };
 
 // Measures how long ago the stream was where a standby's own feed is now.

@@ -17,6 +17,7 @@ StandbyState::StandbyState(const ClusterConfig& config, SegmentWriter& writer, s
     : writer_(writer),
       table_(config.max_instruments, config.user_kind_count),
       retained_(config.retained_feed_updates, config.count_publishers() > 1),
+      unpublished_(config.max_instruments),
       first_sequence_(first_sequence),
       max_write_count_(std::min(config.retained_feed_updates, writer.get_geometry().ring_slots / 4 * 3)),
       is_feed_shared_(is_feed_shared) {}
@@ -38,7 +39,9 @@ void StandbyState::replay_updates(std::uint64_t max_count) noexcept {
 
 void StandbyState::skip_by_copying() noexcept {
   const std::uint64_t copy_cost = kMinCatchUpDistance + 2 * writer_.get_state().instrument_count;  // In updates.
-  if (get_pending_count() <= copy_cost) return;
+  if (get_pending_count() <= copy_cost || unpublished_.has_marks() ||
+      table_.get_position().complete_from < writer_.get_state().complete_from)
+    return;
   if (const auto index = find_extension(); index && *index > table_index_ + copy_cost) copy_table(*index);
 }
 
@@ -60,6 +63,9 @@ void StandbyState::apply_special_run(UpdateRun run, std::int64_t origin_time_ns)
   if (run.numbering == UpdateRun::Numbering::kRestated && is_segment_verified() && !is_catching_up())
     return retain_changes(run, origin_time_ns);
   skip_by_copying();
+  if (run.numbering == UpdateRun::Numbering::kRestated) {
+    for (const Update& update : run.updates) mark_restatement(update);
+  }
   for (std::span<const Update> rest = run.updates; !rest.empty(); rest = rest.subspan(run.updates.size())) {
     run.updates = rest.first(std::min<std::uint64_t>(rest.size(), retained_.get_capacity()));
     replay_updates(kTableBatchSize + run.updates.size());
@@ -76,8 +82,14 @@ void StandbyState::retain_changes(const UpdateRun& restatement, std::int64_t ori
         update.instrument_id != changed_id)
       continue;
     changed_id = update.instrument_id;
+    mark_restatement(update);
     retained_.append({restatement.first_sequence, restatement.numbering, {&update, 1}}, origin_time_ns);
   }
+}
+
+void StandbyState::mark_restatement(const Update& update) noexcept {
+  if (!is_feed_shared_ && !is_private_session(get_feed_position().session_id))
+    unpublished_.mark_restatement(update, writer_, is_covered_by_segment());
 }
 
 void StandbyState::start_session(const StateVersion& version) noexcept {
@@ -86,7 +98,8 @@ void StandbyState::start_session(const StateVersion& version) noexcept {
   retained_.restart(1);
   lacks_definitions_ = false;
   has_restatements_ = false;
-  refusal_sequence_ = loss_sequence_ = own_loss_sequence_ = 0;
+  refusal_sequence_ = loss_sequence_ = 0;
+  unpublished_.clear();
   table_index_ = retained_.get_indexes().end;
   comparator_ = {};
   own_install_position_.reset();
@@ -97,13 +110,6 @@ void StandbyState::start_session(const StateVersion& version) noexcept {
 void StandbyState::apply_gap(std::uint64_t next_sequence) noexcept {
   if (next_sequence == retained_.get_sequences().end) refusal_sequence_ = next_sequence;
   restart_after_gap(next_sequence);
-}
-
-void StandbyState::apply_stated_loss(std::uint64_t next_sequence) noexcept {
-  restart_after_gap(next_sequence);
-  own_loss_sequence_ = next_sequence;
-  restated_id_.reset();
-  is_restated_id_confirmed_ = false;
 }
 
 void StandbyState::restart_after_gap(std::uint64_t next_sequence) noexcept {
@@ -117,6 +123,7 @@ void StandbyState::restart_after_gap(std::uint64_t next_sequence) noexcept {
   retained_.restart(next_sequence);
   lacks_definitions_ = is_private_session(get_feed_position().session_id);
   has_restatements_ = false;
+  unpublished_.clear();
 }
 
 void StandbyState::invalidate_table() noexcept {
@@ -139,6 +146,10 @@ void StandbyState::restart_from_segment() noexcept {
   copy_table(retained_.get_indexes().end);
   comparator_ = {};
   comparator_.skip_records(segment);
+  own_epoch_ = segment.epoch;
+  unpublished_.clear();
+  if (!is_feed_shared_ && !is_private_session(segment.feed_session_id) && segment.complete_from != 0)
+    unpublished_.mark_instruments(segment.instrument_count);
   has_copied_stream_ = has_unchecked_symbols_ = false;
 }
 
@@ -146,6 +157,12 @@ void StandbyState::compare_with_stream(std::uint64_t min_count) noexcept {
   if (!is_segment_in_session()) return;
   comparator_.compare_updates(retained_, writer_, min_count);
   if (comparator_.is_diverged()) on_divergence();
+  // The updates that the active publisher's handler has lost may be the only difference.
+  if (!is_feed_shared_ && comparator_.has_omission_before(writer_.get_state().loss_sequence)) {
+    comparator_ = {};
+    comparator_.skip_records(writer_.get_state());
+    own_install_position_.reset();
+  }
 }
 
 // With the ids of another handler, only what its own feed has stated since counts. A shared feed that differs is wrong.
@@ -168,7 +185,7 @@ bool StandbyState::reconcile_tables() noexcept {
     });
     return true;
   }
-  if (!is_segment_usable()) return false;
+  if (!is_segment_usable()) return compare_fields();
   bool is_compared = !is_segment_verified() && retained_.get_indexes().get_size() != 0;
   if (is_compared) {
     compare_with_stream(1);
@@ -176,9 +193,9 @@ bool StandbyState::reconcile_tables() noexcept {
     if (is_compared) has_unchecked_symbols_ = false;
     if (comparator_.is_diverged()) on_divergence();
   }
-  if (shares_own_loss()) {
-    compare_restatements();
+  if (compare_fields()) {
     is_compared = true;
+    if (unpublished_.get_comparison(table_, writer_).own_count != 0) return true;
   }
   const std::optional<std::uint64_t> index = find_segment_end();
   if (!index) return is_compared;
@@ -196,34 +213,44 @@ bool StandbyState::reconcile_tables() noexcept {
   return true;
 }
 
-void StandbyState::compare_restatements() noexcept {
+bool StandbyState::compare_fields() noexcept {
   const StreamState& segment = writer_.get_state();
-  writer_.flush_table();
-  const std::span<const InstrumentState> entries = apply_pending_updates().get_entries();
-  const auto is_restated = [&](const InstrumentState& entry) { return has_valid_symbol(entry, table_.get_position()); };
-  const auto is_unpublished = [&](std::uint32_t index) {
-    return index < entries.size() && is_restated(entries[index]) &&
-           (index >= segment.instrument_count || !has_valid_symbol(writer_.get_entry(index), segment));
-  };
-  is_restated_id_confirmed_ = restated_id_ && is_unpublished(*restated_id_);
-  if (is_restated_id_confirmed_) return;
-  restated_id_.reset();
-  for (std::uint32_t index = 0; index < entries.size(); ++index) {
-    if (is_unpublished(index)) restated_id_ = index;
-  }
-  const auto is_complete = [&](const InstrumentState& entry) { return entry.is_defined == 0 || is_restated(entry); };
-  if (!restated_id_ && std::ranges::all_of(entries, is_complete)) own_loss_sequence_ = 0;
+  const std::uint64_t complete_from = table_.get_position().complete_from;
+  if (is_feed_shared_ || !is_segment_in_session() || is_private_session(segment.feed_session_id) ||
+      (!unpublished_.has_marks() && (complete_from == 0 || complete_from >= segment.complete_from)))
+    return false;
+  // After a step-down, the segment has its own table until the host enters the other epoch.
+  const bool is_covered = is_covered_by_segment() && segment.epoch != own_epoch_;
+  unpublished_.find_pending_fields(retained_, find_segment_end().value_or(retained_.get_indexes().end));
+  unpublished_.compare_tables(apply_pending_updates(), writer_, is_covered, comparator_.get_restatement_count());
+  return true;
+}
+
+bool StandbyState::has_more_complete_segment() const noexcept {
+  const UnpublishedFields::Comparison fields = unpublished_.get_comparison(table_, writer_);
+  // Tables that may have other ids cannot be merged, so the larger one counts.
+  return fields.own_complete_from != 0 && fields.own_complete_from < fields.segment_complete_from &&
+         is_segment_in_session() && fields.segment_count > (is_segment_verified() ? 0 : fields.own_count);
+}
+
+bool StandbyState::has_unpublished_fields() const noexcept {
+  const UnpublishedFields::Comparison fields = unpublished_.get_comparison(table_, writer_);
+  if (!fields.is_lasting || !is_segment_usable()) return false;
+  if (!is_segment_verified())
+    return fields.segment_count == 0 && fields.own_complete_from == fields.segment_complete_from;
+  return find_continuation() || is_earlier(get_feed_position(), writer_.get_state().get_feed_position());
+}
+
+void StandbyState::write_unpublished_fields(std::int64_t origin_time_ns) noexcept {
+  if (!unpublished_.has_marks() && table_.get_position().complete_from >= writer_.get_state().complete_from) return;
+  replay_updates(kMaxSequence);
+  unpublished_.write_fields(table_, writer_, std::max(origin_time_ns, writer_.get_state().origin_time_ns));
 }
 
 bool StandbyState::has_more_valid_fields() noexcept {
-  const StreamState& segment = writer_.get_state();
-  const std::span<const InstrumentState> entries = apply_pending_updates().get_entries();
-  writer_.flush_table();
-  return std::ranges::any_of(std::views::iota(0U, entries.size()), [&](std::uint32_t index) {
-    const InstrumentState published = index < segment.instrument_count ? writer_.get_entry(index) : InstrumentState{};
-    return (detail::get_valid_fields(entries[index], table_.get_position().feed_gap) &
-            ~detail::get_valid_fields(published, segment.feed_gap)) != 0;
-  });
+  const StateTable& table = apply_pending_updates();
+  unpublished_.find_pending_fields(retained_, find_segment_end().value_or(retained_.get_indexes().end));
+  return unpublished_.has_more_valid_fields(table, writer_);
 }
 
 bool StandbyState::is_segment_in_session() const noexcept {
@@ -251,11 +278,14 @@ std::uint64_t StandbyState::get_complete_from() const noexcept {
   if (is_private_session(get_feed_position().session_id) && !is_segment_in_session()) return lacks_definitions_ ? 1 : 0;
   const StreamState& segment = writer_.get_state();
   const std::uint64_t own = table_.get_position().complete_from;
-  const bool is_covered = is_segment_verified() && segment.get_feed_position().next_sequence >=
-                                                       std::max(retained_.get_sequences().begin, refusal_sequence_ + 1);
-  if (has_only_restatement()) return own - 1;
-  return std::max(loss_sequence_,
-                  is_covered && segment.complete_from >= loss_sequence_ ? std::min(own, segment.complete_from) : own);
+  if (has_more_complete_segment()) return std::max(loss_sequence_, segment.complete_from);
+  return std::max(loss_sequence_, is_covered_by_segment() ? std::min(own, segment.complete_from) : own);
+}
+
+bool StandbyState::is_covered_by_segment() const noexcept {
+  const StreamState& segment = writer_.get_state();
+  return is_segment_verified() && segment.complete_from >= loss_sequence_ &&
+         segment.get_feed_position().next_sequence >= std::max(retained_.get_sequences().begin, refusal_sequence_ + 1);
 }
 
 std::optional<std::uint64_t> StandbyState::find_segment_end() const noexcept {

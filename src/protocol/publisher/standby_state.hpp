@@ -5,6 +5,7 @@
 
 #include "protocol/cluster_config.hpp"
 #include "protocol/publisher/stream_comparator.hpp"
+#include "protocol/publisher/unpublished_fields.hpp"
 #include "wire/wire.hpp"
 
 namespace furlong {
@@ -44,7 +45,6 @@ class StandbyState {
   }
   void apply_gap(std::uint64_t next_sequence) noexcept;
   void restart_after_gap(std::uint64_t next_sequence) noexcept;  // A feed gap that also ends the retained feed.
-  void apply_stated_loss(std::uint64_t next_sequence) noexcept;  // By its own handler.
   // Its session's StreamPosition::loss_sequence. It may be ahead of its own feed.
   [[nodiscard]] std::uint64_t get_loss_sequence() const noexcept { return loss_sequence_; }
   void raise_loss_sequence(std::uint64_t sequence) noexcept { loss_sequence_ = std::max(loss_sequence_, sequence); }
@@ -79,11 +79,15 @@ class StandbyState {
   // The first retained update that the segment lacks, if they continue it and no state is lost that way.
   [[nodiscard]] std::optional<std::uint64_t> find_extension() const noexcept {
     const bool is_as_complete = writer_.get_state().complete_from <= table_.get_position().complete_from;
-    return is_as_complete && !has_only_restatement() ? find_segment_end() : std::nullopt;
+    return is_as_complete || has_more_complete_segment() ? find_segment_end() : std::nullopt;
   }
   // The same, if the sender could also read them all from the ring.
   [[nodiscard]] std::optional<std::uint64_t> find_continuation() const noexcept;
   [[nodiscard]] std::uint64_t get_max_write_count() const noexcept { return max_write_count_; }
+  // True if the stream has long lacked a field that its table has, and if an epoch of its own would lose no other.
+  [[nodiscard]] bool has_unpublished_fields() const noexcept;
+  // Completes a continuation, once the segment has every retained update.
+  void write_unpublished_fields(std::int64_t origin_time_ns) noexcept;
   // Installs its table as the start of `epoch`.
   void install_table(const Epoch& epoch, std::uint64_t flags) noexcept;
 
@@ -105,16 +109,15 @@ class StandbyState {
   }
   [[nodiscard]] std::optional<std::uint64_t> find_segment_end() const noexcept;
   [[nodiscard]] bool has_more_valid_fields() noexcept;  // Than the segment.
-  // True if the last feed gap of both tables is the loss that its own handler stated.
-  [[nodiscard]] bool shares_own_loss() const noexcept {
-    return own_loss_sequence_ != 0 && own_loss_sequence_ == table_.get_position().complete_from &&
-           own_loss_sequence_ == writer_.get_state().complete_from;
-  }
-  // The active publisher's handler may not know of that loss, and then restates nothing. It has until the second read.
-  [[nodiscard]] bool has_only_restatement() const noexcept { return is_restated_id_confirmed_ && shares_own_loss(); }
-  void compare_restatements() noexcept;
+  // True if the segment has the same ids and has passed its table's last feed gap.
+  [[nodiscard]] bool is_covered_by_segment() const noexcept;
+  // True if its table has the earlier feed gap, but an install would lose fields that the stream has had restated.
+  [[nodiscard]] bool has_more_complete_segment() const noexcept;
+  // Updates unpublished_, if the tables can differ by restatements. Returns whether it read them.
+  bool compare_fields() noexcept;
   // Retains only the updates that change its table or the segment, and the rest of those instruments.
   void retain_changes(const UpdateRun& restatement, std::int64_t origin_time_ns) noexcept;
+  void mark_restatement(const Update& update) noexcept;
   void copy_table(std::uint64_t next_index) noexcept;
   void on_divergence() noexcept;
 
@@ -124,6 +127,7 @@ class StandbyState {
   std::uint64_t table_index_ = 0;                  // The first retained update that the table lacks.
   std::array<Update, 2 * kTableBatchSize> batch_;  // Scratch space of replay_updates.
   StreamComparator comparator_;
+  UnpublishedFields unpublished_;
   std::uint64_t first_sequence_;
   std::uint64_t max_write_count_;
   bool is_feed_shared_;
@@ -131,12 +135,8 @@ class StandbyState {
   // The position of its last refused call. Only a segment beyond this sequence can have that call's updates.
   std::uint64_t refusal_sequence_ = 0;
   std::uint64_t loss_sequence_ = 0;
-  // Of a loss that its own handler stated, until both tables have every definition again. Otherwise 0.
-  std::uint64_t own_loss_sequence_ = 0;
-  // An instrument whose definition only its own table had at the last read, and whether that was so before too.
-  std::optional<std::uint32_t> restated_id_;
-  bool is_restated_id_confirmed_ = false;
   std::optional<std::uint64_t> own_install_position_;  // Of the segment when this publisher last wrote it.
+  Epoch own_epoch_;  // Likewise.
   bool has_copied_stream_ = false;      // The table has entries that another publisher's feed handler made.
   bool lacks_definitions_ = false;      // Of a private session: its own feed has stated none since it lost updates.
   bool has_restatements_ = false;       // Since its last feed gap.

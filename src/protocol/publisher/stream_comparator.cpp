@@ -29,7 +29,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
   const bool is_new_table = ring_position_ < segment.install_ring_position;
   // The table of another epoch may have another handler's ids.
   if (std::exchange(epoch_, segment.epoch) != segment.epoch && is_new_table) {
-    has_match_ = is_diverged_ = has_other_details_ = false;
+    has_match_ = is_diverged_ = is_omission_ = has_other_details_ = false;
     difference_end_ = matched_end_ = 0;
   }
   if (is_new_table ||
@@ -54,7 +54,10 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
       return skip_records(segment);
     }
     const Update& update = record.update;
-    has_skipped_updates_ = has_skipped_updates_ || update.reserved == kRestatementStep;
+    if (update.reserved == kRestatementStep) [[unlikely]] {
+      has_skipped_updates_ = true;
+      ++restatement_count_;
+    }
     if (is_control(update.kind) || update.reserved == kRestatementStep) continue;
     if (update.kind == UpdateKind::kFeedGap) [[unlikely]] {
       position_ = {position_.session_id, update.feed_gap.next_sequence};
@@ -79,6 +82,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
       const Update& own = feed.get_entry(index++).update;
       const bool is_same = has_same_content(update, own);
       is_diverged_ = !is_same || is_partial != (own.reserved != 0);
+      is_omission_ = !is_same && update.kind == UpdateKind::kInvalidation;
       ++matched_end_;
       if (own.kind == UpdateKind::kInvalidation) continue;
       has_match_ = has_match_ || is_same;

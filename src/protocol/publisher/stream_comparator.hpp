@@ -36,6 +36,10 @@ class StreamComparator {
 
   // The two feed handlers normalize differently, so neither may continue the other's table.
   [[nodiscard]] bool is_diverged() const noexcept { return is_diverged_ || position_.next_sequence < difference_end_; }
+  // The difference is an update below `sequence` that only the stream lacks, which says nothing about the ids.
+  [[nodiscard]] bool has_omission_before(std::uint64_t sequence) const noexcept {
+    return is_diverged_ && is_omission_ && position_.next_sequence <= sequence;
+  }
   // Only the source times or flags differ, which costs a snapshot on the hosts that are ahead of a takeover.
   [[nodiscard]] bool has_other_details() const noexcept { return has_other_details_; }
   // An update or a symbol has shown that both give an instrument the same id.
@@ -46,10 +50,13 @@ class StreamComparator {
   // ring.
   [[nodiscard]] bool has_skipped_updates() const noexcept { return has_skipped_updates_; }
   void clear_skipped_updates() noexcept { has_skipped_updates_ = false; }
+  [[nodiscard]] std::uint64_t get_restatement_count() const noexcept { return restatement_count_; }  // Of the stream.
 
  private:
+  std::uint64_t restatement_count_ = 0;
   bool has_skipped_updates_ = false;
   bool is_diverged_ = false;
+  bool is_omission_ = false;
   std::uint64_t difference_end_ = 0;  // A feed sequence.
   std::uint64_t matched_end_ = 0;
   bool has_other_details_ = false;

@@ -68,10 +68,11 @@ Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const
     return own.complete_from != 0 ? Completeness::kLess : Completeness::kSame;
   }
   if (own.complete_from > stream_.complete_from) return Completeness::kLess;
-  if (stream_.header.epoch != epoch_ || own.complete_from >= stream_.complete_from) return Completeness::kSame;
+  if (stream_.header.epoch != epoch_) return Completeness::kSame;
   // Until its own feed has passed the stream's gap, it may turn out to have the same one.
   const bool has_passed_gap = position.next_sequence > stream_.complete_from;
-  return has_passed_gap && own.can_supply_state && has_server() ? Completeness::kMore : Completeness::kSame;
+  const bool is_more_complete = own.complete_from < stream_.complete_from ? has_passed_gap : own.has_unpublished_fields;
+  return is_more_complete && own.can_supply_state && has_server() ? Completeness::kMore : Completeness::kSame;
 }
 
 bool StreamMonitor::can_serve_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept {
