@@ -33,7 +33,8 @@ std::optional<FeedHandler::Restatement> FeedHandler::find_restatement() const {
   const auto entry = progress_.find(context_.truth.feed.get_run_index());
   if (entry == progress_.end()) return std::nullopt;
   const Progress& progress = entry->second;
-  return progress.restatement && progress.restatement->index == progress.first_contiguous_index ? progress.restatement : std::nullopt;
+  return progress.restatement && progress.restatement->index == progress.first_contiguous_index ? progress.restatement
+                                                                                                : std::nullopt;
 }
 
 FeedBatch FeedHandler::make_batch(const FeedItem& item, std::int64_t now_ns) {
@@ -200,7 +201,8 @@ void FeedHandler::publish_item(const FeedItem& item, const FeedBatch& batch) {
   const bool has_missed_messages =
       item.is_true && item.first_sequence > (progress != progress_.end() ? progress->second.end_sequence : 1);
   std::optional<Restatement> restatement;
-  if (has_missed_messages && !item.is_heartbeat() && has_kind(FaultKind::kLateJoins)) restatement = restate_after_loss(item);
+  if (has_missed_messages && !item.is_heartbeat() && has_kind(FaultKind::kLateJoins))
+    restatement = restate_after_loss(item);
   if (uses_batches_) {
     context_.host.publish(batch);
   } else if (item.is_heartbeat()) {
@@ -265,7 +267,8 @@ void FeedHandler::lose_item(const FeedItem& item, FeedBatch batch) {
   }
 }
 
-void FeedHandler::restate_symbols(const Cursor& cursor, std::uint64_t next_sequence, std::span<const std::uint32_t> symbol_indexes) {
+void FeedHandler::restate_symbols(const Cursor& cursor, std::uint64_t next_sequence,
+                                  std::span<const std::uint32_t> symbol_indexes) {
   const FeedModel& feed = context_.truth.feed;
   const FeedRun& run = feed.get_run(cursor.run_index);
   const std::uint64_t index = planted_bug_ == PlantedBug::kOldRestatement ? cursor.index / 2 : cursor.index;

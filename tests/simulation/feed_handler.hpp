@@ -71,7 +71,8 @@ class FeedHandler {
   void publish_messages(const FeedItem& item, const FeedBatch& batch);
   void state_loss();
   void lose_item(const FeedItem& item, FeedBatch batch);
-  void restate_symbols(const Cursor& cursor, std::uint64_t next_sequence, std::span<const std::uint32_t> symbol_indexes);
+  void restate_symbols(const Cursor& cursor, std::uint64_t next_sequence,
+                       std::span<const std::uint32_t> symbol_indexes);
   [[nodiscard]] Restatement restate_after_loss(const FeedItem& item);
 
   Context context_;

@@ -114,7 +114,8 @@ class FeedRun {
   [[nodiscard]] std::vector<Update> get_current_values(std::uint32_t symbol_index, std::uint64_t index) const;
   // By symbol index: the validity bits that the updates [begin_index, end_index) justify alone, after a restatement
   // of restated_symbol_indexes at begin_index.
-  [[nodiscard]] std::vector<std::uint8_t> get_stated_fields(std::uint64_t begin_index, std::uint64_t end_index, std::span<const std::uint32_t> restated_symbol_indexes) const;
+  [[nodiscard]] std::vector<std::uint8_t> get_stated_fields(
+      std::uint64_t begin_index, std::uint64_t end_index, std::span<const std::uint32_t> restated_symbol_indexes) const;
 
  private:
   struct Version {

@@ -97,7 +97,8 @@ int run_command(int argc, char** argv) {
     thread = std::jthread([&] {
       for (std::uint64_t offset = next_offset++; offset < seed_count; offset = next_offset++) {
         const std::uint64_t seed = first_seed + offset;
-        FaultKinds kinds = only_names.empty() ? draw_fault_kinds(seed, parse_kinds(excluded_names)) : parse_kinds(only_names);
+        FaultKinds kinds =
+            only_names.empty() ? draw_fault_kinds(seed, parse_kinds(excluded_names)) : parse_kinds(only_names);
         kinds.insert(parse_kinds(added_names));
         const Outcome outcome = run_simulation(seed, kinds, PlantedBug::kNone, is_traced);
         if (seed_count == 1) fmt::print("{}", outcome.log);

@@ -348,7 +348,8 @@ void ReaderChecker::check_restatement(const Update& update, const Delivery& deli
       Update expected = truth_.feed.normalize_update(restated, truth_.epoch_hosts.at(epoch_));
       // A publisher that restates from its table has the time of whichever of the three handlers stated the value.
       const std::int64_t offset_ns = update.source_time_ns - restated.source_time_ns;
-      if (delivery.sequence < truth_.epochs.at(epoch_).first_sequence || (has_different_times && offset_ns >= 0 && offset_ns < 3))
+      if (delivery.sequence < truth_.epochs.at(epoch_).first_sequence ||
+          (has_different_times && offset_ns >= 0 && offset_ns < 3))
         expected.source_time_ns = update.source_time_ns;
       if (!is_same_update(update, expected)) continue;
       check_delivered_state(symbol_index, update, delivery, cursor);
@@ -515,13 +516,15 @@ void ReaderChecker::check_values(std::uint32_t symbol_index, const Cursor& curso
   }
 }
 
-void ReaderChecker::check_completeness(std::uint64_t begin_index, const char* violation, std::span<const std::uint32_t> restated_symbol_indexes) {
+void ReaderChecker::check_completeness(std::uint64_t begin_index, const char* violation,
+                                       std::span<const std::uint32_t> restated_symbol_indexes) {
   if (candidates_.empty() || candidates_.back().run_index != truth_.feed.get_run_index()) {
     truth_.report_liveness_violation("P4: a reader does not follow the feed's last run");
     return;
   }
   const Cursor cursor = candidates_.back();
-  const std::vector<std::uint8_t> stated_fields = truth_.feed.get_run().get_stated_fields(begin_index, cursor.index, restated_symbol_indexes);
+  const std::vector<std::uint8_t> stated_fields =
+      truth_.feed.get_run().get_stated_fields(begin_index, cursor.index, restated_symbol_indexes);
   for (std::uint32_t index = 0; index < is_subscribed_.size(); ++index) {
     const unsigned fields =
         stated_fields[index] & get_missing_fields(get_true_state(index, cursor), get_reported_state(index));

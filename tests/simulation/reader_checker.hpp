@@ -17,7 +17,8 @@ class ReaderChecker {
 
   void step(std::int64_t true_ns);
   // Requires the fields that the last run's updates from begin_index on state.
-  void check_completeness(std::uint64_t begin_index, const char* violation, std::span<const std::uint32_t> restated_symbol_indexes = {});
+  void check_completeness(std::uint64_t begin_index, const char* violation,
+                          std::span<const std::uint32_t> restated_symbol_indexes = {});
 
   [[nodiscard]] Status get_status() const { return order_.get_status(); }
   // As of its last query, which can be later than its last poll.

@@ -12,12 +12,12 @@ struct StandbyStatus {
   FeedPosition feed_position;
   std::int64_t feed_arrival_ns = kNoTimeNs;  // Of the newest feed message.
   std::int64_t excess_delay_ns = 0;
-  std::uint64_t complete_from = 0;  // Of the epoch that it would start.
-  bool is_feed_live = false;        // It has lately had a message or a heartbeat, and has no conflict.
-  bool can_continue = false;        // That epoch would cost readers no gap.
-  bool is_below_floor = false;      // Its feed has yet to reach the position of its host's segment.
-  bool is_lagging = false;          // Its feed trails the stream by more than a moment.
-  bool can_supply_state = true;     // Its epoch would be fresh, or let a timely standby copy its table.
+  std::uint64_t complete_from = 0;      // Of the epoch that it would start.
+  bool is_feed_live = false;            // It has lately had a message or a heartbeat, and has no conflict.
+  bool can_continue = false;            // That epoch would cost readers no gap.
+  bool is_below_floor = false;          // Its feed has yet to reach the position of its host's segment.
+  bool is_lagging = false;              // Its feed trails the stream by more than a moment.
+  bool can_supply_state = true;         // Its epoch would be fresh, or let a timely standby copy its table.
   bool has_unpublished_fields = false;  // That epoch would have more valid fields, at an equal complete_from.
 };
 

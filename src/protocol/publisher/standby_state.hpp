@@ -136,7 +136,7 @@ class StandbyState {
   std::uint64_t refusal_sequence_ = 0;
   std::uint64_t loss_sequence_ = 0;
   std::optional<std::uint64_t> own_install_position_;  // Of the segment when this publisher last wrote it.
-  Epoch own_epoch_;  // Likewise.
+  Epoch own_epoch_;                                    // Likewise.
   bool has_copied_stream_ = false;      // The table has entries that another publisher's feed handler made.
   bool lacks_definitions_ = false;      // Of a private session: its own feed has stated none since it lost updates.
   bool has_restatements_ = false;       // Since its last feed gap.
