@@ -1,12 +1,16 @@
 #include "segment/segment_owner.hpp"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
+#include <limits>
 #include <stdexcept>
 
 #include "os/accounts.hpp"
+#include "os/mapping.hpp"
 
 namespace furlong {
 namespace {
@@ -25,13 +29,39 @@ bool has_exclusive_directories(const std::string& path) {
   return true;
 }
 
+// A user namespace shows every user that it does not map as the overflow id. Only the initial one maps all.
+bool may_be_unmapped(uid_t user_id) {
+  uid_t overflow_id = 65534;
+  std::ifstream("/proc/sys/kernel/overflowuid") >> overflow_id;
+  uid_t first_id = 0;
+  uid_t mapped_count = 0;
+  std::ifstream("/proc/self/uid_map") >> first_id >> first_id >> mapped_count;
+  return user_id == overflow_id && mapped_count != std::numeric_limits<uid_t>::max();
+}
+
+// The kernel allows O_NOATIME only to the true owner, or with a capability over a mapped one.
+bool has_owner_rights(const struct stat& status, const std::string& path) {
+  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_NOATIME | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  struct stat current {};
+  return fstat(descriptor.get(), &current) == 0 && current.st_dev == status.st_dev && current.st_ino == status.st_ino;
+}
+
 }  // namespace
 
 void require_trusted_owner(const struct stat& status, const std::string& path) {
+  if (may_be_unmapped(status.st_uid) && !has_owner_rights(status, path)) {
+    if (has_exclusive_directories(path)) return;
+    throw std::runtime_error(
+        "the segment's owner is unknown in this user namespace: path=" + path +
+        "; give the host a directory that only its daemons' user can write, and mount it outside /dev/shm");
+  }
   if (status.st_uid == 0 || status.st_uid == geteuid()) return;
   const std::string owner_id = std::to_string(status.st_uid);
   const std::string owner_name = get_user_name(status.st_uid);
-  if (const char* const writer_user = secure_getenv(kWriterUserVariable); writer_user != nullptr && *writer_user != 0) {
+  // A set-user-ID program does not trust its caller. Any other trusts that user's own segments already.
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): the library does not change the environment.
+  const char* const writer_user = getuid() == geteuid() ? std::getenv(kWriterUserVariable) : nullptr;
+  if (writer_user != nullptr && *writer_user != 0) {
     if (owner_name == writer_user || owner_id == writer_user) return;
   } else {
     // Only an administrator can add the reader to the owner's private group.

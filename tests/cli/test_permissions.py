@@ -3,6 +3,8 @@
 import grp
 import os
 import shutil
+import struct
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -20,10 +22,11 @@ def start_as_user(cluster):
         for path in (Path(directory), cluster.directory):
             path.chmod(0o755)
 
-        def start_command(user_id, group_option, *arguments, group_id=None, environment=None):
+        def start_command(user_id, group_option, *arguments, group_id=None, environment=None, prefix=()):
             identity = [f"--reuid={user_id}", f"--regid={group_id or user_id}", group_option]
-            return cluster.start_program(["setpriv", *identity, binary, *arguments], environment)
+            return cluster.start_program(["setpriv", *identity, *prefix, binary, *arguments], environment)
 
+        start_command.binary_path = binary
         yield start_command
 
 
@@ -88,3 +91,35 @@ def test_reader_trusts_the_only_user_who_can_create_the_segment(cluster, start_a
         cluster.wait_for_fresh_price("gamma")
         wait_for_output(cluster.start_tail("alpha"), "FURLONG_WRITER_USER=61001")
         cluster.stop_processes()
+
+
+def test_reader_in_a_user_namespace_trusts_an_unmapped_owner_only_in_an_exclusive_directory(cluster, start_as_user):
+    prefix = ("unshare", "--user", "--map-current-user")
+    if subprocess.run(["setpriv", "--reuid=61002", *prefix, "true"]).returncode != 0:
+        pytest.skip("needs unprivileged user namespaces")
+    os.chown(cluster.directory, 61001, -1)
+    with tempfile.TemporaryDirectory(prefix="furlong-test-", dir="/run") as directory:
+        os.chown(directory, 61001, -1)
+        os.chmod(directory, 0o755)
+        cluster.edit_config('directory = "gamma"', f'directory = "{directory}"')
+        wait_for_output(start_as_user(61001, "--clear-groups", "up", cluster.config_path), "the cluster is up")
+        tail_arguments = (61002, "--groups=61001", "tail", "--config", cluster.config_path, "--host")
+        for host, expected_text in (("alpha", "user namespace"), ("gamma", " fresh ")):
+            tail = start_as_user(*tail_arguments, host, environment={"FURLONG_WRITER_USER": "65534"}, prefix=prefix)
+            wait_until(lambda: tail.poll() is not None or " fresh " in tail.log_path.read_text(), "the reader attached")
+            assert expected_text in tail.log_path.read_text()
+        prefix = ("unshare", "--user", "--map-user=65534")  # The daemons' own user, shown as the overflow id.
+        wait_for_output(start_as_user(61001, *tail_arguments[1:], "alpha", prefix=prefix), " fresh ")
+        cluster.stop_processes()
+
+
+def test_reader_with_a_file_capability_honours_the_writer_user(cluster, start_as_user):
+    os.chown(cluster.directory, 61001, -1)
+    wait_for_output(start_as_user(61001, "--clear-groups", "up", cluster.config_path), "the cluster is up")
+    try:  # Revision 2 with the effective flag, and CAP_IPC_LOCK permitted.
+        os.setxattr(start_as_user.binary_path, "security.capability", struct.pack("<5I", 0x02000001, 1 << 14, 0, 0, 0))
+    except OSError:
+        pytest.skip("needs file capabilities")
+    arguments = (61002, "--groups=61001", "tail", "--config", cluster.config_path, "--host", "gamma")
+    wait_for_output(start_as_user(*arguments, environment={"FURLONG_WRITER_USER": "61003"}), "untrusted user")
+    wait_for_output(start_as_user(*arguments, environment={"FURLONG_WRITER_USER": "61001"}), " fresh ")
