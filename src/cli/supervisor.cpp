@@ -291,6 +291,9 @@ void Supervisor::handle_exit(Service& service, int wait_status) {
     kill_descendants();
     read_notifications();  // Discards theirs, which would count for the next run.
   }
+  // A service that reports no readiness has started once it has run for kShortRunNs, unless it exits with an error.
+  if (!service.definition.is_daemon && WIFSIGNALED(wait_status) && get_time_ns() - service.start_time_ns >= kShortRunNs)
+    service.was_ready = true;
   if (is_own_failure(wait_status) && !service.was_ready && service.definition.is_start_failure_fatal) {
     if (WEXITSTATUS(wait_status) == EX_CONFIG) throw ConfigError(event);
     throw std::runtime_error(event);

@@ -4,8 +4,10 @@ import fcntl
 import os
 import pty
 import re
+import resource
 import signal
 import subprocess
+import time
 from contextlib import contextmanager
 
 import pytest
@@ -79,6 +81,17 @@ def test_crash_before_the_first_readiness_stops_the_supervisor(cluster):
     arguments = ("publisher", "--supervise", "--", cluster.config_path, "sh", "-c", "ulimit -c 0; kill -SEGV $$")
     result = cluster.run_command(*arguments, expected_status=1)
     assert f"was killed by signal {signal.SIGSEGV.value}" in result.stderr
+
+
+def test_crash_of_the_feed_restarts_only_the_feed(cluster):
+    supervisor = cluster.start_cluster()
+    cluster.wait_for_fresh_price("gamma")
+    time.sleep(1)  # An earlier crash is a failed start.
+    process_id = int(re.search(r"started feed: process_id=(\d+)", supervisor.log_path.read_text())[1])
+    resource.prlimit(process_id, resource.RLIMIT_CORE, (0, 0))
+    os.kill(process_id, signal.SIGABRT)
+    wait_for_output(supervisor, f"feed was killed by signal {signal.SIGABRT.value}; restarting it")
+    cluster.wait_for_fresh_price("gamma")
 
 
 def test_messages_reach_no_file_if_the_standard_descriptors_are_closed(cluster):
