@@ -6,7 +6,7 @@
 
 **Cause.** An unwritten part was deleted with its number, and names with `.gz` or `.zst` did not count.
 
-**Fix.** Compressed parts count. The highest part, if unwritten, is replaced by a rename, so its name exists at every moment.
+**Fix.** Compressed parts count, also as `.xz`, `.bz2`, `.lz4` and `.zip`, which the recorder cannot read. The highest part, if unwritten, is replaced by a rename, so its name exists at every moment.
 
 **Cost.** A compressed newest part gives only its start time, because reading it whole would delay the restart. If the wall clock has also stepped
 back into that part, the two overlap and are refused together.

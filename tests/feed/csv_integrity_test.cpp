@@ -147,6 +147,41 @@ TEST_F(CsvIntegrity, HoleBetweenRangesIsAGapAlsoIfAValueChangedBack) {
   }
 }
 
+TEST_F(CsvIntegrity, RangesOfAQuoteFileAndATradeFileMergeLikeTheWholeFiles) {
+  const auto cut_range = [&](const std::string& rows) {
+    auto range = open_bytes(std::string(kHeader) + rows, {.begin_time = FileTime{3 * kSecondNs}});
+    const std::string text = encode_trace(decode_trace(std::move(range)), write_csv_feed);
+    return directory_.write_file("range" + rows.substr(0, 1), text);
+  };
+  const std::string quotes = "0,A,quote,1,,,,,,\n5,A,quote,2,,,,,,\n9,A,quote,3,,,,,,\n";
+  const std::string trades = "1,A,trade,,,,,,1,500\n4,A,trade,,,,,,1,20\n8,A,trade,,,,,,1,3\n";
+  const std::string statuses = "2,A,status,,trading,,,,,\n3,A,status,,halted,,,,,\n10,A,status,,halted,,,,,\n";
+  EXPECT_EQ(describe_valid_fields(
+                compute_state(decode_paths({cut_range(quotes), cut_range(trades), cut_range(statuses)}).updates)),
+            describe_valid_fields(merge_rows({quotes, trades, statuses})));
+}
+
+TEST_F(CsvIntegrity, OpeningStateThatDisagreesWithAnOpenFileIsRefused) {
+  const std::string later = "0,A,definition,,,,2,,,\n5,A,trade_summary,,,,3,30,1,20\n4,B,quote,1,,,,,,\n";
+  for (const char* earlier : {"1,A,trade,,,,,,1,10\n5,A,trade,,,,,,1,20\n", "1,B,quote,2,,,,,,\n5,A,trade,,,,,,1,30\n"})
+    EXPECT_THAT([&] { merge_rows({earlier, later}); }, throws_error("with one command")) << earlier;
+}
+
+TEST_F(CsvIntegrity, UnmarkedRestatementOfAValueThatWasNeverStatedIsNotLate) {
+  EXPECT_EQ(merge_rows({"100,A,quote,1,,,,,,\n101,A,quote,2,,,,,,\n0,A,status,,unspecified,,,,,\n"}).size(), 1U);
+}
+
+TEST_F(CsvIntegrity, DefinitionWithoutATimeDoesNotStartTheSchedule) {
+  EXPECT_EQ(open_rows({"5,A,quote,1,,,3,,,\n0,B,definition,,,,,,,\n9,A,quote,2,,,,,,\n"})->get_start_time_ns(),
+            9 * kSecondNs);
+}
+
+TEST_F(CsvIntegrity, RefreshThatFollowsAnOpeningStateIsNoGap) {
+  merge_rows(
+      {"1,A,quote,1,,,,,,\n", "1,A,definition,,,,2,,,\n1,A,quote,1,,,3,,,\n2,A,quote,2,,,3,,,\n3,A,quote,3,,,,,,\n"});
+  EXPECT_THAT(warnings_, testing::IsEmpty());
+}
+
 TEST_F(CsvIntegrity, EveryRowBeforeABadOneIsRead) {
   std::size_t update_count = 0;
   const auto read_rows = [&] {

@@ -145,6 +145,19 @@ TEST(Dbn, GivesChangedBookLevelsAndImbalancesAsTheUserKindsThatTheStreamHas) {
   EXPECT_THAT(decode_bytes(builder.get_bytes()).updates, ElementsAre(expected[0], quote, quote));
 }
 
+TEST(Dbn, UserValuesOfAVenueThatLosesTheSymbolAreInvalid) {
+  DbnBuilder depth(3, {});
+  depth.add_record(0x0A, 368, 1).put_value(32, kTimeNs).put_value(48, Quote{1, 2, 3, 4});
+  depth.add_book(1, 'A', {}, {2, 8}).put_publisher(95);
+  DbnBuilder imbalance(3, {});
+  imbalance.add_record(0x14, 112, 1).put_value(16, kTimeNs);
+  imbalance.add_book(1, 'A', {}, {2, 8}).put_publisher(9).add_book(1, 'A', {}, {1, 9});
+  for (const std::string& bytes : {depth.get_bytes(), imbalance.get_bytes()}) {
+    const MarketState state = compute_state(decode_trace(open_bytes(bytes, {.user_kind_count = 11})).updates);
+    EXPECT_EQ(state.at("1").valid_fields & (kQuoteValid | kUserValuesValid), kQuoteValid);
+  }
+}
+
 TEST(Dbn, ReadsRecordsAcrossFramesAndBuffers) {
   DbnBuilder builder(2, {});
   for (std::uint64_t index = 1; index <= 20'000; ++index) builder.add_trade(1, {1, index});

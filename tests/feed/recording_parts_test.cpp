@@ -49,6 +49,12 @@ TEST_F(RecordingParts, NumberingContinuesAfterACompressedPart) {
   EXPECT_THAT(list_files(), ElementsAre("day.000001.zst", "day.000002"));
 }
 
+TEST_F(RecordingParts, NumberingContinuesAfterAPartThatItCannotDecompress) {
+  static_cast<void>(directory_.write_file("day.000004.xz", "\3757zXZ"));
+  record_trade(1);
+  EXPECT_THAT(list_files(), ElementsAre("day.000004.xz", "day.000005"));
+}
+
 TEST_F(RecordingParts, CompressedEmptyPartIsSkipped) {
   record_trade(1);
   static_cast<void>(directory_.write_file("day.000002", ""));

@@ -138,7 +138,10 @@ class CsvTrace final : public BufferedTrace {
     const bool is_marked_refresh = apply_flags(row.update);
     row.is_opening = is_opening_;
     if (!is_opening_) return row;
-    is_opening_ = is_marked_refresh || is_restated_invalidity(row.update);
+    // A recording does not have the time of a symbol's change.
+    const bool is_untimed_definition =
+        row.update.kind == UpdateKind::kDefinition && row.update.source_time_ns == 0 && start_time_ns_ >= 0;
+    is_opening_ = is_marked_refresh || is_untimed_definition || is_restated_invalidity(row.update);
     has_incomplete_opening_ |= row.update.kind == UpdateKind::kFeedGap || row.update.kind == UpdateKind::kDefinition;
     start_time_ns_ = is_opening_ ? std::max(start_time_ns_, row.update.source_time_ns) : row.update.source_time_ns;
     if (!is_opening_) check_time_unit();

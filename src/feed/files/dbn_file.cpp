@@ -275,7 +275,7 @@ class DbnTrace final : public BufferedTrace {
       if (std::exchange(book->second[index], level) == level && !is_new) continue;
       Update update = make_user_update(id, header_.event_time_ns, index, level);
       update.flags = 0;
-      emit_update(receive_time_ns_, update);
+      emit_user_value(update);
     }
   }
 
@@ -286,7 +286,12 @@ class DbnTrace final : public BufferedTrace {
     if (!std::in_range<std::int32_t>(size)) throw_error(fmt::format("total_imbalance_qty={} must be below 2^31", size));
     const ImbalanceValue value{imbalance.reference_price, imbalance.clearing_price, convert_size(imbalance.paired_size),
                                (imbalance.side == 'A' ? -1 : 1) * static_cast<std::int32_t>(size)};
-    emit_update(receive_time_ns_, make_user_update(id, header_.event_time_ns, kImbalanceKindIndex, value));
+    emit_user_value(make_user_update(id, header_.event_time_ns, kImbalanceKindIndex, value));
+  }
+
+  void emit_user_value(const Update& update) {
+    get_binding().contract->record_update(header_.publisher_id, update, gap_count_);
+    emit_update(receive_time_ns_, update);
   }
 
   void decode_status() {
@@ -338,6 +343,7 @@ class DbnTrace final : public BufferedTrace {
     const bool is_plain = contract.route_record(header_.publisher_id, is_consolidated(), content, gap_count_);
     for (auto& [publisher_id, update] : contract.take_corrections()) {
       update.instrument_id = define_symbol(contract.make_symbol(publisher_id));
+      books_.erase(update.instrument_id);  // Its next record states every level.
       if (update.kind != UpdateKind::kTradeSummary) update.source_time_ns = header_.event_time_ns;
       emit_update(receive_time_ns_, update);
     }

@@ -31,7 +31,7 @@ class DbnContract {
                                   std::uint64_t gap_count);
   // A publisher's first book can show that its earlier trades and status went to the wrong symbol. These move them.
   [[nodiscard]] std::vector<Correction> take_corrections() noexcept { return std::exchange(corrections_, {}); }
-  // For each trade and status.
+  // For each trade, status and user value.
   void record_update(std::uint16_t publisher_id, const Update& update, std::uint64_t gap_count);
   // True if an empty book of this publisher would replace another publisher's.
   [[nodiscard]] bool has_foreign_book(std::uint16_t publisher_id);
@@ -47,6 +47,7 @@ class DbnContract {
  private:
   struct Publisher {
     bool is_separate = false;  // Its book is under a suffix.
+    bool has_user_values = false;
     std::uint64_t volume = 0;
     Trade last_trade{kNoPrice, 0};
     std::int64_t trade_time_ns = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <queue>
+#include <set>
 #include <utility>
 
 #include "feed/escaped_literal.hpp"
@@ -66,6 +67,9 @@ class MergedTrace final : public BufferedTrace {
     std::int64_t time_ns = 0;     // Of its last row.
     std::size_t input_index = 0;  // Of its last row.
     bool needs_definition = false;
+    std::optional<std::int64_t> event_time_ns;  // Of its last row that was kept, except those of a shared opening.
+    std::optional<std::pair<std::int64_t, std::size_t>>
+        opening_trade;  // The last one of an opening volume, and its input.
   };
   using NextEntry = std::pair<std::int64_t, std::size_t>;  // Its clock time and its input's index.
 
@@ -96,21 +100,25 @@ class MergedTrace final : public BufferedTrace {
   // in a file of release 0.3, where only a status together with a trade summary suggests it.
   void convert_opening(Source& source) {
     std::vector<Update> opening;
+    std::set<std::pair<std::uint32_t, UpdateKind>> fields;
     for (TraceCursor& cursor = source.cursor; opening.size() < kMaxOpeningCount && cursor.has_entry() &&
                                               cursor.get_time_ns() == 0 && can_restate(cursor.get_entry());
          cursor.advance()) {
-      opening.push_back(cursor.get_entry());
+      const Update& entry = cursor.get_entry();
+      // A second value of a field is a refresh that followed the state.
+      if (is_refresh(entry) && !fields.emplace(entry.instrument_id, entry.kind).second) break;
+      opening.push_back(entry);
     }
     const auto find_kind = [&](UpdateKind kind) { return std::ranges::find(opening, kind, &Update::kind); };
     const auto definition = find_kind(UpdateKind::kDefinition);
     const bool is_whole_state = definition != opening.end() && is_refresh(*definition);
     std::optional<std::uint32_t> changed_id;
-    if (is_whole_state ||
-        std::max(find_kind(UpdateKind::kStatus), find_kind(UpdateKind::kTradeSummary)) != opening.end())
-      changed_id = find_missed_change(opening, is_whole_state);
+    const bool is_state = is_whole_state || std::max(find_kind(UpdateKind::kStatus),
+                                                     find_kind(UpdateKind::kTradeSummary)) != opening.end();
+    if (is_state) changed_id = find_missed_change(opening, is_whole_state);
     if (is_whole_state) whole_state_index_ = input_index_;
     if (changed_id) emit_gap(*changed_id);
-    for (const Update& entry : opening) convert_entry(entry, source);
+    for (const Update& entry : opening) convert_entry(entry, source, is_state && open_count_ != 0);
     if (changed_id) emit_entry(time_ns_, make_freshness_marker(true));
   }
 
@@ -159,7 +167,35 @@ class MergedTrace final : public BufferedTrace {
     remaining.emit_snapshot([this](const Update& entry) { emit_entry(time_ns_, entry); }, GapCause::kHostRecovery);
   }
 
-  void convert_entry(Update update, Source& source) {
+  // An opening state replaces values, so it must not replace one of an open input, or count that input's next trades.
+  void check_shared_opening(const Update& update, const Symbol& symbol, bool is_shared_opening) {
+    Instrument& instrument = instruments_[update.instrument_id];
+    bool is_conflict = update.kind == UpdateKind::kTrade && !is_refresh(update) && instrument.opening_trade &&
+                       update.source_time_ns <= instrument.opening_trade->first &&
+                       input_index_ != instrument.opening_trade->second;
+    if (is_shared_opening) {
+      const InstrumentState state =
+          table_.is_defined(update.instrument_id) ? table_.get_state(update.instrument_id) : InstrumentState{};
+      const bool is_summary = update.kind == UpdateKind::kTradeSummary;
+      const bool is_default = is_summary
+                                  ? state.volume == 0
+                                  : update.kind == UpdateKind::kStatus && state.status == TradingStatus::kUnspecified;
+      // An overlapping export repeats the rows of the current time from their beginning.
+      const bool is_rewind = !is_summary && instrument.event_time_ns == time_ns_;
+      is_conflict |= !is_default && !is_rewind && contradicts_state(update, state);
+      if (is_summary && update.trade_summary.volume != state.volume)
+        instrument.opening_trade.emplace(update.source_time_ns, input_index_);
+    } else {
+      instrument.event_time_ns = time_ns_;
+    }
+    if (!is_conflict) return;
+    inputs_[input_index_].file.throw_error(
+        fmt::format("a file opens with a state of symbol={} that disagrees with the rows of another file at that time; "
+                    "convert all parts of a recording, or all inputs of a range, with one command",
+                    format_escaped_literal(symbol.get_text())));
+  }
+
+  void convert_entry(Update update, Source& source, bool is_shared_opening = false) {
     if (update.kind == UpdateKind::kFeedGap) {
       source.has_feed_gap = true;
       if (overlap_.is_repeated_gap(update, time_ns_, input_index_)) return;
@@ -179,7 +215,9 @@ class MergedTrace final : public BufferedTrace {
     const std::uint32_t id = update.instrument_id = entry->instrument_id;
     if (id >= instruments_.size()) instruments_.resize(id + 1);
     Instrument& instrument = instruments_[id];
-    instrument = {time_ns_, input_index_, instrument.needs_definition || entry->needs_definition};
+    instrument.time_ns = time_ns_;
+    instrument.input_index = input_index_;
+    instrument.needs_definition |= entry->needs_definition;
     if (is_definition && !entry->is_new && detail::may_invalidate_instrument(update)) {
       update = make_invalidation(id, update.source_time_ns, get_unknown_fields(update));
     } else if (is_definition && instrument.needs_definition) {
@@ -190,6 +228,7 @@ class MergedTrace final : public BufferedTrace {
       return;  // Every input defines a symbol at its first use.
     }
     if (overlap_.is_repetition(update, symbol, time_ns_, input_index_)) return;
+    check_shared_opening(update, symbol, is_shared_opening);
     if (std::exchange(instrument.needs_definition, false))
       emit_entry(time_ns_, make_definition(id, update.source_time_ns, symbol));
     emit_entry(time_ns_, update);

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 
+#include <algorithm>
+#include <array>
 #include <filesystem>
 #include <stdexcept>
 
@@ -16,7 +18,8 @@ constexpr std::size_t kMinPartDigitCount = 6;
 constexpr std::size_t kMaxPartDigitCount = 7;  // Eight digits are a date.
 
 std::filesystem::path remove_compression_suffix(std::filesystem::path path) {
-  if (path.extension() == ".gz" || path.extension() == ".zst") path.replace_extension();
+  constexpr std::array kSuffixes{".gz", ".zst", ".xz", ".bz2", ".lz4", ".zip"};
+  if (std::ranges::count(kSuffixes, path.extension()) != 0) path.replace_extension();
   return path;
 }
 

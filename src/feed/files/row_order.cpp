@@ -50,7 +50,10 @@ RowOrderChecker::Result RowOrderChecker::check_value(Value& value, const Update&
   const Value previous = std::exchange(value, {time_ns, std::max(value.newest_time_ns, time_ns), payload});
   const std::int64_t lateness_ns = is_refresh ? 0 : compute_scheduled_time_ns(newest_time_ns_, time_ns);
   if (previous.time_ns == kMinTimeNs) {
-    // Before any value has changed, and after a feed gap, it may be a restatement that is not marked as one.
+    // Before any value has changed, and after a feed gap, it may be a restatement that is not marked as one. So
+    // is the default status with time 0.
+    if (time_ns == 0 && update.kind == UpdateKind::kStatus && update.status == TradingStatus::kUnspecified)
+      return Result::kOrdered;
     if (lateness_ns > kMaxLatenessNs && forward_count_ != 0 && !has_feed_gap_) return Result::kUnsorted;
     return lateness_ns > kMaxJitterNs ? Result::kLate : Result::kOrdered;
   }

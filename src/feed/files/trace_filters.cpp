@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <stdexcept>
 #include <utility>
-#include <vector>
 
 #include "feed/files/instrument_id_map.hpp"
 #include "feed/files/market_table.hpp"
@@ -24,9 +23,14 @@ class RangeTrace final : public BufferedTrace {
     if (begin_ns != 0) input_.get_trace().skip_toward(begin_ns);
     MarketTable table;
     bool has_state = false;
+    // In a merge, the range of a file of quotes must not state a status or a volume.
+    std::uint8_t default_fields = kStatusValid | kVolumeValid;
     for (; input_.has_entry() && input_.get_time_ns() < begin_ns; input_.advance()) {
       table.apply_entry(input_.get_entry());
       has_state = true;
+      const UpdateKind kind = input_.get_entry().kind;
+      if (kind == UpdateKind::kStatus) default_fields &= ~kStatusValid;
+      if (kind == UpdateKind::kTrade || kind == UpdateKind::kTradeSummary) default_fields &= ~kVolumeValid;
     }
     if (begin_ns >= end_ns || !input_.has_entry()) {
       throw std::invalid_argument("the time range is empty or outside the input, which starts at " +
@@ -34,7 +38,7 @@ class RangeTrace final : public BufferedTrace {
     }
     if (!has_state) return;
     append_entry(0, make_freshness_marker(table.is_live()));
-    table.emit_snapshot([this](const Update& entry) { append_entry(0, entry); });
+    table.emit_snapshot([this](const Update& entry) { append_entry(0, entry); }, std::nullopt, default_fields);
     if (table.has_former_symbols()) table_ = std::move(table);
   }
 
@@ -103,6 +107,10 @@ class FlatTrace final : public BufferedTrace {
   }
 
   void convert_entry(const Update& entry) {
+    const bool is_new_symbol =
+        has_output_gap_ && entry.kind == UpdateKind::kDefinition &&
+        (!table_.is_defined(entry.instrument_id) || table_.get_state(entry.instrument_id).symbol != entry.symbol);
+    if (needs_defaults() || entry.kind == kSnapshotBeginMarker) table_.apply_entry(entry);
     if (entry.kind == UpdateKind::kFeedGap) {
       has_input_gap_ = true;
       emit_feed_gap(get_missing_count(entry));
@@ -110,16 +118,19 @@ class FlatTrace final : public BufferedTrace {
       append_entry(input_.get_time_ns(), entry);
       source_time_ns_ = entry.source_time_ns;
       has_valid_fields_ = true;
-      if (entry.kind == UpdateKind::kDefinition) complete_definition(entry);
+      if (entry.kind == UpdateKind::kStatus) omitted_fields_ &= ~kStatusValid;
+      if (entry.kind == UpdateKind::kTradeSummary) omitted_fields_ &= ~kVolumeValid;
+      if (is_new_symbol && !is_inside_snapshot_) restate_fields(entry.instrument_id, kStatusValid | kVolumeValid);
     } else if (is_freshness_marker(entry.kind)) {
       convert_freshness(entry);
     } else if (entry.kind == kSnapshotBeginMarker) {
       is_inside_snapshot_ = true;
       has_input_gap_ = false;
-      is_defined_.clear();
+      omitted_fields_ = kStatusValid | kVolumeValid;
       if (has_valid_fields_) emit_feed_gap(1);
     } else if (entry.kind == kSnapshotEndMarker) {
       is_inside_snapshot_ = false;
+      for (std::uint32_t id = 0; id < table_.get_instrument_count(); ++id) restate_fields(id, omitted_fields_);
     }
   }
 
@@ -142,21 +153,20 @@ class FlatTrace final : public BufferedTrace {
   }
 
   // A first definition makes the status and the volume valid only in a session without a feed gap.
-  void complete_definition(const Update& definition) {
-    const std::uint32_t id = definition.instrument_id;
-    if (!has_output_gap_ || has_input_gap_) return;
-    if (id >= is_defined_.size()) is_defined_.resize(id + 1);
-    if (std::exchange(is_defined_[id], 1) != 0 || is_inside_snapshot_) return;
-    InstrumentState state;
-    detail::apply_update(state, definition, 1, {});
-    state.valid_fields &= ~kDefinitionValid;
+  [[nodiscard]] bool needs_defaults() const noexcept { return has_output_gap_ && !has_input_gap_; }
+
+  void restate_fields(std::uint32_t id, std::uint8_t fields) {
+    if (!needs_defaults() || !table_.is_defined(id)) return;
+    InstrumentState state = table_.get_state(id);
+    state.valid_fields &= (fields & kVolumeValid) != 0 ? fields | (state.valid_fields & kTradeValid) : fields;
     restate_instrument(id, state, [this](const Update& update) { append_entry(input_.get_time_ns(), update); });
   }
 
   TraceCursor input_;
   std::function<void()> on_stale_period_;
   std::int64_t stale_since_ns_ = kMaxScheduledTimeNs;
-  std::vector<std::uint8_t> is_defined_;  // Since the last snapshot.
+  MarketTable table_;                // The input's state, while needs_defaults().
+  std::uint8_t omitted_fields_ = 0;  // Those that the last snapshot states of no instrument.
   std::int64_t source_time_ns_ = 0;
   bool is_inside_snapshot_ = false;
   bool has_input_gap_ = false;  // Since the start of the last snapshot.
