@@ -47,39 +47,36 @@ void Subscription::add_prefix(std::string_view text) {
 bool Subscription::remove_symbol(std::string_view text) {
   const std::uint32_t handle = table_.find_symbol(parse_text("symbol", text));
   if (!is_listed(handle)) return false;
-  removed_handles_.push_back(handle);
   is_listed_[handle] = false;
-  return has_removals_ = true;
+  remove_unless_selected(handle);
+  return true;
 }
 
 bool Subscription::remove_prefix(std::string_view text) {
   const Symbol prefix = parse_text("prefix", text);
   if (!prefixes_.erase(prefix)) return false;
-  removed_prefixes_.push_back(prefix);
-  return has_removals_ = true;
+  table_.get_followed_prefixes().erase(prefix);
+  for (std::uint32_t handle = 0; handle < table_.get_instrument_count(); ++handle) remove_unless_selected(handle);
+  return true;
 }
 
-// What was removed and then added again, before this call, also loses its state and gets a snapshot.
+void Subscription::remove_unless_selected(std::uint32_t handle) {
+  if (table_.is_followed(handle) && !is_listed(handle) &&
+      !prefixes_.has_prefix_of(table_.get_instruments()[handle].symbol)) {
+    removed_handles_.push_back(handle);
+  }
+}
+
+// What was removed and then added again, before this call, also loses its state and gets a snapshot. A prefix that
+// selects it again is already among the additions.
 void Subscription::apply_removals(ChangeQueue& changes) noexcept {
-  const bool has_removed_prefixes = !removed_prefixes_.empty();
-  for (const Symbol& prefix : removed_prefixes_) table_.get_followed_prefixes().erase(prefix);
-  // This leaves those that were added again, which select nothing until the end of this function.
-  std::erase_if(removed_prefixes_, [&](const Symbol& prefix) { return !prefixes_.erase(prefix); });
-  const auto remove_unless_prefix_selects = [&](std::uint32_t handle) {
-    const Symbol& symbol = table_.get_instruments()[handle].symbol;
-    if (!table_.is_followed(handle) || prefixes_.has_prefix_of(symbol)) return;
+  for (const std::uint32_t handle : removed_handles_) {
+    if (!table_.is_followed(handle)) continue;
     table_.unfollow(handle);
     changes.remove(handle);
-    if (is_listed(handle)) additions_.push_back({symbol, false});
-  };
-  for (const std::uint32_t handle : removed_handles_) remove_unless_prefix_selects(handle);
-  for (std::uint32_t handle = 0; has_removed_prefixes && handle < table_.get_instrument_count(); ++handle) {
-    if (!is_listed(handle)) remove_unless_prefix_selects(handle);
+    if (is_listed(handle)) additions_.push_back({table_.get_instruments()[handle].symbol, false});
   }
-  for (const Symbol& prefix : removed_prefixes_) prefixes_.insert(prefix);
   removed_handles_.clear();
-  removed_prefixes_.clear();
-  has_removals_ = false;
 }
 
 // Follows those of the first `count` additions that were not removed since.

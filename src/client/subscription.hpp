@@ -25,13 +25,13 @@ class Subscription {
   // These throw std::invalid_argument for bad text, and if the table is not filtered.
   InstrumentHandle add_symbol(std::string_view text);
   void add_prefix(std::string_view text);
-  // False if it was not requested. The table changes in apply_removals.
+  // False if it was not requested. Its instruments leave the table in apply_removals.
   bool remove_symbol(std::string_view text);
   bool remove_prefix(std::string_view text);
 
   // No update of the table's instruments may be waiting for its delivery.
   void apply_removals(ChangeQueue& changes) noexcept;
-  [[nodiscard]] bool has_removals() const noexcept { return has_removals_; }
+  [[nodiscard]] bool has_removals() const noexcept { return !removed_handles_.empty(); }
 
   [[nodiscard]] bool has_additions() const noexcept { return !additions_.empty(); }
   // Precedes a snapshot of the whole table, which then includes the additions.
@@ -55,15 +55,14 @@ class Subscription {
 
  private:
   [[nodiscard]] Symbol parse_text(const char* parameter_name, std::string_view text) const;
+  void remove_unless_selected(std::uint32_t handle);
   void follow_additions(std::size_t count) noexcept;
   void install_copies() noexcept;
 
   InstrumentTable& table_;
   std::vector<bool> is_listed_;  // By handle.
   PrefixSet prefixes_;
-  std::vector<std::uint32_t> removed_handles_;
-  std::vector<Symbol> removed_prefixes_;
-  bool has_removals_ = false;
+  std::vector<std::uint32_t> removed_handles_;  // Nothing selected them after some call. It can have repeats.
 
   std::vector<SymbolPattern> additions_;
   std::size_t copied_count_ = 0;  // copies_ covers this many of additions_.

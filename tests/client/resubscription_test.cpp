@@ -20,6 +20,31 @@ TEST_F(Resubscription, InOneCallbackGetsASnapshot) {
   EXPECT_THAT(drain(), ElementsAre("update 4 IBM", "snapshot 1:4 BAC XOM"));
 }
 
+TEST_F(Resubscription, InstrumentThatIsAlwaysSelectedLosesNoUpdate) {
+  subscribe({.symbols = {"IBM"}, .prefixes = {"I"}});
+  host.publish_quotes(0, 40);
+  log.after_event = [&](const std::string& line) {
+    if (line != "update 4 IBM") return;
+    subscriber->unsubscribe("IBM");
+    subscriber->subscribe("IBM");
+    subscriber->unsubscribe_prefix("I");
+  };
+  EXPECT_THAT(drain(), testing::AllOf(testing::SizeIs(40), testing::Each(HasSubstr("update"))));
+}
+
+TEST_F(Resubscription, ByAnotherKindOfPatternGetsASnapshot) {
+  subscribe({.symbols = {"IBM", "BAC"}, .prefixes = {"X"}});
+  host.publish_quotes(0, 1);
+  log.after_event = [&](const std::string& line) {
+    if (!line.starts_with("update")) return;
+    subscriber->unsubscribe("BAC");
+    subscriber->subscribe_prefix("B");
+    subscriber->unsubscribe_prefix("X");
+    subscriber->subscribe("XOM");
+  };
+  EXPECT_THAT(drain(), ElementsAre("update 4 IBM", "snapshot 1:4 BAC XOM"));
+}
+
 TEST_F(Resubscription, RemovalAfterACallbackThrewTakesEffectAtOnce) {
   subscribe({.symbols = {"IBM", "BAC"}});
   host.publish_quotes(0, 10);
