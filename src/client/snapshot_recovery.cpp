@@ -102,15 +102,17 @@ bool SnapshotRecovery::advance_exact_state(const SegmentView& view) noexcept {
   constexpr std::uint64_t kCheckpointDistance = 512;
   const std::uint64_t position = reader_.get_state().ring_position;
   const std::uint64_t backlog = std::max(view.load_cursor(), position) - position;
-  if (position - exact_state_.ring_position > backlog + kCheckpointDistance) {
-    if (const std::optional<FeedPosition> feed_position = view.find_feed_position(position)) {
-      exact_state_ = reader_.get_state();
-      exact_state_.set_feed_position(*feed_position);
+  const auto replay_records = [&] {
+    for (Record record; exact_state_.ring_position < position; exact_state_.advance(record)) {
+      if (!view.read_record(exact_state_.ring_position, record)) return false;
     }
-  }
-  for (Record record; exact_state_.ring_position < position; exact_state_.advance(record)) {
-    if (!view.read_record(exact_state_.ring_position, record)) return false;
-  }
+    return true;
+  };
+  if (position - exact_state_.ring_position <= backlog + kCheckpointDistance && replay_records()) return true;
+  const std::optional<FeedPosition> feed_position = view.find_feed_position(position);
+  if (!feed_position) return replay_records();
+  exact_state_ = reader_.get_state();
+  exact_state_.set_feed_position(*feed_position);
   return true;
 }
 

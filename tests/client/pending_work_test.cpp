@@ -55,6 +55,17 @@ TEST_F(PendingWork, AdditionDoesNotSlowTheReplayOfABacklog) {
   EXPECT_TRUE(subscriber->get_fresh_volume(instrument));
 }
 
+TEST_F(PendingWork, ChangeOfSymbolBeforeMostOfARingSkipsOnlyItsDefinition) {
+  subscribe({.replay_until_lapped = true});
+  const std::uint64_t backlog = geometry.ring_slots / 4 * 3;
+  host.publish_quotes(0, geometry.ring_slots / 2);
+  drain();
+  host.publish(define_symbol(1, "NEW"));
+  host.publish_quotes(0, backlog);
+  EXPECT_EQ(std::ranges::count_if(drain(), [](const std::string& line) { return line.starts_with("update"); }),
+            backlog);
+}
+
 TEST_F(PendingWork, MovesOfSymbolsTakeLinearTime) {
   constexpr std::uint32_t kMoveCount = 20'000;
   geometry.max_instruments = 2 * kMoveCount;
