@@ -1,7 +1,5 @@
 #include "node/writer_host.hpp"
 
-#include "os/logger.hpp"
-
 namespace furlong {
 
 WriterHost::WriterHost(const ClusterConfig& config, const HostConfig& host, Role role)
@@ -18,13 +16,6 @@ WriterHost::WriterHost(const ClusterConfig& config, const HostConfig& host, Role
       writer_(segment_file_.get_bytes()),
       context_(make_host_context(config_, host, *transport_, statistics_file_.get_counters())) {
   if (role == Role::kPublisher) transport_->start_membership_thread();
-  const SegmentGeometry& geometry = segment_file_.get_view().get_geometry();
-  if (geometry.ring_slots != host.ring_slots || geometry.max_age_ns != config.max_age_ns) {
-    get_logger()->warn(
-        "the segment keeps ring_slots={} and max_age_ns={} until the next start, because a stalled reader maps it and "
-        "directory={} has no space for a second one",
-        geometry.ring_slots, geometry.max_age_ns, host.directory);
-  }
 }
 
 }  // namespace furlong

@@ -2,12 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <chrono>
-#include <csignal>
 #include <filesystem>
 #include <stdexcept>
 #include <thread>
@@ -17,6 +17,7 @@
 #include "metrics/statistics_file.hpp"
 #include "os/accounts.hpp"
 #include "segment/segment_owner.hpp"
+#include "segment/segment_writer.hpp"
 
 namespace furlong {
 namespace {
@@ -81,37 +82,9 @@ void wait_for_free_space(const std::filesystem::path& directory, std::size_t req
   }
 }
 
-// False if a new segment needs the memory of the one at `path`, and a process keeps that mapped. It is then unchanged.
-bool try_release_segment(const std::string& path, const FileDescriptor& descriptor, std::size_t required_bytes) {
-  const std::string temporary_path = path + ".new";  // Running readers unmap a segment that has lost its name.
-  if (std::filesystem::space(path).available >= required_bytes || rename(path.c_str(), temporary_path.c_str()) != 0) {
-    return true;
-  }
-  // The kernel refuses a write lease while the file is open or mapped elsewhere.
-  fcntl(descriptor.get(), F_SETSIG, SIGURG);  // For a broken lease. Unlike SIGIO, it is ignored by default.
-  const std::int64_t deadline_ns = get_time_ns() + 500 * kMillisecondNs;
-  while (fcntl(descriptor.get(), F_SETLEASE, F_WRLCK) != 0 && errno == EAGAIN) {
-    if (get_time_ns() > deadline_ns) return rename(temporary_path.c_str(), path.c_str()) != 0;
-    std::this_thread::sleep_for(std::chrono::milliseconds(5));
-  }
-  return true;
-}
-
-// The geometry of the segment at `path`, if it cannot be replaced.
-std::optional<SegmentGeometry> find_retained_geometry(const std::string& path, std::size_t required_bytes) {
-  const FileDescriptor descriptor(open(path.c_str(), O_RDWR | kOpenFlags));
-  SegmentGeometry geometry;
-  if (pread(descriptor.get(), &geometry, sizeof(geometry), 0) != sizeof(geometry) ||
-      try_release_segment(path, descriptor, required_bytes)) {
-    return std::nullopt;
-  }
-  return geometry;
-}
-
 FileDescriptor create_segment(const std::string& path, const SegmentGeometry& geometry, gid_t group_id) {
   const std::string temporary_path = path + ".new";
   unlink(temporary_path.c_str());
-  unlink(path.c_str());  // Frees its memory first, unless a reader maps it.
   wait_for_free_space(std::filesystem::path(path).parent_path(), get_segment_size(geometry));
   FileDescriptor descriptor(open(temporary_path.c_str(), O_RDWR | O_CREAT | O_EXCL | kOpenFlags, 0600));
   if (!descriptor.is_open()) throw_errno("cannot create the segment: path=" + temporary_path);
@@ -134,6 +107,7 @@ SegmentFile::SegmentFile(std::string path, const FileDescriptor& descriptor, Map
   device_ = status.st_dev;
   inode_ = status.st_ino;
   mapping_ = Mapping(descriptor, static_cast<std::size_t>(status.st_size), access, path_);
+  guard_ = {mapping_.get_bytes(), access == Mapping::Access::kReadWrite ? PROT_READ | PROT_WRITE : PROT_READ};
   try {
     view_ = SegmentView(mapping_.get_bytes());
   } catch (const std::runtime_error& error) {
@@ -158,6 +132,28 @@ std::optional<SegmentFile> SegmentFile::reuse_file(const std::string& path, cons
   SegmentFile file(path, descriptor, Mapping::Access::kReadWrite);
   if (!file.view_.has_intact_header()) return std::nullopt;
   return file;
+}
+
+// A stalled reader's mapping keeps a removed file allocated. So without space for required_bytes, this also frees all
+// but the header, which tells that reader that there is no table, and how far the feed had come.
+void SegmentFile::remove_segment(const std::string& path, std::size_t required_bytes) {
+  const FileDescriptor descriptor(open(path.c_str(), O_RDWR | kOpenFlags));
+  unlink(path.c_str());
+  if (!descriptor.is_open()) return;
+  const struct stat status = get_file_status(descriptor, path);
+  if (!S_ISREG(status.st_mode) || status.st_nlink != 0 ||
+      std::filesystem::space(std::filesystem::path(path).parent_path()).available >= required_bytes) {
+    return;
+  }
+  try {
+    const SegmentFile file(path, descriptor, Mapping::Access::kReadWrite);
+    if (file.view_.has_intact_header()) std::make_unique<SegmentWriter>(file.get_bytes());  // Writes a checkpoint.
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): another format keeps its last checkpoint.
+  }
+  constexpr off_t kGenerationOffset = 256;  // In every format.
+  constexpr std::uint64_t kOddGeneration = ~std::uint64_t{0};
+  if (pwrite(descriptor.get(), &kOddGeneration, sizeof(kOddGeneration), kGenerationOffset) > 0)
+    fallocate(descriptor.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, kSegmentHeaderSize, status.st_size);
 }
 
 void create_statistics_directory(const std::string& directory, const std::string& stream, const std::string& group) {
@@ -214,20 +210,10 @@ SegmentFile SegmentFile::open_for_writer(const WriterOptions& options) {
 
   const std::string path = get_path(".segment");
   std::optional<SegmentFile> file = reuse_file(path, geometry, group_id);
-  if (const auto retained = file ? std::nullopt : find_retained_geometry(path, get_segment_size(geometry))) {
-    // Another ring size or a lower max_age makes no answer wrong, whereas the readers are blind without a writer.
-    SegmentGeometry fallback = geometry;
-    fallback.ring_slots = retained->ring_slots;
-    fallback.max_age_ns = std::min(geometry.max_age_ns, retained->max_age_ns);
-    file = reuse_file(path, fallback, group_id);
-    if (!file) {
-      throw std::runtime_error(
-          "cannot replace the segment, because another process maps it and the filesystem has no space for a second "
-          "one: path=" +
-          path + "; resume or end the reader that `furlong top` shows as stalled, or enlarge the filesystem");
-    }
+  if (!file) {
+    remove_segment(path, get_segment_size(geometry));
+    file = SegmentFile(path, create_segment(path, geometry, group_id), Mapping::Access::kReadWrite);
   }
-  if (!file) file = SegmentFile(path, create_segment(path, geometry, group_id), Mapping::Access::kReadWrite);
   file->lock_ = std::move(lock);
   file->mapping_.exclude_from_fork();  // The child would be a second writer, without the lock.
   return std::move(*file);
@@ -250,7 +236,8 @@ std::optional<SegmentFile> SegmentFile::open_for_reader(const std::string& direc
 
 bool SegmentFile::is_current() const noexcept {
   struct stat status {};
-  return lstat(path_.c_str(), &status) == 0 && status.st_dev == device_ && status.st_ino == inode_;
+  return lstat(path_.c_str(), &status) == 0 && status.st_dev == device_ && status.st_ino == inode_ &&
+         std::cmp_equal(status.st_size, get_bytes().size()) && !guard_.was_triggered();
 }
 
 }  // namespace furlong

@@ -8,6 +8,7 @@
 
 #include "os/mapping.hpp"
 #include "os/stream_path.hpp"
+#include "os/truncation_guard.hpp"
 #include "segment/segment_view.hpp"
 
 namespace furlong {
@@ -26,7 +27,8 @@ void create_statistics_directory(const std::string& directory, const std::string
 // removed segment's memory allocated, whereas the next writer reuses a segment that still has its name.
 void remove_unused_stream_files(const std::string& directory, const std::string& stream);
 
-// A mapped segment file. A file is complete before it gets its name, and its size never changes.
+// A mapped segment file. A file is complete before it gets its name, and no writer changes its size. If
+// something else does, its users read zeros, which fail every checksum.
 class SegmentFile {
  public:
   struct WriterOptions {
@@ -49,19 +51,21 @@ class SegmentFile {
 
   [[nodiscard]] std::span<std::byte> get_bytes() const noexcept { return mapping_.get_bytes(); }
   [[nodiscard]] const SegmentView& get_view() const noexcept { return view_; }
-  // False once the path was removed or names another file. One system call.
+  // False once the path was removed, names another file or was truncated. One system call.
   [[nodiscard]] bool is_current() const noexcept;
 
  private:
   SegmentFile(std::string path, const FileDescriptor& descriptor, Mapping::Access access);
   [[nodiscard]] static std::optional<SegmentFile> reuse_file(const std::string& path, const SegmentGeometry& geometry,
                                                              gid_t group_id);
+  static void remove_segment(const std::string& path, std::size_t required_bytes);
 
   std::string path_;
   dev_t device_ = 0;
   ino_t inode_ = 0;
   FileDescriptor lock_;  // Declared before the mapping, so that it is released after it.
   Mapping mapping_;
+  TruncationGuard guard_;
   SegmentView view_;
 };
 

@@ -1,17 +1,11 @@
 // A mapping keeps a removed segment's memory allocated, so a subscriber must give it up.
 
-#include <sys/resource.h>
-#include <sys/wait.h>
-#include <unistd.h>
-
-#include <csignal>
 #include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
 
 #include "client/subscriber_fixture.hpp"
-#include "support/expected_failure.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace furlong::test_support {
@@ -76,22 +70,6 @@ TEST_P(RemovedSegment, ResetOfTheNextOneVoidsAStateThatStartedInTheFuture) {
         install_state({.epoch = {reset_ms}, .next_sequence = 9, .feed_session_id = 1, .times = {reset_ms, reset_ms}});
     EXPECT_EQ(status == Status::kLive, reset_ms > now_ms);
   }
-}
-
-TEST_P(RemovedSegment, TruncationDoesNotEndTheProgram) {
-  stop_writer();
-  const pid_t process_id = fork();
-  if (process_id == 0) {
-    const rlimit core_limit{};
-    setrlimit(RLIMIT_CORE, &core_limit);
-    static_cast<void>(std::signal(SIGBUS, SIG_DFL));  // A sanitizer has a handler.
-    std::filesystem::resize_file(path, 0);
-    _exit(poll_later() == Status::kStale ? 0 : 1);
-  }
-  int status = 0;
-  ASSERT_EQ(waitpid(process_id, &status, 0), process_id);
-  ASSERT_TRUE(status == 0 || WTERMSIG(status) == SIGBUS);
-  expect_failure("truncated-segment", [&] { EXPECT_EQ(status, 0); });
 }
 
 TEST_P(RemovedSegment, IsUnmappedBeforeItsSuccessorExists) {

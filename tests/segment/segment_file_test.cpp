@@ -289,15 +289,23 @@ TEST_F(SegmentFileTest, ReaderThatKeepsTheOldSegmentMappedDoesNotStopTheWriter) 
   ChildProcess child([&] {
     mount_private_tmpfs(directory.get_path(), "size=12m");
     options.ring_slots = 1U << 17U;
-    static_cast<void>(open_writer());
-    auto reader_file = SegmentFile::open_for_reader(options.directory, "test");
+    install_table(open_writer());
+    Subscriber stalled_subscriber = subscribe();
+    EXPECT_EQ(poll_later(stalled_subscriber), Status::kLive);
+    const auto stalled_file = SegmentFile::open_for_reader(options.directory, "test");
+    const FeedPosition position = stalled_file->get_view().read_last_state().get_feed_position();
     ++options.max_instruments;
-    EXPECT_THAT([&] { return open_writer(); }, ThrowsMessage<std::runtime_error>(HasSubstr("stalled")));
-    --options.max_instruments;
-    options.ring_slots = 1U << 16U;
-    EXPECT_EQ(open_writer().get_view().get_geometry().ring_slots, 1U << 17U);
-    reader_file.reset();
-    EXPECT_EQ(open_writer().get_view().get_geometry().ring_slots, 1U << 16U);
+    const SegmentFile file = open_writer();
+    EXPECT_EQ(file.get_view().get_geometry().max_instruments, options.max_instruments);
+    EXPECT_FALSE(stalled_file->get_view().read_head());
+    EXPECT_EQ(stalled_file->get_view().read_last_state().get_feed_position(), position);
+
+    // A read of the old segment's holes then has no page to allocate.
+    static_cast<void>(directory.write_file("filler", std::string(12U << 20U, 'x')));
+    model.get_current().publish(define_symbol(4, "BAC"), test_time_ns);
+    ModelWriter(file.get_bytes()).install(model.get_current(), 2);
+    EXPECT_EQ(poll_later(stalled_subscriber), Status::kLive);
+    EXPECT_TRUE(stalled_subscriber.find_instrument("BAC"));
   });
   const int status = child.wait_for_exit();
   if (status == ChildProcess::kSkippedStatus) GTEST_SKIP() << "needs a user namespace that can mount a tmpfs";

@@ -1,0 +1,88 @@
+// A segment whose file loses its pages while subscribers map it.
+
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "client/subscriber_fixture.hpp"
+#include "support/checking_reader.hpp"
+#include "support/child_process.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace furlong::test_support {
+namespace {
+
+class TruncatedSegment : public testing::TestWithParam<std::size_t> {
+ protected:
+  TruncatedSegment() {
+    test_time_ns = TestHost::kStartTimeNs;
+    model.begin_epoch(test_time_ns).publish(define_symbol(0, "IBM"), test_time_ns);
+  }
+
+  SegmentFile open_writer() { return SegmentFile::open_for_writer({directory.get_path(), "test", 1024, 8, kSecondNs}); }
+  Subscriber subscribe() { return Subscriber({.stream = "test", .directory = directory.get_path()}); }
+  // Raises SIGBUS in a mapping that is no segment.
+  void read_truncated_file() const {
+    const rlimit core_limit{};
+    setrlimit(RLIMIT_CORE, &core_limit);
+    const std::string other_path = directory.write_file("other", "text");
+    const Mapping mapping(FileDescriptor(open(other_path.c_str(), O_RDONLY)), 4, Mapping::Access::kReadOnly,
+                          other_path);
+    std::filesystem::resize_file(other_path, 0);
+    _exit(*reinterpret_cast<const volatile std::uint8_t*>(mapping.get_bytes().data()));
+  }
+
+  TemporaryDirectory directory;
+  std::string path = directory.get_path("furlong-test.segment");
+  StreamModel model;
+};
+
+// The parameter is the file's new size.
+TEST_P(TruncatedSegment, EndsNoProgramAndItsReaderFollowsTheNextWriter) {
+  EpochModel& epoch = model.get_current();
+  CheckingReader reader(model, {.stream = "test", .clock = &get_test_time_ns},
+                        std::make_unique<FileSegmentProvider>(directory.get_path(), "test"));
+  {
+    const SegmentFile file = open_writer();
+    ModelWriter writer(file.get_bytes());
+    writer.install(epoch, 1);
+    reader.catch_up(epoch);
+    for (int index = 0; index < 200; ++index) epoch.publish(make_distinct_quote(0, index), ++test_time_ns);
+    writer.commit_until(100);
+    std::filesystem::resize_file(path, GetParam());
+    writer.commit_until(200);
+    EXPECT_FALSE(file.is_current());
+    for (int poll_count = 0; poll_count < 30; ++poll_count, test_time_ns += kMillisecondNs) reader.poll();
+  }
+  const SegmentFile file = open_writer();
+  ModelWriter(file.get_bytes()).install(epoch, epoch.get_last_sequence());
+  reader.catch_up(epoch);
+  EXPECT_EQ(reader.get_violation(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, TruncatedSegment, testing::Values(0, 100, 4096, 5000, 70'000));
+
+TEST_F(TruncatedSegment, OtherBusErrorReachesTheProgramsHandler) {
+  ChildProcess child([&] {
+    static_cast<void>(std::signal(SIGBUS, [](int /*signal_number*/) { _exit(7); }));
+    const SegmentFile file = open_writer();
+    const Subscriber subscriber = subscribe();
+    read_truncated_file();
+  });
+  EXPECT_EQ(child.wait_for_exit(), 7);
+}
+
+TEST_F(TruncatedSegment, OtherBusErrorEndsAProgramWithoutAHandler) {
+  ChildProcess child([&] {
+    static_cast<void>(std::signal(SIGBUS, SIG_DFL));  // A sanitizer has a handler.
+    const SegmentFile file = open_writer();
+    read_truncated_file();
+  });
+  const int status = child.wait_for_change();
+  EXPECT_TRUE(WIFSIGNALED(status) && WTERMSIG(status) == SIGBUS) << "status=" << status;
+}
+
+}  // namespace
+}  // namespace furlong::test_support
