@@ -1,12 +1,15 @@
-# Changing `clock_drift_ppm` blinds readers (open)
+# Changing `clock_drift_ppm` blinded readers
 
 **Found by** independent model-run tests: `recovery/changed_clock_drift_blinds_readers.py`.
 
-**Symptom.** After a rolling restart with another value, every reader is stale with `feed_late`.
+**Symptom.** After a rolling restart with another value, every reader was stale with `feed_late`.
 
 **Cause.** The segment's best delay is relative to a clock that scales the whole uptime by that value.
 
-**Why it is open.** An attempt put the drift and `feed.max_delay` into the feed mark, in its ring record's `instrument_id`. The script then passed
-once, but readers got a `lapped` gap in clean failovers, in 24 of 400 seeds. That was not traced, and the attempt was undone.
+**Fix.** The feed mark states its drift, and whoever reads it converts the offsets. A first attempt had the value in a control record's `instrument_id`,
+and caused `lapped` gaps in clean failovers. It is now in the payload of a second record, and 1,500 seeds have no such gap.
 
-**Test.** `ChangedClockDrift.SuccessorKeepsTheBestDelayOfTheSegment` is expected to fail. The script exits with 1.
+**Cost.** One more kind of ring record, in segment format 5.
+
+**Test.** `ChangedClockDrift.SuccessorKeepsTheBestDelayOfTheSegment` was an expected failure.
+The script exits with 0 in 5 of 5 runs, and with `--control`.

@@ -9,7 +9,7 @@
 **Fix.** Within a session the offset only slews, in both directions. A step of over 100 ms is logged and not followed, since a slew toward it would
 leave `clock_tolerance`.
 
-**Cost.** A sender that started with a clock over 100 ms behind needs a restart after the correction.
+**Cost.** A sender that started with a clock over 100 ms behind stays behind, so publishers [must probe it](bug-decayed-feed-delay.md).
 
 **Test.** `SessionClockTest.FollowsASmallStepSlowlyAndALargeOneNotAtAll` fails without the fix. The script exits with 0 in 5 of 5 runs, and with
 `--control`.

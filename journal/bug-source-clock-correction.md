@@ -7,8 +7,12 @@
 
 **Cause.** The feed times fall behind the best delay.
 
-**Why it is open.** A clock that is 80 ms ahead and is corrected gives the same datagrams, at the same times, as one that stays ahead while a queue
-fills to 80 ms. The earlier inference [made late prices fresh](bug-inferred-clock-step.md). Crediting the length of a standstill would hide any delay
+**Fixed for a sender that answers clock probes.** A reply whose upper bound is below the proven time shows the step, and the publisher forgets the best
+delay by itself (`ProbedFeedClock.StepBackOfTheSourceClockNeedsNoOperator`).
+
+**Why it is open for other sources.** A clock that is 80 ms ahead and is corrected gives the same datagrams, at the same times, as one that stays ahead while a queue
+fills to 80 ms: give each message the delay by which its time was set back. The publisher has no other input, so it decides both alike.
+The earlier inference [made late prices fresh](bug-inferred-clock-step.md). Crediting the length of a standstill would hide any delay
 that grows during it. The readers' cause names the remedy, `furlong reset-feed --clock`, which keeps all prices.
 
 **Test.** `FeedClock.StepBackOfTheSourceClockNeedsNoOperator` and `SlewBackOfTheSourceClockNeedsNoOperator` are expected to fail. Both scripts exit

@@ -83,8 +83,10 @@ void SegmentAttachment::record_state(const StreamState& state) noexcept {
 bool SegmentAttachment::is_behind_earlier_segments() const noexcept {
   const std::optional<StreamState> state = view_ ? std::optional(view_->read_last_state()) : std::nullopt;
   if (!state || !may_follow(*state)) return true;
-  return is_in_known_session(*state) && state->feed_mark.is_of_earlier_run(state->get_feed_position().next_sequence,
-                                                                           feed_mark_, kDefaultMaxFeedDelayNs);
+  return is_in_known_session(*state) &&
+         state->feed_mark.is_of_earlier_run(
+             state->get_feed_position().next_sequence, feed_mark_,
+             std::max(kDefaultMaxFeedDelayNs, state->feed_mark.max_delay_ms * kMillisecondNs));
 }
 
 void SegmentAttachment::reject_segment(const std::exception& error) noexcept {

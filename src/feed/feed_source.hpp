@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "furlong/clock.hpp"
 #include "furlong/feed_message.hpp"
+#include "protocol/publisher/feed_delay.hpp"
 
 namespace furlong {
 
@@ -32,6 +34,9 @@ class FeedSource {
 
   // Another thread than the polling one calls it about ten times a second.
   virtual void maintain_input() {}
+
+  // The same thread calls it as often. Returns the reply to an earlier call's probe of the sender's clock, if any.
+  [[nodiscard]] virtual std::optional<SourceClockSample> probe_clock() noexcept { return std::nullopt; }
 
   // For an operator's reset of the feed: no sequence counts as yielded any more.
   virtual void forget_positions() noexcept {}

@@ -109,6 +109,8 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
     {kFeedExcessDelayNs, "feed_excess_delay_ns", "Age that the feed's delay adds to its last message", kGauge,
      kPublisher},
     {kStandbyReadiness, "standby_readiness", "Why a takeover would not continue the stream, or 0", kGauge, kPublisher},
+    {kFeedClockDisagreements, "feed_clock_disagreements",
+     "Feed sessions whose clock was accepted beyond feed.clock_tolerance", kTotal, kPublisher},
 });
 static_assert(kDescriptions.size() <= Counters::kCapacity);
 

@@ -110,6 +110,7 @@ enum class Counter : std::uint8_t {
   kFeedConflict,
   kFeedExcessDelayNs,
   kStandbyReadiness,
+  kFeedClockDisagreements,
 };
 
 struct CounterDescription {

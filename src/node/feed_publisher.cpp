@@ -29,6 +29,13 @@ void FeedPublisher::poll_feed() {
     source_->forget_positions();
   }
   if (!is_feed_shared_) source_->fast_forward(node_->get_resume_sequence());
+  if (has_clock_sample_) [[unlikely]] {
+    static_cast<void>(node_->admit_call(now_ns, 0, [&](FeedAdmission& admission, std::int64_t /*call_time_ns*/) {
+      admission.add_clock_sample(clock_sample_);
+      return PublishResult::kAccepted;
+    }));
+    has_clock_sample_ = false;
+  }
   const FeedBatch* const polled = source_->poll(now_ns);
   if (polled != nullptr) node_->admit_batch(*polled, now_ns);
   if (polled != nullptr || source_->has_backlog()) {
@@ -57,6 +64,10 @@ void FeedPublisher::maintain_feed() {
     get_logger()->error("a feed message was not published as it is: {}", describe_result(rejection));
   }
   source_->maintain_input();
+  if (const std::optional<SourceClockSample> sample = source_->probe_clock(); sample && !has_clock_sample_) {
+    clock_sample_ = *sample;
+    has_clock_sample_ = true;
+  }
 }
 
 }  // namespace furlong

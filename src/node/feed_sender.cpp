@@ -22,6 +22,7 @@
 namespace furlong {
 namespace {
 
+constexpr std::int64_t kProbeCheckIntervalNs = 10 * kMillisecondNs;
 constexpr std::int64_t kMaxSessionStartAgeNs = kMillisecondNs;
 
 // An empty address_text selects the first sender address that this machine has.
@@ -81,6 +82,10 @@ class FeedSender::Implementation {
     std::ranges::copy(updates.first(copied_count), std::back_inserter(buffer_));
     if (!buffer_.empty()) send_batch(buffer_);
     if (buffer_.empty() || copied_count != updates.size()) send_batch(updates.subspan(copied_count));
+    if (now_ns >= next_probe_check_ns_) [[unlikely]] {
+      next_probe_check_ns_ = now_ns + kProbeCheckIntervalNs;
+      lines_.answer_probes(session_start_ns_, [this] { return clock_.get_upper_bound_ns(get_time_ns()); });
+    }
     return apply_updates(updates);
   }
 
@@ -157,6 +162,7 @@ class FeedSender::Implementation {
   std::int64_t session_start_ns_ = 0;
   std::uint64_t next_sequence_ = 1;
   std::int64_t time_ns_ = 0;  // The latest arrival time that was sent.
+  std::int64_t next_probe_check_ns_ = 0;
   bool has_unsent_jump_ = false;
   bool is_error_logged_ = false;
 };

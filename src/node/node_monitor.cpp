@@ -50,6 +50,10 @@ constexpr auto kLogRules = std::to_array<LogRule>({
     {kUpdatesRejected, kWarning, kErrorIntervalNs,
      "the feed has invalid updates; check max_instruments, user_kind_count and the results of the publishing calls"},
     {kFeedExcessDelayNs, kWarning, kErrorIntervalNs, "the delay of the feed beyond feed.max_delay changed"},
+    {kFeedClockDisagreements, kWarning, kErrorIntervalNs,
+     "the feed's clock and this host's wall clock differ by more than feed.clock_tolerance, which can hide a delay "
+     "that "
+     "the feed has had since its session began; check both clocks"},
     {kFeedResets, kWarning, kErrorIntervalNs, "an operator reset the feed"},
     {kFeedMessagesIgnored, kWarning, kErrorIntervalNs,
      "ignored feed messages of a superseded session or out of sequence; check for a second sender"},

@@ -22,6 +22,7 @@ bool is_valid_status(const StatusMessage& status) noexcept {
   const auto& [continuations, times] = status.epoch_start;
   if (!is_valid_time(times.first_origin_time_ns) || !is_valid_time(times.clock_shift_ns) ||
       !is_valid_feed_time(status.feed_mark.feed_time_ns) || !is_valid_feed_time(status.feed_mark.clock_offset_ns) ||
+      !is_valid_feed_time(status.feed_mark.reference_offset_ns) ||
       std::ranges::any_of(continuations,
                           [](const Continuation& entry) { return entry.first_sequence >= kMaxSequence; })) {
     return false;

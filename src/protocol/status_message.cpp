@@ -5,6 +5,10 @@
 namespace furlong {
 namespace {
 
+std::int64_t shift_offset(std::int64_t offset_ns, std::int64_t shift_ns) noexcept {
+  return offset_ns != kNoTimeNs ? offset_ns + shift_ns : kNoTimeNs;
+}
+
 void send_to_publishers(const HostContext& context, const StatusMessage& status, bool is_own_host_skipped) noexcept {
   for (std::uint32_t index = 0; index < context.config.hosts.size(); ++index) {
     if (!context.config.hosts[index].is_publisher || (is_own_host_skipped && index == context.host_index)) continue;
@@ -15,7 +19,7 @@ void send_to_publishers(const HostContext& context, const StatusMessage& status,
 }  // namespace
 
 StatusMessage describe_segment(const std::optional<StreamState>& head, const HighestKnown& highest,
-                               std::optional<std::int64_t> slow_time_ns) noexcept {
+                               std::optional<std::int64_t> now_ns) noexcept {
   StatusMessage status{.highest_epoch = highest.epoch, .highest_reset_ms = highest.reset_ms};
   if (!head) return status;
   status.header.epoch = head->epoch;
@@ -28,8 +32,11 @@ StatusMessage describe_segment(const std::optional<StreamState>& head, const Hig
   status.complete_from = head->complete_from;
   status.loss_sequence = head->loss_sequence;
   status.feed_mark = head->feed_mark;
-  std::int64_t& offset_ns = status.feed_mark.clock_offset_ns;
-  offset_ns = slow_time_ns && offset_ns != kNoTimeNs ? offset_ns + *slow_time_ns : kNoTimeNs;
+  FeedMark& mark = status.feed_mark;
+  mark.clock_offset_ns =
+      now_ns ? shift_offset(mark.clock_offset_ns, get_slow_time_ns(*now_ns, mark.drift_ppm)) : kNoTimeNs;
+  mark.reference_offset_ns =
+      now_ns ? shift_offset(mark.reference_offset_ns, get_fast_time_ns(*now_ns, mark.drift_ppm)) : kNoTimeNs;
   status.epoch_start = head->epoch_start;
   status.flags = head->flags;
   return status;
@@ -37,17 +44,21 @@ StatusMessage describe_segment(const std::optional<StreamState>& head, const Hig
 
 FeedMark get_local_mark(const ClusterConfig& config, const StatusMessage& status, std::int64_t now_ns) noexcept {
   FeedMark mark = status.feed_mark;
-  if (mark.clock_offset_ns != kNoTimeNs) mark.clock_offset_ns -= get_slow_time_ns(config, now_ns);
-  // The offset is too low by the status's delay, which only the round trip of a probe bounds.
-  const bool is_prompt = status.probe_time_ns >= now_ns - config.feed_clock_tolerance_ns / 10;
-  if (status.reason != StatusReason::kProbeReply || !is_prompt) mark.is_anchored = 0;
+  mark.drift_ppm = config.clock_drift_ppm & FeedMark::kMaxDriftPpm;
+  mark.clock_offset_ns = shift_offset(mark.clock_offset_ns, -get_slow_time_ns(now_ns, mark.drift_ppm));
+  // The reference is too low by the status's delay, which only the round trip of a probe bounds.
+  const bool is_reply =
+      status.reason == StatusReason::kProbeReply && status.probe_time_ns != kNoTimeNs && status.probe_time_ns <= now_ns;
+  mark.reference_offset_ns =
+      is_reply ? shift_offset(mark.reference_offset_ns, -get_fast_time_ns(status.probe_time_ns, mark.drift_ppm))
+               : kNoTimeNs;
   return mark;
 }
 
 void answer_probe(const HostContext& context, const Message& probe, const std::optional<StreamState>& head,
                   const HighestKnown& highest, std::int64_t now_ns) noexcept {
   const auto body = probe.read<ProbeMessage>();
-  StatusMessage status = describe_segment(head, highest, get_slow_time_ns(context.config, now_ns));
+  StatusMessage status = describe_segment(head, highest, now_ns);
   status.reason = StatusReason::kProbeReply;
   status.cookie = context.get_cookie(probe.host_index);
   status.nonce = body.nonce;
@@ -61,7 +72,7 @@ void answer_probe(const HostContext& context, const Message& probe, const std::o
 
 void announce_to_publishers(const HostContext& context, const std::optional<StreamState>& head,
                             const HighestKnown& highest, bool is_own_host_skipped, std::int64_t now_ns) noexcept {
-  const StatusMessage status = describe_segment(head, highest, get_slow_time_ns(context.config, now_ns));
+  const StatusMessage status = describe_segment(head, highest, now_ns);
   send_to_publishers(context, status, is_own_host_skipped);
 }
 

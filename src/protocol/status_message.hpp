@@ -12,17 +12,20 @@ struct HighestKnown {
   std::uint64_t reset_ms = 0;
 };
 
-// `head` is empty if the segment has no table. With slow_time_ns, the mark's clock_offset_ns becomes a lower bound of
-// the source's clock now; without it, the status has none.
+// `head` is empty if the segment has no table. With now_ns, the mark's offsets become bounds of their clocks at that
+// time; without it, the status has none.
 [[nodiscard]] StatusMessage describe_segment(const std::optional<StreamState>& head, const HighestKnown& highest,
-                                             std::optional<std::int64_t> slow_time_ns = {}) noexcept;
+                                             std::optional<std::int64_t> now_ns = {}) noexcept;
 
-// A local time on a clock that no feed's clock is slower than. FeedMark::clock_offset_ns is relative to it.
-[[nodiscard]] inline std::int64_t get_slow_time_ns(const ClusterConfig& config, std::int64_t time_ns) noexcept {
-  return time_ns - time_ns / 1'000'000 * config.clock_drift_ppm;
+// A local time on a clock that no feed's clock is slower than, and on one that none is faster than.
+[[nodiscard]] inline std::int64_t get_slow_time_ns(std::int64_t time_ns, std::int64_t drift_ppm) noexcept {
+  return time_ns - time_ns / 1'000'000 * drift_ppm;
+}
+[[nodiscard]] inline std::int64_t get_fast_time_ns(std::int64_t time_ns, std::int64_t drift_ppm) noexcept {
+  return get_slow_time_ns(time_ns, -drift_ppm);
 }
 
-// With the offset for this host's clock.
+// With the offsets for this host's clock.
 [[nodiscard]] FeedMark get_local_mark(const ClusterConfig& config, const StatusMessage& status,
                                       std::int64_t now_ns) noexcept;
 

@@ -192,12 +192,11 @@ void SegmentWriter::set_flags(std::uint64_t flags) noexcept {
 
 void SegmentWriter::set_feed_mark(const FeedMark& mark) noexcept {
   if (mark == state_.feed_mark) return;
-  Update update{.instrument_id = mark.step_count,
-                .kind = kFeedMarkRecord,
-                .flags = static_cast<std::uint8_t>(mark.is_late + 2 * mark.is_anchored),
-                .source_time_ns = mark.feed_time_ns};
-  update.payload_words = {mark.next_sequence, mark.reserved, static_cast<std::uint64_t>(mark.clock_offset_ns)};
-  append_record(update, state_.origin_time_ns);
+  const std::array records = mark.make_records();
+  const std::array previous_records = state_.feed_mark.make_records();
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    if (!is_identical(records[index], previous_records[index])) append_record(records[index], state_.origin_time_ns);
+  }
 }
 
 void SegmentWriter::append_control(UpdateKind kind, const std::array<std::uint64_t, 3>& payload_words) noexcept {

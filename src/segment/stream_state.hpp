@@ -34,7 +34,8 @@ inline constexpr UpdateKind kInterruptRecord{131};   // What follows does not co
 inline constexpr UpdateKind kEpochRecord{132};
 inline constexpr UpdateKind kContinuationRecord{133};  // The payload is continuations[flags].
 inline constexpr UpdateKind kEpochTimesRecord{134};    // The payload starts with an EpochTimes.
-inline constexpr UpdateKind kFeedMarkRecord{135};      // Every other field of the update: a FeedMark.
+inline constexpr UpdateKind kFeedMarkRecord{135};      // The feed's position and time in a FeedMark.
+inline constexpr UpdateKind kFeedClockRecord{136};     // Its offsets.
 
 // In a stream, Update::reserved is the update's feed step. It is 0 for the last update of the feed's next message. A
 // message without updates has a placeholder.
@@ -128,16 +129,19 @@ struct EpochTimes {
 struct FeedMark {
   // As next_sequence: the feed has contradicted itself. The mark then stays until the session ends.
   static constexpr std::uint64_t kConflictSequence = ~std::uint64_t{0};
+  static constexpr std::uint16_t kMaxDriftPpm = 0x7FFF;
 
   std::int64_t feed_time_ns = 0;  // Of the message before next_sequence; if there is none, of the newest heartbeat.
   std::uint64_t next_sequence = 0;
-  std::uint64_t reserved = 0;
-  std::int64_t clock_offset_ns = kNoTimeNs;  // FeedDelay's, for this host's clock.
-  // The steps back of the source's clock that precede clock_offset_ns. Each makes the earlier offsets obsolete.
-  std::uint32_t step_count = 0;
-  std::uint16_t is_late = 0;  // 1 if the excess delay was over half of max_age. It outlasts the publisher.
-  // 1 if clock_offset_ns is that of a message that agreed with a wall clock, and has not waited on its way here.
-  std::uint16_t is_anchored = 0;
+  // An upper bound of FeedDelay's reference clock, relative to this host's clock if that ran fast by drift_ppm.
+  std::int64_t reference_offset_ns = kNoTimeNs;
+  // A lower bound of the source's clock, relative to this host's clock if that ran slow by drift_ppm.
+  std::int64_t clock_offset_ns = kNoTimeNs;
+  std::uint32_t step_count =
+      0;  // It rises by 1 or more at each step back of the source's clock, which ends the earlier offsets.
+  std::uint16_t max_delay_ms = 0;  // The publisher's feed.max_delay, rounded up.
+  std::uint16_t drift_ppm : 15 = 0;
+  std::uint16_t is_late : 1 = 0;  // 1 if the excess delay was over half of max_age. It outlasts the publisher.
 
   [[nodiscard]] bool is_conflict() const noexcept { return next_sequence == kConflictSequence; }
   // Whether a state at feed_sequence with this mark is of an earlier use of the session start than `current`: it has an
@@ -150,13 +154,47 @@ struct FeedMark {
   // Takes whatever `other`, which is of the same session, knows better.
   [[nodiscard]] FeedMark merge(const FeedMark& other) const noexcept {
     FeedMark mark = other.next_sequence < next_sequence ? *this : other;
-    const bool is_better = other.clock_offset_ns != kNoTimeNs &&
-                           std::tie(other.step_count, other.clock_offset_ns) > std::tie(step_count, clock_offset_ns);
-    mark.step_count = is_better ? other.step_count : step_count;
-    mark.clock_offset_ns = is_better ? other.clock_offset_ns : clock_offset_ns;
-    mark.is_anchored = (step_count == mark.step_count ? is_anchored : 0) |
-                       (other.step_count == mark.step_count ? other.is_anchored : 0);
+    // Offsets for different drifts cannot be compared, and `other` has the current setting.
+    const bool has_offset = other.clock_offset_ns != kNoTimeNs && other.step_count >= step_count;
+    mark.copy_offsets(has_offset && (other.step_count > step_count || other.drift_ppm != drift_ppm) ? other : *this);
+    if (!has_offset) return mark;
+    mark.clock_offset_ns = std::max(mark.clock_offset_ns, other.clock_offset_ns);
+    // Each hop loosens the reference, and only a later mark can show that it has risen.
+    if (other.reference_offset_ns != kNoTimeNs &&
+        (mark.reference_offset_ns == kNoTimeNs || other.next_sequence > next_sequence ||
+         (other.next_sequence == next_sequence && other.reference_offset_ns < mark.reference_offset_ns))) {
+      mark.reference_offset_ns = other.reference_offset_ns;
+    }
     return mark;
+  }
+  void copy_offsets(const FeedMark& other) noexcept {
+    reference_offset_ns = other.reference_offset_ns;
+    clock_offset_ns = other.clock_offset_ns;
+    step_count = other.step_count;
+    drift_ppm = other.drift_ppm;
+  }
+
+  // The offsets come first, so that no position is without them.
+  [[nodiscard]] std::array<Update, 2> make_records() const noexcept {
+    std::array records{Update{.kind = kFeedClockRecord, .source_time_ns = clock_offset_ns},
+                       Update{.kind = kFeedMarkRecord, .source_time_ns = feed_time_ns}};
+    records[0].payload_words = {static_cast<std::uint64_t>(reference_offset_ns), step_count, drift_ppm};
+    records[1].payload_words = {next_sequence, max_delay_ms, is_late};
+    return records;
+  }
+  void apply_record(const Update& record) noexcept {
+    const auto [first_word, second_word, third_word] = record.payload_words;
+    if (record.kind == kFeedClockRecord) {
+      clock_offset_ns = record.source_time_ns;
+      reference_offset_ns = static_cast<std::int64_t>(first_word);
+      step_count = static_cast<std::uint32_t>(second_word);
+      drift_ppm = third_word & kMaxDriftPpm;
+    } else {
+      feed_time_ns = record.source_time_ns;
+      next_sequence = first_word;
+      max_delay_ms = static_cast<std::uint16_t>(second_word);
+      is_late = third_word & 1U;
+    }
   }
   friend bool operator==(const FeedMark&, const FeedMark&) = default;
 };
@@ -296,14 +334,8 @@ struct StreamState : StreamPosition {
     } else if (update.kind == kContinuationRecord) {
       epoch_start.continuations[update.flags % epoch_start.continuations.size()] = {
           {update.payload_words[0], update.payload_words[1]}, update.payload_words[2]};
-    } else if (update.kind == kFeedMarkRecord) {
-      feed_mark = {update.source_time_ns,
-                   update.payload_words[0],
-                   update.payload_words[1],
-                   static_cast<std::int64_t>(update.payload_words[2]),
-                   update.instrument_id,
-                   static_cast<std::uint16_t>(update.flags % 2),
-                   static_cast<std::uint16_t>(update.flags / 2)};
+    } else if (update.kind == kFeedMarkRecord || update.kind == kFeedClockRecord) {
+      feed_mark.apply_record(update);
     } else if (update.kind == kEpochTimesRecord) {
       epoch_start.times = std::bit_cast<EpochTimes>(std::array{update.payload_words[0], update.payload_words[1]});
     }

@@ -10,7 +10,8 @@ from support.loopback_cluster import wait_for_output, wait_until
 HOUR_MS = 3_600_000
 
 
-def test_wall_clock_step_causes_no_takeover_no_false_freshness_and_no_lower_epoch(cluster):
+def create_fake_wall_clock(cluster):
+    """Returns the environment of a process that uses the clock, and the function that sets its offset."""
     libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     if not libraries:
         pytest.skip("libfaketime is not installed")
@@ -20,12 +21,6 @@ def test_wall_clock_step_causes_no_takeover_no_false_freshness_and_no_lower_epoc
         offset_path.with_suffix(".new").write_text(offset)
         offset_path.with_suffix(".new").replace(offset_path)
 
-    def get_epoch_counter():
-        return cluster.get_counter("gamma", "receiver", "epoch_counter")
-
-    def start_feed():
-        return cluster.start_command("feed", cluster.config_path, "--sleep", environment=environment)
-
     environment = {
         "LD_PRELOAD": libraries[0],
         "FAKETIME_TIMESTAMP_FILE": str(offset_path),
@@ -33,6 +28,30 @@ def test_wall_clock_step_causes_no_takeover_no_false_freshness_and_no_lower_epoc
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
         "FAKETIME_FORCE_MONOTONIC_FIX": "0",
     }
+    return environment, step_wall_clock
+
+
+def test_publisher_that_starts_with_a_wall_clock_ahead_probes_the_sender(cluster):
+    environment, step_wall_clock = create_fake_wall_clock(cluster)
+    step_wall_clock("+1h")
+    cluster.edit_config("[feed]\n", '[feed]\nsession_file = "feed-session"\n')
+    cluster.start_daemon("publisher", "alpha", environment)
+    cluster.start_daemon("recovery", "alpha")
+    cluster.start_daemon("receiver", "gamma")
+    cluster.start_command("feed", cluster.config_path, "--sleep")
+    cluster.wait_for_fresh_price("gamma")
+    assert cluster.get_counter("alpha", "publisher", "feed_clock_disagreements") == 1
+
+
+def test_wall_clock_step_causes_no_takeover_no_false_freshness_and_no_lower_epoch(cluster):
+    environment, step_wall_clock = create_fake_wall_clock(cluster)
+
+    def get_epoch_counter():
+        return cluster.get_counter("gamma", "receiver", "epoch_counter")
+
+    def start_feed():
+        return cluster.start_command("feed", cluster.config_path, "--sleep", environment=environment)
+
     step_wall_clock("+1h")
     cluster.edit_config('takeover_timeout = "200ms"', 'takeover_timeout = "1s"')
     cluster.edit_config("[feed]\n", '[feed]\nsession_file = "feed-session"\n')

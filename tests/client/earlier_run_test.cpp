@@ -1,5 +1,4 @@
 #include "client/subscriber_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::test_support {
 namespace {
@@ -23,10 +22,11 @@ TEST_F(ReusedSessionStart, NewSegmentAtTheSamePositionWithAnEarlierFeedTimeIsNot
   EXPECT_THAT(drain(), testing::Contains("live"));
 }
 
-// With a feed.max_delay of 50 ms, which nothing in the segment states yet.
 TEST_F(ReusedSessionStart, EarlierFeedTimeWithinThePublishersMaxDelayIsFollowed) {
   const auto write_mark = [&](std::int64_t feed_time_ns) {
-    host.get_writer().set_feed_mark({feed_time_ns, host.get_writer().get_state().get_feed_position().next_sequence});
+    host.get_writer().set_feed_mark({.feed_time_ns = feed_time_ns,
+                                     .next_sequence = host.get_writer().get_state().get_feed_position().next_sequence,
+                                     .max_delay_ms = 50});
     host.publish_heartbeat();
   };
   write_mark(10 * kSecondNs);
@@ -36,7 +36,7 @@ TEST_F(ReusedSessionStart, EarlierFeedTimeWithinThePublishersMaxDelayIsFollowed)
   test_time_ns += 200 * kMillisecondNs;
   write_mark(10 * kSecondNs - 20 * kMillisecondNs);
   drain();
-  expect_failure("reader-max-delay", [&] { EXPECT_EQ(subscriber->get_status(), Status::kLive); });
+  EXPECT_EQ(subscriber->get_status(), Status::kLive);
 }
 
 TEST_F(ReusedSessionStart, PositionThatPrecededAConflictStillLimitsANewSegment) {

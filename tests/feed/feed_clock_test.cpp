@@ -31,6 +31,12 @@ class FeedClock : public LinkedAdmissionFixture {
     double fresh_count = 0;
     for (std::int64_t index = 0; index < message_count; ++index) {
       now_ns_ += 20 * kMillisecondNs;
+      // The reply shares the feed's delay. During a standstill, it has the last feed time.
+      if (answers_probes_) {
+        const std::int64_t source_time_ns =
+            std::max(feed_time_ns_, get_true_time_ns() + source_error_ns_ - feed_delay_ns_);
+        admission_.add_clock_sample({session_start_ns_, now_ns_ - feed_delay_ns_, source_time_ns});
+      }
       feed_time_ns_ = std::max(feed_time_ns_, get_true_time_ns() + source_error_ns_ - feed_delay_ns_);
       if (admit_timed_message(feed_time_ns_) <= sink_.config.max_age_ns) ++fresh_count;
     }
@@ -48,6 +54,7 @@ class FeedClock : public LinkedAdmissionFixture {
   std::int64_t drift_ppm_ = 0;
   std::int64_t feed_time_ns_ = 0;
   std::uint64_t sequence_ = 0;
+  bool answers_probes_ = false;
 };
 
 TEST_F(FeedClock, SessionThatArrivedBeforeAResetHasStartedBeforeIt) {
@@ -144,8 +151,75 @@ TEST_F(FeedClock, SuccessorIgnoresAStepOfTheWallClockAsItsPredecessorDid) {
   ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
   FeedDelay successor(sink_.config, sink_.clocks);
   successor.add_mark(admission_.make_mark());
-  test_support::expect_failure("restart-after-clock-step",
-                               [&] { EXPECT_EQ(successor.measure_excess_ns(feed_time_ns_, now_ns_), 0); });
+  EXPECT_EQ(successor.measure_excess_ns(feed_time_ns_, now_ns_), 0);
+  now_ns_ += kHourNs;
+  EXPECT_GT(successor.measure_excess_ns(get_true_time_ns() - 170 * kMillisecondNs, now_ns_), 60 * kMillisecondNs);
+}
+
+TEST_F(FeedClock, MarksReferenceStaysExactWhileHeartbeatsHaveNoTime) {
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  wall_error_ns_ = 300 * kMillisecondNs;
+  for (int count = 0; count < 3600; ++count) {
+    now_ns_ += kSecondNs;
+    ASSERT_EQ(admission_.admit_heartbeat({session_start_ns_, sequence_ + 1, kNoFeedTime, now_ns_}, now_ns_), kAccepted);
+  }
+  FeedDelay successor(sink_.config, sink_.clocks);
+  successor.add_mark(admission_.make_mark());
+  EXPECT_GT(successor.measure_excess_ns(get_true_time_ns() - 170 * kMillisecondNs, now_ns_), 60 * kMillisecondNs);
+  EXPECT_EQ(successor.measure_excess_ns(get_true_time_ns(), now_ns_), 0);
+}
+
+TEST_F(FeedClock, SourceThatIsFarAheadIsReported) {
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  EXPECT_EQ((*sink_.counters)[Counter::kFeedClockDisagreements].get(), 0U);
+  source_error_ns_ = kHourNs;
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  EXPECT_EQ((*sink_.counters)[Counter::kFeedClockDisagreements].get(), 1U);
+}
+
+TEST_F(FeedClock, ClockResetOutranksOneOfAnEarlierEpochThatItsHostMissed) {
+  sink_.stream.feed_session_id = session_start_ns_;
+  sink_.stream.epoch.counter = to_epoch_time_ms(get_true_time_ns());
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  admission_.forget_best_delay();
+  CheckingFeedSink successor(1);
+  successor.stream.epoch.counter = to_epoch_time_ms(get_true_time_ns());
+  ASSERT_EQ(successor.admission.admit_heartbeat({session_start_ns_, 1, kNoFeedTime, kSecondNs}, kSecondNs), kAccepted);
+  successor.admission.forget_best_delay();
+  EXPECT_GT(successor.admission.make_mark().step_count, admission_.make_mark().step_count);
+}
+
+class ProbedFeedClock : public FeedClock {
+ protected:
+  ProbedFeedClock() { answers_probes_ = true; }
+};
+
+TEST_F(ProbedFeedClock, WrongWallClockNeitherAddsNorHidesDelay) {
+  wall_error_ns_ = kHourNs;
+  EXPECT_GT(measure_fresh_fraction(kSecondNs), 0.9);
+  expect_stale_only_while_delayed(170 * kMillisecondNs, kHourNs);
+  wall_error_ns_ = 0;
+  EXPECT_EQ(measure_fresh_fraction(kSecondNs), 1);
+}
+
+TEST_F(ProbedFeedClock, DriftOfTheSourceNeitherAddsNorHidesDelay) {
+  for (int count = 0; count < 3600; ++count, source_error_ns_ -= 150 * kMicrosecondNs)
+    ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1) << "count=" << count;
+  expect_stale_only_while_delayed(170 * kMillisecondNs, kHourNs);
+}
+
+TEST_F(ProbedFeedClock, DelayThatGrowsAsSlowlyAsDriftIsLate) {
+  for (int count = 0; count < 1000; ++count, feed_delay_ns_ += 150 * kMicrosecondNs) measure_fresh_fraction(kSecondNs);
+  expect_stale_only_while_delayed(feed_delay_ns_, kSecondNs);
+}
+
+TEST_F(ProbedFeedClock, StepBackOfTheSourceClockNeedsNoOperator) {
+  for (const std::int64_t error_ns : {80 * kMillisecondNs, -10 * kMillisecondNs, -500 * kMillisecondNs}) {
+    source_error_ns_ = error_ns;
+    measure_fresh_fraction(kSecondNs);
+    EXPECT_EQ(measure_fresh_fraction(kSecondNs), 1) << "error_ns=" << error_ns;
+    expect_stale_only_while_delayed(20 * kMillisecondNs, kSecondNs);
+  }
 }
 
 TEST_F(FeedClock, ForgettingTheBestDelayEndsTheStalenessOfACorrection) {
@@ -164,6 +238,12 @@ TEST_F(FeedClock, StepBackOfTheSourceClockNeedsNoOperator) {
   source_error_ns_ = -10 * kMillisecondNs;
   test_support::expect_failure("source-clock-correction",
                                [&] { EXPECT_GT(measure_fresh_fraction(2 * kSecondNs), 0.5); });
+}
+
+TEST_F(FeedClock, DriftOfASourceWithoutProbesNeedsNoOperator) {
+  for (int count = 0; count < 1000; ++count, source_error_ns_ -= 150 * kMicrosecondNs)
+    measure_fresh_fraction(kSecondNs);
+  test_support::expect_failure("unsynchronized-feed-clock", [&] { EXPECT_EQ(measure_fresh_fraction(kSecondNs), 1); });
 }
 
 TEST_F(FeedClock, SlewBackOfTheSourceClockNeedsNoOperator) {

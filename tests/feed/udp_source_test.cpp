@@ -65,6 +65,24 @@ TEST_P(UdpSourceTest, CarriesAFeedOnBothLines) {
   EXPECT_TRUE(received_ == updates_);
 }
 
+TEST_P(UdpSourceTest, ProbesTheClockOfASenderThatIsBehindTheWallClock) {
+  LineSender sender = make_line_sender(0);
+  sender.send(get_range(0, 10));
+  poll_until([&] { return received_.size() == 10; });
+  const std::int64_t start_ns = get_time_ns();
+  std::optional<SourceClockSample> sample;
+  poll_until([&] {
+    sample = source_->probe_clock();
+    sender.answer_probes(kStartNs, [] { return kStartNs + 7; });
+    return sample.has_value();
+  });
+  const SourceClockSample reply = sample.value_or(SourceClockSample{});
+  EXPECT_EQ(reply.session_start_ns, kStartNs);
+  EXPECT_EQ(reply.source_time_ns, kStartNs + 7);
+  EXPECT_GE(reply.probe_time_ns, start_ns);
+  EXPECT_LE(reply.probe_time_ns, get_time_ns());
+}
+
 TEST_P(UdpSourceTest, APauseNeitherLosesWhatOneLineHoldsNorMakesItLookNew) {
   make_line_sender(0).send(get_range(100, 200));
   const std::int64_t arrival_time_ns = get_time_ns();

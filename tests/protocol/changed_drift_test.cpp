@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "protocol/publisher/feed_delay.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -14,15 +13,13 @@ TEST(ChangedClockDrift, SuccessorKeepsTheBestDelayOfTheSegment) {
   FeedDelay predecessor(config, clocks);
   ASSERT_EQ(predecessor.measure_excess_ns(kSourceTimeNs, kNowNs), 0);
   const FeedMark mark = predecessor.complete_mark({});
-  test_support::expect_failure("changed-clock-drift", [&] {
-    for (const int drift_ppm : {100, 300}) {
-      config.clock_drift_ppm = drift_ppm;
-      FeedDelay successor(config, clocks);
-      successor.add_mark(mark);
-      EXPECT_EQ(successor.measure_excess_ns(kSourceTimeNs - 50 * kMillisecondNs, kNowNs), 45 * kMillisecondNs);
-      EXPECT_EQ(successor.measure_excess_ns(kSourceTimeNs, kNowNs), 0);
-    }
-  });
+  for (const int drift_ppm : {100, 300}) {
+    config.clock_drift_ppm = drift_ppm;
+    FeedDelay successor(config, clocks);
+    successor.add_mark(mark);
+    EXPECT_EQ(successor.measure_excess_ns(kSourceTimeNs - 50 * kMillisecondNs, kNowNs), 45 * kMillisecondNs);
+    EXPECT_EQ(successor.measure_excess_ns(kSourceTimeNs, kNowNs), 0);
+  }
 }
 
 }  // namespace

@@ -6,10 +6,13 @@
 #include <stdexcept>
 
 #include "core/stream_name.hpp"
+#include "feed/live/clock_probe.hpp"
 #include "feed/live/live_format.hpp"
 
 namespace furlong {
 namespace {
+
+constexpr int kMaxReceiveCount = 4;  // For each socket, in one call of answer_probes.
 
 std::size_t count_datagram_updates(std::uint32_t mtu) {
   if (mtu < 576 || mtu > 9000) throw std::invalid_argument(fmt::format("mtu={} must be 576 to 9000", mtu));
@@ -86,6 +89,24 @@ void LineSender::send(const FeedBatch& message) noexcept {
   } while (sent_count != message.updates.size());
   if (get_statistics().send_errors.get() != error_count_) [[unlikely]]
     follow_interfaces();
+}
+
+void LineSender::answer_probes(std::int64_t session_start_ns,
+                               const std::function<std::int64_t()>& get_source_time_ns) noexcept {
+  for (const auto& socket : sockets_) {
+    ReceiveResult result;
+    for (int count = 0; count < kMaxReceiveCount && (count == 0 || !result.is_drained); ++count) {
+      result = socket->receive();
+      for (const auto& [batch, source] : result.batches) {
+        const auto bytes = batch.bytes.last(std::min(batch.bytes.size(), batch.datagram_size));
+        const std::optional<SourceClockSample> probe = decode_clock_datagram(bytes, stream_id_);
+        if (!probe || probe->source_time_ns != 0) continue;
+        const ClockDatagram reply =
+            encode_clock_datagram({session_start_ns, probe->probe_time_ns, get_source_time_ns()}, stream_id_);
+        socket->send(source, {reply, reply.size()});
+      }
+    }
+  }
 }
 
 // A sender has no thread of its own, and only a failed send shows that its interface may have been replaced.

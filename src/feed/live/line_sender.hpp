@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <utility>
@@ -36,6 +37,8 @@ class LineSender {
 
   // A message of any size; without updates, a heartbeat. Its arrival time is not sent.
   void send(const FeedBatch& message) noexcept;
+  // Replies to the waiting clock probes. get_source_time_ns is called after each has been received.
+  void answer_probes(std::int64_t session_start_ns, const std::function<std::int64_t()>& get_source_time_ns) noexcept;
 
   // The most updates that one system call carries. Messages of this size give the highest rate.
   [[nodiscard]] std::size_t get_batch_size() const noexcept { return batch_size_; }

@@ -84,8 +84,9 @@ void SessionClock::adjust_offset(std::int64_t time_ns) noexcept {
     wall_step_ns_ = 0;
   } else if (is_step(error_ns - wall_step_ns_)) {
     wall_step_ns_ = error_ns;
-    get_logger()->warn("the wall clock minus the feed time is {} ms; if the wall clock is right, restart the sender",
-                       error_ns / kMillisecondNs);
+    get_logger()->warn(
+        "the wall clock minus the feed time is {} ms; a publisher that starts now needs a clock probe's reply",
+        error_ns / kMillisecondNs);
   }
   state_.offset_ns += std::clamp(error_ns - wall_step_ns_, -max_slew_ns, max_slew_ns);
 }

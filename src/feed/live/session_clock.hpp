@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <string>
@@ -21,6 +22,10 @@ class SessionClock {
   [[nodiscard]] std::int64_t start_session(std::int64_t time_ns, std::int64_t backlog_ns = 0);
   // It never decreases within a session.
   [[nodiscard]] std::int64_t get_feed_time_ns(std::int64_t time_ns) noexcept;
+  // No feed time of an input up to time_ns is later. Unlike get_feed_time_ns, it leaves earlier inputs their times.
+  [[nodiscard]] std::int64_t get_upper_bound_ns(std::int64_t time_ns) const noexcept {
+    return std::max(state_.feed_time_ns, time_ns + state_.offset_ns);
+  }
 
  private:
   struct State {

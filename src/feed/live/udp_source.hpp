@@ -7,6 +7,7 @@
 
 #include "feed/feed_config.hpp"
 #include "feed/feed_source.hpp"
+#include "feed/live/clock_probe.hpp"
 #include "feed/live/line_arbiter.hpp"
 #include "feed/live/live_format.hpp"
 #include "metrics/counters.hpp"
@@ -31,6 +32,7 @@ class UdpSource final : public FeedSource {
   [[nodiscard]] const FeedBatch* poll(std::int64_t now_ns) noexcept override;
   [[nodiscard]] bool has_backlog() const noexcept override;
   void maintain_input() override;
+  [[nodiscard]] std::optional<SourceClockSample> probe_clock() noexcept override;
   void forget_positions() noexcept override { arbiter_.forget_positions(); }
 
   [[nodiscard]] std::size_t get_line_count() const noexcept { return lines_.size(); }
@@ -71,6 +73,8 @@ class UdpSource final : public FeedSource {
   std::vector<std::uint32_t> sender_addresses_;
   Counters* counters_;
   std::int64_t max_deferral_ns_;
+  std::int64_t clock_tolerance_ns_;
+  SenderClockProber prober_{stream_id_};
   LineArbiter arbiter_;
   std::vector<Line> lines_;
   std::size_t line_index_ = 0;  // Whose turn it is.

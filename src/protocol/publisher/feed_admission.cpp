@@ -208,6 +208,7 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
   if (call.feed_time_ns != kNoFeedTime || is_private_session(position_.session_id)) {
     measure_times(call, now_ns);
   } else {
+    delay_.follow_wall_clock();
     times_.arrival_ns = std::max(times_.arrival_ns, std::min(call.arrival_time_ns, now_ns));
     // Unless the market is quiet, it was in the same backlog as the last message. Each message that lowers the origin
     // time costs an epoch, so after one a lasting delay gets a margin, and heartbeats prove nothing for kMinQuietNs.
@@ -298,6 +299,13 @@ void FeedAdmission::report_refusal(std::uint64_t session_id, std::int64_t now_ns
   } else if (!is_private_session(session_id) && !is_earlier({session_id, 2}, position_)) {
     refused_session_id_ = session_id;
   }
+}
+
+// The epoch's counter makes the step count exceed those of earlier epochs, also if this host has missed their marks.
+void FeedAdmission::forget_best_delay() noexcept {
+  const std::uint64_t start_ms = position_.session_id / kMillisecondNs;
+  const std::uint64_t elapsed_ms = stream_.epoch.counter - std::min(stream_.epoch.counter, start_ms);
+  delay_.forget_best_delay(static_cast<std::uint32_t>(std::min<std::uint64_t>(elapsed_ms, INT32_MAX)));
 }
 
 void FeedAdmission::reset(std::int64_t now_ns) noexcept {
@@ -423,6 +431,7 @@ inline void FeedAdmission::measure_times(const FeedBatch& call, std::int64_t now
   if (!is_private_session(position_.session_id)) {
     excess_delay_ns_ = delay_.measure_excess_ns(call.feed_time_ns, arrival_ns);
     origin_ns = arrival_ns - excess_delay_ns_;
+    counters_[Counter::kFeedClockDisagreements].set(delay_.get_disagreement_count());
     // A reset forgets what would show that a message is a late copy, so one from before it has its greatest age.
     if (proven_origin_ns_ < reset_ns_) [[unlikely]] {
       const std::int64_t earliest_ns = now_ns - (clocks_.get_wall_time_ns() - call.feed_time_ns) - kMaxSourceLeadNs;

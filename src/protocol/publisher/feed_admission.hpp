@@ -38,7 +38,10 @@ class FeedAdmission {
   PublishResult admit_restatement(const FeedRestatement& restatement, std::int64_t now_ns) noexcept;
   // A feed gap without missing sequences. Before the first session, it waits for that.
   void report_loss(std::int64_t now_ns) noexcept;
-  void forget_best_delay() noexcept { delay_.forget_best_delay(); }
+  void forget_best_delay() noexcept;  // For an operator's statement that the source's clock went back.
+  void add_clock_sample(const SourceClockSample& sample) noexcept {
+    if (static_cast<std::uint64_t>(sample.session_start_ns) == position_.session_id) delay_.add_clock_sample(sample);
+  }
   // Streams that started before reset_ms count no more. If its own state did too, reset() must follow.
   void set_reset_time(std::uint64_t reset_ms) noexcept { state_times_.reset_ms = reset_ms; }
   // By the wall clock as it was when the session was entered, or as it is now.

@@ -14,34 +14,44 @@ struct PublisherClocks {
   std::function<std::int64_t()> get_wall_time_ns;
 };
 
+// The source read its clock after it had received a probe, which left this host at probe_time_ns.
+struct SourceClockSample {
+  std::int64_t session_start_ns = 0;
+  std::int64_t probe_time_ns = 0;
+  std::int64_t source_time_ns = 0;
+};
+
 // Measures how much later than at its best one feed session arrives, wherever it was held. It has two lower bounds of
 // the source's clock, and uses the higher one.
 //
 // A message proves that the source's clock has reached its feed time. The best such proof, as an offset from a local
 // clock that runs slow by the drift limit, stays a lower bound for ever, but loses precision at that rate.
 //
-// The source's clock is also at most feed_clock_tolerance_ns behind the wall clock, which limits that loss.
+// The source's clock is also at most feed_clock_tolerance_ns behind a reference clock, which limits that loss. The
+// reference is the wall clock without its steps. Only an upper bound lowers it: that of the source's clock from a round
+// trip, or that of another publisher's reference from the stream.
 class FeedDelay {
  public:
   FeedDelay(const ClusterConfig& config, const PublisherClocks& clocks) noexcept : config_(config), clocks_(clocks) {}
 
   // A session_id of 0 is a reset of the feed, after which the interrupted session still has its best delay.
   void enter_session(std::uint64_t session_id) noexcept;
-  // For an operator's statement that the source's clock went back. No message can prove that.
-  void forget_best_delay() noexcept;
+  // For a statement or a proof that the source's clock went back. No message can show that. The new step count is at
+  // least min_step_count.
+  void forget_best_delay(std::uint32_t min_step_count = 0) noexcept;
+  // `sample` is of this session.
+  void add_clock_sample(const SourceClockSample& sample) noexcept;
+  // Keeps the marks' reference exact while no call has a feed time.
+  void follow_wall_clock() noexcept;
 
-  [[nodiscard]] FeedMark complete_mark(FeedMark mark) const noexcept {
-    mark.clock_offset_ns = state_.offset_ns;
-    mark.step_count = state_.step_count;
-    return mark;
-  }
+  [[nodiscard]] FeedMark complete_mark(FeedMark mark) const noexcept;
   // `mark` is of this session.
   void add_mark(const FeedMark& mark) noexcept {
     if (mark.clock_offset_ns == kNoTimeNs || mark.step_count < state_.step_count) return;
-    if (mark.step_count > state_.step_count) [[unlikely]]
-      forget_best_delay();
-    state_.step_count = mark.step_count;
+    if (mark.step_count != state_.step_count || mark.drift_ppm != config_.clock_drift_ppm) [[unlikely]]
+      return add_converted_mark(mark);
     state_.offset_ns = std::max(state_.offset_ns, mark.clock_offset_ns);
+    state_.carried_offset_ns = mark.reference_offset_ns;
   }
 
   // The delay beyond the best one plus max_feed_delay_ns, or 0. arrival_ns may be too early, which gives a lower delay
@@ -54,6 +64,8 @@ class FeedDelay {
     }
     return measure_with_clocks(feed_time_ns, arrival_ns);
   }
+  // How often the source's clock has been found out of the wall clock's tolerance, while the feed counted as timely.
+  [[nodiscard]] std::uint64_t get_disagreement_count() const noexcept { return disagreement_count_; }
 
  private:
   static constexpr std::int64_t kMinImprovementNs = 20 * kMicrosecondNs;  // A smaller one is not worth a clock reading.
@@ -62,32 +74,42 @@ class FeedDelay {
     std::uint64_t session_id = 0;
     std::uint32_t step_count = 0;  // As FeedMark::step_count.
     std::int64_t offset_ns = kNoTimeNs;
+    // The two upper bounds, as offsets from a local clock that runs fast by the drift limit.
+    std::int64_t carried_offset_ns = kNoTimeNs;
+    std::int64_t round_trip_offset_ns = kNoTimeNs;
     std::int64_t next_reading_ns = kNoTimeNs;
     std::int64_t wall_offset_ns = 0;  // The wall clock minus the local one, at the last reading.
-    // The source's clock minus the wall clock, if a step of the latter or a message has shown that to be out of
-    // tolerance. Otherwise 0.
+    // The reference minus the wall clock, if the source's clock is known to be out of the latter's tolerance.
+    // Otherwise 0.
     std::int64_t source_lead_ns = 0;
-    bool is_anchored = false;  // A message was timely by the wall clock, whose later steps then do not count.
+    bool is_anchored = false;  // A message was timely by the reference, so the wall clock's later steps do not count.
+    bool has_disagreement = false;
     std::int64_t baseline_time_ns = 0;
     std::int64_t baseline_offset_ns = 0;  // wall_offset_ns at that time.
   };
 
-  // The two bounds, at a local time.
+  // At a local time.
   [[nodiscard]] std::int64_t get_proven_time_ns(std::int64_t time_ns) const noexcept {
-    return get_slow_time_ns(config_, time_ns) + state_.offset_ns;
+    return get_slow_time_ns(time_ns, config_.clock_drift_ppm) + state_.offset_ns;
+  }
+  [[nodiscard]] std::int64_t get_reference_time_ns(std::int64_t time_ns) const noexcept {
+    return time_ns + state_.wall_offset_ns + state_.source_lead_ns;
   }
   [[nodiscard]] std::int64_t get_tolerated_time_ns(std::int64_t time_ns) const noexcept {
-    return time_ns + state_.wall_offset_ns + state_.source_lead_ns - config_.feed_clock_tolerance_ns;
+    return get_reference_time_ns(time_ns) - config_.feed_clock_tolerance_ns;
   }
   [[nodiscard]] std::int64_t measure_with_clocks(std::int64_t feed_time_ns, std::int64_t arrival_ns) noexcept;
+  void add_converted_mark(const FeedMark& mark) noexcept;
   void raise_proven_time(std::int64_t source_time_ns, std::int64_t now_ns) noexcept;
-  [[nodiscard]] std::int64_t measure_wall_step_ns(std::int64_t now_ns) noexcept;
+  void lower_reference(std::int64_t upper_offset_ns, std::int64_t feed_time_ns, std::int64_t now_ns) noexcept;
+  std::int64_t read_clocks() noexcept;  // Returns the local time.
 
   const ClusterConfig& config_;
   const PublisherClocks& clocks_;
   State state_;
   State previous_state_;  // Without the last reading or an unconfirmed jump, which a reset may be meant to undo.
   State state_before_reset_;
+  std::uint64_t disagreement_count_ = 0;
 };
 
 }  // namespace furlong

@@ -114,7 +114,7 @@ void Sender::start_epoch(StreamState& state, std::int64_t now_ns) const noexcept
     state.set_feed_position(position);
     state.origin_time_ns = state.epoch_start.times.first_origin_time_ns;
   }
-  const StatusMessage status = describe_segment(state, {}, get_slow_time_ns(context_.config, now_ns));
+  const StatusMessage status = describe_segment(state, {}, now_ns);
   for (const Destination& destination : destinations_) context_.send_message(destination.endpoint, status);
 }
 
