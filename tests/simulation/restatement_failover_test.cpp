@@ -113,6 +113,19 @@ TEST_F(RestatementFailover, StandbyThatIsAheadByAFirstTradeDoesNotReplaceARefres
   EXPECT_EQ(reader_.gap_count, 0U);
 }
 
+TEST_F(RestatementFailover, RestatementOfAListingThatTheStreamLacksDelaysNoTakeover) {
+  open_session();
+  const Update listing = make_definition(1, 1, Symbol::parse("BAC").value_or(Symbol{}));
+  crash_host(kPrimary);
+  send_message({listing});
+  for (int count = 0; count < 30; ++count) {
+    restate_values(kStandby, {listing});
+    send_updates_for(kMillisecondNs, make_bid(101));
+  }
+  EXPECT_EQ(get_fresh_bid(), 101);
+  EXPECT_EQ(reader_.gap_count, 0U);
+}
+
 TEST_F(RestatementFailover, HostAheadOfTheStandbyAcrossARestatementHasNoGap) {
   open_session_with_feed_gap();
   drop_datagrams(1U << kPrimary, 1U << kStandby, kNeverNs);

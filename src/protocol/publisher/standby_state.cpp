@@ -51,13 +51,22 @@ StateTable& StandbyState::apply_pending_updates() noexcept {
   return table_;
 }
 
+bool StandbyState::has_unknown_symbol(const Update& restated) noexcept {
+  if (restated.kind != UpdateKind::kDefinition) return false;
+  if (!is_segment_usable()) return true;
+  const std::uint32_t instrument_id = restated.instrument_id;
+  const Symbol published =
+      instrument_id < writer_.get_state().instrument_count ? writer_.peek_symbol(instrument_id) : Symbol{};
+  if (published == restated.symbol) return false;
+  if (published != Symbol{} || !is_segment_verified()) return true;
+  // A symbol that only its own table has is compared with the message that defined it, or was checked when restated.
+  const std::span<const InstrumentState> entries = apply_pending_updates().get_entries();
+  return instrument_id >= entries.size() || entries[instrument_id].symbol != restated.symbol;
+}
+
 void StandbyState::apply_special_run(UpdateRun run, std::int64_t origin_time_ns) noexcept {
-  const auto is_unknown_symbol = [&](const Update& update) {
-    return update.kind == UpdateKind::kDefinition &&
-           (!is_segment_usable() || update.instrument_id >= writer_.get_state().instrument_count ||
-            writer_.peek_symbol(update.instrument_id) != update.symbol);
-  };
-  if (run.numbering == UpdateRun::Numbering::kRestated && std::ranges::any_of(run.updates, is_unknown_symbol)) {
+  if (run.numbering == UpdateRun::Numbering::kRestated &&
+      std::ranges::any_of(run.updates, [&](const Update& update) { return has_unknown_symbol(update); })) {
     has_unchecked_symbols_ = true;
   }
   if (run.numbering == UpdateRun::Numbering::kRestated && is_segment_verified() && !is_catching_up())

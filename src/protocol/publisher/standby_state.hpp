@@ -101,6 +101,7 @@ class StandbyState {
   [[nodiscard]] bool is_catching_up() const noexcept;
   void replay_updates(std::uint64_t max_count) noexcept;
   void skip_by_copying() noexcept;
+  [[nodiscard]] bool has_unknown_symbol(const Update& restated) noexcept;
   // For a restatement, and for updates that would overwrite pending ones.
   void apply_special_run(UpdateRun run, std::int64_t origin_time_ns) noexcept;
   [[nodiscard]] bool is_segment_in_session() const noexcept;

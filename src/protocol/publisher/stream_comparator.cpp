@@ -9,6 +9,16 @@ constexpr std::uint64_t kMaxLookbackCount = 1024;
 constexpr std::uint64_t kMinMatchingMessageCount = 1024;
 constexpr std::uint64_t kNoIndex = UINT64_MAX;
 
+// The epoch of `start` has the updates of `ancestor` below this sequence. 0 if it does not continue that.
+std::uint64_t find_common_end(const EpochStart& start, const Epoch& ancestor) noexcept {
+  std::uint64_t end = UINT64_MAX;
+  for (const auto& [previous_epoch, first_sequence] : start.continuations) {
+    end = std::min(end, first_sequence);
+    if (previous_epoch == ancestor) return end;
+  }
+  return 0;
+}
+
 }  // namespace
 
 void StreamComparator::skip_records(const StreamState& segment) noexcept {
@@ -28,8 +38,9 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
   const StreamState& segment = writer.get_state();
   const bool is_new_table = ring_position_ < segment.install_ring_position;
   // The table of another epoch may have another handler's ids.
-  if (std::exchange(epoch_, segment.epoch) != segment.epoch && is_new_table) {
-    has_match_ = is_diverged_ = is_omission_ = has_other_details_ = false;
+  if (const Epoch epoch = std::exchange(epoch_, segment.epoch); epoch != segment.epoch && is_new_table) {
+    if (is_diverged_ || find_common_end(segment.epoch_start, epoch) <= match_sequence_) match_sequence_ = kNoMatch;
+    is_diverged_ = is_omission_ = has_other_details_ = false;
     difference_end_ = matched_end_ = 0;
   }
   if (is_new_table ||
@@ -85,7 +96,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
       is_omission_ = !is_same && update.kind == UpdateKind::kInvalidation;
       ++matched_end_;
       if (own.kind == UpdateKind::kInvalidation) continue;
-      has_match_ = has_match_ || is_same;
+      if (is_same) match_sequence_ = std::min(match_sequence_, record.sequence);
       has_other_details_ = has_other_details_ || update.source_time_ns != own.source_time_ns ||
                            ((update.flags ^ own.flags) & (kEndOfEventFlag | kRefreshFlag)) != 0;
       // It is usually followed by a run of identical messages of one update each.
@@ -124,7 +135,8 @@ bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFe
     if (!has_valid_symbol(own, table.get_position())) continue;
     const InstrumentState published = writer.get_entry(instrument_id);
     if (!has_valid_symbol(published, writer.get_state())) continue;
-    has_match_ = has_match_ || (own.symbol == published.symbol && !is_redefined(instrument_id, kRefreshFlag));
+    if (!has_match() && own.symbol == published.symbol && !is_redefined(instrument_id, kRefreshFlag))
+      match_sequence_ = published.sequence;
     is_diverged_ = own.symbol != published.symbol && !is_redefined(instrument_id, 0);
   }
   return true;

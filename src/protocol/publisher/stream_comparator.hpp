@@ -43,7 +43,7 @@ class StreamComparator {
   // Only the source times or flags differ, which costs a snapshot on the hosts that are ahead of a takeover.
   [[nodiscard]] bool has_other_details() const noexcept { return has_other_details_; }
   // An update or a symbol has shown that both give an instrument the same id.
-  [[nodiscard]] bool has_match() const noexcept { return has_match_; }
+  [[nodiscard]] bool has_match() const noexcept { return match_sequence_ != kNoMatch; }
   // Equals the segment's next_sequence only if it has compared every update since the table was empty.
   [[nodiscard]] std::uint64_t get_matched_end() const noexcept { return matched_end_; }
   // The stream has had updates that it could not compare: restated ones, or those before a snapshot or a lap of the
@@ -53,6 +53,8 @@ class StreamComparator {
   [[nodiscard]] std::uint64_t get_restatement_count() const noexcept { return restatement_count_; }  // Of the stream.
 
  private:
+  static constexpr std::uint64_t kNoMatch = UINT64_MAX;
+
   std::uint64_t restatement_count_ = 0;
   bool has_skipped_updates_ = false;
   bool is_diverged_ = false;
@@ -60,7 +62,7 @@ class StreamComparator {
   std::uint64_t difference_end_ = 0;  // A feed sequence.
   std::uint64_t matched_end_ = 0;
   bool has_other_details_ = false;
-  bool has_match_ = false;
+  std::uint64_t match_sequence_ = kNoMatch;  // The stream had shown equal ids by the update with this sequence.
   Epoch epoch_;
   std::uint64_t ring_position_ = 0;
   FeedPosition position_;  // The stream's, before that record.
