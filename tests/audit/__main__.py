@@ -53,6 +53,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--step and --machine need --output")
     if "rewind" in arguments.features and (arguments.profile != "mistakes" or "linked" not in arguments.features):
         parser.error("the feature rewind needs --profile mistakes and the feature linked")
+    if "unbatched" in arguments.features and "linked" not in arguments.features:
+        parser.error("the feature unbatched needs the feature linked")
     starts_run = not (arguments.step == "check" or arguments.machine)
     if starts_run and arguments.output and any(arguments.output.glob("*")):
         parser.error(f"--output {arguments.output} is not empty")

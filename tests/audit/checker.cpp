@@ -240,6 +240,14 @@ class Checker {
                                         (cause == GapCause::kLate || cause == GapCause::kLapped));
   }
 
+  // rules.py compares the span with those of the other readers, and knows whether the episode permits a feed gap.
+  void print_spanned_continuation(const ReaderRecord& snapshot) const {
+    const std::uint64_t continued_next_sequence = get_feed_sequence(snapshot.sequence + 1);
+    if (snapshot.feed_next_sequence != continued_next_sequence) std::cout << "gap " << time_ns_ << " feed_gap\n";
+    std::cout << "span " << time_ns_ << ' ' << snapshot.epoch << ' ' << next_sequence_ << ' ' << next_sequence_ << ' '
+              << session_id_ << ' ' << feed_offset_ << '\n';
+  }
+
   void check_snapshot(const ReaderRecord& record, const std::vector<std::uint8_t>& validity) {
     if (!gap_) {
       check_position(record, record.sequence + 1);  // Without a gap, it may skip nothing.
@@ -251,6 +259,8 @@ class Checker {
                          gap_->last_sequence != record.sequence || gap_->last_sequence < gap_->sequence) {
       report_violation("gap_range", "gap=[", gap_->sequence, ", ", gap_->last_sequence,
                        "] snapshot.sequence=", record.sequence, " snapshot.epoch=", record.epoch);
+    } else if (static_cast<GapCause>(gap_->code) != GapCause::kEpochChange && record.epoch != epoch_) {
+      print_spanned_continuation(record);
     }
     check_epoch_order(record);
     // rules.py knows whether a reset permits it.

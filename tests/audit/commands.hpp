@@ -22,7 +22,8 @@ struct Options {
   // Feed handler.
   std::string config_path;
   std::string host;
-  std::string rewind_path;  // The session's earlier datagrams, concatenated. Empty: never rewind.
+  std::string rewind_path;    // The session's earlier datagrams, concatenated. Empty: never rewind.
+  bool is_unbatched = false;  // One publishing call for each datagram, instead of one for each coalesced send.
   // Reader; the last three also apply to the checker.
   std::string directory;
   std::uint32_t stride = 1;

@@ -35,7 +35,8 @@ struct Datagram {
 // Holds the datagrams of one receive call. The others wait in the socket.
 class LineReader {
  public:
-  explicit LineReader(const std::string& endpoint_text) : descriptor_(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0)) {
+  LineReader(const std::string& endpoint_text, bool is_unbatched)
+      : descriptor_(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0)), is_unbatched_(is_unbatched) {
     check_call(descriptor_ >= 0, "socket");
     const sockaddr_in endpoint = parse_endpoint(endpoint_text);
     const int buffer_bytes = 64 << 20;
@@ -67,7 +68,7 @@ class LineReader {
         updates_.insert(updates_.end(), datagram_.updates.begin(),
                         datagram_.updates.begin() + datagram_.header.update_count);
         skip_datagram();
-      } while (parse_datagram() && continues_message(datagram_.header));
+      } while (!is_unbatched_ && parse_datagram() && continues_message(datagram_.header));
       has_message_ = true;
       message_ = {header_.session_start_ns, header_.sequence, header_.feed_time_ns,
                   empty_time_ns_,           updates_.data(),  updates_.size()};
@@ -121,6 +122,7 @@ class LineReader {
   }
 
   int descriptor_;  // Closed at the exit of the process.
+  bool is_unbatched_;
   std::vector<char> buffer_ = std::vector<char>(65536);
   std::span<const char> unread_bytes_;  // Of buffer_.
   std::size_t datagram_size_ = 0;       // Of each but the last in it.
@@ -138,7 +140,8 @@ class FeedHandler {
  public:
   explicit FeedHandler(const Options& options)
       : publisher_(open_publisher(options), &furlong_publisher_close),
-        lines_{LineReader(options.destinations.at(0)), LineReader(options.destinations.at(1))},
+        lines_{LineReader(options.destinations.at(0), options.is_unbatched),
+               LineReader(options.destinations.at(1), options.is_unbatched)},
         is_sleeping_(options.is_sleeping) {
     const bool joins_late = std::minstd_rand(furlong::get_time_ns())() % 3 == 0;
     if (!options.rewind_path.empty() && !joins_late) rewind_session(options.rewind_path);

@@ -28,6 +28,7 @@ int main(int argc, char** argv) try {
   CLI::App& publish = *app.add_subcommand("publish")->callback([&] { audit::run_feed_handler(options); });
   publish.add_option("config", options.config_path)->required();
   publish.add_option("--host", options.host)->required();
+  publish.add_flag("--unbatched", options.is_unbatched);
   publish.add_option("--line", options.destinations)->required();
 
   CLI::App& read = *app.add_subcommand("read")->callback([&] { audit::run_reader(options); });

@@ -21,6 +21,7 @@ CONFLATING_READERS = [(0, 1), (3, 2), (4, 1), (5, 0)]  # By the indexes of the h
 FEATURES = {
     "mirror": "set network.mirror_group",
     "linked": "publish from a linked feed handler",
+    "unbatched": "with linked, handlers make one publishing call for each datagram",
     "rewind": "with linked and the profile mistakes, handlers rewind at most starts and restate by their own timers",
     "default_timeout": "keep the default takeover_timeout, at which a takeover without a fault is allowed",
     "drift": "give the hosts' clocks different rates",
@@ -201,7 +202,8 @@ class Plan:
         if role != "publisher" or "linked" not in self.features:
             return [f"{binary_directory}/furlong", role, *arguments]
         return [f"{binary_directory}/furlong-audit", "publish", *arguments, *self.make_rewind_options(output_directory),
-                *(f"--line={line}" for line in self.list_feed_lines()), *(["--sleep"] * self.profile.is_sleeping)]
+                *(f"--line={line}" for line in self.list_feed_lines()), *(["--sleep"] * self.profile.is_sleeping),
+                *(["--unbatched"] if "unbatched" in self.features else [])]
 
     def make_command(self, name: str, binary_directory: Path, output_directory: Path, boot_id: str) -> list[str]:
         """The command line of the process `name`, which is HOST.ROLE.

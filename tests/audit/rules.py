@@ -235,12 +235,17 @@ def find_episode(episodes: list[Episode], time_ns: int) -> Episode:
     return episodes[max(bisect.bisect(episodes, time_ns, key=lambda episode: episode.start_ns) - 1, 0)]
 
 
+def may_publish_refusal(episode: Episode) -> bool:
+    """A refused call alone reaches no reader, because the other handler has the message."""
+    return episode.description.startswith("overlap") and "use_wall_clock" in episode.description
+
+
 def check_feed_rules(findings: Findings, episodes: list[Episode]) -> None:
     """P1: only a reset lowers a reader's feed position, and every host names a conflict."""
     findings.violations += [violation for violation in findings.position_decreases
                             if not 0 < find_episode(episodes, violation.time_ns).reset_ns <= violation.time_ns]
     findings.violations += [violation for violation in findings.empty_feed_gaps
-                            if "use_wall_clock" not in find_episode(episodes, violation.time_ns).description]
+                            if not may_publish_refusal(find_episode(episodes, violation.time_ns))]
     findings.violations += [Violation(episode.reset_ns, "conflict_unnamed", host_name, f"{cause=}")
                             for episode in episodes for host_name, cause in episode.stale_causes.items()
                             if cause != "feed_conflict"]

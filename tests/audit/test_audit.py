@@ -16,7 +16,7 @@ FAILOVER_EPISODE, OUTAGE_EPISODE = 1, 2
 READER, CONFLATING_READER = "edge0.reader0", "edge1.reader0"
 SAMPLE, GAP, SNAPSHOT, STATE, STATUS, CONTINUATION = range(1, 7)
 LIVE, STALE = 0, 1
-FEED_GAP, SYMBOL_CHANGE = 4, 5
+LATE, FEED_GAP, SYMBOL_CHANGE = 1, 4, 5
 RECORD_FORMAT = struct.Struct("Qq7Qq9QqQ")
 Record = namedtuple("Record", """type time_ns epoch_counter incarnation sequence update_count update_digest
     disorder_count claim_sequence claim_fresh_until_ns code symbol_index fresh_fields value_digest last_sequence
@@ -42,8 +42,9 @@ def test_promises_hold(audit_result):
     assert findings.counts["updates"] > 10**6 and findings.counts["fresh_queries"] > 500
 
 
-def test_promises_hold_for_linked_publishers_with_a_mirror(record_audit, build_directory):
-    directory = record_audit("--profile=small", "--seed=1", "--features", "linked", "mirror", "--faults", "kill_active")
+@pytest.mark.parametrize("feature", ["mirror", "unbatched"])
+def test_promises_hold_for_linked_publishers(record_audit, build_directory, feature):
+    directory = record_audit("--profile=small", "--seed=1", "--features", "linked", feature, "--faults", "kill_active")
     findings, _ = rules.check_directory(build_directory / "bin", directory)
     assert findings.violations == []
     assert findings.counts["continuation_checks"] > 0
@@ -56,6 +57,14 @@ def read_records(path):
             fields = RECORD_FORMAT.unpack(data)
             records.append(Record(*fields, validity=file.read(fields[-1])))
     return records
+
+
+def check_records(records, audit_directory, build_directory, record_path):
+    record_path.write_bytes(b"".join(RECORD_FORMAT.pack(*item[:-1]) + item.validity for item in records))
+    findings = rules.Findings()
+    findings.add_checker_output(READER, rules.run_record_checker(
+        Plan.load(audit_directory), build_directory / "bin", audit_directory, record_path))
+    return findings
 
 
 def find_index(records, predicate, start_index=0):
@@ -189,12 +198,30 @@ def test_corrupt_record_violates_rule(audit_directory, build_directory, tmp_path
     record_name = next(audit_directory.glob(f"{reader_name}.*.record")).name
     records = read_records(audit_directory / record_name)
     plant_bug(records)
-    (tmp_path / record_name).write_bytes(b"".join(RECORD_FORMAT.pack(*item[:-1]) + item.validity for item in records))
-    findings = rules.Findings()
-    findings.add_checker_output(READER, rules.run_record_checker(
-        Plan.load(audit_directory), build_directory / "bin", audit_directory, tmp_path / record_name))
+    findings = check_records(records, audit_directory, build_directory, tmp_path / record_name)
     rules.check_feed_rules(findings, rules.read_episodes(audit_directory))
     assert rule in {violation.rule for violation in findings.violations}
+
+
+@pytest.mark.parametrize(("feed_offset_change", "expected_rules"), [(0, set()), (7, {"sequence_reused"})])
+def test_own_gap_may_span_only_an_epoch_that_continues_the_numbering(
+        audit_directory, build_directory, tmp_path, feed_offset_change, expected_rules):
+    record_name = next(audit_directory.glob(f"{READER}.*.record")).name
+    records = read_records(audit_directory / record_name)
+    index = find_index(records, lambda record: record.type == SNAPSHOT and record.feed_session_id != 0)
+    first = records[index]
+    gap = first._replace(type=GAP, code=LATE, sequence=first.sequence + 1, last_sequence=first.sequence + 100,
+                         validity_size=0, validity=b"")
+    second = first._replace(epoch_counter=first.epoch_counter + 1, sequence=gap.last_sequence,
+                            feed_next_sequence=first.feed_next_sequence + 100 + feed_offset_change)
+    findings = check_records([first, gap, second], audit_directory, build_directory, tmp_path / record_name)
+    assert findings.counts["gap_feed_gap"] == len(expected_rules)
+    # Another reader has the later epoch from its start.
+    spans = findings.spans[f"{second.epoch_counter}:{second.incarnation}"]
+    spans.append(max(spans)._replace(first_sequence=1))
+    span_findings = rules.Findings(spans=findings.spans)
+    rules.check_spans(span_findings)
+    assert {violation.rule for violation in span_findings.violations} == expected_rules
 
 
 def drop_events(predicate):
@@ -237,11 +264,12 @@ def test_restart_within_the_reorder_window_may_cause_no_gap(audit_directory, dow
     assert [violation.rule for violation in findings.violations] == expected_rules
 
 
-def test_only_a_refused_call_permits_an_empty_feed_gap():
+def test_only_a_refused_call_beside_another_fault_permits_an_empty_feed_gap():
     findings = rules.Findings()
-    findings.add_checker_output(READER, "empty_feed_gap 1\nempty_feed_gap 3")
-    rules.check_feed_rules(findings, [Episode("use_wall_clock", 0), Episode("feed_gap", 2)])
-    assert [violation[:2] for violation in findings.violations] == [(3, "feed_gap_range")]
+    findings.add_checker_output(READER, "empty_feed_gap 1\nempty_feed_gap 3\nempty_feed_gap 5")
+    rules.check_feed_rules(findings, [Episode("overlap: use_wall_clock + kill_standby", 0),
+                                      Episode("overlap: feed_gap + kill_standby", 2), Episode("use_wall_clock", 4)])
+    assert [violation[:2] for violation in findings.violations] == [(3, "feed_gap_range"), (5, "feed_gap_range")]
 
 
 def test_reader_that_waits_for_another_is_a_violation(audit_directory):

@@ -59,13 +59,47 @@ TEST_F(ContentRules, AcceptsContinuedEpochOnlyIfItSkipsNothing) {
   EXPECT_EQ(check_run(), Rules{"silent_skip"});
 }
 
+TEST_F(ContentRules, AcceptsOwnGapAcrossEpochOnlyIfTheNumberingContinues) {
+  const auto skip_into_epoch = [&](const Epoch& epoch, std::uint64_t feed_count) {
+    SyntheticReader& reader = add_live_reader();
+    reader.report_gap(GapCause::kLate, 51, 200);
+    reader.take_snapshot(epoch, 200, feed_count);
+    reader.finish();
+  };
+  skip_into_epoch(kSecondEpoch, 200);
+  EXPECT_EQ(check_run(), Rules{});
+  skip_into_epoch({12, 1}, 280);
+  EXPECT_EQ(check_run(), Rules{"gap_range"});
+}
+
+TEST_F(ContentRules, TellsFeedGapInsideOwnGapFromNewNumbering) {
+  run.allows_feed_gaps = true;
+  SyntheticReader& late_reader = add_live_reader();
+  late_reader.report_gap(GapCause::kLate, 51, 200);
+  late_reader.take_snapshot(kSecondEpoch, 200, 280);
+  EXPECT_EQ(finish_and_check_run(), Rules{});
+  SyntheticReader& timely_reader = add_live_reader();
+  timely_reader.fail_over(80);
+  timely_reader.finish();
+  EXPECT_EQ(check_run(), Rules{"gap_range"});
+}
+
 TEST_F(ContentRules, RejectsMissingFieldThatRunningPublisherHas) {
   run.allows_feed_gaps = true;
   add_live_reader(990).report_feed_gap(2);
-  run.complete_feed_since_ns = get_scheduled_time_ns(992);
+  run.complete_feed_intervals = {{get_scheduled_time_ns(992)}};
   EXPECT_EQ(finish_and_check_run(), Rules{});
-  run.complete_feed_since_ns = get_scheduled_time_ns(989);
+  run.complete_feed_intervals = {{get_scheduled_time_ns(989)}};
   EXPECT_EQ(check_run(), Rules{"lost_state"});
+}
+
+TEST_F(ContentRules, LateOverflowDoesNotExcuseEarlierLossOfState) {
+  run.allows_feed_gaps = true;
+  add_live_reader(990).report_feed_gap(2);
+  run.complete_feed_intervals = {{kStartNs, get_scheduled_time_ns(989) + kSecondNs}};
+  EXPECT_EQ(finish_and_check_run(), Rules{"lost_state"});
+  --run.complete_feed_intervals[0].end_ns;
+  EXPECT_EQ(check_run(), Rules{});
 }
 
 TEST_F(ContentRules, ListsWrongAnswerBeforeManyMissedDeadlines) {

@@ -100,6 +100,31 @@ TEST_F(TimingRules, RequiresBlindReportAtFirstPollAfterOneSecond) {
   EXPECT_EQ(report["readers"][0]["violation_count"], 0);
 }
 
+TEST_F(TimingRules, AllowsRepeatedStatusOnlyAfterFreshPrice) {
+  const auto count_violations = [&](Status status, std::int64_t fresh_until_ns) {
+    SyntheticReader& reader = add_live_reader();
+    reader.report_status(Status::kStale);
+    reader.records.append(RepeatedStatusRecord{{reader.time_ns}, status, kStartNs, fresh_until_ns});
+    reader.finish();
+    check_run();
+    return report["readers"].back()["violation_count"];
+  };
+  EXPECT_EQ(count_violations(Status::kStale, kStartNs), 0);
+  EXPECT_EQ(count_violations(Status::kStale, kStartNs - 1), 1);
+  EXPECT_EQ(count_violations(Status::kBlind, kNeverFreshNs), 1);
+  EXPECT_EQ(count_violations(Status::kLive, kStartNs), 1);
+  EXPECT_EQ(check_run(), Rules{"status_callback"});
+}
+
+TEST_F(TimingRules, RejectsStaleAfterBlind) {
+  add_fault(10, 2000);
+  SyntheticReader& reader = add_live_reader();
+  report_status_at(reader, 10, Status::kStale);
+  report_status_at(reader, 1000, Status::kBlind);
+  report_status_at(reader, 1001, Status::kStale);
+  EXPECT_EQ(finish_and_check_run(), Rules{"status_callback"});
+}
+
 TEST_F(TimingRules, AllowsBlindnessUntilOneSecondAfterFault) {
   Fault& fault = add_fault(10, 2000);
   SyntheticReader& reader = add_live_reader();

@@ -136,6 +136,13 @@ def test_loss_counts_each_packet_once(multicast, host_names, is_correlated):
     assert byte_counts["distinct_lost"] == len(lost_b | lost_c) * (DATAGRAM_SIZE + HEADER_SIZE)
 
 
+@pytest.mark.parametrize("host_names", ["b", "abc"])
+@pytest.mark.parametrize("group, expected_count", [(GROUP, 0), ("239.255.70.3", 10)])
+def test_loss_affects_only_its_group(multicast, host_names, group, expected_count):
+    _, received, _ = multicast({"kind": "drop", "hosts": list(host_names), "group": group}, 10, 1, expected_count)
+    assert len(list_indexes(received["b"])) == expected_count
+
+
 def send_through_outage(directory, host_names):
     """Return (before send, after send, arrived at b, arrived at c) for each datagram, in ns from the outage's start."""
     hosts = create_hosts(directory)

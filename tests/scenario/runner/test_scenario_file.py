@@ -7,7 +7,7 @@ import pytest
 from furlong_scenario.scenario import load_scenario
 from furlong_scenario.schedule import check_faults, schedule_faults
 from furlong_scenario.system import MILLISECOND_NS, SECOND_NS, ScenarioError
-from furlong_scenario.topology import count_required_cores, plan_topology, scale_down
+from furlong_scenario.topology import count_required_cores, get_takeover_timeout_ns, plan_topology, scale_down
 
 SCENARIO_PATHS = sorted((Path(__file__).parents[3] / "scenarios").glob("*.toml"))
 HOSTS = """
@@ -41,6 +41,7 @@ def test_each_scenario_is_valid_and_scales_down(path):
     assert topology.count_spinning_threads() == 0
     assert len(topology.processes) <= 64
     assert "scaled down" in description
+    assert get_takeover_timeout_ns(scaled) >= 20 * MILLISECOND_NS
 
 
 @pytest.mark.parametrize(

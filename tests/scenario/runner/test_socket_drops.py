@@ -1,6 +1,7 @@
 import os
 import socket
 
+from furlong_scenario.checker import split_at_overflows
 from furlong_scenario.measurements import count_socket_drops
 
 
@@ -13,3 +14,11 @@ def test_only_the_drops_of_the_given_ports_are_counted():
             sender.sendto(bytes(1000), full_socket.getsockname())
         assert count_socket_drops(os.getpid())[full_socket.getsockname()[1]] > 0
         assert count_socket_drops(os.getpid())[sender.getsockname()[1]] == 0
+
+
+def test_each_overflow_ends_an_interval_of_complete_feed():
+    assert split_at_overflows(15, []) == [{"start_ns": 15}]
+    assert split_at_overflows(15, [(0, 5), (10, 20), (50, 60), (60, 70)]) == [
+        {"start_ns": 20, "end_ns": 50},
+        {"start_ns": 70},
+    ]

@@ -46,6 +46,26 @@ std::uint64_t check_mappings(std::vector<SequenceMapping>& mappings, bool allows
   return skipped_count;
 }
 
+// In one numbering, only a feed gap between two mappings changes the offset, and it raises it.
+bool is_same_numbering(const SequenceMapping& left, const SequenceMapping& right, bool allows_feed_gaps) {
+  const auto offset_change = static_cast<std::int64_t>(right.feed_offset - left.feed_offset);
+  if (offset_change == 0) return true;
+  return allows_feed_gaps &&
+         (offset_change > 0 ? left.last_sequence < right.first_sequence : right.last_sequence < left.first_sequence);
+}
+
+// The position before a gap that spans an epoch must agree with every reader's positions in the later epoch.
+void check_spanned_continuations(ReaderHistory& reader, const std::map<Epoch, EpochHistory>& epochs,
+                                 bool allows_feed_gaps) {
+  for (const SequenceMapping& claim : reader.spanned_continuations) {
+    const auto agrees = [&](const SequenceMapping& other) { return is_same_numbering(claim, other, allows_feed_gaps); };
+    if (std::ranges::all_of(epochs.at(claim.epoch).mappings, agrees)) continue;
+    reader.violations.add(kGapRangeRule,
+                          fmt::format("the gap after sequence={} spans epoch={}, which does not continue the numbering",
+                                      claim.last_sequence, claim.epoch.counter));
+  }
+}
+
 std::vector<IndexRange> list_reported_feed_gaps(std::span<ReaderHistory* const> readers) {
   std::vector<IndexRange> ranges;
   for (const ReaderHistory* const reader : readers) {
@@ -98,7 +118,6 @@ void check_epoch_stability(std::span<ReaderHistory* const> readers, const RunDes
 }  // namespace
 
 void check_lost_state(std::span<ReaderHistory* const> readers, const RunDescription& run, const FeedHistory& feed) {
-  if (!run.complete_feed_since_ns) return;
   std::uint64_t complete_feed_count = 0;
   for (const ReaderHistory* const reader : readers) {
     bool is_complete = false;
@@ -107,10 +126,13 @@ void check_lost_state(std::span<ReaderHistory* const> readers, const RunDescript
       if (is_complete) complete_feed_count = std::max(complete_feed_count, claim.feed_count);
     }
   }
-  if (complete_feed_count == 0 ||
-      feed.make_cursor(complete_feed_count - 1).get_time_ns() < *run.complete_feed_since_ns) {
-    return;
-  }
+  if (complete_feed_count == 0) return;
+  // An overflow excuses the loss only if it came before the hosts had a second to become complete again.
+  const std::int64_t complete_ns = feed.make_cursor(complete_feed_count - 1).get_time_ns();
+  const auto covers_recovery = [&](const CompleteFeedInterval& interval) {
+    return interval.start_ns <= complete_ns && complete_ns + kSecondNs <= interval.end_ns;
+  };
+  if (std::ranges::none_of(run.complete_feed_intervals, covers_recovery)) return;
   for (ReaderHistory* const reader : readers) {
     if (reader->states.empty()) continue;
     const StateClaim& last = reader->states.back();
@@ -125,6 +147,7 @@ void check_lost_state(std::span<ReaderHistory* const> readers, const RunDescript
 EpochSummary check_epochs(std::span<ReaderHistory* const> readers, const RunDescription& run, const FeedHistory& feed,
                           ViolationList& violations) {
   std::map<Epoch, EpochHistory> epochs = group_by_epoch(readers);
+  for (ReaderHistory* const reader : readers) check_spanned_continuations(*reader, epochs, feed.allows_feed_gaps());
   std::vector<IndexRange> lost_ranges = list_reported_feed_gaps(readers);
   std::uint64_t skipped_count = 0;
   std::uint64_t earlier_feed_count = 0;  // The furthest that a reader got in a lower epoch.

@@ -17,7 +17,7 @@ struct EpochSummary {
 [[nodiscard]] EpochSummary check_epochs(std::span<ReaderHistory* const> readers, const RunDescription& run,
                                         const FeedHistory& feed, ViolationList& violations);
 
-// If a reader's state was complete after RunDescription::complete_feed_since_ns, that state and the publisher's feed
+// If a reader's state was complete in one of RunDescription::complete_feed_intervals, it and the publisher's feed
 // give every field, so no reader may end without one. Call it after check_content.
 void check_lost_state(std::span<ReaderHistory* const> readers, const RunDescription& run, const FeedHistory& feed);
 

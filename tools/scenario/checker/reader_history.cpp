@@ -28,6 +28,8 @@ class HistoryParser {
         return add_state(view);
       case RecordType::kStatus:
         return add_status(view.get_record<StatusRecord>());
+      case RecordType::kRepeatedStatus:
+        return check_repeated_status(view.get_record<RepeatedStatusRecord>());
       case RecordType::kFreshAnswer:
         return add_fresh_answer(view.get_record<FreshAnswerRecord>());
       case RecordType::kChange:
@@ -155,9 +157,13 @@ class HistoryParser {
       return add_violation(kSilentSkipRule, fmt::format("no gap preceded epoch={}", snapshot.epoch.counter));
     }
     const Gap& gap = open_gap_->gap;
-    // A reader's own gap can span an epoch that continues the numbering.
+    // A reader's own gap can span an epoch that continues the numbering, which check_epochs confirms.
     const bool may_be_continued =
         snapshot.epoch > previous.epoch && (gap.cause == GapCause::kLate || gap.cause == GapCause::kLapped);
+    if (may_be_continued) {
+      history_.spanned_continuations.push_back(
+          {snapshot.epoch, previous.last_sequence, previous.last_sequence, previous.feed_offset});
+    }
     const bool is_exact = gap.cause == GapCause::kEpochChange
                               ? !is_same_epoch && gap.last_sequence == kUnknownSequence
                               : (is_same_epoch || may_be_continued) && gap.last_sequence == snapshot.sequence &&
@@ -218,8 +224,17 @@ class HistoryParser {
 
   void add_status(const StatusRecord& record) {
     history_.last_time = record.time;
+    if (is_blind_ && record.status == Status::kStale) add_violation(kStatusCallbackRule, "status=stale followed blind");
     is_blind_ = record.status == Status::kBlind;
     add_event(static_cast<ReaderEvent::Kind>(record.status));
+  }
+
+  // A repetition only reports the expiry of a price that was fresh before kLive was reported.
+  void check_repeated_status(const RepeatedStatusRecord& record) {
+    history_.last_time = record.time;
+    if (record.status != Status::kLive && record.fresh_until_ns >= record.previous_status_ns) return;
+    add_violation(kStatusCallbackRule,
+                  fmt::format("status={} was repeated without an expired price", static_cast<int>(record.status)));
   }
 
   void add_fresh_answer(const FreshAnswerRecord& record) {

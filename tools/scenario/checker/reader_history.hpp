@@ -81,6 +81,8 @@ struct ReaderHistory {
   std::vector<FreshClaim> fresh_answers;
   std::vector<ChangeClaim> changes;
   std::vector<SequenceMapping> mappings;
+  // For each gap that claims to span a continuation: the position before the gap, with the epoch of its snapshot.
+  std::vector<SequenceMapping> spanned_continuations;
   std::vector<IndexRange> feed_gaps;
   std::vector<ReaderEvent> events;
   std::vector<MemoryRecord> memory_samples;

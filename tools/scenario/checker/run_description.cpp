@@ -55,8 +55,10 @@ RunDescription parse_run(const json& object, const std::filesystem::path& direct
                      .feed_delay_ns = find_value<std::int64_t>(object, "feed_delay_ns").value_or(0),
                      .allows_feed_gaps = find_value<bool>(object, "allows_feed_gaps"),
                      .max_epoch_count = find_value<std::size_t>(object, "max_epoch_count"),
-                     .checks_epoch_stability = object.value("checks_epoch_stability", true),
-                     .complete_feed_since_ns = find_value<std::int64_t>(object, "complete_feed_since_ns")};
+                     .checks_epoch_stability = object.value("checks_epoch_stability", true)};
+  for (const json& interval : get_list(object, "complete_feed_intervals")) {
+    run.complete_feed_intervals.push_back({interval.at("start_ns"), interval.value("end_ns", kNoEndNs)});
+  }
   for (const json& path : object.at("feeders")) run.feeder_record_paths.push_back(resolve_path(path));
   for (const json& path : get_list(object, "taps")) run.tap_record_paths.push_back(resolve_path(path));
   for (const json& reader : object.at("readers")) {

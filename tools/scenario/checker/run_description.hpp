@@ -46,6 +46,12 @@ struct PublisherInterval {
   std::int64_t end_ns = 0;
 };
 
+// One publisher ran and got the whole feed. Only an overflow of its socket ends the interval.
+struct CompleteFeedInterval {
+  std::int64_t start_ns = 0;
+  std::int64_t end_ns = kNoEndNs;
+};
+
 // What the scenario runner did. Times are on the oracle's clock.
 struct RunDescription {
   std::string feed_path;
@@ -56,8 +62,7 @@ struct RunDescription {
   std::optional<bool> allows_feed_gaps;
   std::optional<std::size_t> max_epoch_count;
   bool checks_epoch_stability = true;
-  // From this time to the end, one publisher ran and got the whole feed.
-  std::optional<std::int64_t> complete_feed_since_ns;
+  std::vector<CompleteFeedInterval> complete_feed_intervals;
   std::vector<std::string> tap_record_paths;  // One for each publisher's host, or none.
   std::vector<ReaderDescription> readers;
   std::vector<Fault> faults;

@@ -33,6 +33,7 @@ inline constexpr Rule kFailoverTimeRule{"P5", "failover_time", true};
 inline constexpr Rule kFalseFailoverRule{"P5", "false_failover", true};
 inline constexpr Rule kEpochStabilityRule{"P5", "epoch_stability", true};
 inline constexpr Rule kFreshAgeRule{"P6", "fresh_age"};
+inline constexpr Rule kStatusCallbackRule{"P6", "status_callback"};
 inline constexpr Rule kFreshValueRule{"P7", "fresh_value"};
 inline constexpr Rule kValidityRule{"P7", "validity"};
 inline constexpr Rule kLostStateRule{"P7", "lost_state"};

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 
 from .cluster import Cluster
 from .injector import FAILOVER_LIMIT_NS, FaultEvent
+from .link_faults import FEED_PORT_OFFSETS
 from .report import Report, add_violation
 from .system import MILLISECOND_NS, SECOND_NS, ScenarioError, get_time_ns
 from .topology import get_max_age_ns, get_takeover_timeout_ns
@@ -49,11 +50,21 @@ def describe_fault(cluster: Cluster, event: FaultEvent, events: Sequence[FaultEv
     return fault | (describe_failover(cluster, event, events) if event.stops_active_publisher else {})
 
 
-def find_complete_feed_time_ns(cluster: Cluster, events: Sequence[FaultEvent]) -> int | None:
-    """Return the earliest time from which one publisher ran to the end, with no fault on it or on its feed."""
+def split_at_overflows(start_ns: int, overflows: Iterable[tuple[int, int]]) -> list[Report]:
+    """Return the intervals from start_ns on that contain no overflow. The last one has no end."""
+    intervals: list[Report] = []
+    for before_ns, after_ns in overflows:
+        if before_ns > start_ns:
+            intervals.append({"start_ns": start_ns, "end_ns": before_ns})
+        start_ns = max(start_ns, after_ns)
+    return [*intervals, {"start_ns": start_ns}]
+
+
+def list_complete_feed_intervals(cluster: Cluster, events: Sequence[FaultEvent]) -> list[Report]:
+    """Return the intervals after the last fault on a publisher or on its feed in which one line lost nothing."""
     if any("feed" in series.traffic for series in cluster.scenario.faults):
-        return None
-    times_ns = []
+        return []
+    intervals = []
     for plan in cluster.topology.list_processes("publisher"):
         names = {plan.name, plan.host_name, *(feeder.name for feeder in cluster.topology.list_processes("feeder"))}
         own_events = [event for event in events if event.kind in ("feed_gap", "overload") or names & {*event.targets}]
@@ -63,8 +74,9 @@ def find_complete_feed_time_ns(cluster: Cluster, events: Sequence[FaultEvent]) -
             if event.end_ns is not None
         ]
         if len(end_times_ns) == len(own_events):
-            times_ns.append(max([*end_times_ns, cluster.feed_overflow_times_ns.get(plan.name, 0)]))
-    return min(times_ns, default=None)
+            for offset in FEED_PORT_OFFSETS:
+                intervals += split_at_overflows(max(end_times_ns, default=0), cluster.feed_overflows[plan.name, offset])
+    return intervals
 
 
 def list_publisher_intervals(cluster: Cluster) -> list[Report]:
@@ -102,7 +114,7 @@ def describe_run(cluster: Cluster, events: Sequence[FaultEvent]) -> Report:
             if incarnation.record_path.exists()
         ],
         "faults": [describe_fault(cluster, event, events) for event in events],
-        "complete_feed_since_ns": find_complete_feed_time_ns(cluster, events),
+        "complete_feed_intervals": list_complete_feed_intervals(cluster, events),
         "checks_epoch_stability": not cluster.options.is_scaled_down,
         "publisher_intervals": list_publisher_intervals(cluster),
     }

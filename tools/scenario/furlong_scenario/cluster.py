@@ -65,7 +65,8 @@ class Cluster:
         ]
         self.local_host = topology.list_hosts("publisher")[0]  # The active publisher's, when the workload starts.
         self.crashes: list[str] = []
-        self.feed_overflow_times_ns: dict[str, int] = {}  # By publisher: when the kernel had last dropped feed.
+        # By publisher and feed port: the times of two consecutive samples between which the kernel dropped feed.
+        self.feed_overflows: dict[tuple[str, int], list[tuple[int, int]]] = defaultdict(list)
         self.base_port: int = scenario.cluster.get("network", {}).get("base_port", DEFAULT_BASE_PORT)
         self.placements = defaultdict(Placement, place_processes(topology) if options.is_pinned else {})
         self.is_udp_feed = scenario.workload.input != "api"

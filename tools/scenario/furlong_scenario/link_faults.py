@@ -143,6 +143,8 @@ class LinkFaults:
             "feed": ", ".join(str(self.base_port + offset) for offset in FEED_PORT_OFFSETS),
         }
         match = f"udp dport {{ {', '.join(ports[kind] for kind in set(traffic))} }}"
+        if rule.series.group:
+            match += f" ip daddr {rule.series.group}"
         if rule.sources:
             match += f" ip saddr {{ {', '.join(self.hosts[name].address for name in rule.sources)} }}"
         return match

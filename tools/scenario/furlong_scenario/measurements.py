@@ -39,21 +39,25 @@ def count_socket_drops(process_id: int) -> Counter[int]:
 
 
 async def record_feed_overflows(cluster: Cluster, feed_end: asyncio.Event) -> None:
-    """Only a scenario that sets the socket buffers' size counts an overflow of both lines as a feed fault."""
-    ports = [cluster.base_port + offset for offset in FEED_PORT_OFFSETS]
-    first_times_ns: dict[tuple[int, int, int], int] = {}  # By process id, port and drop count.
+    """Only a scenario that sets the socket buffers' size counts an overflow as a feed fault."""
+    drop_counts: Counter[tuple[int, int]] = Counter()  # By process id and port.
     is_running = "socket_buffer_bytes" in cluster.scenario.cluster.get("network", {})
+    previous_sample_ns = 0
     while is_running:
         await asyncio.sleep(0.02)
         is_running = not feed_end.is_set()
+        sample_ns = get_time_ns()
         for plan in cluster.topology.list_processes("publisher"):
-            if (process_id := cluster.processes[plan.name].process_id) is not None:
-                with suppress(OSError):  # It has just ended.
-                    counts = count_socket_drops(process_id)
-                    cluster.feed_overflow_times_ns[plan.name] = min(
-                        first_times_ns.setdefault((process_id, port, count), get_time_ns() if count else 0)
-                        for port, count in ((port, counts[port]) for port in ports)
-                    )
+            if (process_id := cluster.processes[plan.name].process_id) is None:
+                continue
+            with suppress(OSError):  # It has just ended.
+                counts = count_socket_drops(process_id)
+                for offset in FEED_PORT_OFFSETS:
+                    port = cluster.base_port + offset
+                    if counts[port] > drop_counts[process_id, port]:
+                        drop_counts[process_id, port] = counts[port]
+                        cluster.feed_overflows[plan.name, offset].append((previous_sample_ns, get_time_ns()))
+        previous_sample_ns = sample_ns
 
 
 def measure_processes(cluster: Cluster, first: UsageSample, last: UsageSample) -> Report:

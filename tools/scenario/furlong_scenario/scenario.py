@@ -4,6 +4,7 @@ import re
 import tomllib
 from collections.abc import Sequence
 from decimal import Decimal
+from ipaddress import IPv4Address
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
 
@@ -22,7 +23,7 @@ MAX_HOST_COUNT = 1000  # A Linux bridge has at most 1,023 ports.
 NAME_PATTERN = re.compile(r"[a-z][a-z0-9-]{0,23}")
 
 # The keys that each kind of fault accepts, besides the keys that say when it happens.
-LINK_KEYS = {"hosts", "peers", "direction", "traffic"}
+LINK_KEYS = {"hosts", "peers", "direction", "traffic", "group"}
 KEYS_BY_FAULT_KIND: dict[str, set[str]] = {
     "pause": {"processes"},
     "slow": {"processes", "update_delay", "run_fraction"},
@@ -155,6 +156,7 @@ class FaultSeries(Model):
     peers: list[StrictStr] = []
     direction: Literal["in", "out", "both"] | None = None
     traffic: list[Literal["live", "recovery", "feed"]] = ["live", "recovery"]
+    group: IPv4Address | None = None
     probability: float = Field(1, gt=0, le=1)
     correlated: StrictBool = False
     delay_ns: int = MILLISECOND_NS

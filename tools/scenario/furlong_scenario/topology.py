@@ -13,6 +13,7 @@ UNPINNED_CORE_COUNT = 2  # For the runner, the kernel and every sleeping process
 SCALED_RATE_PER_CORE = 100_000
 SCALED_MAX_AGE_NS = 50 * MILLISECOND_NS
 SCALED_INSTRUMENTS_PER_CORE = 5000
+MIN_DEFAULT_TAKEOVER_TIMEOUT_NS = 20 * MILLISECOND_NS  # A shorter timeout needs isolated CPUs.
 Role = Literal["publisher", "receiver", "recovery", "reader", "feeder"]
 
 
@@ -93,7 +94,7 @@ def plan_topology(scenario: Scenario) -> Topology:
 def get_takeover_timeout_ns(scenario: Scenario) -> int:
     if timeout := scenario.cluster.get("failover", {}).get("takeover_timeout"):
         return parse_duration_ns("cluster.failover.takeover_timeout", timeout)
-    return min(3 * max(get_max_age_ns(scenario), MILLISECOND_NS), 50 * MILLISECOND_NS)
+    return min(max(get_max_age_ns(scenario) // 4, MIN_DEFAULT_TAKEOVER_TIMEOUT_NS), 50 * MILLISECOND_NS)
 
 
 def get_max_age_ns(scenario: Scenario) -> int:
@@ -127,6 +128,8 @@ def scale_down(scenario: Scenario, core_count: int) -> tuple[Scenario, str]:
             series.at_update = int(series.at_update * rate_factor)
     max_age_ns = max(get_max_age_ns(scenario), SCALED_MAX_AGE_NS)
     scaled.cluster["max_age"] = f"{max_age_ns}ns"
+    if get_takeover_timeout_ns(scaled) < MIN_DEFAULT_TAKEOVER_TIMEOUT_NS:
+        del scaled.cluster["failover"]["takeover_timeout"]
     scaled.cluster.setdefault("network", {})["idle_sleep"] = "1ms"
     scaled.cluster.setdefault("recovery", {})["request_timeout"] = "20ms"
     topology = plan_topology(scaled)

@@ -51,9 +51,10 @@ void Recorder::poll(std::uint32_t min_query_count) {
   const std::uint32_t instrument_count = subscriber_.get_instrument_count();
   has_state_event_ = false;
   const std::size_t update_count = subscriber_.poll(*this);
+  record_deadline();
   if (subscriber_.get_epoch() > epoch_) append_continuation(subscriber_.get_epoch());
   // A subscriber starts stale without a callback, and its time to blind counts from its first poll.
-  if (!status_) on_status(Status::kStale);
+  if (!has_status_record_) append_status(Status::kStale);
   const EventTime time = time_pending_deliveries();
   if (update_count > 0 && !has_state_event_ && instrument_count == subscriber_.get_instrument_count()) {
     header_.data_path_allocation_count += get_allocation_count() - allocation_count;
@@ -81,6 +82,7 @@ void Recorder::finish() {
 
 // The latency of a change is the age of its quote.
 void Recorder::on_change(const InstrumentState& state, const Change& change) {
+  record_deadline();
   if (change.epoch > epoch_) append_continuation(change.epoch);
   std::int64_t now_ns = read_clock_ns();
   update_count_ += change.update_count;
@@ -103,6 +105,7 @@ void Recorder::on_change(const InstrumentState& state, const Change& change) {
 }
 
 void Recorder::on_gap(const Gap& gap) {
+  record_deadline();
   if (gap.is_part_of_snapshot()) return;  // The snapshot has the validity of each field.
   const EventTime time = time_pending_deliveries();
   freshness_.flush();
@@ -115,6 +118,7 @@ void Recorder::on_gap(const Gap& gap) {
 }
 
 void Recorder::on_snapshot(const Snapshot& snapshot) {
+  record_deadline();
   const EventTime time = time_pending_deliveries();
   freshness_.flush();
   epoch_ = snapshot.epoch;
@@ -136,7 +140,16 @@ void Recorder::append_continuation(const Epoch& epoch) {
 }
 
 void Recorder::on_status(Status status) {
-  if (std::exchange(status_, status) == status) return;  // A repetition does not restart the time to blind.
+  const EventTime time = time_pending_deliveries();
+  const std::int64_t previous_status_ns = std::exchange(status_time_ns_, time.time_ns);
+  const std::int64_t deadline_ns = std::exchange(fresh_until_ns_, kNeverFreshNs);
+  if (std::exchange(status_, status) != status) return append_status(status);
+  records_.append(RepeatedStatusRecord{time, status, previous_status_ns,
+                                       deadline_ns == kNeverFreshNs ? deadline_ns : deadline_ns - clock_offset_ns_});
+}
+
+void Recorder::append_status(Status status) {
+  has_status_record_ = true;
   records_.append(StatusRecord{time_pending_deliveries(), status});
   store_word(header_.status, static_cast<std::int64_t>(status));
 }

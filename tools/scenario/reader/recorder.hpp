@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -29,6 +30,7 @@ class Recorder {
     if (delivery.epoch.counter > epoch_.counter) [[unlikely]] {
       append_continuation(delivery.epoch);
     }
+    record_deadline();
     if (is_timing_each_) callback_times_ns_[pending_count_] = read_clock_ns();
     const std::uint64_t sequence = delivery.sequence;
     const std::uint32_t index = pending_count_;
@@ -60,6 +62,12 @@ class Recorder {
   [[nodiscard]] std::int64_t read_clock_ns() const noexcept { return get_time_ns() - clock_offset_ns_; }
   [[nodiscard]] DeliveryTotals get_totals() const noexcept { return {update_count_, digest_}; }
 
+  // Called in each callback and after each poll. A live subscriber may repeat no status, whatever its deadline.
+  void record_deadline() noexcept {
+    if (status_ == Status::kLive) return;
+    fresh_until_ns_ = std::max(fresh_until_ns_, subscriber_.get_fresh_until_ns());
+  }
+  void append_status(Status status);
   void end_batch();
   void append_continuation(const Epoch& epoch);
   // Reads the clock and records the latency of the pending deliveries.
@@ -104,7 +112,10 @@ class Recorder {
   std::int64_t next_memory_sample_ns_ = 0;
   std::uint32_t order_error_count_ = 0;
   std::uint32_t recorded_symbol_count_ = 0;
-  std::optional<Status> status_;
+  std::int64_t status_time_ns_ = 0;              // Of the last on_status.
+  std::int64_t fresh_until_ns_ = kNeverFreshNs;  // The latest deadline since then, on this process's clock.
+  Status status_ = Status::kStale;
+  bool has_status_record_ = false;
   bool has_state_event_ = false;  // The current poll had an event for which this class allocates.
   std::vector<std::uint8_t> state_tail_;
 };

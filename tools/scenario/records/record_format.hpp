@@ -41,6 +41,7 @@ enum class RecordType : std::uint32_t {
   kContinuation,
   kTimeSamples,
   kChange,
+  kRepeatedStatus,
 };
 
 // Running totals over every update that a reader was given.
@@ -120,6 +121,15 @@ struct StatusRecord {
   static constexpr RecordType kType = RecordType::kStatus;
   EventTime time;
   Status status{};
+};
+
+// on_status passed the status that the subscriber already had. The time to blind does not restart.
+struct RepeatedStatusRecord {
+  static constexpr RecordType kType = RecordType::kRepeatedStatus;
+  EventTime time;
+  Status status{};
+  std::int64_t previous_status_ns = 0;          // The time of the previous on_status.
+  std::int64_t fresh_until_ns = kNeverFreshNs;  // The subscriber's latest deadline since then.
 };
 
 enum class FreshSource : std::uint32_t { kQuote, kTrade, kVolume, kTradingStatus, kLiveStatus, kDelivery };
