@@ -301,8 +301,12 @@ class Reader {
 
 void run_reader(const Options& options) {
   std::signal(SIGTERM, [](int) { is_stopping = 1; });
-  std::signal(SIGUSR1, [](int) { is_slow = 1; });
-  std::signal(SIGUSR2, [](int) { is_slow = 0; });
+  // Both can be pending at once. Without the mask, SIGUSR1's handler would run last and leave the reader slow.
+  struct sigaction action {};
+  action.sa_handler = [](int number) { is_slow = number == SIGUSR1 ? 1 : 0; };
+  action.sa_flags = SA_RESTART;
+  sigfillset(&action.sa_mask);
+  for (const int number : {SIGUSR1, SIGUSR2}) sigaction(number, &action, nullptr);
   Reader(options).run_until_stopped();
 }
 

@@ -149,6 +149,7 @@ TEST(DbnMerge, CaptureWithEveryTradeTwiceCountsEachOnceButRareEqualFillsCount) {
 
 TEST(DbnMerge, PairsThatCanBeEqualFillsOrTwoSchemasAreRefused) {
   EXPECT_THAT([] { merge_files({build_capture({{2, 2}})}); }, throws_error("a file of its own"));
+  EXPECT_THAT([] { merge_files({build_capture({{2, 2}, {1, 4}})}); }, throws_error("a file of its own"));
   EXPECT_THAT([] { merge_files({build_capture({{100, 1}, {100, 2}})}); }, throws_error("a file of its own"));
 
   std::array<int, 2> descriptors{};

@@ -66,7 +66,7 @@ bool run_segment_input(FuzzInput input) {
   use_segment(memory, readers, table);
   publish_updates(input, host, 128);
 
-  // The writer has died, since a running one trusts what it wrote.
+  // The writer has died. running_writer_damage_test.cpp covers damage under a running one.
   for (int round = 0; round < 4 && !input.is_exhausted(); ++round) {
     damage_segment(input, memory);
     use_segment(input.read_one_in(16) ? memory.first(input.read_below(memory.size())) : memory, readers, table);

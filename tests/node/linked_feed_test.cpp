@@ -306,5 +306,17 @@ TEST_F(LinkedFeedTest, LongRunOfMessagesWithoutUpdatesCostsNoGap) {
   expect_failover_without_a_gap();
 }
 
+TEST_F(LinkedFeedTest, MessagesWithoutUpdatesThatLapTheRingCostNoField) {
+  open_session(100);
+  for (int index = 0; index < 100'000; ++index) publish_message({});
+  publish_message({make_trade(0, 0, {100, 1}), make_bid(101)});
+  for (int index = 0; index < 100'000; ++index) publish_message({});
+  ASSERT_TRUE(poll_until([&] { return get_fresh_bid() == 101 && has_ready_standby(); }));
+  EXPECT_EQ(subscriber_->get_fresh_volume(kInstrument), 1U);
+  EXPECT_EQ(std::ranges::count(gap_causes_, GapCause::kFeedGap), 0);
+  gap_causes_.clear();
+  expect_failover_without_a_gap();
+}
+
 }  // namespace
 }  // namespace furlong

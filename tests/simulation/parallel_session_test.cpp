@@ -128,6 +128,39 @@ TEST_F(ParallelSessions, StandbyWithOtherIdsAndEarlierSourceTimesTakesOverInAQui
   EXPECT_EQ(subscriber_->get_fresh_volume({0}), 5000U);
 }
 
+// The feed states no status and no volume before the crash. The parameter gives the standby other ids and times.
+class ParallelSessionsWithoutSummary : public ParallelSessions, public testing::WithParamInterface<bool> {
+ protected:
+  void run_through_failover() {
+    has_status_ = false;
+    if (GetParam()) {
+      handlers_[1] = {.instrument_id = 3, .source_time_offset_ns = -1};
+      quiet_start_ns_ = 900 * kMillisecondNs;
+    }
+    run_until(kSecondNs);
+    crash_first_publisher();
+    run_until(1100 * kMillisecondNs);
+  }
+};
+
+TEST_P(ParallelSessionsWithoutSummary, ReplayKeepsTheVolume) {
+  is_replay_ = true;
+  run_through_failover();
+  EXPECT_EQ(subscriber_->get_fresh_volume({0}), 5000U);
+}
+
+TEST_P(ParallelSessionsWithoutSummary, UnsequencedFeedHasNoVolumeUntilItStatesOne) {
+  run_through_failover();
+  EXPECT_EQ(subscriber_->get_status(), Status::kLive);
+  EXPECT_FALSE(subscriber_->get_fresh_volume({0}));
+  has_status_ = true;
+  restatement_time_ns_ = summary_time_ns_ = now_ns_;
+  run_until(now_ns_ + 10 * kMillisecondNs);
+  EXPECT_EQ(subscriber_->get_fresh_volume({0}), 5000U);
+}
+
+INSTANTIATE_TEST_SUITE_P(HasOtherIds, ParallelSessionsWithoutSummary, testing::Bool());
+
 TEST_F(ParallelSessions, ReplayThatStartedLateWaitsUntilItHasCaughtUp) {
   is_replay_ = true;
   has_status_ = false;
