@@ -11,8 +11,9 @@ origin times that never decrease within an epoch, which defeated a first attempt
 it writes an older time. A standby retains no time of an untimed heartbeat.
 
 **Cost.** One epoch change without a gap. A feed that stayed late then had one for each message (seed 1575). So after such a message, untimed
-heartbeats prove nothing for 50 ms, and count as twice as late as the last message, until one is timely or none has come for 800 ms. A quiet market can
-therefore be stale for 800 ms after a delay has ended.
+heartbeats prove nothing for 50 ms, and count as a quarter later than the last message, until one is timely or none has come for 800 ms. A quiet market can
+therefore be stale for 800 ms after a delay has ended. A margin of 100% did that for a message that was itself fresh, which
+`publisher/one_late_message_stales_quiet_market.py` found (`QuietLinkedFeed.MessageThatIsLateWithinMaxAge*`).
 
 **Test.** The tests of `LateUntimedHeartbeat` and `AmbiguousFeed.LateMessageAfterAnUntimedHeartbeatIsNotFresh`. The age checker's allowance for
 later runs is deleted. With that checker, seed 60521946 fails without the fix. The two other seeds no longer draw the trigger. All three pass, and so

@@ -12,6 +12,15 @@ namespace furlong {
 class Publisher::Implementation : public PublisherNode {
  public:
   using PublisherNode::PublisherNode;
+  Implementation(const Implementation&) = delete;
+  Implementation& operator=(const Implementation&) = delete;
+  ~Implementation() {
+    if (!is_sequenced_) return;
+    static_cast<void>(admit_call(get_time_ns(), 0, [](FeedAdmission& admission, std::int64_t now_ns) {
+      admission.publish_held_jump(now_ns);
+      return PublishResult::kAccepted;
+    }));
+  }
 
   template <auto Admit, typename Call>
   PublishResult publish_sequenced(const Call& call, std::int64_t arrival_time_ns, std::size_t update_count) noexcept {

@@ -1,6 +1,7 @@
 // Feeds whose messages also fit another history, in which the opposite decision is right.
 
 #include "feed/linked_admission_fixture.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -37,6 +38,18 @@ TEST_F(AmbiguousFeed, TrueJumpKeepsNothingFreshAndLosesNoMessage) {
   now_ns_ += kSecondNs;
   EXPECT_EQ(admit_heartbeat(1'000'003), kAccepted);
   EXPECT_EQ(get_valid_bid(), 101);
+}
+
+TEST_F(AmbiguousFeed, LossAfterAHeldJumpInvalidatesItsUpdates) {
+  ASSERT_EQ(admit_message(1, make_opening(100)), kAccepted);
+  ASSERT_EQ(admit_message(1'000'002, make_opening(101)), kAccepted);
+  admission_.report_loss(now_ns_);
+  ASSERT_EQ(admit_message(1'000'003, {}), kAccepted);
+  EXPECT_EQ(get_valid_bid(), std::nullopt);
+  ASSERT_EQ(admit_message(2'000'000, make_opening(102)), kAccepted);
+  ASSERT_EQ(admit_message(0, {make_bid(103)}), kInvalidSequence);
+  ASSERT_EQ(admit_message(2'000'001, {}), kAccepted);
+  EXPECT_EQ(get_valid_bid(), std::nullopt);
 }
 
 TEST_F(AmbiguousFeed, TimestampJitterAtASnapshotStartIsNoConflict) {
@@ -81,6 +94,26 @@ TEST_F(QuietLinkedFeed, HeartbeatsSkipAHoleOnlyAfterAStatedLoss) {
   admission_.report_loss(now_ns_);
   EXPECT_EQ(admit_heartbeats_for_a_second(5), kAccepted);
   EXPECT_EQ(sink_.get_origin_time_ns(), now_ns_);
+}
+
+TEST_F(QuietLinkedFeed, HeartbeatsApplyARestatementAtTheStartOfTheNextSession) {
+  session_start_ns_ = get_feed_time_ns();
+  ASSERT_EQ(admit_restatement(1, make_opening(101)), kAccepted);
+  static_cast<void>(admit_heartbeats_for_a_second(1));
+  test_support::expect_failure("next-session-heartbeats", [&] { EXPECT_EQ(get_valid_bid(), 101); });
+}
+
+TEST_F(QuietLinkedFeed, MessageThatIsLateWithinMaxAgeLeavesLaterHeartbeatsFresh) {
+  sink_.config.max_age_ns = 20 * kMillisecondNs;
+  const auto admit_untimed_heartbeat = [&](std::uint64_t next_sequence) {
+    now_ns_ += 100 * kMillisecondNs;
+    return admission_.admit_heartbeat({session_start_ns_, next_sequence, kNoFeedTime, now_ns_}, now_ns_);
+  };
+  ASSERT_EQ(admit_untimed_heartbeat(2), kAccepted);
+  feed_delay_ns_ = 18 * kMillisecondNs;
+  ASSERT_EQ(admit_message(2, {make_bid(101)}), kAccepted);
+  ASSERT_EQ(admit_untimed_heartbeat(3), kAccepted);
+  EXPECT_LT(now_ns_ - sink_.get_origin_time_ns(), sink_.config.max_age_ns);
 }
 
 TEST_F(AmbiguousFeed, PastResetRefusesOnlyWhatArrivedBeforeIt) {

@@ -129,10 +129,8 @@ inline bool FeedAdmission::resolve_held_jump(const FeedBatch& call, std::int64_t
   if (held_jump_.is_empty() || static_cast<std::uint64_t>(call.session_start_ns) != position_.session_id) [[likely]]
     return true;
   const FeedBatch& held = held_jump_.get_call();
-  const std::uint64_t message_count = held_jump_.get_message_count();
-  if (call.first_sequence >= held.first_sequence + message_count) {
-    held_jump_.clear();
-    static_cast<void>(publish_numbered(held, message_count, now_ns));
+  if (call.first_sequence >= held.first_sequence + held_jump_.get_message_count()) {
+    publish_held_jump(now_ns);
     return true;
   }
   const bool is_refuted = call.feed_time_ns == kNoFeedTime ? call.first_sequence == position_.next_sequence
@@ -142,6 +140,13 @@ inline bool FeedAdmission::resolve_held_jump(const FeedBatch& call, std::int64_t
   counters_[Counter::kUpdatesRejected].add(held.updates.size());
   report_refusal(position_.session_id, now_ns);
   return true;
+}
+
+void FeedAdmission::publish_held_jump(std::int64_t now_ns) noexcept {
+  if (held_jump_.is_empty()) return;
+  const std::uint64_t message_count = held_jump_.get_message_count();
+  held_jump_.clear();
+  static_cast<void>(publish_numbered(held_jump_.get_call(), message_count, now_ns));
 }
 
 inline PublishResult FeedAdmission::publish_numbered(const FeedBatch& call, std::uint64_t message_count,
@@ -212,8 +217,8 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
     times_.arrival_ns = std::max(times_.arrival_ns, std::min(call.arrival_time_ns, now_ns));
     // Unless the market is quiet, it was in the same backlog as the last message. Each message that lowers the origin
     // time costs an epoch, so after one a lasting delay gets a margin, and heartbeats prove nothing for kMinQuietNs.
-    const std::int64_t delay_ns =
-        is_quiet ? 0 : std::min(excess_delay_ns_ * (is_delay_lasting ? 2 : 1), kMaxTimeNs / 2);
+    const std::int64_t margin_ns = is_delay_lasting ? excess_delay_ns_ / 4 : 0;
+    const std::int64_t delay_ns = is_quiet ? 0 : std::min(excess_delay_ns_ + margin_ns, kMaxTimeNs / 2);
     const std::int64_t origin_ns = std::min(call.arrival_time_ns, now_ns) - delay_ns;
     if (call.arrival_time_ns - late_heartbeat_ns_ > kMinQuietNs)
       times_.origin_ns = std::max(times_.origin_ns, origin_ns);
@@ -281,6 +286,7 @@ void FeedAdmission::report_forwarded_gap(std::span<const Update> updates, std::i
 }
 
 void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
+  publish_held_jump(now_ns);  // The loss follows it.
   has_stated_loss_ = true;
   pending_restatements_.discard_session(position_.session_id);  // They may lack the lost updates.
   if (position_.session_id == 0 || (is_private_session(position_.session_id) && is_empty(position_))) {
@@ -294,6 +300,7 @@ void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
 void FeedAdmission::report_refusal(std::uint64_t session_id, std::int64_t now_ns) noexcept {
   if (session_id == 0) return;
   if (session_id == position_.session_id) {
+    publish_held_jump(now_ns);
     pending_restatements_.discard_session(session_id);
     sink_.apply_gap(position_.next_sequence, now_ns);
   } else if (!is_private_session(session_id) && !is_earlier({session_id, 2}, position_)) {

@@ -38,6 +38,8 @@ class FeedAdmission {
   PublishResult admit_restatement(const FeedRestatement& restatement, std::int64_t now_ns) noexcept;
   // A feed gap without missing sequences. Before the first session, it waits for that.
   void report_loss(std::int64_t now_ns) noexcept;
+  // Stops waiting for the call that would confirm a far jump in the sequence.
+  void publish_held_jump(std::int64_t now_ns) noexcept;
   void forget_best_delay() noexcept;  // For an operator's statement that the source's clock went back.
   void add_clock_sample(const SourceClockSample& sample) noexcept {
     if (static_cast<std::uint64_t>(sample.session_start_ns) == position_.session_id) delay_.add_clock_sample(sample);
