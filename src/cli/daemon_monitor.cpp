@@ -14,7 +14,7 @@ namespace furlong {
 
 DaemonMonitor::DaemonMonitor(const Config& config, const HostConfig& host, Role role,
                              std::function<void()> periodic_task)
-    : config_(config), host_(host), role_(role), periodic_task_(std::move(periodic_task)) {
+    : progress_(config.cluster), config_(config), host_(host), role_(role), periodic_task_(std::move(periodic_task)) {
   configure_daemon_logging(fmt::format("{} {}", get_name(role), host.name));
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run_thread(stop_token); });
 }
@@ -39,7 +39,7 @@ void DaemonMonitor::run_thread(const std::stop_token& stop_token) {
   std::int64_t next_keepalive_ns = 0;
   for (std::uint64_t count = 1; !stop_token.stop_requested(); ++count) {
     const std::int64_t now_ns = get_time_ns();
-    if (timeout_ns > 0 && now_ns >= next_keepalive_ns && has_progress_.exchange(false, std::memory_order_relaxed)) {
+    if (timeout_ns > 0 && now_ns >= next_keepalive_ns && progress_.check_liveness(timeout_ns, now_ns)) {
       notifier_.send_state("WATCHDOG=1");
       next_keepalive_ns = now_ns + timeout_ns / 8;
     }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
@@ -8,6 +7,7 @@
 #include <thread>
 
 #include "config/config.hpp"
+#include "node/loop_progress.hpp"
 #include "node/metrics.hpp"
 #include "os/service_notification.hpp"
 
@@ -22,15 +22,14 @@ class DaemonMonitor {
   DaemonMonitor(const Config& config, const HostConfig& host, Role role, std::function<void()> periodic_task = {});
 
   void report_ready();
-  // One store, to a cache line that the monitor's thread touches a few times a second.
-  void report_progress() noexcept { has_progress_.store(true, std::memory_order_relaxed); }
+  void report_progress() noexcept { progress_.report_pass(); }
 
  private:
   void run_thread(const std::stop_token& stop_token);
   void start_exporter();
 
-  alignas(64) std::atomic<bool> has_progress_{false};
-  alignas(64) const Config& config_;
+  LoopProgress progress_;
+  const Config& config_;
   const HostConfig& host_;
   Role role_;
   std::function<void()> periodic_task_;

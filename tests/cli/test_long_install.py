@@ -1,24 +1,55 @@
+"""A pass of the main loop can take as long as the largest table needs, and no longer."""
+
+import ctypes
+import os
+import socket
+import time
+
 import pytest
-from support.loopback_cluster import wait_until
 
-MAX_INSTRUMENT_LIMIT = 16_777_214
-WATCHDOG_TIMEOUT_NS = 1_000_000_000
+PTRACE_DETACH = 17
+PTRACE_SEIZE = 0x4206
+PTRACE_INTERRUPT = 0x4207
+WATCHDOG_TIMEOUT_SECONDS = 0.1
 
 
-# The limit itself needs 25 GB of memory, so the longest pass is extrapolated from a smaller table.
-@pytest.mark.xfail(reason="watchdog-long-install", raises=AssertionError, strict=False)
-def test_install_of_the_largest_table_fits_the_watchdog_timeout(cluster):
-    instrument_count = 500_000
-    cluster.remove_standby()
-    cluster.replace_feed_table(
-        f'[feed]\nsource = "generator"\ninstrument_count = {instrument_count}\nrate = 1000\nburst_rate = 1000'
-    )
-    cluster.edit_config("max_instruments = 4096", f"max_instruments = {instrument_count}")
-    for role in ("publisher", "recovery"):
-        cluster.start_daemon(role, "alpha")
-    cluster.wait_for_fresh_price("alpha")
-    wait_until(lambda: cluster.get_counter("alpha", "publisher", "sequence") > instrument_count, "the opening ends")
-    cluster.start_daemon("receiver", "gamma")
-    cluster.wait_for_fresh_price("gamma")
-    max_duty_cycle_ns = cluster.get_counter("gamma", "receiver", "max_duty_cycle_ns")
-    assert max_duty_cycle_ns * MAX_INSTRUMENT_LIMIT / instrument_count < WATCHDOG_TIMEOUT_NS
+def trace_thread(request, thread_id):
+    libc = ctypes.CDLL(None, use_errno=True)
+    assert libc.ptrace(request, thread_id, None, None) == 0, os.strerror(ctypes.get_errno())
+
+
+def receive_keepalive_times(manager):
+    """Returns when none has come for 1 s."""
+    manager.settimeout(1)
+    start_time = time.monotonic()
+    times = [0]
+    try:
+        while times[-1] < 20:
+            if manager.recv(256) == b"WATCHDOG=1":
+                times.append(time.monotonic() - start_time)
+    except TimeoutError:
+        pass
+    return times
+
+
+# The largest table needs 25 GB of memory, so a stopped main thread stands for the pass. An install of 2,000,000
+# instruments takes 0.3 s on an idle machine.
+@pytest.mark.parametrize(("role", "host"), [("receiver", "gamma"), ("recovery", "alpha")])
+def test_keepalives_continue_for_the_time_of_an_install(cluster, role, host):
+    cluster.edit_config("max_instruments = 4096", "max_instruments = 2000000")
+    socket_path = str(cluster.directory / "notify")
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind(socket_path)
+        manager.settimeout(60)
+        environment = {"NOTIFY_SOCKET": socket_path, "WATCHDOG_USEC": str(int(WATCHDOG_TIMEOUT_SECONDS * 1e6))}
+        daemon = cluster.start_daemon(role, host, environment)
+        while manager.recv(256) != b"WATCHDOG=1":
+            pass
+        trace_thread(PTRACE_SEIZE, daemon.pid)
+        trace_thread(PTRACE_INTERRUPT, daemon.pid)
+        os.waitpid(daemon.pid, 0)
+        try:
+            times = receive_keepalive_times(manager)
+        finally:
+            trace_thread(PTRACE_DETACH, daemon.pid)
+    assert 0.6 < times[-1] < 10
