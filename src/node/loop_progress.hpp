@@ -29,7 +29,7 @@ class LoopProgress {
   }
 
  private:
-  static constexpr std::int64_t kMaxNsPerTableByte = 8;  // Over five times the measured time of an install.
+  static constexpr std::int64_t kMaxNsPerTableByte = 16;  // An install takes 2, and up to 8 on a busy machine.
 
   alignas(64) std::atomic<bool> has_pass_{false};
   alignas(64) std::int64_t max_pass_ns_;

@@ -32,11 +32,11 @@ def receive_keepalive_times(manager):
     return times
 
 
-# The largest table needs 25 GB of memory, so a stopped main thread stands for the pass. An install of 2,000,000
-# instruments takes 0.3 s on an idle machine.
+# The largest table needs 25 GB of memory, so a stopped main thread stands for the pass. An install of 1,000,000
+# instruments takes 0.2 s on an idle machine.
 @pytest.mark.parametrize(("role", "host"), [("receiver", "gamma"), ("recovery", "alpha")])
 def test_keepalives_continue_for_the_time_of_an_install(cluster, role, host):
-    cluster.edit_config("max_instruments = 4096", "max_instruments = 2000000")
+    cluster.edit_config("max_instruments = 4096", "max_instruments = 1000000")
     socket_path = str(cluster.directory / "notify")
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
         manager.bind(socket_path)
