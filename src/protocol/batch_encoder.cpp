@@ -29,7 +29,8 @@ std::size_t BatchEncoder::get_max_update_count() const noexcept {
 }
 
 void BatchEncoder::begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address,
-                              std::uint64_t stream_flags) noexcept {
+                              std::uint64_t stream_flags, std::int64_t send_time_ns) noexcept {
+  send_time_ns_ = send_time_ns;
   data_header_.feed_flags = static_cast<std::uint16_t>(stream_flags & (kFeedFaultFlags | kStoppedFlag));
   data_header_.header.type = type;
   data_header_.header.epoch = epoch;
@@ -84,6 +85,7 @@ void BatchEncoder::end_datagram() noexcept {
 void BatchEncoder::begin_datagram(std::uint64_t first_sequence, std::int64_t origin_time_ns) noexcept {
   data_header_.first_sequence = first_sequence;
   data_header_.base.origin_time_ns = origin_time_ns;
+  SenderDelay::from_ns(send_time_ns_ - origin_time_ns).write_to(data_header_.feed_flags);
   datagram_end_ = size_ + data_datagram_size_;
   append_bytes(std::as_bytes(std::span(&data_header_, 1)));
 }

@@ -12,8 +12,9 @@ class BatchEncoder {
  public:
   explicit BatchEncoder(const ClusterConfig& config);
 
+  // send_time_ns is on the clock of the origin times.
   void begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address = 0,
-                  std::uint64_t stream_flags = 0) noexcept;
+                  std::uint64_t stream_flags = 0, std::int64_t send_time_ns = kNoTimeNs) noexcept;
   // Adds updates, which must have consecutive sequences, until the batch is full. Returns their number.
   [[nodiscard]] std::size_t add_updates(std::span<const RecordLine> updates) noexcept;
   // There must be room.
@@ -52,6 +53,7 @@ class BatchEncoder {
   std::size_t chunk_datagram_size_;
   std::size_t max_data_batch_size_;
   DataHeader data_header_;
+  std::int64_t send_time_ns_ = kNoTimeNs;
   std::vector<std::byte> buffer_;
   std::size_t size_ = 0;
   std::size_t datagram_end_ = 0;       // Of the open data datagram, or 0.

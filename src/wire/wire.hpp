@@ -11,6 +11,7 @@
 #include "furlong/instrument_state.hpp"
 #include "segment/stream_state.hpp"
 #include "wire/range_set.hpp"
+#include "wire/sender_delay.hpp"
 #include "wire/state_codec.hpp"
 #include "wire/update_codec.hpp"
 
@@ -51,8 +52,13 @@ struct DataHeader {
   BaseTimes base;
   std::uint32_t publisher_address = 0;  // In kLive.
   std::uint16_t update_count = 0;
-  std::uint16_t feed_flags = 0;  // In kLive: the sender's kFeedFaultFlags.
+  std::uint16_t feed_flags = 0;  // In kLive: the sender's kFeedFaultFlags, and a SenderDelay.
 };
+
+// Of live data, on the publisher's clock. It can be a sixteenth of the delay too early.
+[[nodiscard]] inline std::int64_t get_send_time_ns(const DataHeader& header) noexcept {
+  return header.base.origin_time_ns + SenderDelay::from_flags(header.feed_flags).get_min_ns();
+}
 
 // kSnapshotChunk. It settles the ids [first_instrument_id, end_instrument_id). Of those, the entries whose sequence is
 // at least base_sequence follow, encoded by a StateCodec. A host has the others already if its own table is a state of

@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "simulation/timed_cluster.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -36,8 +35,7 @@ TEST(RecoveryUnderStalls, KeepsRedundantCopiesAfterAPassingDelayOfOneHost) {
   cluster.run_for(40 * kMillisecondNs);
   cluster.links.back().extra_delay_ns = 0;
   cluster.run_for(200 * kMillisecondNs);
-  test_support::expect_failure("heavy-loss-collapse",
-                               [&] { EXPECT_NE(cluster.get_count(0, Counter::kRedundantCopies), 0U); });
+  EXPECT_NE(cluster.get_count(0, Counter::kRedundantCopies), 0U);
 }
 
 TEST(RecoveryUnderStalls, RepairsASharedOutageAtMostThreeTimes) {

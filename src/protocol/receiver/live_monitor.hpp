@@ -33,6 +33,10 @@ class LiveMonitor {
 
   // drained_ns is when the live sockets were last found empty.
   [[nodiscard]] bool is_silent(std::int64_t drained_ns) const noexcept { return drained_ns - arrival_ns_ > kSilenceNs; }
+  // A preempted sender has usually resumed by then.
+  [[nodiscard]] bool is_long_silent(std::int64_t drained_ns) const noexcept {
+    return drained_ns - arrival_ns_ > 4 * kSilenceNs;
+  }
   template <typename IsUnanswered>
   [[nodiscard]] std::uint64_t get_flags(std::int64_t drained_ns, IsUnanswered is_unanswered) const noexcept {
     if (!is_silent(drained_ns)) return feed_flags_ | (drained_ns - advance_ns_ > kSilenceNs ? kLiveSilentFlag : 0);

@@ -1,11 +1,13 @@
 #pragma once
 
 #include "protocol/clock_estimator.hpp"
+#include "wire/sender_delay.hpp"
 
 namespace furlong {
 
-// Measures how much longer than its minimum the newest live data took to arrive. Repairs wait in the same queues, and
-// the datagram that reveals a hole has just passed them, so this is known a round trip before any repair shows it.
+// Measures how much longer than its minimum the newest live data took from its sender to this host. Repairs wait in the
+// same queues, and the datagram that reveals a hole has just passed them, so this is known a round trip before any
+// repair shows it.
 class QueueDelayEstimator {
  public:
   // Less delay than this is the scheduling noise of an idle link.
@@ -17,25 +19,27 @@ class QueueDelayEstimator {
   void reset() noexcept { *this = QueueDelayEstimator(drift_ppm_); }
 
   // drained_ns is when the live socket was last found empty.
-  void on_live_data(std::int64_t origin_time_ns, std::int64_t drained_ns, std::int64_t now_ns) noexcept {
+  void on_live_data(std::int64_t origin_time_ns, SenderDelay sender_delay, std::int64_t drained_ns,
+                    std::int64_t now_ns) noexcept {
     if (origin_time_ns <= origin_time_ns_) return;  // A repeated heartbeat, or reordered data.
-    const std::int64_t transit_ns = now_ns - origin_time_ns;
+    const std::int64_t transit_ns = now_ns - origin_time_ns - sender_delay.get_min_ns();
     if (origin_time_ns_ == kNoTimeNs || transit_ns <= get_min_transit_ns(now_ns)) {
       min_transit_ns_ = transit_ns;
       min_transit_time_ns_ = now_ns;
     }
     origin_time_ns_ = origin_time_ns;
+    sender_delay_ns_ = sender_delay.get_max_ns();
     arrival_ns_ = now_ns;
     max_socket_delay_ns_ = now_ns - drained_ns;
   }
 
   // A queue that delivers nothing is draining, so the delay decreases with the time since the last arrival.
   [[nodiscard]] std::int64_t get_delay_ns(std::int64_t now_ns) const noexcept {
-    if (origin_time_ns_ == kNoTimeNs) return 0;
-    const std::int64_t delay_ns = arrival_ns_ - origin_time_ns_ - get_min_transit_ns(arrival_ns_);
-    return std::max<std::int64_t>(0, std::min(delay_ns, kMaxDelayNs) - (now_ns - arrival_ns_));
+    return get_excess_ns(sender_delay_ns_, now_ns);
   }
-  // The same without the time in this host's live socket, which repairs bypass.
+  // The same with the wait for the sender.
+  [[nodiscard]] std::int64_t get_total_delay_ns(std::int64_t now_ns) const noexcept { return get_excess_ns(0, now_ns); }
+  // get_delay_ns without the time in this host's live socket, which repairs bypass.
   [[nodiscard]] std::int64_t get_upstream_delay_ns(std::int64_t now_ns) const noexcept {
     return std::max<std::int64_t>(0, get_delay_ns(now_ns) - max_socket_delay_ns_);
   }
@@ -43,6 +47,11 @@ class QueueDelayEstimator {
  private:
   static constexpr std::int64_t kMaxDelayNs = 100 * kMillisecondNs;
 
+  [[nodiscard]] std::int64_t get_excess_ns(std::int64_t excluded_ns, std::int64_t now_ns) const noexcept {
+    if (origin_time_ns_ == kNoTimeNs) return 0;
+    const std::int64_t delay_ns = arrival_ns_ - origin_time_ns_ - excluded_ns - get_min_transit_ns(arrival_ns_);
+    return std::max<std::int64_t>(0, std::min(delay_ns, kMaxDelayNs) - (now_ns - arrival_ns_));
+  }
   [[nodiscard]] std::int64_t get_min_transit_ns(std::int64_t now_ns) const noexcept {
     return min_transit_ns_ + get_max_drift_ns(now_ns - min_transit_time_ns_, drift_ppm_);
   }
@@ -50,6 +59,7 @@ class QueueDelayEstimator {
   std::int64_t drift_ppm_;
   std::int64_t origin_time_ns_ = kNoTimeNs;  // The newest.
   std::int64_t arrival_ns_ = kNoTimeNs;
+  std::int64_t sender_delay_ns_ = 0;
   std::int64_t max_socket_delay_ns_ = 0;
   std::int64_t min_transit_ns_ = 0;  // It includes the offset between the two clocks.
   std::int64_t min_transit_time_ns_ = 0;

@@ -157,10 +157,16 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
     on_live(DataMessage(message), message.host_index, now_ns);
   } else if (message.type == MessageType::kSnapshotChunk) {
     on_chunk(message, now_ns);
-  } else if (const DataMessage data(message); store_updates(data, now_ns)) {
-    if (is_repairable()) last_recovery_ns_ = now_ns;
-    requester_.on_progress(message.host_index, data.get_range(), now_ns);
+  } else {
+    on_repair(DataMessage(message), message.host_index, now_ns);
   }
+}
+
+void Receiver::on_repair(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept {
+  servers_.on_repair(host_index);
+  if (!store_updates(data, now_ns)) return;
+  if (is_repairable()) last_recovery_ns_ = now_ns;
+  requester_.on_progress(host_index, data.get_range(), now_ns);
 }
 
 void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept {
@@ -169,7 +175,8 @@ void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::i
   if (now_ns - live_drained_ns_ > kMinBacklogAgeNs + context_.config.idle_sleep_ns) backlog_ns_ = now_ns;
   if (header.first_sequence > highest_live_sequence_ && live_drained_ns_ - backlog_ns_ > kOverflowDelayNs)
     for (Requester* const requester : {&requester_, &snapshot_requester_}) requester->on_live_loss();
-  queue_delay_.on_live_data(header.base.origin_time_ns, live_drained_ns_, now_ns);
+  queue_delay_.on_live_data(header.base.origin_time_ns, SenderDelay::from_flags(header.feed_flags), live_drained_ns_,
+                            now_ns);
   if (relay_) relay_->on_live(data, now_ns);
   if (header.publisher_address != publisher_address_ && header.publisher_address != 0) [[unlikely]] {
     publisher_address_ = header.publisher_address;
@@ -309,8 +316,12 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
     }
   }
   if (is_synchronized_) write_feed_mark();
-  // Earlier, a status that overtook live datagrams would look like a loss.
-  if (live_monitor_.is_silent(live_drained_ns_)) observe_heartbeat(status.next_sequence, status.origin_time_ns);
+  // Earlier, a status that overtook live datagrams would look like a loss. The root also has what its sender has yet
+  // to send, and every plain host would ask for that by itself.
+  const bool may_be_unsent =
+      message.is_from_server && (status.flags & kOriginFlag) != 0 && !context_.get_host().is_recovery;
+  if (may_be_unsent ? live_monitor_.is_long_silent(live_drained_ns_) : live_monitor_.is_silent(live_drained_ns_))
+    observe_heartbeat(status.next_sequence, status.origin_time_ns);
   if (live_monitor_.on_status(status.origin_time_ns, live_drained_ns_)) {
     for (const std::size_t index : {0, 1})
       find_path(context_.counters, PathKind::kReceivedGroup, index).expected_count.add();
@@ -409,8 +420,9 @@ void Receiver::poll_snapshot(std::int64_t now_ns) noexcept {
     install_snapshot();
     return finish_batch(now_ns);
   }
-  // Repairs have precedence on a saturated link, because a server's ring soon loses an update.
-  if (!requester_.is_paced())
+  // Repairs have precedence on a saturated link, because a server's ring soon loses an update. Under steady loss they
+  // never end, so only an old hole counts.
+  if (!requester_.is_paced() || find_hole() + window_size / 16 > highest_live_sequence_)
     snapshot_requester_.poll_snapshot(epoch_, assembler_, get_minimum_snapshot_sequence(), now_ns);
   const std::optional<StreamPosition>& position = assembler_.get_position();
   const bool is_slow = snapshot_requester_.is_paced() || snapshot_requester_.is_throttled() ||
@@ -453,10 +465,10 @@ void Receiver::poll(std::int64_t now_ns) noexcept {
     poll_snapshot(now_ns);
   }
   // Age that a queue explains is no reason to probe more often.
-  const std::int64_t queue_delay_ns = queue_delay_.get_delay_ns(now_ns);
-  prober_.poll(epoch_, is_synchronized_, writer_.get_state().origin_time_ns + queue_delay_ns, now_ns);
+  prober_.poll(epoch_, is_synchronized_, writer_.get_state().origin_time_ns + queue_delay_.get_total_delay_ns(now_ns),
+               now_ns);
   loss_reporter_.poll(epoch_, servers_.get_root(), highest_live_sequence_,
-                      queue_delay_ns >= QueueDelayEstimator::kMaxNoiseNs, now_ns);
+                      queue_delay_.get_delay_ns(now_ns) >= QueueDelayEstimator::kMaxNoiseNs, now_ns);
   if (relay_) relay_->poll(now_ns);
   relay_lease_.poll(servers_.get_timeout_ns(), now_ns);
 }

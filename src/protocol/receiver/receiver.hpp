@@ -102,6 +102,7 @@ class Receiver {
   [[nodiscard]] bool skip_duplicate(std::span<const std::byte> datagram) noexcept;
   void handle_message(const Message& message, std::int64_t now_ns) noexcept;
   void on_live(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept;
+  void on_repair(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept;
   bool store_updates(const DataMessage& data, std::int64_t now_ns) noexcept;
   void on_chunk(const Message& message, std::int64_t now_ns) noexcept;
   void install_snapshot() noexcept;

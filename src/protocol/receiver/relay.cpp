@@ -32,7 +32,8 @@ void Relay::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
   next_sequence_ = range.end;
   for (std::uint64_t sequence = range.begin; sequence != range.end;) {
     if (encoder_.is_empty())
-      encoder_.begin_data(MessageType::kLive, epoch_, header.publisher_address, header.feed_flags);
+      encoder_.begin_data(MessageType::kLive, epoch_, header.publisher_address, header.feed_flags,
+                          get_send_time_ns(header));
     const std::span<const TimedUpdate> updates = data.get_updates(sequence);
     const std::size_t count = std::min(updates.size(), records_.size());
     for (std::size_t index = 0; index < count; ++index) {
@@ -51,7 +52,7 @@ void Relay::flush(std::int64_t now_ns) noexcept {
   if (!encoder_.is_empty()) send_batch(now_ns);
   if (!heartbeat_) return;
   encoder_.begin_data(MessageType::kLive, heartbeat_->header.epoch, heartbeat_->publisher_address,
-                      heartbeat_->feed_flags);
+                      heartbeat_->feed_flags, get_send_time_ns(*heartbeat_));
   encoder_.add_heartbeat(heartbeat_->first_sequence, heartbeat_->base.origin_time_ns);
   heartbeat_.reset();
   send_batch(now_ns);

@@ -37,6 +37,11 @@ class ServerDirectory {
     if (has_failed(host_index, now_ns)) report_failure(host_index, now_ns);
   }
 
+  // A root that was only preempted answers late. The other servers may lack the updates, and wait for each other.
+  void on_repair(std::uint32_t host_index) noexcept {
+    if (host_index == root_) peers_[host_index].failure_time_ns = kNoTimeNs;
+  }
+
   void on_probe_sent(std::uint32_t host_index, std::int64_t now_ns) noexcept;
   // Counts the outcome of a request's first attempt. A server that leaves most of them unanswered is lossy.
   void on_first_attempt(std::uint32_t host_index, bool is_answered, std::int64_t now_ns) noexcept;
