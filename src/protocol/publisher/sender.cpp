@@ -118,15 +118,15 @@ void Sender::start_epoch(StreamState& state, std::int64_t now_ns) const noexcept
   for (const Destination& destination : destinations_) context_.send_message(destination.endpoint, status);
 }
 
-void Sender::begin_data() noexcept {
-  encoder_.begin_data(MessageType::kLive, state_->epoch, context_.get_host().address, state_->flags);
+void Sender::begin_data(std::int64_t now_ns) noexcept {
+  encoder_.begin_data(MessageType::kLive, state_->epoch, context_.get_host().address, state_->flags, now_ns);
 }
 
 void Sender::encode_batch(std::int64_t now_ns) noexcept {
   // The interval starts after the send call, which can take longer than it.
   if (next_repeat_ns_ == kNoTimeNs) next_repeat_ns_ = now_ns + repeat_interval_ns_;
   std::int64_t interval_ns = kMinRepeatIntervalNs * std::ssize(destinations_);
-  begin_data();
+  begin_data(now_ns);
   std::int64_t end_time_ns = now_ns;
   if (const std::size_t copy_count = redundancy_.get_copy_count(now_ns); copy_count != 0) [[unlikely]] {
     end_time_ns = std::max(end_time_ns, repeat_recent_updates(copy_count, now_ns));
@@ -138,7 +138,7 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
   } else if (!encoder_.is_empty()) {
     recent_sends_ = {send, recent_sends_.front()};
   } else if (has_new_heartbeat_ || now_ns >= next_repeat_ns_) {
-    begin_data();  // The flags may have changed.
+    begin_data(now_ns);  // The flags may have changed.
     encoder_.add_heartbeat(state_->next_sequence, state_->origin_time_ns);
     has_new_heartbeat_ = false;
     interval_ns = 3 * repeat_interval_ns_;
@@ -162,11 +162,14 @@ std::int64_t Sender::repeat_recent_updates(std::size_t copy_count, std::int64_t 
       break;
     position = send.ring_position;
   }
+  const bool is_behind = now_ns - next.origin_time_ns > kMaxRepeatedSendAgeNs ||
+                         now_ns - recent_sends_.front().time_ns <= kMaxRepeatedSendAgeNs;
+  if (position == end && is_behind) redundancy_.on_omitted_copy(now_ns);
   while (position < end) {
     std::size_t count = 0;
     for (; position < end && count < records_.size(); ++position) {
       if (!view_.read_record(position, records_[count])) [[unlikely]] {
-        begin_data();
+        begin_data(now_ns);
         return kNoTimeNs;
       }
       if (!is_control(records_[count].update.kind)) ++count;

@@ -42,7 +42,7 @@ class Sender {
   void select_destinations() noexcept;
   void follow_head(std::int64_t now_ns) noexcept;
   void start_epoch(StreamState& state, std::int64_t now_ns) const noexcept;
-  void begin_data() noexcept;
+  void begin_data(std::int64_t now_ns) noexcept;
   void encode_batch(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool read_ring(std::int64_t end_time_ns) noexcept;
   void add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_time_ns) noexcept;
