@@ -1,13 +1,15 @@
-# A snapshot inside a message makes an identical standby differ
+# A snapshot inside a message made an identical standby differ
 
 **Found by** independent model-run tests: `failover/snapshot_inside_message_makes_standby_differ.py`.
 
-**Symptom.** With messages of 300 updates, a standby sometimes reports `feed_differs` for the rest of a session, and a crash then costs every reader a
+**Symptom.** With messages of 300 updates, a standby sometimes reported `feed_differs` for the rest of a session, and a crash then cost every reader a
 gap.
 
-**Cause.** `SegmentView::find_feed_position` counts a message's earlier updates only back to the install, and omits the snapshot's own
+**Cause.** `SegmentView::find_feed_position` counted a message's earlier updates only back to the install, and omitted the snapshot's own
 `partial_update_count`.
 
-**Open.** `StreamState` should keep that count at each install.
+**Fix.** `StreamState` keeps that count at each install.
 
-**Test.** Expected to fail: `PartialMessageSnapshot.DoesNotMakeAnIdenticalFeedDiffer`.
+**Test.** `PartialMessageSnapshot.DoesNotMakeAnIdenticalFeedDiffer` failed before.
+
+**Cost.** Eight bytes in each checkpoint of segment format 5.

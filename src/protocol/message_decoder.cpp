@@ -100,6 +100,7 @@ bool MessageDecoder::is_permitted(MessageType type, const HostConfig& host, cons
     case MessageType::kLive:
       return is_live_source;
     case MessageType::kRepair:
+      return is_server || (source.address == witness_address_ && is_from(Port::kWriter));
     case MessageType::kSnapshotChunk:
       return is_server;
     case MessageType::kStatus:

@@ -140,11 +140,13 @@ std::optional<FeedPosition> SegmentView::find_feed_position(std::uint64_t ring_p
     if (!is_control(record.update.kind)) advance += get_feed_advance(record.update.reserved);
   }
   result = {result.session_id, result.next_sequence - advance};
-  for (; ring_position != last.install_ring_position && read_record(ring_position - 1, record); --ring_position) {
+  for (; ring_position != last.install_ring_position; --ring_position) {
+    if (!read_record(ring_position - 1, record)) return result;
     if (is_control(record.update.kind)) continue;
-    if (!is_partial_step(record.update.reserved)) break;
+    if (!is_partial_step(record.update.reserved)) return result;
     ++result.partial_update_count;
   }
+  result.partial_update_count += last.install_partial_count;
   return result;
 }
 

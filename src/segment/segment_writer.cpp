@@ -123,6 +123,7 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
   const bool is_same_session = state_.is_in_session(position.feed_session_id, position.times);
   const FeedMark feed_mark = is_same_session ? state_.feed_mark : FeedMark{};
   state_ = {position, cursor_, cursor_, clock_bound, flags, epoch_start, cursor_, 0, feed_mark};
+  state_.install_partial_count = position.get_feed_position().partial_update_count;
   table_feed_gap_ = position.feed_gap;
   table_instrument_count_ = position.instrument_count;
   directory_.synchronize(entries.size(), [&](std::uint32_t instrument_id) { return entries[instrument_id].symbol; });

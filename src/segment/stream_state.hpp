@@ -280,6 +280,7 @@ struct StreamState : StreamPosition {
   std::uint64_t epoch_ring_position = 0;         // The records before it have the origin times of earlier epochs.
   std::uint64_t invalidation_ring_position = 0;  // After the last update that invalidated a single instrument.
   FeedMark feed_mark;
+  std::uint64_t install_partial_count = 0;  // FeedPosition::partial_update_count at install_ring_position.
 
   // Without the feed time of any of its messages, it may be of an earlier use of the session start.
   [[nodiscard]] bool lacks_feed_mark() const noexcept {

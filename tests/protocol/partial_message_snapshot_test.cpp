@@ -2,7 +2,6 @@
 
 #include "protocol/publisher/feed_writer.hpp"
 #include "protocol/publisher/standby_state.hpp"
-#include "support/expected_failure.hpp"
 #include "support/test_host.hpp"
 
 namespace furlong::test_support {
@@ -28,7 +27,8 @@ TEST(PartialMessageSnapshot, DoesNotMakeAnIdenticalFeedDiffer) {
   write_run(writer, last_run, 0);
   writer.commit();
   standby.compare_with_stream(1);
-  expect_failure("snapshot-inside-message", [&] { EXPECT_TRUE(standby.is_segment_verified()); });
+  EXPECT_TRUE(standby.is_segment_verified());
+  EXPECT_EQ(writer.find_feed_position(writer.get_state().install_ring_position), position.get_feed_position());
 }
 
 }  // namespace
