@@ -23,7 +23,7 @@ MAX_FAULT_DELAY_NS = 1500 * MILLISECOND_NS  # From finding the active publisher 
 REORDER_WINDOW_UPDATES = 524_288  # The default.
 MAX_START_DURATION_NS = 500 * MILLISECOND_NS  # Of a daemon that keeps its segment.
 MIN_RESOURCE_SPAN_NS = 300 * SECOND_NS
-# What a process's final value may exceed the maximum of the first two thirds of its life by.
+# What a sustained value in the last third of a process's life may exceed the earlier maximum by.
 RESOURCE_TOLERANCES = {"descriptor_count": 0, "VmSize_kib": 2048, "RssAnon_kib": 2048, "file_count": 0}
 SUSTAINED_SAMPLE_COUNT = 3  # A value that lasts for fewer consecutive samples is transient, as during a reload.
 THREAD_RESERVATION_KIB = (64 + 8 + 1) * 1024  # The address space of glibc's malloc arena, stack and guard pages.
@@ -257,7 +257,7 @@ def get_step_limit(name: str, key: str, episode: Episode) -> int:
     if role.startswith("reader") or name == RECORDER_NAME:
         is_table_larger = f"{host_name} more_instruments" in episode.description
         return READER_TABLE_KIB if is_table_larger and key.endswith("_kib") else 0
-    return THREAD_RESERVATION_KIB if key == "VmSize_kib" else 0
+    return THREAD_RESERVATION_KIB if key == "VmSize_kib" and "reload" in episode.description else 0
 
 
 def subtract_one_time_step(samples: list[dict], key: str, episodes: list[Episode]) -> list[int]:
@@ -281,7 +281,10 @@ def check_resources(findings: Findings, samples: list[dict], episodes: list[Epis
         findings.counts["resource_series"] += 1
         for key in RESOURCE_TOLERANCES.keys() & own_samples[0].keys():
             values = subtract_one_time_step(own_samples, key, episodes)
-            early, late = max(values[:len(values) * 2 // 3]), min(values[-SUSTAINED_SAMPLE_COUNT:])
+            split_index = len(values) * 2 // 3
+            early = max(values[:split_index])
+            late = max(min(values[index - SUSTAINED_SAMPLE_COUNT:index])
+                       for index in range(min(split_index + SUSTAINED_SAMPLE_COUNT, len(values)), len(values) + 1))
             if late > early + RESOURCE_TOLERANCES[key]:
                 findings.violations.append(Violation(own_samples[-1]["time_ns"], "resource_growth", name,
                                                      f"{key} {early=} {late=}"))

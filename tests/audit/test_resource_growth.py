@@ -10,12 +10,14 @@ SERVER, READER = "server0.recovery", "edge0.reader0"
 SAMPLE_COUNT = 100
 EPISODE_NS = 4 * SECOND_NS
 LARGER_TABLE_INDEXES = (80, 90)  # Of the episodes in which READER's host restarts with a larger max_instruments.
+RELOAD_INDEXES = (10, 85)
 MIB_KIB = 1024
 
 
 def list_violated_rules(name: str, key: str, steps_by_index: dict[int, int]) -> list[str]:
-    episodes = [Episode("edge0 more_instruments" if index in LARGER_TABLE_INDEXES else "", index * EPISODE_NS)
-                for index in range(SAMPLE_COUNT)]
+    descriptions = {**dict.fromkeys(LARGER_TABLE_INDEXES, "edge0 more_instruments"),
+                    **dict.fromkeys(RELOAD_INDEXES, "reload_some_daemons")}
+    episodes = [Episode(descriptions.get(index, ""), index * EPISODE_NS) for index in range(SAMPLE_COUNT)]
     samples = [{"name": name, "process_id": 2, "time_ns": episode.start_ns + SECOND_NS,
                 key: 50 + sum(step for step_index, step in steps_by_index.items() if step_index <= index)}
                for index, episode in enumerate(episodes)]
@@ -31,8 +33,10 @@ LEAKS = {
     "one file": ("tmpfs", "file_count", {97: 1}),
     "memory in each episode": (SERVER, "RssAnon_kib", dict.fromkeys(range(SAMPLE_COUNT), 100)),
     "one resident table": (SERVER, "RssAnon_kib", {80: 5 * MIB_KIB}),
-    "one segment mapping": (SERVER, "VmSize_kib", {80: 87 * MIB_KIB}),
-    "a second thread stack": (SERVER, "VmSize_kib", {10: 8 * MIB_KIB, 80: 8 * MIB_KIB}),
+    "one segment mapping": (SERVER, "VmSize_kib", {85: 87 * MIB_KIB}),
+    "address space without a reload": (SERVER, "VmSize_kib", {80: 72 * MIB_KIB}),
+    "descriptors that are held for three episodes": (SERVER, "descriptor_count", {80: 4, 83: -4}),
+    "a second thread stack": (SERVER, "VmSize_kib", dict.fromkeys(RELOAD_INDEXES, 8 * MIB_KIB)),
     "a second table": (READER, "RssAnon_kib", dict.fromkeys(LARGER_TABLE_INDEXES, 19 * MIB_KIB)),
     "table above the documented size": (READER, "RssAnon_kib", {80: 30 * MIB_KIB}),
     "table in another episode": (READER, "RssAnon_kib", {81: 19 * MIB_KIB}),
@@ -42,7 +46,7 @@ LEAKS = {
 BOUNDED_ALLOCATIONS = {
     "none": (SERVER, "RssAnon_kib", {}),
     "released descriptors": (SERVER, "descriptor_count", {80: 4, 81: -4}),
-    "first thread of a reload": (SERVER, "VmSize_kib", {80: 72 * MIB_KIB}),
+    "first thread of a reload": (SERVER, "VmSize_kib", {85: 72 * MIB_KIB}),
     "larger table": (READER, "RssAnon_kib", {80: 19 * MIB_KIB}),
 }
 

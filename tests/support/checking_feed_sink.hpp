@@ -35,7 +35,7 @@ class CheckingFeedSink final : private FeedSink {
  private:
   void start_session(std::int64_t /*now_ns*/) noexcept override {
     table_.reset(admission.get_position().session_id);
-    origin_time_ns_ = proven_origin_ns_ = kNoTimeNs;
+    origin_time_ns_ = proven_origin_ns_ = update_origin_ns_ = kNoTimeNs;
     next_sequence_ = 1;
     if (admission.get_position().next_sequence != 1) apply_gap(admission.get_position().next_sequence, now_ns);
   }
@@ -52,7 +52,10 @@ class CheckingFeedSink final : private FeedSink {
       }
     }
     if (violation_.empty()) table_.apply(run.updates);
-    if (origin_time_ns < proven_origin_ns_) violation_ = "an update is older than a message before it";
+    // The second bound does not depend on FeedAdmission's own.
+    if (origin_time_ns < std::max(proven_origin_ns_, update_origin_ns_))
+      violation_ = "an update is older than a message before it";
+    update_origin_ns_ = origin_time_ns;
     origin_time_ns_ = std::min(origin_time_ns_, origin_time_ns);
   }
   void confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept override {
@@ -71,6 +74,7 @@ class CheckingFeedSink final : private FeedSink {
   std::uint64_t next_sequence_ = 0;
   std::int64_t origin_time_ns_ = kNoTimeNs;
   std::int64_t proven_origin_ns_ = kNoTimeNs;
+  std::int64_t update_origin_ns_ = kNoTimeNs;
   std::string_view violation_;
 };
 

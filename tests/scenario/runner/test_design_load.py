@@ -45,6 +45,7 @@ def test_scenario_keeps_its_limit(run_script, tmp_path, scenario, key, limit):
 
 
 @pytest.mark.xfail(reason="failover-at-peak-rate", raises=AssertionError, strict=False)
-def test_failovers_of_linked_handlers_at_the_peak_rate_lose_nothing(run_script):
-    arguments = ("--profile=peak", "--seed=1", "--duration=60", "--features", "linked")
+@pytest.mark.parametrize("features", ["linked", "linked unbatched"])
+def test_failovers_of_linked_handlers_at_the_peak_rate_lose_nothing(run_script, features):
+    arguments = ("--profile=peak", "--seed=1", "--duration=60", "--features", *features.split())
     assert run_script("run-audit", *arguments, "--faults", "kill_active", "hand_over", "rolling_restart") == 0

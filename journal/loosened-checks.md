@@ -1,0 +1,55 @@
+# Checks that became lighter or looser
+
+Each earlier form was run again, at d6c64b8 or shortly after, on a shared machine with a load average of 40 to 75. No run had a wrong value.
+
+## The scenarios and the audit
+
+| Check | Result of the earlier form | Today's form |
+|---|---|---|
+| `lost_state` started after the last socket overflow (95b4f1a) | It failed in 8 of 40 runs of `default-socket-buffers --cores=2`, four at a time on two CPUs. In each, the kernel had dropped both lines of the publisher that the rule relied on, so its premise was wrong | Every overflow is recorded, and one excuses a loss only within 1 s after a host was last complete. No `lost_state` in 40 runs, nor in 30 with linked handlers, where nothing is excused |
+| A reader's own gap could span any higher epoch (d9ac377) | Not run: it demanded `kEpochChange` there, which the client no longer reports | The position before the gap must agree with every reader's positions in the later epoch. In the audit, a changed offset also counts as a feed gap |
+| The audit's linked handler batches (8986433, 3d30c11) | **Not decided at 10M/s**, see below | The feature `unbatched` makes one call for each datagram. It still receives with `UDP_GRO`, which the library cannot observe. CI runs it at the profile `small` |
+| An empty feed gap after any refused call (9e57794) | It passed: no feed gap in 20 episodes with `use_wall_clock`, alone and overlapped | Restored, unless the refusal overlaps another fault. There both handlers can refuse, and `FeedGap` documents the empty range |
+| `resource_growth` subtracted one step, and used the last three samples (1be774a) | It passed in soaks of 600 and 420 s, with 40 series. Five daemons made the step of 64 or 72 MiB, each at a reload before the last third. A later first reload would fail it without a leak | A daemon's step is allowed only in a reload, and any three consecutive samples of the last third count. Both soaks pass |
+| The scenario reader dropped every repeated status (34f6d89) | The checker had no rule for it | The rule `status_callback` rejects a repetition unless a price was fresh in between, and `kStale` after `kBlind`. No violation in over 100 runs |
+
+**One call for each datagram.** `--profile peak` on 11 busy CPUs missed deadlines and lost state with and without `unbatched`, and the feeder reached only 6.6M/s.
+That shows nothing about batching. At `--profile sleeping`, 20 unbatched episodes had no `update_lost` or `state_lost`, but had one takeover without a fault and one blind reader.
+`test_design_load.py` has the run for an idle machine, as an expected failure of [the open bug](bug-failover-at-peak-rate.md).
+
+**Other violations in these runs:**
+
+| Violation | Cause |
+|---|---|
+| `unjustified_blind` in 4 of the 110 runs of `default-socket-buffers`: a wiped or restarted host needed 1.2 to 1.9 s | Not traced. At a lighter load, 42 runs had none, and 28 runs each of 95b4f1a and of this code, side by side, had similar recovery times |
+| One reader of the longer soak was late for good, and twice blind | A bug of the audit, now fixed. The signals that start and end `slow_readers` were pending together, and their handlers ran in reverse order |
+| 3.2 s to recover from `wipe_both_publishers`, with a limit of 3 s | The profile's `takeover_timeout` is 500 ms. The documented wait of five of them followed a start of 0.6 s |
+| Two Python readers of `test_mistakes.py` were blind in one run, beside a build | Probably a lack of CPU: the other readers of their hosts stayed live |
+
+## The failover scenarios
+
+The targets of 5 and 20 ms assume a `takeover_timeout` of 2 ms, which is [no longer the default](bug-default-takeover-timeout.md). `failover`, `failover-linked`,
+`failover-linked-pauses` and `healthy-short-timeout` now set it. `failover-50` keeps the default, and its copy `failover-50-short-timeout` has those two targets.
+
+`mirror-failover` cut "a path" by its sending host, which [now cuts both](bug-standby-mirror.md). It keeps its faults and its targets, two of which the product
+cannot meet. `mirror-dead-path` cuts one group at a time, with the same targets.
+
+## Review of changed tests
+
+The reviewer wrote none of these changes.
+
+| Change | As strict? | Repair |
+|---|---|---|
+| Two `ParallelSessions` tests gained a status and a trade summary | No. The old result needed an unsound comparison, but nothing asserted recovery with the old feed | `ParallelSessionsWithoutSummary` runs both old feeds. A replay keeps the volume, and an unsequenced feed has none until it states one |
+| `LongRunOfMessagesWithoutUpdatesCostsNoGap` polls after each 1,000 messages | No. The old workload now costs a `kHostRecovery` gap, which 0.3.0 did not have | `MessagesWithoutUpdatesThatLapTheRingCostNoField` has the old workload, and requires exact fields, no feed gap and a failover without a gap. The lost property is [a cost of the fix](bug-empty-messages.md) |
+| `PartlyAnsweredRepair` | Yes. The snapshot may come 50 ms later, which is the fix. The three tests also count overruns now | |
+| The segment fuzzer | Stricter: a damaged cursor is no longer excused. It replaces a header in the same case as `SegmentFile` | A comment |
+| `RepeatedDisplacement` lost its mark | For one seed. 110387934 now draws other faults, so its pass shows nothing. Seed 110294464 still draws the same faults at the same times, and settles after one displacement. Its first publisher used to stay at feed sequence 303, and now starts at 561, which fits [the supposed cause](bug-repeated-displacement.md) | None: 1,500 seeds with their common fault kinds gave no other failure on 95b4f1a |
+| CSV and DBN tests of d18a016 | Yes. Each removed expected failure became an asserted refusal or gap, and each input that is now refused is asserted so, except one | The capture with 2, 2 and 4 copies is asserted too |
+| `CheckingFeedSink` lets an update lower the origin time | No. Its bound came from the code under test | An update must also be no older than the previous one |
+| `LateFeedsOfBothPublishersCauseNoTakeover` allows continued epochs | Yes for takeovers and gaps. It does not limit the number of epochs | |
+| `StampsTheArrivalTime*` | Yes. It bounds the feed time by 50 ms on both sides, instead of 1 s on one | |
+| `NoStepOfTheWallClockAddsToTheAge` gained probe replies | Yes with probes. A source without them stays an expected failure in `FeedClock` | |
+| `DamagedTable`, `DamagedServer`, `SegmentFileTest`, `Allocation`, `is_process_running` | Yes. The damage that an update now repairs has a test of its own | |
+| The model tests and a planted bug ignore checksums | Yes. A checksum would hide a missing ordering | |
+| `TruncatedSegment` replaces `TruncationDoesNotEndTheProgram` | Yes: five sizes, with recovery | |
