@@ -105,7 +105,11 @@ def omit_feed_gap(records):
 
 def stamp_snapshot_one_off(records):
     # The same position in the feed, so that only the sequences of later updates are wrong.
-    add_to_field(lambda record: record.type == SNAPSHOT, "sequence", 1, is_after_gap=True)(records)
+    indexes = [index for index in range(find_index(records, is_gap), len(records)) if records[index].type == SNAPSHOT]
+    # On a busy machine, the next gap can come before any update.
+    index = next(index for index, end_index in zip(indexes, [*indexes[1:], len(records)])
+                 if records[end_index - 1].update_count > records[index].update_count)
+    records[index] = records[index]._replace(sequence=records[index].sequence + 1)
 
 
 def enter_lower_epoch(records):

@@ -71,6 +71,8 @@ TEST_F(ReceiverTest, StatusRevealsALossOnlyAfterTheLiveSocketWasFoundEmpty) {
   EXPECT_FALSE(receiver.is_recovering());
   receiver.on_live_socket_drained(51 * kMillisecondNs);
   receive_status({.next_sequence = 1000}, 51 * kMillisecondNs);
+  EXPECT_FALSE(receiver.is_recovering());
+  receiver.on_live_socket_drained(kSecondNs);
   EXPECT_TRUE(receiver.is_recovering());
 }
 
@@ -188,6 +190,18 @@ TEST_F(ReceiverTest, WaitsForAnAnnouncedSnapshotBuildBeforeItFailsOver) {
   EXPECT_EQ(counters[Counter::kSnapshotRequestsSent].get(), 1U);
   poll_until(42 * kMillisecondNs);
   EXPECT_EQ(counters[Counter::kServerFailovers].get(), 1U);
+}
+
+TEST_F(ReceiverTest, StatusThatOvertakesWaitingLiveDataIsNoLoss) {
+  synchronize();
+  receiver.on_live_socket_drained(kSecondNs);
+  receive_status({.next_sequence = 2}, kSecondNs);
+  receive_live_update(1);
+  receiver.on_live_socket_drained(kSecondNs);
+  EXPECT_EQ(counters[Counter::kUpdatesMissed].get(), 0U);
+  receive_status({.next_sequence = 3}, kSecondNs);
+  receiver.on_live_socket_drained(kSecondNs);
+  EXPECT_EQ(counters[Counter::kUpdatesMissed].get(), 1U);
 }
 
 }  // namespace

@@ -41,6 +41,7 @@ void Receiver::follow(const Epoch& epoch) noexcept {
   epoch_ = epoch;
   highest_live_sequence_ = 0;
   publisher_address_ = 0;
+  status_head_.reset();
   heartbeat_sequence_ = 0;
   heartbeat_origin_ns_ = kNoTimeNs;
   feed_mark_ = {};
@@ -172,6 +173,7 @@ void Receiver::on_repair(const DataMessage& data, std::uint32_t host_index, std:
 void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept {
   const DataHeader& header = data.get_header();
   live_monitor_.on_live(header, now_ns);
+  status_head_.reset();
   if (now_ns - live_drained_ns_ > kMinBacklogAgeNs + context_.config.idle_sleep_ns) backlog_ns_ = now_ns;
   if (header.first_sequence > highest_live_sequence_ && live_drained_ns_ - backlog_ns_ > kOverflowDelayNs)
     for (Requester* const requester : {&requester_, &snapshot_requester_}) requester->on_live_loss();
@@ -321,7 +323,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   const bool may_be_unsent =
       message.is_from_server && (status.flags & kOriginFlag) != 0 && !context_.get_host().is_recovery;
   if (may_be_unsent ? live_monitor_.is_long_silent(live_drained_ns_) : live_monitor_.is_silent(live_drained_ns_))
-    observe_heartbeat(status.next_sequence, status.origin_time_ns);
+    status_head_ = std::max(status_head_, std::optional(std::pair(status.next_sequence, status.origin_time_ns)));
   if (live_monitor_.on_status(status.origin_time_ns, live_drained_ns_)) {
     for (const std::size_t index : {0, 1})
       find_path(context_.counters, PathKind::kReceivedGroup, index).expected_count.add();
@@ -356,6 +358,10 @@ void Receiver::finish_batch(std::int64_t now_ns) noexcept {
 
 bool Receiver::on_live_socket_drained(std::int64_t now_ns) noexcept {
   live_drained_ns_ = now_ns;
+  if (const auto head = std::exchange(status_head_, std::nullopt)) [[unlikely]] {
+    observe_heartbeat(head->first, head->second);
+    finish_batch(now_ns);
+  }
   if (relay_) relay_->flush(now_ns);
   return write_held_updates(now_ns);
 }

@@ -152,6 +152,8 @@ class Receiver {
   // The newest heartbeat, which counts once everything before its sequence is written.
   std::uint64_t heartbeat_sequence_ = 0;
   std::int64_t heartbeat_origin_ns_ = kNoTimeNs;
+  // The next sequence and origin time of a status. They count once the live socket proves to be still empty.
+  std::optional<std::pair<std::uint64_t, std::int64_t>> status_head_;
   FeedMark feed_mark_;  // Of epoch_. The segment gets it with the epoch, before a standby can continue that.
   std::int64_t live_drained_ns_ = kNoTimeNs;
   std::int64_t backlog_ns_ = kNoTimeNs;  // When it last read live data that had waited in its socket.
