@@ -9,8 +9,9 @@
 **Fix.** Admission holds a call that is over 65,536 ahead of both its own position and the stream's. The feed's next call decides: one that follows it
 publishes it, and one with a lower sequence and a later time refuses it, with a feed gap. Nothing keeps a price fresh meanwhile.
 
-A stated loss, a refused call and a `Publisher`'s destructor publish the held call first. The fix first lacked that, so its price was fresh after the loss
-(`publisher/held_jump_outlives_stated_loss.py`; `AmbiguousFeed.LossAfterAHeldJumpInvalidatesItsUpdates`).
+A loss that is stated during the hold is stated again after the held call, and a `Publisher`'s destructor publishes that call. The fix first lacked that,
+so the held price was fresh after the loss (`publisher/held_jump_outlives_stated_loss.py`; `AmbiguousFeed.LossAfterAHeldJumpInvalidatesItsUpdates`). Letting
+the loss confirm the jump brought the conflict back (`publisher/loss_publishes_misnumbered_message.py`; `LossDoesNotConfirmAMisnumberedMessage`).
 
 **Cost.** The gap of such a jump, and its first call, wait for the next message or heartbeat.
 

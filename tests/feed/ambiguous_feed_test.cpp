@@ -52,6 +52,16 @@ TEST_F(AmbiguousFeed, LossAfterAHeldJumpInvalidatesItsUpdates) {
   EXPECT_EQ(get_valid_bid(), std::nullopt);
 }
 
+TEST_F(AmbiguousFeed, LossDoesNotConfirmAMisnumberedMessage) {
+  ASSERT_EQ(admit_message(1, make_opening(100)), kAccepted);
+  static_cast<void>(admit_message(1'000'002, {make_bid(101)}));
+  admission_.report_loss(now_ns_);
+  EXPECT_EQ(get_valid_bid(), std::nullopt);
+  now_ns_ += kMillisecondNs;
+  EXPECT_EQ(admit_message(2, make_opening(102)), kAccepted);
+  EXPECT_EQ(get_valid_bid(), 102);
+}
+
 TEST_F(AmbiguousFeed, TimestampJitterAtASnapshotStartIsNoConflict) {
   sink_.stream.feed_session_id = session_start_ns_;
   sink_.stream.feed_mark = {get_feed_time_ns(), 10};

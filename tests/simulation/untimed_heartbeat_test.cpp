@@ -44,7 +44,7 @@ TEST_F(LateUntimedHeartbeat, DoesNotMakeTheNextMessageFresh) {
 }
 
 TEST_F(LateUntimedHeartbeat, KeepsAQuietMarketStaleForLessThanASecond) {
-  send_late_message({make_bid(101)});
+  for (int count = 0; count < 2; ++count) send_late_message({make_bid(101)});
   for (int count = 1; count <= 9; ++count) {
     run_for(95 * kMillisecondNs);
     publish_call(FeedHeartbeat{kWallOriginNs, next_sequence_, kNoFeedTime});

@@ -147,6 +147,7 @@ void FeedAdmission::publish_held_jump(std::int64_t now_ns) noexcept {
   const std::uint64_t message_count = held_jump_.get_message_count();
   held_jump_.clear();
   static_cast<void>(publish_numbered(held_jump_.get_call(), message_count, now_ns));
+  if (held_jump_.precedes_loss()) report_loss(now_ns);
 }
 
 inline PublishResult FeedAdmission::publish_numbered(const FeedBatch& call, std::uint64_t message_count,
@@ -156,13 +157,8 @@ inline PublishResult FeedAdmission::publish_numbered(const FeedBatch& call, std:
   if (result != PublishResult::kAccepted || end_sequence <= position_.next_sequence) return result;
 
   measure_times(call, now_ns);
-  if (times_.origin_ns > proven_origin_ns_) [[unlikely]] {  // The untimed heartbeats before it were late too.
-    times_.origin_ns = proven_origin_ns_;
-    late_heartbeat_ns_ = call.arrival_time_ns;
-    lasting_delay_end_ns_ = call.arrival_time_ns + kLastingDelayTimeoutNs;
-  } else if (call.arrival_time_ns < lasting_delay_end_ns_) [[unlikely]] {
-    lasting_delay_end_ns_ = excess_delay_ns_ != 0 ? call.arrival_time_ns + kLastingDelayTimeoutNs : kNoTimeNs;
-  }
+  if (call.arrival_time_ns < lasting_delay_end_ns_ || times_.origin_ns > proven_origin_ns_) [[unlikely]]
+    follow_late_message(call.arrival_time_ns);
   message_arrival_ns_ = call.arrival_time_ns;
   has_stated_loss_ = false;
   if (newest_.next_sequence == 0) oldest_ = {call.feed_time_ns, position_.next_sequence + 1};
@@ -182,6 +178,14 @@ inline PublishResult FeedAdmission::publish_numbered(const FeedBatch& call, std:
   sink_.confirm_position(end_sequence, times_);
   if (publish_pending_restatements(now_ns)) sink_.confirm_position(end_sequence, times_);
   return result;
+}
+
+// A message that is older than the untimed heartbeats before it shows that they were late too. The delay counts as
+// lasting from the next late message on, until one is timely or none has come for kLastingDelayTimeoutNs.
+void FeedAdmission::follow_late_message(std::int64_t arrival_ns) noexcept {
+  is_delay_repeated_ = arrival_ns < lasting_delay_end_ns_;
+  lasting_delay_end_ns_ = excess_delay_ns_ != 0 ? arrival_ns + kLastingDelayTimeoutNs : kNoTimeNs;
+  if (std::exchange(times_.origin_ns, proven_origin_ns_) > proven_origin_ns_) late_heartbeat_ns_ = arrival_ns;
 }
 
 PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std::int64_t now_ns) noexcept {
@@ -206,7 +210,7 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
     return result;
   }
   // In a quiet market, a standby that has every message of the stream is not late, however old the last one was.
-  const bool is_delay_lasting = call.arrival_time_ns < lasting_delay_end_ns_;
+  const bool is_delay_lasting = is_delay_repeated_ && call.arrival_time_ns < lasting_delay_end_ns_;
   const bool is_quiet = call.arrival_time_ns - message_arrival_ns_ > kMinQuietNs && !is_delay_lasting;
   if (is_quiet && (stream_.flags & kOriginFlag) == 0 && is_confirmed_by_stream(position)) excess_delay_ns_ = 0;
   heartbeat_time_ns_ = std::max(heartbeat_time_ns_, call.feed_time_ns - config_.max_feed_delay_ns);
@@ -286,7 +290,7 @@ void FeedAdmission::report_forwarded_gap(std::span<const Update> updates, std::i
 }
 
 void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
-  publish_held_jump(now_ns);  // The loss follows it.
+  held_jump_.record_loss();
   has_stated_loss_ = true;
   pending_restatements_.discard_session(position_.session_id);  // They may lack the lost updates.
   if (position_.session_id == 0 || (is_private_session(position_.session_id) && is_empty(position_))) {
@@ -300,7 +304,7 @@ void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
 void FeedAdmission::report_refusal(std::uint64_t session_id, std::int64_t now_ns) noexcept {
   if (session_id == 0) return;
   if (session_id == position_.session_id) {
-    publish_held_jump(now_ns);
+    held_jump_.record_loss();
     pending_restatements_.discard_session(session_id);
     sink_.apply_gap(position_.next_sequence, now_ns);
   } else if (!is_private_session(session_id) && !is_earlier({session_id, 2}, position_)) {

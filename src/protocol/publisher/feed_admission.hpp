@@ -92,6 +92,7 @@ class FeedAdmission {
   // Publishes the held call if `call` follows it, and refuses it if `call` has a lower sequence and a later feed time.
   // False if it is still held, and `call` is therefore a repeat.
   [[nodiscard]] bool resolve_held_jump(const FeedBatch& call, std::int64_t now_ns) noexcept;
+  void follow_late_message(std::int64_t arrival_ns) noexcept;
   [[nodiscard]] bool confirm_jump(const FeedPosition& position, std::int64_t arrival_ns) noexcept;
   [[nodiscard]] bool is_awaiting_message(const FeedPosition& position) const noexcept;
   PublishResult publish_restated(std::span<const Update> updates, std::int64_t now_ns) noexcept;
@@ -125,6 +126,7 @@ class FeedAdmission {
   std::int64_t late_heartbeat_ns_ = kNoTimeNs;     // When a message last showed that an untimed heartbeat was late.
   std::int64_t lasting_delay_end_ns_ = kNoTimeNs;  // Late messages since then extend it.
   std::int64_t excess_delay_ns_ = 0;
+  bool is_delay_repeated_ = false;
   bool has_conflict_ = false;
   bool has_snapshot_start_ = false;       // A restatement preceded the first message, in a session that was under way.
   bool has_stated_loss_ = false;          // Since the newest message.

@@ -22,18 +22,23 @@ class HeldJump {
     call_ = call;
     call_.updates = updates_;
     message_count_ = message_count;
+    precedes_loss_ = false;
   }
+  // Updates after the held call are lost, so a feed gap must follow it too.
+  void record_loss() noexcept { precedes_loss_ = true; }
   void clear() noexcept { message_count_ = 0; }
 
   [[nodiscard]] bool is_empty() const noexcept { return message_count_ == 0; }
   // Valid until the next hold_call.
   [[nodiscard]] const FeedBatch& get_call() const noexcept { return call_; }
   [[nodiscard]] std::uint64_t get_message_count() const noexcept { return message_count_; }
+  [[nodiscard]] bool precedes_loss() const noexcept { return precedes_loss_; }
 
  private:
   std::vector<Update> updates_;
   FeedBatch call_;
   std::uint64_t message_count_ = 0;
+  bool precedes_loss_ = false;
 };
 
 }  // namespace furlong
