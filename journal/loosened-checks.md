@@ -34,6 +34,9 @@ The targets of 5 and 20 ms assume a `takeover_timeout` of 2 ms, which is [no lon
 `mirror-failover` cut "a path" by its sending host, which [now cuts both](bug-standby-mirror.md). It keeps its faults and its targets, two of which the product
 cannot meet. `mirror-dead-path` cuts one group at a time, with the same targets.
 
+Every scenario but the long ones and the rate searches was run with `--cores=2`. 48 of 50 passed. `lapped-reader` and `slow-readers` require gaps that the scaled
+rate does not cause, as on 95b4f1a; they pass with `--cores=8`.
+
 ## Review of changed tests
 
 The reviewer wrote none of these changes.
@@ -53,3 +56,5 @@ The reviewer wrote none of these changes.
 | `DamagedTable`, `DamagedServer`, `SegmentFileTest`, `Allocation`, `is_process_running` | Yes. The damage that an update now repairs has a test of its own | |
 | The model tests and a planted bug ignore checksums | Yes. A checksum would hide a missing ordering | |
 | `TruncatedSegment` replaces `TruncationDoesNotEndTheProgram` | Yes: five sizes, with recovery | |
+| `FeedDelay`'s marks gained a reference offset | Not `StatusThatWaitedDoesNotHideWhatTheWallClockShows`, which lost the case without one | It has both |
+| `test_long_install.py` stops the main thread instead of extrapolating | Yes. It requires keepalives for three times an install's duration, and their end | |

@@ -24,6 +24,7 @@ std::int64_t measure_excess_ns(StatusReason reason, std::int64_t status_delay_ns
 
 TEST(FeedDelay, StatusThatWaitedDoesNotHideWhatTheWallClockShows) {
   for (const StatusReason reason : {StatusReason::kProbeReply, StatusMessage{}.reason}) {
+    EXPECT_GT(measure_excess_ns(reason, kSecondNs, 300 * kMillisecondNs, 0), 190 * kMillisecondNs);
     EXPECT_GT(measure_excess_ns(reason, kSecondNs, 300 * kMillisecondNs, 0, 0), 190 * kMillisecondNs);
   }
 }
