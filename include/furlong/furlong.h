@@ -123,7 +123,8 @@ typedef struct FurlongInstrumentState {
   uint8_t valid_fields;  // FurlongValidField bits.
   uint8_t status;        // FurlongTradingStatus.
   uint8_t is_defined;
-  uint8_t reserved[3];
+  uint8_t reserved[1];
+  uint16_t lost_user_kinds;
   uint16_t user_kinds;
   FurlongQuote quote;
   int64_t quote_time_ns;

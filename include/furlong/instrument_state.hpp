@@ -23,8 +23,9 @@ struct InstrumentState {
   std::uint8_t valid_fields = 0;
   TradingStatus status = TradingStatus::kUnspecified;
   std::uint8_t is_defined = 0;
-  std::array<std::uint8_t, 3> reserved{};
-  std::uint16_t user_kinds = 0;  // A bit for each user-defined kind that has a value.
+  std::array<std::uint8_t, 1> reserved{};
+  std::uint16_t lost_user_kinds = 0;  // Kinds that left user_kinds when another was restated, and have no value yet.
+  std::uint16_t user_kinds = 0;       // A bit for each user-defined kind that has a value.
   Quote quote{kNoPrice, kNoPrice, 0, 0};
   std::int64_t quote_time_ns = 0;
   Trade last_trade{kNoPrice, 0};

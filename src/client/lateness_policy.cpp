@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "segment/stream_diagnosis.hpp"
+
 namespace furlong {
 namespace {
 
@@ -10,6 +12,10 @@ constexpr std::int64_t kEntryCopyNs = 50;
 constexpr std::int64_t kMinMaxLagNs = 50 * kMillisecondNs;
 constexpr std::int64_t kMaxStaleReplayNs = 200 * kMillisecondNs;
 constexpr std::int64_t kMaxPauseNs = 500 * kMillisecondNs;  // Its replay ends well within the blind deadline.
+// For updates that were old when they reached the host. A subscriber that is 75% busy needs three times their age, and
+// a snapshot still fits within the second that a recovery may take.
+constexpr std::int64_t kReplayTimePerAge = 3;
+constexpr std::int64_t kMaxScheduledReplayNs = 980 * kMillisecondNs;
 constexpr std::int64_t kLagChecksPerMaxLag = 256;
 // A backlog this short is replayed however old it is, unless the replay itself takes max_lag_ns.
 constexpr std::uint64_t kShortBacklog = 8192;
@@ -23,6 +29,7 @@ void LatenessPolicy::configure(const SubscriberOptions& options, std::int64_t ma
   max_age_ns_ = max_age_ns;
   max_lag_ns_ = options.max_lag_ns != 0 ? options.max_lag_ns : std::max(kMinMaxLagNs, 4 * max_age_ns);
   max_pause_ns_ = options.max_lag_ns != 0 ? 0 : kMaxPauseNs;
+  max_scheduled_replay_ns_ = options.max_lag_ns != 0 ? 0 : kMaxScheduledReplayNs;
   max_copy_ns_ = kEntryCopyNs * max_instruments;
 }
 
@@ -42,7 +49,25 @@ void LatenessPolicy::record_live() noexcept {
   snapshot_cost_ns_ = 0;
 }
 
+// True while the subscriber gains fast enough on a backlog that a takeover, a repair or a writer's restart has caused.
+bool LatenessPolicy::check_schedule(const BatchReader& reader, std::int64_t now_ns) noexcept {
+  const StreamState& state = reader.get_state();
+  if (state.next_sequence == caught_up_sequence_ || state.origin_time_ns == kNoTimeNs || !state.clock_bound.is_known())
+    return false;
+  const std::int64_t age_ns = std::clamp<std::int64_t>(get_age_ns(state, now_ns), 0, kMaxAgeLimitNs);
+  if (!schedule_) {
+    const std::int64_t arrival_age_ns = std::max<std::int64_t>(age_ns - (now_ns - caught_up_ns_), 0);
+    schedule_ = {now_ns, age_ns,
+                 std::min(now_ns + kReplayTimePerAge * arrival_age_ns, replay_since_ns_ + max_scheduled_replay_ns_)};
+  }
+  const auto& [start_ns, start_age_ns, end_ns] = *schedule_;
+  if (now_ns >= end_ns) return false;
+  const double remaining_share = static_cast<double>(end_ns - now_ns) / static_cast<double>(end_ns - start_ns);
+  return static_cast<double>(age_ns - max_age_ns_) <= remaining_share * static_cast<double>(start_age_ns);
+}
+
 bool LatenessPolicy::check_lag(const BatchReader& reader, std::int64_t now_ns) noexcept {
+  if (check_schedule(reader, now_ns)) return false;
   // A subscriber that has not been live since its last snapshot lacks CPU time, so a longer replay would not help.
   if (snapshot_cost_ns_ != 0) pause_ns_ = 0;
   // A subscriber that only keeps pace, with a lag between max_age and max_lag, would otherwise stay stale.

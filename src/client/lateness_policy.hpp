@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "client/batch_reader.hpp"
@@ -15,9 +16,13 @@ class LatenessPolicy {
   void configure(const SubscriberOptions& options, std::int64_t max_age_ns, std::uint32_t max_instruments,
                  bool is_real_time) noexcept;
 
-  void record_poll(std::int64_t now_ns, bool may_have_backlog) noexcept {
-    if (!may_have_backlog) caught_up_ns_ = last_poll_ns_;
-    if (!may_have_backlog) replay_since_ns_ = now_ns;
+  void record_poll(const BatchReader& reader, std::int64_t now_ns) noexcept {
+    if (!reader.may_have_backlog()) {
+      caught_up_ns_ = last_poll_ns_;
+      replay_since_ns_ = now_ns;
+      caught_up_sequence_ = reader.get_state().next_sequence;
+      schedule_.reset();
+    }
     const std::int64_t interval_ns = now_ns - std::exchange(last_poll_ns_, now_ns);
     pause_ns_ = std::max(pause_ns_ - interval_ns, std::min(interval_ns, max_pause_ns_));
     if (snapshot_start_ns_ != kNoTimeNs) [[unlikely]] {
@@ -37,7 +42,15 @@ class LatenessPolicy {
   [[nodiscard]] bool can_take_snapshot(std::int64_t now_ns) const noexcept { return now_ns >= next_snapshot_ns_; }
 
  private:
+  // A replay keeps to it while its age falls at least linearly, from start_age_ns to 0 at end_ns.
+  struct ReplaySchedule {
+    std::int64_t start_ns;
+    std::int64_t start_age_ns;
+    std::int64_t end_ns;
+  };
+
   [[nodiscard]] bool check_lag(const BatchReader& reader, std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool check_schedule(const BatchReader& reader, std::int64_t now_ns) noexcept;
 
   bool replay_until_lapped_ = false;
   bool is_real_time_ = true;
@@ -48,6 +61,9 @@ class LatenessPolicy {
   std::int64_t caught_up_ns_ = kNoTimeNs;     // The poll before that one, which left no backlog.
   std::int64_t fresh_ns_ = kNoTimeNs;         // The last poll that started within max_age.
   std::int64_t last_poll_ns_ = kNoTimeNs;
+  std::uint64_t caught_up_sequence_ = 0;
+  std::optional<ReplaySchedule> schedule_;  // Of the backlog since caught_up_ns_.
+  std::int64_t max_scheduled_replay_ns_ = 0;
   // A long interval between two polls, less the time since. The subscriber was probably descheduled, which does not
   // show that it is too slow, so that is no lag while the replay runs at twice the stream's rate.
   std::int64_t pause_ns_ = 0;

@@ -98,6 +98,7 @@ bool LocalSnapshot::on_update(const Record& record, const detail::FeedGapMark& f
 void LocalSnapshot::install_copy() noexcept {
   table_.unbind_all();
   common_fields_ = detail::kRequiredFields;
+  lost_fields_ = 0;
   std::uint32_t next_handle = 0;
   const std::span<const TableCopy::Row> rows = copy_.get_rows();
   for (std::uint32_t row_index = 0; row_index < rows.size(); ++row_index) {
@@ -122,6 +123,8 @@ void LocalSnapshot::install_copy() noexcept {
     mark_changed(handle, std::max(is_different, entry.sequence >= previous_.next_sequence));  // Without a branch.
     if (state.is_defined == 0) mark_changed(handle);
     common_fields_ &= entry.valid_fields;
+    lost_fields_ |= (state.is_defined != 0 ? detail::get_valid_fields(state, previous_.feed_gap) : kVolumeValid) &
+                    ~entry.valid_fields;
     state = entry;
     detail::UserValueTable& values = table_.get_user_values();
     detail::visit_user_kinds(entry.user_kinds, [&](std::uint32_t kind_index) {

@@ -29,6 +29,8 @@ class LocalSnapshot {
   [[nodiscard]] std::span<const InstrumentHandle> get_changed_instruments() const noexcept { return changed_; }
   // Whether every entry that it copied has detail::kRequiredFields.
   [[nodiscard]] bool is_all_valid() const noexcept { return common_fields_ == detail::kRequiredFields; }
+  // Whether an instrument is new or had a volume, and now lacks it. A trade can cause that.
+  [[nodiscard]] bool has_lost_volume() const noexcept { return (lost_fields_ & kVolumeValid) != 0; }
   // Without a filter: how many ids had a definition, or updates without one.
   [[nodiscard]] std::size_t get_used_id_count() const noexcept { return used_id_count_; }
 
@@ -55,6 +57,7 @@ class LocalSnapshot {
   bool is_same_epoch_ = false;
   bool is_same_table_ = false;
   std::uint8_t common_fields_ = 0;
+  std::uint8_t lost_fields_ = 0;
   std::uint64_t position_offset_ = 0;  // Ring position minus sequence, unless the replay has control records.
   std::size_t used_id_count_ = 0;
   std::uint64_t entry_count_ = 0;

@@ -47,7 +47,7 @@ void SnapshotRecovery::resume_reading(const SegmentView& view, const StreamState
   may_have_unreported_loss_ = std::exchange(has_added_instruments_, false) || has_new_segment_ ||
                               state.epoch != previous.epoch || state.feed_gap.sequence != previous.feed_gap.sequence ||
                               state.install_ring_position != previous.install_ring_position ||
-                              state.invalidation_ring_position > previous.ring_position;
+                              state.invalidation_ring_position > previous.ring_position || snapshot_.has_lost_volume();
   has_new_segment_ = false;
   reader_.start(view, state, batch_.max_age_ns);
   exact_state_ = state;

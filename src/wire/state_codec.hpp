@@ -11,7 +11,7 @@
 namespace furlong {
 
 inline constexpr std::size_t kStateMaskSize = sizeof(InstrumentState) / 8;
-inline constexpr std::size_t kMaxEncodedStateSize = kStateMaskSize + sizeof(InstrumentState);
+inline constexpr std::size_t kMaxEncodedStateSize = kStateMaskSize + sizeof(InstrumentState) + sizeof(std::uint16_t);
 // For estimating a transfer before it has arrived.
 inline constexpr std::size_t kTypicalEncodedStateSize = 48;
 
@@ -26,8 +26,9 @@ class StateCodec {
                                          InstrumentState& state) noexcept;
 
  private:
-  // With its id in `reserved`. No id equals the initial one, so no mask is zero, and zeros can pad a chunk.
-  InstrumentState previous_{.reserved = {0xFF, 0xFF, 0xFF}};
+  // With its id in `reserved` and lost_user_kinds. No id equals the initial one, so no mask is zero, and zeros can pad
+  // a chunk.
+  InstrumentState previous_{.reserved = {0xFF}, .lost_user_kinds = 0xFFFF};
 };
 
 }  // namespace furlong

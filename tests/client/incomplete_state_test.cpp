@@ -1,7 +1,6 @@
 // A snapshot that lacks anything is followed by a feed gap, and a restated instrument is reported whole.
 
 #include "client/subscriber_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::test_support {
 namespace {
@@ -56,7 +55,21 @@ TEST_F(IncompleteState, LostUserValueIsReportedAfterAnotherKindWasRestated) {
   const std::vector<std::string> events = subscribe({.symbols = {"IBM"}});
   ASSERT_TRUE(subscriber->get_fresh_user_value(kFirstHandle, 0));
   ASSERT_FALSE(subscriber->get_fresh_user_value(kFirstHandle, 1));
-  expect_failure("partly-restated-user-values", [&] { EXPECT_TRUE(has_feed_gap(events)); });
+  EXPECT_TRUE(has_feed_gap(events));
+  publish_user_value(1);
+  EXPECT_FALSE(has_feed_gap(subscribe({.symbols = {"IBM"}})));
+}
+
+TEST_F(IncompleteState, VolumeThatARefreshTradeInvalidatedDuringALapIsReported) {
+  subscribe();
+  Update trade = make_trade(0, 0, {100, 1});
+  trade.flags |= kRefreshFlag;
+  host.publish(trade);
+  host.publish_quotes(1, 2 * geometry.ring_slots);
+  EXPECT_TRUE(has_feed_gap(drain()));
+  EXPECT_FALSE(subscriber->get_fresh_volume(kFirstHandle));
+  host.publish_quotes(1, 2 * geometry.ring_slots);
+  EXPECT_FALSE(has_feed_gap(drain_after(kMaxAgeNs / 4))) << "the loss was reported already";
 }
 
 TEST_F(IncompleteState, InvalidQuoteIsReportedWithoutAFeedGap) {

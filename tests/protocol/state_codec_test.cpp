@@ -19,6 +19,8 @@ TEST(StateCodec, AnyStateSurvivesARoundTripAndNoPrefixDecodes) {
       if (random() % 100 < round_index % 101) byte = static_cast<std::byte>(random());
     }
     expected_state.reserved = {};
+    expected_state.is_defined %= 2;
+    if (round_index % 3 == 0) expected_state.lost_user_kinds = 0;
     const auto expected_id = static_cast<std::uint32_t>(random() % 0xFF'FFFF);
     EncodedState bytes{};
     const std::size_t size = encoder.encode_state(expected_id, expected_state, bytes);

@@ -1,5 +1,4 @@
 #include "simulation/scripted_cluster_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -32,7 +31,17 @@ using LongTakeoverBacklog = TakeoverBacklog<400 * kMillisecondNs>;
 
 TEST_F(LongTakeoverBacklog, CostsABusyReaderNoGap) {
   crash_beside_busy_reader();
-  test_support::expect_failure("late-gap-after-takeover", [&] { EXPECT_EQ(reader_.gap_count, 0U); });
+  EXPECT_EQ(reader_.gap_count, 0U);
+}
+
+TEST_F(LongTakeoverBacklog, BecomesASnapshotIfItsReplayWouldTakeOverASecond) {
+  open_session();
+  reader_.callback_duration_ns = 900 * kMicrosecondNs;
+  send_updates_for(500 * kMillisecondNs, make_bid(101));
+  crash_host(kPrimary);
+  send_updates_for(700 * kMillisecondNs, make_bid(102));
+  EXPECT_EQ(get_fresh_bid(), 102);
+  EXPECT_EQ(reader_.gap_count, 1U);
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ class EpochModel {
     events_.push_back({.origin_time_ns = start_time_ns, .next_feed_sequence = 1 + initial_states.size()});
     for (InstrumentState& state : initial_states) {
       state.sequence = 0;
-      state.user_kinds = 0;
+      state.user_kinds = state.lost_user_kinds = 0;
       histories_.push_back({{0, state}});
     }
   }
@@ -167,8 +167,9 @@ class EpochModel {
         state.valid_fields |= kStatusValid;
         break;
       default:
-        if (!state.has_valid(kUserValuesValid)) state.user_kinds = 0;
+        if (!state.has_valid(kUserValuesValid)) state.lost_user_kinds |= std::exchange(state.user_kinds, 0);
         state.user_kinds |= 1U << get_user_kind_index(update.kind);
+        state.lost_user_kinds &= ~state.user_kinds;
         state.valid_fields |= kUserValuesValid;
     }
     add_version(update.instrument_id, sequence, state);

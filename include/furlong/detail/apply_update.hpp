@@ -69,7 +69,7 @@ inline void prefetch_fields(const InstrumentState& state, UpdateKind kind, Prefe
   if (state.quote != InstrumentState{}.quote) expected_fields |= kQuoteValid;
   if (state.last_trade.price != kNoPrice) expected_fields |= kTradeValid;
   if (state.user_kinds != 0) expected_fields |= kUserValuesValid;
-  return (expected_fields & ~get_valid_fields(state, gap)) != 0;
+  return (expected_fields & ~get_valid_fields(state, gap)) != 0 || state.lost_user_kinds != 0;
 }
 
 // The one definition of how an update changes an instrument. Every field is written through `store`, so that the
@@ -122,6 +122,7 @@ template <typename Store = PlainStore>
       store(state.volume, kEmpty.volume);
       store(state.symbol, update.symbol);
       if (state.user_kinds != 0) store(state.user_kinds, kEmpty.user_kinds);
+      if (state.lost_user_kinds != 0) store(state.lost_user_kinds, kEmpty.lost_user_kinds);
       // After a feed gap this may be the refresh of an instrument whose halt and trades were missed.
       valid_fields = gap.sequence != 0 ? 0 : kStatusValid | kVolumeValid;
       if ((update.flags & kUnknownStatusFlag) != 0) valid_fields &= ~kStatusValid;
@@ -133,8 +134,11 @@ template <typename Store = PlainStore>
   } else if (update.kind == UpdateKind::kInvalidation) {
     valid_fields &= ~update.invalid_fields;
   } else if (is_user_kind(update.kind)) {
-    const unsigned valid_kinds = (valid_fields & kUserValuesValid) != 0 ? state.user_kinds : 0;
-    store(state.user_kinds, static_cast<std::uint16_t>(valid_kinds | 1U << get_user_kind_index(update.kind)));
+    const unsigned valid_kinds =
+        ((valid_fields & kUserValuesValid) != 0 ? state.user_kinds : 0) | 1U << get_user_kind_index(update.kind);
+    const auto lost_kinds = static_cast<std::uint16_t>((state.lost_user_kinds | state.user_kinds) & ~valid_kinds);
+    if (lost_kinds != state.lost_user_kinds) store(state.lost_user_kinds, lost_kinds);
+    store(state.user_kinds, static_cast<std::uint16_t>(valid_kinds));
     valid_fields |= kUserValuesValid;
   }
   store(state.valid_fields, valid_fields);
