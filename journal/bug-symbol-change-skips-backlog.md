@@ -13,8 +13,7 @@ a snapshot of that one sequence. A snapshot's replay applies renames, and up to 
 **Tests.** `Subscription.ReportsSymbolChangeAndForgetsOldInstrument`, `Subscription.FollowsSymbolToAnotherId` and
 `DescheduledSnapshot.SucceedsDespiteChangesOfSymbolDuringIt`. Each fails on 95b4f1a.
 
-**Changed tests.** The first two of those and `Backlog.SymbolChangeAmongRestatements*` expected the stale period or the
-loss.
+**Changed tests.** The first of those and `Backlog.SymbolChangeAmongRestatements*` expected the loss.
 
 **Cost.** Each change has its own snapshot event, which caused bug-recorder-table-for-each-rename.md.
 

@@ -22,6 +22,9 @@ on 95b4f1a.
 than the last status, and do not restart the time to blind. Two tests that relied on an unreported expiry call `wait`
 before their idle time.
 
+tests/python/test_python_order_cancellation.py has the seeded property for C's two polls and Python's callbacks and batches, each with and without conflation.
+15 of its 16 cases failed on 95b4f1a.
+
 **Cost.** A program that neither polls nor waits for `max_age` always gets `kStale`. Each update has one more
 comparison, and a subscriber that is not live reads the clock more often; neither was timed.
 `cluster/late_update_is_delivered_while_live.py` was not rerun, because it needs the removed mirror of a standby;

@@ -27,6 +27,9 @@ with another build system. Only the C interface has it, because it passes its st
 
 The large sweeps now use the optimized build, which takes 0.064 core-seconds a seed instead of 0.094. CI does not: it needs two more builds in sequence.
 
+`StrictAliasing` in tests/segment checks both functions in every optimized build, and fails if they dereference a `uint64_t*` instead. It would not notice a new
+cast elsewhere. A neighbouring fix, f048622, has `LastState.DoesNotFollowARunningWriter`, which fails without it.
+
 ```sh
 for phase in -fprofile-generate "-fprofile-use -fprofile-correction"; do
   cmake -S . -B build/pgo -DCMAKE_BUILD_TYPE=Release -DCMAKE_AR=/usr/bin/gcc-ar -DCMAKE_RANLIB=/usr/bin/gcc-ranlib \

@@ -2,8 +2,18 @@
 
 #include <cerrno>
 #include <stdexcept>
+#include <tuple>
 
 namespace furlong {
+namespace {
+
+// For two states of one segment.
+bool precedes(const StreamState& left, const StreamState& right) noexcept {
+  return std::tie(left.install_ring_position, left.next_sequence) <
+         std::tie(right.install_ring_position, right.next_sequence);
+}
+
+}  // namespace
 
 SegmentAttachment::SegmentAttachment(const SubscriberOptions& options, std::unique_ptr<SegmentProvider> provider)
     : directory_(resolve_segment_directory(options.directory)),
@@ -48,23 +58,46 @@ void SegmentAttachment::publish_counters() {
   get_counters()[Counter::kReaderStatus].set(status);
 }
 
-bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live, bool has_used_segment) noexcept {
+bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live, const StreamState* reader_state) noexcept {
   next_check_ns_ = now_ns + kCheckIntervalNs;
   const std::uint64_t cursor = view_ ? view_->load_cursor() : 0;
   const bool is_idle = std::exchange(checked_cursor_, cursor) == cursor;
+  if (view_ && reader_state != nullptr) read_last_state();  // Also while live, since the header can become unreadable.
   if (is_live && !is_idle) return false;
-  if (view_ && has_used_segment) record_state(view_->read_last_state());
   // A mapping keeps a removed file's memory allocated, and the next writer may need it. While the old writer still
   // writes, its prices are good.
-  const bool is_released = is_idle && provider_->release_removed_segment();
-  if (is_released) view_.reset();
+  bool is_changed = is_idle && provider_->release_removed_segment();
+  if (is_changed) view_.reset();
   if (view_ && statistics_file_) statistics_file_->restore();
   try {
-    return attach() || is_released;
+    is_changed = attach() || is_changed;
   } catch (const std::exception& error) {
     error_ = error.what();
-    return is_released;
   }
+  if (!is_changed) return false;
+  if (reader_state != nullptr) record_unread_state(*reader_state);
+  last_state_ = {};
+  return true;
+}
+
+void SegmentAttachment::read_last_state() noexcept {
+  const StreamState state = view_->read_last_state();
+  if (precedes(state, last_state_)) return;
+  last_state_ = state;
+  record_state(state);
+}
+
+// If damage has hidden the state of the reader's last updates, this records an upper bound of it: each update completes
+// at most one message of the feed.
+void SegmentAttachment::record_unread_state(const StreamState& reader_state) noexcept {
+  if (!precedes(last_state_, reader_state)) return;
+  StreamState state = reader_state;
+  if (last_state_.install_ring_position == state.install_ring_position &&
+      last_state_.feed_gap.sequence == state.feed_gap.sequence) {
+    state.feed_sequence_offset = last_state_.feed_sequence_offset;
+  }
+  state.partial_update_count = 0;
+  record_state(state);
 }
 
 bool SegmentAttachment::may_follow(const StreamState& state) const noexcept {

@@ -23,7 +23,8 @@ class SegmentAttachment {
   [[nodiscard]] bool attach();
   [[nodiscard]] bool is_check_due(std::int64_t now_ns) const noexcept { return now_ns >= next_check_ns_; }
   // Looks for a new segment, and unmaps a removed one. True if that invalidated the earlier view, or found the first.
-  [[nodiscard]] bool check_segment(std::int64_t now_ns, bool is_live, bool has_used_segment) noexcept;
+  // reader_state is null unless the reader has taken a snapshot of the current segment.
+  [[nodiscard]] bool check_segment(std::int64_t now_ns, bool is_live, const StreamState* reader_state) noexcept;
   // True if a new writer has changed the segment's max_age_ns.
   [[nodiscard]] bool refresh_max_age() noexcept { return view_ && view_->refresh_max_age(); }
   // Stops using the segment because of `error`.
@@ -47,6 +48,8 @@ class SegmentAttachment {
   void publish_counters();
   [[nodiscard]] bool may_follow(const StreamState& state) const noexcept;
   void record_state(const StreamState& state) noexcept;
+  void read_last_state() noexcept;
+  void record_unread_state(const StreamState& reader_state) noexcept;
   [[nodiscard]] bool is_in_known_session(const StreamState& state) const noexcept {
     return state.is_in_session(version_.position.session_id, version_.times);
   }
@@ -60,8 +63,9 @@ class SegmentAttachment {
   std::optional<SegmentView> view_;
   std::uint64_t attach_time_ms_ = 0;  // On the wall clock.
   std::uint64_t checked_cursor_ = 0;
-  StateVersion version_;  // The latest of any segment that the reader used, as of the last check that could replace it.
-  FeedMark feed_mark_;    // Of version_.
+  StreamState last_state_;  // The newest that read_last_state found in the current segment.
+  StateVersion version_;    // The latest of any segment that the reader used, as of the last check.
+  FeedMark feed_mark_;      // Of version_.
   std::int64_t next_check_ns_ = kNoTimeNs;
   mutable std::int64_t next_writer_check_ns_ = kNoTimeNs;
   mutable bool has_writer_exited_ = false;

@@ -79,7 +79,8 @@ void SubscriberCore::apply_max_age(const SegmentGeometry& geometry) noexcept {
       gap_cause_ = GapCause::kLapped;
   }
   try {
-    if (segment_.check_segment(now_ns, batch_.status == Status::kLive, recovery_.has_used_segment())) adopt_segment();
+    const StreamState* const reader_state = recovery_.has_used_segment() ? &reader_.get_state() : nullptr;
+    if (segment_.check_segment(now_ns, batch_.status == Status::kLive, reader_state)) adopt_segment();
   } catch (const std::exception& error) {
     segment_.reject_segment(error);
     publish_instruments();
@@ -168,6 +169,8 @@ inline PollStep SubscriberCore::find_next_step() noexcept {
           if (stage_ == Stage::kExtend && extend_batch()) return PollStep::kUpdates;
           break;
         }
+        if (record_gap_cause_ == GapCause::kSymbolChange && batch_.status == Status::kLive) [[unlikely]]
+          return report_stale_before_symbol_change();
         stage_ = Stage::kRecover;
         step = finish_batch();
         break;
@@ -320,6 +323,16 @@ PollStep SubscriberCore::finish_batch() noexcept {
   table_.set_all_handles_invalid(true);
   metrics_.record_gap(now_ns_);
   return PollStep::kGap;
+}
+
+// As around every gap with a snapshot, so that a program that cancels its orders in on_gap can resume at kLive.
+[[gnu::noinline]] PollStep SubscriberCore::report_stale_before_symbol_change() noexcept {
+  gap_cause_ = GapCause::kSymbolChange;  // For the stale cause.
+  publish_position();
+  expiry_.arm();
+  const PollStep step = report_stale();
+  gap_cause_.reset();
+  return step;
 }
 
 [[gnu::noinline]] PollStep SubscriberCore::change_symbol() noexcept {

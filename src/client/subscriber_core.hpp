@@ -90,6 +90,7 @@ class SubscriberCore {
   void clear_batch() noexcept;
   [[nodiscard]] std::int64_t get_next_deadline_ns() const noexcept;
   [[nodiscard]] detail::PollStep finish_batch() noexcept;
+  [[nodiscard]] detail::PollStep report_stale_before_symbol_change() noexcept;
   [[nodiscard]] detail::PollStep change_symbol() noexcept;
   [[nodiscard]] detail::PollStep recover() noexcept;
   [[nodiscard]] detail::PollStep add_instruments() noexcept;

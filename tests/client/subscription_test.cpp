@@ -47,7 +47,7 @@ TEST_F(Subscription, ReportsSymbolChangeAndForgetsOldInstrument) {
   subscribe({.symbols = {"IBM", "NEW"}});
   host.publish(define_symbol(0, "NEW"));
   host.publish_quotes(0, 1);
-  EXPECT_THAT(drain(), ElementsAre("gap symbol_change 5..5", "snapshot 1:5 IBM NEW", "update 6 NEW"));
+  EXPECT_THAT(drain(), ElementsAre("stale", "gap symbol_change 5..5", "snapshot 1:5 IBM NEW", "live", "update 6 NEW"));
   EXPECT_EQ(subscriber->get_last_state(kFirstHandle), InstrumentState{});
   EXPECT_TRUE(subscriber->get_fresh_quote({1}));
 }
@@ -55,14 +55,14 @@ TEST_F(Subscription, ReportsSymbolChangeAndForgetsOldInstrument) {
 TEST_F(Subscription, FollowsSymbolToAnotherId) {
   subscribe({.symbols = {"IBM"}});
   host.publish(define_symbol(5, "IBM"));
-  EXPECT_THAT(drain(), ElementsAre("gap symbol_change 4..4", "snapshot 1:4 IBM"));
+  EXPECT_THAT(drain(), ElementsAre("stale", "gap symbol_change 4..4", "snapshot 1:4 IBM", "live"));
   host.publish_quotes(0, 1);
   host.publish_quotes(5, 1);
   EXPECT_THAT(drain(), ElementsAre("update 6 IBM"));
 
   test_time_ns += kMaxAgeNs / 4;
   host.publish(define_symbol(5, "NEW"));  // Id 0 still has the symbol, and its last update is older than the gap.
-  EXPECT_THAT(drain(), ElementsAre("gap symbol_change 7..7", "snapshot 1:7 IBM"));
+  EXPECT_THAT(drain(), ElementsAre("stale", "gap symbol_change 7..7", "snapshot 1:7 IBM", "live"));
 }
 
 TEST_F(Subscription, IgnoresSymbolChangeOfUnsubscribedInstrument) {

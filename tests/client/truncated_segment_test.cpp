@@ -64,6 +64,41 @@ TEST_P(TruncatedSegment, EndsNoProgramAndItsReaderFollowsTheNextWriter) {
 
 INSTANTIATE_TEST_SUITE_P(Sizes, TruncatedSegment, testing::Values(0, 100, 4096, 5000, 70'000));
 
+TEST_F(TruncatedSegment, ReaderKeepsItsFeedPosition) {
+  EpochModel& epoch = model.get_current();
+  for (int index = 0; index < 2; ++index) epoch.publish(make_distinct_quote(0, index), ++test_time_ns);
+  for (const std::int64_t delay_ns :
+       {std::int64_t{0}, 15 * kMillisecondNs}) {  // From the last update to the truncation.
+    Subscriber subscriber({.stream = "test", .directory = directory.get_path(), .clock = &get_test_time_ns});
+    const auto poll_for = [&](std::int64_t duration_ns) {
+      for (const std::int64_t end_ns = test_time_ns + duration_ns; test_time_ns <= end_ns;
+           test_time_ns += kMillisecondNs)
+        EventLog().drain(subscriber);
+      return subscriber.get_status();
+    };
+    {
+      const SegmentFile file = open_writer();
+      ModelWriter writer(file.get_bytes());
+      writer.install(epoch, 1);
+      ASSERT_EQ(poll_for(33 * kMillisecondNs), Status::kLive);
+      writer.commit_until(3);
+      poll_for(delay_ns);
+      std::filesystem::resize_file(path, 0);
+    }
+    const SegmentFile file = open_writer();
+    for (const std::uint64_t next_sequence : {3, 4}) {
+      SegmentWriter(file.get_bytes())
+          .install({.epoch = {100},
+                    .next_sequence = next_sequence,
+                    .origin_time_ns = test_time_ns,
+                    .feed_session_id = epoch.get_epoch().counter},
+                   {}, {0, -kNoTimeNs, 0}, 0);
+      EXPECT_EQ(poll_for(40 * kMillisecondNs) == Status::kLive, next_sequence == 4) << "delay_ns=" << delay_ns;
+    }
+    std::filesystem::remove(path);
+  }
+}
+
 TEST_F(TruncatedSegment, OtherBusErrorReachesTheProgramsHandler) {
   ChildProcess child([&] {
     static_cast<void>(std::signal(SIGBUS, [](int /*signal_number*/) { _exit(7); }));

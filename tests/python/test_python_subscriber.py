@@ -525,20 +525,16 @@ def read_batch_until(read, condition):
     return batch
 
 
-def test_batch_that_ends_with_a_gap_is_followed_by_stale_and_live(publisher, tmp_path):
+def test_batch_before_a_gap_ends_with_stale_and_live_follows(publisher, tmp_path):
     subscriber = furlong.Subscriber("python", directory=tmp_path)
     read_batch_until(subscriber.read_batch, lambda batch: batch.event is furlong.Status.LIVE)
-    gap_batch_count = 0
     for quote_count in range(1, 30):
         publisher.publish(*[make_quote(IBM_ID, 1, 2)] * quote_count, make_definition(BAC_ID, b"N%d" % quote_count))
-        time.sleep(0.001)  # The rate limit of snapshots.
-        batch = read_batch_until(subscriber.read_batch, lambda batch: isinstance(batch.event, furlong.Gap))
-        is_skipped = batch.updates.size and not batch.is_fresh()
-        events = [subscriber.read_batch(0).event for _ in range(4)]
-        if is_skipped:
-            gap_batch_count += 1
-            assert events[1:] == [furlong.Status.STALE, furlong.Status.LIVE, None]
-    assert gap_batch_count
+        batch, gap_batch, snapshot_batch, *later_batches = (subscriber.read_batch(0) for _ in range(5))
+        assert (batch.updates.size, batch.event) == (quote_count, furlong.Status.STALE)
+        assert isinstance(gap_batch.event, furlong.Gap) and gap_batch.updates.size == 0
+        assert isinstance(snapshot_batch.event, furlong.Snapshot)
+        assert [later.event for later in later_batches] == [furlong.Status.LIVE, None]
 
 
 def test_changes_of_a_batch_that_ends_with_a_gap_are_not_lost(publisher, tmp_path):
