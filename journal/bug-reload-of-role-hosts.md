@@ -10,7 +10,7 @@ list.
 
 **Fix.** A reload adds and removes publisher and recovery hosts. A removed host keeps its index and loses its roles. The publisher's core and each
 receiver's server list follow it. Documenting another order of restarts was rejected: with the old standby dead, the active publisher's restart is a
-feed gap. Some changes [still need restarts](bug-sole-publisher-beside-another.md).
+feed gap.
 
 **Cost.** One more load in each publishing call. A running publisher ranks an added one last until its own restart, so two standbys may have the same
 rank.
@@ -23,5 +23,8 @@ one without a feed, and skipped the handover (`files2/up_applies_file_that_sole_
 `files2/up_removes_publisher_without_handover.py`). `up` refuses that change again, as in 0.3.0, and `test_up_refuses_a_change_of_the_publishers` fails otherwise.
 With the refusal, the first and third script exit with 0 in 5 of 5 runs and with `--control`, and the second in its one run.
 
-`files2/role_change_is_refused_by_plain_hosts.py` showed that a host which skipped the reload of a removal refuses that host's return with roles. The
-documented steps now reload every host, which is that script's control. The refusal itself remains.
+That refusal did not reach the daemons, whose `has_reload_failed` stayed 0 (`t3-tools/up_refusal_sets_no_reload_failure.py`). `up` now tells them in their
+environment to refuse the same change, which the same test checks.
+
+`files2/role_change_is_refused_by_plain_hosts.py` showed that a plain host which skipped the reload of another plain host's removal refused that host's return with
+roles. It now accepts that (`test_plain_host_accepts_roles_of_a_host_whose_removal_it_did_not_reload`). Both scripts exit with 0 in 5 of 5 runs, and with `--control`.

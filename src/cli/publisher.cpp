@@ -26,7 +26,7 @@ void run_publisher(const Config& config, const std::string& host_name, const std
     publisher.poll_feed();
     monitor.report_progress();
   }
-  if (get_stop_signal() == SIGTERM && has_standby_host(config.cluster)) publisher.hand_over();
+  if (get_stop_signal() == SIGTERM && publisher.has_standby_host()) publisher.hand_over();
 }
 
 }  // namespace

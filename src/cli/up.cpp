@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <map>
 #include <memory>
 
 #include "cli/commands.hpp"
@@ -68,14 +67,6 @@ std::vector<ServiceDefinition> define_services(const Config& config, const HostC
   return services;
 }
 
-std::map<std::string, std::uint32_t> list_publishers(const ClusterConfig& cluster) {
-  std::map<std::string, std::uint32_t> addresses;
-  for (const HostConfig& host : cluster.hosts) {
-    if (host.is_publisher) addresses[host.name] = host.address;
-  }
-  return addresses;
-}
-
 // Starts the daemons of the hosts that the file gained, and stops those of the ones that it lost. A host with
 // another address is both, as when a removal shifts the default addresses.
 void reload_hosts(Supervisor& supervisor, const Config& config, std::vector<HostConfig>& hosts) try {
@@ -84,11 +75,7 @@ void reload_hosts(Supervisor& supervisor, const Config& config, std::vector<Host
   running.hosts = hosts;
   std::erase_if(running.hosts, [](const HostConfig& host) { return host.is_removed; });
   static_cast<void>(merge_host_lists(running, new_config.cluster));  // Throws if the daemons refuse the file.
-  // That takes several steps in order: a feed for the new publisher, its readiness, and a handover.
-  if (list_publishers(running) != list_publishers(new_config.cluster)) {
-    spdlog::error("the reload was refused: the publisher hosts changed, which needs a restart of `furlong up`");
-    return;
-  }
+  require_same_publishers(running, new_config.cluster);
   const std::vector<HostConfig> new_hosts = select_hosts(new_config, {});
   supervisor.reload_services();
   for (HostConfig& host : hosts) {
@@ -139,6 +126,7 @@ bool supervise_cluster(const Config& config, std::vector<HostConfig>& hosts, con
 }
 
 void run_up(const UpOptions& options) {
+  if (options.host_names.empty()) setenv(kFixedPublishersVariable, "1", 1);  // NOLINT(concurrency-mt-unsafe)
   configure_daemon_logging("up");
   const Config config = load_config(options.config_path);
   std::vector<HostConfig> hosts = select_hosts(config, options.host_names);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "transport/udp/address.hpp"
 
@@ -28,6 +29,14 @@ std::string describe_fixed_hosts(const ClusterConfig& cluster, const ClusterConf
   return fmt::format("[{}]", fmt::join(descriptions, ", "));
 }
 
+std::map<std::string, std::uint32_t> list_publishers(const ClusterConfig& cluster) {
+  std::map<std::string, std::uint32_t> addresses;
+  for (const HostConfig& host : cluster.hosts) {
+    if (host.is_publisher) addresses[host.name] = host.address;
+  }
+  return addresses;
+}
+
 bool has_source_specific_group(const ClusterConfig& cluster) {
   return cluster.transport == TransportKind::kMulticast &&
          std::ranges::any_of(std::array{cluster.live_group, cluster.mirror_group, cluster.repair_group},
@@ -35,6 +44,11 @@ bool has_source_specific_group(const ClusterConfig& cluster) {
 }
 
 }  // namespace
+
+void require_same_publishers(const ClusterConfig& running, const ClusterConfig& reloaded) {
+  if (list_publishers(running) != list_publishers(reloaded))
+    throw ConfigError("the publisher hosts changed, which needs a restart of `furlong up`");
+}
 
 std::vector<HostConfig> merge_host_lists(const ClusterConfig& running, const ClusterConfig& reloaded) {
   if (reloaded.stream != running.stream) {

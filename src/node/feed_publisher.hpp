@@ -20,6 +20,10 @@ class FeedPublisher {
   void start();
   // The critical path: it neither allocates nor logs. Throws std::runtime_error if the segment file was removed.
   void poll_feed();
+  // As of the last reload.
+  [[nodiscard]] bool has_standby_host() const {
+    return furlong::has_standby_host(node_->get_host().get_context().config);
+  }
   // Polls until a standby has taken over, for at most a second.
   void hand_over();
   // For another thread: logs refusals, and keeps the lines on their interfaces.

@@ -1,6 +1,8 @@
 #include "node/host_list_reloader.hpp"
 
 #include <algorithm>
+#include <cstdlib>
+#include <tuple>
 
 #include "config/host_list.hpp"
 #include "os/logger.hpp"
@@ -11,7 +13,7 @@ HostListReloader::HostListReloader(ClusterConfig config, HostConfig host, Counte
     : config_(std::move(config)),
       host_(std::move(host)),
       counters_(counters),
-      is_sole_publisher_(host_.is_publisher && config_.count_publishers() == 1) {
+      has_fixed_publishers_(secure_getenv(kFixedPublishersVariable) != nullptr) {
   counters_[Counter::kConfiguredHosts].set(config_.hosts.size());
 }
 
@@ -28,15 +30,20 @@ void HostListReloader::reload_if_requested() {
 
 void HostListReloader::reload_file() {
   const ClusterConfig reloaded = load_config(config_.path).cluster;
-  std::vector<HostConfig> hosts = merge_host_lists(config_, reloaded);
+  ClusterConfig running = config_;
+  // Two plain hosts exchange nothing, so one need not have reloaded the other's removal before it returns with roles.
+  const auto is_plain = [](const HostConfig& host) { return !host.is_recovery && !host.is_relay; };
+  for (HostConfig& host : running.hosts)
+    host.is_removed |= is_plain(host_) && is_plain(host) && host.address != host_.address;
+  std::vector<HostConfig> hosts = merge_host_lists(running, reloaded);
+  if (has_fixed_publishers_) require_same_publishers(config_, reloaded);
   if (host_.is_recovery && std::ranges::count(reloaded.hosts, host_.address, &HostConfig::address) == 0) {
     throw ConfigError(fmt::format(R"(the file does not have host "{}" any more; stop its daemons)", host_.name));
   }
-  if (is_sole_publisher_ && reloaded.count_publishers() > 1) {
-    throw ConfigError(
-        fmt::format(R"(host "{}" started as the only publisher, so a second one needs a restart)", host_.name));
-  }
-  if (!std::ranges::equal(hosts, config_.hosts, {}, &HostConfig::is_removed, &HostConfig::is_removed)) {
+  const auto get_roles = [](const HostConfig& host) {
+    return std::tuple(host.is_removed, host.is_publisher, host.is_recovery);
+  };
+  if (!std::ranges::equal(hosts, config_.hosts, {}, get_roles, get_roles)) {
     const std::scoped_lock lock(mutex_);
     config_.hosts.swap(hosts);
     ++version_;

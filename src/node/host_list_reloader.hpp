@@ -39,7 +39,7 @@ class HostListReloader {
   ClusterConfig config_;
   HostConfig host_;
   Counters& counters_;
-  bool is_sole_publisher_;
+  bool has_fixed_publishers_;
   ReloadListener listener_;
   mutable std::mutex mutex_;  // Guards config_.hosts and changes of version_.
   std::atomic<std::uint64_t> version_{0};

@@ -30,9 +30,7 @@ PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host
             get_time_ns()),
       loop_(host_.get_loop_context(), core_),
       follower_(host_.get_loop_context(), core_),
-      uses_follower_(config.count_publishers() > 1),
-      feed_queue_(uses_follower_ && options.is_feed_shared ? FeedQueue(kMaxQueuedBatchCount, kMaxQueuedUpdateCount)
-                                                           : FeedQueue(0, 0)),
+      feed_queue_(options.is_feed_shared ? FeedQueue(kMaxQueuedBatchCount, kMaxQueuedUpdateCount) : FeedQueue(0, 0)),
       sender_thread_(host_.get_context(), host_.get_reloader(), host_.get_segment_file().get_view(), follower_),
       monitor_(host_.get_statistics_file(), host_.get_reloader(),
                {&host_.get_writer_socket(), &sender_thread_.get_socket()}, &host_.get_segment_file(),
@@ -47,12 +45,12 @@ PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host
 }
 
 PublisherNode::~PublisherNode() {
-  const auto has_unpublished_loss = [&] {
+  const auto has_unpublished_data = [&] {
     const std::unique_lock lock = follower_.lock_core();
-    return !core_.is_active() && core_.has_unpublished_loss();
+    return core_.is_active() ? core_.is_holding_gap() : core_.has_unpublished_loss();
   };
   const std::int64_t deadline_ns = get_time_ns() + kLossAnnouncementTimeoutNs;
-  while (has_unpublished_loss() && get_time_ns() < deadline_ns) {
+  while (has_unpublished_data() && get_time_ns() < deadline_ns) {
     if (!poll()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
   if (is_active()) core_.announce_stop();

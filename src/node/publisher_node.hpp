@@ -26,7 +26,8 @@ class PublisherNode {
   PublisherNode(const ClusterConfig& config, const HostConfig& host, const Options& options);
   PublisherNode(const PublisherNode&) = delete;
   PublisherNode& operator=(const PublisherNode&) = delete;
-  // A standby first repeats a stated loss until the stream has it, for at most 500 ms.
+  // A standby first repeats a stated loss until the stream has it, for at most 500 ms. An active publisher
+  // first ends the hold of a feed gap.
   ~PublisherNode();
 
   // Runs admit(FeedAdmission&, now_ns), and then the periodic work if that is due.
@@ -66,8 +67,9 @@ class PublisherNode {
   [[nodiscard]] bool is_segment_removed() const noexcept { return monitor_.is_segment_removed(); }
 
  private:
+  // A sole publisher takes over in a feed call.
   void start_follower() noexcept {
-    if (!core_.is_active() && uses_follower_) [[unlikely]]
+    if (!core_.is_active() && !core_.is_sole()) [[unlikely]]
       follower_.start();
   }
   void begin_call() noexcept {
@@ -77,6 +79,7 @@ class PublisherNode {
     if (host_.has_new_hosts()) [[unlikely]] {
       const std::unique_lock lock = follower_.lock_core();
       host_.update_hosts();
+      core_.on_hosts_changed(get_time_ns());
     }
   }
   void admit_to_core(const FeedBatch& batch, std::int64_t now_ns) noexcept;
@@ -105,8 +108,6 @@ class PublisherNode {
   PublisherCore core_;
   PublisherLoop loop_;
   StreamFollower follower_;
-  // A sole publisher takes over in a feed call.
-  bool uses_follower_;
   FeedQueue feed_queue_;
   std::int64_t queue_admission_ns_ = kNoTimeNs;
   bool has_deferred_work_ = false;

@@ -83,6 +83,7 @@ def test_up_refuses_a_change_of_the_publishers(cluster):
     cluster.edit_config('address = "127.0.0.1"', 'address = "127.0.0.9"')
     supervisor.send_signal(signal.SIGHUP)
     wait_for_output(supervisor, "the reload was refused: the publisher hosts changed")
+    wait_until(lambda: cluster.get_counter("beta", "publisher", "has_reload_failed"), "the daemons refuse the file")
     cluster.wait_for_fresh_price("gamma")
     assert not re.search("reloaded the hosts|finished", supervisor.log_path.read_text())
 

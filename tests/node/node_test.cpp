@@ -18,6 +18,7 @@
 #include <thread>
 #include <vector>
 
+#include "feed/wall_clock.hpp"
 #include "furlong/publisher.hpp"
 #include "furlong/subscriber.hpp"
 #include "metrics/statistics_file.hpp"
@@ -153,6 +154,29 @@ TEST_P(NodeTest, SendsPublishedUpdatesBeforeThePublisherIsDestroyed) {
   publisher_.reset();
   EXPECT_TRUE(poll_until_volume(100));
   EXPECT_EQ(receiver_->get_counters()[Counter::kUpdatesMissed].get(), 0);
+}
+
+TEST_P(NodeTest, DestructorPublishesAHeldFeedGapAndTheMessagesAfterIt) {
+  config_.hosts[1].is_publisher = config_.hosts[1].is_recovery = true;
+  publisher_.emplace(config_, "alpha");
+  subscriber_.emplace(SubscriberOptions{.stream = config_.stream, .directory = config_.hosts[0].directory});
+  const std::int64_t session_start_ns = get_wall_time_ns();
+  const auto publish_update = [&](std::uint64_t sequence, const Update& update) {
+    return publisher_->publish_message({session_start_ns, sequence, get_wall_time_ns(), get_time_ns(), {&update, 1}});
+  };
+  ASSERT_EQ(publish_update(1, make_definition(0, 0, {{'I', 'B', 'M'}})), PublishResult::kAccepted);
+  for (int attempt = 0; attempt < 20'000 && !publisher_->is_active(); ++attempt) {
+    static_cast<void>(publisher_->publish_heartbeat({session_start_ns, 2, get_wall_time_ns(), get_time_ns()}));
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  ASSERT_EQ(publish_update(3, make_trade(0, 0, {kPriceScale, 7})), PublishResult::kAccepted);
+  publisher_.reset();
+  struct Handler {
+    void on_status(Status /*status*/) {}
+  } handler;
+  subscriber_->poll_pending(handler);
+  EXPECT_EQ(subscriber_->get_last_state(get_instrument()).last_trade.size, 7U);
+  EXPECT_FALSE(subscriber_->get_last_state(get_instrument()).has_valid(kVolumeValid));
 }
 
 TEST_P(NodeTest, DeliversThroughTheMirrorGroupAndItsOwnAddressesAlone) {

@@ -7,7 +7,7 @@ import furlong
 import pytest
 
 from support.live_feed import FeedLines, FeedSession, encode_instrument
-from support.loopback_cluster import TIMEOUT_SECONDS
+from support.loopback_cluster import TIMEOUT_SECONDS, wait_for_output
 
 
 class RunningCluster:
@@ -95,7 +95,20 @@ def test_active_publisher_host_is_removed_by_a_reload(cluster):
     assert "FEED_GAP" not in hosts.gap_causes
 
 
-@pytest.mark.xfail(reason="sole-publisher-beside-another", raises=AssertionError)
+def test_plain_host_accepts_roles_of_a_host_whose_removal_it_did_not_reload(cluster):
+    original_text = cluster.config_path.read_text()
+    cluster.remove_standby()
+    receiver = cluster.start_daemon("receiver", "gamma")
+    wait_for_output(receiver, "running")
+    cluster.config_path.write_text(original_text)
+    receiver.send_signal(signal.SIGHUP)
+    wait_for_output(receiver, "reloaded the hosts")
+    cluster.replace_feed_table('[feed]\nsource = "generator"\ninstrument_count = 10\nrate = 1000\n')
+    for role in ("recovery", "publisher"):
+        cluster.start_daemon(role, "beta")
+    cluster.wait_for_fresh_price("gamma")
+
+
 def test_second_publisher_host_is_added_by_a_reload(cluster):
     original_text = cluster.config_path.read_text()
     header, alpha_table, _, gamma_table = original_text.split("[[hosts]]")

@@ -64,5 +64,18 @@ TEST_F(HeldSessionStart, LossOfTheFirstMessagesAtTheActivePublisherIsNoFeedGap) 
   expect_complete_state();
 }
 
+void add_third_publisher(ClusterConfig& config) { config.hosts[2].is_publisher = true; }
+using HeldSessionStartOfThree = FailoverFixture<add_third_publisher>;
+
+TEST_F(HeldSessionStartOfThree, FirstStandbyTakesOverWithinTheHold) {
+  world_.feed.start_session();
+  lose_feed_messages(kPrimary);
+  world_.run_for(8 * kMillisecondNs);
+  EXPECT_GT(world_.hosts[kStandby]->get_active_epoch(), first_epoch_) << world_.log;
+  world_.run_for(200 * kMillisecondNs);
+  expect_settled_on(kStandby);
+  expect_complete_state();
+}
+
 }  // namespace
 }  // namespace furlong::simulation

@@ -20,17 +20,17 @@ constexpr std::int64_t kBackoffMemoryNs = 10 * kSecondNs;
 // A continuation costs no update, so the backoff delays it only while stalls follow each other within this time.
 constexpr std::int64_t kStallMemoryNs = 200 * kMillisecondNs;
 
-std::uint32_t get_level(const Backoff& backoff) noexcept {
+}  // namespace
+
+std::uint32_t get_backoff_level(const Backoff& backoff) noexcept {
   return backoff.elapsed_ns < kBackoffNs[backoff.level] + kBackoffMemoryNs ? backoff.level : 0;
 }
-
-}  // namespace
 
 TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stream, const Candidate& candidate,
                            const Backoff& backoff) noexcept {
   using enum TakeoverReason;
   const std::int64_t timeout_ns = get_election_timeout_ns(config);
-  const std::uint32_t level = get_level(backoff);
+  const std::uint32_t level = get_backoff_level(backoff);
   const bool is_complete = candidate.completeness != Completeness::kLess && !stream.is_isolated;
   const std::int64_t loss_factor = is_complete ? 1 : kIncompleteFactor;
   const std::int64_t start_factor = stream.has_advanced             ? 0
@@ -81,7 +81,7 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
 // A takeover from a running publisher that was undone did not help, and another one soon would not either.
 std::uint32_t raise_backoff_level(const Backoff& backoff, TakeoverReason own_reason) noexcept {
   const std::uint32_t min_level = own_reason > TakeoverReason::kSilence ? kLongLevel : 1;
-  return std::clamp<std::uint32_t>(get_level(backoff) + 1, min_level, kBackoffNs.size() - 1);
+  return std::clamp<std::uint32_t>(get_backoff_level(backoff) + 1, min_level, kBackoffNs.size() - 1);
 }
 
 }  // namespace furlong

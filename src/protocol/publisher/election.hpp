@@ -65,6 +65,8 @@ struct TakeoverPlan {
 [[nodiscard]] TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stream,
                                          const Candidate& candidate, const Backoff& backoff) noexcept;
 
+// 0 once the backoff is forgotten.
+[[nodiscard]] std::uint32_t get_backoff_level(const Backoff& backoff) noexcept;
 // The level after a displacement. own_reason is that of the epoch that was displaced.
 [[nodiscard]] std::uint32_t raise_backoff_level(const Backoff& backoff, TakeoverReason own_reason) noexcept;
 

@@ -11,24 +11,36 @@ void IsolationMonitor::prepare_takeover(bool is_isolated, std::int64_t now_ns) n
 
 void IsolationMonitor::on_status(const Message& message, const StreamState& segment, std::int64_t now_ns) noexcept {
   if (message.host_index == context_.host_index) return;
-  if (has_lost_contact(now_ns)) isolation_end_ns_ = now_ns + election_timeout_ns_;
-  contact_ns_ = now_ns;
+  // A host that it hears may not hear it, or may follow another epoch.
+  const bool is_contact_restored = has_lost_contact(now_ns) && message.epoch == segment.epoch;
+  if (is_contact_restored) isolation_end_ns_ = now_ns + election_timeout_ns_;
+  if (is_contact_restored || !has_lost_contact(now_ns)) contact_ns_ = now_ns;
   if (segment.epoch != own_epoch_ || now_ns - poll_ns_ > election_timeout_ns_) return;
   const auto status = message.read<StatusMessage>();
   if (message.epoch == own_epoch_) {
     follower_ = status;
     probed_host_index_ = message.host_index;
     next_probe_ns_ = now_ns + 3 * get_announcement_interval_ns(context_.config) / 2;
-  } else if (message.epoch > own_epoch_ && should_replace_epoch(status, segment, now_ns)) {
-    should_reclaim_stream_ = true;
   }
+  if (should_replace_epoch(status, segment, now_ns)) should_reclaim_stream_ = true;
+}
+
+// Without its feed it would be replaced again, so each reclaim needs a message or a heartbeat since the last.
+bool IsolationMonitor::can_serve_hosts(const StreamState& segment, const FeedPosition& other,
+                                       std::int64_t now_ns) const noexcept {
+  const std::int64_t age_ns = now_ns - segment.origin_time_ns;
+  const bool has_stalled = age_ns > election_timeout_ns_ &&
+                           (age_ns > context_.config.max_age_ns || is_earlier(segment.get_feed_position(), other));
+  return !is_isolated(now_ns) && !has_stalled && segment.origin_time_ns != reclaimed_origin_ns_;
 }
 
 bool IsolationMonitor::should_replace_epoch(const StatusMessage& status, const StreamState& segment,
                                             std::int64_t now_ns) const noexcept {
-  const bool has_stalled = now_ns - segment.origin_time_ns > election_timeout_ns_ &&
-                           is_earlier(segment.get_feed_position(), status.feed_position);
-  if ((status.flags & kUnfollowedFlag) != 0 && !is_isolated(now_ns) && !has_stalled) return true;
+  if (status.header.epoch <= own_epoch_) {
+    return (status.flags & kHighestUnfollowedFlag) != 0 && status.highest_epoch > own_epoch_ &&
+           can_serve_hosts(segment, status.feed_position, now_ns);
+  }
+  if ((status.flags & kUnfollowedFlag) != 0 && can_serve_hosts(segment, status.feed_position, now_ns)) return true;
   // Both have followers, but that epoch starts too far behind this publisher's for them to be repaired.
   return status.epoch_start.continuations[0].previous_epoch == own_epoch_ && follower_.header.epoch == own_epoch_ &&
          now_ns - follower_.origin_time_ns < election_timeout_ns_ &&
@@ -36,8 +48,7 @@ bool IsolationMonitor::should_replace_epoch(const StatusMessage& status, const S
 }
 
 void IsolationMonitor::poll(const StreamState& segment, std::int64_t now_ns) noexcept {
-  own_epoch_ = segment.epoch;
-  poll_ns_ = now_ns;
+  record_own_epoch(segment, now_ns);
   if (now_ns < next_probe_ns_) return;
   next_probe_ns_ = now_ns + get_announcement_interval_ns(context_.config);
   ProbeMessage probe{.purpose = ProbePurpose::kWitness};

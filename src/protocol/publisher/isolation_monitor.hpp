@@ -17,10 +17,17 @@ class IsolationMonitor {
   void prepare_takeover(bool is_isolated, std::int64_t now_ns) noexcept;
   // `segment` is this host's, in either role.
   void on_status(const Message& message, const StreamState& segment, std::int64_t now_ns) noexcept;
+  // Call it after each start of an epoch.
+  void record_own_epoch(const StreamState& segment, std::int64_t now_ns) noexcept {
+    own_epoch_ = segment.epoch;
+    poll_ns_ = now_ns;
+  }
+  void record_reclaim(const StreamState& segment) noexcept { reclaimed_origin_ns_ = segment.origin_time_ns; }
   // While active. If no follower reports by itself, it asks one host in each announcement interval.
   void poll(const StreamState& segment, std::int64_t now_ns) noexcept;
 
-  // It stays true for an election timeout after the first contact, so that the other publisher learns of it.
+  // It stays true for an election timeout after another host has followed its epoch, so that the other publisher learns
+  // of it.
   [[nodiscard]] bool is_isolated(std::int64_t now_ns) const noexcept {
     return has_lost_contact(now_ns) || now_ns < isolation_end_ns_;
   }
@@ -33,6 +40,9 @@ class IsolationMonitor {
   }
   [[nodiscard]] bool should_replace_epoch(const StatusMessage& status, const StreamState& segment,
                                           std::int64_t now_ns) const noexcept;
+  // Whether it may replace an epoch without followers. `other` is that epoch's feed position.
+  [[nodiscard]] bool can_serve_hosts(const StreamState& segment, const FeedPosition& other,
+                                     std::int64_t now_ns) const noexcept;
 
   HostContext context_;
   std::int64_t election_timeout_ns_ = get_election_timeout_ns(context_.config);
@@ -40,7 +50,8 @@ class IsolationMonitor {
   std::int64_t poll_ns_ = kNoTimeNs;
   std::int64_t contact_ns_ = kNoTimeNs;  // Of the last status from another host.
   std::int64_t isolation_end_ns_ = kNoTimeNs;
-  StatusMessage follower_;  // The last from another host in an epoch of this publisher.
+  StatusMessage follower_;                        // The last from another host in an epoch of this publisher.
+  std::int64_t reclaimed_origin_ns_ = kNoTimeNs;  // The segment's origin time after the last reclaim.
   std::uint32_t probed_host_index_ = 0;
   std::int64_t next_probe_ns_ = kNoTimeNs;
   bool should_reclaim_stream_ = false;

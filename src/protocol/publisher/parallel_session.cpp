@@ -86,17 +86,6 @@ std::int64_t ParallelSession::get_data_time_ns() const noexcept {
 }
 
 template <typename Visit>
-void ParallelSession::visit_common_instruments(Visit visit) noexcept {
-  writer_.flush_table();
-  const SymbolDirectory& directory = standby_.apply_pending_updates().synchronize_directory();
-  for (std::uint32_t stream_id = 0; stream_id < writer_.get_state().instrument_count; ++stream_id) {
-    const InstrumentState entry = writer_.get_entry(stream_id);
-    const std::uint32_t own_id = entry.is_defined != 0 ? directory.find_id(entry.symbol) : SymbolDirectory::kNoId;
-    if (own_id != SymbolDirectory::kNoId) visit(own_id, stream_id, entry);
-  }
-}
-
-template <typename Visit>
 void ParallelSession::visit_older_fields(Visit visit) noexcept {
   // A table has no time for a status, so only one that arrived after the stream's last data counts as newer.
   std::fill(has_new_status_.begin(), has_new_status_.end(), false);
@@ -108,9 +97,14 @@ void ParallelSession::visit_older_fields(Visit visit) noexcept {
     if (entry.update.kind == UpdateKind::kStatus && time_ns >= stream_event_.source_time_ns)
       has_new_status_[entry.update.instrument_id] = true;
   }
-  const StateTable& table = standby_.apply_pending_updates();
+  writer_.flush_table();
+  StateTable& table = standby_.apply_pending_updates();
   const StreamState& segment = writer_.get_state();
-  visit_common_instruments([&](std::uint32_t own_id, std::uint32_t stream_id, const InstrumentState& entry) {
+  for (std::uint32_t stream_id = 0; stream_id < segment.instrument_count; ++stream_id) {
+    const InstrumentState entry = writer_.get_entry(stream_id);
+    const std::uint32_t own_id =
+        entry.is_defined != 0 ? table.synchronize_directory().find_id(entry.symbol) : SymbolDirectory::kNoId;
+    if (own_id == SymbolDirectory::kNoId) continue;
     const InstrumentState& own = table.get_entries()[own_id];
     unsigned fields = own.volume < entry.volume ? kVolumeValid : 0U;
     if (own.quote != entry.quote && own.quote_time_ns <= entry.quote_time_ns) fields |= kQuoteValid;
@@ -125,7 +119,7 @@ void ParallelSession::visit_older_fields(Visit visit) noexcept {
     fields &= detail::get_valid_fields(own, table.get_position().feed_gap);
     fields &= detail::get_valid_fields(entry, segment.feed_gap);
     if (fields != 0) visit(own_id, static_cast<std::uint8_t>(fields));
-  });
+  }
 }
 
 bool ParallelSession::prepare_takeover(bool is_stream_silent, std::int64_t now_ns) noexcept {
@@ -139,12 +133,8 @@ bool ParallelSession::prepare_takeover(bool is_stream_silent, std::int64_t now_n
     if (std::exchange(checked_progress_, progress) != progress || !is_stream_silent) progress_change_ns_ = now_ns;
     bool has_older_field = false;
     visit_older_fields([&](std::uint32_t /*instrument_id*/, std::uint8_t /*fields*/) { has_older_field = true; });
-    if (!has_older_field) return true;
-    if (now_ns - progress_change_ns_ < kCatchUpTimeoutNs) return false;
-    floor_.start(stream_progress, standby_.apply_pending_updates().get_entries().size());
-    visit_common_instruments([&](std::uint32_t own_id, std::uint32_t /*stream_id*/, const InstrumentState& entry) {
-      floor_.set_floor(own_id, entry);
-    });
+    if (has_older_field && now_ns - progress_change_ns_ < kCatchUpTimeoutNs) return false;
+    floor_.start(stream_progress, writer_, standby_.apply_pending_updates().get_entries());
   }
   visit_older_fields([&](std::uint32_t instrument_id, std::uint8_t fields) {
     standby_.apply_pending_updates().apply(std::array{make_invalidation(instrument_id, 0, fields)});

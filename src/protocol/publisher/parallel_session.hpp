@@ -48,9 +48,6 @@ class ParallelSession {
   [[nodiscard]] bool are_both_replays() const noexcept {
     return is_replay_session(standby_.get_feed_position().session_id & writer_.get_state().feed_session_id);
   }
-  // Calls visit(own_id, stream_id, entry) for each symbol of both tables. `entry` is the segment's.
-  template <typename Visit>
-  void visit_common_instruments(Visit visit) noexcept;
   // Calls visit(instrument_id, fields) for the valid fields of its own table that differ from the segment's, and are
   // not known to be newer.
   template <typename Visit>

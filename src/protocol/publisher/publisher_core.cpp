@@ -35,10 +35,11 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
       standby_(context.config, writer, options.first_sequence, options.is_feed_shared),
       parallel_session_(standby_, writer, options.is_new_run),
       admission_(context.config, clocks_, writer.get_state(), context.counters, *this, options.is_feed_shared),
+      start_ns_(now_ns),
       clock_shift_(context.config.clock_drift_ppm) {
   held_gaps_.reserve(kMaxHeldGapCount);
   if (is_sole_ && std::ranges::count_if(context.config.hosts, &HostConfig::is_recovery) > 1) {
-    listening_end_ns_ = now_ns + get_election_timeout_ns(context.config);
+    listening_end_ns_ = now_ns + std::max(get_election_timeout_ns(context.config), kMinListeningNs);
   }
 }
 
@@ -237,7 +238,13 @@ void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& sou
   const StreamState& state = writer_.get_state();
   if (std::exchange(clock_shift_epoch_, state.epoch) != state.epoch) clock_shift_.reset();
   if (state.origin_time_ns != kNoTimeNs) clock_shift_.add_sample(now_ns, 2 * now_ns - state.origin_time_ns, 0);
-  if (isolation_.take_reclaim_request() && standby_.find_continuation()) try_take_over(now_ns);
+  if (isolation_.take_reclaim_request()) reclaim_stream(now_ns);
+}
+
+void PublisherCore::reclaim_stream(std::int64_t now_ns) noexcept {
+  if ((!standby_.find_continuation() && !has_next_session()) || !try_take_over(now_ns)) return;
+  isolation_.record_reclaim(writer_.get_state());
+  backoff_level_ = previous_backoff_level_;  // That displacement says nothing about its own links.
 }
 
 void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noexcept {
@@ -307,6 +314,12 @@ void PublisherCore::request_handover(std::int64_t now_ns, bool is_persistent) no
   poll_active(admission_.get_times(), now_ns);
 }
 
+void PublisherCore::on_hosts_changed(std::int64_t now_ns) noexcept {
+  if (!is_sole_ || context_.config.count_publishers() == 1) return;
+  is_sole_ = false;
+  isolation_.prepare_takeover(false, now_ns);
+}
+
 void PublisherCore::announce_stop() noexcept {
   if (!is_active()) return;
   writer_.set_flags(writer_.get_state().flags | kStoppedFlag);
@@ -350,7 +363,8 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   const std::uint64_t end_index = standby_.get_retained_feed().get_indexes().end;
   const std::uint64_t backlog_limit = std::min(standby_.get_max_write_count(), config.get_reorder_window_size()) / 8;
   const bool can_continue = status.can_continue && receiver_.is_synchronized();
-  const std::int64_t rank_offset = can_continue ? 0 : 2 * (static_cast<std::int64_t>(config.count_publishers()) - 2);
+  const std::int64_t rank_offset =
+      can_continue || has_next_session() ? 0 : 2 * (static_cast<std::int64_t>(config.count_publishers()) - 2);
   const Candidate candidate{
       .completeness = monitor_.compare_completeness(status),
       .can_continue = can_continue,
@@ -487,6 +501,7 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
   if (origin_time_ns > writer_.get_state().origin_time_ns) writer_.append_heartbeat(origin_time_ns);
   write_feed_mark();
   writer_.commit();
+  if (!is_sole_) isolation_.record_own_epoch(writer_.get_state(), now_ns);
   set_role(Role::kActive);
   set_readiness(StandbyReadiness::kReady);
   context_.counters[Counter::kTakeovers].add();
@@ -498,8 +513,10 @@ void PublisherCore::step_down(std::int64_t now_ns) noexcept {
   parallel_session_.get_floor().clear();
   if (role_ == Role::kActive) {
     const Backoff backoff{backoff_level_, now_ns - displacement_ns_};
+    previous_backoff_level_ = get_backoff_level(backoff);
     backoff_level_ = now_ns < handover_end_ns_ ? 0 : raise_backoff_level(backoff, takeover_reason_);
     displacement_ns_ = now_ns;
+    if (backoff_level_ > 1) is_sole_ = false;  // An earlier run's epoch displaces it only once.
     standby_.restart_from_segment();
   }
   handover_end_ns_ = gap_hold_start_ns_ = kNoTimeNs;

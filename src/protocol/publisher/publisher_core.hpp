@@ -56,13 +56,23 @@ class PublisherCore final : private FeedSink {
   // A sole publisher becomes active at its first feed message. Before that it asks the recovery servers for the last
   // epoch and its state: poll until this is false, before the first publish.
   [[nodiscard]] bool is_listening(std::int64_t now_ns) const noexcept {
-    return now_ns < listening_end_ns_ && !receiver_.is_synchronized();
+    return is_sole_ && now_ns < listening_end_ns_ &&
+           (!receiver_.is_synchronized() || now_ns - start_ns_ < kMinListeningNs);
   }
+  // False for good once its host list has had another publisher, or one that it omits has proved to run.
+  [[nodiscard]] bool is_sole() const noexcept { return is_sole_; }
+  void on_hosts_changed(std::int64_t now_ns) noexcept;
+  // True while accepted messages wait for a standby to supply the ones before them, which takes at most 50 ms.
+  [[nodiscard]] bool is_holding_gap() const noexcept { return role_ == Role::kHoldingGap; }
   // The feed sequence that a standby's replay must reach before it continues the stream, or 0.
   [[nodiscard]] std::uint64_t get_resume_sequence() const noexcept { return parallel_session_.get_resume_sequence(); }
   [[nodiscard]] const Receiver& get_receiver() const noexcept { return receiver_; }
 
  private:
+  // Hosts notice the end of its last run within the first time. Each server then reports three times within the second.
+  static constexpr std::int64_t kPredecessorTimeoutNs = 40 * kMillisecondNs;
+  static constexpr std::int64_t kMinListeningNs = 100 * kMillisecondNs;
+
   enum class Role : std::uint8_t {
     kFollowing,     // A Receiver writes the segment, and the feed goes to standby_.
     kAwaitingFeed,  // A takeover is due, so the segment stays where it is until the feed has reached it.
@@ -100,6 +110,13 @@ class PublisherCore final : private FeedSink {
   // Adopts highest_reset_ms_ if it is new, and forgets the session if that started before it.
   void follow_reset(std::int64_t now_ns) noexcept;
   void apply_reset(bool is_state_void, std::int64_t now_ns) noexcept;
+  // Replaces an epoch that has just displaced its own.
+  void reclaim_stream(std::int64_t now_ns) noexcept;
+  // True if its sequenced feed is in a later session than the segment, which no publisher can then continue.
+  [[nodiscard]] bool has_next_session() const noexcept {
+    const std::uint64_t session_id = admission_.get_position().session_id;
+    return !is_private_session(session_id) && session_id > writer_.get_state().feed_session_id;
+  }
   void poll_standby(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool is_below_floor() const noexcept {
     return !admission_.get_version().may_replace(writer_.get_state().get_version());
@@ -136,6 +153,7 @@ class PublisherCore final : private FeedSink {
   StandbyReadiness readiness_ = StandbyReadiness::kNoStream;
   Epoch highest_epoch_ = writer_.get_state().epoch;  // At least that of the segment, and that of the receiver.
   std::uint64_t highest_reset_ms_ = writer_.get_state().times.reset_ms;
+  std::int64_t start_ns_;
   std::int64_t listening_end_ns_ = kNoTimeNs;
   std::int64_t handover_end_ns_ = kNoTimeNs;
   std::int64_t gap_hold_start_ns_ = kNoTimeNs;
@@ -147,6 +165,7 @@ class PublisherCore final : private FeedSink {
 
   TakeoverReason takeover_reason_ = TakeoverReason::kSilence;  // Of its last epoch.
   std::uint32_t backoff_level_ = 0;
+  std::uint32_t previous_backoff_level_ = 0;  // Before the last displacement.
   std::int64_t displacement_ns_ = kNoTimeNs;
   IsolationMonitor isolation_{context_};
   LagMeter feed_lag_;

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "furlong/instrument_state.hpp"
-#include "segment/stream_state.hpp"
+#include "segment/segment_writer.hpp"
 
 namespace furlong {
 
@@ -12,15 +13,22 @@ namespace furlong {
 // either missed the last updates or is slow. A slow one still delivers older values, which must not become fresh.
 class SourceTimeFloor {
  public:
-  explicit SourceTimeFloor(std::uint32_t max_instruments) { floors_.reserve(max_instruments); }
-
-  // The feed has instrument_count ids so far. stream_time_ns is the source time of the stream's newest market event.
-  void start(std::int64_t stream_time_ns, std::size_t instrument_count) noexcept {
-    stream_time_ns_ = stream_time_ns;
-    floors_.assign(instrument_count, {});
+  explicit SourceTimeFloor(std::uint32_t max_instruments) : directory_(max_instruments) {
+    entries_.reserve(max_instruments);
+    stream_ids_.reserve(max_instruments);
   }
-  // `entry` is the stream's state of the symbol that the feed has at instrument_id.
-  void set_floor(std::uint32_t instrument_id, const InstrumentState& entry) noexcept { floors_[instrument_id] = entry; }
+
+  // stream_time_ns is the source time of the newest market event in `stream`. own_entries are the feed's, by its ids.
+  void start(std::int64_t stream_time_ns, const SegmentWriter& stream,
+             std::span<const InstrumentState> own_entries) noexcept {
+    stream_time_ns_ = stream_time_ns;
+    entries_.clear();
+    for (std::uint32_t stream_id = 0; stream_id < stream.get_state().instrument_count; ++stream_id)
+      entries_.push_back(stream.get_entry(stream_id));
+    directory_.synchronize(entries_.size(), [&](std::uint32_t stream_id) { return entries_[stream_id].symbol; });
+    stream_ids_.clear();
+    for (const InstrumentState& entry : own_entries) stream_ids_.push_back(directory_.find_id(entry.symbol));
+  }
   void clear() noexcept { stream_time_ns_ = kNoTimeNs; }
   [[nodiscard]] bool is_set() const noexcept { return stream_time_ns_ != kNoTimeNs; }
 
@@ -28,12 +36,15 @@ class SourceTimeFloor {
   // stream_time_ns clears the floor.
   [[nodiscard]] Update filter_update(const Update& update) noexcept {
     if (is_market_event(update) && update.source_time_ns > stream_time_ns_) clear();
-    const bool has_floor = update.instrument_id < floors_.size() && floors_[update.instrument_id].is_defined != 0;
-    if (has_floor && update.kind == UpdateKind::kDefinition && update.symbol != floors_[update.instrument_id].symbol)
-      floors_[update.instrument_id] = {};
+    const std::uint32_t own_id = update.instrument_id;
+    if (update.kind == UpdateKind::kDefinition) {
+      if (own_id >= stream_ids_.size()) stream_ids_.resize(own_id + 1, SymbolDirectory::kNoId);
+      stream_ids_[own_id] = directory_.find_id(update.symbol);
+    }
+    const std::uint32_t stream_id = own_id < stream_ids_.size() ? stream_ids_[own_id] : SymbolDirectory::kNoId;
     const std::uint8_t fields = get_changed_fields(update.kind);
-    if (fields == 0 || !is_set() || update.source_time_ns > stream_time_ns_ ||
-        (has_floor && !is_older(update, floors_[update.instrument_id])))
+    if (fields == 0 || !is_set() || update.source_time_ns > stream_time_ns_ || stream_id == SymbolDirectory::kNoId ||
+        !is_older(update, entries_[stream_id]))
       return update;
     Update invalidation = make_invalidation(update.instrument_id, update.source_time_ns, fields);
     invalidation.flags = update.flags & kEndOfEventFlag;
@@ -64,7 +75,9 @@ class SourceTimeFloor {
   }
 
   std::int64_t stream_time_ns_ = kNoTimeNs;
-  std::vector<InstrumentState> floors_;  // By the feed's instrument id.
+  std::vector<InstrumentState> entries_;   // The stream's table.
+  SymbolDirectory directory_;              // Of entries_.
+  std::vector<std::uint32_t> stream_ids_;  // By the feed's instrument id.
 };
 
 }  // namespace furlong

@@ -54,6 +54,7 @@ bool EpochTransition::on_status(const StatusMessage& status, std::int64_t now_ns
     announce_loss(context_, epoch_, status.times, {status.feed_position.session_id, gap_sequence});
   if (method_ != Method::kRepair) epoch_start_ = status.epoch_start;
   if (method_ != Method::kUndecided) return false;
+  if ((status.flags & kUnfollowedFlag) != 0) report_unfollowed_epoch();
   if (const std::optional<std::uint64_t> common_end = find_common_end(); common_end && can_repair_) {
     const StreamState& state = writer_.get_state();
     next_sequence_ = *common_end;
@@ -63,6 +64,16 @@ bool EpochTransition::on_status(const StatusMessage& status, std::int64_t now_ns
     method_ = Method::kSnapshot;
   }
   return method_ != Method::kUndecided;
+}
+
+void EpochTransition::report_unfollowed_epoch() const noexcept {
+  if (!writer_.has_table() || writer_.get_state().epoch == epoch_) return;
+  StatusMessage report = describe_segment(writer_.get_state(), {epoch_});
+  report.flags |= kHighestUnfollowedFlag;
+  for (std::uint32_t index = 0; index < context_.config.hosts.size(); ++index) {
+    if (context_.config.hosts[index].is_publisher && index != context_.host_index)
+      context_.send_message(index, Port::kWriter, report);
+  }
 }
 
 std::optional<std::uint64_t> EpochTransition::find_common_end() const noexcept {

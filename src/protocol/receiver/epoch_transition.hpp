@@ -7,8 +7,10 @@
 
 namespace furlong {
 
-// A bit of StreamState::flags: the active publisher has lately heard no other host.
+// A bit of StreamState::flags: the active publisher has lately heard no other host, and none has followed it since.
 inline constexpr std::uint64_t kUnfollowedFlag = 16;
+// Only in a status: its highest epoch has kUnfollowedFlag.
+inline constexpr std::uint64_t kHighestUnfollowedFlag = 4096;
 
 // Decides how a host's segment enters the epoch that its receiver follows, and takes it across a continuation.
 //
@@ -52,6 +54,8 @@ class EpochTransition {
   [[nodiscard]] std::optional<std::uint64_t> find_common_end() const noexcept;
   // A table at `version` may replace the segment's only if it has a feed gap at or after this feed sequence, or 0.
   [[nodiscard]] std::uint64_t get_required_gap_sequence(const StateVersion& version) const noexcept;
+  // The publisher of the segment's epoch may not hear the followed one, which it can replace.
+  void report_unfollowed_epoch() const noexcept;
   void enter_skipped_epoch() noexcept;
   [[nodiscard]] bool plan_snapshot(const StatusMessage& status, std::int64_t now_ns) noexcept;
 

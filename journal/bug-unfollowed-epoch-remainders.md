@@ -1,0 +1,15 @@
+# The rule for unfollowed epochs ended too early, and reclaimed too much
+
+**Found by** independent model-run tests of [that rule](bug-unfollowed-epoch.md), in `t3-cluster/`.
+
+| Script | Symptom | Cause | Fix |
+|---|---|---|---|
+| `staged_return_of_standby_costs_a_gap.py` | A standby that could receive again before it could send cost every host a gap | Any status ended `kUnfollowedFlag` | Only a host in its own epoch ends it |
+| The same with `--link` | A standby that reached plain hosts first gave them its incomplete table | The healthy publisher learned of the higher epoch without its flag | A host that waits to enter an unfollowed epoch tells the publishers |
+| `deaf_standby_wins_at_session_change.py` | Healthy hosts were blind for up to 64 s after a session change | For 1 ms after an epoch's start, or if it could not continue its segment, a publisher did not reclaim the stream. Each displacement raised its backoff | It records the epoch at its start, reclaims with a new session's table too, and restores its backoff |
+| `publisher_without_feed_reclaims_stream.py` | Two publishers displaced each other 40 times a second | A reclaim ignored the publisher's own feed in a quiet market | It needs a feed within `max_age` or an election timeout, and a message or heartbeat since the last reclaim |
+
+**Test.** `IsolatedPublisher.StandbyThatReceivesAgainBeforeItCanSendCostsOtherHostsNoGap`, `StandbyThatReachesPlainHostsBeforeThePublisherCostsThemNoGap`,
+`StandbyThatCannotReceiveDoesNotWinASessionChange` and `PublisherWithoutAFeedDoesNotReclaimAQuietStream` failed before the fix. RESULTS
+
+**Cost.** A host sends each publisher a status every 2 ms or so while it waits, which lasts 30 to 60 ms.
