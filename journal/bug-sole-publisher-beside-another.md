@@ -1,15 +1,20 @@
-# A publisher that starts as the only one cannot run beside another (open)
+# A publisher that started as the only one could not run beside another
 
 **Found by** independent model-run tests: `operations/removing_publisher_loses_state.py`.
 
-**Symptom.** A standby that is restarted with a file that omits the running active publisher takes over at once, with a feed gap. The two then
-alternate. A second publisher cannot be added by a reload either, and the first one's restart is a feed gap of a UDP feed.
+**Symptom.** A standby that was restarted with a file that omits the running active publisher took over at once, with a feed gap. The two then
+alternated. A second publisher could not be added by a reload either, and the first one's restart is a feed gap of a UDP feed.
 
-**Cause.** `PublisherCore::is_sole_` is fixed at the start, and skips the election.
+**Cause.** `PublisherCore::is_sole_` was fixed at the start, and skips the election.
 
-**State.** Removing a publisher [no longer needs a restart](bug-reload-of-role-hosts.md), and the documented steps lose nothing. The script follows
-the steps of 0.3.0, and still exits with 1 in 5 of 5 runs, and with 0 with `--control`. The fix left to try is to clear `is_sole_` when a reload adds
-a publisher, or when a server reports that another epoch advances. Source-specific groups would also need new memberships at a reload.
+**Fix.** It ends for good when a reload adds a publisher, when another host reports that a publisher's live datagrams still arrive (`kPublisherHeardFlag`), or at
+a second displacement. The publisher then follows the election. SIGTERM hands over according to the reloaded hosts.
 
-**Test.** `test_publisher_whose_file_omits_the_active_one_waits_for_it_to_stop` and `test_second_publisher_host_is_added_by_a_reload` are expected to
-fail.
+A first version looked for an advancing origin time instead of that flag, and missed a publisher in a quiet market. A second one stopped listening at the first
+status without the flag, which a short scheduling delay of the sender also causes.
+
+**Test.** `test_publisher_whose_file_omits_the_active_one_waits_for_it_to_stop` and `test_second_publisher_host_is_added_by_a_reload`, which failed before. The script
+exits with 0 in 5 of 5 runs, and with `--control`.
+
+**Cost.** If another host has a recovery server, the only publisher listens for at least 40 ms at its start, and for 120 ms if a host still hears a publisher. Without such a host it
+cannot learn of a publisher that its file omits, and could not get that one's state either.

@@ -1,6 +1,7 @@
 #include "node/publisher_node.hpp"
 
 #include <chrono>
+#include <exception>
 #include <thread>
 
 #include "feed/wall_clock.hpp"
@@ -53,7 +54,7 @@ PublisherNode::~PublisherNode() {
   while (has_unpublished_data() && get_time_ns() < deadline_ns) {
     if (!poll()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
-  if (is_active()) core_.announce_stop();
+  if (is_active() && std::uncaught_exceptions() == 0) core_.announce_stop();  // An error is no clean stop.
 }
 
 PublishResult PublisherNode::publish_batch(const FeedBatch& batch) noexcept {

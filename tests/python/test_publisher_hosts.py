@@ -123,7 +123,6 @@ def test_second_publisher_host_is_added_by_a_reload(cluster):
     assert "FEED_GAP" not in hosts.gap_causes
 
 
-@pytest.mark.xfail(reason="sole-publisher-beside-another", raises=AssertionError)
 def test_publisher_whose_file_omits_the_active_one_waits_for_it_to_stop(cluster):
     cluster.edit_config('name = "gamma"\n', 'name = "gamma"\nroles = ["recovery"]\n')
     cluster.start_daemon("recovery", "gamma")

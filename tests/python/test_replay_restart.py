@@ -72,16 +72,19 @@ def test_crashed_publisher_resumes_its_run(cluster, source):
     assert not replay.has_volume_decreased()
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGINT])
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGINT, 0])
 def test_publisher_without_a_segment_resumes_only_a_crashed_run(cluster, signal_number):
     cluster.edit_config('roles = ["publisher"]  # The standby.', 'roles = ["recovery"]')
     for role in ("receiver", "recovery"):
         cluster.start_daemon(role, "beta")
     replay = Replay(cluster)
+    segment_path = cluster.directory / "alpha" / "furlong-demo.segment"
+    if signal_number == 0:  # The publisher then exits with an error.
+        segment_path.unlink()
     replay.stop_publisher(signal_number)
     replay.server.kill()
     replay.server.wait(TIMEOUT_SECONDS)
-    (cluster.directory / "alpha" / "furlong-demo.segment").unlink()
+    segment_path.unlink(missing_ok=True)
     server_reader = furlong.Subscriber("demo", ["SYM0"], directory=cluster.directory / "beta")
     replay.run_until(lambda: server_reader.poll() >= 0 and server_reader.get_status() == furlong.Status.BLIND)
     for role in ("recovery", "publisher"):

@@ -21,6 +21,8 @@ constexpr std::size_t kMaxHeldGapCount = 4096;
 // Slots bypass the cache, so the comparison reads them in batches that overlap the misses.
 constexpr std::uint64_t kComparisonBatchSize = 256;
 constexpr std::int64_t kMaintenanceIntervalNs = kMillisecondNs;
+// Within this time of a start, every host has noticed the end of the last run, and its server has reported twice.
+constexpr std::int64_t kPredecessorTimeoutNs = 40 * kMillisecondNs;
 constexpr std::int64_t kDeliveryMarginNs = 3 * kMillisecondNs;  // Of max_age, for the network and a heartbeat interval.
 
 }  // namespace
@@ -39,7 +41,8 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
       clock_shift_(context.config.clock_drift_ppm) {
   held_gaps_.reserve(kMaxHeldGapCount);
   if (is_sole_ && std::ranges::count_if(context.config.hosts, &HostConfig::is_recovery) > 1) {
-    listening_end_ns_ = now_ns + std::max(get_election_timeout_ns(context.config), kMinListeningNs);
+    listening_end_ns_ = now_ns + get_election_timeout_ns(context.config);
+    min_listening_end_ns_ = now_ns + kPredecessorTimeoutNs;
   }
 }
 
@@ -261,6 +264,12 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
   if (message.epoch == highest_epoch_ && (status.flags & (kOriginFlag | kPublisherLostFlag)) != 0 &&
       (status.flags & kStoppedFlag) == 0)
     parallel_session_.continue_run();
+  // The only publisher of a file drops the datagrams of one that the file omits, so only other hosts can report it.
+  if (!is_active() && message.epoch == highest_epoch_ && message.host_index != context_.host_index &&
+      (status.flags & kPublisherHeardFlag) != 0) {
+    if (now_ns - start_ns_ >= kPredecessorTimeoutNs) is_sole_ = false;
+    min_listening_end_ns_ = start_ns_ + 3 * kPredecessorTimeoutNs;
+  }
   isolation_.on_status(message, writer_.get_state(), now_ns);
   monitor_.on_status(message, get_standby_status(now_ns), now_ns);
 }

@@ -56,8 +56,7 @@ class PublisherCore final : private FeedSink {
   // A sole publisher becomes active at its first feed message. Before that it asks the recovery servers for the last
   // epoch and its state: poll until this is false, before the first publish.
   [[nodiscard]] bool is_listening(std::int64_t now_ns) const noexcept {
-    return is_sole_ && now_ns < listening_end_ns_ &&
-           (!receiver_.is_synchronized() || now_ns - start_ns_ < kMinListeningNs);
+    return is_sole_ && (now_ns < min_listening_end_ns_ || (now_ns < listening_end_ns_ && !receiver_.is_synchronized()));
   }
   // False for good once its host list has had another publisher, or one that it omits has proved to run.
   [[nodiscard]] bool is_sole() const noexcept { return is_sole_; }
@@ -69,10 +68,6 @@ class PublisherCore final : private FeedSink {
   [[nodiscard]] const Receiver& get_receiver() const noexcept { return receiver_; }
 
  private:
-  // Hosts notice the end of its last run within the first time. Each server then reports three times within the second.
-  static constexpr std::int64_t kPredecessorTimeoutNs = 40 * kMillisecondNs;
-  static constexpr std::int64_t kMinListeningNs = 100 * kMillisecondNs;
-
   enum class Role : std::uint8_t {
     kFollowing,     // A Receiver writes the segment, and the feed goes to standby_.
     kAwaitingFeed,  // A takeover is due, so the segment stays where it is until the feed has reached it.
@@ -155,6 +150,7 @@ class PublisherCore final : private FeedSink {
   std::uint64_t highest_reset_ms_ = writer_.get_state().times.reset_ms;
   std::int64_t start_ns_;
   std::int64_t listening_end_ns_ = kNoTimeNs;
+  std::int64_t min_listening_end_ns_ = kNoTimeNs;  // Even if it has the stream earlier.
   std::int64_t handover_end_ns_ = kNoTimeNs;
   std::int64_t gap_hold_start_ns_ = kNoTimeNs;
   std::vector<HeldGap> held_gaps_;  // Of Role::kHoldingGap. Empty if it holds the start of a session.

@@ -7,8 +7,9 @@
 
 namespace furlong {
 
-// A bit of StreamState::flags: live data has stopped, and its publisher did not announce a clean stop.
-inline constexpr std::uint64_t kPublisherLostFlag = 2048;
+// Bits of StreamState::flags, unless the publisher has announced a clean stop.
+inline constexpr std::uint64_t kPublisherHeardFlag = 32;   // Its live datagrams arrive, if only repeated heartbeats.
+inline constexpr std::uint64_t kPublisherLostFlag = 2048;  // They have stopped.
 
 // Tracks the arrival of live data, and derives the flags that tell a stale reader why it has stopped.
 class LiveMonitor {
@@ -39,7 +40,7 @@ class LiveMonitor {
   }
   template <typename IsUnanswered>
   [[nodiscard]] std::uint64_t get_flags(std::int64_t drained_ns, IsUnanswered is_unanswered) const noexcept {
-    if (!is_silent(drained_ns)) return feed_flags_ | (drained_ns - advance_ns_ > kSilenceNs ? kLiveSilentFlag : 0);
+    if (!is_silent(drained_ns)) return feed_flags_ | (is_publisher_running_ ? kPublisherHeardFlag : 0) | (drained_ns - advance_ns_ > kSilenceNs ? kLiveSilentFlag : 0);
     return kLiveSilentFlag | (is_publisher_running_ ? kPublisherLostFlag : 0) |
            (is_bypassed_ || is_unanswered() ? kIsolatedFlag : 0);
   }
