@@ -10,8 +10,8 @@ alternated. A second publisher could not be added by a reload either, and the fi
 **Fix.** It ends for good when a reload adds a publisher, when another host reports that a publisher's live datagrams still arrive (`kPublisherHeardFlag`), or at
 a second displacement. The publisher then follows the election. SIGTERM hands over according to the reloaded hosts.
 
-A first version looked for an advancing origin time instead of that flag, and missed a publisher in a quiet market. A second one stopped listening at the first
-status without the flag, which a short scheduling delay of the sender also causes.
+A first version looked for an advancing origin time instead of that flag, and missed a publisher in a quiet market. The election also gave the only
+publisher of a host list a negative rank, and so no wait.
 
 **Test.** `test_publisher_whose_file_omits_the_active_one_waits_for_it_to_stop` and `test_second_publisher_host_is_added_by_a_reload`, which failed before. The script
 exits with 0 in 5 of 5 runs, and with `--control`.

@@ -381,7 +381,9 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
       .is_in_epoch = highest_epoch_ <= writer_.get_state().epoch,
       .has_missed_epoch = highest_epoch_ > receiver_.get_epoch(),
       .is_first_publisher = earlier_count == 0,
-      .rank = rank_offset + earlier_count - (receiver_.get_root().value_or(UINT32_MAX) < context_.host_index ? 1 : 0)};
+      // A removed publisher no longer counts, though it may be the root.
+      .rank = std::max<std::int64_t>(
+          rank_offset + earlier_count - (receiver_.get_root().value_or(UINT32_MAX) < context_.host_index ? 1 : 0), 0)};
   set_readiness(measure_readiness(status, health, candidate));
   if (readiness_ == StandbyReadiness::kStreamBehind && !can_continue) health.handover_ns.reset();  // Until a repair.
   const TakeoverPlan plan = plan_takeover(config, health, candidate, {backoff_level_, now_ns - displacement_ns_});

@@ -40,7 +40,9 @@ class LiveMonitor {
   }
   template <typename IsUnanswered>
   [[nodiscard]] std::uint64_t get_flags(std::int64_t drained_ns, IsUnanswered is_unanswered) const noexcept {
-    if (!is_silent(drained_ns)) return feed_flags_ | (is_publisher_running_ ? kPublisherHeardFlag : 0) | (drained_ns - advance_ns_ > kSilenceNs ? kLiveSilentFlag : 0);
+    if (!is_silent(drained_ns))
+      return feed_flags_ | (is_publisher_running_ ? kPublisherHeardFlag : 0) |
+             (drained_ns - advance_ns_ > kSilenceNs ? kLiveSilentFlag : 0);
     return kLiveSilentFlag | (is_publisher_running_ ? kPublisherLostFlag : 0) |
            (is_bypassed_ || is_unanswered() ? kIsolatedFlag : 0);
   }
