@@ -21,9 +21,10 @@ That shows nothing about batching. At `--profile sleeping`, 20 unbatched episode
 
 | Violation | Cause |
 |---|---|
-| `unjustified_blind` in 4 of the 110 runs of `default-socket-buffers`: a wiped or restarted host needed 1.2 to 1.9 s | Not traced. At a lighter load, 42 runs had none, and 28 runs each of 95b4f1a and of this code, side by side, had similar recovery times |
+| `unjustified_blind` in 4 of the 110 runs of `default-socket-buffers`: a wiped or restarted host needed 1.2 to 1.9 s | Probably a lack of CPU: in three later failures, a start took 1 s or more, or a pass of a main loop up to 244 ms. At a lighter load, 42 runs had none, and 28 runs each of 95b4f1a and of this code, side by side, had similar recovery times |
 | One reader of the longer soak was late for good, and twice blind | A bug of the audit, now fixed. The signals that start and end `slow_readers` were pending together, and their handlers ran in reverse order |
 | 3.2 s to recover from `wipe_both_publishers`, with a limit of 3 s | The profile's `takeover_timeout` is 500 ms. The documented wait of five of them followed a start of 0.6 s |
+| `unjustified_blind` for up to 51 ms in one run of `restart-memory`, at a load average of 254 | Probably the same. Five runs at a higher priority recovered within 244 ms, and five of 95b4f1a within 239 ms |
 | Two Python readers of `test_mistakes.py` were blind in one run, beside a build | Probably a lack of CPU: the other readers of their hosts stayed live |
 
 ## The failover scenarios
@@ -58,3 +59,7 @@ The reviewer wrote none of these changes.
 | `TruncatedSegment` replaces `TruncationDoesNotEndTheProgram` | Yes: five sizes, with recovery | |
 | `FeedDelay`'s marks gained a reference offset | Not `StatusThatWaitedDoesNotHideWhatTheWallClockShows`, which lost the case without one | It has both |
 | `test_long_install.py` stops the main thread instead of extrapolating | Yes. It requires keepalives for three times an install's duration, and their end | |
+| `ReusedSessionStart.EarlierFeedTime*` states `max_delay_ms` in its mark | Yes. Its comment had always assumed that value | |
+| `Subscription`'s tests of a changed symbol expect `stale` and `live` | Yes: exact sequences, with the statuses of 95b4f1a | |
+| `test_batch_before_a_gap_ends_with_stale_and_live_follows` | Stricter: it asserts the exact events of every round, instead of some | |
+| `StateCodec`'s random states have `is_defined` 0 or 1 | Yes. No state has another value | |
