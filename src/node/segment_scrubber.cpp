@@ -32,7 +32,9 @@ bool SegmentScrubber::verify_next_part(const SegmentView& view) noexcept {
   const std::uint64_t first_id = next_id_ < head->instrument_count ? next_id_ : 0;
   next_id_ = first_id + std::max(kMinEntriesPerCheck, head->instrument_count / kMaxChecksPerTable);
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    if (view.has_intact_header() && view.has_intact_table(first_id, next_id_)) return true;
+    if (view.has_intact_header() && view.has_same_symbols_since(UINT64_MAX) &&
+        view.has_intact_table(first_id, next_id_))
+      return true;
   }
   return false;
 }

@@ -293,6 +293,11 @@ std::uint64_t SegmentWriter::repair_segment() noexcept {
     store_former_symbols(0);
     ++part_count;
   }
+  if (has_table_ && (header_->symbol_generation != generation_ || !has_same_symbols_since(cursor_))) {
+    mark_symbol_change();  // The true position is lost, but any later one is safe.
+    store_shared(header_->symbol_generation, generation_, std::memory_order_relaxed);
+    ++part_count;
+  }
   if (header_->cursor == cursor_ && header_->generation == generation_ &&
       header_->checkpoint_number == checkpoint_number_ && has_intact_header()) {
     return part_count;

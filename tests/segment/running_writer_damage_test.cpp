@@ -88,6 +88,8 @@ TEST_P(RunningWriterDamage, HeaderGivesNoWrongSnapshot) {
     ASSERT_EQ(check_reader(reader), "") << "bit_index=" << bit_index;
     ASSERT_EQ(reader.get_subscriber().get_max_age_ns(), kGeometry.max_age_ns) << "bit_index=" << bit_index;
     ASSERT_TRUE(host_->get_writer().has_intact_geometry() && host_->get_writer().has_intact_table());
+    ASSERT_TRUE(host_->get_writer().has_same_symbols_since(host_->get_writer().load_cursor()))
+        << "bit_index=" << bit_index;
   }
 }
 
