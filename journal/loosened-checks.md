@@ -25,6 +25,7 @@ That shows nothing about batching. At `--profile sleeping`, 20 unbatched episode
 | One reader of the longer soak was late for good, and twice blind | A bug of the audit, now fixed. The signals that start and end `slow_readers` were pending together, and their handlers ran in reverse order |
 | 3.2 s to recover from `wipe_both_publishers`, with a limit of 3 s | The profile's `takeover_timeout` is 500 ms. The documented wait of five of them followed a start of 0.6 s |
 | `unjustified_blind` for up to 51 ms in one run of `restart-memory`, at a load average of 254 | Probably the same. Five runs at a higher priority recovered within 244 ms, and five of 95b4f1a within 239 ms |
+| `both-publishers-down` missed its deadline of 1 s in 2 of 13 runs at a load average of 200 | Probably the same: 95b4f1a missed it in 2 of 6 runs beside them |
 | Two Python readers of `test_mistakes.py` were blind in one run, beside a build | Probably a lack of CPU: the other readers of their hosts stayed live |
 
 ## The failover scenarios
