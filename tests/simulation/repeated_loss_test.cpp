@@ -1,6 +1,7 @@
 // Stated losses among restatements and rewinds.
 
 #include "simulation/scripted_cluster_fixture.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -36,6 +37,47 @@ TEST_F(RepeatedLoss, LossAfterAnOpeningRestatementIsAFeedGap) {
   send_updates_for(300 * kMillisecondNs, make_other_quote());
   EXPECT_EQ(subscriber_->get_status(), Status::kLive);
   EXPECT_EQ(get_fresh_bid(), 0);
+}
+
+class LossAfterTheStandbysRestatement : public RepeatedLoss {
+ protected:
+  void expect_invalid_until_restated() {
+    restate_values(kStandby, make_opening(101));
+    send_heartbeats_for(20 * kMillisecondNs);
+    hosts_[kPrimary]->report_feed_loss();
+    send_heartbeats_for(500 * kMillisecondNs);
+    EXPECT_EQ(get_fresh_bid(), 0);
+    crash_host(kPrimary);
+    send_heartbeats_for(300 * kMillisecondNs);
+    ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+    EXPECT_EQ(get_fresh_bid(), 0);
+    restate_values(kStandby, make_opening(102));
+    send_heartbeats_for(10 * kMillisecondNs);
+    EXPECT_EQ(get_fresh_bid(), 102);
+  }
+};
+
+TEST_F(LossAfterTheStandbysRestatement, IsNotUndoneByTheRetainedFeed) {
+  open_session();
+  ++next_sequence_;
+  send_updates_for(300 * kMillisecondNs, make_other_quote());
+  expect_invalid_until_restated();
+}
+
+TEST_F(LossAfterTheStandbysRestatement, IsNotUndoneByAStandbyThatStartedThere) {
+  open_session();
+  ++next_sequence_;
+  send_updates_for(300 * kMillisecondNs, make_other_quote());
+  hosts_[kStandby]->crash_writer(now_ns_);
+  run_for(kMillisecondNs);
+  expect_invalid_until_restated();
+}
+
+TEST_F(LossAfterTheStandbysRestatement, IsNotUndoneIfItRepeatsALoss) {
+  open_session();
+  hosts_[kPrimary]->report_feed_loss();
+  send_heartbeats_for(300 * kMillisecondNs);
+  test_support::expect_failure("restatement-undoes-loss", [&] { expect_invalid_until_restated(); });
 }
 
 TEST_F(RepeatedLoss, ForwardedGapInsideABatchHasItsOwnSequence) {

@@ -68,6 +68,18 @@ class RetainedFeed {
     });
   }
 
+  // Replaces the restatements before the message next_sequence by placeholders. Returns whether there were any.
+  bool cancel_restatements(std::uint64_t next_sequence) noexcept {
+    const std::uint64_t first_index = find_index({0, next_sequence}).value_or(end_index_);
+    std::uint64_t index = first_index;
+    for (; index != end_index_ && get_entry(index).is_restated(); ++index) {
+      Update& update = entries_[index & (capacity_ - 1)].update;
+      update = make_invalidation(update.instrument_id, 0, 0);
+      update.reserved = kRestatementStep;
+    }
+    return index != first_index;
+  }
+
   // The first entry that a state at `position` lacks. Empty unless it has every update from there to its end.
   [[nodiscard]] std::optional<std::uint64_t> find_index(const FeedPosition& position) const noexcept {
     const Range sequences = get_sequences();

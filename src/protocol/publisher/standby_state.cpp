@@ -107,7 +107,7 @@ void StandbyState::start_session(const StateVersion& version) noexcept {
   retained_.restart(1);
   lacks_definitions_ = false;
   has_restatements_ = false;
-  refusal_sequence_ = loss_sequence_ = 0;
+  refusal_sequence_ = loss_sequence_ = known_loss_sequence_ = loss_gap_sequence_ = 0;
   unpublished_.clear();
   table_index_ = retained_.get_indexes().end;
   comparator_ = {};
@@ -130,6 +130,8 @@ void StandbyState::restart_after_gap(std::uint64_t next_sequence) noexcept {
     own_install_position_.reset();
   }
   retained_.restart(next_sequence);
+  known_loss_sequence_ = loss_sequence_;
+  loss_gap_sequence_ = 0;
   lacks_definitions_ = is_private_session(get_feed_position().session_id);
   has_restatements_ = false;
   unpublished_.clear();
@@ -140,7 +142,24 @@ void StandbyState::invalidate_table() noexcept {
   table_.apply(std::array{make_gap_update(retained_.get_sequences().end, retained_.get_sequences().end)});
 }
 
+// At one feed sequence, only the time at which it learns of a loss orders that loss and its own restatement.
+void StandbyState::cancel_restatements_before_loss() noexcept {
+  const StreamState& segment = writer_.get_state();
+  const std::uint64_t stream_loss_sequence = get_segment_loss_sequence();
+  const std::uint64_t gap_sequence = stream_loss_sequence == loss_sequence_ ? segment.feed_gap.sequence : 0;
+  const std::uint64_t previous_gap_sequence = std::exchange(loss_gap_sequence_, gap_sequence);
+  const bool is_repeated =
+      previous_gap_sequence != 0 && gap_sequence != previous_gap_sequence && segment.complete_from == loss_sequence_;
+  if (std::exchange(known_loss_sequence_, loss_sequence_) == loss_sequence_ && !is_repeated) return;
+  const bool may_be_overwritten =
+      table_.get_position().complete_from == loss_sequence_ && retained_.get_sequences().begin > loss_sequence_;
+  if (!retained_.cancel_restatements(loss_sequence_) && !may_be_overwritten) return;
+  invalidate_table();
+  unpublished_.clear();
+}
+
 void StandbyState::enforce_stated_loss() noexcept {
+  if (loss_sequence_ != 0 && !is_private_session(get_feed_position().session_id)) cancel_restatements_before_loss();
   const std::uint64_t next_sequence = retained_.get_sequences().end;
   if (table_.get_position().complete_from >= loss_sequence_ || next_sequence < loss_sequence_) return;
   if (loss_sequence_ != 1) return invalidate_table();
@@ -156,6 +175,8 @@ void StandbyState::restart_from_segment() noexcept {
   comparator_ = {};
   comparator_.skip_records(segment);
   own_epoch_ = segment.epoch;
+  known_loss_sequence_ = loss_sequence_;
+  loss_gap_sequence_ = 0;
   unpublished_.clear();
   if (!is_feed_shared_ && !is_private_session(segment.feed_session_id) && segment.complete_from != 0)
     unpublished_.mark_instruments(segment.instrument_count);

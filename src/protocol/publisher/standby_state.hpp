@@ -121,6 +121,7 @@ class StandbyState {
   void mark_restatement(const Update& update) noexcept;
   void copy_table(std::uint64_t next_index) noexcept;
   void on_divergence() noexcept;
+  void cancel_restatements_before_loss() noexcept;
 
   SegmentWriter& writer_;
   StateTable table_;
@@ -136,6 +137,8 @@ class StandbyState {
   // The position of its last refused call. Only a segment beyond this sequence can have that call's updates.
   std::uint64_t refusal_sequence_ = 0;
   std::uint64_t loss_sequence_ = 0;
+  std::uint64_t known_loss_sequence_ = 0;  // The same, when its retained restatements were last checked.
+  std::uint64_t loss_gap_sequence_ = 0;    // The stream's feed gap then, if the stream had that loss. Otherwise 0.
   std::optional<std::uint64_t> own_install_position_;  // Of the segment when this publisher last wrote it.
   Epoch own_epoch_;                                    // Likewise.
   bool has_copied_stream_ = false;      // The table has entries that another publisher's feed handler made.
