@@ -17,7 +17,7 @@ and an install discarded the stream's.
 - A publisher that steps down marks its whole table.
 - An unmarked field is not restated at an equal feed gap, because the active handler may have withdrawn it.
 
-Tables with different ids are not merged: the one with the earlier gap replaces the stream, unless it has fewer valid fields. Nor is an instrument whose
+Tables with different ids are not merged: the one with the earlier gap replaces the stream, unless it has fewer valid definitions. Nor is an instrument whose
 definition is invalid in the standby's table. None of its fields could be fresh.
 
 **The simulation.** The new kind `split_restatements` and the rule "a handler has restated it" failed in 346 of 500 seeds before the fix, and in none

@@ -134,6 +134,19 @@ TEST_F(RestatementFailover, HostAheadOfTheStandbyAcrossARestatementHasNoGap) {
   crash_host(kPrimary);
   send_updates_for(500 * kMillisecondNs, make_bid(103));
   ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+  EXPECT_EQ(reader_.gap_count, 0U);
+}
+
+TEST_F(RestatementFailover, RestatementDuringAHandoverCostsNoGap) {
+  open_session_with_feed_gap();
+  drop_datagrams(1U << kStandby, kAllHosts, 3 * kMillisecondNs);
+  get_publisher(kPrimary).request_handover(hosts_[kPrimary]->read_time_ns());
+  send_updates_for(2 * kMillisecondNs, make_bid(101));
+  ASSERT_TRUE(get_publisher(kStandby).is_active());
+  ASSERT_TRUE(get_publisher(kPrimary).is_active());
+  restate_values(kPrimary, make_opening(101));
+  send_updates_for(kSecondNs, make_bid(102));
+  ASSERT_EQ(get_fresh_bid(), 102);
   expect_failure("host-ahead-of-restatement", [&] { EXPECT_EQ(reader_.gap_count, 0U); });
 }
 
@@ -159,7 +172,7 @@ TEST_F(RestatementFailoverOfThree, SecondFailureCostsNoUpdate) {
   crash_host(kStandby);
   send_updates_for(kSecondNs, make_bid(104));
   ASSERT_EQ(subscriber_->get_status(), Status::kLive);
-  expect_failure("second-publisher-failure", [&] { EXPECT_EQ(reader_.gap_count, 0U); });
+  EXPECT_EQ(reader_.gap_count, 0U);
 }
 
 }  // namespace

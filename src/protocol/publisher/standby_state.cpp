@@ -258,9 +258,9 @@ bool StandbyState::compare_fields() noexcept {
 
 bool StandbyState::has_more_complete_segment() const noexcept {
   const UnpublishedFields::Comparison fields = unpublished_.get_comparison(table_, writer_);
-  // Tables that may have other ids cannot be merged, so the larger one counts.
+  // Tables that may have other ids cannot be merged, so the one with more valid definitions counts.
   return fields.own_complete_from != 0 && fields.own_complete_from < fields.segment_complete_from &&
-         is_segment_in_session() && fields.segment_count > (is_segment_verified() ? 0 : fields.own_count);
+         is_segment_in_session() && (is_segment_verified() ? fields.segment_count != 0 : fields.definition_lead > 0);
 }
 
 bool StandbyState::has_unpublished_fields() const noexcept {

@@ -118,6 +118,7 @@ void UnpublishedFields::compare_tables(const StateTable& table, SegmentWriter& w
     const std::uint8_t fields = (counts_all_fields ? extra_fields : marked_fields) & ~get_pending_fields(index);
     comparison_.own_count += std::popcount(fields);
     comparison_.segment_count += std::popcount(find_extra_fields(published, own));
+    comparison_.definition_lead += (published.valid_fields & kDefinitionValid) - (own.valid_fields & kDefinitionValid);
     if (fields == 0) continue;
     last_id = index;
     is_watched_id_unpublished = is_watched_id_unpublished || index == watched_id_;

@@ -19,9 +19,10 @@ class UnpublishedFields {
   struct Comparison {
     std::uint64_t own_complete_from = 0;
     std::uint64_t segment_complete_from = 0;
-    std::uint64_t own_count = 0;      // Of the fields that only the table has.
-    std::uint64_t segment_count = 0;  // Of those that only the segment has.
-    bool is_lasting = false;          // The active publisher's handler has had time to restate one of the former.
+    std::uint64_t own_count = 0;       // Of the fields that only the table has.
+    std::uint64_t segment_count = 0;   // Of those that only the segment has.
+    std::int64_t definition_lead = 0;  // The segment's number of valid definitions, minus the table's.
+    bool is_lasting = false;           // The active publisher's handler has had time to restate one of the former.
   };
 
   explicit UnpublishedFields(std::uint32_t max_instruments) {

@@ -140,11 +140,14 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
   }
   if (message.type == MessageType::kProbe) {
     if (message.read<ProbeMessage>().purpose == ProbePurpose::kWitness) {
-      context_.send_message(message.host_index, Port::kWriter, describe_stream(now_ns));
+      StatusMessage status = describe_stream(now_ns);
+      status.cookie = context_.get_cookie(message.host_index);
+      context_.send_message(message.host_index, Port::kWriter, status);
     } else if (relay_) {
       relay_->on_probe(message, now_ns);
     }
   }
+  if (message.type == MessageType::kRepairRequest) witness_repair_.on_request(message);
   if (message.type > MessageType::kSnapshotChunk) return;
 
   if (message.epoch != epoch_) [[unlikely]] {
@@ -158,8 +161,10 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
     on_live(DataMessage(message), message.host_index, now_ns);
   } else if (message.type == MessageType::kSnapshotChunk) {
     on_chunk(message, now_ns);
-  } else {
+  } else if (message.is_from_server) {
     on_repair(DataMessage(message), message.host_index, now_ns);
+  } else if (store_updates(DataMessage(message), now_ns)) {
+    witness_repair_.on_repair();
   }
 }
 
@@ -318,6 +323,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
     }
   }
   if (is_synchronized_) write_feed_mark();
+  witness_repair_.on_status(message, now_ns);
   // Earlier, a status that overtook live datagrams would look like a loss. The root also has what its sender has yet
   // to send, and every plain host would ask for that by itself.
   const bool may_be_unsent =
@@ -457,6 +463,8 @@ void Receiver::check_paced_repair(std::int64_t now_ns) noexcept {
 void Receiver::poll(std::int64_t now_ns) noexcept {
   if (is_synchronized_ && writer_.get_state().flags != get_flags(now_ns)) write_in_order(now_ns);
   check_paced_repair(now_ns);
+  if (const auto witness = is_synchronized_ ? witness_repair_.poll(now_ns) : std::nullopt)
+    decoder_.permit_witness(*witness);
   // Beyond its window, a host repairs as far as a standby can continue the stream, unless it gains too slowly.
   const bool is_beyond = is_repairable() && highest_live_sequence_ > get_window_end();
   repair_deadline_ns_ = is_beyond ? std::min(repair_deadline_ns_, now_ns + kMaxCatchUpNs) : kMaxTimeNs;

@@ -14,6 +14,7 @@
 #include "protocol/receiver/relay_lease.hpp"
 #include "protocol/receiver/reorder_window.hpp"
 #include "protocol/receiver/requester.hpp"
+#include "protocol/receiver/witness_repair.hpp"
 #include "segment/segment_writer.hpp"
 
 namespace furlong {
@@ -140,6 +141,7 @@ class Receiver {
   EpochTransition transition_;
   RelayLease relay_lease_;
   std::optional<Relay> relay_;
+  WitnessRepair witness_repair_{context_, writer_};
 
   Epoch epoch_;
   bool is_synchronized_ = false;

@@ -10,6 +10,16 @@ constexpr std::uint32_t kMaxAttemptCount = 4;
 // the end of the stream.
 constexpr std::uint64_t kMaxUpdateCount = 1U << 16U;
 
+bool has_restatement(const SegmentWriter& writer, std::uint64_t position, std::uint64_t end_sequence) noexcept {
+  Record record;
+  for (; position != writer.get_state().ring_position && writer.read_record(position, record) &&
+         record.sequence < end_sequence;
+       ++position) {
+    if (!is_control(record.update.kind) && record.update.reserved == kRestatementStep) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void WitnessRepair::on_request(const Message& message) noexcept {
@@ -19,11 +29,12 @@ void WitnessRepair::on_request(const Message& message) noexcept {
       request.cookie != context_.get_cookie(message.host_index) || !writer_.has_table() || message.epoch != state.epoch)
     return;
   const Range& range = request.ranges[0];
+  const std::uint64_t first_position = writer_.find_ring_position(state, range.begin).value_or(state.ring_position);
+  if (!has_restatement(writer_, first_position, std::min(range.end, range.begin + kMaxUpdateCount))) return;
   encoder_.begin_data(MessageType::kRepair, state.epoch);
   Record record;
-  for (std::uint64_t position = writer_.find_ring_position(state, range.begin).value_or(state.ring_position);
-       position != state.ring_position && !encoder_.is_full() && writer_.read_record(position, record) &&
-       record.sequence < range.end;
+  for (std::uint64_t position = first_position; position != state.ring_position && !encoder_.is_full() &&
+                                                writer_.read_record(position, record) && record.sequence < range.end;
        ++position) {
     if (position < state.epoch_ring_position) record.origin_time_ns = kNoTimeNs;  // It is on another clock.
     if (!is_control(record.update.kind)) encoder_.add_update(record);

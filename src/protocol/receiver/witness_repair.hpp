@@ -16,7 +16,7 @@ class WitnessRepair {
   WitnessRepair(const HostContext& context, const SegmentWriter& writer)
       : context_(context), writer_(writer), encoder_(context.config) {}
 
-  // As a witness: answers with at most one batch from its ring.
+  // As a witness: answers with at most one batch from its ring, and only if the range has a restatement.
   void on_request(const Message& message) noexcept;
 
   // As a standby. `message` is a status of the followed epoch.
