@@ -11,7 +11,8 @@ publishes it, and one with a lower sequence and a later time refuses it, with a 
 
 A loss that is stated during the hold is stated again after the held call, and a `Publisher`'s destructor publishes that call. The fix first lacked that,
 so the held price was fresh after the loss (`publisher/held_jump_outlives_stated_loss.py`; `AmbiguousFeed.LossAfterAHeldJumpInvalidatesItsUpdates`). Letting
-the loss confirm the jump brought the conflict back (`publisher/loss_publishes_misnumbered_message.py`; `LossDoesNotConfirmAMisnumberedMessage`).
+the loss confirm the jump brought the conflict back (`publisher/loss_publishes_misnumbered_message.py`; `LossDoesNotConfirmAMisnumberedMessage`). A standby that holds
+the same call repeats the stream's loss too (`publisher/crash_forgets_loss_after_held_jump.py`; `AnotherHandlersLossDuringTheHold*`).
 
 **Cost.** The gap of such a jump, and its first call, wait for the next message or heartbeat.
 

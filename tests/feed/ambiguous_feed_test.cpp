@@ -52,6 +52,15 @@ TEST_F(AmbiguousFeed, LossAfterAHeldJumpInvalidatesItsUpdates) {
   EXPECT_EQ(get_valid_bid(), std::nullopt);
 }
 
+TEST_F(AmbiguousFeed, AnotherHandlersLossDuringTheHoldInvalidatesTheHeldUpdates) {
+  ASSERT_EQ(admit_message(1, make_opening(100)), kAccepted);
+  ASSERT_EQ(admit_message(1'000'002, make_opening(101)), kAccepted);
+  sink_.stream.feed_session_id = session_start_ns_;
+  sink_.stream.loss_sequence = 2;
+  ASSERT_EQ(admit_heartbeat(1'000'003), kAccepted);
+  EXPECT_EQ(get_valid_bid(), std::nullopt);
+}
+
 TEST_F(AmbiguousFeed, LossDoesNotConfirmAMisnumberedMessage) {
   ASSERT_EQ(admit_message(1, make_opening(100)), kAccepted);
   static_cast<void>(admit_message(1'000'002, {make_bid(101)}));

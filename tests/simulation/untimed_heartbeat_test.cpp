@@ -53,6 +53,22 @@ TEST_F(LateUntimedHeartbeat, KeepsAQuietMarketStaleForLessThanASecond) {
   }
 }
 
+TEST_F(LateUntimedHeartbeat, CostsAHostThatMissesManyOfItsEpochsNoGap) {
+  drop_datagrams(kAllHosts, 1U << (kStandby + 1), 3600 * kMillisecondNs);
+  for (int count = 0; count < 8; ++count) {
+    const Epoch epoch = hosts_[kPrimary]->get_active_epoch();
+    send_late_message({make_bid(101)});
+    ASSERT_GT(hosts_[kPrimary]->get_active_epoch(), epoch);
+    send_message({make_bid(102)});
+    run_for(400 * kMillisecondNs);
+    publish_call(FeedHeartbeat{kWallOriginNs, next_sequence_, kNoFeedTime});
+  }
+  crash_host(kPrimary);
+  send_updates_for(kSecondNs, make_bid(103));
+  EXPECT_EQ(get_fresh_bid(), 103);
+  EXPECT_EQ(reader_.gap_count, 0U);
+}
+
 TEST_F(LateUntimedHeartbeat, DoesNotMakeAMessageAfterAHeldGapFresh) {
   ++next_sequence_;
   send_late_message(make_opening(101));

@@ -144,6 +144,8 @@ inline bool FeedAdmission::resolve_held_jump(const FeedBatch& call, std::int64_t
 
 void FeedAdmission::publish_held_jump(std::int64_t now_ns) noexcept {
   if (held_jump_.is_empty()) return;
+  // Another handler may have stated the stream's loss while it held the same call.
+  if (is_stream_in(position_.session_id) && stream_.loss_sequence == position_.next_sequence) held_jump_.record_loss();
   const std::uint64_t message_count = held_jump_.get_message_count();
   held_jump_.clear();
   static_cast<void>(publish_numbered(held_jump_.get_call(), message_count, now_ns));

@@ -190,7 +190,7 @@ inline void PublisherCore::write_heartbeat(std::int64_t origin_time_ns) noexcept
 // Origin times never decrease within an epoch, so an update that is older than an untimed heartbeat starts another.
 inline void PublisherCore::lower_origin_time(std::int64_t origin_time_ns) noexcept {
   if (origin_time_ns < writer_.get_state().origin_time_ns) [[unlikely]]
-    continue_segment(origin_time_ns, 0);
+    continue_segment(origin_time_ns, 0, true);
 }
 
 inline void PublisherCore::write_feed_mark() noexcept {
@@ -483,13 +483,17 @@ void PublisherCore::allocate_epoch() noexcept {
   context_.counters[Counter::kEpochCounter].set(counter);
 }
 
-void PublisherCore::continue_segment(std::int64_t first_origin_time_ns, std::int64_t clock_shift_ns) noexcept {
+void PublisherCore::continue_segment(std::int64_t first_origin_time_ns, std::int64_t clock_shift_ns,
+                                     bool is_own_stream) noexcept {
   writer_.commit();
   const StreamState& state = writer_.get_state();
   EpochStart start{state.epoch_start.continuations, {first_origin_time_ns, clock_shift_ns}};
-  std::shift_right(start.continuations.begin(), start.continuations.end(), 1);
+  // The epochs of one incarnation are one stream, so the newest entry stands for all of them.
+  if (!is_own_stream || start.continuations[0].previous_epoch.incarnation != state.epoch.incarnation)
+    std::shift_right(start.continuations.begin(), start.continuations.end(), 1);
   start.continuations[0] = {state.epoch, state.next_sequence};
   allocate_epoch();
+  if (is_own_stream) highest_epoch_.incarnation = state.epoch.incarnation;
   writer_.continue_in_epoch(highest_epoch_, start, kOwnClockBound, first_origin_time_ns);
 }
 

@@ -125,7 +125,9 @@ class PublisherCore final : private FeedSink {
   bool try_take_over(std::int64_t now_ns, TakeoverReason reason = TakeoverReason::kSilence) noexcept;
   [[nodiscard]] std::uint64_t get_next_epoch_counter() const noexcept;
   void allocate_epoch() noexcept;  // Into highest_epoch_.
-  void continue_segment(std::int64_t first_origin_time_ns, std::int64_t clock_shift_ns) noexcept;
+  // is_own_stream: it has been active since the segment's epoch began.
+  void continue_segment(std::int64_t first_origin_time_ns, std::int64_t clock_shift_ns,
+                        bool is_own_stream = false) noexcept;
   void start_epoch(std::int64_t now_ns) noexcept;
   void step_down(std::int64_t now_ns) noexcept;
   void set_role(Role role) noexcept;

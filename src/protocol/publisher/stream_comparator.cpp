@@ -14,7 +14,7 @@ std::uint64_t find_common_end(const EpochStart& start, const Epoch& ancestor) no
   std::uint64_t end = UINT64_MAX;
   for (const auto& [previous_epoch, first_sequence] : start.continuations) {
     end = std::min(end, first_sequence);
-    if (previous_epoch == ancestor) return end;
+    if (previous_epoch.incarnation == ancestor.incarnation) return end;
   }
   return 0;
 }

@@ -81,9 +81,12 @@ std::optional<std::uint64_t> EpochTransition::find_common_end() const noexcept {
   std::uint64_t end = state.next_sequence;
   if (state.epoch == epoch_) return end;
   // The two epochs agree below every first sequence on their paths from the last epoch that both continue.
+  // A publisher that continues its own epoch keeps the incarnation, and such epochs agree wherever they overlap.
   Epoch ancestor = state.epoch;
   for (const Continuation& own : state.epoch_start.continuations) {
-    const auto common = std::ranges::find(epoch_start_.continuations, ancestor, &Continuation::previous_epoch);
+    const auto common = std::ranges::find_if(epoch_start_.continuations, [&](const Continuation& entry) {
+      return entry.previous_epoch != Epoch{} && entry.previous_epoch.incarnation == ancestor.incarnation;
+    });
     if (ancestor != Epoch{} && common != epoch_start_.continuations.end()) {
       for (const Continuation& continuation : std::span(epoch_start_.continuations.begin(), common + 1)) {
         end = std::min(end, continuation.first_sequence);
