@@ -35,22 +35,24 @@ inline constexpr std::size_t kStaleReasonCount = static_cast<std::size_t>(StaleR
 }
 
 [[nodiscard]] inline std::string_view describe_reason(StaleReason reason) noexcept {
-  return select_name(reason, {
-                                 "",
-                                 "waiting for a snapshot of the host's segment",
-                                 "the host is recovering lost updates",
-                                 "the host has no bound on the publisher's clock",
-                                 "the subscriber's callbacks are too slow, so it is behind the host's writer",
-                                 "no update or heartbeat arrived in time",
-                                 "the host's writer is stopped or paused",
-                                 "the subscriber was paused or did not poll",
-                                 "the stream does not reach this host",
-                                 "the publisher has stopped or is paused, and no standby has taken over",
-                                 "the publisher runs, but its feed is silent",
-                                 "the feed is late, or its clock went back and needs `furlong reset-feed --clock`",
-                                 "the feed contradicted itself",
-                                 "an operator has just reset the feed",
-                             });
+  return select_name(
+      reason,
+      {
+          "",
+          "waiting for a snapshot of the host's segment",
+          "the host is recovering lost updates",
+          "the host has no bound on the publisher's clock",
+          "the subscriber's callbacks are too slow, so it is behind the host's writer",
+          "no update or heartbeat arrived in time",
+          "the host's writer is stopped or paused",
+          "the subscriber was paused or did not poll",
+          "the stream does not reach this host",
+          "the publisher has stopped or is paused, and no standby has taken over",
+          "the publisher runs, but its feed is silent",
+          "the feed is late, or its clock went back and needs `furlong reset-feed --clock`",
+          "the feed contradicted itself, or is behind what this host has had; if it is right, run `furlong reset-feed`",
+          "an operator has just reset the feed",
+      });
 }
 
 }  // namespace furlong

@@ -162,10 +162,22 @@ void Host::step_publisher(std::int64_t now_ns) {
 void Host::observe_epoch() {
   const StreamState& state = get_stream_state();
   // One pass can both start an epoch and end it, which leaves the publisher's own clock bound in the segment.
-  if (std::exchange(last_segment_epoch_, state.epoch) != state.epoch &&
-      state.clock_bound.valid_until_ns == kMaxTimeNs) {
-    started_epochs_.push_back(state);
+  const Epoch last_epoch = std::exchange(last_segment_epoch_, state.epoch);
+  if (last_epoch == state.epoch || state.clock_bound.valid_until_ns != kMaxTimeNs) return;
+  // One call can also start an epoch and continue it for a late message.
+  const Epoch& previous_epoch = state.epoch_start.continuations[0].previous_epoch;
+  if (previous_epoch != last_epoch && previous_epoch.incarnation == state.epoch.incarnation) {
+    StreamState& previous = started_epochs_.emplace_back(state);
+    previous.epoch = previous_epoch;
+    previous.epoch_start = {};
+    Record record;
+    for (std::uint64_t position = state.install_ring_position; position < state.ring_position; ++position) {
+      if (writer_ && writer_->poll_record(position, record) == SlotStatus::kValid &&
+          record.update.kind == kEpochRecord && record.update.payload_words[0] == previous_epoch.counter)
+        previous.epoch_start.continuations[0] = {last_epoch, record.sequence};
+    }
   }
+  started_epochs_.push_back(state);
 }
 
 void Host::observe_segment() {
@@ -177,13 +189,16 @@ void Host::observe_segment() {
   if (!records_insertions || epoch == Epoch{}) return;
   const std::uint64_t epoch_position = std::max(state.epoch_ring_position, state.install_ring_position);
   if (previous_epoch == Epoch{}) position = epoch_position;
+  Epoch record_epoch = previous_epoch;
   for (Record record; position < state.ring_position; ++position) {
     if (!writer_ || writer_->poll_record(position, record) != SlotStatus::kValid) continue;
+    if (record.update.kind == kEpochRecord)
+      record_epoch = {record.update.payload_words[0], record.update.payload_words[1]};
     // The replacement of a malformed update has that update's source time.
     const bool is_placeholder = detail::is_placeholder(record.update) && record.update.source_time_ns == 0;
     if (!is_control(record.update.kind) && record.update.kind != UpdateKind::kFeedGap &&
         (record.update.reserved == kRestatementStep || is_placeholder)) {
-      insertions_.push_back({position < epoch_position ? previous_epoch : epoch, record.sequence});
+      insertions_.push_back({position < epoch_position ? record_epoch : epoch, record.sequence});
     }
   }
 }

@@ -83,6 +83,7 @@ void Receiver::continue_epoch(std::int64_t now_ns) noexcept {
 }
 
 void Receiver::finish_transition() noexcept {
+  conflicts_.clear_refusals();
   is_synchronized_ = true;
   write_feed_mark();
   is_clock_bound_changed_ = true;
@@ -302,6 +303,11 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
     if (message.epoch < epoch_ && is_synchronized_) servers_.prolong_failure(message.host_index, now_ns);
   }
   follow(message.epoch);
+  // Only publishers' hosts originate this report and only the others repeat it, so it ends with its cause.
+  if ((status.flags & kFeedConflictFlag) != 0 && context_.config.hosts[message.host_index].is_publisher &&
+      !context_.get_host().is_publisher) {
+    conflicts_.on_standby_conflict(now_ns);
+  }
   for (Requester* const requester : {&requester_, &snapshot_requester_}) {
     if (status.reason == StatusReason::kUnverified) requester->on_unverified(message.host_index, status.cookie);
     if (status.reason == StatusReason::kPending) requester->on_pending(message.host_index, status.snapshot_entry_count);
@@ -322,6 +328,8 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
       if (const ClockBound bound = transition_.convert_clock_bound(now_ns); bound.is_known()) prober_.add_bound(bound);
     }
   }
+  if (is_entering_by(Method::kUndecided) && message.host_index != context_.host_index)
+    conflicts_.on_refused_status(now_ns);
   if (is_synchronized_) write_feed_mark();
   witness_repair_.on_status(message, now_ns);
   // Earlier, a status that overtook live datagrams would look like a loss. The root also has what its sender has yet
@@ -394,6 +402,7 @@ void Receiver::renew_clock_bound(const TimedUpdate* next_update, std::int64_t no
 
 std::uint64_t Receiver::get_flags(std::int64_t now_ns) const noexcept {
   return (is_recovering() ? kInLossFlag : 0) |
+         (conflicts_.has_conflict(live_monitor_.is_silent(live_drained_ns_), now_ns) ? kFeedConflictFlag : 0) |
          live_monitor_.get_flags(live_drained_ns_, [&] { return servers_.are_all_silent(now_ns); });
 }
 
@@ -461,7 +470,12 @@ void Receiver::check_paced_repair(std::int64_t now_ns) noexcept {
 }
 
 void Receiver::poll(std::int64_t now_ns) noexcept {
+  if (context_.counters[Counter::kFeedConflict].get() != 0) conflicts_.on_standby_conflict(now_ns);  // Its own process.
   if (is_synchronized_ && writer_.get_state().flags != get_flags(now_ns)) write_in_order(now_ns);
+  if (!is_synchronized_ && writer_.has_table()) {
+    writer_.set_flags((writer_.get_state().flags & ~kFeedConflictFlag) | (get_flags(now_ns) & kFeedConflictFlag));
+    writer_.commit();
+  }
   check_paced_repair(now_ns);
   if (const auto witness = is_synchronized_ ? witness_repair_.poll(now_ns) : std::nullopt)
     decoder_.permit_witness(*witness);

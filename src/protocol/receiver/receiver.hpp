@@ -7,6 +7,7 @@
 #include "protocol/message_decoder.hpp"
 #include "protocol/receiver/catch_up_schedule.hpp"
 #include "protocol/receiver/clock_prober.hpp"
+#include "protocol/receiver/conflict_monitor.hpp"
 #include "protocol/receiver/epoch_transition.hpp"
 #include "protocol/receiver/live_monitor.hpp"
 #include "protocol/receiver/loss_reporter.hpp"
@@ -132,6 +133,7 @@ class Receiver {
   ClockProber prober_;
   QueueDelayEstimator queue_delay_;
   LiveMonitor live_monitor_;
+  ConflictMonitor conflicts_;
   LossReporter loss_reporter_{context_};
   Requester requester_;
   Requester snapshot_requester_;
