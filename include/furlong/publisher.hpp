@@ -26,12 +26,13 @@ struct PublisherOptions {
 // Makes the calling program the writer of its host's segment, and one of the stream's publishers. It starts as a
 // standby and becomes active when no other publisher is. A feed handler behaves the same in both roles.
 //
-// Call it from one thread. That thread must call publish, publish_heartbeat or poll continuously, because a standby
-// serves its own host's readers from inside these calls. One internal thread sends to the network.
+// Call it from one thread. That thread must call publish, publish_heartbeat or poll continuously, because only these
+// calls keep prices fresh and serve operators' requests. One internal thread sends to the network. In a standby it
+// serves the host's readers and runs the election instead, however rarely the handler calls.
 // A child of fork has neither its segment, its lock nor its ports, and may only destroy it.
 class Publisher {
  public:
-  // Listens for a running publisher first, for at most the takeover timeout. Throws std::runtime_error for a bad
+  // Listens for a running publisher first, for the takeover timeout or 120 ms at most. Throws std::runtime_error for a bad
   // configuration, a socket error, or a segment that already has a writer.
   explicit Publisher(const PublisherOptions& options);
   Publisher(const ClusterConfig& config, const std::string& host);

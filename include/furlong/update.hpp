@@ -189,7 +189,8 @@ struct Update {
   UpdateKind kind{};
   std::uint8_t flags = 0;
   std::uint16_t reserved = 0;       // Furlong replaces it.
-  std::int64_t source_time_ns = 0;  // The source's own timestamp. Furlong carries it and never interprets it.
+  // The source's own timestamp. It never counts toward an age; only a failover of an unsequenced feed compares it.
+  std::int64_t source_time_ns = 0;
   union {
     std::array<std::uint64_t, 3> payload_words{};
     Quote quote;

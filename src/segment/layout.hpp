@@ -48,6 +48,28 @@ struct StoredGeometry {
   friend bool operator==(const StoredGeometry&, const StoredGeometry&) = default;
 };
 
+// state.sequence is the version.
+struct alignas(128) TableEntry {
+  InstrumentState state;
+  std::uint64_t checksum = 0;  // Of `state`, and of the user values that state.user_kinds names.
+};
+static_assert(sizeof(TableEntry) == 128);
+
+// What a writer needs to complete a change in which its predecessor died. No reader loads it.
+struct ChangeLog {
+  // The last changed entry before that change. Its version is kWriteInProgress if no change follows the checkpoint.
+  TableEntry entry;
+  // The same for the last changed user value.
+  UserValue user_value;
+  std::uint64_t user_kind_index;
+  // Of the last epoch record, which the records of its description follow.
+  struct EpochDescription {
+    Epoch epoch;
+    EpochStart start;
+  };
+  Checksummed<EpochDescription> epoch;
+};
+
 // Groups are 128 bytes apart because processors fetch cache lines in pairs.
 struct SegmentHeader : StoredGeometry {
   alignas(128) std::uint64_t cursor;      // Every position below it is committed.
@@ -62,14 +84,8 @@ struct SegmentHeader : StoredGeometry {
   std::uint64_t symbol_generation;
   std::uint64_t symbol_change_checksum;
   std::uint64_t former_symbol_count;  // It can include those of records after the cursor.
+  ChangeLog change_log;
 };
-
-// state.sequence is the version.
-struct alignas(128) TableEntry {
-  InstrumentState state;
-  std::uint64_t checksum = 0;  // Of `state`, and of the user values that state.user_kinds names.
-};
-static_assert(sizeof(TableEntry) == 128);
 
 [[nodiscard]] inline std::uint64_t fold_user_value(const UserValue& value, std::uint32_t kind_index) noexcept {
   return fold_words(value, (sizeof(TableEntry) + kind_index * sizeof(UserValue)) / 8);

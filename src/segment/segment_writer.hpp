@@ -16,7 +16,7 @@ namespace furlong {
 class SegmentWriter : public SegmentView {
  public:
   // Takes over from any earlier writer, wherever that one died. get_state() is the last state that readers can have
-  // seen. If that writer died in a change that cannot be completed, or the table is damaged, the segment has no table
+  // seen. If that writer died in an install, or the table is damaged, the segment has no table
   // until install(). The caller must replace a segment unless it has_intact_header().
   explicit SegmentWriter(std::span<std::byte> memory);
 
@@ -249,7 +249,10 @@ class SegmentWriter : public SegmentView {
   void append_control(UpdateKind kind, const std::array<std::uint64_t, 3>& payload_words) noexcept;
   void store_former_symbols(std::size_t first_index) noexcept;
   void recover_state() noexcept;
-  [[nodiscard]] bool complete_table() noexcept;
+  [[nodiscard]] bool adopt_table(std::uint64_t instrument_count) noexcept;
+  [[nodiscard]] bool complete_table(const StreamState& checkpoint) noexcept;
+  void redo_record(const Record& record) noexcept;
+  void append_epoch_description(const EpochStart& epoch_start) noexcept;
   [[nodiscard]] bool resume_table() noexcept;
   // Readers see a gap, and the segment has no table until install().
   void discard_table() noexcept;
@@ -266,7 +269,7 @@ class SegmentWriter : public SegmentView {
   alignas(64) std::array<std::uint32_t, kStagedCount> staged_keys_{};
   StreamState state_;
   SymbolDirectory directory_{geometry_.max_instruments};
-  TableWriter table_writer_{geometry_, table_, user_values_};
+  TableWriter table_writer_{geometry_, table_, user_values_, &header_->change_log};
   std::uint32_t ended_id_ = 0;  // Of the last definition that moved a symbol.
   // The header's values, which are not read back.
   std::uint64_t cursor_ = 0;

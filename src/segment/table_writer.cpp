@@ -1,6 +1,7 @@
 #include "segment/table_writer.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 
 namespace furlong {
@@ -29,6 +30,13 @@ struct EntryStore {
   }
 };
 
+// The caller then marks the shared entry. A process dies in program order, so only the compiler must keep that order.
+[[gnu::always_inline]] inline void log_entry(ChangeLog& log, const TableEntry& entry) noexcept {
+  SharedStore{}(log.entry.state, entry.state);
+  SharedStore{}(log.entry.checksum, entry.checksum);
+  std::atomic_signal_fence(std::memory_order_release);
+}
+
 // change_fields(store) changes the entry through `store`.
 template <typename ChangeFields>
 [[gnu::always_inline]] inline void change_entry(TableEntry& entry, TableEntry& shared_entry, std::uint64_t sequence,
@@ -44,10 +52,10 @@ template <typename ChangeFields>
 
 }  // namespace
 
-TableWriter::TableWriter(const SegmentGeometry& geometry, TableEntry* shared_entries, UserValue* shared_values)
+TableWriter::TableWriter(const SegmentGeometry& geometry, TableEntry* shared_entries, UserValue* shared_values, ChangeLog* log)
     : user_values_(geometry.max_instruments, static_cast<std::uint32_t>(geometry.user_kind_count)),
       shared_entries_(shared_entries),
-      shared_values_(shared_values) {
+      shared_values_(shared_values), log_(log) {
   entries_.reserve(geometry.max_instruments);
   // Takes the page faults now, and not during the definitions that open a session.
   entries_.resize(std::min(geometry.max_instruments, kMaxPrefaultedCount));
@@ -60,6 +68,19 @@ void TableWriter::adopt_entries(std::uint64_t instrument_count) noexcept {
       user_values_.open_row(instrument_id)[kind_index] = get_shared_value(instrument_id, kind_index);
     });
   }
+}
+
+bool TableWriter::undo_change(std::uint32_t instrument_id) noexcept {
+  TableEntry& entry = entries_[instrument_id] = log_->entry;
+  const auto load_values = [&](std::uint64_t changed_kind_index) {
+    visit_user_values(instrument_id, [&](std::uint32_t kind_index, const UserValue& /*value*/) {
+      user_values_.open_row(instrument_id)[kind_index] =
+          kind_index == changed_kind_index ? log_->user_value : get_shared_value(instrument_id, kind_index);
+    });
+    return entry.checksum == (compute_part_checksum(entry.state, instrument_id) ^ fold_user_values(instrument_id));
+  };
+  // The checksum includes the id, and shows whether the logged user value is of this change.
+  return entry.state.sequence != kWriteInProgress && (load_values(UINT64_MAX) || load_values(log_->user_kind_index));
 }
 
 void TableWriter::replace_entry(std::uint32_t instrument_id, const InstrumentState& state,
@@ -76,6 +97,7 @@ void TableWriter::replace_entry(std::uint32_t instrument_id, const InstrumentSta
 
 void TableWriter::clear_entry(std::uint32_t instrument_id, std::uint64_t sequence) noexcept {
   const InstrumentState state{.sequence = sequence};
+  log_entry(*log_, entries_[instrument_id]);
   entries_[instrument_id] = {state, compute_part_checksum(state, instrument_id)};
   rewrite_entry(instrument_id);
 }
@@ -102,6 +124,12 @@ void TableWriter::apply_record(const Record& record, detail::FeedGapMark feed_ga
   const std::uint32_t instrument_id = update.instrument_id;
   TableEntry& entry = entries_[instrument_id];
   const std::uint8_t valid_fields = detail::get_valid_fields(entry.state, feed_gap);
+  if (const std::uint64_t index = get_user_kind_index(update.kind); index < user_values_.get_kind_count()) {
+    if ((entry.state.user_kinds >> index & 1U) != 0)
+      SharedStore{}(log_->user_value, user_values_.get_value(instrument_id, static_cast<std::uint32_t>(index)));
+    SharedStore{}(log_->user_kind_index, index);
+  }
+  log_entry(*log_, entry);
   change_entry(entry, shared_entries_[instrument_id], record.sequence, [&](EntryStore store) {
     *store.change ^= fold_user_values(instrument_id);
     detail::apply_fields(entry.state, update, valid_fields, feed_gap, store);
@@ -118,6 +146,7 @@ std::size_t TableWriter::apply_quotes_and_trades(std::span<const RecordLine> rec
   // Local copies stay in registers across the stores.
   TableEntry* const entries = entries_.data();
   TableEntry* const shared_entries = shared_entries_;
+  ChangeLog& log = *log_;
   std::size_t count = 0;
   for (; count != records.size(); ++count) {
     const Update& update = records[count].update;
@@ -125,6 +154,7 @@ std::size_t TableWriter::apply_quotes_and_trades(std::span<const RecordLine> rec
       break;
     TableEntry& entry = entries[update.instrument_id];
     const std::uint8_t valid_fields = detail::get_valid_fields(entry.state, feed_gap);
+    log_entry(log, entry);
     change_entry(entry, shared_entries[update.instrument_id], records[count].sequence,
                  [&](EntryStore store) { detail::apply_fields(entry.state, update, valid_fields, feed_gap, store); });
   }
@@ -150,6 +180,7 @@ std::uint64_t TableWriter::repair_entries(std::uint64_t instrument_count) noexce
       is_intact = is_intact && std::memcmp(&get_shared_value(instrument_id, kind_index), &value, sizeof(value)) == 0;
     });
     if (is_intact) continue;
+    log_entry(*log_, entries_[instrument_id]);
     rewrite_entry(instrument_id);
     ++repaired_count;
   }

@@ -14,7 +14,7 @@ namespace furlong {
 // damage to the segment never reaches a new value or checksum, and can be repaired.
 class TableWriter {
  public:
-  TableWriter(const SegmentGeometry& geometry, TableEntry* shared_entries, UserValue* shared_values);
+  TableWriter(const SegmentGeometry& geometry, TableEntry* shared_entries, UserValue* shared_values, ChangeLog* log);
 
   // Empty for an id that was never written.
   [[nodiscard]] const InstrumentState& get_state(std::uint32_t instrument_id) const noexcept {
@@ -40,6 +40,11 @@ class TableWriter {
 
   // Takes over the segment's first instrument_count entries, which the caller has verified.
   void adopt_entries(std::uint64_t instrument_count) noexcept;
+  // For an adopted entry in which the last writer died: takes its earlier state from the log. False if the log has
+  // none. Applying the same record again then completes the segment's entry.
+  [[nodiscard]] bool undo_change(std::uint32_t instrument_id) noexcept;
+  // Call it before a checkpoint, so that no record before that is ever undone.
+  void clear_log() noexcept { SharedStore{}(log_->entry.state.sequence, kWriteInProgress); }
   // The caller guards these stores. instrument_id is at most one above the highest so far.
   void replace_entry(std::uint32_t instrument_id, const InstrumentState& state,
                      const detail::UserValueTable& user_values = {}) noexcept;
@@ -73,6 +78,7 @@ class TableWriter {
   detail::UserValueTable user_values_;
   TableEntry* shared_entries_;
   UserValue* shared_values_;
+  ChangeLog* log_;
 };
 
 }  // namespace furlong

@@ -54,6 +54,7 @@ class ParallelSessions : public testing::Test {
     if (time_ns == second_trade_ns_) updates.push_back(make_trade(handler.instrument_id, source_time_ns, {1, 6000}));
     if (time_ns < quiet_start_ns_)
       updates.push_back(make_quote(handler.instrument_id, source_time_ns, {time_ns, time_ns + 1, 1, 1}));
+    if (time_ns < opening_times_ns_[host_index]) updates.clear();
     const std::uint64_t seed = host_index + 2 * handler.restart_count;
     host.publish(FeedBatch{is_replay_ ? make_replay_session(seed) : make_private_session(seed), handler.next_sequence,
                            kNoFeedTime, host.read_time_ns(), updates});
@@ -98,6 +99,7 @@ class ParallelSessions : public testing::Test {
   std::vector<std::unique_ptr<Host>> hosts_;
   std::unique_ptr<Subscriber> subscriber_;
   std::array<Handler, 2> handlers_{};
+  std::array<std::int64_t, 2> opening_times_ns_{INT64_MIN, INT64_MIN};  // Until then, a feed has only heartbeats.
   std::int64_t now_ns_ = 0;
   std::int64_t quiet_start_ns_ = INT64_MAX;  // From then on, the feed has only heartbeats.
   std::int64_t summary_time_ns_ = INT64_MAX;
@@ -315,6 +317,27 @@ TEST_F(ParallelSessionsWithAMissedQuote, SlowFeedTakesNoQuoteBackAfterTheTakeove
   handlers_[1].delay_ns = now_ns_ - 890 * kMillisecondNs;
   run_until(now_ns_ + 20 * kMillisecondNs);
   EXPECT_EQ(subscriber_->get_fresh_quote({0}).value_or(Quote{}).bid_price, quiet_start_ns_ - kStepNs);
+}
+
+TEST_F(ParallelSessionsWithAMissedQuote, FeedGapOfTheStreamKeepsNoOlderQuote) {
+  quiet_start_ns_ = 900 * kMillisecondNs;
+  run_until(quiet_start_ns_ - kMillisecondNs);
+  handlers_[1].start_ns = quiet_start_ns_;
+  run_until(950 * kMillisecondNs);
+  ++handlers_[0].next_sequence;
+  run_until(kSecondNs);
+  crash_first_publisher();
+  run_until(1500 * kMillisecondNs);
+  EXPECT_EQ(subscriber_->get_status(), Status::kLive);
+}
+
+TEST_F(ParallelSessions, SlowFeedWithoutTheInstrumentTakesNoQuoteBack) {
+  handlers_[1] = {.start_ns = 100 * kMillisecondNs, .delay_ns = 100 * kMillisecondNs};
+  opening_times_ns_[1] = 480 * kMillisecondNs;
+  run_until(500 * kMillisecondNs);
+  crash_first_publisher();
+  run_until(800 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
 }
 
 TEST_F(ParallelSessions, RestartedReplayTakesNoQuoteBack) {

@@ -117,7 +117,12 @@ void ParallelSession::visit_older_fields(Visit visit) noexcept {
         fields |= kUserValuesValid;
     });
     fields &= detail::get_valid_fields(own, table.get_position().feed_gap);
-    fields &= detail::get_valid_fields(entry, segment.feed_gap);
+    // A value that the stream has since invalidated still supersedes that of a feed which is behind.
+    if (own_event_.source_time_ns >= stream_event_.source_time_ns) {
+      fields &= detail::get_valid_fields(entry, segment.feed_gap);
+    } else if (entry.status == TradingStatus::kUnspecified) {
+      fields &= ~kStatusValid;
+    }
     if (fields != 0) visit(own_id, static_cast<std::uint8_t>(fields));
   }
 }
