@@ -10,6 +10,6 @@
 | `publisher_without_feed_reclaims_stream.py` | Two publishers displaced each other 40 times a second | A reclaim ignored the publisher's own feed in a quiet market | It needs a feed within `max_age` or an election timeout, and a message or heartbeat since the last reclaim |
 
 **Test.** `IsolatedPublisher.StandbyThatReceivesAgainBeforeItCanSendCostsOtherHostsNoGap`, `StandbyThatReachesPlainHostsBeforeThePublisherCostsThemNoGap`,
-`StandbyThatCannotReceiveDoesNotWinASessionChange` and `PublisherWithoutAFeedDoesNotReclaimAQuietStream` failed before the fix. RESULTS
+`StandbyThatCannotReceiveDoesNotWinASessionChange` and `PublisherWithoutAFeedDoesNotReclaimAQuietStream` failed before the fix. Each script exits with 0 in 5 of 5 runs, and with `--control`.
 
 **Cost.** A host sends each publisher a status every 2 ms or so while it waits, which lasts 30 to 60 ms.

@@ -32,8 +32,8 @@ struct PublisherOptions {
 // A child of fork has neither its segment, its lock nor its ports, and may only destroy it.
 class Publisher {
  public:
-  // Listens for a running publisher first, for the takeover timeout or 120 ms at most. Throws std::runtime_error for a bad
-  // configuration, a socket error, or a segment that already has a writer.
+  // Listens for a running publisher first, for the takeover timeout or 120 ms at most. Throws std::runtime_error for a
+  // bad configuration, a socket error, or a segment that already has a writer.
   explicit Publisher(const PublisherOptions& options);
   Publisher(const ClusterConfig& config, const std::string& host);
   Publisher(Publisher&&) noexcept;

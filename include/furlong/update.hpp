@@ -188,7 +188,7 @@ struct Update {
   std::uint32_t instrument_id = 0;  // Dense, chosen by the feed, and below the stream's max_instruments.
   UpdateKind kind{};
   std::uint8_t flags = 0;
-  std::uint16_t reserved = 0;       // Furlong replaces it.
+  std::uint16_t reserved = 0;  // Furlong replaces it.
   // The source's own timestamp. It never counts toward an age; only a failover of an unsequenced feed compares it.
   std::int64_t source_time_ns = 0;
   union {

@@ -32,49 +32,6 @@ void SegmentWriter::stop() noexcept {
   flush_table();
 }
 
-// Applies the records that a crashed writer had yet to apply. False if it died while it wrote an entry, or before the
-// checkpoint that follows a new symbol, a feed gap or a new epoch.
-bool SegmentWriter::complete_table() noexcept {
-  const std::optional<StreamState> checkpoint = read_checkpoint();
-  const auto is_torn = [&](const TableEntry& entry) { return entry.state.sequence >= state_.next_sequence; };
-  if (!checkpoint || checkpoint->epoch != state_.epoch || checkpoint->instrument_count != state_.instrument_count ||
-      std::ranges::any_of(std::span(table_, state_.instrument_count), is_torn)) {
-    return false;
-  }
-  table_writer_.adopt_entries(state_.instrument_count);
-  // A reader's snapshot relies on no entry being ahead of the cursor.
-  store_shared(header_->cursor, cursor_, std::memory_order_relaxed);
-  RecordLine record;
-  for (std::uint64_t position = checkpoint->ring_position; position < cursor_; ++position) {
-    const Update& update = record.update;
-    if (!read_record(position, record) || update.kind == kInterruptRecord) return false;
-    if (is_control(update.kind) || is_empty_message(update)) continue;
-    if (update.instrument_id >= state_.instrument_count) return false;
-    const InstrumentState& entry = table_writer_.get_state(update.instrument_id);
-    const bool repeats_symbol =
-        update.kind == UpdateKind::kDefinition && !moves_symbol(update) && entry.symbol == update.symbol;
-    if (!is_plain(update.kind) && !repeats_symbol) return false;
-    if (record.sequence > entry.sequence) table_writer_.apply_record(record, state_.feed_gap);
-  }
-  return true;
-}
-
-bool SegmentWriter::resume_table() noexcept {
-  if (!has_intact_table() || !complete_table()) return false;
-  if (!visit_former_symbols(state_, [&](const FormerSymbol& former) { directory_.append_former_symbol(former); }))
-    return false;
-  has_table_ = true;
-  table_feed_gap_ = state_.feed_gap;
-  table_instrument_count_ = state_.instrument_count;
-  directory_.synchronize(table_instrument_count_,
-                         [&](std::uint32_t instrument_id) { return peek_symbol(instrument_id); });
-  store_former_symbols(get_former_symbols().size());
-  Update update{.kind = kFlagsRecord};
-  update.payload_words = {state_.flags & kInLossFlag, 0, 0};
-  append_first_record(update);
-  return true;
-}
-
 // Stores the directory's list from first_index on.
 void SegmentWriter::store_former_symbols(std::size_t first_index) noexcept {
   const std::span<const FormerSymbol> symbols = get_former_symbols();
@@ -167,20 +124,25 @@ void SegmentWriter::append_heartbeat(std::int64_t origin_time_ns) noexcept {
 void SegmentWriter::continue_in_epoch(const Epoch& epoch, const EpochStart& epoch_start, const ClockBound& clock_bound,
                                       std::int64_t origin_time_ns) noexcept {
   commit();  // So that the cursor passes these records together.
+  SharedStore{}(header_->change_log.epoch, Checksummed<ChangeLog::EpochDescription>::make({epoch, epoch_start}));
   Update update{.kind = kEpochRecord, .source_time_ns = clock_bound.offset_ns};
   update.payload_words = {epoch.counter, epoch.incarnation, static_cast<std::uint64_t>(clock_bound.valid_until_ns)};
   append_record(update, origin_time_ns);
+  append_epoch_description(epoch_start);
+  next_checkpoint_position_ = 0;  // A reader that has passed the record refuses a checkpoint of the earlier epoch.
+  set_clock_bound(clock_bound);
+}
+
+void SegmentWriter::append_epoch_description(const EpochStart& epoch_start) noexcept {
   append_control(kEpochTimesRecord, {static_cast<std::uint64_t>(epoch_start.times.first_origin_time_ns),
                                      static_cast<std::uint64_t>(epoch_start.times.clock_shift_ns), 0});
-  update = {.kind = kContinuationRecord};
+  Update update{.kind = kContinuationRecord};
   for (const Continuation& continuation : epoch_start.continuations) {
     const auto& [previous_epoch, first_sequence] = continuation;
     update.payload_words = {previous_epoch.counter, previous_epoch.incarnation, first_sequence};
-    if (continuation.previous_epoch != Epoch{}) append_record(update, origin_time_ns);
+    if (continuation.previous_epoch != Epoch{}) append_record(update, state_.origin_time_ns);
     ++update.flags;
   }
-  next_checkpoint_position_ = 0;  // A reader that has passed the record refuses a checkpoint of the earlier epoch.
-  set_clock_bound(clock_bound);
 }
 
 void SegmentWriter::set_clock_bound(const ClockBound& clock_bound) noexcept {
@@ -309,6 +271,7 @@ std::uint64_t SegmentWriter::repair_segment() noexcept {
 }
 
 void SegmentWriter::write_checkpoint() noexcept {
+  table_writer_.clear_log();
   const std::uint64_t number = ++checkpoint_number_;
   header_->checkpoints[number % 2].write(number, Checksummed<StreamState>::make(state_));
   // Pairs with the load in read_checkpoint. It also keeps the number from moving before its checkpoint, which a

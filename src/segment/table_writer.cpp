@@ -1,7 +1,6 @@
 #include "segment/table_writer.hpp"
 
 #include <algorithm>
-#include <atomic>
 #include <cstring>
 
 namespace furlong {
@@ -30,11 +29,10 @@ struct EntryStore {
   }
 };
 
-// The caller then marks the shared entry. A process dies in program order, so only the compiler must keep that order.
+// Call it before each change. It needs no ordering: a successor verifies the checksum, and can redo an earlier change.
 [[gnu::always_inline]] inline void log_entry(ChangeLog& log, const TableEntry& entry) noexcept {
   SharedStore{}(log.entry.state, entry.state);
   SharedStore{}(log.entry.checksum, entry.checksum);
-  std::atomic_signal_fence(std::memory_order_release);
 }
 
 // change_fields(store) changes the entry through `store`.
@@ -52,10 +50,12 @@ template <typename ChangeFields>
 
 }  // namespace
 
-TableWriter::TableWriter(const SegmentGeometry& geometry, TableEntry* shared_entries, UserValue* shared_values, ChangeLog* log)
+TableWriter::TableWriter(const SegmentGeometry& geometry, TableEntry* shared_entries, UserValue* shared_values,
+                         ChangeLog* log)
     : user_values_(geometry.max_instruments, static_cast<std::uint32_t>(geometry.user_kind_count)),
       shared_entries_(shared_entries),
-      shared_values_(shared_values), log_(log) {
+      shared_values_(shared_values),
+      log_(log) {
   entries_.reserve(geometry.max_instruments);
   // Takes the page faults now, and not during the definitions that open a session.
   entries_.resize(std::min(geometry.max_instruments, kMaxPrefaultedCount));

@@ -11,7 +11,8 @@ namespace furlong::test_support {
 namespace {
 
 constexpr UpdateKind kUserKind{16};
-constexpr SegmentGeometry kGeometry{.max_instruments = 8, .ring_slots = 64, .max_age_ns = kSecondNs, .user_kind_count = 1};
+constexpr SegmentGeometry kGeometry{
+    .max_instruments = 8, .ring_slots = 64, .max_age_ns = kSecondNs, .user_kind_count = 1};
 
 Update make_user_value(std::uint32_t instrument_id, std::uint64_t word) {
   Update update{.instrument_id = instrument_id, .kind = kUserKind};
@@ -20,14 +21,27 @@ Update make_user_value(std::uint32_t instrument_id, std::uint64_t word) {
 }
 
 // Every kind of change, in batches of three.
-const std::vector<Update> kUpdates{
-    make_definition(0, 1, {{'A'}}), make_definition(1, 2, {{'B'}}), make_trade(0, 3, {10, 5}),
-    make_quote(1, 4, {1, 2, 3, 4}), make_trade(0, 5, {11, 7}), make_user_value(0, 100),
-    make_user_value(0, 200), make_trade(1, 6, {12, 9}), make_status(1, 7, TradingStatus::kHalted),
-    make_definition(3, 8, {{'A'}}), make_trade(3, 9, {13, 1}), make_definition(1, 10, {{'A'}}),
-    make_gap_update(13, 20), make_quote(1, 11, {5, 6, 7, 8}), make_definition(1, 12, {{'A'}}),
-    make_trade_summary(1, 13, {{14, 2}, 50}), make_invalidation(1, 14, kQuoteValid), make_definition(0, 15, {{'C'}}),
-    make_definition(0, 16, {{'D'}}), make_trade(0, 17, {15, 3}), make_trade(1, 18, {16, 4})};
+const std::vector<Update> kUpdates{make_definition(0, 1, {{'A'}}),
+                                   make_definition(1, 2, {{'B'}}),
+                                   make_trade(0, 3, {10, 5}),
+                                   make_quote(1, 4, {1, 2, 3, 4}),
+                                   make_trade(0, 5, {11, 7}),
+                                   make_user_value(0, 100),
+                                   make_user_value(0, 200),
+                                   make_trade(1, 6, {12, 9}),
+                                   make_status(1, 7, TradingStatus::kHalted),
+                                   make_definition(3, 8, {{'A'}}),
+                                   make_trade(3, 9, {13, 1}),
+                                   make_definition(1, 10, {{'A'}}),
+                                   make_gap_update(13, 20),
+                                   make_quote(1, 11, {5, 6, 7, 8}),
+                                   make_definition(1, 12, {{'A'}}),
+                                   make_trade_summary(1, 13, {{14, 2}, 50}),
+                                   make_invalidation(1, 14, kQuoteValid),
+                                   make_definition(0, 15, {{'C'}}),
+                                   make_definition(0, 16, {{'D'}}),
+                                   make_trade(0, 17, {15, 3}),
+                                   make_trade(1, 18, {16, 4})};
 
 void install_empty_table(SegmentWriter& writer) { writer.install({.epoch = {1, 1}}, {}, {}, 0); }
 
