@@ -1,7 +1,6 @@
 // Stated losses among restatements and rewinds.
 
 #include "simulation/scripted_cluster_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -77,7 +76,7 @@ TEST_F(LossAfterTheStandbysRestatement, IsNotUndoneIfItRepeatsALoss) {
   open_session();
   hosts_[kPrimary]->report_feed_loss();
   send_heartbeats_for(300 * kMillisecondNs);
-  test_support::expect_failure("restatement-undoes-loss", [&] { expect_invalid_until_restated(); });
+  expect_invalid_until_restated();
 }
 
 TEST_F(RepeatedLoss, ForwardedGapInsideABatchHasItsOwnSequence) {

@@ -15,14 +15,16 @@ class RepeatedLosses {
  public:
   explicit RepeatedLosses(std::uint64_t random_seed) noexcept : random_seed_(random_seed) {}
 
-  void start_session() noexcept { restated_sequence_ = own_nonce_ = requested_sequence_ = 0; }
+  void start_session() noexcept { restated_sequence_ = own_loss_sequence_ = own_nonce_ = requested_sequence_ = 0; }
   void record_restatement(std::uint64_t next_sequence) noexcept { restated_sequence_ = next_sequence; }
   [[nodiscard]] bool follows_restatement(std::uint64_t next_sequence) const noexcept {
     return restated_sequence_ == next_sequence;
   }
   void record_own_loss(std::uint64_t next_sequence, const StreamPosition& stream) noexcept {
+    is_repeat_ =
+        std::exchange(own_loss_sequence_, next_sequence) == next_sequence && !follows_restatement(next_sequence);
     if (std::exchange(restated_sequence_, 0) != next_sequence) return;
-    own_nonce_ = derive_secret(random_seed_, kMaxSequence + ++loss_count_) | 1U;
+    own_nonce_ = make_nonce();
     stream_gap_sequence_ = stream.feed_gap.sequence;
   }
   // 0 once the stream has had another feed gap.
@@ -31,15 +33,11 @@ class RepeatedLosses {
   }
   void announce_nonce(const HostContext& context, const StateTimes& times, const FeedPosition& loss,
                       const StreamPosition& stream) const noexcept {
-    const StatusMessage report{.times = times,
-                               .feed_position = loss,
-                               .nonce = get_pending_nonce(stream),
-                               .reason = StatusReason::kStatedLoss,
-                               .loss_sequence = loss.next_sequence};
-    for (std::uint32_t index = 0; report.nonce != 0 && index < context.config.hosts.size(); ++index) {
-      if (context.config.hosts[index].is_publisher && index != context.host_index)
-        context.send_message(index, Port::kWriter, report);
-    }
+    send_report(context, times, loss, get_pending_nonce(stream));
+  }
+  // For an active publisher, after record_own_loss. Does nothing unless its handler has stated this loss before.
+  void announce_repeat(const HostContext& context, const StateTimes& times, const FeedPosition& loss) noexcept {
+    if (is_repeat_) send_report(context, times, loss, make_nonce());
   }
 
   // `report` has StatusReason::kStatedLoss, and is of this publisher's session.
@@ -54,9 +52,25 @@ class RepeatedLosses {
   }
 
  private:
+  std::uint64_t make_nonce() noexcept { return derive_secret(random_seed_, kMaxSequence + ++loss_count_) | 1U; }
+  static void send_report(const HostContext& context, const StateTimes& times, const FeedPosition& loss,
+                          std::uint64_t nonce) noexcept {
+    const StatusMessage report{.times = times,
+                               .feed_position = loss,
+                               .nonce = nonce,
+                               .reason = StatusReason::kStatedLoss,
+                               .loss_sequence = loss.next_sequence};
+    for (std::uint32_t index = 0; nonce != 0 && index < context.config.hosts.size(); ++index) {
+      if (context.config.hosts[index].is_publisher && index != context.host_index)
+        context.send_message(index, Port::kWriter, report);
+    }
+  }
+
   std::uint64_t random_seed_;
   std::uint64_t loss_count_ = 0;
   std::uint64_t restated_sequence_ = 0;
+  std::uint64_t own_loss_sequence_ = 0;
+  bool is_repeat_ = false;  // Its last two losses had that sequence, and no restatement between them.
   std::uint64_t own_nonce_ = 0;
   std::uint64_t stream_gap_sequence_ = 0;  // When own_nonce_ was made.
   std::uint64_t requested_sequence_ = 0;

@@ -150,10 +150,13 @@ void StandbyState::cancel_restatements_before_loss() noexcept {
   const std::uint64_t previous_gap_sequence = std::exchange(loss_gap_sequence_, gap_sequence);
   const bool is_repeated =
       previous_gap_sequence != 0 && gap_sequence != previous_gap_sequence && segment.complete_from == loss_sequence_;
-  if (std::exchange(known_loss_sequence_, loss_sequence_) == loss_sequence_ && !is_repeated) return;
-  const bool may_be_overwritten =
-      table_.get_position().complete_from == loss_sequence_ && retained_.get_sequences().begin > loss_sequence_;
-  if (!retained_.cancel_restatements(loss_sequence_) && !may_be_overwritten) return;
+  const bool is_new = std::exchange(known_loss_sequence_, loss_sequence_) != loss_sequence_;
+  if (!is_new && !is_repeated) return;
+  // The retained feed lacks the restatements that it has overwritten, and those from before a step-down.
+  const std::uint64_t first_sequence = retained_.get_sequences().begin;
+  const bool may_have_others = table_.get_position().complete_from == loss_sequence_ &&
+                               (first_sequence > loss_sequence_ ? is_new : unpublished_.has_marks());
+  if (!retained_.cancel_restatements(loss_sequence_) && !may_have_others) return;
   invalidate_table();
   unpublished_.clear();
 }
