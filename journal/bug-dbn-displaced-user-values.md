@@ -6,8 +6,10 @@
 
 **Cause.** Giving a venue its suffix moved its status and trades, but not its user values.
 
-**Fix.** They are invalidated under the plain symbol, whose next record states every level.
+**Fix.** They are invalidated under the plain symbol, whose next record states every level. In the other direction, a venue that gets the plain symbol
+leaves no valid status or imbalance under its suffix (`files/dbn_promoted_venue_leaves_frozen_suffix.py`).
 
 **Cost.** None.
 
-**Test.** `Dbn.UserValuesOfAVenueThatLosesTheSymbolAreInvalid`, seen to fail without the fix. The script, also with `--imbalance`, exits with 0 in 5 of 5 runs, and with `--control`.
+**Test.** `Dbn.UserValuesOfAVenueThatLosesTheSymbolAreInvalid` and `DbnMerge.VenueThatGetsTheSymbolLeavesNothingValidUnderItsSuffix`,
+seen to fail without the fix. The script, also with `--imbalance`, exits with 0 in 5 of 5 runs, and with `--control`.

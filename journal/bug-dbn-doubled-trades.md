@@ -10,7 +10,8 @@
 count once, with a warning. The first version decided from the trades so far, and dropped real fills in an instrument's first second.
 
 What that pass cannot decide is refused: a capture with under 40 trade records that are mostly pairs, an instrument with only a stretch of them, as after
-a second subscription during the day, and a pipe at its first pair. Before, the last two counted each trade twice.
+a second subscription during the day, and a pipe at its first pair. Before, the last two counted each trade twice. One sweep of equal fills is no such
+stretch (`files/dbn_capture_with_one_sweep_is_refused.py`).
 
 **Cost.** Such a file is read twice. A capture of MBP-1 alone in which over 80% of at least 40 trade records are equal fills of one packet would be halved,
 with a warning; no byte tells it from two schemas. No real capture of both schemas was tested.

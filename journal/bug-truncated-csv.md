@@ -7,7 +7,7 @@
 **Cause.** A last line needed no line break.
 
 **Fix.** Reading the field in which the file ends is an error that names the remedy. A status is exempt, since none is a prefix of another, and so are a
-quoted field and one that the row does not use. A first attempt only warned, and still gave the wrong volume.
+quoted field, one that the row does not use, and a gzip or zstd stream, which shows its own truncation (`files/complete_gzip_csv_is_refused.py`). A first attempt only warned, and still gave the wrong volume.
 
 **Cost.** A complete file without a last line break has the same bytes, so it is refused too until one is added.
 

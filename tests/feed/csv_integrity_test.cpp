@@ -1,3 +1,4 @@
+#include "feed/dbn_builder.hpp"
 #include "feed/files/csv_file.hpp"
 #include "feed/recorded_stream.hpp"
 
@@ -26,7 +27,16 @@ class CsvIntegrity : public testing::Test {
     return compute_state(decode_trace(open_rows(contents)).updates);
   }
 
+  // The path of a CSV with that range of `rows`.
+  std::string cut_range(const std::string& rows, std::int64_t begin_seconds, std::int64_t end_seconds = 100) {
+    auto range = open_bytes(std::string(kHeader) + rows, {.begin_time = FileTime{begin_seconds * kSecondNs},
+                                                          .end_time = FileTime{end_seconds * kSecondNs}});
+    const std::string text = encode_trace(decode_trace(std::move(range)), write_csv_feed);
+    return directory_.write_file(fmt::format("range{}", range_count_++), text);
+  }
+
   TemporaryDirectory directory_;
+  int range_count_ = 0;
   std::vector<std::string> warnings_;
 };
 
@@ -123,6 +133,7 @@ TEST_F(CsvIntegrity, FileThatEndsInsideAValueThatItsRowUsesIsRefused) {
   EXPECT_THAT(warnings_, testing::IsEmpty());
   EXPECT_THAT([&] { merge_rows({"1,A,trade,,,,,,1,15"}); },
               throws_error(R"(size="15": the last line has no line break)"));
+  EXPECT_EQ(decode_bytes(compress_zstd("time_s,symbol,bid_price\n1,A,15")).updates.size(), 2U);
   EXPECT_THAT([] { decode_bytes("time_s,symbol,bid_price\n1,A,"); }, throws_error("no line break"));
 }
 
@@ -147,18 +158,51 @@ TEST_F(CsvIntegrity, HoleBetweenRangesIsAGapAlsoIfAValueChangedBack) {
   }
 }
 
-TEST_F(CsvIntegrity, RangesOfAQuoteFileAndATradeFileMergeLikeTheWholeFiles) {
-  const auto cut_range = [&](const std::string& rows) {
-    auto range = open_bytes(std::string(kHeader) + rows, {.begin_time = FileTime{3 * kSecondNs}});
-    const std::string text = encode_trace(decode_trace(std::move(range)), write_csv_feed);
-    return directory_.write_file("range" + rows.substr(0, 1), text);
-  };
+TEST_F(CsvIntegrity, RangesThatWereCutFromDifferentFilesOfOneSymbolAreRefused) {
   const std::string quotes = "0,A,quote,1,,,,,,\n5,A,quote,2,,,,,,\n9,A,quote,3,,,,,,\n";
   const std::string trades = "1,A,trade,,,,,,1,500\n4,A,trade,,,,,,1,20\n8,A,trade,,,,,,1,3\n";
-  const std::string statuses = "2,A,status,,trading,,,,,\n3,A,status,,halted,,,,,\n10,A,status,,halted,,,,,\n";
-  EXPECT_EQ(describe_valid_fields(
-                compute_state(decode_paths({cut_range(quotes), cut_range(trades), cut_range(statuses)}).updates)),
-            describe_valid_fields(merge_rows({quotes, trades, statuses})));
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {quotes, trades},
+      {quotes, "1,A,trade,,,,,,1,500\n7,A,trade,,,,,,1,20\n"},
+      {quotes, "2,A,status,,trading,,,,,\n3,A,status,,halted,,,,,\n"},
+      {trades, "1,A,trade,,,,,,2,70\n4,A,trade,,,,,,2,5\n8,A,trade,,,,,,2,1\n"}};
+  for (const auto& files : cases) {
+    EXPECT_THAT(
+        [&] {
+          decode_paths({cut_range(files.first, 3), cut_range(files.second, 3)});
+        },
+        throws_error("with one command"))
+        << files.second;
+  }
+}
+
+TEST_F(CsvIntegrity, RangesMergeIfTheyAreConsecutiveOrOfOtherSymbols) {
+  const auto make_rows = [](const char* symbol) {
+    return fmt::format(
+        "0,{0},status,,halted,,,,,\n1,{0},trade,,,,,,1,500\n4,{0},trade,,,,,,1,20\n8,{0},trade,,,,,,1,3\n", symbol);
+  };
+  const std::string rows = make_rows("A");
+  const auto block = decode_paths({cut_range(rows, 3, 6), cut_range(rows, 6), cut_range(make_rows("B"), 3)});
+  EXPECT_EQ(describe_valid_fields(compute_state(block.updates)),
+            describe_valid_fields(merge_rows({rows, make_rows("B")})));
+}
+
+TEST_F(CsvIntegrity, QuotesAreFreshAfterAHoleBetweenRanges) {
+  const std::string rows = "0,A,quote,1,,,,,,\n2,A,quote,2,,,,,,\n4,A,quote,3,,,,,,\n6,A,quote,4,,,,,,\n";
+  EXPECT_TRUE(compute_state(decode_paths({cut_range(rows, 1, 3), cut_range(rows, 5)}).updates)
+                  .at("A")
+                  .has_valid(kDefinitionValid | kStatusValid | kQuoteValid));
+}
+
+TEST_F(CsvIntegrity, ConsecutiveRangesOfOneFileForEachSymbolHaveNoGap) {
+  std::vector<std::string> paths;
+  for (const char* symbol : {"A", "B"}) {
+    std::string rows;
+    for (int second = 0; second < 10; ++second)
+      rows += fmt::format("{0}.{1},{2},quote,1{0},,,,,,\n", second, *symbol - 'A', symbol);
+    for (int second = 1; second < 10; second += 3) paths.push_back(cut_range(rows, second, second + 3));
+  }
+  EXPECT_EQ(std::ranges::count(decode_paths(paths).updates, UpdateKind::kFeedGap, &Update::kind), 0);
 }
 
 TEST_F(CsvIntegrity, OpeningStateThatDisagreesWithAnOpenFileIsRefused) {
@@ -179,6 +223,9 @@ TEST_F(CsvIntegrity, DefinitionWithoutATimeDoesNotStartTheSchedule) {
 TEST_F(CsvIntegrity, RefreshThatFollowsAnOpeningStateIsNoGap) {
   merge_rows(
       {"1,A,quote,1,,,,,,\n", "1,A,definition,,,,2,,,\n1,A,quote,1,,,3,,,\n2,A,quote,2,,,3,,,\n3,A,quote,3,,,,,,\n"});
+  merge_rows(
+      {"1,A,trade,,,,,,1,5\n",
+       "1,A,definition,,,,2,,,\n1,A,trade_summary,,,,3,5,1,5\n2,A,trade_summary,,,,3,,1,5\n3,A,quote,3,,,,,,\n"});
   EXPECT_THAT(warnings_, testing::IsEmpty());
 }
 

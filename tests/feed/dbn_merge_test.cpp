@@ -76,6 +76,14 @@ TEST(DbnMerge, StatusOfAnotherVenueDoesNotTakeTheSymbolFromTheOnlyBook) {
   EXPECT_EQ(state.status, TradingStatus::kHalted);
 }
 
+TEST(DbnMerge, VenueThatGetsTheSymbolLeavesNothingValidUnderItsSuffix) {
+  DbnBuilder builder(3, {});
+  builder.add_status(1, 7, 'Y').add_status(1, 7, 'Y').put_publisher(9).add_book(1, 'A', {}, {1, 9}).put_publisher(9);
+  const MarketState state = merge_files({builder.add_status(1, 8, 'N').put_publisher(9).get_bytes()});
+  EXPECT_EQ(state.at("1").status, TradingStatus::kHalted);
+  EXPECT_FALSE(state.at("1@9").has_valid(kStatusValid));
+}
+
 TEST(DbnMerge, SecondConsolidatedBookGetsASuffix) {
   DbnBuilder builder(3, {});
   builder.add_book(1, 'A', {}, {1, 9}).put_publisher(93).add_book(1, 'A', {}, {2, 8}).put_publisher(95);
@@ -143,6 +151,7 @@ std::string build_capture(std::initializer_list<std::pair<int, int>> runs) {
 
 TEST(DbnMerge, CaptureWithEveryTradeTwiceCountsEachOnceButRareEqualFillsCount) {
   EXPECT_EQ(merge_files({build_capture({{20, 2}, {1, 4}})}).at("1").volume, 22U);
+  EXPECT_EQ(merge_files({build_capture({{100, 1}, {1, 80}, {100, 1}})}).at("1").volume, 280U);
   EXPECT_EQ(merge_files({build_capture({{2, 1}, {1, 2}})}).at("1").volume, 4U);
   EXPECT_EQ(merge_files({build_capture({{1, 2}, {2, 1}})}).at("1").volume, 4U);
 }

@@ -17,9 +17,8 @@ class FlatTraceAfterASnapshot : public testing::Test {
     block_.append(0, entry);
   }
 
-  void append_snapshot(std::uint8_t default_fields) {
-    MarketTable(table_).emit_snapshot([this](const Update& entry) { append_entry(entry); }, std::nullopt,
-                                      default_fields);
+  void append_snapshot() {
+    MarketTable(table_).emit_snapshot([this](const Update& entry) { append_entry(entry); });
   }
 
   std::uint8_t get_valid_fields(const std::string& symbol) {
@@ -33,16 +32,11 @@ class FlatTraceAfterASnapshot : public testing::Test {
 TEST_F(FlatTraceAfterASnapshot, NewSymbolOfAnIdHasItsDefaultsButAFormerOneHasNone) {
   append_entry(make_status(0, 1, TradingStatus::kHalted));
   append_entry(make_trade(0, 1, {1, 5}));
-  append_snapshot(0);
+  append_snapshot();
   append_entry(make_definition(0, 2, make_symbol("B")));
   EXPECT_EQ(get_valid_fields("B"), kInitialFields);
   append_entry(make_definition(1, 3, make_symbol("A")));
   EXPECT_EQ(get_valid_fields("A"), kDefinitionValid);
-}
-
-TEST_F(FlatTraceAfterASnapshot, DefaultsThatTheSnapshotOmitsAreValid) {
-  append_snapshot(kStatusValid | kVolumeValid);
-  EXPECT_EQ(get_valid_fields("A"), kInitialFields | kQuoteValid);
 }
 
 }  // namespace

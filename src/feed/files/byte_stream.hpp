@@ -64,6 +64,7 @@ class ByteStream {
   // Advances to the next byte that is not zero, and returns whether there is none.
   [[nodiscard]] bool skip_zeros_to_end();
 
+  [[nodiscard]] bool is_compressed() const noexcept { return gzip_ || zstd_; }
   // The size of an uncompressed regular file. Only such a file supports seek_to.
   [[nodiscard]] std::optional<std::uint64_t> get_seekable_size() const noexcept { return seekable_size_; }
   void seek_to(std::uint64_t offset);
@@ -81,7 +82,6 @@ class ByteStream {
   // Each consumes some of compressed_, and returns the number of bytes that it stored, which may be 0.
   [[nodiscard]] std::size_t decompress_gzip(std::span<std::byte> bytes);
   [[nodiscard]] std::size_t decompress_zstd(std::span<std::byte> bytes);
-  [[nodiscard]] bool is_compressed() const noexcept { return gzip_ || zstd_; }
 
   InputFile file_;
   FileDescriptor source_;

@@ -101,7 +101,8 @@ void CsvRows::parse_quoted_row() {
   const std::size_t initial_size = rest_.size();
   while (!is_row_complete_ && !rest_.empty()) {
     const std::string_view line = take_line();
-    is_unterminated_ = !is_line_terminator(line.back()) && line.back() != '"';
+    // A truncated gzip or zstd stream is an error already.
+    is_unterminated_ = !is_line_terminator(line.back()) && line.back() != '"' && !stream_.is_compressed();
     if (csv_parse(parser_.get(), line.data(), line.size(), add_field, end_row, this) != line.size()) {
       throw_error(get_field_count(), "misplaced double quote; quote the whole value and double each quote inside it");
     }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <optional>
 #include <stdexcept>
 #include <tuple>
 #include <utility>
@@ -27,6 +28,7 @@ struct InstrumentCounts {
   TradeCounts total;
   TradeCounts window;  // Of fewer than kMinRecordCount records.
   bool has_doubled_window = false;
+  std::optional<std::int64_t> pair_time_ns;  // Of the last pair.
 };
 
 // The error is reported when the file is decoded.
@@ -55,7 +57,11 @@ std::set<DbnInstrument> find_doubled_instruments(const InputFile& file) {
         unpaired_trades.emplace(reader.get_time_ns(), instrument, tick.venue_sequence, tick.price, tick.size);
     if (!is_first) unpaired_trades.erase(trade);
     InstrumentCounts& own_counts = counts[instrument];
+    // One sweep can have many equal fills, so the window takes only the first pair of each time.
+    const bool is_in_window = own_counts.pair_time_ns != reader.get_time_ns();
+    if (!is_first) own_counts.pair_time_ns = reader.get_time_ns();
     for (TradeCounts* target : {&own_counts.total, &own_counts.window, &file_counts}) {
+      if (target == &own_counts.window && !is_in_window) continue;
       ++target->record_count;
       if (!is_first) ++target->pair_count;
     }

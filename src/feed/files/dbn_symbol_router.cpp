@@ -9,14 +9,16 @@ namespace furlong {
 
 bool DbnContract::route_record(std::uint16_t publisher_id, bool is_consolidated, Content content,
                                std::uint64_t gap_count) {
-  const Publisher& publisher = publishers_[publisher_id];
+  Publisher& publisher = publishers_[publisher_id];
   if (content == Content::kBook && book_owner_id_ != publisher_id && !publisher.is_separate)
     assign_book(publisher_id, is_consolidated, gap_count);
   if (content == Content::kBook || content == Content::kOther) return !publisher.is_separate;
   std::optional<std::uint16_t>& owner_id = content == Content::kStatus ? status_owner_id_ : imbalance_owner_id_;
   if (book_owner_id_ == publisher_id || (!owner_id && (!book_owner_id_ || is_book_consolidated_)))
     owner_id = publisher_id;
-  return !publisher.is_separate && (owner_id == publisher_id || is_consolidated);
+  const bool is_plain = !publisher.is_separate && (owner_id == publisher_id || is_consolidated);
+  publisher.has_suffixed_values |= !is_plain;
+  return is_plain;
 }
 
 void DbnContract::assign_book(std::uint16_t publisher_id, bool is_consolidated, std::uint64_t gap_count) {
@@ -24,7 +26,9 @@ void DbnContract::assign_book(std::uint16_t publisher_id, bool is_consolidated, 
   if (book_owner_id_) separate_publisher(*book_owner_id_, gap_count);
   book_owner_id_ = publisher_id;
   is_book_consolidated_ = is_consolidated;
-  const Publisher& publisher = publishers_[publisher_id];
+  Publisher& publisher = publishers_[publisher_id];
+  if (std::exchange(publisher.has_suffixed_values, false))
+    corrections_.push_back({publisher_id, make_invalidation(0, 0, kStatusValid | kUserValuesValid)});
   if (publisher.status && std::exchange(status_owner_id_, publisher_id) != publisher_id)
     restate_status(publisher, std::nullopt, gap_count);
 }

@@ -48,6 +48,7 @@ class DbnContract {
   struct Publisher {
     bool is_separate = false;  // Its book is under a suffix.
     bool has_user_values = false;
+    bool has_suffixed_values = false;  // A status or an imbalance.
     std::uint64_t volume = 0;
     Trade last_trade{kNoPrice, 0};
     std::int64_t trade_time_ns = 0;

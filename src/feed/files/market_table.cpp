@@ -93,8 +93,7 @@ void MarketTable::emit_instrument(std::uint32_t instrument_id, const EmitFunctio
   restate_instrument(instrument_id, get_state(instrument_id), emit, user_values_);
 }
 
-void MarketTable::emit_snapshot(const EmitFunction& emit, std::optional<GapCause> gap_cause,
-                                std::uint8_t default_fields) const {
+void MarketTable::emit_snapshot(const EmitFunction& emit, std::optional<GapCause> gap_cause) const {
   emit(make_position_marker(kSnapshotBeginMarker, get_position()));
   if (has_feed_gap()) emit(make_feed_gap(0));
   const std::uint8_t defined_fields = has_feed_gap() ? kDefinitionValid : kInitialFields;
@@ -109,7 +108,6 @@ void MarketTable::emit_snapshot(const EmitFunction& emit, std::optional<GapCause
       emit(make_invalidation(id, state.quote_time_ns, invalid_fields));
       state.valid_fields &= ~kDefinitionValid;
     }
-    state.valid_fields &= ~default_fields;
     restate_instrument(id, state, emit, user_values_);
   }
   emit(make_snapshot_end_marker(get_feed_position(), gap_cause));

@@ -82,9 +82,7 @@ class MarketTable {
   // Emits one refresh event with everything that is valid of the instrument.
   void emit_instrument(std::uint32_t instrument_id, const EmitFunction& emit) const;
   // Emits the entries, from kSnapshotBeginMarker to kSnapshotEndMarker, that give any table this one's state.
-  // No entry has stated default_fields, so the definitions restore them.
-  void emit_snapshot(const EmitFunction& emit, std::optional<GapCause> gap_cause = std::nullopt,
-                     std::uint8_t default_fields = 0) const;
+  void emit_snapshot(const EmitFunction& emit, std::optional<GapCause> gap_cause = std::nullopt) const;
 
  private:
   void apply_special(const Update& entry);

@@ -66,8 +66,10 @@ class MergedTrace final : public BufferedTrace {
   struct Instrument {
     std::int64_t time_ns = 0;     // Of its last row.
     std::size_t input_index = 0;  // Of its last row.
+    std::size_t first_input_index = 0;
     bool needs_definition = false;
-    std::optional<std::int64_t> event_time_ns;  // Of its last row that was kept, except those of a shared opening.
+    std::optional<std::int64_t> event_time_ns;  // Of its last row that was kept, except those of an opening state.
+    std::uint64_t event_volume = 0;             // Of its trades at that time.
     std::optional<std::pair<std::int64_t, std::size_t>>
         opening_trade;  // The last one of an opening volume, and its input.
   };
@@ -106,7 +108,8 @@ class MergedTrace final : public BufferedTrace {
          cursor.advance()) {
       const Update& entry = cursor.get_entry();
       // A second value of a field is a refresh that followed the state.
-      if (is_refresh(entry) && !fields.emplace(entry.instrument_id, entry.kind).second) break;
+      const UpdateKind field = entry.kind == UpdateKind::kTradeSummary ? UpdateKind::kTrade : entry.kind;
+      if (is_refresh(entry) && !fields.emplace(entry.instrument_id, field).second) break;
       opening.push_back(entry);
     }
     const auto find_kind = [&](UpdateKind kind) { return std::ranges::find(opening, kind, &Update::kind); };
@@ -118,7 +121,7 @@ class MergedTrace final : public BufferedTrace {
     if (is_state) changed_id = find_missed_change(opening, is_whole_state);
     if (is_whole_state) whole_state_index_ = input_index_;
     if (changed_id) emit_gap(*changed_id);
-    for (const Update& entry : opening) convert_entry(entry, source, is_state && open_count_ != 0);
+    for (const Update& entry : opening) convert_entry(entry, source, is_state && !changed_id);
     if (changed_id) emit_entry(time_ns_, make_freshness_marker(true));
   }
 
@@ -127,17 +130,24 @@ class MergedTrace final : public BufferedTrace {
   std::optional<std::uint32_t> find_missed_change(const std::vector<Update>& opening, bool is_whole_state) {
     std::vector<std::optional<std::uint32_t>> merged_ids(opening.size());  // An input's ids are dense.
     std::vector<bool> is_restated(instruments_.size());
+    std::optional<std::size_t> previous_index = whole_state_index_;  // Of the input that this one continues.
     for (const Update& entry : opening) {
       std::optional<std::uint32_t>& id = merged_ids.at(entry.instrument_id);
       if (entry.kind == UpdateKind::kDefinition) id = symbols_.find_id(entry.symbol);
       if (!id || !has_ended(*id)) continue;
-      if (contradicts_state(entry, table_.get_state(*id))) return id;
+      if (contradicts_state(entry, table_.get_state(*id))) {
+        // The range of a file without statuses restates this one.
+        if (entry.kind == UpdateKind::kStatus && entry.status == TradingStatus::kUnspecified)
+          throw_opening_conflict(table_.get_state(*id).symbol);
+        return id;
+      }
+      previous_index = instruments_[*id].input_index;
       if (is_whole_state && is_newer_than_state(entry, *id, table_)) return id;
       is_restated[*id] = true;
     }
     for (std::uint32_t id = 0; is_whole_state && open_count_ == 0 && id < instruments_.size(); ++id) {
-      if (!is_restated[id] && has_ended(id) && instruments_[id].input_index == whole_state_index_ &&
-          table_.get_state(id).valid_fields != 0)
+      if (!is_restated[id] && has_ended(id) && instruments_[id].input_index == previous_index &&
+          previous_index == whole_state_index_ && table_.get_state(id).valid_fields != 0)
         return id;
     }
     return std::nullopt;
@@ -167,35 +177,47 @@ class MergedTrace final : public BufferedTrace {
     remaining.emit_snapshot([this](const Update& entry) { emit_entry(time_ns_, entry); }, GapCause::kHostRecovery);
   }
 
-  // An opening state replaces values, so it must not replace one of an open input, or count that input's next trades.
-  void check_shared_opening(const Update& update, const Symbol& symbol, bool is_shared_opening) {
+  // An opening state replaces values, so it must agree with the other inputs' rows, and not count their next trades.
+  // is_kept is false for a row that OverlapFilter removed.
+  void check_opening(const Update& update, const Symbol& symbol, bool is_kept) {
     Instrument& instrument = instruments_[update.instrument_id];
-    bool is_conflict = update.kind == UpdateKind::kTrade && !is_refresh(update) && instrument.opening_trade &&
-                       update.source_time_ns <= instrument.opening_trade->first &&
-                       input_index_ != instrument.opening_trade->second;
-    if (is_shared_opening) {
-      const InstrumentState state =
-          table_.is_defined(update.instrument_id) ? table_.get_state(update.instrument_id) : InstrumentState{};
-      const bool is_summary = update.kind == UpdateKind::kTradeSummary;
-      const bool is_default = is_summary
-                                  ? state.volume == 0
-                                  : update.kind == UpdateKind::kStatus && state.status == TradingStatus::kUnspecified;
+    const bool has_other_input =
+        instrument.first_input_index != input_index_ && table_.is_defined(update.instrument_id);
+    const InstrumentState state = has_other_input ? table_.get_state(update.instrument_id) : InstrumentState{};
+    if (update.kind != UpdateKind::kTradeSummary) {
       // An overlapping export repeats the rows of the current time from their beginning.
-      const bool is_rewind = !is_summary && instrument.event_time_ns == time_ns_;
-      is_conflict |= !is_default && !is_rewind && contradicts_state(update, state);
-      if (is_summary && update.trade_summary.volume != state.volume)
-        instrument.opening_trade.emplace(update.source_time_ns, input_index_);
-    } else {
-      instrument.event_time_ns = time_ns_;
+      if (is_kept && instrument.event_time_ns != time_ns_ && contradicts_state(update, state))
+        throw_opening_conflict(symbol);
+      return;
     }
-    if (!is_conflict) return;
-    inputs_[input_index_].file.throw_error(
-        fmt::format("a file opens with a state of symbol={} that disagrees with the rows of another file at that time; "
-                    "convert all parts of a recording, or all inputs of a range, with one command",
-                    format_escaped_literal(symbol.get_text())));
+    const std::uint64_t volume = update.trade_summary.volume;
+    const std::uint64_t repeated_volume =
+        !is_kept && instrument.event_time_ns == time_ns_ ? instrument.event_volume : 0;
+    if (state.has_valid(kVolumeValid) && (volume > state.volume || state.volume - volume > repeated_volume))
+      throw_opening_conflict(symbol);
+    if (is_kept && open_count_ != 0 && volume != state.volume)
+      instrument.opening_trade.emplace(update.source_time_ns, input_index_);
   }
 
-  void convert_entry(Update update, Source& source, bool is_shared_opening = false) {
+  // For a row that was kept, and is of no opening state.
+  void record_event(const Update& update, const Symbol& symbol) {
+    Instrument& instrument = instruments_[update.instrument_id];
+    if (std::exchange(instrument.event_time_ns, time_ns_) != time_ns_) instrument.event_volume = 0;
+    if (update.kind != UpdateKind::kTrade || is_refresh(update)) return;
+    instrument.event_volume += update.trade.size;
+    if (instrument.opening_trade && update.source_time_ns <= instrument.opening_trade->first &&
+        input_index_ != instrument.opening_trade->second)
+      throw_opening_conflict(symbol);
+  }
+
+  [[noreturn]] void throw_opening_conflict(const Symbol& symbol) const {
+    inputs_[input_index_].file.throw_error(fmt::format(
+        "a file opens with a state of symbol={} that disagrees with the rows of another file at that time; "
+        "remove the overlap, or convert all parts of a recording, or all inputs of a range, with one command",
+        format_escaped_literal(symbol.get_text())));
+  }
+
+  void convert_entry(Update update, Source& source, bool is_opening = false) {
     if (update.kind == UpdateKind::kFeedGap) {
       source.has_feed_gap = true;
       if (overlap_.is_repeated_gap(update, time_ns_, input_index_)) return;
@@ -217,6 +239,7 @@ class MergedTrace final : public BufferedTrace {
     Instrument& instrument = instruments_[id];
     instrument.time_ns = time_ns_;
     instrument.input_index = input_index_;
+    if (entry->is_new) instrument.first_input_index = input_index_;
     instrument.needs_definition |= entry->needs_definition;
     if (is_definition && !entry->is_new && detail::may_invalidate_instrument(update)) {
       update = make_invalidation(id, update.source_time_ns, get_unknown_fields(update));
@@ -227,8 +250,10 @@ class MergedTrace final : public BufferedTrace {
     } else if (is_definition && is_first_use && !is_refresh(update)) {
       return;  // Every input defines a symbol at its first use.
     }
-    if (overlap_.is_repetition(update, symbol, time_ns_, input_index_)) return;
-    check_shared_opening(update, symbol, is_shared_opening);
+    const bool is_kept = !overlap_.is_repetition(update, symbol, time_ns_, input_index_);
+    if (is_opening) check_opening(update, symbol, is_kept);
+    if (!is_kept) return;
+    if (!is_opening) record_event(update, symbol);
     if (std::exchange(instrument.needs_definition, false))
       emit_entry(time_ns_, make_definition(id, update.source_time_ns, symbol));
     emit_entry(time_ns_, update);

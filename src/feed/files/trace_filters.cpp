@@ -23,14 +23,9 @@ class RangeTrace final : public BufferedTrace {
     if (begin_ns != 0) input_.get_trace().skip_toward(begin_ns);
     MarketTable table;
     bool has_state = false;
-    // In a merge, the range of a file of quotes must not state a status or a volume.
-    std::uint8_t default_fields = kStatusValid | kVolumeValid;
     for (; input_.has_entry() && input_.get_time_ns() < begin_ns; input_.advance()) {
       table.apply_entry(input_.get_entry());
       has_state = true;
-      const UpdateKind kind = input_.get_entry().kind;
-      if (kind == UpdateKind::kStatus) default_fields &= ~kStatusValid;
-      if (kind == UpdateKind::kTrade || kind == UpdateKind::kTradeSummary) default_fields &= ~kVolumeValid;
     }
     if (begin_ns >= end_ns || !input_.has_entry()) {
       throw std::invalid_argument("the time range is empty or outside the input, which starts at " +
@@ -38,7 +33,7 @@ class RangeTrace final : public BufferedTrace {
     }
     if (!has_state) return;
     append_entry(0, make_freshness_marker(table.is_live()));
-    table.emit_snapshot([this](const Update& entry) { append_entry(0, entry); }, std::nullopt, default_fields);
+    table.emit_snapshot([this](const Update& entry) { append_entry(0, entry); });
     if (table.has_former_symbols()) table_ = std::move(table);
   }
 
@@ -118,19 +113,15 @@ class FlatTrace final : public BufferedTrace {
       append_entry(input_.get_time_ns(), entry);
       source_time_ns_ = entry.source_time_ns;
       has_valid_fields_ = true;
-      if (entry.kind == UpdateKind::kStatus) omitted_fields_ &= ~kStatusValid;
-      if (entry.kind == UpdateKind::kTradeSummary) omitted_fields_ &= ~kVolumeValid;
-      if (is_new_symbol && !is_inside_snapshot_) restate_fields(entry.instrument_id, kStatusValid | kVolumeValid);
+      if (is_new_symbol && !is_inside_snapshot_) restate_defaults(entry.instrument_id);
     } else if (is_freshness_marker(entry.kind)) {
       convert_freshness(entry);
     } else if (entry.kind == kSnapshotBeginMarker) {
       is_inside_snapshot_ = true;
       has_input_gap_ = false;
-      omitted_fields_ = kStatusValid | kVolumeValid;
       if (has_valid_fields_) emit_feed_gap(1);
     } else if (entry.kind == kSnapshotEndMarker) {
       is_inside_snapshot_ = false;
-      for (std::uint32_t id = 0; id < table_.get_instrument_count(); ++id) restate_fields(id, omitted_fields_);
     }
   }
 
@@ -155,18 +146,17 @@ class FlatTrace final : public BufferedTrace {
   // A first definition makes the status and the volume valid only in a session without a feed gap.
   [[nodiscard]] bool needs_defaults() const noexcept { return has_output_gap_ && !has_input_gap_; }
 
-  void restate_fields(std::uint32_t id, std::uint8_t fields) {
+  void restate_defaults(std::uint32_t id) {
     if (!needs_defaults() || !table_.is_defined(id)) return;
     InstrumentState state = table_.get_state(id);
-    state.valid_fields &= (fields & kVolumeValid) != 0 ? fields | (state.valid_fields & kTradeValid) : fields;
+    state.valid_fields &= kStatusValid | kTradeValid | kVolumeValid;
     restate_instrument(id, state, [this](const Update& update) { append_entry(input_.get_time_ns(), update); });
   }
 
   TraceCursor input_;
   std::function<void()> on_stale_period_;
   std::int64_t stale_since_ns_ = kMaxScheduledTimeNs;
-  MarketTable table_;                // The input's state, while needs_defaults().
-  std::uint8_t omitted_fields_ = 0;  // Those that the last snapshot states of no instrument.
+  MarketTable table_;  // The input's state, while needs_defaults().
   std::int64_t source_time_ns_ = 0;
   bool is_inside_snapshot_ = false;
   bool has_input_gap_ = false;  // Since the start of the last snapshot.
