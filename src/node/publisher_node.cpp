@@ -21,7 +21,8 @@ constexpr std::uint8_t kRepairRequest = 128;  // Beside those of the control pip
 }  // namespace
 
 PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host, const Options& options)
-    : host_(config, host, Role::kPublisher),
+    : progress_(config),
+      host_(config, host, Role::kPublisher),
       control_pipe_(config, host),
       core_(host_.get_context(), host_.get_writer(),
             {.get_time_ns = get_time_ns,
@@ -40,7 +41,7 @@ PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host
   while (core_.is_listening(get_time_ns())) {
     if (!poll()) std::this_thread::sleep_for(std::chrono::microseconds(100));
   }
-  has_progress_ = false;  // The watchdog starts at the handler's first call, after the rest of its set-up.
+  progress_.forget_passes();  // The watchdog starts at the handler's first call, after the rest of its set-up.
   is_constructed_ = true;
   start_follower();
 }
@@ -139,7 +140,9 @@ void PublisherNode::run_periodic_task(bool notifies_supervisor) noexcept {
   sender_thread_.follow_interfaces();
   requests_ |= control_pipe_.receive_requests();
   if (monitor_.get_scrubber().is_repair_due()) requests_ |= kRepairRequest;
-  if (!notifies_supervisor || !is_constructed_ || !has_progress_.exchange(false, std::memory_order_relaxed)) return;
+  if (!notifies_supervisor || !is_constructed_ ||
+      !progress_.check_liveness(notifier_.get_watchdog_timeout_ns(), get_time_ns()))
+    return;
   notifier_.send_state(std::exchange(is_ready_reported_, true) ? "WATCHDOG=1" : "READY=1");
 }
 

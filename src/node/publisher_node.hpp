@@ -4,6 +4,7 @@
 
 #include "node/control_pipe.hpp"
 #include "node/feed_queue.hpp"
+#include "node/loop_progress.hpp"
 #include "node/node_monitor.hpp"
 #include "node/sender_thread.hpp"
 #include "node/stream_follower.hpp"
@@ -73,7 +74,7 @@ class PublisherNode {
       follower_.start();
   }
   void begin_call() noexcept {
-    has_progress_.store(true, std::memory_order_relaxed);
+    progress_.report_pass();
     if (requests_.load(std::memory_order_relaxed) != 0) [[unlikely]]
       serve_requests();
     if (host_.has_new_hosts()) [[unlikely]] {
@@ -103,6 +104,7 @@ class PublisherNode {
     return clock_reading_ns_ = get_time_ns();
   }
 
+  LoopProgress progress_;
   WriterHost host_;
   ControlPipe control_pipe_;
   PublisherCore core_;
@@ -115,7 +117,6 @@ class PublisherNode {
   std::int64_t clock_reading_ns_ = kNoTimeNs;
   std::uint32_t estimate_count_ = 0;
   std::atomic<std::uint8_t> requests_ = 0;
-  std::atomic<bool> has_progress_ = false;
   std::atomic<bool> is_constructed_ = false;
   bool is_ready_reported_ = false;
   ServiceNotifier notifier_;

@@ -33,6 +33,11 @@ def wait_for_every_daemon(cluster, counter_name, expected_value):
 @pytest.mark.parametrize("transport", ["multicast", "unicast", "relay"])
 def test_host_is_added_and_removed_without_a_restart_or_an_epoch_change(cluster, transport):
     cluster.edit_config('takeover_timeout = "200ms"', 'takeover_timeout = "2s"')
+    # A preempted publisher can lose a part of a UDP feed, and then rightly hands over.
+    cluster.replace_feed_table(
+        '[feed]\nsource = "generator"\ninstrument_count = 1000\nrate = 20_000\n'
+        "halts_per_second = 1\nlistings_per_second = 0"
+    )
     if transport != "multicast":
         cluster.edit_config("[network]\n", '[network]\ntransport = "unicast"\n')
     if transport == "relay":
