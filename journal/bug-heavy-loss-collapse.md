@@ -1,14 +1,39 @@
-# Open: recovery from heavy loss collapses on a busy machine
+# Recovery from heavy loss collapsed on a busy machine
 
 **Found by** the scenarios `loss-20-percent` and `nak-storm` ([fast-repair.md](fast-repair.md)).
 
 **Symptom.** The first was live for 78% of its worst run. The second had an amplification of 9 to 98 in four of seven runs under load.
 
-**Trace.** Only in `TimedCluster`; the scenarios were not run again. Random pauses of 1 to 10 ms cause neither collapse (`RecoveryUnderStalls`).
-A delay of 1 ms on one host's link for 40 ms does end the redundant copies for every host, and they are still off 200 ms later.
-`RedundancyPolicy` takes one congestion report for a link that cannot carry them, and waits 0.5 s, then 2 s, then 8 s. The reported delay includes the
-backlog of a busy sender or receiver. That is a probable cause of the first collapse, but is not shown to be. The second is untraced.
+**Trace.** At a load average of 40, `loss-20-percent` sent hardly any redundant copies, each host left its server 35 to 72 times and took 2 or 3 further snapshots, and one of three
+runs had `unjustified_blind`. `TimedCluster` showed the same once every thread but the publishing one was paused at random. It had six faults of logic:
 
-**Not fixed; nothing was tried.** Ignoring one host's report would let the copies overrun a narrow link.
+| Cause | Fix | Test of `RecoveryUnderStalls` |
+|---|---|---|
+| The age of live data counted as a queue on the link, also if the sender was late. That suppressed loss reports and started the pacing | Live data states the sender's delay, which hosts subtract | `TakesNoBacklogOfTheSenderForAnOverrunLink` |
+| A sender in a burst has no room for copies. The policy took the loss for their failure, and waited 0.5, 2 and 8 s | Reports after an omitted copy do not count | `KeepsRedundantCopiesAfterABurstThatLeftNoRoomForThem` |
+| One passing delay of one host ended the copies for 0.5 s or more | After the links have carried them for 80 ms, the first one costs 50 ms | `KeepsRedundantCopiesAfterAPassingDelayOfOneHost` |
+| A root that was preempted for 9 ms was asked last for 500 ms. The other servers have only what precedes their own first hole | A repair from the root ends its failure | `ReturnsToARootThatWasPreempted` |
+| After 15 ms without live data, the root's status made each plain host request the sender's whole backlog | Such a host waits 60 ms | `RequestsNoBacklogOfAPreemptedSender` |
+| Paced repairs went before chunks, and under steady loss never ended. One host requested no chunk for 2 s | Only a hole that is a sixteenth of the window old goes first | None; it showed in one run of a variant |
 
-**Test.** `RecoveryUnderStalls.KeepsRedundantCopiesAfterAPassingDelayOfOneHost` is expected to fail. No test shows the second collapse.
+`TimedCluster` with 10M/s bursts and pauses of 15 ms on average, two seeds each, all fixes together:
+
+| Loss | Threads run, % | Measure | Before | After |
+|---|---|---|---|---|
+| 20% | 95 | Time with copies, % | 16, 16 | 99, 99 |
+| 20% | 70 | Median lag, ms | 16, 19 | 7, 9 |
+| 20% | 70 | Snapshots | 2, 0 | 0, 0 |
+| 20% | 40 | Median lag, ms | 56, 52 | 34, 34 |
+| 20% | 40 | Snapshots | 5, 6 | 1, 2 |
+| Shared outages | 95 | Amplification | 3.4, 6.1 | 2.4, 1.8 |
+| Shared outages | 70 | Amplification | 4.5, 5.0 | 3.4, 1.8 |
+| Shared outages | 40 | Amplification | 5.7, 6.2 | 2.0, 6.8 |
+
+The root's return alone gave a median lag of 10 and 12 ms at 70%. Hedging bulk requests, and leaving a pending server at once, gained nothing more.
+
+**What stays open.** Real processes have not shown the gain. On 12 shared CPUs at a load average of 90 to 120, with sleeping readers, three alternating runs had 3, 9 and 3 gaps
+with 0.3.0 and 1, 8 and 1 after the fixes; no reader was live for 1% of the time, and two of the six runs had `unjustified_blind`. At a load of 40, a loss of 0.05% already left them live for only 2%.
+`nak-storm` on 12 such CPUs had an amplification of 16 to 113 before the fixes, because its sender, which also does the bridge's copying, sent only 166 to 325 MB, under half of the
+stream, and was lapped. Only more CPU helps there. Neither scenario was run on an idle machine.
+
+**Cost.** Seven bits of the live header. A plain host whose live data stops follows the root's statuses 45 ms later. A link that fails under the copies only after 80 ms is overloaded once more.

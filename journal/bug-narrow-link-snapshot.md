@@ -21,7 +21,8 @@ four hosts, random loss) showed three more causes:
 
 **What stays.** Behind a queue of 0.2 ms, a rate that swings by 40% each millisecond loses 13% of the stream without any recovery traffic. A single such host
 recovers with rings of 65 and 500 ms, but not of 8 ms. With rings of 8 or 65 ms, a queue of 50 ms and random loss, a host can go on taking snapshots,
-since it learns of a hole after the ring has lost it.
+since it learns of a hole after the ring has lost it; `RecoversUnderLossBehindAQueueThatOutlastsTheRings` is expected to fail. Four hosts behind the 0.2 ms queue
+turned on the redundant copies, which their links cannot carry, and did not recover with any ring. That has no test.
 
 **Tests.** `NarrowLinkWithSmallWindow`, `LowBudgetWithSmallWindow`, and `ContinuedSnapshot` for moved symbols, new ids, feed gaps and user-defined kinds.
 With real processes, 8,000 instruments, 500,000 updates/s, a window of 16,384 and 100 kB/s, the new host was live after 4.5 to 5.5 s in five runs, and after

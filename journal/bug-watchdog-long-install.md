@@ -14,4 +14,4 @@ each loop over a table were not built; there are several in three roles, and one
 required a short pass, extrapolated from 500,000 instruments, which was one possible fix and not the promise. The script passed five times, with passes of 3.3 to 13.5 s on a
 machine with a load average of 40, and once with `--control`. Those runs allowed 8 ns a byte, which the slowest nearly used up.
 
-**Cost.** Above 300,000 `max_instruments`, a loop that hangs in a running process is killed later: after 28 s at the limit. A stopped process is killed as before.
+**Cost.** Above 300,000 `max_instruments`, a loop that hangs in a running process is killed later: after 28 s at the limit. That includes a linked handler that makes no call. A stopped process is killed as before.

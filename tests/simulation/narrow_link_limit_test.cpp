@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/timed_cluster.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -19,6 +20,25 @@ TEST(NarrowLinkWithSmallWindow, CarriesASnapshotThatOutlastsTheWindow) {
   cluster.run_for(kSecondNs / 10);
   link.loss_probability = 0;
   EXPECT_LT(cluster.run_for(3 * kSecondNs).last_stale_ns, 2900 * kMillisecondNs);
+}
+
+// The host learns of a hole 50 ms late, and the servers' rings last 8 ms.
+TEST(NarrowLinkWithSmallWindow, RecoversUnderLossBehindAQueueThatOutlastsTheRings) {
+  TimedCluster cluster({.host_count = 4,
+                        .instrument_count = 4000,
+                        .ring_slots = 1U << 14U,
+                        .step_ns = 25 * kMicrosecondNs,
+                        .max_age_ns = 5 * kMillisecondNs});
+  TimedCluster::Link& link = cluster.links[TimedCluster::kFirstPlainHost];
+  const std::uint64_t offered_size = link.offered_size;
+  cluster.run_for(kSecondNs / 10);
+  link.bytes_per_second = static_cast<double>(link.offered_size - offered_size) * 10 * 1.05;
+  link.max_queue_delay_ns = 50 * kMillisecondNs;
+  link.loss_probability = 1;
+  cluster.run_for(kSecondNs / 10);
+  link.loss_probability = 0.0005;
+  const double live_fraction = cluster.run_for(2 * kSecondNs).live_fraction;
+  test_support::expect_failure("narrow-link-snapshot", [&] { EXPECT_GT(live_fraction, 0); });
 }
 
 // The table is too small for one attempt to count as an overrun.

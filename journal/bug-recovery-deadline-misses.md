@@ -1,0 +1,21 @@
+# Open: misses of the recovery and failover deadlines in audits
+
+**Found by** the [audit](audit.md): seeds 1601 and 1641, and findings 11 and C.
+
+**Symptom.** Readers were live after 1,009 to 1,240 ms instead of 1 s, several times after both publishers had restarted, and after 562 and 666 ms instead of 500.
+
+**Trace.** The records are gone, and the seeds now draw other faults. These runs had four CPUs each, at a load average of 60 or more:
+
+| Run | Episodes | Longest recovery, ms | Longest failover, ms | Violations |
+|---|---|---|---|---|
+| `mistakes`, seed 1641, linked, rewind, mirror | 36 | 477 | 628 | 0 |
+| `small` with the default timeout: both publishers killed or wiped, wipes and handovers of the active one | 15 | 1,226 | 242 | 0 |
+| `small`, whose `takeover_timeout` is 500 ms: the same, with restarts and reboots | 29 | 3,861 | 560 | 62 |
+
+After a restart of both publishers, the first became active 0.28 to 0.39 s after its start with the default timeout. With 500 ms, five such episodes took 3.0 to 3.9 s, over that profile's limit of 3 s.
+Both are six to eight election timeouts, so the [election's waits](../docs/architecture.md#election) take over a third of the second by default, and all of it from a `takeover_timeout` of about 130 ms on.
+The 1,226 ms were not attributed to an episode.
+
+**Not fixed.** The waits keep a publisher without state from displacing one with it, and were not shortened. The profile `sleeping`, of seed 1601, needs eight idle cores and was not run.
+
+**Test.** None in CI. `scripts/run-audit --profile small --faults kill_both_publishers wipe_both_publishers --duration 60` has the faults of the third run that missed the limit.
