@@ -13,6 +13,7 @@ from support.loopback_cluster import TIMEOUT_SECONDS, wait_for_output, wait_unti
 # Arguments: the C library, the cluster file, and the descriptors to close first.
 HANGING_HANDLER = """
 import ctypes, os, signal, sys
+signal.signal(signal.SIGINT, signal.SIG_DFL)  # A background job inherits SIG_IGN.
 library = ctypes.CDLL(sys.argv[1])
 for descriptor in sys.argv[3:]:
     os.close(int(descriptor))
