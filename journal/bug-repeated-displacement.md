@@ -10,4 +10,4 @@ enters the other's epoch, and that backoff is at most 400 ms.
 **Fix.** Both seeds pass since [every message takes a slot](bug-empty-messages.md), which removes that difference of positions. That change also alters
 the runs, so it does not prove the cause. Seed 70330951 had another cause; it passes now, but no change was aimed at it.
 
-**Test.** `RepeatedDisplacement.EndsUnderConstantFaults` failed before.
+**Test.** `RepeatedDisplacement.EndsUnderConstantFaults` failed before. Two later sweeps, of 6,000 and 20,000 seeds, had no epochs that kept changing.

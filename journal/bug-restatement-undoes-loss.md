@@ -1,6 +1,7 @@
 # A standby's restatement undid a later stated loss
 
-**Found by** independent model-run tests: `t4-publisher/standby_restatement_undoes_stated_loss.py` and `t4-publisher/restated_field_undoes_repeated_loss.py`.
+**Found by** independent model-run tests: `t4-publisher/standby_restatement_undoes_stated_loss.py`, `t4-publisher/restated_field_undoes_repeated_loss.py`
+and, with the roles exchanged, `t4-election/standby_repeated_loss_is_ignored.py`.
 
 **Symptom.** The standby's handler restated an instrument, and the active handler stated a loss before the next message. After a takeover, the bid from
 before that loss was fresh. [Merging restatements](bug-unmerged-restatements.md) had made that possible without a crash.
@@ -8,10 +9,13 @@ before that loss was fresh. [Merging restatements](bug-unmerged-restatements.md)
 **Cause.** The restatement and the loss had one feed sequence, and the standby took the restatement for the later one. A second loss at that sequence
 was merged into the first, so the standby never learned of it.
 
-**Fix.** When a standby learns of a loss, it drops what it has already restated at that sequence, from its retained feed and its table. The active
-handler's second loss at one sequence is reported to the standbys with a nonce. That is one datagram, so its loss would still hide that case.
+**Fix.** When a standby learns of a loss, it drops what it has already restated at that sequence, from its retained feed and its table. Any
+handler's second loss at one sequence is reported to the other publishers with a nonce.
 
-**Test.** The three `LossAfterTheStandbysRestatement` tests failed before.
+**Test.** The three `LossAfterTheStandbysRestatement` tests and `RepeatedLoss.OfTheStandbyInvalidatesTheActiveHandlersRestatement` failed before.
 
-**Cost.** One datagram to each standby for each repeated `publish_feed_gap()`. A restatement that was later than the loss,
+**Open.** That report is one datagram, and its loss still hides the repeat. A gap record for each repeat was tried, but a series of losses must be one
+gap. Expected to fail: `LossAfterTheStandbysRestatement.IsNotUndoneIfTheReportOfItsRepeatIsLost`.
+
+**Cost.** One datagram to each other publisher for each repeated `publish_feed_gap()`. A restatement that was later than the loss,
 but earlier than its report, is dropped too.

@@ -10,6 +10,6 @@ gap.
 
 **Fix.** `StreamState` keeps that count at each install.
 
-**Test.** `PartialMessageSnapshot.DoesNotMakeAnIdenticalFeedDiffer` failed before.
+**Test.** `PartialMessageSnapshot.DoesNotMakeAnIdenticalFeedDiffer` failed before. The script exited with 0 in 5 of 5 runs, and once with `--control`.
 
 **Cost.** Eight bytes in each checkpoint of segment format 5.

@@ -99,6 +99,23 @@ steps down, so it displaced the timely publisher at once, every 170 ms. Its own 
 Another: an update that a mirror can no longer compare should count as different. With small rings, that lost fields in 78 of 1,000
 runs whose feeds were equal.
 
+## The earlier forms of loosened checks
+
+The checks that 8865e6e, f4b3761 and f663d8a loosened ran again in their earlier forms: each on the seeds that had failed it, and all together on the
+20,000 seeds from 50,000. None was restored.
+
+| Earlier form | Result | Why it is wrong |
+|---|---|---|
+| A clean failover may begin while the simulation withholds updates | Its 2 seeds pass | The simulation itself causes that loss |
+| A differing copy counts only from when it was sent | Its seed passes | A publisher cannot react to a copy before it arrives |
+| A UDP publisher has every item that it got | Its 4 seeds pass | A repeat, or an item that a wrong wall clock refuses, is rightly dropped |
+| P5 counts from a reset | Seed 60515896 fails | That feed has no update for 500 ms. It is [the quiet market's bug](bug-loss-in-quiet-market.md), not a late takeover |
+| The operator ignores a host that is ahead by empty messages | Its seed passes | That host has followed another run, which needs a reset |
+| Every gap of a clean failover breaks P8 | Seed 24000189 passes | Handlers that normalize differently are outside P8. For restatements it is right, and [the bug is partly open](bug-host-ahead-of-restatement.md) |
+
+Together they gave 14 violations of P8, before witnesses repaired a standby. The other 27 violations were of the resets: 26 needed a second command, and in
+seed 65718 a price went back after a reset and a wipe of the only publisher. That seed also fails with today's checks, and is untraced.
+
 ## Open
 
 These are not excused, and make `furlong-simulate` exit with 1. At 7fd4cc2, the 1,000,000 seeds from 110,000,000 had 1 wrong answer and 4 other

@@ -1,6 +1,7 @@
 // Stated losses among restatements and rewinds.
 
 #include "simulation/scripted_cluster_fixture.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -77,6 +78,47 @@ TEST_F(LossAfterTheStandbysRestatement, IsNotUndoneIfItRepeatsALoss) {
   hosts_[kPrimary]->report_feed_loss();
   send_heartbeats_for(300 * kMillisecondNs);
   expect_invalid_until_restated();
+}
+
+TEST_F(LossAfterTheStandbysRestatement, IsNotUndoneIfTheReportOfItsRepeatIsLost) {
+  open_session();
+  hosts_[kPrimary]->report_feed_loss();
+  send_heartbeats_for(300 * kMillisecondNs);
+  restate_values(kStandby, make_opening(101));
+  drop_datagrams(1U << kPrimary, 1U << kStandby, kMillisecondNs);
+  hosts_[kPrimary]->report_feed_loss();
+  send_heartbeats_for(500 * kMillisecondNs);
+  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+  test_support::expect_failure("restatement-undoes-loss", [&] { EXPECT_EQ(get_fresh_bid(), 0); });
+}
+
+TEST_F(RepeatedLoss, OfTheStandbyInvalidatesTheActiveHandlersRestatement) {
+  open_session();
+  send_heartbeats_for(10 * kMillisecondNs);
+  hosts_[kStandby]->report_feed_loss();
+  send_heartbeats_for(10 * kMillisecondNs);
+  restate_values(kPrimary, make_opening(100));
+  send_heartbeats_for(10 * kMillisecondNs);
+  ASSERT_EQ(get_fresh_bid(), 100);
+  hosts_[kStandby]->report_feed_loss();
+  send_heartbeats_for(10 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_bid(), 0);
+  restate_values(kPrimary, make_opening(101));
+  send_heartbeats_for(300 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_bid(), 101);
+}
+
+TEST_F(RepeatedLoss, OfBothHandlersKeepsTheirLaterRestatements) {
+  open_session();
+  for (const std::int64_t bid_price : {101, 102}) {
+    for (const std::uint32_t host_index : {kPrimary, kStandby}) {
+      hosts_[host_index]->report_feed_loss();
+      restate_values(host_index, make_opening(bid_price));
+    }
+    send_heartbeats_for(500 * kMillisecondNs);
+  }
+  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+  test_support::expect_failure("crossed-losses", [&] { EXPECT_EQ(get_fresh_bid(), 102); });
 }
 
 TEST_F(RepeatedLoss, ForwardedGapInsideABatchHasItsOwnSequence) {

@@ -114,6 +114,16 @@ TEST(Simulation, OneCommandEndsAWrongSessionAndAClockStep) {
   });
 }
 
+TEST(Simulation, OpenSeedsKeepEveryPromise) {
+  test_support::expect_failure("open-simulation-seeds", [] {
+    for (const std::uint64_t seed : {65'718, 90'223, 90'916, 91'317, 90'911, 2653, 80'797}) {
+      FaultKinds kinds = draw_fault_kinds(seed);
+      if (seed == 91'317 || seed == 90'911) kinds.insert(FaultKind::kReportedLosses);
+      EXPECT_EQ(run_simulation(seed, kinds).violation, "") << "seed=" << seed;
+    }
+  });
+}
+
 TEST(Simulation, SeedReproducesRun) {
   const Outcome outcome = run_simulation(7);
   EXPECT_EQ(run_simulation(7).digest, outcome.digest);

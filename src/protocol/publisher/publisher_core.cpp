@@ -86,11 +86,9 @@ void PublisherCore::apply_stated_loss(std::uint64_t next_sequence, std::int64_t 
   if (role_ == Role::kHoldingGap) release_held_gap();
   standby_.raise_loss_sequence(next_sequence);
   repeated_losses_.record_own_loss(next_sequence, writer_.get_state());
-  // write_gap merges a repeat into the last gap, after which a standby's handler may have restated.
-  if (is_active()) {
-    repeated_losses_.announce_repeat(context_, admission_.get_version().times,
-                                     {admission_.get_position().session_id, next_sequence});
-  }
+  // Another publisher's handler may have restated since the first loss at this sequence.
+  repeated_losses_.announce_repeat(context_, admission_.get_version().times,
+                                   {admission_.get_position().session_id, next_sequence});
   announce_stated_loss(now_ns);
   is_active() ? write_gap(next_sequence) : standby_.restart_after_gap(next_sequence);
 }

@@ -35,7 +35,7 @@ class RepeatedLosses {
                       const StreamPosition& stream) const noexcept {
     send_report(context, times, loss, get_pending_nonce(stream));
   }
-  // For an active publisher, after record_own_loss. Does nothing unless its handler has stated this loss before.
+  // Call it after record_own_loss. Does nothing unless its handler has stated this loss before.
   void announce_repeat(const HostContext& context, const StateTimes& times, const FeedPosition& loss) noexcept {
     if (is_repeat_) send_report(context, times, loss, make_nonce());
   }
