@@ -35,5 +35,6 @@ The root's return alone gave a median lag of 10 and 12 ms at 70%. Hedging bulk r
 with 0.3.0 and 1, 8 and 1 after the fixes; no reader was live for 1% of the time, and two of the six runs had `unjustified_blind`. At a load of 40, a loss of 0.05% already left them live for only 2%.
 `nak-storm` on 12 such CPUs had an amplification of 16 to 113 before the fixes, because its sender, which also does the bridge's copying, sent only 166 to 325 MB, under half of the
 stream, and was lapped. Only more CPU helps there. Neither scenario was run on an idle machine.
+`KeepsHostsAsLiveAtTwentyPercentLossAsWithoutOnAnOverloadedMachine` is expected to fail.
 
 **Cost.** Seven bits of the live header. A plain host whose live data stops follows the root's statuses 45 ms later. A link that fails under the copies only after 80 ms is overloaded once more.

@@ -18,4 +18,4 @@ The 1,226 ms were not attributed to an episode.
 
 **Not fixed.** The waits keep a publisher without state from displacing one with it, and were not shortened. The profile `sleeping`, of seed 1601, needs eight idle cores and was not run.
 
-**Test.** None in CI. `scripts/run-audit --profile small --faults kill_both_publishers wipe_both_publishers --duration 60` has the faults of the third run that missed the limit.
+**Test.** tests/audit/test_restart_of_both_publishers.py is expected to fail, and has a fault of the third run that missed the limit.

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/timed_cluster.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -24,6 +25,19 @@ TEST(RecoveryUnderStalls, KeepsHostsLiveAtTwentyPercentLoss) {
     cluster.set_loss_probability(0.2);
     EXPECT_GT(run_with_stalls(cluster, 100 * kMillisecondNs, 10, random), 0.8) << "seed=" << seed;
   }
+}
+
+// A thread is paused every 0.5 ms, so that each repair waits for several of them.
+TEST(RecoveryUnderStalls, KeepsHostsAsLiveAtTwentyPercentLossAsWithoutOnAnOverloadedMachine) {
+  const auto measure_live_fraction = [](double loss_probability) {
+    TimedCluster cluster({.ring_slots = 1U << 18U, .step_ns = 100 * kMicrosecondNs, .max_age_ns = 10 * kMillisecondNs});
+    Random random(1);
+    cluster.set_loss_probability(loss_probability);
+    return run_with_stalls(cluster, 500 * kMicrosecondNs, 1000, random);
+  };
+  const double lossless_fraction = measure_live_fraction(0);
+  const double lossy_fraction = measure_live_fraction(0.2);
+  test_support::expect_failure("heavy-loss-collapse", [&] { EXPECT_GT(lossy_fraction, 0.9 * lossless_fraction); });
 }
 
 TEST(RecoveryUnderStalls, KeepsRedundantCopiesAfterAPassingDelayOfOneHost) {
