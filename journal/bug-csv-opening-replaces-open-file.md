@@ -8,14 +8,13 @@ at the cut counted trades twice. A part whose first update was a refresh got a f
 **Cause.** A range restates defaults that its input never stated, and the merge compared an opening state only with files that had ended.
 
 **Fix.** An opening state is refused, with the remedy, if it contradicts an open file, already counts one of its next trades, or puts the default in
-place of another file's status. The opening ends at the second value of a field. A lacking symbol is a gap only after the file that this one continues.
+place of another file's status or volume. The opening ends at the second value of a field. A lacking symbol is a gap only after the file that this one continues.
 
 A first attempt let a range omit the defaults, so that such ranges would merge. Nothing was fresh after a hole then, and each state still opened at its
 own file's first row (`files/csv_ranges_with_hole_are_never_fresh.py`, `merged_ranges_open_at_their_first_row.py`,
 `ranges_of_two_symbols_get_false_gap.py`, `ranges_of_two_venues_lose_opening_volume.py`).
 
-**Cost.** Such pieces must be converted with one command. A quote file's range that opens after a trade file's has ended looks like a new session: a gap
-with a warning, and volume 0.
+**Cost.** Such pieces must be converted with one command. So must parts between which a new session set a symbol's status or volume back.
 
 **Test.** `CsvIntegrity.RangesThatWereCutFromDifferentFilesOfOneSymbolAreRefused`, `OpeningStateThatDisagreesWithAnOpenFileIsRefused`,
 `QuotesAreFreshAfterAHoleBetweenRanges`, `ConsecutiveRangesOfOneFileForEachSymbolHaveNoGap` and `RefreshThatFollowsAnOpeningStateIsNoGap`, seen to fail

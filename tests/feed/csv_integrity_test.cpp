@@ -163,6 +163,7 @@ TEST_F(CsvIntegrity, RangesThatWereCutFromDifferentFilesOfOneSymbolAreRefused) {
   const std::string trades = "1,A,trade,,,,,,1,500\n4,A,trade,,,,,,1,20\n8,A,trade,,,,,,1,3\n";
   const std::vector<std::pair<std::string, std::string>> cases{
       {quotes, trades},
+      {quotes, "1,A,trade,,,,,,1,500\n4,A,trade,,,,,,1,20\n"},
       {quotes, "1,A,trade,,,,,,1,500\n7,A,trade,,,,,,1,20\n"},
       {quotes, "2,A,status,,trading,,,,,\n3,A,status,,halted,,,,,\n"},
       {trades, "1,A,trade,,,,,,2,70\n4,A,trade,,,,,,2,5\n8,A,trade,,,,,,2,1\n"}};

@@ -52,7 +52,9 @@ TEST(EventCollector, OutageIsOneEventWithItsWholeDuration) {
   for (const int collected_seconds : {0, 3, 280}) {
     const std::vector<Event> events = collect_outages({280}, collected_seconds);
     ASSERT_EQ(events.size(), 1) << collected_seconds;
-    EXPECT_NEAR(events[0].duration_ns, 280 * kSecondNs, 10 * kMillisecondNs) << collected_seconds;
+    // Only a period whose middle was overwritten is joined across two readings of the wall clock.
+    EXPECT_NEAR(events[0].duration_ns, 280 * kSecondNs, collected_seconds == 3 ? 10 * kMillisecondNs : 0)
+        << collected_seconds;
   }
 }
 

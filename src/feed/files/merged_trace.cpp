@@ -136,8 +136,9 @@ class MergedTrace final : public BufferedTrace {
       if (entry.kind == UpdateKind::kDefinition) id = symbols_.find_id(entry.symbol);
       if (!id || !has_ended(*id)) continue;
       if (contradicts_state(entry, table_.get_state(*id))) {
-        // The range of a file without statuses restates this one.
-        if (entry.kind == UpdateKind::kStatus && entry.status == TradingStatus::kUnspecified)
+        // A new session restates these defaults, but so does the range of a file without statuses or trades.
+        if ((entry.kind == UpdateKind::kStatus && entry.status == TradingStatus::kUnspecified) ||
+            (entry.kind == UpdateKind::kTradeSummary && entry.trade_summary.volume == 0))
           throw_opening_conflict(table_.get_state(*id).symbol);
         return id;
       }
