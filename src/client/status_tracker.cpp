@@ -34,8 +34,10 @@ bool StatusTracker::update_status_not_live(std::int64_t now_ns) noexcept {
   // callback, and so on at every poll, without ever gaining on the writer. It ends where stale would become blind.
   const bool can_withhold_live = batch_.status == Status::kBlind ||
                                  (batch_.status == Status::kStale && now_ns - stale_since_ns_ < kBlindTimeoutNs);
-  if (status == Status::kLive && can_withhold_live && batch_.fresh_until_ns - now_ns < batch_.max_age_ns / 2 &&
-      reader_.may_have_backlog() && reader_.has_new_records()) {
+  const bool is_skipped = std::exchange(is_hysteresis_skipped_, false);
+  if (status == Status::kLive && can_withhold_live && !is_skipped &&
+      batch_.fresh_until_ns - now_ns < batch_.max_age_ns / 2 && reader_.may_have_backlog() &&
+      reader_.has_new_records()) {
     return false;
   }
   if (status == batch_.status) return false;

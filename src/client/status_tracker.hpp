@@ -34,6 +34,8 @@ class StatusTracker {
     return (batch_.status != Status::kLive || now_ns > batch_.fresh_until_ns) && update_status_not_live(now_ns);
   }
   void set_status(Status status, std::int64_t now_ns) noexcept;
+  // For a kStale that no expiry caused: the next update_status reports kLive if the subscriber is fresh at all.
+  void skip_hysteresis() noexcept { is_hysteresis_skipped_ = true; }
 
   [[nodiscard]] Status get_status(std::int64_t now_ns) const noexcept;
   // When a poll first found the subscriber not live.
@@ -57,6 +59,7 @@ class StatusTracker {
   std::int64_t poll_ns_ = kNoTimeNs;
   std::int64_t previous_poll_ns_ = kNoTimeNs;
   std::int64_t callbacks_end_ns_ = kNoTimeNs;
+  bool is_hysteresis_skipped_ = false;
   std::int64_t last_deadline_ns_ = kNoTimeNs;  // At the start of the last live poll.
   std::int64_t stale_since_ns_ = kNoTimeNs;
   std::optional<StateTimes> known_times_;  // As of the last change to live, or the last reset.

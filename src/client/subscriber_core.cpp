@@ -332,6 +332,7 @@ PollStep SubscriberCore::finish_batch() noexcept {
   expiry_.arm();
   const PollStep step = report_stale();
   gap_cause_.reset();
+  status_.skip_hysteresis();
   return step;
 }
 
