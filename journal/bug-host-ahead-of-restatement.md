@@ -10,6 +10,7 @@
 answers only a publisher with its cookie, and only if they include a restatement. The standby accepts them only from the host that it asked.
 
 **Test.** `RestatementFailover.HostAheadOfTheStandbyAcrossARestatementHasNoGap` failed before. `WitnessRepairTest` has the refusals.
+The script exited with 0 in 5 of 5 runs, and with `--control`.
 
 **Cost.** A witness's writer reads up to 65,536 records for each request, and sends one batch. A standby trusts a plain host's copy of those updates.
 

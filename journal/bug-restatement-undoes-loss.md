@@ -13,6 +13,7 @@ was merged into the first, so the standby never learned of it.
 handler's second loss at one sequence is reported to the other publishers with a nonce.
 
 **Test.** The three `LossAfterTheStandbysRestatement` tests and `RepeatedLoss.OfTheStandbyInvalidatesTheActiveHandlersRestatement` failed before.
+Each script exited with 0 in 5 of 5 runs, and with `--control`.
 
 **Open.** That report is one datagram, and its loss still hides the repeat. A gap record for each repeat was tried, but a series of losses must be one
 gap. Expected to fail: `LossAfterTheStandbysRestatement.IsNotUndoneIfTheReportOfItsRepeatIsLost`.

@@ -12,3 +12,4 @@ did not reach back to the hole. After such a snapshot it also [lost its proof of
 `--with clean_failovers,timed_restatements --without constant_faults,unsequenced_feed`.
 
 **Test.** `RestatementFailoverOfThree.SecondFailureCostsNoUpdate` failed before.
+The script exited with 0 in 5 of 5 runs, and with `--control`.
