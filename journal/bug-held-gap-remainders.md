@@ -8,6 +8,6 @@
 | `t3-cluster/three_publishers_miss_held_session_start.py` | With three publishers, the active one's loss of a session's first datagram was a feed gap | Standbys that cannot continue the stream wait for those that can, which took the whole hold. None can continue into a new session | That wait does not apply to a new session |
 
 **Test.** `NodeTest.DestructorPublishesAHeldFeedGapAndTheMessagesAfterIt` and `HeldSessionStartOfThree.FirstStandbyTakesOverWithinTheHold` failed before the fix.
-Each script exits with 0 in 5 of 5 runs, and with `--control`.
+Each script exits with 0 in 3 of 3 runs, and with `--control`.
 
 **Cost.** The destructor can take 50 ms longer.

@@ -32,6 +32,10 @@ later update that may be older into an invalidation, until the feed has passed t
 (`t4-publisher/slow_unsequenced_standby_goes_back.py`, `slow_unsequenced_standby_after_loss.py`). Every takeover by a feed that is behind now sets one, by symbol
 (`SlowFeedWithoutTheInstrumentTakesNoQuoteBack`, `FeedGapOfTheStreamKeepsNoOlderQuote`).
 
+**Open.** The floor publishes a valid update as an invalidation, which the simulation's rule "an invalidation replaced a valid update" forbids. Waiting while the feed still
+advances ended that in seed 90916, but not in 90223, nor in 4 of 1,500 seeds with unsequenced, late and unequal feeds. Without the floor, the older value is fresh, which is worse.
+Publishing the update with an old origin time instead is untried. Expected to fail: `SourceTimeFloorSeeds.PublishEveryValidUpdate`.
+
 **Cost.** The missed fields are invalid until the feed states them again.
 
 ## A standby that returns from isolation

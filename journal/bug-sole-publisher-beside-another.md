@@ -14,7 +14,7 @@ A first version looked for an advancing origin time instead of that flag, and mi
 publisher of a host list a negative rank, and so no wait.
 
 **Test.** `test_publisher_whose_file_omits_the_active_one_waits_for_it_to_stop` and `test_second_publisher_host_is_added_by_a_reload`, which failed before. The script
-exits with 0 in 5 of 5 runs, and with `--control`.
+exits with 0 in 3 of 3 runs, and with `--control`.
 
 **Cost.** If another host has a recovery server, the only publisher listens for at least 40 ms at its start, and for 120 ms if a host still hears a publisher. Without such a host it
 cannot learn of a publisher that its file omits, and could not get that one's state either.

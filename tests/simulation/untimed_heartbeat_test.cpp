@@ -36,6 +36,28 @@ class LateUntimedHeartbeat : public ScriptedClusterFixture {
   }
 };
 
+TEST_F(LateUntimedHeartbeat, StandbyThatCannotReceiveDoesNotWinAtALateMessage) {
+  drop_datagrams(kAllHosts & ~(1U << kStandby), 1U << kStandby, 1000 * kSecondNs);
+  for (std::int64_t count = 0; count < 6; ++count) {
+    send_updates_for(300 * kMillisecondNs + count * kStepNs, make_bid(102));
+    run_for(400 * kMillisecondNs);
+    publish_call(FeedHeartbeat{kWallOriginNs, next_sequence_, kNoFeedTime});
+    hosts_[kStandby]->wall_offset_ms += 20;
+    send_late_message({make_bid(101)});
+    send_updates_for(40 * kMillisecondNs, make_bid(102));
+    ASSERT_TRUE(get_publisher(kPrimary).is_active()) << "count=" << count;
+  }
+}
+
+TEST_F(LateUntimedHeartbeat, StandbyThatReturnsBetweenHeartbeatsDoesNotKeepTheStream) {
+  drop_datagrams(kAllHosts & ~(1U << kStandby), 1U << kStandby, 600 * kMillisecondNs);
+  drop_datagrams(1U << kStandby, kAllHosts & ~(1U << kStandby), 600 * kMillisecondNs);
+  send_updates_for(300 * kMillisecondNs, make_bid(102));
+  ASSERT_TRUE(get_publisher(kStandby).is_active());
+  run_for(500 * kMillisecondNs);
+  EXPECT_TRUE(get_publisher(kPrimary).is_active());
+}
+
 TEST_F(LateUntimedHeartbeat, DoesNotMakeTheNextMessageFresh) {
   send_late_message({make_bid(101)});
   expect_only_timely_bid_is_fresh();

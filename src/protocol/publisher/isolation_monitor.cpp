@@ -15,6 +15,7 @@ void IsolationMonitor::on_status(const Message& message, const StreamState& segm
   const bool is_contact_restored = has_lost_contact(now_ns) && message.epoch == segment.epoch;
   if (is_contact_restored) isolation_end_ns_ = now_ns + election_timeout_ns_;
   if (is_contact_restored || !has_lost_contact(now_ns)) contact_ns_ = now_ns;
+  if ((segment.flags & kOriginFlag) != 0) own_epoch_ = segment.epoch;  // A late message can have started another.
   if (segment.epoch != own_epoch_ || now_ns - poll_ns_ > election_timeout_ns_) return;
   const auto status = message.read<StatusMessage>();
   if (message.epoch == own_epoch_) {
@@ -28,9 +29,8 @@ void IsolationMonitor::on_status(const Message& message, const StreamState& segm
 // Without its feed it would be replaced again, so each reclaim needs a message or a heartbeat since the last.
 bool IsolationMonitor::can_serve_hosts(const StreamState& segment, const FeedPosition& other,
                                        std::int64_t now_ns) const noexcept {
-  const std::int64_t age_ns = now_ns - segment.origin_time_ns;
-  const bool has_stalled = age_ns > election_timeout_ns_ &&
-                           (age_ns > context_.config.max_age_ns || is_earlier(segment.get_feed_position(), other));
+  // After a pause of the feed, a new session can reach the other publisher first.
+  const bool has_stalled = now_ns - segment.origin_time_ns > election_timeout_ns_ && other.session_id == segment.feed_session_id && is_earlier(segment.get_feed_position(), other);
   return !is_isolated(now_ns) && !has_stalled && segment.origin_time_ns != reclaimed_origin_ns_;
 }
 

@@ -9,6 +9,8 @@ constexpr std::uint64_t kMaxSearchCount = 64;
 constexpr std::int64_t kCheckIntervalNs = 5 * kMillisecondNs;
 // A feed that has only heartbeats for this long has probably missed the stream's last updates.
 constexpr std::int64_t kCatchUpTimeoutNs = 150 * kMillisecondNs;
+// A feed that has advanced within this time is still catching up. Waiting for it costs no field.
+constexpr std::int64_t kMinQuietNs = 50 * kMillisecondNs;
 
 // Of the last `count` updates, the newest market event among those with the highest source time. get_update(age) is
 // empty for one that is gone.
@@ -30,7 +32,9 @@ void ParallelSession::find_own_event() noexcept {
   const RetainedFeed& feed = standby_.get_retained_feed();
   const Range indexes = feed.get_indexes();
   const auto get_update = [&](std::uint64_t age) { return std::optional(feed.get_entry(indexes.end - age).update); };
-  own_event_ = find_newest_event(indexes.get_size(), get_update).value_or(own_event_);
+  const std::optional<Update> event = find_newest_event(indexes.get_size(), get_update);
+  if (event && std::exchange(own_event_, *event).source_time_ns != event->source_time_ns)
+    own_change_ns_ = feed.get_entry(indexes.end - 1).origin_time_ns;
 }
 
 void ParallelSession::find_stream_event() noexcept {
@@ -136,6 +140,7 @@ bool ParallelSession::prepare_takeover(bool is_stream_silent, std::int64_t now_n
     if (now_ns < next_check_ns_) return false;
     next_check_ns_ = now_ns + kCheckIntervalNs;
     if (std::exchange(checked_progress_, progress) != progress || !is_stream_silent) progress_change_ns_ = now_ns;
+    if (now_ns - own_change_ns_ < kMinQuietNs) return false;
     bool has_older_field = false;
     visit_older_fields([&](std::uint32_t /*instrument_id*/, std::uint8_t /*fields*/) { has_older_field = true; });
     if (has_older_field && now_ns - progress_change_ns_ < kCatchUpTimeoutNs) return false;

@@ -60,6 +60,7 @@ class ParallelSession {
   bool is_new_run_;
   std::pair<std::int64_t, std::int64_t> checked_progress_;  // find_progress() at the last check.
   std::int64_t progress_change_ns_ = kNoTimeNs;             // Of the last check at which it differed.
+  std::int64_t own_change_ns_ = kNoTimeNs;                  // When own_event_ arrived, or shortly after.
   std::int64_t next_check_ns_ = kNoTimeNs;
   std::int64_t start_ns_ = kNoTimeNs;
   Update own_event_ = kNoEvent;
