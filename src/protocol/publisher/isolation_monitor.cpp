@@ -30,7 +30,9 @@ void IsolationMonitor::on_status(const Message& message, const StreamState& segm
 bool IsolationMonitor::can_serve_hosts(const StreamState& segment, const FeedPosition& other,
                                        std::int64_t now_ns) const noexcept {
   // After a pause of the feed, a new session can reach the other publisher first.
-  const bool has_stalled = now_ns - segment.origin_time_ns > election_timeout_ns_ && other.session_id == segment.feed_session_id && is_earlier(segment.get_feed_position(), other);
+  const bool has_stalled = now_ns - segment.origin_time_ns > election_timeout_ns_ &&
+                           other.session_id == segment.feed_session_id &&
+                           is_earlier(segment.get_feed_position(), other);
   return !is_isolated(now_ns) && !has_stalled && segment.origin_time_ns != reclaimed_origin_ns_;
 }
 
