@@ -11,3 +11,6 @@ it read before newly waiting datagrams caused a false count, a warning and a nee
 `StatusRevealsALossOnlyAfterTheLiveSocketWasFoundEmpty` required the hole directly after the status, which was the bug. It now requires it after the next read of the socket, and not before.
 
 **Cost.** One pass of the loop.
+
+**Under load.** In 20 processes beside 8 busy loops on 4 CPUs, `SendsPublishedUpdatesBeforeThePublisherIsDestroyed` failed in 28 of about 1,850 repetitions with 0.3.0, and in none
+of 1,760 with this fix.
