@@ -22,7 +22,8 @@ definition is invalid in the standby's table. None of its fields could be fresh.
 
 **The simulation.** The new kind `split_restatements` and the rule "a handler has restated it" failed in 346 of 500 seeds before the fix, and in none
 after it. The check of a restated update had to change, since it knew only the source times that the simulated handlers give. It now also accepts the
-original time of the same value, and the last trade without a summary. Values are compared as before. Every linked run now records its restatements.
+original time of the same value, and the last trade without a summary. That holds only for what a continuation writes
+at its start. Values are compared as before. Where no handler restates, only such a start after a feed gap may, and it excuses no gap.
 
 **Test.** `RestatementFailover.StandbyWithoutValidFieldsDoesNotReplaceRestatedOnes`, `TakeoverKeepsTheStandbysRestatement` and
 `VolumeThatOnlyTheStandbyRestatesReachesReaders` failed before. `ValueThatTheActiveHandlerWithdrewDoesNotReturn` and

@@ -343,13 +343,23 @@ void ReaderChecker::check_content(const Update& update, const Delivery& delivery
 void ReaderChecker::check_restatement(const Update& update, const Delivery& delivery, const Cursor& cursor) {
   const bool has_different_times = truth_.feed.get_fault_kinds().contains(FaultKind::kDifferentTimes);
   const FeedRun& run = truth_.feed.get_run(cursor.run_index);
+  const bool may_be_from_table =
+      delivery.sequence <
+      truth_.epochs.at(truth_.find_publishing_epoch(epoch_, delivery.sequence)).takeover_end_sequence;
+  const std::uint32_t last_host_index = std::ranges::max(truth_.epoch_hosts | std::views::values);
   for (std::uint32_t symbol_index = 0; symbol_index < is_subscribed_.size(); ++symbol_index) {
-    for (const Update& restated : run.get_current_values(symbol_index, cursor.index)) {
+    std::vector<Update> updates;
+    if (may_be_from_table) {
+      updates = run.get_current_values(symbol_index, cursor.index);
+    } else {
+      run.restate_symbol(symbol_index, cursor.index, updates);
+    }
+    for (const Update& restated : updates) {
       Update expected = truth_.feed.normalize_update(restated, truth_.epoch_hosts.at(epoch_));
-      // A publisher that restates from its table has the time of whichever of the three handlers stated the value.
+      // A publisher that restates from its table has the time of whichever handler stated the value.
       const std::int64_t offset_ns = update.source_time_ns - restated.source_time_ns;
       if (delivery.sequence < truth_.epochs.at(epoch_).first_sequence ||
-          (has_different_times && offset_ns >= 0 && offset_ns < 3))
+          (may_be_from_table && has_different_times && offset_ns >= 0 && offset_ns <= last_host_index))
         expected.source_time_ns = update.source_time_ns;
       if (!is_same_update(update, expected)) continue;
       check_delivered_state(symbol_index, update, delivery, cursor);

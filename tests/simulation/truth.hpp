@@ -16,6 +16,8 @@ struct Truth {
   struct EpochRecord {
     Epoch previous_epoch;  // Zero unless it is a continuation, which has that epoch's sequences below first_sequence.
     std::uint64_t first_sequence = 0;
+    std::uint64_t takeover_end_sequence = 0;     // A continuation wrote the updates below it when it started.
+    bool has_feed_gap = false;                   // At its start.
     std::uint64_t reset_serial = 0;              // Of the operator's reset that it follows.
     std::set<std::uint64_t> inserted_sequences;  // Of restated updates and placeholders, which no message has.
     std::map<std::uint64_t, Cursor> cursors;     // Before some sequences, as the first reader there saw them.
@@ -51,7 +53,7 @@ struct Truth {
         const Epoch own = find_publishing_epoch(epoch, sequence);
         const Epoch other = find_publishing_epoch(later_epoch, sequence);
         if (own == other) break;
-        if (is_inserted(own, sequence) || is_inserted(other, sequence) ||
+        if ((do_handlers_insert && (is_inserted(own, sequence) || is_inserted(other, sequence))) ||
             (do_handlers_differ && epoch_hosts.at(own) != epoch_hosts.at(other))) {
           return true;
         }
@@ -68,6 +70,7 @@ struct Truth {
   std::map<Epoch, std::uint32_t> epoch_hosts;
   std::map<Epoch, EpochRecord> epochs;
   bool has_insertions = false;
+  bool do_handlers_insert = false;    // Otherwise only a takeover after a feed gap may restate.
   std::uint64_t earlier_gap_end = 0;  // The feed sequence after a feed gap that preceded the current failover.
   std::vector<Alteration> alterations;
   // A publisher cannot tell which version is true, so its next own table after an alteration may be invalid up to then.

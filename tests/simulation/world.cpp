@@ -16,6 +16,7 @@ World::World(const Random& generator, ClusterConfig cluster, bool allows_feed_ga
       truth{feed, AgeChecker(config), allows_feed_gaps},
       network(config, random) {
   using enum FaultKind;
+  truth.do_handlers_insert = kinds.contains_any({kVariableMessages, kLateJoins, kTimedRestatements, kReportedLosses});
   truth.has_insertions = !kinds.contains_any({kUdpFeed, kUnsequencedFeed});
   const auto first_sequence = random.choose<std::uint64_t>({1, (std::uint64_t{1} << 32U) - 300});
   for (std::uint32_t index = 0; index < config.hosts.size(); ++index) {
@@ -83,7 +84,12 @@ void World::step_host(std::uint32_t host_index) {
   feed_lines[host_index].deliver_items(now_ns);
   host.step(now_ns);
   for (const StreamState& state : host.take_started_epochs()) record_epoch(host_index, state);
-  for (const auto& [epoch, sequence] : host.take_insertions()) truth.epochs[epoch].inserted_sequences.insert(sequence);
+  for (const auto& [epoch, sequence] : host.take_insertions()) {
+    Truth::EpochRecord& record = truth.epochs[epoch];
+    if (!truth.do_handlers_insert && (!record.has_feed_gap || sequence >= record.takeover_end_sequence))
+      throw std::runtime_error("P1: a restatement that no handler made, outside a takeover after a feed gap");
+    record.inserted_sequences.insert(sequence);
+  }
   if (truth.contradicted_processes.contains({host_index, host.get_process_count()}) &&
       host.get_publisher() != nullptr && host.get_publisher()->get_readiness() == StandbyReadiness::kFeedDiffers) {
     truth.differing_ends[host_index] = {feed.get_run_index(), feed.get_run().get_size()};
@@ -100,6 +106,8 @@ void World::record_epoch(std::uint32_t host_index, const StreamState& state) {
   if (!truth.epoch_hosts.emplace(state.epoch, host_index).second) throw std::runtime_error("P1: an epoch was reused");
   const Continuation& continuation = state.epoch_start.continuations[0];
   truth.epochs[state.epoch].reset_serial = truth.reset_serials[state.times.reset_ms];
+  truth.epochs[state.epoch].takeover_end_sequence = state.epoch_start.is_continuation() ? state.next_sequence : 0;
+  truth.epochs[state.epoch].has_feed_gap = state.complete_from != 0;
   truth.epochs[state.epoch].previous_epoch = continuation.previous_epoch;
   truth.epochs[state.epoch].first_sequence = state.epoch_start.is_continuation() ? continuation.first_sequence : 0;
   if (!state.epoch_start.is_continuation() && state.complete_from != 0 &&
