@@ -3,7 +3,7 @@
 **Found by** a model-run review of the simulation, whose operator had become more lenient than that of 0.3.0.
 
 **Symptom.** If a source both used a wrong session start and stepped its clock back, readers stay stale after `furlong reset-feed`, until
-`furlong reset-feed --clock`. Seven of the seeds 1 to 5,000 show it.
+`furlong reset-feed --clock`. Seven of the seeds 1 to 5,000 showed it, of which 2761 and 3275 still do.
 
 **Cause.** The feed's reset [keeps the best delay](bug-reset-forgets-feed-delay.md). In 0.3.0 it forgot that, which made a late line fresh.
 

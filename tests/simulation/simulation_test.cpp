@@ -109,14 +109,15 @@ TEST(Simulation, LateStreamThatEndsAtAStandbysFirstMessageIsNotContinued) {
 
 TEST(Simulation, OneCommandEndsAWrongSessionAndAClockStep) {
   test_support::expect_failure("two-reset-commands", [] {
-    for (const std::uint64_t seed : {394, 2761, 3165, 3275, 3802, 4026, 4587})
+    for (const std::uint64_t seed : {2761, 3275})
       EXPECT_EQ(run_simulation(seed, draw_fault_kinds(seed)).violation, "") << "seed=" << seed;
   });
 }
 
 TEST(Simulation, OpenSeedsKeepEveryPromise) {
   test_support::expect_failure("open-simulation-seeds", [] {
-    for (const std::uint64_t seed : {65'718, 90'223, 90'916, 91'317, 90'911, 2653, 80'797}) {
+    for (const std::uint64_t seed : std::initializer_list<std::uint64_t>{65'718, 90'223, 90'916, 1'799'531'198'293,
+                                                                         91'317, 90'911, 2653, 80'797}) {
       FaultKinds kinds = draw_fault_kinds(seed);
       if (seed == 91'317 || seed == 90'911) kinds.insert(FaultKind::kReportedLosses);
       EXPECT_EQ(run_simulation(seed, kinds).violation, "") << "seed=" << seed;
