@@ -116,7 +116,7 @@ void Host::start_writer(std::int64_t now_ns) {
   }
   SegmentWriter& writer = writer_.emplace(get_bytes(*segment_));
   ++process_count_;
-  last_segment_epoch_ = writer.get_state().epoch;
+  last_segment_state_ = writer.get_state();
   if (!config_.hosts[index_].is_publisher) {
     receiver_ = std::make_unique<Receiver>(start_thread(writer_thread, Port::kWriter), writer);
     receiver_loop_ = std::make_unique<ReceiverLoop<Receiver>>(make_loop_context(writer_thread), *receiver_, *receiver_);
@@ -159,10 +159,28 @@ void Host::step_publisher(std::int64_t now_ns) {
   observe_segment();
 }
 
+// One pass can continue an epoch, and then install another state.
+void Host::observe_ended_continuations(StreamState last_state) {
+  const std::uint64_t end_position = get_stream_state().install_ring_position;
+  Record record;
+  for (std::uint64_t position = last_state.ring_position; writer_ && position < end_position; ++position) {
+    if (writer_->poll_record(position, record) != SlotStatus::kValid || record.update.kind != kEpochRecord ||
+        record.update.payload_words[2] != static_cast<std::uint64_t>(kMaxTimeNs))
+      continue;
+    last_state.epoch_start = {};
+    last_state.epoch_start.continuations[0] = {last_state.epoch, record.sequence};
+    last_state.epoch = {record.update.payload_words[0], record.update.payload_words[1]};
+    last_state.next_sequence = record.sequence;
+    started_epochs_.push_back(last_state);
+  }
+}
+
 void Host::observe_epoch() {
   const StreamState& state = get_stream_state();
   // One pass can both start an epoch and end it, which leaves the publisher's own clock bound in the segment.
-  const Epoch last_epoch = std::exchange(last_segment_epoch_, state.epoch);
+  const Epoch last_epoch = last_segment_state_.epoch;
+  if (last_epoch != state.epoch) observe_ended_continuations(last_segment_state_);
+  last_segment_state_ = state;
   if (last_epoch == state.epoch || state.clock_bound.valid_until_ns != kMaxTimeNs) return;
   // One call can also start an epoch and continue it for a late message.
   const Epoch& previous_epoch = state.epoch_start.continuations[0].previous_epoch;

@@ -113,6 +113,7 @@ class Host final : public TimeSource {
   void step_publisher(std::int64_t now_ns);
   void finish_call(PublishResult result);
   void observe_epoch();
+  void observe_ended_continuations(StreamState last_state);
   void observe_segment();
 
   const ClusterConfig& config_;
@@ -131,7 +132,7 @@ class Host final : public TimeSource {
   std::uint64_t observed_ring_position_ = 0;
   std::vector<Insertion> insertions_;
   Epoch last_active_epoch_;
-  Epoch last_segment_epoch_;
+  StreamState last_segment_state_;
   std::vector<StreamState> started_epochs_;
 
   std::int64_t writer_start_ns_ = 0;

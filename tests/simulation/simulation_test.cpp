@@ -48,8 +48,8 @@ TEST_P(MixedFaultKinds, KeepEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Simulation, MixedFaultKinds, testing::Range<std::uint64_t>(1, 201, 25));
 
 TEST(Simulation, SeedsThatFoundRareFaultsKeepEveryPromise) {
-  for (const std::uint64_t seed : {709, 4285, 4676, 7422, 7455, 20'012'796, 21'009'461, 24'003'805, 30'164'061,
-                                   32'253'373, 40'076'178, 60'464'128, 60'472'524}) {
+  for (const std::uint64_t seed : {900'000'377, 709, 4285, 4676, 7422, 7455, 20'012'796, 21'009'461, 24'003'805,
+                                   30'164'061, 32'253'373, 40'076'178, 60'464'128, 60'472'524}) {
     EXPECT_EQ(run_simulation(seed, draw_fault_kinds(seed)).violation, "") << "seed=" << seed;
   }
 }
