@@ -26,6 +26,6 @@ later runs is deleted. With that checker, seed 60521946 fails without the fix. T
 do 110898951, 1,500 new seeds, and 1,500 that all have untimed heartbeats.
 
 **Replaced tests.** `ElectionWithUntimedHeartbeats.LateFeedsOfBothPublishersCauseNoTakeover` required the first epoch to last, and live readers although
-the feed was 150 ms late. It now requires, of the same run, at most two more epochs, no takeover, no gap, and live readers once the delay has ended.
+the feed was 150 ms late. It now requires, of the same run, at most one more epoch, no takeover, no gap, and live readers once the delay has ended.
 `CheckingFeedSink` lets an update, and nothing else, lower the origin time, down
 to that of the last message or timed heartbeat.

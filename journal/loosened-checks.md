@@ -64,3 +64,55 @@ The reviewer wrote none of these changes.
 | `Subscription`'s tests of a changed symbol expect `stale` and `live` | Yes: exact sequences, with the statuses of 95b4f1a | |
 | `test_batch_before_a_gap_ends_with_stale_and_live_follows` | Stricter: it asserts the exact events of every round, instead of some | |
 | `StateCodec`'s random states have `is_defined` 0 or 1 | Yes. No state has another value | |
+
+## Second review of changed tests
+
+This covers 17be538 to f435027, except the changes above. The reviewer wrote none of them, and only read the code. The runs belong to the repairs, and the
+sanitized ones used an earlier build of the programs. "Unlisted" means that the author did not report the change for review.
+
+### Looser
+
+| Change | Verdict | Repair |
+|---|---|---|
+| `has_insertions` is true for every linked, sequenced run (f5b07b1) | Looser. In a run whose handlers restate nothing, any restatement used to violate P1. Now the product's own mark admits it, provided that its value is current. `has_differing_copy` then also excuses a P8 gap across it, and that allowance covers [an open bug](bug-host-ahead-of-restatement.md) | In runs whose handlers restate nothing, only the start of a continuation after a feed gap may insert, and that excuses no P8 gap (622264f) |
+| `check_restatement` accepts the original source time, and a trade in place of a summary (f5b07b1) | Values are as strict: they are compared exactly, at the reader's position. Source times and kinds are looser, because the alternatives also apply to a handler's own restatement. Unlisted: with `different_times`, any offset from 0 to 2 ns passes instead of the publisher's own, even with two publishers. Consecutive updates are 1 ns apart | The alternatives apply only at the start of a continuation (622264f), and the offset is at most the highest index of a host that started an epoch |
+| `test_host_is_added_and_removed_without_a_restart_or_an_epoch_change` uses the generator (2fbf300) | Looser. The workload changed after failures, and the test no longer covers a UDP feed or the supervised `furlong feed`. [Two of the five failures](intermittent-tests.md) were traced to a documented handover; the other three had several epoch changes and invalid instruments, and were not traced | Both feeds run. The UDP feed has a 4 MiB socket buffer, and is skipped if `net.core.rmem_max` is smaller. It passed 18 of 18 runs in the release build, 72 of 72 with ASan and 36 of 36 with TSan, on two CPUs. Of the sanitized runs, 72 ran three at a time. The three failures did not recur, and remain untraced |
+| `TakesNoBacklogOfTheSenderForAQueue` became `...ForAnOverrunLink` (2fbf300, unlisted) | Looser. It has another rate and other stalls, and no longer asserts that redundant copies survive 100 stalls of 2 ms. No reason is recorded | The old test is back, unchanged, and passes |
+| `RepairsTheBacklogOfAPreemptedSenderAtMostTwice` became `RequestsNoBacklogOfAPreemptedSender` (2fbf300, unlisted) | The limit is stricter, at 0 bytes, and the stalls are longer. The workload is looser: 12 hosts instead of 20, and only publishers are recovery hosts. No reason is recorded | The old test is back, unchanged, and passes |
+| `test_default_socket_buffers_lose_no_state_without_feed_sockets` was deleted (1410a4c, unlisted) | Looser than eae5e84, which added it. It was the run of that scenario in which no overflow could excuse `lost_state`. No reason is recorded | It is back, unchanged. It passed 72 of 72 runs, 48 of them two at a time on two CPUs |
+| `LateFeedsOfBothPublishersCauseNoTakeover` allows 3 epochs instead of 2 (b2d5db3, unlisted) | Looser by one continued epoch, which follows from the product's change in that commit. Takeovers and gaps are asserted as before | The limit is 2 again. The run now has 2 epochs; which later commit removed the third was not traced |
+| `KeepsAQuietMarketStaleForLessThanASecond` sends two late messages instead of one (b2d5db3, unlisted) | Looser. It no longer asserts when a quiet market is fresh again after one such message | `KeepsAQuietMarketStaleForFiftyMillisecondsAfterOneMessage`: stale until the first heartbeat after 50 ms, and fresh from then on |
+| `StatusRevealsALossOnlyAfterTheLiveSocketWasFoundEmpty` (89f178a) | The additional socket read is the fix, and is asserted on both sides. The timing is looser: the hole is required at 1 s instead of 51 ms | The hole is required at 51 ms again |
+| `SenderTest` ignores every datagram that is not live data (d6c64b8, unlisted) | Slightly looser. The existing tests' exact lists would no longer show an unexpected datagram of another type | Only `SendsNoDamagedRecordAndContinuesAfterIt` filters |
+| `LongOutageHasItsWholeDuration` became `OutageIsOneEventWithItsWholeDuration` (92961f6, unlisted) | Slightly looser: a tolerance of 10 ms replaces equality. It was an expected failure, and now has three cases and the real `StalePeriod` | Equality is required, except for a period that is joined across two readings of the wall clock |
+| `test_publisher_without_a_segment_resumes_only_a_crashed_run` unlinks with `missing_ok` (8d9efde, unlisted) | Slightly looser: the two earlier cases no longer show that the segment outlived its publisher | Only the case that has already unlinked the segment accepts its absence. 15 of 15 runs passed |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| `RangesOfAQuoteFileAndATradeFileMergeLikeTheWholeFiles` became `RangesThatWereCutFromDifferentFilesOfOneSymbolAreRefused` (6a805cf) | As strict about wrong answers. The old test was added with a fix that was then undone. The new one requires a refusal of the same quotes and trades, and of three more pairs, and the bug's script accepts a refusal. `RangesMergeIfTheyAreConsecutiveOrOfOtherSymbols` keeps the exact comparison. [The remaining case](bug-csv-opening-replaces-open-file.md), a quote range that opens after the trade range has ended and gives volume 0, had no test; it is now refused (223f5db) |
+| `DefaultsThatTheSnapshotOmitsAreValid` was deleted (6a805cf, unlisted) | As strict. The parameter that it tested is gone |
+| The simulation's operator: one command in all, no alternation, and no feed reset for a clock step (af16b20) | Stricter. The seeds that now fail are reported, and seven are an expected failure |
+| A standby keeps its best delay until it learns of a clock reset | Stricter |
+| A stated loss excuses a field only while the stream has its gap, and not after a reset | Stricter |
+| The rule "a handler has restated it", and the kind `split_restatements` | Stricter. Its exceptions, for other ids and malformed updates, apply only to the new rule. Every seed draws the same kinds as before |
+| The age checker no longer lets a heartbeat without a time vouch for later runs | Stricter |
+| The simulated host records an epoch that one call started and continued (65284e9) | As strict. It completes the record, and changes no rule |
+| `stamp_snapshot_one_off` changes the first snapshot that updates follow | As strict. It requires the same rule, and raises an error if there is no such snapshot |
+| Former expected failures of `ParallelSessions`, `RestatementFailover`, `RepeatedLoss`, `AmbiguousFeed`, `NarrowLinkWithSmallWindow`, `RecoveryUnderStalls`, `LongTakeoverBacklog`, `ChangedClockDrift` and test_publisher_hosts.py | As strict or stricter. Each keeps its assertion, and several gained more |
+| The stream model has `lost_user_kinds` (86799ac, unlisted) | As strict. It models one more field |
+| `lost_state` with intervals, `resource_growth`, `status_callback` and the rule for empty feed gaps | Stricter than at 17be538 |
+| Four scenarios set a `takeover_timeout` of 2 ms, and two targets of `failover-50` moved to `failover-50-short-timeout` | As strict for the timeout that the targets assumed. With the default timeout, only the limit of 100 ms remains for that scenario |
+| The hanging handler of test_handler_start.py restores the default action of SIGINT (7d051f0, unlisted) | As strict. It changes only the inherited state |
+
+### Two questions
+
+**The script of [the unmapped owner](bug-unmapped-segment-owner.md).** The journal is right that no safe rule accepts its setup. One rule would pass the script:
+trust a file that the reader can open only through its group, since the script's impostor is outside that group and needs mode 0644. But any other member
+of the readers' group can create a file with that group and mode 0640. In the namespace, its owner, group and mode equal those of the daemons' segment, and
+the directory is world-writable. The regression test requires the refusal there, and acceptance in an exclusive directory. The script's last check is never
+reached, so only that test shows the fix.
+
+**"P1: an invalidation replaced a valid update"**, in seeds 1799531198293, 90223 and 90916. The rule is unchanged, and should stay so until these are traced. The
+first had no test. All three are now in the expected failure `OpenSeedsKeepEveryPromise`.

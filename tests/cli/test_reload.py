@@ -17,6 +17,7 @@ pytestmark = [pytest.mark.sanitize, pytest.mark.thread_sanitize]
 
 NEW_HOST = '[[hosts]]\nname = "delta"\naddress = "127.0.0.4"\ndirectory = "delta"\nring_slots = 65536\nidle = "sleep"\n'
 FIRST_HOST = '[[hosts]]\nname = "alpha"'
+FEED_BUFFER_BYTES = 4 << 20
 
 
 def get_daemons(cluster):
@@ -30,14 +31,21 @@ def wait_for_every_daemon(cluster, counter_name, expected_value):
     )
 
 
+@pytest.mark.parametrize("source", ["generator", "udp"])
 @pytest.mark.parametrize("transport", ["multicast", "unicast", "relay"])
-def test_host_is_added_and_removed_without_a_restart_or_an_epoch_change(cluster, transport):
+def test_host_is_added_and_removed_without_a_restart_or_an_epoch_change(cluster, transport, source):
     cluster.edit_config('takeover_timeout = "200ms"', 'takeover_timeout = "2s"')
-    # A preempted publisher can lose a part of a UDP feed, and then rightly hands over.
-    cluster.replace_feed_table(
-        '[feed]\nsource = "generator"\ninstrument_count = 1000\nrate = 20_000\n'
-        "halts_per_second = 1\nlistings_per_second = 0"
-    )
+    if source == "udp":
+        # A publisher whose feed socket overflows while it is preempted hands over, which changes the epoch.
+        rmem_max = int(Path("/proc/sys/net/core/rmem_max").read_text())
+        if rmem_max < FEED_BUFFER_BYTES:
+            pytest.skip(f"net.core.rmem_max={rmem_max} is below socket_buffer_bytes={FEED_BUFFER_BYTES}")
+        cluster.edit_config("socket_buffer_bytes = 200_000", f"socket_buffer_bytes = {FEED_BUFFER_BYTES}")
+    else:
+        cluster.replace_feed_table(
+            '[feed]\nsource = "generator"\ninstrument_count = 1000\nrate = 20_000\n'
+            "halts_per_second = 1\nlistings_per_second = 0"
+        )
     if transport != "multicast":
         cluster.edit_config("[network]\n", '[network]\ntransport = "unicast"\n')
     if transport == "relay":

@@ -72,7 +72,7 @@ TEST_F(ReceiverTest, StatusRevealsALossOnlyAfterTheLiveSocketWasFoundEmpty) {
   receiver.on_live_socket_drained(51 * kMillisecondNs);
   receive_status({.next_sequence = 1000}, 51 * kMillisecondNs);
   EXPECT_FALSE(receiver.is_recovering());
-  receiver.on_live_socket_drained(kSecondNs);
+  receiver.on_live_socket_drained(51 * kMillisecondNs);
   EXPECT_TRUE(receiver.is_recovering());
 }
 

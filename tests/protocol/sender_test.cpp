@@ -22,7 +22,7 @@ class SenderTest : public testing::Test, public DatagramSink {
   }
 
   std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
-    if (read_unaligned<DataHeader>(batch.bytes).header.type == MessageType::kLive)
+    if (!records_only_live_data || read_unaligned<DataHeader>(batch.bytes).header.type == MessageType::kLive)
       batch_sizes.push_back(get_data_range(batch.bytes).get_size());
     return batch.bytes.size();
   }
@@ -48,6 +48,7 @@ class SenderTest : public testing::Test, public DatagramSink {
   PublisherCore core{context, writer, {[] { return std::int64_t{0}; }, [] { return kMillisecondNs; }}, 0};
   Sender sender{context, writer};
   std::uint64_t next_sequence = 1;
+  bool records_only_live_data = false;
   std::vector<std::uint64_t> batch_sizes;
 };
 
@@ -69,6 +70,7 @@ TEST_F(SenderTest, SendsTheFirstMessageWholeEvenIfItOriginatesDuringThePoll) {
 }
 
 TEST_F(SenderTest, SendsNoDamagedRecordAndContinuesAfterIt) {
+  records_only_live_data = true;
   std::int64_t time_ns = kStartNs;
   for (const std::size_t bit_index : {128, 191}) {  // Of the price, and its word's lap tag.
     const std::size_t offset = kSegmentHeaderSize + writer.get_state().ring_position * sizeof(Slot);

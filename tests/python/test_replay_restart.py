@@ -84,7 +84,7 @@ def test_publisher_without_a_segment_resumes_only_a_crashed_run(cluster, signal_
     replay.stop_publisher(signal_number)
     replay.server.kill()
     replay.server.wait(TIMEOUT_SECONDS)
-    segment_path.unlink(missing_ok=True)
+    segment_path.unlink(missing_ok=signal_number == 0)
     server_reader = furlong.Subscriber("demo", ["SYM0"], directory=cluster.directory / "beta")
     replay.run_until(lambda: server_reader.poll() >= 0 and server_reader.get_status() == furlong.Status.BLIND)
     for role in ("recovery", "publisher"):

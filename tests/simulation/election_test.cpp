@@ -265,8 +265,8 @@ TEST_F(ElectionWithUntimedHeartbeats, LateFeedsOfBothPublishersCauseNoTakeover) 
   delay_feed(kStandby, 150 * kMillisecondNs);
   world_.quiet_market_end_ns = kNeverNs;
   world_.run_for(5 * kSecondNs);
-  // The first two late messages after untimed heartbeats continue the stream in another epoch each.
-  EXPECT_LE(world_.truth.epoch_hosts.size(), 3U) << world_.log;
+  // The first late message after an untimed heartbeat continues the stream in another epoch.
+  EXPECT_LE(world_.truth.epoch_hosts.size(), 2U) << world_.log;
   for (const std::uint32_t host_index : {kPrimary, kStandby}) delay_feed(host_index, 0);
   world_.run_for(kSecondNs);
   expect_settled_on(kPrimary);

@@ -65,6 +65,18 @@ TEST(RecoveryUnderStalls, KeepsRedundantCopiesAfterABurstThatLeftNoRoomForThem) 
   EXPECT_NE(cluster.get_count(0, Counter::kRedundantCopies), 0U);
 }
 
+TEST(RecoveryUnderStalls, TakesNoBacklogOfTheSenderForAQueue) {
+  TimedCluster cluster({.step_ns = 20 * kMicrosecondNs});
+  cluster.set_loss_probability(0.2);
+  cluster.run_for(60 * kMillisecondNs);
+  ASSERT_EQ(cluster.get_count(0, Counter::kRedundantCopies), 2U);
+  for (int index = 0; index < 100; ++index) {
+    cluster.get_host(0).sender_thread.paused_until_ns = cluster.get_time_ns() + 2 * kMillisecondNs;
+    cluster.run_for(2 * kMillisecondNs + 20 * kMicrosecondNs);
+  }
+  EXPECT_NE(cluster.get_count(0, Counter::kRedundantCopies), 0U);
+}
+
 // The sender's backlog arrives with many holes, as data behind a full queue does.
 TEST(RecoveryUnderStalls, TakesNoBacklogOfTheSenderForAnOverrunLink) {
   TimedCluster cluster({.ring_slots = 1U << 19U, .updates_per_second = 10'000'000, .step_ns = 100 * kMicrosecondNs});
@@ -83,6 +95,17 @@ TEST(RecoveryUnderStalls, ReturnsToARootThatWasPreempted) {
   cluster.run_for(40 * kMillisecondNs);
   ASSERT_NE(cluster.get_total(Counter::kServerFailovers), 0U);
   EXPECT_GT(cluster.run_for(100 * kMillisecondNs).live_fraction, 0.9);
+}
+
+TEST(RecoveryUnderStalls, RepairsTheBacklogOfAPreemptedSenderAtMostTwice) {
+  TimedCluster cluster({.host_count = 20, .ring_slots = 1U << 18U, .step_ns = 50 * kMicrosecondNs});
+  const std::uint64_t initial_size = cluster.get_recovery_size();
+  constexpr std::uint64_t kStallCount = 5;
+  for (std::uint64_t stall = 0; stall < kStallCount; ++stall) {
+    cluster.get_host(0).sender_thread.paused_until_ns = cluster.get_time_ns() + 30 * kMillisecondNs;
+    cluster.run_for(67 * kMillisecondNs);
+  }
+  EXPECT_LT(cluster.get_recovery_size() - initial_size, 2 * kStallCount * 60'000 * kWireRecordSize);
 }
 
 TEST(RecoveryUnderStalls, RequestsNoBacklogOfAPreemptedSender) {

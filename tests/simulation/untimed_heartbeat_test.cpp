@@ -65,6 +65,16 @@ TEST_F(LateUntimedHeartbeat, DoesNotMakeTheNextMessageFresh) {
   EXPECT_TRUE(get_publisher(kPrimary).is_active());
 }
 
+TEST_F(LateUntimedHeartbeat, KeepsAQuietMarketStaleForFiftyMillisecondsAfterOneMessage) {
+  send_late_message({make_bid(101)});
+  run_for(5 * kMillisecondNs);
+  for (int heartbeat_time_ms = 5; heartbeat_time_ms < 1000; heartbeat_time_ms += 10) {
+    publish_call(FeedHeartbeat{kWallOriginNs, next_sequence_, kNoFeedTime});
+    run_for(10 * kMillisecondNs);
+    EXPECT_EQ(get_fresh_bid(), heartbeat_time_ms > 50 ? 101 : 0) << "heartbeat_time_ms=" << heartbeat_time_ms;
+  }
+}
+
 TEST_F(LateUntimedHeartbeat, KeepsAQuietMarketStaleForLessThanASecond) {
   for (int count = 0; count < 2; ++count) send_late_message({make_bid(101)});
   for (int count = 1; count <= 9; ++count) {

@@ -93,6 +93,12 @@ def test_fault_scenario_has_no_violation(run_scenario, name):
     assert 0 < report["max_fresh_age_ns"] <= report["max_age_ns"]
 
 
+def test_default_socket_buffers_lose_no_state_without_feed_sockets(run_scenario):
+    """Linked handlers have no feed socket, so no overflow can excuse a violation of lost_state."""
+    report, _ = run_scenario("default-socket-buffers", "--set=workload.input=api")
+    assert report["violation_count"] == 0
+
+
 def test_deployed_measures_every_sample_from_its_arrival(run_scenario):
     report, _ = run_scenario("deployed", "--set=workload.duration=1s")
     for side in ("local", "remote"):
