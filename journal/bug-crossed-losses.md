@@ -1,6 +1,6 @@
 # Two handlers' losses void each other's restatements (open)
 
-**Found by** independent model-run tests: `t4-election/second_loss_voids_both_restatements.py`.
+**Found by** independent model-run tests: `election/second_loss_voids_both_restatements.py`.
 
 **Symptom.** Both handlers have restated at one feed sequence. Each then states a loss there and restates. No price is fresh until the next restatement.
 No wrong value is fresh.

@@ -1,6 +1,6 @@
 # A reader forgot its feed position with a damaged segment
 
-**Found by** an independent model-run test: `t4-segment/damaged_header_lets_reader_go_back.py`.
+**Found by** an independent model-run test: `segment/damaged_header_lets_reader_go_back.py`.
 
 **Symptom.** After a truncation or a damaged checkpoint, and the restart of a handler that rewinds, a reader had an earlier bid as fresh and got a trade twice.
 

@@ -21,7 +21,7 @@ an entry's checksum by the difference to the damaged field, so it stayed wrong a
 - A subscriber and the sender skip a slot that stays incomplete below the cursor, and a standby skips its comparison of a damaged record.
 
 The repair first left out the position of the last change of symbol, so a restarted standby was never ready
-(`t4-segment/unrepaired_symbol_mark_keeps_standby_unready.py`, which now exits with 0 in 2 of 2 runs, and with `--control`). `HeaderGivesNoWrongSnapshot` fails without that part.
+(`segment/unrepaired_symbol_mark_keeps_standby_unready.py`, which now exits with 0 in 2 of 2 runs, and with `--control`). `HeaderGivesNoWrongSnapshot` fails without that part.
 
 **Limits.** Damage to a process's private memory is not detected, nor is an older intact copy of an entry. A starting writer has no private copy, so it
 discards a damaged table.

@@ -1,7 +1,7 @@
 # Removals in a callback were judged by the last subscription
 
-**Found by** independent model-run tests of the fix in bug-resubscription.md: `t3-clients/always_selected_symbol_loses_updates.py` and
-`t3-clients/addition_after_prefix_removal_gets_no_snapshot.py`.
+**Found by** independent model-run tests of the fix in bug-resubscription.md: `clients/always_selected_symbol_loses_updates.py` and
+`clients/addition_after_prefix_removal_gets_no_snapshot.py`.
 
 **Symptom.** After three calls in `on_update`, each of which left IBM selected, 993 of 1,000 trades were lost without a gap. No release had that. A symbol
 that was removed as a prefix and added by name got no snapshot.

@@ -29,7 +29,7 @@ later update that may be older into an invalidation, until the feed has passed t
 `unsequenced_missed_update_prevents_takeover.py` exits with 0 in 5 of 5 runs, and once with `--control`.
 
 **Retest.** The first version set no floor if no valid field differed yet, and ignored values that the stream had invalidated
-(`t4-publisher/slow_unsequenced_standby_goes_back.py`, `slow_unsequenced_standby_after_loss.py`). Every takeover by a feed that is behind now sets one, by symbol
+(`publisher/slow_unsequenced_standby_goes_back.py`, `slow_unsequenced_standby_after_loss.py`). Every takeover by a feed that is behind now sets one, by symbol
 (`SlowFeedWithoutTheInstrumentTakesNoQuoteBack`, `FeedGapOfTheStreamKeepsNoOlderQuote`).
 
 **Open.** The floor publishes a valid update as an invalidation, which the simulation's rule "an invalidation replaced a valid update" forbids. Waiting while the feed still

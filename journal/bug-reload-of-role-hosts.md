@@ -23,7 +23,7 @@ one without a feed, and skipped the handover (`files2/up_applies_file_that_sole_
 `files2/up_removes_publisher_without_handover.py`). `up` refuses that change again, as in 0.3.0, and `test_up_refuses_a_change_of_the_publishers` fails otherwise.
 With the refusal, the first and third script exit with 0 in 5 of 5 runs and with `--control`, and the second in its one run.
 
-That refusal did not reach the daemons, whose `has_reload_failed` stayed 0 (`t3-tools/up_refusal_sets_no_reload_failure.py`). `up` now tells them in their
+That refusal did not reach the daemons, whose `has_reload_failed` stayed 0 (`tools/up_refusal_sets_no_reload_failure.py`). `up` now tells them in their
 environment to refuse the same change, which the same test checks.
 
 `files2/role_change_is_refused_by_plain_hosts.py` showed that a plain host which skipped the reload of another plain host's removal refused that host's return with

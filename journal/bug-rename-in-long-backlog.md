@@ -1,6 +1,6 @@
 # A change of symbol in a long backlog skipped that backlog
 
-**Found by** an independent model-run test of the fix in bug-symbol-change-skips-backlog.md: `t3-clients/rename_in_backlog_skips_ring.py`.
+**Found by** an independent model-run test of the fix in bug-symbol-change-skips-backlog.md: `clients/rename_in_backlog_skips_ring.py`.
 
 **Symptom.** A paused recorder lost 1,400,000 trades that the ring still had, as one `symbol_change` gap.
 

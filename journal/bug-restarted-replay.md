@@ -12,7 +12,7 @@ input, `PacedSource` moves its schedule ahead to that feed sequence, and the pub
 Users also restart a publisher to play a file again, so a clean stop ends the run. The stopping publisher sets a flag in its last datagrams. A publisher starts
 a new run only if its own segment is new or was stopped cleanly, the stream does not advance, and no host reports a publisher that vanished without that flag.
 
-The first version also set that flag when it exited with an error (`t4-publisher/failed_replay_counts_as_clean_stop.py`).
+The first version also set that flag when it exited with an error (`publisher/failed_replay_counts_as_clean_stop.py`).
 
 **Test.** `ParallelSessions.RestartedReplayTakesNoQuoteBack`, which failed before, and `tests/python/test_replay_restart.py`. The script exits with 0 in 5 of 5
 runs, and once with `--control`.

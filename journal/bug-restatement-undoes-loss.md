@@ -1,7 +1,7 @@
 # A standby's restatement undid a later stated loss
 
-**Found by** independent model-run tests: `t4-publisher/standby_restatement_undoes_stated_loss.py`, `t4-publisher/restated_field_undoes_repeated_loss.py`
-and, with the roles exchanged, `t4-election/standby_repeated_loss_is_ignored.py`.
+**Found by** independent model-run tests: `publisher/standby_restatement_undoes_stated_loss.py`, `publisher/restated_field_undoes_repeated_loss.py`
+and, with the roles exchanged, `election/standby_repeated_loss_is_ignored.py`.
 
 **Symptom.** The standby's handler restated an instrument, and the active handler stated a loss before the next message. After a takeover, the bid from
 before that loss was fresh. [Merging restatements](bug-unmerged-restatements.md) had made that possible without a crash.

@@ -1,6 +1,6 @@
 # A stopped receiver makes the only publisher wait as a standby (open)
 
-**Found by** independent model-run tests: `t4-election/stopped_receiver_ends_sole_publisher.py`.
+**Found by** independent model-run tests: `election/stopped_receiver_ends_sole_publisher.py`.
 
 **Symptom.** The restarted only publisher takes over after 0.4 to 0.8 s. Its updates until then reach readers only in a snapshot. No value is wrong.
 

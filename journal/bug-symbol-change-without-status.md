@@ -1,6 +1,6 @@
 # A strategy stayed out of the market after a change of symbol
 
-**Found by** an independent model-run test of the fix in bug-symbol-change-skips-backlog.md: `t3-clients/release_strategy_stays_pulled_after_symbol_move.py`.
+**Found by** an independent model-run test of the fix in bug-symbol-change-skips-backlog.md: `clients/release_strategy_stays_pulled_after_symbol_move.py`.
 No release had this bug.
 
 **Symptom.** The example strategy of 0.3.0 pulled every quote when one symbol moved, and quoted each instrument again only at its next update.

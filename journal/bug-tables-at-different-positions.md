@@ -1,6 +1,6 @@
 # A standby that was one message ahead replaced a repaired stream
 
-**Found by** independent model-run tests: `t3-cluster/rewound_standby_costs_all_hosts_a_gap.py`.
+**Found by** independent model-run tests: `cluster/rewound_standby_costs_all_hosts_a_gap.py`.
 
 **Symptom.** After a standby restarted and rewound, every host got an `epoch_change` gap, although refreshes had repaired the stream's feed gap.
 

@@ -1,6 +1,6 @@
 # A snapshot hid that a trade had invalidated a volume
 
-**Found by** an independent model-run test: `t3-clients/snapshot_hides_volume_that_trade_invalidated.py`.
+**Found by** an independent model-run test: `clients/snapshot_hides_volume_that_trade_invalidated.py`.
 
 **Symptom.** A reader was lapped across a refresh trade that was not the last known trade. Its snapshot had no volume, and no `kFeedGap` followed.
 

@@ -98,8 +98,10 @@ class ScriptedClusterFixture : public testing::Test {
   struct Reader {
     std::int64_t callback_duration_ns = 0;
     std::uint64_t gap_count = 0;
+    std::function<void(const Update&, const Delivery&)> observe_update;
 
-    void on_update(const Update& /*update*/, const Delivery& /*delivery*/) const {
+    void on_update(const Update& update, const Delivery& delivery) const {
+      if (observe_update) observe_update(update, delivery);
       reader_time_ns_ += callback_duration_ns;
     }
     void on_gap(const Gap& /*gap*/) { ++gap_count; }
