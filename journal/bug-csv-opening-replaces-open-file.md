@@ -14,7 +14,8 @@ A first attempt let a range omit the defaults, so that such ranges would merge. 
 own file's first row (`files/csv_ranges_with_hole_are_never_fresh.py`, `merged_ranges_open_at_their_first_row.py`,
 `ranges_of_two_symbols_get_false_gap.py`, `ranges_of_two_venues_lose_opening_volume.py`).
 
-**Cost.** Such pieces must be converted with one command. So must parts between which a new session set a symbol's status or volume back.
+**Cost.** Such pieces must be converted with one command. A default counts as a new session's only if one earlier file had all of that symbol's values
+(`files/changed_quote_hides_unstated_volume.py`; `DefaultVolumeAfterAHoleIsRefusedUnlessItIsOfTheNextDay`).
 
 **Test.** `CsvIntegrity.RangesThatWereCutFromDifferentFilesOfOneSymbolAreRefused`, `OpeningStateThatDisagreesWithAnOpenFileIsRefused`,
 `QuotesAreFreshAfterAHoleBetweenRanges`, `ConsecutiveRangesOfOneFileForEachSymbolHaveNoGap` and `RefreshThatFollowsAnOpeningStateIsNoGap`, seen to fail

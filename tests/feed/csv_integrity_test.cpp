@@ -177,6 +177,18 @@ TEST_F(CsvIntegrity, RangesThatWereCutFromDifferentFilesOfOneSymbolAreRefused) {
   }
 }
 
+TEST_F(CsvIntegrity, DefaultVolumeAfterAHoleIsRefusedUnlessItIsOfTheNextDay) {
+  const std::string quotes = "0,A,quote,1,,,,,,\n2,A,quote,2,,,,,,\n5,A,quote,3,,,,,,\n7,A,quote,4,,,,,,\n";
+  const std::string trades = directory_.write_file("trades", std::string(kHeader) + "3,A,trade,,,,,,1,500\n");
+  EXPECT_THAT(
+      [&] {
+        decode_paths({cut_range(quotes, 1, 4), trades, cut_range(quotes, 6)});
+      },
+      throws_error("with one command"));
+  const auto days = decode_paths({cut_range("0,A,quote,3,,,,,,\n3,A,trade,,,,,,1,500\n", 1), cut_range(quotes, 6)});
+  EXPECT_EQ(compute_state(days.updates).at("A").quote.bid_price, 4 * kPriceScale);
+}
+
 TEST_F(CsvIntegrity, RangesMergeIfTheyAreConsecutiveOrOfOtherSymbols) {
   const auto make_rows = [](const char* symbol) {
     return fmt::format(

@@ -4,6 +4,7 @@
 
 #include "furlong/subscriber.hpp"
 #include "simulation/failover_fixture.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -338,6 +339,31 @@ TEST_F(ParallelSessions, SlowFeedWithoutTheInstrumentTakesNoQuoteBack) {
   crash_first_publisher();
   run_until(800 * kMillisecondNs);
   EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessions, SlowFeedTakesNoQuoteBackAfterARestartOfTheActiveHandler) {
+  handlers_[1] = {.start_ns = 2 * kSecondNs, .delay_ns = 2 * kSecondNs};
+  quiet_start_ns_ = 3 * kSecondNs;
+  run_until(quiet_start_ns_);
+  hosts_[0]->crash_writer(now_ns_);
+  handlers_[0] = {.restart_count = 1};
+  run_until(4 * kSecondNs);
+  ASSERT_TRUE(hosts_[0]->get_publisher()->is_active());
+  crash_first_publisher();
+  opening_times_ns_[1] = INT64_MAX;
+  test_support::expect_failure("slow-standby-after-restart", [&] { run_until(4500 * kMillisecondNs); });
+}
+
+TEST_F(ParallelSessions, OneEarlySourceTimeDoesNotDelayATakeover) {
+  run_until(kSecondNs);
+  for (Handler& handler : handlers_) handler.source_time_offset_ns = 3 * kSecondNs;
+  run_until(now_ns_ + kStepNs);
+  for (Handler& handler : handlers_) handler.source_time_offset_ns = 0;
+  crash_first_publisher();
+  network_.impair({1040 * kMillisecondNs, 4U, 2U, Impairment::kAll, 100});  // The early one leaves the last 64.
+  run_until(1500 * kMillisecondNs);
+  test_support::expect_failure("early-source-time-blocks-takeover",
+                               [&] { EXPECT_TRUE(subscriber_->get_fresh_quote({0})); });
 }
 
 TEST_F(ParallelSessions, RestartedReplayTakesNoQuoteBack) {

@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <map>
 #include <queue>
 #include <set>
 #include <utility>
@@ -28,6 +30,20 @@ bool contradicts_state(const Update& refresh, const InstrumentState& state) noex
   if (refresh.kind == UpdateKind::kStatus) return state.has_valid(kStatusValid) && refresh.status != state.status;
   return refresh.kind == UpdateKind::kTradeSummary && state.has_valid(kVolumeValid) &&
          refresh.trade_summary.volume != state.volume;
+}
+
+constexpr std::size_t kFieldCount = 3;
+
+std::optional<std::size_t> find_field_index(UpdateKind kind) noexcept {
+  if (kind == UpdateKind::kQuote) return 0;
+  if (kind == UpdateKind::kStatus) return 1;
+  if (kind == UpdateKind::kTrade || kind == UpdateKind::kTradeSummary) return 2;
+  return std::nullopt;
+}
+
+bool restates_default(const Update& refresh) noexcept {
+  return (refresh.kind == UpdateKind::kStatus && refresh.status == TradingStatus::kUnspecified) ||
+         (refresh.kind == UpdateKind::kTradeSummary && refresh.trade_summary.volume == 0);
 }
 
 // A value that changed and changed back has a later source time.
@@ -67,6 +83,7 @@ class MergedTrace final : public BufferedTrace {
     std::int64_t time_ns = 0;     // Of its last row.
     std::size_t input_index = 0;  // Of its last row.
     std::size_t first_input_index = 0;
+    std::array<std::optional<std::size_t>, kFieldCount> field_input_indexes;  // Of each field's last row.
     bool needs_definition = false;
     std::optional<std::int64_t> event_time_ns;  // Of its last row that was kept, except those of an opening state.
     std::uint64_t event_volume = 0;             // Of its trades at that time.
@@ -130,22 +147,32 @@ class MergedTrace final : public BufferedTrace {
   std::optional<std::uint32_t> find_missed_change(const std::vector<Update>& opening, bool is_whole_state) {
     std::vector<std::optional<std::uint32_t>> merged_ids(opening.size());  // An input's ids are dense.
     std::vector<bool> is_restated(instruments_.size());
+    struct Sources {
+      std::set<std::optional<std::size_t>> input_indexes;  // Of the values that the opening states or replaces.
+      bool has_default = false;
+    };
+    std::map<std::uint32_t, Sources> sources_by_id;
+    std::optional<std::uint32_t> changed_id;
     std::optional<std::size_t> previous_index = whole_state_index_;  // Of the input that this one continues.
     for (const Update& entry : opening) {
       std::optional<std::uint32_t>& id = merged_ids.at(entry.instrument_id);
       if (entry.kind == UpdateKind::kDefinition) id = symbols_.find_id(entry.symbol);
       if (!id || !has_ended(*id)) continue;
-      if (contradicts_state(entry, table_.get_state(*id))) {
-        // A new session restates these defaults, but so does the range of a file without statuses or trades.
-        if ((entry.kind == UpdateKind::kStatus && entry.status == TradingStatus::kUnspecified) ||
-            (entry.kind == UpdateKind::kTradeSummary && entry.trade_summary.volume == 0))
+      const bool is_contradiction = contradicts_state(entry, table_.get_state(*id));
+      if (!changed_id && (is_contradiction || (is_whole_state && is_newer_than_state(entry, *id, table_))))
+        changed_id = id;
+      if (const auto field = find_field_index(entry.kind); field && (is_contradiction || !restates_default(entry))) {
+        Sources& sources = sources_by_id[*id];
+        sources.input_indexes.insert(instruments_[*id].field_input_indexes.at(*field));
+        sources.has_default |= restates_default(entry);
+        // A new session restates a default, but so does the range of a file without statuses or trades.
+        if (sources.has_default && sources.input_indexes.size() > 1)
           throw_opening_conflict(table_.get_state(*id).symbol);
-        return id;
       }
       previous_index = instruments_[*id].input_index;
-      if (is_whole_state && is_newer_than_state(entry, *id, table_)) return id;
       is_restated[*id] = true;
     }
+    if (changed_id) return changed_id;
     for (std::uint32_t id = 0; is_whole_state && open_count_ == 0 && id < instruments_.size(); ++id) {
       if (!is_restated[id] && has_ended(id) && instruments_[id].input_index == previous_index &&
           previous_index == whole_state_index_ && table_.get_state(id).valid_fields != 0)
@@ -255,6 +282,7 @@ class MergedTrace final : public BufferedTrace {
     if (is_opening) check_opening(update, symbol, is_kept);
     if (!is_kept) return;
     if (!is_opening) record_event(update, symbol);
+    if (const auto field = find_field_index(update.kind)) instrument.field_input_indexes.at(*field) = input_index_;
     if (std::exchange(instrument.needs_definition, false))
       emit_entry(time_ns_, make_definition(id, update.source_time_ns, symbol));
     emit_entry(time_ns_, update);
