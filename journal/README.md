@@ -151,6 +151,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [The documented conflating strategy kept its orders](bug-documented-conflating-strategy.md)
 - [A feed gap before the first message repeated the day's trades](bug-early-feed-gap-call.md)
 - [An early restatement dropped a message, or was dropped](bug-early-restatement.md)
+- [One source time that is ahead delays an unsequenced standby's takeover (open)](bug-early-source-time-blocks-takeover.md)
 - [An empty feed file delayed a replay by 53 years](bug-empty-feed-file.md)
 - [Messages without updates misled the election](bug-empty-messages.md)
 - [A backtest threw before it had delivered the intact updates](bug-error-before-intact-updates.md)
@@ -258,6 +259,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A Python batch that was not fresh was lost silently](bug-skipped-python-batch.md)
 - [A slow line's heartbeats made the feed late](bug-slow-line-heartbeats.md)
 - [The refresh cycle was slow with few calls](bug-slow-refresh-cycle.md)
+- [A slow unsequenced standby takes a price back after the active handler restarted (open)](bug-slow-standby-after-restart.md)
 - [A snapshot inside a message made an identical standby differ](bug-snapshot-inside-message.md)
 - [Timestamp jitter at a snapshot start was a conflict](bug-snapshot-start-jitter.md)
 - [A snapshot never completed under a low byte budget](bug-snapshot-under-budget.md)
@@ -309,3 +311,4 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A change of symbol left a reader with older prices stale](bug-withheld-live-after-symbol-change.md)
 - [Checks that became lighter or looser](loosened-checks.md)
 - [Three tests that failed under load](intermittent-tests.md)
+- [What the fixes since 0.3.0 cost](cost-of-fixes.md)

@@ -1,0 +1,31 @@
+# What the fixes since 0.3.0 cost
+
+Each candidate ran alternately with 95b4f1a, three times, on an idle guest with 32 vCPUs. A cell has the three runs in order.
+
+| Measure | 95b4f1a | 92961f6 | 95b4f1a again | 0b37dc1 |
+|---|---|---|---|---|
+| `deployed`: floor, µs | 48, 44, 33 | 40, 42, 41 | 60, 41, 36 | 50, 37, 37 |
+| Local p50, µs | 12.0, 12.0, 10.8 | 11.7, 11.2, 11.9 | 12.7, 11.8, 9.7 | 14.0, 11.5, 10.7 |
+| Local p99.9, µs | 201, 185, 84 | 941, 240, 146 | 1,421, 173, 163 | 18,243, 23,290, 186 |
+| Remote p50, µs | 34, 32, 28 | 49, 48, 48 | 32, 31, 28 | 49, 47, 41 |
+| Remote p99.9, µs | 533, 247, 160 | 997, 521, 280 | 1,528, 263, 301 | 18,270, 23,310, 357 |
+| `same-host`: p50, µs | 1.60, 1.11, 0.93 | 1.35, 1.19, 1.05 | 1.43, 0.88, 0.91 | 1.21, 1.03, 1.01 |
+| p99.9, µs | 65, 63, 57 | 78, 66, 71 | 1,803, 65, 62 | 127, 71, 66 |
+| `failover-50`: median, other hosts, ms | 3.9, 4.0, 3.8 | 44, 42, 40 | 4.2, 3.7, 3.8 | 51, 51, 99 |
+| Slowest, other hosts, ms | 5.1, 5.3, 4.7 | 64, 68, 59 | 7.9, 4.6, 4.5 | 109, 122, 400 |
+| Slowest, any host, ms | 93, 93, 67 | 118, 99, 112 | 71, 64, 65 | 261, 215, 400 |
+| `full-scale`: crash to the last reader live, ms | 517, 467, 532 | 627, 608, 622 | 564, 562, 497 | 4,392, 2,855, 3,481 |
+| Slowest recovery, ms | 514, 486, 520 | 717, 759, 617 | 558, 551, 488 | 4,266, 4,548, 2,988 |
+
+`deployed` and `failover-50` had no undelivered update. The only violations were of `full-scale`: `failover_time` in 4 of the 6 runs of 95b4f1a and in all others,
+and `unjustified_blind` in the three of 0b37dc1.
+
+92961f6 has the default timeout of 20 ms, a mirror that the active publisher sends, and checksums that only writers and servers verify. 0b37dc1 adds
+[verified reads and the writer's private table](bug-damaged-segment.md), and [the log of each change](bug-unresumable-crash-points.md).
+
+## Not explained
+
+On a second machine, single runs of `full-scale` took 652 ms at d6c64b8, 433 at 1fa1808, 372 at 86799ac, 489 at b4fd4b7, and 639 and 498 at 706e136. So no one commit
+caused the seconds above. The guess is that more time for each update takes 58 receivers and 1,200 readers past the first machine's capacity, as
+[20 cores do](full-scale.md#on-20-cores). The same would slow the replay of a takeover's backlog at 10M/s. Neither was profiled, and nor were the tails of
+18 and 23 ms in `deployed`; the second machine had 0.2 to 3.4 ms in four runs. A fault of logic is not excluded.
