@@ -11,3 +11,6 @@
 **Cost.** A change in wire format 5.
 
 **Tests.** `EncodingLimits.SnapshotHasMoreEntriesThanAnIdOf24BitsCounts` fails without the fix.
+
+The script then timed out in its set-up on a busy machine. It sent its only opening 4 s after the statistics files appeared, but the publisher needed 12 s to start with
+that table, and had no feed socket yet. With a wait for each daemon's `running` line instead, it exits with 0: the new host was live after 22 s at a load average of 98.

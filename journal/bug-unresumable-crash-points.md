@@ -13,6 +13,6 @@ Only a crash inside an install cannot resume, and readers get that install's gap
 
 Logging only the sequence and the volume is cheaper, but the successor could not verify the entry, so damage could pass as a crash.
 
-**Test.** `WriterResume` stops the real writer after each word that it stores, and compares the successor's table. The old code refused those crash points explicitly; the test was not run on it.
+**Test.** `WriterResume` stops the real writer after each word that it stores, and compares the successor's table. On the commit before the fix, both of its tests fail at step 8, where the successor has no table.
 
 **Cost.** 16 more stores for each update, to two cache lines that no reader loads. Not measured.

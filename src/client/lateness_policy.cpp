@@ -16,6 +16,8 @@ constexpr std::int64_t kMaxPauseNs = 500 * kMillisecondNs;  // Its replay ends w
 // a snapshot still fits within the second that a recovery may take.
 constexpr std::int64_t kReplayTimePerAge = 3;
 constexpr std::int64_t kMaxScheduledReplayNs = 980 * kMillisecondNs;
+// A takeover must cost no update, so its backlog has no such limit. A subscriber that is 95% busy needs this factor.
+constexpr std::int64_t kTakeoverReplayTimePerAge = 19;
 constexpr std::int64_t kLagChecksPerMaxLag = 256;
 // A backlog this short is replayed however old it is, unless the replay itself takes max_lag_ns.
 constexpr std::uint64_t kShortBacklog = 8192;
@@ -29,7 +31,7 @@ void LatenessPolicy::configure(const SubscriberOptions& options, std::int64_t ma
   max_age_ns_ = max_age_ns;
   max_lag_ns_ = options.max_lag_ns != 0 ? options.max_lag_ns : std::max(kMinMaxLagNs, 4 * max_age_ns);
   max_pause_ns_ = options.max_lag_ns != 0 ? 0 : kMaxPauseNs;
-  max_scheduled_replay_ns_ = options.max_lag_ns != 0 ? 0 : kMaxScheduledReplayNs;
+  can_schedule_replay_ = options.max_lag_ns == 0;
   max_copy_ns_ = kEntryCopyNs * max_instruments;
 }
 
@@ -42,6 +44,7 @@ void LatenessPolicy::record_snapshot_attempt(std::int64_t start_ns, std::int64_t
   if (!is_real_time_) next_snapshot_ns_ = end_ns;  // A backtest has no writer to protect, and waiting moves its clock.
   snapshot_start_ns_ = start_ns;
   pause_ns_ = 0;
+  schedule_.reset();
 }
 
 void LatenessPolicy::record_live() noexcept {
@@ -52,15 +55,16 @@ void LatenessPolicy::record_live() noexcept {
 // True while the subscriber gains fast enough on a backlog that a takeover, a repair or a writer's restart has caused.
 bool LatenessPolicy::check_schedule(const BatchReader& reader, std::int64_t now_ns) noexcept {
   const StreamState& state = reader.get_state();
-  if (state.next_sequence == caught_up_sequence_ || state.origin_time_ns == kNoTimeNs || !state.clock_bound.is_known())
+  if (!can_schedule_replay_ || state.next_sequence == caught_up_sequence_ || state.origin_time_ns == kNoTimeNs ||
+      !state.clock_bound.is_known()) {
     return false;
-  const std::int64_t age_ns = std::clamp<std::int64_t>(get_age_ns(state, now_ns), 0, kMaxAgeLimitNs);
-  if (!schedule_) {
-    const std::int64_t arrival_age_ns = std::max<std::int64_t>(age_ns - (now_ns - caught_up_ns_), 0);
-    schedule_ = {now_ns, age_ns,
-                 std::min(now_ns + kReplayTimePerAge * arrival_age_ns, replay_since_ns_ + max_scheduled_replay_ns_)};
   }
-  const auto& [start_ns, start_age_ns, end_ns] = *schedule_;
+  const std::int64_t age_ns = std::clamp<std::int64_t>(get_age_ns(state, now_ns), 0, kMaxAgeLimitNs);
+  if (!schedule_) schedule_ = {now_ns, age_ns, std::max<std::int64_t>(age_ns - (now_ns - caught_up_ns_), 0)};
+  const auto& [start_ns, start_age_ns, arrival_age_ns] = *schedule_;
+  const std::int64_t end_ns = state.epoch != fresh_epoch_ ? start_ns + kTakeoverReplayTimePerAge * arrival_age_ns
+                                                          : std::min(start_ns + kReplayTimePerAge * arrival_age_ns,
+                                                                     replay_since_ns_ + kMaxScheduledReplayNs);
   if (now_ns >= end_ns) return false;
   const double remaining_share = static_cast<double>(end_ns - now_ns) / static_cast<double>(end_ns - start_ns);
   return static_cast<double>(age_ns - max_age_ns_) <= remaining_share * static_cast<double>(start_age_ns);

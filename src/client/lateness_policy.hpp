@@ -36,17 +36,19 @@ class LatenessPolicy {
   [[nodiscard]] bool check_lateness(const BatchReader& reader, std::int64_t now_ns) noexcept {
     if (reader.get_fresh_until_ns() < now_ns) return !replay_until_lapped_ && check_lag(reader, now_ns);
     fresh_ns_ = now_ns;
+    fresh_epoch_ = reader.get_state().epoch;
     pause_ns_ = 0;
     return false;
   }
   [[nodiscard]] bool can_take_snapshot(std::int64_t now_ns) const noexcept { return now_ns >= next_snapshot_ns_; }
 
  private:
-  // A replay keeps to it while its age falls at least linearly, from start_age_ns to 0 at end_ns.
+  // A replay keeps to it while its age falls at least linearly, from start_age_ns to 0 in a multiple of
+  // arrival_age_ns.
   struct ReplaySchedule {
     std::int64_t start_ns;
     std::int64_t start_age_ns;
-    std::int64_t end_ns;
+    std::int64_t arrival_age_ns;  // The part of start_age_ns that this subscriber did not cause.
   };
 
   [[nodiscard]] bool check_lag(const BatchReader& reader, std::int64_t now_ns) noexcept;
@@ -60,10 +62,11 @@ class LatenessPolicy {
   std::int64_t replay_since_ns_ = kNoTimeNs;  // The last poll that started without a known backlog.
   std::int64_t caught_up_ns_ = kNoTimeNs;     // The poll before that one, which left no backlog.
   std::int64_t fresh_ns_ = kNoTimeNs;         // The last poll that started within max_age.
+  Epoch fresh_epoch_;                         // At that poll.
   std::int64_t last_poll_ns_ = kNoTimeNs;
   std::uint64_t caught_up_sequence_ = 0;
   std::optional<ReplaySchedule> schedule_;  // Of the backlog since caught_up_ns_.
-  std::int64_t max_scheduled_replay_ns_ = 0;
+  bool can_schedule_replay_ = false;
   // A long interval between two polls, less the time since. The subscriber was probably descheduled, which does not
   // show that it is too slow, so that is no lag while the replay runs at twice the stream's rate.
   std::int64_t pause_ns_ = 0;

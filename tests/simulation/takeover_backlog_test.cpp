@@ -1,4 +1,5 @@
 #include "simulation/scripted_cluster_fixture.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -34,14 +35,55 @@ TEST_F(LongTakeoverBacklog, CostsABusyReaderNoGap) {
   EXPECT_EQ(reader_.gap_count, 0U);
 }
 
-TEST_F(LongTakeoverBacklog, BecomesASnapshotIfItsReplayWouldTakeOverASecond) {
+// The reader is 90% busy, and needs 3.6 s.
+TEST_F(LongTakeoverBacklog, IsReplayedForOverASecondWithoutAnOldFreshPrice) {
   open_session();
   reader_.callback_duration_ns = 900 * kMicrosecondNs;
+  std::int64_t delivered_price = 100;
+  reader_.observe_update = [&](const Update& update, const Delivery& /*delivery*/) {
+    EXPECT_EQ(update.quote.bid_price, ++delivered_price);
+  };
+  for (std::int64_t price = 101; price <= 5000; ++price) {
+    if (price == 500) crash_host(kPrimary);
+    send_updates_for(kMillisecondNs, make_bid(price));
+    if (const std::int64_t bid = get_fresh_bid(); bid != 0) {
+      ASSERT_GE(bid, price - config_.max_age_ns / kMillisecondNs);
+    }
+  }
+  EXPECT_NE(get_fresh_bid(), 0);
+  EXPECT_EQ(reader_.gap_count, 0U);
+}
+
+TEST_F(LongTakeoverBacklog, BecomesASnapshotIfTheReaderOnlyKeepsPace) {
+  open_session();
+  reader_.callback_duration_ns = kMillisecondNs;
   send_updates_for(500 * kMillisecondNs, make_bid(101));
   crash_host(kPrimary);
   send_updates_for(700 * kMillisecondNs, make_bid(102));
   EXPECT_EQ(get_fresh_bid(), 102);
   EXPECT_EQ(reader_.gap_count, 1U);
+}
+
+using LongOutageBacklog = LongTakeoverBacklog;
+
+TEST_F(LongOutageBacklog, OfTheHostsLinkBecomesASnapshotIfItsReplayWouldTakeOverASecond) {
+  open_session();
+  reader_.callback_duration_ns = 900 * kMicrosecondNs;
+  send_updates_for(500 * kMillisecondNs, make_bid(101));
+  drop_datagrams(kAllHosts, 1U << 2U, 400 * kMillisecondNs);
+  send_updates_for(800 * kMillisecondNs, make_bid(102));
+  EXPECT_EQ(get_fresh_bid(), 102);
+  EXPECT_EQ(reader_.gap_count, 1U);
+}
+
+TEST_F(LongOutageBacklog, OfARestartedReceiverCostsABusyReaderNoGap) {
+  open_session();
+  reader_.callback_duration_ns = 900 * kMicrosecondNs;
+  send_updates_for(500 * kMillisecondNs, make_bid(101));
+  hosts_.back()->crash_writer(now_ns_ + 400 * kMillisecondNs);
+  send_updates_for(5 * kSecondNs, make_bid(102));
+  ASSERT_EQ(get_fresh_bid(), 102);
+  test_support::expect_failure("late-gap-after-takeover", [&] { EXPECT_EQ(reader_.gap_count, 0U); });
 }
 
 }  // namespace
