@@ -42,7 +42,7 @@ void Receiver::follow(const Epoch& epoch) noexcept {
   highest_live_sequence_ = 0;
   publisher_address_ = 0;
   status_head_.reset();
-  heartbeat_sequence_ = 0;
+  heartbeat_sequence_ = refused_sequence_ = unrepairable_end_ = 0;
   heartbeat_origin_ns_ = kNoTimeNs;
   feed_mark_ = {};
   window_.clear();
@@ -259,7 +259,8 @@ bool Receiver::store_updates(const DataMessage& data, std::int64_t now_ns) noexc
 std::uint64_t Receiver::get_minimum_snapshot_sequence() const noexcept {
   const StreamState& state = writer_.get_state();
   // Half of the window is for the updates that precede the request, and half for those during the transfer.
-  const std::uint64_t reachable = highest_live_sequence_ - std::min(highest_live_sequence_, window_.get_capacity() / 2);
+  const std::uint64_t reachable = std::max(
+      highest_live_sequence_ - std::min(highest_live_sequence_, window_.get_capacity() / 2), unrepairable_end_);
   if (state.epoch != epoch_) return std::max(reachable, transition_.get_minimum_snapshot_sequence());
   // A snapshot at the host's own sequence would not get it past the hole that it could not repair.
   return std::max(reachable, state.next_sequence + (writer_.has_table() ? 1 : 0));
@@ -360,6 +361,7 @@ void Receiver::on_refusal(const StatusMessage& status, std::uint32_t host_index,
     }
   }
   if (!is_repair_refused) return;
+  if (position) unrepairable_end_ = find_hole() + 1;
   snapshot_requester_.on_repair_refused();
   start_snapshot();
 }

@@ -153,6 +153,7 @@ class Receiver {
   std::uint32_t publisher_address_ = 0;
   std::uint64_t refused_sequence_ = 0;
   std::bitset<ClusterConfig::kMaxHostCount> refusing_hosts_;  // Those that lack refused_sequence_.
+  std::uint64_t unrepairable_end_ = 0;  // A snapshot below it needs an update that the servers have refused.
   // The newest heartbeat, which counts once everything before its sequence is written.
   std::uint64_t heartbeat_sequence_ = 0;
   std::int64_t heartbeat_origin_ns_ = kNoTimeNs;
