@@ -24,8 +24,10 @@ void StreamMonitor::on_status(const Message& message, const StandbyStatus& own, 
   const auto status = message.read<StatusMessage>();
   const bool is_origin = (status.flags & kOriginFlag) != 0;
   if (message.host_index == context_.host_index) {
-    own_server_heard_ns_ = now_ns;
-    server_silence_ns_ = 0;
+    if (message.is_from_server) {  // Its own writer also answers a multicast probe.
+      own_server_heard_ns_ = now_ns;
+      server_silence_ns_ = 0;
+    }
   } else if (status.reason != StatusReason::kAnnouncement || (!message.is_from_server && !is_origin)) {
     witnesses_[message.host_index] = true;
     // A witness's answer has no nonce. Without a recent unicast probe, it is that of a multicast one.

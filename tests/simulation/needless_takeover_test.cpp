@@ -1,0 +1,25 @@
+// A standby leaves the stream to the active publisher unless a takeover would help.
+
+#include "simulation/scripted_cluster_fixture.hpp"
+
+namespace furlong::simulation {
+namespace {
+
+class NeedlessTakeover : public ScriptedClusterFixture {
+ protected:
+  void SetUp() override { open_session(); }
+};
+
+TEST_F(NeedlessTakeover, StandbyDoesNotTakeItsOwnProbeReplyForItsServer) {
+  hosts_[kStandby]->crash_server(kNeverNs);
+  // The other server gets no multicast probe, so the standby repeats it to every host, itself included.
+  drop_datagrams(1U << kStandby, 1U << kPrimary, kNeverNs);
+  send_updates_for(600 * kMillisecondNs, make_bid(101));
+  for (int count = 0; count < 1500; ++count) {
+    send_updates_for(kMillisecondNs, make_bid(101));
+    ASSERT_EQ(get_publisher(kStandby).get_readiness(), StandbyReadiness::kNoRecoveryServer) << "count=" << count;
+  }
+}
+
+}  // namespace
+}  // namespace furlong::simulation
