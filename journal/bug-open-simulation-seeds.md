@@ -1,15 +1,16 @@
 # Simulation seeds that fail (open)
 
-**Found by** sweeps of `furlong-simulate`. None has been shown on real processes, and in each the checker may be at fault.
+**Found by** sweeps of `furlong-simulate`. None has been shown on real processes, and none gives a wrong answer but 91317.
 
-| Seeds | Violation |
-|---|---|
-| 65718 | A fresh value goes back, after a reset and a wipe of the only publisher |
-| 90223, 90916, 1799531198293 | With an unsequenced feed, an invalidation replaces a valid update. `SourceTimeFloor` makes such invalidations, and the checker has no rule for them |
-| 91317, with `--with reported_losses` | A loss that a standby states near the start of a session is no feed gap |
-| 90911, likewise | A field stays invalid although a running publisher has it |
-| 2653, 80797 | One reset is not enough. In the first, a reader's state was started by a wall clock that ran an hour ahead |
+| Seeds | Violation | Cause |
+|---|---|---|
+| 91317, with `--with reported_losses` | A stated loss is no feed gap | A loss at sequence 1 counts as one that another publisher can supply |
+| 910084425 | Two needless takeovers | Standbys act on a comparison of tables that is up to 100 ms old |
+| 90911, with `--with reported_losses` | A field stays invalid although a running publisher has it | A malformed update had invalidated the definition in that publisher's table. A continuation copies no field of such an id, since it may be another symbol's. None of them could be fresh |
+| 910086712 | A gap although a standby was ready | Three failures within 6 ms, and each surviving server [took a snapshot across a restatement](bug-host-ahead-of-restatement.md) |
+| 910094138, 910003418, 910035475 | One reset is not enough | [The reader attached with a clock in the future](bug-reader-attached-in-the-future.md) |
+| 910067639, 910029854, 910082166 | One reset of the clock is not enough | Another publisher takes over before it has heard of the command |
 
-**Open.** They are untraced, and no fix was tried.
+[The checkers' own faults](simulation-exemptions.md#where-the-checkers-were-wrong) explained the other seeds that this page listed.
 
 **Test.** Expected to fail: `Simulation.OpenSeedsKeepEveryPromise`.

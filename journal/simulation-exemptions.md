@@ -114,7 +114,7 @@ The checks that 8865e6e, f4b3761 and f663d8a loosened ran again in their earlier
 | Every gap of a clean failover breaks P8 | Seed 24000189 passes | Handlers that normalize differently are outside P8. For restatements it is right, and [the bug is partly open](bug-host-ahead-of-restatement.md) |
 
 Together they gave 14 violations of P8, before witnesses repaired a standby. The other 27 violations were of the resets: 26 needed a second command, and in
-seed 65718 a price went back after a reset and a wipe of the only publisher. That seed also fails with today's checks, and is untraced.
+seed 65718 a price went back after a reset and a wipe of the only publisher. That was a fault of the checker, and is listed below.
 
 ## Open
 
@@ -162,6 +162,14 @@ knows only the stream's mark, which trails the data, and no exchange gives a lin
 | A clean failover has no feed loss (50571082, 52140448) | It could begin while the simulation itself withheld a reused session's updates from the standby | It waits for the next message that is delivered |
 | P5 after a reset (60515896) | It counted from the reset, although the publisher ran and the feed had no update for 500 ms | From the first update after the reset |
 | The operator resets for a host in another run (70132519) | Not if that run had only messages without updates | Also if the host is ahead of the feed |
+| A reset that the reader's host followed (65718, 910033901) | It counted only if the host was then wiped. Here the reader was paused, and the only publisher was wiped, so the next epoch no longer named the reset. The reader went from the wrong session to the true one | It counts at the reader's next snapshot of that segment, and is used up by it |
+| The runs that explain a reader's state (910076647) | A state that ends with a feed gap belonged to the runs that had reached its position by then. It has no valid field, and the reader got a later run's next update, correctly | It belongs to every run with that session start, as an empty state does |
+| The record of epochs (910054775, 910079799) | It missed the first of two reclaims in one pass, and the checker threw `map::at` | A continuation of an unrecorded epoch records that one |
+| The second failure of a clean failover (910068724) | It could hit the first publisher, which had started an epoch just before its crash. The simulator crashed | It waits for a successor that runs |
+| A publisher has every field since the last stated loss (910053278, 910033274, 910093853) | Also one that had passed that sequence when it learned of another handler's loss. Its table gets the gap there, and the stating handler's table had been lost | From its position when its segment first showed the loss. The stating handler still counts from the loss |
+| A publisher has the whole run (910069281) | Also if its handler had stated a loss before any session, which is a feed gap at the start of the first | Not the initial values |
+| The lowest item of a run (910000175, 910053329) | A new process's replay counted as voided by a reset that preceded the process. The simulation then withheld every later item, and its operator blamed the clock | An item that the publisher accepted counts |
+| A reader's wall clock (2653, 80797 and 5 more) | Simulated readers had none, which turned off the rule that a reset since the attachment voids any state | They have their host's |
 
 ## Replaced tests
 

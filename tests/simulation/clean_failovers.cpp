@@ -103,7 +103,9 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
     is_standby_ready = is_standby_ready && !has_differing_standby(world);
     world.step();
     const auto [last_epoch, last_host_index] = *world.truth.epoch_hosts.rbegin();
-    if (last_epoch > epoch && std::exchange(fails_again, false)) {
+    // The first publisher can have started that epoch just before its crash.
+    if (last_epoch > epoch && world.hosts[last_host_index]->get_publisher() != nullptr &&
+        std::exchange(fails_again, false)) {
       lose_last_datagrams(world, last_host_index);
       end_epoch(world, last_host_index, 0);
       start_ns = world.now_ns;

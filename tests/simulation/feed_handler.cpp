@@ -76,11 +76,7 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
   if (has_kind(FaultKind::kUnsequencedFeed)) delivered.feed_time_ns = kNoFeedTime;
   const FeedBatch batch = make_batch(delivered, now_ns);
   const bool is_voided = context_.host.get_local_time_ns(item.arrival_ns) < reset_ns_;
-  if (item.is_true && !item.is_heartbeat() && !is_voided &&
-      item.session_start_ns < context_.host.get_wall_time_ns() + kSecondNs) {
-    FeedItem& lowest = lowest_items_.try_emplace(item.run_index, item).first->second;
-    if (item.first_sequence < lowest.first_sequence) lowest = item;
-  }
+  if (!is_voided && item.session_start_ns < context_.host.get_wall_time_ns() + kSecondNs) record_lowest_item(item);
   // The publisher learns an item's delay only when the arbiter releases it.
   const bool is_held = arbiter_ && (!progress_.contains(item.run_index) || now_ns < hold_end_ns_ ||
                                     item.first_sequence > progress_.at(item.run_index).end_sequence);
@@ -99,11 +95,22 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
       return entry.first == item.run_index && entry.second.first_sequence == item.first_sequence;
     });
   } else {
+    const FeedAdmission& admission = context_.host.get_publisher()->get_admission();
+    const FeedPosition end{static_cast<std::uint64_t>(item.session_start_ns), item.end_sequence};
+    const bool is_new = admission.get_position() != end;
     publish_item(item, batch);
+    // A reset that preceded the process voids none of its items.
+    if (is_voided && is_new && admission.get_position() == end) record_lowest_item(item);
   }
   if (const bool is_clock_reset = follow_clock_reset(); follow_reset() || is_clock_reset)
     context_.truth.ages.record_delivery(context_.host_index, delivered, context_.host.get_wall_error_ns(), now_ns);
   return true;
+}
+
+void FeedHandler::record_lowest_item(const FeedItem& item) {
+  if (!item.is_true || item.is_heartbeat()) return;
+  FeedItem& lowest = lowest_items_.try_emplace(item.run_index, item).first->second;
+  if (item.first_sequence < lowest.first_sequence) lowest = item;
 }
 
 void FeedHandler::record_progress(const FeedItem& item) {
@@ -125,7 +132,8 @@ void FeedHandler::record_progress(const FeedItem& item) {
   Progress& progress = progress_[item.run_index];
   if (item.end_sequence <= progress.end_sequence) return;
   // A publisher cannot know that a jump at the start of a run skipped no update.
-  if (item.first_sequence != progress.end_sequence) {
+  const bool follows_loss = std::exchange(has_loss_before_session_, false);
+  if (item.first_sequence != progress.end_sequence || follows_loss) {
     progress.first_contiguous_index = std::max<std::uint64_t>(item.begin_index, 1);
     progress.restatement.reset();
   }
@@ -240,6 +248,7 @@ void FeedHandler::publish_messages(const FeedItem& item, const FeedBatch& batch)
 void FeedHandler::state_loss() {
   if (planted_bug_ == PlantedBug::kUnreportedLoss) return;
   loss_position_ = context_.host.get_publisher()->get_admission().get_position();
+  has_loss_before_session_ = loss_position_.session_id == 0;
   context_.truth.stated_losses.push_back(loss_position_);
   context_.host.report_feed_loss();
 }

@@ -66,6 +66,7 @@ class FeedHandler {
   void record_empty_runs(FeedItem item, std::int64_t now_ns);
   bool follow_reset();        // True if there was one.
   bool follow_clock_reset();  // True if its publisher has just learned of one.
+  void record_lowest_item(const FeedItem& item);
   void record_progress(const FeedItem& item);
   void publish_item(const FeedItem& item, const FeedBatch& batch);
   void publish_messages(const FeedItem& item, const FeedBatch& batch);
@@ -91,6 +92,7 @@ class FeedHandler {
   std::int64_t reset_ns_ = 0;
   std::int64_t last_poll_ns_ = 0;
   FeedPosition loss_position_;
+  bool has_loss_before_session_ = false;  // It is a feed gap at the start of the first one.
   bool is_withholding_ = false;
   std::optional<LineArbiter> arbiter_;
   std::vector<Update> updates_;

@@ -33,6 +33,9 @@ class Host::Provider final : public SegmentProvider {
     on_new_segment_();
     return SegmentView(get_bytes(*mapped_));
   }
+  [[nodiscard]] std::uint64_t get_wall_time_ms() const noexcept override {
+    return to_epoch_time_ms(host_.get_wall_time_ns());
+  }
 
  private:
   const Host& host_;

@@ -153,6 +153,17 @@ void ReaderChecker::set_feed_position(const FeedPosition& position) {
   session_id_ = position.session_id;
   candidates_ = truth_.feed.find_cursors(position);
   require(!candidates_.empty(), "P1: a feed position that never existed");
+  const StreamPosition& table = host_.get_position();
+  const bool is_gap_end =
+      table.feed_gap.sequence + 1 == next_sequence_ && table.complete_from == position.next_sequence;
+  gap_end_position_ = is_gap_end ? std::optional(position) : std::nullopt;
+}
+
+void ReaderChecker::add_candidates(const FeedPosition& position) {
+  for (const Cursor& cursor : truth_.feed.find_cursors(position)) {
+    const auto next = std::ranges::lower_bound(candidates_, cursor.run_index, {}, &Cursor::run_index);
+    if (next == candidates_.end() || next->run_index != cursor.run_index) candidates_.insert(next, cursor);
+  }
 }
 
 template <typename Check>
@@ -174,12 +185,11 @@ void ReaderChecker::step(std::int64_t true_ns) {
   const std::uint64_t serial =
       host_.get_reset_time_ms() == 0 ? 0 : truth_.epochs.at(host_.get_position().epoch).reset_serial;
   if (serial != host_reset_serial_) abandoned_reset_serials_.insert(std::exchange(host_reset_serial_, serial));
-  // An empty state is the start of every run with that session start.
-  if (truth_.feed.has_reused_session() && std::ranges::count(candidates_, 0U, &Cursor::index) != 0) {
-    for (const Cursor& cursor : truth_.feed.find_cursors({session_id_, 1})) {
-      const auto next = std::ranges::lower_bound(candidates_, cursor.run_index, {}, &Cursor::run_index);
-      if (next == candidates_.end() || next->run_index != cursor.run_index) candidates_.insert(next, cursor);
-    }
+  // An empty state is the start of every run with that session start. A state that ends with a feed gap has no valid
+  // field, so it is every such run's at that position.
+  if (truth_.feed.has_reused_session()) {
+    if (std::ranges::count(candidates_, 0U, &Cursor::index) != 0) add_candidates({session_id_, 1});
+    if (gap_end_position_) add_candidates(*gap_end_position_);
   }
   check_fresh_query();  // Also while paused: this is the query that follows the pause, before any poll.
   if (true_ns < paused_until_ns || (true_ns < slow_until_ns && !random_.draw_percent(5))) return;
@@ -252,6 +262,7 @@ void ReaderChecker::skip_unsubscribed(std::uint64_t sequence) {
 
 void ReaderChecker::advance_sequence(bool is_inserted) {
   ++next_sequence_;
+  gap_end_position_.reset();
   for (Cursor& cursor : candidates_) cursor.index += is_inserted ? 0 : 1;
 }
 
@@ -259,13 +270,14 @@ void ReaderChecker::advance_sequence(bool is_inserted) {
 void ReaderChecker::note_reset(const FeedPosition& position) {
   const std::uint64_t session_id = position.session_id;
   const std::uint64_t serial = truth_.epochs.at(epoch_).reset_serial;
-  // A reset also counts if the reader's host followed it, and was wiped before the reader's next snapshot.
+  // A reset also counts if the reader's host followed it, and has lost it before the reader's next snapshot. In the
+  // same segment it precedes this snapshot, so it permits nothing later.
   const std::size_t known_count = reset_serials_.size();
   reset_serials_.insert(serial);
   const auto goes_back = [&](const Cursor& cursor) {
     return truth_.feed.is_earlier(cursor, newest_fresh_cursor_.value_or(cursor));
   };
-  if (has_new_segment_ && std::ranges::any_of(truth_.feed.find_cursors(position), goes_back))
+  if (!has_new_segment_ || std::ranges::any_of(truth_.feed.find_cursors(position), goes_back))
     reset_serials_.merge(abandoned_reset_serials_);
   const bool is_reset = reset_serials_.size() != known_count;
   if (!is_reset && (session_id == session_id_ || !is_private_session(session_id))) return;

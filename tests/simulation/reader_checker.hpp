@@ -64,6 +64,7 @@ class ReaderChecker {
   [[nodiscard]] bool is_at_symbol_change() const;
 
   void set_feed_position(const FeedPosition& position);
+  void add_candidates(const FeedPosition& position);
   // Calls check(cursor) for each candidate, and drops those for which it throws, except for the last one.
   template <typename Check>
   void check_candidates(const Check& check);
@@ -111,7 +112,8 @@ class ReaderChecker {
   Epoch epoch_;
   std::uint64_t next_sequence_ = 0;
   std::uint64_t session_id_ = 0;
-  std::vector<Cursor> candidates_;  // Those that explain every event since the last snapshot or feed gap.
+  std::vector<Cursor> candidates_;                // Those that explain every event since the last snapshot or feed gap.
+  std::optional<FeedPosition> gap_end_position_;  // Set while its last sequence is a feed gap.
   bool is_live_ = false;
   // These start again when the operator resets the feed.
   std::uint64_t host_reset_serial_ = 0;

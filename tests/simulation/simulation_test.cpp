@@ -93,6 +93,17 @@ INSTANTIATE_TEST_SUITE_P(ReusedSessionStart, ElectionSeeds,
                                                             {"MirrorWaitsForTheFirstMark", 100'692'436}}),
                          [](const auto& test) { return std::string(test.param.name); });
 
+INSTANTIATE_TEST_SUITE_P(CheckerFaults, ElectionSeeds,
+                         testing::ValuesIn<RegressionSeed>({{"ReaderPausedThroughALostReset", 910'033'901},
+                                                            {"LaterRunAfterAFeedGap", 910'076'647},
+                                                            {"TwoReclaimsInOnePass", 910'079'799},
+                                                            {"EpochJustBeforeTheFirstCrash", 910'068'724},
+                                                            {"LossThatAPublisherLearnsOfLate", 910'053'278},
+                                                            {"LossBeforeTheFirstSession", 910'069'281},
+                                                            {"ReplayAfterAResetThatPrecededTheProcess", 910'000'175},
+                                                            {"ReaderWithAStateFromTheFuture", 2653}}),
+                         [](const auto& test) { return std::string(test.param.name); });
+
 TEST(Simulation, LateStreamThatEndsAtAStandbysFirstMessageIsNotContinued) {
   using enum FaultKind;
   EXPECT_EQ(run_simulation(70'002'969, {kUdpFeed, kNoRefresh, kRareHeartbeats, kLateFeed, kTwoLines, kEarlierSession,
@@ -116,8 +127,8 @@ TEST(Simulation, OneCommandEndsAWrongSessionAndAClockStep) {
 
 TEST(Simulation, OpenSeedsKeepEveryPromise) {
   test_support::expect_failure("open-simulation-seeds", [] {
-    for (const std::uint64_t seed : std::initializer_list<std::uint64_t>{65'718, 90'223, 90'916, 1'799'531'198'293,
-                                                                         91'317, 90'911, 2653, 80'797}) {
+    for (const std::uint64_t seed : {90'911, 91'317, 910'084'425, 910'086'712, 910'094'138, 910'003'418, 910'035'475,
+                                     910'067'639, 910'029'854, 910'082'166}) {
       FaultKinds kinds = draw_fault_kinds(seed);
       if (seed == 91'317 || seed == 90'911) kinds.insert(FaultKind::kReportedLosses);
       EXPECT_EQ(run_simulation(seed, kinds).violation, "") << "seed=" << seed;

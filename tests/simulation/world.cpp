@@ -94,6 +94,9 @@ void World::step_host(std::uint32_t host_index) {
       host.get_publisher() != nullptr && host.get_publisher()->get_readiness() == StandbyReadiness::kFeedDiffers) {
     truth.differing_ends[host_index] = {feed.get_run_index(), feed.get_run().get_size()};
   }
+  const FeedPosition loss{host.get_position().feed_session_id, host.get_position().loss_sequence};
+  if (host.get_publisher() != nullptr && truth.known_losses[host_index].loss != loss)
+    truth.known_losses[host_index] = {loss, host.get_publisher()->get_admission().get_position()};
   const ReaderChecker& reader = *readers[std::size_t{host_index} * kReadersPerHost];
   std::optional<std::uint32_t> active_index;
   if (reader.is_live() && host.can_publish()) active_index = truth.epoch_hosts.at(reader.get_epoch());
@@ -103,8 +106,17 @@ void World::step_host(std::uint32_t host_index) {
 }
 
 void World::record_epoch(std::uint32_t host_index, const StreamState& state) {
-  if (!truth.epoch_hosts.emplace(state.epoch, host_index).second) throw std::runtime_error("P1: an epoch was reused");
   const Continuation& continuation = state.epoch_start.continuations[0];
+  // One pass can reclaim the stream twice. Every epoch of another host has been recorded.
+  if (state.epoch_start.is_continuation() && !truth.epoch_hosts.contains(continuation.previous_epoch)) {
+    StreamState previous = state;
+    previous.epoch = continuation.previous_epoch;
+    previous.next_sequence = continuation.first_sequence;
+    std::shift_left(previous.epoch_start.continuations.begin(), previous.epoch_start.continuations.end(), 1);
+    previous.epoch_start.continuations.back() = {};
+    record_epoch(host_index, previous);
+  }
+  if (!truth.epoch_hosts.emplace(state.epoch, host_index).second) throw std::runtime_error("P1: an epoch was reused");
   truth.epochs[state.epoch].reset_serial = truth.reset_serials[state.times.reset_ms];
   truth.epochs[state.epoch].takeover_end_sequence = state.epoch_start.is_continuation() ? state.next_sequence : 0;
   truth.epochs[state.epoch].has_feed_gap = state.complete_from != 0;

@@ -1,0 +1,49 @@
+// A reader whose state a wall clock in the future has dated outlives every segment.
+
+#include "simulation/scripted_cluster_fixture.hpp"
+#include "support/expected_failure.hpp"
+
+namespace furlong::simulation {
+namespace {
+
+class FutureState : public ScriptedClusterFixture {
+ protected:
+  static constexpr std::int64_t kHourMs = 3'600'000;
+
+  void SetUp() override {
+    open_session();
+    hosts_[kPrimary]->wall_offset_ms = kHourMs;
+    reset_feed(101);
+    hosts_[kPrimary]->wall_offset_ms = 0;
+    ASSERT_EQ(get_fresh_bid(), 101);
+  }
+  void reset_feed(std::int64_t bid_price) {
+    hosts_[kPrimary]->reset_feed();
+    for (int count = 0; count < 1000; ++count, run_for(kMillisecondNs)) send_message(make_opening(bid_price));
+  }
+  void wipe_hosts() {
+    for (const auto& host : hosts_) {
+      host->crash_writer(now_ns_ + 200 * kMillisecondNs);
+      host->crash_server(now_ns_ + 200 * kMillisecondNs);
+      host->wipe_segment();
+    }
+    send_updates_for(kSecondNs, make_bid(101));
+  }
+};
+
+TEST_F(FutureState, IsVoidedByOneReset) {
+  wipe_hosts();
+  reset_feed(102);
+  EXPECT_EQ(get_fresh_bid(), 102);
+}
+
+TEST_F(FutureState, IsVoidedByOneResetIfTheReadersClockWasAheadAtItsAttachment) {
+  hosts_.back()->wall_offset_ms = kHourMs;
+  wipe_hosts();
+  hosts_.back()->wall_offset_ms = 0;
+  reset_feed(102);
+  test_support::expect_failure("reader-attached-in-the-future", [&] { EXPECT_EQ(get_fresh_bid(), 102); });
+}
+
+}  // namespace
+}  // namespace furlong::simulation
