@@ -23,9 +23,22 @@ and `unjustified_blind` in the three of 0b37dc1.
 92961f6 has the default timeout of 20 ms, a mirror that the active publisher sends, and checksums that only writers and servers verify. 0b37dc1 adds
 [verified reads and the writer's private table](bug-damaged-segment.md), and [the log of each change](bug-unresumable-crash-points.md).
 
-## Not explained
+## Where the time goes
 
-On a second machine, single runs of `full-scale` took 652 ms at d6c64b8, 433 at 1fa1808, 372 at 86799ac, 489 at b4fd4b7, and 639 and 498 at 706e136. So no one commit
-caused the seconds above. The guess is that more time for each update takes 58 receivers and 1,200 readers past the first machine's capacity, as
-[20 cores do](full-scale.md#on-20-cores). The same would slow the replay of a takeover's backlog at 10M/s. Neither was profiled, and nor were the tails of
-18 and 23 ms in `deployed`; the second machine had 0.2 to 3.4 ms in four runs. A fault of logic is not excluded.
+A writer takes about twice as long for each update. A profile of 7 hosts and 100 readers on 4 cores at 2M updates/s, and a loop over 8 writers on one core,
+both on a busy machine, gave:
+
+| Part | 95b4f1a | 3436eaf |
+|---|---|---|
+| Receivers and publisher: the table, ms of CPU time | 408 | 1,127 |
+| Receivers: the ring | 568 | 903 |
+| Readers: copying and verifying slots | 366 | 641 |
+| The loop, ns for each update, least of 15 | 10 to 15 | 20 to 28 |
+
+Leaving out one part at a time saved about 3.5 ns for the slot's checksum, 2.5 for the change log and 2 for the private table, which is within the noise.
+The profile showed no loop or repeated work. In a burst of `full-scale` the 58 receivers of 0.3.0 alone [needed 24 of the 27 shared cores](full-scale.md#where-the-time-goes),
+so this takes that scenario past the first machine's capacity. On a second machine, single runs took 372 to 652 ms at five commits between the two candidates.
+
+Tried, without a measurable gain, and not kept: the entry's checksum in its first cache line, logging only a quote's part of an entry, and a vector checksum of the slot.
+
+The tails of 18 and 23 ms in `deployed` are not explained; the second machine had 0.2 to 3.4 ms in four runs. [A needless repair](bug-needless-repair.md) could stall a writer, but for less.

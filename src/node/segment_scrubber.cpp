@@ -14,6 +14,16 @@ constexpr std::uint64_t kMaxChecksPerTable = 32;
 constexpr int kMaxAttemptCount = 3;  // A failure can also be a race with the writer.
 constexpr std::int64_t kLogIntervalNs = 10 * kSecondNs;
 
+// Everything but the entries.
+bool has_intact_metadata(const SegmentView& view) noexcept {
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    if (view.has_intact_geometry() && view.has_intact_header() && view.has_same_symbols_since(UINT64_MAX) &&
+        view.has_intact_table(0, 0))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void SegmentScrubber::check_segment(const SegmentView& view) {
@@ -23,20 +33,23 @@ void SegmentScrubber::check_segment(const SegmentView& view) {
         "repaired the damaged segment; check this host's memory, and what else writes to the file: part_count={}",
         repaired_part_count_.exchange(0));
   }
-  if (!verify_next_part(view)) is_repair_due_ = true;
-}
-
-bool SegmentScrubber::verify_next_part(const SegmentView& view) noexcept {
+  if (is_repair_due()) return;
   const std::optional<StreamState> head = read_head_with_retries(view);
-  if (!head || !view.has_intact_geometry()) return false;
+  if (!head || !has_intact_metadata(view)) return suspect_id_.store(kAnyPart);
   const std::uint64_t first_id = next_id_ < head->instrument_count ? next_id_ : 0;
   next_id_ = first_id + std::max(kMinEntriesPerCheck, head->instrument_count / kMaxChecksPerTable);
-  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    if (view.has_intact_header() && view.has_same_symbols_since(UINT64_MAX) &&
-        view.has_intact_table(first_id, next_id_))
-      return true;
+  if (const auto instrument_id = view.find_unreadable_entry(first_id, std::min(next_id_, head->instrument_count))) {
+    next_id_ = *instrument_id + 1;
+    suspect_id_ = *instrument_id;
   }
-  return false;
+}
+
+// The monitor often preempts the writer inside an entry. A repair reads the whole table, which takes milliseconds.
+void SegmentScrubber::repair_segment(SegmentWriter& writer) noexcept {
+  const std::uint64_t suspect_id = suspect_id_;
+  if (suspect_id == kAnyPart || writer.find_unreadable_entry(suspect_id, suspect_id + 1))
+    repaired_part_count_ += writer.repair_segment();
+  suspect_id_ = kNoPart;
 }
 
 }  // namespace furlong

@@ -13,16 +13,15 @@ class SegmentScrubber {
   // Verifies the header and the next part of the table, and logs earlier repairs.
   void check_segment(const SegmentView& view);
 
-  [[nodiscard]] bool is_repair_due() const noexcept { return is_repair_due_.load(std::memory_order_relaxed); }
-  void repair_segment(SegmentWriter& writer) noexcept {
-    repaired_part_count_ += writer.repair_segment();
-    is_repair_due_ = false;
-  }
+  [[nodiscard]] bool is_repair_due() const noexcept { return suspect_id_.load(std::memory_order_relaxed) != kNoPart; }
+  // Does nothing if the suspect entry turns out to be intact.
+  void repair_segment(SegmentWriter& writer) noexcept;
 
  private:
-  [[nodiscard]] bool verify_next_part(const SegmentView& view) noexcept;
+  static constexpr std::uint64_t kNoPart = UINT64_MAX;
+  static constexpr std::uint64_t kAnyPart = kNoPart - 1;
 
-  std::atomic<bool> is_repair_due_ = false;
+  std::atomic<std::uint64_t> suspect_id_ = kNoPart;     // An instrument id, or one of the two above.
   std::atomic<std::uint64_t> repaired_part_count_ = 0;  // Not logged yet.
   std::uint64_t next_id_ = 0;
   std::int64_t next_log_time_ns_ = 0;

@@ -110,11 +110,17 @@ bool SegmentView::has_intact_table(std::uint64_t first_id, std::uint64_t end_id)
       !visit_former_symbols(*checkpoint, [](const FormerSymbol&) {})) {
     return false;
   }
+  return !find_unreadable_entry(first_id, std::min(end_id, checkpoint->instrument_count)) &&
+         validate_read(header_->generation, generation);
+}
+
+std::optional<std::uint32_t> SegmentView::find_unreadable_entry(std::uint64_t first_id,
+                                                                std::uint64_t end_id) const noexcept {
   InstrumentState state;
-  for (std::uint64_t index = first_id; index < std::min(end_id, checkpoint->instrument_count); ++index) {
-    if (!read_entry(static_cast<std::uint32_t>(index), state)) return false;
+  for (std::uint64_t index = first_id; index < std::min<std::uint64_t>(end_id, geometry_.max_instruments); ++index) {
+    if (!read_entry(static_cast<std::uint32_t>(index), state)) return index;
   }
-  return validate_read(header_->generation, generation);
+  return std::nullopt;
 }
 
 // Subtracts the steps up to the next known position, which is a feed gap or the end of the ring.

@@ -126,6 +126,9 @@ class SegmentView : public SegmentLayout {
   // Whether the former symbols, and the checkpoint's entries from first_id to below end_id, match their checksums.
   // False without a table.
   [[nodiscard]] bool has_intact_table(std::uint64_t first_id = 0, std::uint64_t end_id = UINT64_MAX) const noexcept;
+  // The first entry in that range that is damaged, or in which the writer is descheduled.
+  [[nodiscard]] std::optional<std::uint32_t> find_unreadable_entry(std::uint64_t first_id,
+                                                                   std::uint64_t end_id) const noexcept;
 
   // For a sink's begin(). True only if, from `position` to the checkpoint, ids were only added and none changed its
   // symbol.

@@ -92,6 +92,20 @@ TEST(DbnMerge, SecondConsolidatedBookGetsASuffix) {
   EXPECT_EQ(state.at("1").quote.bid_price, 1);
 }
 
+TEST(DbnMerge, ConsolidatedTradesOfEveryVenueBelongToTheOneBook) {
+  for (const std::uint8_t record_type : {0xB1, 0xC2}) {
+    DbnBuilder builder(3, {});
+    for (const std::uint16_t publisher_id : {22, 30, 35}) {
+      builder.add_book(1, publisher_id == 30 ? 'A' : 'T', {5, 10}, {publisher_id, 99});
+      builder.put_publisher(publisher_id).put_value(1, record_type);
+    }
+    const MarketState state = merge_files({std::string(builder.get_bytes()).replace(8, 11, "OPRA.PILLAR")});
+    ASSERT_THAT(state, ElementsAre(Key("1")));
+    EXPECT_EQ(state.at("1").quote.bid_price, 35);
+    EXPECT_EQ(state.at("1").volume, 20U);
+  }
+}
+
 TEST(DbnMerge, TradesBeforeAVenuesFirstBookMoveToItsSymbol) {
   DbnBuilder builder(3, {});
   builder.add_trade(1, {1, 1}).add_trade(1, {2, 5000}).put_publisher(40);

@@ -163,6 +163,9 @@ class DbnTrace final : public BufferedTrace {
       source_->bindings.clear();
     }
     header_ = reader.get_header();
+    publisher_id_ = has_consolidated_type()
+                        ? find_consolidated_publisher(reader.get_metadata().dataset, header_.publisher_id)
+                        : header_.publisher_id;
     if (header_.event_time_ns < 0) header_.event_time_ns = receive_time_ns_;
     binding_count_ = 1;  // get_binding raises it.
     for (binding_index_ = 0; binding_index_ < binding_count_; ++binding_index_) convert_record(reader);
@@ -218,7 +221,7 @@ class DbnTrace final : public BufferedTrace {
     // A venue that only reports trades has an empty book in every record.
     const bool has_prices = quote.bid_price != kNoPrice || quote.ask_price != kNoPrice;
     const std::uint32_t id = resolve_id(has_prices ? Content::kBook : Content::kOther);
-    if (has_prices || (has_book && !get_binding().contract->has_foreign_book(header_.publisher_id))) {
+    if (has_prices || (has_book && !get_binding().contract->has_foreign_book(publisher_id_))) {
       const bool is_bad_book = (tick.flags & TickRecord::kBadBookFlag) != 0;
       if (header_.type == DbnRecordType::kMbp10 && user_kind_count_ != 0) decode_levels(id, is_bad_book);
       Update update = make_quote(id, header_.event_time_ns, is_bad_book ? kEmptyQuote : quote);
@@ -229,7 +232,7 @@ class DbnTrace final : public BufferedTrace {
       Update update = make_trade(id, header_.event_time_ns, {tick.price, convert_size(tick.size)},
                                  {0, convert_side(tick.side), header_.publisher_id});
       update.flags = last_flags;
-      get_binding().contract->record_update(header_.publisher_id, update, gap_count_);
+      get_binding().contract->record_update(publisher_id_, update, gap_count_);
       emit_update(receive_time_ns_, update);
     }
   }
@@ -290,7 +293,7 @@ class DbnTrace final : public BufferedTrace {
   }
 
   void emit_user_value(const Update& update) {
-    get_binding().contract->record_update(header_.publisher_id, update, gap_count_);
+    get_binding().contract->record_update(publisher_id_, update, gap_count_);
     emit_update(receive_time_ns_, update);
   }
 
@@ -304,9 +307,9 @@ class DbnTrace final : public BufferedTrace {
     if (!status) return;
     const Binding& binding = get_binding();
     const Update update = make_status(id, header_.event_time_ns, *status);
-    binding.contract->record_update(header_.publisher_id, update, gap_count_);
+    binding.contract->record_update(publisher_id_, update, gap_count_);
     emit_update(receive_time_ns_, update);
-    if (binding.contract->shares_status(header_.publisher_id))
+    if (binding.contract->shares_status(publisher_id_))
       emit_update(receive_time_ns_, make_status(define_symbol(binding.plain_symbol), header_.event_time_ns, *status));
   }
 
@@ -340,7 +343,8 @@ class DbnTrace final : public BufferedTrace {
   std::uint32_t resolve_id(Content content) {
     const Binding& binding = get_binding();
     DbnContract& contract = *binding.contract;
-    const bool is_plain = contract.route_record(header_.publisher_id, is_consolidated(), content, gap_count_);
+    const bool is_consolidated = has_consolidated_type() || is_consolidated_publisher(publisher_id_);
+    const bool is_plain = contract.route_record(publisher_id_, is_consolidated, content, gap_count_);
     for (auto& [publisher_id, update] : contract.take_corrections()) {
       update.instrument_id = define_symbol(contract.make_symbol(publisher_id));
       books_.erase(update.instrument_id);  // Its next record states every level.
@@ -368,14 +372,13 @@ class DbnTrace final : public BufferedTrace {
 
   const Binding& get_binding() {
     const std::int64_t day = receive_time_ns_ / kDayNs;
-    BindingSet& set = source_->bindings[std::uint64_t{header_.publisher_id} << 32U | header_.instrument_id];
+    BindingSet& set = source_->bindings[std::uint64_t{publisher_id_} << 32U | header_.instrument_id];
     if (set.day != day || set.naming_count != naming_count_) {
       set = {{}, day, naming_count_};
       for (const std::string& name : find_names(day)) {
         DbnContract& contract = router_.get_contract(name, header_.instrument_id);
         if (!Symbol::parse(name)) warn_of_numeric_symbol("a name of more than 24 bytes");
-        set.bindings.push_back(
-            {&contract, contract.make_symbol(std::nullopt), contract.make_symbol(header_.publisher_id)});
+        set.bindings.push_back({&contract, contract.make_symbol(std::nullopt), contract.make_symbol(publisher_id_)});
       }
       source_->has_usable_record = true;
     }
@@ -401,9 +404,8 @@ class DbnTrace final : public BufferedTrace {
     return is_mapped_anew ? metadata.find_symbols(header_.instrument_id, day) : std::vector{named->second.symbol};
   }
 
-  bool is_consolidated() const {
-    return (header_.type >= DbnRecordType::kConsolidatedMbp1 && header_.type <= DbnRecordType::kConsolidatedTbbo) ||
-           is_consolidated_publisher(header_.publisher_id);
+  bool has_consolidated_type() const {
+    return header_.type >= DbnRecordType::kConsolidatedMbp1 && header_.type <= DbnRecordType::kConsolidatedTbbo;
   }
 
   void warn_of_numeric_symbol(std::string_view cause) {
@@ -441,6 +443,7 @@ class DbnTrace final : public BufferedTrace {
   std::size_t binding_index_ = 0;
   std::size_t binding_count_ = 0;
   DbnRecordHeader header_{};
+  std::uint16_t publisher_id_ = 0;  // Whose book it belongs to. A consolidated trade's header names the trade's venue.
   std::int64_t receive_time_ns_ = 0;
 };
 

@@ -6,6 +6,24 @@
 #include <array>
 
 namespace furlong {
+namespace {
+
+struct ConsolidatedPublisher {
+  std::uint16_t id;
+  std::string_view dataset;
+};
+constexpr auto kConsolidatedPublishers = std::to_array<ConsolidatedPublisher>({{30, "OPRA.PILLAR"},
+                                                                               {59, "DBEQ.BASIC"},
+                                                                               {60, "EQUS.PLUS"},
+                                                                               {90, "EQUS.SUMMARY"},
+                                                                               {93, "XNAS.BASIC"},
+                                                                               {94, "EQUS.ALL"},
+                                                                               {95, "EQUS.MINI"},
+                                                                               {96, "XNYS.TRADES"},
+                                                                               {134, "EQUS.SIP"},
+                                                                               {135, "EQUS.SIP"}});
+
+}  // namespace
 
 bool DbnContract::route_record(std::uint16_t publisher_id, bool is_consolidated, Content content,
                                std::uint64_t gap_count) {
@@ -104,8 +122,13 @@ DbnContract& DbnSymbolRouter::get_contract(const std::string& name, std::uint32_
 }
 
 bool is_consolidated_publisher(std::uint16_t publisher_id) noexcept {
-  constexpr std::array<std::uint16_t, 10> kIds{30, 59, 60, 90, 93, 94, 95, 96, 134, 135};
-  return std::ranges::binary_search(kIds, publisher_id);
+  return std::ranges::count(kConsolidatedPublishers, publisher_id, &ConsolidatedPublisher::id) != 0;
+}
+
+std::uint16_t find_consolidated_publisher(std::string_view dataset, std::uint16_t publisher_id) noexcept {
+  const auto* const publisher = std::ranges::find(kConsolidatedPublishers, dataset, &ConsolidatedPublisher::dataset);
+  if (publisher != kConsolidatedPublishers.end()) return publisher->id;
+  return is_consolidated_publisher(publisher_id) ? publisher_id : 0;
 }
 
 }  // namespace furlong

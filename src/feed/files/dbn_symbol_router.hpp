@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <unordered_map>
 #include <utility>
 #include <vector>
@@ -82,5 +83,7 @@ class DbnSymbolRouter {
 
 // True for the publishers that stand for all venues of a dataset, such as OPRA.PILLAR.OPRA.
 [[nodiscard]] bool is_consolidated_publisher(std::uint16_t publisher_id) noexcept;
+// The publisher of a consolidated record's book, given the publisher_id in its header. 0 if neither argument is known.
+[[nodiscard]] std::uint16_t find_consolidated_publisher(std::string_view dataset, std::uint16_t publisher_id) noexcept;
 
 }  // namespace furlong
