@@ -12,13 +12,14 @@ third file spans that time, the merge is refused. `convert` marks a whole state 
 the whole table at any contradicting refresh, which gave other files' symbols a wrong volume; now only the contradicted file's symbols lose their
 values.
 
-A whole state also has the source time of each quote, trade and user value, so one that changed and changed back is a contradiction too.
+A whole state also has the source time of each quote, trade and user value, so one that changed and changed back is a contradiction too. `MarketTable` also
+keeps the time of each status, so the same holds for the statuses of a range, and of a recorder's later parts.
 
-**Cost.** A merge keeps a table of the state; not measured. **Still undetected:** a downtime in which nothing happened but a status that changed back, because
-the state has no time of its status; and a lost symbol if either opening state is empty or from release 0.3. CSV does not record the downtime itself.
+**Cost.** A merge keeps a table of the state; not measured. **Still undetected:** a recorder's downtime in which nothing happened but a status that changed back, because
+the segment, from which it starts, has no time of a status, and `InstrumentState` has no room for one; and a lost symbol if either opening state is empty or from release 0.3. CSV does not record the downtime itself.
 
 **Test.** `CsvIntegrity.OpeningStateThatContradictsTheEarlierFileIsAGap`, `HoleBetweenRangesIsAGapAlsoIfAValueChangedBack`,
-`GapInvalidatesOnlyTheSymbolsOfTheContradictedFile` and
+`AmbiguousInput.HoleBetweenCsvRangesWithOnlyAStatusThatChangedBack`, `GapInvalidatesOnlyTheSymbolsOfTheContradictedFile` and
 `SplitAtARefreshRowIsNoGap`, seen to fail without the fix. Each script exits with 0 in 5 of 5 runs, and with `--control`.
 
 **Open.** The remaining case above has an expected failure in `tests/feed/ambiguous_input_test.cpp`.

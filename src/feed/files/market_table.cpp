@@ -39,6 +39,7 @@ void MarketTable::apply_special(const Update& entry) {
     is_live_ = entry.kind == kLiveMarker;
   } else if (entry.kind == kSnapshotBeginMarker) {
     states_.clear();
+    status_times_ns_.clear();
     directory_.synchronize(0, [](std::uint32_t) { return Symbol{}; });
     feed_gap_ = {};
     directory_.clear_former_symbols();
@@ -58,13 +59,22 @@ void MarketTable::apply_special(const Update& entry) {
   }
 }
 
+void MarketTable::add_id(std::uint32_t instrument_id) {
+  if (instrument_id < states_.size()) return;
+  states_.resize(instrument_id + 1);
+  status_times_ns_.resize(states_.size(), INT64_MIN);
+}
+
 Update MarketTable::apply_update(const Update& entry) {
   ++entry_count_;
-  if (entry.instrument_id >= states_.size()) states_.resize(entry.instrument_id + 1);
+  add_id(entry.instrument_id);
   const auto [update, ended_id] =
       directory_.resolve_update(entry, entry_count_, [&](std::uint32_t id) { return states_[id]; });
   if (detail::is_placeholder(update)) return update;
   if (ended_id != SymbolDirectory::kNoId) states_[ended_id] = {};
+  if (update.kind == UpdateKind::kStatus) status_times_ns_[update.instrument_id] = update.source_time_ns;
+  if (update.kind == UpdateKind::kDefinition && update.symbol != states_[update.instrument_id].symbol)
+    status_times_ns_[update.instrument_id] = INT64_MIN;
   detail::apply_update(states_[update.instrument_id], update, entry_count_, feed_gap_);
   user_values_.apply_update(update.instrument_id, update);
   return update;
@@ -77,8 +87,12 @@ InstrumentState MarketTable::get_state(std::uint32_t instrument_id) const noexce
   return state;
 }
 
+std::int64_t MarketTable::get_status_time_ns(std::uint32_t instrument_id) const noexcept {
+  return std::max(status_times_ns_[instrument_id], states_[instrument_id].quote_time_ns);
+}
+
 void MarketTable::set_state(std::uint32_t instrument_id, const InstrumentState& state) {
-  if (instrument_id >= states_.size()) states_.resize(instrument_id + 1);
+  add_id(instrument_id);
   states_[instrument_id] = state;
   states_[instrument_id].sequence = entry_count_;
 }
@@ -90,7 +104,15 @@ void MarketTable::set_positions(const ReaderPosition& position, const FeedPositi
 }
 
 void MarketTable::emit_instrument(std::uint32_t instrument_id, const EmitFunction& emit) const {
-  restate_instrument(instrument_id, get_state(instrument_id), emit, user_values_);
+  restate_fields(instrument_id, get_state(instrument_id), emit);
+}
+
+void MarketTable::restate_fields(std::uint32_t instrument_id, const InstrumentState& state, const EmitFunction& emit) const {
+  const auto emit_with_status_time = [&](Update update) {
+    if (update.kind == UpdateKind::kStatus) update.source_time_ns = get_status_time_ns(instrument_id);
+    emit(update);
+  };
+  restate_instrument(instrument_id, state, std::ref(emit_with_status_time), user_values_);
 }
 
 void MarketTable::emit_snapshot(const EmitFunction& emit, std::optional<GapCause> gap_cause) const {
@@ -108,7 +130,7 @@ void MarketTable::emit_snapshot(const EmitFunction& emit, std::optional<GapCause
       emit(make_invalidation(id, state.quote_time_ns, invalid_fields));
       state.valid_fields &= ~kDefinitionValid;
     }
-    restate_instrument(id, state, emit, user_values_);
+    restate_fields(id, state, emit);
   }
   emit(make_snapshot_end_marker(get_feed_position(), gap_cause));
 }

@@ -39,7 +39,7 @@ class MarketTable {
  public:
   // `entry` is an update, a feed gap or a marker.
   void apply_entry(const Update& entry) {
-    if (entry.kind > UpdateKind::kStatus || entry.instrument_id >= states_.size()) [[unlikely]]
+    if (entry.kind > UpdateKind::kTrade || entry.instrument_id >= states_.size()) [[unlikely]]
       return apply_special(entry);
     detail::apply_update(states_[entry.instrument_id], entry, ++entry_count_, feed_gap_);
   }
@@ -54,10 +54,14 @@ class MarketTable {
   void prefetch_entry(const Update& entry) const noexcept {
     if (entry.instrument_id < states_.size()) __builtin_prefetch(&states_[entry.instrument_id], 1);
   }
-  void reserve_instruments(std::uint32_t instrument_count) { states_.reserve(instrument_count); }
+  void reserve_instruments(std::uint32_t instrument_count) {
+ states_.reserve(instrument_count);
+ status_times_ns_.reserve(instrument_count); }
 
   // For an id below get_instrument_count(). valid_fields accounts for feed gaps, and `sequence` is 0.
   [[nodiscard]] InstrumentState get_state(std::uint32_t instrument_id) const noexcept;
+  // The source time with which a snapshot restates the status. It is never before the status's own, if that is known.
+  [[nodiscard]] std::int64_t get_status_time_ns(std::uint32_t instrument_id) const noexcept;
   void set_state(std::uint32_t instrument_id, const InstrumentState& state);
   // Those that InstrumentState::user_kinds names.
   [[nodiscard]] const detail::UserValueTable& get_user_values() const noexcept { return user_values_; }
@@ -86,8 +90,11 @@ class MarketTable {
 
  private:
   void apply_special(const Update& entry);
+  void add_id(std::uint32_t instrument_id);
+  void restate_fields(std::uint32_t instrument_id, const InstrumentState& state, const EmitFunction& emit) const;
 
   std::vector<InstrumentState> states_;
+  std::vector<std::int64_t> status_times_ns_;  // Of the last status entry of each of states_, or INT64_MIN.
   detail::UserValueTable user_values_{0, kMaxUserKindCount};
   SymbolDirectory directory_{1U << 16U};  // More instruments only lengthen its chains.
   std::uint64_t entry_count_ = 0;         // Orders states_ and feed_gap_.

@@ -51,6 +51,10 @@ bool is_newer_than_state(const Update& refresh, std::uint32_t id, const MarketTa
   const InstrumentState state = table.get_state(id);
   if (refresh.kind == UpdateKind::kQuote)
     return state.has_valid(kQuoteValid) && refresh.source_time_ns > state.quote_time_ns;
+  if (refresh.kind == UpdateKind::kStatus) {  // Without a status of its own, an input restates the default.
+    return state.has_valid(kStatusValid) && !restates_default(refresh) &&
+           refresh.source_time_ns > table.get_status_time_ns(id);
+  }
   if (refresh.kind == UpdateKind::kTrade || refresh.kind == UpdateKind::kTradeSummary)
     return state.has_valid(kTradeValid) && refresh.source_time_ns > state.trade_time_ns;
   if (!is_user_kind(refresh.kind) || !state.has_valid(kUserValuesValid)) return false;
