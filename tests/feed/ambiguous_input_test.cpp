@@ -27,7 +27,9 @@ TEST(AmbiguousInput, HoleBetweenCsvRangesWithOnlyAStatusThatChangedBack) {
 TEST(AmbiguousInput, RecorderDowntimeWithOnlyAStatusThatChangedBack) {
   const TemporaryDirectory directory;
   MarketTable table;
-  table.set_state(0, {.valid_fields = kInitialFields, .status = TradingStatus::kTrading, .is_defined = 1, .symbol = make_symbol("A")});
+  table.set_state(
+      0,
+      {.valid_fields = kInitialFields, .status = TradingStatus::kTrading, .is_defined = 1, .symbol = make_symbol("A")});
   for (const std::int64_t time_ns : {10, 40}) {
     TraceBlock recording;
     table.emit_instrument(0, [&](const Update& entry) { recording.append(0, entry); });

@@ -107,7 +107,8 @@ void MarketTable::emit_instrument(std::uint32_t instrument_id, const EmitFunctio
   restate_fields(instrument_id, get_state(instrument_id), emit);
 }
 
-void MarketTable::restate_fields(std::uint32_t instrument_id, const InstrumentState& state, const EmitFunction& emit) const {
+void MarketTable::restate_fields(std::uint32_t instrument_id, const InstrumentState& state,
+                                 const EmitFunction& emit) const {
   const auto emit_with_status_time = [&](Update update) {
     if (update.kind == UpdateKind::kStatus) update.source_time_ns = get_status_time_ns(instrument_id);
     emit(update);

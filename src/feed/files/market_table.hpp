@@ -55,8 +55,9 @@ class MarketTable {
     if (entry.instrument_id < states_.size()) __builtin_prefetch(&states_[entry.instrument_id], 1);
   }
   void reserve_instruments(std::uint32_t instrument_count) {
- states_.reserve(instrument_count);
- status_times_ns_.reserve(instrument_count); }
+    states_.reserve(instrument_count);
+    status_times_ns_.reserve(instrument_count);
+  }
 
   // For an id below get_instrument_count(). valid_fields accounts for feed gaps, and `sequence` is 0.
   [[nodiscard]] InstrumentState get_state(std::uint32_t instrument_id) const noexcept;
