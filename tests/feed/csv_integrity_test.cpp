@@ -97,6 +97,31 @@ TEST_F(CsvIntegrity, GapInvalidatesOnlyTheSymbolsOfTheContradictedFile) {
   EXPECT_THAT(describe_valid_fields(state), testing::ContainsRegex("B valid=27 halted .* volume=507.C valid=23"));
 }
 
+TEST_F(CsvIntegrity, RangeStartsAtItsBeginAlsoWithoutARow) {
+  const std::string rows = "1,A,quote,1,,,,,,\n30,A,status,,halted,,,,,\n90,A,status,,trading,,,,,\n";
+  for (const std::int64_t end_seconds : {70, 100})
+    EXPECT_EQ(open_bytes(read_file(cut_range(rows, 60, end_seconds)), {})->get_start_time_ns(), 60 * kSecondNs);
+}
+
+TEST_F(CsvIntegrity, RangesWithoutACommonSymbolHaveNoGap) {
+  const std::string first = "0,A,quote,1,,,,,,\n15,A,quote,2,,,,,,\n70,A,quote,3,,,,,,\n";
+  const std::string second = "0,B,quote,1,,,,,,\n30,B,quote,2,,,,,,\n";
+  const TraceBlock block = decode_paths({cut_range(first, 10, 60), cut_range(second, 10, 60)});
+  EXPECT_TRUE(compute_state(block.updates).at("A").has_valid(kQuoteValid));
+  // The last range starts at the last row of the one that it continues.
+  const TraceBlock continued =
+      decode_paths({cut_range(second, 10, 31), cut_range(first, 10, 20), cut_range(second, 30)});
+  EXPECT_TRUE(compute_state(continued.updates).at("A").has_valid(kQuoteValid));
+}
+
+TEST_F(CsvIntegrity, ThirdOverlappingRangeRestoresNoOldQuote) {
+  const std::string rows =
+      "0,B,quote,1,,,,,,\n1,A,quote,1,,,,,,\n6,A,quote,6,,,,,,\n10,A,quote,10,,,,,,\n12,B,quote,2,,,,,,\n20,B,quote,3,,"
+      ",,,,\n";
+  const TraceBlock block = decode_paths({cut_range(rows, 0, 11), cut_range(rows, 5, 15), cut_range(rows, 10)});
+  EXPECT_EQ(compute_state(block.updates).at("A").quote.bid_price, 10 * kPriceScale);
+}
+
 TEST_F(CsvIntegrity, SplitAtARefreshRowIsNoGap) {
   EXPECT_TRUE(merge_rows({"1,B,trade,,,,,,1,500\n2,A,quote,1,,,,,,\n", "3,A,quote,2,,,3,,,\n4,B,trade,,,,,,1,7\n"})
                   .at("B")

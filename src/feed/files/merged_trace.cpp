@@ -161,6 +161,7 @@ class MergedTrace final : public BufferedTrace {
     for (const Update& entry : opening) {
       std::optional<std::uint32_t>& id = merged_ids.at(entry.instrument_id);
       if (entry.kind == UpdateKind::kDefinition) id = symbols_.find_id(entry.symbol);
+      if (id) previous_index = instruments_[*id].input_index;
       if (!id || !has_ended(*id)) continue;
       const bool is_contradiction = contradicts_state(entry, table_.get_state(*id));
       if (!changed_id && (is_contradiction || (is_whole_state && is_newer_than_state(entry, *id, table_))))
@@ -173,7 +174,6 @@ class MergedTrace final : public BufferedTrace {
         if (sources.has_default && sources.input_indexes.size() > 1)
           throw_opening_conflict(table_.get_state(*id).symbol);
       }
-      previous_index = instruments_[*id].input_index;
       is_restated[*id] = true;
     }
     if (changed_id) return changed_id;

@@ -130,7 +130,9 @@ bool OverlapFilter::has_gap_ahead() const noexcept {
 // The inputs with `row` ended at the time at which the current one starts.
 bool OverlapFilter::is_adjacent(const Row& row) const noexcept {
   const auto is_open = [this](std::size_t index) { return index != kNoInput && inputs_[index].is_open; };
-  return !is_open(row.run.input_index) && !is_open(row.previous_matched_input_index) &&
+  const std::size_t matched_index = row.last_matched_input_index == run_.input_index ? row.previous_matched_input_index
+                                                                                     : row.last_matched_input_index;
+  return !is_open(row.run.input_index) && !is_open(matched_index) &&
          inputs_[run_.input_index].start_time_ns == run_.time_ns;
 }
 

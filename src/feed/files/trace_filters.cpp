@@ -33,7 +33,14 @@ class RangeTrace final : public BufferedTrace {
     }
     if (!has_state) return;
     append_entry(0, make_freshness_marker(table.is_live()));
-    table.emit_snapshot([this](const Update& entry) { append_entry(0, entry); });
+    // A CSV has only source times, so the first definition carries the start. The input can have another clock.
+    const Update& next = input_.get_entry();
+    bool needs_start_time = !is_marker(next.kind);
+    table.emit_snapshot([&](Update entry) {
+      if (entry.kind == UpdateKind::kDefinition && std::exchange(needs_start_time, false))
+        entry.source_time_ns = std::min(start_time_ns_, next.source_time_ns);
+      append_entry(0, entry);
+    });
     if (table.has_former_symbols()) table_ = std::move(table);
   }
 
