@@ -1,4 +1,4 @@
-# One source time that is ahead delays an unsequenced standby's takeover (open)
+# One source time that is ahead delays an unsequenced standby's takeover
 
 **Found by** independent model-run tests: `failover/one_early_source_time_blocks_takeover.py`, in 4 of 4 runs. It is a regression of 67c8db0.
 
@@ -6,7 +6,8 @@
 
 **Cause.** The standby's progress is the maximum of its last 64 updates, so it falls behind the stream's again. A feed that is behind and advancing is awaited.
 
-**Open.** A bound on that wait was not added, because it would make [an older price](bug-slow-standby-after-restart.md) fresh more often. The standby could
-remember that its feed has had the stream's last update.
+**Fix.** The standby searches its retained feed for the stream's last event, and remembers that it has had it ([the rule](bug-slow-standby-after-restart.md)).
 
-**Test.** Expected to fail: `ParallelSessions.OneEarlySourceTimeDoesNotDelayATakeover`.
+**Cost.** The search reads up to 1M retained updates, once for each position at which the stream rests for 5 ms while the feed is behind.
+
+**Test.** `ParallelSessions.OneEarlySourceTimeDoesNotDelayATakeover`, which failed before.

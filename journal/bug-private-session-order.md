@@ -22,8 +22,8 @@ failed before the fix. The ten scripts of these symptoms each exited with 0 in a
 
 **Cause.** It waited for the stream's source time without a timeout, because a slow feed looks the same, and would deliver older values after the takeover.
 
-**Fix.** It takes over after 150 ms in which the stream is silent and its own feed has only heartbeats. `SourceTimeFloor` keeps the stream's last state, and turns each
-later update that may be older into an invalidation, until the feed has passed the stream's source time.
+**Fix.** It takes over after 150 ms in which the stream is silent and its own feed has only heartbeats. `SourceTimeFloor` keeps the stream's last state, to which
+each later update is compared until the feed has passed the stream's source time.
 
 **Test.** `ParallelSessionsWithAMissedQuote.StandbyTakesOverInAQuietMarket`, which failed before, and `SlowFeedTakesNoQuoteBackAfterTheTakeover`.
 `unsequenced_missed_update_prevents_takeover.py` exits with 0 in 5 of 5 runs, and once with `--control`.
@@ -32,11 +32,11 @@ later update that may be older into an invalidation, until the feed has passed t
 (`publisher/slow_unsequenced_standby_goes_back.py`, `slow_unsequenced_standby_after_loss.py`). Every takeover by a feed that is behind now sets one, by symbol
 (`SlowFeedWithoutTheInstrumentTakesNoQuoteBack`, `FeedGapOfTheStreamKeepsNoOlderQuote`).
 
-**Open.** The floor publishes a valid update as an invalidation, which the simulation's rule "an invalidation replaced a valid update" forbids. Waiting while the feed still
-advances ended that in seed 90916, but not in 90223, nor in 4 of 1,500 seeds with unsequenced, late and unequal feeds. Without the floor, the older value is fresh, which is worse.
-Publishing the update with an old origin time instead is untried. Expected to fail: `SourceTimeFloorSeeds.PublishEveryValidUpdate`.
+The floor first published an update that may be older as an invalidation, which the simulation's rule "an invalidation replaced a valid update" forbids. Such an update
+now ends the publishing instead: the publisher waits as before a takeover, and installs its table again. `SourceTimeFloorSeeds.PublishEveryValidUpdate` has seeds that failed before.
 
-**Cost.** The missed fields are invalid until the feed states them again.
+**Cost.** The missed fields are invalid until the feed states them again. Readers are stale while a slow feed catches up, and then get a snapshot. A standby whose own clock
+is 3 s behind looks like such a feed (`unsequenced_clock_offset_prevents_takeover.py --busy` takes 2.7 s, and took 2.5 s before this change).
 
 ## A standby that returns from isolation
 

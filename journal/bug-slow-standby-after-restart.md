@@ -1,4 +1,4 @@
-# A slow unsequenced standby takes a price back after the active handler restarted (open)
+# A slow unsequenced standby takes a price back after the active handler restarted
 
 **Found by** independent model-run tests: `failover/slow_unsequenced_standby_after_restart.py`, in 4 of 4 runs. Release 0.3.0 does not show it.
 
@@ -7,6 +7,17 @@ standby's older bid 100 is fresh.
 
 **Cause.** [The standby drops fields that may be older](bug-private-session-order.md) by comparing with the stream's table, which the restart has emptied.
 
-**Open.** No fix was tried. While the standby's feed is behind, every field that a table with a feed gap has never had could count as newer, also in `SourceTimeFloor`.
+**Same mistake.** The stream's progress was the highest source time of its last 64 records, of quotes, trades and statuses only. A late trade lowered it
+(`failover/late_trade_lets_slow_standby_go_back.py`). User-defined values did not raise it, and whole seconds made a slow feed look equal (`failover/user_values_let_slow_standby_go_back.py`).
+Independent model-run tests found these too. Each needs only one crash.
 
-**Test.** Expected to fail: `ParallelSessions.SlowFeedTakesNoQuoteBackAfterARestartOfTheActiveHandler`.
+**Fix.** `SourceTimeProgress` has one rule: a feed has reached the stream if it has had the stream's last event, or one with a higher source time than any of the stream's.
+A mark that the feed has not reached stays when the stream's source times fall, for whatever reason. Until then, a field is valid only if the stream has it valid, and not newer.
+
+**Limits.** Source times can restart, so the higher mark ends after 2 s of lower events. A standby that starts after the handler's restart knows only the new session. Equal source times count as
+reached after 1 s, or at once if they are 0.
+
+**Cost.** A standby that is behind loses the fields that the stream lacks. Each unsequenced standby has memory for one more table. One that has missed a wrong source time of the
+stream's last 2 s waits for that time, or for `furlong reset-feed`.
+
+**Test.** `ParallelSessions.SlowFeedTakesNoQuoteBackAfterARestartOfTheActiveHandler`, which failed before, and `ParallelSessionsWithASlowFeed`.

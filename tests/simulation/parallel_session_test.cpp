@@ -4,7 +4,6 @@
 
 #include "furlong/subscriber.hpp"
 #include "simulation/failover_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -42,7 +41,8 @@ class ParallelSessions : public testing::Test {
     host.set_time(now_ns_);
     if (!host.can_publish() || now_ns_ < handler.start_ns) return;
     const std::int64_t time_ns = now_ns_ - handler.delay_ns;
-    const std::int64_t source_time_ns = has_source_times_ ? time_ns + handler.source_time_offset_ns : 0;
+    const std::int64_t exact_time_ns = time_ns + handler.source_time_offset_ns + get_source_time_error_ns(time_ns);
+    const std::int64_t source_time_ns = has_source_times_ ? exact_time_ns - exact_time_ns % resolution_ns_ : 0;
     std::vector<Update> updates;
     if (handler.next_sequence == 1 || time_ns == restatement_time_ns_) {
       updates.push_back(make_definition(handler.instrument_id, source_time_ns, {{'A'}}));
@@ -55,6 +55,11 @@ class ParallelSessions : public testing::Test {
     if (time_ns == second_trade_ns_) updates.push_back(make_trade(handler.instrument_id, source_time_ns, {1, 6000}));
     if (time_ns < quiet_start_ns_)
       updates.push_back(make_quote(handler.instrument_id, source_time_ns, {time_ns, time_ns + 1, 1, 1}));
+    if (has_user_values_) {
+      updates.push_back(
+          {.instrument_id = handler.instrument_id, .kind = get_user_kind(0), .source_time_ns = source_time_ns});
+      updates.back().payload_words = {static_cast<std::uint64_t>(time_ns)};
+    }
     if (time_ns < opening_times_ns_[host_index]) updates.clear();
     const std::uint64_t seed = host_index + 2 * handler.restart_count;
     host.publish(FeedBatch{is_replay_ ? make_replay_session(seed) : make_private_session(seed), handler.next_sequence,
@@ -77,6 +82,9 @@ class ParallelSessions : public testing::Test {
       if (const auto quote = subscriber_->get_fresh_quote({0})) {
         ASSERT_GE(quote->bid_price, std::exchange(last_bid_, quote->bid_price));
       }
+      if (const auto value = subscriber_->get_fresh_user_value({0}, 0)) {
+        ASSERT_GE(value->source_time_ns, std::exchange(last_user_time_ns_, value->source_time_ns));
+      }
       if (now_ns_ > 200 * kMillisecondNs) {
         const std::uint64_t volume = subscriber_->get_fresh_volume({0}).value_or(5000);
         ASSERT_TRUE(volume == 5000 || (volume == 11'000 && now_ns_ >= second_trade_ns_)) << "volume=" << volume;
@@ -84,11 +92,16 @@ class ParallelSessions : public testing::Test {
     }
   }
 
+  [[nodiscard]] std::int64_t get_source_time_error_ns(std::int64_t time_ns) const {
+    return time_ns == erroneous_time_ns_ ? source_time_error_ns_ : 0;
+  }
+
   void crash_first_publisher() { hosts_[0]->crash_writer(1000 * kSecondNs); }
 
   ClusterConfig config_{
       .stream = "simulation",
       .max_instruments = 8,
+      .user_kind_count = 1,
       .max_age_ns = 5 * kMillisecondNs,
       .hosts = {{.address = 0x0A00'0001, .is_publisher = true, .is_recovery = true, .ring_slots = 512},
                 {.address = 0x0A00'0002, .is_publisher = true, .is_recovery = true, .ring_slots = 512},
@@ -106,6 +119,11 @@ class ParallelSessions : public testing::Test {
   std::int64_t summary_time_ns_ = INT64_MAX;
   std::int64_t second_trade_ns_ = INT64_MAX;
   std::int64_t restatement_time_ns_ = INT64_MAX;
+  std::int64_t erroneous_time_ns_ = INT64_MAX;  // The updates of this time have source_time_error_ns_.
+  std::int64_t source_time_error_ns_ = 0;
+  std::int64_t resolution_ns_ = 1;  // Of the source times.
+  std::int64_t last_user_time_ns_ = 0;
+  bool has_user_values_ = false;
   bool has_source_times_ = true;
   bool has_status_ = true;
   bool is_replay_ = false;
@@ -351,7 +369,13 @@ TEST_F(ParallelSessions, SlowFeedTakesNoQuoteBackAfterARestartOfTheActiveHandler
   ASSERT_TRUE(hosts_[0]->get_publisher()->is_active());
   crash_first_publisher();
   opening_times_ns_[1] = INT64_MAX;
-  test_support::expect_failure("slow-standby-after-restart", [&] { run_until(4500 * kMillisecondNs); });
+  run_until(4500 * kMillisecondNs);
+  EXPECT_EQ(subscriber_->get_status(), Status::kLive);
+  opening_times_ns_[1] = INT64_MIN;
+  quiet_start_ns_ = INT64_MAX;
+  restatement_time_ns_ = 3100 * kMillisecondNs;
+  run_until(5200 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
 }
 
 TEST_F(ParallelSessions, OneEarlySourceTimeDoesNotDelayATakeover) {
@@ -362,8 +386,59 @@ TEST_F(ParallelSessions, OneEarlySourceTimeDoesNotDelayATakeover) {
   crash_first_publisher();
   network_.impair({1040 * kMillisecondNs, 4U, 2U, Impairment::kAll, 100});  // The early one leaves the last 64.
   run_until(1500 * kMillisecondNs);
-  test_support::expect_failure("early-source-time-blocks-takeover",
-                               [&] { EXPECT_TRUE(subscriber_->get_fresh_quote({0})); });
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+// run_until asserts that no fresh value decreases.
+class ParallelSessionsWithASlowFeed : public ParallelSessions {
+ protected:
+  void run_through_crash() {
+    handlers_[1] = {.start_ns = 600 * kMillisecondNs, .delay_ns = 600 * kMillisecondNs};
+    run_until(1900 * kMillisecondNs);
+    crash_first_publisher();
+    run_until(2600 * kMillisecondNs);
+    EXPECT_EQ(subscriber_->get_status(), Status::kLive);
+  }
+};
+
+TEST_F(ParallelSessionsWithASlowFeed, LateTradeTakesNoQuoteBack) {
+  quiet_start_ns_ = 1700 * kMillisecondNs;
+  second_trade_ns_ = erroneous_time_ns_ = 1800 * kMillisecondNs;
+  source_time_error_ns_ = -kSecondNs;
+  run_through_crash();
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessionsWithASlowFeed, EarlySourceTimeTakesNoQuoteBack) {
+  erroneous_time_ns_ = 1600 * kMillisecondNs;
+  source_time_error_ns_ = 3600 * kSecondNs;
+  run_through_crash();
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessionsWithASlowFeed, SourceTimesInSecondsTakeNoQuoteBack) {
+  resolution_ns_ = kSecondNs;
+  run_through_crash();
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessionsWithASlowFeed, TakesNoUserValueBack) {
+  quiet_start_ns_ = 0;
+  has_user_values_ = true;
+  run_through_crash();
+  EXPECT_TRUE(subscriber_->get_fresh_user_value({0}, 0));
+}
+
+TEST_F(ParallelSessions, StandbyIsReadyAfterARestartWithLowerSourceTimes) {
+  handlers_[0] = {.source_time_offset_ns = 3600 * kSecondNs};
+  run_until(kSecondNs);
+  hosts_[0]->crash_writer(now_ns_);
+  handlers_[0] = {.restart_count = 1};
+  run_until(4 * kSecondNs);
+  EXPECT_TRUE(hosts_[1]->get_publisher()->is_ready());
+  crash_first_publisher();
+  run_until(4150 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
 }
 
 TEST_F(ParallelSessions, RestartedReplayTakesNoQuoteBack) {

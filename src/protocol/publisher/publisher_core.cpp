@@ -90,13 +90,13 @@ void PublisherCore::apply_stated_loss(std::uint64_t next_sequence, std::int64_t 
   repeated_losses_.announce_repeat(context_, admission_.get_version().times,
                                    {admission_.get_position().session_id, next_sequence});
   announce_stated_loss(now_ns);
-  is_active() ? write_gap(next_sequence) : standby_.restart_after_gap(next_sequence);
+  is_writing_feed() ? write_gap(next_sequence) : standby_.restart_after_gap(next_sequence);
 }
 
 void PublisherCore::enforce_stated_loss(std::int64_t now_ns) noexcept {
   standby_.raise_loss_sequence(standby_.get_segment_loss_sequence());
   const std::uint64_t session_id = admission_.get_position().session_id;
-  if (!is_active()) {
+  if (!is_writing_feed()) {
     if (may_lack_updates(session_id, writer_.get_state().get_feed_position())) standby_.raise_loss_sequence(1);
     const std::uint64_t end_sequence = standby_.get_feed_position().next_sequence;
     if (repeated_losses_.take_gap_request(end_sequence, standby_.get_complete_from()))
@@ -147,27 +147,22 @@ void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time
           held_gaps_.front().next_index + standby_.get_max_write_count()) [[unlikely]] {
     release_held_gap();
   }
+  if (parallel_session_.has_floor() && role_ == Role::kActive &&
+      !parallel_session_.admit_updates(run.updates, clocks_.get_time_ns())) [[unlikely]] {
+    standby_.restart_from_segment();
+    set_role(Role::kCatchingUp);
+  }
   if (role_ != Role::kActive) [[unlikely]] {
     // Retained origin times must not decrease, so a restatement does not get that of an untimed heartbeat.
     const std::int64_t proven_ns = admission_.get_proven_origin_ns();
     // With no other publisher to wait for, a new session's first message is delivered.
     const bool is_new_session = is_sole_ && admission_.get_position().session_id != writer_.get_state().feed_session_id;
     if (!is_new_session || !try_take_over(clocks_.get_time_ns())) return standby_.apply_updates(run, proven_ns);
+    if (parallel_session_.has_floor()) return apply_updates(run, origin_time_ns);
   }
   lower_origin_time(origin_time_ns);
-  if (parallel_session_.get_floor().is_set()) [[unlikely]] {
-    write_above_floor(run, origin_time_ns);
-  } else {
-    write_run(writer_, run, origin_time_ns);
-  }
+  write_run(writer_, run, origin_time_ns);
   context_.counters[Counter::kUpdatesPublished].add(run.updates.size());
-}
-
-void PublisherCore::write_above_floor(const UpdateRun& run, std::int64_t origin_time_ns) noexcept {
-  for (std::size_t index = 0; index < run.updates.size(); ++index) {
-    const Update update = parallel_session_.get_floor().filter_update(run.updates[index]);
-    write_run(writer_, {run.first_sequence + index, run.numbering, {&update, 1}}, origin_time_ns);
-  }
 }
 
 void PublisherCore::confirm_position(std::uint64_t /*next_sequence*/, const FeedTimes& times) noexcept {
@@ -181,7 +176,7 @@ void PublisherCore::confirm_position(std::uint64_t /*next_sequence*/, const Feed
     context_.counters[Counter::kSequence].set(writer_.get_state().next_sequence - 1);
     return;
   }
-  if (is_sole_ && !is_below_floor()) try_take_over(clocks_.get_time_ns());
+  if (is_sole_ && !is_active() && !is_below_floor()) try_take_over(clocks_.get_time_ns());
 }
 
 inline void PublisherCore::write_heartbeat(std::int64_t origin_time_ns) noexcept {
@@ -298,6 +293,10 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
 
 void PublisherCore::poll_active(const FeedTimes& times, std::int64_t now_ns) noexcept {
   const ClusterConfig& config = context_.config;
+  if (role_ == Role::kCatchingUp) {
+    if (!parallel_session_.prepare_takeover(true, now_ns)) return;
+    start_epoch(now_ns);
+  }
   if (role_ == Role::kHoldingGap) {
     if (now_ns - gap_hold_start_ns_ < std::clamp(config.max_age_ns, kMinGapHoldNs, kMaxGapHoldNs)) return;
     release_held_gap();
@@ -408,7 +407,7 @@ void PublisherCore::measure_feed_lag(std::int64_t now_ns) noexcept {
                               now_ns);
   }
   if (parallel_session_.is_parallel()) {
-    const auto [own_progress, stream_progress] = parallel_session_.find_progress();
+    const auto [own_progress, stream_progress] = parallel_session_.find_progress(now_ns);
     return feed_lag_.add_sample(own_progress, stream_progress, now_ns);
   }
   const auto own_sequence = static_cast<std::int64_t>(admission_.get_position().next_sequence);
@@ -465,14 +464,15 @@ StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status, c
 
 bool PublisherCore::try_take_over(std::int64_t now_ns, TakeoverReason reason) noexcept {
   if (is_below_floor() || admission_.has_conflict()) return false;
+  const bool may_continue = !parallel_session_.has_floor();  // The retained updates have not been compared with it.
   if (!parallel_session_.prepare_takeover(reason == TakeoverReason::kSilence, now_ns)) return false;
   enforce_stated_loss(now_ns);
   standby_.compare_with_stream(1);
-  if (!standby_.find_continuation()) standby_.reconcile_tables();
+  if (may_continue && !standby_.find_continuation()) standby_.reconcile_tables();
   const Completeness completeness = monitor_.compare_completeness(get_standby_status(now_ns));
   if (reason == TakeoverReason::kMoreComplete && completeness != Completeness::kMore) return false;
   takeover_reason_ = reason;
-  start_epoch(now_ns);
+  start_epoch(now_ns, may_continue);
   return true;
 }
 
@@ -500,10 +500,10 @@ void PublisherCore::continue_segment(std::int64_t first_origin_time_ns, std::int
   writer_.continue_in_epoch(highest_epoch_, start, kOwnClockBound, first_origin_time_ns);
 }
 
-void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
+void PublisherCore::start_epoch(std::int64_t now_ns, bool may_continue) noexcept {
   const RetainedFeed& feed = standby_.get_retained_feed();
   const std::int64_t origin_time_ns = admission_.get_times().origin_ns;
-  if (const std::optional<std::uint64_t> index = is_active() ? std::nullopt : standby_.find_continuation()) {
+  if (const auto index = is_active() || !may_continue ? std::nullopt : standby_.find_continuation()) {
     const bool has_shift = clock_shift_epoch_ == writer_.get_state().epoch;
     continue_segment(*index == feed.get_indexes().end ? origin_time_ns : feed.get_entry(*index).origin_time_ns,
                      has_shift ? clock_shift_.get_bound(now_ns).offset_ns : kNoTimeNs);
@@ -528,7 +528,6 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
 void PublisherCore::step_down(std::int64_t now_ns) noexcept {
   writer_.set_flags(writer_.get_state().flags & (kInLossFlag | kUnfollowedFlag));  // Stops the sender.
   writer_.commit();
-  parallel_session_.get_floor().clear();
   if (role_ == Role::kActive) {
     const Backoff backoff{backoff_level_, now_ns - displacement_ns_};
     previous_backoff_level_ = get_backoff_level(backoff);

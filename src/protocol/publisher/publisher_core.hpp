@@ -73,6 +73,7 @@ class PublisherCore final : private FeedSink {
     kAwaitingFeed,  // A takeover is due, so the segment stays where it is until the feed has reached it.
     kActive,        // The feed goes to the segment.
     kHoldingGap,    // It goes to standby_, while a standby has the chance to continue without the feed gap.
+    kCatchingUp,    // It goes to standby_, because it has updates that may be older than the stream that it replaced.
   };
 
   struct HeldGap {
@@ -85,7 +86,8 @@ class PublisherCore final : private FeedSink {
   void apply_stated_loss(std::uint64_t next_sequence, std::int64_t now_ns) noexcept override;
   void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept override;
   void confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept override;
-  void write_above_floor(const UpdateRun& run, std::int64_t origin_time_ns) noexcept;
+  // True if the segment has every admitted update, except during a held gap.
+  [[nodiscard]] bool is_writing_feed() const noexcept { return is_active() && role_ != Role::kCatchingUp; }
   void write_heartbeat(std::int64_t origin_time_ns) noexcept;
   void lower_origin_time(std::int64_t origin_time_ns) noexcept;
   void write_feed_mark() noexcept;
@@ -128,7 +130,7 @@ class PublisherCore final : private FeedSink {
   // is_own_stream: it has been active since the segment's epoch began.
   void continue_segment(std::int64_t first_origin_time_ns, std::int64_t clock_shift_ns,
                         bool is_own_stream = false) noexcept;
-  void start_epoch(std::int64_t now_ns) noexcept;
+  void start_epoch(std::int64_t now_ns, bool may_continue = true) noexcept;
   void step_down(std::int64_t now_ns) noexcept;
   void set_role(Role role) noexcept;
   void set_readiness(StandbyReadiness readiness) noexcept;

@@ -1,0 +1,69 @@
+#include "protocol/publisher/source_time_floor.hpp"
+
+#include <exception>
+
+#include "protocol/publisher/feed_writer.hpp"
+
+namespace furlong {
+
+void SourceTimeFloor::copy_stream(SegmentWriter& stream) noexcept {
+  // The writer is this thread, so the copy fails only if the segment is damaged.
+  stream.commit();
+  if (stream_table_->copy_from(stream)) return;
+  stream.repair_segment();
+  if (!stream_table_->copy_from(stream)) std::terminate();
+}
+
+std::uint8_t SourceTimeFloor::find_older_fields(const StateTable& own_table, std::uint32_t own_id, bool is_behind,
+                                                bool has_new_status) noexcept {
+  const InstrumentState& own = own_table.get_entries()[own_id];
+  const unsigned own_fields = detail::get_valid_fields(own, own_table.get_position().feed_gap) & ~kDefinitionValid;
+  const std::uint32_t stream_id = stream_table_->synchronize_directory().find_id(own.symbol);
+  if (stream_id == SymbolDirectory::kNoId) return static_cast<std::uint8_t>(is_behind ? own_fields : 0);
+
+  const InstrumentState& entry = stream_table_->get_entries()[stream_id];
+  unsigned fields = own.volume < entry.volume ? kVolumeValid : 0U;
+  if (own.quote != entry.quote && own.quote_time_ns <= entry.quote_time_ns) fields |= kQuoteValid;
+  if (own.last_trade != entry.last_trade && own.trade_time_ns <= entry.trade_time_ns) fields |= kTradeValid;
+  if (own.status != entry.status && !has_new_status) fields |= kStatusValid;
+  if (is_behind && (own.user_kinds & ~entry.user_kinds) != 0) fields |= kUserValuesValid;
+  detail::visit_user_kinds(entry.user_kinds & own.user_kinds, [&](std::uint32_t kind_index) {
+    const UserValue value = stream_table_->get_user_values().get_value(stream_id, kind_index);
+    const UserValue own_value = own_table.get_user_values().get_value(own_id, kind_index);
+    if (own_value.payload != value.payload && own_value.source_time_ns <= value.source_time_ns)
+      fields |= kUserValuesValid;
+  });
+  // Before a feed gap or a restart, the stream may have had any value in a field that it now lacks.
+  const unsigned stream_fields = detail::get_valid_fields(entry, stream_table_->get_position().feed_gap);
+  return static_cast<std::uint8_t>(own_fields & (is_behind ? fields | ~stream_fields : fields & stream_fields));
+}
+
+bool SourceTimeFloor::changes_stream(Update update, const Symbol& symbol) noexcept {
+  update.instrument_id = stream_table_->synchronize_directory().find_id(symbol);
+  return update.instrument_id == SymbolDirectory::kNoId || changes_table(*stream_table_, update);
+}
+
+bool SourceTimeFloor::admit_updates(std::span<const Update> updates, SegmentWriter& writer) noexcept {
+  writer.flush_table();
+  bool has_new_symbol = false;  // The writer's symbols then do not apply to the later updates.
+  for (const Update& update : updates) {
+    if (!has_instrument(update) || update.kind == UpdateKind::kInvalidation) continue;
+    const bool has_entry = update.instrument_id < writer.get_state().instrument_count;
+    const Symbol symbol = has_entry ? writer.peek_symbol(update.instrument_id) : Symbol{};
+    if (update.kind == UpdateKind::kDefinition) {
+      has_new_symbol |= update.symbol != symbol;
+      continue;
+    }
+    const std::int64_t time_ns = update.source_time_ns;
+    if (time_ns <= mark_.max_time_ns && (has_new_symbol || changes_stream(update, symbol))) return false;
+    // A handler may give a refresh the time of its own clock.
+    if (time_ns > mark_.max_time_ns ? is_market_event(update)
+                                    : time_ns == mark_.max_time_ns && mark_.is_last_event(update)) {
+      clear();
+      break;
+    }
+  }
+  return true;
+}
+
+}  // namespace furlong

@@ -1,0 +1,125 @@
+#include "protocol/publisher/source_time_progress.hpp"
+
+#include <utility>
+
+namespace furlong {
+namespace {
+
+// Between two samples, a quiet market adds fewer heartbeats than this.
+constexpr std::uint64_t kSampleCount = 64;
+// A mark that has lasted this long is searched for in more of the feed: in at least kMinSearchCount updates, and as far
+// back as kSearchDurationNs before the stream had it.
+constexpr std::int64_t kSearchDelayNs = 5 * kMillisecondNs;
+constexpr std::int64_t kSearchDurationNs = kSecondNs;
+constexpr std::uint64_t kMinSearchCount = 1U << 14U;
+constexpr std::uint64_t kMaxSearchCount = 1U << 20U;
+// Lower source times that last longer are no opening or late report: the higher one was wrong, or of another day.
+constexpr std::int64_t kEarlierMarkTimeoutNs = 2 * kSecondNs;
+// The coarsest source times that are assumed. Equal ones that last longer, or are 0, have no order.
+constexpr std::int64_t kMaxResolutionNs = kSecondNs;
+
+// Of the last `count` updates. get_update(age) is empty for one that is gone. Empty without a market event.
+template <typename GetUpdate>
+std::optional<SourceTimeMark> find_mark(std::uint64_t count, GetUpdate get_update) noexcept {
+  SourceTimeMark mark;
+  for (std::uint64_t age = 1; age <= std::min(kSampleCount, count); ++age) {
+    const std::optional<Update> update = get_update(age);
+    if (!update || !is_market_event(*update)) continue;
+    if (!mark.last_event) mark.last_event = update;
+    mark.max_time_ns = std::max(mark.max_time_ns, update->source_time_ns);
+  }
+  return mark.last_event ? std::optional(mark) : std::nullopt;
+}
+
+bool has_same_last_event(const SourceTimeMark& mark, const SourceTimeMark& other) noexcept {
+  return mark.last_event && other.last_event && mark.last_event->instrument_id == other.last_event->instrument_id &&
+         mark.is_last_event(*other.last_event);
+}
+
+std::int64_t get_last_time_ns(const SourceTimeMark& mark) noexcept {
+  return mark.last_event ? mark.last_event->source_time_ns : kNoTimeNs;
+}
+
+}  // namespace
+
+SourceTimeMark SourceTimeProgress::read_table_mark() noexcept {
+  writer_.flush_table();
+  std::int64_t time_ns = kNoTimeNs;
+  for (std::uint32_t instrument_id = 0; instrument_id < writer_.get_state().instrument_count; ++instrument_id) {
+    const InstrumentState entry = writer_.get_entry(instrument_id);
+    if (entry.quote != InstrumentState{}.quote) time_ns = std::max(time_ns, entry.quote_time_ns);
+    if (entry.volume != 0) time_ns = std::max(time_ns, entry.trade_time_ns);
+    detail::visit_user_kinds(entry.user_kinds, [&](std::uint32_t kind_index) {
+      time_ns = std::max(time_ns, writer_.load_user_value(instrument_id, kind_index).source_time_ns);
+    });
+  }
+  return {time_ns, std::nullopt};
+}
+
+void SourceTimeProgress::set_stream_mark(const SourceTimeMark& mark, std::int64_t now_ns) noexcept {
+  const Target previous = std::exchange(stream_.latest, {mark, now_ns, mark.max_time_ns == kNoTimeNs});
+  // A table keeps a wrong source time for long, so any later event replaces its mark.
+  const bool is_replaced = mark.last_event && !previous.mark.last_event;
+  if (!previous.is_reached && !is_replaced && previous.mark.max_time_ns > mark.max_time_ns &&
+      (stream_.earlier.is_reached || previous.mark.max_time_ns > stream_.earlier.mark.max_time_ns)) {
+    stream_.earlier = previous;
+    stream_.first_lower_event_ns.reset();
+  }
+  stream_.peak_time_ns = std::max(stream_.peak_time_ns, mark.max_time_ns);
+}
+
+void SourceTimeProgress::sample_stream(std::int64_t now_ns) noexcept {
+  const StreamState& state = writer_.get_state();
+  if (std::exchange(stream_.install_ring_position, state.install_ring_position) != state.install_ring_position) {
+    set_stream_mark(read_table_mark(), now_ns);
+    stream_.first_lower_event_ns.reset();
+  }
+  const auto get_update = [&](std::uint64_t age) {
+    Record record;
+    return writer_.read_record(state.ring_position - age, record) ? std::optional(record.update) : std::nullopt;
+  };
+  const std::optional<SourceTimeMark> mark = find_mark(state.ring_position - state.install_ring_position, get_update);
+  const SourceTimeMark& latest = stream_.latest.mark;
+  if (!mark || (has_same_last_event(*mark, latest) && mark->max_time_ns <= latest.max_time_ns)) return;
+  set_stream_mark(*mark, now_ns);
+  stream_.first_lower_event_ns = stream_.first_lower_event_ns.value_or(now_ns);
+  if (now_ns - *stream_.first_lower_event_ns > kEarlierMarkTimeoutNs) stream_.earlier = {};
+}
+
+void SourceTimeProgress::sample_feed(std::int64_t now_ns) noexcept {
+  const Range indexes = feed_.get_indexes();
+  const auto get_update = [&](std::uint64_t age) { return std::optional(feed_.get_entry(indexes.end - age).update); };
+  const std::optional<SourceTimeMark> mark = find_mark(indexes.get_size(), get_update);
+  if (mark && !has_same_last_event(*mark, own_mark_)) {
+    own_event_arrival_ns_ = feed_.get_entry(indexes.end - 1).origin_time_ns;
+    if (get_last_time_ns(*mark) != get_last_time_ns(own_mark_)) own_time_arrival_ns_ = own_event_arrival_ns_;
+    own_mark_ = *mark;
+  }
+  for (Target* target : {&stream_.latest, &stream_.earlier}) {
+    if (!target->is_reached) update_target(*target, now_ns);
+  }
+}
+
+void SourceTimeProgress::update_target(Target& target, std::int64_t now_ns) const noexcept {
+  const SourceTimeMark& mark = target.mark;
+  const std::int64_t own_time_ns = get_last_time_ns(own_mark_);
+  // An event that the stream had before its mark proves nothing, however high its source time is.
+  target.is_reached = own_time_ns == mark.max_time_ns
+                          ? own_time_ns == 0 || now_ns - own_time_arrival_ns_ > kMaxResolutionNs
+                          : own_time_ns > mark.max_time_ns && own_time_ns != stream_.peak_time_ns;
+  const Range indexes = feed_.get_indexes();
+  const bool is_search_due = now_ns - target.sample_ns >= kSearchDelayNs;
+  const std::uint64_t count = std::min(
+      {indexes.get_size(), indexes.end - target.searched_end_index, is_search_due ? kMaxSearchCount : kSampleCount});
+  if (is_search_due) target.searched_end_index = indexes.end;
+  for (std::uint64_t age = 1; age <= count && !target.is_reached; ++age) {
+    const RetainedFeed::Entry& entry = feed_.get_entry(indexes.end - age);
+    if (age > kMinSearchCount && entry.origin_time_ns < target.sample_ns - kSearchDurationNs) break;
+    if (entry.update.kind == UpdateKind::kDefinition) continue;
+    target.has_max_time |= entry.update.source_time_ns == mark.max_time_ns;
+    target.has_last_event |= mark.is_last_event(entry.update);
+    target.is_reached = target.has_max_time && target.has_last_event;
+  }
+}
+
+}  // namespace furlong

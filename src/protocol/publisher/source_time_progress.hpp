@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <tuple>
+
+#include "protocol/publisher/retained_feed.hpp"
+#include "segment/segment_writer.hpp"
+
+namespace furlong {
+
+// An update that the source has sent once, in the order of its feed.
+[[nodiscard]] inline bool is_market_event(const Update& update) noexcept {
+  using enum UpdateKind;
+  const UpdateKind kind = update.kind;
+  return (kind == kQuote || kind == kTrade || kind == kStatus || kind == kTradeSummary || is_user_kind(kind)) &&
+         (update.flags & kRefreshFlag) == 0;
+}
+
+// A position in a feed without sequences. Source times alone are not one: they can be equal, late or ahead.
+struct SourceTimeMark {
+  std::int64_t max_time_ns = kNoTimeNs;  // Of the last few market events.
+  std::optional<Update> last_event;      // Empty if only a table is known.
+
+  // Instrument ids do not count, since each handler has its own.
+  [[nodiscard]] bool is_last_event(const Update& update) const noexcept {
+    return last_event ? update.source_time_ns == last_event->source_time_ns && update.kind == last_event->kind &&
+                            update.payload_words == last_event->payload_words
+                      : update.source_time_ns == max_time_ns;
+  }
+};
+
+// Decides whether a standby's feed has reached a stream of another session: it has had the stream's last market event,
+// or one with a higher source time than any of the stream's.
+class SourceTimeProgress {
+ public:
+  SourceTimeProgress(const RetainedFeed& feed, SegmentWriter& writer) noexcept : feed_(feed), writer_(writer) {}
+
+  // Call both about once a millisecond. A sample of the stream reads only its last few updates.
+  void sample_stream(std::int64_t now_ns) noexcept;
+  void sample_feed(std::int64_t now_ns) noexcept;
+  void forget_stream() noexcept { stream_ = {}; }
+  void forget_feed() noexcept { own_mark_ = {}; }
+
+  [[nodiscard]] bool is_behind() const noexcept { return !stream_.latest.is_reached || !stream_.earlier.is_reached; }
+  // The highest one that the feed has to reach.
+  [[nodiscard]] const SourceTimeMark& get_stream_mark() const noexcept {
+    const auto& [latest, earlier] = std::tie(stream_.latest, stream_.earlier);
+    return !earlier.is_reached && earlier.mark.max_time_ns > latest.mark.max_time_ns ? earlier.mark : latest.mark;
+  }
+  [[nodiscard]] std::int64_t get_own_time_ns() const noexcept {
+    return std::max(own_mark_.max_time_ns, stream_.latest.is_reached ? stream_.latest.mark.max_time_ns : kNoTimeNs);
+  }
+  // When the feed's last market event arrived, or shortly after.
+  [[nodiscard]] std::int64_t get_own_event_arrival_ns() const noexcept { return own_event_arrival_ns_; }
+
+ private:
+  // A mark of the stream, and the search for it in the feed.
+  struct Target {
+    SourceTimeMark mark;
+    std::int64_t sample_ns = kNoTimeNs;
+    bool is_reached = true;
+    bool has_max_time = false;
+    bool has_last_event = false;
+    std::uint64_t searched_end_index = 0;  // In the retained feed.
+  };
+  struct Stream {
+    Target latest;
+    std::int64_t peak_time_ns = kNoTimeNs;               // The highest source time of any mark.
+    std::optional<std::uint64_t> install_ring_position;  // Of the table that `latest` belongs to.
+    // A late trade, or the old values after a restart or a feed gap, lower the mark. This is the higher one before
+    // that, until the feed reaches it, or the stream has had lower events for some time since first_lower_event_ns.
+    Target earlier;
+    std::optional<std::int64_t> first_lower_event_ns;
+  };
+
+  [[nodiscard]] SourceTimeMark read_table_mark() noexcept;
+  void set_stream_mark(const SourceTimeMark& mark, std::int64_t now_ns) noexcept;
+  void update_target(Target& target, std::int64_t now_ns) const noexcept;
+
+  const RetainedFeed& feed_;
+  SegmentWriter& writer_;
+  Stream stream_;
+  SourceTimeMark own_mark_;
+  std::int64_t own_event_arrival_ns_ = kNoTimeNs;
+  std::int64_t own_time_arrival_ns_ = kNoTimeNs;  // Of the first of its events that have the last one's source time.
+};
+
+}  // namespace furlong
