@@ -468,7 +468,9 @@ bool PublisherCore::try_take_over(std::int64_t now_ns, TakeoverReason reason) no
   if (!parallel_session_.prepare_takeover(reason == TakeoverReason::kSilence, now_ns)) return false;
   enforce_stated_loss(now_ns);
   standby_.compare_with_stream(1);
-  if (may_continue && !standby_.find_continuation()) standby_.reconcile_tables();
+  // The last comparison can be kTableReadIntervalNs old.
+  if (may_continue && (!standby_.find_continuation() || reason == TakeoverReason::kMoreComplete))
+    standby_.reconcile_tables();
   const Completeness completeness = monitor_.compare_completeness(get_standby_status(now_ns));
   if (reason == TakeoverReason::kMoreComplete && completeness != Completeness::kMore) return false;
   takeover_reason_ = reason;
