@@ -6,14 +6,14 @@
 
 **Cause.** Both schemas have one record type, so the copies look like equal fills.
 
-**Fix.** A first pass over a file with mixed schemas finds the instruments of whose trades over 80% are pairs with one venue sequence. Their pairs
+**Fix.** A first pass over a file with mixed schemas finds the instruments of whose [events](bug-dbn-doubled-events.md) over 80% have only pairs. Their pairs
 count once, with a warning. The first version decided from the trades so far, and dropped real fills in an instrument's first second.
 
-What that pass cannot decide is refused: a capture with under 40 trade records that are mostly pairs, an instrument with only a stretch of them, as after
+What that pass cannot decide is refused: a capture with under 20 events that are mostly doubled, an instrument with only a stretch of them, as after
 a second subscription during the day, and a pipe at its first pair. Before, the last two counted each trade twice. One sweep of equal fills is no such
 stretch (`files/dbn_capture_with_one_sweep_is_refused.py`).
 
-**Cost.** Such a file is read twice. A capture of MBP-1 alone in which over 80% of at least 40 trade records are equal fills of one packet would be halved,
+**Cost.** Such a file is read twice. A capture of MBP-1 alone in which over 80% of at least 20 events are pairs of equal fills would be halved,
 with a warning; no byte tells it from two schemas. No real capture of both schemas was tested.
 
 **Test.** `DbnMerge.CaptureWithEveryTradeTwiceCountsEachOnceButRareEqualFillsCount` and `PairsThatCanBeEqualFillsOrTwoSchemasAreRefused`, seen to fail

@@ -17,6 +17,13 @@ class MarkerInterpreter {
     if (entry.kind == kStaleMarker) {
       stale_since_ns_ = stale_since_ns_.value_or(time_ns);
       cause_ = get_stale_cause(entry);
+      if (cause_.empty()) {
+        recorded_since_ns_ = time_ns;
+      } else {  // The recorder stopped here, so the rest of the period has another cause.
+        end_stale_period();
+        stale_since_ns_ = time_ns;
+        cause_.clear();
+      }
     } else if (entry.kind == kLiveMarker) {
       cause_ = get_stale_cause(entry);
       end_stale_period();
@@ -43,6 +50,12 @@ class MarkerInterpreter {
  private:
   // The wait for the first snapshot has no cause, and is no incident.
   void end_stale_period() {
+    // A restarted recorder's cause does not apply to the time before its start.
+    if (stale_since_ns_ && was_live_ && !cause_.empty() && *stale_since_ns_ < recorded_since_ns_) {
+      Event& event = add_event("stale", "not_recorded", std::exchange(*stale_since_ns_, recorded_since_ns_));
+      event.end_time_ns = recorded_since_ns_;
+      event.duration_ns = event.end_time_ns - event.start_time_ns;
+    }
     if (stale_since_ns_ && *stale_since_ns_ != time_ns_ && (was_live_ || !cause_.empty())) {
       add_event("stale", cause_.empty() ? "not_recorded" : cause_, *stale_since_ns_);
     }
@@ -68,6 +81,7 @@ class MarkerInterpreter {
   std::vector<Event> events_;
   std::int64_t time_ns_ = 0;
   std::optional<std::int64_t> stale_since_ns_;
+  std::int64_t recorded_since_ns_ = 0;  // The time of the last stale marker without a cause.
   std::string cause_;
   bool was_live_ = false;
   bool is_in_snapshot_ = false;

@@ -1,5 +1,6 @@
 """What convert, record and feed do with a recording at its ends."""
 
+import json
 import signal
 
 import pytest
@@ -37,6 +38,24 @@ def test_convert_does_not_replace_the_second_of_two_parts(cluster, source_direct
     for options in ([], ["--overwrite"]):
         assert "OUTPUT is a recording" in cluster.run_command("convert", *contents, *options, expected_status=1).stderr
     assert {path: path.read_bytes() for path in contents} == contents
+
+
+def test_events_keep_the_cause_of_a_stale_period_at_which_the_recorder_stopped(cluster):
+    def get_stale_periods(*paths):
+        events = json.loads(cluster.run_command("events", "--json", *paths).stdout)
+        return [(event["cause"], event["duration_ns"]) for event in events if event["kind"] == "stale"]
+
+    first_path = record_until_stale(cluster)
+    cluster.start_daemon("publisher", "alpha")
+    recorder, second_path = start_recorder(cluster, "alpha", "restarted")
+    wait_until(lambda: compute_file_state(cluster, second_path), "the second recorder has a snapshot")
+    recorder.terminate()
+    assert recorder.wait(TIMEOUT_SECONDS) == 0
+    first_periods = get_stale_periods(first_path)
+    assert first_periods[-1][0] != "not_recorded"
+    periods = get_stale_periods(first_path, second_path)
+    assert periods[: len(first_periods)] == first_periods
+    assert periods[len(first_periods)][0] == "not_recorded"
 
 
 def test_stopped_recorder_records_its_backlog(cluster):

@@ -84,6 +84,27 @@ TEST(DbnMerge, VenueThatGetsTheSymbolLeavesNothingValidUnderItsSuffix) {
   EXPECT_FALSE(state.at("1@9").has_valid(kStatusValid));
 }
 
+TEST(DbnMerge, ConsolidatedBookTakesTheStatusThatAnotherVenuesBookHadExcluded) {
+  DbnBuilder builder(3, {});
+  builder.add_book(1, 'A', {}, {1, 9}).add_status(1, 7, 'Y').put_publisher(9);
+  builder.add_book(1, 'A', {}, {2, 8}).put_publisher(95);
+  EXPECT_EQ(merge_files({builder.get_bytes()}).at("1").status, TradingStatus::kTrading);
+  const MarketState state = merge_files({builder.add_status(1, 8, 'N').put_publisher(9).get_bytes()});
+  EXPECT_EQ(state.at("1").status, TradingStatus::kHalted);
+  EXPECT_FALSE(state.at("1@9").has_valid(kStatusValid));
+}
+
+TEST(DbnMerge, ImbalanceThatMovesToTheSymbolIsInvalidUnderTheSuffix) {
+  DbnBuilder builder(3, {});
+  const auto add_imbalance = [&] { builder.add_record(0x14, 112, 1).put_value(16, kTimeNs).put_publisher(9); };
+  builder.add_book(1, 'A', {}, {1, 9});
+  add_imbalance();
+  builder.add_book(1, 'A', {}, {2, 8}).put_publisher(95);
+  EXPECT_TRUE(merge_files({builder.get_bytes()}, {.user_kind_count = 11}).at("1@9").has_valid(kUserValuesValid));
+  add_imbalance();
+  EXPECT_FALSE(merge_files({builder.get_bytes()}, {.user_kind_count = 11}).at("1@9").has_valid(kUserValuesValid));
+}
+
 TEST(DbnMerge, SecondConsolidatedBookGetsASuffix) {
   DbnBuilder builder(3, {});
   builder.add_book(1, 'A', {}, {1, 9}).put_publisher(93).add_book(1, 'A', {}, {2, 8}).put_publisher(95);
@@ -181,6 +202,64 @@ TEST(DbnMerge, PairsThatCanBeEqualFillsOrTwoSchemasAreRefused) {
   const std::string bytes = build_capture({{20, 2}});
   ASSERT_EQ(write(FileDescriptor(descriptors[1]).get(), bytes.data(), bytes.size()), std::ssize(bytes));
   EXPECT_THAT([&] { decode_paths({"/dev/fd/" + std::to_string(read_end.get())}); }, throws_error("instead of a pipe"));
+}
+
+// A capture with mixed schemas. Each run is a number of events and their records. A digit is a fill of that size with
+// the bid 100, and 'C' changes the bid to 99.
+std::string build_event_capture(std::initializer_list<std::pair<int, std::string_view>> runs,
+                                bool has_sequences = true) {
+  DbnBuilder builder(3, {});
+  builder.put_value(24, std::uint16_t{0xFFFF});
+  std::uint32_t sequence = 0;
+  for (const auto& [event_count, records] : runs) {
+    for (int index = 0; index < event_count; ++index) {
+      ++sequence;
+      for (const char record : records) {
+        const bool is_fill = record != 'C';
+        builder.add_book(1, is_fill ? 'T' : 'C', {100, is_fill ? record - std::uint64_t{'0'} : 0},
+                         {is_fill ? 100 : 99, 101});
+        builder.put_value(32, kTimeNs + sequence).put_value(44, has_sequences ? sequence : 0);
+      }
+    }
+  }
+  return builder.get_bytes();
+}
+
+TEST(DbnMerge, CaptureWithoutSequencesCountsADoubledTradeOnceButRareEqualFillsCount) {
+  EXPECT_EQ(merge_files({build_event_capture({{30, "11"}}, false)}).at("1").volume, 30U);
+  EXPECT_EQ(merge_files({build_event_capture({{30, "1"}, {3, "11"}}, false)}).at("1").volume, 36U);
+}
+
+TEST(DbnMerge, DoubledStretchIsRefusedWhateverItsSweepsAndItsShare) {
+  for (const char* records : {"1212", "1122", "1111"})
+    EXPECT_THAT([&] { merge_files({build_event_capture({{60, "12"}, {40, records}})}); }, throws_error("of its own"));
+  EXPECT_THAT([] { merge_files({build_event_capture({{39, "1"}, {400, "11"}})}); }, throws_error("of its own"));
+}
+
+TEST(DbnMerge, DoubledEqualFillsKeepTheLastBookAndTheLastTradeInEitherOrder) {
+  const std::vector<std::tuple<std::string_view, std::uint64_t, std::uint64_t>> cases{
+      {"55C55", 10, 5},   {"55C55C", 10, 5},  {"5C555", 10, 5},    {"552C552", 12, 2},
+      {"525C525", 12, 5}, {"552255C", 12, 5}, {"5522C5522", 14, 2}};
+  for (const auto& [records, volume, last_size] : cases) {
+    const InstrumentState state = merge_files({build_event_capture({{30, "11"}, {1, records}})}).at("1");
+    EXPECT_EQ(state.quote.bid_price, 99) << records;
+    EXPECT_EQ(state.volume, 30 + volume) << records;
+    EXPECT_EQ(state.last_trade.size, last_size) << records;
+  }
+}
+
+TEST(DbnMerge, ErrorRecordHasNoTimeOfItsOwn) {
+  for (const int error_index : {0, 2}) {
+    DbnBuilder builder(3, {});
+    for (int index = 0; index < 10; ++index) {
+      if (index == error_index) builder.add_record(0x15, 320, 0, kTimeNs + 3600 * kSecondNs).put_value(318, '\10');
+      builder.add_book(1, 'A', {}, {index, 99}).put_value(32, kTimeNs + index * kSecondNs);
+    }
+    const InstrumentState state =
+        merge_files({builder.get_bytes()}, {.end_time = FileTime{5 * kSecondNs, true}}).at("1");
+    EXPECT_EQ(state.quote.bid_price, 4) << error_index;
+    EXPECT_FALSE(state.has_valid(kVolumeValid)) << error_index;
+  }
 }
 
 TEST(DbnMerge, RecordFromTheFutureIsRefusedAlsoForAnEarlierRange) {

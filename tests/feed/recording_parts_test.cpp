@@ -79,6 +79,19 @@ TEST_F(RecordingParts, OverwriteRemovesBothFormsOfTheRecordingAndNoOtherFile) {
   EXPECT_THAT(list_files(), ElementsAre("day.000001"));
 }
 
+TEST_F(RecordingParts, OverwriteRemovesNothingIfAPartHasAnUnsupportedCompression) {
+  record_trade(1);
+  options_.should_overwrite = true;
+  for (const std::string name : {"day.000002.xz", "day.000002.bz2", "day.000002.lz4", "day.000002.zip"}) {
+    const std::string path = directory_.write_file(name, "compressed");
+    EXPECT_THAT([&] { record_trade(2); }, throws_error(name + ": --overwrite cannot verify"));
+    EXPECT_THAT(list_files(), ElementsAre("day.000001", name));
+    std::filesystem::remove(path);
+  }
+  record_trade(2);
+  EXPECT_THAT(list_files(), ElementsAre("day.000001"));
+}
+
 TEST_F(RecordingParts, OverwriteIsRefusedWhileAnotherRecorderRuns) {
   const RecordingOutput running({.path = options_.path}, 0);
   options_.should_overwrite = true;

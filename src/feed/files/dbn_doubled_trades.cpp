@@ -2,11 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <map>
-#include <optional>
+#include <algorithm>
+#include <span>
 #include <stdexcept>
 #include <tuple>
-#include <utility>
 
 #include "feed/files/dbn_records.hpp"
 #include "feed/files/dbn_trade_filter.hpp"
@@ -14,22 +13,50 @@
 namespace furlong {
 namespace {
 
-// This many trade records that are mostly pairs are taken for two schemas, and not for equal fills.
-constexpr std::uint64_t kMinRecordCount = 40;
+// This many events that are mostly doubled are taken for two schemas, and not for equal fills.
+constexpr std::uint64_t kMinEventCount = 20;
 
-struct TradeCounts {
-  std::uint64_t record_count = 0;
-  std::uint64_t pair_count = 0;
-
-  [[nodiscard]] bool has_mostly_pairs() const noexcept { return 9 * pair_count > 4 * record_count; }
+struct TradeRecord {
+  using Value = std::tuple<std::uint16_t, std::int64_t, Price, std::uint32_t>;  // Publisher, ts_event, price and size.
+  Value value;
+  std::uint64_t offset;
 };
 
-struct InstrumentCounts {
-  TradeCounts total;
-  TradeCounts window;  // Of fewer than kMinRecordCount records.
+struct EventCounts {
+  std::uint64_t event_count = 0;
+  std::uint64_t doubled_count = 0;
+
+  [[nodiscard]] bool is_mostly_doubled() const noexcept { return 5 * doubled_count > 4 * event_count; }
+};
+
+struct InstrumentEvents {
+  EventCounts total;
+  EventCounts window;  // Of fewer than kMinEventCount events.
   bool has_doubled_window = false;
-  std::optional<std::int64_t> pair_time_ns;  // Of the last pair.
+  bool has_single_window = false;  // Under half of its events were doubled.
+  std::vector<std::uint64_t> copy_offsets;
 };
+
+// Appends the offsets of half of each set of equal records, such that the remaining records are in the order of the
+// fills. Returns true if the event is doubled.
+bool append_copy_offsets(std::span<const TradeRecord> records, std::vector<std::uint64_t>& offsets) {
+  if (records.size() == 1) return false;
+  const std::size_t half_size = records.size() / 2;
+  bool is_interleaved = !std::ranges::equal(records.first(half_size), records.subspan(half_size), {},
+                                            &TradeRecord::value, &TradeRecord::value);
+  std::map<TradeRecord::Value, std::vector<std::uint64_t>> offsets_by_value;
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    offsets_by_value[records[index].value].push_back(records[index].offset);
+    is_interleaved &= records[index].value == records[index - index % 2].value;
+  }
+  const std::size_t initial_size = offsets.size();
+  for (const auto& [value, equal_offsets] : offsets_by_value) {
+    for (std::size_t index = 0; index < equal_offsets.size(); ++index) {
+      if (is_interleaved ? index % 2 == 1 : 2 * index >= equal_offsets.size()) offsets.push_back(equal_offsets[index]);
+    }
+  }
+  return 2 * (offsets.size() - initial_size) == records.size();
+}
 
 // The error is reported when the file is decoded.
 bool try_read_record(DbnReader& reader) try {
@@ -41,46 +68,52 @@ bool try_read_record(DbnReader& reader) try {
 
 }  // namespace
 
-std::set<DbnInstrument> find_doubled_instruments(const InputFile& file) {
-  std::set<std::tuple<std::int64_t, DbnInstrument, std::uint32_t, Price, std::uint32_t>> unpaired_trades;
-  std::map<DbnInstrument, InstrumentCounts> counts;
-  TradeCounts file_counts;
+DbnCopyOffsets find_doubled_instruments(const InputFile& file) {
+  std::map<std::tuple<std::int64_t, DbnInstrument, std::uint32_t>, std::vector<TradeRecord>> open_events;
+  std::map<DbnInstrument, InstrumentEvents> instruments;
+  EventCounts file_counts;
+  const auto close_oldest_event = [&] {
+    const auto event = open_events.extract(open_events.begin());
+    InstrumentEvents& events = instruments[std::get<DbnInstrument>(event.key())];
+    const bool is_doubled = append_copy_offsets(event.mapped(), events.copy_offsets);
+    for (EventCounts* counts : {&events.total, &events.window, &file_counts}) {
+      ++counts->event_count;
+      if (is_doubled) ++counts->doubled_count;
+    }
+    if (events.window.event_count < kMinEventCount) return;
+    events.has_doubled_window |= events.window.is_mostly_doubled();
+    events.has_single_window |= 2 * events.window.doubled_count < kMinEventCount;
+    events.window = {};
+  };
   for (DbnReader reader{ByteStream(file)}; try_read_record(reader);) {
     if (reader.get_header().type != DbnRecordType::kMbp1) continue;
     const auto tick = read_unaligned<dbn::TickRecord>(reader.get_record(sizeof(dbn::TickRecord)), 0);
-    if (tick.action != 'T' || tick.venue_sequence == 0) continue;
-    while (!unpaired_trades.empty() &&
-           std::get<0>(*unpaired_trades.begin()) < reader.get_time_ns() - DbnTradeFilter::kRetentionNs)
-      unpaired_trades.erase(unpaired_trades.begin());
+    if (tick.action != 'T' || (tick.flags & dbn::TickRecord::kSnapshotFlag) != 0) continue;
+    while (!open_events.empty() &&
+           std::get<0>(open_events.begin()->first) < reader.get_time_ns() - DbnTradeFilter::kRetentionNs)
+      close_oldest_event();
     const DbnInstrument instrument{reader.get_section_index(), tick.header.instrument_id};
-    const auto [trade, is_first] =
-        unpaired_trades.emplace(reader.get_time_ns(), instrument, tick.venue_sequence, tick.price, tick.size);
-    if (!is_first) unpaired_trades.erase(trade);
-    InstrumentCounts& own_counts = counts[instrument];
-    // One sweep can have many equal fills, so the window takes only the first pair of each time.
-    const bool is_in_window = own_counts.pair_time_ns != reader.get_time_ns();
-    if (!is_first) own_counts.pair_time_ns = reader.get_time_ns();
-    for (TradeCounts* target : {&own_counts.total, &own_counts.window, &file_counts}) {
-      if (target == &own_counts.window && !is_in_window) continue;
-      ++target->record_count;
-      if (!is_first) ++target->pair_count;
-    }
-    if (own_counts.window.record_count == kMinRecordCount)
-      own_counts.has_doubled_window |= std::exchange(own_counts.window, {}).has_mostly_pairs();
+    open_events[{reader.get_time_ns(), instrument, tick.venue_sequence}].push_back(
+        {{tick.header.publisher_id, tick.header.event_time_ns, tick.price, tick.size},
+         reader.get_stream().get_offset()});
   }
-  std::set<DbnInstrument> instruments;
-  for (const auto& [instrument, own_counts] : counts) {
-    const bool is_doubled = own_counts.total.has_mostly_pairs() &&
-                            (own_counts.total.record_count >= kMinRecordCount || file_counts.has_mostly_pairs());
-    if (is_doubled ? file_counts.record_count < kMinRecordCount : own_counts.has_doubled_window) {
+  while (!open_events.empty()) close_oldest_event();
+
+  DbnCopyOffsets copy_offsets;
+  for (auto& [instrument, events] : instruments) {
+    const bool is_doubled = events.total.is_mostly_doubled() &&
+                            (events.total.event_count >= kMinEventCount || file_counts.is_mostly_doubled());
+    if (is_doubled ? file_counts.event_count < kMinEventCount || events.has_single_window : events.has_doubled_window) {
       file.throw_error(
-          fmt::format("instrument_id={} has {} pairs among {} trade records, which can be equal fills or a capture of "
-                      "both MBP-1 and TBBO; request each schema as a file of its own",
-                      instrument.second, own_counts.total.pair_count, own_counts.total.record_count));
+          fmt::format("instrument_id={} has each trade record twice in {} of {} events, which can be equal fills or a "
+                      "capture of both MBP-1 and TBBO; request each schema as a file of its own",
+                      instrument.second, events.total.doubled_count, events.total.event_count));
     }
-    if (is_doubled) instruments.insert(instrument);
+    if (!is_doubled) continue;
+    std::ranges::sort(events.copy_offsets);
+    copy_offsets[instrument] = std::move(events.copy_offsets);
   }
-  return instruments;
+  return copy_offsets;
 }
 
 }  // namespace furlong

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstring>
 #include <map>
 #include <optional>
@@ -73,7 +74,8 @@ class DbnTrace final : public BufferedTrace {
     bool has_usable_record = false;
     bool has_late_record = false;
     bool has_reported_pair = false;
-    std::optional<std::set<DbnInstrument>> doubled_instruments;
+    bool has_pending_gap = false;  // Its error record preceded every record with a time.
+    std::optional<DbnCopyOffsets> doubled_instruments;
     std::int64_t newest_time_ns = 0;
   };
   using NextRecord = std::pair<std::int64_t, std::size_t>;                     // Its time and its input's index.
@@ -125,9 +127,7 @@ class DbnTrace final : public BufferedTrace {
   // With the limits of a CSV. A definition has no value, and a live session repeats it with its original time.
   void check_order() {
     const DbnReader& reader = source_->reader;
-    if (!reader.has_own_time() || reader.get_header().type == DbnRecordType::kDefinition ||
-        reader.get_header().type == DbnRecordType::kError)
-      return;
+    if (!reader.has_own_time() || reader.get_header().type == DbnRecordType::kDefinition) return;
     source_->newest_time_ns = std::max(source_->newest_time_ns, reader.get_time_ns());
     const std::int64_t lateness_ns = source_->newest_time_ns - reader.get_time_ns();
     const bool is_unsorted = lateness_ns > RowOrderChecker::kMaxLatenessNs;
@@ -167,6 +167,7 @@ class DbnTrace final : public BufferedTrace {
                         ? find_consolidated_publisher(reader.get_metadata().dataset, header_.publisher_id)
                         : header_.publisher_id;
     if (header_.event_time_ns < 0) header_.event_time_ns = receive_time_ns_;
+    emit_pending_gap();
     binding_count_ = 1;  // get_binding raises it.
     for (binding_index_ = 0; binding_index_ < binding_count_; ++binding_index_) convert_record(reader);
   }
@@ -212,9 +213,8 @@ class DbnTrace final : public BufferedTrace {
     // A snapshot repeats a record from before the file's start.
     const bool has_trade =
         may_trade && tick.action == 'T' && tick.price != kNoPrice && (tick.flags & TickRecord::kSnapshotFlag) == 0;
-    const auto [is_new_trade, is_new_book, is_second_of_pair] =
+    const auto [is_new_trade, is_new_book, is_repeated] =
         has_trade ? filter_trade(tick, has_book) : DbnTradeFilter::Result{false, true};
-    if (is_second_of_pair) report_pair();
     const std::uint8_t last_flags =
         (tick.flags & TickRecord::kLastFlag) != 0 || !has_book || !may_trade ? kEndOfEventFlag : 0;
     const Quote quote = has_book ? load_level(record, 0) : kEmptyQuote;
@@ -238,31 +238,42 @@ class DbnTrace final : public BufferedTrace {
   }
 
   DbnTradeFilter::Result filter_trade(const TickRecord& tick, bool has_book) {
+    const DbnContract& contract = *get_binding().contract;
+    const std::vector<std::uint64_t>* const copy_offsets = find_copy_offsets();
+    if (copy_offsets != nullptr &&
+        std::ranges::binary_search(*copy_offsets, source_->reader.get_stream().get_offset())) {
+      report_pair();
+      return {false, false};
+    }
     const bool has_sequence = header_.type < DbnRecordType::kConsolidatedMbp1;
-    return trade_filter_.add_trade(
-        {receive_time_ns_, header_.event_time_ns, tick.price, tick.size, get_binding().contract->index,
-         header_.publisher_id},
+    DbnTradeFilter::Result result = trade_filter_.add_trade(
+        {receive_time_ns_, header_.event_time_ns, tick.price, tick.size, contract.index, header_.publisher_id},
         has_sequence ? tick.venue_sequence : 0,
-        {static_cast<std::uint32_t>(source_index_), source_->section_index, header_.type, has_doubled_trades()},
-        has_book);
+        {static_cast<std::uint32_t>(source_index_), source_->section_index, header_.type}, has_book);
+    if (!result.is_repeated) return result;
+    if (may_have_two_schemas() && !inputs_[source_index_].file.can_reopen()) report_pair();
+    // The record can be TBBO's, with a book that MBP-1 has replaced. MBP-1 has a record for each change of the book.
+    if (copy_offsets != nullptr) result.is_new_book = false;
+    return result;
   }
 
   bool may_have_two_schemas() const {
     return source_->reader.get_metadata().has_mixed_schemas && header_.type == DbnRecordType::kMbp1;
   }
 
-  bool has_doubled_trades() {
-    if (!may_have_two_schemas()) return false;
+  // Null unless the file has the current instrument's trades twice.
+  const std::vector<std::uint64_t>* find_copy_offsets() {
     const InputFile& file = inputs_[source_index_].file;
+    if (!may_have_two_schemas()) return nullptr;
     auto& instruments = source_->doubled_instruments;
-    if (!instruments) instruments = file.can_reopen() ? find_doubled_instruments(file) : std::set<DbnInstrument>();
-    return instruments->contains({source_->section_index, header_.instrument_id});
+    if (!instruments) instruments = file.can_reopen() ? find_doubled_instruments(file) : DbnCopyOffsets();
+    const auto instrument = instruments->find({source_->section_index, header_.instrument_id});
+    return instrument == instruments->end() ? nullptr : &instrument->second;
   }
 
   void report_pair() {
+    if (std::exchange(source_->has_reported_pair, true)) return;
     const InputFile& file = inputs_[source_index_].file;
-    if (source_->has_reported_pair || !may_have_two_schemas() || (!has_doubled_trades() && file.can_reopen())) return;
-    source_->has_reported_pair = true;
     const std::string cause = fmt::format(
         "instrument_id={} has a trade twice, as a capture of both MBP-1 and TBBO does", header_.instrument_id);
     if (!file.can_reopen()) file.throw_error(cause + "; read it from a file instead of a pipe, so that it is checked");
@@ -324,11 +335,17 @@ class DbnTrace final : public BufferedTrace {
     if (code != kSkippedRecordsAfterSlowReading && code != kReplayDataAgedOut &&
         strcasestr(text.c_str(), "skip") == nullptr)
       return;
+    source_->has_pending_gap = true;
+    emit_pending_gap();
+  }
+
+  void emit_pending_gap() {
+    if (receive_time_ns_ == 0 || !std::exchange(source_->has_pending_gap, false)) return;
     symbols_.invalidate_definitions();
     books_.clear();
     ++gap_count_;
     default_status_ids_.clear();
-    emit_update(receive_time_ns_, make_feed_gap(header_.event_time_ns));
+    emit_update(receive_time_ns_, make_feed_gap(receive_time_ns_));
   }
 
   void name_instrument() {

@@ -53,8 +53,7 @@ std::int64_t DbnReader::parse_time_ns() const {
     case kDefinition:
     case kImbalance:
       return load_time_ns(sizeof(header_));
-    case kError:
-      return header_.event_time_ns;
+    case kError:  // Its ts_event is the gateway's present time, also during a replay.
     case kSymbolMapping:
       break;
   }

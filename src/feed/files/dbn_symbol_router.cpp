@@ -35,7 +35,12 @@ bool DbnContract::route_record(std::uint16_t publisher_id, bool is_consolidated,
   if (book_owner_id_ == publisher_id || (!owner_id && (!book_owner_id_ || is_book_consolidated_)))
     owner_id = publisher_id;
   const bool is_plain = !publisher.is_separate && (owner_id == publisher_id || is_consolidated);
-  publisher.has_suffixed_values |= !is_plain;
+  const std::uint8_t field = content == Content::kStatus ? kStatusValid : kUserValuesValid;
+  if (is_plain) {
+    invalidate_suffixed_fields(publisher_id, field);
+  } else {
+    publisher.suffixed_fields |= field;
+  }
   return is_plain;
 }
 
@@ -44,11 +49,24 @@ void DbnContract::assign_book(std::uint16_t publisher_id, bool is_consolidated, 
   if (book_owner_id_) separate_publisher(*book_owner_id_, gap_count);
   book_owner_id_ = publisher_id;
   is_book_consolidated_ = is_consolidated;
-  Publisher& publisher = publishers_[publisher_id];
-  if (std::exchange(publisher.has_suffixed_values, false))
-    corrections_.push_back({publisher_id, make_invalidation(0, 0, kStatusValid | kUserValuesValid)});
+  invalidate_suffixed_fields(publisher_id, kStatusValid | kUserValuesValid);
+  const Publisher& publisher = publishers_[publisher_id];
   if (publisher.status && std::exchange(status_owner_id_, publisher_id) != publisher_id)
     restate_status(publisher, std::nullopt, gap_count);
+  // Only the former book of another venue kept such a status from the symbol.
+  for (const auto& [other_id, other] : publishers_) {
+    if (!is_consolidated || status_owner_id_ || !other.status || other.is_separate) continue;
+    status_owner_id_ = other_id;
+    invalidate_suffixed_fields(other_id, kStatusValid);
+    restate_status(other, std::nullopt, gap_count);
+  }
+}
+
+// For fields whose later values go to the plain symbol.
+void DbnContract::invalidate_suffixed_fields(std::uint16_t publisher_id, std::uint8_t fields) {
+  std::uint8_t& suffixed_fields = publishers_[publisher_id].suffixed_fields;
+  if ((suffixed_fields & fields) != 0) corrections_.push_back({publisher_id, make_invalidation(0, 0, fields)});
+  suffixed_fields &= static_cast<std::uint8_t>(~fields);
 }
 
 void DbnContract::separate_publisher(std::uint16_t publisher_id, std::uint64_t gap_count) {

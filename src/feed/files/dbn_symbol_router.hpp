@@ -49,7 +49,7 @@ class DbnContract {
   struct Publisher {
     bool is_separate = false;  // Its book is under a suffix.
     bool has_user_values = false;
-    bool has_suffixed_values = false;  // A status or an imbalance.
+    std::uint8_t suffixed_fields = 0;  // Those that a status or an imbalance has set under the suffix.
     std::uint64_t volume = 0;
     Trade last_trade{kNoPrice, 0};
     std::int64_t trade_time_ns = 0;
@@ -59,6 +59,7 @@ class DbnContract {
 
   void assign_book(std::uint16_t publisher_id, bool is_consolidated, std::uint64_t gap_count);
   void separate_publisher(std::uint16_t publisher_id, std::uint64_t gap_count);
+  void invalidate_suffixed_fields(std::uint16_t publisher_id, std::uint8_t fields);
   void restate_status(const Publisher& publisher, std::optional<std::uint16_t> target_id, std::uint64_t gap_count);
 
   std::map<std::uint16_t, Publisher> publishers_;

@@ -27,12 +27,8 @@ DbnTradeFilter::Result DbnTradeFilter::add_trade(const Key& key, std::uint32_t v
   }
   if (own_report == nullptr)
     own_report = &reports_.emplace_hint(end, key, Report{origin, venue_sequence, has_book})->second;
-  if (venue_sequence != 0) {
-    own_report->is_unpaired = !own_report->is_unpaired;
-    if (!own_report->is_unpaired && origin.is_doubled) return {false, false, true};
-  }
   ++own_report->trade_count;
-  return {own_count >= trade_count, own_count >= book_count, venue_sequence != 0 && !own_report->is_unpaired};
+  return {own_count >= trade_count, own_count >= book_count, own_report->trade_count > 1};
 }
 
 }  // namespace furlong

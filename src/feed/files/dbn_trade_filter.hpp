@@ -30,14 +30,13 @@ class DbnTradeFilter {
     std::uint32_t input_index;
     std::uint32_t section_index;
     DbnRecordType type;
-    bool is_doubled;  // It has each trade twice, so the second of two with one venue sequence is dropped.
     friend auto operator<=>(const Origin&, const Origin&) = default;
   };
 
   struct Result {
     bool is_new_trade;
-    bool is_new_book;                // The book precedes the trade, so its repetition could replace a later book.
-    bool is_second_of_pair = false;  // Of a record of the same origin.
+    bool is_new_book;          // The book precedes the trade, so its repetition could replace a later book.
+    bool is_repeated = false;  // The origin had an equal record with the same venue sequence.
   };
 
   // Trades with different venue sequences are distinct. 0: the record has none.
@@ -49,7 +48,6 @@ class DbnTradeFilter {
     std::uint32_t venue_sequence;
     bool has_book;
     std::uint64_t trade_count = 0;
-    bool is_unpaired = false;
   };
 
   std::multimap<Key, Report> reports_;

@@ -89,7 +89,7 @@ class ConcatenatedTrace final : public BufferedTrace {
       append_entry(offset_ns_, make_position_marker(kSnapshotBeginMarker, {}));
       append_entry(offset_ns_, make_snapshot_end_marker({}, GapCause::kEpochChange));
     }
-    if (freshness.kind == kLiveMarker) append_entry(offset_ns_, freshness);
+    append_entry(offset_ns_, freshness);  // A stale one tells `furlong events` when the recorder started.
     time_ns_ = offset_ns_;
   }
 

@@ -24,12 +24,19 @@ RecordingOutput::RecordingOutput(RecordingOptions options, std::int64_t start_ti
 
 // Removes the old recording in both of its forms, but no other file that only has the name of a part.
 void RecordingOutput::remove_old_files() const {
+  const auto parts = find_parts(options_.path);
+  for (const auto& [part_number, path] : parts) {
+    if (!has_unsupported_compression(path)) continue;
+    throw std::runtime_error(path +
+                             ": --overwrite cannot verify that this file is a part of the recording, because it reads "
+                             "only gzip and zstd; move or remove the file");
+  }
   if (!is_rotated()) {
     static_cast<void>(check_existing_output(options_.path, true));  // A refusal must precede the first removal.
   } else if (read_part_number(options_.path) == 0U) {
     std::filesystem::remove(options_.path);
   }
-  for (const auto& [part_number, path] : find_parts(options_.path)) {
+  for (const auto& [part_number, path] : parts) {
     const bool is_part = read_part_number(path) == part_number || is_unwritten_part(path);
     if (is_part && check_existing_output(path, true)) std::filesystem::remove(path);
   }

@@ -18,8 +18,8 @@ constexpr std::size_t kMinPartDigitCount = 6;
 constexpr std::size_t kMaxPartDigitCount = 7;  // Eight digits are a date.
 
 std::filesystem::path remove_compression_suffix(std::filesystem::path path) {
-  constexpr std::array kSuffixes{".gz", ".zst", ".xz", ".bz2", ".lz4", ".zip"};
-  if (std::ranges::count(kSuffixes, path.extension()) != 0) path.replace_extension();
+  if (path.extension() == ".gz" || path.extension() == ".zst" || has_unsupported_compression(path))
+    path.replace_extension();
   return path;
 }
 
@@ -46,6 +46,11 @@ std::multimap<std::uint32_t, std::string> find_parts(const std::string& recordin
       parts.emplace(*part_number, other);
   }
   return parts;
+}
+
+bool has_unsupported_compression(const std::string& path) {
+  constexpr std::array kSuffixes{".xz", ".bz2", ".lz4", ".zip"};
+  return std::ranges::count(kSuffixes, std::filesystem::path(path).extension()) != 0;
 }
 
 // The lock file is hidden, so that no pattern for the parts matches it.

@@ -12,8 +12,10 @@
 namespace furlong {
 
 [[nodiscard]] std::string format_part_path(const std::string& recording_path, std::uint32_t part_number);
-// The existing parts' paths, by part number, including those with a further suffix .gz or .zst.
+// The existing parts' paths, by part number, including those with the further suffix of a compression.
 [[nodiscard]] std::multimap<std::uint32_t, std::string> find_parts(const std::string& recording_path);
+// True if the suffix is that of a compression that ByteStream cannot decode.
+[[nodiscard]] bool has_unsupported_compression(const std::string& path);
 // Excludes other recorders until the result is closed.
 [[nodiscard]] FileDescriptor lock_parts(const std::string& recording_path);
 
