@@ -22,7 +22,7 @@
 namespace furlong {
 namespace {
 
-constexpr std::int64_t kProbeCheckIntervalNs = 10 * kMillisecondNs;
+constexpr std::int64_t kProbeCheckIntervalNs = kMillisecondNs;  // The wait of a probe is an error of its bound.
 constexpr std::int64_t kMaxSessionStartAgeNs = kMillisecondNs;
 
 // An empty address_text selects the first sender address that this machine has.

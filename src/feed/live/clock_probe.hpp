@@ -28,13 +28,11 @@ class SenderClockProber {
   explicit SenderClockProber(std::uint64_t stream_id) noexcept : stream_id_(stream_id) {}
 
   // The polling thread calls it for each new datagram of a line.
-  void record_datagram(std::size_t line_index, const Endpoint& source, std::int64_t feed_time_ns) noexcept {
+  void record_datagram(std::size_t line_index, const Endpoint& source) noexcept {
     senders_[line_index].store(std::uint64_t{source.address} << 16U | source.port, std::memory_order_relaxed);
-    feed_time_ns_.store(feed_time_ns, std::memory_order_relaxed);
   }
 
   // One other thread calls these.
-  [[nodiscard]] std::int64_t get_feed_time_ns() const noexcept { return feed_time_ns_.load(std::memory_order_relaxed); }
   // To each line's last sender. A failure is the same as a lost probe.
   void send_probes() noexcept;
   // Of the waiting replies from those senders, the one with the latest session and then the tightest bound.
@@ -43,7 +41,6 @@ class SenderClockProber {
  private:
   std::uint64_t stream_id_;
   std::array<std::atomic<std::uint64_t>, 2> senders_{};  // The address and the port, or 0.
-  std::atomic<std::int64_t> feed_time_ns_ = 0;
   FileDescriptor socket_;
 };
 

@@ -1,7 +1,6 @@
 #include "feed/live/udp_source.hpp"
 
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
 
 #include "core/stream_name.hpp"
@@ -33,7 +32,6 @@ UdpSource::UdpSource(const FeedConfig& config, const ClusterConfig& cluster, con
       sender_addresses_(config.sender_addresses),
       counters_(counters),
       max_deferral_ns_(cluster.max_age_ns / 4),
-      clock_tolerance_ns_(cluster.feed_clock_tolerance_ns),
       arbiter_(config.hold_timeout_ns, get_wall_time_ns) {
   for (SocketOptions& options : make_line_options(config, host)) {
     if (counters != nullptr) options.path = &add_path(*counters, PathKind::kFeedLine, lines_.size());
@@ -51,12 +49,10 @@ void UdpSource::maintain_input() {
   for (Line& line : lines_) line.socket->get_binding().follow_interface();
 }
 
-// A timely feed that agrees with the wall clock needs no probe.
+// Also while the feed is timely, because a later delay is measured from the best round trip.
 std::optional<SourceClockSample> UdpSource::probe_clock() noexcept {
   const std::optional<SourceClockSample> sample = prober_.receive_replies();
-  const bool is_late = counters_ != nullptr && (*counters_)[Counter::kFeedExcessDelayNs].get() != 0;
-  if (is_late || std::abs(get_wall_time_ns() - prober_.get_feed_time_ns()) > clock_tolerance_ns_ / 2)
-    prober_.send_probes();
+  prober_.send_probes();
   return sample;
 }
 
@@ -115,7 +111,7 @@ void UdpSource::offer_datagrams(Line& line, std::int64_t now_ns) noexcept {
       line.is_blocked = is_new && arbiter_.add_datagram(datagram, now_ns) == LineArbiter::Result::kRetry;
       if (line.is_blocked) return;
       line.has_new_data = line.has_new_data || is_new;
-      if (is_new) prober_.record_datagram(line_index_, source, datagram.feed_time_ns);
+      if (is_new) prober_.record_datagram(line_index_, source);
       increment_counter(line.datagram_counter);
       if (line.path != nullptr) line.path->record_delivery(1, true);
     } else {

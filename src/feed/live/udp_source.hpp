@@ -73,7 +73,6 @@ class UdpSource final : public FeedSource {
   std::vector<std::uint32_t> sender_addresses_;
   Counters* counters_;
   std::int64_t max_deferral_ns_;
-  std::int64_t clock_tolerance_ns_;
   SenderClockProber prober_{stream_id_};
   LineArbiter arbiter_;
   std::vector<Line> lines_;

@@ -23,7 +23,8 @@ void FeedDelay::enter_session(std::uint64_t session_id) noexcept {
 void FeedDelay::forget_best_delay(std::uint32_t min_step_count) noexcept {
   // A reference that is behind the wall clock does not rest on the best delay.
   if (state_.source_lead_ns >= 0) state_ = {.session_id = state_.session_id, .step_count = state_.step_count};
-  state_.offset_ns = state_.next_reading_ns = kNoTimeNs;
+  state_.offset_ns = state_.sampled_offset_ns = state_.probed_offset_ns = state_.next_reading_ns = kNoTimeNs;
+  state_.round_trip = {};
   state_.step_count = std::max(state_.step_count + 1, min_step_count);
   previous_state_ = state_before_reset_ = {};
 }
@@ -35,9 +36,20 @@ void FeedDelay::add_clock_sample(const SourceClockSample& sample) noexcept {
       sample.source_time_ns - get_fast_time_ns(sample.probe_time_ns, config_.clock_drift_ppm);
   const std::int64_t upper_ns = get_fast_time_ns(now_ns, config_.clock_drift_ppm) + offset_ns;
   if (get_proven_time_ns(now_ns) - upper_ns > config_.max_feed_delay_ns / 2 + kMaxReadingErrorNs) {
+    const SourceRoundTrip round_trip = state_.round_trip;
     forget_best_delay();
-    raise_proven_time(sample.source_time_ns, now_ns);
+    state_.round_trip = round_trip;
+    raise_proven_time(
+        std::max(sample.source_time_ns, state_.round_trip.add_sample_after_step(config_, upper_ns, now_ns)), now_ns);
+  } else if (state_.offset_ns != kNoTimeNs) {
+    const bool has_new_proof = state_.offset_ns > state_.sampled_offset_ns;
+    raise_proven_time(
+        state_.round_trip.add_sample(config_, {now_ns, upper_ns, get_proven_time_ns(now_ns), has_new_proof}), now_ns);
+    // Each reply replaces it, so a slow one makes the feed look late only until a faster one.
+    const std::int64_t untolerated_ns = state_.round_trip.get_min_round_trip_ns() - config_.feed_clock_tolerance_ns;
+    state_.probed_offset_ns = untolerated_ns > 0 ? state_.offset_ns + untolerated_ns : kNoTimeNs;
   }
+  state_.sampled_offset_ns = state_.offset_ns;
   state_.round_trip_offset_ns = offset_ns;
 }
 
@@ -93,8 +105,8 @@ std::int64_t FeedDelay::measure_with_clocks(std::int64_t feed_time_ns, std::int6
   if (lead_ns > tolerance_ns) raise_proven_time(get_tolerated_time_ns(now_ns), now_ns);
   if (std::abs(lead_ns) > tolerance_ns && !std::exchange(state_.has_disagreement, true)) ++disagreement_count_;
 
-  const std::int64_t source_time_ns = std::max(get_proven_time_ns(arrival_ns), get_tolerated_time_ns(arrival_ns));
-  return std::clamp<std::int64_t>(source_time_ns - feed_time_ns - config_.max_feed_delay_ns, 0, kMaxTimeNs / 2);
+  const std::int64_t delay_ns = get_expected_time_ns(arrival_ns) - feed_time_ns;
+  return std::clamp<std::int64_t>(delay_ns - config_.max_feed_delay_ns, 0, kMaxTimeNs / 2);
 }
 
 void FeedDelay::raise_proven_time(std::int64_t source_time_ns, std::int64_t now_ns) noexcept {

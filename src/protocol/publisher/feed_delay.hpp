@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "protocol/cluster_config.hpp"
+#include "protocol/publisher/source_round_trip.hpp"
 #include "protocol/status_message.hpp"
 
 namespace furlong {
@@ -30,6 +31,9 @@ struct SourceClockSample {
 // The source's clock is also at most feed_clock_tolerance_ns behind a reference clock, which limits that loss. The
 // reference is the wall clock without its steps. Only an upper bound lowers it: that of the source's clock from a round
 // trip, or that of another publisher's reference from the stream.
+//
+// While the source answers clock probes, SourceRoundTrip keeps the first bound from losing precision, and the source's
+// own clock is a second reference.
 class FeedDelay {
  public:
   FeedDelay(const ClusterConfig& config, const PublisherClocks& clocks) noexcept : config_(config), clocks_(clocks) {}
@@ -57,9 +61,8 @@ class FeedDelay {
   // The delay beyond the best one plus max_feed_delay_ns, or 0. arrival_ns may be too early, which gives a lower delay
   // and the same origin time.
   [[nodiscard]] std::int64_t measure_excess_ns(std::int64_t feed_time_ns, std::int64_t arrival_ns) noexcept {
-    const std::int64_t delay_ns = get_proven_time_ns(arrival_ns) - feed_time_ns;
-    if (arrival_ns < state_.next_reading_ns && delay_ns >= -kMinImprovementNs &&
-        std::max(delay_ns, get_tolerated_time_ns(arrival_ns) - feed_time_ns) <= config_.max_feed_delay_ns) [[likely]] {
+    if (arrival_ns < state_.next_reading_ns && get_proven_time_ns(arrival_ns) - feed_time_ns >= -kMinImprovementNs &&
+        get_expected_time_ns(arrival_ns) - feed_time_ns <= config_.max_feed_delay_ns) [[likely]] {
       return 0;
     }
     return measure_with_clocks(feed_time_ns, arrival_ns);
@@ -77,6 +80,11 @@ class FeedDelay {
     // The two upper bounds, as offsets from a local clock that runs fast by the drift limit.
     std::int64_t carried_offset_ns = kNoTimeNs;
     std::int64_t round_trip_offset_ns = kNoTimeNs;
+    SourceRoundTrip round_trip;
+    std::int64_t sampled_offset_ns = kNoTimeNs;  // offset_ns after the last reply.
+    // As offset_ns, for the source's clock less feed_clock_tolerance_ns. The marks lack it, since one slow reply can
+    // make it too high.
+    std::int64_t probed_offset_ns = kNoTimeNs;
     std::int64_t next_reading_ns = kNoTimeNs;
     std::int64_t wall_offset_ns = 0;  // The wall clock minus the local one, at the last reading.
     // The reference minus the wall clock, if the source's clock is known to be out of the latter's tolerance.
@@ -97,6 +105,12 @@ class FeedDelay {
   }
   [[nodiscard]] std::int64_t get_tolerated_time_ns(std::int64_t time_ns) const noexcept {
     return get_reference_time_ns(time_ns) - config_.feed_clock_tolerance_ns;
+  }
+  // The feed time of a message that arrives without any excess over the best delay.
+  [[nodiscard]] std::int64_t get_expected_time_ns(std::int64_t time_ns) const noexcept {
+    return std::max(
+        get_slow_time_ns(time_ns, config_.clock_drift_ppm) + std::max(state_.offset_ns, state_.probed_offset_ns),
+        get_tolerated_time_ns(time_ns));
   }
   [[nodiscard]] std::int64_t measure_with_clocks(std::int64_t feed_time_ns, std::int64_t arrival_ns) noexcept;
   void add_converted_mark(const FeedMark& mark) noexcept;

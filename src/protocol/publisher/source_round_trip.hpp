@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/cluster_config.hpp"
+#include "segment/stream_state.hpp"
+
+namespace furlong {
+
+// Follows the source's clock by the replies to clock probes, so that drift cannot explain a lasting delay of the feed.
+//
+// A reply gives an upper bound of that clock, and the proven time is a lower one. Their difference is the round trip of
+// a probe and a message. While the probes' latency is constant, the upper bound less the best round trip is the feed
+// time of a message with the best delay. All times are of the source's clock, except now_ns.
+class SourceRoundTrip {
+ public:
+  struct Sample {
+    std::int64_t now_ns = 0;
+    std::int64_t upper_time_ns = 0;
+    std::int64_t proven_time_ns = 0;
+    bool has_new_proof = false;  // A message or a mark has raised the proven time since the last sample.
+  };
+
+  // Returns what the proven time should be at least, or kNoTimeNs.
+  [[nodiscard]] std::int64_t add_sample(const ClusterConfig& config, const Sample& sample) noexcept;
+  // For the first reply after a step back of the source's clock, which changes no round trip. Returns as add_sample.
+  [[nodiscard]] std::int64_t add_sample_after_step(const ClusterConfig& config, std::int64_t upper_time_ns,
+                                                   std::int64_t now_ns) noexcept;
+
+  // The lowest that has been measured. The feed's best delay is no longer than that.
+  [[nodiscard]] std::int64_t get_min_round_trip_ns() const noexcept { return min_round_trip_ns_; }
+
+ private:
+  static constexpr std::int64_t kUnknownNs = INT64_MAX;
+
+  std::int64_t upper_offset_ns_ = kNoTimeNs;  // The tightest bound, from a local clock that runs fast by the drift limit.
+  std::int64_t round_trip_ns_ = kUnknownNs;   // With the probes' present latency.
+  std::int64_t min_round_trip_ns_ = kUnknownNs;
+  std::int64_t proven_round_trip_ns_ = kUnknownNs;  // The lowest at a new proof, which no result of add_sample is.
+  std::int64_t slow_since_ns_ = kNoTimeNs;          // Every reply since this local time was far above the bound.
+  std::int64_t agreeing_count_ = 0;  // Of consecutive replies within the margin of the bound.
+  bool has_raised_proven_time_ = false;             // Since the last new proof, or change of the probes' latency.
+};
+
+}  // namespace furlong
