@@ -33,5 +33,4 @@ constant. In the other, its clock is right and the delay grows by 150 ppm. Each 
 publisher has no other input. Accepting the first therefore makes an arbitrarily late price fresh in the second. Readers are stale beyond the tolerance,
 within which 0.3.0 also required such a source's clock to be. `FeedClock.DriftOfASourceWithoutProbesNeedsNoOperator` is expected to fail.
 
-For the same reason, a delay within the tolerance, plus the source's lead, still decays. Probe replies could stop that for the senders that give them.
-It was not tried, because the same decay makes a slower line usable after the faster one has failed.
+For the same reason, such a source's delay within the tolerance, plus its lead, [still decays](bug-probed-feed-delay.md#open).

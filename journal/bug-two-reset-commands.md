@@ -8,7 +8,16 @@
 **Cause.** The feed's reset [keeps the best delay](bug-reset-forgets-feed-delay.md). In 0.3.0 it forgot that, which made a late line fresh.
 
 **Open.** A step back and a delay are [the same history](bug-source-clock-correction.md), so only the operator can tell them apart. The second
-symptom shows only once the first is gone.
+symptom shows only once the first is gone. Three rules for a reset were considered, and each makes a late line fresh:
+
+| After a reset | Fails if |
+|---|---|
+| Forget the best delay, as 0.3.0 did | The source is still ahead, and its line is late by that lead |
+| Keep it only if the source was over `clock_tolerance` ahead | The same with a smaller lead. Seed 3275, with 154 ms, would also still need two commands |
+| Keep only what the run after a conflict has proven | A late line still has the earlier run, whose clock was ahead |
+
+**A sender that answers clock probes needs one command**, because its reply shows the step (`ProbedFeedClock.OneResetEndsAConflictAndAStepBackOfTheSourceClock`). That includes
+every sender that Furlong ships. The simulation's source answers none. With replies added to it for one experiment, seeds 2761, 3275 and six others of this bug all passed.
 
 **The simulation.** It excuses none of that, and these checks are again as strict as in 0.3.0, or stricter:
 

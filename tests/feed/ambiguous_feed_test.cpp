@@ -18,6 +18,22 @@ TEST_F(AmbiguousFeed, TrueFeedContinuesAfterAMisnumberedMessage) {
   EXPECT_EQ(get_valid_bid(), 102);
 }
 
+TEST_F(AmbiguousFeed, TrueFeedContinuesAfterASlightlyMisnumberedMessage) {
+  ASSERT_EQ(admit_message(1, make_opening(100)), kAccepted);
+  static_cast<void>(admit_message(1002, {make_bid(101)}));
+  now_ns_ += 100 * kMillisecondNs;
+  test_support::expect_failure("misnumbered-datagram",
+                               [&] { EXPECT_EQ(admit_message(2, make_opening(102)), kAccepted); });
+}
+
+TEST_F(AmbiguousFeed, TrueFeedContinuesAfterTwoMisnumberedMessages) {
+  ASSERT_EQ(admit_message(1, make_opening(100)), kAccepted);
+  for (const std::uint64_t sequence : {1'000'002, 1'000'003}) static_cast<void>(admit_message(sequence, {make_bid(101)}));
+  now_ns_ += 100 * kMillisecondNs;
+  test_support::expect_failure("misnumbered-datagram",
+                               [&] { EXPECT_EQ(admit_message(2, make_opening(102)), kAccepted); });
+}
+
 TEST_F(AmbiguousFeed, MisnumberedMessageIsAFeedGapAndIsNotPublished) {
   ASSERT_EQ(admit_message(1, make_opening(100)), kAccepted);
   for (int copy_count = 0; copy_count < 2; ++copy_count) static_cast<void>(admit_message(1'000'002, {make_bid(101)}));

@@ -222,6 +222,58 @@ TEST_F(ProbedFeedClock, StepBackOfTheSourceClockNeedsNoOperator) {
   }
 }
 
+TEST_F(ProbedFeedClock, OneResetEndsAConflictAndAStepBackOfTheSourceClock) {
+  source_error_ns_ = 150 * kMillisecondNs;
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  now_ns_ += kSecondNs;
+  source_error_ns_ = 0;
+  ASSERT_EQ(admit_message(1, make_opening(100)), kFeedConflict);
+  admission_.reset(now_ns_);
+  sequence_ = 1;
+  EXPECT_GT(measure_fresh_fraction(kSecondNs), 0.8);
+  expect_stale_only_while_delayed(20 * kMillisecondNs, kSecondNs);
+}
+
+TEST_F(FeedClock, ClockResetOutlastsATakeoverBeforeTheNextMessage) {
+  source_error_ns_ = 80 * kMillisecondNs;
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  source_error_ns_ = 0;
+  measure_fresh_fraction(kSecondNs);
+  FeedDelay successor(sink_.config, sink_.clocks);
+  successor.add_mark(admission_.make_mark());
+  admission_.forget_best_delay();
+  successor.add_mark(admission_.make_mark());
+  test_support::expect_failure("lost-clock-reset",
+                               [&] { EXPECT_EQ(successor.measure_excess_ns(get_true_time_ns(), now_ns_), 0); });
+}
+
+TEST_F(FeedClock, DelayWithinTheToleranceOfASourceWithoutProbesStaysStale) {
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  feed_delay_ns_ = 50 * kMillisecondNs;
+  test_support::expect_failure("unprobed-feed-delay", [&] { EXPECT_EQ(measure_fresh_fraction(kHourNs / 6), 0); });
+}
+
+TEST_F(FeedClock, LeadOfASourceWithoutProbesHidesNoInitialDelay) {
+  source_error_ns_ = 90 * kMillisecondNs;
+  feed_delay_ns_ = 170 * kMillisecondNs;
+  test_support::expect_failure("unprobed-feed-delay", [&] { EXPECT_EQ(measure_fresh_fraction(kSecondNs), 0); });
+}
+
+TEST_F(FeedClock, BacklogFromBeforeTheSessionStartIsLate) {
+  CheckingFeedSink sink(8, true);
+  const std::int64_t start_ns = sink.clocks.get_wall_time_ns();
+  const Updates updates{make_bid(100)};
+  const auto measure_age_ns = [&](std::int64_t delay_ns) {
+    const std::int64_t feed_time_ns = sink.clocks.get_wall_time_ns() - delay_ns;
+    EXPECT_EQ(sink.admission.admit_batch({start_ns, ++sequence_, feed_time_ns, sink.now_ns, updates}, sink.now_ns),
+              kAccepted);
+    return sink.now_ns - sink.get_origin_time_ns();
+  };
+  for (int count = 0; count < 20; ++count, sink.now_ns += 10 * kMillisecondNs)
+    EXPECT_GT(measure_age_ns(90 * kMillisecondNs), 80 * kMillisecondNs) << "count=" << count;
+  EXPECT_EQ(measure_age_ns(0), 0);
+}
+
 TEST_F(FeedClock, ForgettingTheBestDelayEndsTheStalenessOfACorrection) {
   source_error_ns_ = 500 * kMillisecondNs;
   ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);

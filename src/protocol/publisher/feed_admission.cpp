@@ -442,6 +442,9 @@ inline void FeedAdmission::measure_times(const FeedBatch& call, std::int64_t now
   const std::int64_t arrival_ns = std::min(call.arrival_time_ns, now_ns);
   std::int64_t origin_ns = arrival_ns;
   if (!is_private_session(position_.session_id)) {
+    // A sender's backlog can precede its session start, which its clock had reached before it sent anything.
+    if (call.feed_time_ns < call.session_start_ns) [[unlikely]]
+      delay_.raise_proven_time(call.session_start_ns, now_ns);
     excess_delay_ns_ = delay_.measure_excess_ns(call.feed_time_ns, arrival_ns);
     origin_ns = arrival_ns - excess_delay_ns_;
     counters_[Counter::kFeedClockDisagreements].set(delay_.get_disagreement_count());

@@ -44,6 +44,10 @@ class FeedAdmission {
   void add_clock_sample(const SourceClockSample& sample) noexcept {
     if (static_cast<std::uint64_t>(sample.session_start_ns) == position_.session_id) delay_.add_clock_sample(sample);
   }
+  // `mark` is another host's, of this session. It counts if it follows a forget_best_delay that this one has missed.
+  void follow_clock_reset(const FeedMark& mark) noexcept {
+    if (mark.step_count > delay_.get_step_count()) delay_.add_mark(mark);
+  }
   // Streams that started before reset_ms count no more. If its own state did too, reset() must follow.
   void set_reset_time(std::uint64_t reset_ms) noexcept { state_times_.reset_ms = reset_ms; }
   // By the wall clock as it was when the session was entered, or as it is now.

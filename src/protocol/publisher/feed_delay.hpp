@@ -43,6 +43,8 @@ class FeedDelay {
   // For a statement or a proof that the source's clock went back. No message can show that. The new step count is at
   // least min_step_count.
   void forget_best_delay(std::uint32_t min_step_count = 0) noexcept;
+  // The source's clock had reached source_time_ns before now_ns.
+  void raise_proven_time(std::int64_t source_time_ns, std::int64_t now_ns) noexcept;
   // `sample` is of this session.
   void add_clock_sample(const SourceClockSample& sample) noexcept;
   // Keeps the marks' reference exact while no call has a feed time.
@@ -67,6 +69,7 @@ class FeedDelay {
     }
     return measure_with_clocks(feed_time_ns, arrival_ns);
   }
+  [[nodiscard]] std::uint32_t get_step_count() const noexcept { return state_.step_count; }
   // How often the source's clock has been found out of the wall clock's tolerance, while the feed counted as timely.
   [[nodiscard]] std::uint64_t get_disagreement_count() const noexcept { return disagreement_count_; }
 
@@ -114,7 +117,6 @@ class FeedDelay {
   }
   [[nodiscard]] std::int64_t measure_with_clocks(std::int64_t feed_time_ns, std::int64_t arrival_ns) noexcept;
   void add_converted_mark(const FeedMark& mark) noexcept;
-  void raise_proven_time(std::int64_t source_time_ns, std::int64_t now_ns) noexcept;
   void lower_reference(std::int64_t upper_offset_ns, std::int64_t feed_time_ns, std::int64_t now_ns) noexcept;
   std::int64_t read_clocks() noexcept;  // Returns the local time.
 

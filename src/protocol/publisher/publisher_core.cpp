@@ -255,6 +255,7 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
   highest_reset_ms_ = std::max(highest_reset_ms_, status.highest_reset_ms);
   if (status.feed_position.session_id == admission_.get_position().session_id &&
       !status.times.is_voided_by({highest_reset_ms_})) {
+    admission_.follow_clock_reset(get_local_mark(context_.config, status, now_ns));
     standby_.raise_loss_sequence(status.loss_sequence);
     if (status.reason == StatusReason::kStatedLoss) repeated_losses_.on_report(message.host_index, status);
   }
