@@ -8,4 +8,4 @@
 
 **Fix.** A message whose feed time precedes its session start also proves that the clock has reached that start. It costs one comparison for each call.
 
-**Test.** `FeedClock.BacklogFromBeforeTheSessionStartIsLate`. RESULT
+**Test.** `FeedClock.BacklogFromBeforeTheSessionStartIsLate`. The script exits with 0 in 5 of 5 runs, with `--end-session`, and with `--control`.

@@ -28,7 +28,8 @@ TEST_F(AmbiguousFeed, TrueFeedContinuesAfterASlightlyMisnumberedMessage) {
 
 TEST_F(AmbiguousFeed, TrueFeedContinuesAfterTwoMisnumberedMessages) {
   ASSERT_EQ(admit_message(1, make_opening(100)), kAccepted);
-  for (const std::uint64_t sequence : {1'000'002, 1'000'003}) static_cast<void>(admit_message(sequence, {make_bid(101)}));
+  for (const std::uint64_t sequence : {1'000'002, 1'000'003})
+    static_cast<void>(admit_message(sequence, {make_bid(101)}));
   now_ns_ += 100 * kMillisecondNs;
   test_support::expect_failure("misnumbered-datagram",
                                [&] { EXPECT_EQ(admit_message(2, make_opening(102)), kAccepted); });

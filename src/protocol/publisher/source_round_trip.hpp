@@ -33,12 +33,13 @@ class SourceRoundTrip {
  private:
   static constexpr std::int64_t kUnknownNs = INT64_MAX;
 
-  std::int64_t upper_offset_ns_ = kNoTimeNs;  // The tightest bound, from a local clock that runs fast by the drift limit.
-  std::int64_t round_trip_ns_ = kUnknownNs;   // With the probes' present latency.
+  std::int64_t upper_offset_ns_ =
+      kNoTimeNs;  // The tightest bound, from a local clock that runs fast by the drift limit.
+  std::int64_t round_trip_ns_ = kUnknownNs;  // With the probes' present latency.
   std::int64_t min_round_trip_ns_ = kUnknownNs;
   std::int64_t proven_round_trip_ns_ = kUnknownNs;  // The lowest at a new proof, which no result of add_sample is.
   std::int64_t slow_since_ns_ = kNoTimeNs;          // Every reply since this local time was far above the bound.
-  std::int64_t agreeing_count_ = 0;  // Of consecutive replies within the margin of the bound.
+  std::int64_t agreeing_count_ = 0;                 // Of consecutive replies within the margin of the bound.
   bool has_raised_proven_time_ = false;             // Since the last new proof, or change of the probes' latency.
 };
 
