@@ -5,7 +5,6 @@
 | Seeds | Violation | Cause |
 |---|---|---|
 | 91317, with `--with reported_losses` | A stated loss is no feed gap | A loss at sequence 1 counts as one that another publisher can supply |
-| 910084425 | Two needless takeovers | Standbys act on a comparison of tables that is up to 100 ms old |
 | 90911, with `--with reported_losses` | A field stays invalid although a running publisher has it | A malformed update had invalidated the definition in that publisher's table. A continuation copies no field of such an id, since it may be another symbol's. None of them could be fresh |
 | 910086712 | A gap although a standby was ready | Three failures within 6 ms, and each surviving server [took a snapshot across a restatement](bug-host-ahead-of-restatement.md) |
 | 910094138, 910003418, 910035475 | One reset is not enough | [The reader attached with a clock in the future](bug-reader-attached-in-the-future.md) |

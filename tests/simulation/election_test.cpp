@@ -144,7 +144,11 @@ class ElectionWithResets : public FailoverFixture<keep_config, FaultKind::kWrong
 
 TEST_F(ElectionWithResets, StandbyDoesNotContinueAFeedGapBeforeTheFirstMessage) {
   Host& active_host = *world_.hosts[start_empty_session()];
-  active_host.report_feed_loss();
+  // A refused call is a feed gap with a position, so the standby may supply its updates.
+  const std::array updates{make_status(0, 1, TradingStatus::kTrading)};
+  active_host.publish(
+      FeedMessage{world_.feed.get_run().get_session_start_ns(), 1, kNoFeedTime, active_host.read_time_ns(), updates});
+  ASSERT_NE(active_host.get_counters()[Counter::kUpdatesRejected].get(), 0U);
   world_.run_for(30 * kMillisecondNs);
   active_host.crash_writer(world_.now_ns + 300 * kMillisecondNs);
   world_.run_for(500 * kMillisecondNs);
