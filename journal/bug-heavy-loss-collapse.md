@@ -5,18 +5,19 @@
 **Symptom.** The first was live for 78% of its worst run. The second had an amplification of 9 to 98 in four of seven runs under load.
 
 **Trace.** At a load average of 40, `loss-20-percent` sent hardly any redundant copies, each host left its server 35 to 72 times and took 2 or 3 further snapshots, and one of three
-runs had `unjustified_blind`. `TimedCluster` showed the same once every thread but the publishing one was paused at random. It had six faults of logic:
+runs had `unjustified_blind`. `TimedCluster` showed the same once every thread but the publishing one was paused at random. It had seven faults of logic:
 
 | Cause | Fix | Test of `RecoveryUnderStalls` |
 |---|---|---|
 | The age of live data counted as a queue on the link, also if the sender was late. That suppressed loss reports and started the pacing | Live data states the sender's delay, which hosts subtract | `TakesNoBacklogOfTheSenderForAnOverrunLink` |
 | A sender in a burst has no room for copies. The policy took the loss for their failure, and waited 0.5, 2 and 8 s | Reports after an omitted copy do not count | `KeepsRedundantCopiesAfterABurstThatLeftNoRoomForThem` |
 | One passing delay of one host ended the copies for 0.5 s or more | After the links have carried them for 80 ms, the first one costs 50 ms | `KeepsRedundantCopiesAfterAPassingDelayOfOneHost` |
+| A host that missed 20 ms, as when its socket overflows, reported that as a rise of the loss. That ended the copies for all hosts | A loss that is mostly one hole is not reported | `KeepsRedundantCopiesAfterAnOutageOfOneHost` |
 | A root that was preempted for 9 ms was asked last for 500 ms. The other servers have only what precedes their own first hole | A repair from the root ends its failure | `ReturnsToARootThatWasPreempted` |
 | After 15 ms without live data, the root's status made each plain host request the sender's whole backlog | Such a host waits 60 ms | `RequestsNoBacklogOfAPreemptedSender` |
 | Paced repairs went before chunks, and under steady loss never ended. One host requested no chunk for 2 s | Only a hole that is a sixteenth of the window old goes first | None; it showed in one run of a variant |
 
-`TimedCluster` with 10M/s bursts and pauses of 15 ms on average, two seeds each, all fixes together:
+`TimedCluster` with 10M/s bursts and pauses of 15 ms on average, two seeds each, with all fixes but that for a host's outage:
 
 | Loss | Threads run, % | Measure | Before | After |
 |---|---|---|---|---|

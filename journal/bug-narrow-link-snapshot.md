@@ -19,12 +19,21 @@ four hosts, random loss) showed three more causes:
 - The congestion window grows until the queue overflows. If the ring lasts less than twice the queue, that hole cannot be repaired. After such a refusal,
   a queue of 1 ms counts as congestion.
 
-**What stays.** Behind a queue of 0.2 ms, a rate that swings by 40% each millisecond loses 13% of the stream without any recovery traffic. A single such host
-recovers with rings of 65 and 500 ms, but not of 8 ms. With rings of 8 or 65 ms, a queue of 50 ms and random loss, a host can go on taking snapshots,
-since it learns of a hole after the ring has lost it; `RecoversUnderLossBehindAQueueThatOutlastsTheRings` is expected to fail. Four hosts behind the 0.2 ms queue
-turned on the redundant copies, which their links cannot carry, and did not recover with any ring. That has no test.
+Two more were traced later in the same matrix:
 
-**Tests.** `NarrowLinkWithSmallWindow`, `LowBudgetWithSmallWindow`, and `ContinuedSnapshot` for moved symbols, new ids, feed gaps and user-defined kinds.
+- Behind a queue of 50 ms that outlasts the rings, each random hole needed a snapshot. That lost nothing and so was never paced, and added 6 ms to a queue that drains by 1 ms in 20.
+  If a short hole is refused within two queue delays of its discovery, the snapshot now starts at one datagram and keeps the queue at 1 ms. The host is live after 0.3 s.
+  Doing so at any refusal with a delay of 1 ms was tried first. A path that had become slower looks like such a queue, and 12 more of 800 random histories took over 0.8 s.
+- If most hosts had such a link with a queue of 0.2 ms, a shared outage counted as 95% loss and turned on the redundant copies. The 7% that those then caused looked like their success, and
+  prolonged them for ever, while the servers sent 500 MB/s of chunks that never fitted. A loss that is mostly one hole is no longer reported, and remaining loss does not prolong the copies. The hosts are live after 0.3 s.
+
+The 72 cases with rings of 8, 65 and 500 ms, queues of 0.2, 5 and 50 ms, links of 1.05 and 1.5 times the stream, one and four hosts and random loss then all recovered, the slowest in 1.5 s.
+
+**What stays.** A link must carry the stream's bursts. Behind a queue of 0.2 ms, a rate that swings by 40% each millisecond loses 13% of the stream without any recovery traffic. A single such host
+recovered with rings of 65 and 500 ms, but not of 8 ms. Copies that fill a link without any loss or queue keep repairs out until they end, after 2 s. Random loss on a path that has become
+slower by milliseconds looks like congestion, so a paced snapshot then proceeds at a few datagrams for each round trip.
+
+**Tests.** `NarrowLinkWithSmallWindow`, `NarrowLinksOfMostHosts`, `RedundancyPolicyTest.EndsTheCopies*`, `LowBudgetWithSmallWindow`, and `ContinuedSnapshot` for moved symbols, new ids, feed gaps and user-defined kinds.
 With real processes, 8,000 instruments, 500,000 updates/s, a window of 16,384 and 100 kB/s, the new host was live after 4.5 to 5.5 s in five runs, and after
 0.1 s with the default budget. 0.3.0 was not live after 15 s. `recovery/snapshot_under_byte_budget_never_completes.py` still passes.
 

@@ -30,6 +30,13 @@ TEST_F(RedundancyPolicyTest, BacksOffIfCopiesDoNotLowerTheLoss) {
   EXPECT_EQ(report_loss(10, 2600), 0U);
 }
 
+TEST_F(RedundancyPolicyTest, EndsTheCopiesAlthoughSomeLossRemains) {
+  ASSERT_EQ(report_loss(50, 0), 1U);
+  ASSERT_EQ(report_loss(7, 30), 2U);
+  for (std::int64_t time_ms = 60; time_ms < 2030; time_ms += 30) ASSERT_EQ(report_loss(7, time_ms), 2U);
+  EXPECT_EQ(policy.get_copy_count(2030 * kMillisecondNs), 0U);
+}
+
 TEST_F(RedundancyPolicyTest, AddsNoCopiesToTheUnicastTransport) {
   config.transport = TransportKind::kUnicast;
   EXPECT_EQ(report_loss(10, 0), 0U);

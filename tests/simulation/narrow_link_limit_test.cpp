@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "simulation/timed_cluster.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -37,8 +36,29 @@ TEST(NarrowLinkWithSmallWindow, RecoversUnderLossBehindAQueueThatOutlastsTheRing
   link.loss_probability = 1;
   cluster.run_for(kSecondNs / 10);
   link.loss_probability = 0.0005;
-  const double live_fraction = cluster.run_for(2 * kSecondNs).live_fraction;
-  test_support::expect_failure("narrow-link-snapshot", [&] { EXPECT_GT(live_fraction, 0); });
+  EXPECT_LT(cluster.run_for(2 * kSecondNs).last_stale_ns, kSecondNs);
+}
+
+// Most hosts have a link without a queue, as behind a policer, which cannot carry redundant copies.
+TEST(NarrowLinksOfMostHosts, RecoverFromASharedOutageWithoutRedundantCopies) {
+  TimedCluster cluster({.host_count = 7,
+                        .instrument_count = 4000,
+                        .ring_slots = 1U << 20U,
+                        .step_ns = 25 * kMicrosecondNs,
+                        .max_age_ns = 5 * kMillisecondNs});
+  const std::span links = std::span(cluster.links).subspan(TimedCluster::kFirstPlainHost);
+  const std::uint64_t offered_size = links[0].offered_size;
+  cluster.run_for(kSecondNs / 10);
+  const double bytes_per_second = static_cast<double>(links[0].offered_size - offered_size) * 10 * 1.05;
+  for (TimedCluster::Link& link : links) {
+    link.bytes_per_second = bytes_per_second;
+    link.max_queue_delay_ns = 200 * kMicrosecondNs;
+    link.loss_probability = 1;
+  }
+  cluster.run_for(kSecondNs / 10);
+  cluster.set_loss_probability(0);
+  EXPECT_LT(cluster.run_for(kSecondNs).last_stale_ns, 900 * kMillisecondNs);
+  EXPECT_LT(cluster.get_recovery_size(), 50'000'000U);
 }
 
 // The table is too small for one attempt to count as an overrun.

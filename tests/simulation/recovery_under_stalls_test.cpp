@@ -52,6 +52,19 @@ TEST(RecoveryUnderStalls, KeepsRedundantCopiesAfterAPassingDelayOfOneHost) {
   EXPECT_NE(cluster.get_count(0, Counter::kRedundantCopies), 0U);
 }
 
+TEST(RecoveryUnderStalls, KeepsRedundantCopiesAfterAnOutageOfOneHost) {
+  TimedCluster cluster({.step_ns = 10 * kMicrosecondNs});
+  cluster.set_loss_probability(0.2);
+  cluster.run_for(150 * kMillisecondNs);
+  for (int outage = 0; outage < 5; ++outage) {
+    cluster.links.back().loss_probability = 1;
+    cluster.run_for(20 * kMillisecondNs);
+    cluster.links.back().loss_probability = 0.2;
+    cluster.run_for(23 * kMillisecondNs);
+    ASSERT_EQ(cluster.get_count(0, Counter::kRedundantCopies), 2U) << "outage=" << outage;
+  }
+}
+
 // A send then has too many updates to be repeated, and the loss rises although the copies are on.
 TEST(RecoveryUnderStalls, KeepsRedundantCopiesAfterABurstThatLeftNoRoomForThem) {
   TimedCluster cluster({.ring_slots = 1U << 18U, .step_ns = 100 * kMicrosecondNs});

@@ -49,9 +49,12 @@ class RedundancyPolicy {
     } else if (3 * loss_percent > 2 * initial_loss_percent_) {
       return back_off(now_ns);
     }
-    if (copy_count < kMaxCopyCount) increase_ns_ = now_ns;
-    copy_count_ = std::min(copy_count + 1, kMaxCopyCount);
-    copies_end_ns_ = now_ns + kCopyDurationNs;
+    // The remaining loss does not prolong the copies, because they may be its cause.
+    if (copy_count < kMaxCopyCount) {
+      increase_ns_ = now_ns;
+      copy_count_ = copy_count + 1;
+      copies_end_ns_ = now_ns + kCopyDurationNs;
+    }
     next_vote_ns_ = vote_end_ns_ = now_ns + 2 * kLossReportIntervalNs;  // Earlier reports include older loss.
   }
 

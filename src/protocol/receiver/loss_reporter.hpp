@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "protocol/host_context.hpp"
@@ -15,6 +16,7 @@ class LossReporter {
   void on_hole(std::uint64_t update_count) noexcept {
     ++hole_count_;
     missed_count_ += update_count;
+    max_hole_size_ = std::max(max_hole_size_, update_count);
   }
 
   // next_sequence follows the highest one seen in live data. is_queued: that data waited in a queue.
@@ -25,17 +27,20 @@ class LossReporter {
     ProbeMessage report{.purpose = ProbePurpose::kLossReport};
     report.header.epoch = epoch;
     const std::uint64_t update_count = next_sequence - std::min(next_sequence, first_sequence_);
+    // The size of an outage, which copies do not bridge, would falsify the comparison of the loss with and without
+    // them.
+    const bool is_frequent = hole_count_ >= kMinHoleCount && 2 * max_hole_size_ <= missed_count_;
     if (root && queued_interval_count_ >= kMinQueuedIntervalCount) {
       report.purpose = ProbePurpose::kCongestionReport;
       if (has_copies_) context_.send_message(*root, Port::kSender, report);
-    } else if (root && hole_count_ >= kMinHoleCount && update_count != 0 && update_count >= missed_count_ &&
+    } else if (root && is_frequent && update_count != 0 && update_count >= missed_count_ &&
                1000 * missed_count_ >= kMinLossPermille * update_count) {
       report.loss_percent = static_cast<std::uint8_t>((100 * missed_count_ + update_count / 2) / update_count);
       context_.send_message(*root, Port::kSender, report);
     }
     interval_end_ns_ = now_ns + kLossReportIntervalNs;
     first_sequence_ = next_sequence;
-    hole_count_ = missed_count_ = 0;
+    hole_count_ = missed_count_ = max_hole_size_ = 0;
     has_copies_ = false;
     ++queued_interval_count_;
   }
@@ -50,6 +55,7 @@ class LossReporter {
   std::uint64_t first_sequence_ = 0;
   std::uint64_t hole_count_ = 0;
   std::uint64_t missed_count_ = 0;
+  std::uint64_t max_hole_size_ = 0;
   std::uint64_t queued_interval_count_ = 0;  // Begun since the queue was last empty.
   bool has_copies_ = false;
 };

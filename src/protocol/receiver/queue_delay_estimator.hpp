@@ -43,8 +43,15 @@ class QueueDelayEstimator {
   [[nodiscard]] std::int64_t get_upstream_delay_ns(std::int64_t now_ns) const noexcept {
     return std::max<std::int64_t>(0, get_delay_ns(now_ns) - max_socket_delay_ns_);
   }
+  // Whether the live data of origin_time_ns arrived at most two upstream delays ago, so that the queue took most of the
+  // time for an answer to it.
+  [[nodiscard]] bool is_within_two_delays(std::int64_t origin_time_ns, std::int64_t now_ns) const noexcept {
+    const std::int64_t delay_ns = get_upstream_delay_ns(now_ns);
+    return delay_ns >= kMinLongDelayNs && origin_time_ns >= origin_time_ns_ - 2 * delay_ns;
+  }
 
  private:
+  static constexpr std::int64_t kMinLongDelayNs = kMillisecondNs;
   static constexpr std::int64_t kMaxDelayNs = 100 * kMillisecondNs;
 
   [[nodiscard]] std::int64_t get_excess_ns(std::int64_t excluded_ns, std::int64_t now_ns) const noexcept {

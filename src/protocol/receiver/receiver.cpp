@@ -362,7 +362,10 @@ void Receiver::on_refusal(const StatusMessage& status, std::uint32_t host_index,
   }
   if (!is_repair_refused) return;
   if (position) unrepairable_end_ = find_hole() + 1;
-  snapshot_requester_.on_repair_refused();
+  const Range hole = window_.get_held().find_first_hole({find_hole(), kMaxSequence});
+  const bool is_queue_too_long = hole.get_size() < context_.config.hosts[host_index].ring_slots / 2 &&
+                                 queue_delay_.is_within_two_delays(window_.get_update(hole.end).origin_time_ns, now_ns);
+  snapshot_requester_.on_repair_refused(is_queue_too_long, now_ns);
   start_snapshot();
 }
 

@@ -88,7 +88,7 @@ class Receiver {
   }
   // While is_repairable(), later updates are dropped, and requested once the window has reached them.
   [[nodiscard]] std::uint64_t get_window_end() const noexcept {
-    return get_first_unwritten_sequence() + window_.get_capacity();
+    return window_.get_end(get_first_unwritten_sequence());
   }
   [[nodiscard]] std::uint64_t find_hole() const noexcept { return window_.find_hole(get_first_unwritten_sequence()); }
   [[nodiscard]] bool is_entering_by(EpochTransition::Method method) const noexcept {

@@ -16,6 +16,12 @@ class ReorderWindow {
   [[nodiscard]] std::uint64_t get_capacity() const noexcept {
     return entries_.get_size() + extension_range_.get_size();
   }
+  // It can hold first_sequence together with the sequences below the result. An extension does not count if the window
+  // had passed first_sequence before it.
+  [[nodiscard]] std::uint64_t get_end(std::uint64_t first_sequence) const noexcept {
+    const std::uint64_t end = first_sequence + entries_.get_size();
+    return end < extension_range_.begin ? end : first_sequence + get_capacity();
+  }
   [[nodiscard]] const RangeSet& get_held() const noexcept { return held_; }
 
   void clear() noexcept {

@@ -54,6 +54,11 @@ bool Requester::is_queued() const noexcept {
   return queue_delay_ns_ >= (is_paced() ? kMinPacedQueueDelayNs : QueueDelayEstimator::kMaxNoiseNs);
 }
 
+void Requester::on_repair_refused(bool is_queue_too_long, std::int64_t now_ns) noexcept {
+  if (is_queue_too_long) window_.limit_to(0, now_ns);
+  avoids_queues_ = is_paced();
+}
+
 void Requester::on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept {
   if (host_index != server_index_ || cookie == sent_cookie_) return;
   for (OutstandingRequest& request : requests_) request.is_repeat_due = true;
@@ -174,6 +179,12 @@ void Requester::poll_transfer(Transfer& transfer, std::int64_t now_ns) noexcept 
   std::erase_if(requests_, [&](const OutstandingRequest& request) {
     return transfer.present.contains(request.range.intersect(transfer.expected));
   });
+  // Items that had arrived are missing again if the reorder window or a full RangeSet has dropped them.
+  const std::uint64_t answered_end = requests_.empty() ? requested_end_ : requests_.front().range.begin;
+  if (!transfer.present.contains(transfer.expected.intersect({0, answered_end}))) {
+    requests_.clear();
+    requested_end_ = transfer.expected.begin;
+  }
   if (requests_.empty()) {
     if (requested_end_ != 0) server_timeout_.restart(now_ns);
   } else if (OutstandingRequest& last = requests_.back(); last.range.end > transfer.expected.end) {

@@ -27,8 +27,9 @@ class Requester {
     window_.remove_limit();
     avoids_queues_ = false;
   }
-  // A hole could not be repaired during the snapshot. A paced one then slows down before a queue overflows.
-  void on_repair_refused() noexcept { avoids_queues_ = is_paced(); }
+  // A hole could not be repaired, so a paced snapshot slows down before a queue overflows. If the link's queue was the
+  // cause, it starts paced: it would otherwise lengthen that queue, and so cause the next snapshot.
+  void on_repair_refused(bool is_queue_too_long, std::int64_t now_ns) noexcept;
   void on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept;
   // `entry_count` is not 0 if the server is silent until it has copied that many entries into a snapshot.
   void on_pending(std::uint32_t host_index, std::uint64_t entry_count) noexcept;

@@ -1,0 +1,37 @@
+#include "protocol/receiver/requester.hpp"
+
+#include <gtest/gtest.h>
+
+namespace furlong {
+namespace {
+
+class RequesterTest : public testing::Test, public DatagramSink {
+ protected:
+  std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
+    requested_ranges.push_back(read_unaligned<RequestMessage>(batch.bytes).ranges[0]);
+    return batch.bytes.size();
+  }
+
+  ClusterConfig config{.stream = "test",
+                       .hosts = {{.address = 1, .is_publisher = true, .is_recovery = true}, {.address = 2}}};
+  Counters counters{};
+  HostContext context{config, 1, *this, counters, 1};
+  ServerDirectory servers{context};
+  QueueDelayEstimator queue_delay{config.clock_drift_ppm};
+  Requester requester{context, servers, queue_delay};
+  std::vector<Range> requested_ranges;
+};
+
+TEST_F(RequesterTest, RequestsUpdatesAgainThatWereDroppedAfterTheirRepair) {
+  RangeSet held(16);
+  const auto poll_at = [&](std::int64_t now_ns) { requester.poll_repairs({1, 1}, held, {10, 30}, true, now_ns); };
+  poll_at(0);
+  held.add({10, 30});
+  poll_at(kMillisecondNs);
+  held.remove({20, 30});
+  poll_at(2 * kMillisecondNs);
+  EXPECT_EQ(requested_ranges, (std::vector<Range>{{10, 30}, {20, 30}}));
+}
+
+}  // namespace
+}  // namespace furlong
