@@ -36,7 +36,8 @@ The simulation's checker became stricter. Readers of one epoch must agree at onc
 from a standby's arrival. The tests and the Spin search of grants, digests and hidden crashes were deleted with that behaviour.
 
 Each script exited with 0 in 5 of 5 runs, and once with `--control`. Their wait for `is_mirroring` was changed to `is_standby_ready`,
-and `discarded_table_is_served_from_snapshot_cache.py` no longer waits for the standby's bid.
+and `discarded_table_is_served_from_snapshot_cache.py` no longer waits for the standby's bid. That [made it looser](loosened-checks.md#third-review-of-changed-tests),
+so `CorrectedServer.ServesNoCachedSnapshotWithTheCopyThatItDiscarded` replaces it.
 
 ## Cost
 

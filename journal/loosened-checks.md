@@ -116,3 +116,15 @@ reached, so only that test shows the fix.
 
 **"P1: an invalidation replaced a valid update"**, in seeds 1799531198293, 90223 and 90916. The rule is unchanged, and should stay so until these are traced. The
 first had no test. All three are now in the expected failure `OpenSeedsKeepEveryPromise`.
+
+## Third review of changed tests
+
+The reviewer wrote none of these changes, and wrote the one repair.
+
+| Change | Verdict |
+|---|---|
+| The simulated host observes a continuation that the same pass replaced (706e136) | As strict. It records epochs at which the checker used to throw, and changes no rule. Such an epoch still fails if it is reused, and may restate nothing from a table. Its seed passes |
+| The two repairs of the simulation's checker (622264f) | Restored as the second review asked, by reading. `do_handlers_insert` has exactly the four earlier fault kinds. A restatement from a table remains legal at the start of a continuation, with the time of any host up to the highest that started an epoch |
+| The ten other rows under "Looser" (775e1bd) | Restored; the outage's equality in 223f5db. The three tests that came back equal their earlier text. The two stall tests, the limit of two epochs and the single late message pass. The reload test's UDP cases ran, unskipped, in all four builds of a local CI run, but are skipped where `net.core.rmem_max` is under 4 MiB |
+| Six scripts of [the mirror](bug-standby-mirror.md) wait for `is_standby_ready` instead of `is_mirroring` | As strict. Only a wait of the setup changed, for a metric that no longer exists; faults, limits and checks are the same. Each exits with 0, also with `--control` |
+| `guards/discarded_table_is_served_from_snapshot_cache.py` without its wait for the standby's bid | Looser. It passes, but no host then has the differing quote, so no cached snapshot is wrong. With the wait, the standby takes over, the first publisher returns with a feed gap, and the script's setup times out. The tests of the mirror had no replacement: they pass if a server keeps its cached snapshots in a new epoch. `CorrectedServer.ServesNoCachedSnapshotWithTheCopyThatItDiscarded` now has the script's sequence and its limit of 1 s, with the differing copy from the active publisher. It passes, and fails with that fault |
