@@ -58,6 +58,7 @@ static_assert(sizeof(TableEntry) == 128);
 // What a writer needs to complete a change in which its predecessor died. No reader loads it.
 struct ChangeLog {
   // The last changed entry before that change. Its version is kWriteInProgress if no change follows the checkpoint.
+  // The replacement of a valid quote logs only the words that it changes.
   TableEntry entry;
   // The same for the last changed user value.
   UserValue user_value;

@@ -34,13 +34,13 @@ class alignas(64) Slot {
   // it has its version.
   template <std::size_t Width>
   void write(std::uint64_t position, const Lap& lap, const WordLine<Width>& record) noexcept {
-    std::array<std::uint64_t, kWordsPerLine> words;
-    record.template store<kWordsPerLine>(&words);
-    const std::uint64_t version = lap.base_version | compute_checksum(position, words);
     if (record.has_top_bit()) [[unlikely]] {
-      return stream_shared_line(
-          words_.data(), clear_top_bits(record) | make_line<Width>(lap.tag, version | record.collect_top_bits()));
+      WordLine<Width> line = clear_top_bits(record);
+      const std::uint64_t top_bits = record.collect_top_bits();
+      const std::uint64_t version = lap.base_version | compute_checksum(position, line, top_bits) | top_bits;
+      return stream_shared_line(words_.data(), line | make_line<Width>(lap.tag, version));
     }
+    const std::uint64_t version = lap.base_version | compute_checksum(position, record, 0);
     stream_shared_line(words_.data(), record | make_line<Width>(lap.tag, version));
   }
 
@@ -90,28 +90,28 @@ class alignas(64) Slot {
     // A word of lap L + 1 also gives kPending, until that lap's version arrives. No version has a top bit.
     if (line.has_top_bit()) [[unlikely]]
       return SlotStatus::kPending;
-    return is_checksum_equal(version & kChecksumMask, compute_checksum(position, target)) ? SlotStatus::kValid
-                                                                                          : SlotStatus::kOverwritten;
+    return is_checksum_equal(version & kChecksumMask, compute_checksum(position, line, version & kTopBitsMask))
+               ? SlotStatus::kValid
+               : SlotStatus::kOverwritten;
   }
 
  private:
   static constexpr unsigned kVersionIndex = sizeof(Record) / 8;
   static constexpr unsigned kLapShift = 32;
   static constexpr std::uint64_t kChecksumMask = 0xFFFF'FF80;
+  static constexpr std::uint64_t kTopBitsMask = 0x7F;
   static constexpr std::uint64_t kTopBit = std::uint64_t{1} << 63U;
 
   // Lap numbers have 31 bits, and wrap.
   [[nodiscard]] static bool is_of_earlier_lap(std::uint64_t version, const Lap& lap) noexcept {
     return static_cast<std::int64_t>((version - lap.base_version) << 1U) < 0;
   }
-  // Of the Record at the start of `source`, in the bits of kChecksumMask.
-  template <typename Source>
-  [[nodiscard]] static std::uint64_t compute_checksum(std::uint64_t position, const Source& source) noexcept {
-    std::uint64_t checksum = position;
-#pragma GCC unroll 8
-    for (unsigned index = 0; index < kVersionIndex; ++index)
-      checksum ^= get_checksum_term(read_word(&source, index), index + 1);
-    return get_checksum_seed(checksum) >> kLapShift & kChecksumMask;
+  // In the bits of kChecksumMask. `line` is a record without its top bits, and any last word.
+  template <std::size_t Width>
+  [[nodiscard]] static std::uint64_t compute_checksum(std::uint64_t position, const WordLine<Width>& line,
+                                                      std::uint64_t top_bits) noexcept {
+    const std::uint64_t terms = (line & make_line<Width>(UINT64_MAX, 0)).fold_rotated({19, 38, 57, 12, 31, 50, 5, 24});
+    return get_checksum_seed(position ^ top_bits << 57U ^ terms) >> kLapShift & kChecksumMask;
   }
   // `word` in each word of the record.
   template <std::size_t Width>

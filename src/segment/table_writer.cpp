@@ -48,6 +48,42 @@ template <typename ChangeFields>
   end_write(shared_entry.state.sequence, sequence);
 }
 
+// The words of an entry that a quote changes if the previous one was valid, apart from the sequence and the checksum.
+struct QuoteFields {
+  Quote quote;
+  std::int64_t time_ns;
+};
+static_assert(offsetof(InstrumentState, quote_time_ns) == offsetof(InstrumentState, quote) + sizeof(Quote));
+
+[[gnu::always_inline]] inline void store_quote(TableEntry& entry, const QuoteFields& fields,
+                                               std::uint64_t checksum) noexcept {
+  SharedStore{}(entry.state.quote, fields.quote);
+  SharedStore{}(entry.state.quote_time_ns, fields.time_ns);
+  SharedStore{}(entry.checksum, checksum);
+}
+
+// log_entry and change_entry for only those words. Most updates take this path, which has half the stores.
+[[gnu::always_inline]] inline void replace_quote(TableEntry& entry, TableEntry& shared_entry, const Record& record,
+                                                 ChangeLog& log) noexcept {
+  constexpr std::size_t kWordIndex = offsetof(InstrumentState, quote) / 8;
+  const QuoteFields previous{entry.state.quote, entry.state.quote_time_ns};
+  const QuoteFields fields{record.update.quote, record.update.source_time_ns};
+  const std::uint64_t previous_sequence = entry.state.sequence;
+  const std::uint64_t previous_checksum = entry.checksum;
+  const std::uint64_t sequence = record.sequence;
+  const std::uint64_t checksum = previous_checksum ^ get_checksum_term(previous_sequence ^ sequence, 0) ^
+                                 fold_words(previous, kWordIndex) ^ fold_words(fields, kWordIndex);
+  entry.state.sequence = sequence;
+  entry.state.quote = fields.quote;
+  entry.state.quote_time_ns = fields.time_ns;
+  entry.checksum = checksum;
+  SharedStore{}(log.entry.state.sequence, previous_sequence);
+  store_quote(log.entry, previous, previous_checksum);
+  begin_write(shared_entry.state.sequence);
+  store_quote(shared_entry, fields, checksum);
+  end_write(shared_entry.state.sequence, sequence);
+}
+
 }  // namespace
 
 TableWriter::TableWriter(const SegmentGeometry& geometry, TableEntry* shared_entries, UserValue* shared_values,
@@ -71,7 +107,7 @@ void TableWriter::adopt_entries(std::uint64_t instrument_count) noexcept {
 }
 
 bool TableWriter::undo_change(std::uint32_t instrument_id) noexcept {
-  TableEntry& entry = entries_[instrument_id] = log_->entry;
+  TableEntry& entry = entries_[instrument_id];
   const auto load_values = [&](std::uint64_t changed_kind_index) {
     visit_user_values(instrument_id, [&](std::uint32_t kind_index, const UserValue& /*value*/) {
       user_values_.open_row(instrument_id)[kind_index] =
@@ -79,8 +115,16 @@ bool TableWriter::undo_change(std::uint32_t instrument_id) noexcept {
     });
     return entry.checksum == (compute_part_checksum(entry.state, instrument_id) ^ fold_user_values(instrument_id));
   };
-  // The checksum includes the id, and shows whether the logged user value is of this change.
-  return entry.state.sequence != kWriteInProgress && (load_values(UINT64_MAX) || load_values(log_->user_kind_index));
+  // The checksum includes the id, and shows which of the logged parts are of this change.
+  const TableEntry& logged = log_->entry;
+  if (logged.state.sequence == kWriteInProgress) return false;
+  entry.state.sequence = logged.state.sequence;
+  entry.state.quote = logged.state.quote;
+  entry.state.quote_time_ns = logged.state.quote_time_ns;
+  entry.checksum = logged.checksum;
+  if (load_values(UINT64_MAX)) return true;
+  entry = logged;
+  return load_values(UINT64_MAX) || load_values(log_->user_kind_index);
 }
 
 void TableWriter::replace_entry(std::uint32_t instrument_id, const InstrumentState& state,
@@ -154,6 +198,11 @@ std::size_t TableWriter::apply_quotes_and_trades(std::span<const RecordLine> rec
       break;
     TableEntry& entry = entries[update.instrument_id];
     const std::uint8_t valid_fields = detail::get_valid_fields(entry.state, feed_gap);
+    if (update.kind == UpdateKind::kQuote && (valid_fields & kQuoteValid) != 0 && entry.state.is_defined != 0)
+        [[likely]] {
+      replace_quote(entry, shared_entries[update.instrument_id], records[count], log);
+      continue;
+    }
     log_entry(log, entry);
     change_entry(entry, shared_entries[update.instrument_id], records[count].sequence,
                  [&](EntryStore store) { detail::apply_fields(entry.state, update, valid_fields, feed_gap, store); });

@@ -126,6 +126,18 @@ struct alignas(8 * Width) WordLine {
     return bits;
   }
 
+  // The XOR of all words, each rotated left by its count, which is from 1 to 63.
+  [[nodiscard]] std::uint64_t fold_rotated(const Words& counts) const noexcept {
+    WordLine shifts = make(counts);
+    Vector folded{};
+    visit_indexes([&](std::size_t index) {
+      folded ^= vectors[index] << shifts.vectors[index] | vectors[index] >> (64 - shifts.vectors[index]);
+    });
+    WordPair pair{folded[0], folded[1]};
+    if constexpr (Width == kAvx2Width) pair ^= WordPair{folded[2], folded[3]};
+    return pair[0] ^ pair[1];
+  }
+
   [[nodiscard]] WordLine operator|(const WordLine& other) const noexcept {
     WordLine line;
     visit_indexes([&](std::size_t index) { line.vectors[index] = vectors[index] | other.vectors[index]; });
