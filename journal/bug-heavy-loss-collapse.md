@@ -32,10 +32,24 @@ runs had `unjustified_blind`. `TimedCluster` showed the same once every thread b
 
 The root's return alone gave a median lag of 10 and 12 ms at 70%. Hedging bulk requests, and leaving a pending server at once, gained nothing more.
 
-**What stays open.** Real processes have not shown the gain. On 12 shared CPUs at a load average of 90 to 120, with sleeping readers, three alternating runs had 3, 9 and 3 gaps
-with 0.3.0 and 1, 8 and 1 after the fixes; no reader was live for 1% of the time, and two of the six runs had `unjustified_blind`. At a load of 40, a loss of 0.05% already left them live for only 2%.
-`nak-storm` on 12 such CPUs had an amplification of 16 to 113 before the fixes, because its sender, which also does the bridge's copying, sent only 166 to 325 MB, under half of the
-stream, and was lapped. Only more CPU helps there. Neither scenario was run on an idle machine.
+**The scenarios themselves**, unpinned on 18 shared CPUs at a load average of 46 to 95, one run each. A spinning thread got 0.3 to 0.7 of a core.
+
+| Scenario | Change | Time live, % | Gaps | Remote p99.9, s | Recovery bytes sent, MB |
+|---|---|---|---|---|---|
+| `loss-20-percent` | None | 0 | 16 | 0.62 | 617 |
+| `loss-20-percent` | A loss of 0.001% | 0.8 | 0 | 0.05 | 0.6 |
+| `loss-20-percent` | A `max_age` of 100 ms | 76 | 1 | 0.22 | 540 |
+| `nak-storm` | None | 0 | 329 | 2.3 | 2,300 |
+| `nak-storm` | No outage | 0 | 253 | 3.0 | 14,900 |
+
+So the time live is lost without any fault. A sender that waits for a CPU fills each send, which leaves no room for copies: it sent 368 MB against 352. Each round of repairs then waits for
+a CPU at the server and at the host, and a burst passes the reorder window meanwhile. `nak-storm`'s amplification divides by the injected 6 MB, while its sender was lapped five times
+and its hosts missed 15 to 23M of 32M updates.
+
+The run without an outage showed a fault of logic, which is fixed: [nine hosts never recovered](bug-window-passed-snapshot.md), and seven of them requested repairs without end. In one run of each form
+afterwards, at a load of 90, every host reached the last update, and the servers sent under 1 GB.
+
+**What stays open.** On an overloaded machine both scenarios still have gaps and blind readers, which only more CPU time would prevent.
 `KeepsHostsAsLiveAtTwentyPercentLossAsWithoutOnAnOverloadedMachine` is expected to fail.
 
 **Cost.** Seven bits of the live header. A plain host whose live data stops follows the root's statuses 45 ms later. A link that fails under the copies only after 80 ms is overloaded once more.

@@ -1,6 +1,7 @@
 // Recovery after a server has refused a repair.
 
 #include "simulation/failover_fixture.hpp"
+#include "simulation/timed_cluster.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -45,6 +46,43 @@ TEST_F(RefusedRepair, IsRequestedFromEveryServerAgainInTheNextEpoch) {
   world_.run_for(100 * kMillisecondNs);
   expect_settled_on(kStandby);
   EXPECT_EQ(count_gaps(), 0U);
+}
+
+// The plain host asks the other two servers before the root.
+TEST(RefusedRepairs, OfSeveralRequestsInFlightCostNoSnapshot) {
+  TimedCluster cluster({.host_count = 4, .ring_slots = 1U << 18U, .step_ns = 20 * kMicrosecondNs});
+  TimedCluster::Link& link = cluster.links.back();
+  const auto pause_server = [&](std::uint32_t host_index, std::int64_t duration_ns) {
+    cluster.get_host(host_index).server_thread.paused_until_ns = cluster.get_time_ns() + duration_ns;
+  };
+  for (const std::uint32_t host_index : {0U, 1U, 2U}) pause_server(host_index, 2 * kMillisecondNs);
+  link.loss_probability = 0.5;
+  cluster.run_for(kMillisecondNs);
+  link.loss_probability = 1;
+  for (const std::uint32_t host_index : {1U, 2U}) {
+    cluster.get_host(host_index).crash_writer(0);
+    cluster.get_host(host_index).wipe_segment();
+  }
+  cluster.run_for(35 * kMillisecondNs);
+  for (const std::uint32_t host_index : {0U, 1U, 2U})
+    pause_server(host_index, (host_index == 0 ? 3 : 4) * kMillisecondNs);
+  link.loss_probability = 0;
+  EXPECT_LT(cluster.run_for(100 * kMillisecondNs).last_stale_ns, 50 * kMillisecondNs);
+  ASSERT_GT(cluster.get_total(Counter::kRequestsUnavailable), 1U);
+  EXPECT_EQ(cluster.get_count(TimedCluster::kFirstPlainHost, Counter::kSnapshotsInstalled), 1U);
+}
+
+TEST(RefusedRepairs, OfServersWithSmallerRingsCostNoSnapshot) {
+  TimedCluster cluster(
+      {.host_count = 4, .ring_slots = 1U << 18U, .step_ns = 20 * kMicrosecondNs, .adjust_config = [](auto& config) {
+         config.hosts[1].ring_slots = config.hosts[2].ring_slots = 1U << 14U;
+       }});
+  cluster.links.back().loss_probability = 1;
+  cluster.run_for(30 * kMillisecondNs);
+  cluster.links.back().loss_probability = 0;
+  EXPECT_LT(cluster.run_for(100 * kMillisecondNs).last_stale_ns, 50 * kMillisecondNs);
+  ASSERT_GT(cluster.get_total(Counter::kRequestsUnavailable), 0U);
+  EXPECT_EQ(cluster.get_count(TimedCluster::kFirstPlainHost, Counter::kSnapshotsInstalled), 1U);
 }
 
 }  // namespace

@@ -350,8 +350,8 @@ void Receiver::on_refusal(const StatusMessage& status, std::uint32_t host_index,
   const std::optional<StreamPosition>& position = assembler_.get_position();
   const bool is_repair_refused = status.reason == StatusReason::kRepairUnavailable && (is_repairable() || position) &&
                                  find_hole() <= status.unavailable_sequence && is_recovering();
-  // A server whose ring cannot have lapped the hole has lately taken a snapshot, and another may reach further back.
-  if (is_repair_refused && status.next_sequence - find_hole() < context_.config.hosts[host_index].ring_slots / 2) {
+  // The server may have lately taken a snapshot, or have a smaller ring, and another may reach further back.
+  if (is_repair_refused && status.next_sequence - find_hole() < servers_.get_max_ring_slots()) {
     if (std::exchange(refused_sequence_, find_hole()) != find_hole()) refusing_hosts_.reset();
     if (!refusing_hosts_[host_index]) {
       refusing_hosts_[host_index] = true;
@@ -359,6 +359,8 @@ void Receiver::on_refusal(const StatusMessage& status, std::uint32_t host_index,
       requester_.reset();
       return;
     }
+    // It answers a request that was in flight, unless every other server has failed or refused since.
+    if (servers_.select_server(now_ns) != host_index) return;
   }
   if (!is_repair_refused) return;
   if (position) unrepairable_end_ = find_hole() + 1;

@@ -29,6 +29,9 @@ void ServerDirectory::index_servers(const HostContext& context) {
   }
   if (servers.empty()) return;  // A request that is in progress needs a server.
   servers_ = std::move(servers);
+  max_ring_slots_ = 0;
+  for (const std::uint32_t index : servers_)
+    max_ring_slots_ = std::max(max_ring_slots_, context.config.hosts[index].ring_slots);
   // Each host has its own order, which spreads the load whichever server is the root or is down.
   std::ranges::sort(servers_, {}, [&](std::uint32_t index) { return derive_secret(context.host_index, index); });
 }

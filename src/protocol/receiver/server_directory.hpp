@@ -22,6 +22,7 @@ class ServerDirectory {
   }
   // Host indexes.
   [[nodiscard]] const std::vector<std::uint32_t>& get_servers() const noexcept { return servers_; }
+  [[nodiscard]] std::uint64_t get_max_ring_slots() const noexcept { return max_ring_slots_; }
   [[nodiscard]] std::optional<std::uint32_t> get_root() const noexcept { return root_; }
   void set_root(std::uint32_t host_index, std::int64_t now_ns) noexcept;
 
@@ -80,7 +81,8 @@ class ServerDirectory {
   std::int64_t min_timeout_ns_;
   std::int64_t tolerated_delay_ns_;
   std::vector<std::uint32_t> servers_;
-  std::vector<Peer> peers_;  // By host index.
+  std::uint64_t max_ring_slots_ = 0;  // Of servers_.
+  std::vector<Peer> peers_;           // By host index.
   std::optional<std::uint32_t> root_;
   std::uint32_t last_measured_index_ = 0;
 };
