@@ -1,4 +1,4 @@
-# Open: misses of the recovery and failover deadlines in audits
+# Misses of the recovery and failover deadlines in audits
 
 **Found by** the [audit](audit.md): seeds 1601 and 1641, and findings 11 and C.
 
@@ -16,6 +16,10 @@ After a restart of both publishers, the first became active 0.28 to 0.39 s after
 Both are six to eight election timeouts, so the [election's waits](../docs/architecture.md#election) take over a third of the second by default, and all of it from a `takeover_timeout` of about 130 ms on.
 The 1,226 ms were not attributed to an episode.
 
-**Not fixed.** The waits keep a publisher without state from displacing one with it, and were not shortened. The profile `sleeping`, of seed 1601, needs eight idle cores and was not run.
+**Fix.** The waits let a publisher that has followed the stream go first, however long it stalls. A standby that has seen no epoch advance now says so in its probes to the other publishers.
+If all of them have, none can be that publisher, and the waits count in 50 ms instead of `takeover_timeout`.
 
-**Test.** tests/audit/test_restart_of_both_publishers.py is expected to fail, and has a fault of the third run that missed the limit.
+**What remains.** If only one publisher returns, it cannot tell a dead one from a stalled one, and waits as before. The silence itself takes up to half a `takeover_timeout` to measure. The misses with the default
+timeout were not traced. The profile `sleeping`, of seed 1601, needs eight idle cores and was not run.
+
+**Test.** `RestartedPublishers` failed before. tests/audit/test_restart_of_both_publishers.py has a fault of the third run that missed the limit.

@@ -20,4 +20,21 @@ runs, and once with `--control`.
 **Cost.** After a crash, readers are stale until the input has been read up to that point again, which grows with the length of the run: a model-run test measured 2.9 s after 30 s at 2M updates/s.
 Loading a file hashes each update, which was not measured.
 
-**What starts again.** A pipe, whose content is unknown in advance, is a new input each time. A run that only plain hosts still have cannot be fetched.
+## Pipes, and runs that only plain hosts have
+
+**Symptom.** After a crash, these still started again at their first update.
+
+**Cause.** A pipe's hash was random. The position came only from the publisher's own segment, which no server could supply any more.
+
+**Fix.** A pipe's hash is that of its first 1M entries, which are read ahead anyway. The position also comes from the status of any host with a later epoch. The only
+publisher asks every host for that if it has no table; an election asks them anyway.
+
+**Test.** `test_crashed_publisher_resumes_its_run[pipe]` and `test_crashed_run_that_only_a_plain_host_has_is_resumed` failed before.
+
+**Cost.** The only publisher of a replay listens for 40 ms if it has no table. A host that does not answer in that time, or whose receiver has restarted since the crash, does not count.
+
+## Open: the resume takes longer with the length of the run
+
+Starting from the segment's table would not help, because the input must still be read up to its position. The generator's state depends on every earlier draw, a pipe cannot
+seek, and a merge of CSV files keeps state for each input. That needs checkpoints of each source on disk, where daemons keep nothing, so it was not attempted.
+A standby avoids the wait. Expected to fail: `test_long_run_is_resumed_within_a_second`.

@@ -1,4 +1,4 @@
-# A stopped receiver makes the only publisher wait as a standby (open)
+# A stopped receiver made the only publisher wait as a standby
 
 **Found by** independent model-run tests: `election/stopped_receiver_ends_sole_publisher.py`.
 
@@ -6,6 +6,8 @@
 
 **Cause.** [`kPublisherHeardFlag`](bug-sole-publisher-beside-another.md) stays in the segment of a receiver that is dead or paused, and its host's server keeps reporting it.
 
-**Open.** No fix was tried. The flag could count only in a status that is ahead of the segment with which the publisher started.
+**Fix.** Only a receiver's own answer shows that another publisher runs. A server's report makes the publisher ask that receiver. A report that is behind the publisher's own segment does not lengthen its start.
 
-**Test.** Expected to fail: `SolePublisher.StoppedReceiverDoesNotDelayItsRestart`.
+**Cost.** If the receiver stopped together with the publisher, that one still listens for 120 ms instead of 40.
+
+**Test.** `SolePublisher.StoppedReceiverDoesNotDelayItsRestart`, which failed before.

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <map>
 
 #include "transport/udp/address.hpp"
@@ -37,12 +36,6 @@ std::map<std::string, std::uint32_t> list_publishers(const ClusterConfig& cluste
   return addresses;
 }
 
-bool has_source_specific_group(const ClusterConfig& cluster) {
-  return cluster.transport == TransportKind::kMulticast &&
-         std::ranges::any_of(std::array{cluster.live_group, cluster.mirror_group, cluster.repair_group},
-                             is_source_specific_group);
-}
-
 }  // namespace
 
 void require_same_publishers(const ClusterConfig& running, const ClusterConfig& reloaded) {
@@ -69,10 +62,6 @@ std::vector<HostConfig> merge_host_lists(const ClusterConfig& running, const Clu
   }
   for (const HostConfig& host : reloaded.hosts) {
     if (has_host(running, host.address)) continue;
-    if (host.is_recovery && has_source_specific_group(running)) {
-      throw ConfigError(
-          fmt::format(R"(host "{}" is a new source of a source-specific group, which needs a restart)", host.name));
-    }
     const auto entry = std::ranges::find(hosts, host.address, &HostConfig::address);
     (entry != hosts.end() ? *entry : hosts.emplace_back()) = host;
   }

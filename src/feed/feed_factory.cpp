@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <random>
 #include <stdexcept>
 #include <system_error>
 
@@ -11,16 +10,17 @@
 #include "feed/files/read_ahead_trace.hpp"
 #include "feed/files/trace_filters.hpp"
 #include "feed/generator/generator.hpp"
+#include "feed/hashing_trace.hpp"
 #include "feed/live/udp_source.hpp"
 #include "feed/refreshing_trace.hpp"
 #include "os/logger.hpp"
-#include "wire/wire.hpp"
 
 namespace furlong {
 namespace {
 
 constexpr std::size_t kReadAheadBlockCount = 384;      // 1.5M updates, or 72 MiB.
 constexpr std::size_t kMaxLookaheadCount = 1U << 21U;  // 96 MiB.
+constexpr std::size_t kPipeHashCount = 1U << 20U;      // Fewer than are read ahead.
 
 struct MeasuredTrace {
   std::unique_ptr<Trace> trace;
@@ -29,11 +29,6 @@ struct MeasuredTrace {
   std::uint64_t input_hash = 0;
   bool may_be_stale = false;
 };
-
-template <typename... Values>
-void add_to_hash(std::uint64_t& hash, const Values&... values) {
-  ((hash = derive_secret(hash, hash_bytes(std::as_bytes(std::span(&values, 1))))), ...);
-}
 
 // A replay decodes the files twice, so that no bad row interrupts it. So does a conversion that needs their duration.
 MeasuredTrace measure_files(const FeedConfig& config, std::span<const InputFile> files, FileOptions options,
@@ -44,7 +39,6 @@ MeasuredTrace measure_files(const FeedConfig& config, std::span<const InputFile>
     pipe->throw_error("replay_duration needs the input's duration, which a pipe does not tell; use speed");
   }
   result.may_be_stale = pipe != files.end();
-  if (pipe != files.end()) result.input_hash = std::random_device()();  // Its content is unknown.
   if (pipe == files.end() && (use != TraceUse::kConversion || config.replay_duration_ns != 0)) {
     visit_trace(*open_files(files, options), [&](std::int64_t time_ns, const Update& update) {
       result.duration_ns = time_ns;
@@ -108,8 +102,13 @@ MeasuredTrace open_file_input(const FeedConfig& config, std::span<const InputFil
   if (is_replay) {
     if (input.may_be_stale)
       input.trace = std::make_unique<ExpiringTrace>(std::move(input.trace), max_age_ns, kMaxLookaheadCount);
-    auto trace = std::make_unique<ReadAheadTrace>(std::move(input.trace), kReadAheadBlockCount);
+    // A pipe cannot be read twice, so its start identifies it.
+    const bool has_pipe = !std::ranges::all_of(files, &InputFile::can_reopen);
+    auto hashing_trace = std::make_unique<HashingTrace>(std::move(input.trace), has_pipe ? kPipeHashCount : 0);
+    const HashingTrace& pipe_start = *hashing_trace;
+    auto trace = std::make_unique<ReadAheadTrace>(std::move(hashing_trace), kReadAheadBlockCount);
     trace->wait_until_full();
+    if (has_pipe) input.input_hash = pipe_start.get_hash();
     input.trace = std::move(trace);
   }
   return add_refresh_cycle(std::move(input), config, use);

@@ -14,7 +14,8 @@ FeedPublisher::FeedPublisher(const Config& config, const HostConfig& host)
 
 void FeedPublisher::start() {
   const ClusterConfig& cluster = config_.cluster;
-  node_ = std::make_unique<PublisherNode>(cluster, host_, PublisherNode::Options{.is_feed_shared = is_feed_shared_});
+  node_ = std::make_unique<PublisherNode>(
+      cluster, host_, PublisherNode::Options{.is_feed_shared = is_feed_shared_, .is_replay = !is_feed_shared_});
   if (!source_) source_ = make_feed_source(config_.feed, cluster, host_, &node_->get_host().get_context().counters);
 }
 

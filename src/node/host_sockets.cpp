@@ -44,6 +44,15 @@ std::uint32_t get_interface_address(const ClusterConfig& config, const HostConfi
   return group == config.mirror_group && host.mirror_address != 0 ? host.mirror_address : host.address;
 }
 
+std::vector<std::uint32_t> get_group_sources(const ClusterConfig& config, std::uint32_t group) {
+  std::vector<std::uint32_t> addresses;
+  for (const HostConfig& host : config.hosts) {
+    if (group == config.repair_group ? host.is_recovery : host.is_publisher)
+      addresses.push_back(get_interface_address(config, host, group));
+  }
+  return addresses;
+}
+
 bool sends_bulk_data(const HostConfig& host, Port port) {
   return port == Port::kSender || port == Port::kRecovery || (port == Port::kWriter && host.is_relay);
 }
@@ -86,10 +95,7 @@ SocketOptions make_socket_options(const ClusterConfig& config, const HostConfig&
       .receive_buffer_bytes = port == Port::kSender ? 0 : config.socket_buffer_bytes,
       .send_buffer_bytes = sends_bulk_data(host, port) ? config.socket_buffer_bytes : 0,
   };
-  for (const HostConfig& other : config.hosts) {
-    if (!is_group || !(port == Port::kRepair ? other.is_recovery : other.is_publisher)) continue;
-    options.source_addresses.push_back(get_interface_address(config, other, local_address));
-  }
+  if (is_group) options.source_addresses = get_group_sources(config, local_address);
   if (host.mirror_address != 0) {
     SocketOptions primary{.host_address = host.address, .mtu = config.mtu};
     SocketOptions mirror{.host_address = host.mirror_address, .mtu = config.mtu};
@@ -97,6 +103,11 @@ SocketOptions make_socket_options(const ClusterConfig& config, const HostConfig&
     options.is_redundant = (options.host_address == host.address ? primary : mirror).is_redundant;
   }
   return options;
+}
+
+void maintain_host_transport(const ClusterConfig& config, UdpTransport& transport) noexcept {
+  transport.update_group_sources([&](std::uint32_t group) { return get_group_sources(config, group); });
+  transport.follow_interfaces();
 }
 
 void add_server_paths(const ClusterConfig& config, const HostConfig& host, Counters& counters) noexcept {

@@ -16,6 +16,9 @@ namespace furlong {
 [[nodiscard]] std::unique_ptr<UdpTransport> open_host_transport(const ClusterConfig& config, const HostConfig& host,
                                                                 Port control_port, Counters& counters);
 
+// Follows the interfaces, and the reloaded hosts of `config` as sources of the groups. Call it ten times a second.
+void maintain_host_transport(const ClusterConfig& config, UdpTransport& transport) noexcept;
+
 // Adds a path for each other host's recovery server that has none yet.
 void add_server_paths(const ClusterConfig& config, const HostConfig& host, Counters& counters) noexcept;
 

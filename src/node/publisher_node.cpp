@@ -28,6 +28,7 @@ PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host
             {.get_time_ns = get_time_ns,
              .get_wall_time_ns = get_wall_time_ns,
              .is_feed_shared = options.is_feed_shared,
+             .is_replay = options.is_replay,
              .is_new_run = !host_.has_last_writer_crashed()},
             get_time_ns()),
       loop_(host_.get_loop_context(), core_),

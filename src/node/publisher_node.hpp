@@ -21,6 +21,7 @@ class PublisherNode {
   struct Options {
     bool notifies_supervisor = false;
     bool is_feed_shared = false;  // As in PublisherCore::Options.
+    bool is_replay = false;       // Likewise.
   };
 
   // Throws std::runtime_error.

@@ -74,7 +74,7 @@ class RecoveryNode final : public Node {
         reloader_(config, host, statistics_file_.get_counters()),
         server_(make_server(config)),
         monitor_(statistics_file_, reloader_, {&transport_->get_control_socket()}, nullptr,
-                 [this] { transport_->follow_interfaces(); }) {
+                 [this] { maintain_host_transport(reloader_.get_config(), *transport_); }) {
     pin_thread(host.recovery_cpu, "recovery_cpu");
   }
 

@@ -40,7 +40,8 @@ class WriterHost {
     if (reloader_.update_hosts(config_)) [[unlikely]]
       add_server_paths(config_, context_.get_host(), context_.counters);
   }
-  void follow_interfaces() noexcept { transport_->follow_interfaces(); }
+  // On the monitor's thread.
+  void follow_interfaces() noexcept { maintain_host_transport(reloader_.get_config(), *transport_); }
 
  private:
   ClusterConfig config_;

@@ -9,6 +9,8 @@ import pytest
 from support.live_feed import FeedLines, FeedSession, encode_instrument
 from support.loopback_cluster import TIMEOUT_SECONDS, wait_for_output
 
+SOURCE_SPECIFIC_GROUPS = 'live_group = "232.1.2.1"\nrepair_group = "232.1.2.2"\n'
+
 
 class RunningCluster:
     """Host alpha is active, host beta is not started, and a reader on host gamma records its gaps."""
@@ -109,7 +111,9 @@ def test_plain_host_accepts_roles_of_a_host_whose_removal_it_did_not_reload(clus
     cluster.wait_for_fresh_price("gamma")
 
 
-def test_second_publisher_host_is_added_by_a_reload(cluster):
+@pytest.mark.parametrize("groups", ["", SOURCE_SPECIFIC_GROUPS], ids=["any", "specific"])
+def test_second_publisher_host_is_added_by_a_reload(cluster, groups):
+    cluster.edit_config("[network]\n", f"[network]\n{groups}")
     original_text = cluster.config_path.read_text()
     header, alpha_table, _, gamma_table = original_text.split("[[hosts]]")
     cluster.config_path.write_text("[[hosts]]".join([header, alpha_table, gamma_table]))

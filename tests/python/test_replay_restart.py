@@ -1,12 +1,14 @@
 """A file or generator publisher that starts again, or later, while a reader follows the run."""
 
+import os
 import signal
+import subprocess
 import time
 
 import furlong
 import pytest
 
-from support.loopback_cluster import TIMEOUT_SECONDS
+from support.loopback_cluster import TIMEOUT_SECONDS, wait_for_output
 
 GENERATOR_TABLE = """[feed]
 source = "generator"
@@ -24,19 +26,29 @@ class Replay:
 
     def __init__(self, cluster, source="generator"):
         self.cluster = cluster
+        self.pipe_command = None
         cluster.replace_feed_table(GENERATOR_TABLE)
-        if source == "file":
+        if source != "generator":
             path = cluster.directory / "input.feed"
             options = "--instrument-count 2 --dormant-fraction 0 --rate 2000 --trade-fraction 0.5 --halts-per-second 0"
             cluster.run_command("convert", "--generate", *options.split(), "--duration", "100s", path)
-            cluster.replace_feed_table(f'[feed]\nsource = "file"\npath = "{path}"\n')
+            feed_path = path.with_suffix(".pipe") if source == "pipe" else path
+            cluster.replace_feed_table(f'[feed]\nsource = "file"\npath = "{feed_path}"\n')
+        if source == "pipe":
+            os.mkfifo(feed_path)
+            self.pipe_command = ["timeout", str(TIMEOUT_SECONDS), "cp", path, feed_path]
         cluster.start_daemon("receiver", "gamma")
         self.server = cluster.start_daemon("recovery", "alpha")
-        self.publisher = cluster.start_daemon("publisher", "alpha")
+        self.start_publisher()
         self.reader = furlong.Subscriber("demo", ["SYM0"], directory=cluster.directory / "gamma")
         self.volumes = []
         self.epochs = []
         self.run_until(lambda: len(self.volumes) >= 200)
+
+    def start_publisher(self):
+        self.publisher = self.cluster.start_daemon("publisher", "alpha")
+        if self.pipe_command:
+            subprocess.run(self.pipe_command, check=True)
 
     def run_until(self, condition):
         deadline = time.monotonic() + TIMEOUT_SECONDS
@@ -62,12 +74,12 @@ class Replay:
         return self.volumes != sorted(self.volumes)
 
 
-@pytest.mark.parametrize("source", ["generator", "file"])
+@pytest.mark.parametrize("source", ["generator", "file", "pipe"])
 def test_crashed_publisher_resumes_its_run(cluster, source):
     cluster.remove_standby()
     replay = Replay(cluster, source)
     replay.stop_publisher(signal.SIGKILL)
-    cluster.start_daemon("publisher", "alpha")
+    replay.start_publisher()
     replay.wait_for_volumes_of_next_epoch()
     assert not replay.has_volume_decreased()
 
@@ -91,6 +103,40 @@ def test_publisher_without_a_segment_resumes_only_a_crashed_run(cluster, signal_
         cluster.start_daemon(role, "alpha")
     replay.wait_for_volumes_of_next_epoch()
     assert replay.has_volume_decreased() == (signal_number == signal.SIGINT)
+
+
+@pytest.mark.parametrize("has_standby", [False, True])
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGINT])
+def test_crashed_run_that_only_a_plain_host_has_is_resumed(cluster, signal_number, has_standby):
+    if not has_standby:
+        cluster.remove_standby()
+    replay = Replay(cluster)
+    replay.stop_publisher(signal_number)
+    replay.server.kill()
+    replay.server.wait(TIMEOUT_SECONDS)
+    (cluster.directory / "alpha" / "furlong-demo.segment").unlink()
+    replay.run_until(lambda: replay.reader.get_status() == furlong.Status.BLIND)
+    for role in ("recovery", "publisher"):
+        cluster.start_daemon(role, "alpha")
+    replay.wait_for_volumes_of_next_epoch()
+    assert replay.has_volume_decreased() == (signal_number == signal.SIGINT)
+
+
+# The publisher plays as fast as it can, and reading ahead is not several times faster than that.
+@pytest.mark.xfail(reason="slow-replay-resume", raises=AssertionError, strict=False)
+def test_long_run_is_resumed_within_a_second(cluster):
+    cluster.remove_standby()
+    cluster.replace_feed_table(GENERATOR_TABLE.replace("rate = 2000", "rate = 1e8"))
+    publisher = cluster.start_daemon("publisher", "alpha")
+    wait_for_output(publisher, "became active")
+    time.sleep(4)
+    publisher.kill()
+    publisher.wait(TIMEOUT_SECONDS)
+    publisher = cluster.start_daemon("publisher", "alpha")
+    wait_for_output(publisher, "running")
+    start_time = time.monotonic()
+    wait_for_output(publisher, "became active")
+    assert time.monotonic() - start_time < 1
 
 
 def test_standby_that_starts_after_the_crash_resumes_the_run(cluster):

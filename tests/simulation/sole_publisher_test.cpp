@@ -1,5 +1,4 @@
 #include "simulation/failover_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -13,8 +12,7 @@ TEST_F(SolePublisher, StoppedReceiverDoesNotDelayItsRestart) {
   world_.hosts[kPrimary]->crash_writer(world_.now_ns + 100 * kMillisecondNs);
   world_.run_for(kSecondNs);
   ASSERT_GT(world_.hosts[kPrimary]->get_active_epoch(), first_epoch_);
-  test_support::expect_failure("stale-heard-flag",
-                               [&] { EXPECT_TRUE(world_.hosts[kPrimary]->get_publisher()->is_sole()); });
+  EXPECT_TRUE(world_.hosts[kPrimary]->get_publisher()->is_sole());
 }
 
 }  // namespace

@@ -29,7 +29,8 @@ std::uint32_t get_backoff_level(const Backoff& backoff) noexcept {
 TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stream, const Candidate& candidate,
                            const Backoff& backoff) noexcept {
   using enum TakeoverReason;
-  const std::int64_t timeout_ns = get_election_timeout_ns(config);
+  // A long takeover_timeout tolerates the stalls of a publisher that has the stream, and then there is none.
+  const std::int64_t timeout_ns = stream.are_all_restarted ? kMinElectionTimeoutNs : get_election_timeout_ns(config);
   const std::uint32_t level = get_backoff_level(backoff);
   const bool is_complete = candidate.completeness != Completeness::kLess && !stream.is_isolated;
   const std::int64_t loss_factor = is_complete ? 1 : kIncompleteFactor;

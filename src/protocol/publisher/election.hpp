@@ -9,10 +9,12 @@
 // docs/architecture.md has the table of delays.
 namespace furlong {
 
+inline constexpr std::int64_t kMinElectionTimeoutNs = 50 * kMillisecondNs;
+
 // The unit of every delay except that of a continuation after silence. The others cost a snapshot, or rest on slower
 // evidence, so a short takeover_timeout does not shorten them.
 [[nodiscard]] inline std::int64_t get_election_timeout_ns(const ClusterConfig& config) noexcept {
-  return std::max(config.takeover_timeout_ns, 50 * kMillisecondNs);
+  return std::max(config.takeover_timeout_ns, kMinElectionTimeoutNs);
 }
 
 // For how long the stream has failed in each way while the standby's own feed went on.
@@ -25,6 +27,7 @@ struct StreamHealth {
   std::int64_t steady_ns = INT64_MAX;       // Since the end of the last silence of takeover_timeout or more.
   bool has_epoch = false;                   // Some host has reported its state in the followed one.
   bool has_advanced = false;                // Any epoch has, since this process started.
+  bool are_all_restarted = false;           // Every publisher is a standby for which none has.
   bool is_feed_late = false;                // Its publisher says that its own feed causes the staleness.
   bool has_quorum = false;                  // Its server runs, and most hosts have answered it during this failure.
   bool is_isolated = false;                 // None has, and its own feed has stopped too.

@@ -15,7 +15,7 @@ constexpr std::int64_t kMinQuietNs = 50 * kMillisecondNs;
 std::pair<std::int64_t, std::int64_t> ParallelSession::find_progress(std::int64_t now_ns) noexcept {
   if (are_both_replays()) {
     return {static_cast<std::int64_t>(standby_.get_feed_position().next_sequence),
-            static_cast<std::int64_t>(writer_.get_state().get_feed_position().next_sequence)};
+            static_cast<std::int64_t>(get_stream_position().next_sequence)};
   }
   if (!is_replay_session(standby_.get_feed_position().session_id)) floor_.allocate_table(writer_);
   if (is_parallel()) progress_.sample_stream(now_ns);
@@ -23,8 +23,16 @@ std::pair<std::int64_t, std::int64_t> ParallelSession::find_progress(std::int64_
   return {progress_.get_own_time_ns(), progress_.get_stream_mark().max_time_ns};
 }
 
+FeedPosition ParallelSession::get_stream_position() const noexcept {
+  const StreamState& state = writer_.get_state();
+  const bool is_report_later =
+      reported_epoch_ > state.epoch &&
+      are_replays_of_one_input(standby_.get_feed_position().session_id, reported_position_.session_id);
+  return is_report_later ? reported_position_ : state.get_feed_position();
+}
+
 std::uint64_t ParallelSession::get_resume_sequence() const noexcept {
-  const FeedPosition stream = writer_.get_state().get_feed_position();
+  const FeedPosition stream = get_stream_position();
   const std::uint64_t own_id = standby_.get_feed_position().session_id;
   if (own_id == stream.session_id || !are_replays_of_one_input(own_id, stream.session_id)) return 0;
   const bool has_advanced = writer_.get_state().clock_bound.is_known() && start_ns_ < get_data_time_ns();

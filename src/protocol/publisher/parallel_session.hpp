@@ -31,6 +31,13 @@ class ParallelSession {
   }
   // A replay continues the stream, instead of starting its input again.
   void continue_run() noexcept { is_new_run_ = false; }
+  // Another host's segment. If no publisher or recovery host has the stream any more, only that shows a replay's
+  // position.
+  void record_report(const Epoch& epoch, const FeedPosition& position) noexcept {
+    if (epoch < reported_epoch_ || (epoch == reported_epoch_ && is_earlier(position, reported_position_))) return;
+    reported_epoch_ = epoch;
+    reported_position_ = position;
+  }
   // The feed sequence that a replay must reach before it continues the stream, or 0.
   [[nodiscard]] std::uint64_t get_resume_sequence() const noexcept;
   // True from a takeover by a feed that is behind, until that feed has reached the stream that it replaced.
@@ -53,8 +60,10 @@ class ParallelSession {
     floor_.clear();
     progress_.forget_stream();
   }
+  // The segment's, or that of a later epoch of its replay's input that its host has not entered.
+  [[nodiscard]] FeedPosition get_stream_position() const noexcept;
   [[nodiscard]] bool are_both_replays() const noexcept {
-    return is_replay_session(standby_.get_feed_position().session_id & writer_.get_state().feed_session_id);
+    return is_replay_session(standby_.get_feed_position().session_id & get_stream_position().session_id);
   }
   // Calls visit(instrument_id, fields) for SourceTimeFloor::find_older_fields of each instrument of its own table.
   template <typename Visit>
@@ -66,6 +75,8 @@ class ParallelSession {
   SourceTimeFloor floor_;
   SourceTimeProgress progress_;
   bool is_new_run_;
+  Epoch reported_epoch_;
+  FeedPosition reported_position_;
   std::int64_t start_ns_ = kNoTimeNs;
   std::int64_t next_check_ns_ = kNoTimeNs;
   std::pair<std::int64_t, std::int64_t> checked_progress_;  // find_progress() at the last check.

@@ -40,6 +40,11 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
       start_ns_(now_ns),
       clock_shift_(context.config.clock_drift_ppm) {
   held_gaps_.reserve(kMaxHeldGapCount);
+  // Other hosts may still have a run that this host has lost. With several publishers, the election asks them.
+  if (is_sole_ && options.is_replay && !writer.has_table() && context.config.hosts.size() > 1) {
+    next_host_probe_ns_ = now_ns;
+    min_listening_end_ns_ = now_ns + kPredecessorTimeoutNs;
+  }
   if (is_sole_ && std::ranges::count_if(context.config.hosts, &HostConfig::is_recovery) > 1) {
     listening_end_ns_ = now_ns + get_election_timeout_ns(context.config);
     min_listening_end_ns_ = now_ns + kPredecessorTimeoutNs;
@@ -249,6 +254,7 @@ void PublisherCore::reclaim_stream(std::int64_t now_ns) noexcept {
 }
 
 void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noexcept {
+  if (message.type == MessageType::kProbe) monitor_.on_probe(message);
   if (message.type != MessageType::kStatus) return;
   const auto status = message.read<StatusMessage>();
   highest_epoch_ = std::max({highest_epoch_, message.epoch, status.highest_epoch});
@@ -263,14 +269,28 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
   if (message.epoch == highest_epoch_ && (status.flags & (kOriginFlag | kPublisherLostFlag)) != 0 &&
       (status.flags & kStoppedFlag) == 0)
     parallel_session_.continue_run();
+  parallel_session_.record_report(message.epoch, status.feed_position);
   // The only publisher of a file drops the datagrams of one that the file omits, so only other hosts can report it.
-  if (!is_active() && message.epoch == highest_epoch_ && message.host_index != context_.host_index &&
+  if (is_sole_ && !is_active() && message.epoch == highest_epoch_ && message.host_index != context_.host_index &&
       (status.flags & kPublisherHeardFlag) != 0) {
-    if (now_ns - start_ns_ >= kPredecessorTimeoutNs) is_sole_ = false;
-    min_listening_end_ns_ = start_ns_ + 3 * kPredecessorTimeoutNs;
+    // A server reports its host's segment, which keeps the flag when the receiver is dead or paused.
+    if (message.is_from_server) {
+      probe_host(message.host_index);
+    } else if (now_ns - start_ns_ >= kPredecessorTimeoutNs) {
+      is_sole_ = false;
+    }
+    const StreamState& state = writer_.get_state();
+    if (message.epoch != state.epoch || status.origin_time_ns + kPredecessorTimeoutNs >= state.origin_time_ns)
+      min_listening_end_ns_ = start_ns_ + 3 * kPredecessorTimeoutNs;
   }
   isolation_.on_status(message, writer_.get_state(), now_ns);
   monitor_.on_status(message, get_standby_status(now_ns), now_ns);
+}
+
+void PublisherCore::probe_host(std::uint32_t host_index) noexcept {
+  ProbeMessage probe{.purpose = ProbePurpose::kWitness};
+  probe.header.epoch = receiver_.get_epoch();
+  context_.send_message(host_index, Port::kWriter, probe);
 }
 
 void PublisherCore::poll(std::int64_t now_ns) noexcept {
@@ -279,6 +299,12 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
   if (role_ == Role::kFollowing) receiver_.poll(now_ns);
   enforce_stated_loss(now_ns);
   if (is_active()) return poll_active(admission_.get_times(), now_ns);
+  if (now_ns >= next_host_probe_ns_ && is_listening(now_ns)) {
+    next_host_probe_ns_ = now_ns + kPredecessorTimeoutNs / 4;
+    for (std::uint32_t host_index = 0; host_index < context_.config.hosts.size(); ++host_index) {
+      if (host_index != context_.host_index) probe_host(host_index);
+    }
+  }
   if (now_ns >= next_loss_announcement_ns_) announce_stated_loss(now_ns);
   if (admission_.get_times().arrival_ns != kNoTimeNs && !is_sole_) return poll_standby(now_ns);
   // An old segment keeps a publisher without any update from starting an epoch, so that must not wait for one.

@@ -23,6 +23,7 @@ class PublisherCore final : private FeedSink {
     std::function<std::int64_t()> get_wall_time_ns;
     std::uint64_t first_sequence = 1;  // Of each feed session.
     bool is_feed_shared = false;       // Every publisher gets the same updates, as from a UDP feed.
+    bool is_replay = false;            // The feed is a file or the generator.
     // The segment is new, or its last writer stopped cleanly. A replay then starts again, unless other hosts show
     // that the stream did not stop cleanly.
     bool is_new_run = false;
@@ -100,6 +101,7 @@ class PublisherCore final : private FeedSink {
   void announce_stated_loss(std::int64_t now_ns) noexcept;  // If the stream lacks it.
 
   void on_message(const Message& message, std::int64_t now_ns) noexcept;
+  void probe_host(std::uint32_t host_index) noexcept;  // Asks its writer for a status.
   void poll_active(const FeedTimes& times, std::int64_t now_ns) noexcept;
   [[nodiscard]] std::uint64_t get_origin_flags(std::int64_t now_ns) const noexcept {
     return kOriginFlag | (!is_sole_ && isolation_.is_isolated(now_ns) ? kUnfollowedFlag : 0);
@@ -155,6 +157,7 @@ class PublisherCore final : private FeedSink {
   std::int64_t start_ns_;
   std::int64_t listening_end_ns_ = kNoTimeNs;
   std::int64_t min_listening_end_ns_ = kNoTimeNs;  // Even if it has the stream earlier.
+  std::int64_t next_host_probe_ns_ = kMaxTimeNs;   // While it listens for a replay's position.
   std::int64_t handover_end_ns_ = kNoTimeNs;
   std::int64_t gap_hold_start_ns_ = kNoTimeNs;
   std::vector<HeldGap> held_gaps_;  // Of Role::kHoldingGap. Empty if it holds the start of a session.

@@ -6,6 +6,8 @@ namespace {
 constexpr std::uint32_t kWitnessCount = 4;                          // In one round of probes.
 constexpr std::size_t kMaxQuorumSize = 32;                          // Limits the number of rounds in a large cluster.
 constexpr std::int64_t kMaxServerSilenceNs = 500 * kMillisecondNs;  // Longer than a restart or a scheduling delay.
+// Of a witness probe from a standby that has seen no epoch advance since its start.
+constexpr std::uint64_t kRestartedStandbyNonce = 1;
 
 }  // namespace
 
@@ -16,6 +18,7 @@ void StreamMonitor::track_epoch(const StandbyStatus& own) noexcept {
   health_.is_feed_late = false;
   min_uncarried_arrival_ns_ = INT64_MAX;
   witnesses_.reset();
+  restarted_standbys_.reset();
   handover_request_ns_ = kNoTimeNs;
 }
 
@@ -47,10 +50,17 @@ void StreamMonitor::on_status(const Message& message, const StandbyStatus& own, 
   }
 }
 
+void StreamMonitor::on_probe(const Message& message) noexcept {
+  const auto probe = message.read<ProbeMessage>();
+  if (probe.purpose == ProbePurpose::kWitness && probe.nonce == kRestartedStandbyNonce && message.epoch == epoch_)
+    restarted_standbys_[message.host_index] = true;
+}
+
 void StreamMonitor::record_progress(const StatusMessage& status, const StandbyStatus& own,
                                     std::int64_t now_ns) noexcept {
   const bool is_first_report = stream_.header.epoch != epoch_;
   const bool is_ahead = status.next_sequence > stream_.next_sequence || status.origin_time_ns > stream_.origin_time_ns;
+  if (is_first_report || (is_ahead && status.complete_from != stream_.complete_from)) gap_report_ns_ = now_ns;
   if (is_first_report || is_ahead) stream_ = status;
   if (!is_first_report && is_ahead) health_.has_advanced = true;
   if (silence_.on_progress(status, own)) {
@@ -71,8 +81,11 @@ Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const
   }
   if (own.complete_from > stream_.complete_from) return Completeness::kLess;
   if (stream_.header.epoch != epoch_) return Completeness::kSame;
-  // Until its own feed has passed the stream's gap, it may turn out to have the same one.
-  const bool has_passed_gap = position.next_sequence > stream_.complete_from;
+  // Until its own feed has passed the stream's gap, it may turn out to have the same one. A quiet feed stays at
+  // the gap's end, and then only the time shows that its handler has no refused call there.
+  const bool is_quiet_at_gap =
+      position.next_sequence == stream_.complete_from && own.feed_arrival_ns - gap_report_ns_ > election_timeout_ns_;
+  const bool has_passed_gap = position.next_sequence > stream_.complete_from || is_quiet_at_gap;
   const bool is_more_complete = own.complete_from < stream_.complete_from ? has_passed_gap : own.has_unpublished_fields;
   return is_more_complete && own.can_supply_state && has_server() ? Completeness::kMore : Completeness::kSame;
 }
@@ -136,6 +149,12 @@ void StreamMonitor::probe_witnesses(const StandbyStatus& own, std::int64_t now_n
     witness_index_ = (witness_index_ + 1) % host_count;
     if (witness_index_ != context_.host_index) context_.send_message(witness_index_, Port::kWriter, probe);
   }
+  if (!is_silent || health_.has_advanced || election_timeout_ns_ == kMinElectionTimeoutNs) return;
+  probe.nonce = kRestartedStandbyNonce;
+  for (std::uint32_t host_index = 0; host_index < host_count; ++host_index) {
+    if (host_index != context_.host_index && context_.config.hosts[host_index].is_publisher)
+      context_.send_message(host_index, Port::kWriter, probe);
+  }
 }
 
 StreamHealth StreamMonitor::measure_health(const StandbyStatus& own, std::int64_t now_ns) noexcept {
@@ -155,6 +174,9 @@ StreamHealth StreamMonitor::measure_health(const StandbyStatus& own, std::int64_
       can_serve_handover(own, now_ns) ? std::optional(now_ns - first_handover_request_ns_) : std::nullopt;
   health_.steady_ns = now_ns - stall_end_ns_;
   health_.has_epoch = epoch_ != Epoch{} && stream_.header.epoch == epoch_;
+  health_.are_all_restarted =
+      health_.has_epoch && !health_.has_advanced && restarted_standbys_.any() &&
+      std::cmp_greater_equal(restarted_standbys_.count() + 1, context_.config.count_publishers());
   const std::size_t host_count = std::ranges::count(context_.config.hosts, false, &HostConfig::is_removed);
   health_.has_quorum = has_server() && witnesses_.count() >= std::min(host_count / 2, kMaxQuorumSize);
   health_.has_witness = witnesses_.any();

@@ -19,6 +19,7 @@ class StreamMonitor {
 
   // Any host's view of its segment.
   void on_status(const Message& message, const StandbyStatus& own, std::int64_t now_ns) noexcept;
+  void on_probe(const Message& message) noexcept;
   // Call it after draining the sockets. It may send probes to other hosts.
   [[nodiscard]] StreamHealth measure_health(const StandbyStatus& own, std::int64_t now_ns) noexcept;
 
@@ -40,7 +41,8 @@ class StreamMonitor {
   std::int64_t election_timeout_ns_;
 
   Epoch epoch_;
-  StatusMessage stream_;  // The most advanced report of the newest epoch that has had one.
+  StatusMessage stream_;                    // The most advanced report of the newest epoch that has had one.
+  std::int64_t gap_report_ns_ = kNoTimeNs;  // When it first had its complete_from.
   StreamHealth health_;
   std::int64_t stall_end_ns_ = kNoTimeNs;
   StallDetector silence_{false};  // Counts progress reported by any host.
@@ -60,6 +62,7 @@ class StreamMonitor {
   std::optional<FeedPosition> held_gap_position_;  // The active publisher's own, if it asks because of a feed gap.
 
   std::bitset<ClusterConfig::kMaxHostCount> witnesses_;  // The hosts that have answered since the failure began.
+  std::bitset<ClusterConfig::kMaxHostCount> restarted_standbys_;  // Those that have said so in this epoch.
   std::uint32_t witness_index_ = 0;
   std::int64_t witness_probe_ns_ = kNoTimeNs;
 };

@@ -51,13 +51,13 @@ void allow_one_failure(SocketOptions& first, SocketOptions& second) {
   second.is_redundant = true;
 }
 
-InterfaceBinding::InterfaceBinding(int descriptor, const SocketOptions& options)
-    : descriptor_(descriptor), options_(options) {
-  const std::optional<NetworkInterface> interface = select_interface(options);
-  std::string error = describe_error(options, interface);
-  if (!error.empty() && !options.is_redundant) throw std::runtime_error(error);
-  configure_socket(descriptor, options);
-  if (options.local_endpoint.address != 0) bind_address(options.local_endpoint.address);
+InterfaceBinding::InterfaceBinding(int descriptor, SocketOptions options)
+    : descriptor_(descriptor), options_(std::move(options)) {
+  const std::optional<NetworkInterface> interface = select_interface(options_);
+  std::string error = describe_error(options_, interface);
+  if (!error.empty() && !options_.is_redundant) throw std::runtime_error(error);
+  configure_socket(descriptor, options_);
+  if (options_.local_endpoint.address != 0) bind_address(options_.local_endpoint.address);
   if (interface) attach_interface(*interface);
   report_error(std::move(error));
 }
@@ -91,7 +91,17 @@ void InterfaceBinding::follow_interface() noexcept {
 
 void InterfaceBinding::set_membership(bool is_member) noexcept {
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(is_member_, is_member) == is_member || !is_multicast_address(bound_address_)) return;
+  if (std::exchange(is_member_, is_member) != is_member && is_multicast_address(bound_address_)) renew_membership();
+}
+
+void InterfaceBinding::set_source_addresses(std::vector<std::uint32_t> addresses) noexcept {
+  const std::scoped_lock lock(mutex_);
+  if (addresses == options_.source_addresses) return;
+  options_.source_addresses = std::move(addresses);
+  renew_membership();
+}
+
+void InterfaceBinding::renew_membership() noexcept {
   try {
     if (interface_) attach_interface(NetworkInterface(*interface_));
   } catch (const std::exception& error) {

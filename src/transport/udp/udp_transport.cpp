@@ -86,6 +86,15 @@ void UdpTransport::follow_interfaces() noexcept {
   for (const GroupRoute& route : routes_) route.socket->get_binding().follow_interface();
 }
 
+void UdpTransport::update_group_sources(
+    const std::function<std::vector<std::uint32_t>(std::uint32_t)>& get_sources) noexcept {
+  for (const auto& socket : sockets_) {
+    if (!socket) continue;
+    const std::uint32_t address = socket->get_local_endpoint().address;
+    if (is_source_specific_group(address)) socket->get_binding().set_source_addresses(get_sources(address));
+  }
+}
+
 void UdpTransport::wait_for_datagram(std::int64_t timeout_ns) noexcept {
   timeout_ns = std::max<std::int64_t>(timeout_ns, 0);
   const timespec timeout{timeout_ns / kSecondNs, timeout_ns % kSecondNs};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <thread>
 #include <vector>
@@ -31,6 +32,8 @@ class UdpTransport final : public Transport {
   void start_membership_thread();
   // InterfaceBinding::follow_interface for each socket.
   void follow_interfaces() noexcept;
+  // Sets the sources of each source-specific group to get_sources(group). Any thread may call it.
+  void update_group_sources(const std::function<std::vector<std::uint32_t>(std::uint32_t)>& get_sources) noexcept;
 
   std::size_t send(const Endpoint& destination, const DatagramBatch& batch) noexcept override;
   [[nodiscard]] ReceiveResult receive(Channel channel) noexcept override;
