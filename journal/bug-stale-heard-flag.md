@@ -11,3 +11,6 @@
 **Cost.** If the receiver stopped together with the publisher, that one still listens for 120 ms instead of 40.
 
 **Test.** `SolePublisher.StoppedReceiverDoesNotDelayItsRestart`, which failed before.
+
+**Script.** The publisher is now active as early as in the control, but the script still exits with 1 in 5 of 5 runs. The plain host first asks the server whose receiver is dead for the new epoch's
+snapshot, and gets it from another only after a server failover. The trades of those first milliseconds are part of the reported gap.

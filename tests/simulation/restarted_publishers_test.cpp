@@ -29,7 +29,7 @@ TEST_P(RestartedPublishers, ReadersAreLiveWithinASecondAtALongTakeoverTimeout) {
 
 INSTANTIATE_TEST_SUITE_P(AreSegmentsWiped, RestartedPublishers, testing::Bool());
 
-using QuietMarketRestart = FailoverFixture<>;
+using QuietMarketRestart = FailoverFixture<keep_config, FaultKind::kUdpFeed>;
 
 TEST_F(QuietMarketRestart, PausedStandbySuppliesTheStateThatTheActivePublisherLost) {
   world_.truth.allows_feed_gaps = true;
@@ -40,7 +40,12 @@ TEST_F(QuietMarketRestart, PausedStandbySuppliesTheStateThatTheActivePublisherLo
     world_.hosts[host_index]->crash_server(world_.now_ns + (host_index == kPrimary ? 0 : kSecondNs));
   world_.hosts[kPrimary]->crash_writer(world_.now_ns);
   world_.hosts[kPrimary]->wipe_segment();
-  world_.run_for(2 * kSecondNs);
+  world_.run_for(900 * kMillisecondNs);
+  ASSERT_GT(world_.hosts[kPrimary]->get_active_epoch(), first_epoch_);
+  const StreamState& state = world_.hosts[kPrimary]->get_stream_state();
+  ASSERT_EQ(state.complete_from, state.get_feed_position().next_sequence);
+  world_.run_for(kSecondNs);
+  expect_settled_on(kStandby);
   expect_complete_state();
 }
 
