@@ -286,7 +286,9 @@ std::uint64_t find_loss_index(const World& world, std::uint32_t host_index) {
       feed_position.session_id == loss.session_id &&
       world.feed_lines[host_index].get_handler()->get_loss_position() != loss)
     sequence = feed_position.next_sequence;
-  return world.feed.get_run().find_index({0, sequence}).value_or(0);
+  const std::optional<std::uint64_t> index = world.feed.get_run().find_index({0, sequence});
+  // After messages without updates too, a feed gap leaves the initial values unknown.
+  return index ? std::max<std::uint64_t>(*index, 1) : 0;
 }
 
 void check_recovery(World& world, Outcome& outcome) {
