@@ -39,6 +39,6 @@ Leaving out one part at a time saved about 3.5 ns for the slot's checksum, 2.5 f
 The profile showed no loop or repeated work. In a burst of `full-scale` the 58 receivers of 0.3.0 alone [needed 24 of the 27 shared cores](full-scale.md#where-the-time-goes),
 so this takes that scenario past the first machine's capacity. On a second machine, single runs took 372 to 652 ms at five commits between the two candidates.
 
-Tried, without a measurable gain, and not kept: the entry's checksum in its first cache line, logging only a quote's part of an entry, and a vector checksum of the slot.
+[Part of that cost is removed](bug-writer-cost.md).
 
 The tails of 18 and 23 ms in `deployed` are not explained; the second machine had 0.2 to 3.4 ms in four runs. [A needless repair](bug-needless-repair.md) could stall a writer, but for less.
