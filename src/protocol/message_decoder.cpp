@@ -30,7 +30,8 @@ bool is_valid_status(const StatusMessage& status) noexcept {
   return status.highest_epoch.counter < kMaxSequence && status.highest_reset_ms < kMaxSequence &&
          is_valid_sequence(status.next_sequence) && is_valid_time(status.origin_time_ns) &&
          is_valid_time(status.probe_time_ns) && is_valid_time(status.publisher_time_ns) && status.bound_age_ns >= 0 &&
-         status.bound_age_ns < kMaxTimeNs && status.reason <= StatusReason::kStatedLoss;
+         status.bound_age_ns < kMaxTimeNs && status.reason <= StatusReason::kStatedLoss &&
+         status.loss.count <= StatedLoss::kMaxCount;
 }
 
 bool is_valid_request(const RequestMessage& request) noexcept {

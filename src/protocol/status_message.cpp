@@ -30,7 +30,7 @@ StatusMessage describe_segment(const std::optional<StreamState>& head, const Hig
   status.origin_time_ns = head->origin_time_ns;
   status.feed_position = head->get_feed_position();
   status.complete_from = head->complete_from;
-  status.loss_sequence = head->loss_sequence;
+  status.loss = head->get_loss();
   status.feed_mark = head->feed_mark;
   FeedMark& mark = status.feed_mark;
   mark.clock_offset_ns =
@@ -76,14 +76,14 @@ void announce_to_publishers(const HostContext& context, const std::optional<Stre
   send_to_publishers(context, status, is_own_host_skipped);
 }
 
-void announce_loss(const HostContext& context, const Epoch& epoch, const StateTimes& times,
-                   const FeedPosition& position) noexcept {
+void announce_loss(const HostContext& context, const Epoch& epoch, const StateTimes& times, std::uint64_t session_id,
+                   const StatedLoss& loss) noexcept {
   const StatusMessage status{.highest_epoch = epoch,
                              .highest_reset_ms = times.reset_ms,
                              .times = times,
-                             .feed_position = position,
+                             .feed_position = {session_id, loss.sequence},
                              .reason = StatusReason::kStatedLoss,
-                             .loss_sequence = position.next_sequence};
+                             .loss = loss};
   send_to_publishers(context, status, true);
 }
 

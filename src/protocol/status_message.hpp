@@ -37,9 +37,9 @@ void answer_probe(const HostContext& context, const Message& probe, const std::o
 void announce_to_publishers(const HostContext& context, const std::optional<StreamState>& head,
                             const HighestKnown& highest, bool is_own_host_skipped, std::int64_t now_ns) noexcept;
 
-// Tells every other publisher that a handler has stated a loss at `position`, under the reset count of `epoch`.
-void announce_loss(const HostContext& context, const Epoch& epoch, const StateTimes& times,
-                   const FeedPosition& position) noexcept;
+// Tells every other publisher that a handler has stated `loss` in session_id, under the reset count of `epoch`.
+void announce_loss(const HostContext& context, const Epoch& epoch, const StateTimes& times, std::uint64_t session_id,
+                   const StatedLoss& loss) noexcept;
 
 [[nodiscard]] inline std::int64_t get_announcement_interval_ns(const ClusterConfig& config) noexcept {
   return std::clamp(config.takeover_timeout_ns / 5, 10 * kMillisecondNs, 20 * kMillisecondNs);

@@ -8,6 +8,7 @@
 #include "furlong/detail/apply_update.hpp"
 #include "furlong/update.hpp"
 #include "segment/feed_order.hpp"
+#include "segment/stated_loss.hpp"
 
 namespace furlong {
 
@@ -57,10 +58,12 @@ inline constexpr std::uint16_t kRestatementStep = 0xFFFF;  // The update belongs
 [[nodiscard]] inline std::uint64_t get_feed_advance(std::uint16_t step) noexcept { return step == 0 ? 1 : 0; }
 [[nodiscard]] inline bool is_partial_step(std::uint16_t step) noexcept { return step == kPartialStep; }
 
+// Its source time is the count of `loss`.
 [[nodiscard]] inline Update make_gap_update(std::uint64_t first_missing_sequence, std::uint64_t next_sequence,
-                                            std::uint64_t loss_sequence = 0) noexcept {
-  Update update{.kind = UpdateKind::kFeedGap};
-  update.payload_words = {first_missing_sequence, next_sequence, std::min(loss_sequence, next_sequence)};
+                                            StatedLoss loss = {}) noexcept {
+  loss = loss.limit_sequence(next_sequence);
+  Update update{.kind = UpdateKind::kFeedGap, .source_time_ns = static_cast<std::int64_t>(loss.count)};
+  update.payload_words = {first_missing_sequence, next_sequence, loss.sequence};
   return update;
 }
 
@@ -207,6 +210,17 @@ struct EpochStart {
 
   [[nodiscard]] bool is_continuation() const noexcept { return continuations[0].previous_epoch != Epoch{}; }
   [[nodiscard]] std::uint64_t get_first_sequence() const noexcept { return continuations[0].first_sequence; }
+  // The epochs of one incarnation are one stream, so in a full list the newer of two such entries stands for both.
+  void add_continuation(const Continuation& newest) noexcept {
+    std::size_t removed_index = continuations.size() - 1;
+    const bool is_full = continuations.back().previous_epoch != Epoch{};
+    for (std::size_t index = 0; is_full && index < continuations.size(); ++index) {
+      const Continuation& newer = index == 0 ? newest : continuations[index - 1];
+      if (continuations[index].previous_epoch.incarnation == newer.previous_epoch.incarnation) removed_index = index;
+    }
+    for (std::size_t index = removed_index; index != 0; --index) continuations[index] = continuations[index - 1];
+    continuations[0] = newest;
+  }
 };
 
 // The part of a stream's state that is the same on every host, apart from the table.
@@ -228,8 +242,19 @@ struct StreamPosition {
   std::uint64_t loss_sequence = 0;
   // The last message of which only some updates were included, and their number.
   std::uint64_t partial_feed_sequence = 0;
-  std::uint64_t partial_update_count = 0;
+  std::uint32_t partial_update_count = 0;
+  std::uint32_t loss_count = 0;  // StatedLoss::count at loss_sequence.
   StateTimes times;
+
+  [[nodiscard]] StatedLoss get_loss() const noexcept { return {loss_sequence, loss_count}; }
+  void set_loss(StatedLoss loss) noexcept {
+    loss = loss.limit_sequence(complete_from);
+    loss_sequence = loss.sequence;
+    loss_count = static_cast<std::uint32_t>(loss.count);
+  }
+  [[nodiscard]] bool covers_loss(const StatedLoss& loss) const noexcept {
+    return loss.is_covered_by(complete_from, get_loss());
+  }
 
   // False if the reset of `other` has ended this use of the session.
   [[nodiscard]] bool is_in_session(std::uint64_t session_id, const StateTimes& other) const noexcept {
@@ -244,7 +269,7 @@ struct StreamPosition {
     feed_session_id = position.session_id;
     feed_sequence_offset = position.next_sequence - next_sequence;
     partial_feed_sequence = position.next_sequence;
-    partial_update_count = position.partial_update_count;
+    partial_update_count = static_cast<std::uint32_t>(position.partial_update_count);
   }
   [[nodiscard]] StateVersion get_version() const noexcept { return {times, get_feed_position()}; }
 
@@ -320,7 +345,7 @@ struct StreamState : StreamPosition {
     } else if (update.kind == UpdateKind::kFeedGap) {
       feed_gap = {record.sequence};
       complete_from = update.feed_gap.next_sequence;
-      loss_sequence = std::min(std::max(loss_sequence, update.payload_words[2]), complete_from);
+      set_loss(std::max(get_loss(), {update.payload_words[2], static_cast<std::uint32_t>(update.source_time_ns)}));
       set_feed_position({feed_session_id, complete_from});
     } else if (update.kind == kClockBoundRecord) {
       clock_bound = std::bit_cast<ClockBound>(update.payload_words);

@@ -112,7 +112,7 @@ struct ProbeMessage {
   std::uint64_t reset_ms = 0;  // Of its segment, while the host cannot enter the epoch.
   ProbePurpose purpose = ProbePurpose::kClock;
   std::uint8_t loss_percent = 0;
-  std::array<std::uint8_t, 278> padding{};
+  std::array<std::uint8_t, 286> padding{};
 };
 
 enum class StatusReason : std::uint8_t {
@@ -122,7 +122,7 @@ enum class StatusReason : std::uint8_t {
   kPending,            // The server lacks the data, or is building a snapshot of snapshot_entry_count entries.
   kRepairUnavailable,  // The requested update at unavailable_sequence is gone.
   kQueued,             // The requested snapshot chunks wait for the server's byte budget.
-  kStatedLoss,         // It describes no segment, and has only highest_epoch, the feed session and loss_sequence.
+  kStatedLoss,         // It describes no segment, and has only highest_epoch, the feed session and `loss`.
 };
 
 // What the sender's segment holds. Its epoch is zero if the segment has no table.
@@ -150,7 +150,7 @@ struct StatusMessage {
   std::uint8_t is_fresh = 0;  // In a witness's answer: 1 if its newest origin time is within max_age.
   std::uint16_t padding = 0;
   std::uint32_t snapshot_entry_count = 0;
-  std::uint64_t loss_sequence = 0;  // StreamPosition::loss_sequence.
+  StatedLoss loss;  // StreamPosition::get_loss.
 };
 
 // The fields of the StatusMessage with which a server refuses a request.
@@ -182,7 +182,7 @@ struct RequestMessage {
 };
 
 static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 176);
-static_assert(sizeof(ProbeMessage) == 344 && sizeof(StatusMessage) == 344 && sizeof(RequestMessage) == 544);
+static_assert(sizeof(ProbeMessage) == 352 && sizeof(StatusMessage) == 352 && sizeof(RequestMessage) == 544);
 
 // XXH3-64.
 [[nodiscard]] std::uint64_t hash_bytes(std::span<const std::byte> bytes) noexcept;

@@ -1,7 +1,6 @@
 // Stated losses among restatements and rewinds.
 
 #include "simulation/scripted_cluster_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -89,7 +88,98 @@ TEST_F(LossAfterTheStandbysRestatement, IsNotUndoneIfTheReportOfItsRepeatIsLost)
   hosts_[kPrimary]->report_feed_loss();
   send_heartbeats_for(500 * kMillisecondNs);
   ASSERT_EQ(subscriber_->get_status(), Status::kLive);
-  test_support::expect_failure("restatement-undoes-loss", [&] { EXPECT_EQ(get_fresh_bid(), 0); });
+  EXPECT_EQ(get_fresh_bid(), 0);
+}
+
+TEST_F(LossAfterTheStandbysRestatement, IsNotUndoneIfOnlyAPlainHostHasItsRepeat) {
+  open_session();
+  hosts_[kPrimary]->report_feed_loss();
+  send_heartbeats_for(300 * kMillisecondNs);
+  restate_values(kStandby, make_opening(101));
+  drop_datagrams(1U << kPrimary, 1U << kStandby, kNeverNs);
+  hosts_[kPrimary]->report_feed_loss();
+  send_heartbeats_for(2 * kMillisecondNs);
+  crash_host(kPrimary);
+  for (int count = 0; count < 500; ++count) {
+    send_heartbeats_for(kMillisecondNs);
+    ASSERT_EQ(get_fresh_bid(), 0);
+  }
+  restate_values(kStandby, make_opening(102));
+  send_heartbeats_for(10 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_bid(), 102);
+}
+
+TEST_F(LossAfterTheStandbysRestatement, IsNotUndoneIfItEndsASeriesWhoseReportsAreLost) {
+  open_session();
+  for (int count = 0; count < 3; ++count, send_heartbeats_for(kMillisecondNs)) hosts_[kPrimary]->report_feed_loss();
+  restate_values(kStandby, make_opening(101));
+  drop_datagrams(1U << kPrimary, 1U << kStandby, kMillisecondNs);
+  hosts_[kPrimary]->report_feed_loss();
+  send_heartbeats_for(kSecondNs);
+  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+  EXPECT_EQ(get_fresh_bid(), 0);
+}
+
+TEST_F(RepeatedLoss, SeriesIsTwoGapsAndKeepsTheMessageAfterIt) {
+  open_session();
+  for (const std::uint32_t host_index : {kPrimary, kStandby}) {
+    for (int count = 0; count < 300; ++count, send_heartbeats_for(kMillisecondNs))
+      hosts_[host_index]->report_feed_loss();
+    send_message(make_opening(101));
+    send_heartbeats_for(200 * kMillisecondNs);
+    EXPECT_EQ(get_fresh_bid(), 101);
+    EXPECT_EQ(std::exchange(reader_.gap_count, 0), 2U);
+  }
+}
+
+TEST_F(RepeatedLoss, FirstLossOfTheStandbyInvalidatesARestatementAfterAnEarlierOne) {
+  open_session();
+  hosts_[kPrimary]->report_feed_loss();
+  restate_values(kPrimary, make_opening(101));
+  send_heartbeats_for(60 * kMillisecondNs);
+  ASSERT_EQ(get_fresh_bid(), 101);
+  hosts_[kStandby]->report_feed_loss();
+  send_heartbeats_for(10 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_bid(), 0);
+  restate_values(kStandby, make_opening(102));
+  send_heartbeats_for(500 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_bid(), 102);
+}
+
+TEST_F(RepeatedLoss, OfTheStandbyOutlastsTheActivePublishersCrash) {
+  open_session();
+  hosts_[kStandby]->report_feed_loss();
+  send_heartbeats_for(10 * kMillisecondNs);
+  restate_values(kPrimary, make_opening(101));
+  send_heartbeats_for(200 * kMillisecondNs);
+  ASSERT_EQ(get_fresh_bid(), 101);
+  crash_host(kPrimary);
+  hosts_[kStandby]->report_feed_loss();
+  send_heartbeats_for(500 * kMillisecondNs);
+  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+  EXPECT_EQ(get_fresh_bid(), 0);
+}
+
+TEST_F(RepeatedLoss, OfTheStandbyInvalidatesTheActiveHandlersOpeningRestatement) {
+  restate_values(kPrimary, make_opening(100));
+  send_heartbeats_for(500 * kMillisecondNs);
+  ASSERT_EQ(get_fresh_bid(), 100);
+  hosts_[kStandby]->report_feed_loss();
+  send_heartbeats_for(10 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_bid(), 0);
+}
+
+TEST_F(RepeatedLoss, ThatASlowerStandbySharesIsOneGap) {
+  open_session();
+  for (const std::int64_t bid_price : {101, 102}) {
+    for (const std::uint32_t host_index : {kPrimary, kStandby}) {
+      hosts_[host_index]->report_feed_loss();
+      restate_values(host_index, make_opening(bid_price));
+      send_heartbeats_for(20 * kMillisecondNs);
+      EXPECT_EQ(get_fresh_bid(), bid_price);
+    }
+  }
+  EXPECT_EQ(reader_.gap_count, 2U);
 }
 
 TEST_F(RepeatedLoss, OfTheStandbyInvalidatesTheActiveHandlersRestatement) {
@@ -118,7 +208,7 @@ TEST_F(RepeatedLoss, OfBothHandlersKeepsTheirLaterRestatements) {
     send_heartbeats_for(500 * kMillisecondNs);
   }
   ASSERT_EQ(subscriber_->get_status(), Status::kLive);
-  test_support::expect_failure("crossed-losses", [&] { EXPECT_EQ(get_fresh_bid(), 102); });
+  EXPECT_EQ(get_fresh_bid(), 102);
 }
 
 TEST_F(RepeatedLoss, ForwardedGapInsideABatchHasItsOwnSequence) {

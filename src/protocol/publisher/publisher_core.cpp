@@ -54,7 +54,8 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
 void PublisherCore::start_session(std::int64_t now_ns) noexcept {
   standby_.start_session(admission_.get_version());
   parallel_session_.start_session(now_ns);
-  repeated_losses_.start_session();
+  repeated_losses_ = {};
+  has_deferred_gap_ = false;
   if (role_ == Role::kActive && !is_empty(admission_.get_position()) && try_hold_gap(now_ns)) return;
   if (is_active()) return start_epoch(now_ns);
   enforce_stated_loss(now_ns);
@@ -64,7 +65,8 @@ void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) 
   context_.counters[Counter::kFeedGaps].add();
   if (role_ == Role::kHoldingGap && held_gaps_.size() == kMaxHeldGapCount) release_held_gap();
   if (role_ == Role::kActive) {
-    if (!try_hold_gap(now_ns)) return write_gap(next_sequence);
+    if (next_sequence != writer_.get_state().complete_from) write_deferred_gap();
+    if (!try_hold_gap(now_ns)) return write_gap(next_sequence, standby_.get_loss());
     standby_.restart_from_segment();
   }
   standby_.apply_gap(next_sequence);
@@ -86,33 +88,41 @@ bool PublisherCore::try_hold_gap(std::int64_t now_ns) noexcept {
 
 void PublisherCore::apply_stated_loss(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
   // If no update precedes it, it has a position.
-  if (next_sequence == 1 && !repeated_losses_.follows_restatement(1)) return apply_gap(next_sequence, now_ns);
+  const bool has_restated_stream = standby_.get_segment_sequence() == 1 && writer_.get_state().instrument_count != 0;
+  if (next_sequence == 1 && !repeated_losses_.has_restatement() && !has_restated_stream)
+    return apply_gap(next_sequence, now_ns);
   context_.counters[Counter::kFeedGaps].add();
   if (role_ == Role::kHoldingGap) release_held_gap();
-  standby_.raise_loss_sequence(next_sequence);
-  repeated_losses_.record_own_loss(next_sequence, writer_.get_state());
-  // Another publisher's handler may have restated since the first loss at this sequence.
-  repeated_losses_.announce_repeat(context_, admission_.get_version().times,
-                                   {admission_.get_position().session_id, next_sequence});
+  observe_stated_loss(now_ns);
+  const bool follows_gap = is_writing_feed() && ends_with_gap(next_sequence);
+  if (is_writing_feed() && !follows_gap) repeated_losses_.end_shared_loss();
+  // No other table can have a restatement of a private session, or of the only publisher's.
+  const bool needs_count = !is_private_session(admission_.get_position().session_id) && !(is_sole_ && is_active());
+  standby_.raise_loss(needs_count ? repeated_losses_.count_own_loss(next_sequence) : StatedLoss{next_sequence});
   announce_stated_loss(now_ns);
-  is_writing_feed() ? write_gap(next_sequence) : standby_.restart_after_gap(next_sequence);
+  if (!is_writing_feed()) return standby_.restart_after_gap(next_sequence);
+  observe_stated_loss(now_ns);
+  has_deferred_gap_ = follows_gap && repeated_losses_.is_in_series(now_ns);
+  if (!has_deferred_gap_) write_gap(next_sequence, standby_.get_loss());
+}
+
+void PublisherCore::observe_stated_loss(std::int64_t now_ns) noexcept {
+  standby_.raise_loss(standby_.get_segment_loss());
+  repeated_losses_.observe_loss(standby_.get_loss(), admission_.get_position().next_sequence,
+                                standby_.get_segment_sequence(), now_ns);
 }
 
 void PublisherCore::enforce_stated_loss(std::int64_t now_ns) noexcept {
-  standby_.raise_loss_sequence(standby_.get_segment_loss_sequence());
+  observe_stated_loss(now_ns);
   const std::uint64_t session_id = admission_.get_position().session_id;
   if (!is_writing_feed()) {
-    if (may_lack_updates(session_id, writer_.get_state().get_feed_position())) standby_.raise_loss_sequence(1);
-    const std::uint64_t end_sequence = standby_.get_feed_position().next_sequence;
-    if (repeated_losses_.take_gap_request(end_sequence, standby_.get_complete_from()))
-      standby_.restart_after_gap(end_sequence);
+    if (may_lack_updates(session_id, writer_.get_state().get_feed_position())) standby_.raise_loss({1});
     return standby_.enforce_stated_loss();
   }
-  const std::uint64_t loss_sequence = standby_.get_loss_sequence();
+  const StatedLoss loss = standby_.get_loss();
   const std::uint64_t next_sequence = admission_.get_position().next_sequence;
-  const bool is_requested = repeated_losses_.take_gap_request(next_sequence, writer_.get_state().complete_from);
-  const auto needs_gap = [&] { return writer_.get_state().complete_from < loss_sequence + (is_requested ? 1 : 0); };
-  if (!needs_gap() || next_sequence < loss_sequence) return;
+  const auto needs_gap = [&] { return !writer_.get_state().covers_loss(loss); };
+  if (!needs_gap() || next_sequence < loss.sequence) return;
   if (is_unsequenced_session(session_id)) {  // A gap record would also invalidate what its own feed has stated.
     standby_.restart_from_segment();
     standby_.enforce_stated_loss();
@@ -120,33 +130,28 @@ void PublisherCore::enforce_stated_loss(std::int64_t now_ns) noexcept {
   }
   if (role_ == Role::kHoldingGap) release_held_gap();
   if (!needs_gap()) return;
-  context_.counters[Counter::kFeedGaps].add();
-  write_gap(next_sequence);
+  if (!has_deferred_gap_) context_.counters[Counter::kFeedGaps].add();
+  has_deferred_gap_ = ends_with_gap(next_sequence) && repeated_losses_.is_in_series(now_ns);
+  if (!has_deferred_gap_) write_gap(next_sequence, loss);
 }
 
 bool PublisherCore::has_unpublished_loss() const noexcept {
   const StreamState& state = writer_.get_state();
   const std::uint64_t session_id = admission_.get_position().session_id;
   if (state.feed_session_id != session_id || is_private_session(session_id)) return false;
-  const bool needs_another_gap =
-      repeated_losses_.get_pending_nonce(state) != 0 && state.feed_gap.sequence + 1 != state.next_sequence;
-  return state.complete_from < standby_.get_loss_sequence() + (needs_another_gap ? 1 : 0);
+  return !state.covers_loss(standby_.get_loss());
 }
 
 void PublisherCore::announce_stated_loss(std::int64_t now_ns) noexcept {
-  const FeedPosition loss{admission_.get_position().session_id, standby_.get_loss_sequence()};
-  if ((loss.next_sequence <= standby_.get_segment_loss_sequence() && !has_unpublished_loss()) ||
-      is_private_session(loss.session_id))
-    return;
-  const StateTimes times = admission_.get_version().times;
-  announce_loss(context_, highest_epoch_, times, loss);
-  repeated_losses_.announce_nonce(context_, times, loss, writer_.get_state());
+  const std::uint64_t session_id = admission_.get_position().session_id;
+  if (standby_.get_loss() <= standby_.get_segment_loss() || is_private_session(session_id)) return;
+  announce_loss(context_, highest_epoch_, admission_.get_version().times, session_id, standby_.get_loss());
   next_loss_announcement_ns_ = now_ns + get_announcement_interval_ns(context_.config);
 }
 
 void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept {
   if (run.numbering == UpdateRun::Numbering::kRestated) [[unlikely]]
-    repeated_losses_.record_restatement(run.first_sequence);
+    repeated_losses_.record_restatement();
   if (role_ == Role::kHoldingGap && !held_gaps_.empty() &&
       standby_.get_retained_feed().get_indexes().end + run.updates.size() >
           held_gaps_.front().next_index + standby_.get_max_write_count()) [[unlikely]] {
@@ -165,13 +170,15 @@ void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time
     if (!is_new_session || !try_take_over(clocks_.get_time_ns())) return standby_.apply_updates(run, proven_ns);
     if (parallel_session_.has_floor()) return apply_updates(run, origin_time_ns);
   }
+  if (has_deferred_gap_) [[unlikely]]
+    write_deferred_gap();
   lower_origin_time(origin_time_ns);
   write_run(writer_, run, origin_time_ns);
   context_.counters[Counter::kUpdatesPublished].add(run.updates.size());
 }
 
 void PublisherCore::confirm_position(std::uint64_t /*next_sequence*/, const FeedTimes& times) noexcept {
-  if (standby_.get_loss_sequence() != 0) [[unlikely]]
+  if (standby_.get_loss().sequence != 0) [[unlikely]]
     enforce_stated_loss(times.arrival_ns);
   if (role_ == Role::kActive) [[likely]] {
     write_heartbeat(times.origin_ns);
@@ -200,15 +207,25 @@ inline void PublisherCore::write_feed_mark() noexcept {
   if (!is_private_session(admission_.get_position().session_id)) writer_.set_feed_mark(admission_.make_mark());
 }
 
-void PublisherCore::write_gap(std::uint64_t next_sequence) noexcept {
+bool PublisherCore::ends_with_gap(std::uint64_t next_sequence) const noexcept {
+  const StreamState& state = writer_.get_state();
+  return state.feed_gap.sequence != 0 && state.feed_gap.sequence + 1 == state.next_sequence &&
+         state.complete_from == next_sequence;
+}
+
+void PublisherCore::write_gap(std::uint64_t next_sequence, const StatedLoss& loss) noexcept {
   const StreamState& state = writer_.get_state();
   // A series of refused calls is one gap.
-  const bool follows_gap = state.feed_gap.sequence != 0 && state.feed_gap.sequence + 1 == state.next_sequence;
-  const std::uint64_t loss_sequence = std::min(standby_.get_loss_sequence(), next_sequence);
-  if (follows_gap && state.complete_from == next_sequence && state.loss_sequence >= loss_sequence) return;
-  writer_.append_update(make_gap_update(state.get_feed_position().next_sequence, next_sequence, loss_sequence),
+  if (ends_with_gap(next_sequence) && state.get_loss() >= loss.limit_sequence(next_sequence)) return;
+  writer_.append_update(make_gap_update(state.get_feed_position().next_sequence, next_sequence, loss),
                         state.origin_time_ns);
   writer_.commit();
+}
+
+void PublisherCore::write_deferred_gap() noexcept {
+  const std::uint64_t gap_sequence = writer_.get_state().complete_from;
+  if (std::exchange(has_deferred_gap_, false) && ends_with_gap(gap_sequence))
+    write_gap(gap_sequence, standby_.get_loss());
 }
 
 void PublisherCore::release_held_gap() noexcept {
@@ -216,7 +233,7 @@ void PublisherCore::release_held_gap() noexcept {
   const RetainedFeed& feed = standby_.get_retained_feed();
   for (auto gap = held_gaps_.begin(); gap != held_gaps_.end(); ++gap) {
     const Range indexes{gap->next_index, gap + 1 != held_gaps_.end() ? (gap + 1)->next_index : feed.get_indexes().end};
-    write_gap(gap->next_sequence);
+    write_gap(gap->next_sequence, {standby_.get_loss().sequence});  // Its restatements may precede that loss.
     writer_.set_flags(get_origin_flags(clocks_.get_time_ns()));
     if (!indexes.is_empty()) lower_origin_time(feed.get_entry(indexes.begin).origin_time_ns);
     write_retained(writer_, feed, indexes);
@@ -262,8 +279,7 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
   if (status.feed_position.session_id == admission_.get_position().session_id &&
       !status.times.is_voided_by({highest_reset_ms_})) {
     admission_.follow_clock_reset(get_local_mark(context_.config, status, now_ns));
-    standby_.raise_loss_sequence(status.loss_sequence);
-    if (status.reason == StatusReason::kStatedLoss) repeated_losses_.on_report(message.host_index, status);
+    standby_.raise_loss(status.loss);
   }
   if (status.reason == StatusReason::kStatedLoss) return;
   if (message.epoch == highest_epoch_ && (status.flags & (kOriginFlag | kPublisherLostFlag)) != 0 &&
@@ -360,6 +376,7 @@ void PublisherCore::on_hosts_changed(std::int64_t now_ns) noexcept {
 
 void PublisherCore::announce_stop() noexcept {
   if (!is_active()) return;
+  write_deferred_gap();
   writer_.set_flags(writer_.get_state().flags | kStoppedFlag);
   writer_.commit();
 }
@@ -520,10 +537,7 @@ void PublisherCore::continue_segment(std::int64_t first_origin_time_ns, std::int
   writer_.commit();
   const StreamState& state = writer_.get_state();
   EpochStart start{state.epoch_start.continuations, {first_origin_time_ns, clock_shift_ns}};
-  // The epochs of one incarnation are one stream, so the newest entry stands for all of them.
-  if (!is_own_stream || start.continuations[0].previous_epoch.incarnation != state.epoch.incarnation)
-    std::shift_right(start.continuations.begin(), start.continuations.end(), 1);
-  start.continuations[0] = {state.epoch, state.next_sequence};
+  start.add_continuation({state.epoch, state.next_sequence});
   allocate_epoch();
   if (is_own_stream) highest_epoch_.incarnation = state.epoch.incarnation;
   writer_.continue_in_epoch(highest_epoch_, start, kOwnClockBound, first_origin_time_ns);
@@ -557,6 +571,7 @@ void PublisherCore::start_epoch(std::int64_t now_ns, bool may_continue) noexcept
 void PublisherCore::step_down(std::int64_t now_ns) noexcept {
   writer_.set_flags(writer_.get_state().flags & (kInLossFlag | kUnfollowedFlag));  // Stops the sender.
   writer_.commit();
+  has_deferred_gap_ = false;
   if (role_ == Role::kActive) {
     const Backoff backoff{backoff_level_, now_ns - displacement_ns_};
     previous_backoff_level_ = get_backoff_level(backoff);

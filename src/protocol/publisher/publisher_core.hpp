@@ -92,11 +92,14 @@ class PublisherCore final : private FeedSink {
   void write_heartbeat(std::int64_t origin_time_ns) noexcept;
   void lower_origin_time(std::int64_t origin_time_ns) noexcept;
   void write_feed_mark() noexcept;
-  void write_gap(std::uint64_t next_sequence) noexcept;
+  void write_gap(std::uint64_t next_sequence, const StatedLoss& loss) noexcept;
+  [[nodiscard]] bool ends_with_gap(std::uint64_t next_sequence) const noexcept;  // The segment.
+  void write_deferred_gap() noexcept;
+  void observe_stated_loss(std::int64_t now_ns) noexcept;
   // False if no standby can avoid the gap.
   [[nodiscard]] bool try_hold_gap(std::int64_t now_ns) noexcept;
   void release_held_gap() noexcept;
-  // Gives its table a feed gap if the feed has reached the session's stated loss, and the table has none since.
+  // Gives its table a feed gap if the feed has reached the session's stated loss, and the table does not cover it.
   void enforce_stated_loss(std::int64_t now_ns) noexcept;
   void announce_stated_loss(std::int64_t now_ns) noexcept;  // If the stream lacks it.
 
@@ -146,7 +149,7 @@ class PublisherCore final : private FeedSink {
   StandbyState standby_;
   ParallelSession parallel_session_;
   FeedAdmission admission_;
-  RepeatedLosses repeated_losses_{context_.random_seed};
+  RepeatedLosses repeated_losses_;
   bool is_sole_ = context_.config.count_publishers() == 1;
   std::int64_t heartbeat_interval_ns_ = std::min(context_.config.max_age_ns / 8, kMillisecondNs);
 
@@ -161,6 +164,8 @@ class PublisherCore final : private FeedSink {
   std::int64_t handover_end_ns_ = kNoTimeNs;
   std::int64_t gap_hold_start_ns_ = kNoTimeNs;
   std::vector<HeldGap> held_gaps_;  // Of Role::kHoldingGap. Empty if it holds the start of a session.
+  // The segment ends with a feed gap, and gets one more for a series of losses when that ends, or before any update.
+  bool has_deferred_gap_ = false;
   std::int64_t next_maintenance_ns_ = kNoTimeNs;
   std::int64_t next_table_read_ns_ = kNoTimeNs;
   std::int64_t next_loss_announcement_ns_ = kNoTimeNs;

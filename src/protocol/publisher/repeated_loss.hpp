@@ -1,80 +1,47 @@
 #pragma once
 
-#include <array>
+#include <algorithm>
 #include <cstdint>
-#include <utility>
 
-#include "protocol/host_context.hpp"
-#include "wire/wire.hpp"
+#include "segment/stream_state.hpp"
 
 namespace furlong {
 
-// A loss that a handler states after its own restatement at the same feed sequence. A feed gap at that sequence may
-// precede the restatement, so such a loss has a nonce, and each other publisher adds one more gap for each nonce.
+// Assigns StatedLoss::count to the losses of this publisher's handler. Each exceeds every count that the publisher
+// knows at its sequence, and so invalidates all restatements there. The exception is a loss that another handler has
+// stated within kSharedLossTimeoutNs, or that the stream has passed: both handlers then report one upstream loss.
 class RepeatedLosses {
  public:
-  explicit RepeatedLosses(std::uint64_t random_seed) noexcept : random_seed_(random_seed) {}
+  static constexpr std::int64_t kSharedLossTimeoutNs = 50 * kMillisecondNs;
 
-  void start_session() noexcept { restated_sequence_ = own_loss_sequence_ = own_nonce_ = requested_sequence_ = 0; }
-  void record_restatement(std::uint64_t next_sequence) noexcept { restated_sequence_ = next_sequence; }
-  [[nodiscard]] bool follows_restatement(std::uint64_t next_sequence) const noexcept {
-    return restated_sequence_ == next_sequence;
+  // `known` is the session's highest loss. next_sequence is that of its own feed, and stream_sequence that of the
+  // stream, or 0.
+  void observe_loss(const StatedLoss& known, std::uint64_t next_sequence, std::uint64_t stream_sequence,
+                    std::int64_t now_ns) noexcept {
+    const bool is_recent = now_ns < timeout_end_ns_;
+    if (!is_recent && stream_sequence <= observed_.sequence) end_shared_loss();
+    if (known <= observed_ || next_sequence < known.sequence) return;
+    is_series_ = is_recent && known.sequence == observed_.sequence;
+    observed_ = known;
+    timeout_end_ns_ = now_ns + kSharedLossTimeoutNs;
   }
-  void record_own_loss(std::uint64_t next_sequence, const StreamPosition& stream) noexcept {
-    is_repeat_ =
-        std::exchange(own_loss_sequence_, next_sequence) == next_sequence && !follows_restatement(next_sequence);
-    if (std::exchange(restated_sequence_, 0) != next_sequence) return;
-    own_nonce_ = make_nonce();
-    stream_gap_sequence_ = stream.feed_gap.sequence;
+  // Its handler's next loss is a new one.
+  void end_shared_loss() noexcept { own_ = std::max(own_, observed_); }
+  [[nodiscard]] StatedLoss count_own_loss(std::uint64_t next_sequence) noexcept {
+    return own_ = {next_sequence, own_.sequence == next_sequence ? std::min(own_.count + 1, StatedLoss::kMaxCount) : 1};
   }
-  // 0 once the stream has had another feed gap.
-  [[nodiscard]] std::uint64_t get_pending_nonce(const StreamPosition& stream) const noexcept {
-    return stream.feed_gap.sequence == stream_gap_sequence_ ? own_nonce_ : 0;
-  }
-  void announce_nonce(const HostContext& context, const StateTimes& times, const FeedPosition& loss,
-                      const StreamPosition& stream) const noexcept {
-    send_report(context, times, loss, get_pending_nonce(stream));
-  }
-  // Call it after record_own_loss. Does nothing unless its handler has stated this loss before.
-  void announce_repeat(const HostContext& context, const StateTimes& times, const FeedPosition& loss) noexcept {
-    if (is_repeat_) send_report(context, times, loss, make_nonce());
-  }
+  // True while losses at one sequence follow each other within kSharedLossTimeoutNs.
+  [[nodiscard]] bool is_in_series(std::int64_t now_ns) const noexcept { return is_series_ && now_ns < timeout_end_ns_; }
 
-  // `report` has StatusReason::kStatedLoss, and is of this publisher's session.
-  void on_report(std::uint32_t host_index, const StatusMessage& report) noexcept {
-    if (report.nonce != 0 && std::exchange(nonces_[host_index % nonces_.size()], report.nonce) != report.nonce)
-      requested_sequence_ = report.loss_sequence;
-  }
-  // True once for a report, when the feed has reached it, unless the table has a later feed gap.
-  [[nodiscard]] bool take_gap_request(std::uint64_t next_sequence, std::uint64_t complete_from) noexcept {
-    return requested_sequence_ != 0 && next_sequence >= requested_sequence_ &&
-           complete_from <= std::exchange(requested_sequence_, 0);
-  }
+  void record_restatement() noexcept { has_restatement_ = true; }
+  [[nodiscard]] bool has_restatement() const noexcept { return has_restatement_; }
 
  private:
-  std::uint64_t make_nonce() noexcept { return derive_secret(random_seed_, kMaxSequence + ++loss_count_) | 1U; }
-  static void send_report(const HostContext& context, const StateTimes& times, const FeedPosition& loss,
-                          std::uint64_t nonce) noexcept {
-    const StatusMessage report{.times = times,
-                               .feed_position = loss,
-                               .nonce = nonce,
-                               .reason = StatusReason::kStatedLoss,
-                               .loss_sequence = loss.next_sequence};
-    for (std::uint32_t index = 0; nonce != 0 && index < context.config.hosts.size(); ++index) {
-      if (context.config.hosts[index].is_publisher && index != context.host_index)
-        context.send_message(index, Port::kWriter, report);
-    }
-  }
-
-  std::uint64_t random_seed_;
-  std::uint64_t loss_count_ = 0;
-  std::uint64_t restated_sequence_ = 0;
-  std::uint64_t own_loss_sequence_ = 0;
-  bool is_repeat_ = false;  // Its last two losses had that sequence, and no restatement between them.
-  std::uint64_t own_nonce_ = 0;
-  std::uint64_t stream_gap_sequence_ = 0;  // When own_nonce_ was made.
-  std::uint64_t requested_sequence_ = 0;
-  std::array<std::uint64_t, ClusterConfig::kMaxHostCount> nonces_{};  // The last of each host.
+  StatedLoss observed_;  // The highest that its feed has reached.
+  StatedLoss own_;       // The highest that its handler has stated, or can no longer share.
+  std::int64_t timeout_end_ns_ = kNoTimeNs;
+  bool is_series_ = false;
+  bool has_restatement_ = false;
 };
 
 }  // namespace furlong

@@ -107,7 +107,8 @@ void StandbyState::start_session(const StateVersion& version) noexcept {
   retained_.restart(1);
   lacks_definitions_ = false;
   has_restatements_ = false;
-  refusal_sequence_ = loss_sequence_ = known_loss_sequence_ = loss_gap_sequence_ = 0;
+  refusal_sequence_ = 0;
+  loss_ = checked_loss_ = {};
   unpublished_.clear();
   table_index_ = retained_.get_indexes().end;
   comparator_ = {};
@@ -130,8 +131,7 @@ void StandbyState::restart_after_gap(std::uint64_t next_sequence) noexcept {
     own_install_position_.reset();
   }
   retained_.restart(next_sequence);
-  known_loss_sequence_ = loss_sequence_;
-  loss_gap_sequence_ = 0;
+  checked_loss_ = loss_;
   lacks_definitions_ = is_private_session(get_feed_position().session_id);
   has_restatements_ = false;
   unpublished_.clear();
@@ -144,28 +144,19 @@ void StandbyState::invalidate_table() noexcept {
 
 // At one feed sequence, only the time at which it learns of a loss orders that loss and its own restatement.
 void StandbyState::cancel_restatements_before_loss() noexcept {
-  const StreamState& segment = writer_.get_state();
-  const std::uint64_t stream_loss_sequence = get_segment_loss_sequence();
-  const std::uint64_t gap_sequence = stream_loss_sequence == loss_sequence_ ? segment.feed_gap.sequence : 0;
-  const std::uint64_t previous_gap_sequence = std::exchange(loss_gap_sequence_, gap_sequence);
-  const bool is_repeated =
-      previous_gap_sequence != 0 && gap_sequence != previous_gap_sequence && segment.complete_from == loss_sequence_;
-  const bool is_new = std::exchange(known_loss_sequence_, loss_sequence_) != loss_sequence_;
-  if (!is_new && !is_repeated) return;
-  // The retained feed lacks the restatements that it has overwritten, and those from before a step-down.
-  const std::uint64_t first_sequence = retained_.get_sequences().begin;
-  const bool may_have_others = table_.get_position().complete_from == loss_sequence_ &&
-                               (first_sequence > loss_sequence_ ? is_new : unpublished_.has_marks());
-  if (!retained_.cancel_restatements(loss_sequence_) && !may_have_others) return;
+  if (std::exchange(checked_loss_, loss_) == loss_) return;
+  // A table whose feed gap is at that sequence may also have restatements that the retained feed lacks.
+  const bool has_gap_at_loss = loss_.count != 0 && table_.get_position().complete_from == loss_.sequence;
+  if (!retained_.cancel_restatements(loss_.sequence) && !has_gap_at_loss) return;
   invalidate_table();
   unpublished_.clear();
 }
 
 void StandbyState::enforce_stated_loss() noexcept {
-  if (loss_sequence_ != 0 && !is_private_session(get_feed_position().session_id)) cancel_restatements_before_loss();
+  if (loss_.sequence != 0 && !is_private_session(get_feed_position().session_id)) cancel_restatements_before_loss();
   const std::uint64_t next_sequence = retained_.get_sequences().end;
-  if (table_.get_position().complete_from >= loss_sequence_ || next_sequence < loss_sequence_) return;
-  if (loss_sequence_ != 1) return invalidate_table();
+  if (table_.get_position().complete_from >= loss_.sequence || next_sequence < loss_.sequence) return;
+  if (loss_.sequence != 1) return invalidate_table();
   apply_pending_updates().invalidate_derived_fields(next_sequence);  // The loss precedes every update of the session.
 }
 
@@ -178,8 +169,7 @@ void StandbyState::restart_from_segment() noexcept {
   comparator_ = {};
   comparator_.skip_records(segment);
   own_epoch_ = segment.epoch;
-  known_loss_sequence_ = loss_sequence_;
-  loss_gap_sequence_ = 0;
+  checked_loss_ = segment.covers_loss(loss_) ? loss_ : StatedLoss{};
   unpublished_.clear();
   if (!is_feed_shared_ && !is_private_session(segment.feed_session_id) && segment.complete_from != 0)
     unpublished_.mark_instruments(segment.instrument_count);
@@ -311,20 +301,20 @@ std::uint64_t StandbyState::get_complete_from() const noexcept {
   if (is_private_session(get_feed_position().session_id) && !is_segment_in_session()) return lacks_definitions_ ? 1 : 0;
   const StreamState& segment = writer_.get_state();
   const std::uint64_t own = table_.get_position().complete_from;
-  if (has_more_complete_segment()) return std::max(loss_sequence_, segment.complete_from);
-  return std::max(loss_sequence_, is_covered_by_segment() ? std::min(own, segment.complete_from) : own);
+  if (has_more_complete_segment()) return std::max(loss_.sequence, segment.complete_from);
+  return std::max(loss_.sequence, is_covered_by_segment() ? std::min(own, segment.complete_from) : own);
 }
 
 bool StandbyState::is_covered_by_segment() const noexcept {
   const StreamState& segment = writer_.get_state();
-  return is_segment_verified() && segment.complete_from >= loss_sequence_ &&
+  return is_segment_verified() && segment.covers_loss(loss_) &&
          segment.get_feed_position().next_sequence >= std::max(retained_.get_sequences().begin, refusal_sequence_ + 1);
 }
 
 std::optional<std::uint64_t> StandbyState::find_segment_end() const noexcept {
   const StreamState& segment = writer_.get_state();
   if (!is_segment_verified() || segment.get_feed_position().next_sequence <= refusal_sequence_) return std::nullopt;
-  if (segment.complete_from < loss_sequence_ && loss_sequence_ <= retained_.get_sequences().end) return std::nullopt;
+  if (!segment.covers_loss(loss_) && loss_.sequence <= retained_.get_sequences().end) return std::nullopt;
   if (segment.lacks_feed_mark() && comparator_.get_matched_end() != segment.next_sequence) return std::nullopt;
   return retained_.find_index(segment.get_feed_position());
 }
@@ -347,10 +337,11 @@ void StandbyState::copy_table(std::uint64_t next_index) noexcept {
 }
 
 void StandbyState::install_table(const Epoch& epoch, std::uint64_t flags) noexcept {
+  enforce_stated_loss();
   StreamPosition position = apply_pending_updates().get_position();
   position.set_feed_position({position.feed_session_id, retained_.get_sequences().end});
   position.epoch = epoch;
-  position.loss_sequence = std::min(loss_sequence_, position.complete_from);
+  position.set_loss(loss_);
   // A reset by any publisher that has heard of this epoch voids the table, whatever the wall clocks showed.
   position.times = {times_.reset_ms, std::min(position.times.start_ms, epoch.counter)};
   position.origin_time_ns = kNoTimeNs;  // The content has no known age until the next feed message.

@@ -45,15 +45,19 @@ class StandbyState {
   }
   void apply_gap(std::uint64_t next_sequence) noexcept;
   void restart_after_gap(std::uint64_t next_sequence) noexcept;  // A feed gap that also ends the retained feed.
-  // Its session's StreamPosition::loss_sequence. It may be ahead of its own feed.
-  [[nodiscard]] std::uint64_t get_loss_sequence() const noexcept { return loss_sequence_; }
-  void raise_loss_sequence(std::uint64_t sequence) noexcept { loss_sequence_ = std::max(loss_sequence_, sequence); }
-  [[nodiscard]] std::uint64_t get_segment_loss_sequence() const noexcept {
-    return is_segment_in_session() ? writer_.get_state().loss_sequence : 0;
+  // The highest that it knows of its session. It may be ahead of its own feed.
+  [[nodiscard]] const StatedLoss& get_loss() const noexcept { return loss_; }
+  void raise_loss(const StatedLoss& loss) noexcept { loss_ = std::max(loss_, loss); }
+  [[nodiscard]] StatedLoss get_segment_loss() const noexcept {
+    return is_segment_in_session() ? writer_.get_state().get_loss() : StatedLoss{};
+  }
+  // The segment's next feed sequence, or 0 if it is not in the session.
+  [[nodiscard]] std::uint64_t get_segment_sequence() const noexcept {
+    return is_segment_in_session() ? writer_.get_state().get_feed_position().next_sequence : 0;
   }
   // A feed gap without missing sequences, after which it can still continue a stream.
   void invalidate_table() noexcept;
-  // The same, if its feed has reached get_loss_sequence() and its table has no feed gap since.
+  // The same, if its feed has reached get_loss() and its table does not cover that.
   void enforce_stated_loss() noexcept;
   // For a publisher that stops writing: the segment's table is its own state.
   void restart_from_segment() noexcept;
@@ -136,9 +140,8 @@ class StandbyState {
   StateTimes times_;  // Of a table that only its own feed has filled.
   // The position of its last refused call. Only a segment beyond this sequence can have that call's updates.
   std::uint64_t refusal_sequence_ = 0;
-  std::uint64_t loss_sequence_ = 0;
-  std::uint64_t known_loss_sequence_ = 0;  // The same, when its retained restatements were last checked.
-  std::uint64_t loss_gap_sequence_ = 0;    // The stream's feed gap then, if the stream had that loss. Otherwise 0.
+  StatedLoss loss_;
+  StatedLoss checked_loss_;                            // The same, when its restatements were last checked.
   std::optional<std::uint64_t> own_install_position_;  // Of the segment when this publisher last wrote it.
   Epoch own_epoch_;                                    // Likewise.
   bool has_copied_stream_ = false;      // The table has entries that another publisher's feed handler made.

@@ -19,13 +19,13 @@ EpochTransition::EpochTransition(const HostContext& context, SegmentWriter& writ
   begin(writer.get_state().epoch);
 }
 
-std::uint64_t EpochTransition::get_required_gap_sequence(const StateVersion& version) const noexcept {
+StatedLoss EpochTransition::get_required_loss(const StateVersion& version) const noexcept {
   const StreamState& segment = writer_.get_state();
   const std::uint64_t session_id = version.position.session_id;
-  if (segment.is_in_session(session_id, version.times)) return segment.loss_sequence;
+  if (segment.is_in_session(session_id, version.times)) return segment.get_loss();
   // An epoch that no other host followed did not interrupt a session that had started before it.
-  if (segment.epoch == unfollowed_epoch_ && version.times.start_ms < segment.epoch.counter) return 0;
-  return may_lack_updates(session_id, segment.get_feed_position()) ? 1 : 0;
+  if (segment.epoch == unfollowed_epoch_ && version.times.start_ms < segment.epoch.counter) return {};
+  return {may_lack_updates(session_id, segment.get_feed_position()) ? 1U : 0U};
 }
 
 void EpochTransition::begin(const Epoch& epoch) noexcept {
@@ -49,9 +49,9 @@ void EpochTransition::require_snapshot() noexcept {
 }
 
 bool EpochTransition::on_status(const StatusMessage& status, std::int64_t now_ns) noexcept {
-  const std::uint64_t gap_sequence = get_required_gap_sequence({status.times, status.feed_position});
-  if (status.complete_from < gap_sequence)
-    announce_loss(context_, epoch_, status.times, {status.feed_position.session_id, gap_sequence});
+  const StatedLoss loss = get_required_loss({status.times, status.feed_position});
+  if (!loss.is_covered_by(status.complete_from, status.loss))
+    announce_loss(context_, epoch_, status.times, status.feed_position.session_id, loss);
   if (method_ != Method::kRepair) epoch_start_ = status.epoch_start;
   if (method_ != Method::kUndecided) return false;
   if ((status.flags & kUnfollowedFlag) != 0) report_unfollowed_epoch();
@@ -141,8 +141,7 @@ bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t no
 bool EpochTransition::accept_snapshot(const StreamPosition& position) noexcept {
   const StreamState& state = writer_.get_state();
   const StateVersion version = position.get_version();
-  if (version.may_replace(state.get_version()) && position.complete_from >= get_required_gap_sequence(version))
-    return true;
+  if (version.may_replace(state.get_version()) && position.covers_loss(get_required_loss(version))) return true;
   minimum_snapshot_sequence_ = std::max(minimum_snapshot_sequence_, position.next_sequence + 1);
   return false;
 }

@@ -52,8 +52,8 @@ class EpochTransition {
  private:
   // The sequence below which the segment and the followed epoch agree. Empty if they have no common epoch.
   [[nodiscard]] std::optional<std::uint64_t> find_common_end() const noexcept;
-  // A table at `version` may replace the segment's only if it has a feed gap at or after this feed sequence, or 0.
-  [[nodiscard]] std::uint64_t get_required_gap_sequence(const StateVersion& version) const noexcept;
+  // A table at `version` may replace the segment's only if it covers this loss.
+  [[nodiscard]] StatedLoss get_required_loss(const StateVersion& version) const noexcept;
   // The publisher of the segment's epoch may not hear the followed one, which it can replace.
   void report_unfollowed_epoch() const noexcept;
   void enter_skipped_epoch() noexcept;
