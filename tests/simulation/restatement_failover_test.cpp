@@ -147,6 +147,39 @@ TEST_F(RestatementFailover, RestatementDuringAHandoverCostsNoGap) {
   restate_values(kPrimary, make_opening(101));
   send_updates_for(kSecondNs, make_bid(102));
   ASSERT_EQ(get_fresh_bid(), 102);
+  EXPECT_EQ(reader_.gap_count, 0U);
+}
+
+TEST_F(RestatementFailover, RestatementThatTheStandbyMissesJustBeforeAHandoverCostsNoGap) {
+  open_session_with_feed_gap();
+  drop_datagrams(1U << kPrimary, 1U << kStandby, 3 * kStepNs);
+  restate_values(kPrimary, make_opening(101));
+  run_for(2 * kStepNs);
+  get_publisher(kPrimary).request_handover(hosts_[kPrimary]->read_time_ns());
+  send_updates_for(100 * kMillisecondNs, make_bid(102));
+  ASSERT_TRUE(get_publisher(kStandby).is_active());
+  EXPECT_EQ(get_fresh_bid(), 102);
+  EXPECT_EQ(reader_.gap_count, 0U);
+}
+
+TEST_F(RestatementFailover, RestatementDuringAHandoverWithoutAStandbyIsPublished) {
+  open_session_with_feed_gap();
+  crash_host(kStandby);
+  get_publisher(kPrimary).request_handover(hosts_[kPrimary]->read_time_ns(), true);
+  restate_values(kPrimary, make_opening(101));
+  send_updates_for(30 * kMillisecondNs, make_bid(102));
+  EXPECT_EQ(get_fresh_bid(), 102);
+  EXPECT_EQ(reader_.gap_count, 0U);
+}
+
+TEST_F(RestatementFailover, OwnRestatementOfAStandbyThatMissedTheEndOfTheStreamCostsNoGap) {
+  open_session_with_feed_gap();
+  drop_datagrams(1U << kPrimary, 1U << kStandby, kNeverNs);
+  restate_values(kStandby, make_opening(101));
+  send_updates_for(2 * kMillisecondNs, make_bid(102));
+  crash_host(kPrimary);
+  send_updates_for(500 * kMillisecondNs, make_bid(103));
+  ASSERT_EQ(get_fresh_bid(), 103);
   expect_failure("host-ahead-of-restatement", [&] { EXPECT_EQ(reader_.gap_count, 0U); });
 }
 

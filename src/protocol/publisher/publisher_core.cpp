@@ -74,16 +74,29 @@ void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) 
     held_gaps_.push_back({next_sequence, standby_.get_retained_feed().get_indexes().end});
 }
 
-bool PublisherCore::try_hold_gap(std::int64_t now_ns) noexcept {
+bool PublisherCore::try_hold_gap(std::int64_t now_ns, std::uint64_t loss_flag) noexcept {
   if (is_sole_ || is_private_session(admission_.get_position().session_id) ||
       now_ns - gap_hold_start_ns_ < kGapHoldIntervalNs)
     return false;
   gap_hold_start_ns_ = now_ns;
   held_gaps_.clear();
   set_role(Role::kHoldingGap);
-  writer_.set_flags(get_origin_flags(now_ns) | kHandoverFlag | kInLossFlag);
+  writer_.set_flags(get_origin_flags(now_ns) | kHandoverFlag | loss_flag);
   writer_.commit();
   return true;
+}
+
+void PublisherCore::hold_restatement_in_handover(const UpdateRun& run) noexcept {
+  if (role_ != Role::kActive || handover_end_ns_ == kNoTimeNs) return;
+  const std::int64_t now_ns = clocks_.get_time_ns();
+  // A standby that has not taken over by then is not ready.
+  if (now_ns - handover_start_ns_ >= kMaxGapHoldNs ||
+      std::ranges::none_of(run.updates, [&](const Update& update) { return changes_table(writer_, update); }))
+    return;
+  write_deferred_gap();
+  if (!try_hold_gap(now_ns, 0)) return;
+  standby_.restart_from_segment();
+  held_gaps_.push_back({0, standby_.get_retained_feed().get_indexes().end});
 }
 
 void PublisherCore::apply_stated_loss(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
@@ -150,8 +163,10 @@ void PublisherCore::announce_stated_loss(std::int64_t now_ns) noexcept {
 }
 
 void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept {
-  if (run.numbering == UpdateRun::Numbering::kRestated) [[unlikely]]
+  if (run.numbering == UpdateRun::Numbering::kRestated) [[unlikely]] {
     repeated_losses_.record_restatement();
+    hold_restatement_in_handover(run);
+  }
   if (role_ == Role::kHoldingGap && !held_gaps_.empty() &&
       standby_.get_retained_feed().get_indexes().end + run.updates.size() >
           held_gaps_.front().next_index + standby_.get_max_write_count()) [[unlikely]] {
@@ -233,7 +248,8 @@ void PublisherCore::release_held_gap() noexcept {
   const RetainedFeed& feed = standby_.get_retained_feed();
   for (auto gap = held_gaps_.begin(); gap != held_gaps_.end(); ++gap) {
     const Range indexes{gap->next_index, gap + 1 != held_gaps_.end() ? (gap + 1)->next_index : feed.get_indexes().end};
-    write_gap(gap->next_sequence, {standby_.get_loss().sequence});  // Its restatements may precede that loss.
+    // Without the loss's count, since the held restatements may precede that loss.
+    if (gap->next_sequence != 0) write_gap(gap->next_sequence, {standby_.get_loss().sequence});
     writer_.set_flags(get_origin_flags(clocks_.get_time_ns()));
     if (!indexes.is_empty()) lower_origin_time(feed.get_entry(indexes.begin).origin_time_ns);
     write_retained(writer_, feed, indexes);
@@ -364,6 +380,7 @@ void PublisherCore::poll_active(const FeedTimes& times, std::int64_t now_ns) noe
 
 void PublisherCore::request_handover(std::int64_t now_ns, bool is_persistent) noexcept {
   if (!is_active()) return;
+  if (now_ns >= handover_end_ns_) handover_start_ns_ = now_ns;
   handover_end_ns_ = is_persistent ? kMaxTimeNs : std::max(handover_end_ns_, now_ns + kHandoverTimeoutNs);
   poll_active(admission_.get_times(), now_ns);
 }

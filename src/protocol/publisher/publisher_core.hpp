@@ -78,8 +78,8 @@ class PublisherCore final : private FeedSink {
   };
 
   struct HeldGap {
-    std::uint64_t next_sequence = 0;
-    std::uint64_t next_index = 0;  // In the retained feed.
+    std::uint64_t next_sequence = 0;  // 0 if it holds a restatement, and no gap.
+    std::uint64_t next_index = 0;     // In the retained feed.
   };
 
   void start_session(std::int64_t now_ns) noexcept override;
@@ -97,7 +97,9 @@ class PublisherCore final : private FeedSink {
   void write_deferred_gap() noexcept;
   void observe_stated_loss(std::int64_t now_ns) noexcept;
   // False if no standby can avoid the gap.
-  [[nodiscard]] bool try_hold_gap(std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool try_hold_gap(std::int64_t now_ns, std::uint64_t loss_flag = kInLossFlag) noexcept;
+  // A standby that takes over lacks the restatement, so the hosts that have it could not enter that epoch.
+  void hold_restatement_in_handover(const UpdateRun& run) noexcept;
   void release_held_gap() noexcept;
   // Gives its table a feed gap if the feed has reached the session's stated loss, and the table does not cover it.
   void enforce_stated_loss(std::int64_t now_ns) noexcept;
@@ -161,6 +163,7 @@ class PublisherCore final : private FeedSink {
   std::int64_t listening_end_ns_ = kNoTimeNs;
   std::int64_t min_listening_end_ns_ = kNoTimeNs;  // Even if it has the stream earlier.
   std::int64_t next_host_probe_ns_ = kMaxTimeNs;   // While it listens for a replay's position.
+  std::int64_t handover_start_ns_ = kNoTimeNs;
   std::int64_t handover_end_ns_ = kNoTimeNs;
   std::int64_t gap_hold_start_ns_ = kNoTimeNs;
   std::vector<HeldGap> held_gaps_;  // Of Role::kHoldingGap. Empty if it holds the start of a session.

@@ -8,6 +8,7 @@ constexpr std::size_t kMaxQuorumSize = 32;                          // Limits th
 constexpr std::int64_t kMaxServerSilenceNs = 500 * kMillisecondNs;  // Longer than a restart or a scheduling delay.
 // Of a witness probe from a standby that has seen no epoch advance since its start.
 constexpr std::uint64_t kRestartedStandbyNonce = 1;
+constexpr std::int64_t kHandoverRepairTimeoutNs = 10 * kMillisecondNs;
 
 }  // namespace
 
@@ -42,8 +43,10 @@ void StreamMonitor::on_status(const Message& message, const StandbyStatus& own, 
   if (is_origin) health_.is_feed_late = (status.flags & kFeedLateFlag) != 0;
   record_progress(status, own, now_ns);
   if ((status.flags & kHandoverFlag) != 0) {
-    if (now_ns - std::exchange(handover_request_ns_, now_ns) >= election_timeout_ns_)
+    if (now_ns - std::exchange(handover_request_ns_, now_ns) >= election_timeout_ns_) {
       first_handover_request_ns_ = now_ns;
+      handover_sequence_ = status.next_sequence;
+    }
     held_gap_position_ = (status.flags & kInLossFlag) != 0 ? std::optional(status.feed_position) : std::nullopt;
   } else if (is_origin) {
     handover_request_ns_ = kNoTimeNs;
@@ -96,7 +99,11 @@ bool StreamMonitor::can_serve_handover(const StandbyStatus& own, std::int64_t no
   const auto& gap = held_gap_position_;  // A standby that is ahead of it cannot enter the epoch during the hold.
   const bool has_no_gap = gap && is_earlier(*gap, own.feed_position) && own.complete_from <= gap->next_sequence;
   const bool can_serve_hosts = receiver_.is_synchronized() && !health_.is_server_down && !health_.is_multicast_down;
-  return (gap ? has_no_gap : can_serve_hosts) && compare_completeness(own) != Completeness::kLess;
+  // The updates before the request may include a restatement, which its own feed lacks.
+  const bool is_awaiting_stream = now_ns - first_handover_request_ns_ < kHandoverRepairTimeoutNs &&
+                                  receiver_.describe_stream(now_ns).next_sequence < handover_sequence_;
+  return (gap ? has_no_gap : can_serve_hosts && !is_awaiting_stream) &&
+         compare_completeness(own) != Completeness::kLess;
 }
 
 void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns) noexcept {

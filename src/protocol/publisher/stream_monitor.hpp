@@ -59,6 +59,7 @@ class StreamMonitor {
 
   std::int64_t first_handover_request_ns_ = kNoTimeNs;
   std::int64_t handover_request_ns_ = kNoTimeNs;
+  std::uint64_t handover_sequence_ = 0;            // The stream's next sequence at the first request.
   std::optional<FeedPosition> held_gap_position_;  // The active publisher's own, if it asks because of a feed gap.
 
   std::bitset<ClusterConfig::kMaxHostCount> witnesses_;  // The hosts that have answered since the failure began.
