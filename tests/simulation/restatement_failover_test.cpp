@@ -172,6 +172,24 @@ TEST_F(RestatementFailover, RestatementDuringAHandoverWithoutAStandbyIsPublished
   EXPECT_EQ(reader_.gap_count, 0U);
 }
 
+TEST_F(RestatementFailover, HostThatIsAheadByARestatementRecoversInAQuietMarket) {
+  open_session_with_feed_gap();
+  const auto send_heartbeats_for = [&](std::int64_t duration_ns) {
+    for (const std::int64_t end_ns = now_ns_ + duration_ns; now_ns_ < end_ns; run_for(kMillisecondNs)) send_heartbeat();
+  };
+  restate_values(kPrimary, make_opening(101));
+  send_heartbeats_for(10 * kMillisecondNs);
+  drop_datagrams(1U << kStandby, kAllHosts & ~(1U << kStandby), 100 * kMillisecondNs);
+  drop_datagrams(kAllHosts & ~(1U << kStandby), 1U << kStandby, 100 * kMillisecondNs);
+  send_heartbeats_for(90 * kMillisecondNs);
+  ASSERT_TRUE(get_publisher(kStandby).is_active());
+  restate_values(kPrimary, {make_trade_summary(0, 1, {.last_trade = {101, 30}, .volume = 30})});
+  send_heartbeats_for(kMillisecondNs);
+  crash_host(kPrimary);
+  send_heartbeats_for(300 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_bid(), 101);
+}
+
 TEST_F(RestatementFailover, OwnRestatementOfAStandbyThatMissedTheEndOfTheStreamCostsNoGap) {
   open_session_with_feed_gap();
   drop_datagrams(1U << kPrimary, 1U << kStandby, kNeverNs);

@@ -43,6 +43,7 @@ void EpochTransition::begin(const Epoch& epoch) noexcept {
 void EpochTransition::require_snapshot() noexcept {
   can_repair_ = false;
   if (method_ == Method::kSnapshot) return;
+  if (method_ == Method::kRepair) first_status_ns_ = kMaxTimeNs;
   const Epoch& segment_epoch = writer_.get_state().epoch;
   method_ = segment_epoch == epoch_ || segment_epoch == Epoch{} ? Method::kSnapshot : Method::kUndecided;
   next_query_ns_ = kNoTimeNs;
@@ -52,6 +53,8 @@ bool EpochTransition::on_status(const StatusMessage& status, std::int64_t now_ns
   const StatedLoss loss = get_required_loss({status.times, status.feed_position});
   if (!loss.is_covered_by(status.complete_from, status.loss))
     announce_loss(context_, epoch_, status.times, status.feed_position.session_id, loss);
+  first_status_ns_ = std::min(first_status_ns_, now_ns);
+  if (is_ahead_by_restatement(status, now_ns)) require_snapshot();
   if (method_ != Method::kRepair) epoch_start_ = status.epoch_start;
   if (method_ != Method::kUndecided) return false;
   if ((status.flags & kUnfollowedFlag) != 0) report_unfollowed_epoch();
@@ -64,6 +67,13 @@ bool EpochTransition::on_status(const StatusMessage& status, std::int64_t now_ns
     method_ = Method::kSnapshot;
   }
   return method_ != Method::kUndecided;
+}
+
+// In a quiet market the epoch never reaches the segment's sequence. The wait lets its handler restate the same values.
+bool EpochTransition::is_ahead_by_restatement(const StatusMessage& status, std::int64_t now_ns) const noexcept {
+  return method_ == Method::kRepair && !is_reconciled() && status.next_sequence < entry_sequence_ &&
+         !is_earlier(status.feed_position, writer_.get_state().get_feed_position()) &&
+         now_ns - first_status_ns_ >= kIncompleteTableDelayFactor * get_announcement_interval_ns(context_.config);
 }
 
 void EpochTransition::report_unfollowed_epoch() const noexcept {
@@ -123,7 +133,6 @@ void EpochTransition::enter_skipped_epoch() noexcept {
 }
 
 bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t now_ns) noexcept {
-  first_status_ns_ = std::min(first_status_ns_, now_ns);
   const StreamState& state = writer_.get_state();
   const std::uint64_t lead = state.next_sequence - find_common_end().value_or(state.next_sequence);
   if (writer_.has_table() &&

@@ -54,6 +54,8 @@ class EpochTransition {
   [[nodiscard]] std::optional<std::uint64_t> find_common_end() const noexcept;
   // A table at `version` may replace the segment's only if it covers this loss.
   [[nodiscard]] StatedLoss get_required_loss(const StateVersion& version) const noexcept;
+  // True if the followed epoch has reached the segment's feed position at a lower sequence.
+  [[nodiscard]] bool is_ahead_by_restatement(const StatusMessage& status, std::int64_t now_ns) const noexcept;
   // The publisher of the segment's epoch may not hear the followed one, which it can replace.
   void report_unfollowed_epoch() const noexcept;
   void enter_skipped_epoch() noexcept;
