@@ -29,6 +29,7 @@ StatusMessage describe_segment(const std::optional<StreamState>& head, const Hig
   status.next_sequence = head->next_sequence;
   status.origin_time_ns = head->origin_time_ns;
   status.feed_position = head->get_feed_position();
+  status.has_instruments = head->instrument_count != 0 ? 1 : 0;
   status.complete_from = head->complete_from;
   status.loss = head->get_loss();
   status.feed_mark = head->feed_mark;

@@ -91,10 +91,17 @@ struct StateTimes {
 struct StateVersion {
   StateTimes times;
   FeedPosition position;
+  bool has_instruments = false;  // At an empty position, only a restatement has given it any.
 
+  // Against another session, such a restatement counts as a part of the first message.
+  [[nodiscard]] constexpr FeedPosition get_order_position(std::uint64_t other_session_id) const noexcept {
+    const bool is_restated = has_instruments && is_empty(position) && position.session_id != other_session_id;
+    return is_restated ? FeedPosition{position.session_id, 1, 1} : position;
+  }
   [[nodiscard]] constexpr bool may_replace(const StateVersion& current) const noexcept {
     return current.times.is_voided_by(times) ||
-           (!times.is_voided_by(current.times) && !is_earlier(position, current.position));
+           (!times.is_voided_by(current.times) && !is_earlier(get_order_position(current.position.session_id),
+                                                              current.get_order_position(position.session_id)));
   }
 };
 

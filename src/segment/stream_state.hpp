@@ -271,7 +271,9 @@ struct StreamPosition {
     partial_feed_sequence = position.next_sequence;
     partial_update_count = static_cast<std::uint32_t>(position.partial_update_count);
   }
-  [[nodiscard]] StateVersion get_version() const noexcept { return {times, get_feed_position()}; }
+  [[nodiscard]] StateVersion get_version() const noexcept {
+    return {times, get_feed_position(), instrument_count != 0};
+  }
 
   // Accounts for the feed step of the update with `sequence`, in any order relative to next_sequence.
   void apply_feed_step(std::uint16_t step, std::uint64_t sequence) noexcept {

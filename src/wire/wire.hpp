@@ -148,7 +148,8 @@ struct StatusMessage {
   std::int64_t bound_age_ns = 0;
   StatusReason reason = StatusReason::kAnnouncement;
   std::uint8_t is_fresh = 0;  // In a witness's answer: 1 if its newest origin time is within max_age.
-  std::uint16_t padding = 0;
+  std::uint8_t has_instruments = 0;
+  std::uint8_t padding = 0;
   std::uint32_t snapshot_entry_count = 0;
   StatedLoss loss;  // StreamPosition::get_loss.
 };

@@ -1,7 +1,6 @@
 // Feeds whose messages also fit another history, in which the opposite decision is right.
 
 #include "feed/linked_admission_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -136,7 +135,7 @@ TEST_F(QuietLinkedFeed, HeartbeatsApplyARestatementAtTheStartOfTheNextSession) {
   session_start_ns_ = get_feed_time_ns();
   ASSERT_EQ(admit_restatement(1, make_opening(101)), kAccepted);
   static_cast<void>(admit_heartbeats_for_a_second(1));
-  test_support::expect_failure("next-session-heartbeats", [&] { EXPECT_EQ(get_valid_bid(), 101); });
+  EXPECT_EQ(get_valid_bid(), 101);
 }
 
 TEST_F(QuietLinkedFeed, MessageThatIsLateWithinMaxAgeLeavesLaterHeartbeatsFresh) {

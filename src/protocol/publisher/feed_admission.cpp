@@ -202,7 +202,7 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
                         confirm_jump(position, call.arrival_time_ns) ||
                         (is_empty(position) && is_empty(position_) &&
                          (position_.session_id == 0 || is_private_session(position_.session_id)));
-  const bool is_behind = is_earlier(position, position_);
+  const bool is_behind = is_behind_own_position(position);
   if (is_behind && position.session_id == position_.session_id) return PublishResult::kAccepted;
   if (is_behind || (position != position_ && !may_move)) return PublishResult::kOutOfSequence;
   const PublishResult result = enter_position(call, call.first_sequence, now_ns);
@@ -242,7 +242,7 @@ bool FeedAdmission::confirm_jump(const FeedPosition& position, std::int64_t arri
   const bool is_plausible = is_empty(known) || (position.session_id == known.session_id &&
                                                 position.next_sequence - known.next_sequence <= kMaxPlausibleJump);
   const bool is_unrepaired = is_feed_shared_ || has_stated_loss_ || position == position_before_reset_;
-  if (is_empty(position) || !((is_plausible && is_unrepaired) || pending_restatements_.contains(position)))
+  if (!(is_plausible && is_unrepaired && !is_empty(position)) && !pending_restatements_.contains(position))
     return false;
   if (std::exchange(jump_position_, position) != position || times_.arrival_ns > jump_start_ns_)
     jump_start_ns_ = arrival_ns;
@@ -273,6 +273,7 @@ bool FeedAdmission::is_awaiting_message(const FeedPosition& position) const noex
 }
 
 PublishResult FeedAdmission::publish_restated(std::span<const Update> updates, std::int64_t now_ns) noexcept {
+  has_restatement_ = true;
   const PublishResult result = publish_run({position_.next_sequence, Numbering::kRestated, updates});
   if (result != PublishResult::kAccepted) report_forwarded_gap(updates, now_ns);
   return result;
@@ -373,8 +374,8 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
   if (first.session_id != position_.session_id) [[unlikely]] {
     const FeedPosition end{first.session_id, end_sequence};
     const bool is_superseded =
-        is_earlier(end, position_) || (!is_empty(end) && !is_stream_in(first.session_id) &&
-                                       !StateVersion{state_times_, end}.may_replace(stream_.get_version()));
+        is_behind_own_position(end) || (!is_empty(end) && !is_stream_in(first.session_id) &&
+                                        !StateVersion{state_times_, end}.may_replace(stream_.get_version()));
     if (call.arrival_time_ns < reset_ns_ && !is_private_session(first.session_id)) return PublishResult::kOutOfSequence;
     if (is_superseded) {
       counters_[Counter::kFeedMessagesIgnored].add();
@@ -408,7 +409,7 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
 void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t arrival_ns, std::int64_t now_ns) noexcept {
   position_ = position;
   held_jump_.clear();
-  has_snapshot_start_ = false;
+  has_snapshot_start_ = has_restatement_ = false;
   entry_ns_ = std::min(arrival_ns, now_ns);
   state_times_ = make_state_times(state_times_.reset_ms, now_ns - entry_ns_);
   oldest_ = newest_ = {};
@@ -431,6 +432,13 @@ inline bool FeedAdmission::contradicts_stream(std::uint64_t first_sequence, cons
   const std::int64_t first_time_ns = newest_.next_sequence == 0 ? own.feed_time_ns : oldest_.feed_time_ns;
   return !has_snapshot_start_ || own.feed_time_ns > mark.feed_time_ns ||
          mark.feed_time_ns - first_time_ns > kMaxJitterNs;
+}
+
+bool FeedAdmission::is_behind_own_position(const FeedPosition& position) const noexcept {
+  if (!is_earlier(position, position_)) return false;
+  const bool has_instruments =
+      pending_restatements_.contains(position) || (is_confirmed_by_stream(position) && stream_.instrument_count != 0);
+  return is_earlier(StateVersion{{}, position, has_instruments}.get_order_position(position_.session_id), position_);
 }
 
 bool FeedAdmission::is_confirmed_by_stream(const FeedPosition& position) const noexcept {

@@ -65,7 +65,7 @@ class FeedAdmission {
 
   // Its session_id is 0 before the first message.
   [[nodiscard]] const FeedPosition& get_position() const noexcept { return position_; }
-  [[nodiscard]] StateVersion get_version() const noexcept { return {state_times_, position_}; }
+  [[nodiscard]] StateVersion get_version() const noexcept { return {state_times_, position_, has_restatement_}; }
   [[nodiscard]] std::uint64_t get_reset_count() const noexcept { return reset_count_; }  // Calls of reset().
   [[nodiscard]] const FeedTimes& get_times() const noexcept { return times_; }
   // The origin time without the untimed heartbeats. It never decreases in a session.
@@ -89,6 +89,8 @@ class FeedAdmission {
                                              std::int64_t now_ns) noexcept;
   void enter_session(const FeedPosition& position, std::int64_t arrival_ns, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool contradicts_stream(std::uint64_t first_sequence, const FeedMark& own) const noexcept;
+  // A session without a message replaces its own only if a waiting restatement, or the stream, has instruments there.
+  [[nodiscard]] bool is_behind_own_position(const FeedPosition& position) const noexcept;
   [[nodiscard]] bool is_confirmed_by_stream(const FeedPosition& position) const noexcept;
   PublishResult admit_numbered(const FeedBatch& call, std::uint64_t message_count, std::int64_t now_ns) noexcept;
   PublishResult publish_numbered(const FeedBatch& call, std::uint64_t message_count, std::int64_t now_ns) noexcept;
@@ -133,6 +135,7 @@ class FeedAdmission {
   bool is_delay_repeated_ = false;
   bool has_conflict_ = false;
   bool has_snapshot_start_ = false;       // A restatement preceded the first message, in a session that was under way.
+  bool has_restatement_ = false;          // In this session.
   bool has_stated_loss_ = false;          // Since the newest message.
   bool has_pending_loss_ = false;         // report_loss preceded the first session.
   std::uint64_t refused_session_id_ = 0;  // A session that lost a call before it was entered.

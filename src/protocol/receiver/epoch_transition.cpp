@@ -144,7 +144,8 @@ bool EpochTransition::plan_snapshot(const StatusMessage& status, std::int64_t no
   const bool is_contradiction = state.is_in_session(status.feed_position.session_id, status.times) &&
                                 status.feed_mark.is_of_earlier_run(status.feed_position.next_sequence, state.feed_mark,
                                                                    context_.config.max_feed_delay_ns);
-  return !is_contradiction && StateVersion{status.times, status.feed_position}.may_replace(state.get_version());
+  const StateVersion version{status.times, status.feed_position, status.has_instruments != 0};
+  return !is_contradiction && version.may_replace(state.get_version());
 }
 
 bool EpochTransition::accept_snapshot(const StreamPosition& position) noexcept {
