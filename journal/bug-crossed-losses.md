@@ -1,12 +1,14 @@
-# Two handlers' losses void each other's restatements (open)
+# Two handlers' losses voided each other's restatements
 
-**Found by** independent model-run tests: `election/second_loss_voids_both_restatements.py`.
+**Found by** independent model-run tests: `election/second_loss_voids_both_restatements.py`. It was a regression of the first fix of [repeated losses](bug-restatement-undoes-loss.md).
 
-**Symptom.** Both handlers have restated at one feed sequence. Each then states a loss there and restates. No price is fresh until the next restatement.
-No wrong value is fresh.
+**Symptom.** Both handlers had restated at one feed sequence. Each then stated a loss there and restated. No price was fresh until the next restatement.
 
-**Cause.** Each publisher takes the other's [repeated loss](bug-restatement-undoes-loss.md) for a new one, which voids its own restatement.
+**Cause.** Each publisher took the other's nonce for a new loss, which voided its own restatement.
 
-**Open.** No fix was tried. Publishers could count their losses at each sequence, and take equal counts for one loss.
+**Fix.** Losses have [counts](bug-restatement-undoes-loss.md) in one total order. Two concurrent ones have the same count, and otherwise the restatement after the higher one stays.
 
-**Test.** Expected to fail: `RepeatedLoss.OfBothHandlersKeepsTheirLaterRestatements`.
+**Test.** `RepeatedLoss.OfBothHandlersKeepsTheirLaterRestatements` and `ThatASlowerStandbySharesIsOneGap` failed before. The script exited with 1 in 6 of 8 runs
+before the fix, and with 0 in 5 of 5 after it and with `--control`.
+
+**Cost.** None beyond that of the counts.

@@ -14,6 +14,10 @@ The script exited with 0 in 5 of 5 runs, and with `--control`.
 
 **Cost.** A witness's writer reads up to 65,536 records for each request, and sends one batch. A standby trusts a plain host's copy of those updates.
 
-**Open.** The gap remains if no witness reports the restatement before the takeover: in a handover, which does not wait, or if the hosts that have it
-are not asked. It also remains if the restatement is the standby's own. Expected to fail: `RestatementFailover.RestatementDuringAHandoverCostsNoGap`.
-The simulation still allows these gaps.
+**In a handover** no witness is asked. So for 50 ms after a request, the active publisher holds a restatement that would change the state, and all that follows it, as it holds
+a feed gap. The standby first waits up to 10 ms for the updates from before the request. `RestatementFailover.RestatementDuringAHandoverCostsNoGap` and
+`RestatementThatTheStandbyMissesJustBeforeAHandoverCostsNoGap` failed before. If no standby takes over, that hold stops the stream once, for `max_age` within 10 to 50 ms.
+
+**Open.** The gap remains if no witness reports the restatement before a takeover, or if the restatement is the standby's own and a host has updates that the standby's host lacks.
+Restated updates would need sequences that do not shift the feed's, which was not tried. Expected to fail:
+`RestatementFailover.OwnRestatementOfAStandbyThatMissedTheEndOfTheStreamCostsNoGap`. The simulation still allows these gaps.

@@ -1,14 +1,16 @@
-# Heartbeats do not apply a restatement at the start of the next session (open)
+# Heartbeats did not apply a restatement at the start of the next session
 
 **Found by** independent model-run tests: `clients/next_session_restatement_ignores_heartbeats.py`.
 
-**Symptom.** A running handler restates the next session at sequence 1, and forwards its heartbeats. Readers are blind until that session's first message.
-The manual said that 500 ms of heartbeats suffice.
+**Symptom.** A handler restated the next session at sequence 1, and forwarded its heartbeats. Readers were blind until that session's first message.
+The same held for a handler that started then, if any host still had the previous session.
 
-**Cause.** A state at sequence 1 counts as empty, and an empty state precedes every other, so that a stray heartbeat discards nothing. Every host would
-refuse the new epoch.
+**Cause.** A state at sequence 1 counts as empty, and an empty state precedes every other, so that a stray heartbeat discards nothing.
 
-**Why it is open.** A restated table at sequence 1 needs a position of its own in the order that publishers, hosts and readers share. Only one handler may
-have restated, so the publishers' positions would then differ. That was not tried. No price is wrong, and the manual now states the wait.
+**Fix.** Against another session, a table with instruments counts as a part of the first message (`StateVersion::get_order_position`). Within its session it has no position
+of its own, so publishers agree although only one has restated. Heartbeats enter such a session after 500 ms without a message of the current one, or at once if the stream has.
 
-**Test.** `QuietLinkedFeed.HeartbeatsApplyARestatementAtTheStartOfTheNextSession` is expected to fail.
+**Test.** `QuietLinkedFeed.HeartbeatsApplyARestatementAtTheStartOfTheNextSession` and all `NextSession` tests but `DoesNotEndAPreviousOneThatStillHasMessages` failed before.
+The script exited with 0 in 5 of 5 runs, and with `--control`.
+
+**Cost.** A status uses one padding byte. Once such a restatement is published, a message of the previous session is superseded.

@@ -1,6 +1,7 @@
 // Feeds whose messages also fit another history, in which the opposite decision is right.
 
 #include "feed/linked_admission_fixture.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
