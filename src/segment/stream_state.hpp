@@ -132,7 +132,7 @@ struct EpochTimes {
 struct FeedMark {
   // As next_sequence: the feed has contradicted itself. The mark then stays until the session ends.
   static constexpr std::uint64_t kConflictSequence = ~std::uint64_t{0};
-  static constexpr std::uint16_t kMaxDriftPpm = 0x7FFF;
+  static constexpr std::uint16_t kMaxDriftPpm = 0x3FFF;
 
   std::int64_t feed_time_ns = 0;  // Of the message before next_sequence; if there is none, of the newest heartbeat.
   std::uint64_t next_sequence = 0;
@@ -143,15 +143,18 @@ struct FeedMark {
   std::uint32_t step_count =
       0;  // It rises by 1 or more at each step back of the source's clock, which ends the earlier offsets.
   std::uint16_t max_delay_ms = 0;  // The publisher's feed.max_delay, rounded up.
-  std::uint16_t drift_ppm : 15 = 0;
+  std::uint16_t drift_ppm : 14 = 0;
+  // 1 if the publisher has passed next_sequence without a message, so the mark stays until the feed's next one.
+  std::uint16_t is_trailing : 1 = 0;
   std::uint16_t is_late : 1 = 0;  // 1 if the excess delay was over half of max_age. It outlasts the publisher.
 
   [[nodiscard]] bool is_conflict() const noexcept { return next_sequence == kConflictSequence; }
   // Whether a state at feed_sequence with this mark is of an earlier use of the session start than `current`: it has an
-  // equal or higher sequence, but an earlier feed time.
+  // equal or higher sequence, but an earlier feed time. A mark that is only about to reach feed_sequence counts too.
   [[nodiscard]] bool is_of_earlier_run(std::uint64_t feed_sequence, const FeedMark& current,
                                        std::int64_t tolerance_ns) const noexcept {
-    return next_sequence != 0 && std::max(feed_sequence, next_sequence) >= current.next_sequence &&
+    const std::uint64_t sequence = is_trailing != 0 ? next_sequence : std::max(feed_sequence, next_sequence);
+    return next_sequence != 0 && sequence >= current.next_sequence &&
            current.feed_time_ns > 0 && feed_time_ns < current.feed_time_ns - tolerance_ns;
   }
   // Takes whatever `other`, which is of the same session, knows better.
@@ -182,7 +185,7 @@ struct FeedMark {
     std::array records{Update{.kind = kFeedClockRecord, .source_time_ns = clock_offset_ns},
                        Update{.kind = kFeedMarkRecord, .source_time_ns = feed_time_ns}};
     records[0].payload_words = {static_cast<std::uint64_t>(reference_offset_ns), step_count, drift_ppm};
-    records[1].payload_words = {next_sequence, max_delay_ms, is_late};
+    records[1].payload_words = {next_sequence, max_delay_ms, is_late | std::uint64_t{is_trailing} << 1U};
     return records;
   }
   void apply_record(const Update& record) noexcept {
@@ -197,6 +200,7 @@ struct FeedMark {
       next_sequence = first_word;
       max_delay_ms = static_cast<std::uint16_t>(second_word);
       is_late = third_word & 1U;
+      is_trailing = third_word >> 1U & 1U;
     }
   }
   friend bool operator==(const FeedMark&, const FeedMark&) = default;

@@ -343,6 +343,7 @@ FeedMark FeedAdmission::make_mark() const noexcept {
   if (has_conflict()) return {.next_sequence = FeedMark::kConflictSequence};
   FeedMark mark = newest_.next_sequence >= stream_.feed_mark.next_sequence ? newest_ : stream_.feed_mark;
   if (has_snapshot_start_) mark.feed_time_ns = std::max(mark.feed_time_ns, stream_.feed_mark.feed_time_ns);
+  mark.is_trailing = mark.next_sequence < position_.next_sequence ? 1 : 0;
   mark.is_late = excess_delay_ns_ > config_.max_age_ns / 2 ? 1 : 0;
   const std::int64_t empty_time_ns = mark.next_sequence <= 1 ? mark.feed_time_ns : 0;  // A mark can precede its data.
   if (is_empty(position_)) mark = {std::max(empty_time_ns, heartbeat_time_ns_), 1};
