@@ -66,7 +66,7 @@ enum class [[nodiscard]] PublishResult : std::uint8_t {
   kInvalidSequence,
   kInvalidArrivalTime,
   kSupersededSession,
-  kOutOfSequence,  // A heartbeat ahead of the feed's position, a restatement behind it, or an arrival before a reset.
+  kOutOfSequence,  // A heartbeat ahead or of another session, a restatement behind, or an arrival before a reset.
   kInvalidSessionStart,
   kInvalidFeedTime,
   kFeedConflict,  // Nothing more of this session is published, unless an operator resets the feed.
