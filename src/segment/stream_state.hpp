@@ -154,8 +154,8 @@ struct FeedMark {
   [[nodiscard]] bool is_of_earlier_run(std::uint64_t feed_sequence, const FeedMark& current,
                                        std::int64_t tolerance_ns) const noexcept {
     const std::uint64_t sequence = is_trailing != 0 ? next_sequence : std::max(feed_sequence, next_sequence);
-    return next_sequence != 0 && sequence >= current.next_sequence &&
-           current.feed_time_ns > 0 && feed_time_ns < current.feed_time_ns - tolerance_ns;
+    return next_sequence != 0 && sequence >= current.next_sequence && current.feed_time_ns > 0 &&
+           feed_time_ns < current.feed_time_ns - tolerance_ns;
   }
   // Takes whatever `other`, which is of the same session, knows better.
   [[nodiscard]] FeedMark merge(const FeedMark& other) const noexcept {
