@@ -1,11 +1,9 @@
 # Simulation seeds that fail (open)
 
-**Found by** sweeps of `furlong-simulate`. None has been shown on real processes, and none gives a wrong answer but those of the first two rows.
+**Found by** sweeps of `furlong-simulate`. None has been shown on real processes, and none gives a wrong answer.
 
 | Seeds | Violation | Cause |
 |---|---|---|
-| 91317, with `--with reported_losses` | A stated loss is no feed gap | A loss at sequence 1 counts as one that another publisher can supply |
-| 924000339 | The same | A handler states a loss in an empty session, an earlier session replaces that, and then it returns |
 | 923025847 | Epochs keep changing | Each publisher has failed links to most of the hosts that the other reaches, and they take over about once a second |
 | 90911, with `--with reported_losses` | A field stays invalid although a running publisher has it | A malformed update had invalidated the definition in that publisher's table. A continuation copies no field of such an id, since it may be another symbol's. None of them could be fresh |
 | 910086712 | A gap although a standby was ready | Three failures within 6 ms, and each surviving server [took a snapshot across a restatement](bug-host-ahead-of-restatement.md) |

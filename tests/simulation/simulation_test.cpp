@@ -128,9 +128,9 @@ TEST(Simulation, OneCommandEndsAWrongSessionAndAClockStep) {
 TEST(Simulation, OpenSeedsKeepEveryPromise) {
   test_support::expect_failure("open-simulation-seeds", [] {
     for (const std::uint64_t seed :
-         {90'911, 91'317, 910'086'712, 910'094'138, 910'003'418, 910'035'475, 910'067'639, 910'029'854, 910'082'166}) {
+         {90'911, 910'086'712, 910'094'138, 910'003'418, 910'035'475, 910'067'639, 910'029'854, 910'082'166}) {
       FaultKinds kinds = draw_fault_kinds(seed);
-      if (seed == 91'317 || seed == 90'911) kinds.insert(FaultKind::kReportedLosses);
+      if (seed == 90'911) kinds.insert(FaultKind::kReportedLosses);
       EXPECT_EQ(run_simulation(seed, kinds).violation, "") << "seed=" << seed;
     }
   });

@@ -56,9 +56,14 @@ void PublisherCore::start_session(std::int64_t now_ns) noexcept {
   parallel_session_.start_session(now_ns);
   repeated_losses_ = {};
   has_deferred_gap_ = false;
-  if (role_ == Role::kActive && !is_empty(admission_.get_position()) && try_hold_gap(now_ns)) return;
-  if (is_active()) return start_epoch(now_ns);
-  enforce_stated_loss(now_ns);
+  const FeedPosition& position = admission_.get_position();
+  if (!is_active()) {
+    enforce_stated_loss(now_ns);
+  } else if (role_ != Role::kActive || is_empty(position) || !try_hold_gap(now_ns)) {
+    start_epoch(now_ns);
+  }
+  if (position.session_id == 0) empty_loss_session_id_.reset();  // A reset.
+  if (position.session_id == empty_loss_session_id_) apply_stated_loss(position.next_sequence, now_ns);
 }
 
 void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
@@ -100,10 +105,7 @@ void PublisherCore::hold_restatement_in_handover(const UpdateRun& run) noexcept 
 }
 
 void PublisherCore::apply_stated_loss(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
-  // If no update precedes it, it has a position.
-  const bool has_restated_stream = standby_.get_segment_sequence() == 1 && writer_.get_state().instrument_count != 0;
-  if (next_sequence == 1 && !repeated_losses_.has_restatement() && !has_restated_stream)
-    return apply_gap(next_sequence, now_ns);
+  if (next_sequence == 1) empty_loss_session_id_ = admission_.get_position().session_id;
   context_.counters[Counter::kFeedGaps].add();
   if (role_ == Role::kHoldingGap) release_held_gap();
   observe_stated_loss(now_ns);
@@ -163,10 +165,8 @@ void PublisherCore::announce_stated_loss(std::int64_t now_ns) noexcept {
 }
 
 void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept {
-  if (run.numbering == UpdateRun::Numbering::kRestated) [[unlikely]] {
-    repeated_losses_.record_restatement();
+  if (run.numbering == UpdateRun::Numbering::kRestated) [[unlikely]]
     hold_restatement_in_handover(run);
-  }
   if (role_ == Role::kHoldingGap && !held_gaps_.empty() &&
       standby_.get_retained_feed().get_indexes().end + run.updates.size() >
           held_gaps_.front().next_index + standby_.get_max_write_count()) [[unlikely]] {

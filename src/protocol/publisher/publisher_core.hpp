@@ -152,6 +152,8 @@ class PublisherCore final : private FeedSink {
   ParallelSession parallel_session_;
   FeedAdmission admission_;
   RepeatedLosses repeated_losses_;
+  // Its handler stated a loss before this session's first message. An earlier session can interrupt an empty one.
+  std::optional<std::uint64_t> empty_loss_session_id_;
   bool is_sole_ = context_.config.count_publishers() == 1;
   std::int64_t heartbeat_interval_ns_ = std::min(context_.config.max_age_ns / 8, kMillisecondNs);
 

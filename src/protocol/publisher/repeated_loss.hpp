@@ -33,15 +33,11 @@ class RepeatedLosses {
   // True while losses at one sequence follow each other within kSharedLossTimeoutNs.
   [[nodiscard]] bool is_in_series(std::int64_t now_ns) const noexcept { return is_series_ && now_ns < timeout_end_ns_; }
 
-  void record_restatement() noexcept { has_restatement_ = true; }
-  [[nodiscard]] bool has_restatement() const noexcept { return has_restatement_; }
-
  private:
   StatedLoss observed_;  // The highest that its feed has reached.
   StatedLoss own_;       // The highest that its handler has stated, or can no longer share.
   std::int64_t timeout_end_ns_ = kNoTimeNs;
   bool is_series_ = false;
-  bool has_restatement_ = false;
 };
 
 }  // namespace furlong
