@@ -24,6 +24,7 @@ Two more were traced later in the same matrix:
 - Behind a queue of 50 ms that outlasts the rings, each random hole needed a snapshot. That lost nothing and so was never paced, and added 6 ms to a queue that drains by 1 ms in 20.
   If a short hole is refused within two queue delays of its discovery, the snapshot now starts at one datagram and keeps the queue at 1 ms. The host is live after 0.3 s.
   Doing so at any refusal with a delay of 1 ms was tried first. A path that had become slower looks like such a queue, and 12 more of 800 random histories took over 0.8 s.
+  A path that is slower by half a ring still does, so `QueueAvoidance` ends if the delay has not fallen by 1 ms in 200 ms (`SlowerPathWithSmallWindow`).
 - If most hosts had such a link with a queue of 0.2 ms, a shared outage counted as 95% loss and turned on the redundant copies. The 7% that those then caused looked like their success, and
   prolonged them for ever, while the servers sent 500 MB/s of chunks that never fitted. A loss that is mostly one hole is no longer reported, and remaining loss does not prolong the copies. The hosts are live after 0.3 s.
 

@@ -39,6 +39,23 @@ TEST(NarrowLinkWithSmallWindow, RecoversUnderLossBehindAQueueThatOutlastsTheRing
   EXPECT_LT(cluster.run_for(2 * kSecondNs).last_stale_ns, kSecondNs);
 }
 
+// The added delay looks like a queue that outlasts the rings, but no pacing shortens it.
+TEST(SlowerPathWithSmallWindow, DoesNotKeepASnapshotAtItsLowestRate) {
+  TimedCluster cluster({.host_count = 4,
+                        .instrument_count = 4000,
+                        .ring_slots = 1U << 14U,
+                        .step_ns = 50 * kMicrosecondNs,
+                        .max_age_ns = 30 * kMillisecondNs});
+  TimedCluster::Link& link = cluster.links[TimedCluster::kFirstPlainHost];
+  link.extra_delay_ns = 10 * kMillisecondNs;
+  cluster.run_for(20 * kMillisecondNs);
+  link.loss_probability = 1;
+  cluster.run_for(200 * kMicrosecondNs);
+  link.loss_probability = 0;
+  EXPECT_LT(cluster.run_for(kSecondNs).last_stale_ns, 900 * kMillisecondNs);
+  EXPECT_EQ(cluster.get_count(TimedCluster::kFirstPlainHost, Counter::kSnapshotsInstalled), 2U);
+}
+
 // Most hosts have a link without a queue, as behind a policer, which cannot carry redundant copies.
 TEST(NarrowLinksOfMostHosts, RecoverFromASharedOutageWithoutRedundantCopies) {
   TimedCluster cluster({.host_count = 7,

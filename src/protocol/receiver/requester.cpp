@@ -17,7 +17,6 @@ constexpr std::uint32_t kMaxRequestsPerPoll = 8;
 constexpr std::uint32_t kAttemptsWithoutBackoff = 8;
 constexpr std::uint32_t kMaxBackoffShift = 10;
 constexpr std::int64_t kMinPacedQueueDelayNs = 50 * kMicrosecondNs;  // An overrun has shown that the link is not idle.
-constexpr std::int64_t kMinAvoidedQueueDelayNs = kMillisecondNs;
 // A full queue can drop every answer for the length of a burst, and a second server would add to it.
 constexpr std::int64_t kPacedServerTimeoutNs = 100 * kMillisecondNs;
 // Holes must be repaired while a server's ring has them, even if the repairs displace newer live data.
@@ -56,7 +55,7 @@ bool Requester::is_queued() const noexcept {
 
 void Requester::on_repair_refused(bool is_queue_too_long, std::int64_t now_ns) noexcept {
   if (is_queue_too_long) window_.limit_to(0, now_ns);
-  avoids_queues_ = is_paced();
+  queue_avoidance_.set_enabled(is_paced(), now_ns);
 }
 
 void Requester::on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept {
@@ -149,7 +148,7 @@ void Requester::poll_snapshot(const Epoch& epoch, SnapshotAssembler& assembler, 
   if (servers_.get_servers().empty()) return;
   // Without an overrun, the delay is probably the sender's backlog, which chunks do not share.
   queue_delay_ns_ = is_paced() ? queue_delay_.get_upstream_delay_ns(now_ns) : 0;
-  has_loss_ = has_loss_ || (avoids_queues_ && queue_delay_ns_ >= kMinAvoidedQueueDelayNs);
+  has_loss_ = queue_avoidance_.check_congestion(queue_delay_ns_, now_ns) || has_loss_;
   if (check_server(kMaxPendingSnapshotTimeouts, now_ns) && assembler.get_position()) {
     assembler.forget_server();
     // Possibly no server that still runs has reached the snapshot.

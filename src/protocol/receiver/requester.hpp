@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "protocol/receiver/congestion_window.hpp"
+#include "protocol/receiver/queue_avoidance.hpp"
 #include "protocol/receiver/queue_delay_estimator.hpp"
 #include "protocol/receiver/server_directory.hpp"
 #include "protocol/receiver/server_timeout.hpp"
@@ -25,7 +26,7 @@ class Requester {
   void finish_transfer() noexcept {
     reset();
     window_.remove_limit();
-    avoids_queues_ = false;
+    queue_avoidance_.disable();
   }
   // A hole could not be repaired, so a paced snapshot slows down before a queue overflows. If the link's queue was the
   // cause, it starts paced: it would otherwise lengthen that queue, and so cause the next snapshot.
@@ -104,6 +105,7 @@ class Requester {
   const QueueDelayEstimator& queue_delay_;
   ServerTimeout server_timeout_;
   CongestionWindow window_;
+  QueueAvoidance queue_avoidance_;
   std::vector<OutstandingRequest> requests_;  // Ascending and disjoint. It never exceeds its initial capacity.
   std::uint64_t requested_end_ = 0;           // Every hole below it is in requests_.
   std::uint64_t item_size_ = 0;               // Of the last poll's transfer.
@@ -115,7 +117,6 @@ class Requester {
   std::uint32_t server_index_ = 0;
   bool has_overrun_ = false;
   bool is_throttled_ = false;
-  bool avoids_queues_ = false;
   bool has_loss_ = false;  // Since the last poll.
 };
 
