@@ -233,7 +233,8 @@ inline bool SubscriberCore::check_expiry_before(std::int64_t deadline_ns) noexce
     now_ns_ = batch_.clock();
     if (expiry_.check_expiry(now_ns_)) return true;
   }
-  return now_ns_ > deadline_ns && expiry_.is_armed();
+  // A poll that resumes after an exception has a later now_ns_ than its last check.
+  return (now_ns_ > deadline_ns || expiry_.has_expired(now_ns_)) && expiry_.is_armed();
 }
 
 inline PollStep SubscriberCore::prepare_updates() noexcept {

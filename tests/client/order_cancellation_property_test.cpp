@@ -19,8 +19,9 @@ struct CallbackError : std::exception {};
 
 class TradingHistory {
  public:
-  explicit TradingHistory(std::uint64_t seed)
-      : random_(seed),
+  TradingHistory(std::uint64_t seed, bool has_host_faults)
+      : has_host_faults_(has_host_faults),
+        random_(seed),
         feed_(~seed, seed % 2 == 0 ? 100 : 5000),
         host_({.max_instruments = RandomFeed::kInstrumentCount,
                .ring_slots = std::uint64_t{64} << (random_() % 8),
@@ -63,6 +64,8 @@ class TradingHistory {
     finish_callback();
   }
   void on_status(Status status) {
+    // One poll of poll_pending can end fresh without a callback, and the next report that a host recovery ended that.
+    if (has_host_faults_ && !is_polling_once_) event_order_.record_deadline(test_time_ns);
     event_order_.check_status(status, test_time_ns);
     if (status != Status::kLive) {
       orders_.clear();
@@ -81,12 +84,25 @@ class TradingHistory {
   // Up to 4 max_age, in which the stream is busy, quiet or silent; rarely an outage that makes the subscriber blind.
   void advance_time() {
     if (random_() % 50 == 0) test_time_ns += kSecondNs;
+    if (has_host_faults_ && random_() % 16 == 0) replace_host_state();
     const std::uint64_t activity = random_() % 4;
     for (std::uint64_t count = 1 + random_() % (std::uint64_t{2} << random_() % 8); count != 0; --count) {
       test_time_ns += kMaxAgeNs / 64;
       if (activity == 1) host_.publish_heartbeat();
       if (activity >= 2) host_.publish(feed_.generate_update(host_.get_epoch()));
     }
+  }
+
+  // A network snapshot, a failover that cannot continue the stream, or a new session; each also in a new segment.
+  void replace_host_state() {
+    if (random_() % 4 == 0) host_.replace_segment(SegmentGeometry(host_.get_writer().get_geometry()));
+    EpochModel& epoch = host_.get_epoch();
+    for (std::uint64_t count = random_() % 4; count != 0; --count)
+      host_.publish_elsewhere(feed_.generate_update(epoch));
+    const std::uint64_t kind = random_() % 3;
+    if (kind == 0) return host_.begin_epoch(epoch.get_table(epoch.get_last_sequence() / 2));
+    if (kind == 1) host_.get_model().continue_in_new_epoch(epoch.get_last_sequence());
+    host_.install_current_state();
   }
 
   void replace_order(InstrumentHandle instrument) {
@@ -118,7 +134,8 @@ class TradingHistory {
     }
     if (random_() % 2 == 0) subscriber_.wait(0);
     try {
-      random_() % 2 == 0 ? subscriber_.poll(*this) : subscriber_.poll_pending(*this);
+      is_polling_once_ = random_() % 2 == 0;
+      is_polling_once_ ? subscriber_.poll(*this) : subscriber_.poll_pending(*this);
     } catch (const CallbackError&) {
       return;
     }
@@ -131,6 +148,7 @@ class TradingHistory {
     if (random_() % 4 == 0) replace_order({static_cast<std::uint32_t>(random_() % RandomFeed::kSymbolCount)});
   }
 
+  bool has_host_faults_;
   std::mt19937_64 random_;
   RandomFeed feed_;
   TestHost host_;
@@ -141,19 +159,27 @@ class TradingHistory {
   std::uint64_t order_count_ = 0;
   std::uint64_t poll_index_ = 0;
   std::int64_t poll_start_ns_ = 0;
+  bool is_polling_once_ = true;
   std::optional<std::uint64_t> expiry_poll_index_;  // In or after which an order's price expired, until the status.
 };
 
-TEST(OrderCancellationProperty, EveryExpiredOrInvalidPriceIsReported) {
+void check_histories(bool has_host_faults) {
   const char* const seed_count_text = std::getenv("FURLONG_PROPERTY_SEEDS");
   const std::uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 200;
   std::uint64_t order_count = 0;
   for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
-    order_count += TradingHistory(seed).run_steps();
-    ASSERT_FALSE(HasFailure()) << "seed=" << seed;
+    order_count += TradingHistory(seed, has_host_faults).run_steps();
+    ASSERT_FALSE(testing::Test::HasFailure()) << "seed=" << seed;
   }
   EXPECT_GT(order_count, 100 * seed_count);
 }
+
+TEST(OrderCancellationProperty, EveryExpiredOrInvalidPriceIsReported) { check_histories(false); }
+
+// A callback throws, and its update expires while the next record is still fresh.
+TEST(OrderCancellationProperty, ResumedPollReportsAnExpiry) { TradingHistory(10'032, false).run_steps(); }
+
+TEST(OrderCancellationProperty, HoldsAcrossHostRecoveriesEpochsAndSegments) { check_histories(true); }
 
 }  // namespace
 }  // namespace furlong::test_support
