@@ -27,6 +27,15 @@ latency grows more slowly than the drift limit, because that is the same history
 With `furlong feed` behind a relay that added 40 ms, and `clock_drift_ppm = 900`, the excess was 0 after 40 s before the fix. With it, the excess was 33 to 40 ms for
 35 s, 29 to 32 ms after both publishers were killed and restarted, and 0 once the delay had ended.
 
+## Regressions of this fix
+
+| Found by | Symptom | Fix | Test |
+|---|---|---|---|
+| `recovery/queued_probes_make_next_session_late.py` | Probes waited at an idle sender, so its next session had a round trip of the idle time, and was stale for 1.6 s | A probe from before the session counts for nothing, and one call reads all replies | `FeedClock.ReplyToAProbeFromBeforeTheSession*`, `UdpSourceTest.OneCallReadsTheReplies*` |
+| `recovery/slower_probes_after_outage_make_feed_late.py` | After 80 s without replies, ones that were 15 ms slower fitted the loosened bound, and a timely feed stayed late | The bound ends once the feed has flowed for 1 ms of drift without a reply | `ProbedDelay.SlowerRepliesAfterMissingOnes*` |
+
+If the feed was down too, slower replies still count as a delay, until `furlong reset-feed --clock`. That is the same history as a drift and a feed that returns on a slower path.
+
 ## Open
 
 For a source that answers no probe, such as a linked handler's exchange, no fix is possible. The publisher has only each message's feed time and arrival, and these pairs

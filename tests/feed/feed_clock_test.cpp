@@ -274,6 +274,13 @@ TEST_F(FeedClock, BacklogFromBeforeTheSessionStartIsLate) {
   EXPECT_EQ(measure_age_ns(0), 0);
 }
 
+TEST_F(FeedClock, ReplyToAProbeFromBeforeTheSessionMeasuresNoRoundTrip) {
+  now_ns_ += kHourNs;
+  ASSERT_EQ(measure_fresh_fraction(100 * kMillisecondNs), 1);
+  admission_.add_clock_sample({session_start_ns_, now_ns_ - kHourNs, get_true_time_ns()});
+  EXPECT_EQ(measure_fresh_fraction(kSecondNs), 1);
+}
+
 TEST_F(FeedClock, ForgettingTheBestDelayEndsTheStalenessOfACorrection) {
   source_error_ns_ = 500 * kMillisecondNs;
   ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);

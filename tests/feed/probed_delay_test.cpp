@@ -142,6 +142,17 @@ TEST_P(ProbedDelay, SlowOrMissingRepliesDoNotMakeATimelyFeedLate) {
   EXPECT_EQ(measure_max_excess_ns(kMinuteNs), 0);
 }
 
+TEST_P(ProbedDelay, SlowerRepliesAfterMissingOnesDoNotMakeATimelyFeedLate) {
+  ASSERT_EQ(measure_max_excess_ns(10 * kSecondNs), 0);
+  answers_probes_ = false;
+  ASSERT_EQ(measure_max_excess_ns(30 * kMinuteNs), 0);
+  answers_probes_ = true;
+  probe_delay_ns_ = 15 * kMillisecondNs;
+  EXPECT_EQ(measure_max_excess_ns(kMinuteNs), 0);
+  feed_delay_ns_ = 20 * kMillisecondNs;
+  EXPECT_GT(measure_min_excess_ns(10 * kMinuteNs), 13 * kMillisecondNs);
+}
+
 TEST_P(ProbedDelay, SlowFirstReplyDoesNotKeepATimelyFeedLate) {
   probe_delay_ns_ = kSecondNs;
   measure_max_excess_ns(kProbeIntervalNs);

@@ -83,6 +83,33 @@ TEST_P(UdpSourceTest, ProbesTheClockOfASenderThatIsBehindTheWallClock) {
   EXPECT_LE(reply.probe_time_ns, get_time_ns());
 }
 
+TEST_P(UdpSourceTest, OneCallReadsTheRepliesToEveryProbeThatWaitedAtTheSender) {
+  LineSender sender = make_line_sender(0);
+  sender.send(get_range(0, 10));
+  poll_until([&] { return received_.size() == 10; });
+  constexpr int kProbeCount = 100;
+  std::int64_t last_probe_ns = 0;
+  for (int count = 0; count < kProbeCount; ++count) {
+    last_probe_ns = get_time_ns();
+    EXPECT_FALSE(source_->probe_clock().has_value());
+  }
+  int reply_count = 0;
+  poll_until([&] {
+    sender.answer_probes(kStartNs, [&] {
+      ++reply_count;
+      return kStartNs;
+    });
+    return reply_count == kProbeCount;
+  });
+  int sample_count = 0;
+  poll_until([&] {
+    const std::optional<SourceClockSample> sample = source_->probe_clock();
+    sample_count += sample ? 1 : 0;
+    return sample && sample->probe_time_ns >= last_probe_ns;
+  });
+  EXPECT_LE(sample_count, 3);  // The kernel may still be delivering the last replies.
+}
+
 TEST_P(UdpSourceTest, APauseNeitherLosesWhatOneLineHoldsNorMakesItLookNew) {
   make_line_sender(0).send(get_range(100, 200));
   const std::int64_t arrival_time_ns = get_time_ns();

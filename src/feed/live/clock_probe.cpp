@@ -13,7 +13,7 @@ namespace furlong {
 namespace {
 
 constexpr std::array<char, 4> kClockDatagramMagic{'F', 'U', 'R', 'C'};
-constexpr int kMaxReplyCount = 16;  // Of one call.
+constexpr int kMaxReplyCount = 1024;  // Of one call. More than a socket buffer of the default size holds.
 
 }  // namespace
 

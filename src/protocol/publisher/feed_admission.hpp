@@ -41,8 +41,12 @@ class FeedAdmission {
   // Stops waiting for the call that would confirm a far jump in the sequence.
   void publish_held_jump(std::int64_t now_ns) noexcept;
   void forget_best_delay() noexcept;  // For an operator's statement that the source's clock went back.
+  // A probe from before the session may have waited at an idle sender, which would count as a round trip.
   void add_clock_sample(const SourceClockSample& sample) noexcept {
-    if (static_cast<std::uint64_t>(sample.session_start_ns) == position_.session_id) delay_.add_clock_sample(sample);
+    if (static_cast<std::uint64_t>(sample.session_start_ns) == position_.session_id &&
+        sample.probe_time_ns >= entry_ns_) {
+      delay_.add_clock_sample(sample);
+    }
   }
   // `mark` is another host's, of this session. It counts if it follows a forget_best_delay that this one has missed.
   void follow_clock_reset(const FeedMark& mark) noexcept {

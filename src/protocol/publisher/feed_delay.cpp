@@ -88,6 +88,7 @@ std::int64_t FeedDelay::measure_with_clocks(std::int64_t feed_time_ns, std::int6
   const std::int64_t now_ns = read_clocks();
   const std::int64_t wall_time_ns = now_ns + state_.wall_offset_ns;
   raise_proven_time(feed_time_ns, now_ns);
+  state_.round_trip.record_message(config_, now_ns);
 
   std::int64_t& lead_ns = state_.source_lead_ns;
   if (wall_time_ns - feed_time_ns <= tolerance_ns) {

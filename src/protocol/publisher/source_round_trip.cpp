@@ -1,6 +1,7 @@
 #include "protocol/publisher/source_round_trip.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/status_message.hpp"
 
@@ -14,9 +15,20 @@ constexpr std::int64_t kMinAgreeingCount = 4;  // With more jitter than the marg
 // For the error of the tightest bound. A sender replies within its calls, of which it makes several per max_age.
 std::int64_t get_margin_ns(const ClusterConfig& config) noexcept { return kMillisecondNs + config.max_age_ns / 16; }
 
+bool exceeds_unconfirmed_drift(const ClusterConfig& config, std::int64_t duration_ns) noexcept {
+  return get_fast_time_ns(duration_ns, config.clock_drift_ppm) - duration_ns >= kMaxUnconfirmedDriftNs;
+}
+
 }  // namespace
 
+void SourceRoundTrip::record_message(const ClusterConfig& config, std::int64_t now_ns) noexcept {
+  const std::int64_t interval_ns = now_ns - std::exchange(message_ns_, now_ns);
+  if (!exceeds_unconfirmed_drift(config, interval_ns)) unanswered_ns_ += interval_ns;
+  if (exceeds_unconfirmed_drift(config, unanswered_ns_)) upper_offset_ns_ = kNoTimeNs;
+}
+
 std::int64_t SourceRoundTrip::add_sample(const ClusterConfig& config, const Sample& sample) noexcept {
+  unanswered_ns_ = 0;
   const std::int64_t margin_ns = get_margin_ns(config);
   const std::int64_t fast_ns = get_fast_time_ns(sample.now_ns, config.clock_drift_ppm);
   const std::int64_t last_upper_ns = fast_ns + upper_offset_ns_;
@@ -34,8 +46,7 @@ std::int64_t SourceRoundTrip::add_sample(const ClusterConfig& config, const Samp
   if (has_bound && sample.upper_time_ns - last_upper_ns > margin_ns) {
     agreeing_count_ = 0;
     if (slow_since_ns_ == kNoTimeNs) slow_since_ns_ = sample.now_ns;
-    const std::int64_t slow_ns = sample.now_ns - slow_since_ns_;
-    if (get_fast_time_ns(slow_ns, config.clock_drift_ppm) - slow_ns < kMaxUnconfirmedDriftNs) return kNoTimeNs;
+    if (!exceeds_unconfirmed_drift(config, sample.now_ns - slow_since_ns_)) return kNoTimeNs;
     has_bound = false;
   }
   slow_since_ns_ = kNoTimeNs;
@@ -62,6 +73,7 @@ std::int64_t SourceRoundTrip::add_sample_after_step(const ClusterConfig& config,
   if (round_trip_ns_ == kUnknownNs) return kNoTimeNs;
   upper_offset_ns_ = upper_time_ns - get_fast_time_ns(now_ns, config.clock_drift_ppm);
   slow_since_ns_ = kNoTimeNs;
+  unanswered_ns_ = 0;
   has_raised_proven_time_ = true;
   return upper_time_ns - round_trip_ns_ - get_margin_ns(config);
 }

@@ -26,6 +26,9 @@ class SourceRoundTrip {
   // For the first reply after a step back of the source's clock, which changes no round trip. Returns as add_sample.
   [[nodiscard]] std::int64_t add_sample_after_step(const ClusterConfig& config, std::int64_t upper_time_ns,
                                                    std::int64_t now_ns) noexcept;
+  // Ends the bound once the feed has flowed for long without any reply. Its messages then show a new delay, and the
+  // loose bound would take slower replies for one. After an outage of the feed too, only the bound can show a delay.
+  void record_message(const ClusterConfig& config, std::int64_t now_ns) noexcept;
 
   // The lowest that has been measured. The feed's best delay is no longer than that.
   [[nodiscard]] std::int64_t get_min_round_trip_ns() const noexcept { return min_round_trip_ns_; }
@@ -40,6 +43,8 @@ class SourceRoundTrip {
   std::int64_t proven_round_trip_ns_ = kUnknownNs;  // The lowest at a new proof, which no result of add_sample is.
   std::int64_t slow_since_ns_ = kNoTimeNs;          // Every reply since this local time was far above the bound.
   std::int64_t agreeing_count_ = 0;                 // Of consecutive replies within the margin of the bound.
+  std::int64_t message_ns_ = kNoTimeNs;             // The local time of the last record_message.
+  std::int64_t unanswered_ns_ = 0;                  // How long the feed has flowed since the last reply.
   bool has_raised_proven_time_ = false;             // Since the last new proof, or change of the probes' latency.
 };
 
