@@ -34,7 +34,7 @@ With `furlong feed` behind a relay that added 40 ms, and `clock_drift_ppm = 900`
 | `recovery/queued_probes_make_next_session_late.py` | Probes waited at an idle sender, so its next session had a round trip of the idle time, and was stale for 1.6 s | A probe from before the session counts for nothing, and one call reads all replies | `FeedClock.ReplyToAProbeFromBeforeTheSession*`, `UdpSourceTest.OneCallReadsTheReplies*` |
 | `recovery/slower_probes_after_outage_make_feed_late.py` | After 80 s without replies, ones that were 15 ms slower fitted the loosened bound, and a timely feed stayed late | The bound ends once the feed has flowed for 1 ms of drift without a reply | `ProbedDelay.SlowerRepliesAfterMissingOnes*` |
 
-If the feed was down too, slower replies still count as a delay, until `furlong reset-feed --clock`. That is the same history as a drift and a feed that returns on a slower path.
+The first script exits with 0 in 5 of 5 runs, and the second in 3 of 3, after one run with a setup error. Both do with `--control`. If the feed was down too, slower replies still count as a delay, until `furlong reset-feed --clock`. That is the same history as a drift and a feed that returns on a slower path.
 
 ## Open
 
