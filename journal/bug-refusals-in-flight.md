@@ -8,6 +8,8 @@
 
 **Fix.** A repeated refusal counts only if that server is again the one to ask, so after every other has failed or refused. The others are asked whenever the largest server ring can still have the hole.
 
-**Tests.** `RefusedRepairs.*` fail without the fix. The script exits with 0 in both of two runs of 12 trials, and with `--control`.
+That first fix was incomplete (`t7-recovery/root_repair_clears_its_refusal.py`): a repair of a later hole ended the failure of a root that had refused the first, so it was the one to ask again. It no longer does.
+
+**Tests.** `RefusedRepairs.*` fail without the fix. The first script exits with 0 in both of two runs of 12 trials, and the second in three, and with `--plain`. Both do with `--control`.
 
 **Cost.** A hole that is between half a ring and one ring old, and that no server has, is asked of each before the snapshot. A silent server adds its timeout.

@@ -72,6 +72,27 @@ TEST(RefusedRepairs, OfSeveralRequestsInFlightCostNoSnapshot) {
   EXPECT_EQ(cluster.get_count(TimedCluster::kFirstPlainHost, Counter::kSnapshotsInstalled), 1U);
 }
 
+// A recovery host prefers the root, which refuses its oldest holes and repairs the later ones.
+TEST(RefusedRepairs, OfARootThatRepairsLaterHolesCostNoSnapshot) {
+  TimedCluster cluster({.host_count = 4,
+                        .ring_slots = 1U << 18U,
+                        .updates_per_second = 200'000,
+                        .step_ns = 100 * kMicrosecondNs,
+                        .max_age_ns = 5 * kMillisecondNs,
+                        .transport = TransportKind::kUnicast,
+                        .adjust_config = [](ClusterConfig& config) { config.hosts[0].ring_slots = 1U << 12U; }});
+  for (std::int64_t outage_ms = 30; outage_ms < 60; outage_ms += 3) {
+    for (const std::uint32_t host_index : {0U, 1U})
+      cluster.get_host(host_index).server_thread.paused_until_ns = cluster.get_time_ns() + outage_ms * kMillisecondNs;
+    cluster.links[2].loss_probability = 0.5;
+    cluster.run_for(outage_ms * kMillisecondNs);
+    cluster.links[2].loss_probability = 0;
+    ASSERT_LT(cluster.run_for(100 * kMillisecondNs).last_stale_ns, 90 * kMillisecondNs);
+  }
+  ASSERT_GT(cluster.get_count(0, Counter::kRequestsUnavailable), 0U);
+  EXPECT_EQ(cluster.get_count(2, Counter::kSnapshotsInstalled), 1U);
+}
+
 TEST(RefusedRepairs, OfServersWithSmallerRingsCostNoSnapshot) {
   TimedCluster cluster(
       {.host_count = 4, .ring_slots = 1U << 18U, .step_ns = 20 * kMicrosecondNs, .adjust_config = [](auto& config) {

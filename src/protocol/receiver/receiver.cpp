@@ -170,7 +170,8 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
 }
 
 void Receiver::on_repair(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept {
-  servers_.on_repair(host_index);
+  // A server that has refused the first hole stays failed, although it repairs later ones.
+  if (!refusing_hosts_[host_index] || refused_sequence_ != find_hole()) servers_.on_repair(host_index);
   if (!store_updates(data, now_ns)) return;
   if (is_repairable()) last_recovery_ns_ = now_ns;
   requester_.on_progress(host_index, data.get_range(), now_ns);
