@@ -32,6 +32,8 @@ class SegmentWriter : public SegmentView {
   [[nodiscard]] const Symbol& peek_symbol(std::uint32_t instrument_id) const noexcept {
     return table_writer_.get_state(instrument_id).symbol;
   }
+  // SymbolDirectory::kNoId if no instrument has it.
+  [[nodiscard]] std::uint32_t find_symbol_id(const Symbol& symbol) const noexcept { return directory_.find_id(symbol); }
   [[nodiscard]] UserValue load_user_value(std::uint32_t instrument_id, std::uint32_t kind_index) const noexcept {
     const detail::UserValueTable& values = table_writer_.get_user_values();
     return kind_index < values.get_kind_count() ? values.get_value(instrument_id, kind_index) : UserValue{};

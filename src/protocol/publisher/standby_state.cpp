@@ -178,14 +178,22 @@ void StandbyState::restart_from_segment() noexcept {
 
 void StandbyState::compare_with_stream(std::uint64_t min_count) noexcept {
   if (!is_segment_in_session()) return;
+  check_skipped_symbols();  // A feed that trails by a whole ring is at the compared position only now.
   comparator_.compare_updates(retained_, writer_, min_count);
+  check_skipped_symbols();
   if (comparator_.is_diverged()) on_divergence();
   // The updates that the active publisher's handler has lost may be the only difference.
   if (!is_feed_shared_ && comparator_.has_omission_before(writer_.get_state().loss_sequence)) {
     comparator_ = {};
     comparator_.skip_records(writer_.get_state());
+    has_unchecked_symbols_ = true;
     own_install_position_.reset();
   }
+}
+
+void StandbyState::check_skipped_symbols() noexcept {
+  if (has_skipped_symbols() && comparator_.can_compare_symbols(retained_, writer_))
+    static_cast<void>(comparator_.compare_symbols(apply_pending_updates(), retained_, writer_));
 }
 
 // With the ids of another handler, only what its own feed has stated since counts. A shared feed that differs is wrong.
@@ -289,7 +297,7 @@ bool StandbyState::is_voided_by(const StateTimes& other) const noexcept {
 bool StandbyState::is_segment_verified() const noexcept {
   const StreamState& segment = writer_.get_state();
   const Range own = retained_.get_sequences();
-  if (!is_segment_usable() || has_unchecked_symbols_) return false;
+  if (!is_segment_usable() || has_unchecked_symbols_ || has_skipped_symbols()) return false;
   if (segment.install_ring_position == own_install_position_) return true;
   const bool has_same_ids = comparator_.has_match() || segment.instrument_count == 0;
   if (segment.is_mark_comparable(own.begin, !own.is_empty())) return is_feed_shared_ || has_same_ids;

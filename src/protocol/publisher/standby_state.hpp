@@ -124,6 +124,11 @@ class StandbyState {
   void retain_changes(const UpdateRun& restatement, std::int64_t origin_time_ns) noexcept;
   void mark_restatement(const Update& update) noexcept;
   void copy_table(std::uint64_t next_index) noexcept;
+  // A matching update proves only that its own instrument has the same id.
+  [[nodiscard]] bool has_skipped_symbols() const noexcept {
+    return !is_feed_shared_ && comparator_.needs_symbol_check();
+  }
+  void check_skipped_symbols() noexcept;
   void on_divergence() noexcept;
   void cancel_restatements_before_loss() noexcept;
 

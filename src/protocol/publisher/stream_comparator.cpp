@@ -27,6 +27,16 @@ void StreamComparator::skip_records(const StreamState& segment) noexcept {
   awaited_record_.reset();
 }
 
+void StreamComparator::skip_uncompared_records(const SegmentWriter& writer) noexcept {
+  const StreamState& segment = writer.get_state();
+  const bool has_checked_symbols = !needs_symbol_check_ && ring_position_ >= segment.install_ring_position &&
+                                   segment.instrument_count == checked_instrument_count_ &&
+                                   writer.has_same_symbols_since(ring_position_);
+  needs_symbol_check_ = segment.instrument_count != 0 && !has_checked_symbols;
+  has_skipped_updates_ = true;
+  skip_records(segment);
+}
+
 void StreamComparator::resume_comparison(const StreamState& segment) noexcept {
   if (!std::exchange(is_diverged_, false)) return;
   skip_records(segment);
@@ -45,8 +55,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
   }
   if (is_new_table ||
       (!awaited_record_ && segment.ring_position - ring_position_ >= writer.get_geometry().ring_slots)) {
-    skip_records(segment);
-    has_skipped_updates_ = true;
+    skip_uncompared_records(writer);
     // In a quiet market, the few updates since the install may be the only ones that both feeds have.
     const bool is_recent = is_new_table && ring_position_ - segment.install_ring_position <= kMaxLookbackCount;
     if (const auto start = is_recent ? writer.find_feed_position(segment.install_ring_position) : std::nullopt) {
@@ -60,9 +69,9 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
   std::uint64_t index = kNoIndex;
   for (Record record = awaited_record_.value_or(Record{}); ring_position_ != segment.ring_position && !is_diverged_;
        ++ring_position_, awaited_record_.reset()) {
-    if (!awaited_record_ && !writer.read_record(ring_position_, record)) [[unlikely]] {  // It is damaged.
-      has_skipped_updates_ = true;
-      return skip_records(segment);
+    if (!awaited_record_ && !writer.read_record(ring_position_, record))
+        [[unlikely]] {  // It is overwritten or damaged.
+      return skip_uncompared_records(writer);
     }
     const Update& update = record.update;
     if (update.reserved == kRestatementStep) [[unlikely]] {
@@ -119,22 +128,31 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
 bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFeed& feed,
                                        SegmentWriter& writer) noexcept {
   // The one that is ahead may have changed a symbol since the position that both have reached.
-  const std::optional<std::uint64_t> first_index = feed.find_index(position_);
-  if (!first_index || !writer.has_same_symbols_since(ring_position_)) return false;
+  if (!can_compare_symbols(feed, writer)) return false;
+  const std::uint64_t first_index = feed.find_index(position_).value_or(0);
+  needs_symbol_check_ = false;
+  checked_instrument_count_ = writer.get_state().instrument_count;
   const auto is_redefined = [&](std::uint32_t instrument_id, std::uint8_t ignored_flags) {
-    return std::ranges::any_of(std::views::iota(*first_index, feed.get_indexes().end), [&](std::uint64_t index) {
+    return std::ranges::any_of(std::views::iota(first_index, feed.get_indexes().end), [&](std::uint64_t index) {
       const RetainedFeed::Entry& entry = feed.get_entry(index);
       return entry.update.kind == UpdateKind::kDefinition && entry.update.instrument_id == instrument_id &&
              !entry.is_restated() && (entry.update.flags & ignored_flags) == 0;
     });
   };
   writer.flush_table();
-  const std::uint64_t count = std::min<std::uint64_t>(table.get_entries().size(), writer.get_state().instrument_count);
+  const auto get_published_entry = [&](std::uint32_t instrument_id) {
+    return instrument_id < writer.get_state().instrument_count ? writer.get_entry(instrument_id) : InstrumentState{};
+  };
+  const std::uint64_t count = table.get_entries().size();
   for (std::uint32_t instrument_id = 0; instrument_id < count && !is_diverged_; ++instrument_id) {
     const InstrumentState& own = table.get_entries()[instrument_id];
     if (!has_valid_symbol(own, table.get_position())) continue;
-    const InstrumentState published = writer.get_entry(instrument_id);
-    if (!has_valid_symbol(published, writer.get_state())) continue;
+    const InstrumentState published = get_published_entry(instrument_id);
+    if (!has_valid_symbol(published, writer.get_state())) {
+      is_diverged_ = has_valid_symbol(get_published_entry(writer.find_symbol_id(own.symbol)), writer.get_state()) &&
+                     !is_redefined(instrument_id, 0);
+      continue;
+    }
     if (!has_match() && own.symbol == published.symbol && !is_redefined(instrument_id, kRefreshFlag))
       match_sequence_ = published.sequence;
     is_diverged_ = own.symbol != published.symbol && !is_redefined(instrument_id, 0);

@@ -26,8 +26,12 @@ class StreamComparator {
  public:
   // Compares every update that both have and that it has not seen, if the ring has at least min_count new records.
   void compare_updates(const RetainedFeed& feed, const SegmentWriter& writer, std::uint64_t min_count) noexcept;
-  // Compares the symbol of each id that both tables know. `table` has all of `feed`, and compare_updates came just
-  // before. False if the distance between the two leaves the result open.
+  // False if the distance between the two would leave the result of compare_symbols open.
+  [[nodiscard]] bool can_compare_symbols(const RetainedFeed& feed, const SegmentWriter& writer) const noexcept {
+    return feed.find_index(position_) && writer.has_same_symbols_since(ring_position_);
+  }
+  // Compares the symbol of each id, and the id of each symbol, that both tables know. `table` has all of `feed`.
+  // Returns can_compare_symbols.
   [[nodiscard]] bool compare_symbols(const StateTable& table, const RetainedFeed& feed, SegmentWriter& writer) noexcept;
   // Continues after the segment's records, which are this feed's own.
   void skip_records(const StreamState& segment) noexcept;
@@ -50,13 +54,19 @@ class StreamComparator {
   // ring.
   [[nodiscard]] bool has_skipped_updates() const noexcept { return has_skipped_updates_; }
   void clear_skipped_updates() noexcept { has_skipped_updates_ = false; }
+  // It has skipped messages that may have definitions, and compare_symbols has had no result since.
+  [[nodiscard]] bool needs_symbol_check() const noexcept { return needs_symbol_check_; }
   [[nodiscard]] std::uint64_t get_restatement_count() const noexcept { return restatement_count_; }  // Of the stream.
 
  private:
   static constexpr std::uint64_t kNoMatch = UINT64_MAX;
 
+  void skip_uncompared_records(const SegmentWriter& writer) noexcept;
+
   std::uint64_t restatement_count_ = 0;
+  std::uint64_t checked_instrument_count_ = 0;  // The segment's, at the last result of compare_symbols.
   bool has_skipped_updates_ = false;
+  bool needs_symbol_check_ = false;
   bool is_diverged_ = false;
   bool is_omission_ = false;
   std::uint64_t difference_end_ = 0;  // A feed sequence.
