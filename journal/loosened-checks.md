@@ -128,3 +128,41 @@ The reviewer wrote none of these changes, and wrote the one repair.
 | The ten other rows under "Looser" (775e1bd) | Restored; the outage's equality in 223f5db. The three tests that came back equal their earlier text. The two stall tests, the limit of two epochs and the single late message pass. The reload test's UDP cases ran, unskipped, in all four builds of a local CI run, but are skipped where `net.core.rmem_max` is under 4 MiB |
 | Six scripts of [the mirror](bug-standby-mirror.md) wait for `is_standby_ready` instead of `is_mirroring` | As strict. Only a wait of the setup changed, for a metric that no longer exists; faults, limits and checks are the same. Each exits with 0, also with `--control` |
 | `guards/discarded_table_is_served_from_snapshot_cache.py` without its wait for the standby's bid | Looser. It passes, but no host then has the differing quote, so no cached snapshot is wrong. With the wait, the standby takes over, the first publisher returns with a feed gap, and the script's setup times out. The tests of the mirror had no replacement: they pass if a server keeps its cached snapshots in a new epoch. `CorrectedServer.ServesNoCachedSnapshotWithTheCopyThatItDiscarded` now has the script's sequence and its limit of 1 s, with the differing copy from the active publisher. It passes, and fails with that fault |
+
+## Fourth review
+
+It covers the changes from 3436eaf on. The reviewer wrote none of them. Each changed rule of the simulation also ran in its earlier form, on a13e4da.
+
+### Looser
+
+| Change | Verdict | Repair |
+|---|---|---|
+| `find_loss_index` counts from where a publisher learned of another handler's loss (fc2fcb1) | Looser. That publisher had received the updates between the loss and its own position, and discards them. The "at or after" that permits it is not in 0.3.0's documents. In the earlier form, seeds 910053278, 910033274 and 910093853 violate P7, without a wrong answer | The earlier rule, with those seeds as an expected failure and a known issue |
+| `LongTakeoverBacklog.BecomesASnapshotIfItsReplayWouldTakeOverASecond` became `IsReplayedForOverASecondWithoutAnOldFreshPrice` (4352270) | Stricter for P8, looser for P5. Its reader had to be fresh within 700 ms of the crash, and now has 4.5 s. It needs 3,986 ms, and 516 ms with the earlier schedule. P5 has no exception for a busy reader | An expected failure for the 500 ms, and a known issue |
+| docs/publishing.md: updates without distinct source times "have no order" (ecd83e7) | A limit in place of a wrong answer. With source times of 0, or one constant time, and a standby's feed that is 600 ms late, the fresh bid goes back by 518 ms after a crash | A fix, or an expected failure and a known issue |
+| test_restart_of_both_publishers.py lost its mark (4f9af74) | That test is stricter, but the rest of [its bug](bug-recovery-deadline-misses.md) had no test. If only one publisher returns, at a `takeover_timeout` of 500 ms, readers are not live within 1 s | An expected failure and a known issue |
+| `OpenSeedsKeepEveryPromise` has other seeds | Seeds 65718, 80797 and 91317 left it and pass, but were in no other test. Six of its eight seeds pass on a13e4da | A passing test of the three, and seeds that fail |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| `note_reset` counts a reset that the host followed and lost, in the same segment | The checker was wrong. In seeds 65718 and 910033901 the feed restarts with an earlier session start, and the operator resets it. The reader's first snapshot after that comes later than the wipe or rollback of the publisher's segment, so its epoch names no reset. It goes from the abandoned run to the current one, whose values are the newer ones; a reset is the documented exception to the order of positions. Each reset still permits one step back |
+| A state that ends with a feed gap belongs to every run with its session start | The checker was wrong. In seed 910076647 the reader has no valid field at sequence 2, and then gets the current run's update 2. That is a message consistent with everything stated, which P1 counts as true, and no value of the earlier run remains. An added assertion that such a state has no valid field held in that seed and in 1,500 new ones with `reused_session`. Those also have the same two violations, of the two reset commands, with either earlier rule |
+| A stated loss before the first update or session excuses the initial values (925004253, 910069281) | The checker was wrong: it required a valid status and volume although lost updates may have changed them. Without a stated loss the rule is unchanged |
+| `record_lowest_item`; the readers' wall clock; the second failure of a clean failover | Stricter, or no rule. Fewer items are withheld, and the second failure waits for a running publisher |
+| `record_epoch` records an unrecorded predecessor | As strict. The checker threw `map::at` there, and numbers and contents are checked as before |
+| `StandbyDoesNotContinueAFeedGapBeforeTheFirstMessage` uses a refused call | As strict. It fails if the standby ignores the stream's gap at sequence 1. `LossAtFirstSequence` has the stated loss, for which the old assertion required a wrong volume |
+| `CorrectedServer.ServesNoCachedSnapshotWithTheCopyThatItDiscarded` replaces `guards/discarded_table_is_served_from_snapshot_cache.py` | As strict, but simulated. It has the script's sequence, price and limit of 1 s, and fails if the server keeps its snapshots in a new epoch |
+| `record --overwrite` refuses a part that is compressed with xz | Right, although `tools/record_overwrite_keeps_xz_parts.py` requires its removal. The defect was a silent mixture of two recordings. The command cannot verify that such a file is a part, so it names the file and removes nothing, which the test asserts. 0.3.0 promised nothing for compressed parts |
+| `MissedOwnContinuations` misses four messages instead of three | Stricter. It also passes with three |
+| The other former expected failures, and the fixtures of `ParallelSessions`, `OrderCancellationProperty`, test_replay_restart.py and test_publisher_hosts.py | As strict or stricter, by reading. The earlier cases keep their assertions |
+
+### Two arguments that no fix is possible
+
+**[A delay of a source without probes](bug-probed-feed-delay.md#open).** The pairs of histories are indistinguishable, so no rule keeps both P4 and P6. For a delay from the session's start,
+or one that grows slowly, that settles it. For one that rises at once it is a choice: a rule could keep that feed stale until `furlong reset-feed --clock`, and would then also keep
+a recovered feed stale after enough drift. The product prefers availability there, so this is an open wrong answer.
+
+**[Two reset commands](bug-two-reset-commands.md).** It holds. After the reset, a step back and a late line give the same input and need opposite results. 0.3.0 needed one
+command only because its P6 excused the late line, so the second command is the cost of that fix.
