@@ -8,8 +8,10 @@ where 0.3.0 takes 67 to 131 ms. The readers of a linked handler that restarted a
 **Cause.** [Verified reads](bug-damaged-segment.md) and [the change log](bug-unresumable-crash-points.md) doubled a writer's time for each update. The emulated hosts share
 one machine, whose receivers then take every core in a burst. With 24 hosts on 14 cores, 0.3.0 passed and 87ef29b failed in the same way; with 18 hosts both passed.
 
-**Fix.** A quote that replaces a valid one logs and sums only its own words. A slot's checksum uses vectors. A live reader's check of its segment, every 10 ms, reads the checkpoint and
-replays no record.
+**Fix.** A quote that replaces a valid one logs and sums only its own words. A slot's checksum uses vectors.
+
+A live reader's check of its segment, every 10 ms, also stopped replaying records, which saved 0.4% of the CPU time. That left a reader blind after a damaged header
+(`segment/damaged_header_blinds_caught_up_reader.py`), and was undone.
 
 | Loop over 8 writers on one core, busy machine, 10 runs | ns for each update |
 |---|---|

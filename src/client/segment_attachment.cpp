@@ -62,13 +62,8 @@ bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live, const S
   next_check_ns_ = now_ns + kCheckIntervalNs;
   const std::uint64_t cursor = view_ ? view_->load_cursor() : 0;
   const bool is_idle = std::exchange(checked_cursor_, cursor) == cursor;
-  if (is_live && !is_idle) {
-    // The header can become unreadable. The records after its checkpoint are not worth a replay in every check.
-    if (const auto checkpoint = view_ && reader_state != nullptr ? view_->read_checkpoint() : std::nullopt)
-      record_last_state(*checkpoint);
-    return false;
-  }
-  if (view_ && reader_state != nullptr) record_last_state(view_->read_last_state());
+  if (view_ && reader_state != nullptr) read_last_state();  // Also while live, since the header can become unreadable.
+  if (is_live && !is_idle) return false;
   // A mapping keeps a removed file's memory allocated, and the next writer may need it. While the old writer still
   // writes, its prices are good.
   bool is_changed = is_idle && provider_->release_removed_segment();
@@ -85,7 +80,8 @@ bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live, const S
   return true;
 }
 
-void SegmentAttachment::record_last_state(const StreamState& state) noexcept {
+void SegmentAttachment::read_last_state() noexcept {
+  const StreamState state = view_->read_last_state();
   if (precedes(state, last_state_)) return;
   last_state_ = state;
   record_state(state);

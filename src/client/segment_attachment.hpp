@@ -48,7 +48,7 @@ class SegmentAttachment {
   void publish_counters();
   [[nodiscard]] bool may_follow(const StreamState& state) const noexcept;
   void record_state(const StreamState& state) noexcept;
-  void record_last_state(const StreamState& state) noexcept;
+  void read_last_state() noexcept;
   void record_unread_state(const StreamState& reader_state) noexcept;
   [[nodiscard]] bool is_in_known_session(const StreamState& state) const noexcept {
     return state.is_in_session(version_.position.session_id, version_.times);
@@ -63,7 +63,7 @@ class SegmentAttachment {
   std::optional<SegmentView> view_;
   std::uint64_t attach_time_ms_ = 0;  // On the wall clock.
   std::uint64_t checked_cursor_ = 0;
-  StreamState last_state_;  // The newest that check_segment found in the current segment.
+  StreamState last_state_;  // The newest that read_last_state found in the current segment.
   StateVersion version_;    // The latest of any segment that the reader used, as of the last check.
   FeedMark feed_mark_;      // Of version_.
   std::int64_t next_check_ns_ = kNoTimeNs;

@@ -103,6 +103,32 @@ TEST_F(CsvIntegrity, RangeStartsAtItsBeginAlsoWithoutARow) {
     EXPECT_EQ(open_bytes(read_file(cut_range(rows, 60, end_seconds)), {})->get_start_time_ns(), 60 * kSecondNs);
 }
 
+TEST_F(CsvIntegrity, FirstRowOfARangePlaysAtItsTimeAlsoIfItResemblesTheState) {
+  for (const char* row : {"12,A,invalidation,,,4,,,,\n", "12,A,trade_summary,,,,,5000,1,7\n"}) {
+    const std::string rows = fmt::format("1,A,quote,1,,,,,,\n{}50,A,quote,2,,,,,,\n", row);
+    const auto range = open_bytes(read_file(cut_range(rows, 10)), {});
+    EXPECT_EQ(range->get_start_time_ns(), 10 * kSecondNs);
+    EXPECT_THAT(read_all(*range).times_ns, testing::Contains(2 * kSecondNs));
+  }
+}
+
+TEST_F(CsvIntegrity, HoleBetweenRangesAfterAFeedGapIsAGap) {
+  const std::string rows = "1,,feed_gap,,,,,,,\n5,A,quote,1,,,,,,\n20,A,quote,2,,,,,,\n50,A,quote,3,,,,,,\n";
+  decode_paths({cut_range(rows, 2, 10), cut_range(rows, 10)}, collect_warnings(warnings_));
+  EXPECT_THAT(warnings_, testing::IsEmpty());
+  decode_paths({cut_range(rows, 2, 10), cut_range(rows, 40)}, collect_warnings(warnings_));
+  EXPECT_THAT(warnings_, ElementsAre(HasSubstr("updates are missing")));
+}
+
+TEST_F(CsvIntegrity, RangeAfterOneThatHasNoTimeOfItsStatusHasNoGap) {
+  const std::string rows = "1,A,quote,1,,,,,,\n5,A,status,,halted,,,,,\n12,B,quote,1,,,,,,\n25,B,quote,2,,,,,,\n";
+  const std::string release_range =
+      "1,A,status,,halted,,2,,,\n1,A,quote,1,,,2,,,\n0,A,trade_summary,,,,3,0,,0\n12,B,quote,1,,,,,,\n";
+  decode_paths({directory_.write_file("release", std::string(kHeader) + release_range), cut_range(rows, 20)},
+               collect_warnings(warnings_));
+  EXPECT_THAT(warnings_, testing::IsEmpty());
+}
+
 TEST_F(CsvIntegrity, RangesWithoutACommonSymbolHaveNoGap) {
   const std::string first = "0,A,quote,1,,,,,,\n15,A,quote,2,,,,,,\n70,A,quote,3,,,,,,\n";
   const std::string second = "0,B,quote,1,,,,,,\n30,B,quote,2,,,,,,\n";

@@ -128,7 +128,7 @@ class CsvTrace final : public BufferedTrace {
   }
 
   // Empty if the row is skipped. A file may open with a restated state, whose times are arbitrarily old. Its schedule
-  // starts at its first row if that is a definition and newer than the state, as in a range. Otherwise it starts at the
+  // starts at its first restated definition if that has a time, as in a range. Otherwise it starts at the
   // row after the state or, if there is none, at the newest time.
   std::optional<Row> parse_row() {
     Row row{.update = parse_update(parse_time()), .line_number = table_.get_line_number()};
@@ -142,12 +142,13 @@ class CsvTrace final : public BufferedTrace {
     // A recording does not have the time of a symbol's change.
     const bool is_untimed_definition =
         row.update.kind == UpdateKind::kDefinition && row.update.source_time_ns == 0 && start_time_ns_ >= 0;
-    is_opening_ = is_marked_refresh || is_untimed_definition || is_restated_invalidity(row.update);
-    has_incomplete_opening_ |= row.update.kind == UpdateKind::kFeedGap || row.update.kind == UpdateKind::kDefinition;
     const std::int64_t time_ns = row.update.source_time_ns;
+    is_opening_ = (is_marked_refresh || is_untimed_definition || is_restated_invalidity(row.update)) &&
+                  (!has_stated_start_ || time_ns < start_time_ns_);
+    has_incomplete_opening_ |= row.update.kind == UpdateKind::kFeedGap || row.update.kind == UpdateKind::kDefinition;
     if (is_opening_) {
-      const bool is_start = opening_row_count_++ == 0 && row.update.kind == UpdateKind::kDefinition && time_ns != 0;
-      has_stated_start_ = is_start || (has_stated_start_ && time_ns < start_time_ns_);
+      if (row.update.kind != UpdateKind::kFeedGap && !std::exchange(has_symbol_row_, true))
+        has_stated_start_ = row.update.kind == UpdateKind::kDefinition && time_ns > 0;
       start_time_ns_ = std::max(start_time_ns_, time_ns);
       return row;
     }
@@ -412,7 +413,7 @@ class CsvTrace final : public BufferedTrace {
   bool has_side_sizes_ = false;
   std::vector<Row> batch_;
   bool is_opening_ = true;
-  std::uint64_t opening_row_count_ = 0;
+  bool has_symbol_row_ = false;
   bool has_stated_start_ = false;
   bool has_incomplete_opening_ = false;
   std::int64_t start_time_ns_ = std::numeric_limits<std::int64_t>::min();

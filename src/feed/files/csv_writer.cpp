@@ -121,8 +121,8 @@ class CsvWriter {
         write_row(definition.symbol, update);
       });
     }
-    // A merge takes a restated definition in the first row as the sign of a whole opening state.
-    const bool opens_state = row_count_ == 0 && !pending_definition_ && (definition.flags & kRefreshFlag) != 0;
+    // A merge takes a restated definition before any other symbol's row as the sign of a whole opening state.
+    const bool opens_state = !has_symbol_row_ && !pending_definition_ && (definition.flags & kRefreshFlag) != 0;
     if (opens_state || !entry.needs_definition || detail::may_invalidate_instrument(definition))
       return write_row(definition.symbol, definition);
     flush_definition();
@@ -156,6 +156,7 @@ class CsvWriter {
     row_.push_back('\n');
     output_.append(std::as_bytes(std::span(row_.data(), row_.size())));
     ++row_count_;
+    has_symbol_row_ |= symbol != Symbol{};
   }
 
   OutputFile& output_;
@@ -164,6 +165,7 @@ class CsvWriter {
   std::optional<Update> pending_definition_;  // It needs no row if the next row has its symbol.
   fmt::memory_buffer row_;
   std::uint64_t row_count_ = 0;
+  bool has_symbol_row_ = false;
 };
 
 }  // namespace

@@ -75,7 +75,7 @@ class DbnTrace final : public BufferedTrace {
     bool has_late_record = false;
     bool has_reported_pair = false;
     bool has_pending_gap = false;  // Its error record preceded every record with a time.
-    std::optional<DbnCopyOffsets> doubled_instruments;
+    std::unique_ptr<DbnDoubledTrades> doubled_trades;
     std::int64_t newest_time_ns = 0;
   };
   using NextRecord = std::pair<std::int64_t, std::size_t>;                     // Its time and its input's index.
@@ -239,9 +239,8 @@ class DbnTrace final : public BufferedTrace {
 
   DbnTradeFilter::Result filter_trade(const TickRecord& tick, bool has_book) {
     const DbnContract& contract = *get_binding().contract;
-    const std::vector<std::uint64_t>* const copy_offsets = find_copy_offsets();
-    if (copy_offsets != nullptr &&
-        std::ranges::binary_search(*copy_offsets, source_->reader.get_stream().get_offset())) {
+    const bool is_doubled = has_doubled_trades();
+    if (is_doubled && source_->doubled_trades->is_copy(source_->reader.get_stream().get_offset())) {
       report_pair();
       return {false, false};
     }
@@ -253,7 +252,7 @@ class DbnTrace final : public BufferedTrace {
     if (!result.is_repeated) return result;
     if (may_have_two_schemas() && !inputs_[source_index_].file.can_reopen()) report_pair();
     // The record can be TBBO's, with a book that MBP-1 has replaced. MBP-1 has a record for each change of the book.
-    if (copy_offsets != nullptr) result.is_new_book = false;
+    if (is_doubled) result.is_new_book = false;
     return result;
   }
 
@@ -261,14 +260,12 @@ class DbnTrace final : public BufferedTrace {
     return source_->reader.get_metadata().has_mixed_schemas && header_.type == DbnRecordType::kMbp1;
   }
 
-  // Null unless the file has the current instrument's trades twice.
-  const std::vector<std::uint64_t>* find_copy_offsets() {
+  // True if the file has the current instrument's trades twice.
+  bool has_doubled_trades() {
     const InputFile& file = inputs_[source_index_].file;
-    if (!may_have_two_schemas()) return nullptr;
-    auto& instruments = source_->doubled_instruments;
-    if (!instruments) instruments = file.can_reopen() ? find_doubled_instruments(file) : DbnCopyOffsets();
-    const auto instrument = instruments->find({source_->section_index, header_.instrument_id});
-    return instrument == instruments->end() ? nullptr : &instrument->second;
+    if (!may_have_two_schemas() || !file.can_reopen()) return false;
+    if (!source_->doubled_trades) source_->doubled_trades = std::make_unique<DbnDoubledTrades>(file);
+    return source_->doubled_trades->contains({source_->section_index, header_.instrument_id});
   }
 
   void report_pair() {

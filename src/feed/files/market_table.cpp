@@ -109,11 +109,12 @@ void MarketTable::emit_instrument(std::uint32_t instrument_id, const EmitFunctio
 
 void MarketTable::restate_fields(std::uint32_t instrument_id, const InstrumentState& state,
                                  const EmitFunction& emit) const {
-  const auto emit_with_status_time = [&](Update update) {
+  const auto emit_with_time = [&](Update update) {
     if (update.kind == UpdateKind::kStatus) update.source_time_ns = get_status_time_ns(instrument_id);
+    if (update.kind == UpdateKind::kDefinition) update.source_time_ns = 0;  // A time there is the start of a range.
     emit(update);
   };
-  restate_instrument(instrument_id, state, std::ref(emit_with_status_time), user_values_);
+  restate_instrument(instrument_id, state, std::ref(emit_with_time), user_values_);
 }
 
 void MarketTable::emit_snapshot(const EmitFunction& emit, std::optional<GapCause> gap_cause) const {

@@ -47,12 +47,13 @@ bool restates_default(const Update& refresh) noexcept {
 }
 
 // A value that changed and changed back has a later source time.
-bool is_newer_than_state(const Update& refresh, std::uint32_t id, const MarketTable& table) noexcept {
+bool is_newer_than_state(const Update& refresh, std::uint32_t id, const MarketTable& table,
+                         bool has_status_time) noexcept {
   const InstrumentState state = table.get_state(id);
   if (refresh.kind == UpdateKind::kQuote)
     return state.has_valid(kQuoteValid) && refresh.source_time_ns > state.quote_time_ns;
   if (refresh.kind == UpdateKind::kStatus) {  // Without a status of its own, an input restates the default.
-    return state.has_valid(kStatusValid) && !restates_default(refresh) &&
+    return has_status_time && state.has_valid(kStatusValid) && !restates_default(refresh) &&
            refresh.source_time_ns > table.get_status_time_ns(id);
   }
   if (refresh.kind == UpdateKind::kTrade || refresh.kind == UpdateKind::kTradeSummary)
@@ -89,6 +90,7 @@ class MergedTrace final : public BufferedTrace {
     std::size_t first_input_index = 0;
     std::array<std::optional<std::size_t>, kFieldCount> field_input_indexes;  // Of each field's last row.
     bool needs_definition = false;
+    bool has_status_time = false;               // Release 0.3 restates a status with the time of the quote.
     std::optional<std::int64_t> event_time_ns;  // Of its last row that was kept, except those of an opening state.
     std::uint64_t event_volume = 0;             // Of its trades at that time.
     std::optional<std::pair<std::int64_t, std::size_t>>
@@ -164,7 +166,9 @@ class MergedTrace final : public BufferedTrace {
       if (id) previous_index = instruments_[*id].input_index;
       if (!id || !has_ended(*id)) continue;
       const bool is_contradiction = contradicts_state(entry, table_.get_state(*id));
-      if (!changed_id && (is_contradiction || (is_whole_state && is_newer_than_state(entry, *id, table_))))
+      if (!changed_id &&
+          (is_contradiction ||
+           (is_whole_state && is_newer_than_state(entry, *id, table_, instruments_[*id].has_status_time))))
         changed_id = id;
       if (const auto field = find_field_index(entry.kind); field && (is_contradiction || !restates_default(entry))) {
         Sources& sources = sources_by_id[*id];
@@ -285,6 +289,8 @@ class MergedTrace final : public BufferedTrace {
     const bool is_kept = !overlap_.is_repetition(update, symbol, time_ns_, input_index_);
     if (is_opening) check_opening(update, symbol, is_kept);
     if (!is_kept) return;
+    if (update.kind == UpdateKind::kStatus)
+      instrument.has_status_time = !is_refresh(update) || whole_state_index_ == input_index_;
     if (!is_opening) record_event(update, symbol);
     if (const auto field = find_field_index(update.kind)) instrument.field_input_indexes.at(*field) = input_index_;
     if (std::exchange(instrument.needs_definition, false))

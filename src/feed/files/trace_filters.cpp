@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <stdexcept>
 #include <utility>
+#include <vector>
 
 #include "feed/files/instrument_id_map.hpp"
 #include "feed/files/market_table.hpp"
@@ -33,20 +34,31 @@ class RangeTrace final : public BufferedTrace {
     }
     if (!has_state) return;
     append_entry(0, make_freshness_marker(table.is_live()));
-    // A CSV has only source times, so the first definition carries the start. The input can have another clock.
-    const Update& next = input_.get_entry();
-    bool needs_start_time = !is_marker(next.kind);
-    table.emit_snapshot([&](Update entry) {
-      if (entry.kind == UpdateKind::kDefinition && std::exchange(needs_start_time, false))
-        entry.source_time_ns = std::min(start_time_ns_, next.source_time_ns);
-      append_entry(0, entry);
-    });
+    append_state(table);
     if (table.has_former_symbols()) table_ = std::move(table);
   }
 
   std::int64_t get_start_time_ns() override { return start_time_ns_; }
 
  private:
+  // A CSV has only source times, so the first definition carries the start if that is after all of the state's.
+  void append_state(const MarketTable& table) {
+    std::vector<Update> entries;
+    std::int64_t newest_time_ns = 0;
+    table.emit_snapshot([&](const Update& entry) {
+      entries.push_back(entry);
+      if (!is_marker(entry.kind)) newest_time_ns = std::max(newest_time_ns, entry.source_time_ns);
+    });
+    const Update& next = input_.get_entry();
+    // The source's clock can be ahead of the schedule's, or behind it.
+    const std::int64_t time_ns =
+        start_time_ns_ > newest_time_ns ? std::min(start_time_ns_, next.source_time_ns) : next.source_time_ns;
+    const auto definition = std::ranges::find(entries, UpdateKind::kDefinition, &Update::kind);
+    if (definition != entries.end() && !is_marker(next.kind) && time_ns > newest_time_ns)
+      definition->source_time_ns = time_ns;
+    for (const Update& entry : entries) append_entry(0, entry);
+  }
+
   bool decode_next() override {
     if (!input_.has_entry()) return false;
     if (input_.get_time_ns() >= end_ns_) {
