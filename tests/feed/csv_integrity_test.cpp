@@ -120,6 +120,13 @@ TEST_F(CsvIntegrity, HoleBetweenRangesAfterAFeedGapIsAGap) {
   EXPECT_THAT(warnings_, ElementsAre(HasSubstr("updates are missing")));
 }
 
+TEST_F(CsvIntegrity, RangeNamesASymbolThatHasOnlyADefinition) {
+  const std::string rows =
+      "1,,feed_gap,,,,,,,\n2,A,quote,1,,,,,,\n3,B,quote,1,,,,,,\n12,B,invalidation,,,4,,,,\n25,B,quote,2,,,,,,\n";
+  decode_paths({cut_range(rows, 10, 20), cut_range(rows, 20)}, collect_warnings(warnings_));
+  EXPECT_THAT(warnings_, testing::IsEmpty());
+}
+
 TEST_F(CsvIntegrity, RangeAfterOneThatHasNoTimeOfItsStatusHasNoGap) {
   const std::string rows = "1,A,quote,1,,,,,,\n5,A,status,,halted,,,,,\n12,B,quote,1,,,,,,\n25,B,quote,2,,,,,,\n";
   const std::string release_range =

@@ -140,7 +140,10 @@ class CsvWriter {
   }
 
   void write_row(const Symbol& symbol, const Update& update) {
-    if (pending_definition_ && pending_definition_->symbol == symbol) pending_definition_.reset();
+    // An opening state must name each of its symbols.
+    if (pending_definition_ && pending_definition_->symbol == symbol &&
+        (pending_definition_->flags & ~update.flags & kRefreshFlag) == 0)
+      pending_definition_.reset();
     flush_definition();
     append_row(symbol, update);
   }
