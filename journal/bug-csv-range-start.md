@@ -12,7 +12,13 @@ seemed to follow another. The third symptom had its own cause: `OverlapFilter` i
 **Fix.** The first definition of a range has the range's start as its source time, and the reader plays the opening then. An opening continues the input with which it shares a symbol, also
 at that input's last time. A row is adjacent only if no input that matched it is open.
 
-**Cost.** A CSV range now starts at `--from`, like a binary one, and not at its first row. Ranges that earlier releases wrote play as before.
+**Retest.** The first fix marked no start and no whole state after a feed gap, so a hole there kept an old bid fresh. It took a range's first own row for a part of the state, if that
+was an invalidation or a refresh. The status times gave a false gap after a range of 0.3.0. These are `files/csv_hole_after_feed_gap_keeps_old_quote.py`, `first_row_of_csv_range_plays_late.py` and
+`ranges_of_two_releases_get_false_gap.py`; 3436eaf has the first two as well. Now only a range's definition has a time, the state ends at that time, and a status of 0.3.0 has no known time.
+A second fuzzer had 24 wrong or lost results in 751 merges before. In 1,100 afterwards it had one, a range of only a feed gap that started in 1970, which is fixed too.
 
-**Test.** `CsvIntegrity.RangeStartsAtItsBeginAlsoWithoutARow`, `RangesWithoutACommonSymbolHaveNoGap` and `ThirdOverlappingRangeRestoresNoOldQuote`, seen to fail without
+**Cost.** A CSV range now starts at `--from`, like a binary one, and not at its first row. Ranges that earlier releases wrote play as before, with these faults: cut them again.
+
+**Test.** `CsvIntegrity.RangeStartsAtItsBeginAlsoWithoutARow`, `RangesWithoutACommonSymbolHaveNoGap`, `FirstRowOfARange*`, `HoleBetweenRangesAfterAFeedGapIsAGap`, `RangeAfterOneThat*`, `RangeNames*` and
+ `ThirdOverlappingRangeRestoresNoOldQuote`, seen to fail without
 the fix. Each script exits with 0 in 5 of 5 runs, and with `--control`. The tester's fuzzer had 32 false gaps and one wrong value in 700 seeds before, and none after.

@@ -101,6 +101,8 @@ TEST_F(CsvIntegrity, RangeStartsAtItsBeginAlsoWithoutARow) {
   const std::string rows = "1,A,quote,1,,,,,,\n30,A,status,,halted,,,,,\n90,A,status,,trading,,,,,\n";
   for (const std::int64_t end_seconds : {70, 100})
     EXPECT_EQ(open_bytes(read_file(cut_range(rows, 60, end_seconds)), {})->get_start_time_ns(), 60 * kSecondNs);
+  const std::string gap_rows = "1,A,quote,1,,,,,,\n30,,feed_gap,,,,,,,\n90,A,quote,2,,,,,,\n";
+  EXPECT_EQ(open_bytes(read_file(cut_range(gap_rows, 60, 70)), {})->get_start_time_ns(), 60 * kSecondNs);
 }
 
 TEST_F(CsvIntegrity, FirstRowOfARangePlaysAtItsTimeAlsoIfItResemblesTheState) {

@@ -41,7 +41,8 @@ class RangeTrace final : public BufferedTrace {
   std::int64_t get_start_time_ns() override { return start_time_ns_; }
 
  private:
-  // A CSV has only source times, so the first definition carries the start if that is after all of the state's.
+  // A CSV has only source times, so the first definition, or else the feed gap, carries the start if that is after all
+  // of the state's.
   void append_state(const MarketTable& table) {
     std::vector<Update> entries;
     std::int64_t newest_time_ns = 0;
@@ -53,9 +54,10 @@ class RangeTrace final : public BufferedTrace {
     // The source's clock can be ahead of the schedule's, or behind it.
     const std::int64_t time_ns =
         start_time_ns_ > newest_time_ns ? std::min(start_time_ns_, next.source_time_ns) : next.source_time_ns;
-    const auto definition = std::ranges::find(entries, UpdateKind::kDefinition, &Update::kind);
-    if (definition != entries.end() && !is_marker(next.kind) && time_ns > newest_time_ns)
-      definition->source_time_ns = time_ns;
+    auto carrier = std::ranges::find(entries, UpdateKind::kDefinition, &Update::kind);
+    if (carrier == entries.end()) carrier = std::ranges::find(entries, UpdateKind::kFeedGap, &Update::kind);
+    if (carrier != entries.end() && !is_marker(next.kind) && time_ns > newest_time_ns)
+      carrier->source_time_ns = time_ns;
     for (const Update& entry : entries) append_entry(0, entry);
   }
 
