@@ -101,7 +101,7 @@ TEST_F(CsvIntegrity, RangeStartsAtItsBeginAlsoWithoutARow) {
   const std::string rows = "1,A,quote,1,,,,,,\n30,A,status,,halted,,,,,\n90,A,status,,trading,,,,,\n";
   for (const std::int64_t end_seconds : {70, 100})
     EXPECT_EQ(open_bytes(read_file(cut_range(rows, 60, end_seconds)), {})->get_start_time_ns(), 60 * kSecondNs);
-  const std::string gap_rows = "1,A,quote,1,,,,,,\n30,,feed_gap,,,,,,,\n90,A,quote,2,,,,,,\n";
+  const std::string gap_rows = "30,,feed_gap,,,,,,,\n90,A,quote,2,,,,,,\n";
   EXPECT_EQ(open_bytes(read_file(cut_range(gap_rows, 60, 70)), {})->get_start_time_ns(), 60 * kSecondNs);
 }
 
@@ -116,9 +116,9 @@ TEST_F(CsvIntegrity, FirstRowOfARangePlaysAtItsTimeAlsoIfItResemblesTheState) {
 
 TEST_F(CsvIntegrity, HoleBetweenRangesAfterAFeedGapIsAGap) {
   const std::string rows = "1,,feed_gap,,,,,,,\n5,A,quote,1,,,,,,\n20,A,quote,2,,,,,,\n50,A,quote,3,,,,,,\n";
-  decode_paths({cut_range(rows, 2, 10), cut_range(rows, 10)}, collect_warnings(warnings_));
+  decode_paths({cut_range(rows, 5, 10), cut_range(rows, 10)}, collect_warnings(warnings_));
   EXPECT_THAT(warnings_, testing::IsEmpty());
-  decode_paths({cut_range(rows, 2, 10), cut_range(rows, 40)}, collect_warnings(warnings_));
+  decode_paths({cut_range(rows, 5, 10), cut_range(rows, 40)}, collect_warnings(warnings_));
   EXPECT_THAT(warnings_, ElementsAre(HasSubstr("updates are missing")));
 }
 
