@@ -10,7 +10,7 @@ clock, and a reply could only lower the reference.
 
 **Fix.** The publisher probes all the time. `SourceRoundTrip` keeps the tightest upper bound, and its distance from the proven time: the best round trip. The bound less
 that round trip raises the proven time, so the marks carry it to standbys and successors. What the best round trip exceeds `clock_tolerance` by counts as delay. A step
-back of the source's clock keeps the round trip, so it no longer makes the present delay the best one.
+of the source's clock keeps the round trip, so it no longer makes the present delay the best one.
 
 An error of the upper bound makes a timely feed late, so three rules limit it:
 

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "protocol/publisher/feed_delay.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -110,6 +111,40 @@ TEST_P(ProbedDelay, StepBackOfTheSourceClockHidesNoDelay) {
   EXPECT_GT(measure_min_excess_ns(kMinuteNs), 13 * kMillisecondNs);
   feed_delay_ns_ = 0;
   EXPECT_EQ(measure_max_excess_ns(kMinuteNs), 0);
+}
+
+TEST_P(ProbedDelay, StepForwardOfTheSourceClockHidesNoDelay) {
+  ASSERT_EQ(measure_max_excess_ns(10 * kSecondNs), 0);
+  feed_delay_ns_ = 70 * kMillisecondNs;
+  measure_max_excess_ns(kSecondNs);
+  source_lead_ns_ = 80 * kMillisecondNs;
+  measure_max_excess_ns(kProbeIntervalNs);
+  EXPECT_GT(measure_min_excess_ns(kMinuteNs), 60 * kMillisecondNs);
+  feed_delay_ns_ = 0;
+  EXPECT_EQ(measure_max_excess_ns(kMinuteNs), 0);
+  source_lead_ns_ += kSecondNs;
+  EXPECT_EQ(measure_max_excess_ns(kMinuteNs), 0);
+}
+
+TEST_P(ProbedDelay, StepForwardByLessThanALastingDelayHidesNoneOfIt) {
+  ASSERT_EQ(measure_max_excess_ns(10 * kSecondNs), 0);
+  feed_delay_ns_ = 70 * kMillisecondNs;
+  measure_max_excess_ns(kSecondNs);
+  source_lead_ns_ = 60 * kMillisecondNs;
+  measure_max_excess_ns(10 * kSecondNs);
+  test_support::expect_failure("source-step-during-delay",
+                               [&] { EXPECT_GT(measure_min_excess_ns(kSecondNs), 60 * kMillisecondNs); });
+}
+
+TEST_P(ProbedDelay, StepBackDuringARestartHidesNoDelay) {
+  ASSERT_EQ(measure_max_excess_ns(10 * kSecondNs), 0);
+  feed_delay_ns_ = 70 * kMillisecondNs;
+  measure_max_excess_ns(kSecondNs);
+  delay_.emplace(config_, clocks_);
+  source_lead_ns_ = -20 * kMillisecondNs;
+  measure_max_excess_ns(kSecondNs);
+  test_support::expect_failure("source-step-during-delay",
+                               [&] { EXPECT_GT(measure_min_excess_ns(kSecondNs), 60 * kMillisecondNs); });
 }
 
 TEST_P(ProbedDelay, LeadOfTheSourceClockHidesNoInitialDelay) {

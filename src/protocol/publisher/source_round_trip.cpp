@@ -35,8 +35,10 @@ std::int64_t SourceRoundTrip::add_sample(const ClusterConfig& config, const Samp
   const auto measure_round_trip_ns = [&](std::int64_t upper_ns) {
     return std::max<std::int64_t>(upper_ns - sample.proven_time_ns, 0);
   };
-  // A step forward of the source's clock ends a bound.
-  bool has_bound = upper_offset_ns_ != kNoTimeNs && last_upper_ns >= sample.proven_time_ns - margin_ns;
+  bool has_bound = upper_offset_ns_ != kNoTimeNs;
+  // Only a step forward of the source's clock lets a message pass the bound.
+  if (has_bound && last_upper_ns < sample.proven_time_ns - margin_ns)
+    return add_sample_after_step(config, sample.upper_time_ns, sample.now_ns);
   if (sample.has_new_proof) {
     has_raised_proven_time_ = false;
     if (has_bound) proven_round_trip_ns_ = std::min(proven_round_trip_ns_, measure_round_trip_ns(last_upper_ns));

@@ -23,7 +23,7 @@ class SourceRoundTrip {
 
   // Returns what the proven time should be at least, or kNoTimeNs.
   [[nodiscard]] std::int64_t add_sample(const ClusterConfig& config, const Sample& sample) noexcept;
-  // For the first reply after a step back of the source's clock, which changes no round trip. Returns as add_sample.
+  // For the first reply after a step of the source's clock, which changes no round trip. Returns as add_sample.
   [[nodiscard]] std::int64_t add_sample_after_step(const ClusterConfig& config, std::int64_t upper_time_ns,
                                                    std::int64_t now_ns) noexcept;
   // Ends the bound once the feed has flowed for long without any reply. Its messages then show a new delay, and the
