@@ -38,7 +38,7 @@ The first script exits with 0 in 5 of 5 runs, and the second in 3 of 3, after on
 
 ## Open
 
-For a source that answers no probe, such as a linked handler's exchange, no fix is possible. The publisher has only each message's feed time and arrival, and these pairs
+For a source that answers no probe, such as a linked handler's exchange, no rule keeps readers both safe and live. The publisher has only each message's feed time and arrival, and these pairs
 give the same:
 
 | Late | Timely, and within the documented limits |
@@ -47,6 +47,6 @@ give the same:
 | The clock is 90 ms ahead, and the feed 170 ms late from its start | The clock is right, and the path takes 80 ms |
 
 A delay that rises at once is visible at first. But 5 minutes later the same messages also come from a queue that has drained at the rate at which the clock fell behind.
-Keeping that feed stale would leave no bound on the recovery from a true drift. The same holds for a probed sender until its first reply.
+Keeping that feed stale is possible, but would leave no bound on the recovery from a true drift. The same holds for a probed sender until its first reply.
 
 `FeedClock.DelayWithinTheToleranceOfASourceWithoutProbesStaysStale` and `LeadOfASourceWithoutProbesHidesNoInitialDelay` are expected to fail.

@@ -8,7 +8,7 @@ A model-run review found 16 such pairs. A second one compared each with today's 
 | 2 | Crash points from which a writer cannot resume | [Fixed](bug-unresumable-crash-points.md): all but an install, which is a gap anyway | `WriterResume.*` |
 | 3 | Fresh 100 ms after a reset, or once restated | Both conditions. A reset discards prices that may be wrong, so only the feed can restore them | docs/feeds.md; `AnyFeedPath.ReusedSessionStartIsStaleUntilOneReset` |
 | 4 | "Never a wrong answer", against the limits of P1 and P6 | **Partly open.** The [standby's mirror](bug-standby-mirror.md) and [a delay of a probed feed](bug-probed-feed-delay.md) are fixed. The README lists the remaining wrong answers | `ProbedDelay.*`; `FeedClock.*WithoutProbes*` are expected to fail |
-| 5 | No clock synchronization, or within 100 ms | [Fixed](bug-decayed-feed-delay.md) for a sender that answers clock probes. **Open** for other sources, for which no fix is possible | `test_wall_clock.py`; `FeedClock.DriftOfASourceWithoutProbesNeedsNoOperator` is expected to fail |
+| 5 | No clock synchronization, or within 100 ms | [Fixed](bug-decayed-feed-delay.md) for a sender that answers clock probes. **Open** for other sources, for which no rule keeps readers both safe and live | `test_wall_clock.py`; `FeedClock.DriftOfASourceWithoutProbesNeedsNoOperator` is expected to fail |
 | 6 | A takeover only with a live feed, or also without one | Only with a live feed. The table's row is about a feed that stopped so recently that it still counts as live | docs/architecture.md, Election; `Failover.SilentFeedIsStaleThenBlindWithoutATakeover` |
 | 7 | Whether a linked standby needs its handler's calls | It does not; the header was wrong | publisher.hpp; `LinkedFeedTest.StandbyFollowsTheStreamWithoutACallOfItsHandler` |
 | 8 | A snapshot or repairs beyond the reorder window | Repairs, and a snapshot after 200 ms | docs/architecture.md, Recovery; `SmallReorderWindow.HostRepairsAnOutageThatExceedsIt`, `ReceiverTest.RepairThatStaysBeyondTheReorderWindowBecomesASnapshot` |
