@@ -242,6 +242,8 @@ bool FeedAdmission::confirm_jump(const FeedPosition& position, std::int64_t arri
   const bool is_plausible = is_empty(known) || (position.session_id == known.session_id &&
                                                 position.next_sequence - known.next_sequence <= kMaxPlausibleJump);
   const bool is_unrepaired = is_feed_shared_ || has_stated_loss_ || position == position_before_reset_;
+  if (is_empty(position) && position.session_id == jump_position_.session_id && !is_empty(jump_position_))
+    jump_position_ = {};  // That session has had no message.
   if (!(is_plausible && is_unrepaired && !is_empty(position)) && !pending_restatements_.contains(position))
     return false;
   if (std::exchange(jump_position_, position) != position || times_.arrival_ns > jump_start_ns_)
