@@ -166,7 +166,6 @@ knows only the stream's mark, which trails the data, and no exchange gives a lin
 | The runs that explain a reader's state (910076647) | A state that ends with a feed gap belonged to the runs that had reached its position by then. It has no valid field, and the reader got a later run's next update, correctly | It belongs to every run with that session start, as an empty state does |
 | The record of epochs (910054775, 910079799) | It missed the first of two reclaims in one pass, and the checker threw `map::at` | A continuation of an unrecorded epoch records that one |
 | The second failure of a clean failover (910068724) | It could hit the first publisher, which had started an epoch just before its crash. The simulator crashed | It waits for a successor that runs |
-| A publisher has every field since the last stated loss (910053278, 910033274, 910093853) | Also one that had passed that sequence when it learned of another handler's loss. Its table gets the gap there, and the stating handler's table had been lost | From its position when its segment first showed the loss. The stating handler still counts from the loss |
 | A publisher has the whole run (910069281, 925004253) | Also if its handler had stated a loss before any session, which is a feed gap at the start of the first, or any handler one before the first update | Not the initial values |
 | The lowest item of a run (910000175, 910053329) | A new process's replay counted as voided by a reset that preceded the process. The simulation then withheld every later item, and its operator blamed the clock | An item that the publisher accepted counts |
 | A reader's wall clock (2653, 80797 and 5 more) | Simulated readers had none, which turned off the rule that a reset since the attachment voids any state | They have their host's |

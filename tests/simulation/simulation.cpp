@@ -271,21 +271,15 @@ void check_stated_losses(const World& world) {
   }
 }
 
-// A publisher may not supply the updates of the last run below this index: a handler has stated a loss, and the stream
-// has the feed gap of that loss. If it was another's handler, its table got that gap where it learned of the loss.
-std::uint64_t find_loss_index(const World& world, std::uint32_t host_index) {
+// No publisher may supply the updates of the last run below this index: a handler has stated a loss there, and the
+// stream has the feed gap of that loss.
+std::uint64_t find_loss_index(const World& world) {
   const StreamPosition& stream = world.hosts.back()->get_position();
   std::uint64_t sequence = 0;
   for (const FeedPosition& loss : world.truth.stated_losses) {
     if (loss.session_id == stream.feed_session_id && loss.next_sequence <= stream.loss_sequence)
       sequence = std::max(sequence, loss.next_sequence);
   }
-  const FeedPosition loss{stream.feed_session_id, sequence};
-  const auto& [known_loss, feed_position] = world.truth.known_losses.at(host_index);
-  if (sequence != 0 && known_loss == loss && is_earlier(loss, feed_position) &&
-      feed_position.session_id == loss.session_id &&
-      world.feed_lines[host_index].get_handler()->get_loss_position() != loss)
-    sequence = feed_position.next_sequence;
   const std::optional<std::uint64_t> index = world.feed.get_run().find_index({0, sequence});
   // After messages without updates too, a feed gap leaves the initial values unknown.
   return index ? std::max<std::uint64_t>(*index, 1) : 0;
@@ -298,6 +292,7 @@ void check_recovery(World& world, Outcome& outcome) {
     return;
   }
   check_stated_losses(world);
+  const std::uint64_t loss_index = find_loss_index(world);
   const auto get_index = [&](const Cursor& end) { return end.run_index == world.feed.get_run_index() ? end.index : 0; };
   for (const auto& reader : world.readers) {
     for (const FeedLine& line : world.feed_lines) {
@@ -308,7 +303,6 @@ void check_recovery(World& world, Outcome& outcome) {
       const std::uint64_t min_index =
           std::max(get_index(truth.contradicted_end), get_index(truth.differing_ends[host_index]));
       if (!index || !can_supply_state(world, line)) continue;
-      const std::uint64_t loss_index = find_loss_index(world, host_index);
       reader->check_completeness(std::max({*index, min_index, loss_index}),
                                  "P7: a field stays invalid although a running publisher has it");
       const std::optional<FeedHandler::Restatement> restatement = handler->find_restatement();

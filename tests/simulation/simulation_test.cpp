@@ -98,7 +98,8 @@ INSTANTIATE_TEST_SUITE_P(CheckerFaults, ElectionSeeds,
                                                             {"LaterRunAfterAFeedGap", 910'076'647},
                                                             {"TwoReclaimsInOnePass", 910'079'799},
                                                             {"EpochJustBeforeTheFirstCrash", 910'068'724},
-                                                            {"LossThatAPublisherLearnsOfLate", 910'053'278},
+                                                            {"SlowReaderAndALostReset", 65'718},
+                                                            {"ReaderWithAResetFromTheFuture", 80'797},
                                                             {"LossBeforeTheFirstSession", 910'069'281},
                                                             {"ReplayAfterAResetThatPrecededTheProcess", 910'000'175},
                                                             {"ReaderWithAStateFromTheFuture", 2653}}),
@@ -125,13 +126,17 @@ TEST(Simulation, OneCommandEndsAWrongSessionAndAClockStep) {
   });
 }
 
+TEST(Simulation, SeedOfALossAtTheFirstSequenceKeepsEveryPromise) {
+  FaultKinds kinds = draw_fault_kinds(91'317);
+  kinds.insert(FaultKind::kReportedLosses);
+  EXPECT_EQ(run_simulation(91'317, kinds).violation, "");
+}
+
 TEST(Simulation, OpenSeedsKeepEveryPromise) {
   test_support::expect_failure("open-simulation-seeds", [] {
-    for (const std::uint64_t seed :
-         {90'911, 910'086'712, 910'094'138, 910'003'418, 910'035'475, 910'067'639, 910'029'854, 910'082'166}) {
-      FaultKinds kinds = draw_fault_kinds(seed);
-      if (seed == 90'911) kinds.insert(FaultKind::kReportedLosses);
-      EXPECT_EQ(run_simulation(seed, kinds).violation, "") << "seed=" << seed;
+    for (const std::uint64_t seed : {910'053'278, 910'033'274, 910'093'853, 910'094'138, 910'067'639, 930'029'951}) {
+      const Outcome outcome = run_simulation(seed, draw_fault_kinds(seed));
+      EXPECT_EQ(outcome.violation, "") << "seed=" << seed;
     }
   });
 }

@@ -78,11 +78,6 @@ struct Truth {
   Cursor contradicted_end;
   std::map<std::uint32_t, Cursor> differing_ends;  // By host: where such a process last reported feed_differs.
   std::vector<FeedPosition> stated_losses;         // Since the last reset of the feed.
-  struct KnownLoss {
-    FeedPosition loss;           // The last that the host's segment has shown.
-    FeedPosition feed_position;  // Of its publisher at that time.
-  };
-  std::map<std::uint32_t, KnownLoss> known_losses;  // By host index.
   // The publishers that have yet to learn of the last reset of the clock, and so must keep their best delay.
   std::set<std::uint32_t> clock_reset_hosts;
   std::vector<FeedPosition> feed_positions;              // Of every segment, at the start of this step.

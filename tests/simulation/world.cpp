@@ -94,9 +94,6 @@ void World::step_host(std::uint32_t host_index) {
       host.get_publisher() != nullptr && host.get_publisher()->get_readiness() == StandbyReadiness::kFeedDiffers) {
     truth.differing_ends[host_index] = {feed.get_run_index(), feed.get_run().get_size()};
   }
-  const FeedPosition loss{host.get_position().feed_session_id, host.get_position().loss_sequence};
-  if (host.get_publisher() != nullptr && truth.known_losses[host_index].loss != loss)
-    truth.known_losses[host_index] = {loss, host.get_publisher()->get_admission().get_position()};
   const ReaderChecker& reader = *readers[std::size_t{host_index} * kReadersPerHost];
   std::optional<std::uint32_t> active_index;
   if (reader.is_live() && host.can_publish()) active_index = truth.epoch_hosts.at(reader.get_epoch());
