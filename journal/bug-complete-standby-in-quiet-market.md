@@ -8,6 +8,6 @@
 
 **Fix.** It also counts once its feed has confirmed that position for an election timeout after it learned of the gap.
 
-**Test.** `QuietMarketRestart.PausedStandbySuppliesTheStateThatTheActivePublisherLost`, which failed before. The script exits with 0 in 2 of 2 runs of each form.
+**Test.** `QuietMarketRestart.PausedStandbySuppliesTheStateThatTheActivePublisherLost`, which failed before. The script exits with 0 in 5 of 5 runs, in 2 of 2 with `--udp`, and with `--control`.
 
 **Cost.** None known.

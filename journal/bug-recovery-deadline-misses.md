@@ -19,7 +19,7 @@ The 1,226 ms were not attributed to an episode.
 **Fix.** The waits let a publisher that has followed the stream go first, however long it stalls. A standby that has seen no epoch advance now says so in its probes to the other publishers.
 If all of them have, none can be that publisher, and the waits count in 50 ms instead of `takeover_timeout`.
 
-**What remains.** If only one publisher returns, it cannot tell a dead one from a stalled one, and waits as before. The silence itself takes up to half a `takeover_timeout` to measure. The misses with the default
+**Open.** If only one publisher returns, it cannot tell a dead one from a stalled one, and waits as before. The silence itself takes up to half a `takeover_timeout` to measure. The misses with the default
 timeout were not traced. The profile `sleeping`, of seed 1601, needs eight idle cores and was not run.
 
-**Test.** `RestartedPublishers` failed before. tests/audit/test_restart_of_both_publishers.py has a fault of the third run that missed the limit.
+**Test.** `RestartedPublishers.ReadersAreLiveWithinASecondAtALongTakeoverTimeout` failed before, and `OneOfThemMakesReadersLiveWithinASecond` is expected to fail. tests/audit/test_restart_of_both_publishers.py has a fault of the third run that missed the limit.

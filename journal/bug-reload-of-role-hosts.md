@@ -27,4 +27,4 @@ That refusal did not reach the daemons, whose `has_reload_failed` stayed 0 (`too
 environment to refuse the same change, which the same test checks.
 
 `files2/role_change_is_refused_by_plain_hosts.py` showed that a plain host which skipped the reload of another plain host's removal refused that host's return with
-roles. It now accepts that (`test_plain_host_accepts_roles_of_a_host_whose_removal_it_did_not_reload`). Both scripts exit with 0 in 3 of 3 runs, and with `--control`.
+roles. It now accepts that (`test_plain_host_accepts_roles_of_a_host_whose_removal_it_did_not_reload`, which fails on release 0.3.0). Both scripts exit with 0 in 3 of 3 runs, and with `--control`.

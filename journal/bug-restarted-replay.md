@@ -15,7 +15,7 @@ a new run only if its own segment is new or was stopped cleanly, the stream does
 The first version also set that flag when it exited with an error (`publisher/failed_replay_counts_as_clean_stop.py`).
 
 **Test.** `ParallelSessions.RestartedReplayTakesNoQuoteBack`, which failed before, and `tests/python/test_replay_restart.py`. The script exits with 0 in 5 of 5
-runs, and once with `--control`.
+runs, and once with `--control`. On release 0.3.0, every case of that file that expects a resume fails, and those that expect a new run pass.
 
 **Cost.** After a crash, readers are stale until the input has been read up to that point again, which grows with the length of the run: a model-run test measured 2.9 s after 30 s at 2M updates/s.
 Loading a file hashes each update, which was not measured.
@@ -31,7 +31,11 @@ publisher asks every host for that if it has no table; an election asks them any
 
 **Test.** `test_crashed_publisher_resumes_its_run[pipe]` and `test_crashed_run_that_only_a_plain_host_has_is_resumed` failed before.
 
-**Cost.** The only publisher of a replay listens for 40 ms if it has no table. A host that does not answer in that time, or whose receiver has restarted since the crash, does not count.
+**Retest.** Independent model-run tests showed three more cases. A standby with an old segment ignored a host that was further in the same epoch (`publisher/replay_standby_behind_plain_host_goes_back.py`).
+A slow start used up the listening time, and a receiver's restart erased `kPublisherLostFlag` (`publisher/sole_replay_restarts_after_slow_start.py`). The publisher now counts its rounds of probes,
+and the segment keeps that flag. The tests are `test_standby_with_an_old_segment_resumes_where_a_plain_host_is` and `test_only_publisher_finds_the_run_of_a_plain_host`. Each form of the scripts exits with 0 in 2 of 2 runs.
+
+**Cost.** The only publisher of a replay listens for 40 ms if it has no table. A host that does not answer in that time does not count.
 
 ## Open: the resume takes longer with the length of the run
 

@@ -12,10 +12,19 @@ standby's older bid 100 is fresh.
 Independent model-run tests found these too. Each needs only one crash.
 
 **Fix.** `SourceTimeProgress` has one rule: a feed has reached the stream if it has had the stream's last event, or one with a higher source time than any of the stream's.
-A mark that the feed has not reached stays when the stream's source times fall, for whatever reason. Until then, a field is valid only if the stream has it valid, and not newer.
+A mark that the feed has not reached stays when the stream's source times fall, for whatever reason. Until then, a field is valid only if the stream has the same valid value, or a lower volume.
+
+**Retest.** The four scripts of these symptoms exit with 0 in 5 of 5 runs, and with `--control`. Independent model-run tests then found four more ways, in `publisher/`. Each test failed before its fix.
+
+| Script | Cause | Fix | Test |
+|---|---|---|---|
+| `stalled_standby_misses_mark.py` | After a stall, the last 64 records were heartbeats | A sample searches back to the previous one | `StandbyThatStalledDuringTheLastQuotesTakesNoneBack` |
+| `two_venue_clocks_let_standby_go_back.py` | An earlier event of a leading clock counted as a later one | Only a time above all of the last 2 to 4 s counts | `SecondClockTakesNoQuoteBack` |
+| `refresh_with_own_clock_goes_back.py` | A refresh's time made an old value newer | While the feed is behind, only the stream's own value is valid | `RefreshWithTheHandlersClockTakesNoQuoteBack` |
+| `repeated_last_event_lets_standby_go_back.py` | The last event had occurred earlier in that second | Up to seven other events of that time must match too | `RepeatedEventWithinASecondTakesNoQuoteBack` |
 
 **Limits.** Source times can restart, so the higher mark ends after 2 s of lower events. A standby that starts after the handler's restart knows only the new session. Equal source times count as
-reached after 1 s, or at once if they are 0.
+reached after 1 s, or at once if they are 0, which is [still open](bug-slow-standby-without-source-times.md).
 
 **Cost.** A standby that is behind loses the fields that the stream lacks. Each unsequenced standby has memory for one more table. One that has missed a wrong source time of the
 stream's last 2 s waits for that time, or for `furlong reset-feed`.

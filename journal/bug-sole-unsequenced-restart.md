@@ -8,7 +8,7 @@
 
 **Fix.** Both exemptions are deleted.
 
-**Test.** `SoleUnsequencedPublisher.RestartGivesNoPartialVolume`, with and without the publisher's own segment. No script on real processes exists.
+**Test.** `SoleUnsequencedPublisher.RestartGivesNoPartialVolume`, with and without the publisher's own segment. Both cases fail with `volume=0` when the exemptions are put back. No script on real processes exists.
 
 **Cost.** A handler that starts while a host has an earlier run's segment must state a status for each instrument, and trade summaries. Otherwise no price, or no volume,
 is fresh. Keeping the default status for a feed that has never stated one was rejected, because its first halt can fall into the downtime.

@@ -39,6 +39,7 @@ PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host
                {&host_.get_writer_socket(), &sender_thread_.get_socket()}, &host_.get_segment_file(),
                [this, options] { run_periodic_task(options.notifies_supervisor); }) {
   pin_thread(host.writer_cpu, "writer_cpu");
+  core_.start_listening(get_time_ns());
   while (core_.is_listening(get_time_ns())) {
     if (!poll()) std::this_thread::sleep_for(std::chrono::microseconds(100));
   }

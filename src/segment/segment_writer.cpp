@@ -28,7 +28,7 @@ void SegmentWriter::recover_state() noexcept {
 void SegmentWriter::stop() noexcept {
   if (!has_table_) return;
   flush_table();
-  set_flags(kStoppedFlag | (state_.flags & kInLossFlag));
+  set_flags(kStoppedFlag | (state_.flags & (kInLossFlag | kPublisherLostFlag)));
   flush_table();
 }
 

@@ -37,7 +37,7 @@ class Replay:
         if source == "pipe":
             os.mkfifo(feed_path)
             self.pipe_command = ["timeout", str(TIMEOUT_SECONDS), "cp", path, feed_path]
-        cluster.start_daemon("receiver", "gamma")
+        self.receiver = cluster.start_daemon("receiver", "gamma")
         self.server = cluster.start_daemon("recovery", "alpha")
         self.start_publisher()
         self.reader = furlong.Subscriber("demo", ["SYM0"], directory=cluster.directory / "gamma")
@@ -120,6 +120,44 @@ def test_crashed_run_that_only_a_plain_host_has_is_resumed(cluster, signal_numbe
         cluster.start_daemon(role, "alpha")
     replay.wait_for_volumes_of_next_epoch()
     assert replay.has_volume_decreased() == (signal_number == signal.SIGINT)
+
+
+@pytest.mark.parametrize("fault", ["receiver_restart", "slow_start"])
+def test_only_publisher_finds_the_run_of_a_plain_host(cluster, fault):
+    cluster.remove_standby()
+    replay = Replay(cluster)
+    replay.server.kill()
+    replay.stop_publisher(signal.SIGKILL)
+    replay.server.wait(TIMEOUT_SECONDS)
+    (cluster.directory / "alpha" / "furlong-demo.segment").unlink()
+    replay.run_until(lambda: replay.reader.get_status() == furlong.Status.BLIND)
+    if fault == "receiver_restart":
+        replay.receiver.terminate()
+        replay.receiver.wait(TIMEOUT_SECONDS)
+        wait_for_output(cluster.start_daemon("receiver", "gamma"), "running")
+    else:  # Allocating the tables can take longer than the publisher listens.
+        cluster.edit_config("max_instruments = 4096", "max_instruments = 1048576")
+    for role in ("recovery", "publisher"):
+        cluster.start_daemon(role, "alpha")
+    replay.wait_for_volumes_of_next_epoch()
+    assert not replay.has_volume_decreased()
+
+
+def test_standby_with_an_old_segment_resumes_where_a_plain_host_is(cluster):
+    replay = Replay(cluster)
+    standby_daemons = [cluster.start_daemon(role, "beta") for role in ("recovery", "publisher")]
+    replay.run_until(lambda: cluster.get_counter("beta", "publisher", "is_standby_ready"))
+    for daemon in standby_daemons:
+        daemon.kill()
+        daemon.wait(TIMEOUT_SECONDS)
+    volume_count = len(replay.volumes)
+    replay.run_until(lambda: len(replay.volumes) >= volume_count + 400)
+    replay.server.kill()
+    replay.stop_publisher(signal.SIGKILL)
+    for role in ("recovery", "publisher"):
+        cluster.start_daemon(role, "beta")
+    replay.wait_for_volumes_of_next_epoch()
+    assert not replay.has_volume_decreased()
 
 
 # The publisher plays as fast as it can, and reading ahead is not several times faster than that.

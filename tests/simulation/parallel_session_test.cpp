@@ -4,6 +4,7 @@
 
 #include "furlong/subscriber.hpp"
 #include "simulation/failover_fixture.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -55,6 +56,8 @@ class ParallelSessions : public testing::Test {
     if (time_ns == second_trade_ns_) updates.push_back(make_trade(handler.instrument_id, source_time_ns, {1, 6000}));
     if (time_ns < quiet_start_ns_)
       updates.push_back(make_quote(handler.instrument_id, source_time_ns, {time_ns, time_ns + 1, 1, 1}));
+    if (has_repeated_status_)
+      updates.push_back(make_status(handler.instrument_id, source_time_ns, TradingStatus::kTrading));
     if (has_user_values_) {
       updates.push_back(
           {.instrument_id = handler.instrument_id, .kind = get_user_kind(0), .source_time_ns = source_time_ns});
@@ -93,7 +96,8 @@ class ParallelSessions : public testing::Test {
   }
 
   [[nodiscard]] std::int64_t get_source_time_error_ns(std::int64_t time_ns) const {
-    return time_ns == erroneous_time_ns_ ? source_time_error_ns_ : 0;
+    const bool is_erroneous = time_ns <= erroneous_time_ns_ && time_ns >= erroneous_time_ns_ - error_duration_ns_;
+    return is_erroneous ? source_time_error_ns_ : 0;
   }
 
   void crash_first_publisher() { hosts_[0]->crash_writer(1000 * kSecondNs); }
@@ -120,10 +124,12 @@ class ParallelSessions : public testing::Test {
   std::int64_t second_trade_ns_ = INT64_MAX;
   std::int64_t restatement_time_ns_ = INT64_MAX;
   std::int64_t erroneous_time_ns_ = INT64_MAX;  // The updates of this time have source_time_error_ns_.
+  std::int64_t error_duration_ns_ = 0;          // So have those of this duration before it.
   std::int64_t source_time_error_ns_ = 0;
   std::int64_t resolution_ns_ = 1;  // Of the source times.
   std::int64_t last_user_time_ns_ = 0;
   bool has_user_values_ = false;
+  bool has_repeated_status_ = false;
   bool has_source_times_ = true;
   bool has_status_ = true;
   bool is_replay_ = false;
@@ -338,6 +344,19 @@ TEST_F(ParallelSessionsWithAMissedQuote, SlowFeedTakesNoQuoteBackAfterTheTakeove
   EXPECT_EQ(subscriber_->get_fresh_quote({0}).value_or(Quote{}).bid_price, quiet_start_ns_ - kStepNs);
 }
 
+TEST_F(ParallelSessionsWithAMissedQuote, RefreshWithTheHandlersClockTakesNoQuoteBack) {
+  miss_last_quotes_and_crash();
+  Update refresh = make_quote(0, now_ns_, {890 * kMillisecondNs, 891 * kMillisecondNs, 1, 1});
+  refresh.flags |= kRefreshFlag;
+  hosts_[1]->publish(FeedBatch{
+      make_private_session(1), handlers_[1].next_sequence++, kNoFeedTime, hosts_[1]->read_time_ns(), {&refresh, 1}});
+  run_until(now_ns_ + 300 * kMillisecondNs);
+  EXPECT_EQ(subscriber_->get_status(), Status::kLive);
+  quiet_start_ns_ = INT64_MAX;
+  run_until(now_ns_ + 10 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
 TEST_F(ParallelSessionsWithAMissedQuote, FeedGapOfTheStreamKeepsNoOlderQuote) {
   quiet_start_ns_ = 900 * kMillisecondNs;
   run_until(quiet_start_ns_ - kMillisecondNs);
@@ -416,10 +435,45 @@ TEST_F(ParallelSessionsWithASlowFeed, EarlySourceTimeTakesNoQuoteBack) {
   EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
 }
 
+TEST_F(ParallelSessionsWithASlowFeed, SecondClockTakesNoQuoteBack) {
+  erroneous_time_ns_ = 1600 * kMillisecondNs;
+  error_duration_ns_ = 100 * kMillisecondNs;
+  source_time_error_ns_ = 5 * kSecondNs;
+  run_through_crash();
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessions, StandbyThatStalledDuringTheLastQuotesTakesNoneBack) {
+  quiet_start_ns_ = 500 * kMillisecondNs;
+  run_until(2 * kSecondNs);
+  hosts_[1]->writer_thread.paused_until_ns = 2120 * kMillisecondNs;
+  quiet_start_ns_ = 2010 * kMillisecondNs;
+  opening_times_ns_[1] = INT64_MAX;
+  run_until(2300 * kMillisecondNs);
+  crash_first_publisher();
+  run_until(2700 * kMillisecondNs);
+  opening_times_ns_[1] = INT64_MIN;
+  handlers_[1].delay_ns = now_ns_ - 2 * kSecondNs;
+  run_until(2750 * kMillisecondNs);
+  EXPECT_EQ(subscriber_->get_fresh_quote({0}).value_or(Quote{}).bid_price, quiet_start_ns_ - kStepNs);
+}
+
 TEST_F(ParallelSessionsWithASlowFeed, SourceTimesInSecondsTakeNoQuoteBack) {
   resolution_ns_ = kSecondNs;
   run_through_crash();
   EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessionsWithASlowFeed, RepeatedEventWithinASecondTakesNoQuoteBack) {
+  resolution_ns_ = kSecondNs;
+  has_repeated_status_ = true;
+  run_through_crash();
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessionsWithASlowFeed, WithoutSourceTimesTakesNoQuoteBack) {
+  has_source_times_ = false;
+  test_support::expect_failure("slow-standby-without-source-times", [&] { run_through_crash(); });
 }
 
 TEST_F(ParallelSessionsWithASlowFeed, TakesNoUserValueBack) {

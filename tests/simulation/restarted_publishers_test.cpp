@@ -1,4 +1,5 @@
 #include "simulation/failover_fixture.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -25,6 +26,16 @@ TEST_P(RestartedPublishers, ReadersAreLiveWithinASecondAtALongTakeoverTimeout) {
   }
   world_.run_for(restart_ns - world_.now_ns);
   EXPECT_LT(wait_until_live(get_successor(first_epoch_)), kSecondNs) << world_.log;
+}
+
+TEST_P(RestartedPublishers, OneOfThemMakesReadersLiveWithinASecond) {
+  world_.truth.allows_feed_gaps = true;
+  world_.hosts[kStandby]->crash_writer(kNeverNs);
+  world_.hosts[kPrimary]->crash_writer(world_.now_ns + 300 * kMillisecondNs);
+  if (GetParam()) world_.hosts[kPrimary]->wipe_segment();
+  world_.run_for(300 * kMillisecondNs);
+  test_support::expect_failure("recovery-deadline-misses",
+                               [&] { EXPECT_LT(wait_until_live(get_successor(first_epoch_)), kSecondNs); });
 }
 
 INSTANTIATE_TEST_SUITE_P(AreSegmentsWiped, RestartedPublishers, testing::Bool());

@@ -25,9 +25,11 @@ std::pair<std::int64_t, std::int64_t> ParallelSession::find_progress(std::int64_
 
 FeedPosition ParallelSession::get_stream_position() const noexcept {
   const StreamState& state = writer_.get_state();
-  const bool is_report_later =
-      reported_epoch_ > state.epoch &&
-      are_replays_of_one_input(standby_.get_feed_position().session_id, reported_position_.session_id);
+  const bool is_report_ahead = reported_epoch_ == state.epoch
+                                   ? is_earlier(state.get_feed_position(), reported_position_)
+                                   : reported_epoch_ > state.epoch;
+  const bool is_report_later = is_report_ahead && are_replays_of_one_input(standby_.get_feed_position().session_id,
+                                                                           reported_position_.session_id);
   return is_report_later ? reported_position_ : state.get_feed_position();
 }
 
@@ -105,7 +107,7 @@ bool ParallelSession::prepare_takeover(bool is_stream_silent, std::int64_t now_n
   visit_older_fields([&](std::uint32_t instrument_id, std::uint8_t fields) {
     standby_.apply_pending_updates().apply(std::array{make_invalidation(instrument_id, 0, fields)});
   });
-  progress_.is_behind() ? floor_.set_mark(progress_.get_stream_mark()) : forget_stream();
+  progress_.is_behind() ? floor_.set_mark(progress_.make_floor_mark()) : forget_stream();
   return true;
 }
 

@@ -60,7 +60,7 @@ class ParallelSession {
     floor_.clear();
     progress_.forget_stream();
   }
-  // The segment's, or that of a later epoch of its replay's input that its host has not entered.
+  // The segment's, or that of another host that is further in a run of its replay's input.
   [[nodiscard]] FeedPosition get_stream_position() const noexcept;
   [[nodiscard]] bool are_both_replays() const noexcept {
     return is_replay_session(standby_.get_feed_position().session_id & get_stream_position().session_id);

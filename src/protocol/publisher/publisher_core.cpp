@@ -23,6 +23,7 @@ constexpr std::uint64_t kComparisonBatchSize = 256;
 constexpr std::int64_t kMaintenanceIntervalNs = kMillisecondNs;
 // Within this time of a start, every host has noticed the end of the last run, and its server has reported twice.
 constexpr std::int64_t kPredecessorTimeoutNs = 40 * kMillisecondNs;
+constexpr std::uint32_t kProbeRoundCount = 5;  // Unlike a deadline, a count includes no time in which it did not run.
 constexpr std::int64_t kDeliveryMarginNs = 3 * kMillisecondNs;  // Of max_age, for the network and a heartbeat interval.
 
 }  // namespace
@@ -37,16 +38,19 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
       standby_(context.config, writer, options.first_sequence, options.is_feed_shared),
       parallel_session_(standby_, writer, options.is_new_run),
       admission_(context.config, clocks_, writer.get_state(), context.counters, *this, options.is_feed_shared),
-      start_ns_(now_ns),
+      is_replay_(options.is_replay),
       clock_shift_(context.config.clock_drift_ppm) {
   held_gaps_.reserve(kMaxHeldGapCount);
+  start_listening(now_ns);
+}
+
+void PublisherCore::start_listening(std::int64_t now_ns) noexcept {
+  const ClusterConfig& config = context_.config;
+  start_ns_ = now_ns;
   // Other hosts may still have a run that this host has lost. With several publishers, the election asks them.
-  if (is_sole_ && options.is_replay && !writer.has_table() && context.config.hosts.size() > 1) {
-    next_host_probe_ns_ = now_ns;
-    min_listening_end_ns_ = now_ns + kPredecessorTimeoutNs;
-  }
-  if (is_sole_ && std::ranges::count_if(context.config.hosts, &HostConfig::is_recovery) > 1) {
-    listening_end_ns_ = now_ns + get_election_timeout_ns(context.config);
+  if (is_sole_ && is_replay_ && !writer_.has_table() && config.hosts.size() > 1) probe_round_count_ = kProbeRoundCount;
+  if (is_sole_ && std::ranges::count_if(config.hosts, &HostConfig::is_recovery) > 1) {
+    listening_end_ns_ = now_ns + get_election_timeout_ns(config);
     min_listening_end_ns_ = now_ns + kPredecessorTimeoutNs;
   }
 }
@@ -331,7 +335,8 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
   if (role_ == Role::kFollowing) receiver_.poll(now_ns);
   enforce_stated_loss(now_ns);
   if (is_active()) return poll_active(admission_.get_times(), now_ns);
-  if (now_ns >= next_host_probe_ns_ && is_listening(now_ns)) {
+  if (probe_round_count_ != 0 && now_ns >= next_host_probe_ns_) {
+    --probe_round_count_;
     next_host_probe_ns_ = now_ns + kPredecessorTimeoutNs / 4;
     for (std::uint32_t host_index = 0; host_index < context_.config.hosts.size(); ++host_index) {
       if (host_index != context_.host_index) probe_host(host_index);

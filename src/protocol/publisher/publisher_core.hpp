@@ -57,8 +57,11 @@ class PublisherCore final : private FeedSink {
   // A sole publisher becomes active at its first feed message. Before that it asks the recovery servers for the last
   // epoch and its state: poll until this is false, before the first publish.
   [[nodiscard]] bool is_listening(std::int64_t now_ns) const noexcept {
-    return is_sole_ && (now_ns < min_listening_end_ns_ || (now_ns < listening_end_ns_ && !receiver_.is_synchronized()));
+    return is_sole_ && (probe_round_count_ != 0 || now_ns < min_listening_end_ns_ ||
+                        (now_ns < listening_end_ns_ && !receiver_.is_synchronized()));
   }
+  // The constructor calls it. Call it again before the first poll if allocations have taken time since now_ns was read.
+  void start_listening(std::int64_t now_ns) noexcept;
   // False for good once its host list has had another publisher, or one that it omits has proved to run.
   [[nodiscard]] bool is_sole() const noexcept { return is_sole_; }
   void on_hosts_changed(std::int64_t now_ns) noexcept;
@@ -161,10 +164,12 @@ class PublisherCore final : private FeedSink {
   StandbyReadiness readiness_ = StandbyReadiness::kNoStream;
   Epoch highest_epoch_ = writer_.get_state().epoch;  // At least that of the segment, and that of the receiver.
   std::uint64_t highest_reset_ms_ = writer_.get_state().times.reset_ms;
-  std::int64_t start_ns_;
+  bool is_replay_;
+  std::int64_t start_ns_ = kNoTimeNs;  // Of the listening.
   std::int64_t listening_end_ns_ = kNoTimeNs;
   std::int64_t min_listening_end_ns_ = kNoTimeNs;  // Even if it has the stream earlier.
-  std::int64_t next_host_probe_ns_ = kMaxTimeNs;   // While it listens for a replay's position.
+  std::int64_t next_host_probe_ns_ = kNoTimeNs;
+  std::uint32_t probe_round_count_ = 0;  // Remaining, while it listens for a replay's position.
   std::int64_t handover_start_ns_ = kNoTimeNs;
   std::int64_t handover_end_ns_ = kNoTimeNs;
   std::int64_t gap_hold_start_ns_ = kNoTimeNs;

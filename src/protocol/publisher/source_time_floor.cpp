@@ -22,15 +22,19 @@ std::uint8_t SourceTimeFloor::find_older_fields(const StateTable& own_table, std
   if (stream_id == SymbolDirectory::kNoId) return static_cast<std::uint8_t>(is_behind ? own_fields : 0);
 
   const InstrumentState& entry = stream_table_->get_entries()[stream_id];
+  // A value of a feed that is behind can have a higher time only from a refresh, which proves nothing.
+  const auto may_be_older = [&](std::int64_t own_ns, std::int64_t stream_ns) {
+    return is_behind || own_ns <= stream_ns;
+  };
   unsigned fields = own.volume < entry.volume ? kVolumeValid : 0U;
-  if (own.quote != entry.quote && own.quote_time_ns <= entry.quote_time_ns) fields |= kQuoteValid;
-  if (own.last_trade != entry.last_trade && own.trade_time_ns <= entry.trade_time_ns) fields |= kTradeValid;
-  if (own.status != entry.status && !has_new_status) fields |= kStatusValid;
+  if (own.quote != entry.quote && may_be_older(own.quote_time_ns, entry.quote_time_ns)) fields |= kQuoteValid;
+  if (own.last_trade != entry.last_trade && may_be_older(own.trade_time_ns, entry.trade_time_ns)) fields |= kTradeValid;
+  if (own.status != entry.status && (is_behind || !has_new_status)) fields |= kStatusValid;
   if (is_behind && (own.user_kinds & ~entry.user_kinds) != 0) fields |= kUserValuesValid;
   detail::visit_user_kinds(entry.user_kinds & own.user_kinds, [&](std::uint32_t kind_index) {
     const UserValue value = stream_table_->get_user_values().get_value(stream_id, kind_index);
     const UserValue own_value = own_table.get_user_values().get_value(own_id, kind_index);
-    if (own_value.payload != value.payload && own_value.source_time_ns <= value.source_time_ns)
+    if (own_value.payload != value.payload && may_be_older(own_value.source_time_ns, value.source_time_ns))
       fields |= kUserValuesValid;
   });
   // Before a feed gap or a restart, the stream may have had any value in a field that it now lacks.
@@ -55,10 +59,10 @@ bool SourceTimeFloor::admit_updates(std::span<const Update> updates, SegmentWrit
       continue;
     }
     const std::int64_t time_ns = update.source_time_ns;
-    if (time_ns <= mark_.max_time_ns && (has_new_symbol || changes_stream(update, symbol))) return false;
     // A handler may give a refresh the time of its own clock.
-    if (time_ns > mark_.max_time_ns ? is_market_event(update)
-                                    : time_ns == mark_.max_time_ns && mark_.is_last_event(update)) {
+    const bool is_newer = time_ns > mark_.max_time_ns && is_market_event(update);
+    if (!is_newer && (has_new_symbol || changes_stream(update, symbol))) return false;
+    if (is_newer || (time_ns == mark_.max_time_ns && mark_.tied_count == 0 && mark_.is_last_event(update))) {
       clear();
       break;
     }

@@ -5,7 +5,6 @@
 namespace furlong {
 namespace {
 
-// Between two samples, a quiet market adds fewer heartbeats than this.
 constexpr std::uint64_t kSampleCount = 64;
 // A mark that has lasted this long is searched for in more of the feed: in at least kMinSearchCount updates, and as far
 // back as kSearchDurationNs before the stream had it.
@@ -25,7 +24,12 @@ std::optional<SourceTimeMark> find_mark(std::uint64_t count, GetUpdate get_updat
   for (std::uint64_t age = 1; age <= std::min(kSampleCount, count); ++age) {
     const std::optional<Update> update = get_update(age);
     if (!update || !is_market_event(*update)) continue;
-    if (!mark.last_event) mark.last_event = update;
+    if (!mark.last_event) {
+      mark.last_event = update;
+    } else if (update->source_time_ns == mark.last_event->source_time_ns && !mark.is_last_event(*update) &&
+               mark.tied_count != mark.tied_events.size()) {
+      mark.tied_events[mark.tied_count++] = *update;
+    }
     mark.max_time_ns = std::max(mark.max_time_ns, update->source_time_ns);
   }
   return mark.last_event ? std::optional(mark) : std::nullopt;
@@ -34,6 +38,10 @@ std::optional<SourceTimeMark> find_mark(std::uint64_t count, GetUpdate get_updat
 bool has_same_last_event(const SourceTimeMark& mark, const SourceTimeMark& other) noexcept {
   return mark.last_event && other.last_event && mark.last_event->instrument_id == other.last_event->instrument_id &&
          mark.is_last_event(*other.last_event);
+}
+
+bool has_same_tied_event(const SourceTimeMark& mark, const SourceTimeMark& other) noexcept {
+  return mark.tied_count == 0 || is_same_event(mark.tied_events[0], other.tied_events[0]);
 }
 
 std::int64_t get_last_time_ns(const SourceTimeMark& mark) noexcept {
@@ -65,7 +73,31 @@ void SourceTimeProgress::set_stream_mark(const SourceTimeMark& mark, std::int64_
     stream_.earlier = previous;
     stream_.first_lower_event_ns.reset();
   }
-  stream_.peak_time_ns = std::max(stream_.peak_time_ns, mark.max_time_ns);
+  if (!mark.last_event) return;
+  auto& [peak_ns, previous_peak_ns] = stream_.peak_times_ns;
+  if (now_ns - stream_.period_start_ns > kEarlierMarkTimeoutNs) {
+    previous_peak_ns = std::exchange(peak_ns, kNoTimeNs);
+    stream_.period_start_ns = now_ns;
+  }
+  peak_ns = std::max(peak_ns, mark.max_time_ns);
+}
+
+std::optional<SourceTimeMark> SourceTimeProgress::read_ring_mark() noexcept {
+  const StreamState& state = writer_.get_state();
+  const std::uint64_t begin =
+      std::max(std::exchange(stream_.sampled_ring_position, state.ring_position), state.install_ring_position);
+  const auto read_update = [&](std::uint64_t position) {
+    Record record;
+    return writer_.read_record(position, record) ? std::optional(record.update) : std::nullopt;
+  };
+  // After a stall of this process, any number of heartbeats and refreshes can follow the last event.
+  for (std::uint64_t end = state.ring_position; end > begin; --end) {
+    const std::optional<Update> update = read_update(end - 1);
+    if (!update) return read_table_mark();
+    if (is_market_event(*update))
+      return find_mark(end - state.install_ring_position, [&](std::uint64_t age) { return read_update(end - age); });
+  }
+  return std::nullopt;
 }
 
 void SourceTimeProgress::sample_stream(std::int64_t now_ns) noexcept {
@@ -74,13 +106,8 @@ void SourceTimeProgress::sample_stream(std::int64_t now_ns) noexcept {
     set_stream_mark(read_table_mark(), now_ns);
     stream_.first_lower_event_ns.reset();
   }
-  const auto get_update = [&](std::uint64_t age) {
-    Record record;
-    return writer_.read_record(state.ring_position - age, record) ? std::optional(record.update) : std::nullopt;
-  };
-  const std::optional<SourceTimeMark> mark = find_mark(state.ring_position - state.install_ring_position, get_update);
-  const SourceTimeMark& latest = stream_.latest.mark;
-  if (!mark || (has_same_last_event(*mark, latest) && mark->max_time_ns <= latest.max_time_ns)) return;
+  const std::optional<SourceTimeMark> mark = read_ring_mark();
+  if (!mark) return;
   set_stream_mark(*mark, now_ns);
   stream_.first_lower_event_ns = stream_.first_lower_event_ns.value_or(now_ns);
   if (now_ns - *stream_.first_lower_event_ns > kEarlierMarkTimeoutNs) stream_.earlier = {};
@@ -90,7 +117,7 @@ void SourceTimeProgress::sample_feed(std::int64_t now_ns) noexcept {
   const Range indexes = feed_.get_indexes();
   const auto get_update = [&](std::uint64_t age) { return std::optional(feed_.get_entry(indexes.end - age).update); };
   const std::optional<SourceTimeMark> mark = find_mark(indexes.get_size(), get_update);
-  if (mark && !has_same_last_event(*mark, own_mark_)) {
+  if (mark && (!has_same_last_event(*mark, own_mark_) || !has_same_tied_event(*mark, own_mark_))) {
     own_event_arrival_ns_ = feed_.get_entry(indexes.end - 1).origin_time_ns;
     if (get_last_time_ns(*mark) != get_last_time_ns(own_mark_)) own_time_arrival_ns_ = own_event_arrival_ns_;
     own_mark_ = *mark;
@@ -103,10 +130,10 @@ void SourceTimeProgress::sample_feed(std::int64_t now_ns) noexcept {
 void SourceTimeProgress::update_target(Target& target, std::int64_t now_ns) const noexcept {
   const SourceTimeMark& mark = target.mark;
   const std::int64_t own_time_ns = get_last_time_ns(own_mark_);
-  // An event that the stream had before its mark proves nothing, however high its source time is.
+  // Venues' clocks differ, so the stream may have had an event with a higher source time before its mark.
   target.is_reached = own_time_ns == mark.max_time_ns
                           ? own_time_ns == 0 || now_ns - own_time_arrival_ns_ > kMaxResolutionNs
-                          : own_time_ns > mark.max_time_ns && own_time_ns != stream_.peak_time_ns;
+                          : own_time_ns > get_peak_time_ns();
   const Range indexes = feed_.get_indexes();
   const bool is_search_due = now_ns - target.sample_ns >= kSearchDelayNs;
   const std::uint64_t count = std::min(
@@ -118,7 +145,10 @@ void SourceTimeProgress::update_target(Target& target, std::int64_t now_ns) cons
     if (entry.update.kind == UpdateKind::kDefinition) continue;
     target.has_max_time |= entry.update.source_time_ns == mark.max_time_ns;
     target.has_last_event |= mark.is_last_event(entry.update);
-    target.is_reached = target.has_max_time && target.has_last_event;
+    for (std::size_t index = 0; index < mark.tied_count; ++index)
+      target.found_tied_events |= (is_same_event(entry.update, mark.tied_events[index]) ? 1U : 0U) << index;
+    target.is_reached =
+        target.has_max_time && target.has_last_event && target.found_tied_events + 1 == 1U << mark.tied_count;
   }
 }
 

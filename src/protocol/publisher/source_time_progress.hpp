@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <tuple>
@@ -17,16 +19,22 @@ namespace furlong {
          (update.flags & kRefreshFlag) == 0;
 }
 
+// Instrument ids do not count, since each handler has its own.
+[[nodiscard]] inline bool is_same_event(const Update& update, const Update& other) noexcept {
+  return update.source_time_ns == other.source_time_ns && update.kind == other.kind &&
+         update.payload_words == other.payload_words;
+}
+
 // A position in a feed without sequences. Source times alone are not one: they can be equal, late or ahead.
 struct SourceTimeMark {
   std::int64_t max_time_ns = kNoTimeNs;  // Of the last few market events.
   std::optional<Update> last_event;      // Empty if only a table is known.
+  // Some of the events before it that have its source time. With coarse times, one event can equal an earlier one.
+  std::array<Update, 7> tied_events{};
+  std::size_t tied_count = 0;
 
-  // Instrument ids do not count, since each handler has its own.
   [[nodiscard]] bool is_last_event(const Update& update) const noexcept {
-    return last_event ? update.source_time_ns == last_event->source_time_ns && update.kind == last_event->kind &&
-                            update.payload_words == last_event->payload_words
-                      : update.source_time_ns == max_time_ns;
+    return last_event ? is_same_event(update, *last_event) : update.source_time_ns == max_time_ns;
   }
 };
 
@@ -36,7 +44,7 @@ class SourceTimeProgress {
  public:
   SourceTimeProgress(const RetainedFeed& feed, SegmentWriter& writer) noexcept : feed_(feed), writer_(writer) {}
 
-  // Call both about once a millisecond. A sample of the stream reads only its last few updates.
+  // Call both about once a millisecond. A sample of the stream reads only its last few market events.
   void sample_stream(std::int64_t now_ns) noexcept;
   void sample_feed(std::int64_t now_ns) noexcept;
   void forget_stream() noexcept { stream_ = {}; }
@@ -47,6 +55,15 @@ class SourceTimeProgress {
   [[nodiscard]] const SourceTimeMark& get_stream_mark() const noexcept {
     const auto& [latest, earlier] = std::tie(stream_.latest, stream_.earlier);
     return !earlier.is_reached && earlier.mark.max_time_ns > latest.mark.max_time_ns ? earlier.mark : latest.mark;
+  }
+  // Only an event with a higher source time is known to follow all of the stream's.
+  [[nodiscard]] std::int64_t get_peak_time_ns() const noexcept {
+    return std::max(get_stream_mark().max_time_ns, std::ranges::max(stream_.peak_times_ns));
+  }
+  [[nodiscard]] SourceTimeMark make_floor_mark() const noexcept {
+    SourceTimeMark mark = stream_.latest.mark;
+    mark.max_time_ns = get_peak_time_ns();
+    return mark;
   }
   [[nodiscard]] std::int64_t get_own_time_ns() const noexcept {
     return std::max(own_mark_.max_time_ns, stream_.latest.is_reached ? stream_.latest.mark.max_time_ns : kNoTimeNs);
@@ -62,11 +79,15 @@ class SourceTimeProgress {
     bool is_reached = true;
     bool has_max_time = false;
     bool has_last_event = false;
+    unsigned found_tied_events = 0;        // A bit for each.
     std::uint64_t searched_end_index = 0;  // In the retained feed.
   };
   struct Stream {
     Target latest;
-    std::int64_t peak_time_ns = kNoTimeNs;               // The highest source time of any mark.
+    // The highest source times of the events since period_start_ns, and of those in the period before it.
+    std::array<std::int64_t, 2> peak_times_ns{kNoTimeNs, kNoTimeNs};
+    std::int64_t period_start_ns = kNoTimeNs;
+    std::uint64_t sampled_ring_position = 0;
     std::optional<std::uint64_t> install_ring_position;  // Of the table that `latest` belongs to.
     // A late trade, or the old values after a restart or a feed gap, lower the mark. This is the higher one before
     // that, until the feed reaches it, or the stream has had lower events for some time since first_lower_event_ns.
@@ -75,6 +96,8 @@ class SourceTimeProgress {
   };
 
   [[nodiscard]] SourceTimeMark read_table_mark() noexcept;
+  // Of the records since the last sample. Empty if they have no market event.
+  [[nodiscard]] std::optional<SourceTimeMark> read_ring_mark() noexcept;
   void set_stream_mark(const SourceTimeMark& mark, std::int64_t now_ns) noexcept;
   void update_target(Target& target, std::int64_t now_ns) const noexcept;
 

@@ -7,9 +7,8 @@
 
 namespace furlong {
 
-// Bits of StreamState::flags, unless the publisher has announced a clean stop.
-inline constexpr std::uint64_t kPublisherHeardFlag = 32;   // Its live datagrams arrive, if only repeated heartbeats.
-inline constexpr std::uint64_t kPublisherLostFlag = 2048;  // They have stopped.
+// A bit of StreamState::flags: live datagrams arrive, if only repeated heartbeats, and announce no clean stop.
+inline constexpr std::uint64_t kPublisherHeardFlag = 32;
 
 // Tracks the arrival of live data, and derives the flags that tell a stale reader why it has stopped.
 class LiveMonitor {
