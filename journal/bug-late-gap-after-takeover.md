@@ -6,19 +6,31 @@
 
 **Cause.** It needs about 930 ms to replay that backlog, and gave up after being behind for 200 ms, although it was gaining and had not caused the lag.
 
-**Fix.** `LatenessPolicy` notes how old a backlog already was when the reader last had none, and replays while its age keeps below a line that reaches 0.
-If the epoch has changed since the reader was last fresh, the line ends after 19 times that age, which a reader needs that is 95% busy. For any other backlog it ends
-after three times that age, and after at most 980 ms. A reader that is too slow for its line falls back to the earlier rules. A program that sets `max_lag_ns` keeps its limit.
+**Fix.** `LatenessPolicy` notes how old a backlog already was when the reader last had none, and replays while its age keeps below a line that reaches 0 after three times that age.
+Unless the epoch has changed since the reader was last fresh, the line also ends after 980 ms, so that a host's own outage ends within P4's second. A reader that is too slow for its line
+falls back to the earlier rules. A program that sets `max_lag_ns` keeps its limit.
 
-The first fix had the shorter line for takeovers too, so that the reader was live within 1 s. The script's reader is at that bound, and passed in only 1 of 7 runs.
-P8 has no such limit, and the second of P4 starts at a gap. The longer line is not used after a host's own outage, where no promise forbids the snapshot that ends it sooner.
+**Tried and undone.** A factor of 19 for takeovers kept every update for a reader that is 90% busy, which was then live 4 s after the crash instead of 0.5 s. It made saturated hosts blind.
+With 22 hosts of 20 readers on 14 CPUs of a busy machine, and the faults and rates of `full-scale`, two runs each:
 
-**Cost.** Such a reader cannot both deliver every update and be live within 500 ms of the crash. It now keeps the updates, and is stale and then blind until it has caught up: after an
-outage of 400 ms for 1.3 s if it is 70% busy, and for 8 s at 95%.
+| Rule for a takeover | Failover, s | Blind reader-seconds |
+|---|---|---|
+| A factor of 19 | 2.5, 3.4 | 27, 179 |
+| A factor of 3, and 980 ms | 0.6, 0.8 | 7, 16 |
 
-**Tests.** `LongTakeoverBacklog.CostsABusyReaderNoGap` and `IsReplayedForOverASecondWithoutAnOldFreshPrice`. The latter replaces a test that required the gap for the same reader.
-`BecomesASnapshotIfTheReaderOnlyKeepsPace` and `LongOutageBacklog.OfTheHostsLink*` show the bounds. The script exits with 0 in 5 of 5 runs at a load average of 56, and with `--control`.
-At a load of 98, with two clusters on its four CPUs, 4 of 5 runs passed. Its callback sleeps, so each wait for a CPU adds to it.
+The present rule, a factor of 3 without the 980 ms, was not measured there.
 
-**Open.** A reader cannot tell the restart of its host's receiver from an outage of the link, so it has the shorter line there.
-`LongOutageBacklog.OfARestartedReceiverCostsABusyReaderNoGap` is expected to fail.
+**Cost.** A busy reader cannot both deliver every update and be live within 500 ms of the crash. Up to about 70% busy it keeps the updates, and is stale and then blind until it has caught up:
+for 1.3 s after an outage of 400 ms.
+
+**Tests.** `LongTakeoverBacklog.CostsABusyReaderNoGap` and `VeryLongTakeoverBacklog.*`. The `BecomesASnapshot*` tests show the bounds.
+The script exits with 0 in 5 of 5 runs at a load average of 21, and with `--control`. Its reader is near the bound, and its callback sleeps, so each wait for a CPU adds to it: on a busier machine,
+with the 980 ms, it passed 1 of 7 runs.
+
+**Open.** These are expected to fail:
+
+| Test | What happens |
+|---|---|
+| `LongTakeoverBacklog.CostsAVeryBusyReaderNoGap` | A reader that is over about 70% busy gets a `late` gap; 73% did |
+| `LongTakeoverBacklog.LeavesABusyReaderLiveWithinHalfASecond` | One that is 70% busy misses P5's 500 ms |
+| `LongOutageBacklog.OfARestartedReceiverCostsABusyReaderNoGap` | A reader cannot tell its receiver's restart from an outage of the link, so the 980 ms apply |

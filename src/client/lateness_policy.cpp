@@ -12,12 +12,11 @@ constexpr std::int64_t kEntryCopyNs = 50;
 constexpr std::int64_t kMinMaxLagNs = 50 * kMillisecondNs;
 constexpr std::int64_t kMaxStaleReplayNs = 200 * kMillisecondNs;
 constexpr std::int64_t kMaxPauseNs = 500 * kMillisecondNs;  // Its replay ends well within the blind deadline.
-// For updates that were old when they reached the host. A subscriber that is 75% busy needs three times their age, and
-// a snapshot still fits within the second that a recovery may take.
+// For updates that were old when they reached the host. A subscriber that is 70% busy needs 2.3 times their age.
 constexpr std::int64_t kReplayTimePerAge = 3;
+// A snapshot then still fits within the second that a recovery may take. A takeover must cost no update, so its backlog
+// has no such limit.
 constexpr std::int64_t kMaxScheduledReplayNs = 980 * kMillisecondNs;
-// A takeover must cost no update, so its backlog has no such limit. A subscriber that is 95% busy needs this factor.
-constexpr std::int64_t kTakeoverReplayTimePerAge = 19;
 constexpr std::int64_t kLagChecksPerMaxLag = 256;
 // A backlog this short is replayed however old it is, unless the replay itself takes max_lag_ns.
 constexpr std::uint64_t kShortBacklog = 8192;
@@ -62,9 +61,8 @@ bool LatenessPolicy::check_schedule(const BatchReader& reader, std::int64_t now_
   const std::int64_t age_ns = std::clamp<std::int64_t>(get_age_ns(state, now_ns), 0, kMaxAgeLimitNs);
   if (!schedule_) schedule_ = {now_ns, age_ns, std::max<std::int64_t>(age_ns - (now_ns - caught_up_ns_), 0)};
   const auto& [start_ns, start_age_ns, arrival_age_ns] = *schedule_;
-  const std::int64_t end_ns = state.epoch != fresh_epoch_ ? start_ns + kTakeoverReplayTimePerAge * arrival_age_ns
-                                                          : std::min(start_ns + kReplayTimePerAge * arrival_age_ns,
-                                                                     replay_since_ns_ + kMaxScheduledReplayNs);
+  std::int64_t end_ns = start_ns + kReplayTimePerAge * arrival_age_ns;
+  if (state.epoch == fresh_epoch_) end_ns = std::min(end_ns, replay_since_ns_ + kMaxScheduledReplayNs);
   if (now_ns >= end_ns) return false;
   const double remaining_share = static_cast<double>(end_ns - now_ns) / static_cast<double>(end_ns - start_ns);
   return static_cast<double>(age_ns - max_age_ns_) <= remaining_share * static_cast<double>(start_age_ns);

@@ -1,3 +1,5 @@
+#include <utility>
+
 #include "simulation/scripted_cluster_fixture.hpp"
 #include "support/expected_failure.hpp"
 
@@ -35,15 +37,17 @@ TEST_F(LongTakeoverBacklog, CostsABusyReaderNoGap) {
   EXPECT_EQ(reader_.gap_count, 0U);
 }
 
-// The reader is 90% busy, and needs 3.6 s.
-TEST_F(LongTakeoverBacklog, IsReplayedForOverASecondWithoutAnOldFreshPrice) {
+using VeryLongTakeoverBacklog = TakeoverBacklog<450 * kMillisecondNs>;
+
+// The reader is 70% busy, and needs 1.05 s.
+TEST_F(VeryLongTakeoverBacklog, IsReplayedForOverASecondWithoutAnOldFreshPrice) {
   open_session();
-  reader_.callback_duration_ns = 900 * kMicrosecondNs;
+  reader_.callback_duration_ns = 700 * kMicrosecondNs;
   std::int64_t delivered_price = 100;
   reader_.observe_update = [&](const Update& update, const Delivery& /*delivery*/) {
-    EXPECT_EQ(update.quote.bid_price, ++delivered_price);
+    EXPECT_EQ(update.quote.bid_price, std::exchange(delivered_price, update.quote.bid_price) + 1);
   };
-  for (std::int64_t price = 101; price <= 5000; ++price) {
+  for (std::int64_t price = 101; price <= 2500; ++price) {
     if (price == 500) crash_host(kPrimary);
     send_updates_for(kMillisecondNs, make_bid(price));
     if (const std::int64_t bid = get_fresh_bid(); bid != 0) {
@@ -52,6 +56,37 @@ TEST_F(LongTakeoverBacklog, IsReplayedForOverASecondWithoutAnOldFreshPrice) {
   }
   EXPECT_NE(get_fresh_bid(), 0);
   EXPECT_EQ(reader_.gap_count, 0U);
+}
+
+TEST_F(LongTakeoverBacklog, LeavesABusyReaderLiveWithinHalfASecond) {
+  open_session();
+  reader_.callback_duration_ns = 700 * kMicrosecondNs;
+  send_updates_for(500 * kMillisecondNs, make_bid(101));
+  const std::int64_t crash_ns = now_ns_;
+  crash_host(kPrimary);
+  while (get_fresh_bid() != 102 && now_ns_ - crash_ns < 2 * kSecondNs) send_updates_for(kMillisecondNs, make_bid(102));
+  ASSERT_EQ(get_fresh_bid(), 102);
+  test_support::expect_failure("late-gap-after-takeover", [&] { EXPECT_LE(now_ns_ - crash_ns, 500 * kMillisecondNs); });
+}
+
+TEST_F(LongTakeoverBacklog, BecomesASnapshotIfItsReplayWouldTakeOverThreeTimesItsAge) {
+  open_session();
+  reader_.callback_duration_ns = 900 * kMicrosecondNs;
+  send_updates_for(500 * kMillisecondNs, make_bid(101));
+  crash_host(kPrimary);
+  send_updates_for(700 * kMillisecondNs, make_bid(102));
+  EXPECT_EQ(get_fresh_bid(), 102);
+  EXPECT_EQ(reader_.gap_count, 1U);
+}
+
+TEST_F(LongTakeoverBacklog, CostsAVeryBusyReaderNoGap) {
+  open_session();
+  reader_.callback_duration_ns = 900 * kMicrosecondNs;
+  send_updates_for(500 * kMillisecondNs, make_bid(101));
+  crash_host(kPrimary);
+  send_updates_for(5 * kSecondNs, make_bid(102));
+  ASSERT_EQ(get_fresh_bid(), 102);
+  test_support::expect_failure("late-gap-after-takeover", [&] { EXPECT_EQ(reader_.gap_count, 0U); });
 }
 
 TEST_F(LongTakeoverBacklog, BecomesASnapshotIfTheReaderOnlyKeepsPace) {
