@@ -166,3 +166,14 @@ a recovered feed stale after enough drift. The product prefers availability ther
 
 **[Two reset commands](bug-two-reset-commands.md).** It holds. After the reset, a step back and a late line give the same input and need opposite results. 0.3.0 needed one
 command only because its P6 excused the late line, so the second command is the cost of that fix.
+
+### After the repairs
+
+The changes up to 403f92a were checked by reading. No other existing test became looser.
+
+| Row | State |
+|---|---|
+| `find_loss_index` | The earlier rule is back, and its three seeds are in `OpenSeedsKeepEveryPromise` (316e428) |
+| `LongTakeoverBacklog` | The earlier test is back with its workload and its 700 ms, as `BecomesASnapshotIfItsReplayWouldTakeOverThreeTimesItsAge` (403f92a). The product no longer replays that backlog, so `IsReplayedForOverASecondWithoutAnOldFreshPrice` has a reader that is 70% busy. The gap of the one that is 90% busy, and the 500 ms, are expected failures |
+| No source times; one returning publisher | Both are expected failures (3bc4011) |
+| Seeds 65718, 80797 and 91317 | They are in passing tests (316e428) |
