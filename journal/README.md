@@ -123,26 +123,32 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Changing `clock_drift_ppm` blinded readers](bug-changed-clock-drift.md)
 - [A snapshot of over 2^24 entries was malformed](bug-chunk-id-overflow.md)
 - [Messages overwrote files if the standard descriptors were closed](bug-closed-standard-descriptors.md)
+- [In a quiet market, a standby did not supply the state that the stream lacked](bug-complete-standby-in-quiet-market.md)
 - [A compressed empty part failed the whole read](bug-compressed-empty-part.md)
 - [`convert` replaced the second of two parts](bug-convert-replaces-part.md)
 - [A corrupt second line counted as healthy](bug-corrupt-repeat.md)
 - [`furlong up` restarted a daemon that crashed at each start](bug-crash-before-readiness.md)
 - [A crashed writer was reported as a silent feed](bug-crashed-writer-cause.md)
-- [Two handlers' losses void each other's restatements (open)](bug-crossed-losses.md)
+- [Two handlers' losses voided each other's restatements](bug-crossed-losses.md)
 - [A CSV with a long opening started in 1970](bug-csv-long-opening.md)
 - [A merge dropped the invalid fields of a `definition` row](bug-csv-merge-loses-definitions.md)
 - [A merge of overlapping CSV files rolled the state back](bug-csv-merge-rolls-back.md)
 - [A CSV's opening state replaced the values of another open file](bug-csv-opening-replaces-open-file.md)
+- [A CSV range did not know its start](bug-csv-range-start.md)
 - [A reader forgot its feed position with a damaged segment](bug-damage-hides-feed-position.md)
 - [The remedy for a damaged part extracted too little](bug-damaged-part-hint.md)
 - [A damaged segment was resumed, served and read](bug-damaged-segment.md)
 - [A range by date was ignored for `--fixed-records`](bug-date-range-without-dates.md)
+- [Consolidated DBN records were split by the venue of their trade](bug-dbn-consolidated-trades.md)
 - [Two continuous symbols of one contract lost records](bug-dbn-continuous-symbols.md)
 - [A venue's DBN levels stayed fresh under the plain symbol](bug-dbn-displaced-user-values.md)
+- [A capture of MBP-1 and TBBO still had wrong volumes, books and last trades](bug-dbn-doubled-events.md)
 - [A capture of MBP-1 and TBBO counted each trade twice](bug-dbn-doubled-trades.md)
+- [A DBN error record hid the records after it](bug-dbn-error-time.md)
 - [Skipped DBN records left an invented status valid](bug-dbn-invented-status.md)
 - [DBN records went to another publisher's symbol](bug-dbn-publisher-routing.md)
 - [A DBN snapshot record repeated a trade](bug-dbn-snapshot-trade.md)
+- [A venue's DBN status stayed fresh under its suffix](bug-dbn-suffixed-status.md)
 - [A lasting delay, or one after a quiet period, was fresh](bug-decayed-feed-delay.md)
 - [The default `takeover_timeout` caused takeovers without a fault](bug-default-takeover-timeout.md)
 - [Removals in a callback were judged by the last subscription](bug-deferred-removals.md)
@@ -151,10 +157,11 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [The documented conflating strategy kept its orders](bug-documented-conflating-strategy.md)
 - [A feed gap before the first message repeated the day's trades](bug-early-feed-gap-call.md)
 - [An early restatement dropped a message, or was dropped](bug-early-restatement.md)
-- [One source time that is ahead delays an unsequenced standby's takeover (open)](bug-early-source-time-blocks-takeover.md)
+- [One source time that is ahead delays an unsequenced standby's takeover](bug-early-source-time-blocks-takeover.md)
 - [An empty feed file delayed a replay by 53 years](bug-empty-feed-file.md)
 - [Messages without updates misled the election](bug-empty-messages.md)
 - [A backtest threw before it had delivered the intact updates](bug-error-before-intact-updates.md)
+- [`furlong events` gave one cause to a period that spans a recorder's restart](bug-events-across-recorder-restart.md)
 - [The example sender published truncated and old lines](bug-example-sender-input.md)
 - [A handover request expired unserved](bug-expired-handover-request.md)
 - [No takeover when only the active publisher's multicast failed](bug-failed-multicast.md)
@@ -172,6 +179,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Recovery from heavy loss collapsed on a busy machine](bug-heavy-loss-collapse.md)
 - [A held feed gap was dropped at an exit, and not served by one of two standbys](bug-held-gap-remainders.md)
 - [A new segment erased a reader's stale periods and totals](bug-history-of-replaced-segment.md)
+- [A host that was ahead by a restatement stayed blind in a quiet market](bug-host-ahead-in-quiet-market.md)
 - [A host that is ahead of the standby across a restatement gets a gap (partly open)](bug-host-ahead-of-restatement.md)
 - [Two idle connections blocked the metrics](bug-idle-metrics-connections.md)
 - [A backlog was taken for a step of the source's clock](bug-inferred-clock-step.md)
@@ -185,25 +193,30 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [`convert` dropped a last stale period without its message](bug-last-stale-period-unreported.md)
 - [A late first value of a CSV was accepted silently](bug-late-first-csv-value.md)
 - [A takeover's backlog gave a busy reader a `late` gap](bug-late-gap-after-takeover.md)
+- [A late report of a loss also invalidates the fields stated since (open)](bug-late-loss-report.md)
 - [Leaked subscribers exhausted the writer's descriptors](bug-leaked-subscribers.md)
 - [A blocked or closed log stopped senders and linked handlers](bug-library-log.md)
 - [The event history shortened an outage of over 255 s](bug-long-outage-in-history.md)
 - [A loss discarded the next session's restatement](bug-loss-discards-next-restatement.md)
 - [A loss or a reset in a quiet market blinded readers](bug-loss-in-quiet-market.md)
 - [A host kept a lossy relay in a quiet market](bug-lossy-relay.md)
+- [A takeover lost `reset-feed --clock` (partly open)](bug-lost-clock-reset.md)
 - [A loss of the active handler left the standby unready](bug-lost-update-makes-standby-differ.md)
 - [Critical alerts fired after the close](bug-market-close.md)
 - [A change of max_age discarded each segment](bug-max-age-change.md)
 - [A merge of 1,500 files failed](bug-merge-descriptor-limit.md)
 - [Updates between two feed gaps were discarded](bug-merged-feed-gaps.md)
 - [One misnumbered datagram blinded readers](bug-misnumbered-datagram.md)
-- [A host that misses several late messages delivers updates under a later epoch (open)](bug-missed-own-continuations.md)
+- [A host that missed several late messages delivered updates under a later epoch (partly open)](bug-missed-own-continuations.md)
 - [A host on a narrow link, or under a low budget, stayed blind](bug-narrow-link-snapshot.md)
+- [A preempted writer was made to compare its whole table](bug-needless-repair.md)
 - [A standby lost its proof of equal ids without a cause](bug-needless-unverified-standby.md)
-- [Heartbeats do not apply a restatement at the start of the next session (open)](bug-next-session-heartbeats.md)
+- [Heartbeats did not apply a restatement at the start of the next session](bug-next-session-heartbeats.md)
 - [A past reset made a new publisher refuse its first messages](bug-old-reset-refuses-opening.md)
 - [Simulation seeds that fail (open)](bug-open-simulation-seeds.md)
+- [Two misnumbered heartbeats became a jump in an empty session](bug-outlier-heartbeats-in-empty-session.md)
 - [A restart on an idle gigabit link cost a gap](bug-overrun-snapshot.md)
+- [`record --overwrite` kept parts that it cannot decompress](bug-overwrite-keeps-unreadable-parts.md)
 - [One CSV for each part hid the recorder's downtime](bug-part-csvs-hide-downtime.md)
 - [Part numbers started again at 1](bug-part-numbers-restart.md)
 - [A failed snapshot was visible, and a rename in a snapshot broke later additions](bug-partial-snapshot-visible.md)
@@ -212,11 +225,13 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [`poll_pending` left pending work](bug-poll-pending-stops-early.md)
 - [A failover of an unsequenced, file or generator feed gave wrong fresh values](bug-private-session-failover.md)
 - [Source times alone did not order private sessions](bug-private-session-order.md)
+- [Time, or a lead of the source's clock, hid a delay](bug-probed-feed-delay.md)
 - [Python aborted at exit in `repr`](bug-python-exit-in-repr.md)
 - [Python's `wait` ignored work](bug-python-wait-ignores-work.md)
 - [A failover in a quiet market needed two heartbeats](bug-quiet-market-failover.md)
 - [A range of overlapping recordings dropped one of them](bug-range-hides-overlap.md)
 - [A range of an unsorted input lacked rows](bug-range-of-unsorted-input.md)
+- [A reset does not reach a reader that attached with a clock in the future (open)](bug-reader-attached-in-the-future.md)
 - [A reader ignored the configured `feed.max_delay`](bug-reader-max-delay.md)
 - [A reader that never polled raised no alert](bug-reader-without-poll.md)
 - [`record --overwrite` kept old parts, and unlinked a running recording](bug-record-overwrite.md)
@@ -224,10 +239,12 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A slow disk was buffered for 5 s instead of 2M updates](bug-recorder-queue-of-empty-blocks.md)
 - [A stopped recorder dropped its backlog](bug-recorder-stop-drops-backlog.md)
 - [The recorder wrote its whole table for each rename](bug-recorder-table-for-each-rename.md)
-- [Open: misses of the recovery and failover deadlines in audits](bug-recovery-deadline-misses.md)
+- [Misses of the recovery and failover deadlines in audits](bug-recovery-deadline-misses.md)
 - [A refresh burst overflowed the send buffer](bug-refresh-burst.md)
 - [Symbol moves multiplied the refresh](bug-refresh-grows.md)
 - [The refresh cycle repeated the last trade](bug-refresh-repeats-trade.md)
+- [A failover during a repair cost a snapshot](bug-refusal-outlives-epoch.md)
+- [Two refusals of one server cost a gap](bug-refusals-in-flight.md)
 - [Two refusals named no remedy](bug-refusals-without-remedy.md)
 - [A refused first message was no feed gap](bug-refused-first-message.md)
 - [A reload after a logout stopped a supervised daemon](bug-reload-after-logout.md)
@@ -249,6 +266,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [The wrong restated updates were dropped](bug-restatement-filter.md)
 - [A standby's restatement undid a later stated loss](bug-restatement-undoes-loss.md)
 - [An instrument that was removed and added again got no snapshot](bug-resubscription.md)
+- [A poll after an exception did not report an expiry](bug-resumed-poll-omits-expiry.md)
 - [A size that `%g` had rounded was accepted](bug-rounded-csv-size.md)
 - [A second failure among three publishers lost updates](bug-second-publisher-failure.md)
 - [A step forward of the sender's clock hid its backlog](bug-sender-clock-step.md)
@@ -256,24 +274,31 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A sender put both lines on one interface](bug-sender-one-interface.md)
 - [A sender did not follow a recreated interface](bug-sender-recreated-interface.md)
 - [A restarted sender followed a step back](bug-sender-restart-clock.md)
+- [A sender's backlog at the start of its session was fresh](bug-session-start-backlog.md)
 - [A Python batch that was not fresh was lost silently](bug-skipped-python-batch.md)
 - [A slow line's heartbeats made the feed late](bug-slow-line-heartbeats.md)
 - [The refresh cycle was slow with few calls](bug-slow-refresh-cycle.md)
-- [A slow unsequenced standby takes a price back after the active handler restarted (open)](bug-slow-standby-after-restart.md)
+- [A slow unsequenced standby takes a price back after the active handler restarted](bug-slow-standby-after-restart.md)
+- [Without source times, a slow unsequenced standby takes prices back (open)](bug-slow-standby-without-source-times.md)
+- [A host repeated a snapshot that it could not continue](bug-snapshot-before-refused-hole.md)
 - [A snapshot inside a message made an identical standby differ](bug-snapshot-inside-message.md)
 - [Timestamp jitter at a snapshot start was a conflict](bug-snapshot-start-jitter.md)
 - [A snapshot never completed under a low byte budget](bug-snapshot-under-budget.md)
 - [A publisher that started as the only one could not run beside another](bug-sole-publisher-beside-another.md)
 - [The only publisher of an unsequenced feed restarted without a feed gap](bug-sole-unsequenced-restart.md)
 - [A correction of the source's clock blinds readers (open)](bug-source-clock-correction.md)
+- [With source-specific groups, a new publisher or recovery host needed restarts](bug-source-specific-reload.md)
+- [A step of the source's clock hid a lasting delay (partly open)](bug-source-step-during-delay.md)
 - [Sparse heartbeats caused a takeover although every host was fresh](bug-sparse-heartbeat-takeover.md)
 - [A CSV that was split inside one time lost rows](bug-split-csv.md)
-- [A stopped receiver makes the only publisher wait as a standby (open)](bug-stale-heard-flag.md)
+- [A stopped receiver made the only publisher wait as a standby](bug-stale-heard-flag.md)
 - [A stopped reader kept its host's writer from starting](bug-stalled-reader-blocks-writer.md)
 - [A stopped standby was reported as ready](bug-stalled-standby.md)
+- [A standby took its own probe reply for its recovery server](bug-standby-answers-for-its-server.md)
 - [A standby without its recovery server or its multicast was ready](bug-standby-cannot-serve-hosts.md)
 - [A standby stayed `feed_behind` after a session change](bug-standby-lag-across-sessions.md)
 - [A standby numbered updates in another publisher's epoch](bug-standby-mirror.md)
+- [A loss that a handler stated before its session's first message never reached the readers](bug-stated-loss-at-first-sequence.md)
 - [The first fix of stated losses was incomplete](bug-stated-loss-with-restatements.md)
 - [A loss that a handler stated never reached the readers](bug-stated-loss.md)
 - [New tools misread the counters of a 0.3.0 daemon](bug-statistics-format.md)
@@ -285,10 +310,13 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Each move of a symbol scanned the reader's table](bug-symbol-moves-scan-table.md)
 - [A standby that was one message ahead replaced a repaired stream](bug-tables-at-different-positions.md)
 - [`tail` printed an invalid volume as fresh](bug-tail-invalid-fields.md)
+- [A standby took over for fields that the stream already had](bug-takeover-on-old-comparison.md)
+- [An old feed mark passed for a reused session start](bug-trailing-feed-mark.md)
 - [A CSV that was cut inside its last number was read as valid](bug-truncated-csv.md)
 - [Truncating a segment ended its readers](bug-truncated-segment.md)
 - [A wrong session together with a clock step needs two commands (open)](bug-two-reset-commands.md)
 - [Datagrams are not authenticated (open)](bug-unauthenticated-datagrams.md)
+- [A standby with other ids continued the stream](bug-unchecked-ids.md)
 - [A snapshot hid a standby's differing update](bug-uncompared-update.md)
 - [The rule for unfollowed epochs ended too early, and reclaimed too much](bug-unfollowed-epoch-remainders.md)
 - [An epoch that no host followed displaced the healthy publisher](bug-unfollowed-epoch.md)
@@ -308,7 +336,9 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [`furlong up` blinded a host when another was removed](bug-up-reload-address.md)
 - [A reader's address space grew](bug-user-value-reallocation.md)
 - [The watchdog killed a receiver that installed millions of instruments](bug-watchdog-long-install.md)
+- [A host stayed blind for good after an overload](bug-window-passed-snapshot.md)
 - [A change of symbol left a reader with older prices stale](bug-withheld-live-after-symbol-change.md)
+- [The segment's checksums made saturated hosts blind (partly fixed)](bug-writer-cost.md)
 - [Checks that became lighter or looser](loosened-checks.md)
 - [Three tests that failed under load](intermittent-tests.md)
 - [What the fixes since 0.3.0 cost](cost-of-fixes.md)
