@@ -169,6 +169,27 @@ TEST_F(RepeatedLoss, OfTheStandbyInvalidatesTheActiveHandlersOpeningRestatement)
   EXPECT_EQ(get_fresh_bid(), 0);
 }
 
+TEST_F(RepeatedLoss, AtSequenceOneInvalidatesTheRestatementOfADisplacedPublisher) {
+  restate_values(kPrimary, make_opening(100));
+  restate_values(kPrimary, {make_other_definition(), make_other_quote()});  // So that it copies no table.
+  send_heartbeats_for(500 * kMillisecondNs);
+  ASSERT_EQ(get_fresh_bid(), 100);
+  drop_datagrams(1U << kPrimary, kAllHosts & ~(1U << kPrimary), 400 * kMillisecondNs);
+  drop_datagrams(kAllHosts & ~(1U << kPrimary), 1U << kPrimary, 400 * kMillisecondNs);
+  send_heartbeats_for(300 * kMillisecondNs);
+  hosts_[kStandby]->report_feed_loss();
+  restate_values(kStandby, make_opening(101));
+  send_heartbeats_for(600 * kMillisecondNs);
+  ASSERT_EQ(get_fresh_bid(), 101);
+  crash_host(kStandby);
+  send_heartbeats_for(kSecondNs);
+  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+  EXPECT_NE(get_fresh_bid(), 100);
+  restate_values(kPrimary, make_opening(102));
+  send_heartbeats_for(10 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_bid(), 102);
+}
+
 TEST_F(RepeatedLoss, ThatASlowerStandbySharesIsOneGap) {
   open_session();
   for (const std::int64_t bid_price : {101, 102}) {

@@ -153,10 +153,12 @@ void StandbyState::cancel_restatements_before_loss() noexcept {
 }
 
 void StandbyState::enforce_stated_loss() noexcept {
-  if (loss_.sequence != 0 && !is_private_session(get_feed_position().session_id)) cancel_restatements_before_loss();
+  const bool is_private = is_private_session(get_feed_position().session_id);
+  if (loss_.sequence != 0 && !is_private) cancel_restatements_before_loss();
   const std::uint64_t next_sequence = retained_.get_sequences().end;
   if (table_.get_position().complete_from >= loss_.sequence || next_sequence < loss_.sequence) return;
-  if (loss_.sequence != 1) return invalidate_table();
+  // In a sequenced session, a restatement can precede a loss at sequence 1.
+  if (loss_.sequence != 1 || !is_private) return invalidate_table();
   apply_pending_updates().invalidate_derived_fields(next_sequence);  // The loss precedes every update of the session.
 }
 
