@@ -171,7 +171,7 @@ TEST_F(RepeatedLoss, OfTheStandbyInvalidatesTheActiveHandlersOpeningRestatement)
 
 TEST_F(RepeatedLoss, AtSequenceOneInvalidatesTheRestatementOfADisplacedPublisher) {
   restate_values(kPrimary, make_opening(100));
-  restate_values(kPrimary, {make_other_definition(), make_other_quote()});  // So that it copies no table.
+  restate_values(kPrimary, {make_other_definition(), make_status(1, 1, TradingStatus::kTrading), make_other_quote()});
   send_heartbeats_for(500 * kMillisecondNs);
   ASSERT_EQ(get_fresh_bid(), 100);
   drop_datagrams(1U << kPrimary, kAllHosts & ~(1U << kPrimary), 400 * kMillisecondNs);
@@ -179,12 +179,16 @@ TEST_F(RepeatedLoss, AtSequenceOneInvalidatesTheRestatementOfADisplacedPublisher
   send_heartbeats_for(300 * kMillisecondNs);
   hosts_[kStandby]->report_feed_loss();
   restate_values(kStandby, make_opening(101));
-  send_heartbeats_for(600 * kMillisecondNs);
+  send_heartbeats_for(200 * kMillisecondNs);
+  ASSERT_TRUE(get_publisher(kStandby).is_active());
   ASSERT_EQ(get_fresh_bid(), 101);
   crash_host(kStandby);
   send_heartbeats_for(kSecondNs);
   ASSERT_EQ(subscriber_->get_status(), Status::kLive);
   EXPECT_NE(get_fresh_bid(), 100);
+  subscriber_->subscribe("BAC");
+  send_heartbeats_for(10 * kMillisecondNs);
+  EXPECT_FALSE(subscriber_->get_fresh_quote(InstrumentHandle{1}));
   restate_values(kPrimary, make_opening(102));
   send_heartbeats_for(10 * kMillisecondNs);
   EXPECT_EQ(get_fresh_bid(), 102);

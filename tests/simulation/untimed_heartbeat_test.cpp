@@ -44,6 +44,11 @@ TEST_F(LateUntimedHeartbeat, StandbyThatCannotReceiveDoesNotWinAtALateMessage) {
     publish_call(FeedHeartbeat{kWallOriginNs, next_sequence_, kNoFeedTime});
     hosts_[kStandby]->wall_offset_ms += 20;
     send_late_message({make_bid(101)});
+    ASSERT_GT(hosts_[kStandby]->get_active_epoch(), hosts_[kPrimary]->get_active_epoch());
+    // The standby's status then precedes the next poll.
+    hosts_[kPrimary]->writer_thread.paused_until_ns = now_ns_ + 2 * kMillisecondNs;
+    run_for(3 * kMillisecondNs);
+    ASSERT_TRUE(get_publisher(kPrimary).is_active()) << "count=" << count;
     send_updates_for(40 * kMillisecondNs, make_bid(102));
     ASSERT_TRUE(get_publisher(kPrimary).is_active()) << "count=" << count;
   }
