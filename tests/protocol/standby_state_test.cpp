@@ -53,6 +53,23 @@ TEST(StandbyState, KnowsTheIdsOfASnapshotThatContinuesAComparedEpoch) {
   }
 }
 
+TEST(StandbyState, LossAtSequenceOneInvalidatesARestatementFromBeforeAStepDown) {
+  const MemorySegment segment({.max_instruments = 4, .ring_slots = 64, .max_age_ns = kSecondNs});
+  SegmentWriter writer(segment.get_bytes());
+  StandbyState standby({.max_instruments = 4}, writer, 1, false);
+  standby.start_session({.position = {.session_id = 1, .next_sequence = 1}});
+  writer.install({.epoch = {1, 1}, .feed_session_id = 1}, {}, {}, 0);
+  for (Update update : {define_symbol(0, "IBM"), make_quote(0, 0, {100, 101, 1, 1})}) {
+    update.reserved = kRestatementStep;
+    writer.append_update(update, 0);
+  }
+  standby.restart_from_segment();
+  standby.raise_loss({1, 1});
+  standby.enforce_stated_loss();
+  const StateTable& table = standby.apply_pending_updates();
+  EXPECT_EQ(detail::get_valid_fields(table.get_entries()[0], table.get_position().feed_gap), 0);
+}
+
 TEST(StandbyState, CopiesNoDamagedEntry) {
   const MemorySegment segment({.max_instruments = 4, .ring_slots = 64, .max_age_ns = kSecondNs});
   SegmentWriter writer(segment.get_bytes());

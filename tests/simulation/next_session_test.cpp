@@ -70,6 +70,43 @@ TEST_F(NextSession, OfRestartedHandlersIsFreshBeforeItsFirstMessage) {
   expect_first_message_without_a_gap();
 }
 
+TEST_F(NextSession, GetsALossThatIsStatedAmongItsHeartbeats) {
+  restate_opening(kPrimary);
+  send_heartbeats_for(200 * kMillisecondNs);
+  hosts_[kPrimary]->report_feed_loss();
+  send_heartbeats_for(kSecondNs);
+  EXPECT_EQ(get_fresh_bid(), 0);
+  restate_opening(kPrimary);
+  send_heartbeats_for(kSecondNs);
+  EXPECT_EQ(get_fresh_bid(), 200);
+  EXPECT_FALSE(subscriber_->get_fresh_volume(InstrumentHandle{0}));
+}
+
+TEST_F(NextSession, OfRestartedHandlersWaitsForTheRestOfThePreviousOne) {
+  for (const std::uint32_t index : {kPrimary, kStandby}) hosts_[index]->crash_writer(now_ns_ + kMillisecondNs);
+  run_for(100 * kMillisecondNs);
+  for (const std::uint32_t index : {kPrimary, kStandby}) restate_opening(index);
+  run_for(kSecondNs);
+  for (const std::uint32_t index : {kPrimary, kStandby})
+    EXPECT_EQ(get_publisher(index).get_admission().get_position().session_id, 0U);
+  send_message(make_opening(101));
+  send_updates_for(kSecondNs, make_bid(102));
+  EXPECT_EQ(get_fresh_bid(), 102);
+}
+
+TEST_F(NextSession, OfARestartedHandlerGetsALossThatFollowsItsRestatement) {
+  crash_host(kStandby);
+  hosts_[kPrimary]->crash_writer(now_ns_ + kMillisecondNs);
+  run_for(100 * kMillisecondNs);
+  restate_opening(kPrimary);
+  hosts_[kPrimary]->report_feed_loss();
+  send_heartbeats_for(kSecondNs);
+  EXPECT_EQ(get_fresh_bid(), 0);
+  restate_opening(kPrimary);
+  send_heartbeats_for(kSecondNs);
+  EXPECT_EQ(get_fresh_bid(), 200);
+}
+
 TEST_F(NextSession, IsNotReplacedByALateMessageOfThePreviousOne) {
   restate_opening(kPrimary);
   send_heartbeats_for(kSecondNs);

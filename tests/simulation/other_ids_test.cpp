@@ -20,7 +20,7 @@ class RewoundStandby : public ScriptedClusterFixture {
   }
 
   // The standby's host gets the definitions in a snapshot, and its handler then rewinds behind the stream.
-  void rewind_standby(std::uint32_t ibm_id, std::uint32_t bac_id) {
+  void rewind_standby(std::uint32_t ibm_id, std::uint32_t bac_id, std::uint64_t missing_sequence = 0) {
     const std::vector common_updates{make_quote(kCommonId, 1, {300, 301, 1, 1})};
     hosts_[kStandby]->crash_writer(300 * kMillisecondNs);
     std::vector<std::int64_t> feed_times_ns;
@@ -30,6 +30,7 @@ class RewoundStandby : public ScriptedClusterFixture {
     }
     const std::vector listings = make_listings(ibm_id, bac_id);
     for (std::uint64_t sequence = 1; sequence != next_sequence_; ++sequence) {
+      if (sequence == missing_sequence) continue;
       hosts_[kStandby]->publish(FeedMessage{kWallOriginNs, sequence, feed_times_ns[sequence - 1],
                                             hosts_[kStandby]->read_time_ns(),
                                             sequence == 1 ? listings : common_updates});
@@ -58,6 +59,17 @@ TEST_F(RewoundStandby, WithIdsThatTheStreamLacksDoesNotContinueIt) {
   rewind_standby(3, 4);
   EXPECT_EQ(get_publisher(kStandby).get_readiness(), StandbyReadiness::kFeedDiffers);
   expect_takeover_with_true_bid(3, 4);
+}
+
+TEST_F(RewoundStandby, WithExchangedIdsAndAFeedGapDoesNotContinueTheStream) {
+  rewind_standby(1, 0, 5);
+  EXPECT_EQ(get_publisher(kStandby).get_readiness(), StandbyReadiness::kFeedDiffers);
+}
+
+TEST_F(RewoundStandby, WithEqualIdsAndAFeedGapContinuesTheStream) {
+  rewind_standby(0, 1, 5);
+  expect_takeover_with_true_bid(0, 1);
+  EXPECT_EQ(reader_.gap_count, 0U);
 }
 
 TEST_F(RewoundStandby, WithEqualIdsContinuesTheStream) {

@@ -169,29 +169,36 @@ TEST_F(RepeatedLoss, OfTheStandbyInvalidatesTheActiveHandlersOpeningRestatement)
   EXPECT_EQ(get_fresh_bid(), 0);
 }
 
-TEST_F(RepeatedLoss, AtSequenceOneInvalidatesTheRestatementOfADisplacedPublisher) {
+TEST_F(RepeatedLoss, OfTheOtherHandlerDiscardsARestatementThatWaitsForAMessage) {
+  open_session();
+  const std::vector updates{make_other_quote()};
+  const std::int64_t feed_time_ns = kWallOriginNs + now_ns_;
+  send_message(updates, 1U << kStandby);
   restate_values(kPrimary, make_opening(100));
-  restate_values(kPrimary, {make_other_definition(), make_status(1, 1, TradingStatus::kTrading), make_other_quote()});
-  send_heartbeats_for(500 * kMillisecondNs);
-  ASSERT_EQ(get_fresh_bid(), 100);
-  drop_datagrams(1U << kPrimary, kAllHosts & ~(1U << kPrimary), 400 * kMillisecondNs);
-  drop_datagrams(kAllHosts & ~(1U << kPrimary), 1U << kPrimary, 400 * kMillisecondNs);
-  send_heartbeats_for(300 * kMillisecondNs);
   hosts_[kStandby]->report_feed_loss();
-  restate_values(kStandby, make_opening(101));
-  send_heartbeats_for(200 * kMillisecondNs);
-  ASSERT_TRUE(get_publisher(kStandby).is_active());
-  ASSERT_EQ(get_fresh_bid(), 101);
-  crash_host(kStandby);
-  send_heartbeats_for(kSecondNs);
+  run_for(3 * kMillisecondNs);
+  Host& primary = *hosts_[kPrimary];
+  primary.publish(FeedMessage{kWallOriginNs, next_sequence_ - 1, feed_time_ns, primary.read_time_ns(), updates});
+  send_heartbeats_for(100 * kMillisecondNs);
   ASSERT_EQ(subscriber_->get_status(), Status::kLive);
-  EXPECT_NE(get_fresh_bid(), 100);
-  subscriber_->subscribe("BAC");
+  EXPECT_EQ(get_fresh_bid(), 0);
+  restate_values(kPrimary, make_opening(101));
   send_heartbeats_for(10 * kMillisecondNs);
-  EXPECT_FALSE(subscriber_->get_fresh_quote(InstrumentHandle{1}));
-  restate_values(kPrimary, make_opening(102));
+  EXPECT_EQ(get_fresh_bid(), 101);
+}
+
+TEST_F(RepeatedLoss, OfARestartedHandlerIsNotTakenForAnOldOne) {
+  open_session();
+  hosts_[kStandby]->report_feed_loss();
   send_heartbeats_for(10 * kMillisecondNs);
-  EXPECT_EQ(get_fresh_bid(), 102);
+  restate_values(kPrimary, make_opening(101));
+  send_heartbeats_for(300 * kMillisecondNs);
+  hosts_[kStandby]->crash_writer(now_ns_ + kMillisecondNs);
+  send_heartbeats_for(10 * kMillisecondNs);
+  ASSERT_EQ(get_fresh_bid(), 101);
+  hosts_[kStandby]->report_feed_loss();
+  send_heartbeats_for(10 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_bid(), 0);
 }
 
 TEST_F(RepeatedLoss, ThatASlowerStandbySharesIsOneGap) {

@@ -202,6 +202,11 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
                         confirm_jump(position, call.arrival_time_ns) ||
                         (is_empty(position) && is_empty(position_) &&
                          (position_.session_id == 0 || is_private_session(position_.session_id)));
+  if (position_.session_id != 0 && position.session_id > position_.session_id &&
+      !is_private_session(position.session_id)) {
+    next_session_id_ = position.session_id;
+    next_session_ns_ = call.arrival_time_ns;
+  }
   const bool is_behind = is_behind_own_position(position);
   if (is_behind && position.session_id == position_.session_id) return PublishResult::kAccepted;
   if (is_behind || (position != position_ && !may_move)) return PublishResult::kOutOfSequence;
@@ -257,8 +262,13 @@ PublishResult FeedAdmission::admit_restatement(const FeedRestatement& restatemen
   if (result != PublishResult::kAccepted || restatement.updates.empty()) return result;
   const FeedPosition position{static_cast<std::uint64_t>(call.session_start_ns), call.first_sequence};
   static_cast<void>(resolve_held_jump(call, now_ns));
-  if (is_awaiting_message(position) && pending_restatements_.add_updates(position, restatement.updates))
+  if (is_awaiting_message(position) && pending_restatements_.add_updates(position, restatement.updates)) {
+    if (position_.session_id == 0) {  // It is the handler's only session so far.
+      next_session_id_ = position.session_id;
+      next_session_ns_ = now_ns;
+    }
     return check_updates(restatement.updates, config_);
+  }
   result = enter_position(call, call.first_sequence, now_ns);
   if (result != PublishResult::kAccepted) return result;
   if (call.first_sequence != position_.next_sequence) return PublishResult::kOutOfSequence;
@@ -271,7 +281,11 @@ PublishResult FeedAdmission::admit_restatement(const FeedRestatement& restatemen
 // A restatement starts a session that is under way, but skips no message of the current one, and does not end it early.
 bool FeedAdmission::is_awaiting_message(const FeedPosition& position) const noexcept {
   if (position.session_id == position_.session_id) return position.next_sequence > position_.next_sequence;
-  return is_empty(position) && !is_empty(position_) && position.session_id > position_.session_id;
+  const auto follows = [&](const FeedPosition& other) {
+    return !is_empty(other) && position.session_id > other.session_id;
+  };
+  return is_empty(position) &&
+         (follows(position_) || (position_.session_id == 0 && follows(stream_.get_feed_position())));
 }
 
 PublishResult FeedAdmission::publish_restated(std::span<const Update> updates, std::int64_t now_ns) noexcept {
@@ -298,6 +312,11 @@ void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
   held_jump_.record_loss();
   has_stated_loss_ = true;
   pending_restatements_.discard_session(position_.session_id);  // They may lack the lost updates.
+  // If the handler has since had only heartbeats of a later session, the loss may be of that one.
+  if (next_session_id_ > position_.session_id && next_session_ns_ >= message_arrival_ns_) {
+    lossy_session_id_ = next_session_id_;
+    pending_restatements_.discard_session(lossy_session_id_);
+  }
   if (position_.session_id == 0 || (is_private_session(position_.session_id) && is_empty(position_))) {
     has_pending_loss_ = true;
   } else {
@@ -400,6 +419,10 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
   }
   if (first.session_id == refused_session_id_) [[unlikely]]
     report_refusal(std::exchange(refused_session_id_, 0), now_ns);
+  if (first.session_id == lossy_session_id_) [[unlikely]] {
+    lossy_session_id_ = 0;
+    sink_.apply_stated_loss(position_.next_sequence, now_ns);
+  }
   // Unsequenced heartbeats may precede a sequenced session.
   if (has_pending_loss_ && (end_sequence != 1 || !is_private_session(first.session_id))) [[unlikely]] {
     has_pending_loss_ = false;

@@ -38,6 +38,10 @@ class FeedAdmission {
   PublishResult admit_restatement(const FeedRestatement& restatement, std::int64_t now_ns) noexcept;
   // A feed gap without missing sequences. Before the first session, it waits for that.
   void report_loss(std::int64_t now_ns) noexcept;
+  // For another handler's loss at next_sequence, which the waiting restatements up to there may precede.
+  void discard_restatements(std::uint64_t next_sequence) noexcept {
+    static_cast<void>(pending_restatements_.take_entries({position_.session_id, next_sequence}));
+  }
   // Stops waiting for the call that would confirm a far jump in the sequence.
   void publish_held_jump(std::int64_t now_ns) noexcept;
   void forget_best_delay() noexcept;  // For an operator's statement that the source's clock went back.
@@ -76,6 +80,7 @@ class FeedAdmission {
   [[nodiscard]] std::int64_t get_proven_origin_ns() const noexcept { return proven_origin_ns_; }
   [[nodiscard]] std::int64_t get_excess_delay_ns() const noexcept { return excess_delay_ns_; }
   [[nodiscard]] bool has_conflict() const noexcept;
+  [[nodiscard]] bool has_messages() const noexcept { return newest_.next_sequence != 0; }  // Of its session.
   // For the stream of an active publisher, which has every admitted update.
   [[nodiscard]] FeedMark make_mark() const noexcept;
 
@@ -143,6 +148,9 @@ class FeedAdmission {
   bool has_stated_loss_ = false;          // Since the newest message.
   bool has_pending_loss_ = false;         // report_loss preceded the first session.
   std::uint64_t refused_session_id_ = 0;  // A session that lost a call before it was entered.
+  std::uint64_t next_session_id_ = 0;  // Of the last heartbeat of a later session, which arrived at next_session_ns_.
+  std::int64_t next_session_ns_ = kNoTimeNs;
+  std::uint64_t lossy_session_id_ = 0;  // A session that had a stated loss before it was entered.
   StateTimes state_times_;
   std::int64_t entry_ns_ = clocks_.get_time_ns();  // The local time of state_times_.start_ms.
   std::uint64_t reset_count_ = 0;

@@ -59,6 +59,7 @@ void PublisherCore::start_session(std::int64_t now_ns) noexcept {
   standby_.start_session(admission_.get_version());
   parallel_session_.start_session(now_ns);
   repeated_losses_ = {};
+  restatement_loss_ = {};
   has_deferred_gap_ = false;
   const FeedPosition& position = admission_.get_position();
   if (!is_active()) {
@@ -114,10 +115,12 @@ void PublisherCore::apply_stated_loss(std::uint64_t next_sequence, std::int64_t 
   if (role_ == Role::kHoldingGap) release_held_gap();
   observe_stated_loss(now_ns);
   const bool follows_gap = is_writing_feed() && ends_with_gap(next_sequence);
-  if (is_writing_feed() && !follows_gap) repeated_losses_.end_shared_loss();
+  // A handler that has had no message started after the losses that it knows.
+  if ((is_writing_feed() && !follows_gap) || !admission_.has_messages()) repeated_losses_.end_shared_loss();
   // No other table can have a restatement of a private session, or of the only publisher's.
   const bool needs_count = !is_private_session(admission_.get_position().session_id) && !(is_sole_ && is_active());
   standby_.raise_loss(needs_count ? repeated_losses_.count_own_loss(next_sequence) : StatedLoss{next_sequence});
+  restatement_loss_ = standby_.get_loss();
   announce_stated_loss(now_ns);
   if (!is_writing_feed()) return standby_.restart_after_gap(next_sequence);
   observe_stated_loss(now_ns);
@@ -127,6 +130,8 @@ void PublisherCore::apply_stated_loss(std::uint64_t next_sequence, std::int64_t 
 
 void PublisherCore::observe_stated_loss(std::int64_t now_ns) noexcept {
   standby_.raise_loss(standby_.get_segment_loss());
+  if (std::exchange(restatement_loss_, standby_.get_loss()) != standby_.get_loss())
+    admission_.discard_restatements(restatement_loss_.sequence);
   repeated_losses_.observe_loss(standby_.get_loss(), admission_.get_position().next_sequence,
                                 standby_.get_segment_sequence(), now_ns);
 }

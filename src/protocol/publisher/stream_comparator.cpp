@@ -130,7 +130,7 @@ bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFe
   // The one that is ahead may have changed a symbol since the position that both have reached.
   if (!can_compare_symbols(feed, writer)) return false;
   const std::uint64_t first_index = feed.find_index(position_).value_or(0);
-  needs_symbol_check_ = false;
+  const bool has_skipped_symbols = std::exchange(needs_symbol_check_, false);
   checked_instrument_count_ = writer.get_state().instrument_count;
   const auto is_redefined = [&](std::uint32_t instrument_id, std::uint8_t ignored_flags) {
     return std::ranges::any_of(std::views::iota(first_index, feed.get_indexes().end), [&](std::uint64_t index) {
@@ -146,10 +146,14 @@ bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFe
   const std::uint64_t count = table.get_entries().size();
   for (std::uint32_t instrument_id = 0; instrument_id < count && !is_diverged_; ++instrument_id) {
     const InstrumentState& own = table.get_entries()[instrument_id];
-    if (!has_valid_symbol(own, table.get_position())) continue;
+    const bool is_own_valid = has_valid_symbol(own, table.get_position());
+    // A symbol from before its own feed gap may have been renamed since, but has rarely moved to another id.
+    if (!is_own_valid && (!has_skipped_symbols || own.is_defined == 0)) continue;
     const InstrumentState published = get_published_entry(instrument_id);
-    if (!has_valid_symbol(published, writer.get_state())) {
-      is_diverged_ = has_valid_symbol(get_published_entry(writer.find_symbol_id(own.symbol)), writer.get_state()) &&
+    if (!is_own_valid || !has_valid_symbol(published, writer.get_state())) {
+      const std::uint32_t published_id = writer.find_symbol_id(own.symbol);
+      is_diverged_ = published_id != instrument_id &&
+                     has_valid_symbol(get_published_entry(published_id), writer.get_state()) &&
                      !is_redefined(instrument_id, 0);
       continue;
     }
