@@ -5,9 +5,23 @@
 **Symptom.** With linked handlers at a constant 10M updates/s, a clean restart took 1,113 ms, and one reader lost 580,454 updates as a reported gap
 (1 of 5 runs of 20 s). On starved CPUs, whole hosts had a gap in a failover, and recoveries took up to 1.24 s.
 
-**Cause.** Not traced. [standby-throughput.md](standby-throughput.md) has the measurements of the lock that a linked standby shares with its follower thread.
-A reading of that lock found no fault of logic that could last a second: a waiter that loses its turn tries again after a sleep of 20 µs. One delay
-of up to 100 ms was found and fixed, for [handlers that restate](bug-needless-unverified-standby.md). The case was not measured again, for lack of idle cores.
+`scripts/run-scenario failover-linked --set workload.rate=10e6` kills the active handler once a second. Three runs each, on 32 idle cores:
+
+| Build | Slowest failover, ms | The same on other hosts, ms | Undelivered updates |
+|---|---|---|---|
+| 0.3.0 | 455, 508, 466 | 4.8, 4.8, 5.5 | 0, 0, 0 |
+| fd661a6 | 1,060, 2,150, 1,002 | 178, 1,000, 1,002 | 0, 1,219,797, 0 |
+
+**Cause.** The logs of those runs, and a reading of the code, show too little spare throughput and no fault of logic.
+
+- The slow readers are mostly those of the restarted host. It starts over 1M updates behind, and it and its readers gain only what they can do beyond 10M/s. In 0.3.0 that took 250 to 510 ms. At fd661a6 it
+  often took the whole second, so the next crash probably met a standby that had not caught up.
+- A standby continues the stream from its own segment, and only by up to `retained_feed_updates` or three quarters of the ring: 786,432 updates, or 79 ms at this rate. The timeout and the segment's lag both count.
+  The sender then has to send that backlog before the ring laps it, which failed in the run with undelivered updates.
+- A waiter for the lock that the handler shares with the follower tries again after 20 µs ([standby-throughput.md](standby-throughput.md)). One delay of up to 100 ms was
+  [fixed](bug-needless-unverified-standby.md).
+
+Which of the [fixes' costs](cost-of-fixes.md) took the spare throughput was not profiled, and no fix was tried in the standby.
 
 **Test.** `test_failovers_of_linked_handlers_at_the_peak_rate_lose_nothing` in tests/scenario/runner/test_design_load.py, which is expected to fail
 in some runs and needs 32 idle cores.

@@ -13,4 +13,8 @@ of its own, so publishers agree although only one has restated. Heartbeats enter
 **Test.** `QuietLinkedFeed.HeartbeatsApplyARestatementAtTheStartOfTheNextSession` and all `NextSession` tests but `DoesNotEndAPreviousOneThatStillHasMessages` failed before.
 The script exited with 0 in 5 of 5 runs, and with `--control`.
 
+**Regression.** `standby/early_restatement_ends_running_session.py` showed that a restarted handler's restatement then ended a session that still had messages. It now waits, as a running
+handler's does (`NextSession.OfRestartedHandlersWaitsForTheRestOfThePreviousOne` failed before). In that script the messages are accepted and the reader is live again. It still exits with 1 in 5 of 5
+runs, because it expects a fresh bid although its handler has neither rewound nor restated the running session, which is a feed gap.
+
 **Cost.** A status uses one padding byte. Once such a restatement is published, a message of the previous session is superseded.

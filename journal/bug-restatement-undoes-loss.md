@@ -16,7 +16,8 @@ A handler's loss gets a count above all that its publisher knows, unless it can 
 **Limit.** Two handlers' losses at one sequence are one if the second publisher has yet to learn of the first, learned of it less than 50 ms ago, or is behind the
 stream. Nothing tells them from one upstream loss, and the first handler has then restated after a loss of its own.
 
-**Test.** In `repeated_loss_test.cpp`, `IsNotUndoneIfTheReportOfItsRepeatIsLost` failed before. Each script exited with 0 in 5 of 5 runs, and with `--control`.
+**Test.** These failed before the counts: `LossAfterTheStandbysRestatement.IsNotUndoneIfTheReportOfItsRepeatIsLost`, `IsNotUndoneIfOnlyAPlainHostHasItsRepeat` and
+`IsNotUndoneIfItEndsASeriesWhoseReportsAreLost`; `RepeatedLoss.FirstLossOfTheStandby*`, `OfTheStandbyOutlasts*` and `*OpeningRestatement` of the standby. Each script exited with 0 in 5 of 5 runs, and with `--control`.
 
 **Cost.** A status has 8 more bytes. With several publishers, a series of `publish_feed_gap()` calls without an update between them is two gaps, or one for each call if they are over
 50 ms apart. In a quiet market, a standby that states a shared loss over 50 ms late causes a second gap, and its own restatement is fresh about 0.3 s later.

@@ -8,8 +8,9 @@
 missed a symbol that had an id which the stream did not use.
 
 **Fix.** When the comparison skips messages that may have definitions, at a snapshot or a lap of the ring, the standby is unverified until it has compared all symbols. It does that
-as soon as its feed has reached the compared position, by id and by symbol.
+as soon as its feed has reached the compared position, by id and by symbol. A symbol that its own feed gap has invalidated differs if the stream has it at another id;
+`standby/rewind_with_gap_skips_symbol_check.py` showed that the first fix skipped those.
 
-**Test.** `RewoundStandby.WithExchangedIdsDoesNotContinueTheStream` and `WithIdsThatTheStreamLacksDoesNotContinueIt` failed before. The script exited with 0 in 5 of 5 runs, and with `--control` and `--same-ids`.
+**Test.** `RewoundStandby.WithExchangedIds*` and `WithIdsThatTheStreamLacksDoesNotContinueIt` failed before. Each script exited with 0 in 5 of 5 runs, and with `--control`.
 
-**Cost.** A linked standby reads both tables once after each snapshot of its host. A symbol that is invalid in either table, after a feed gap, cannot be compared.
+**Cost.** A linked standby reads both tables once after each snapshot of its host. If a symbol moves to another id within a feed gap of a standby that has yet to compare, that standby differs.

@@ -14,8 +14,8 @@
 
 **Test.** `IsolatedPublisher.StandbyThatReceivesAgainBeforeItCanSendCostsOtherHostsNoGap`, `StandbyThatReachesPlainHostsBeforeThePublisherCostsThemNoGap`,
 `StandbyThatCannotReceiveDoesNotWinASessionChange` and `PublisherWithoutAFeedDoesNotReclaimAQuietStream` failed before the fix. So did
-`LateUntimedHeartbeat.StandbyThatReturnsBetweenHeartbeatsDoesNotKeepTheStream`. The last two cases have no test in the project that fails without the fix: the simulation did not
-reproduce them. Each script exits with 0 in its final runs (1 to 3 each), and with `--control`; one run of the last ended with a setup error. One earlier run of `deaf_standby_wins_at_session_change.py`, on a busy machine, exited with 1; its
+`LateUntimedHeartbeat.StandbyThatReturnsBetweenHeartbeatsDoesNotKeepTheStream`. `StandbyThatCannotReceiveDoesNotWinAtALateMessage` fails in a build without its fix, now that it delays the publisher's poll until the standby's
+status has arrived. The last case has no test in the project that fails without the fix. Each script exits with 0 in its final runs (1 to 3 each), and with `--control`; one run of the last ended with a setup error. One earlier run of `deaf_standby_wins_at_session_change.py`, on a busy machine, exited with 1; its
 log was not kept.
 
 **Cost.** A host sends each publisher a status every 2 ms or so while it waits, which lasts 30 to 60 ms.

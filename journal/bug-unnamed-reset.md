@@ -13,4 +13,4 @@ messages without updates, ended when every message got a slot.
 
 **Cost.** A successor whose feed stays behind a host for over 500 ms gives that cause too, until it has caught up.
 
-**Test.** `NeededReset.BothHandlersRestartUnderAReusedSessionStart` and `HostRefusesAnEpochWithAnEarlierPosition`. There is no script.
+**Test.** `NeededReset.BothHandlersRestartUnderAReusedSessionStart` and `HostRefusesAnEpochWithAnEarlierPosition`. Both fail in a build whose receiver reports neither conflict. There is no script.
