@@ -12,6 +12,8 @@
 | 0.3.0 | 455, 508, 466 | 4.8, 4.8, 5.5 | 0, 0, 0 |
 | fd661a6 | 1,060, 2,150, 1,002 | 178, 1,000, 1,002 | 0, 1,219,797, 0 |
 
+Three more runs each, on a machine whose CPUs waited 9 to 19 s for their host in each run, had slowest failovers of 1.7 to 3.3 s at fd661a6 and 1.2 to 2.3 s at 3bdd324. Five of the six had undelivered updates.
+
 **Cause.** The logs of those runs, and a reading of the code, show too little spare throughput and no fault of logic.
 
 - The slow readers are mostly those of the restarted host. It starts over 1M updates behind, and it and its readers gain only what they can do beyond 10M/s. In 0.3.0 that took 250 to 510 ms. At fd661a6 it

@@ -190,6 +190,21 @@ TEST_F(RestatementFailover, HostThatIsAheadByARestatementRecoversInAQuietMarket)
   EXPECT_EQ(get_fresh_bid(), 101);
 }
 
+TEST_F(RestatementFailover, RestatementOfARestartedStandbyReachesReadersInAQuietMarket) {
+  open_session();
+  hosts_[kPrimary]->report_feed_loss();
+  send_updates_for(kMillisecondNs, make_bid(101));
+  hosts_[kStandby]->crash_writer(now_ns_ + 10 * kMillisecondNs);
+  run_for(20 * kMillisecondNs);
+  restate_values(kStandby, make_opening(101));
+  for (int count = 0; count < 3000; ++count, run_for(kMillisecondNs)) send_heartbeat();
+  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+  expect_failure("restarted-standby-restatement", [&] { EXPECT_EQ(get_fresh_bid(), 101); });
+  restate_values(kPrimary, make_opening(101));
+  send_updates_for(10 * kMillisecondNs, make_bid(102));
+  EXPECT_EQ(get_fresh_bid(), 102);
+}
+
 TEST_F(RestatementFailover, OwnRestatementOfAStandbyThatMissedTheEndOfTheStreamCostsNoGap) {
   open_session_with_feed_gap();
   drop_datagrams(1U << kPrimary, 1U << kStandby, kNeverNs);
