@@ -9,6 +9,7 @@
 | 910094138, 930003918, 930033882, 930035913 | One reset is not enough: a reader's state is dated in the future | In the first, [the reader attached with a clock in the future](bug-reader-attached-in-the-future.md). The others have its symptom |
 | 910067639, 923009326, 923020150 | One reset of the clock is not enough | [A takeover just after the command](bug-lost-clock-reset.md) |
 | 925019451, 930029545, 930032757 | The same | Not traced |
+| 941005016 | A gap although a standby was ready | With restatements, a successor crashes 2 ms after a handover. It resembles 910086712 below, and is not traced |
 | 930029951 | One reset is not enough | The operator resets again while a reader has yet to leave an epoch from the future. Not traced further |
 
 These seeds failed on earlier commits and now take another path. Nothing fixed their causes, and no test shows them:
