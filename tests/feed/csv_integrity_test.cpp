@@ -129,6 +129,29 @@ TEST_F(CsvIntegrity, RangeNamesASymbolThatHasOnlyADefinition) {
   EXPECT_THAT(warnings_, testing::IsEmpty());
 }
 
+TEST_F(CsvIntegrity, StateWhoseDefinitionsHaveTheirQuotesTimesStartsAtItsFirstRow) {
+  TraceBlock release_range;
+  release_range.append(0, make_position_marker(kSnapshotBeginMarker, {}));
+  for (const std::uint32_t id : {0, 1}) {
+    const InstrumentState state{.valid_fields = kInitialFields | kQuoteValid,
+                                .is_defined = 1,
+                                .quote = {1, 2, 1, 1},
+                                .quote_time_ns = (5 + id) * kSecondNs,
+                                .symbol = make_symbol(id == 0 ? "A" : "B")};
+    restate_instrument(id, state, [&](const Update& entry) { release_range.append(0, entry); });
+  }
+  release_range.append(0, make_snapshot_end_marker({}, std::nullopt));
+  release_range.append(0, make_quote(0, 60 * kSecondNs, {2, 3, 1, 1}));
+  const std::string text = encode_trace(decode_trace(std::make_unique<BufferedTrace>(release_range)), write_csv_feed);
+  EXPECT_EQ(open_bytes(text, {})->get_start_time_ns(), 60 * kSecondNs);
+}
+
+TEST_F(CsvIntegrity, CsvOfMergedRangesKeepsItsStateUntilTheCutAfterAFeedGap) {
+  const std::string rows = "1,,feed_gap,,,,,,,\n6,A,quote,1,,,,,,\n50,A,quote,3,,,,,,\n";
+  const std::string text = encode_trace(decode_paths({cut_range(rows, 5, 30), cut_range(rows, 30)}), write_csv_feed);
+  EXPECT_THAT(text, HasSubstr("\n30000000000,,feed_gap"));
+}
+
 TEST_F(CsvIntegrity, RangeAfterOneThatHasNoTimeOfItsStatusHasNoGap) {
   const std::string rows = "1,A,quote,1,,,,,,\n5,A,status,,halted,,,,,\n12,B,quote,1,,,,,,\n25,B,quote,2,,,,,,\n";
   const std::string release_range =

@@ -258,6 +258,8 @@ class MergedTrace final : public BufferedTrace {
       source.has_feed_gap = true;
       if (overlap_.is_repeated_gap(update, time_ns_, input_index_)) return;
       symbols_.invalidate_definitions();
+      // In a CSV, the gap of a later opening would otherwise have the time of the row before it.
+      if (is_opening && update.source_time_ns == 0 && !instruments_.empty()) update.source_time_ns = time_ns_;
       return emit_entry(time_ns_, update);
     }
     if (update.instrument_id >= source.symbols.size()) source.symbols.resize(update.instrument_id + 1);

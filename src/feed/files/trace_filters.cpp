@@ -131,7 +131,11 @@ class FlatTrace final : public BufferedTrace {
       has_input_gap_ = true;
       emit_feed_gap(get_missing_count(entry));
     } else if (!is_marker(entry.kind)) [[likely]] {
-      append_entry(input_.get_time_ns(), entry);
+      if (is_inside_snapshot_) {
+        snapshot_entries_.push_back(entry);
+      } else {
+        append_entry(input_.get_time_ns(), entry);
+      }
       source_time_ns_ = entry.source_time_ns;
       has_valid_fields_ = true;
       if (is_new_symbol && !is_inside_snapshot_) restate_defaults(entry.instrument_id);
@@ -143,7 +147,21 @@ class FlatTrace final : public BufferedTrace {
       if (has_valid_fields_) emit_feed_gap(1);
     } else if (entry.kind == kSnapshotEndMarker) {
       is_inside_snapshot_ = false;
+      flush_snapshot();
     }
+  }
+
+  // A definition's time is the start of a range if it is after all others. Files of release 0.3 have the quote's there.
+  void flush_snapshot() {
+    std::int64_t newest_time_ns = 0;
+    for (const Update& entry : snapshot_entries_) {
+      if (entry.kind != UpdateKind::kDefinition) newest_time_ns = std::max(newest_time_ns, entry.source_time_ns);
+    }
+    for (Update& entry : snapshot_entries_) {
+      if (entry.kind == UpdateKind::kDefinition && entry.source_time_ns <= newest_time_ns) entry.source_time_ns = 0;
+      append_entry(input_.get_time_ns(), entry);
+    }
+    snapshot_entries_.clear();
   }
 
   void convert_freshness(const Update& marker) {
@@ -157,6 +175,7 @@ class FlatTrace final : public BufferedTrace {
 
   void emit_feed_gap(std::uint64_t missing_count) {
     if (is_inside_snapshot_ && has_output_gap_ && !has_valid_fields_) return;
+    flush_snapshot();
     const std::int64_t source_time_ns = input_.get_entry().source_time_ns;
     append_entry(input_.get_time_ns(),
                  make_feed_gap(source_time_ns != 0 ? source_time_ns : source_time_ns_, missing_count));
@@ -177,7 +196,8 @@ class FlatTrace final : public BufferedTrace {
   TraceCursor input_;
   std::function<void()> on_stale_period_;
   std::int64_t stale_since_ns_ = kMaxScheduledTimeNs;
-  MarketTable table_;  // The input's state, while needs_defaults().
+  MarketTable table_;                     // The input's state, while needs_defaults().
+  std::vector<Update> snapshot_entries_;  // Not appended yet.
   std::int64_t source_time_ns_ = 0;
   bool is_inside_snapshot_ = false;
   bool has_input_gap_ = false;  // Since the start of the last snapshot.
