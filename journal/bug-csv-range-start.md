@@ -17,6 +17,13 @@ was an invalidation or a refresh. The status times gave a false gap after a rang
 `ranges_of_two_releases_get_false_gap.py`; 3436eaf has the first two as well. Now only a range's definition has a time, the state ends at that time, and a status of 0.3.0 has no known time.
 A second fuzzer had 24 wrong or lost results in 751 merges before. In 1,100 afterwards it had one, a range of only a feed gap that started in 1970, which is fixed too.
 
+**Second retest.** The stored snapshots of 0.3.0 have the quote's time on each definition, which a CSV of them then gave as its start
+(`mixed/csv_of_older_recording_starts_in_its_state.py`). `FlatTrace` now keeps such a time only if it is after the whole state. And a merge that was written as CSV had an opening's
+feed gap at the row before it (`merged_csv_loses_state_before_range_start.py`). Both were regressions of the retest's fix; their tests are `StateWhoseDefinitions*` and `CsvOfMergedRanges*`.
+
+**Leads, not reduced.** If ranges with a hole are merged into a CSV, a symbol that starts in the hole can have its default volume and status before its first row (17 of 300 seeds).
+One such CSV was refused when read, as were 7 of 238 merges of DBN ranges whose event times were out of order.
+
 **Cost.** A CSV range now starts at `--from`, like a binary one, and not at its first row. Ranges that earlier releases wrote play as before, with these faults: cut them again.
 
 **Test.** `CsvIntegrity.RangeStartsAtItsBeginAlsoWithoutARow`, `RangesWithoutACommonSymbolHaveNoGap`, `FirstRowOfARange*`, `HoleBetweenRangesAfterAFeedGapIsAGap`, `RangeAfterOneThat*`, `RangeNames*` and

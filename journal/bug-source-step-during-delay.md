@@ -16,3 +16,6 @@
   `ProbedDelay.StepForwardByLessThanALastingDelayHidesNoneOfIt` is expected to fail.
 - A step back while no publisher runs hides a delay within `clock_tolerance`, because the marks do not carry the round trip. That needs another field in the wire and segment
   formats, and was not tried. `ProbedDelay.StepBackDuringARestartHidesNoDelay` is expected to fail, and the script exits with 1 with `--back`.
+- The fix has a cost. If the probes' path becomes slower and the clock steps forward within 5 s, a timely feed is late until `reset-feed --clock`
+  (`mixed/forward_step_with_slower_probes_makes_feed_late.py`). Undoing it would make late prices fresh again. `ProbedDelay.StepForwardJustAfter*` is expected to fail.
+- Untried: a step does not change a reply's local round trip, so that could tell it from slower probes, in this case and the first.

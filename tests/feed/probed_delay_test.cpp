@@ -136,6 +136,15 @@ TEST_P(ProbedDelay, StepForwardByLessThanALastingDelayHidesNoneOfIt) {
                                [&] { EXPECT_GT(measure_min_excess_ns(kSecondNs), 60 * kMillisecondNs); });
 }
 
+TEST_P(ProbedDelay, StepForwardJustAfterTheProbesBecameSlowerKeepsATimelyFeedFresh) {
+  ASSERT_EQ(measure_max_excess_ns(10 * kSecondNs), 0);
+  probe_delay_ns_ = 40 * kMillisecondNs;
+  measure_max_excess_ns(kSecondNs);
+  source_lead_ns_ = 80 * kMillisecondNs;
+  measure_max_excess_ns(15 * kSecondNs);
+  test_support::expect_failure("source-step-during-delay", [&] { EXPECT_EQ(measure_max_excess_ns(kSecondNs), 0); });
+}
+
 TEST_P(ProbedDelay, StepBackDuringARestartHidesNoDelay) {
   ASSERT_EQ(measure_max_excess_ns(10 * kSecondNs), 0);
   feed_delay_ns_ = 70 * kMillisecondNs;
