@@ -100,6 +100,16 @@ class ParallelSessions : public testing::Test {
     return is_erroneous ? source_time_error_ns_ : 0;
   }
 
+  void publish_refresh(std::uint32_t host_index, Update update) {
+    update.flags |= kRefreshFlag;
+    Host& host = *hosts_[host_index];
+    host.publish(FeedBatch{make_private_session(host_index),
+                           handlers_[host_index].next_sequence++,
+                           kNoFeedTime,
+                           host.read_time_ns(),
+                           {&update, 1}});
+  }
+
   void crash_first_publisher() { hosts_[0]->crash_writer(1000 * kSecondNs); }
 
   ClusterConfig config_{
@@ -346,15 +356,37 @@ TEST_F(ParallelSessionsWithAMissedQuote, SlowFeedTakesNoQuoteBackAfterTheTakeove
 
 TEST_F(ParallelSessionsWithAMissedQuote, RefreshWithTheHandlersClockTakesNoQuoteBack) {
   miss_last_quotes_and_crash();
-  Update refresh = make_quote(0, now_ns_, {890 * kMillisecondNs, 891 * kMillisecondNs, 1, 1});
-  refresh.flags |= kRefreshFlag;
-  hosts_[1]->publish(FeedBatch{
-      make_private_session(1), handlers_[1].next_sequence++, kNoFeedTime, hosts_[1]->read_time_ns(), {&refresh, 1}});
+  publish_refresh(1, make_quote(0, now_ns_, {890 * kMillisecondNs, 891 * kMillisecondNs, 1, 1}));
   run_until(now_ns_ + 300 * kMillisecondNs);
   EXPECT_EQ(subscriber_->get_status(), Status::kLive);
   quiet_start_ns_ = INT64_MAX;
   run_until(now_ns_ + 10 * kMillisecondNs);
   EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessionsWithAMissedQuote, RefreshesRestoreAQuoteInAQuietMarket) {
+  miss_last_quotes_and_crash();
+  while (now_ns_ < 4 * kSecondNs) {
+    publish_refresh(1, make_quote(0, now_ns_, {kSecondNs, kSecondNs + 1, 1, 1}));
+    run_until(now_ns_ + 100 * kMillisecondNs);
+  }
+  EXPECT_EQ(subscriber_->get_fresh_quote({0}).value_or(Quote{}).bid_price, kSecondNs);
+}
+
+TEST_F(ParallelSessions, SlowFeedTakesNoRefreshedQuoteBack) {
+  quiet_start_ns_ = 900 * kMillisecondNs;
+  run_until(kSecondNs);
+  ++handlers_[0].next_sequence;
+  publish_refresh(0, make_definition(0, 0, {{'A'}}));
+  publish_refresh(0, make_status(0, 0, TradingStatus::kTrading));
+  publish_refresh(0, make_quote(0, 950 * kMillisecondNs, {950 * kMillisecondNs, kSecondNs, 1, 1}));
+  run_until(1100 * kMillisecondNs);
+  ASSERT_EQ(last_bid_, 950 * kMillisecondNs);
+  crash_first_publisher();
+  run_until(1500 * kMillisecondNs);
+  handlers_[1].delay_ns = now_ns_ - quiet_start_ns_;
+  quiet_start_ns_ = INT64_MAX;
+  test_support::expect_failure("slow-standby-after-refresh", [&] { run_until(1600 * kMillisecondNs); });
 }
 
 TEST_F(ParallelSessionsWithAMissedQuote, FeedGapOfTheStreamKeepsNoOlderQuote) {

@@ -9,6 +9,8 @@ constexpr std::int64_t kCheckIntervalNs = 5 * kMillisecondNs;
 constexpr std::int64_t kCatchUpTimeoutNs = 150 * kMillisecondNs;
 // A feed that has advanced within this time is still catching up. Waiting for it costs no field.
 constexpr std::int64_t kMinQuietNs = 50 * kMillisecondNs;
+// After this time without a market event, a refresh with a higher source time shows that the feed is current.
+constexpr std::int64_t kRefreshTimeoutNs = 2 * kSecondNs;
 
 }  // namespace
 
@@ -77,7 +79,11 @@ void ParallelSession::visit_older_fields(Visit visit) noexcept {
 }
 
 bool ParallelSession::admit_updates(std::span<const Update> updates, std::int64_t now_ns) noexcept {
-  if (!floor_.admit_updates(updates, writer_)) {
+  const bool is_quiet = now_ns - std::max(floor_start_ns_, progress_.get_own_event_arrival_ns()) > kRefreshTimeoutNs;
+  const auto is_later = [&](const Update& update) { return update.source_time_ns > floor_.get_time_ns(); };
+  if (is_quiet && std::ranges::none_of(updates, is_market_event) && std::ranges::any_of(updates, is_later)) {
+    floor_.clear();
+  } else if (!floor_.admit_updates(updates, writer_)) {
     progress_change_ns_ = now_ns;
     return false;
   }
@@ -107,6 +113,7 @@ bool ParallelSession::prepare_takeover(bool is_stream_silent, std::int64_t now_n
   visit_older_fields([&](std::uint32_t instrument_id, std::uint8_t fields) {
     standby_.apply_pending_updates().apply(std::array{make_invalidation(instrument_id, 0, fields)});
   });
+  if (is_parallel()) floor_start_ns_ = now_ns;
   progress_.is_behind() ? floor_.set_mark(progress_.make_floor_mark()) : forget_stream();
   return true;
 }

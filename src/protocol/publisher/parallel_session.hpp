@@ -78,6 +78,7 @@ class ParallelSession {
   Epoch reported_epoch_;
   FeedPosition reported_position_;
   std::int64_t start_ns_ = kNoTimeNs;
+  std::int64_t floor_start_ns_ = kNoTimeNs;
   std::int64_t next_check_ns_ = kNoTimeNs;
   std::pair<std::int64_t, std::int64_t> checked_progress_;  // find_progress() at the last check.
   std::int64_t progress_change_ns_ = kNoTimeNs;             // Of the last check at which it differed.

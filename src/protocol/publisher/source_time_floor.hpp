@@ -24,6 +24,7 @@ class SourceTimeFloor {
   // `mark` is the stream's, which the feed has not reached.
   void set_mark(const SourceTimeMark& mark) noexcept { mark_ = mark; }
   void clear() noexcept { mark_ = {}; }
+  [[nodiscard]] std::int64_t get_time_ns() const noexcept { return mark_.max_time_ns; }
   [[nodiscard]] bool is_set() const noexcept { return mark_.max_time_ns != kNoTimeNs; }
 
   // The valid fields of the instrument own_id that are not known to be at least as new as the stream's.
