@@ -11,3 +11,10 @@
 **Cost.** The search reads up to 1M retained updates, once for each position at which the stream rests for 5 ms while the feed is behind.
 
 **Test.** `ParallelSessions.OneEarlySourceTimeDoesNotDelayATakeover`, which failed before.
+
+## A standby that also missed the last update
+
+Independent model-run tests (`publisher/old_early_time_blocks_takeover.py`) showed that the rule for [two clocks](bug-slow-standby-after-restart.md) made such a standby wait for the wrong time, because only the
+stream's events aged that time. Its own feed's events now do too. `ParallelSessionsAfterAnEarlySourceTime.StandbyThatMissedTheLastQuoteTakesOver` failed before.
+
+**Open.** It still waits until 2 to 4 s after the wrong time, which it cannot tell from a leading clock. Expected to fail: `StandbyThatMissedTheLastQuoteTakesOverInTime`.

@@ -37,6 +37,11 @@ and the segment keeps that flag. The tests are `test_standby_with_an_old_segment
 
 **Cost.** The only publisher of a replay listens for 40 ms if it has no table. A host that does not answer in that time does not count.
 
+## Open: a receiver that was down during the crash
+
+If only that host has the run, the replay starts again (`publisher/replay_restarts_if_receiver_missed_crash.py`), because no host knows that the stop was not clean. Counting every unobserved stop as a crash
+was rejected: a cluster whose receivers stop before its publisher would then not start a new run. Expected to fail: `test_run_is_resumed_if_the_plain_host_missed_the_crash`.
+
 ## Open: the resume takes longer with the length of the run
 
 Starting from the segment's table would not help, because the input must still be read up to its position. The generator's state depends on every earlier draw, a pipe cannot

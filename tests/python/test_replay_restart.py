@@ -143,6 +143,22 @@ def test_only_publisher_finds_the_run_of_a_plain_host(cluster, fault):
     assert not replay.has_volume_decreased()
 
 
+# If the publisher stalls just before, the receiver has already reported it as lost.
+@pytest.mark.xfail(reason="restarted-replay", raises=AssertionError, strict=False)
+def test_run_is_resumed_if_the_plain_host_missed_the_crash(cluster):
+    cluster.remove_standby()
+    replay = Replay(cluster)
+    for daemon in (replay.receiver, replay.server, replay.publisher):
+        daemon.kill()
+        daemon.wait(TIMEOUT_SECONDS)
+    (cluster.directory / "alpha" / "furlong-demo.segment").unlink()
+    wait_for_output(cluster.start_daemon("receiver", "gamma"), "running")
+    for role in ("recovery", "publisher"):
+        cluster.start_daemon(role, "alpha")
+    replay.wait_for_volumes_of_next_epoch()
+    assert not replay.has_volume_decreased()
+
+
 def test_standby_with_an_old_segment_resumes_where_a_plain_host_is(cluster):
     replay = Replay(cluster)
     standby_daemons = [cluster.start_daemon(role, "beta") for role in ("recovery", "publisher")]

@@ -527,6 +527,31 @@ TEST_F(ParallelSessions, StandbyIsReadyAfterARestartWithLowerSourceTimes) {
   EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
 }
 
+class ParallelSessionsAfterAnEarlySourceTime : public ParallelSessions {
+ protected:
+  void miss_last_quotes_and_crash() {
+    erroneous_time_ns_ = 500 * kMillisecondNs;
+    source_time_error_ns_ = 3600 * kSecondNs;
+    run_until(3 * kSecondNs);
+    handlers_[1].start_ns = now_ns_ + 5 * kMillisecondNs;
+    run_until(now_ns_ + 2 * kMillisecondNs);
+    crash_first_publisher();
+  }
+};
+
+TEST_F(ParallelSessionsAfterAnEarlySourceTime, StandbyThatMissedTheLastQuoteTakesOver) {
+  miss_last_quotes_and_crash();
+  run_until(4500 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessionsAfterAnEarlySourceTime, StandbyThatMissedTheLastQuoteTakesOverInTime) {
+  miss_last_quotes_and_crash();
+  run_until(now_ns_ + 500 * kMillisecondNs);
+  test_support::expect_failure("early-source-time-blocks-takeover",
+                               [&] { EXPECT_TRUE(subscriber_->get_fresh_quote({0})); });
+}
+
 TEST_F(ParallelSessions, RestartedReplayTakesNoQuoteBack) {
   is_replay_ = true;
   handlers_[1] = {.start_ns = 2 * kSecondNs, .delay_ns = 2 * kSecondNs};

@@ -74,12 +74,14 @@ void SourceTimeProgress::set_stream_mark(const SourceTimeMark& mark, std::int64_
     stream_.first_lower_event_ns.reset();
   }
   if (!mark.last_event) return;
-  auto& [peak_ns, previous_peak_ns] = stream_.peak_times_ns;
-  if (now_ns - stream_.period_start_ns > kEarlierMarkTimeoutNs) {
-    previous_peak_ns = std::exchange(peak_ns, kNoTimeNs);
-    stream_.period_start_ns = now_ns;
-  }
-  peak_ns = std::max(peak_ns, mark.max_time_ns);
+  age_peak_times(now_ns);
+  stream_.peak_times_ns[0] = std::max(stream_.peak_times_ns[0], mark.max_time_ns);
+}
+
+void SourceTimeProgress::age_peak_times(std::int64_t now_ns) noexcept {
+  if (now_ns - stream_.period_start_ns <= kEarlierMarkTimeoutNs) return;
+  stream_.peak_times_ns = {kNoTimeNs, stream_.peak_times_ns[0]};
+  stream_.period_start_ns = now_ns;
 }
 
 std::optional<SourceTimeMark> SourceTimeProgress::read_ring_mark() noexcept {
@@ -121,6 +123,7 @@ void SourceTimeProgress::sample_feed(std::int64_t now_ns) noexcept {
     own_event_arrival_ns_ = feed_.get_entry(indexes.end - 1).origin_time_ns;
     if (get_last_time_ns(*mark) != get_last_time_ns(own_mark_)) own_time_arrival_ns_ = own_event_arrival_ns_;
     own_mark_ = *mark;
+    age_peak_times(now_ns);
   }
   for (Target* target : {&stream_.latest, &stream_.earlier}) {
     if (!target->is_reached) update_target(*target, now_ns);

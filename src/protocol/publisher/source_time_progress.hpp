@@ -99,6 +99,7 @@ class SourceTimeProgress {
   // Of the records since the last sample. Empty if they have no market event.
   [[nodiscard]] std::optional<SourceTimeMark> read_ring_mark() noexcept;
   void set_stream_mark(const SourceTimeMark& mark, std::int64_t now_ns) noexcept;
+  void age_peak_times(std::int64_t now_ns) noexcept;  // At each new event of the stream or the feed.
   void update_target(Target& target, std::int64_t now_ns) const noexcept;
 
   const RetainedFeed& feed_;
