@@ -70,6 +70,20 @@ TEST(StandbyState, LossAtSequenceOneInvalidatesARestatementFromBeforeAStepDown) 
   EXPECT_EQ(detail::get_valid_fields(table.get_entries()[0], table.get_position().feed_gap), 0);
 }
 
+TEST(StandbyState, LossAtSequenceOneKeepsTheQuotesOfLaterMessages) {
+  const MemorySegment segment({.max_instruments = 4, .ring_slots = 64, .max_age_ns = kSecondNs});
+  SegmentWriter writer(segment.get_bytes());
+  StandbyState standby({.max_instruments = 4}, writer, 1, false);
+  standby.start_session({.position = {.session_id = 1, .next_sequence = 1}});
+  const std::array updates{define_symbol(0, "IBM"), make_quote(0, 0, {100, 101, 1, 1})};
+  standby.apply_updates({.first_sequence = 1, .updates = updates}, 0);
+  standby.raise_loss({1, 1});
+  standby.enforce_stated_loss();
+  const StateTable& table = standby.apply_pending_updates();
+  const unsigned fields = detail::get_valid_fields(table.get_entries()[0], table.get_position().feed_gap);
+  EXPECT_EQ(fields & (kQuoteValid | kVolumeValid), kQuoteValid);
+}
+
 TEST(StandbyState, CopiesNoDamagedEntry) {
   const MemorySegment segment({.max_instruments = 4, .ring_slots = 64, .max_age_ns = kSecondNs});
   SegmentWriter writer(segment.get_bytes());

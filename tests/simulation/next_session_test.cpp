@@ -1,6 +1,7 @@
 // A session that has a restatement and heartbeats, but no message yet.
 
 #include "simulation/scripted_cluster_fixture.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -105,6 +106,15 @@ TEST_F(NextSession, OfARestartedHandlerGetsALossThatFollowsItsRestatement) {
   restate_opening(kPrimary);
   send_heartbeats_for(kSecondNs);
   EXPECT_EQ(get_fresh_bid(), 200);
+}
+
+TEST_F(NextSession, GetsALossThatIsStatedBeforeItsFirstHeartbeat) {
+  restate_opening(kPrimary);
+  hosts_[kPrimary]->report_feed_loss();
+  publish_call(FeedMessage{session_start_ns_, 1, kWallOriginNs + now_ns_, 0, {}});
+  send_heartbeats_for(200 * kMillisecondNs, 2);
+  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+  test_support::expect_failure("loss-misses-restatement", [&] { EXPECT_EQ(get_fresh_bid(), 0); });
 }
 
 TEST_F(NextSession, IsNotReplacedByALateMessageOfThePreviousOne) {

@@ -201,6 +201,16 @@ TEST_F(RepeatedLoss, OfARestartedHandlerIsNotTakenForAnOldOne) {
   EXPECT_EQ(get_fresh_bid(), 0);
 }
 
+TEST_F(RepeatedLoss, ThatASlowerStandbySharesBeforeTheFirstMessageKeepsTheRestatement) {
+  send_heartbeats_for(500 * kMillisecondNs);
+  hosts_[kPrimary]->report_feed_loss();
+  restate_values(kPrimary, make_opening(101));
+  send_heartbeats_for(10 * kMillisecondNs);
+  hosts_[kStandby]->report_feed_loss();
+  send_heartbeats_for(100 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_bid(), 101);
+}
+
 TEST_F(RepeatedLoss, ThatASlowerStandbySharesIsOneGap) {
   open_session();
   for (const std::int64_t bid_price : {101, 102}) {

@@ -67,6 +67,8 @@ void PublisherCore::start_session(std::int64_t now_ns) noexcept {
   } else if (role_ != Role::kActive || is_empty(position) || !try_hold_gap(now_ns)) {
     start_epoch(now_ns);
   }
+  if (position.session_id != 0 && !is_private_session(position.session_id) && !std::exchange(has_had_session_, true))
+    repeated_losses_.end_shared_loss();                          // Its handler started after the losses that it knows.
   if (position.session_id == 0) empty_loss_session_id_.reset();  // A reset.
   if (position.session_id == empty_loss_session_id_) apply_stated_loss(position.next_sequence, now_ns);
 }
@@ -115,8 +117,9 @@ void PublisherCore::apply_stated_loss(std::uint64_t next_sequence, std::int64_t 
   if (role_ == Role::kHoldingGap) release_held_gap();
   observe_stated_loss(now_ns);
   const bool follows_gap = is_writing_feed() && ends_with_gap(next_sequence);
-  // A handler that has had no message started after the losses that it knows.
-  if ((is_writing_feed() && !follows_gap) || !admission_.has_messages()) repeated_losses_.end_shared_loss();
+  // A handler that has had no message of a session that is under way started after the losses that it knows.
+  if ((is_writing_feed() && !follows_gap) || (!admission_.has_messages() && next_sequence != 1))
+    repeated_losses_.end_shared_loss();
   // No other table can have a restatement of a private session, or of the only publisher's.
   const bool needs_count = !is_private_session(admission_.get_position().session_id) && !(is_sole_ && is_active());
   standby_.raise_loss(needs_count ? repeated_losses_.count_own_loss(next_sequence) : StatedLoss{next_sequence});

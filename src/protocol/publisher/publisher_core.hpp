@@ -155,7 +155,8 @@ class PublisherCore final : private FeedSink {
   ParallelSession parallel_session_;
   FeedAdmission admission_;
   RepeatedLosses repeated_losses_;
-  StatedLoss restatement_loss_;  // The waiting restatements are later than it.
+  bool has_had_session_ = false;  // A sequenced one.
+  StatedLoss restatement_loss_;   // The waiting restatements are later than it.
   // Its handler stated a loss before this session's first message. An earlier session can interrupt an empty one.
   std::optional<std::uint64_t> empty_loss_session_id_;
   bool is_sole_ = context_.config.count_publishers() == 1;

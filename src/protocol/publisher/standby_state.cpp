@@ -65,6 +65,7 @@ bool StandbyState::has_unknown_symbol(const Update& restated) noexcept {
 }
 
 void StandbyState::apply_special_run(UpdateRun run, std::int64_t origin_time_ns) noexcept {
+  if (run.numbering == UpdateRun::Numbering::kRestated && run.first_sequence == 1) may_have_opening_ = true;
   if (run.numbering == UpdateRun::Numbering::kRestated &&
       std::ranges::any_of(run.updates, [&](const Update& update) { return has_unknown_symbol(update); })) {
     has_unchecked_symbols_ = true;
@@ -106,7 +107,7 @@ void StandbyState::start_session(const StateVersion& version) noexcept {
   table_.reset(version.position.session_id, first_sequence_, times_);
   retained_.restart(1);
   lacks_definitions_ = false;
-  has_restatements_ = false;
+  has_restatements_ = may_have_opening_ = false;
   refusal_sequence_ = 0;
   loss_ = checked_loss_ = {};
   unpublished_.clear();
@@ -158,7 +159,7 @@ void StandbyState::enforce_stated_loss() noexcept {
   const std::uint64_t next_sequence = retained_.get_sequences().end;
   if (table_.get_position().complete_from >= loss_.sequence || next_sequence < loss_.sequence) return;
   // In a sequenced session, a restatement can precede a loss at sequence 1.
-  if (loss_.sequence != 1 || !is_private) return invalidate_table();
+  if (loss_.sequence != 1 || (!is_private && may_have_opening_)) return invalidate_table();
   apply_pending_updates().invalidate_derived_fields(next_sequence);  // The loss precedes every update of the session.
 }
 
@@ -343,7 +344,7 @@ void StandbyState::copy_table(std::uint64_t next_index) noexcept {
   }
   table_index_ = next_index;
   comparator_.clear_skipped_updates();
-  has_copied_stream_ = true;
+  has_copied_stream_ = may_have_opening_ = true;
 }
 
 void StandbyState::install_table(const Epoch& epoch, std::uint64_t flags) noexcept {

@@ -149,6 +149,7 @@ class StandbyState {
   StatedLoss checked_loss_;                            // The same, when its restatements were last checked.
   std::optional<std::uint64_t> own_install_position_;  // Of the segment when this publisher last wrote it.
   Epoch own_epoch_;                                    // Likewise.
+  bool may_have_opening_ = false;                      // The table has a restatement at sequence 1, or has been copied.
   bool has_copied_stream_ = false;      // The table has entries that another publisher's feed handler made.
   bool lacks_definitions_ = false;      // Of a private session: its own feed has stated none since it lost updates.
   bool has_restatements_ = false;       // Since its last feed gap.
