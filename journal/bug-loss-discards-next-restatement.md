@@ -6,7 +6,7 @@
 
 **Cause.** The [fix for early restatements](bug-early-restatement.md) discarded all waiting ones at a loss.
 
-**Fix.** It discards only those of the current session.
+**Fix.** It discards only those of the current session, unless [the loss may be the next one's](bug-loss-misses-restatement.md), which then gets a feed gap too.
 
 **Cost.** None.
 

@@ -83,7 +83,11 @@ TEST_F(EarlyRestatement, OfTheNextSessionWaitsForItsFirstMessage) {
 TEST_F(EarlyRestatement, OfTheNextSessionOutlastsALossInThisOne) {
   ++session_start_ns_;
   EXPECT_EQ(admit_restatement(1, make_opening(200)), kAccepted);
+  now_ns_ += kMillisecondNs;
+  --session_start_ns_;
+  EXPECT_EQ(admit_message(2, {}), kAccepted);
   admission_.report_loss(now_ns_);
+  ++session_start_ns_;
   EXPECT_EQ(admit_message(1, {}), kAccepted);
   EXPECT_EQ(get_valid_bid(), 200);
 }

@@ -1,7 +1,6 @@
 // A session that has a restatement and heartbeats, but no message yet.
 
 #include "simulation/scripted_cluster_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -114,7 +113,8 @@ TEST_F(NextSession, GetsALossThatIsStatedBeforeItsFirstHeartbeat) {
   publish_call(FeedMessage{session_start_ns_, 1, kWallOriginNs + now_ns_, 0, {}});
   send_heartbeats_for(200 * kMillisecondNs, 2);
   ASSERT_EQ(subscriber_->get_status(), Status::kLive);
-  test_support::expect_failure("loss-misses-restatement", [&] { EXPECT_EQ(get_fresh_bid(), 0); });
+  EXPECT_EQ(get_fresh_bid(), 0);
+  EXPECT_FALSE(subscriber_->get_fresh_volume(InstrumentHandle{0}));
 }
 
 TEST_F(NextSession, IsNotReplacedByALateMessageOfThePreviousOne) {

@@ -263,7 +263,7 @@ PublishResult FeedAdmission::admit_restatement(const FeedRestatement& restatemen
   const FeedPosition position{static_cast<std::uint64_t>(call.session_start_ns), call.first_sequence};
   static_cast<void>(resolve_held_jump(call, now_ns));
   if (is_awaiting_message(position) && pending_restatements_.add_updates(position, restatement.updates)) {
-    if (position_.session_id == 0) {  // It is the handler's only session so far.
+    if (position.session_id > position_.session_id) {
       next_session_id_ = position.session_id;
       next_session_ns_ = now_ns;
     }
@@ -312,7 +312,8 @@ void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
   held_jump_.record_loss();
   has_stated_loss_ = true;
   pending_restatements_.discard_session(position_.session_id);  // They may lack the lost updates.
-  // If the handler has since had only heartbeats of a later session, the loss may be of that one.
+  // If the handler has had a heartbeat or a restatement of a later session since its last message, the loss may be of
+  // that one.
   if (next_session_id_ > position_.session_id && next_session_ns_ >= message_arrival_ns_) {
     lossy_session_id_ = next_session_id_;
     pending_restatements_.discard_session(lossy_session_id_);

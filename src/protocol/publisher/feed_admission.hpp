@@ -148,7 +148,7 @@ class FeedAdmission {
   bool has_stated_loss_ = false;          // Since the newest message.
   bool has_pending_loss_ = false;         // report_loss preceded the first session.
   std::uint64_t refused_session_id_ = 0;  // A session that lost a call before it was entered.
-  std::uint64_t next_session_id_ = 0;  // Of the last heartbeat of a later session, which arrived at next_session_ns_.
+  std::uint64_t next_session_id_ = 0;     // Of the last call for a later session, which came at next_session_ns_.
   std::int64_t next_session_ns_ = kNoTimeNs;
   std::uint64_t lossy_session_id_ = 0;  // A session that had a stated loss before it was entered.
   StateTimes state_times_;
