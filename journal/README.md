@@ -199,6 +199,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [The event history shortened an outage of over 255 s](bug-long-outage-in-history.md)
 - [A loss discarded the next session's restatement](bug-loss-discards-next-restatement.md)
 - [A loss or a reset in a quiet market blinded readers](bug-loss-in-quiet-market.md)
+- [A stated loss missed four kinds of restatement](bug-loss-misses-restatement.md)
 - [A host kept a lossy relay in a quiet market](bug-lossy-relay.md)
 - [A takeover lost `reset-feed --clock` (partly open)](bug-lost-clock-reset.md)
 - [A loss of the active handler left the standby unready](bug-lost-update-makes-standby-differ.md)
@@ -260,6 +261,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A reset kept the best delay of a future feed time](bug-reset-keeps-future-time.md)
 - [A publisher that restarted after a step of the wall clock was stale](bug-restart-after-clock-step.md)
 - [A restarted file or generator publisher took fresh values back](bug-restarted-replay.md)
+- [A restarted standby keeps its restatement in a quiet market (open)](bug-restarted-standby-restatement.md)
 - [The change of a restated instrument lacked kinds](bug-restated-change-kinds.md)
 - [A feed gap inside a restatement invalidated one id](bug-restated-feed-gap.md)
 - [Unchanged restatements made a standby unready](bug-restatement-backlog.md)
@@ -275,9 +277,11 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A sender did not follow a recreated interface](bug-sender-recreated-interface.md)
 - [A restarted sender followed a step back](bug-sender-restart-clock.md)
 - [A sender's backlog at the start of its session was fresh](bug-session-start-backlog.md)
+- [A linked handler once exited without a message (not reproduced)](bug-silent-handler-exit.md)
 - [A Python batch that was not fresh was lost silently](bug-skipped-python-batch.md)
 - [A slow line's heartbeats made the feed late](bug-slow-line-heartbeats.md)
 - [The refresh cycle was slow with few calls](bug-slow-refresh-cycle.md)
+- [A slow unsequenced standby takes back a value that the stream had only from a refresh (open)](bug-slow-standby-after-refresh.md)
 - [A slow unsequenced standby takes a price back after the active handler restarted](bug-slow-standby-after-restart.md)
 - [Without source times, a slow unsequenced standby takes prices back (open)](bug-slow-standby-without-source-times.md)
 - [A host repeated a snapshot that it could not continue](bug-snapshot-before-refused-hole.md)

@@ -9,7 +9,7 @@
 | The publisher's latency within 5% under reader faults | 1.12 in `slow-readers`, 1.10 in `nak-storm` |
 | A failover within 500 ms | 524 ms in one `full-scale` run, where 1,260 processes share 32 cores |
 
-These are of 0.3.0. [The fixes since then](cost-of-fixes.md) made the tails and that failover worse.
+These are of 0.3.0. [The fixes since then](cost-of-fixes.md) made that failover worse.
 
 **Cause.** [tail-latency.md](tail-latency.md) and [deployed-form.md](deployed-form.md) have the attempts on the latency. The other two are not traced, so a
 fault of logic is not excluded.

@@ -23,6 +23,29 @@ and `unjustified_blind` in the three of 0b37dc1.
 92961f6 has the default timeout of 20 ms, a mirror that the active publisher sends, and checksums that only writers and servers verify. 0b37dc1 adds
 [verified reads and the writer's private table](bug-damaged-segment.md), and [the log of each change](bug-unresumable-crash-points.md).
 
+## Later commits
+
+Again three alternating runs each. 87ef29b precedes [the cheaper writer](bug-writer-cost.md), and has the replay of a takeover's backlog [that was later bounded](bug-late-gap-after-takeover.md).
+
+| Measure | 95b4f1a | 87ef29b | 95b4f1a again | f42e0c1 |
+|---|---|---|---|---|
+| `deployed`: floor, µs | 37, 41, 34 | 37, 45, 38 | 52, 34, 37 | 36, 36, 34 |
+| Local p50, µs | | | 12.4, 10.6, 9.9 | 11.5, 10.8, 9.7 |
+| Local p99.9, µs | 278, 211, 144 | 1,388, 418, 373 | 297, 800, 528 | 673, 297, 170 |
+| Remote p50, µs | | | 34, 27, 28 | 50, 47, 42 |
+| Remote p99.9, µs | 352, 298, 245 | 1,487, 6,977, 631 | 568, 848, 559 | 761, 410, 444 |
+| `same-host`: p50, µs | | | 1.66, 0.88, 0.86 | 0.99, 0.95, 0.99 |
+| p99.9, µs | | | 91, 61, 60 | 77, 63, 66 |
+| `failover-50`: median, other hosts, ms | | | 4.5, 3.7, 3.6 | 51, 48, 52 |
+| Slowest, other hosts, ms | | | 108, 4.9, 4.5 | 161, 86, 99 |
+| Slowest, any host, ms | | | 108, 76, 63 | 794, 452, 191 |
+| `failover-linked` at 10M/s: slowest, any host, ms | 466, 415, 373 | 1,085, 2,751, 1,614 | 275, 282, 202 | 436, 355, 370 |
+| `full-scale`: crash to the last reader live, ms | 651, 483, 464 | 4,577, 4,538, 4,558 | 1,878, 424, 361 | 4,421, 4,337, 1,937 |
+| The same with the crash outside a burst | 131, 107, 67 | 5,068, 4,936, 4,838 | | |
+
+Every run of `full-scale` of both candidates had blind readers, and so had two of the nine of 95b4f1a. In one run of 87ef29b a reader was still blind 10 s after the load had ended, which
+is not traced; [an endless recovery](bug-window-passed-snapshot.md) was fixed afterwards. The 794 ms of `failover-50`, on a restarted publisher's host, violate P5 and are not traced either.
+
 ## Where the time goes
 
 A writer takes about twice as long for each update. A profile of 7 hosts and 100 readers on 4 cores at 2M updates/s, and a loop over 8 writers on one core,
