@@ -27,3 +27,16 @@ Which of the [fixes' costs](cost-of-fixes.md) took the spare throughput was not 
 
 **Test.** `test_failovers_of_linked_handlers_at_the_peak_rate_lose_nothing` in tests/scenario/runner/test_design_load.py, which is expected to fail
 in some runs and needs 32 idle cores.
+
+## The audit at 3588cd8
+
+One run of 45 s each, on 32 otherwise idle cores. The brackets count the reports, each of which can cover several readers.
+
+| Seed | Profile | Deliveries | Slowest failover | Violations |
+|---|---|---|---|---|
+| 3001 | `full`, UDP feed | 867M | 119 ms | None |
+| 3002 | `full`, linked | 922M | 164 ms | None |
+| 3003 | `peak`, UDP feed | 2,921M | 303 ms | `unfaulted_reader_blind` (4) |
+| 3004 | `peak`, `linked unbatched`, with crashes, handovers and rolling restarts | 3,020M | 453 ms | `publisher_roles` (4), `failover_deadline` (2), `unfaulted_reader_blind` (4), `update_lost` (1), `state_lost` (1) |
+
+The violations are not traced.

@@ -12,7 +12,7 @@
 Each script exited with 0 in 5 of 5 runs, and with `--control`.
 
 The simulation recorded a loss only in the session that the publisher had entered, so in seed 7700763 (`--with rewinds`) it required fields that the second fix invalidates. It now records
-that loss in the feed's current session too. As before, a loss counts only if the stream has it.
+that loss in the feed's current session too. As before, a loss counts only if the stream has it. [A review](loosened-checks.md#fifth-review) found that change of the simulation looser, and it was undone.
 
 **Regressions.** The first and the last fix were too wide at first, and left readers without a price: `publisher/rewind_after_loss_at_one_has_no_price.py` and `publisher/slower_standby_repeats_shared_loss.py`.
 `StandbyState.LossAtSequenceOneKeeps*` and `RepeatedLoss.ThatASlowerStandbySharesBefore*` failed before they were narrowed.

@@ -177,3 +177,15 @@ The changes up to 403f92a were checked by reading. No other existing test became
 | `LongTakeoverBacklog` | The earlier test is back with its workload and its 700 ms, as `BecomesASnapshotIfItsReplayWouldTakeOverThreeTimesItsAge` (403f92a). The product no longer replays that backlog, so `IsReplayedForOverASecondWithoutAnOldFreshPrice` has a reader that is 70% busy. The gap of the one that is 90% busy, and the 500 ms, are expected failures |
 | No source times; one returning publisher | Both are expected failures (3bc4011) |
 | Seeds 65718, 80797 and 91317 | They are in passing tests (316e428) |
+
+## Fifth review
+
+It covers 403f92a to 3588cd8, and the property test of 8338864. The reviewer wrote none of them, and only read the code.
+
+| Change | Verdict |
+|---|---|
+| The simulated handler recorded a stated loss for the next session too | Looser: it did so even if the handler had never passed that session. It is removed, so seed 7700763 with `--with rewinds` is open. A strict form would record it only after that session's heartbeat or restatement, and require its feed gap |
+| `EarlyRestatement.OfTheNextSessionOutlastsALossInThisOne` | As strict. Its old calls contradicted docs/publishing.md, and `NextSession.GetsALossThatIsStatedBeforeItsFirstHeartbeat` covers them. Untested: a message that arrived before the restatement and is passed after it |
+| `standby/early_restatement_ends_running_session.py` expects a bid that nothing restates | The script is wrong in that. `NextSession.OfRestartedHandlersWaitsForTheRestOfThePreviousOne` supplies the definition, and requires the bid |
+| The new variant `HoldsAcrossHostRecoveriesEpochsAndSegments` | Looser than the original variant, which is unchanged: it accepts every repeated `kStale` inside `poll_pending`. **Not repaired.** It should record the subscriber's deadline before each inner poll; seeds 22, 105 and 12062 then decide |
+| `StandbyThatCannotReceiveDoesNotWinAtALateMessage`, `MissedOwnContinuations` | Stricter |

@@ -250,10 +250,6 @@ void FeedHandler::state_loss() {
   loss_position_ = context_.host.get_publisher()->get_admission().get_position();
   has_loss_before_session_ = loss_position_.session_id == 0;
   context_.truth.stated_losses.push_back(loss_position_);
-  // It may have passed only heartbeats of the feed's current session, which then gets the loss too.
-  const auto session_id = static_cast<std::uint64_t>(context_.truth.feed.get_run().get_session_start_ns());
-  if (!has_loss_before_session_ && session_id > loss_position_.session_id)
-    context_.truth.stated_losses.push_back({session_id, 1});
   context_.host.report_feed_loss();
 }
 

@@ -134,11 +134,18 @@ TEST(Simulation, SeedOfALossAtTheFirstSequenceKeepsEveryPromise) {
 
 TEST(Simulation, OpenSeedsKeepEveryPromise) {
   test_support::expect_failure("open-simulation-seeds", [] {
-    for (const std::uint64_t seed : {910'053'278, 910'033'274, 910'093'853, 910'094'138, 910'067'639, 930'029'951}) {
+    for (const std::uint64_t seed :
+         {910'053'278, 910'033'274, 910'093'853, 910'094'138, 910'067'639, 930'029'951, 950'079'445, 950'083'312}) {
       const Outcome outcome = run_simulation(seed, draw_fault_kinds(seed));
       EXPECT_EQ(outcome.violation, "") << "seed=" << seed;
     }
   });
+}
+
+TEST(Simulation, RestoredSegmentUnderAWrongWallClockRepeatsNoTrade) {
+  constexpr std::uint64_t kSeed = 950'043'083;
+  const Outcome outcome = run_simulation(kSeed, draw_fault_kinds(kSeed));
+  test_support::expect_failure("open-simulation-seeds", [&] { EXPECT_EQ(outcome.violation, ""); });
 }
 
 TEST(Simulation, SeedReproducesRun) {
