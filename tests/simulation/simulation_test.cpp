@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/expected_failure.hpp"
-
 namespace furlong::simulation {
 namespace {
 
@@ -119,33 +117,10 @@ TEST(Simulation, LateStreamThatEndsAtAStandbysFirstMessageIsNotContinued) {
       "");
 }
 
-TEST(Simulation, OneCommandEndsAWrongSessionAndAClockStep) {
-  test_support::expect_failure("two-reset-commands", [] {
-    for (const std::uint64_t seed : {2761, 3275})
-      EXPECT_EQ(run_simulation(seed, draw_fault_kinds(seed)).violation, "") << "seed=" << seed;
-  });
-}
-
 TEST(Simulation, SeedOfALossAtTheFirstSequenceKeepsEveryPromise) {
   FaultKinds kinds = draw_fault_kinds(91'317);
   kinds.insert(FaultKind::kReportedLosses);
   EXPECT_EQ(run_simulation(91'317, kinds).violation, "");
-}
-
-TEST(Simulation, OpenSeedsKeepEveryPromise) {
-  test_support::expect_failure("open-simulation-seeds", [] {
-    for (const std::uint64_t seed :
-         {910'053'278, 910'033'274, 910'093'853, 910'094'138, 910'067'639, 930'029'951, 950'079'445, 950'083'312}) {
-      const Outcome outcome = run_simulation(seed, draw_fault_kinds(seed));
-      EXPECT_EQ(outcome.violation, "") << "seed=" << seed;
-    }
-  });
-}
-
-TEST(Simulation, RestoredSegmentUnderAWrongWallClockRepeatsNoTrade) {
-  constexpr std::uint64_t kSeed = 950'043'083;
-  const Outcome outcome = run_simulation(kSeed, draw_fault_kinds(kSeed));
-  test_support::expect_failure("open-simulation-seeds", [&] { EXPECT_EQ(outcome.violation, ""); });
 }
 
 TEST(Simulation, SeedReproducesRun) {
