@@ -97,10 +97,11 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
   } else {
     const FeedAdmission& admission = context_.host.get_publisher()->get_admission();
     const FeedPosition end{static_cast<std::uint64_t>(item.session_start_ns), item.end_sequence};
-    const bool is_new = admission.get_position() != end;
+    const FeedPosition previous_position = admission.get_position();
     publish_item(item, batch);
+    follow_next_session(item, previous_position);
     // A reset that preceded the process voids none of its items.
-    if (is_voided && is_new && admission.get_position() == end) record_lowest_item(item);
+    if (is_voided && previous_position != end && admission.get_position() == end) record_lowest_item(item);
   }
   if (const bool is_clock_reset = follow_clock_reset(); follow_reset() || is_clock_reset)
     context_.truth.ages.record_delivery(context_.host_index, delivered, context_.host.get_wall_error_ns(), now_ns);
@@ -245,11 +246,31 @@ void FeedHandler::publish_messages(const FeedItem& item, const FeedBatch& batch)
   }
 }
 
+void FeedHandler::record_loss(const FeedPosition& position) {
+  loss_position_ = position;
+  context_.truth.stated_losses.push_back(position);
+}
+
+// A loss that follows a later session's heartbeat is that session's too (docs/publishing.md). It is recorded when the
+// publisher enters that session, so check_stated_losses requires its feed gap.
+void FeedHandler::follow_next_session(const FeedItem& item, const FeedPosition& previous_position) {
+  const FeedPosition& position = context_.host.get_publisher()->get_admission().get_position();
+  const auto session_id = static_cast<std::uint64_t>(item.session_start_ns);
+  if (session_id == position.session_id && session_id == lossy_session_id_)
+    record_loss({std::exchange(lossy_session_id_, 0), item.first_sequence});
+  if (!item.is_heartbeat()) {
+    if (position != previous_position) next_session_id_ = 0;
+  } else if (position.session_id != 0 && session_id > position.session_id &&
+             is_possible_session_start(item.session_start_ns, context_.host.get_wall_time_ns())) {
+    next_session_id_ = session_id;
+  }
+}
+
 void FeedHandler::state_loss() {
   if (planted_bug_ == PlantedBug::kUnreportedLoss) return;
-  loss_position_ = context_.host.get_publisher()->get_admission().get_position();
+  record_loss(context_.host.get_publisher()->get_admission().get_position());
   has_loss_before_session_ = loss_position_.session_id == 0;
-  context_.truth.stated_losses.push_back(loss_position_);
+  if (next_session_id_ > loss_position_.session_id) lossy_session_id_ = next_session_id_;
   context_.host.report_feed_loss();
 }
 

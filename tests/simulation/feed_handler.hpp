@@ -70,6 +70,9 @@ class FeedHandler {
   void record_progress(const FeedItem& item);
   void publish_item(const FeedItem& item, const FeedBatch& batch);
   void publish_messages(const FeedItem& item, const FeedBatch& batch);
+  void record_loss(const FeedPosition& position);
+  // Call it after `item` was published at previous_position.
+  void follow_next_session(const FeedItem& item, const FeedPosition& previous_position);
   void state_loss();
   void lose_item(const FeedItem& item, FeedBatch batch);
   void restate_symbols(const Cursor& cursor, std::uint64_t next_sequence,
@@ -93,6 +96,8 @@ class FeedHandler {
   std::int64_t last_poll_ns_ = 0;
   FeedPosition loss_position_;
   bool has_loss_before_session_ = false;  // It is a feed gap at the start of the first one.
+  std::uint64_t next_session_id_ = 0;     // A later session with a heartbeat since the last new message.
+  std::uint64_t lossy_session_id_ = 0;    // next_session_id_ at a stated loss, until the publisher enters it.
   bool is_withholding_ = false;
   std::optional<LineArbiter> arbiter_;
   std::vector<Update> updates_;
