@@ -50,6 +50,7 @@ enum class FaultKind : std::uint8_t {
   kChangingSubscriptions,  // Readers add and remove symbols.
   kUserKinds,              // The feed has two user-defined kinds of update.
   kSplitRestatements,      // After a loss, each handler restates other symbols. No seed draws it.
+  kWallClockSteps,         // Frequent steps of wall clocks, and crashes that lose a segment. No seed draws it.
 };
 
 // clang-format off
@@ -60,9 +61,9 @@ inline constexpr auto kFaultKindNames = std::to_array<std::string_view>({
     "old_session", "sequence_jumps", "outlier_sequence", "source_clock_steps", "variable_messages", "rewinds",
     "late_joins", "timed_restatements", "untimed_heartbeats", "reported_losses", "different_ids", "different_times",
     "paused_standby", "constant_faults", "clean_failovers", "mirror", "conflation", "changing_subscriptions",
-    "user_kinds", "split_restatements"});
+    "user_kinds", "split_restatements", "wall_clock_steps"});
 // clang-format on
-static_assert(kFaultKindNames.size() == static_cast<std::size_t>(FaultKind::kSplitRestatements) + 1);
+static_assert(kFaultKindNames.size() == static_cast<std::size_t>(FaultKind::kWallClockSteps) + 1);
 
 class FaultKinds {
  public:

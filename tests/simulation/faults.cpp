@@ -101,6 +101,27 @@ std::string disturb_feed(World& world, std::uint32_t host_index, std::int64_t en
   }
 }
 
+std::string step_wall_clock(World& world, Host& host, std::int64_t end_ns) {
+  const std::int64_t step_ms = world.random.choose({-3'600'000, 3'600'000});
+  host.wall_offset_ms += step_ms;
+  world.schedule(end_ns, [&host, step_ms] { host.wall_offset_ms -= step_ms; });
+  return fmt::format("the wall clock is wrong: step_ms={}", step_ms);
+}
+
+// The faults that give a state a wrong time, or make a host forget a reset.
+std::string disturb_state_times(World& world, std::uint32_t host_index, std::int64_t end_ns) {
+  Host& host = *world.hosts[host_index];
+  if (world.random.draw_percent(50)) return step_wall_clock(world, host, end_ns);
+  if (world.random.draw_percent(40)) {
+    world.network.impair({end_ns, ~(1U << host_index), 1U << host_index, Impairment::kAll, 100});
+    world.network.impair({end_ns, 1U << host_index, ~(1U << host_index), Impairment::kAll, 100});
+    return "partition";
+  }
+  host.crash_writer(std::min(end_ns, world.now_ns + 5 * kMillisecondNs));
+  host.restore_saved_segment();
+  return "crash the writer and restore the saved segment";
+}
+
 std::string disturb_others(World& world, std::uint32_t host_index, std::int64_t end_ns) {
   Host& host = *world.hosts[host_index];
   ReaderChecker& reader = *world.readers[world.random.draw_index(world.readers.size())];
@@ -117,12 +138,8 @@ std::string disturb_others(World& world, std::uint32_t host_index, std::int64_t 
     case 3:
       reader.slow_until_ns = end_ns;
       return "slow a reader";
-    case 4: {
-      const std::int64_t step_ms = world.random.choose({-3'600'000, 3'600'000});
-      host.wall_offset_ms += step_ms;
-      world.schedule(end_ns, [&host, step_ms] { host.wall_offset_ms -= step_ms; });
-      return fmt::format("the wall clock is wrong: step_ms={}", step_ms);
-    }
+    case 4:
+      return step_wall_clock(world, host, end_ns);
     default:
       world.burst_end_ns = std::min(end_ns, world.now_ns + 20 * kMillisecondNs);
       world.burst_size = world.random.choose({10, 40, 150});
@@ -169,7 +186,9 @@ std::string start_random_fault(World& world, std::int64_t latest_end_ns, bool is
   const std::uint32_t host_index = random.draw_percent(30) ? publisher_index : random.draw_index(world.hosts.size());
   const std::int64_t choice = random.draw(0, 9);
   std::string description;
-  if (choice < 3) {
+  if (is_harsh && world.kinds.contains(FaultKind::kWallClockSteps) && random.draw_percent(60)) {
+    description = disturb_state_times(world, host_index, end_ns);
+  } else if (choice < 3) {
     description = impair_network(world, host_index, end_ns);
   } else if (choice < 6 && (is_harsh || !world.config.hosts[host_index].is_publisher)) {
     description = disturb_writer(world, host_index, end_ns);

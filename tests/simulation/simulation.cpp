@@ -332,6 +332,7 @@ FaultKinds resolve_fault_kinds(FaultKinds kinds) {
     kinds.insert(FaultKinds{kLateJoins, kNoRefresh, kSequenceJumps});
     kinds.erase({kTimedRestatements, kUnsequencedFeed});
   }
+  if (kinds.contains(kWallClockSteps)) kinds.erase({kConstantFaults, kCleanFailovers});
   if (kinds.contains(kUnsequencedFeed)) kinds.erase(kSequencedKinds);
   if (kinds.contains_any(kLinkedKinds)) kinds.erase(kUdpKinds);
   if (kinds.contains_any(kUdpKinds)) kinds.insert(kUdpFeed);
@@ -359,7 +360,8 @@ Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug, boo
   kinds = resolve_fault_kinds(kinds);
   const bool has_constant_faults = kinds.contains(kConstantFaults);
   const bool has_clean_failovers = kinds.contains(kCleanFailovers);
-  const bool is_failover_run = (seed % 4 == 0 || has_clean_failovers) && !has_constant_faults;
+  const bool is_failover_run =
+      (seed % 4 == 0 || has_clean_failovers) && !has_constant_faults && !kinds.contains(kWallClockSteps);
   Random random(seed);
   ClusterConfig config = draw_config(random, is_failover_run, kinds);
   if (bug == PlantedBug::kShortRetention) config.retained_feed_updates = 16;
