@@ -21,8 +21,8 @@ A second fuzzer had 24 wrong or lost results in 751 merges before. In 1,100 afte
 (`mixed/csv_of_older_recording_starts_in_its_state.py`). `FlatTrace` now keeps such a time only if it is after the whole state. And a merge that was written as CSV had an opening's
 feed gap at the row before it (`merged_csv_loses_state_before_range_start.py`). Both were regressions of the retest's fix; their tests are `StateWhoseDefinitions*` and `CsvOfMergedRanges*`.
 
-**Leads, not reduced.** If ranges with a hole are merged into a CSV, a symbol that starts in the hole can have its default volume and status before its first row (17 of 300 seeds).
-One such CSV was refused when read, as were 7 of 238 merges of DBN ranges whose event times were out of order.
+**Leads.** One was [a bug](bug-csv-symbol-defined-early.md). The other is a refusal of 6 of 228 merges of short DBN ranges whose event times are out of order. Each names its cause and its remedy,
+and CSV has no column for the order of arrival.
 
 **Cost.** A CSV range now starts at `--from`, like a binary one, and not at its first row. Ranges that earlier releases wrote play as before, with these faults: cut them again.
 

@@ -13,7 +13,7 @@ decoder then kept every other one of equal records, which can be TBBO's late cop
 the later half of equal records, unless the schemas alternate record by record. A repeated record of a doubled instrument gives no book, since MBP-1 has a record for each change.
 A doubled instrument with a stretch of 20 events that are mostly single is refused too; before, it had to be 20% of the file.
 
-**Cost.** A doubled capture is read three times. The first version kept 8 bytes for each pair instead: 32 MB for 2M trades, against 16 now (measured once, no test). A capture with mixed schemas and without sequences is now refused in a pipe at its first equal fills, as one
+**Cost.** A doubled capture is read three times. The first version kept 8 bytes for each pair instead: 32 MB for 2M trades, against 16 now. `DbnMerge.MemoryDoesNotGrow*` fails with that version. A capture with mixed schemas and without sequences is now refused in a pipe at its first equal fills, as one
 with sequences is. A doubled stretch of under 40 events can still pass for equal fills. No real capture of both schemas was tested.
 
 **Test.** `DbnMerge.CaptureWithoutSequences*`, `DoubledStretchIsRefused*` and `DoubledEqualFills*`, seen to fail without the fix. Each script exits with 0 in 5 of 5

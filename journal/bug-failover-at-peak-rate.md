@@ -39,4 +39,24 @@ One run of 45 s each, on 32 otherwise idle cores. The brackets count the reports
 | 3003 | `peak`, UDP feed | 2,921M | 303 ms | `unfaulted_reader_blind` (4) |
 | 3004 | `peak`, `linked unbatched`, with crashes, handovers and rolling restarts | 3,020M | 453 ms | `publisher_roles` (4), `failover_deadline` (2), `unfaulted_reader_blind` (4), `update_lost` (1), `state_lost` (1) |
 
-The violations are not traced.
+## Where those violations come from
+
+Seeds 3003 and 3004 ran again at 81d5521, with each thread's CPU time and a profile. Both had the same violations. Seed 3003 is clean with 0.3.0, whose audit has no `unbatched`.
+
+| Thread at 10M updates/s, share of a core | 0.3.0 | 81d5521 |
+|---|---|---|
+| The audit's reader of everything | 64 to 72% | 76 to 89% |
+| A receiver | 42% | 50% |
+| The active publisher of a UDP feed | 52% | 64% |
+
+- **Blind readers.** Each one that a report names first is a reader of everything, with the reason `slow_reader`. About two thirds of its time is the audit's own check of each update, and a fifth is the copying
+  and [verifying](bug-damaged-segment.md) of slots. With so little spare time it is [the busy reader](bug-late-gap-after-takeover.md) after any stall.
+- **The linked standby that is not ready** is behind its own feed. Its feed's thread spins for the core's lock for 48% of its time, and has work for all the rest. The follower holds that lock
+  to write and compare the stream. A handler that makes a call for each datagram of both lines cannot work while it waits, so the two threads' times add up to one core.
+- **`update_lost`, `state_lost` and the missed deadlines** follow from that: the audit stops the active publisher although its standby reports that it is not ready.
+- One of two runs of seed 3003 also had three stalls of the feed of about 300 ms at every host, with needless takeovers and one feed gap. It followed the removal of several gigabytes from
+  the file system to which the feeder writes. That cause is a guess.
+
+No rule is at fault. Only cheaper checksums, or a queue in place of the lock, would give the time back, and a linked call needs its result at once.
+
+`failover-50` ran again too. Its slowest failover was 195 ms, on the restarted host, and 71 ms on the others, so the 794 ms of [another machine](cost-of-fixes.md#later-commits) did not recur.

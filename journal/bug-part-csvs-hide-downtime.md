@@ -22,4 +22,5 @@ the segment, from which it starts, has no time of a status, and `InstrumentState
 `AmbiguousInput.HoleBetweenCsvRangesWithOnlyAStatusThatChangedBack`, `GapInvalidatesOnlyTheSymbolsOfTheContradictedFile` and
 `SplitAtARefreshRowIsNoGap`, seen to fail without the fix. Each script exits with 0 in 5 of 5 runs, and with `--control`.
 
-**Open.** The remaining case above has an expected failure in `tests/feed/ambiguous_input_test.cpp`.
+**Open.** The remaining case above has an expected failure in `tests/feed/ambiguous_input_test.cpp`. Two such CSV files can be equal, byte for byte, to those of two consecutive parts, so only a new mark
+in the file could tell. The recorder's start time as the time of each status is no such mark: it is not on the feed's clock, and would make every CSV of a replay unsorted. Convert all recordings with one command.

@@ -1,5 +1,6 @@
 #include "feed/dbn_builder.hpp"
 #include "feed/files/csv_file.hpp"
+#include "feed/files/trace_filters.hpp"
 #include "feed/recorded_stream.hpp"
 
 namespace furlong {
@@ -150,6 +151,21 @@ TEST_F(CsvIntegrity, CsvOfMergedRangesKeepsItsStateUntilTheCutAfterAFeedGap) {
   const std::string rows = "1,,feed_gap,,,,,,,\n6,A,quote,1,,,,,,\n50,A,quote,3,,,,,,\n";
   const std::string text = encode_trace(decode_paths({cut_range(rows, 5, 30), cut_range(rows, 30)}), write_csv_feed);
   EXPECT_THAT(text, HasSubstr("\n30000000000,,feed_gap"));
+}
+
+TEST_F(CsvIntegrity, CsvOfRangesWithAHoleDefinesALaterSymbolAtItsFirstRow) {
+  const std::string rows =
+      "1,A,quote,1,,,,,,\n15,A,trade,,,,,,1,1\n18,C,trade,,,,,,1,1\n25,A,quote,3,,,,,,\n50,B,quote,4,,,,,,\n";
+  const std::vector<InputFile> files{{cut_range(rows, 0, 10)}, {cut_range(rows, 20)}};
+  const TraceBlock merged = decode_trace(flatten_snapshots(open_files(files, collect_warnings(warnings_)), [] {}));
+  const std::string text = encode_trace(merged, write_csv_feed);
+  const auto decode_until = [&](std::int64_t end_seconds) {
+    return compute_state(decode_trace(open_bytes(text, {.end_time = FileTime{end_seconds * kSecondNs}})).updates);
+  };
+  EXPECT_FALSE(decode_until(17).contains("C"));
+  EXPECT_EQ(decode_until(40).at("C").volume, 1U);
+  EXPECT_FALSE(decode_until(40).contains("B"));
+  EXPECT_TRUE(decode_until(60).at("B").has_valid(kVolumeValid));
 }
 
 TEST_F(CsvIntegrity, RangeAfterOneThatHasNoTimeOfItsStatusHasNoGap) {

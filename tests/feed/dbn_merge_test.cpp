@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include "feed/dbn_builder.hpp"
 #include "feed/trace_helpers.hpp"
 
@@ -246,6 +248,25 @@ TEST(DbnMerge, DoubledEqualFillsKeepTheLastBookAndTheLastTradeInEitherOrder) {
     EXPECT_EQ(state.volume, 30 + volume) << records;
     EXPECT_EQ(state.last_trade.size, last_size) << records;
   }
+}
+
+TEST(DbnMerge, MemoryDoesNotGrowWithTheNumberOfDoubledTrades) {
+  const auto get_heap_bytes = [] { return static_cast<std::int64_t>(mallinfo2().uordblks + mallinfo2().hblkhd); };
+  if (get_heap_bytes() == 0) GTEST_SKIP() << "a sanitizer's allocator reports no heap size";
+  const auto measure_open_trace_bytes = [&](int event_count) {
+    DbnBuilder builder(3, {});
+    builder.put_value(24, std::uint16_t{0xFFFF});
+    for (int index = 0; index < 2 * event_count; ++index)
+      builder.add_book(1, 'T', {100, 1}, {100, 101}).put_value(32, kTimeNs + index / 2 * kSecondNs);
+    const TemporaryDirectory directory;
+    const std::vector<InputFile> files{{directory.write_file("capture", builder.get_bytes())}};
+    const std::int64_t start_bytes = get_heap_bytes();
+    TraceCursor cursor(open_files(files, {}));
+    EXPECT_TRUE(cursor.has_entry());
+    return get_heap_bytes() - start_bytes;
+  };
+  constexpr int kEventCount = 100'000;
+  EXPECT_LT(measure_open_trace_bytes(2 * kEventCount) - measure_open_trace_bytes(kEventCount), kEventCount);
 }
 
 TEST(DbnMerge, ErrorRecordHasNoTimeOfItsOwn) {

@@ -143,6 +143,12 @@ class MergedTrace final : public BufferedTrace {
                                                      find_kind(UpdateKind::kTradeSummary)) != opening.end();
     if (is_state) changed_id = find_missed_change(opening, is_whole_state);
     if (is_whole_state) whole_state_index_ = input_index_;
+    // In a CSV, a new symbol of a later opening would otherwise be defined at the time of the row before it.
+    for (Update& entry : opening) {
+      if (entry.kind == UpdateKind::kDefinition && entry.source_time_ns == 0 && !instruments_.empty() &&
+          time_ns_ > last_emitted_ns_ && !symbols_.find_id(entry.symbol))
+        entry.source_time_ns = time_ns_;
+    }
     if (changed_id) emit_gap(*changed_id);
     for (const Update& entry : opening) convert_entry(entry, source, is_state && !changed_id);
     if (changed_id) emit_entry(time_ns_, make_freshness_marker(true));
