@@ -1,5 +1,6 @@
 #include "client/segment_attachment.hpp"
 
+#include <algorithm>
 #include <cerrno>
 #include <stdexcept>
 #include <tuple>
@@ -31,6 +32,8 @@ bool SegmentAttachment::attach() {
   view_ = view;
   checked_cursor_ = 0;
   attach_time_ms_ = provider_->get_wall_time_ms();
+  min_start_ms_ = UINT64_MAX;
+  read_start_time();
   error_.clear();
   if (publishes_counters_) publish_counters();
   return true;
@@ -63,6 +66,7 @@ bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live, const S
   const std::uint64_t cursor = view_ ? view_->load_cursor() : 0;
   const bool is_idle = std::exchange(checked_cursor_, cursor) == cursor;
   if (view_ && reader_state != nullptr) read_last_state();  // Also while live, since the header can become unreadable.
+  if (reader_state == nullptr) read_start_time();
   if (is_live && !is_idle) return false;
   // A mapping keeps a removed file's memory allocated, and the next writer may need it. While the old writer still
   // writes, its prices are good.
@@ -87,6 +91,11 @@ void SegmentAttachment::read_last_state() noexcept {
   record_state(state);
 }
 
+void SegmentAttachment::read_start_time() noexcept {
+  const StreamState state = view_ ? view_->read_last_state() : StreamState{};
+  if (state.epoch != Epoch{}) min_start_ms_ = std::min(min_start_ms_, state.times.start_ms);
+}
+
 // If damage has hidden the state of the reader's last updates, this records an upper bound of it: each update completes
 // at most one message of the feed.
 void SegmentAttachment::record_unread_state(const StreamState& reader_state) noexcept {
@@ -101,8 +110,10 @@ void SegmentAttachment::record_unread_state(const StreamState& reader_state) noe
 }
 
 bool SegmentAttachment::may_follow(const StreamState& state) const noexcept {
-  // A reset since the attachment also voids a state that a wall clock in the future has dated.
-  const bool is_reset = state.times.reset_ms > attach_time_ms_ && state.times.reset_ms != version_.times.reset_ms;
+  // A reset since the attachment also voids a state that a wall clock in the future has dated. The reader's own wall
+  // clock can be behind, so the reset must also have voided a state that it saw in this segment.
+  const bool is_reset = state.times.reset_ms > std::max(attach_time_ms_, min_start_ms_) &&
+                        state.times.reset_ms != version_.times.reset_ms;
   return state.epoch != Epoch{} && (is_reset || state.get_version().may_replace(version_));
 }
 

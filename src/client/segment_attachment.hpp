@@ -49,6 +49,7 @@ class SegmentAttachment {
   [[nodiscard]] bool may_follow(const StreamState& state) const noexcept;
   void record_state(const StreamState& state) noexcept;
   void read_last_state() noexcept;
+  void read_start_time() noexcept;
   void record_unread_state(const StreamState& reader_state) noexcept;
   [[nodiscard]] bool is_in_known_session(const StreamState& state) const noexcept {
     return state.is_in_session(version_.position.session_id, version_.times);
@@ -61,7 +62,8 @@ class SegmentAttachment {
   std::unique_ptr<SegmentProvider> provider_;
   bool is_real_time_;
   std::optional<SegmentView> view_;
-  std::uint64_t attach_time_ms_ = 0;  // On the wall clock.
+  std::uint64_t attach_time_ms_ = 0;         // On the wall clock.
+  std::uint64_t min_start_ms_ = UINT64_MAX;  // Of the current segment's states, before the reader's first snapshot.
   std::uint64_t checked_cursor_ = 0;
   StreamState last_state_;  // The newest that read_last_state found in the current segment.
   StateVersion version_;    // The latest of any segment that the reader used, as of the last check.

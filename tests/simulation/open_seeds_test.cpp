@@ -32,8 +32,6 @@ constexpr Mark kLostClockReset{"lost-clock-reset", kSecondReset};
 constexpr Mark kHostAheadOfRestatement{"host-ahead-of-restatement", "P8: a gap although a standby was ready"};
 
 constexpr auto kSeedCases = std::to_array<SeedCase>({
-    {950'043'083, {"open-simulation-seeds", "P2: a trade was delivered twice"}},
-
     {2761, kTwoResetCommands},
     {3275, kTwoResetCommands},
 
@@ -67,6 +65,7 @@ constexpr auto kSeedCases = std::to_array<SeedCase>({
     {7'700'763, {}, {kRewinds}},
     {90'911, {}, {kReportedLosses}},
     {910'086'712},
+    {950'043'083},
     {923'025'847},
 });
 

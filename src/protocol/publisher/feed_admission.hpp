@@ -57,7 +57,9 @@ class FeedAdmission {
     if (mark.step_count > delay_.get_step_count()) delay_.add_mark(mark);
   }
   // Streams that started before reset_ms count no more. If its own state did too, reset() must follow.
-  void set_reset_time(std::uint64_t reset_ms) noexcept { state_times_.reset_ms = reset_ms; }
+  void set_reset_time(std::uint64_t reset_ms) noexcept {
+    state_times_ = {reset_ms, std::max(state_times_.start_ms, reset_ms)};
+  }
   // By the wall clock as it was when the session was entered, or as it is now.
   [[nodiscard]] bool has_started_before(std::uint64_t time_ms, std::int64_t now_ns) const noexcept {
     return std::min(state_times_.start_ms, to_epoch_time_ms(clocks_.get_wall_time_ns() - (now_ns - entry_ns_))) <

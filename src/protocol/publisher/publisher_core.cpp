@@ -420,8 +420,11 @@ void PublisherCore::reset_feed(std::int64_t now_ns) noexcept {
 
 void PublisherCore::follow_reset(std::int64_t now_ns) noexcept {
   if (highest_reset_ms_ <= admission_.get_version().times.reset_ms) return;
-  apply_reset(admission_.has_started_before(highest_reset_ms_, now_ns) || standby_.is_voided_by({highest_reset_ms_}),
-              now_ns);
+  // An active publisher installs its empty table at once, so the reset must also void the segment that it replaces.
+  const bool may_replace_segment = !is_active() || writer_.get_state().times.is_voided_by({highest_reset_ms_});
+  const bool is_earlier_state =
+      admission_.has_started_before(highest_reset_ms_, now_ns) || standby_.is_voided_by({highest_reset_ms_});
+  apply_reset(may_replace_segment && is_earlier_state, now_ns);
 }
 
 void PublisherCore::apply_reset(bool is_state_void, std::int64_t now_ns) noexcept {
