@@ -109,11 +109,15 @@ void SegmentAttachment::record_unread_state(const StreamState& reader_state) noe
   record_state(state);
 }
 
+bool SegmentAttachment::is_known_reset(std::uint64_t reset_ms) const noexcept {
+  return std::ranges::count(known_resets_ms_, reset_ms) != 0;
+}
+
 bool SegmentAttachment::may_follow(const StreamState& state) const noexcept {
   // A reset since the attachment also voids a state that a wall clock in the future has dated. The reader's own wall
   // clock can be behind, so the reset must also have voided a state that it saw in this segment.
-  const bool is_reset = state.times.reset_ms > std::max(attach_time_ms_, min_start_ms_) &&
-                        state.times.reset_ms != version_.times.reset_ms;
+  const bool is_reset =
+      state.times.reset_ms > std::max(attach_time_ms_, min_start_ms_) && !is_known_reset(state.times.reset_ms);
   return state.epoch != Epoch{} && (is_reset || state.get_version().may_replace(version_));
 }
 
@@ -122,6 +126,9 @@ void SegmentAttachment::record_state(const StreamState& state) noexcept {
   if (!is_in_known_session(state) || !state.feed_mark.is_conflict())
     feed_mark_ = state.feed_mark;  // A conflict has no time.
   version_ = state.get_version();
+  if (is_known_reset(version_.times.reset_ms)) return;
+  std::shift_right(known_resets_ms_.begin(), known_resets_ms_.end(), 1);
+  known_resets_ms_.front() = version_.times.reset_ms;
 }
 
 bool SegmentAttachment::is_behind_earlier_segments() const noexcept {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -46,6 +47,7 @@ class SegmentAttachment {
 
  private:
   void publish_counters();
+  [[nodiscard]] bool is_known_reset(std::uint64_t reset_ms) const noexcept;
   [[nodiscard]] bool may_follow(const StreamState& state) const noexcept;
   void record_state(const StreamState& state) noexcept;
   void read_last_state() noexcept;
@@ -68,6 +70,7 @@ class SegmentAttachment {
   StreamState last_state_;  // The newest that read_last_state found in the current segment.
   StateVersion version_;    // The latest of any segment that the reader used, as of the last check.
   FeedMark feed_mark_;      // Of version_.
+  std::array<std::uint64_t, 16> known_resets_ms_{};  // Of version_ and its predecessors, newest first.
   std::int64_t next_check_ns_ = kNoTimeNs;
   mutable std::int64_t next_writer_check_ns_ = kNoTimeNs;
   mutable bool has_writer_exited_ = false;

@@ -39,6 +39,10 @@ class RemovedSegment : public testing::TestWithParam<std::int64_t> {
     }
     return subscriber.get_status();
   }
+  Status install_state(const StreamPosition& position) {
+    writer->get_writer().install(position, {}, {0, -kNoTimeNs, 0}, 0, {}, detail::UserValueTable(0, 0));
+    return poll_later();
+  }
   [[nodiscard]] bool is_segment_mapped() const {
     return (std::ostringstream() << std::ifstream("/proc/self/maps").rdbuf()).str().find(path) != std::string::npos;
   }
@@ -53,10 +57,6 @@ class RemovedSegment : public testing::TestWithParam<std::int64_t> {
 };
 
 TEST_P(RemovedSegment, ResetOfTheNextOneVoidsAStateThatStartedInTheFuture) {
-  const auto install_state = [&](const StreamPosition& position) {
-    writer->get_writer().install(position, {}, {0, -kNoTimeNs, 0}, 0, {}, detail::UserValueTable(0, 0));
-    return poll_later();
-  };
   const std::uint64_t now_ms = static_cast<std::uint64_t>(std::time(nullptr)) * 1000;
   ASSERT_EQ(install_state(
                 {.epoch = {100}, .next_sequence = 9, .feed_session_id = 1U << 31U, .times = {0, now_ms + 3'600'000}}),
@@ -70,6 +70,25 @@ TEST_P(RemovedSegment, ResetOfTheNextOneVoidsAStateThatStartedInTheFuture) {
         install_state({.epoch = {reset_ms}, .next_sequence = 9, .feed_session_id = 1, .times = {reset_ms, reset_ms}});
     EXPECT_EQ(status == Status::kLive, reset_ms > now_ms);
   }
+}
+
+// Every reset is dated after the attachment, as if the reader's wall clock were behind.
+TEST_P(RemovedSegment, ResetThatTheReaderHasFollowedDoesNotCountAgainInTheNextOne) {
+  const std::uint64_t base_ms = static_cast<std::uint64_t>(std::time(nullptr)) * 1000 + 3'600'000;
+  std::uint64_t epoch_counter = base_ms + 10;
+  const auto install_session = [&](std::uint64_t session_id, const StateTimes& times) {
+    return install_state(
+        {.epoch = {++epoch_counter}, .next_sequence = 9, .feed_session_id = session_id, .times = times});
+  };
+  ASSERT_EQ(install_session(2, {base_ms + 1, base_ms + 1}), Status::kLive);
+  ASSERT_EQ(install_session(2, {base_ms + 2, base_ms + 2}), Status::kLive);
+  stop_writer();
+  std::filesystem::remove(path);
+  poll_later();
+  start_writer();
+  EXPECT_NE(install_session(1, {0, base_ms}), Status::kLive);
+  EXPECT_NE(install_session(1, {base_ms + 1, base_ms + 1}), Status::kLive);
+  EXPECT_EQ(install_session(1, {base_ms + 3, base_ms + 3}), Status::kLive);
 }
 
 TEST_P(RemovedSegment, IsUnmappedBeforeItsSuccessorExists) {
