@@ -102,6 +102,10 @@ class ParallelSessions : public testing::Test {
 
   void publish_refresh(std::uint32_t host_index, Update update) {
     update.flags |= kRefreshFlag;
+    publish_update(host_index, update);
+  }
+
+  void publish_update(std::uint32_t host_index, const Update& update) {
     Host& host = *hosts_[host_index];
     host.publish(FeedBatch{make_private_session(host_index),
                            handlers_[host_index].next_sequence++,
@@ -373,20 +377,167 @@ TEST_F(ParallelSessionsWithAMissedQuote, RefreshesRestoreAQuoteInAQuietMarket) {
   EXPECT_EQ(subscriber_->get_fresh_quote({0}).value_or(Quote{}).bid_price, kSecondNs);
 }
 
-TEST_F(ParallelSessions, SlowFeedTakesNoRefreshedQuoteBack) {
+// The standby's feed stops 10 ms before the market becomes quiet, and its handler keeps refreshing.
+class ParallelSessionsWithAStalledFeed : public ParallelSessions {
+ protected:
+  static constexpr std::int64_t kStallStartNs = 890 * kMillisecondNs;
+
+  void stall_feed_and_crash(bool has_stated_loss = false) {
+    quiet_start_ns_ = 900 * kMillisecondNs;
+    run_until(kStallStartNs + kStepNs);
+    opening_times_ns_[1] = INT64_MAX;
+    run_until(kSecondNs);
+    if (has_stated_loss) ++handlers_[0].next_sequence;
+    run_until(1010 * kMillisecondNs);
+    crash_first_publisher();
+    run_until(1500 * kMillisecondNs);
+  }
+
+  template <typename MakeUpdate>
+  void refresh_until(std::int64_t end_ns, MakeUpdate make_update) {
+    while (now_ns_ < end_ns && !HasFatalFailure()) {
+      publish_refresh(1, make_update());
+      run_until(now_ns_ + 100 * kMillisecondNs);
+    }
+  }
+
+  void resume_feed() {
+    opening_times_ns_[1] = INT64_MIN;
+    handlers_[1].delay_ns = now_ns_ - kStallStartNs - kStepNs;
+    run_until(now_ns_ + 300 * kMillisecondNs);
+    EXPECT_EQ(subscriber_->get_fresh_quote({0}).value_or(Quote{}).bid_price, quiet_start_ns_ - kStepNs);
+  }
+};
+
+TEST_F(ParallelSessionsWithAStalledFeed, RefreshWithTheHandlersClockTakesNoQuoteBack) {
+  stall_feed_and_crash();
+  refresh_until(6 * kSecondNs, [&] { return make_quote(0, now_ns_, {kStallStartNs, kStallStartNs + 1, 1, 1}); });
+  resume_feed();
+}
+
+TEST_F(ParallelSessionsWithAStalledFeed, RefreshOfAnotherFieldDoesNotEndTheFloor) {
+  stall_feed_and_crash();
+  refresh_until(6 * kSecondNs, [&] { return make_status(0, now_ns_, TradingStatus::kTrading); });
+  resume_feed();
+}
+
+TEST_F(ParallelSessionsWithAStalledFeed, RefreshOfANewValueDoesNotEndTheFloor) {
+  stall_feed_and_crash();
+  refresh_until(4 * kSecondNs, [&] { return make_trade_summary(0, now_ns_, {{2, 1000}, 5000}); });
+  resume_feed();
+}
+
+TEST_F(ParallelSessionsWithAStalledFeed, RefreshWithAConstantLaterSourceTimeRestoresTheQuote) {
+  stall_feed_and_crash();
+  last_bid_ = 0;  // The market has returned to the standby's last bid.
+  refresh_until(4 * kSecondNs, [&] { return make_quote(0, kSecondNs, {kStallStartNs, kStallStartNs + 1, 1, 1}); });
+  EXPECT_EQ(subscriber_->get_fresh_quote({0}).value_or(Quote{}).bid_price, kStallStartNs);
+}
+
+TEST_F(ParallelSessionsWithAStalledFeed, RefreshRestoresAFieldThatTheStreamHasLost) {
+  stall_feed_and_crash(true);
+  refresh_until(4 * kSecondNs, [&] { return make_status(0, now_ns_, TradingStatus::kTrading); });
+  EXPECT_TRUE(subscriber_->get_last_state({0}).has_valid(kStatusValid));
+  resume_feed();
+}
+
+// The active handler misses the quotes from 900 to 950 ms, and has the last one only from a refresh.
+class ParallelSessionsAfterARefresh : public ParallelSessions {
+ protected:
+  void refresh_quote(bool has_stated_loss, std::int64_t source_time_ns = 950 * kMillisecondNs) {
+    quiet_start_ns_ = 900 * kMillisecondNs;
+    run_until(kSecondNs);
+    if (has_stated_loss) ++handlers_[0].next_sequence;
+    publish_refresh(0, make_definition(0, 0, {{'A'}}));
+    publish_refresh(0, make_status(0, 0, TradingStatus::kTrading));
+    publish_refresh(0, make_quote(0, source_time_ns, {950 * kMillisecondNs, kSecondNs, 1, 1}));
+    run_until(1100 * kMillisecondNs);
+    ASSERT_EQ(last_bid_, 950 * kMillisecondNs);
+  }
+
+  void crash_and_deliver_quotes() {
+    crash_first_publisher();
+    run_until(now_ns_ + 400 * kMillisecondNs);
+    handlers_[1].delay_ns = now_ns_ - quiet_start_ns_;
+    quiet_start_ns_ = INT64_MAX;
+    restatement_time_ns_ = 1050 * kMillisecondNs;
+    run_until(now_ns_ + 200 * kMillisecondNs);
+    EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+  }
+};
+
+TEST_F(ParallelSessionsAfterARefresh, SlowFeedTakesNoQuoteBack) {
+  refresh_quote(true);
+  crash_and_deliver_quotes();
+}
+
+TEST_F(ParallelSessionsAfterARefresh, SlowFeedTakesNoQuoteBackWithoutAStatedLoss) {
+  refresh_quote(false);
+  crash_and_deliver_quotes();
+}
+
+TEST_F(ParallelSessionsAfterARefresh, SlowFeedTakesNoQuoteBackWithTheHandlersClock) {
+  refresh_quote(true, kSecondNs);
+  crash_and_deliver_quotes();
+}
+
+TEST_F(ParallelSessionsAfterARefresh, SlowFeedTakesNoQuoteBackAfterARestart) {
+  refresh_quote(true);
+  hosts_[0]->crash_writer(now_ns_);
+  handlers_[0] = {.restart_count = 1};
+  opening_times_ns_[0] = INT64_MAX;
+  run_until(1500 * kMillisecondNs);
+  crash_and_deliver_quotes();
+}
+
+TEST_F(ParallelSessionsAfterARefresh, ClockThatIsAnHourAheadDelaysTheTakeoverByTwoSeconds) {
+  refresh_quote(true, 3600 * kSecondNs);
+  crash_first_publisher();
+  quiet_start_ns_ = INT64_MAX;
+  restatement_time_ns_ = 3300 * kMillisecondNs;
+  run_until(3400 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+// The stream's last update ends the quote: an invalidation, or with the parameter a definition of another symbol.
+class ParallelSessionsWithAnEndedQuote : public ParallelSessions, public testing::WithParamInterface<bool> {
+ protected:
+  void end_quote(std::uint32_t host_index) {
+    publish_update(host_index,
+                   GetParam() ? make_definition(0, kSecondNs, {{'B'}}) : make_invalidation(0, kSecondNs, kQuoteValid));
+  }
+};
+
+TEST_P(ParallelSessionsWithAnEndedQuote, SlowFeedDoesNotRestoreIt) {
   quiet_start_ns_ = 900 * kMillisecondNs;
   run_until(kSecondNs);
-  ++handlers_[0].next_sequence;
-  publish_refresh(0, make_definition(0, 0, {{'A'}}));
-  publish_refresh(0, make_status(0, 0, TradingStatus::kTrading));
-  publish_refresh(0, make_quote(0, 950 * kMillisecondNs, {950 * kMillisecondNs, kSecondNs, 1, 1}));
-  run_until(1100 * kMillisecondNs);
-  ASSERT_EQ(last_bid_, 950 * kMillisecondNs);
+  end_quote(0);
+  run_until(1050 * kMillisecondNs);
   crash_first_publisher();
-  run_until(1500 * kMillisecondNs);
-  handlers_[1].delay_ns = now_ns_ - quiet_start_ns_;
+  while (now_ns_ < 1500 * kMillisecondNs) {
+    run_until(now_ns_ + kStepNs);
+    ASSERT_FALSE(subscriber_->get_fresh_quote({0}));
+  }
+  EXPECT_EQ(subscriber_->get_status(), Status::kLive);
+  end_quote(1);
   quiet_start_ns_ = INT64_MAX;
-  test_support::expect_failure("slow-standby-after-refresh", [&] { run_until(1600 * kMillisecondNs); });
+  restatement_time_ns_ = now_ns_;
+  run_until(now_ns_ + 10 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+INSTANTIATE_TEST_SUITE_P(IsRenamed, ParallelSessionsWithAnEndedQuote, testing::Bool());
+
+TEST_F(ParallelSessions, RefreshWithALeadingClockDoesNotDelayATakeover) {
+  quiet_start_ns_ = 900 * kMillisecondNs;
+  run_until(kSecondNs);
+  publish_refresh(0, make_quote(0, 3600 * kSecondNs, {last_bid_, last_bid_ + 1, 1, 1}));
+  run_until(1100 * kMillisecondNs);
+  EXPECT_TRUE(hosts_[1]->get_publisher()->is_ready());
+  crash_first_publisher();
+  quiet_start_ns_ = INT64_MAX;
+  run_until(1250 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
 }
 
 TEST_F(ParallelSessionsWithAMissedQuote, FeedGapOfTheStreamKeepsNoOlderQuote) {
@@ -505,7 +656,46 @@ TEST_F(ParallelSessionsWithASlowFeed, RepeatedEventWithinASecondTakesNoQuoteBack
 
 TEST_F(ParallelSessionsWithASlowFeed, WithoutSourceTimesTakesNoQuoteBack) {
   has_source_times_ = false;
-  test_support::expect_failure("slow-standby-without-source-times", [&] { run_through_crash(); });
+  run_through_crash();
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessions, FeedThatIsThreeSecondsSlowerWithoutSourceTimesTakesNoQuoteBack) {
+  has_source_times_ = false;
+  handlers_[1] = {.start_ns = 3 * kSecondNs, .delay_ns = 3 * kSecondNs};
+  run_until(5 * kSecondNs);
+  crash_first_publisher();
+  test_support::expect_failure("slow-standby-without-source-times", [&] { run_until(8100 * kMillisecondNs); });
+}
+
+TEST_F(ParallelSessions, TimelyStandbyWithoutSourceTimesTakesOverInTime) {
+  has_source_times_ = false;
+  run_until(kSecondNs);
+  crash_first_publisher();
+  run_until(1100 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessions, StandbyWithoutSourceTimesThatMissedTheLastQuoteTakesOver) {
+  has_source_times_ = false;
+  run_until(kSecondNs);
+  handlers_[1].start_ns = now_ns_ + 5 * kMillisecondNs;
+  run_until(now_ns_ + 2 * kMillisecondNs);
+  crash_first_publisher();
+  run_until(3100 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+// Its source times are those of a feed that is 3 s slower, whose quotes would be older than the stream's.
+TEST_F(ParallelSessions, StandbyWithALaggingClockIsNotReadyAndTakesOverAfterTheLag) {
+  handlers_[1] = {.source_time_offset_ns = -3 * kSecondNs};
+  run_until(kSecondNs);
+  EXPECT_EQ(hosts_[1]->get_publisher()->get_readiness(), StandbyReadiness::kFeedBehind);
+  crash_first_publisher();
+  run_until(3900 * kMillisecondNs);
+  EXPECT_EQ(subscriber_->get_status(), Status::kBlind);
+  run_until(4100 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
 }
 
 TEST_F(ParallelSessionsWithASlowFeed, TakesNoUserValueBack) {

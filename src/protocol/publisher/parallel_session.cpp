@@ -9,8 +9,6 @@ constexpr std::int64_t kCheckIntervalNs = 5 * kMillisecondNs;
 constexpr std::int64_t kCatchUpTimeoutNs = 150 * kMillisecondNs;
 // A feed that has advanced within this time is still catching up. Waiting for it costs no field.
 constexpr std::int64_t kMinQuietNs = 50 * kMillisecondNs;
-// After this time without a market event, a refresh with a higher source time shows that the feed is current.
-constexpr std::int64_t kRefreshTimeoutNs = 2 * kSecondNs;
 
 }  // namespace
 
@@ -79,11 +77,8 @@ void ParallelSession::visit_older_fields(Visit visit) noexcept {
 }
 
 bool ParallelSession::admit_updates(std::span<const Update> updates, std::int64_t now_ns) noexcept {
-  const bool is_quiet = now_ns - std::max(floor_start_ns_, progress_.get_own_event_arrival_ns()) > kRefreshTimeoutNs;
-  const auto is_later = [&](const Update& update) { return update.source_time_ns > floor_.get_time_ns(); };
-  if (is_quiet && std::ranges::none_of(updates, is_market_event) && std::ranges::any_of(updates, is_later)) {
-    floor_.clear();
-  } else if (!floor_.admit_updates(updates, writer_)) {
+  const std::int64_t quiet_start_ns = std::max(floor_start_ns_, progress_.get_own_event_arrival_ns());
+  if (!floor_.admit_updates(updates, writer_, quiet_start_ns, now_ns)) {
     progress_change_ns_ = now_ns;
     return false;
   }
@@ -91,19 +86,29 @@ bool ParallelSession::admit_updates(std::span<const Update> updates, std::int64_
   return true;
 }
 
+bool ParallelSession::has_older_field() noexcept {
+  bool is_found = false;
+  visit_older_fields([&](std::uint32_t /*instrument_id*/, std::uint8_t /*fields*/) { is_found = true; });
+  return is_found;
+}
+
 bool ParallelSession::should_await_feed(std::int64_t now_ns) noexcept {
   if (now_ns - progress_.get_own_event_arrival_ns() < kMinQuietNs) return true;
   if (now_ns - progress_change_ns_ >= kCatchUpTimeoutNs) return false;
-  if (floor_.is_set()) return true;
-  bool has_older_field = false;
-  visit_older_fields([&](std::uint32_t /*instrument_id*/, std::uint8_t /*fields*/) { has_older_field = true; });
-  return has_older_field;
+  return floor_.is_set() || has_older_field();
 }
 
 bool ParallelSession::prepare_takeover(bool is_stream_silent, std::int64_t now_ns) noexcept {
   if (!is_parallel() && !floor_.is_set()) return true;
   const auto progress = find_progress(now_ns);
   if (is_replay_session(standby_.get_feed_position().session_id)) return progress.first >= progress.second;
+  // Any other tail only repeats the values of events that its feed has to reach anyway.
+  if (progress_.has_later_tail() &&
+      (progress_.has_loss_in_tail() ||
+       (!progress_.is_behind() && !progress_.has_other_clock_in_tail(now_ns) && has_older_field()))) {
+    progress_.adopt_tail(now_ns);
+    progress_.sample_feed(now_ns);
+  }
   if (progress_.is_behind()) {
     if (now_ns < next_check_ns_) return false;
     next_check_ns_ = now_ns + kCheckIntervalNs;

@@ -55,6 +55,7 @@ class ParallelSession {
  private:
   // The local time as of which the segment is exact.
   [[nodiscard]] std::int64_t get_data_time_ns() const noexcept;
+  [[nodiscard]] bool has_older_field() noexcept;
   [[nodiscard]] bool should_await_feed(std::int64_t now_ns) noexcept;  // For a feed that is behind.
   void forget_stream() noexcept {
     floor_.clear();

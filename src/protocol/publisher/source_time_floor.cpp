@@ -5,6 +5,25 @@
 #include "protocol/publisher/feed_writer.hpp"
 
 namespace furlong {
+namespace {
+
+// Refreshes pass the floor only after this time without a market event, because the feed may just be slow.
+constexpr std::int64_t kRefreshTimeoutNs = 2 * kSecondNs;
+
+// True if `update` has the entry's last value, valid or not. get_user_value(kind_index) is that of a user-defined kind.
+template <typename GetUserValue>
+bool repeats_last_value(const InstrumentState& entry, const Update& update, GetUserValue get_user_value) noexcept {
+  if (update.kind == UpdateKind::kQuote) return entry.quote == update.quote;
+  if (update.kind == UpdateKind::kTrade) return entry.last_trade == update.trade;
+  if (update.kind == UpdateKind::kStatus) return entry.status == update.status;
+  if (update.kind == UpdateKind::kTradeSummary)
+    return entry.last_trade == update.trade_summary.last_trade && entry.volume == update.trade_summary.volume;
+  const std::uint32_t kind_index = get_user_kind_index(update.kind);
+  return ((entry.user_kinds | entry.lost_user_kinds) & 1U << kind_index) != 0 &&
+         get_user_value(kind_index).payload == update.user_payload;
+}
+
+}  // namespace
 
 void SourceTimeFloor::copy_stream(SegmentWriter& stream) noexcept {
   // The writer is this thread, so the copy fails only if the segment is damaged.
@@ -42,15 +61,47 @@ std::uint8_t SourceTimeFloor::find_older_fields(const StateTable& own_table, std
   return static_cast<std::uint8_t>(own_fields & (is_behind ? fields | ~stream_fields : fields & stream_fields));
 }
 
-bool SourceTimeFloor::changes_stream(Update update, const Symbol& symbol) noexcept {
+bool SourceTimeFloor::changes_stream(Update update, const Symbol& symbol, bool ignores_validity) noexcept {
   update.instrument_id = stream_table_->synchronize_directory().find_id(symbol);
-  return update.instrument_id == SymbolDirectory::kNoId || changes_table(*stream_table_, update);
+  if (update.instrument_id == SymbolDirectory::kNoId) return true;
+  if (!ignores_validity) return changes_table(*stream_table_, update);
+  return !repeats_last_value(stream_table_->get_entries()[update.instrument_id], update, [&](std::uint32_t kind_index) {
+    return stream_table_->get_user_values().get_value(update.instrument_id, kind_index);
+  });
 }
 
-bool SourceTimeFloor::admit_updates(std::span<const Update> updates, SegmentWriter& writer) noexcept {
+void SourceTimeFloor::record_later_refresh(const Update& update, SegmentWriter& writer, std::int64_t now_ns) noexcept {
+  if (update.source_time_ns > refreshes_.max_time_ns) {
+    refreshes_.max_time_ns = update.source_time_ns;
+    refreshes_.max_time_arrival_ns = now_ns;
+  }
+  const std::uint32_t instrument_id = update.instrument_id;
+  const auto get_user_value = [&](std::uint32_t kind_index) {
+    return writer.load_user_value(instrument_id, kind_index);
+  };
+  if (now_ns - refreshes_.max_time_arrival_ns > kRefreshTimeoutNs ||
+      instrument_id >= writer.get_state().instrument_count ||
+      !repeats_last_value(writer.get_entry(instrument_id), update, get_user_value))
+    refreshes_.proof_ns = now_ns;
+}
+
+bool SourceTimeFloor::admit_updates(std::span<const Update> updates, SegmentWriter& writer, std::int64_t quiet_start_ns,
+                                    std::int64_t now_ns) noexcept {
   writer.flush_table();
+  const bool has_only_refreshes = std::ranges::none_of(updates, is_market_event);
+  for (const Update& update : updates) {
+    if (has_only_refreshes && has_market_value(update) && update.source_time_ns > mark_.max_time_ns)
+      record_later_refresh(update, writer, now_ns);
+  }
+  const bool is_quiet = has_only_refreshes && now_ns - quiet_start_ns > kRefreshTimeoutNs;
+  // The floor stays for market events, since a refresh does not show how far those have got.
+  if (is_quiet && refreshes_.proof_ns >= quiet_start_ns) return true;
   bool has_new_symbol = false;  // The writer's symbols then do not apply to the later updates.
   for (const Update& update : updates) {
+    if (!has_market_value(update) && mark_.last_event && mark_.tied_count == 0 && mark_.is_last_event(update)) {
+      clear();
+      break;
+    }
     if (!has_instrument(update) || update.kind == UpdateKind::kInvalidation) continue;
     const bool has_entry = update.instrument_id < writer.get_state().instrument_count;
     const Symbol symbol = has_entry ? writer.peek_symbol(update.instrument_id) : Symbol{};
@@ -61,7 +112,7 @@ bool SourceTimeFloor::admit_updates(std::span<const Update> updates, SegmentWrit
     const std::int64_t time_ns = update.source_time_ns;
     // A handler may give a refresh the time of its own clock.
     const bool is_newer = time_ns > mark_.max_time_ns && is_market_event(update);
-    if (!is_newer && (has_new_symbol || changes_stream(update, symbol))) return false;
+    if (!is_newer && (has_new_symbol || changes_stream(update, symbol, is_quiet))) return false;
     if (is_newer || (time_ns == mark_.max_time_ns && mark_.tied_count == 0 && mark_.is_last_event(update))) {
       clear();
       break;

@@ -23,8 +23,10 @@ class SourceTimeFloor {
 
   // `mark` is the stream's, which the feed has not reached.
   void set_mark(const SourceTimeMark& mark) noexcept { mark_ = mark; }
-  void clear() noexcept { mark_ = {}; }
-  [[nodiscard]] std::int64_t get_time_ns() const noexcept { return mark_.max_time_ns; }
+  void clear() noexcept {
+    mark_ = {};
+    refreshes_ = {};
+  }
   [[nodiscard]] bool is_set() const noexcept { return mark_.max_time_ns != kNoTimeNs; }
 
   // The valid fields of the instrument own_id that are not known to be at least as new as the stream's.
@@ -32,13 +34,25 @@ class SourceTimeFloor {
   [[nodiscard]] std::uint8_t find_older_fields(const StateTable& own_table, std::uint32_t own_id, bool is_behind,
                                                bool has_new_status) noexcept;
   // False if one of `updates` may be older than the stream's value. Otherwise it clears the floor if they reach it.
-  // `writer` has the feed's table before those updates.
-  [[nodiscard]] bool admit_updates(std::span<const Update> updates, SegmentWriter& writer) noexcept;
+  // `writer` has the feed's table before those updates. The feed has had no market event since quiet_start_ns.
+  [[nodiscard]] bool admit_updates(std::span<const Update> updates, SegmentWriter& writer, std::int64_t quiet_start_ns,
+                                   std::int64_t now_ns) noexcept;
 
  private:
-  [[nodiscard]] bool changes_stream(Update update, const Symbol& symbol) noexcept;
+  // The feed's refreshes with a source time above the mark's. A handler whose feed is stalled can produce those too,
+  // from its own clock, but their values are then constant and their times rise.
+  struct LaterRefreshes {
+    std::int64_t max_time_ns = kNoTimeNs;
+    std::int64_t max_time_arrival_ns = kNoTimeNs;  // Of the first one with that source time.
+    std::int64_t proof_ns = kNoTimeNs;             // Arrival of the last one that such a handler cannot produce.
+  };
+
+  void record_later_refresh(const Update& update, SegmentWriter& writer, std::int64_t now_ns) noexcept;
+  // ignores_validity: a field that the stream has invalidated counts with its last value.
+  [[nodiscard]] bool changes_stream(Update update, const Symbol& symbol, bool ignores_validity) noexcept;
 
   SourceTimeMark mark_;
+  LaterRefreshes refreshes_;
   std::optional<StateTable> stream_table_;
 };
 

@@ -14,8 +14,19 @@ constexpr std::uint64_t kMinSearchCount = 1U << 14U;
 constexpr std::uint64_t kMaxSearchCount = 1U << 20U;
 // Lower source times that last longer are no opening or late report: the higher one was wrong, or of another day.
 constexpr std::int64_t kEarlierMarkTimeoutNs = 2 * kSecondNs;
-// The coarsest source times that are assumed. Equal ones that last longer, or are 0, have no order.
+// The coarsest source times that are assumed. Equal ones that last longer have no order.
 constexpr std::int64_t kMaxResolutionNs = kSecondNs;
+// Without that order, a feed that lacks the stream's last event this long after the stream had it has missed it.
+constexpr std::int64_t kMaxUnorderedLagNs = 2 * kSecondNs;
+// An update that is further ahead of the last event's source time plus the time since then has another clock.
+constexpr std::int64_t kMaxTailLeadNs = 2 * kSecondNs;
+
+void add_tied_event(SourceTimeMark& mark, const Update& update) noexcept {
+  if (update.source_time_ns == mark.last_event->source_time_ns && !mark.is_last_event(update) &&
+      mark.tied_count != mark.tied_events.size())
+    mark.tied_events[mark.tied_count++] = update;
+}
+
 
 // Of the last `count` updates. get_update(age) is empty for one that is gone. Empty without a market event.
 template <typename GetUpdate>
@@ -24,12 +35,8 @@ std::optional<SourceTimeMark> find_mark(std::uint64_t count, GetUpdate get_updat
   for (std::uint64_t age = 1; age <= std::min(kSampleCount, count); ++age) {
     const std::optional<Update> update = get_update(age);
     if (!update || !is_market_event(*update)) continue;
-    if (!mark.last_event) {
-      mark.last_event = update;
-    } else if (update->source_time_ns == mark.last_event->source_time_ns && !mark.is_last_event(*update) &&
-               mark.tied_count != mark.tied_events.size()) {
-      mark.tied_events[mark.tied_count++] = *update;
-    }
+    if (!mark.last_event) mark.last_event = update;
+    add_tied_event(mark, *update);
     mark.max_time_ns = std::max(mark.max_time_ns, update->source_time_ns);
   }
   return mark.last_event ? std::optional(mark) : std::nullopt;
@@ -67,15 +74,45 @@ SourceTimeMark SourceTimeProgress::read_table_mark() noexcept {
 void SourceTimeProgress::set_stream_mark(const SourceTimeMark& mark, std::int64_t now_ns) noexcept {
   const Target previous = std::exchange(stream_.latest, {mark, now_ns, mark.max_time_ns == kNoTimeNs});
   // A table keeps a wrong source time for long, so any later event replaces its mark.
-  const bool is_replaced = mark.last_event && !previous.mark.last_event;
+  const bool is_replaced = mark.has_market_event() && !previous.mark.has_market_event();
   if (!previous.is_reached && !is_replaced && previous.mark.max_time_ns > mark.max_time_ns &&
       (stream_.earlier.is_reached || previous.mark.max_time_ns > stream_.earlier.mark.max_time_ns)) {
     stream_.earlier = previous;
     stream_.first_lower_event_ns.reset();
   }
-  if (!mark.last_event) return;
+  if (!mark.has_market_event()) return;
+  stream_.event_time_ns = mark.max_time_ns;
+  stream_.event_sample_ns = now_ns;
   age_peak_times(now_ns);
   stream_.peak_times_ns[0] = std::max(stream_.peak_times_ns[0], mark.max_time_ns);
+}
+
+void SourceTimeProgress::extend_tail(const Update& update) noexcept {
+  const bool reuses_id = update.kind == UpdateKind::kDefinition && (update.flags & kRefreshFlag) == 0 &&
+                         update.instrument_id < stream_.sampled_instrument_count;
+  const bool ends_values = reuses_id || (update.kind == UpdateKind::kInvalidation && !detail::is_placeholder(update));
+  stream_.has_loss |= ends_values || update.kind == UpdateKind::kFeedGap;
+  if (!ends_values && !has_market_value(update)) return;
+  SourceTimeMark& tail = stream_.tail;
+  if (tail.last_event && update.source_time_ns <= tail.max_time_ns) return add_tied_event(tail, update);
+  tail.max_time_ns = update.source_time_ns;
+  tail.last_event = update;
+  tail.tied_count = 0;
+}
+
+std::int64_t SourceTimeProgress::get_tail_limit_ns(std::int64_t now_ns) const noexcept {
+  std::int64_t limit_ns = 0;
+  const bool has_limit =
+      stream_.event_time_ns != kNoTimeNs &&
+      !__builtin_add_overflow(stream_.event_time_ns, now_ns - stream_.event_sample_ns + kMaxTailLeadNs, &limit_ns);
+  return has_limit ? limit_ns : INT64_MAX;
+}
+
+void SourceTimeProgress::adopt_tail(std::int64_t now_ns) noexcept {
+  if (!has_later_tail()) return;
+  SourceTimeMark mark = std::exchange(stream_.tail, {});
+  mark.max_time_ns = std::min(mark.max_time_ns, get_tail_limit_ns(now_ns));
+  set_stream_mark(mark, now_ns);
 }
 
 void SourceTimeProgress::age_peak_times(std::int64_t now_ns) noexcept {
@@ -93,18 +130,31 @@ std::optional<SourceTimeMark> SourceTimeProgress::read_ring_mark() noexcept {
     return writer_.read_record(position, record) ? std::optional(record.update) : std::nullopt;
   };
   // After a stall of this process, any number of heartbeats and refreshes can follow the last event.
-  for (std::uint64_t end = state.ring_position; end > begin; --end) {
+  std::optional<SourceTimeMark> mark;
+  std::uint64_t end = state.ring_position;
+  for (; end > begin; --end) {
     const std::optional<Update> update = read_update(end - 1);
-    if (!update) return read_table_mark();
-    if (is_market_event(*update))
-      return find_mark(end - state.install_ring_position, [&](std::uint64_t age) { return read_update(end - age); });
+    if (!update) {
+      stream_.has_loss = true;  // The overwritten records may have had one.
+      return read_table_mark();
+    }
+    if (!is_market_event(*update)) continue;
+    mark = find_mark(end - state.install_ring_position, [&](std::uint64_t age) { return read_update(end - age); });
+    stream_.tail = {};
+    stream_.has_loss = false;
+    break;
   }
-  return std::nullopt;
+  for (; end < state.ring_position; ++end) extend_tail(read_update(end).value_or(Update{}));
+  stream_.sampled_instrument_count = state.instrument_count;
+  return mark;
 }
 
 void SourceTimeProgress::sample_stream(std::int64_t now_ns) noexcept {
   const StreamState& state = writer_.get_state();
   if (std::exchange(stream_.install_ring_position, state.install_ring_position) != state.install_ring_position) {
+    if (std::exchange(stream_.has_loss, true)) adopt_tail(now_ns);
+    stream_.tail = {};
+    stream_.sampled_instrument_count = 0;
     set_stream_mark(read_table_mark(), now_ns);
     stream_.first_lower_event_ns.reset();
   }
@@ -134,9 +184,9 @@ void SourceTimeProgress::update_target(Target& target, std::int64_t now_ns) cons
   const SourceTimeMark& mark = target.mark;
   const std::int64_t own_time_ns = get_last_time_ns(own_mark_);
   // Venues' clocks differ, so the stream may have had an event with a higher source time before its mark.
-  target.is_reached = own_time_ns == mark.max_time_ns
-                          ? own_time_ns == 0 || now_ns - own_time_arrival_ns_ > kMaxResolutionNs
-                          : own_time_ns > get_peak_time_ns();
+  const bool is_timed_out =
+      now_ns - own_time_arrival_ns_ > kMaxResolutionNs && now_ns - target.sample_ns > kMaxUnorderedLagNs;
+  target.is_reached = own_time_ns == mark.max_time_ns ? is_timed_out : own_time_ns > get_peak_time_ns();
   const Range indexes = feed_.get_indexes();
   const bool is_search_due = now_ns - target.sample_ns >= kSearchDelayNs;
   const std::uint64_t count = std::min(
@@ -145,7 +195,7 @@ void SourceTimeProgress::update_target(Target& target, std::int64_t now_ns) cons
   for (std::uint64_t age = 1; age <= count && !target.is_reached; ++age) {
     const RetainedFeed::Entry& entry = feed_.get_entry(indexes.end - age);
     if (age > kMinSearchCount && entry.origin_time_ns < target.sample_ns - kSearchDurationNs) break;
-    if (entry.update.kind == UpdateKind::kDefinition) continue;
+    if (entry.update.kind == UpdateKind::kDefinition && (!mark.last_event || mark.has_market_event())) continue;
     target.has_max_time |= entry.update.source_time_ns == mark.max_time_ns;
     target.has_last_event |= mark.is_last_event(entry.update);
     for (std::size_t index = 0; index < mark.tied_count; ++index)

@@ -11,12 +11,15 @@
 
 namespace furlong {
 
-// An update that the source has sent once, in the order of its feed.
-[[nodiscard]] inline bool is_market_event(const Update& update) noexcept {
+[[nodiscard]] inline bool has_market_value(const Update& update) noexcept {
   using enum UpdateKind;
   const UpdateKind kind = update.kind;
-  return (kind == kQuote || kind == kTrade || kind == kStatus || kind == kTradeSummary || is_user_kind(kind)) &&
-         (update.flags & kRefreshFlag) == 0;
+  return kind == kQuote || kind == kTrade || kind == kStatus || kind == kTradeSummary || is_user_kind(kind);
+}
+
+// An update that the source has sent once, in the order of its feed.
+[[nodiscard]] inline bool is_market_event(const Update& update) noexcept {
+  return has_market_value(update) && (update.flags & kRefreshFlag) == 0;
 }
 
 // Instrument ids do not count, since each handler has its own.
@@ -28,11 +31,13 @@ namespace furlong {
 // A position in a feed without sequences. Source times alone are not one: they can be equal, late or ahead.
 struct SourceTimeMark {
   std::int64_t max_time_ns = kNoTimeNs;  // Of the last few market events.
-  std::optional<Update> last_event;      // Empty if only a table is known.
+  std::optional<Update> last_event;      // Empty if only a table is known. It is no market event in the mark of a tail.
   // Some of the events before it that have its source time. With coarse times, one event can equal an earlier one.
   std::array<Update, 7> tied_events{};
   std::size_t tied_count = 0;
 
+  // False for the mark of a table or a tail, whose time can be that of a handler's own clock.
+  [[nodiscard]] bool has_market_event() const noexcept { return last_event && is_market_event(*last_event); }
   [[nodiscard]] bool is_last_event(const Update& update) const noexcept {
     return last_event ? is_same_event(update, *last_event) : update.source_time_ns == max_time_ns;
   }
@@ -47,6 +52,19 @@ class SourceTimeProgress {
   // Call both about once a millisecond. A sample of the stream reads only its last few market events.
   void sample_stream(std::int64_t now_ns) noexcept;
   void sample_feed(std::int64_t now_ns) noexcept;
+  // The stream's tail is what follows its last market event: refreshes, which can have the values of events that its
+  // handler has lost, and updates that end values. True if that has a source time that the feed may not have reached.
+  [[nodiscard]] bool has_later_tail() const noexcept {
+    return stream_.tail.last_event && stream_.tail.max_time_ns >= stream_.latest.mark.max_time_ns &&
+           stream_.event_time_ns != 0;  // Events without source times could never pass it.
+  }
+  // True if the tail has a feed gap, an invalidation, a reused id or a new table.
+  [[nodiscard]] bool has_loss_in_tail() const noexcept { return stream_.has_loss; }
+  // True if the tail's source time is too high for the clock of the stream's events.
+  [[nodiscard]] bool has_other_clock_in_tail(std::int64_t now_ns) const noexcept {
+    return stream_.tail.max_time_ns > get_tail_limit_ns(now_ns);
+  }
+  void adopt_tail(std::int64_t now_ns) noexcept;  // As the stream's mark, if has_later_tail().
   void forget_stream() noexcept { stream_ = {}; }
   void forget_feed() noexcept { own_mark_ = {}; }
 
@@ -93,11 +111,18 @@ class SourceTimeProgress {
     // that, until the feed reaches it, or the stream has had lower events for some time since first_lower_event_ns.
     Target earlier;
     std::optional<std::int64_t> first_lower_event_ns;
+    SourceTimeMark tail;  // Its updates with the highest source time.
+    std::uint64_t sampled_instrument_count = 0;
+    bool has_loss = false;
+    std::int64_t event_time_ns = kNoTimeNs;  // The max_time_ns of the last sample with a market event.
+    std::int64_t event_sample_ns = kNoTimeNs;
   };
 
   [[nodiscard]] SourceTimeMark read_table_mark() noexcept;
-  // Of the records since the last sample. Empty if they have no market event.
+  // Of the records since the last sample. Empty if they have no market event. It also samples the tail.
   [[nodiscard]] std::optional<SourceTimeMark> read_ring_mark() noexcept;
+  void extend_tail(const Update& update) noexcept;
+  [[nodiscard]] std::int64_t get_tail_limit_ns(std::int64_t now_ns) const noexcept;
   void set_stream_mark(const SourceTimeMark& mark, std::int64_t now_ns) noexcept;
   void age_peak_times(std::int64_t now_ns) noexcept;  // At each new event of the stream or the feed.
   void update_target(Target& target, std::int64_t now_ns) const noexcept;
