@@ -67,7 +67,9 @@ bool SegmentWriter::resume_table() noexcept {
                          [&](std::uint32_t instrument_id) { return peek_symbol(instrument_id); });
   store_former_symbols(get_former_symbols().size());
   Update update{.kind = kFlagsRecord};
-  update.payload_words = {state_.flags & (kInLossFlag | kPublisherLostFlag), 0, 0};
+  // The last writer died while a publisher ran, so this host has seen no clean stop of that publisher.
+  const std::uint64_t lost_flag = (state_.flags & kPublisherHeardFlag) != 0 ? kPublisherLostFlag : 0;
+  update.payload_words = {(state_.flags & (kInLossFlag | kPublisherLostFlag)) | lost_flag, 0, 0};
   append_first_record(update);
   if (const auto& epoch = header_->change_log.epoch;
       checkpoint->epoch != state_.epoch && epoch.is_intact() && epoch.value.epoch == state_.epoch) {

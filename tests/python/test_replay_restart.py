@@ -143,12 +143,17 @@ def test_only_publisher_finds_the_run_of_a_plain_host(cluster, fault):
     assert not replay.has_volume_decreased()
 
 
-# If the publisher stalls just before, the receiver has already reported it as lost.
-@pytest.mark.xfail(reason="restarted-replay", raises=AssertionError, strict=False)
-def test_run_is_resumed_if_the_plain_host_missed_the_crash(cluster):
+# The mark is not strict: if the publisher stalls just before the stop, the receiver has already reported it as lost.
+STOPPED_RECEIVER_MARK = pytest.mark.xfail(reason="restarted-replay", raises=AssertionError, strict=False)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, pytest.param(signal.SIGTERM, marks=STOPPED_RECEIVER_MARK)])
+def test_run_is_resumed_if_the_plain_host_missed_the_crash(cluster, signal_number):
     cluster.remove_standby()
     replay = Replay(cluster)
-    for daemon in (replay.receiver, replay.server, replay.publisher):
+    replay.receiver.send_signal(signal_number)
+    replay.receiver.wait(TIMEOUT_SECONDS)
+    for daemon in (replay.server, replay.publisher):
         daemon.kill()
         daemon.wait(TIMEOUT_SECONDS)
     (cluster.directory / "alpha" / "furlong-demo.segment").unlink()

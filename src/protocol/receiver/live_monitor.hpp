@@ -7,9 +7,6 @@
 
 namespace furlong {
 
-// A bit of StreamState::flags: live datagrams arrive, if only repeated heartbeats, and announce no clean stop.
-inline constexpr std::uint64_t kPublisherHeardFlag = 32;
-
 // Tracks the arrival of live data, and derives the flags that tell a stale reader why it has stopped.
 class LiveMonitor {
  public:
