@@ -38,6 +38,10 @@ now ends the publishing instead: the publisher waits as before a takeover, and i
 **Cost.** The missed fields are invalid until the feed states them again. Readers are stale while a slow feed catches up, and then get a snapshot. A standby whose own clock
 is 3 s behind looks like such a feed (`unsequenced_clock_offset_prevents_takeover.py --busy` takes 2.7 s, and took 2.5 s before this change).
 
+That form of the script is wrong to expect 0.5 s. Its standby gets bid 100 with the source time T - 3 s, and then 101 with times below T, while the stream has 100 at T. Those are exactly the calls
+of a feed that is 3 s slower, in a market that went from 100 to 101 and back, where a takeover is a wrong answer. P5 requires a ready standby, and this one reports `feed_behind`.
+`ParallelSessions.StandbyWithALaggingClockIsNotReadyAndTakesOverAfterTheLag` asserts that report, the readers' status, and the recovery.
+
 ## A standby that returns from isolation
 
 **Symptom.** Half a second of isolation of the standby ended every reader's volumes and default statuses. The first fix caused this.

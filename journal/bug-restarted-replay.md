@@ -37,10 +37,19 @@ and the segment keeps that flag. The tests are `test_standby_with_an_old_segment
 
 **Cost.** The only publisher of a replay listens for 40 ms if it has no table. A host that does not answer in that time does not count.
 
-## Open: a receiver that was down during the crash
+## A receiver that was down during the crash
 
-If only that host has the run, the replay starts again (`publisher/replay_restarts_if_receiver_missed_crash.py`), because no host knows that the stop was not clean. Counting every unobserved stop as a crash
-was rejected: a cluster whose receivers stop before its publisher would then not start a new run. Expected to fail: `test_run_is_resumed_if_the_plain_host_missed_the_crash`.
+**Symptom.** If only that host had the run, the replay started again (`publisher/replay_restarts_if_receiver_missed_crash.py`), because no host knew that the stop was not clean.
+
+**Fix.** A writer that resumes a segment with `kPublisherHeardFlag` sets `kPublisherLostFlag`: its predecessor died while the publisher ran.
+
+**Test.** `test_run_is_resumed_if_the_plain_host_missed_the_crash` with SIGKILL was an expected failure before.
+
+**Cost.** If that publisher did stop cleanly meanwhile, its next start can resume the run. Another clean stop then ends it.
+
+**Open** for a receiver that was stopped cleanly. Its segment is the same whether the publisher then crashed or stopped, and the publisher's own is lost. Counting that as a crash was rejected:
+a cluster whose receivers stop before its publisher would never start a new run. Expected to fail: the same test with SIGTERM. The mark is not strict, because a publisher that stalls for 15 ms
+just before that signal is reported as lost.
 
 ## Open: the resume takes longer with the length of the run
 

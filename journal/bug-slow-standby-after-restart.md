@@ -23,11 +23,11 @@ A mark that the feed has not reached stays when the stream's source times fall, 
 | `refresh_with_own_clock_goes_back.py` | A refresh's time made an old value newer | While the feed is behind, only the stream's own value is valid | `RefreshWithTheHandlersClockTakesNoQuoteBack` |
 | `repeated_last_event_lets_standby_go_back.py` | The last event had occurred earlier in that second | Up to seven other events of that time must match too | `RepeatedEventWithinASecondTakesNoQuoteBack` |
 
-The third fix first let no refresh restore a price in a quiet market, and each cost an epoch (`publisher/refresh_after_takeover_stays_stale.py`). A refresh with a higher time now ends the floor
-after 2 s without a market event (`RefreshesRestoreAQuoteInAQuietMarket`, which failed before). So a refresh with the handler's own clock can still be old if the feed is stalled for longer.
+The third fix first let no refresh restore a price in a quiet market, and each cost an epoch (`publisher/refresh_after_takeover_stays_stale.py`). A refresh with a higher time now passes the floor
+after 2 s without a market event (`RefreshesRestoreAQuoteInAQuietMarket`, which failed before), [unless the feed may be stalled](bug-slow-standby-after-refresh.md).
 
 **Limits.** Source times can restart, so the higher mark ends after 2 s of lower events. A standby that starts after the handler's restart knows only the new session. Equal source times count as
-reached after 1 s, or at once if they are 0, which is [still open](bug-slow-standby-without-source-times.md).
+reached after 2 s, which is [still open](bug-slow-standby-without-source-times.md).
 
 **Cost.** A standby that is behind loses the fields that the stream lacks. Each unsequenced standby has memory for one more table. One that has missed a wrong source time of the
 stream's last 2 s waits for that time, or for `furlong reset-feed`.

@@ -14,3 +14,6 @@
 
 **Script.** The publisher is now active as early as in the control, but the script still exits with 1 in 5 of 5 runs. The plain host first asks the server whose receiver is dead for the new epoch's
 snapshot, and gets it from another only after a server failover. The trades of those first milliseconds are part of the reported gap.
+
+That check of the script is wrong. A new session reaches another host as a snapshot, and the updates before it are a gap (P2), for which P4 allows 1 s. The script's reader reported that gap
+after 0.16 s. The test above asserts what is promised: the publisher stays the only one, and the simulation's checker follows the readers.

@@ -110,7 +110,7 @@ inline constexpr std::uint64_t kFeedLateFlag = 128;      // The feed's excess de
 inline constexpr std::uint64_t kFeedConflictFlag = 256;  // The feed contradicted itself.
 inline constexpr std::uint64_t kFeedFaultFlags = kFeedSilentFlag | kFeedLateFlag | kFeedConflictFlag;
 // Set by a receiver.
-inline constexpr std::uint64_t kPublisherHeardFlag = 32;  // Live datagrams arrive, and announce no clean stop.
+inline constexpr std::uint64_t kPublisherHeardFlag = 32;   // Live datagrams arrive, and announce no clean stop.
 inline constexpr std::uint64_t kPublisherLostFlag = 2048;  // Live data has ended without a clean stop.
 inline constexpr std::uint64_t kLiveSilentFlag = 512;      // Live data has stopped, or only repeats one origin time.
 inline constexpr std::uint64_t kIsolatedFlag = 1024;       // In addition, no other host answers, or one has newer data.

@@ -27,7 +27,6 @@ void add_tied_event(SourceTimeMark& mark, const Update& update) noexcept {
     mark.tied_events[mark.tied_count++] = update;
 }
 
-
 // Of the last `count` updates. get_update(age) is empty for one that is gone. Empty without a market event.
 template <typename GetUpdate>
 std::optional<SourceTimeMark> find_mark(std::uint64_t count, GetUpdate get_update) noexcept {
