@@ -187,5 +187,5 @@ It covers 403f92a to 3588cd8, and the property test of 8338864. The reviewer wro
 | The simulated handler recorded a stated loss for the next session too | Looser: it did so even if the handler had never passed that session. It is removed, so seed 7700763 with `--with rewinds` is open. A strict form would record it only after that session's heartbeat or restatement, and require its feed gap |
 | `EarlyRestatement.OfTheNextSessionOutlastsALossInThisOne` | As strict. Its old calls contradicted docs/publishing.md, and `NextSession.GetsALossThatIsStatedBeforeItsFirstHeartbeat` covers them. Untested: a message that arrived before the restatement and is passed after it |
 | `standby/early_restatement_ends_running_session.py` expects a bid that nothing restates | The script is wrong in that. `NextSession.OfRestartedHandlersWaitsForTheRestOfThePreviousOne` supplies the definition, and requires the bid |
-| The new variant `HoldsAcrossHostRecoveriesEpochsAndSegments` | Looser than the original variant, which is unchanged: it accepts every repeated `kStale` inside `poll_pending`. **Not repaired.** It should record the subscriber's deadline before each inner poll; seeds 22, 105 and 12062 then decide |
+| The new variant `HoldsAcrossHostRecoveriesEpochsAndSegments` | Looser than the original variant, which is unchanged: it accepted every repeated `kStale` inside `poll_pending`. Repaired since by the test's author: it records the subscriber's real deadline after each inner poll, as after any other poll. Seeds 0 to 19,999 pass with the product unchanged, and `StatusIsRepeatedOnlyAfterAnInnerPollEndedFresh` has 22, 105 and 12062 |
 | `StandbyThatCannotReceiveDoesNotWinAtALateMessage`, `MissedOwnContinuations` | Stricter |

@@ -20,6 +20,9 @@ class SubscriberCore;
 namespace python {
 class PythonSubscriber;
 }
+namespace test_support {
+struct PollObserver;
+}
 
 enum class WaitStrategy : std::uint8_t { kSpin, kSleep };
 
@@ -169,6 +172,7 @@ class Subscriber {
 
  private:
   friend class python::PythonSubscriber;
+  friend struct test_support::PollObserver;
 
   // Ends a poll, also one whose callback threw.
   struct PollFinisher {

@@ -11,6 +11,17 @@
 #include "support/test_host.hpp"
 
 namespace furlong::test_support {
+
+struct PollObserver {
+  // Subscriber::poll_pending, with a call of observe_poll after each of its polls.
+  static void poll_pending(Subscriber& subscriber, auto& handler, auto observe_poll) {
+    subscriber.poll_pending_while(handler, [&] {
+      observe_poll();
+      return true;
+    });
+  }
+};
+
 namespace {
 
 constexpr std::int64_t kMaxAgeNs = kMillisecondNs;
@@ -64,8 +75,6 @@ class TradingHistory {
     finish_callback();
   }
   void on_status(Status status) {
-    // One poll of poll_pending can end fresh without a callback, and the next report that a host recovery ended that.
-    if (has_host_faults_ && !is_polling_once_) event_order_.record_deadline(test_time_ns);
     event_order_.check_status(status, test_time_ns);
     if (status != Status::kLive) {
       orders_.clear();
@@ -134,8 +143,15 @@ class TradingHistory {
     }
     if (random_() % 2 == 0) subscriber_.wait(0);
     try {
-      is_polling_once_ = random_() % 2 == 0;
-      is_polling_once_ ? subscriber_.poll(*this) : subscriber_.poll_pending(*this);
+      if (random_() % 2 == 0) {
+        subscriber_.poll(*this);
+      } else if (has_host_faults_) {
+        // One inner poll can end fresh without a callback, and the next report that a host recovery ended that.
+        PollObserver::poll_pending(subscriber_, *this,
+                                   [&] { event_order_.record_deadline(subscriber_.get_fresh_until_ns()); });
+      } else {
+        subscriber_.poll_pending(*this);
+      }
     } catch (const CallbackError&) {
       return;
     }
@@ -159,7 +175,6 @@ class TradingHistory {
   std::uint64_t order_count_ = 0;
   std::uint64_t poll_index_ = 0;
   std::int64_t poll_start_ns_ = 0;
-  bool is_polling_once_ = true;
   std::optional<std::uint64_t> expiry_poll_index_;  // In or after which an order's price expired, until the status.
 };
 
@@ -180,6 +195,10 @@ TEST(OrderCancellationProperty, EveryExpiredOrInvalidPriceIsReported) { check_hi
 TEST(OrderCancellationProperty, ResumedPollReportsAnExpiry) { TradingHistory(10'032, false).run_steps(); }
 
 TEST(OrderCancellationProperty, HoldsAcrossHostRecoveriesEpochsAndSegments) { check_histories(true); }
+
+TEST(OrderCancellationProperty, StatusIsRepeatedOnlyAfterAnInnerPollEndedFresh) {
+  for (const std::uint64_t seed : {22, 105, 12'062}) TradingHistory(seed, true).run_steps();
+}
 
 }  // namespace
 }  // namespace furlong::test_support
