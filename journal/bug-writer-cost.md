@@ -11,7 +11,7 @@ one machine, whose receivers then take every core in a burst. With 24 hosts on 1
 **Fix.** A quote that replaces a valid one logs and sums only its own words. A slot's checksum uses vectors.
 
 A live reader's check of its segment, every 10 ms, also stopped replaying records, which saved 0.4% of the CPU time. That left a reader blind after a damaged header
-(`segment/damaged_header_blinds_caught_up_reader.py`), and was undone.
+(`segment/damaged_header_blinds_caught_up_reader.py`), and was undone. `TruncatedSegment.LiveReaderFollowsTheNextWriterAtItsExactFeedPosition` fails with that change applied again.
 
 | Loop over 8 writers on one core, busy machine, 10 runs | ns for each update |
 |---|---|

@@ -99,6 +99,55 @@ TEST_F(TruncatedSegment, ReaderKeepsItsFeedPosition) {
   }
 }
 
+// The updates follow the last checkpoint and are one message. A count of one message for each would be 19 too high.
+TEST_F(TruncatedSegment, LiveReaderFollowsTheNextWriterAtItsExactFeedPosition) {
+  constexpr std::uint64_t kUpdateCount = 20;
+  Subscriber subscriber({.stream = "test", .directory = directory.get_path(), .clock = &get_test_time_ns});
+  const auto poll_for = [&](std::int64_t duration_ns, auto write_records) {
+    for (const std::int64_t end_ns = test_time_ns + duration_ns; test_time_ns <= end_ns;
+         test_time_ns += kMillisecondNs) {
+      write_records();
+      EventLog().drain(subscriber);
+    }
+  };
+  EpochModel& epoch = model.get_current();
+  FeedPosition feed_position;
+  {
+    const SegmentFile file = open_writer();
+    ModelWriter model_writer(file.get_bytes());
+    model_writer.install(epoch, 1);
+    SegmentWriter& writer = model_writer.get_writer();
+    const auto write_heartbeat = [&] {
+      writer.append_heartbeat(test_time_ns);
+      writer.commit();
+    };
+    poll_for(30 * kMillisecondNs, write_heartbeat);
+    const std::uint64_t first_feed_sequence = writer.get_state().get_feed_position().next_sequence;
+    for (std::uint64_t index = 0; index < kUpdateCount; ++index) {
+      Update update = make_distinct_quote(0, index);
+      update.reserved = index + 1 == kUpdateCount ? 0 : kPartialStep;
+      writer.append_update(update, test_time_ns);
+    }
+    poll_for(30 * kMillisecondNs, write_heartbeat);
+    feed_position = writer.get_state().get_feed_position();
+    ASSERT_EQ(feed_position.next_sequence, first_feed_sequence + 1);
+    ASSERT_EQ(subscriber.get_status(), Status::kLive);
+    ASSERT_EQ(subscriber.get_sequence(), 1 + kUpdateCount);
+    std::filesystem::resize_file(path, 0);
+  }
+  const SegmentFile file = open_writer();
+  const Epoch next_epoch{epoch.get_epoch().counter + 1};
+  SegmentWriter(file.get_bytes())
+      .install({.epoch = next_epoch,
+                .next_sequence = feed_position.next_sequence,
+                .origin_time_ns = test_time_ns,
+                .feed_session_id = feed_position.session_id},
+               {}, {0, -kNoTimeNs, 0}, 0);
+  poll_for(40 * kMillisecondNs, [] {});
+  EXPECT_EQ(subscriber.get_status(), Status::kLive);
+  EXPECT_EQ(subscriber.get_epoch(), next_epoch);
+}
+
 TEST_F(TruncatedSegment, OtherBusErrorReachesTheProgramsHandler) {
   ChildProcess child([&] {
     static_cast<void>(std::signal(SIGBUS, [](int /*signal_number*/) { _exit(7); }));
