@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 import uuid
+from contextlib import suppress
 from dataclasses import replace
 from ipaddress import IPv4Address
 from pathlib import Path
@@ -15,11 +16,12 @@ from pathlib import Path
 from furlong_scenario import hosts
 from furlong_scenario.system import SECOND_NS, get_time_ns, run_command
 
-from .plan import BOOT_ID_PATH, UNLISTED_ADDRESS, UNLISTED_HOST_NAME, Host, Plan
+from .plan import BOOT_ID_PATH, FEEDER_NAME, UNLISTED_ADDRESS, UNLISTED_HOST_NAME, Host, Plan
 
 START_TIMEOUT_S = EXIT_TIMEOUT_S = 30
 DRIFT_PPM = 99  # Faster or slower, so that two hosts differ by almost the default clock_drift_ppm.
 CLOCK_SPAN_NS = 10**6 * SECOND_NS  # Between the two lines of a clock file.
+FEEDER_NICENESS = -15
 
 
 def read_steal_time_ns() -> int:
@@ -27,6 +29,13 @@ def read_steal_time_ns() -> int:
     names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
     rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
     return sum(int(row[8]) for row in rows if row[0] in names) * SECOND_NS // os.sysconf("SC_CLK_TCK") // len(names)
+
+
+def raise_priority(process_id: int) -> None:
+    """For a session leader. Without CAP_SYS_NICE, it has only the equal CPU share that its own autogroup gives it."""
+    with suppress(OSError):
+        os.setpriority(os.PRIO_PROCESS, process_id, FEEDER_NICENESS)
+        Path(f"/proc/{process_id}/autogroup").write_text(str(FEEDER_NICENESS))
 
 
 class Cluster:
@@ -92,9 +101,13 @@ class Cluster:
         return [*priority, *self.wrap_command(host_name, command, name in self.plan.list_daemon_names())]
 
     def start_process(self, name: str) -> None:
+        # The Python feeder stands for another machine. If it waits for a CPU for max_age, readers are correctly stale.
+        has_priority = name == FEEDER_NAME and self.plan.profile.has_feed_mistakes
         with (self.output_directory / f"{name}.log").open("a") as log:
             self.processes[name] = subprocess.Popen(self.make_command(name), stdin=subprocess.DEVNULL, stdout=log,
-                                                    stderr=log)
+                                                    stderr=log, start_new_session=has_priority)
+        if has_priority:
+            raise_priority(self.processes[name].pid)
 
     def wait_for_interpreters(self) -> None:
         """Python readers take seconds to start on two cores, which is no part of the product's recovery."""
