@@ -31,8 +31,17 @@ Two more were traced later in the same matrix:
 The 72 cases with rings of 8, 65 and 500 ms, queues of 0.2, 5 and 50 ms, links of 1.05 and 1.5 times the stream, one and four hosts and random loss then all recovered, the slowest in 1.5 s.
 
 **What stays.** A link must carry the stream's bursts. Behind a queue of 0.2 ms, a rate that swings by 40% each millisecond loses 13% of the stream without any recovery traffic. A single such host
-recovered with rings of 65 and 500 ms, but not of 8 ms. Copies that fill a link without any loss or queue keep repairs out until they end, after 2 s. Random loss on a path that has become
-slower by milliseconds looks like congestion, so a paced snapshot then proceeds at a few datagrams for each round trip.
+recovered with rings of 65 and 500 ms, but not of 8 ms.
+
+**Open.** These have only been shown in `TimedCluster`, and their tests are expected to fail:
+
+| Test | What happens | Why it stays |
+|---|---|---|
+| `NarrowLinkWithRedundantCopies.RecoversWithinASecondIfTheyFillIt` | Copies fill one host's link without any loss or queue, and keep its repairs out. It was live 1.2 s after an outage | The sender has no evidence but that host's outage, which must not end the copies for all |
+| `NarrowLinkWithRedundantCopies.RecoversWithinASecondIfTheyExceedIt` | One link with a queue of 0.2 ms carries twice the stream, but not two copies. Its host was live after 1.8 s, when they had ended | The same: that queue is too short for a congestion report |
+| `SlowerPathWithSmallWindow.DoesNotKeepALossyHostBlind` | 10% loss on a path that has become 5 ms slower looks like congestion, so with rings of 4 ms the snapshot proceeds at a few datagrams for each round trip. The host is never live in a second; if the path always had that delay, it is live for 60% of it | Taking the delay as the path's new minimum would also hide a standing queue, which pacing exists for |
+
+No fix was built for these.
 
 **Tests.** `NarrowLinkWithSmallWindow`, `NarrowLinksOfMostHosts`, `RedundancyPolicyTest.EndsTheCopies*`, `LowBudgetWithSmallWindow`, and `ContinuedSnapshot` for moved symbols, new ids, feed gaps and user-defined kinds.
 With real processes, 8,000 instruments, 500,000 updates/s, a window of 16,384 and 100 kB/s, the new host was live after 4.5 to 5.5 s in five runs, and after
