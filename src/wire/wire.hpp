@@ -50,10 +50,16 @@ struct DataHeader {
   WireHeader header;
   std::uint64_t first_sequence = 0;
   BaseTimes base;
-  std::uint32_t publisher_address = 0;  // In kLive.
+  // In kLive. In kRepair: 0, or get_epoch_distance from the updates' epoch, which the header epoch's EpochStart omits.
+  std::uint32_t publisher_address = 0;
   std::uint16_t update_count = 0;
   std::uint16_t feed_flags = 0;  // In kLive: the sender's kFeedFaultFlags, and a SenderDelay.
 };
+
+// The difference of the counters. It saturates after 49 days.
+[[nodiscard]] inline std::uint32_t get_epoch_distance(const Epoch& earlier, const Epoch& later) noexcept {
+  return static_cast<std::uint32_t>(std::min<std::uint64_t>(later.counter - earlier.counter, UINT32_MAX));
+}
 
 // Of live data, on the publisher's clock. It can be a sixteenth of the delay too early.
 [[nodiscard]] inline std::int64_t get_send_time_ns(const DataHeader& header) noexcept {
@@ -175,7 +181,7 @@ struct RequestMessage {
   std::uint64_t cookie = 0;
   std::uint64_t snapshot_sequence = 0;  // The next_sequence of the latest snapshot of this transfer, or 0.
   std::uint64_t minimum_sequence = 0;   // The lowest next_sequence of a snapshot that the host can use.
-  TableVersion base;                    // For a snapshot.
+  TableVersion base;                    // For a snapshot. For a repair, a nonzero epoch asks for omitted epochs.
   std::int64_t linger_ns = 0;           // With an attempt above 0: a multicast this recent answers the request.
   std::uint32_t attempt = 0;            // 0 unless an earlier request for these ranges timed out.
   std::uint32_t range_count = 0;

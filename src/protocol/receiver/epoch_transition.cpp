@@ -32,6 +32,7 @@ void EpochTransition::begin(const Epoch& epoch) noexcept {
   if ((writer_.get_state().flags & kUnfollowedFlag) != 0) unfollowed_epoch_ = writer_.get_state().epoch;
   epoch_ = epoch;
   epoch_start_ = {};
+  omitted_epochs_.clear();
   method_ = Method::kUndecided;
   can_repair_ = true;
   minimum_snapshot_sequence_ = 0;
@@ -115,6 +116,33 @@ TableVersion EpochTransition::get_table_version() const noexcept {
                                                                    : TableVersion{};
 }
 
+Epoch EpochTransition::get_repair_base() const noexcept {
+  const Epoch& segment_epoch = writer_.get_state().epoch;
+  const auto& continuations = epoch_start_.continuations;
+  const bool may_omit_epoch = method_ == Method::kRepair && continuations.back().previous_epoch != Epoch{} &&
+                              segment_epoch < continuations.front().previous_epoch;
+  return may_omit_epoch ? segment_epoch : Epoch{};
+}
+
+void EpochTransition::on_repair(const Range& sequences, std::uint32_t epoch_distance) noexcept {
+  if (epoch_distance == 0 || epoch_distance >= epoch_.counter) return;
+  Range& range = omitted_epochs_.try_emplace(epoch_distance, sequences).first->second;
+  range = {std::min(range.begin, sequences.begin), std::max(range.end, sequences.end)};
+}
+
+Epoch EpochTransition::find_omitted_epoch(const Epoch& listed_epoch) noexcept {
+  while (!omitted_epochs_.empty() && omitted_epochs_.begin()->second.end <= next_sequence_)
+    omitted_epochs_.erase(omitted_epochs_.begin());
+  if (omitted_epochs_.empty() || next_sequence_ < omitted_epochs_.begin()->second.begin) return listed_epoch;
+  const std::uint32_t distance = omitted_epochs_.begin()->first;
+  const Epoch& segment_epoch = writer_.get_state().epoch;
+  const bool is_segment_epoch =
+      segment_epoch.incarnation == listed_epoch.incarnation && get_epoch_distance(segment_epoch, epoch_) == distance;
+  if (is_segment_epoch) return segment_epoch;
+  const Epoch epoch{epoch_.counter - distance, listed_epoch.incarnation};
+  return distance != UINT32_MAX && segment_epoch < epoch && epoch < listed_epoch ? epoch : listed_epoch;
+}
+
 // Each update is delivered with the epoch that published it, also if this host never followed that epoch. Epochs only
 // rise, so after a higher one that was abandoned it is the next epoch that continues the update.
 void EpochTransition::enter_skipped_epoch() noexcept {
@@ -126,9 +154,16 @@ void EpochTransition::enter_skipped_epoch() noexcept {
     if (next_sequence_ >= first_sequence || previous_epoch < segment_epoch) break;
     epoch = previous_epoch;
   }
+  if (continuations.empty() || next_sequence_ >= continuations.front().first_sequence)
+    epoch = find_omitted_epoch(epoch);
   if (epoch == segment_epoch) return;
   EpochStart start{.times = epoch == epoch_ ? epoch_start_.times : EpochTimes{}};
   std::ranges::copy(continuations, start.continuations.begin());
+  // This host's recovery server finds the end of an omitted epoch in that record.
+  if (epoch != epoch_ && epoch.incarnation == segment_epoch.incarnation &&
+      start.continuations[0].previous_epoch != segment_epoch) {
+    start.add_continuation({segment_epoch, next_sequence_});
+  }
   writer_.continue_in_epoch(epoch, start, {}, kNoTimeNs);  // Nothing is fresh, not in a snapshot of it either.
 }
 

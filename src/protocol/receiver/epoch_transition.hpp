@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "protocol/receiver/reorder_window.hpp"
@@ -32,6 +33,10 @@ class EpochTransition {
   // Leaves the method undecided if the snapshot would be the segment's first of this epoch.
   void require_snapshot() noexcept;
 
+  // The segment's epoch if the followed one's EpochStart may omit an epoch of the missing updates, or else zero.
+  [[nodiscard]] Epoch get_repair_base() const noexcept;
+  // epoch_distance is the repair's DataHeader::publisher_address.
+  void on_repair(const Range& sequences, std::uint32_t epoch_distance) noexcept;
   // For kRepair. Writes or compares the held updates from get_next_sequence() on. False if one differs from the ring's.
   [[nodiscard]] bool reconcile_updates(const ReorderWindow& window) noexcept;
   [[nodiscard]] std::uint64_t get_next_sequence() const noexcept { return next_sequence_; }
@@ -58,6 +63,8 @@ class EpochTransition {
   [[nodiscard]] bool is_ahead_by_restatement(const StatusMessage& status, std::int64_t now_ns) const noexcept;
   // The publisher of the segment's epoch may not hear the followed one, which it can replace.
   void report_unfollowed_epoch() const noexcept;
+  // The epoch that published next_sequence_, for which epoch_start_ gives listed_epoch.
+  [[nodiscard]] Epoch find_omitted_epoch(const Epoch& listed_epoch) noexcept;
   void enter_skipped_epoch() noexcept;
   [[nodiscard]] bool plan_snapshot(const StatusMessage& status, std::int64_t now_ns) noexcept;
 
@@ -68,6 +75,8 @@ class EpochTransition {
   Epoch epoch_;
   Epoch unfollowed_epoch_;  // The last that this host's publisher ended with kUnfollowedFlag.
   EpochStart epoch_start_;
+  // The updates of each epoch that repairs have named, by its distance from epoch_, oldest first.
+  std::map<std::uint32_t, Range, std::greater<>> omitted_epochs_;
   Method method_ = Method::kUndecided;
   bool can_repair_ = false;
   std::uint64_t next_sequence_ = 0;

@@ -172,6 +172,7 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
 void Receiver::on_repair(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept {
   // A server that has refused the first hole stays failed, although it repairs later ones.
   if (!refusing_hosts_[host_index] || refused_sequence_ != find_hole()) servers_.on_repair(host_index);
+  if (!is_synchronized_) transition_.on_repair(data.get_range(), data.get_header().publisher_address);
   if (!store_updates(data, now_ns)) return;
   if (is_repairable()) last_recovery_ns_ = now_ns;
   requester_.on_progress(host_index, data.get_range(), now_ns);
@@ -436,7 +437,7 @@ void Receiver::poll_repairs(std::int64_t now_ns) noexcept {
           ? highest_live_sequence_
           : std::max(highest_live_sequence_, assembler_.get_position().value_or(StreamPosition{}).next_sequence);
   requester_.poll_repairs(epoch_, window_.get_held(), {hole, std::max(hole, std::min(end, known_end))},
-                          !catch_up_.is_active(), now_ns);
+                          !catch_up_.is_active(), now_ns, transition_.get_repair_base());
   if (requester_.is_paced() || !is_repairable()) window_.retain_from(get_first_unwritten_sequence());
 }
 
