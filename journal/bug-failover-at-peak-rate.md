@@ -49,7 +49,7 @@ Seeds 3003 and 3004 ran again at 81d5521, with each thread's CPU time and a prof
 | A receiver | 42% | 50% |
 | The active publisher of a UDP feed | 52% | 64% |
 
-- **Blind readers.** Each one that a report names first is a reader of everything, with the reason `slow_reader`. About two thirds of its time is the audit's own check of each update, and a fifth is the copying
+- **Blind readers.** Each one that a report names first is a reader of everything, with the reason `slow_reader`. About two thirds of its time is the delivery loop with the audit's own check of each update, and a fifth is the copying
   and [verifying](bug-damaged-segment.md) of slots. With so little spare time it is [the busy reader](bug-late-gap-after-takeover.md) after any stall.
 - **The linked standby that is not ready** is behind its own feed. Its feed's thread spins for the core's lock for 48% of its time, and has work for all the rest. The follower holds that lock
   to write and compare the stream. A handler that makes a call for each datagram of both lines cannot work while it waits, so the two threads' times add up to one core.

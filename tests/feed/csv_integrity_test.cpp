@@ -168,6 +168,31 @@ TEST_F(CsvIntegrity, CsvOfRangesWithAHoleDefinesALaterSymbolAtItsFirstRow) {
   EXPECT_TRUE(decode_until(60).at("B").has_valid(kVolumeValid));
 }
 
+TEST_F(CsvIntegrity, RangeThatBeginsWithARefreshStartsAtItsBegin) {
+  TraceBlock recording;
+  Update quote = make_quote(0, kSecondNs, {1, 2, 1, 1});
+  recording.append(0, make_definition(0, kSecondNs, make_symbol("A")));
+  recording.append(kSecondNs, quote);
+  quote.flags |= kRefreshFlag;
+  recording.append(12 * kSecondNs, quote);
+  recording.append(50 * kSecondNs, make_quote(0, 50 * kSecondNs, {3, 4, 1, 1}));
+  const TraceBlock range = decode_trace(select_time_range(std::make_unique<BufferedTrace>(recording), 10 * kSecondNs, 60 * kSecondNs));
+  EXPECT_EQ(range.updates.back().quote.bid_price, 3);
+  EXPECT_EQ(open_bytes(encode_trace(range, write_csv_feed), {})->get_start_time_ns(), 10 * kSecondNs);
+}
+
+TEST_F(CsvIntegrity, RefreshesAfterAnOpeningStateDoNotDelayAChange) {
+  const std::string first = "1,A,quote,100,,,,,,\n2,B,quote,1,,,,,,\n";
+  const std::string state = "0,A,definition,,,0,2,,,\n1,A,quote,100,,,3,,,\n2,B,quote,1,,,3,,,\n1,A,quote,100,,,3,,,\n";
+  for (const char* gap : {"", "1,,feed_gap,,,,,,,\n20,B,quote,2,,,3,,,\n"}) {
+    const std::string second = state + gap + "10,A,quote,110,,,3,,,\n50,B,quote,3,,,,,,\n";
+    const InstrumentState early =
+        compute_state(decode_trace(open_rows({first, second}, FileTime{15 * kSecondNs, true})).updates).at("A");
+    EXPECT_FALSE(early.has_valid(kQuoteValid) && early.quote.bid_price == 100 * kPriceScale) << gap;
+    EXPECT_EQ(merge_rows({first, second}).at("A").quote.bid_price, 110 * kPriceScale) << gap;
+  }
+}
+
 TEST_F(CsvIntegrity, RangeAfterOneThatHasNoTimeOfItsStatusHasNoGap) {
   const std::string rows = "1,A,quote,1,,,,,,\n5,A,status,,halted,,,,,\n12,B,quote,1,,,,,,\n25,B,quote,2,,,,,,\n";
   const std::string release_range =

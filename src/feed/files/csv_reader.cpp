@@ -6,7 +6,9 @@
 #include <exception>
 #include <limits>
 #include <optional>
+#include <set>
 #include <stdexcept>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -114,7 +116,7 @@ class CsvTrace final : public BufferedTrace {
   void emit_row(const Row& row) {
     if (!options_.csv.keep_row_order) check_order(row);
     const Update& update = row.update;
-    const std::int64_t time_ns = row.is_opening ? start_time_ns_ : update.source_time_ns;
+    const std::int64_t time_ns = row.is_opening ? std::min(start_time_ns_, change_time_ns_) : update.source_time_ns;
     if (row.needs_definition && update.kind != UpdateKind::kDefinition)
       emit_update(time_ns, make_definition(update.instrument_id, update.source_time_ns, row.symbol));
     emit_update(time_ns, update);
@@ -124,12 +126,14 @@ class CsvTrace final : public BufferedTrace {
     while (batch_.size() < (is_opening_ ? kMaxOpeningRowCount : kBatchRowCount) && table_.read_row()) {
       if (const std::optional<Row> row = parse_row()) batch_.push_back(*row);
     }
+    state_fields_.clear();
     if (std::exchange(is_opening_, false) && batch_.size() == kMaxOpeningRowCount) scan_long_opening();
   }
 
   // Empty if the row is skipped. A file may open with a restated state, whose times are arbitrarily old. Its schedule
   // starts at its first restated definition if that has a time, as in a range. Otherwise it starts at the
-  // row after the state or, if there is none, at the newest time.
+  // row after the state or, if there is none, at the newest time. Of the restatements between the two, those with a newer
+  // time than the state's are changes, and the schedule starts at the earliest.
   std::optional<Row> parse_row() {
     Row row{.update = parse_update(parse_time()), .line_number = table_.get_line_number()};
     if (row.update.kind == UpdateKind{}) return std::nullopt;
@@ -149,13 +153,27 @@ class CsvTrace final : public BufferedTrace {
     if (is_opening_) {
       if (row.update.kind != UpdateKind::kFeedGap && !std::exchange(has_symbol_row_, true))
         has_stated_start_ = row.update.kind == UpdateKind::kDefinition && time_ns > 0;
+      if (!has_stated_start_ && follows_state(row) && state_time_ns_ > 0 && time_ns > state_time_ns_) {
+        change_time_ns_ = std::min(change_time_ns_, time_ns);
+      } else if (change_time_ns_ == kMaxInteger) {
+        state_time_ns_ = std::max(state_time_ns_, time_ns);
+      }
       start_time_ns_ = std::max(start_time_ns_, time_ns);
+      row.is_opening = change_time_ns_ == kMaxInteger;
       return row;
     }
     check_time_unit();
     start_time_ns_ = has_stated_start_ ? std::min(start_time_ns_, time_ns) : time_ns;
     row.is_opening = false;
     return row;
+  }
+
+  // For each row of the opening. A state has each field once, and no feed gap after its first symbol.
+  bool follows_state(const Row& row) {
+    if (row.update.kind == UpdateKind::kFeedGap) is_after_state_ |= has_symbol_row_;
+    if (!is_after_state_ && (row.update.flags & kRefreshFlag) != 0)
+      is_after_state_ = !state_fields_.emplace(row.symbol.get_text(), row.update.kind).second;
+    return is_after_state_;
   }
 
   // An opening state with invalid fields has a feed gap at time 0 or a definition, and then invalidations. Any other
@@ -178,6 +196,7 @@ class CsvTrace final : public BufferedTrace {
     CsvTrace scanner(ByteStream(file), {.csv = options_.csv});
     while (scanner.is_opening_ && scanner.table_.read_row()) static_cast<void>(scanner.parse_row());
     start_time_ns_ = scanner.start_time_ns_;
+    change_time_ns_ = scanner.change_time_ns_;
   }
 
   // A symbol is defined at its first row, and at its first row after each feed gap.
@@ -417,6 +436,10 @@ class CsvTrace final : public BufferedTrace {
   bool has_stated_start_ = false;
   bool has_incomplete_opening_ = false;
   std::int64_t start_time_ns_ = std::numeric_limits<std::int64_t>::min();
+  std::set<std::pair<std::string, UpdateKind>> state_fields_;  // By symbol.
+  bool is_after_state_ = false;
+  std::int64_t state_time_ns_ = 0;             // The newest of the opening state.
+  std::int64_t change_time_ns_ = kMaxInteger;  // The earliest of the restatements that are newer.
   std::exception_ptr error_;
   RowOrderChecker order_;
   std::array<bool, kCsvColumnNames.size()> has_warned_{};

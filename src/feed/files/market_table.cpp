@@ -34,6 +34,11 @@ void restate_instrument(std::uint32_t instrument_id, const InstrumentState& stat
   });
 }
 
+bool can_restate(const Update& update) noexcept {
+  return (update.flags & kRefreshFlag) != 0 || update.kind == UpdateKind::kDefinition ||
+         update.kind == UpdateKind::kInvalidation || update.kind == UpdateKind::kFeedGap;
+}
+
 void MarketTable::apply_special(const Update& entry) {
   if (is_freshness_marker(entry.kind)) {
     is_live_ = entry.kind == kLiveMarker;

@@ -20,11 +20,6 @@ constexpr std::size_t kMaxOpeningCount = 1U << 20U;
 
 bool is_refresh(const Update& update) noexcept { return (update.flags & kRefreshFlag) != 0; }
 
-bool can_restate(const Update& update) noexcept {
-  return is_refresh(update) || update.kind == UpdateKind::kDefinition || update.kind == UpdateKind::kInvalidation ||
-         update.kind == UpdateKind::kFeedGap;
-}
-
 bool contradicts_state(const Update& refresh, const InstrumentState& state) noexcept {
   if (refresh.kind == UpdateKind::kQuote) return state.has_valid(kQuoteValid) && refresh.quote != state.quote;
   if (refresh.kind == UpdateKind::kStatus) return state.has_valid(kStatusValid) && refresh.status != state.status;

@@ -12,6 +12,8 @@
 namespace furlong {
 namespace {
 
+constexpr std::size_t kMaxLookaheadCount = 1U << 20U;
+
 class RangeTrace final : public BufferedTrace {
  public:
   RangeTrace(std::unique_ptr<Trace> input, std::int64_t begin_ns, std::int64_t end_ns,
@@ -34,23 +36,33 @@ class RangeTrace final : public BufferedTrace {
     }
     if (!has_state) return;
     append_entry(0, make_freshness_marker(table.is_live()));
-    append_state(table);
+    const TraceBlock restatements = append_state(table);
     if (table.has_former_symbols()) table_ = std::move(table);
+    for (std::size_t index = 0; index < restatements.updates.size(); ++index)
+      append_input_entry(restatements.times_ns[index], restatements.updates[index]);
   }
 
   std::int64_t get_start_time_ns() override { return start_time_ns_; }
 
  private:
   // A CSV has only source times, so the first definition, or else the feed gap, carries the start if that is after all
-  // of the state's.
-  void append_state(const MarketTable& table) {
+  // of the state's. Returns the entries that it has read to find the source's clock, which restate older values.
+  [[nodiscard]] TraceBlock append_state(const MarketTable& table) {
     std::vector<Update> entries;
     std::int64_t newest_time_ns = 0;
     table.emit_snapshot([&](const Update& entry) {
       entries.push_back(entry);
       if (!is_marker(entry.kind)) newest_time_ns = std::max(newest_time_ns, entry.source_time_ns);
     });
-    const Update& next = input_.get_entry();
+    TraceBlock restatements;
+    Update next = input_.get_entry();
+    while ((is_marker(next.kind) || (can_restate(next) && next.source_time_ns <= newest_time_ns)) &&
+           input_.get_time_ns() < end_ns_ && restatements.updates.size() < kMaxLookaheadCount) {
+      restatements.append(input_.get_time_ns(), next);
+      input_.advance();
+      if (!input_.has_entry()) break;
+      next = input_.get_entry();
+    }
     // The source's clock can be ahead of the schedule's, or behind it.
     const std::int64_t time_ns =
         start_time_ns_ > newest_time_ns ? std::min(start_time_ns_, next.source_time_ns) : next.source_time_ns;
@@ -59,6 +71,12 @@ class RangeTrace final : public BufferedTrace {
     if (carrier != entries.end() && !is_marker(next.kind) && time_ns > newest_time_ns)
       carrier->source_time_ns = time_ns;
     for (const Update& entry : entries) append_entry(0, entry);
+    return restatements;
+  }
+
+  void append_input_entry(std::int64_t time_ns, Update entry) {
+    if (table_) table_->apply_and_flag_entry(entry);
+    append_entry(time_ns - begin_ns_, entry);
   }
 
   bool decode_next() override {
@@ -67,11 +85,8 @@ class RangeTrace final : public BufferedTrace {
       if (check_rest_) std::exchange(check_rest_, nullptr)(input_.get_trace());
       return false;
     }
-    for (; input_.has_buffered_entry() && input_.get_time_ns() < end_ns_; input_.advance()) {
-      Update entry = input_.get_entry();
-      if (table_) table_->apply_and_flag_entry(entry);
-      append_entry(input_.get_time_ns() - begin_ns_, entry);
-    }
+    for (; input_.has_buffered_entry() && input_.get_time_ns() < end_ns_; input_.advance())
+      append_input_entry(input_.get_time_ns(), input_.get_entry());
     return true;
   }
 
