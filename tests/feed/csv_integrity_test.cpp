@@ -156,8 +156,7 @@ TEST_F(CsvIntegrity, CsvOfMergedRangesKeepsItsStateUntilTheCutAfterAFeedGap) {
 TEST_F(CsvIntegrity, CsvOfRangesWithAHoleDefinesALaterSymbolAtItsFirstRow) {
   const std::string rows =
       "1,A,quote,1,,,,,,\n15,A,trade,,,,,,1,1\n18,C,trade,,,,,,1,1\n25,A,quote,3,,,,,,\n50,B,quote,4,,,,,,\n";
-  const std::vector<InputFile> files{{cut_range(rows, 0, 10)}, {cut_range(rows, 20)}};
-  const TraceBlock merged = decode_trace(flatten_snapshots(open_files(files, collect_warnings(warnings_)), [] {}));
+  const TraceBlock merged = decode_paths({cut_range(rows, 0, 10), cut_range(rows, 20)}, collect_warnings(warnings_));
   const std::string text = encode_trace(merged, write_csv_feed);
   const auto decode_until = [&](std::int64_t end_seconds) {
     return compute_state(decode_trace(open_bytes(text, {.end_time = FileTime{end_seconds * kSecondNs}})).updates);
@@ -166,6 +165,20 @@ TEST_F(CsvIntegrity, CsvOfRangesWithAHoleDefinesALaterSymbolAtItsFirstRow) {
   EXPECT_EQ(decode_until(40).at("C").volume, 1U);
   EXPECT_FALSE(decode_until(40).contains("B"));
   EXPECT_TRUE(decode_until(60).at("B").has_valid(kVolumeValid));
+}
+
+TEST_F(CsvIntegrity, CsvOfRangesWithAHoleRestatesNoStatusBeforeTheLaterRange) {
+  const std::vector<std::string> ranges{"1,A,status,,trading,,,,,\n2,A,quote,1,,,,,,\n",
+                                        "20,A,definition,,,0,2,,,\n2,A,status,,halted,,2,,,\n2,A,quote,1,,,3,,,\n"
+                                        "30,A,quote,2,,,,,,\n"};
+  const std::string text = encode_trace(decode_trace(open_rows(ranges)), write_csv_feed);
+  const auto get_state = [&](std::int64_t end_seconds) {
+    const FileOptions options{.end_time = FileTime{end_seconds * kSecondNs, true}};
+    return compute_state(decode_trace(open_bytes(text, options)).updates).at("A");
+  };
+  EXPECT_FALSE(get_state(19).has_valid(kStatusValid));
+  EXPECT_TRUE(get_state(21).has_valid(kStatusValid));
+  EXPECT_EQ(get_state(21).status, TradingStatus::kHalted);
 }
 
 TEST_F(CsvIntegrity, RangeThatBeginsWithARefreshStartsAtItsBegin) {

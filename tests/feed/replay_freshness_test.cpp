@@ -2,7 +2,9 @@
 
 #include "feed/expiring_trace.hpp"
 #include "feed/files/block_writer.hpp"
+#include "feed/files/market_table.hpp"
 #include "feed/trace_helpers.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -59,6 +61,20 @@ TEST(ReplayFreshness, HoldsIfTheLookaheadBufferOverflows) {
   auto input = std::make_unique<BufferedTrace>(make_alternating_trace(1, 100 * kMillisecondNs));
   PacedSource source(std::make_unique<ExpiringTrace>(std::move(input), kMaxAgeNs, 4), {.start_time_ns = kSecondNs});
   expect_recorded_freshness(source);
+}
+
+TEST(FlattenedRecording, RepeatsNoTradeAtASnapshotWhileTheVolumeIsUnknown) {
+  TraceBlock block;
+  MarketTable table;
+  for (const Update& update : {make_feed_gap(1), make_definition(0, 2, make_symbol("A")), make_trade(0, 3, {1, 1})}) {
+    table.apply_entry(update);
+    block.append(0, update);
+  }
+  table.emit_snapshot([&](const Update& entry) { block.append(1, entry); }, GapCause::kHostRecovery);
+  const TraceBlock replay = read_all(*flatten_snapshots(std::make_unique<BufferedTrace>(block)));
+  EXPECT_TRUE(compute_state(replay.updates).at("A").has_valid(kTradeValid));
+  test_support::expect_failure("replayed-last-trade",
+                 [&] { EXPECT_EQ(std::ranges::count(replay.updates, UpdateKind::kTrade, &Update::kind), 1); });
 }
 
 TEST(FlattenedRecording, ReportsEachDroppedStalePeriodOnceEvenIfItHasNoEnd) {

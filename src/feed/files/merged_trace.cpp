@@ -211,7 +211,13 @@ class MergedTrace final : public BufferedTrace {
       if (instruments_[id].input_index == instruments_[changed_id].input_index)
         remaining.apply_entry(make_invalidation(id, time_ns_, kAllFieldsValid & ~kDefinitionValid));
     }
-    remaining.emit_snapshot([this](const Update& entry) { emit_entry(time_ns_, entry); }, GapCause::kHostRecovery);
+    remaining.emit_snapshot(
+        [this](Update entry) {
+          // In a CSV, the restated values would otherwise play at their own times, which can be before the gap's end.
+          if (entry.kind == UpdateKind::kDefinition) entry.source_time_ns = time_ns_;
+          emit_entry(time_ns_, entry);
+        },
+        GapCause::kHostRecovery);
   }
 
   // An opening state replaces values, so it must agree with the other inputs' rows, and not count their next trades.
