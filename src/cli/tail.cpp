@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdio>
 #include <memory>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "cli/commands.hpp"
@@ -34,19 +36,18 @@ class PricePrinter {
   PricePrinter(const Subscriber& subscriber, const TailOptions& options) : subscriber_(subscriber), options_(options) {}
 
   void on_update(const Update& update, const Delivery& delivery) {
-    if ((update.flags & kRefreshFlag) != 0 && !has_feed_gap_) return;
-    mark_changed(delivery.instrument);
+    mark_changed(delivery.instrument, (update.flags & kRefreshFlag) != 0);
     if (options_.interval_ns == 0) print_changes();
   }
   void on_gap(const Gap& gap) {
-    has_feed_gap_ = has_feed_gap_ || gap.cause == GapCause::kFeedGap;
+    for (PrintState& state : print_states_) state.last_line.clear();
     fmt::print("# gap: cause={} epoch={} first_sequence={} last_sequence={}\n", get_name(gap.cause), gap.epoch.counter,
                gap.first_sequence,
                gap.last_sequence == kUnknownSequence ? "unknown" : std::to_string(gap.last_sequence));
   }
   void on_snapshot(const Snapshot& snapshot) {
     fmt::print("# snapshot: epoch={} sequence={}\n", snapshot.epoch.counter, snapshot.sequence);
-    for (const InstrumentHandle instrument : snapshot.changed_instruments) mark_changed(instrument);
+    for (const InstrumentHandle instrument : snapshot.changed_instruments) mark_changed(instrument, false);
   }
   void on_status(Status status) const {
     const std::string reason = subscriber_.describe_staleness();
@@ -55,7 +56,7 @@ class PricePrinter {
 
   void print_changes() {
     for (const InstrumentHandle instrument : changed_instruments_) {
-      is_changed_[instrument.index] = false;
+      print_states_[instrument.index].is_changed = false;
       if (!is_finished()) print_instrument(instrument);
     }
     changed_instruments_.clear();
@@ -71,10 +72,16 @@ class PricePrinter {
   }
 
  private:
-  void mark_changed(InstrumentHandle instrument) {
-    if (instrument.index >= is_changed_.size()) is_changed_.resize(instrument.index + 1);
-    if (!is_changed_[instrument.index]) changed_instruments_.push_back(instrument);
-    is_changed_[instrument.index] = true;
+  struct PrintState {
+    bool is_changed = false;
+    std::string last_line;  // Empty if the next one is printed even if it is equal.
+  };
+
+  void mark_changed(InstrumentHandle instrument, bool is_refresh) {
+    if (instrument.index >= print_states_.size()) print_states_.resize(instrument.index + 1);
+    PrintState& state = print_states_[instrument.index];
+    if (!std::exchange(state.is_changed, true)) changed_instruments_.push_back(instrument);
+    if (!is_refresh) state.last_line.clear();
   }
   void print_instrument(InstrumentHandle instrument) {
     const InstrumentState state = subscriber_.get_last_state(instrument);
@@ -84,23 +91,24 @@ class PricePrinter {
     const auto mask_invalid = [&](std::uint8_t field, const std::string& text) {
       return state.has_valid(field) ? text : "?";
     };
-    fmt::print("{:<10} {}  bid {:<18} ask {:<18} last {:<18} volume {:<10} {}\n",
-               escape_text(subscriber_.get_symbol(instrument)),
-               subscriber_.get_fresh_quote(instrument) ? "fresh" : "STALE",
-               format_level(state.quote.bid_price, state.quote.bid_size),
-               format_level(state.quote.ask_price, state.quote.ask_size),
-               mask_invalid(trade_field, format_level(state.last_trade.price, state.last_trade.size)),
-               mask_invalid(kVolumeValid, std::to_string(state.volume)),
-               mask_invalid(kStatusValid, std::string(get_name(state.status))));
+    const std::string line = fmt::format(
+        "{:<10} {}  bid {:<18} ask {:<18} last {:<18} volume {:<10} {}\n",
+        escape_text(subscriber_.get_symbol(instrument)), subscriber_.get_fresh_quote(instrument) ? "fresh" : "STALE",
+        format_level(state.quote.bid_price, state.quote.bid_size),
+        format_level(state.quote.ask_price, state.quote.ask_size),
+        mask_invalid(trade_field, format_level(state.last_trade.price, state.last_trade.size)),
+        mask_invalid(kVolumeValid, std::to_string(state.volume)),
+        mask_invalid(kStatusValid, std::string(get_name(state.status))));
+    if (std::exchange(print_states_[instrument.index].last_line, line) == line) return;
+    fmt::print("{}", line);
     ++line_count_;
   }
 
   const Subscriber& subscriber_;
   const TailOptions& options_;
-  std::vector<bool> is_changed_;
+  std::vector<PrintState> print_states_;  // By handle.
   std::vector<InstrumentHandle> changed_instruments_;
   std::uint64_t line_count_ = 0;
-  bool has_feed_gap_ = false;
 };
 
 void run_tail(TailOptions& options) {

@@ -132,8 +132,8 @@ class CsvTrace final : public BufferedTrace {
 
   // Empty if the row is skipped. A file may open with a restated state, whose times are arbitrarily old. Its schedule
   // starts at its first restated definition if that has a time, as in a range. Otherwise it starts at the
-  // row after the state or, if there is none, at the newest time. Of the restatements between the two, those with a newer
-  // time than the state's are changes, and the schedule starts at the earliest.
+  // row after the state or, if there is none, at the newest time. Of the restatements between the two, those with a
+  // newer time than the state's are changes, and the schedule starts at the earliest.
   std::optional<Row> parse_row() {
     Row row{.update = parse_update(parse_time()), .line_number = table_.get_line_number()};
     if (row.update.kind == UpdateKind{}) return std::nullopt;
@@ -147,11 +147,13 @@ class CsvTrace final : public BufferedTrace {
     const bool is_untimed_definition =
         row.update.kind == UpdateKind::kDefinition && row.update.source_time_ns == 0 && start_time_ns_ >= 0;
     const std::int64_t time_ns = row.update.source_time_ns;
+    // A refresh cycle gives a definition the time of the next row. A range's start is after all of its state.
+    if (symbol_row_count_ == 1 && is_marked_refresh && time_ns == start_time_ns_) has_stated_start_ = false;
     is_opening_ = (is_marked_refresh || is_untimed_definition || is_restated_invalidity(row.update)) &&
                   (!has_stated_start_ || time_ns < start_time_ns_);
     has_incomplete_opening_ |= row.update.kind == UpdateKind::kFeedGap || row.update.kind == UpdateKind::kDefinition;
     if (is_opening_) {
-      if (row.update.kind != UpdateKind::kFeedGap && !std::exchange(has_symbol_row_, true))
+      if (row.update.kind != UpdateKind::kFeedGap && ++symbol_row_count_ == 1)
         has_stated_start_ = row.update.kind == UpdateKind::kDefinition && time_ns > 0;
       if (!has_stated_start_ && follows_state(row) && state_time_ns_ > 0 && time_ns > state_time_ns_) {
         change_time_ns_ = std::min(change_time_ns_, time_ns);
@@ -170,7 +172,7 @@ class CsvTrace final : public BufferedTrace {
 
   // For each row of the opening. A state has each field once, and no feed gap after its first symbol.
   bool follows_state(const Row& row) {
-    if (row.update.kind == UpdateKind::kFeedGap) is_after_state_ |= has_symbol_row_;
+    if (row.update.kind == UpdateKind::kFeedGap) is_after_state_ |= symbol_row_count_ != 0;
     if (!is_after_state_ && (row.update.flags & kRefreshFlag) != 0)
       is_after_state_ = !state_fields_.emplace(row.symbol.get_text(), row.update.kind).second;
     return is_after_state_;
@@ -432,7 +434,7 @@ class CsvTrace final : public BufferedTrace {
   bool has_side_sizes_ = false;
   std::vector<Row> batch_;
   bool is_opening_ = true;
-  bool has_symbol_row_ = false;
+  std::size_t symbol_row_count_ = 0;  // Of the opening.
   bool has_stated_start_ = false;
   bool has_incomplete_opening_ = false;
   std::int64_t start_time_ns_ = std::numeric_limits<std::int64_t>::min();
