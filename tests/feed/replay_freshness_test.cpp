@@ -73,8 +73,9 @@ TEST(FlattenedRecording, RepeatsNoTradeAtASnapshotWhileTheVolumeIsUnknown) {
   table.emit_snapshot([&](const Update& entry) { block.append(1, entry); }, GapCause::kHostRecovery);
   const TraceBlock replay = read_all(*flatten_snapshots(std::make_unique<BufferedTrace>(block)));
   EXPECT_TRUE(compute_state(replay.updates).at("A").has_valid(kTradeValid));
-  test_support::expect_failure("replayed-last-trade",
-                 [&] { EXPECT_EQ(std::ranges::count(replay.updates, UpdateKind::kTrade, &Update::kind), 1); });
+  test_support::expect_failure("replayed-last-trade", [&] {
+    EXPECT_EQ(std::ranges::count(replay.updates, UpdateKind::kTrade, &Update::kind), 1);
+  });
 }
 
 TEST(FlattenedRecording, ReportsEachDroppedStalePeriodOnceEvenIfItHasNoEnd) {
