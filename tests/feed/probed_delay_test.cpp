@@ -25,7 +25,10 @@ class ProbedDelay : public testing::TestWithParam<std::int64_t> {
   void add_probe_reply(FeedDelay& delay) {
     const std::int64_t read_ns = now_ns_ - kProbeIntervalNs;
     const std::int64_t wait_ns = std::uniform_int_distribution<std::int64_t>(0, probe_jitter_ns_)(random_);
-    if (answers_probes_) delay.add_clock_sample({1, read_ns - wait_ns - probe_delay_ns_, get_source_time_ns(read_ns)});
+    const std::int64_t reply_ns =
+        read_ns + reply_delay_ns_ + std::uniform_int_distribution<std::int64_t>(0, reply_jitter_ns_)(reply_random_);
+    if (answers_probes_)
+      delay.add_clock_sample({1, read_ns - wait_ns - probe_delay_ns_, get_source_time_ns(read_ns), reply_ns});
   }
   // Runs one message and one probe every kProbeIntervalNs. Returns the lowest and the highest excess delay.
   std::pair<std::int64_t, std::int64_t> measure_excess_range_ns(std::int64_t duration_ns) {
@@ -51,10 +54,13 @@ class ProbedDelay : public testing::TestWithParam<std::int64_t> {
   std::optional<FeedDelay> delay_{std::in_place, config_, clocks_};
   FeedMark mark_;
   std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::mt19937_64 reply_random_{2};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   std::int64_t source_lead_ns_ = 0;
   std::int64_t feed_delay_ns_ = 0;
   std::int64_t probe_delay_ns_ = 0;
   std::int64_t probe_jitter_ns_ = kMillisecondNs;
+  std::int64_t reply_delay_ns_ = 0;  // With reply_jitter_ns_, at most kProbeIntervalNs.
+  std::int64_t reply_jitter_ns_ = 0;
   bool answers_probes_ = true;
 };
 INSTANTIATE_TEST_SUITE_P(Drift, ProbedDelay, testing::Values(-190, 0, 190));
@@ -131,9 +137,53 @@ TEST_P(ProbedDelay, StepForwardByLessThanALastingDelayHidesNoneOfIt) {
   feed_delay_ns_ = 70 * kMillisecondNs;
   measure_max_excess_ns(kSecondNs);
   source_lead_ns_ = 60 * kMillisecondNs;
+  measure_max_excess_ns(kProbeIntervalNs);
+  EXPECT_GT(measure_min_excess_ns(kMinuteNs), 60 * kMillisecondNs);
+  feed_delay_ns_ = 0;
+  EXPECT_EQ(measure_max_excess_ns(kMinuteNs), 0);
+}
+
+TEST_P(ProbedDelay, StepForwardByLessThanTheDelayOfFeedAndRepliesHidesNoneOfIt) {
+  ASSERT_EQ(measure_max_excess_ns(10 * kSecondNs), 0);
+  feed_delay_ns_ = reply_delay_ns_ = 70 * kMillisecondNs;
+  measure_max_excess_ns(kSecondNs);
+  source_lead_ns_ = 60 * kMillisecondNs;
+  measure_max_excess_ns(4 * kProbeIntervalNs);
+  EXPECT_GT(measure_min_excess_ns(kMinuteNs), 60 * kMillisecondNs);
+  feed_delay_ns_ = reply_delay_ns_ = 0;
+  EXPECT_EQ(measure_max_excess_ns(kMinuteNs), 0);
+}
+
+TEST_P(ProbedDelay, StepForwardByLessThanTheDelayOfRepliesWithJitterHidesNoneOfIt) {
+  ASSERT_EQ(measure_max_excess_ns(10 * kSecondNs), 0);
+  feed_delay_ns_ = reply_delay_ns_ = 70 * kMillisecondNs;
+  reply_jitter_ns_ = 20 * kMillisecondNs;
+  measure_max_excess_ns(10 * kSecondNs);
+  source_lead_ns_ = 60 * kMillisecondNs;
   measure_max_excess_ns(10 * kSecondNs);
   test_support::expect_failure("source-step-during-delay",
                                [&] { EXPECT_GT(measure_min_excess_ns(kSecondNs), 60 * kMillisecondNs); });
+}
+
+TEST_P(ProbedDelay, ChangingLatencyOfEitherDirectionIsNoStep) {
+  ASSERT_EQ(measure_max_excess_ns(10 * kSecondNs), 0);
+  for (const std::int64_t jitter_ms : {2, 3, 5, 10, 50}) {
+    probe_jitter_ns_ = reply_jitter_ns_ = jitter_ms * kMillisecondNs;
+    EXPECT_EQ(measure_max_excess_ns(30 * kMinuteNs), 0) << "jitter_ms=" << jitter_ms;
+  }
+  probe_jitter_ns_ = reply_jitter_ns_ = 0;
+  reply_delay_ns_ = 40 * kMillisecondNs;
+  EXPECT_EQ(measure_max_excess_ns(kMinuteNs), 0);
+  probe_delay_ns_ = 40 * kMillisecondNs;
+  EXPECT_EQ(measure_max_excess_ns(2 * kSecondNs), 0);
+  reply_delay_ns_ = 0;
+  EXPECT_EQ(measure_max_excess_ns(kMinuteNs), 0);
+}
+
+TEST_P(ProbedDelay, GraduallySlowerProbesAreNoStep) {
+  ASSERT_EQ(measure_max_excess_ns(10 * kSecondNs), 0);
+  for (; probe_delay_ns_ < 50 * kMillisecondNs; probe_delay_ns_ += 200 * kMicrosecondNs)
+    ASSERT_EQ(measure_max_excess_ns(kProbeIntervalNs), 0) << "probe_delay_ns=" << probe_delay_ns_;
 }
 
 TEST_P(ProbedDelay, StepForwardJustAfterTheProbesBecameSlowerKeepsATimelyFeedFresh) {
@@ -141,13 +191,25 @@ TEST_P(ProbedDelay, StepForwardJustAfterTheProbesBecameSlowerKeepsATimelyFeedFre
   probe_delay_ns_ = 40 * kMillisecondNs;
   measure_max_excess_ns(kSecondNs);
   source_lead_ns_ = 80 * kMillisecondNs;
-  measure_max_excess_ns(15 * kSecondNs);
-  test_support::expect_failure("source-step-during-delay", [&] { EXPECT_EQ(measure_max_excess_ns(kSecondNs), 0); });
+  EXPECT_EQ(measure_max_excess_ns(kMinuteNs), 0);
+  feed_delay_ns_ = 20 * kMillisecondNs;
+  EXPECT_GT(measure_min_excess_ns(kMinuteNs), 11 * kMillisecondNs);
 }
 
 TEST_P(ProbedDelay, StepBackDuringARestartHidesNoDelay) {
   ASSERT_EQ(measure_max_excess_ns(10 * kSecondNs), 0);
   feed_delay_ns_ = 70 * kMillisecondNs;
+  measure_max_excess_ns(kSecondNs);
+  delay_.emplace(config_, clocks_);
+  source_lead_ns_ = -20 * kMillisecondNs;
+  EXPECT_GT(measure_min_excess_ns(kMinuteNs), 60 * kMillisecondNs);
+  feed_delay_ns_ = 0;
+  EXPECT_EQ(measure_max_excess_ns(kMinuteNs), 0);
+}
+
+TEST_P(ProbedDelay, StepBackDuringARestartHidesNoDelayOfFeedAndReplies) {
+  ASSERT_EQ(measure_max_excess_ns(10 * kSecondNs), 0);
+  feed_delay_ns_ = reply_delay_ns_ = 70 * kMillisecondNs;
   measure_max_excess_ns(kSecondNs);
   delay_.emplace(config_, clocks_);
   source_lead_ns_ = -20 * kMillisecondNs;

@@ -83,6 +83,21 @@ TEST_P(UdpSourceTest, ProbesTheClockOfASenderThatIsBehindTheWallClock) {
   EXPECT_LE(reply.probe_time_ns, get_time_ns());
 }
 
+TEST_P(UdpSourceTest, ReplyHasTheTimeOfItsArrivalAndNotOfItsReading) {
+  LineSender sender = make_line_sender(0);
+  sender.send(get_range(0, 10));
+  poll_until([&] { return received_.size() == 10; });
+  // The kernel enables its timestamps asynchronously, so the first replies can have the time of their reading.
+  poll_until([&] {
+    sender.answer_probes(kStartNs, [] { return kStartNs; });
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    const std::int64_t read_ns = get_time_ns();
+    const std::optional<SourceClockSample> sample = source_->probe_clock();
+    return sample && sample->reply_time_ns >= sample->probe_time_ns &&
+           sample->reply_time_ns < read_ns - 10 * kMillisecondNs;
+  });
+}
+
 TEST_P(UdpSourceTest, OneCallReadsTheRepliesToEveryProbeThatWaitedAtTheSender) {
   LineSender sender = make_line_sender(0);
   sender.send(get_range(0, 10));

@@ -35,16 +35,20 @@ void FeedDelay::add_clock_sample(const SourceClockSample& sample) noexcept {
   const std::int64_t offset_ns =
       sample.source_time_ns - get_fast_time_ns(sample.probe_time_ns, config_.clock_drift_ppm);
   const std::int64_t upper_ns = get_fast_time_ns(now_ns, config_.clock_drift_ppm) + offset_ns;
-  if (get_proven_time_ns(now_ns) - upper_ns > config_.max_feed_delay_ns / 2 + kMaxReadingErrorNs) {
+  const bool has_reply_time = sample.reply_time_ns >= sample.probe_time_ns && sample.reply_time_ns <= now_ns;
+  const SourceRoundTrip::Sample reply{
+      now_ns, upper_ns, get_proven_time_ns(now_ns), state_.offset_ns > state_.sampled_offset_ns,
+      has_reply_time ? sample.reply_time_ns - sample.probe_time_ns : SourceRoundTrip::kUnknownNs};
+  if (reply.proven_time_ns - upper_ns > config_.max_feed_delay_ns / 2 + kMaxReadingErrorNs) {
     const SourceRoundTrip round_trip = state_.round_trip;
     forget_best_delay();
     state_.round_trip = round_trip;
-    raise_proven_time(
-        std::max(sample.source_time_ns, state_.round_trip.add_sample_after_step(config_, upper_ns, now_ns)), now_ns);
+    const std::int64_t timely_ns = state_.round_trip.add_sample_after_step(config_, reply);
+    raise_proven_time(std::max(sample.source_time_ns, timely_ns), now_ns);
+    // The marks do not carry the round trip, so a new process has only the reply's own delay as the best one.
+    if (timely_ns == kNoTimeNs && has_reply_time) raise_proven_time(sample.source_time_ns, sample.reply_time_ns);
   } else if (state_.offset_ns != kNoTimeNs) {
-    const bool has_new_proof = state_.offset_ns > state_.sampled_offset_ns;
-    raise_proven_time(
-        state_.round_trip.add_sample(config_, {now_ns, upper_ns, get_proven_time_ns(now_ns), has_new_proof}), now_ns);
+    raise_proven_time(state_.round_trip.add_sample(config_, reply), now_ns);
     // Each reply replaces it, so a slow one makes the feed look late only until a faster one.
     const std::int64_t untolerated_ns = state_.round_trip.get_min_round_trip_ns() - config_.feed_clock_tolerance_ns;
     state_.probed_offset_ns = untolerated_ns > 0 ? state_.offset_ns + untolerated_ns : kNoTimeNs;

@@ -20,6 +20,7 @@ struct SourceClockSample {
   std::int64_t session_start_ns = 0;
   std::int64_t probe_time_ns = 0;
   std::int64_t source_time_ns = 0;
+  std::int64_t reply_time_ns = kNoTimeNs;  // When the reply reached this host, if that is known.
 };
 
 // Measures how much later than at its best one feed session arrives, wherever it was held. It has two lower bounds of

@@ -1,6 +1,7 @@
 #include "protocol/publisher/source_round_trip.hpp"
 
 #include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 #include "protocol/status_message.hpp"
@@ -11,6 +12,7 @@ namespace {
 constexpr std::int64_t kMaxUnconfirmedDriftNs = kMillisecondNs;  // 5 s at the default clock_drift_ppm.
 constexpr std::int64_t kLatencyChangeFactor = 4;                 // Times the margin. Jitter stays below it.
 constexpr std::int64_t kMinAgreeingCount = 4;  // With more jitter than the margin, the bound's error can exceed it too.
+constexpr std::int64_t kMinSteadyCount = 12;  // Independent jitter of both directions does not cancel for so long.
 
 // For the error of the tightest bound. A sender replies within its calls, of which it makes several per max_age.
 std::int64_t get_margin_ns(const ClusterConfig& config) noexcept { return kMillisecondNs + config.max_age_ns / 16; }
@@ -37,16 +39,18 @@ std::int64_t SourceRoundTrip::add_sample(const ClusterConfig& config, const Samp
   };
   bool has_bound = upper_offset_ns_ != kNoTimeNs;
   // Only a step forward of the source's clock lets a message pass the bound.
-  if (has_bound && last_upper_ns < sample.proven_time_ns - margin_ns)
-    return add_sample_after_step(config, sample.upper_time_ns, sample.now_ns);
+  if (has_bound && last_upper_ns < sample.proven_time_ns - margin_ns) return add_sample_after_step(config, sample);
+  const std::int64_t excess_ns = has_bound ? sample.upper_time_ns - last_upper_ns : 0;
+  if (detect_step(config, sample, excess_ns)) return move_bound(config, sample, get_added_latency_ns(sample));
   if (sample.has_new_proof) {
     has_raised_proven_time_ = false;
     if (has_bound) proven_round_trip_ns_ = std::min(proven_round_trip_ns_, measure_round_trip_ns(last_upper_ns));
     min_round_trip_ns_ = std::min(min_round_trip_ns_, proven_round_trip_ns_);
   }
-  // So does a lasting rise of the probes' latency, which the bound would otherwise reach at the drift limit.
-  if (has_bound && sample.upper_time_ns - last_upper_ns > margin_ns) {
+  // A lasting rise of the probes' latency ends the bound, which would otherwise reach it at the drift limit.
+  if (excess_ns > margin_ns) {
     agreeing_count_ = 0;
+    min_slow_excess_ns_ = slow_since_ns_ == kNoTimeNs ? excess_ns : std::min(min_slow_excess_ns_, excess_ns);
     if (slow_since_ns_ == kNoTimeNs) slow_since_ns_ = sample.now_ns;
     if (!exceeds_unconfirmed_drift(config, sample.now_ns - slow_since_ns_)) return kNoTimeNs;
     has_bound = false;
@@ -54,6 +58,8 @@ std::int64_t SourceRoundTrip::add_sample(const ClusterConfig& config, const Samp
   slow_since_ns_ = kNoTimeNs;
   const std::int64_t upper_ns = has_bound ? std::min(last_upper_ns, sample.upper_time_ns) : sample.upper_time_ns;
   upper_offset_ns_ = upper_ns - fast_ns;
+  bound_latency_ns_ =
+      sample.latency_ns != kUnknownNs ? sample.latency_ns - (sample.upper_time_ns - upper_ns) : kUnknownNs;
   if (!has_bound) round_trip_ns_ = kUnknownNs;
   if (!has_bound || last_upper_ns - upper_ns > kLatencyChangeFactor * margin_ns) has_raised_proven_time_ = false;
   // A round trip that is measured from this function's own result would accumulate the bound's errors.
@@ -70,14 +76,37 @@ std::int64_t SourceRoundTrip::add_sample(const ClusterConfig& config, const Samp
   return timely_ns;
 }
 
-std::int64_t SourceRoundTrip::add_sample_after_step(const ClusterConfig& config, std::int64_t upper_time_ns,
-                                                    std::int64_t now_ns) noexcept {
+// Added latency can be that of the reply's own path, so it counts only as far as the probes were slow before the step.
+std::int64_t SourceRoundTrip::add_sample_after_step(const ClusterConfig& config, const Sample& sample) noexcept {
+  return move_bound(config, sample,
+                    slow_since_ns_ != kNoTimeNs ? std::min(min_slow_excess_ns_, get_added_latency_ns(sample)) : 0);
+}
+
+std::int64_t SourceRoundTrip::get_added_latency_ns(const Sample& sample) const noexcept {
+  if (sample.latency_ns == kUnknownNs || bound_latency_ns_ == kUnknownNs) return 0;
+  return std::max<std::int64_t>(sample.latency_ns - bound_latency_ns_, 0);
+}
+
+// An excess over the reply's whole latency is a proof. A smaller one is a step if the latency stayed the same, unless
+// the reply's path became faster at that moment, by as much as the probe's became slower.
+bool SourceRoundTrip::detect_step(const ClusterConfig& config, const Sample& sample, std::int64_t excess_ns) noexcept {
+  const std::int64_t margin_ns = get_margin_ns(config);
+  const std::int64_t change_ns = sample.latency_ns - std::exchange(last_latency_ns_, sample.latency_ns);
+  steady_count_ = sample.latency_ns != kUnknownNs && std::abs(change_ns) <= margin_ns ? steady_count_ + 1 : 0;
+  unexplained_count_ = excess_ns - get_added_latency_ns(sample) > margin_ns ? unexplained_count_ + 1 : 0;
+  return excess_ns - margin_ns > sample.latency_ns ||
+         (unexplained_count_ == kMinAgreeingCount && steady_count_ >= kMinSteadyCount);
+}
+
+std::int64_t SourceRoundTrip::move_bound(const ClusterConfig& config, const Sample& sample,
+                                         std::int64_t probe_delay_ns) noexcept {
   if (round_trip_ns_ == kUnknownNs) return kNoTimeNs;
-  upper_offset_ns_ = upper_time_ns - get_fast_time_ns(now_ns, config.clock_drift_ppm);
-  slow_since_ns_ = kNoTimeNs;
-  unanswered_ns_ = 0;
+  const std::int64_t upper_ns = sample.upper_time_ns - probe_delay_ns;
+  upper_offset_ns_ = upper_ns - get_fast_time_ns(sample.now_ns, config.clock_drift_ppm);
+  if (probe_delay_ns <= get_margin_ns(config)) slow_since_ns_ = kNoTimeNs;
+  unanswered_ns_ = unexplained_count_ = 0;
   has_raised_proven_time_ = true;
-  return upper_time_ns - round_trip_ns_ - get_margin_ns(config);
+  return upper_ns - round_trip_ns_ - get_margin_ns(config);
 }
 
 }  // namespace furlong
