@@ -243,8 +243,22 @@ TEST_F(FeedClock, ClockResetOutlastsATakeoverBeforeTheNextMessage) {
   successor.add_mark(admission_.make_mark());
   admission_.forget_best_delay();
   successor.add_mark(admission_.make_mark());
-  test_support::expect_failure("lost-clock-reset",
-                               [&] { EXPECT_EQ(successor.measure_excess_ns(get_true_time_ns(), now_ns_), 0); });
+  EXPECT_GT(successor.measure_excess_ns(get_true_time_ns() - 50 * kMillisecondNs, now_ns_), 40 * kMillisecondNs);
+  EXPECT_EQ(successor.measure_excess_ns(get_true_time_ns(), now_ns_), 0);
+}
+
+TEST_F(FeedClock, NextMessageAfterAClockResetReplacesTheStandbysBestDelay) {
+  source_error_ns_ = 80 * kMillisecondNs;
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  source_error_ns_ = 0;
+  now_ns_ += kSecondNs;  // No message has shown the step.
+  admission_.forget_best_delay();
+  FeedDelay standby(sink_.config, sink_.clocks);
+  standby.add_mark(admission_.make_mark());
+  ASSERT_EQ(measure_fresh_fraction(20 * kMillisecondNs), 1);
+  standby.add_mark(admission_.make_mark());
+  EXPECT_GT(standby.measure_excess_ns(get_true_time_ns() - 50 * kMillisecondNs, now_ns_), 40 * kMillisecondNs);
+  EXPECT_EQ(standby.measure_excess_ns(get_true_time_ns(), now_ns_), 0);
 }
 
 TEST_F(FeedClock, DelayWithinTheToleranceOfASourceWithoutProbesStaysStale) {

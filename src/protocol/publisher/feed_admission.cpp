@@ -341,7 +341,7 @@ void FeedAdmission::report_refusal(std::uint64_t session_id, std::int64_t now_ns
 void FeedAdmission::forget_best_delay() noexcept {
   const std::uint64_t start_ms = position_.session_id / kMillisecondNs;
   const std::uint64_t elapsed_ms = stream_.epoch.counter - std::min(stream_.epoch.counter, start_ms);
-  delay_.forget_best_delay(static_cast<std::uint32_t>(std::min<std::uint64_t>(elapsed_ms, INT32_MAX)));
+  delay_.accept_present_delay(static_cast<std::uint32_t>(std::min<std::uint64_t>(elapsed_ms, INT32_MAX)));
 }
 
 void FeedAdmission::reset(std::int64_t now_ns) noexcept {

@@ -24,9 +24,18 @@ void FeedDelay::forget_best_delay(std::uint32_t min_step_count) noexcept {
   // A reference that is behind the wall clock does not rest on the best delay.
   if (state_.source_lead_ns >= 0) state_ = {.session_id = state_.session_id, .step_count = state_.step_count};
   state_.offset_ns = state_.sampled_offset_ns = state_.probed_offset_ns = state_.next_reading_ns = kNoTimeNs;
+  state_.message_offset_ns = kNoTimeNs;
   state_.round_trip = {};
   state_.step_count = std::max(state_.step_count + 1, min_step_count);
   previous_state_ = state_before_reset_ = {};
+}
+
+// It takes two step counts. The marks have the lower one until the next message, because the last one may precede the
+// end of the source's correction.
+void FeedDelay::accept_present_delay(std::uint32_t min_step_count) noexcept {
+  const std::int64_t message_offset_ns = state_.message_offset_ns;
+  forget_best_delay(std::max(state_.step_count + 1, min_step_count) + 1);
+  state_.message_offset_ns = message_offset_ns;
 }
 
 void FeedDelay::add_clock_sample(const SourceClockSample& sample) noexcept {
@@ -69,6 +78,10 @@ FeedMark FeedDelay::complete_mark(FeedMark mark) const noexcept {
           ? get_reference_time_ns(reading_ns) - get_fast_time_ns(reading_ns, config_.clock_drift_ppm)
           : state_.carried_offset_ns;
   mark.step_count = state_.step_count;
+  if (state_.offset_ns == kNoTimeNs && state_.message_offset_ns != kNoTimeNs) {
+    mark.clock_offset_ns = state_.message_offset_ns;
+    --mark.step_count;
+  }
   mark.drift_ppm = config_.clock_drift_ppm & FeedMark::kMaxDriftPpm;
   mark.max_delay_ms = static_cast<std::uint16_t>((config_.max_feed_delay_ns + kMillisecondNs - 1) / kMillisecondNs);
   return mark;
@@ -92,6 +105,7 @@ std::int64_t FeedDelay::measure_with_clocks(std::int64_t feed_time_ns, std::int6
   const std::int64_t now_ns = read_clocks();
   const std::int64_t wall_time_ns = now_ns + state_.wall_offset_ns;
   raise_proven_time(feed_time_ns, now_ns);
+  state_.message_offset_ns = feed_time_ns - get_slow_time_ns(now_ns, config_.clock_drift_ppm);
   state_.round_trip.record_message(config_, now_ns);
 
   std::int64_t& lead_ns = state_.source_lead_ns;

@@ -44,6 +44,8 @@ class FeedDelay {
   // For a statement or a proof that the source's clock went back. No message can show that. The new step count is at
   // least min_step_count.
   void forget_best_delay(std::uint32_t min_step_count = 0) noexcept;
+  // For an operator's statement. Until the next message, the marks have the last one's delay as the best.
+  void accept_present_delay(std::uint32_t min_step_count) noexcept;
   // The source's clock had reached source_time_ns before now_ns.
   void raise_proven_time(std::int64_t source_time_ns, std::int64_t now_ns) noexcept;
   // `sample` is of this session.
@@ -89,6 +91,7 @@ class FeedDelay {
     // As offset_ns, for the source's clock less feed_clock_tolerance_ns. The marks lack it, since one slow reply can
     // make it too high.
     std::int64_t probed_offset_ns = kNoTimeNs;
+    std::int64_t message_offset_ns = kNoTimeNs;  // As offset_ns, of the last measure_with_clocks alone.
     std::int64_t next_reading_ns = kNoTimeNs;
     std::int64_t wall_offset_ns = 0;  // The wall clock minus the local one, at the last reading.
     // The reference minus the wall clock, if the source's clock is known to be out of the latter's tolerance.
