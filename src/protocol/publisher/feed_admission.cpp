@@ -312,17 +312,26 @@ void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
   held_jump_.record_loss();
   has_stated_loss_ = true;
   pending_restatements_.discard_session(position_.session_id);  // They may lack the lost updates.
-  // If the handler has had a heartbeat or a restatement of a later session since its last message, the loss may be of
-  // that one.
-  if (next_session_id_ > position_.session_id && next_session_ns_ >= message_arrival_ns_) {
-    lossy_session_id_ = next_session_id_;
-    pending_restatements_.discard_session(lossy_session_id_);
-  }
+  extend_loss_to_next_session();
   if (position_.session_id == 0 || (is_private_session(position_.session_id) && is_empty(position_))) {
     has_pending_loss_ = true;
   } else {
     sink_.apply_stated_loss(position_.next_sequence, now_ns);
   }
+}
+
+void FeedAdmission::discard_restatements(std::uint64_t next_sequence) noexcept {
+  static_cast<void>(pending_restatements_.take_entries({position_.session_id, next_sequence}));
+  // That handler may stop before it enters the next session, and states the loss there.
+  if (next_sequence >= position_.next_sequence) extend_loss_to_next_session();
+}
+
+// If the handler has had a heartbeat or a restatement of a later session since its last message, a loss may be of that
+// one.
+void FeedAdmission::extend_loss_to_next_session() noexcept {
+  if (next_session_id_ <= position_.session_id || next_session_ns_ < message_arrival_ns_) return;
+  lossy_session_id_ = next_session_id_;
+  pending_restatements_.discard_session(lossy_session_id_);
 }
 
 // No later message need show the loss, since the handler may use the sequence again.

@@ -39,9 +39,7 @@ class FeedAdmission {
   // A feed gap without missing sequences. Before the first session, it waits for that.
   void report_loss(std::int64_t now_ns) noexcept;
   // For another handler's loss at next_sequence, which the waiting restatements up to there may precede.
-  void discard_restatements(std::uint64_t next_sequence) noexcept {
-    static_cast<void>(pending_restatements_.take_entries({position_.session_id, next_sequence}));
-  }
+  void discard_restatements(std::uint64_t next_sequence) noexcept;
   // Stops waiting for the call that would confirm a far jump in the sequence.
   void publish_held_jump(std::int64_t now_ns) noexcept;
   void forget_best_delay() noexcept;  // For an operator's statement that the source's clock went back.
@@ -114,6 +112,7 @@ class FeedAdmission {
   [[nodiscard]] bool is_awaiting_message(const FeedPosition& position) const noexcept;
   PublishResult publish_restated(std::span<const Update> updates, std::int64_t now_ns) noexcept;
   bool publish_pending_restatements(std::int64_t now_ns) noexcept;  // Returns whether the position had any.
+  void extend_loss_to_next_session() noexcept;
   void report_forwarded_gap(std::span<const Update> updates, std::int64_t now_ns) noexcept;
   void report_refusal(std::uint64_t session_id, std::int64_t now_ns) noexcept;
   void measure_times(const FeedBatch& call, std::int64_t now_ns) noexcept;
