@@ -1,14 +1,21 @@
 # A takeover lost `reset-feed --clock` (partly open)
 
-**Found by** the simulation: seeds 910029854, 910082166 and 910067639.
+**Found by** the simulation: seeds 910029854, 910082166, 910067639, 923020150 and 930032757.
 
 **Symptom.** Another publisher took over within milliseconds of the command, or while it was cut off. Readers stayed stale until a second command.
 
-**Cause.** Only the active publisher's marks carried the step count, and a successor read them only from its own segment.
+**Cause.** Only the active publisher's marks carried the step count, and a successor read them only from its own segment. Until the feed's next message, those marks had no best delay,
+so others ignored them.
 
-**Fix.** A publisher also takes a mark with a higher step count from any host's status of its session. It gets the new best delay with it, as a standby does, so its own delay stays visible.
+**Fix.** A publisher also takes a mark with a higher step count from any host's status of its session. From the command on, the marks have the last message's delay as the best. The next
+message replaces it under a further step count, because the last one may precede the end of the source's correction. So a standby always gets a best delay, and its own delay stays visible.
 
-**Test.** `ClockReset.ReachesASuccessorThatMissedIt` has the first two seeds, which fail without the fix.
+Following a mark without a best delay was tried first, and undone: a standby on a late line would count as timely, and could take over for that reason.
 
-**Open.** Until the feed's next message, the mark has no best delay, and others ignore it. A takeover in that time still needs the command again. Following such a mark fixed the third
-seed, and was undone: a standby on a late line would then count as timely, and could take over for that reason. `FeedClock.ClockResetOutlastsATakeoverBeforeTheNextMessage` is expected to fail.
+**Cost.** None.
+
+**Test.** `ClockReset.ReachesASuccessorThatMissedIt` has the first two seeds, and `OpenSeeds` the others. They and `FeedClock.ClockResetOutlastsATakeoverBeforeTheNextMessage` fail without the fix.
+`FeedClock.NextMessageAfterAClockResetReplacesTheStandbysBestDelay` checks the second step count.
+
+**Open.** In seeds 923009326 and 925019451, another publisher takes over in the same instant as the command, which must then be repeated. Sending the displaced publisher's best delay later would make its line the measure
+for a successor that may have a faster one. `OpenSeeds` has both as expected failures.

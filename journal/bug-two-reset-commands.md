@@ -16,6 +16,17 @@ symptom shows only once the first is gone. Three rules for a reset were consider
 | Keep it only if the source was over `clock_tolerance` ahead | The same with a smaller lead. Seed 3275, with 154 ms, would also still need two commands |
 | Keep only what the run after a conflict has proven | A late line still has the earlier run, whose clock was ahead |
 
+No other rule can do better, and neither can the text that a reader prints. Take a source that is 80 ms ahead and restarts under its old session start, after which the operator resets the feed:
+
+| | Its clock after the restart | Its line | Feed time at arrival t |
+|---|---|---|---|
+| A | Corrected | Timely | t |
+| B | Still ahead | 80 ms late | t |
+
+Every process has the same input in both, including the command. If that command ends the staleness of A, it makes the late prices of B fresh, as 0.3.0's did
+(`inputs/k2_late_line_is_fresh_after_reset.py` exits with 1 there, and with 0 now). `--clock` is the operator's statement that A is true. The runbook's first remedy for a conflict, a restart of the
+source with a later session start, needs neither command. All 7 failures in 2,000 further seeds with `--with source_clock_steps` were this bug.
+
 **A sender that answers clock probes needs one command**, because its reply shows the step (`ProbedFeedClock.OneResetEndsAConflictAndAStepBackOfTheSourceClock`). That includes
 every sender that Furlong ships. The simulation's source answers none. With replies added to it for one experiment, seeds 2761, 3275 and six others of this bug all passed.
 

@@ -165,6 +165,16 @@ TEST_P(ProbedDelay, StepForwardByLessThanTheDelayOfRepliesWithJitterHidesNoneOfI
                                [&] { EXPECT_GT(measure_min_excess_ns(kSecondNs), 60 * kMillisecondNs); });
 }
 
+TEST_P(ProbedDelay, StepBackByLessThanTheProbesLatencyKeepsATimelyFeedFresh) {
+  probe_delay_ns_ = 40 * kMillisecondNs;
+  ASSERT_EQ(measure_max_excess_ns(10 * kSecondNs), 0);
+  source_lead_ns_ = -30 * kMillisecondNs;
+  measure_max_excess_ns(kSecondNs);
+  test_support::expect_failure("source-step-during-delay", [&] { EXPECT_EQ(measure_max_excess_ns(kSecondNs), 0); });
+  measure_max_excess_ns(60 * kMinuteNs);
+  EXPECT_EQ(measure_max_excess_ns(kSecondNs), 0);
+}
+
 TEST_P(ProbedDelay, ChangingLatencyOfEitherDirectionIsNoStep) {
   ASSERT_EQ(measure_max_excess_ns(10 * kSecondNs), 0);
   for (const std::int64_t jitter_ms : {2, 3, 5, 10, 50}) {
