@@ -46,11 +46,11 @@ constexpr auto kSeedCases = std::to_array<SeedCase>({
     {930'033'882, kReaderInTheFuture},
     {930'035'913, kReaderInTheFuture},
 
-    {910'067'639, kLostClockReset},
+    {910'067'639},
     {923'009'326, kLostClockReset},
-    {923'020'150, kLostClockReset},
+    {923'020'150},
     {925'019'451, kLostClockReset},
-    {930'032'757, kLostClockReset},
+    {930'032'757},
 
     {950'079'445, kHostAheadOfRestatement},
     {941'005'016, kHostAheadOfRestatement},
