@@ -53,7 +53,7 @@ class ProbedDelay : public testing::TestWithParam<std::int64_t> {
   PublisherClocks clocks_{[this] { return now_ns_; }, [this] { return get_source_time_ns(now_ns_) - source_lead_ns_; }};
   std::optional<FeedDelay> delay_{std::in_place, config_, clocks_};
   FeedMark mark_;
-  std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::mt19937_64 random_{1};        // NOLINT(cert-msc32-c,cert-msc51-cpp)
   std::mt19937_64 reply_random_{2};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   std::int64_t source_lead_ns_ = 0;
   std::int64_t feed_delay_ns_ = 0;

@@ -12,7 +12,7 @@ namespace {
 constexpr std::int64_t kMaxUnconfirmedDriftNs = kMillisecondNs;  // 5 s at the default clock_drift_ppm.
 constexpr std::int64_t kLatencyChangeFactor = 4;                 // Times the margin. Jitter stays below it.
 constexpr std::int64_t kMinAgreeingCount = 4;  // With more jitter than the margin, the bound's error can exceed it too.
-constexpr std::int64_t kMinSteadyCount = 12;  // Independent jitter of both directions does not cancel for so long.
+constexpr std::int64_t kMinSteadyCount = 12;   // Independent jitter of both directions does not cancel for so long.
 
 // For the error of the tightest bound. A sender replies within its calls, of which it makes several per max_age.
 std::int64_t get_margin_ns(const ClusterConfig& config) noexcept { return kMillisecondNs + config.max_age_ns / 16; }

@@ -23,7 +23,7 @@ class SourceRoundTrip {
     std::int64_t now_ns = 0;
     std::int64_t upper_time_ns = 0;
     std::int64_t proven_time_ns = 0;
-    bool has_new_proof = false;  // A message or a mark has raised the proven time since the last sample.
+    bool has_new_proof = false;            // A message or a mark has raised the proven time since the last sample.
     std::int64_t latency_ns = kUnknownNs;  // From the probe's departure to its reply's arrival.
   };
 
@@ -53,15 +53,15 @@ class SourceRoundTrip {
   std::int64_t min_round_trip_ns_ = kUnknownNs;
   std::int64_t proven_round_trip_ns_ = kUnknownNs;  // The lowest at a new proof, which no result of add_sample is.
   std::int64_t slow_since_ns_ = kNoTimeNs;          // Every reply since this local time was far above the bound.
-  std::int64_t min_slow_excess_ns_ = 0;  // Of those replies, over the bound.
-  std::int64_t bound_latency_ns_ = kUnknownNs;  // Of the last other reply, less its excess over the bound.
+  std::int64_t min_slow_excess_ns_ = 0;             // Of those replies, over the bound.
+  std::int64_t bound_latency_ns_ = kUnknownNs;      // Of the last other reply, less its excess over the bound.
   std::int64_t last_latency_ns_ = kUnknownNs;
-  std::int64_t steady_count_ = 0;  // Of consecutive replies within the margin of their predecessor's latency.
-  std::int64_t unexplained_count_ = 0;  // Of consecutive replies with more excess than added latency.
-  std::int64_t agreeing_count_ = 0;                 // Of consecutive replies within the margin of the bound.
-  std::int64_t message_ns_ = kNoTimeNs;             // The local time of the last record_message.
-  std::int64_t unanswered_ns_ = 0;                  // How long the feed has flowed since the last reply.
-  bool has_raised_proven_time_ = false;             // Since the last new proof, or change of the probes' latency.
+  std::int64_t steady_count_ = 0;        // Of consecutive replies within the margin of their predecessor's latency.
+  std::int64_t unexplained_count_ = 0;   // Of consecutive replies with more excess than added latency.
+  std::int64_t agreeing_count_ = 0;      // Of consecutive replies within the margin of the bound.
+  std::int64_t message_ns_ = kNoTimeNs;  // The local time of the last record_message.
+  std::int64_t unanswered_ns_ = 0;       // How long the feed has flowed since the last reply.
+  bool has_raised_proven_time_ = false;  // Since the last new proof, or change of the probes' latency.
 };
 
 }  // namespace furlong
