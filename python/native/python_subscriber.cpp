@@ -114,11 +114,14 @@ Batch<Row> PythonSubscriber::read_rows(std::vector<Row>& rows, std::int64_t time
                             .epoch = subscriber_->get_epoch()};
   try {
     // The GIL is kept while there is work: reacquiring it can take another thread's whole switch interval.
-    do {
+    while (true) {
       // The rows have one epoch.
       subscriber_->poll_pending_while(handler,
                                       [&] { return rows.empty() || subscriber_->get_epoch() == handler.epoch; });
-    } while (rows.empty() && !is_live_unreported_ && wait_until(deadline_ns));
+      if (!rows.empty() || is_live_unreported_ || !is_real_time_ || get_time_ns() >= deadline_ns) break;
+      // A poll also follows a timeout: only a poll records the deadline of the state that the program then acts on.
+      wait_until(deadline_ns);
+    }
   } catch (const BatchComplete&) {  // NOLINT(bugprone-empty-catch): it only ends the loop.
   }
   if (handler.event.is_none() && std::exchange(is_live_unreported_, false)) handler.event = to_python(Status::kLive);
@@ -173,8 +176,8 @@ void PythonSubscriber::check_idle() const {
   if (is_busy_) throw std::runtime_error("poll, wait or read_batch is already running; a callback may only query");
 }
 
-bool PythonSubscriber::wait_until(std::int64_t deadline_ns) {
-  if (!is_real_time_) return false;
+void PythonSubscriber::wait_until(std::int64_t deadline_ns) {
+  if (!is_real_time_) return;
   for (std::int64_t now_ns = get_time_ns(); now_ns < deadline_ns;) {
     const std::int64_t interval_end_ns = now_ns + std::min(deadline_ns - now_ns, kSignalCheckIntervalNs);
     bool has_work = false;
@@ -186,10 +189,9 @@ bool PythonSubscriber::wait_until(std::int64_t deadline_ns) {
       call_interpreter([&] { PyEval_RestoreThread(thread_state); });
     }
     if (PyErr_CheckSignals() != 0) throw py::error_already_set();
-    if (has_work) return true;
+    if (has_work) return;
     now_ns = get_time_ns();
   }
-  return false;
 }
 
 }  // namespace furlong::python

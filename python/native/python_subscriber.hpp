@@ -49,8 +49,8 @@ class PythonSubscriber {
   void report_expired_batch();
   // Raises ValueError unless the subscriber has that mode, which `feature` needs.
   void check_mode(bool is_conflating, const char* feature) const;
-  // Waits until poll has work, but at most until deadline_ns. Returns false if the deadline has passed.
-  bool wait_until(std::int64_t deadline_ns);
+  // Waits until poll has work, but at most until deadline_ns.
+  void wait_until(std::int64_t deadline_ns);
 
   std::shared_ptr<Subscriber> subscriber_;
   bool is_real_time_ = false;

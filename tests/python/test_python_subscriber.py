@@ -359,6 +359,23 @@ def test_batch_is_as_fresh_as_its_oldest_update(publisher, subscriber):
     assert batch.fresh_until_ns == batch.updates["fresh_until_ns"][0] < batch.updates["fresh_until_ns"][1]
 
 
+@pytest.mark.parametrize("conflate", [False, True])
+def test_expiry_after_a_read_that_timed_out_is_reported(publisher, tmp_path, conflate):
+    subscriber = furlong.Subscriber("python", ["IBM"], directory=tmp_path, max_age_ns=10**9, conflate=conflate)
+    read_batch = subscriber.read_changes if conflate else subscriber.read_batch
+    deadline_ns = furlong.get_time_ns() + TIMEOUT_NS
+    while read_batch(0).event is not furlong.Status.LIVE:
+        assert furlong.get_time_ns() < deadline_ns
+        publisher.publish_heartbeat()
+    events = [read_batch(10**7).event for _ in range(2)]
+    while subscriber.get_status() is furlong.Status.LIVE:
+        assert furlong.get_time_ns() < deadline_ns
+        time.sleep(0.01)
+        publisher.publish_heartbeat()  # Unread, so the next read finds newer data that is still fresh.
+    events += [read_batch(0).event for _ in range(2)]
+    assert furlong.Status.STALE in events
+
+
 def test_freshness_expires_without_a_poll(publisher, tmp_path):
     subscriber = furlong.Subscriber("python", ["IBM"], directory=tmp_path, max_age_ns=20_000_000)
     deadline_ns = furlong.get_time_ns() + TIMEOUT_NS
