@@ -199,7 +199,7 @@ TEST_F(RestatementFailover, RestatementOfARestartedStandbyReachesReadersInAQuiet
   restate_values(kStandby, make_opening(101));
   for (int count = 0; count < 3000; ++count, run_for(kMillisecondNs)) send_heartbeat();
   ASSERT_EQ(subscriber_->get_status(), Status::kLive);
-  expect_failure("restarted-standby-restatement", [&] { EXPECT_EQ(get_fresh_bid(), 101); });
+  EXPECT_EQ(get_fresh_bid(), 101);
   restate_values(kPrimary, make_opening(101));
   send_updates_for(10 * kMillisecondNs, make_bid(102));
   EXPECT_EQ(get_fresh_bid(), 102);

@@ -223,7 +223,7 @@ bool StandbyState::reconcile_tables() noexcept {
   bool is_compared = !is_segment_verified() && retained_.get_indexes().get_size() != 0;
   if (is_compared) {
     compare_with_stream(1);
-    is_compared = comparator_.compare_symbols(apply_pending_updates(), retained_, writer_);
+    is_compared = comparator_.compare_symbols(apply_pending_updates(), retained_, writer_, is_feed_shared_);
     if (is_compared) has_unchecked_symbols_ = false;
     if (comparator_.is_diverged()) on_divergence();
   }
@@ -278,7 +278,21 @@ bool StandbyState::has_unpublished_fields() const noexcept {
 void StandbyState::write_unpublished_fields(std::int64_t origin_time_ns) noexcept {
   if (!unpublished_.has_marks() && table_.get_position().complete_from >= writer_.get_state().complete_from) return;
   replay_updates(kMaxSequence);
-  unpublished_.write_fields(table_, writer_, std::max(origin_time_ns, writer_.get_state().origin_time_ns));
+  origin_time_ns = std::max(origin_time_ns, writer_.get_state().origin_time_ns);
+  unpublished_.restate_fields(table_, writer_, [this, origin_time_ns](const Update& update) {
+    write_run(writer_, {0, UpdateRun::Numbering::kRestated, {&update, 1}}, origin_time_ns);
+  });
+}
+
+void StandbyState::merge_segment_table() noexcept {
+  const std::optional<std::uint64_t> index = find_extension();
+  if (!index || unpublished_.get_comparison(table_, writer_).own_count == 0) return;
+  replay_updates(kMaxSequence);
+  std::vector<Update> restatement;
+  unpublished_.restate_fields(table_, writer_, [&](const Update& update) { restatement.push_back(update); });
+  copy_table(*index);
+  replay_updates(kMaxSequence);
+  table_.apply(restatement);
 }
 
 bool StandbyState::has_more_valid_fields() noexcept {
@@ -349,6 +363,7 @@ void StandbyState::copy_table(std::uint64_t next_index) noexcept {
 
 void StandbyState::install_table(const Epoch& epoch, std::uint64_t flags) noexcept {
   enforce_stated_loss();
+  merge_segment_table();
   StreamPosition position = apply_pending_updates().get_position();
   position.set_feed_position({position.feed_session_id, retained_.get_sequences().end});
   position.epoch = epoch;

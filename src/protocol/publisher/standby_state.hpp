@@ -124,6 +124,9 @@ class StandbyState {
   void retain_changes(const UpdateRun& restatement, std::int64_t origin_time_ns) noexcept;
   void mark_restatement(const Update& update) noexcept;
   void copy_table(std::uint64_t next_index) noexcept;
+  // reconcile_tables copies no segment over unpublished fields. This gives its table the fields of both, as a
+  // continuation would.
+  void merge_segment_table() noexcept;
   // A matching update proves only that its own instrument has the same id.
   [[nodiscard]] bool has_skipped_symbols() const noexcept {
     return !is_feed_shared_ && comparator_.needs_symbol_check();

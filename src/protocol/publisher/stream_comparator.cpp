@@ -125,12 +125,12 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
   }
 }
 
-bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFeed& feed,
-                                       SegmentWriter& writer) noexcept {
+bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFeed& feed, SegmentWriter& writer,
+                                       bool is_feed_shared) noexcept {
   // The one that is ahead may have changed a symbol since the position that both have reached.
   if (!can_compare_symbols(feed, writer)) return false;
   const std::uint64_t first_index = feed.find_index(position_).value_or(0);
-  const bool has_skipped_symbols = std::exchange(needs_symbol_check_, false);
+  const bool has_skipped_symbols = std::exchange(needs_symbol_check_, false) && !is_feed_shared;
   checked_instrument_count_ = writer.get_state().instrument_count;
   const auto is_redefined = [&](std::uint32_t instrument_id, std::uint8_t ignored_flags) {
     return std::ranges::any_of(std::views::iota(first_index, feed.get_indexes().end), [&](std::uint64_t index) {
@@ -161,6 +161,17 @@ bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFe
       match_sequence_ = published.sequence;
     is_diverged_ = own.symbol != published.symbol && !is_redefined(instrument_id, 0);
   }
+  if (has_match() || is_diverged_ || is_feed_shared) return true;
+  // A stream without any valid symbol still has those from before its feed gap. They match only if none differs.
+  std::uint64_t match_sequence = kNoMatch;
+  for (std::uint32_t instrument_id = 0; instrument_id < writer.get_state().instrument_count; ++instrument_id) {
+    const InstrumentState published = writer.get_entry(instrument_id);
+    if (has_valid_symbol(published, writer.get_state())) return true;
+    if (instrument_id >= count || !has_valid_symbol(table.get_entries()[instrument_id], table.get_position())) continue;
+    if (published.symbol != table.get_entries()[instrument_id].symbol) return true;
+    if (!is_redefined(instrument_id, kRefreshFlag)) match_sequence = std::min(match_sequence, published.sequence);
+  }
+  match_sequence_ = match_sequence;
   return true;
 }
 

@@ -31,8 +31,9 @@ class StreamComparator {
     return feed.find_index(position_) && writer.has_same_symbols_since(ring_position_);
   }
   // Compares the symbol of each id, and the id of each symbol, that both tables know. `table` has all of `feed`.
-  // Returns can_compare_symbols.
-  [[nodiscard]] bool compare_symbols(const StateTable& table, const RetainedFeed& feed, SegmentWriter& writer) noexcept;
+  // Unless is_feed_shared, symbols from before a feed gap count too. Returns can_compare_symbols.
+  [[nodiscard]] bool compare_symbols(const StateTable& table, const RetainedFeed& feed, SegmentWriter& writer,
+                                     bool is_feed_shared = false) noexcept;
   // Continues after the segment's records, which are this feed's own.
   void skip_records(const StreamState& segment) noexcept;
   // After a difference, compares again from the segment's end. is_diverged ends once enough messages had no other.

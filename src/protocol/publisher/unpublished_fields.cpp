@@ -3,8 +3,6 @@
 #include <bit>
 #include <utility>
 
-#include "protocol/publisher/feed_writer.hpp"
-
 namespace furlong {
 namespace {
 
@@ -142,12 +140,13 @@ UnpublishedFields::Comparison UnpublishedFields::get_comparison(const StateTable
   return is_current ? comparison_ : Comparison{};
 }
 
-void UnpublishedFields::write_fields(const StateTable& table, SegmentWriter& writer,
-                                     std::int64_t origin_time_ns) const noexcept {
+void UnpublishedFields::restate_fields(const StateTable& table, SegmentWriter& writer,
+                                       const std::function<void(const Update&)>& visit_update) const noexcept {
   const bool counts_all_fields = has_earlier_gap(table, writer);
   const auto restate_field = [&](Update update) {
     update.flags |= kRefreshFlag;
-    write_run(writer, {0, UpdateRun::Numbering::kRestated, {&update, 1}}, origin_time_ns);
+    update.reserved = kRestatementStep;
+    visit_update(update);
   };
   writer.flush_table();
   for (std::uint32_t index = 0; index < table.get_entries().size(); ++index) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -48,8 +49,10 @@ class UnpublishedFields {
   // The last result, or an empty one if either table has had a feed gap since.
   [[nodiscard]] Comparison get_comparison(const StateTable& table, const SegmentWriter& writer) const noexcept;
 
-  // Appends the fields as a restatement. Both tables must be at one feed position, and have the same ids.
-  void write_fields(const StateTable& table, SegmentWriter& writer, std::int64_t origin_time_ns) const noexcept;
+  // Calls visit_update with each update of a restatement of the fields, at the table's feed position. Both tables must
+  // have the same ids.
+  void restate_fields(const StateTable& table, SegmentWriter& writer,
+                      const std::function<void(const Update&)>& visit_update) const noexcept;
 
  private:
   [[nodiscard]] std::uint8_t get_marked_fields(std::uint32_t instrument_id) const noexcept;
