@@ -369,7 +369,7 @@ void StandbyState::install_table(const Epoch& epoch, std::uint64_t flags) noexce
   position.epoch = epoch;
   position.set_loss(loss_);
   // A reset by any publisher that has heard of this epoch voids the table, whatever the wall clocks showed.
-  position.times = {times_.reset_ms, std::min(position.times.start_ms, epoch.counter)};
+  position.times = {times_.reset_ms, std::max(times_.reset_ms, std::min(position.times.start_ms, epoch.counter))};
   position.origin_time_ns = kNoTimeNs;  // The content has no known age until the next feed message.
   writer_.install(position, table_.make_snapshot_entries(), kOwnClockBound, flags, {}, table_.get_user_values());
 }
