@@ -21,3 +21,6 @@ a feed gap. The standby first waits up to 10 ms for the updates from before the 
 **Open.** The gap remains if no witness reports the restatement before a takeover, or if the restatement is the standby's own and a host has updates that the standby's host lacks.
 Restated updates would need sequences that do not shift the feed's, which was not tried. Expected to fail:
 `RestatementFailover.OwnRestatementOfAStandbyThatMissedTheEndOfTheStreamCostsNoGap`. The simulation still allows these gaps.
+
+A host that takes such a snapshot cannot repair the updates before it. If the successor and its server crash within milliseconds of a handover, no server may have them, and a host that
+missed them gets a gap too (seeds 950079445 and 941005016).

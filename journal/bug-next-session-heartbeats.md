@@ -14,7 +14,8 @@ of its own, so publishers agree although only one has restated. Heartbeats enter
 The script exited with 0 in 5 of 5 runs, and with `--control`.
 
 **Regression.** `standby/early_restatement_ends_running_session.py` showed that a restarted handler's restatement then ended a session that still had messages. It now waits, as a running
-handler's does (`NextSession.OfRestartedHandlersWaitsForTheRestOfThePreviousOne` failed before). In that script the messages are accepted and the reader is live again. It still exits with 1 in 5 of 5
-runs, because it expects a fresh bid although its handler has neither rewound nor restated the running session, which is a feed gap.
+handler's does (`NextSession.OfRestartedHandlersWaitsForTheRestOfThePreviousOne` failed before). The script itself was wrong: it expected a fresh bid although its handler had neither
+rewound nor restated the running session, which is a feed gap. Its replacement restates that session after ten messages. It requires that all 20 are accepted, that the last bid is fresh, and that
+the next session's bid is fresh only once that session starts. It exited with 0 in 5 of 5 runs, and with `--control`.
 
 **Cost.** A status uses one padding byte. Once such a restatement is published, a message of the previous session is superseded.
