@@ -58,9 +58,9 @@ constexpr auto kSeedCases = std::to_array<SeedCase>({
     {930'029'545, {"open-simulation-seeds", kSecondReset}},
     {930'029'951, {"open-simulation-seeds", kSecondReset}},
 
-    {950'083'312, {"open-simulation-seeds", "P7: a field was lost"}},
+    {950'083'312},
 
-    {950'092'143, {"open-simulation-seeds", kInvalidField}},
+    {950'092'143},
 
     {7'700'763, {}, {kRewinds}},
     {90'911, {}, {kReportedLosses}},
