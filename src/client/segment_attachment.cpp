@@ -113,12 +113,18 @@ bool SegmentAttachment::is_known_reset(std::uint64_t reset_ms) const noexcept {
   return std::ranges::count(known_resets_ms_, reset_ms) != 0;
 }
 
+bool SegmentAttachment::can_reset_repeat() const noexcept {
+  return version_.times.is_voided_by({std::ranges::max(known_resets_ms_)});
+}
+
 bool SegmentAttachment::may_follow(const StreamState& state) const noexcept {
+  StateVersion version = state.get_version();
+  // A reset that it has followed voids no later state, whatever their times.
+  if (is_known_reset(version.times.reset_ms)) version.times.reset_ms = 0;
   // A reset since the attachment also voids a state that a wall clock in the future has dated. The reader's own wall
   // clock can be behind, so the reset must also have voided a state that it saw in this segment.
-  const bool is_reset =
-      state.times.reset_ms > std::max(attach_time_ms_, min_start_ms_) && !is_known_reset(state.times.reset_ms);
-  return state.epoch != Epoch{} && (is_reset || state.get_version().may_replace(version_));
+  const bool is_reset = version.times.reset_ms > std::max(attach_time_ms_, min_start_ms_);
+  return state.epoch != Epoch{} && (is_reset || version.may_replace(version_));
 }
 
 void SegmentAttachment::record_state(const StreamState& state) noexcept {

@@ -44,6 +44,8 @@ class SegmentAttachment {
   [[nodiscard]] std::string describe_problem() const;
   // True until the segment has reached the feed position of those that it replaced.
   [[nodiscard]] bool is_behind_earlier_segments() const noexcept;
+  // True if a reset that the reader has followed is dated after its present state, so its host may follow it again.
+  [[nodiscard]] bool can_reset_repeat() const noexcept;
 
  private:
   void publish_counters();

@@ -43,6 +43,16 @@ class RemovedSegment : public testing::TestWithParam<std::int64_t> {
     writer->get_writer().install(position, {}, {0, -kNoTimeNs, 0}, 0, {}, detail::UserValueTable(0, 0));
     return poll_later();
   }
+  Status install_session(std::uint64_t session_id, const StateTimes& times) {
+    return install_state(
+        {.epoch = {++epoch_counter}, .next_sequence = 9, .feed_session_id = session_id, .times = times});
+  }
+  void replace_segment() {
+    stop_writer();
+    std::filesystem::remove(path);
+    poll_later();
+    start_writer();
+  }
   [[nodiscard]] bool is_segment_mapped() const {
     return (std::ostringstream() << std::ifstream("/proc/self/maps").rdbuf()).str().find(path) != std::string::npos;
   }
@@ -54,6 +64,7 @@ class RemovedSegment : public testing::TestWithParam<std::int64_t> {
   std::optional<ModelWriter> writer;
   Subscriber subscriber{{.stream = "test", .directory = directory.get_path(), .clock = &get_test_time_ns}};
   EventLog log;
+  std::uint64_t epoch_counter = 100;
 };
 
 TEST_P(RemovedSegment, ResetOfTheNextOneVoidsAStateThatStartedInTheFuture) {
@@ -75,20 +86,26 @@ TEST_P(RemovedSegment, ResetOfTheNextOneVoidsAStateThatStartedInTheFuture) {
 // Every reset is dated after the attachment, as if the reader's wall clock were behind.
 TEST_P(RemovedSegment, ResetThatTheReaderHasFollowedDoesNotCountAgainInTheNextOne) {
   const std::uint64_t base_ms = static_cast<std::uint64_t>(std::time(nullptr)) * 1000 + 3'600'000;
-  std::uint64_t epoch_counter = base_ms + 10;
-  const auto install_session = [&](std::uint64_t session_id, const StateTimes& times) {
-    return install_state(
-        {.epoch = {++epoch_counter}, .next_sequence = 9, .feed_session_id = session_id, .times = times});
-  };
   ASSERT_EQ(install_session(2, {base_ms + 1, base_ms + 1}), Status::kLive);
   ASSERT_EQ(install_session(2, {base_ms + 2, base_ms + 2}), Status::kLive);
-  stop_writer();
-  std::filesystem::remove(path);
-  poll_later();
-  start_writer();
+  replace_segment();
   EXPECT_NE(install_session(1, {0, base_ms}), Status::kLive);
   EXPECT_NE(install_session(1, {base_ms + 1, base_ms + 1}), Status::kLive);
   EXPECT_EQ(install_session(1, {base_ms + 3, base_ms + 3}), Status::kLive);
+}
+
+// The publisher has lost the first reset, and hears of it again after the second one.
+TEST_P(RemovedSegment, ResetThatWasDatedInTheFutureDoesNotCountAgain) {
+  const std::uint64_t now_ms = static_cast<std::uint64_t>(std::time(nullptr)) * 1000;
+  const StateTimes future_times{now_ms + 3'600'000, now_ms + 3'600'000};
+  ASSERT_EQ(install_session(2, future_times), Status::kLive);
+  replace_segment();
+  ASSERT_NE(install_session(2, {0, now_ms}), Status::kLive);
+  ASSERT_EQ(install_session(2, {now_ms + 60'000, now_ms + 60'000}), Status::kLive);
+  EXPECT_NE(install_session(1, future_times), Status::kLive);
+  EXPECT_THAT(subscriber.describe_staleness(), HasSubstr("furlong reset-feed"));
+  EXPECT_EQ(install_session(2, future_times), Status::kLive);
+  EXPECT_EQ(install_session(1, {future_times.reset_ms + 1, future_times.reset_ms + 1}), Status::kLive);
 }
 
 TEST_P(RemovedSegment, IsUnmappedBeforeItsSuccessorExists) {

@@ -123,6 +123,15 @@ TEST(Simulation, SeedOfALossAtTheFirstSequenceKeepsEveryPromise) {
   EXPECT_EQ(run_simulation(91'317, kinds).violation, "");
 }
 
+TEST(Simulation, SeedsOfAnOldResetUnderAWrongWallClockKeepEveryPromise) {
+  using enum FaultKind;
+  for (const std::uint64_t seed : {961'001'413, 961'002'337, 961'002'774, 961'009'823, 963'007'813}) {
+    FaultKinds kinds = draw_fault_kinds(seed, {kUnsequencedFeed});
+    kinds.insert(FaultKinds{kWallClockSteps, kReusedSession, kWrongSession, kLateFeed, kOldSession});
+    EXPECT_EQ(run_simulation(seed, kinds).violation, "") << "seed=" << seed;
+  }
+}
+
 TEST(Simulation, SeedReproducesRun) {
   const Outcome outcome = run_simulation(7);
   EXPECT_EQ(run_simulation(7).digest, outcome.digest);
