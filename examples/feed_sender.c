@@ -1,16 +1,20 @@
 // Sends lines of standard input as the live feed of one instrument, until the input ends:
 //   (echo 182.01 182.04; sleep 10) | feed_sender cluster.toml IBM
+#define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier,readability-identifier-naming): for tee.
+#include <ctype.h>
+#include <fcntl.h>
 #include <furlong/furlong.h>
 #include <poll.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 // Parses one price with at most four decimal places, and advances `text`.
 static bool parse_price(char** text, int64_t* price) {
   const char* const start = *text;
   const double value = strtod(start, text);
-  if (*text == start || !(value > 0 && value < 1e9)) return false;
+  if (*text == start || !isspace((unsigned char)**text) || !(value > 0 && value < 1e9)) return false;
   *price = ((int64_t)(value * 20000) + 1) / 2 * (FURLONG_PRICE_SCALE / 10000);
   return true;
 }
@@ -21,8 +25,25 @@ static void send_update(FurlongFeedSender* sender, FurlongUpdate update, int64_t
   if (result != FURLONG_PUBLISH_ACCEPTED) fprintf(stderr, "%s\n", furlong_describe_publish_result(result));
 }
 
+// Takes a line from a pipe in one read once it is complete, so that a restarted sender never starts inside it.
+// False if the input is no pipe, or the line is too long or cut. copy_pipe is an empty pipe.
+static bool read_pipe_line(char* line, int size, const int copy_pipe[2]) {
+  for (;; usleep(100)) {
+    const bool has_ended = poll(&(struct pollfd){.fd = 0}, 1, 0) != 0;
+    const ssize_t copy_size = tee(0, copy_pipe[1], size - 1, 0);
+    if (copy_size <= 0 || read(copy_pipe[0], line, copy_size) != copy_size) return false;
+    char* const newline = memchr(line, '\n', copy_size);
+    if (newline != NULL) {
+      newline[1] = '\0';
+      return read(0, line, newline + 1 - line) > 0;
+    }
+    if (has_ended || copy_size == size - 1) return false;
+  }
+}
+
 // Reads one line. One that is too long, or that the end of the input cuts, becomes empty.
-static bool read_line(char* line, int size) {
+static bool read_line(char* line, int size, const int copy_pipe[2]) {
+  if (read_pipe_line(line, size, copy_pipe)) return true;
   if (fgets(line, size, stdin) == NULL) return false;
   if (strchr(line, '\n') != NULL) return true;
   while (fgets(line, size, stdin) != NULL && strchr(line, '\n') == NULL) continue;
@@ -43,6 +64,11 @@ int main(int argc, char** argv) {
   if (argc != 3 || strlen(argv[2]) > FURLONG_MAX_SYMBOL_LENGTH) {
     fputs("usage: feed_sender CONFIG SYMBOL\n", stderr);
     return 2;
+  }
+  int copy_pipe[2];
+  if (pipe(copy_pipe) != 0) {
+    perror("pipe");
+    return 1;
   }
   FurlongError error;
   FurlongFeedSender* const sender = furlong_feed_sender_open(argv[1], NULL, &error);
@@ -66,7 +92,7 @@ int main(int argc, char** argv) {
       if (is_starting && line[0] != '\0') send_update(sender, parse_quote(line), empty_time_ns);
       is_starting = false;
       furlong_feed_sender_send_heartbeat(sender, empty_time_ns);
-    } else if (read_line(line, sizeof(line))) {
+    } else if (read_line(line, sizeof(line), copy_pipe)) {
       if (!is_starting) send_update(sender, parse_quote(line), empty_time_ns);
     } else {
       break;

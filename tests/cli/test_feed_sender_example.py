@@ -6,6 +6,7 @@ import select
 import socket
 import struct
 import subprocess
+import time
 
 import pytest
 
@@ -15,31 +16,63 @@ from support.loopback_cluster import TIMEOUT_SECONDS
 SO_ATTACH_FILTER = 26
 
 
-@pytest.mark.parametrize(
-    "queued_input, later_input",
-    [(b"1 2\n", b"3 4\n5 6"), (b"7 8\n" * 5 + b"1 2\n", b"3 4\n"), (b"1 2\n", b"#" * 255 + b"5 6\n3 4\n")],
-    ids=["truncated_line", "backlog_at_start", "long_line"],
-)
-def test_example_sender_sends_only_whole_and_current_lines(cluster, build_directory, queued_input, later_input):
-    def receive_bids():
-        updates = struct.iter_unpack("<4xBB10xq16x", line.recv(2000)[40:])
-        return [bid // 10**9 for kind, flags, bid in updates if kind == QUOTE_KIND and not flags & REFRESH_FLAG]
-
-    read_descriptor, write_descriptor = os.pipe()
-    command = [build_directory / "bin" / "feed_sender", cluster.config_path, "IBM"]
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as line, open(read_descriptor) as input_file:
+@pytest.fixture
+def line(cluster):
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as line:
         # A classic BPF program that drops heartbeats, which would overflow the buffer.
         program = ctypes.create_string_buffer(struct.pack("HBBI" * 4, 0x80, 0, 0, 0, 0x25, 0, 1, 40, 6, 0, 0, 2000,
                                                           6, 0, 0, 0))
         line.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 4, ctypes.addressof(program)))
         line.bind(("127.0.0.1", cluster.base_port + 10))
         line.settimeout(TIMEOUT_SECONDS)
+        yield line
+
+
+@pytest.fixture
+def command(cluster, build_directory):
+    return [build_directory / "bin" / "feed_sender", cluster.config_path, "IBM"]
+
+
+def receive_bids(line):
+    updates = struct.iter_unpack("<4xBB10xq16x", line.recv(2000)[40:])
+    return [bid // 10**9 for kind, flags, bid in updates if kind == QUOTE_KIND and not flags & REFRESH_FLAG]
+
+
+def wait_for_bids(line):
+    while not (bids := receive_bids(line)):
+        pass
+    return bids
+
+
+@pytest.mark.parametrize(
+    "queued_input, later_input",
+    [(b"1 2\n", b"3 4\n5 6"), (b"7 8\n" * 5 + b"1 2\n", b"3 4\n"), (b"1 2\n", b"#" * 255 + b"5 6\n3 4\n"),
+     (b"1 2\n", b"5 1,820\n3 4\r\n")],
+    ids=["truncated_line", "backlog_at_start", "long_line", "thousands_separator"],
+)
+def test_example_sender_sends_only_whole_and_current_lines(line, command, queued_input, later_input):
+    read_descriptor, write_descriptor = os.pipe()
+    with open(read_descriptor) as input_file:
         os.write(write_descriptor, queued_input)
         with subprocess.Popen(command, stdin=input_file), open(write_descriptor, "wb") as output_file:
-            bids = []
-            while 1 not in bids:
-                bids += receive_bids()
+            bids = wait_for_bids(line)
             output_file.write(later_input)
         while 3 not in bids or select.select([line], [], [], 0)[0]:
-            bids += receive_bids()
+            bids += receive_bids(line)
     assert bids == [1, 3]
+
+
+def test_example_sender_that_restarts_inside_a_line_sends_the_whole_line(line, command):
+    read_descriptor, write_descriptor = os.pipe()
+    with open(read_descriptor) as input_file, open(write_descriptor, "wb", buffering=0) as output_file:
+        output_file.write(b"1 2\n")
+        with subprocess.Popen(command, stdin=input_file) as sender:
+            try:
+                assert wait_for_bids(line) == [1]
+                output_file.write(b"18")
+                time.sleep(0.2)  # For a sender that would consume it. A correct one has no visible reaction.
+            finally:
+                sender.kill()
+        output_file.write(b"2 183\n")
+        with subprocess.Popen(command, stdin=input_file), output_file:
+            assert wait_for_bids(line) == [182]
