@@ -6,11 +6,11 @@
 
 **Cause.** It consumed a line byte by byte, and its successor cannot tell a tail from a line. It ignored text directly after the ask.
 
-**Fix.** It copies a pipe's content with `tee`, and consumes a line in one read once it is complete. White space must follow a price.
+**Fix.** It copies a pipe's content with `tee`, or a socket's with `MSG_PEEK`, and consumes a line in one read once it is complete. White space must follow a price.
 
 **Test.** `test_example_sender_that_restarts_inside_a_line_sends_the_whole_line` and the case `thousands_separator` fail without the fix. The script exits with 0 in 5 of 5 runs, and with `--control`.
 The two scripts of [the earlier bug](bug-example-sender-input.md) still exit with 0.
 
 **Cost.** Four system calls for each line of a pipe, instead of one for each byte.
 
-**What stays.** Input that is no pipe, and a line of over 255 bytes, are still consumed in parts. By reading, a restart inside one of those can publish its tail if that has the form of a quote.
+**What stays.** A line of over 255 bytes, which is invalid, is still consumed in parts. A terminal supplies whole lines.

@@ -62,8 +62,10 @@ def test_example_sender_sends_only_whole_and_current_lines(line, command, queued
     assert bids == [1, 3]
 
 
-def test_example_sender_that_restarts_inside_a_line_sends_the_whole_line(line, command):
-    read_descriptor, write_descriptor = os.pipe()
+@pytest.mark.parametrize("open_channel", [os.pipe, lambda: [end.detach() for end in socket.socketpair()]],
+                         ids=["pipe", "socket"])
+def test_example_sender_that_restarts_inside_a_line_sends_the_whole_line(line, command, open_channel):
+    read_descriptor, write_descriptor = open_channel()
     with open(read_descriptor) as input_file, open(write_descriptor, "wb", buffering=0) as output_file:
         output_file.write(b"1 2\n")
         with subprocess.Popen(command, stdin=input_file) as sender:
