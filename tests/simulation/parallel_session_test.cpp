@@ -30,9 +30,15 @@ class ParallelSessions : public testing::Test {
       hosts_.push_back(std::make_unique<Host>(config_, index, network_, random_, 1));
       hosts_.back()->step(0);
     }
+    attach_reader(2);
+  }
+
+  void attach_reader(std::uint32_t host_index) {
+    reader_host_index_ = host_index;
+    reader_time_ns = hosts_[host_index]->get_local_time_ns(now_ns_);
     const SubscriberOptions options{
         .stream = config_.stream, .symbols = {"A"}, .clock = []() noexcept { return reader_time_ns; }};
-    subscriber_ = std::make_unique<Subscriber>(options, hosts_.back()->make_provider());
+    subscriber_ = std::make_unique<Subscriber>(options, hosts_[host_index]->make_provider());
   }
 
   // The bid is the market's time. The first trade is at 100 ms, and the only trade summary at summary_time_ns_.
@@ -80,7 +86,7 @@ class ParallelSessions : public testing::Test {
         if (index < handlers_.size()) publish_updates(index);
         hosts_[index]->step(now_ns_);
       }
-      reader_time_ns = hosts_.back()->get_local_time_ns(now_ns_);
+      reader_time_ns = hosts_[reader_host_index_]->get_local_time_ns(now_ns_);
       subscriber_->poll(Strategy{});
       if (const auto quote = subscriber_->get_fresh_quote({0})) {
         ASSERT_GE(quote->bid_price, std::exchange(last_bid_, quote->bid_price));
@@ -130,6 +136,7 @@ class ParallelSessions : public testing::Test {
   Network network_{config_, random_};
   std::vector<std::unique_ptr<Host>> hosts_;
   std::unique_ptr<Subscriber> subscriber_;
+  std::uint32_t reader_host_index_ = 0;
   std::array<Handler, 2> handlers_{};
   std::array<std::int64_t, 2> opening_times_ns_{INT64_MIN, INT64_MIN};  // Until then, a feed has only heartbeats.
   std::int64_t now_ns_ = 0;
@@ -760,6 +767,57 @@ TEST_F(ParallelSessions, IsolationOfTheStandbyCostsNoVolume) {
   ASSERT_TRUE(subscriber_->get_fresh_quote({0}));
   EXPECT_EQ(subscriber_->get_fresh_volume({0}), 5000U);
   EXPECT_EQ(hosts_[1]->get_position().epoch, hosts_[0]->get_active_epoch());
+}
+
+// The reader is on the active publisher's host, which is isolated for long enough that the standby takes over.
+class ParallelSessionsAfterAPartition : public ParallelSessions {
+ protected:
+  // Returns at the partition's end.
+  void run_through_partition(std::int64_t delay_ns) {
+    attach_reader(0);
+    handlers_[1] = {.start_ns = delay_ns, .delay_ns = delay_ns};
+    run_until(delay_ns + kSecondNs);
+    const std::int64_t end_ns = now_ns_ + delay_ns + kSecondNs;
+    network_.impair({end_ns, 1U, ~1U, Impairment::kAll, 100});
+    network_.impair({end_ns, ~1U, 1U, Impairment::kAll, 100});
+    run_until(end_ns);
+    ASSERT_TRUE(hosts_[1]->get_publisher()->is_active());
+  }
+};
+
+TEST_F(ParallelSessionsAfterAPartition, SlowFeedTakesNoQuoteBack) {
+  run_through_partition(500 * kMillisecondNs);
+  run_until(now_ns_ + 800 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessionsAfterAPartition, TimelyFeedIsFreshWithoutDelay) {
+  run_through_partition(0);
+  run_until(now_ns_ + 200 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessionsAfterAPartition, FeedThatNeverPassesTheTableIsAcceptedAfterATimeout) {
+  run_through_partition(500 * kMillisecondNs);
+  opening_times_ns_ = {INT64_MAX, INT64_MAX};
+  run_until(now_ns_ + 1900 * kMillisecondNs);
+  last_bid_ = 0;
+  run_until(now_ns_ + 500 * kMillisecondNs);
+  EXPECT_EQ(subscriber_->get_status(), Status::kLive);
+}
+
+TEST_F(ParallelSessionsAfterAPartition, FeedThatIsThreeSecondsSlowerTakesNoQuoteBack) {
+  run_through_partition(3 * kSecondNs);
+  test_support::expect_failure("slow-standby-after-partition", [&] { run_until(now_ns_ + 3200 * kMillisecondNs); });
+}
+
+TEST_F(ParallelSessionsWithAStalledFeed, RestartOfTheStandbyAfterItsTakeoverTakesNoQuoteBack) {
+  stall_feed_and_crash();
+  hosts_[1]->crash_writer(now_ns_);
+  handlers_[1].restart_count = 1;
+  handlers_[1].next_sequence = 1;
+  run_until(2 * kSecondNs);
+  test_support::expect_failure("slow-standby-restarts", [&] { resume_feed(); });
 }
 
 class SoleUnsequencedPublisher : public ParallelSessions, public testing::WithParamInterface<bool> {

@@ -21,6 +21,23 @@ TEST_F(Restatements, OfUnchangedValuesLeaveTheStandbyReady) {
   EXPECT_EQ(reader_.gap_count, 0U);
 }
 
+TEST_F(Restatements, OfALargeSnapshotMakeARestartedStandbyReadyInAQuietMarket) {
+  open_session();
+  const auto send_heartbeats = [&](int duration_ms) {
+    for (int count = 0; count < duration_ms; ++count, run_for(kMillisecondNs)) send_heartbeat();
+  };
+  hosts_[kStandby]->crash_writer(now_ns_);
+  run_for(kMillisecondNs);
+  // Changed values are retained, and these are over an eighth of the reorder window.
+  for (int bid_price = 3000; bid_price >= 100; --bid_price) restate_values(kStandby, make_opening(bid_price));
+  send_heartbeats(500);
+  EXPECT_EQ(get_publisher(kStandby).get_readiness(), StandbyReadiness::kReady);
+  crash_host(kPrimary);
+  send_heartbeats(200);
+  EXPECT_EQ(get_fresh_bid(), 100);
+  EXPECT_EQ(reader_.gap_count, 0U);
+}
+
 TEST_F(Restatements, OfAnInvalidationAreWrittenOnce) {
   open_session();
   const std::uint64_t next_sequence = hosts_[kPrimary]->get_position().next_sequence;

@@ -536,7 +536,10 @@ StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status, c
   if (comparator.is_diverged() || comparator.has_other_details()) return kFeedDiffers;
   if (!standby_.is_segment_verified()) return kFeedUnverified;
   if (candidate.completeness == Completeness::kLess) return kStateIncomplete;
-  return !candidate.is_backlog_full && (status.can_continue || status.is_below_floor) ? kReady : kStreamBehind;
+  // At the segment's own feed position, the backlog has only restatements, and does not grow with the stream's lag.
+  const bool is_backlog_full =
+      candidate.is_backlog_full && status.feed_position != writer_.get_state().get_feed_position();
+  return !is_backlog_full && (status.can_continue || status.is_below_floor) ? kReady : kStreamBehind;
 }
 
 bool PublisherCore::try_take_over(std::int64_t now_ns, TakeoverReason reason) noexcept {

@@ -263,7 +263,7 @@ std::uint64_t Receiver::get_minimum_snapshot_sequence() const noexcept {
   // Half of the window is for the updates that precede the request, and half for those during the transfer.
   const std::uint64_t reachable = std::max(
       highest_live_sequence_ - std::min(highest_live_sequence_, window_.get_capacity() / 2), unrepairable_end_);
-  if (state.epoch != epoch_) return std::max(reachable, transition_.get_minimum_snapshot_sequence());
+  if (state.epoch != epoch_) return std::max({reachable, transition_.get_minimum_snapshot_sequence(), source_time_guard_.get_minimum_sequence(epoch_)});
   // A snapshot at the host's own sequence would not get it past the hole that it could not repair.
   return std::max(reachable, state.next_sequence + (writer_.has_table() ? 1 : 0));
 }
@@ -279,16 +279,18 @@ void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
   last_recovery_ns_ = now_ns;
   snapshot_requester_.on_progress(message.host_index, get_chunk_range(message.bytes), now_ns);
   if (position.instrument_count != instrument_count) snapshot_requester_.reset();  // The former symbols have moved.
-  if (assembler_.is_complete()) install_snapshot();
+  if (assembler_.is_complete()) install_snapshot(now_ns);
 }
 
-void Receiver::install_snapshot() noexcept {
+void Receiver::install_snapshot(std::int64_t now_ns) noexcept {
   if (!assembler_.verify()) {
     context_.counters[Counter::kSnapshotsRefused].add();
     start_snapshot();
     return;
   }
-  writer_.install(assembler_.get_position().value_or(StreamPosition{}), assembler_.get_entries(), {}, kInLossFlag,
+  const StreamPosition position = assembler_.get_position().value_or(StreamPosition{});
+  if (!source_time_guard_.accept_snapshot(position, assembler_, highest_live_sequence_, now_ns)) return start_snapshot();
+  writer_.install(position, assembler_.get_entries(), {}, kInLossFlag,
                   transition_.get_epoch_start(), assembler_.get_user_values());
   snapshot_requester_.finish_transfer();
   finish_transition();
@@ -447,7 +449,7 @@ void Receiver::poll_snapshot(std::int64_t now_ns) noexcept {
   const std::uint64_t window_size = context_.config.get_reorder_window_size();
   assembler_.apply_updates(window_, highest_live_sequence_ - std::min(highest_live_sequence_, window_size / 8 * 5));
   if (assembler_.is_complete()) {
-    install_snapshot();
+    install_snapshot(now_ns);
     return finish_batch(now_ns);
   }
   // Repairs have precedence on a saturated link, because a server's ring soon loses an update. Under steady loss they
@@ -485,6 +487,7 @@ void Receiver::poll(std::int64_t now_ns) noexcept {
     writer_.set_flags((writer_.get_state().flags & ~kFeedConflictFlag) | (get_flags(now_ns) & kFeedConflictFlag));
     writer_.commit();
   }
+  if (writer_.get_state().epoch != epoch_) source_time_guard_.poll(now_ns);
   check_paced_repair(now_ns);
   if (const auto witness = is_synchronized_ ? witness_repair_.poll(now_ns) : std::nullopt)
     decoder_.permit_witness(*witness);
@@ -498,7 +501,7 @@ void Receiver::poll(std::int64_t now_ns) noexcept {
     poll_repairs(now_ns);
   } else if (is_entering_by(Method::kUndecided)) {
     transition_.poll(now_ns);
-  } else if (epoch_ != Epoch{}) {
+  } else if (epoch_ != Epoch{} && source_time_guard_.may_request_snapshot(now_ns)) {
     poll_snapshot(now_ns);
   }
   // Age that a queue explains is no reason to probe more often.

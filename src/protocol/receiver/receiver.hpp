@@ -15,6 +15,7 @@
 #include "protocol/receiver/relay_lease.hpp"
 #include "protocol/receiver/reorder_window.hpp"
 #include "protocol/receiver/requester.hpp"
+#include "protocol/receiver/source_time_guard.hpp"
 #include "protocol/receiver/witness_repair.hpp"
 #include "segment/segment_writer.hpp"
 
@@ -107,7 +108,7 @@ class Receiver {
   void on_repair(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept;
   bool store_updates(const DataMessage& data, std::int64_t now_ns) noexcept;
   void on_chunk(const Message& message, std::int64_t now_ns) noexcept;
-  void install_snapshot() noexcept;
+  void install_snapshot(std::int64_t now_ns) noexcept;
   void on_status(const Message& message, std::int64_t now_ns) noexcept;
   void on_refusal(const StatusMessage& status, std::uint32_t host_index, std::int64_t now_ns) noexcept;
   void finish_batch(std::int64_t now_ns) noexcept;
@@ -140,6 +141,7 @@ class Receiver {
   CatchUpSchedule catch_up_;
   ReorderWindow window_;
   SnapshotAssembler assembler_;
+  SourceTimeGuard source_time_guard_{writer_};
   EpochTransition transition_;
   RelayLease relay_lease_;
   std::optional<Relay> relay_;
