@@ -263,7 +263,9 @@ std::uint64_t Receiver::get_minimum_snapshot_sequence() const noexcept {
   // Half of the window is for the updates that precede the request, and half for those during the transfer.
   const std::uint64_t reachable = std::max(
       highest_live_sequence_ - std::min(highest_live_sequence_, window_.get_capacity() / 2), unrepairable_end_);
-  if (state.epoch != epoch_) return std::max({reachable, transition_.get_minimum_snapshot_sequence(), source_time_guard_.get_minimum_sequence(epoch_)});
+  if (state.epoch != epoch_)
+    return std::max(
+        {reachable, transition_.get_minimum_snapshot_sequence(), source_time_guard_.get_minimum_sequence(epoch_)});
   // A snapshot at the host's own sequence would not get it past the hole that it could not repair.
   return std::max(reachable, state.next_sequence + (writer_.has_table() ? 1 : 0));
 }
@@ -289,9 +291,10 @@ void Receiver::install_snapshot(std::int64_t now_ns) noexcept {
     return;
   }
   const StreamPosition position = assembler_.get_position().value_or(StreamPosition{});
-  if (!source_time_guard_.accept_snapshot(position, assembler_, highest_live_sequence_, now_ns)) return start_snapshot();
-  writer_.install(position, assembler_.get_entries(), {}, kInLossFlag,
-                  transition_.get_epoch_start(), assembler_.get_user_values());
+  if (!source_time_guard_.accept_snapshot(position, assembler_, highest_live_sequence_, now_ns))
+    return start_snapshot();
+  writer_.install(position, assembler_.get_entries(), {}, kInLossFlag, transition_.get_epoch_start(),
+                  assembler_.get_user_values());
   snapshot_requester_.finish_transfer();
   finish_transition();
   context_.counters[Counter::kSnapshotsInstalled].add();
