@@ -57,6 +57,8 @@ constexpr auto kSeedCases = std::to_array<SeedCase>({
 
     {930'029'545, {"open-simulation-seeds", kSecondReset}},
     {930'029'951, {"open-simulation-seeds", kSecondReset}},
+    {970'006'319, {"open-simulation-seeds", kSecondReset}},
+    {970'009'645, {"open-simulation-seeds", kSecondReset}},
 
     {950'083'312},
 
