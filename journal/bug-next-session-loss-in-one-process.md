@@ -6,9 +6,12 @@
 
 **Cause.** Only the stating process [counted the loss for the next session](bug-loss-misses-restatement.md). The other learned of it in the current session, and kept its waiting restatement.
 
-**Fix.** A publisher applies the same rule to another handler's loss, unless its own feed has passed that loss's sequence. An earlier loss can be hours old when a restarted publisher learns of it.
+**Fix.** At another handler's loss, a publisher discards that restatement, and enters the next session with a feed gap of its own, which the other's table can fill. It does not if its own feed has passed that loss's sequence. An earlier loss can be hours old when a restarted publisher learns of it.
 So a loss of a handler that also lacks the last messages of the current session still reaches the next one only through that handler.
 
-**Cost.** If a loss belongs to the end of a session, and reaches the other publisher only after its handler has restated the next one, that session starts with a feed gap.
+**Cost.** If a loss belongs to the end of a session, but reaches the other publisher after its handler has restated the next one, only the stating handler has that session's opening.
 
-**Test.** `NextSessionLoss.OutlastsItsHandler` fails without the fix, for both roles. The script exits with 0 in 5 of 5 runs, and with `--control`.
+**Regression.** The first version stated the loss again in the next session. That invalidated the other handler's later restatement too, after an ordinary reconnection
+(`clock/other_handlers_earlier_loss_discards_next_session.py`, found by independent model-run tests; `NextSessionLoss.ExcludesOneWhoseHandlerHadNotHeardOfThatSession`).
+
+**Test.** `NextSessionLoss.OutlastsItsHandler` fails without the fix, for both roles. The script exits with 0 in 5 of 5 runs, and with `--control`. The regression's does in 9 of 9, over its four forms.

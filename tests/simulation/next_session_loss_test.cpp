@@ -55,6 +55,16 @@ TEST_P(NextSessionLoss, KeepsItsHandlersLaterRestatement) {
   EXPECT_EQ(get_fresh_bid(), 201);
 }
 
+TEST_P(NextSessionLoss, ExcludesOneWhoseHandlerHadNotHeardOfThatSession) {
+  restate_opening(GetParam() == kPrimary ? kStandby : kPrimary, 200);
+  run_for(200 * kMillisecondNs);
+  state_loss();
+  restate_opening(GetParam(), 201);
+  start_next_session();
+  EXPECT_EQ(get_fresh_bid(), 201);
+  EXPECT_TRUE(subscriber_->get_fresh_volume(InstrumentHandle{0}));
+}
+
 TEST_P(NextSessionLoss, ExcludesOneFromBeforeTheRestatement) {
   state_loss();
   for (const std::uint32_t index : {kPrimary, kStandby}) restate_opening(index, 200);

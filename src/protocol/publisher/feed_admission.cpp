@@ -312,7 +312,7 @@ void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
   held_jump_.record_loss();
   has_stated_loss_ = true;
   pending_restatements_.discard_session(position_.session_id);  // They may lack the lost updates.
-  extend_loss_to_next_session();
+  extend_loss_to_next_session(lossy_session_id_);
   if (position_.session_id == 0 || (is_private_session(position_.session_id) && is_empty(position_))) {
     has_pending_loss_ = true;
   } else {
@@ -322,16 +322,17 @@ void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
 
 void FeedAdmission::discard_restatements(std::uint64_t next_sequence) noexcept {
   static_cast<void>(pending_restatements_.take_entries({position_.session_id, next_sequence}));
-  // That handler may stop before it enters the next session, and states the loss there.
-  if (next_sequence >= position_.next_sequence) extend_loss_to_next_session();
+  // That handler may stop before it enters the next session, and states the loss there. Only it knows whether it would,
+  // so this one gets a gap that its table can fill.
+  if (next_sequence >= position_.next_sequence) extend_loss_to_next_session(incomplete_session_id_);
 }
 
 // If the handler has had a heartbeat or a restatement of a later session since its last message, a loss may be of that
 // one.
-void FeedAdmission::extend_loss_to_next_session() noexcept {
+void FeedAdmission::extend_loss_to_next_session(std::uint64_t& session_id) noexcept {
   if (next_session_id_ <= position_.session_id || next_session_ns_ < message_arrival_ns_) return;
-  lossy_session_id_ = next_session_id_;
-  pending_restatements_.discard_session(lossy_session_id_);
+  session_id = next_session_id_;
+  pending_restatements_.discard_session(session_id);
 }
 
 // No later message need show the loss, since the handler may use the sequence again.
@@ -429,6 +430,10 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
   }
   if (first.session_id == refused_session_id_) [[unlikely]]
     report_refusal(std::exchange(refused_session_id_, 0), now_ns);
+  if (first.session_id == incomplete_session_id_) [[unlikely]] {
+    incomplete_session_id_ = 0;
+    if (first.session_id != lossy_session_id_) sink_.apply_gap(position_.next_sequence, now_ns);
+  }
   if (first.session_id == lossy_session_id_) [[unlikely]] {
     lossy_session_id_ = 0;
     sink_.apply_stated_loss(position_.next_sequence, now_ns);

@@ -112,7 +112,8 @@ class FeedAdmission {
   [[nodiscard]] bool is_awaiting_message(const FeedPosition& position) const noexcept;
   PublishResult publish_restated(std::span<const Update> updates, std::int64_t now_ns) noexcept;
   bool publish_pending_restatements(std::int64_t now_ns) noexcept;  // Returns whether the position had any.
-  void extend_loss_to_next_session() noexcept;
+  // If a loss may be of the next session, discards that one's restatements and stores its id in session_id.
+  void extend_loss_to_next_session(std::uint64_t& session_id) noexcept;
   void report_forwarded_gap(std::span<const Update> updates, std::int64_t now_ns) noexcept;
   void report_refusal(std::uint64_t session_id, std::int64_t now_ns) noexcept;
   void measure_times(const FeedBatch& call, std::int64_t now_ns) noexcept;
@@ -151,7 +152,8 @@ class FeedAdmission {
   std::uint64_t refused_session_id_ = 0;  // A session that lost a call before it was entered.
   std::uint64_t next_session_id_ = 0;     // Of the last call for a later session, which came at next_session_ns_.
   std::int64_t next_session_ns_ = kNoTimeNs;
-  std::uint64_t lossy_session_id_ = 0;  // A session that had a stated loss before it was entered.
+  std::uint64_t lossy_session_id_ = 0;       // A session that had a stated loss before it was entered.
+  std::uint64_t incomplete_session_id_ = 0;  // The same for another handler's loss, which may have preceded it.
   StateTimes state_times_;
   std::int64_t entry_ns_ = clocks_.get_time_ns();  // The local time of state_times_.start_ms.
   std::uint64_t reset_count_ = 0;
