@@ -8,6 +8,6 @@
 
 **Fix.** At that position it is ready whenever it can continue the stream.
 
-**Test.** `Restatements.OfALargeSnapshotMakeARestartedStandbyReadyInAQuietMarket` failed before.
+**Test.** `Restatements.OfALargeSnapshotMakeARestartedStandbyReadyInAQuietMarket` failed before. The script exits with 0 in 5 of 5 runs, and once with `--control`.
 
 **Cost.** None.

@@ -43,7 +43,7 @@ and the segment keeps that flag. The tests are `test_standby_with_an_old_segment
 
 **Fix.** A writer that resumes a segment with `kPublisherHeardFlag` sets `kPublisherLostFlag`: its predecessor died while the publisher ran.
 
-**Test.** `test_run_is_resumed_if_the_plain_host_missed_the_crash` with SIGKILL was an expected failure before.
+**Test.** `test_run_is_resumed_if_the_plain_host_missed_the_crash` with SIGKILL failed before. The script exits with 0 in 5 of 5 runs, and once with `--control`.
 
 **Cost.** If that publisher did stop cleanly meanwhile, its next start can resume the run. Another clean stop then ends it.
 

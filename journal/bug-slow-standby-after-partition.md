@@ -11,6 +11,7 @@ a lower source time, if the highest source time is lower too, and asks again 50 
 (`OneEarlySourceTimeDoesNotDelayATakeover`).
 
 **Test.** `ParallelSessionsAfterAPartition.SlowFeedTakesNoQuoteBack` failed before. `FeedThatNeverPassesTheTableIsAcceptedAfterATimeout` and `TimelyFeedIsFreshWithoutDelay` show the recovery.
+The script exits with 0 in 5 of 5 runs, and once with `--control`.
 
 **Cost.** Those hosts are stale for the standby's lag, up to 2 s, and fetch up to 20 snapshots a second meanwhile. A source time that is ahead can cause that wait in a handover too.
 

@@ -12,6 +12,7 @@ the mark if the tail has a loss or ends a value, or if the tables differ althoug
 them still makes no standby look slow. The mark is at most 2 s above the last event's source time plus the time since then, which bounds the wait for a clock that is far ahead.
 
 **Test.** `ParallelSessionsAfterARefresh.SlowFeed*` and `ParallelSessionsWithAnEndedQuote` failed before. `RefreshWithALeadingClockDoesNotDelayATakeover` guards availability.
+Each script exits with 0 in 5 of 5 runs, and once with `--control`.
 
 **Cost.** After such a tail with a handler's own clock, the takeover waits for that clock's lead, up to 2 s. That bound needs an earlier market event. A standby that never gets the
 invalidation takes over up to 150 ms later, without the fields that the stream lacks.
@@ -27,7 +28,7 @@ invalidation takes over up to 150 ms later, without the fields that the stream l
 **Fix.** Only the feed's events end the floor. After those 2 s, a refresh passes it if it has the stream's last value, valid or not. Any other needs a refresh that a stalled handler
 cannot produce, since that has constant values and rising times: one that changes a value, or whose higher source time has been constant for 2 s.
 
-**Test.** `ParallelSessionsWithAStalledFeed`. Its tests of the floor failed before.
+**Test.** `ParallelSessionsWithAStalledFeed`. Four of its tests failed before. The script exits with 0 in 5 of 5 runs, and once with `--control`.
 
 **Cost.** If a handler stamps refreshes with its own clock, and repeats a value that the stream did not have, each such refresh costs an epoch until the next market event.
 
