@@ -7,7 +7,9 @@
 **Cause.** A CSV row plays at its own time, or at once if that is past. After a gap, a new symbol's defaults are restated with time 0. The writer omitted the definition before them,
 and a definition in an opening state has time 0 as well.
 
-**Fix.** The writer keeps a definition whose next row has an earlier time. A merge gives the time of a later opening to its new symbols, and to the definitions after a hole.
+**Fix.** The writer keeps a definition whose next row is a refresh with an earlier time. A merge gives the time of a later opening to its new symbols, and to the definitions after a hole.
+
+**Retest.** The first fix also kept a definition on another clock than its quotes, and the CSV was then refused as unsorted (`files/csv_keeps_definition_with_later_time.py`; `CsvStart.DefinitionOnAnotherClock*`).
 
 **Cost.** One more row for each such symbol.
 

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cstdio>
 #include <memory>
+#include <optional>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -30,6 +32,10 @@ std::string format_level(Price price, std::uint64_t size) {
   return price == kNoPrice ? "-" : fmt::format("{} x {}", format_price(price), size);
 }
 
+auto get_printed_values(const InstrumentState& state) {
+  return std::tuple(state.valid_fields, state.quote, state.last_trade, state.volume, state.status);
+}
+
 // Prints events as they occur. Prints an instrument's state when it changed: at once, or at the next interval.
 class PricePrinter {
  public:
@@ -40,7 +46,7 @@ class PricePrinter {
     if (options_.interval_ns == 0) print_changes();
   }
   void on_gap(const Gap& gap) {
-    for (PrintState& state : print_states_) state.last_line.clear();
+    for (PrintState& state : print_states_) state.last_state.reset();
     fmt::print("# gap: cause={} epoch={} first_sequence={} last_sequence={}\n", get_name(gap.cause), gap.epoch.counter,
                gap.first_sequence,
                gap.last_sequence == kUnknownSequence ? "unknown" : std::to_string(gap.last_sequence));
@@ -74,33 +80,33 @@ class PricePrinter {
  private:
   struct PrintState {
     bool is_changed = false;
-    std::string last_line;  // Empty if the next one is printed even if it is equal.
+    std::optional<InstrumentState> last_state;  // As printed. Empty if the next one is printed even if it is equal.
   };
 
   void mark_changed(InstrumentHandle instrument, bool is_refresh) {
     if (instrument.index >= print_states_.size()) print_states_.resize(instrument.index + 1);
     PrintState& state = print_states_[instrument.index];
     if (!std::exchange(state.is_changed, true)) changed_instruments_.push_back(instrument);
-    if (!is_refresh) state.last_line.clear();
+    if (!is_refresh) state.last_state.reset();
   }
   void print_instrument(InstrumentHandle instrument) {
     const InstrumentState state = subscriber_.get_last_state(instrument);
     if (state.is_defined == 0) return;
+    const auto last_state = std::exchange(print_states_[instrument.index].last_state, state);
+    if (last_state && get_printed_values(*last_state) == get_printed_values(state)) return;
     // Only a valid volume shows that there was no trade.
     const std::uint8_t trade_field = state.last_trade.price == kNoPrice ? kVolumeValid : kTradeValid;
     const auto mask_invalid = [&](std::uint8_t field, const std::string& text) {
       return state.has_valid(field) ? text : "?";
     };
-    const std::string line = fmt::format(
-        "{:<10} {}  bid {:<18} ask {:<18} last {:<18} volume {:<10} {}\n",
-        escape_text(subscriber_.get_symbol(instrument)), subscriber_.get_fresh_quote(instrument) ? "fresh" : "STALE",
-        format_level(state.quote.bid_price, state.quote.bid_size),
-        format_level(state.quote.ask_price, state.quote.ask_size),
-        mask_invalid(trade_field, format_level(state.last_trade.price, state.last_trade.size)),
-        mask_invalid(kVolumeValid, std::to_string(state.volume)),
-        mask_invalid(kStatusValid, std::string(get_name(state.status))));
-    if (std::exchange(print_states_[instrument.index].last_line, line) == line) return;
-    fmt::print("{}", line);
+    fmt::print("{:<10} {}  bid {:<18} ask {:<18} last {:<18} volume {:<10} {}\n",
+               escape_text(subscriber_.get_symbol(instrument)),
+               subscriber_.get_fresh_quote(instrument) ? "fresh" : "STALE",
+               format_level(state.quote.bid_price, state.quote.bid_size),
+               format_level(state.quote.ask_price, state.quote.ask_size),
+               mask_invalid(trade_field, format_level(state.last_trade.price, state.last_trade.size)),
+               mask_invalid(kVolumeValid, std::to_string(state.volume)),
+               mask_invalid(kStatusValid, std::string(get_name(state.status))));
     ++line_count_;
   }
 

@@ -1,6 +1,5 @@
 #include "feed/dbn_builder.hpp"
 #include "feed/files/csv_file.hpp"
-#include "feed/files/trace_filters.hpp"
 #include "feed/recorded_stream.hpp"
 #include "support/expected_failure.hpp"
 
@@ -182,33 +181,26 @@ TEST_F(CsvIntegrity, CsvOfRangesWithAHoleRestatesNoStatusBeforeTheLaterRange) {
   EXPECT_EQ(get_state(21).status, TradingStatus::kHalted);
 }
 
+TEST_F(CsvIntegrity, HoleBeforeAnOpeningThatIsInvalidIsAGap) {
+  const std::string rows = "1,A,quote,1,,,,,,\n20,A,quote,2,,,,,,\n55,,feed_gap,,,,,,,\n70,A,quote,3,,,,,,\n";
+  decode_paths({cut_range(rows, 0, 10), cut_range(rows, 60)}, collect_warnings(warnings_));
+  EXPECT_THAT(warnings_, ElementsAre(HasSubstr("is a gap")));
+}
+
+TEST_F(CsvIntegrity, HoleBeforeAnOpeningWithOnlyADefinitionIsAGap) {
+  const std::string rows =
+      "1,A,quote,1,,,,,,\n20,A,quote,2,,,,,,\n55,,feed_gap,,,,,,,\n56,A,definition,,,,,,,\n70,A,quote,3,,,,,,\n";
+  decode_paths({cut_range(rows, 0, 10), cut_range(rows, 60)}, collect_warnings(warnings_));
+  test_support::expect_failure("hole-before-invalid-opening",
+                               [&] { EXPECT_THAT(warnings_, ElementsAre(HasSubstr("is a gap"))); });
+}
+
 TEST_F(CsvIntegrity, LaterRangeOfOtherSymbolsIsNoGap) {
   const std::string first = "0,A,quote,1,,,,,,\n20,A,quote,2,,,,,,\n";
   const std::string second = "0,B,quote,1,,,,,,\n40,B,quote,2,,,,,,\n";
   const TraceBlock block = decode_paths({cut_range(first, 10), cut_range(second, 30)}, collect_warnings(warnings_));
   test_support::expect_failure("range-of-other-symbols",
                                [&] { EXPECT_TRUE(compute_state(block.updates).at("A").has_valid(kQuoteValid)); });
-}
-
-TEST_F(CsvIntegrity, DefinitionOfARefreshCycleStatesNoStart) {
-  const auto trace =
-      open_rows({"1,A,definition,,,0,2,,,\n1,A,status,,halted,,2,,,\n1,A,quote,1,,,3,,,\n"
-                 "3600,A,quote,2,,,,,,\n"});
-  EXPECT_EQ(trace->get_start_time_ns(), 3600 * kSecondNs);
-}
-
-TEST_F(CsvIntegrity, RangeThatBeginsWithARefreshStartsAtItsBegin) {
-  TraceBlock recording;
-  Update quote = make_quote(0, kSecondNs, {1, 2, 1, 1});
-  recording.append(0, make_definition(0, kSecondNs, make_symbol("A")));
-  recording.append(kSecondNs, quote);
-  quote.flags |= kRefreshFlag;
-  recording.append(12 * kSecondNs, quote);
-  recording.append(50 * kSecondNs, make_quote(0, 50 * kSecondNs, {3, 4, 1, 1}));
-  const TraceBlock range =
-      decode_trace(select_time_range(std::make_unique<BufferedTrace>(recording), 10 * kSecondNs, 60 * kSecondNs));
-  EXPECT_EQ(range.updates.back().quote.bid_price, 3);
-  EXPECT_EQ(open_bytes(encode_trace(range, write_csv_feed), {})->get_start_time_ns(), 10 * kSecondNs);
 }
 
 TEST_F(CsvIntegrity, RefreshesAfterAnOpeningStateDoNotDelayAChange) {

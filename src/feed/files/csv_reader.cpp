@@ -132,8 +132,8 @@ class CsvTrace final : public BufferedTrace {
 
   // Empty if the row is skipped. A file may open with a restated state, whose times are arbitrarily old. Its schedule
   // starts at its first restated definition if that has a time, as in a range. Otherwise it starts at the
-  // row after the state or, if there is none, at the newest time. Of the restatements between the two, those with a
-  // newer time than the state's are changes, and the schedule starts at the earliest.
+  // row after the state or, if there is none, at the newest time. Of the restatements between the two, those that
+  // give a field of the state a newer time than any in it are changes, and the schedule starts at the earliest.
   std::optional<Row> parse_row() {
     Row row{.update = parse_update(parse_time()), .line_number = table_.get_line_number()};
     if (row.update.kind == UpdateKind{}) return std::nullopt;
@@ -155,9 +155,9 @@ class CsvTrace final : public BufferedTrace {
     if (is_opening_) {
       if (row.update.kind != UpdateKind::kFeedGap && ++symbol_row_count_ == 1)
         has_stated_start_ = row.update.kind == UpdateKind::kDefinition && time_ns > 0;
-      if (!has_stated_start_ && follows_state(row) && state_time_ns_ > 0 && time_ns > state_time_ns_) {
+      if (!has_stated_start_ && restates_state_field(row) && state_time_ns_ > 0 && time_ns > state_time_ns_) {
         change_time_ns_ = std::min(change_time_ns_, time_ns);
-      } else if (change_time_ns_ == kMaxInteger) {
+      } else if (!is_after_state_) {
         state_time_ns_ = std::max(state_time_ns_, time_ns);
       }
       start_time_ns_ = std::max(start_time_ns_, time_ns);
@@ -170,12 +170,16 @@ class CsvTrace final : public BufferedTrace {
     return row;
   }
 
-  // For each row of the opening. A state has each field once, and no feed gap after its first symbol.
-  bool follows_state(const Row& row) {
-    if (row.update.kind == UpdateKind::kFeedGap) is_after_state_ |= symbol_row_count_ != 0;
-    if (!is_after_state_ && (row.update.flags & kRefreshFlag) != 0)
-      is_after_state_ = !state_fields_.emplace(row.symbol.get_text(), row.update.kind).second;
-    return is_after_state_;
+  // For each row of the opening: whether it follows the state, and restates a field that the state has. A state has
+  // each field once, and no feed gap after its first symbol.
+  bool restates_state_field(const Row& row) {
+    const UpdateKind kind = row.update.kind;
+    if (kind == UpdateKind::kFeedGap) is_after_state_ |= symbol_row_count_ != 0;
+    if ((row.update.flags & kRefreshFlag) == 0) return false;
+    const std::pair field(std::string(row.symbol.get_text()),
+                          kind == UpdateKind::kTradeSummary ? UpdateKind::kTrade : kind);
+    if (!is_after_state_) is_after_state_ = !state_fields_.insert(field).second;
+    return is_after_state_ && kind != UpdateKind::kDefinition && state_fields_.contains(field);
   }
 
   // An opening state with invalid fields has a feed gap at time 0 or a definition, and then invalidations. Any other

@@ -140,9 +140,10 @@ class CsvWriter {
   }
 
   void write_row(const Symbol& symbol, const Update& update) {
-    // An opening state must name each of its symbols, and a row with an earlier time would define its symbol too early.
+    // An opening state must name each of its symbols, and a refresh with an earlier time would define its symbol too
+    // early.
     if (pending_definition_ && pending_definition_->symbol == symbol &&
-        pending_definition_->source_time_ns <= update.source_time_ns &&
+        ((update.flags & kRefreshFlag) == 0 || pending_definition_->source_time_ns <= update.source_time_ns) &&
         (pending_definition_->flags & ~update.flags & kRefreshFlag) == 0)
       pending_definition_.reset();
     flush_definition();

@@ -47,6 +47,8 @@ bool is_newer_than_state(const Update& refresh, std::uint32_t id, const MarketTa
   const InstrumentState state = table.get_state(id);
   if (refresh.kind == UpdateKind::kQuote)
     return state.has_valid(kQuoteValid) && refresh.source_time_ns > state.quote_time_ns;
+  if (refresh.kind == UpdateKind::kInvalidation)  // It has the time of the last quote.
+    return state.has_valid(kQuoteValid) && refresh.source_time_ns > state.quote_time_ns;
   if (refresh.kind == UpdateKind::kStatus) {  // Without a status of its own, an input restates the default.
     return has_status_time && state.has_valid(kStatusValid) && !restates_default(refresh) &&
            refresh.source_time_ns > table.get_status_time_ns(id);
@@ -167,9 +169,10 @@ class MergedTrace final : public BufferedTrace {
       if (id) previous_index = instruments_[*id].input_index;
       if (!id || !has_ended(*id)) continue;
       const bool is_contradiction = contradicts_state(entry, table_.get_state(*id));
+      const bool is_first_event = entry.kind == UpdateKind::kInvalidation && entry.source_time_ns >= time_ns_;
       if (!changed_id &&
-          (is_contradiction ||
-           (is_whole_state && is_newer_than_state(entry, *id, table_, instruments_[*id].has_status_time))))
+          (is_contradiction || (is_whole_state && !is_first_event &&
+                                is_newer_than_state(entry, *id, table_, instruments_[*id].has_status_time))))
         changed_id = id;
       if (const auto field = find_field_index(entry.kind); field && (is_contradiction || !restates_default(entry))) {
         Sources& sources = sources_by_id[*id];

@@ -46,7 +46,7 @@ class RangeTrace final : public BufferedTrace {
 
  private:
   // A CSV has only source times, so the first definition, or else the feed gap, carries the start if that is after all
-  // of the state's. Returns the entries that it has read to find the source's clock, which restate older values.
+  // of the state's. Returns the entries that find_source_start_ns has read.
   [[nodiscard]] TraceBlock append_state(const MarketTable& table) {
     std::vector<Update> entries;
     std::int64_t newest_time_ns = 0;
@@ -55,23 +55,34 @@ class RangeTrace final : public BufferedTrace {
       if (!is_marker(entry.kind)) newest_time_ns = std::max(newest_time_ns, entry.source_time_ns);
     });
     TraceBlock restatements;
-    Update next = input_.get_entry();
-    while ((is_marker(next.kind) || (can_restate(next) && next.source_time_ns <= newest_time_ns)) &&
-           input_.get_time_ns() < end_ns_ && restatements.updates.size() < kMaxLookaheadCount) {
-      restatements.append(input_.get_time_ns(), next);
-      input_.advance();
-      if (!input_.has_entry()) break;
-      next = input_.get_entry();
-    }
-    // The source's clock can be ahead of the schedule's, or behind it.
-    const std::int64_t time_ns =
-        start_time_ns_ > newest_time_ns ? std::min(start_time_ns_, next.source_time_ns) : next.source_time_ns;
+    const std::int64_t time_ns = find_source_start_ns(newest_time_ns, restatements);
     auto carrier = std::ranges::find(entries, UpdateKind::kDefinition, &Update::kind);
     if (carrier == entries.end()) carrier = std::ranges::find(entries, UpdateKind::kFeedGap, &Update::kind);
-    if (carrier != entries.end() && !is_marker(next.kind) && time_ns > newest_time_ns)
-      carrier->source_time_ns = time_ns;
+    if (carrier != entries.end() && time_ns > newest_time_ns) carrier->source_time_ns = time_ns;
     for (const Update& entry : entries) append_entry(0, entry);
     return restatements;
+  }
+
+  // The range's start on the source's clock, which can be ahead of the schedule's or behind it. At most newest_time_ns
+  // if that is unknown. Only a new update shows the clock, so this moves the entries before the first one to
+  // `restatements`.
+  std::int64_t find_source_start_ns(std::int64_t newest_time_ns, TraceBlock& restatements) {
+    const std::int64_t limit_ns = start_time_ns_ > newest_time_ns ? start_time_ns_ : INT64_MAX;
+    std::int64_t time_ns = 0;
+    for (; input_.has_entry(); input_.advance()) {
+      const Update& next = input_.get_entry();
+      if (!is_marker(next.kind) && (next.flags & kRefreshFlag) == 0 &&
+          (!can_restate(next) || next.source_time_ns > newest_time_ns)) {
+        if (next.source_time_ns <= newest_time_ns) return time_ns;
+        const std::int64_t elapsed_ns =
+            std::min(input_.get_time_ns() - begin_ns_, next.source_time_ns - newest_time_ns - 1);
+        return std::min(limit_ns, next.source_time_ns - elapsed_ns);
+      }
+      if (!is_marker(next.kind) && next.source_time_ns >= start_time_ns_) time_ns = start_time_ns_;
+      if (input_.get_time_ns() >= end_ns_ || restatements.updates.size() == kMaxLookaheadCount) break;
+      restatements.append(input_.get_time_ns(), next);
+    }
+    return time_ns;
   }
 
   void append_input_entry(std::int64_t time_ns, Update entry) {
