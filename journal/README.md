@@ -134,7 +134,10 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A merge dropped the invalid fields of a `definition` row](bug-csv-merge-loses-definitions.md)
 - [A merge of overlapping CSV files rolled the state back](bug-csv-merge-rolls-back.md)
 - [A CSV's opening state replaced the values of another open file](bug-csv-opening-replaces-open-file.md)
+- [A CSV plays a lost and restated status early (open)](bug-csv-plays-restated-status-early.md)
 - [A CSV range did not know its start](bug-csv-range-start.md)
+- [A refresh at the start of a CSV moved its start](bug-csv-start-before-refresh.md)
+- [A CSV of merged ranges defined a symbol before its time](bug-csv-symbol-defined-early.md)
 - [A reader forgot its feed position with a damaged segment](bug-damage-hides-feed-position.md)
 - [The remedy for a damaged part extracted too little](bug-damaged-part-hint.md)
 - [A damaged segment was resumed, served and read](bug-damaged-segment.md)
@@ -163,6 +166,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A backtest threw before it had delivered the intact updates](bug-error-before-intact-updates.md)
 - [`furlong events` gave one cause to a period that spans a recorder's restart](bug-events-across-recorder-restart.md)
 - [The example sender published truncated and old lines](bug-example-sender-input.md)
+- [A restarted example sender published the tail of a line](bug-example-sender-restart-inside-line.md)
 - [A handover request expired unserved](bug-expired-handover-request.md)
 - [No takeover when only the active publisher's multicast failed](bug-failed-multicast.md)
 - [Failovers and restarts at the peak rate can cost a gap (open)](bug-failover-at-peak-rate.md)
@@ -179,6 +183,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Recovery from heavy loss collapsed on a busy machine](bug-heavy-loss-collapse.md)
 - [A held feed gap was dropped at an exit, and not served by one of two standbys](bug-held-gap-remainders.md)
 - [A new segment erased a reader's stale periods and totals](bug-history-of-replaced-segment.md)
+- [A hole before a CSV range that opens after a feed gap is hidden (partly open)](bug-hole-before-invalid-opening.md)
 - [A host that was ahead by a restatement stayed blind in a quiet market](bug-host-ahead-in-quiet-market.md)
 - [A host that is ahead of the standby across a restatement gets a gap (partly open)](bug-host-ahead-of-restatement.md)
 - [Two idle connections blocked the metrics](bug-idle-metrics-connections.md)
@@ -190,13 +195,16 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [The ITCH example applied the next day's messages to the old books](bug-itch-reused-session-name.md)
 - [The ITCH example's repair never caught up](bug-itch-slow-repair.md)
 - [A join of two inputs had a fresh old price, or no gap](bug-joined-inputs.md)
+- [A standby that starts from a large snapshot is not ready in a quiet market](bug-large-restatement-readiness.md)
 - [`convert` dropped a last stale period without its message](bug-last-stale-period-unreported.md)
 - [A late first value of a CSV was accepted silently](bug-late-first-csv-value.md)
 - [A takeover's backlog gave a busy reader a `late` gap](bug-late-gap-after-takeover.md)
 - [A late report of a loss also invalidates the fields stated since (open)](bug-late-loss-report.md)
 - [Leaked subscribers exhausted the writer's descriptors](bug-leaked-subscribers.md)
 - [A blocked or closed log stopped senders and linked handlers](bug-library-log.md)
+- [A takeover with a long backlog dropped the stream's fields](bug-long-backlog-drops-fields.md)
 - [The event history shortened an outage of over 255 s](bug-long-outage-in-history.md)
+- [A late handler's loss misses the fields that a takeover restated (open)](bug-loss-before-gap.md)
 - [A loss discarded the next session's restatement](bug-loss-discards-next-restatement.md)
 - [A loss or a reset in a quiet market blinded readers](bug-loss-in-quiet-market.md)
 - [A stated loss missed four kinds of restatement](bug-loss-misses-restatement.md)
@@ -208,12 +216,15 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A merge of 1,500 files failed](bug-merge-descriptor-limit.md)
 - [Updates between two feed gaps were discarded](bug-merged-feed-gaps.md)
 - [One misnumbered datagram blinded readers](bug-misnumbered-datagram.md)
-- [A host that missed several late messages delivered updates under a later epoch (partly open)](bug-missed-own-continuations.md)
+- [A host that missed several late messages delivered updates under a later epoch](bug-missed-own-continuations.md)
+- [A symbol that moved during a standby's feed gap invalidated its table](bug-moved-symbol-differs.md)
 - [A host on a narrow link, or under a low budget, stayed blind](bug-narrow-link-snapshot.md)
 - [A preempted writer was made to compare its whole table](bug-needless-repair.md)
 - [A standby lost its proof of equal ids without a cause](bug-needless-unverified-standby.md)
 - [Heartbeats did not apply a restatement at the start of the next session](bug-next-session-heartbeats.md)
+- [A loss in the next session ended with its handler](bug-next-session-loss-in-one-process.md)
 - [A past reset made a new publisher refuse its first messages](bug-old-reset-refuses-opening.md)
+- [A wrong wall clock made an earlier reset look new](bug-old-reset-under-wrong-clock.md)
 - [Simulation seeds that fail (open)](bug-open-simulation-seeds.md)
 - [Two misnumbered heartbeats became a jump in an empty session](bug-outlier-heartbeats-in-empty-session.md)
 - [A restart on an idle gigabit link cost a gap](bug-overrun-snapshot.md)
@@ -231,6 +242,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Python's `wait` ignored work](bug-python-wait-ignores-work.md)
 - [A failover in a quiet market needed two heartbeats](bug-quiet-market-failover.md)
 - [A range of overlapping recordings dropped one of them](bug-range-hides-overlap.md)
+- [A later CSV range of other symbols is a gap (open)](bug-range-of-other-symbols.md)
 - [A range of an unsorted input lacked rows](bug-range-of-unsorted-input.md)
 - [A reset does not reach a reader that attached with a clock in the future (open)](bug-reader-attached-in-the-future.md)
 - [A reader ignored the configured `feed.max_delay`](bug-reader-max-delay.md)
@@ -255,13 +267,14 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A clock reset did not reach the standbys](bug-repeated-clock-reset.md)
 - [Two publishers displace each other without end](bug-repeated-displacement.md)
 - [A replay had fresh updates that the recorder had read late](bug-replay-freshness.md)
+- [A replay restates the last trade as a flagged trade (open)](bug-replayed-last-trade.md)
 - [A recorded symbol change broke replays and CSV files](bug-replayed-symbol-change.md)
 - [A reserved flag cancelled an invalidation](bug-reserved-flag.md)
 - [A reset made a late feed fresh](bug-reset-forgets-feed-delay.md)
 - [A reset kept the best delay of a future feed time](bug-reset-keeps-future-time.md)
 - [A publisher that restarted after a step of the wall clock was stale](bug-restart-after-clock-step.md)
 - [A restarted file or generator publisher took fresh values back](bug-restarted-replay.md)
-- [A restarted standby keeps its restatement in a quiet market (open)](bug-restarted-standby-restatement.md)
+- [A restarted standby kept its restatement in a quiet market (partly open)](bug-restarted-standby-restatement.md)
 - [The change of a restated instrument lacked kinds](bug-restated-change-kinds.md)
 - [A feed gap inside a restatement invalidated one id](bug-restated-feed-gap.md)
 - [Unchanged restatements made a standby unready](bug-restatement-backlog.md)
@@ -281,9 +294,11 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A Python batch that was not fresh was lost silently](bug-skipped-python-batch.md)
 - [A slow line's heartbeats made the feed late](bug-slow-line-heartbeats.md)
 - [The refresh cycle was slow with few calls](bug-slow-refresh-cycle.md)
-- [A slow unsequenced standby takes back a value that the stream had only from a refresh (open)](bug-slow-standby-after-refresh.md)
+- [After a partition, a slow unsequenced standby takes prices back (open above 2 s)](bug-slow-standby-after-partition.md)
+- [A slow unsequenced standby takes back what follows the stream's last market event](bug-slow-standby-after-refresh.md)
 - [A slow unsequenced standby takes a price back after the active handler restarted](bug-slow-standby-after-restart.md)
-- [Without source times, a slow unsequenced standby takes prices back (open)](bug-slow-standby-without-source-times.md)
+- [A slow unsequenced standby that restarts after its takeover takes prices back (open)](bug-slow-standby-restarts.md)
+- [Without source times, a slow unsequenced standby takes prices back (open above 2 s)](bug-slow-standby-without-source-times.md)
 - [A host repeated a snapshot that it could not continue](bug-snapshot-before-refused-hole.md)
 - [A snapshot inside a message made an identical standby differ](bug-snapshot-inside-message.md)
 - [Timestamp jitter at a snapshot start was a conflict](bug-snapshot-start-jitter.md)
@@ -313,8 +328,10 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A strategy stayed out of the market after a change of symbol](bug-symbol-change-without-status.md)
 - [Each move of a symbol scanned the reader's table](bug-symbol-moves-scan-table.md)
 - [A standby that was one message ahead replaced a repaired stream](bug-tables-at-different-positions.md)
+- [`tail` hid a change that a refresh made](bug-tail-hides-restated-change.md)
 - [`tail` printed an invalid volume as fresh](bug-tail-invalid-fields.md)
 - [A standby took over for fields that the stream already had](bug-takeover-on-old-comparison.md)
+- [Python reported no expiry after a read that timed out](bug-timed-out-read-omits-expiry.md)
 - [An old feed mark passed for a reused session start](bug-trailing-feed-mark.md)
 - [A CSV that was cut inside its last number was read as valid](bug-truncated-csv.md)
 - [Truncating a segment ended its readers](bug-truncated-segment.md)
