@@ -81,6 +81,36 @@ TEST_F(RestartedStandby, WithExchangedIdsIsNotVerifiedByOneEqualSymbol) {
   EXPECT_EQ(get_fresh_bid(), 101);
 }
 
+// Verified by XOM, the standby continues the stream and restates the other two symbols with each other's ids.
+class RestartedStandbyWithOtherIds : public RestartedStandby, public testing::WithParamInterface<bool> {
+ protected:
+  void run_market_for(std::int64_t duration_ns) {
+    const bool is_quiet = GetParam();
+    if (is_quiet) return send_heartbeats_for(duration_ns);
+    send_updates_for(duration_ns, make_price(kXomId, 301));
+  }
+};
+
+TEST_P(RestartedStandbyWithOtherIds, IsNotContinuedByTheFormerPublisher) {
+  restate_values(kStandby, make_listing(kXomId, "XOM", 301));
+  run_market_for(200 * kMillisecondNs);
+  restate_values(kStandby, make_listing(kIbmId, "BAC", 51));
+  restate_values(kStandby, make_listing(kBacId, "IBM", 101));
+  run_market_for(2 * kSecondNs);
+  ASSERT_TRUE(get_publisher(kStandby).is_active());
+  ASSERT_EQ(get_fresh_bid(), 101);
+  EXPECT_EQ(get_publisher(kPrimary).get_readiness(), StandbyReadiness::kFeedDiffers);
+  crash_host(kStandby);
+  run_market_for(kSecondNs);
+  send_updates_for(10 * kMillisecondNs, make_price(kBacId, 52));
+  EXPECT_EQ(get_fresh_bid(), 0);
+  restate_values(kPrimary, make_listing(kIbmId, "IBM", 102));
+  run_market_for(100 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_bid(), 102);
+}
+
+INSTANTIATE_TEST_SUITE_P(QuietOrMovingMarket, RestartedStandbyWithOtherIds, testing::Bool());
+
 TEST_F(RestartedStandby, WithoutACommonValidSymbolPublishesItsRestatementInAQuietMarket) {
   restate_values(kPrimary, make_listing(kXomId, "XOM", 301));
   restate_values(kStandby, make_listing(kIbmId, "IBM", 101));

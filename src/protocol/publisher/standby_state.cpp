@@ -182,7 +182,7 @@ void StandbyState::restart_from_segment() noexcept {
 void StandbyState::compare_with_stream(std::uint64_t min_count) noexcept {
   if (!is_segment_in_session()) return;
   check_skipped_symbols();  // A feed that trails by a whole ring is at the compared position only now.
-  comparator_.compare_updates(retained_, writer_, min_count);
+  comparator_.compare_updates(retained_, writer_, min_count, table_.get_entries());
   check_skipped_symbols();
   if (comparator_.is_diverged()) on_divergence();
   // The updates that the active publisher's handler has lost may be the only difference.

@@ -19,6 +19,11 @@ std::uint64_t find_common_end(const EpochStart& start, const Epoch& ancestor) no
   return 0;
 }
 
+bool defines_other_symbol(const Update& update, std::span<const InstrumentState> entries) noexcept {
+  return update.kind == UpdateKind::kDefinition &&
+         (update.instrument_id >= entries.size() || entries[update.instrument_id].symbol != update.symbol);
+}
+
 }  // namespace
 
 void StreamComparator::skip_records(const StreamState& segment) noexcept {
@@ -43,8 +48,8 @@ void StreamComparator::resume_comparison(const StreamState& segment) noexcept {
   difference_end_ = position_.next_sequence + kMinMatchingMessageCount;
 }
 
-void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWriter& writer,
-                                       std::uint64_t min_count) noexcept {
+void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWriter& writer, std::uint64_t min_count,
+                                       std::span<const InstrumentState> own_entries) noexcept {
   const StreamState& segment = writer.get_state();
   const bool is_new_table = ring_position_ < segment.install_ring_position;
   // The table of another epoch may have another handler's ids.
@@ -77,6 +82,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
     if (update.reserved == kRestatementStep) [[unlikely]] {
       has_skipped_updates_ = true;
       ++restatement_count_;
+      needs_symbol_check_ = needs_symbol_check_ || defines_other_symbol(update, own_entries);
     }
     if (is_control(update.kind) || update.reserved == kRestatementStep) continue;
     if (update.kind == UpdateKind::kFeedGap) [[unlikely]] {

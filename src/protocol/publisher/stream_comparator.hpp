@@ -25,7 +25,9 @@ namespace furlong {
 class StreamComparator {
  public:
   // Compares every update that both have and that it has not seen, if the ring has at least min_count new records.
-  void compare_updates(const RetainedFeed& feed, const SegmentWriter& writer, std::uint64_t min_count) noexcept;
+  // A restated definition that own_entries lacks sets needs_symbol_check.
+  void compare_updates(const RetainedFeed& feed, const SegmentWriter& writer, std::uint64_t min_count,
+                       std::span<const InstrumentState> own_entries = {}) noexcept;
   // False if the distance between the two would leave the result of compare_symbols open.
   [[nodiscard]] bool can_compare_symbols(const RetainedFeed& feed, const SegmentWriter& writer) const noexcept {
     return feed.find_index(position_) && writer.has_same_symbols_since(ring_position_);
@@ -55,7 +57,7 @@ class StreamComparator {
   // ring.
   [[nodiscard]] bool has_skipped_updates() const noexcept { return has_skipped_updates_; }
   void clear_skipped_updates() noexcept { has_skipped_updates_ = false; }
-  // It has skipped messages that may have definitions, and compare_symbols has had no result since.
+  // It has skipped records that may have definitions, and compare_symbols has had no result since.
   [[nodiscard]] bool needs_symbol_check() const noexcept { return needs_symbol_check_; }
   [[nodiscard]] std::uint64_t get_restatement_count() const noexcept { return restatement_count_; }  // Of the stream.
 
