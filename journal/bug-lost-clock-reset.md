@@ -17,5 +17,5 @@ Following a mark without a best delay was tried first, and undone: a standby on 
 **Test.** `ClockReset.ReachesASuccessorThatMissedIt` has the first two seeds, and `OpenSeeds` the others. They and `FeedClock.ClockResetOutlastsATakeoverBeforeTheNextMessage` fail without the fix.
 `FeedClock.NextMessageAfterAClockResetReplacesTheStandbysBestDelay` checks the second step count.
 
-**Open.** In seeds 923009326 and 925019451, another publisher takes over in the same instant as the command, which must then be repeated. Sending the displaced publisher's best delay later would make its line the measure
-for a successor that may have a faster one. `OpenSeeds` has both as expected failures.
+**Open.** In seed 925019451, another publisher takes over in the same instant as the command, which must then be repeated. Sending the displaced publisher's best delay later would make its line the measure
+for a successor that may have a faster one. `OpenSeeds` has it as an expected failure.

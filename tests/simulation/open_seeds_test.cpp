@@ -42,12 +42,12 @@ constexpr auto kSeedCases = std::to_array<SeedCase>({
     {7'900'701, kLateLossReport, {kReportedLosses}},
 
     {910'094'138, kReaderInTheFuture},
-    {930'003'918, kReaderInTheFuture},
+    {930'003'918},
     {930'033'882, kReaderInTheFuture},
     {930'035'913, kReaderInTheFuture},
 
     {910'067'639},
-    {923'009'326, kLostClockReset},
+    {923'009'326},
     {923'020'150},
     {925'019'451, kLostClockReset},
     {930'032'757},
@@ -56,7 +56,7 @@ constexpr auto kSeedCases = std::to_array<SeedCase>({
     {941'005'016, kHostAheadOfRestatement},
 
     {930'029'545, {"open-simulation-seeds", kSecondReset}},
-    {930'029'951, {"open-simulation-seeds", kSecondReset}},
+    {930'029'951},
     {970'006'319, {"open-simulation-seeds", kSecondReset}},
     {970'009'645, {"open-simulation-seeds", kSecondReset}},
 

@@ -66,7 +66,9 @@ FeedAdmission::FeedAdmission(const ClusterConfig& config, const PublisherClocks&
       pending_restatements_(is_feed_shared ? 0 : get_restatement_capacity(config)),
       is_feed_shared_(is_feed_shared),
       mark_tolerance_ns_(is_feed_shared ? 0 : config.max_feed_delay_ns),
-      state_times_(make_state_times(stream.times.reset_ms, 0)) {}
+      state_times_(make_state_times(stream.times.reset_ms, 0)) {
+  add_reported_mark(stream.feed_session_id, stream.times, stream.feed_mark);
+}
 
 PublishResult FeedAdmission::admit_message(const FeedMessage& message, std::int64_t now_ns) noexcept {
   return admit_numbered(
@@ -354,12 +356,34 @@ void FeedAdmission::forget_best_delay() noexcept {
   delay_.accept_present_delay(static_cast<std::uint32_t>(std::min<std::uint64_t>(elapsed_ms, INT32_MAX)));
 }
 
+void FeedAdmission::add_reported_mark(std::uint64_t session_id, const StateTimes& times,
+                                      const FeedMark& mark) noexcept {
+  if (session_id == 0 || is_private_session(session_id) || mark.clock_offset_ns == kNoTimeNs) return;
+  // A conflict's offset may be that of the wrong feed time which caused it.
+  if (session_id == position_.session_id) {
+    if (mark.step_count > delay_.get_step_count()) return delay_.add_mark(mark);
+    if (mark.step_count != delay_.get_step_count() || mark.is_conflict() ||
+        (is_stream_in(session_id) && config_.count_publishers() > 1))
+      return;
+    const std::int64_t now_ns = clocks_.get_time_ns();
+    delay_.raise_proven_time(get_slow_time_ns(now_ns, mark.drift_ppm) + mark.clock_offset_ns, now_ns);
+  } else if (session_id > get_sequenced_session_id() && !mark.is_conflict()) {
+    if (session_id > reported_.session_id || reported_.times.is_voided_by(times)) reported_ = {session_id, times, mark};
+    if (session_id == reported_.session_id) reported_.mark = reported_.mark.merge(mark);
+  }
+}
+
 void FeedAdmission::reset(std::int64_t now_ns) noexcept {
   // A process that has had no session may be learning of a reset that preceded its start.
   const bool is_new_process = reset_count_++ == 0 && position_.session_id == 0;
   const std::uint64_t wall_time_ms = to_epoch_time_ms(clocks_.get_wall_time_ns());
   const std::uint64_t age_ms = is_new_process ? wall_time_ms - std::min(wall_time_ms, state_times_.reset_ms + 1) : 0;
   reset_ns_ = now_ns - static_cast<std::int64_t>(age_ms) * kMillisecondNs;
+  // As FeedDelay keeps the interrupted session's best delay. A reset from before this process voids that too.
+  if (get_sequenced_session_id() == 0 && reset_ns_ >= entry_ns_ && reported_.times.is_voided_by(state_times_)) {
+    reported_.times = {state_times_.reset_ms, state_times_.reset_ms};
+    reported_.mark.step_count = 0;
+  }
   if (!is_empty(position_)) position_before_reset_ = position_;
   pending_restatements_.clear();
   enter_session({}, now_ns, now_ns);
@@ -460,6 +484,11 @@ void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t arr
   has_conflict_ = false;
   excess_delay_ns_ = 0;
   delay_.enter_session(position.session_id);
+  if (get_sequenced_session_id() != 0 && position.session_id >= reported_.session_id) {
+    if (position.session_id == reported_.session_id && !reported_.times.is_voided_by(state_times_))
+      delay_.add_mark(reported_.mark);
+    reported_ = {};
+  }
   sink_.start_session(now_ns);
 }
 

@@ -50,10 +50,9 @@ class FeedAdmission {
       delay_.add_clock_sample(sample);
     }
   }
-  // `mark` is another host's, of this session. It counts if it follows a forget_best_delay that this one has missed.
-  void follow_clock_reset(const FeedMark& mark) noexcept {
-    if (mark.step_count > delay_.get_step_count()) delay_.add_mark(mark);
-  }
+  // `mark` is of any host's state, which no reset has voided. Its best delay counts if no other publisher's stream can
+  // supply that, or if it follows a forget_best_delay that this publisher has missed.
+  void add_reported_mark(std::uint64_t session_id, const StateTimes& times, const FeedMark& mark) noexcept;
   // Streams that started before reset_ms count no more. If its own state did too, reset() must follow.
   void set_reset_time(std::uint64_t reset_ms) noexcept {
     state_times_ = {reset_ms, std::max(state_times_.start_ms, reset_ms)};
@@ -85,6 +84,15 @@ class FeedAdmission {
   [[nodiscard]] FeedMark make_mark() const noexcept;
 
  private:
+  struct ReportedMark {
+    std::uint64_t session_id = 0;
+    StateTimes times;
+    FeedMark mark;
+  };
+
+  [[nodiscard]] std::uint64_t get_sequenced_session_id() const noexcept {  // Or 0.
+    return is_private_session(position_.session_id) ? 0 : position_.session_id;
+  }
   [[nodiscard]] bool is_stream_in(std::uint64_t session_id) const noexcept {
     return stream_.is_in_session(session_id, state_times_);
   }
@@ -132,8 +140,9 @@ class FeedAdmission {
 
   FeedPosition position_;
   FeedPosition position_before_reset_;
-  FeedMark newest_;  // Only its feed_time_ns and next_sequence: the newest admitted message.
-  FeedMark oldest_;  // The same for the first one of the session.
+  ReportedMark reported_;  // Of the latest session that it has yet to enter.
+  FeedMark newest_;        // Only its feed_time_ns and next_sequence: the newest admitted message.
+  FeedMark oldest_;        // The same for the first one of the session.
   std::int64_t message_arrival_ns_ = kNoTimeNs;  // Of the newest one.
   std::int64_t heartbeat_time_ns_ = 0;  // The latest feed time of an accepted heartbeat, less max_feed_delay_ns.
   FeedPosition jump_position_;          // Of the heartbeats since jump_start_ns_.

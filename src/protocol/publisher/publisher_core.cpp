@@ -47,8 +47,9 @@ PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, 
 void PublisherCore::start_listening(std::int64_t now_ns) noexcept {
   const ClusterConfig& config = context_.config;
   start_ns_ = now_ns;
-  // Other hosts may still have a run that this host has lost. With several publishers, the election asks them.
-  if (is_sole_ && is_replay_ && !writer_.has_table() && config.hosts.size() > 1) probe_round_count_ = kProbeRoundCount;
+  // Other hosts may still have a run or a best delay that this host has lost. With several publishers, the election
+  // asks them.
+  if (is_sole_ && !writer_.has_table() && config.hosts.size() > 1) probe_round_count_ = kProbeRoundCount;
   if (is_sole_ && std::ranges::count_if(config.hosts, &HostConfig::is_recovery) > 1) {
     listening_end_ns_ = now_ns + get_election_timeout_ns(config);
     min_listening_end_ns_ = now_ns + kPredecessorTimeoutNs;
@@ -304,10 +305,10 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
   const auto status = message.read<StatusMessage>();
   highest_epoch_ = std::max({highest_epoch_, message.epoch, status.highest_epoch});
   highest_reset_ms_ = std::max(highest_reset_ms_, status.highest_reset_ms);
-  if (status.feed_position.session_id == admission_.get_position().session_id &&
-      !status.times.is_voided_by({highest_reset_ms_})) {
-    admission_.follow_clock_reset(get_local_mark(context_.config, status, now_ns));
-    standby_.raise_loss(status.loss);
+  if (!status.times.is_voided_by({highest_reset_ms_})) {
+    const std::uint64_t session_id = status.feed_position.session_id;
+    admission_.add_reported_mark(session_id, status.times, get_local_mark(context_.config, status, now_ns));
+    if (session_id == admission_.get_position().session_id) standby_.raise_loss(status.loss);
   }
   if (status.reason == StatusReason::kStatedLoss) return;
   if (message.epoch == highest_epoch_ && (status.flags & (kOriginFlag | kPublisherLostFlag)) != 0 &&
@@ -342,7 +343,6 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
   context_.counters[Counter::kFeedExcessDelayNs].set(admission_.get_excess_delay_ns());
   if (role_ == Role::kFollowing) receiver_.poll(now_ns);
   enforce_stated_loss(now_ns);
-  if (is_active()) return poll_active(admission_.get_times(), now_ns);
   if (probe_round_count_ != 0 && now_ns >= next_host_probe_ns_) {
     --probe_round_count_;
     next_host_probe_ns_ = now_ns + kPredecessorTimeoutNs / 4;
@@ -350,6 +350,7 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
       if (host_index != context_.host_index) probe_host(host_index);
     }
   }
+  if (is_active()) return poll_active(admission_.get_times(), now_ns);
   if (now_ns >= next_loss_announcement_ns_) announce_stated_loss(now_ns);
   if (admission_.get_times().arrival_ns != kNoTimeNs && !is_sole_) return poll_standby(now_ns);
   // An old segment keeps a publisher without any update from starting an epoch, so that must not wait for one.

@@ -57,7 +57,7 @@ class PublisherCore final : private FeedSink {
   // A sole publisher becomes active at its first feed message. Before that it asks the recovery servers for the last
   // epoch and its state: poll until this is false, before the first publish.
   [[nodiscard]] bool is_listening(std::int64_t now_ns) const noexcept {
-    return is_sole_ && (probe_round_count_ != 0 || now_ns < min_listening_end_ns_ ||
+    return is_sole_ && ((is_replay_ && probe_round_count_ != 0) || now_ns < min_listening_end_ns_ ||
                         (now_ns < listening_end_ns_ && !receiver_.is_synchronized()));
   }
   // The constructor calls it. Call it again before the first poll if allocations have taken time since now_ns was read.
@@ -171,7 +171,7 @@ class PublisherCore final : private FeedSink {
   std::int64_t listening_end_ns_ = kNoTimeNs;
   std::int64_t min_listening_end_ns_ = kNoTimeNs;  // Even if it has the stream earlier.
   std::int64_t next_host_probe_ns_ = kNoTimeNs;
-  std::uint32_t probe_round_count_ = 0;  // Remaining, while it listens for a replay's position.
+  std::uint32_t probe_round_count_ = 0;  // Remaining. A replay waits for them, to learn its position.
   std::int64_t handover_start_ns_ = kNoTimeNs;
   std::int64_t handover_end_ns_ = kNoTimeNs;
   std::int64_t gap_hold_start_ns_ = kNoTimeNs;

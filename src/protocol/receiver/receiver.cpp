@@ -93,7 +93,7 @@ void Receiver::finish_transition() noexcept {
 
 StatusMessage Receiver::describe_stream(std::int64_t now_ns) const noexcept {
   const StreamState& state = writer_.get_state();
-  StatusMessage status = describe_segment(writer_.has_table() ? std::optional(state) : std::nullopt, {epoch_});
+  StatusMessage status = describe_segment(writer_.has_table() ? std::optional(state) : std::nullopt, {epoch_}, now_ns);
   const bool is_fresh = now_ns - (state.origin_time_ns + state.clock_bound.offset_ns) <= context_.config.max_age_ns;
   status.is_fresh = is_fresh ? 1 : 0;
   return status;
