@@ -47,6 +47,14 @@ TEST_P(ReportedMark, OfAPlainHostOutlastsThePublishersSegment) {
   expect_stale_only_while_delayed();
 }
 
+TEST_P(ReportedMark, OfAPlainHostCountsAlthoughItsFirstRepliesAreLost) {
+  hosts_[kPrimary]->wipe_segment();
+  drop_datagrams(kAllHosts, 1U << kPrimary, 300 * kMillisecondNs);
+  wait_for_feed();
+  test_support::expect_failure("restart-forgets-best-delay",
+                               [&] { EXPECT_EQ(count_fresh_samples(70 * kMillisecondNs), 0); });
+}
+
 TEST_P(ReportedMark, OutlastsAResetBeforeTheFirstMessage) {
   wait_for_feed();
   hosts_[kPrimary]->reset_feed();
