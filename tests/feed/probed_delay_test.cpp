@@ -165,6 +165,15 @@ TEST_P(ProbedDelay, StepForwardByLessThanTheDelayOfRepliesWithJitterHidesNoneOfI
                                [&] { EXPECT_GT(measure_min_excess_ns(kSecondNs), 60 * kMillisecondNs); });
 }
 
+TEST_P(ProbedDelay, StepBackDuringARestartKeepsALineFreshThatIsSlowerThanTheReplies) {
+  feed_delay_ns_ = 40 * kMillisecondNs;
+  ASSERT_EQ(measure_max_excess_ns(10 * kSecondNs), 0);
+  delay_.emplace(config_, clocks_);
+  source_lead_ns_ = -60 * kMillisecondNs;
+  measure_max_excess_ns(kSecondNs);
+  test_support::expect_failure("source-step-during-delay", [&] { EXPECT_EQ(measure_max_excess_ns(kSecondNs), 0); });
+}
+
 TEST_P(ProbedDelay, StepBackByLessThanTheProbesLatencyKeepsATimelyFeedFresh) {
   probe_delay_ns_ = 40 * kMillisecondNs;
   ASSERT_EQ(measure_max_excess_ns(10 * kSecondNs), 0);
@@ -187,6 +196,20 @@ TEST_P(ProbedDelay, ChangingLatencyOfEitherDirectionIsNoStep) {
   probe_delay_ns_ = 40 * kMillisecondNs;
   EXPECT_EQ(measure_max_excess_ns(2 * kSecondNs), 0);
   reply_delay_ns_ = 0;
+  EXPECT_EQ(measure_max_excess_ns(kMinuteNs), 0);
+}
+
+TEST_P(ProbedDelay, GraduallyFasterRepliesToSlowProbesAreNoStep) {
+  probe_jitter_ns_ = 0;
+  ASSERT_EQ(measure_max_excess_ns(10 * kSecondNs), 0);
+  feed_delay_ns_ = reply_delay_ns_ = 28 * kMillisecondNs;
+  measure_max_excess_ns(kSecondNs);
+  probe_delay_ns_ = 28 * kMillisecondNs;
+  measure_max_excess_ns(kSecondNs);
+  while (feed_delay_ns_ != 0) {
+    feed_delay_ns_ = reply_delay_ns_ -= 800 * kMicrosecondNs;
+    measure_max_excess_ns(kProbeIntervalNs);
+  }
   EXPECT_EQ(measure_max_excess_ns(kMinuteNs), 0);
 }
 

@@ -93,7 +93,11 @@ bool SourceRoundTrip::detect_step(const ClusterConfig& config, const Sample& sam
   const std::int64_t margin_ns = get_margin_ns(config);
   const std::int64_t change_ns = sample.latency_ns - std::exchange(last_latency_ns_, sample.latency_ns);
   steady_count_ = sample.latency_ns != kUnknownNs && std::abs(change_ns) <= margin_ns ? steady_count_ + 1 : 0;
-  unexplained_count_ = excess_ns - get_added_latency_ns(sample) > margin_ns ? unexplained_count_ + 1 : 0;
+  // A step raises the excess at once. A return path that gradually becomes faster only lowers the latency.
+  const std::int64_t rise_ns = excess_ns - std::exchange(last_excess_ns_, excess_ns);
+  const bool has_jumped = steady_count_ != 0 && rise_ns - std::abs(change_ns) > margin_ns;
+  const bool is_unexplained = excess_ns - get_added_latency_ns(sample) > margin_ns;
+  unexplained_count_ = is_unexplained && (unexplained_count_ != 0 || has_jumped) ? unexplained_count_ + 1 : 0;
   return excess_ns - margin_ns > sample.latency_ns ||
          (unexplained_count_ == kMinAgreeingCount && steady_count_ >= kMinSteadyCount);
 }

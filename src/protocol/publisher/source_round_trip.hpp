@@ -56,6 +56,7 @@ class SourceRoundTrip {
   std::int64_t min_slow_excess_ns_ = 0;             // Of those replies, over the bound.
   std::int64_t bound_latency_ns_ = kUnknownNs;      // Of the last other reply, less its excess over the bound.
   std::int64_t last_latency_ns_ = kUnknownNs;
+  std::int64_t last_excess_ns_ = 0;
   std::int64_t steady_count_ = 0;        // Of consecutive replies within the margin of their predecessor's latency.
   std::int64_t unexplained_count_ = 0;   // Of consecutive replies with more excess than added latency.
   std::int64_t agreeing_count_ = 0;      // Of consecutive replies within the margin of the bound.
