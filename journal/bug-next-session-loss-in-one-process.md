@@ -1,4 +1,4 @@
-# A loss in the next session ended with its handler
+# A loss in the next session ended with its handler (partly open)
 
 **Found by** independent model-run tests: `cluster/next_session_loss_dies_with_handler.py`.
 
@@ -15,3 +15,15 @@ So a loss of a handler that also lacks the last messages of the current session 
 (`clock/other_handlers_earlier_loss_discards_next_session.py`, found by independent model-run tests; `NextSessionLoss.ExcludesOneWhoseHandlerHadNotHeardOfThatSession`).
 
 **Test.** `NextSessionLoss.OutlastsItsHandler` fails without the fix, for both roles. The script exits with 0 in 5 of 5 runs, and with `--control`. The regression's does in 9 of 9, over its four forms.
+
+## Open
+
+Independent model-run tests found three more cases, which are older than this fix. Each has an expected failure.
+
+| Script | Result | Cause | Test |
+|---|---|---|---|
+| `clock/loss_in_next_session_dies_with_standby.py` | **A price from before the loss is fresh** | The stating handler has entered the next session, and crashes before the other does. A publisher ignores the loss of a session that it has not entered. No fix was tried | `OpenNextSessionLoss.OfAHandlerThatEnteredItFirst*` |
+| `standby/third_publisher_fills_next_session_loss.py` | **The same** | A third publisher is cut off until the stating one has crashed, and its table fills the second one's gap | `OpenNextSessionLossOfThree.*` |
+| `standby/postponed_loss_voids_later_restatement.py` | No price | The stating handler repeats the loss when it enters the session, which voids the other's restatement from after the loss | `OpenNextSessionLoss.VoidsNoRestatement*` |
+
+The first version of the fix passed the last two scripts, but invalidated a whole opening without any fault. A fix for all needs an announcement that names the next session, from the moment of the loss.

@@ -1,6 +1,7 @@
 // A loss that one handler states between the next session's restatement and its first message.
 
 #include "simulation/scripted_cluster_fixture.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -8,6 +9,8 @@ namespace {
 // The parameter is the host whose handler states the loss.
 class NextSessionLoss : public ScriptedClusterFixture, public testing::WithParamInterface<std::uint32_t> {
  protected:
+  explicit NextSessionLoss(std::uint32_t publisher_count = 2) : ScriptedClusterFixture(publisher_count) {}
+
   void SetUp() override {
     open_session();
     session_start_ns_ = kWallOriginNs + now_ns_;
@@ -21,16 +24,19 @@ class NextSessionLoss : public ScriptedClusterFixture, public testing::WithParam
     hosts_[GetParam()]->report_feed_loss();
     run_for(5 * kMillisecondNs);
   }
-  void publish_call(auto call) {
-    for (const std::uint32_t index : {kPrimary, kStandby}) {
+  void publish_call(auto call, std::uint32_t host_mask = kAllHosts) {
+    for (std::uint32_t index = 0; index < hosts_.size(); ++index) {
       call.arrival_time_ns = hosts_[index]->read_time_ns();
-      if (hosts_[index]->can_publish()) hosts_[index]->publish(call);
+      if ((host_mask >> index & 1U) != 0 && hosts_[index]->can_publish()) hosts_[index]->publish(call);
     }
+  }
+  void send_heartbeats_for(std::int64_t duration_ns, std::uint64_t next_sequence, std::uint32_t host_mask = kAllHosts) {
+    for (const std::int64_t end_ns = now_ns_ + duration_ns; now_ns_ < end_ns; run_for(kMillisecondNs))
+      publish_call(FeedHeartbeat{session_start_ns_, next_sequence, kWallOriginNs + now_ns_}, host_mask);
   }
   void start_next_session() {
     publish_call(FeedMessage{session_start_ns_, 1, kWallOriginNs + now_ns_, 0, {}});
-    for (int count = 0; count < 600; ++count, run_for(kMillisecondNs))
-      publish_call(FeedHeartbeat{session_start_ns_, 2, kWallOriginNs + now_ns_});
+    send_heartbeats_for(600 * kMillisecondNs, 2);
     ASSERT_EQ(subscriber_->get_status(), Status::kLive);
   }
 
@@ -71,6 +77,58 @@ TEST_P(NextSessionLoss, ExcludesOneFromBeforeTheRestatement) {
   crash_host(GetParam());
   start_next_session();
   EXPECT_EQ(get_fresh_bid(), 200);
+}
+
+class OpenNextSessionLoss : public NextSessionLoss {
+ protected:
+  using NextSessionLoss::NextSessionLoss;
+
+  void expect_bid_once_fixed(std::int64_t bid) {
+    test_support::expect_failure("next-session-loss-in-one-process", [&] { EXPECT_EQ(get_fresh_bid(), bid); });
+  }
+};
+
+TEST_F(OpenNextSessionLoss, OfAHandlerThatEnteredItFirstOutlastsThatHandler) {
+  restate_opening(kStandby, 200);
+  for (int count = 0; count < 2000; ++count) {
+    send_heartbeat(1U << kPrimary);
+    send_heartbeats_for(kMillisecondNs, 1, 1U << kStandby);
+  }
+  ASSERT_EQ(get_publisher(kStandby).get_admission().get_position().session_id, session_start_ns_);
+  restate_opening(kPrimary, 200);
+  hosts_[kStandby]->report_feed_loss();
+  run_for(5 * kMillisecondNs);
+  crash_host(kStandby);
+  start_next_session();
+  expect_bid_once_fixed(0);
+}
+
+TEST_F(OpenNextSessionLoss, VoidsNoRestatementOfASecondLater) {
+  send_heartbeats_for(100 * kMillisecondNs, 1);
+  hosts_[kPrimary]->report_feed_loss();
+  send_heartbeats_for(kSecondNs, 1);
+  restate_opening(kStandby, 200);
+  send_heartbeats_for(2 * kSecondNs, 1);
+  expect_bid_once_fixed(200);
+}
+
+class OpenNextSessionLossOfThree : public OpenNextSessionLoss {
+ protected:
+  static constexpr std::uint32_t kThird = 2;
+
+  OpenNextSessionLossOfThree() : OpenNextSessionLoss(3) {}
+};
+
+TEST_F(OpenNextSessionLossOfThree, ReachesAPublisherThatWasCutOff) {
+  for (const std::uint32_t index : {kPrimary, kStandby, kThird}) restate_opening(index, 200);
+  drop_datagrams(kAllHosts, 1U << kThird, 300 * kMillisecondNs);
+  drop_datagrams(1U << kThird, kAllHosts, 300 * kMillisecondNs);
+  hosts_[kPrimary]->report_feed_loss();
+  run_for(5 * kMillisecondNs);
+  crash_host(kPrimary);
+  start_next_session();
+  send_heartbeats_for(2 * kSecondNs, 2);
+  expect_bid_once_fixed(0);
 }
 
 }  // namespace
