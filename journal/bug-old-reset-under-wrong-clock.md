@@ -20,7 +20,7 @@ Each takes a lost segment, a wall clock that is wrong by more than the time sinc
 3. A reader remembers the last 16 resets that it has followed, and none of them voids its state again. If one is dated after that state, it checks the order within a segment too.
 
 **Cost.** Two cases with a state that is dated in the future now need a second reset: the first one was given on a host that had never heard of the active publisher's epoch,
-or it preceded every state that the reader saw in its new segment. Of 8,000 seeds with the faults above, 8 need a second reset, and two of those did not before.
+or it preceded every state that the reader saw in its new segment. Of 8,000 seeds with the faults above, 8 need a second reset, and two of those did not before. Of 49,500 ordinary seeds, 971004985 is known to, and is an expected failure in `OpenSeeds`.
 A reader without a snapshot reads its segment's state every 10 ms.
 
 **Limit.** A publisher without a segment cannot tell an old reset that is dated after its state from a new one on another host, so it still discards that state. A reader that has never seen that reset follows it as a new one.

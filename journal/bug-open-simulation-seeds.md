@@ -5,24 +5,31 @@
 100,000 new seeds from 950000001, at 3588cd8, had 110 violations and no crash. One was [a wrong answer](bug-old-reset-under-wrong-clock.md), which is fixed. 94 needed both forms of the reset, 11 a second one,
 three missed P7 and one P8. That commit's checker excused a stated loss in the next session; [the excuse was then removed](loosened-checks.md#fifth-review).
 
+After that fix, 49,500 new seeds had no wrong answer and no crash: 21,000 from 970000001 at ea2c2be, 21,500 from 971000001 at 1714d80, and 7,000 from 974000001 at f0f60d9.
+40 needed both forms of the reset, 8 a second one, and one missed P7. At f0f60d9, 6,000 seeds from 973000001 with the faults of that bug had no wrong answer either,
+nor had 4,000 from 972000001 with `--with reported_losses,rewinds,late_joins,old_session --without unsequenced_feed`.
+
 | Seeds | Violation | Cause |
 |---|---|---|
 | 2761, 3275, and about one seed in 1,000 | The feed and the clock each need a reset | [Two commands](bug-two-reset-commands.md) |
 | 910053278, 910033274, 910093853, 950022111; 7900701 with `--with reported_losses` | A field stays invalid although a running publisher has it | [A late report of a loss](bug-late-loss-report.md) |
 | 950079445, 941005016 | A gap although a standby was ready | After a handover, the former publisher's host [takes a snapshot across a restatement](bug-host-ahead-of-restatement.md). The successor and its server crash 2 ms later, and no other server has the updates for a delayed host |
-| 910094138, 930003918, 930033882, 930035913 | One reset is not enough: a reader's state is dated in the future | In the first, [the reader attached with a clock in the future](bug-reader-attached-in-the-future.md). The others have its symptom |
-| 923009326, 925019451 | One reset of the clock is not enough | [A takeover in the same instant as the command](bug-lost-clock-reset.md) |
+| 910094138, 930033882, 930035913 | One reset is not enough: a reader's state is dated in the future | In the first, [the reader attached with a clock in the future](bug-reader-attached-in-the-future.md). The others have its symptom |
+| 925019451 | One reset of the clock is not enough | [A takeover in the same instant as the command](bug-lost-clock-reset.md) |
 | 930029545 | The same | The simulation withholds every further message of two standbys, because a reused session start would continue an earlier run there. One keeps the delay of its last message, for which the operator resets the clock again. All readers are live |
-| 930029951 | One reset is not enough | The publisher has lost its segment, whose epoch was dated in the future. Its reader takes a lower epoch only after 500 ms of staleness, and the operator repeats the reset 50 ms before that |
+| 971004985 | One reset is not enough | A reader's state is dated in the future, and the reset precedes the first state of its new segment: [a cost of a fix](bug-old-reset-under-wrong-clock.md) |
 | 970006319, 970009645 | The same | After the reset, readers name `reset-feed --clock`, but the operator resets the feed again. Not traced further |
 
-These seeds failed on earlier commits and now take another path. Nothing fixed their causes, and only the second cause has a seed above:
+These seeds failed on earlier commits and now take another path. No fix is known for their causes, and no test shows those of 90911, 923025847, 930029951 and 971020635:
 
 | Seed | Violation | Cause |
 |---|---|---|
 | 90911, with `--with reported_losses` | A field stays invalid although a running publisher has it | A malformed update had invalidated the definition in that publisher's table. A continuation copies no field of such an id, since it may be another symbol's. None of them could be fresh |
 | 910086712 | A gap although a standby was ready | Three failures within 6 ms, and each surviving server [took a snapshot across a restatement](bug-host-ahead-of-restatement.md) |
 | 923025847 | Epochs keep changing | Each publisher has failed links to most of the hosts that the other reaches, and they take over about once a second |
+| 930029951 | One reset is not enough | The publisher had lost its segment, whose epoch was dated in the future. Its reader takes a lower epoch only after 500 ms of staleness, and the operator repeats the reset 50 ms before that |
+| 930003918, 923009326 | The same | Those of 930033882 and 925019451 |
+| 971020635 | A field stays invalid although a running publisher has it | Not traced: handlers with different ids, one of them late, and stated losses. It failed from 81d5521 to f0f60d9, so a later fix may have been its own |
 
 The causes of [950083312](bug-long-backlog-drops-fields.md), [950092143](bug-moved-symbol-differs.md), and [910067639, 923020150 and 930032757](bug-lost-clock-reset.md) are fixed.
 [The checkers' own faults](simulation-exemptions.md#where-the-checkers-were-wrong) explained the other seeds that this page listed.

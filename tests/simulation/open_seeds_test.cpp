@@ -59,6 +59,8 @@ constexpr auto kSeedCases = std::to_array<SeedCase>({
     {930'029'951},
     {970'006'319, {"open-simulation-seeds", kSecondReset}},
     {970'009'645, {"open-simulation-seeds", kSecondReset}},
+    {971'004'985, {"old-reset-under-wrong-clock", kSecondReset}},
+    {971'020'635},
 
     {950'083'312},
 
