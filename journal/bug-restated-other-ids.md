@@ -10,8 +10,12 @@ continued that stream. One symbol's bid was the other's fresh bid.
 
 **Fix.** A restated definition that the standby's table lacks causes [a comparison of all symbols](bug-unchecked-ids.md), which includes those from before its own feed gap.
 
-**Test.** Both cases of `RestartedStandbyWithOtherIds.IsNotContinuedByTheFormerPublisher` failed before. The script exited with 0 in 5 of 5 runs, and with each of `--control`, `--moving`,
+**Test.** The quiet case of `RestartedStandbyWithOtherIds.IsNotContinuedByTheFormerPublisher` failed before; only the script showed the moving one. The script exited with 0 in 5 of 5 runs, and with each of `--control`, `--moving`,
 `--at-once` and `--handover`.
 
-**Cost.** A linked standby reads both tables after each batch of the stream that restates a symbol which it lacks. If a symbol really moves to another id within a loss, and the active handler
-restates it first, the standby differs, and its takeover costs a gap.
+**Regression.** `standby/symbol_moved_in_loss_leaves_standby_differing.py` showed that a symbol which really moved within a gap then left the standby differing for the session. That difference
+now ends once its own table has the symbol at the stream's id, and all symbols are compared again. `RestartedStandby.IsReadyAgainOnceItHasRestatedASymbolThatMovedInALoss` failed before. The script
+exited with 0 in 5 of 5 runs, and with `--stated` and `--control`.
+
+**Cost.** A linked standby reads both tables after each batch of the stream that restates a symbol which it lacks. If a symbol moves to another id within a gap, and the active handler
+restates it first, the standby differs until its own handler has too. A takeover in that time costs a gap.

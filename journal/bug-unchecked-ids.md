@@ -13,4 +13,4 @@ as soon as its feed has reached the compared position, by id and by symbol. A sy
 
 **Test.** `RewoundStandby.WithExchangedIds*` and `WithIdsThatTheStreamLacksDoesNotContinueIt` failed before. Each script exited with 0 in 5 of 5 runs, and with `--control`.
 
-**Cost.** A linked standby reads both tables once after each snapshot of its host. If a symbol moves to another id within a feed gap of a standby that has yet to compare, that standby differs.
+**Cost.** A linked standby reads both tables once after each snapshot of its host. If a symbol moves to another id within a feed gap of a standby that has yet to compare, that standby differs until its handler has restated the symbol.

@@ -81,6 +81,25 @@ TEST_F(RestartedStandby, WithExchangedIdsIsNotVerifiedByOneEqualSymbol) {
   EXPECT_EQ(get_fresh_bid(), 101);
 }
 
+TEST_F(RestartedStandby, IsReadyAgainOnceItHasRestatedASymbolThatMovedInALoss) {
+  constexpr std::uint32_t kNewId = 3;
+  for (const std::uint32_t ibm_id : {kIbmId, kNewId}) {
+    if (ibm_id == kNewId) hosts_[kPrimary]->report_feed_loss();
+    for (const std::uint32_t host_index : {kPrimary, kStandby}) {
+      send_updates_for(200 * kMillisecondNs, make_price(kBacId, 52));
+      restate_values(host_index, make_listing(ibm_id, "IBM", 101));
+    }
+    send_updates_for(300 * kMillisecondNs, make_price(kBacId, 52));
+    ASSERT_TRUE(get_publisher(kPrimary).is_active());
+    EXPECT_EQ(get_publisher(kStandby).get_readiness(), StandbyReadiness::kReady) << "ibm_id=" << ibm_id;
+  }
+  reader_.gap_count = 0;
+  crash_host(kPrimary);
+  send_updates_for(500 * kMillisecondNs, make_price(kNewId, 102));
+  EXPECT_EQ(get_fresh_bid(), 102);
+  EXPECT_EQ(reader_.gap_count, 0U);
+}
+
 // Verified by XOM, the standby continues the stream and restates the other two symbols with each other's ids.
 class RestartedStandbyWithOtherIds : public RestartedStandby, public testing::WithParamInterface<bool> {
  protected:

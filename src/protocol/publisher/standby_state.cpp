@@ -219,6 +219,7 @@ bool StandbyState::reconcile_tables() noexcept {
     });
     return true;
   }
+  if (comparator_.has_moved_symbol()) comparator_.confirm_moved_symbol(apply_pending_updates());
   if (!is_segment_usable()) return compare_fields();
   bool is_compared = !is_segment_verified() && retained_.get_indexes().get_size() != 0;
   if (is_compared) {

@@ -48,6 +48,17 @@ void StreamComparator::resume_comparison(const StreamState& segment) noexcept {
   difference_end_ = position_.next_sequence + kMinMatchingMessageCount;
 }
 
+void StreamComparator::confirm_moved_symbol(const StateTable& table) noexcept {
+  if (!moved_symbol_) return;
+  const auto [symbol, instrument_id] = *moved_symbol_;
+  if (instrument_id >= table.get_entries().size()) return;
+  const InstrumentState& own = table.get_entries()[instrument_id];
+  if (own.symbol != symbol || !has_valid_symbol(own, table.get_position())) return;
+  moved_symbol_.reset();
+  is_diverged_ = false;
+  needs_symbol_check_ = true;
+}
+
 void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWriter& writer, std::uint64_t min_count,
                                        std::span<const InstrumentState> own_entries) noexcept {
   const StreamState& segment = writer.get_state();
@@ -57,6 +68,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
     if (is_diverged_ || find_common_end(segment.epoch_start, epoch) <= match_sequence_) match_sequence_ = kNoMatch;
     is_diverged_ = is_omission_ = has_other_details_ = false;
     difference_end_ = matched_end_ = 0;
+    moved_symbol_.reset();
   }
   if (is_new_table ||
       (!awaited_record_ && segment.ring_position - ring_position_ >= writer.get_geometry().ring_slots)) {
@@ -161,6 +173,7 @@ bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFe
       is_diverged_ = published_id != instrument_id &&
                      has_valid_symbol(get_published_entry(published_id), writer.get_state()) &&
                      !is_redefined(instrument_id, 0);
+      if (is_diverged_ && !is_own_valid) moved_symbol_.emplace(own.symbol, published_id);
       continue;
     }
     if (!has_match() && own.symbol == published.symbol && !is_redefined(instrument_id, kRefreshFlag))

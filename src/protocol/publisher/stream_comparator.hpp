@@ -36,6 +36,10 @@ class StreamComparator {
   // Unless is_feed_shared, symbols from before a feed gap count too. Returns can_compare_symbols.
   [[nodiscard]] bool compare_symbols(const StateTable& table, const RetainedFeed& feed, SegmentWriter& writer,
                                      bool is_feed_shared = false) noexcept;
+  // True if the difference is a symbol from before its own feed gap, which may have moved to another id in that gap.
+  [[nodiscard]] bool has_moved_symbol() const noexcept { return moved_symbol_.has_value(); }
+  // Ends that difference if `table` now has the symbol at the stream's id. All symbols are then compared again.
+  void confirm_moved_symbol(const StateTable& table) noexcept;
   // Continues after the segment's records, which are this feed's own.
   void skip_records(const StreamState& segment) noexcept;
   // After a difference, compares again from the segment's end. is_diverged ends once enough messages had no other.
@@ -72,7 +76,8 @@ class StreamComparator {
   bool needs_symbol_check_ = false;
   bool is_diverged_ = false;
   bool is_omission_ = false;
-  std::uint64_t difference_end_ = 0;  // A feed sequence.
+  std::optional<std::pair<Symbol, std::uint32_t>> moved_symbol_;  // With the stream's id.
+  std::uint64_t difference_end_ = 0;                              // A feed sequence.
   std::uint64_t matched_end_ = 0;
   bool has_other_details_ = false;
   std::uint64_t match_sequence_ = kNoMatch;  // The stream had shown equal ids by the update with this sequence.
