@@ -17,3 +17,5 @@ It starts at the earliest newer value of a field that the state has. A definitio
 
 **Test.** `CsvStart.*` and `CsvIntegrity.RefreshesAfterAnOpeningState*`, seen to fail without the fix. Each script exits with 0 in 5 of 5 runs, and with `--control`; `--parts` ran once.
 A fuzzer of chained ranges and merges with a refresh cycle had 7 wrong and 2 incomplete results in 509 before. In 517 afterwards it had no wrong one, and one incomplete (seed 344, whose symbol has only a trade summary; not reduced).
+
+In 1,340 more seeds, about 18 merges newly lack a value in the first second after a cut: a feed gap there has no time, and now plays at the range's start. Three seeds that 81d5521 passes have [a hidden hole](bug-hole-before-invalid-opening.md) or [an early status](bug-csv-plays-restated-status-early.md), or were not reduced.

@@ -34,7 +34,7 @@ TEST(CsvStart, DefinitionOfARefreshCycleStatesNoStart) {
 
 TEST(CsvStart, RestatementOfAFieldThatTheStateLacksIsNoChange) {
   EXPECT_EQ(read_start_time_ns("0,,feed_gap,,,,,,\n0,A,definition,,,0,3,,\n1,A,invalidation,,,1,,,\n"
-                               "1,A,definition,,,0,2,,\n1,A,quote,1,,,2,,\n2,A,trade_summary,,,,3,1,1\n"
+                               "1,A,definition,,,0,2,,\n1,A,quote,1,,,2,,\n2,A,trade,,,,3,1,1\n"
                                "3600,A,quote,2,,,,,\n"),
             3600 * kSecondNs);
 }
