@@ -229,6 +229,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Two misnumbered heartbeats became a jump in an empty session](bug-outlier-heartbeats-in-empty-session.md)
 - [A restart on an idle gigabit link cost a gap](bug-overrun-snapshot.md)
 - [`record --overwrite` kept parts that it cannot decompress](bug-overwrite-keeps-unreadable-parts.md)
+- [A refreshed quote with the handler's own clock blocks an unsequenced standby that starts later (open)](bug-own-clock-in-table-blocks-takeover.md)
 - [One CSV for each part hid the recorder's downtime](bug-part-csvs-hide-downtime.md)
 - [Part numbers started again at 1](bug-part-numbers-restart.md)
 - [A failed snapshot was visible, and a rename in a snapshot broke later additions](bug-partial-snapshot-visible.md)
@@ -256,6 +257,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A refresh burst overflowed the send buffer](bug-refresh-burst.md)
 - [Symbol moves multiplied the refresh](bug-refresh-grows.md)
 - [The refresh cycle repeated the last trade](bug-refresh-repeats-trade.md)
+- [A refresh after the stream's last event blocks an unsequenced standby, or lets it take prices back](bug-refresh-replaces-stream-mark.md)
 - [A failover during a repair cost a snapshot](bug-refusal-outlives-epoch.md)
 - [Two refusals of one server cost a gap](bug-refusals-in-flight.md)
 - [Two refusals named no remedy](bug-refusals-without-remedy.md)
@@ -297,6 +299,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [After a partition, a slow unsequenced standby takes prices back (open above 2 s)](bug-slow-standby-after-partition.md)
 - [A slow unsequenced standby takes back what follows the stream's last market event](bug-slow-standby-after-refresh.md)
 - [A slow unsequenced standby takes a price back after the active handler restarted](bug-slow-standby-after-restart.md)
+- [A slow unsequenced standby that has seen no market event takes back a refreshed value (open)](bug-slow-standby-before-first-event.md)
 - [A slow unsequenced standby that restarts after its takeover takes prices back (open)](bug-slow-standby-restarts.md)
 - [Without source times, a slow unsequenced standby takes prices back (open above 2 s)](bug-slow-standby-without-source-times.md)
 - [A host repeated a snapshot that it could not continue](bug-snapshot-before-refused-hole.md)

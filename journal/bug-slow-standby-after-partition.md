@@ -17,4 +17,6 @@ The script exits with 0 in 5 of 5 runs, and once with `--control`.
 
 **Open.** The refusal ends after 2 s, because a wrong source time, or an update that the standby has missed in a quiet market, would otherwise blind the host for good. A slower feed still goes back.
 The comparison also misses a status, which has no time in a table; a stream that was over 25 ms old; and a standby that took over within 0.5 s of its start, which looks like a restart.
-Expected to fail: `ParallelSessionsAfterAPartition.FeedThatIsThreeSecondsSlowerTakesNoQuoteBack`.
+It accepts a snapshot whose highest source time is not lower: with times in whole seconds, one time that is ahead, or refreshes with the handler's own clock. Independent model-run tests showed that with
+`unsequenced/guard_accepts_equal_or_higher_maximum.py`. Comparing only the values that differ would cover the last two, and was not attempted.
+Expected to fail: `ParallelSessionsAfterAPartition.FeedThatIsThreeSecondsSlowerTakesNoQuoteBack` and `SourceTimesInSecondsTakeNoQuoteBack`.

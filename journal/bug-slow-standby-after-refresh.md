@@ -8,13 +8,13 @@ If the last update invalidates a quote, or gives its id to another symbol, that 
 **Cause.** Only market events moved [the stream's mark](bug-slow-standby-after-restart.md), so the standby counted as current and set no floor.
 
 **Fix.** `SourceTimeProgress` also samples the tail: the refreshes, invalidations and definitions of used ids after the last market event. At a takeover, its highest source time becomes
-the mark if the tail has a loss or ends a value, or if the tables differ although the feed has had every event. Other refreshes repeat known values, so a handler's own clock in
+[a further mark](bug-refresh-replaces-stream-mark.md) if the tail has a loss or ends a value, or if the tables differ although the feed has had every event. Other refreshes repeat known values, so a handler's own clock in
 them still makes no standby look slow. The mark is at most 2 s above the last event's source time plus the time since then, which bounds the wait for a clock that is far ahead.
 
 **Test.** `ParallelSessionsAfterARefresh.SlowFeed*` and `ParallelSessionsWithAnEndedQuote` failed before. `RefreshWithALeadingClockDoesNotDelayATakeover` guards availability.
 Each script exits with 0 in 5 of 5 runs, and once with `--control`.
 
-**Cost.** After such a tail with a handler's own clock, the takeover waits for that clock's lead, up to 2 s. That bound needs an earlier market event. A standby that never gets the
+**Cost.** After such a tail with a handler's own clock, the takeover waits for that clock's lead, up to 2 s. The fix needs [an earlier market event](bug-slow-standby-before-first-event.md). A standby that never gets the
 invalidation takes over up to 150 ms later, without the fields that the stream lacks.
 
 ## A refresh with the handler's own clock ended the floor

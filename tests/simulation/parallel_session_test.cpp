@@ -506,6 +506,105 @@ TEST_F(ParallelSessionsAfterARefresh, ClockThatIsAnHourAheadDelaysTheTakeoverByT
   EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
 }
 
+// Both handlers have stated their instrument, but no market event.
+class ParallelSessionsBeforeTheFirstEvent : public ParallelSessions {
+ protected:
+  void SetUp() override {
+    has_status_ = false;
+    quiet_start_ns_ = 0;
+    run_until(50 * kMillisecondNs);
+    opening_times_ns_ = {INT64_MAX, INT64_MAX};
+    for (const std::uint32_t host_index : {0U, 1U}) {
+      publish_refresh(host_index, make_trade_summary(0, 0, {{1, 5000}, 5000}));
+      publish_refresh(host_index, make_status(0, 0, TradingStatus::kTrading));
+      publish_refresh(host_index, make_quote(0, 0, {1, 2, 1, 1}));
+    }
+    has_status_ = true;
+    run_until(kSecondNs);
+  }
+
+  void crash_and_start_quotes() {
+    crash_first_publisher();
+    run_until(now_ns_ + 400 * kMillisecondNs);
+    opening_times_ns_ = {INT64_MIN, INT64_MIN};
+    quiet_start_ns_ = INT64_MAX;
+  }
+};
+
+TEST_F(ParallelSessionsBeforeTheFirstEvent, OwnClockRefreshDoesNotDelayATakeover) {
+  for (const std::uint32_t host_index : {0U, 1U})
+    publish_refresh(host_index, make_status(0, (3600 + host_index) * kSecondNs, TradingStatus::kTrading));
+  run_until(1100 * kMillisecondNs);
+  crash_and_start_quotes();
+  run_until(now_ns_ + 10 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessionsBeforeTheFirstEvent, SlowFeedTakesNoRefreshedQuoteBack) {
+  publish_refresh(0, make_quote(0, kSecondNs, {kSecondNs, kSecondNs + 1, 1, 1}));
+  run_until(1100 * kMillisecondNs);
+  ASSERT_EQ(last_bid_, kSecondNs);
+  handlers_[1].delay_ns = 600 * kMillisecondNs;
+  crash_and_start_quotes();
+  test_support::expect_failure("slow-standby-before-first-event", [&] { run_until(2 * kSecondNs); });
+}
+
+TEST_F(ParallelSessionsBeforeTheFirstEvent, OwnClockQuoteInTheTableDoesNotBlockAStandbyThatStartsLater) {
+  publish_refresh(0, make_quote(0, 3600 * kSecondNs, {2, 3, 1, 1}));
+  run_until(1100 * kMillisecondNs);
+  hosts_[1]->crash_writer(now_ns_);
+  handlers_[1] = {.restart_count = 1};
+  run_until(2 * kSecondNs);
+  crash_and_start_quotes();
+  run_until(10 * kSecondNs);
+  test_support::expect_failure("own-clock-in-table-blocks-takeover",
+                               [&] { EXPECT_TRUE(subscriber_->get_fresh_quote({0})); });
+}
+
+// The parameter is the refresh's source time: below or above the limit for the clock of the events.
+class ParallelSessionsWithAConstantSourceTime : public ParallelSessionsAfterARefresh,
+                                                public testing::WithParamInterface<std::int64_t> {};
+
+TEST_P(ParallelSessionsWithAConstantSourceTime, OwnClockRefreshDelaysTheTakeoverByAtMostTwoSeconds) {
+  resolution_ns_ = 1000 * kSecondNs;
+  for (Handler& handler : handlers_) handler.source_time_offset_ns = resolution_ns_;
+  refresh_quote(true, resolution_ns_ + GetParam());
+  crash_first_publisher();
+  quiet_start_ns_ = INT64_MAX;
+  run_until(3400 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+INSTANTIATE_TEST_SUITE_P(RefreshTime, ParallelSessionsWithAConstantSourceTime,
+                         testing::Values(kSecondNs, 3600 * kSecondNs));
+
+TEST_F(ParallelSessionsAfterARefresh, SourceTimesThatStartAgainDelayTheTakeoverByAtMostTwoSeconds) {
+  for (Handler& handler : handlers_) handler.source_time_offset_ns = 1000 * kSecondNs;
+  refresh_quote(true, 3600 * kSecondNs);
+  crash_first_publisher();
+  handlers_[1].source_time_offset_ns = 0;
+  quiet_start_ns_ = INT64_MAX;
+  run_until(3400 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+// The slow feed has already had the refreshed status, whose source time equals that of the quotes that it lacks.
+TEST_F(ParallelSessions, RefreshWithinTheSecondOfTheLastEventTakesNoQuoteBack) {
+  resolution_ns_ = kSecondNs;
+  restatement_time_ns_ = 1100 * kMillisecondNs;
+  quiet_start_ns_ = 1700 * kMillisecondNs;
+  handlers_[1] = {.start_ns = 500 * kMillisecondNs, .delay_ns = 500 * kMillisecondNs};
+  run_until(quiet_start_ns_);
+  ++handlers_[0].next_sequence;
+  publish_refresh(0, make_status(0, kSecondNs, TradingStatus::kTrading));
+  run_until(1750 * kMillisecondNs);
+  crash_first_publisher();
+  run_until(2400 * kMillisecondNs);
+  quiet_start_ns_ = INT64_MAX;
+  run_until(2600 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
 // The stream's last update ends the quote: an invalidation, or with the parameter a definition of another symbol.
 class ParallelSessionsWithAnEndedQuote : public ParallelSessions, public testing::WithParamInterface<bool> {
  protected:
@@ -809,6 +908,12 @@ TEST_F(ParallelSessionsAfterAPartition, FeedThatNeverPassesTheTableIsAcceptedAft
 TEST_F(ParallelSessionsAfterAPartition, FeedThatIsThreeSecondsSlowerTakesNoQuoteBack) {
   run_through_partition(3 * kSecondNs);
   test_support::expect_failure("slow-standby-after-partition", [&] { run_until(now_ns_ + 3200 * kMillisecondNs); });
+}
+
+TEST_F(ParallelSessionsAfterAPartition, SourceTimesInSecondsTakeNoQuoteBack) {
+  resolution_ns_ = kSecondNs;
+  run_through_partition(300 * kMillisecondNs);
+  test_support::expect_failure("slow-standby-after-partition", [&] { run_until(now_ns_ + 800 * kMillisecondNs); });
 }
 
 TEST_F(ParallelSessionsWithAStalledFeed, RestartOfTheStandbyAfterItsTakeoverTakesNoQuoteBack) {

@@ -80,6 +80,7 @@ void SourceTimeProgress::set_stream_mark(const SourceTimeMark& mark, std::int64_
     stream_.first_lower_event_ns.reset();
   }
   if (!mark.has_market_event()) return;
+  stream_.adopted_tail = {};
   stream_.event_time_ns = mark.max_time_ns;
   stream_.event_sample_ns = now_ns;
   age_peak_times(now_ns);
@@ -109,9 +110,19 @@ std::int64_t SourceTimeProgress::get_tail_limit_ns(std::int64_t now_ns) const no
 
 void SourceTimeProgress::adopt_tail(std::int64_t now_ns) noexcept {
   if (!has_later_tail()) return;
+  const bool is_limited = has_other_clock_in_tail(now_ns);
   SourceTimeMark mark = std::exchange(stream_.tail, {});
   mark.max_time_ns = std::min(mark.max_time_ns, get_tail_limit_ns(now_ns));
-  set_stream_mark(mark, now_ns);
+  if (!stream_.adopted_tail.is_reached && mark.max_time_ns < stream_.adopted_tail.mark.max_time_ns) return;
+  stream_.adopted_tail = {mark, now_ns, false};
+  stream_.is_adopted_tail_limited = is_limited;
+}
+
+// The feed's events may never pass the tail's source time, if that is of another clock, or if theirs is constant.
+bool SourceTimeProgress::is_adopted_tail_expired() const noexcept {
+  return own_event_arrival_ns_ - own_time_arrival_ns_ > kMaxUnorderedLagNs ||
+         (stream_.is_adopted_tail_limited &&
+          own_event_arrival_ns_ - stream_.adopted_tail.sample_ns > kMaxUnorderedLagNs);
 }
 
 void SourceTimeProgress::age_peak_times(std::int64_t now_ns) noexcept {
@@ -174,7 +185,8 @@ void SourceTimeProgress::sample_feed(std::int64_t now_ns) noexcept {
     own_mark_ = *mark;
     age_peak_times(now_ns);
   }
-  for (Target* target : {&stream_.latest, &stream_.earlier}) {
+  if (is_adopted_tail_expired()) stream_.adopted_tail = {};
+  for (Target* target : {&stream_.adopted_tail, &stream_.latest, &stream_.earlier}) {
     if (!target->is_reached) update_target(*target, now_ns);
   }
 }

@@ -4,7 +4,6 @@
 #include <array>
 #include <cstdint>
 #include <optional>
-#include <tuple>
 
 #include "protocol/publisher/retained_feed.hpp"
 #include "segment/segment_writer.hpp"
@@ -56,7 +55,8 @@ class SourceTimeProgress {
   // handler has lost, and updates that end values. True if that has a source time that the feed may not have reached.
   [[nodiscard]] bool has_later_tail() const noexcept {
     return stream_.tail.last_event && stream_.tail.max_time_ns >= stream_.latest.mark.max_time_ns &&
-           stream_.event_time_ns != 0;  // Events without source times could never pass it.
+           // Only an event's source time shows whether later events can pass it.
+           stream_.event_time_ns != kNoTimeNs && stream_.event_time_ns != 0;
   }
   // True if the tail has a feed gap, an invalidation, a reused id or a new table.
   [[nodiscard]] bool has_loss_in_tail() const noexcept { return stream_.has_loss; }
@@ -64,22 +64,25 @@ class SourceTimeProgress {
   [[nodiscard]] bool has_other_clock_in_tail(std::int64_t now_ns) const noexcept {
     return stream_.tail.max_time_ns > get_tail_limit_ns(now_ns);
   }
-  void adopt_tail(std::int64_t now_ns) noexcept;  // As the stream's mark, if has_later_tail().
+  void adopt_tail(std::int64_t now_ns) noexcept;  // As a further mark to reach, if has_later_tail().
   void forget_stream() noexcept { stream_ = {}; }
   void forget_feed() noexcept { own_mark_ = {}; }
 
-  [[nodiscard]] bool is_behind() const noexcept { return !stream_.latest.is_reached || !stream_.earlier.is_reached; }
+  [[nodiscard]] bool is_behind() const noexcept { return lacks_event() || !stream_.adopted_tail.is_reached; }
   // The highest one that the feed has to reach.
   [[nodiscard]] const SourceTimeMark& get_stream_mark() const noexcept {
-    const auto& [latest, earlier] = std::tie(stream_.latest, stream_.earlier);
-    return !earlier.is_reached && earlier.mark.max_time_ns > latest.mark.max_time_ns ? earlier.mark : latest.mark;
+    const SourceTimeMark* mark = &stream_.latest.mark;
+    for (const Target* target : {&stream_.earlier, &stream_.adopted_tail}) {
+      if (!target->is_reached && target->mark.max_time_ns > mark->max_time_ns) mark = &target->mark;
+    }
+    return *mark;
   }
   // Only an event with a higher source time is known to follow all of the stream's.
   [[nodiscard]] std::int64_t get_peak_time_ns() const noexcept {
     return std::max(get_stream_mark().max_time_ns, std::ranges::max(stream_.peak_times_ns));
   }
   [[nodiscard]] SourceTimeMark make_floor_mark() const noexcept {
-    SourceTimeMark mark = stream_.latest.mark;
+    SourceTimeMark mark = lacks_event() ? stream_.latest.mark : stream_.adopted_tail.mark;
     mark.max_time_ns = get_peak_time_ns();
     return mark;
   }
@@ -112,12 +115,17 @@ class SourceTimeProgress {
     Target earlier;
     std::optional<std::int64_t> first_lower_event_ns;
     SourceTimeMark tail;  // Its updates with the highest source time.
+    // It never replaces `latest`, because a feed can have an update of the tail before the stream's last event.
+    Target adopted_tail;
+    bool is_adopted_tail_limited = false;  // By get_tail_limit_ns.
     std::uint64_t sampled_instrument_count = 0;
     bool has_loss = false;
     std::int64_t event_time_ns = kNoTimeNs;  // The max_time_ns of the last sample with a market event.
     std::int64_t event_sample_ns = kNoTimeNs;
   };
 
+  [[nodiscard]] bool lacks_event() const noexcept { return !stream_.latest.is_reached || !stream_.earlier.is_reached; }
+  [[nodiscard]] bool is_adopted_tail_expired() const noexcept;
   [[nodiscard]] SourceTimeMark read_table_mark() noexcept;
   // Of the records since the last sample. Empty if they have no market event. It also samples the tail.
   [[nodiscard]] std::optional<SourceTimeMark> read_ring_mark() noexcept;
