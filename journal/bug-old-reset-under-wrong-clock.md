@@ -1,4 +1,4 @@
-# A wrong wall clock made an earlier reset look new
+# A wrong wall clock made an earlier reset look new (partly open)
 
 **Found by** simulation seed 950043083. Seeds 961001413, 961002337, 961002774, 961009823 and 963007813 then showed related faults, with
 `--with wall_clock_steps,reused_session,wrong_session,late_feed,old_session --without unsequenced_feed`. None has been shown on real processes.
@@ -23,7 +23,9 @@ Each takes a lost segment, a wall clock that is wrong by more than the time sinc
 or it preceded every state that the reader saw in its new segment. Of 8,000 seeds with the faults above, 8 need a second reset, and two of those did not before. Of 49,500 ordinary seeds, 971004985 is known to, and is an expected failure in `OpenSeeds`.
 A reader without a snapshot reads its segment's state every 10 ms.
 
-**Limit.** A publisher without a segment cannot tell an old reset that is dated after its state from a new one on another host, so it still discards that state. A reader that has never seen that reset follows it as a new one.
+**Open.** A publisher without a segment cannot tell an old reset that is dated after its state from a new one on another host, so it still discards that state. A reader that has never seen that reset follows it as a new one.
+`LateResetDatedInTheFuture.TakesNoPriceBack` is expected to fail: the reset is dated an hour ahead, the faster line fails, and a line that is 600 ms late makes bid 102 fresh after 103, at a `max_age` of 1 s.
+`LateResetWithASlowLine.TakesNoPriceBack` has the same calls with a correct clock, and keeps 103.
 
 **Tests.** None depends on a seed, and there is no script.
 

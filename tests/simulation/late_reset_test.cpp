@@ -1,6 +1,7 @@
-// A wall clock that is behind must not make an earlier reset look new.
+// A wrong wall clock must not make an earlier reset look new.
 
 #include "simulation/scripted_cluster_fixture.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -20,10 +21,14 @@ class LateReset : public ScriptedClusterFixture {
     void on_gap(const Gap& /*gap*/) { ++gap_count; }
   };
 
+  explicit LateReset(std::int64_t max_age_ns = 20 * kMillisecondNs) : ScriptedClusterFixture(2, max_age_ns) {}
+
   // Afterwards only the standby's segment and the plain host's have the reset.
   void SetUp() override {
     open_session();
+    hosts_[kPrimary]->wall_offset_ms = reset_offset_ms_;
     hosts_[kPrimary]->reset_feed();
+    hosts_[kPrimary]->wall_offset_ms = 0;
     send_openings_for(500 * kMillisecondNs);
     ASSERT_EQ(get_fresh_bid(), 101);
     hosts_[kStandby]->crash_writer(kNeverNs);
@@ -64,6 +69,7 @@ class LateReset : public ScriptedClusterFixture {
   static inline std::int64_t local_time_ns_ = 0;
   std::unique_ptr<Subscriber> local_subscriber_;
   TradeCounter local_reader_;
+  std::int64_t reset_offset_ms_ = 0;  // The error of the primary's wall clock during the reset in SetUp.
 };
 
 TEST_F(LateReset, StepBackOfTheWallClockRepeatsNoTrade) {
@@ -96,6 +102,58 @@ TEST_F(LateReset, NextResetStillVoidsTheState) {
   send_message(make_opening(103));
   send_updates_for(300 * kMillisecondNs, make_bid(103));
   EXPECT_EQ(get_fresh_bid(), 103);
+}
+
+// The faster feed line fails before the primary learns of the reset, which the local reader has never seen.
+class LateResetWithASlowLine : public LateReset {
+ protected:
+  static constexpr std::int64_t kLineDelayNs = 600 * kMillisecondNs;
+  static constexpr int kBidIntervalMs = 400;
+
+  LateResetWithASlowLine() : LateReset(kSecondNs) {}
+
+  // The faster line has the bid 102, and 103 after kBidIntervalMs. Returns just before the slower line's copy of 103.
+  void send_bids_on_both_lines() {
+    drop_datagrams(~(1U << kPrimary), 1U << kPrimary, (kBidIntervalMs + 50) * kMillisecondNs);
+    const std::uint64_t sequence = next_sequence_;
+    const std::int64_t start_ns = now_ns_;
+    const std::vector<Update> updates = make_opening(102);
+    send_message(updates);
+    for (int count = 0; count < kBidIntervalMs; ++count, poll_for(kMillisecondNs)) send_heartbeat();
+    send_message({make_bid(103)});
+    poll_for(kMillisecondNs);
+    ASSERT_EQ(get_local_fresh_bid(), 103);
+    Host& primary = *hosts_[kPrimary];
+    ASSERT_EQ(primary.get_admission_times().reset_ms, 0U);
+    while (now_ns_ < start_ns + kLineDelayNs) poll_for(kMillisecondNs);
+    ASSERT_NE(primary.get_admission_times().reset_ms, 0U);
+
+    primary.publish(FeedMessage{kWallOriginNs, sequence, kWallOriginNs + start_ns, primary.read_time_ns(), updates});
+    for (int count = 0; count < kBidIntervalMs; ++count, poll_for(kMillisecondNs)) {
+      primary.publish(
+          FeedHeartbeat{kWallOriginNs, sequence + 1, kWallOriginNs + now_ns_ - kLineDelayNs, primary.read_time_ns()});
+    }
+  }
+  // 0 if the reader has none.
+  [[nodiscard]] Price get_local_fresh_bid() const {
+    return local_subscriber_->get_fresh_quote(InstrumentHandle{0}).value_or(Quote{}).bid_price;
+  }
+};
+
+TEST_F(LateResetWithASlowLine, TakesNoPriceBack) {
+  ASSERT_NO_FATAL_FAILURE(send_bids_on_both_lines());
+  EXPECT_EQ(get_local_fresh_bid(), 103);
+}
+
+// The reset is dated after the state that the primary started without its segment.
+class LateResetDatedInTheFuture : public LateResetWithASlowLine {
+ protected:
+  LateResetDatedInTheFuture() { reset_offset_ms_ = kHourMs; }
+};
+
+TEST_F(LateResetDatedInTheFuture, TakesNoPriceBack) {
+  ASSERT_NO_FATAL_FAILURE(send_bids_on_both_lines());
+  test_support::expect_failure("old-reset-under-wrong-clock", [&] { EXPECT_NE(get_local_fresh_bid(), 102); });
 }
 
 // The reader's host lost its segment, and its wall clock is behind when the reader attaches to the next one.
