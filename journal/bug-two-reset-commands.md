@@ -38,4 +38,4 @@ every sender that Furlong ships. The simulation's source answers none. With repl
 - After a clock reset, a standby must keep its best delay until the stream has told it of that reset.
 - A stated loss excuses fields only while the stream has that loss's feed gap, and not after a reset of the feed.
 
-**Test.** Expected to fail: `Simulation.OneCommandEndsAWrongSessionAndAClockStep`.
+**Test.** Expected to fail: `Simulation/OpenSeeds.KeepEveryPromise/2761` and `/3275`.

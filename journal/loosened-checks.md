@@ -189,3 +189,37 @@ It covers 403f92a to 3588cd8, and the property test of 8338864. The reviewer wro
 | `standby/early_restatement_ends_running_session.py` expects a bid that nothing restates | The script is wrong in that. `NextSession.OfRestartedHandlersWaitsForTheRestOfThePreviousOne` supplies the definition, and requires the bid |
 | The new variant `HoldsAcrossHostRecoveriesEpochsAndSegments` | Looser than the original variant, which is unchanged: it accepted every repeated `kStale` inside `poll_pending`. Repaired since by the test's author: it records the subscriber's real deadline after each inner poll, as after any other poll. Seeds 0 to 19,999 pass with the product unchanged, and `StatusIsRepeatedOnlyAfterAnInnerPollEndedFresh` has 22, 105 and 12062 |
 | `StandbyThatCannotReceiveDoesNotWinAtALateMessage`, `MissedOwnContinuations` | Stricter |
+
+## Sixth review
+
+It covers 3588cd8 to 67640f5, and the repairs of the two reviews above. The reviewer wrote none of them, and wrote the repairs below. No seed, limit or rule was changed to make a test pass.
+
+| Change | Verdict | Repair |
+|---|---|---|
+| `ClockResetOutlastsATakeoverBeforeTheNextMessage` measures a late message first (unlisted) | Slightly looser: a measurement can change the best delay | The earlier assertion runs first, on a copy, and passes |
+| `HoleBeforeAnOpeningThatIsInvalidIsAGap` accepts other warnings (unlisted) | Its input also causes two about the time unit. But it then accepted a repeated gap | Exactly one is required |
+| docs/feeds.md: a step back needs no operator "if it exceeds the probes' latency" | A weaker promise in place of an open bug, and untrue while no publisher runs | The promise is back, and names the bug |
+| `election/stopped_receiver_ends_sole_publisher.py` is called wrong | It is: the missing trades are in a reported gap that ends after 0.15 s, and P8 needs a standby. But its replacement allowed the restart 900 ms, and the bug took at most 800 | 150 ms |
+| Seeds 90911, 923025847, 930029951 and 971020635 have no mark | They take other paths now, so their passes show nothing. [Their causes](bug-open-simulation-seeds.md) have no test | None |
+
+| As strict or stricter | Reason |
+|---|---|
+| A loss after the next session's heartbeat (d344016) | It is the strict form that the fifth review describes: `check_stated_losses` requires the gap that `find_loss_index` allows. Seed 7700763 passes |
+| `OpenSeeds`; `wall_clock_steps` | Every earlier seed is kept, and a mark covers one seed and one violation. No seed draws the new kind |
+| The order cancellation property | The allowance is gone. It runs the loop of `poll_pending`, and records each real deadline |
+| The audit's feeder has scheduling precedence | The harness was wrong: a feeder without a CPU is a silent feed. The rules are unchanged, and under overload the product gets about nine times as many sends |
+| `ProbedDelay`'s replies have an arrival time | Two tests lost their marks with replies that do not share the feed's delay. Where they do, expected failures remain |
+| The input of `RestatementOfAFieldThatTheStateLacksIsNoChange` (unlisted) | The old one lacked a required column. With that column it passes too |
+| `SlowFeedTakesNoQuoteBack`, `MissedOwnContinuations`, the other former expected failures, and the moved fixtures | Each keeps its workload and assertions, and most assert more |
+| The repairs of the fourth and fifth reviews | They are in place. The backlog test has its reader that is 90% busy, and its 700 ms |
+| `failover2/unsequenced_clock_offset_prevents_takeover.py --busy` is called wrong | It is. P5 needs a ready standby, and this one reports that it is not. It takes over after 2.7 s |
+| The new `standby/early_restatement_ends_running_session.py` | It exits with 0, also with `--control`. On 942fb46, which has the bug, the running session's calls are refused and it fails |
+
+**No rule is both safe and live.** The arguments for [a corrected clock](bug-source-clock-correction.md) and [two commands](bug-two-reset-commands.md) hold for a source without probes.
+That for [a feed without source times](bug-slow-standby-without-source-times.md) holds too, but there the product chooses recovery after 2 s over staying stale, so it is an open wrong answer.
+It does not cover the restart of the active handler, which ends the wait before those 2 s.
+
+**Marks that are not strict.** There are four, and each outcome depends on scheduling. Only in the two of test_design_load.py is that the trigger. The two of test_replay_restart.py have a
+deterministic trigger, which a stalled or slow publisher can hide, so a strict mark would fail at random. They will not report a fix.
+
+**Other documents.** Since 81d5521, no other promise became weaker. P8's limit for a slow reader has the words of 0.3.0 again.

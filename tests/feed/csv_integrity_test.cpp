@@ -184,7 +184,7 @@ TEST_F(CsvIntegrity, CsvOfRangesWithAHoleRestatesNoStatusBeforeTheLaterRange) {
 TEST_F(CsvIntegrity, HoleBeforeAnOpeningThatIsInvalidIsAGap) {
   const std::string rows = "1,A,quote,1,,,,,,\n20,A,quote,2,,,,,,\n55,,feed_gap,,,,,,,\n70,A,quote,3,,,,,,\n";
   decode_paths({cut_range(rows, 0, 10), cut_range(rows, 60)}, collect_warnings(warnings_));
-  EXPECT_THAT(warnings_, testing::Contains(HasSubstr("is a gap")));
+  EXPECT_THAT(warnings_, testing::Contains(HasSubstr("is a gap")).Times(1));
 }
 
 TEST_F(CsvIntegrity, HoleBeforeAnOpeningWithOnlyADefinitionIsAGap) {

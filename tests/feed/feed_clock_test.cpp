@@ -243,6 +243,8 @@ TEST_F(FeedClock, ClockResetOutlastsATakeoverBeforeTheNextMessage) {
   successor.add_mark(admission_.make_mark());
   admission_.forget_best_delay();
   successor.add_mark(admission_.make_mark());
+  // On a copy, because a measurement can change the best delay.
+  EXPECT_EQ(FeedDelay(successor).measure_excess_ns(get_true_time_ns(), now_ns_), 0);
   EXPECT_GT(successor.measure_excess_ns(get_true_time_ns() - 50 * kMillisecondNs, now_ns_), 40 * kMillisecondNs);
   EXPECT_EQ(successor.measure_excess_ns(get_true_time_ns(), now_ns_), 0);
 }
