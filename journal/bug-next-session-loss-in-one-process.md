@@ -27,3 +27,6 @@ Independent model-run tests found three more cases, which are older than this fi
 | `standby/postponed_loss_voids_later_restatement.py` | No price | The stating handler repeats the loss when it enters the session, which voids the other's restatement from after the loss | `OpenNextSessionLoss.VoidsNoRestatement*` |
 
 The first version of the fix passed the last two scripts, but invalidated a whole opening without any fault. A fix for all needs an announcement that names the next session, from the moment of the loss.
+
+One case is a cost of the fix. If the stating handler never restates the next session, readers lose the other handler's restatement, even one from after the loss (`clock/load/next_session_cases.py`). They are told of it, so
+the fix stays. Both `OpenNextSessionLoss.OfAHandlerThatNeverRestates*` tests are expected to fail.

@@ -15,4 +15,5 @@ enter, from those replies and from its segment at the start. A reset during the 
 The change moves seeds 923009326, 930003918 and 930029951 to other paths, on which they pass. That fixes none of their causes.
 
 **Open.** In the other order, a reset and then a restart before the feed's next message, every host's mark is void, and the best delay was only in the process. Keeping it needs the voided session's id and offset in the
-wire and segment formats, which was not tried. `ReportedMark.OutlastsARestartAfterAReset` is expected to fail. So is `OfAPlainHostCountsAlthoughItsFirstRepliesAreLost`: the publisher does not wait for a reply, and asks only five times.
+wire and segment formats, which was not tried. `ReportedMark.OutlastsARestartAfterAReset` is expected to fail. So is `OfAPlainHostCountsAlthoughItsFirstRepliesAreLost`: the publisher does not wait for a reply, and asks only five times
+(`clock/rebooted_publisher_without_network_forgets_best_delay.py`).

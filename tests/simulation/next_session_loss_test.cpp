@@ -34,8 +34,8 @@ class NextSessionLoss : public ScriptedClusterFixture, public testing::WithParam
     for (const std::int64_t end_ns = now_ns_ + duration_ns; now_ns_ < end_ns; run_for(kMillisecondNs))
       publish_call(FeedHeartbeat{session_start_ns_, next_sequence, kWallOriginNs + now_ns_}, host_mask);
   }
-  void start_next_session() {
-    publish_call(FeedMessage{session_start_ns_, 1, kWallOriginNs + now_ns_, 0, {}});
+  void start_next_session(const std::vector<Update>& updates = {}) {
+    publish_call(FeedMessage{session_start_ns_, 1, kWallOriginNs + now_ns_, 0, updates});
     send_heartbeats_for(600 * kMillisecondNs, 2);
     ASSERT_EQ(subscriber_->get_status(), Status::kLive);
   }
@@ -109,6 +109,33 @@ TEST_F(OpenNextSessionLoss, VoidsNoRestatementOfASecondLater) {
   send_heartbeats_for(kSecondNs, 1);
   restate_opening(kStandby, 200);
   send_heartbeats_for(2 * kSecondNs, 1);
+  expect_bid_once_fixed(200);
+}
+
+TEST_F(OpenNextSessionLoss, OfAHandlerThatNeverRestatesKeepsTheOthersLaterRestatement) {
+  const auto send_both_heartbeats_for = [&](int duration_ms) {
+    for (int count = 0; count < duration_ms; ++count) {
+      send_heartbeat(1U << kStandby);
+      send_heartbeats_for(kMillisecondNs, 1, 1U << kPrimary);
+    }
+  };
+  restate_opening(kPrimary, 200);
+  send_both_heartbeats_for(200);
+  hosts_[kStandby]->report_feed_loss();
+  send_both_heartbeats_for(70);
+  restate_opening(kPrimary, 201);
+  send_both_heartbeats_for(200);
+  start_next_session({make_bid(202)});
+  expect_bid_once_fixed(202);
+}
+
+TEST_F(OpenNextSessionLoss, OfAHandlerThatNeverRestatesAndCrashesKeepsTheOthersRestatement) {
+  restate_opening(kPrimary, 200);
+  run_for(200 * kMillisecondNs);
+  hosts_[kStandby]->report_feed_loss();
+  run_for(70 * kMillisecondNs);
+  crash_host(kStandby);
+  start_next_session();
   expect_bid_once_fixed(200);
 }
 
