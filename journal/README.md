@@ -170,6 +170,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A handover request expired unserved](bug-expired-handover-request.md)
 - [No takeover when only the active publisher's multicast failed](bug-failed-multicast.md)
 - [Failovers and restarts at the peak rate can cost a gap (open)](bug-failover-at-peak-rate.md)
+- [An unsequenced failover keeps a status invalid that only the active handler got wrong (open)](bug-failover-keeps-invalid-status.md)
 - [One crash of the feed stopped `furlong up`](bug-feed-crash-stops-up.md)
 - [`furlong feed --exit-at-end` never exited after a stale end](bug-feed-stale-end.md)
 - [A `[feed]` table without `source` published synthetic prices](bug-feed-table-without-source.md)

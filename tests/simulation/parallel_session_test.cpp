@@ -634,6 +634,22 @@ TEST_P(ParallelSessionsWithAnEndedQuote, SlowFeedDoesNotRestoreIt) {
 
 INSTANTIATE_TEST_SUITE_P(IsRenamed, ParallelSessionsWithAnEndedQuote, testing::Bool());
 
+TEST_F(ParallelSessions, FailoverRestoresAStatusThatOnlyTheActiveHandlerInvalidated) {
+  quiet_start_ns_ = 900 * kMillisecondNs;
+  run_until(kSecondNs);
+  publish_update(0, make_invalidation(0, kSecondNs, kStatusValid));
+  run_until(1050 * kMillisecondNs);
+  crash_first_publisher();
+  run_until(1500 * kMillisecondNs);
+  quiet_start_ns_ = INT64_MAX;
+  run_until(4 * kSecondNs);
+  const bool is_fresh_before_restatement = subscriber_->get_fresh_quote({0}).has_value();
+  restatement_time_ns_ = now_ns_;
+  run_until(now_ns_ + 10 * kMillisecondNs);
+  ASSERT_TRUE(subscriber_->get_fresh_quote({0}));
+  test_support::expect_failure("failover-keeps-invalid-status", [&] { EXPECT_TRUE(is_fresh_before_restatement); });
+}
+
 TEST_F(ParallelSessions, RefreshWithALeadingClockDoesNotDelayATakeover) {
   quiet_start_ns_ = 900 * kMillisecondNs;
   run_until(kSecondNs);
