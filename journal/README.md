@@ -223,9 +223,9 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A preempted writer was made to compare its whole table](bug-needless-repair.md)
 - [A standby lost its proof of equal ids without a cause](bug-needless-unverified-standby.md)
 - [Heartbeats did not apply a restatement at the start of the next session](bug-next-session-heartbeats.md)
-- [A loss in the next session ended with its handler](bug-next-session-loss-in-one-process.md)
+- [A loss in the next session ended with its handler (partly open)](bug-next-session-loss-in-one-process.md)
 - [A past reset made a new publisher refuse its first messages](bug-old-reset-refuses-opening.md)
-- [A wrong wall clock made an earlier reset look new](bug-old-reset-under-wrong-clock.md)
+- [A wrong wall clock made an earlier reset look new (partly open)](bug-old-reset-under-wrong-clock.md)
 - [Simulation seeds that fail (open)](bug-open-simulation-seeds.md)
 - [Two misnumbered heartbeats became a jump in an empty session](bug-outlier-heartbeats-in-empty-session.md)
 - [A restart on an idle gigabit link cost a gap](bug-overrun-snapshot.md)
@@ -276,10 +276,12 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A reset made a late feed fresh](bug-reset-forgets-feed-delay.md)
 - [A reset kept the best delay of a future feed time](bug-reset-keeps-future-time.md)
 - [A publisher that restarted after a step of the wall clock was stale](bug-restart-after-clock-step.md)
+- [A restarted publisher forgot the feed's best delay (partly open)](bug-restart-forgets-best-delay.md)
 - [A restarted file or generator publisher took fresh values back](bug-restarted-replay.md)
 - [A restarted standby kept its restatement in a quiet market (partly open)](bug-restarted-standby-restatement.md)
 - [The change of a restated instrument lacked kinds](bug-restated-change-kinds.md)
 - [A feed gap inside a restatement invalidated one id](bug-restated-feed-gap.md)
+- [A standby continued a stream whose restatement had changed the ids](bug-restated-other-ids.md)
 - [Unchanged restatements made a standby unready](bug-restatement-backlog.md)
 - [The wrong restated updates were dropped](bug-restatement-filter.md)
 - [A standby's restatement undid a later stated loss](bug-restatement-undoes-loss.md)
