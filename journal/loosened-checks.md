@@ -192,7 +192,7 @@ It covers 403f92a to 3588cd8, and the property test of 8338864. The reviewer wro
 
 ## Sixth review
 
-It covers 3588cd8 to 67640f5, and the repairs of the two reviews above. The reviewer wrote none of them, and wrote the repairs below. No seed, limit or rule was changed to make a test pass.
+It covers 3588cd8 to 765aea3, and the repairs of the two reviews above. The reviewer wrote none of them, and wrote the repairs below. No seed, limit or rule was changed to make a test pass.
 
 | Change | Verdict | Repair |
 |---|---|---|
