@@ -8,7 +8,6 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/socket.h>
 #include <unistd.h>
 
 // Parses one price with at most four decimal places, and advances `text`.
@@ -26,19 +25,13 @@ static void send_update(FurlongFeedSender* sender, FurlongUpdate update, int64_t
   if (result != FURLONG_PUBLISH_ACCEPTED) fprintf(stderr, "%s\n", furlong_describe_publish_result(result));
 }
 
-// Copies the start of a socket's or a pipe's content, and leaves it there. copy_pipe is an empty pipe.
-static ssize_t peek_input(char* text, int size, const int copy_pipe[2]) {
-  const ssize_t copy_size = tee(0, copy_pipe[1], size, 0);
-  return copy_size > 0 ? read(copy_pipe[0], text, copy_size) : recv(0, text, size, MSG_PEEK);
-}
-
-// Takes a line in one read once it is complete, so that a restarted sender never starts inside it.
-// False if the input is neither a pipe nor a socket, or the line is too long or cut.
-static bool read_whole_line(char* line, int size, const int copy_pipe[2]) {
+// Takes a line from a pipe in one read once it is complete, so that a restarted sender never starts inside it.
+// False if the input is no pipe, or the line is too long or cut. copy_pipe is an empty pipe.
+static bool read_pipe_line(char* line, int size, const int copy_pipe[2]) {
   for (;; usleep(100)) {
-    const bool has_ended = poll(&(struct pollfd){.fd = 0, .events = POLLRDHUP}, 1, 0) != 0;
-    const ssize_t copy_size = peek_input(line, size - 1, copy_pipe);
-    if (copy_size <= 0) return false;
+    const bool has_ended = poll(&(struct pollfd){.fd = 0}, 1, 0) != 0;
+    const ssize_t copy_size = tee(0, copy_pipe[1], size - 1, 0);
+    if (copy_size <= 0 || read(copy_pipe[0], line, copy_size) != copy_size) return false;
     char* const newline = memchr(line, '\n', copy_size);
     if (newline != NULL) {
       newline[1] = '\0';
@@ -50,12 +43,19 @@ static bool read_whole_line(char* line, int size, const int copy_pipe[2]) {
 
 // Reads one line. One that is too long, or that the end of the input cuts, becomes empty.
 static bool read_line(char* line, int size, const int copy_pipe[2]) {
-  if (read_whole_line(line, size, copy_pipe)) return true;
+  if (read_pipe_line(line, size, copy_pipe)) return true;
   if (fgets(line, size, stdin) == NULL) return false;
   if (strchr(line, '\n') != NULL) return true;
   while (fgets(line, size, stdin) != NULL && strchr(line, '\n') == NULL) continue;
   line[0] = '\0';
   return true;
+}
+
+// A partial line occupies a whole page of a pipe, so the writer needs further pages to complete it.
+static void enlarge_input_pipe(void) {
+  const int default_size = 16 * getpagesize();
+  const int size = fcntl(0, F_GETPIPE_SZ);
+  if (size > 0 && size < default_size && fcntl(0, F_SETPIPE_SZ, default_size) < 0) perror("F_SETPIPE_SZ on stdin");
 }
 
 static FurlongUpdate parse_quote(char* line) {
@@ -77,6 +77,7 @@ int main(int argc, char** argv) {
     perror("pipe");
     return 1;
   }
+  enlarge_input_pipe();
   FurlongError error;
   FurlongFeedSender* const sender = furlong_feed_sender_open(argv[1], NULL, &error);
   if (sender == NULL) {

@@ -166,7 +166,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A backtest threw before it had delivered the intact updates](bug-error-before-intact-updates.md)
 - [`furlong events` gave one cause to a period that spans a recorder's restart](bug-events-across-recorder-restart.md)
 - [The example sender published truncated and old lines](bug-example-sender-input.md)
-- [A restarted example sender published the tail of a line](bug-example-sender-restart-inside-line.md)
+- [A restarted example sender published the tail of a line (partly open)](bug-example-sender-restart-inside-line.md)
 - [A handover request expired unserved](bug-expired-handover-request.md)
 - [No takeover when only the active publisher's multicast failed](bug-failed-multicast.md)
 - [Failovers and restarts at the peak rate can cost a gap (open)](bug-failover-at-peak-rate.md)

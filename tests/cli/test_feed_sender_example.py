@@ -1,6 +1,7 @@
 """What examples/feed_sender.c sends for incomplete and old input."""
 
 import ctypes
+import fcntl
 import os
 import select
 import socket
@@ -62,8 +63,42 @@ def test_example_sender_sends_only_whole_and_current_lines(line, command, queued
     assert bids == [1, 3]
 
 
-@pytest.mark.parametrize("open_channel", [os.pipe, lambda: [end.detach() for end in socket.socketpair()]],
-                         ids=["pipe", "socket"])
+def open_tcp_connection():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return socket.create_connection(listener.getsockname()).detach(), listener.accept()[0].detach()
+
+
+def open_one_page_pipe():
+    read_descriptor, write_descriptor = os.pipe()
+    fcntl.fcntl(write_descriptor, fcntl.F_SETPIPE_SZ, 1)  # The kernel rounds it up to a page.
+    return read_descriptor, write_descriptor
+
+
+@pytest.mark.parametrize("open_channel", [open_tcp_connection, open_one_page_pipe], ids=["tcp", "one_page_pipe"])
+def test_example_sender_consumes_a_burst_that_fills_its_input(line, command, open_channel, tmp_path):
+    burst_path = tmp_path / "burst.txt"
+    burst_path.write_bytes(b"1000.25 1000.755\n" * 60000)  # 17 bytes each, so blocks end inside lines.
+    read_descriptor, write_descriptor = open_channel()
+    with open(read_descriptor) as input_file, open(write_descriptor, "wb", buffering=0) as output_file:
+        output_file.write(b"1 2\n")
+        with subprocess.Popen(command, stdin=input_file) as sender:
+            try:
+                assert wait_for_bids(line) == [1]
+                subprocess.run(["dd", f"if={burst_path}", "bs=4096", "status=none"], stdout=output_file, check=True,
+                               timeout=TIMEOUT_SECONDS)
+                output_file.close()
+                assert sender.wait(TIMEOUT_SECONDS) == 0
+            finally:
+                sender.kill()
+
+
+@pytest.mark.parametrize(
+    "open_channel",
+    [os.pipe, pytest.param(
+        lambda: [end.detach() for end in socket.socketpair()],
+        marks=pytest.mark.xfail(reason="example-sender-restart-inside-line", raises=AssertionError))],
+    ids=["pipe", "socket"],
+)
 def test_example_sender_that_restarts_inside_a_line_sends_the_whole_line(line, command, open_channel):
     read_descriptor, write_descriptor = open_channel()
     with open(read_descriptor) as input_file, open(write_descriptor, "wb", buffering=0) as output_file:
@@ -72,7 +107,10 @@ def test_example_sender_that_restarts_inside_a_line_sends_the_whole_line(line, c
             try:
                 assert wait_for_bids(line) == [1]
                 output_file.write(b"18")
-                time.sleep(0.2)  # For a sender that would consume it. A correct one has no visible reaction.
+                # For a sender that would consume it. A correct one has no visible reaction.
+                deadline = time.monotonic() + (0.2 if open_channel is os.pipe else TIMEOUT_SECONDS)
+                while select.select([input_file], [], [], 0)[0] and time.monotonic() < deadline:
+                    time.sleep(0.01)
             finally:
                 sender.kill()
         output_file.write(b"2 183\n")
