@@ -263,6 +263,18 @@ TEST_F(FeedClock, NextMessageAfterAClockResetReplacesTheStandbysBestDelay) {
   EXPECT_EQ(standby.measure_excess_ns(get_true_time_ns(), now_ns_), 0);
 }
 
+TEST_F(FeedClock, ClockResetInAQuietMarketOutlastsARestart) {
+  source_error_ns_ = 80 * kMillisecondNs;
+  ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
+  source_error_ns_ = 0;
+  now_ns_ += kSecondNs;  // No message has shown the step.
+  admission_.forget_best_delay();
+  FeedDelay restarted(sink_.config, sink_.clocks);
+  restarted.add_mark(admission_.make_mark());
+  test_support::expect_failure("lost-clock-reset",
+                               [&] { EXPECT_EQ(restarted.measure_excess_ns(get_true_time_ns(), now_ns_), 0); });
+}
+
 TEST_F(FeedClock, DelayWithinTheToleranceOfASourceWithoutProbesStaysStale) {
   ASSERT_EQ(measure_fresh_fraction(kSecondNs), 1);
   feed_delay_ns_ = 50 * kMillisecondNs;
