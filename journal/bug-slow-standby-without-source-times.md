@@ -23,7 +23,7 @@ The stream ends with bid 110. The standby has had 100, and its feed then deliver
 | It missed one update | 100, 110, 101, 102, ... | Take over: each is newer |
 
 A rule that takes over within T is wrong in the first. One that never does leaves readers blind for good in the second, and after every failover between handlers whose updates differ, as
-conflated ones do. The default is therefore the safe side for 2 s, and then recovery. Content is also no position: a feed whose last eight events occurred earlier too, or a restart of the
-active handler, can end the wait early; no test shows those two cases. Source times or sequences remove the ambiguity.
+conflated ones do. The default is therefore the safe side for 2 s, and then recovery. Content is also no position: a feed whose last eight events occurred earlier too ends the wait early. By reading, a restart of the
+active handler could too; three simulated forms of that took no price back. Source times or sequences remove the ambiguity.
 
-Expected to fail: `ParallelSessions.FeedThatIsThreeSecondsSlowerWithoutSourceTimesTakesNoQuoteBack`.
+Expected to fail: `ParallelSessions.FeedThatIsThreeSecondsSlowerWithoutSourceTimesTakesNoQuoteBack` and `SlowFeedWithoutSourceTimes*`.

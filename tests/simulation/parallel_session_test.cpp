@@ -497,12 +497,62 @@ TEST_F(ParallelSessionsAfterARefresh, SlowFeedTakesNoQuoteBackAfterARestart) {
   crash_and_deliver_quotes();
 }
 
+TEST_F(ParallelSessionsAfterARefresh, FeedThatIsThreeSecondsSlowerTakesNoQuoteBack) {
+  refresh_quote(true);
+  crash_first_publisher();
+  run_until(3900 * kMillisecondNs);
+  handlers_[1].delay_ns = now_ns_ - quiet_start_ns_;
+  quiet_start_ns_ = INT64_MAX;
+  test_support::expect_failure("tail-blocks-next-day", [&] { run_until(now_ns_ + 100 * kMillisecondNs); });
+}
+
 TEST_F(ParallelSessionsAfterARefresh, ClockThatIsAnHourAheadDelaysTheTakeoverByTwoSeconds) {
   refresh_quote(true, 3600 * kSecondNs);
   crash_first_publisher();
   quiet_start_ns_ = INT64_MAX;
   restatement_time_ns_ = 3300 * kMillisecondNs;
   run_until(3400 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+// Both feeds are timely. After the last market event, the active handler states a loss, refreshes one symbol and
+// crashes.
+class ParallelSessionsAfterAQuietLoss : public ParallelSessions {
+ protected:
+  void refresh_and_crash(std::uint32_t instrument_id, const Symbol& symbol) {
+    quiet_start_ns_ = 900 * kMillisecondNs;
+    run_until(kSecondNs);
+    ++handlers_[0].next_sequence;
+    publish_refresh(0, make_definition(instrument_id, kSecondNs, symbol));
+    publish_refresh(0, make_status(instrument_id, kSecondNs, TradingStatus::kTrading));
+    run_until(1100 * kMillisecondNs);
+    crash_first_publisher();
+    run_until(1600 * kMillisecondNs);
+  }
+
+  void open_next_day(std::int64_t time_ns) {
+    run_until(time_ns);
+    handlers_[1].source_time_offset_ns = -3600 * kSecondNs;
+    quiet_start_ns_ = INT64_MAX;
+  }
+};
+
+TEST_F(ParallelSessionsAfterAQuietLoss, NextDayWithLowerSourceTimesIsFreshAtOnce) {
+  refresh_and_crash(0, {{'A'}});
+  open_next_day(4 * kSecondNs);
+  run_until(now_ns_ + 10 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessionsAfterAQuietLoss, NextDayDirectlyAfterTheTakeoverIsFreshAfterTwoSeconds) {
+  refresh_and_crash(0, {{'A'}});
+  open_next_day(2 * kSecondNs);
+  run_until(3500 * kMillisecondNs);
+  EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessionsAfterAQuietLoss, StandbyKeepsTheSymbolsThatWereNotRefreshed) {
+  refresh_and_crash(1, {{'B'}});
   EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
 }
 
@@ -788,6 +838,27 @@ TEST_F(ParallelSessions, FeedThatIsThreeSecondsSlowerWithoutSourceTimesTakesNoQu
   run_until(5 * kSecondNs);
   crash_first_publisher();
   test_support::expect_failure("slow-standby-without-source-times", [&] { run_until(8100 * kMillisecondNs); });
+}
+
+// The market has asks 1 to 8, 9, and 1 to 8 again. The standby's feed has reached the first 8 at the crash.
+TEST_F(ParallelSessions, SlowFeedWithoutSourceTimesTakesNoQuoteBackIfTheLastEventsRepeat) {
+  has_source_times_ = false;
+  quiet_start_ns_ = 900 * kMillisecondNs;
+  run_until(kSecondNs);
+  const auto publish_asks = [&](std::uint32_t host_index, Price first_ask, Price last_ask) {
+    for (Price ask = first_ask; ask <= last_ask; ++ask)
+      publish_update(host_index, make_quote(0, 0, {kSecondNs, kSecondNs + ask, 1, 1}));
+    run_until(now_ns_ + 10 * kMillisecondNs);
+  };
+  publish_asks(1, 1, 8);
+  publish_asks(0, 1, 9);
+  publish_asks(0, 1, 8);
+  crash_first_publisher();
+  run_until(now_ns_ + 500 * kMillisecondNs);
+  publish_asks(1, 9, 9);
+  test_support::expect_failure("slow-standby-without-source-times", [&] {
+    EXPECT_NE(subscriber_->get_fresh_quote({0}).value_or(Quote{}).ask_price, kSecondNs + 9);
+  });
 }
 
 TEST_F(ParallelSessions, TimelyStandbyWithoutSourceTimesTakesOverInTime) {

@@ -71,12 +71,17 @@ void ParallelSession::visit_older_fields(Visit visit) noexcept {
   if (is_parallel()) floor_.copy_stream(writer_);
   const StateTable& table = standby_.apply_pending_updates();
   for (std::uint32_t own_id = 0; own_id < table.get_entries().size(); ++own_id) {
-    const std::uint8_t fields = floor_.find_older_fields(table, own_id, progress_.is_behind(), has_new_status_[own_id]);
+    const std::uint8_t fields = floor_.find_older_fields(table, own_id, progress_, has_new_status_[own_id]);
     if (fields != 0) visit(own_id, fields);
   }
 }
 
 bool ParallelSession::admit_updates(std::span<const Update> updates, std::int64_t now_ns) noexcept {
+  if (progress_.is_behind() && !progress_.lacks_event() && progress_.is_tail_timed_out(now_ns) &&
+      std::ranges::any_of(updates, is_market_event)) {
+    forget_stream();
+    return true;
+  }
   const std::int64_t quiet_start_ns = std::max(floor_start_ns_, progress_.get_own_event_arrival_ns());
   if (!floor_.admit_updates(updates, writer_, quiet_start_ns, now_ns)) {
     progress_change_ns_ = now_ns;

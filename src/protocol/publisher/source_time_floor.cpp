@@ -33,8 +33,9 @@ void SourceTimeFloor::copy_stream(SegmentWriter& stream) noexcept {
   if (!stream_table_->copy_from(stream)) std::terminate();
 }
 
-std::uint8_t SourceTimeFloor::find_older_fields(const StateTable& own_table, std::uint32_t own_id, bool is_behind,
-                                                bool has_new_status) noexcept {
+std::uint8_t SourceTimeFloor::find_older_fields(const StateTable& own_table, std::uint32_t own_id,
+                                                const SourceTimeProgress& progress, bool has_new_status) noexcept {
+  const bool is_behind = progress.is_behind();
   const InstrumentState& own = own_table.get_entries()[own_id];
   const unsigned own_fields = detail::get_valid_fields(own, own_table.get_position().feed_gap) & ~kDefinitionValid;
   const std::uint32_t stream_id = stream_table_->synchronize_directory().find_id(own.symbol);
@@ -58,7 +59,9 @@ std::uint8_t SourceTimeFloor::find_older_fields(const StateTable& own_table, std
   });
   // Before a feed gap or a restart, the stream may have had any value in a field that it now lacks.
   const unsigned stream_fields = detail::get_valid_fields(entry, stream_table_->get_position().feed_gap);
-  return static_cast<std::uint8_t>(own_fields & (is_behind ? fields | ~stream_fields : fields & stream_fields));
+  // A feed that has every event of the stream can repeat a value that the stream lacks only because of a feed gap.
+  const unsigned known_fields = progress.lacks_event() ? stream_fields : entry.valid_fields;
+  return static_cast<std::uint8_t>(own_fields & (is_behind ? fields | ~known_fields : fields & stream_fields));
 }
 
 bool SourceTimeFloor::changes_stream(Update update, const Symbol& symbol, bool ignores_validity) noexcept {

@@ -31,8 +31,8 @@ class SourceTimeFloor {
 
   // The valid fields of the instrument own_id that are not known to be at least as new as the stream's.
   // has_new_status: the feed has stated the status after the stream's last data.
-  [[nodiscard]] std::uint8_t find_older_fields(const StateTable& own_table, std::uint32_t own_id, bool is_behind,
-                                               bool has_new_status) noexcept;
+  [[nodiscard]] std::uint8_t find_older_fields(const StateTable& own_table, std::uint32_t own_id,
+                                               const SourceTimeProgress& progress, bool has_new_status) noexcept;
   // False if one of `updates` may be older than the stream's value. Otherwise it clears the floor if they reach it.
   // `writer` has the feed's table before those updates. The feed has had no market event since quiet_start_ns.
   [[nodiscard]] bool admit_updates(std::span<const Update> updates, SegmentWriter& writer, std::int64_t quiet_start_ns,

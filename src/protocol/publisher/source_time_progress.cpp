@@ -110,19 +110,20 @@ std::int64_t SourceTimeProgress::get_tail_limit_ns(std::int64_t now_ns) const no
 
 void SourceTimeProgress::adopt_tail(std::int64_t now_ns) noexcept {
   if (!has_later_tail()) return;
-  const bool is_limited = has_other_clock_in_tail(now_ns);
   SourceTimeMark mark = std::exchange(stream_.tail, {});
   mark.max_time_ns = std::min(mark.max_time_ns, get_tail_limit_ns(now_ns));
   if (!stream_.adopted_tail.is_reached && mark.max_time_ns < stream_.adopted_tail.mark.max_time_ns) return;
   stream_.adopted_tail = {mark, now_ns, false};
-  stream_.is_adopted_tail_limited = is_limited;
 }
 
-// The feed's events may never pass the tail's source time, if that is of another clock, or if theirs is constant.
+// The feed's events may never pass the tail's source time, if that is of another clock or day, or if theirs is
+// constant.
 bool SourceTimeProgress::is_adopted_tail_expired() const noexcept {
-  return own_event_arrival_ns_ - own_time_arrival_ns_ > kMaxUnorderedLagNs ||
-         (stream_.is_adopted_tail_limited &&
-          own_event_arrival_ns_ - stream_.adopted_tail.sample_ns > kMaxUnorderedLagNs);
+  return own_event_arrival_ns_ - own_time_arrival_ns_ > kMaxUnorderedLagNs || is_tail_timed_out(own_event_arrival_ns_);
+}
+
+bool SourceTimeProgress::is_tail_timed_out(std::int64_t event_arrival_ns) const noexcept {
+  return event_arrival_ns - stream_.adopted_tail.sample_ns > kMaxUnorderedLagNs;
 }
 
 void SourceTimeProgress::age_peak_times(std::int64_t now_ns) noexcept {

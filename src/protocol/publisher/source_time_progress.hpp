@@ -69,6 +69,9 @@ class SourceTimeProgress {
   void forget_feed() noexcept { own_mark_ = {}; }
 
   [[nodiscard]] bool is_behind() const noexcept { return lacks_event() || !stream_.adopted_tail.is_reached; }
+  [[nodiscard]] bool lacks_event() const noexcept { return !stream_.latest.is_reached || !stream_.earlier.is_reached; }
+  // True if a market event that arrives at this time ends the wait for the adopted tail.
+  [[nodiscard]] bool is_tail_timed_out(std::int64_t event_arrival_ns) const noexcept;
   // The highest one that the feed has to reach.
   [[nodiscard]] const SourceTimeMark& get_stream_mark() const noexcept {
     const SourceTimeMark* mark = &stream_.latest.mark;
@@ -117,14 +120,12 @@ class SourceTimeProgress {
     SourceTimeMark tail;  // Its updates with the highest source time.
     // It never replaces `latest`, because a feed can have an update of the tail before the stream's last event.
     Target adopted_tail;
-    bool is_adopted_tail_limited = false;  // By get_tail_limit_ns.
     std::uint64_t sampled_instrument_count = 0;
     bool has_loss = false;
     std::int64_t event_time_ns = kNoTimeNs;  // The max_time_ns of the last sample with a market event.
     std::int64_t event_sample_ns = kNoTimeNs;
   };
 
-  [[nodiscard]] bool lacks_event() const noexcept { return !stream_.latest.is_reached || !stream_.earlier.is_reached; }
   [[nodiscard]] bool is_adopted_tail_expired() const noexcept;
   [[nodiscard]] SourceTimeMark read_table_mark() noexcept;
   // Of the records since the last sample. Empty if they have no market event. It also samples the tail.
