@@ -27,7 +27,11 @@ A reader without a snapshot reads its segment's state every 10 ms.
 `LateResetDatedInTheFuture.TakesNoPriceBack` is expected to fail: the reset is dated an hour ahead, the faster line fails, and a line that is 600 ms late makes bid 102 fresh after 103, at a `max_age` of 1 s.
 `LateResetWithASlowLine.TakesNoPriceBack` has the same calls with a correct clock, and keeps 103.
 
-**Tests.** None depends on a seed, and there is no script.
+An independent model-run test, `resets/future_reset_needs_second_reset.sh`, showed the second of those costs on real processes (`--reset-last`), and a third one: the reset is given while the feed is silent, and the
+writers then restart without segments while the recovery server runs on. Readers are blind until one more reset. Each form exits with 1 in 5 of 5 runs, and with 0 under `--control`. The third one was not traced, and no repair was tried.
+`FutureStateOfOnePublisher.IsVoidedByAResetDuringASilentFeedBeforeTheSegmentsAreLost` is its expected failure. It gets a fresh bid with a correct clock, and after one more reset.
+
+**Tests.** None depends on a seed, and the fixes have no script.
 
 | Fix | Test | Result without the fix |
 |---|---|---|

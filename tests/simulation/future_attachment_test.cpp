@@ -45,5 +45,37 @@ TEST_F(FutureState, IsVoidedByOneResetIfTheReadersClockWasAheadAtItsAttachment) 
   test_support::expect_failure("reader-attached-in-the-future", [&] { EXPECT_EQ(get_fresh_bid(), 102); });
 }
 
+class FutureStateOfOnePublisher : public ScriptedClusterFixture {
+ protected:
+  FutureStateOfOnePublisher() : ScriptedClusterFixture(1) {}
+
+  void send_openings(std::int64_t bid_price) {
+    for (int count = 0; count < 2000; ++count, run_for(kMillisecondNs)) send_message(make_opening(bid_price));
+  }
+};
+
+TEST_F(FutureStateOfOnePublisher, IsVoidedByAResetDuringASilentFeedBeforeTheSegmentsAreLost) {
+  send_openings(100);
+  hosts_[kPrimary]->wall_offset_ms = 3'600'000;
+  hosts_[kPrimary]->reset_feed();
+  send_openings(101);
+  hosts_[kPrimary]->wall_offset_ms = 0;
+  send_openings(101);
+  ASSERT_EQ(get_fresh_bid(), 101);
+  run_for(300 * kMillisecondNs);
+  hosts_[kPrimary]->reset_feed();
+  run_for(300 * kMillisecondNs);
+  for (const auto& host : hosts_) {
+    host->crash_writer(now_ns_ + 200 * kMillisecondNs);
+    host->wipe_segment();
+  }
+  run_for(600 * kMillisecondNs);
+  send_openings(102);
+  test_support::expect_failure("old-reset-under-wrong-clock", [&] { EXPECT_EQ(get_fresh_bid(), 102); });
+  hosts_[kPrimary]->reset_feed();
+  send_openings(103);
+  EXPECT_EQ(get_fresh_bid(), 103);
+}
+
 }  // namespace
 }  // namespace furlong::simulation
