@@ -11,4 +11,5 @@ retained updates exceed three quarters of the ring, the standby starts from its 
 
 **Test.** `RestartedStandby.KeepsTheStreamsFieldsInATakeoverWithALongBacklog` failed before, and the seed passes. `KeepsItsOwnFields*` checks the other half.
 
-**Cost.** Such a takeover copies the table once more, and allocates an update for each unpublished field.
+**Cost.** Such a takeover copies the table once more, and allocates an update for each unpublished field. Like a continuation, it keeps no field of an id whose definition is
+invalid in the standby's table ([seed 980056260](bug-open-simulation-seeds.md)). Such a field cannot be fresh until the feed states the definition again.

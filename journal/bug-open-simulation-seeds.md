@@ -9,6 +9,9 @@ After that fix, 49,500 new seeds had no wrong answer and no crash: 21,000 from 9
 40 needed both forms of the reset, 8 a second one, and one missed P7. At f0f60d9, 6,000 seeds from 973000001 with the faults of that bug had no wrong answer either,
 nor had 4,000 from 972000001 with `--with reported_losses,rewinds,late_joins,old_session --without unsequenced_feed`.
 
+100,000 new seeds from 980000001, at 7d41f33f, had 108 violations and no crash. 97 needed both forms of the reset, 7 a second one, two missed P7 and one P5.
+One, 980055635, was reported as a wrong answer. The answer was right, and [the checker was wrong](bug-checker-emptied-messages.md).
+
 | Seeds | Violation | Cause |
 |---|---|---|
 | 2761, 3275, and about one seed in 1,000 | The feed and the clock each need a reset | [Two commands](bug-two-reset-commands.md) |
@@ -19,8 +22,11 @@ nor had 4,000 from 972000001 with `--with reported_losses,rewinds,late_joins,old
 | 930029545 | The same | The simulation withholds every further message of two standbys, because a reused session start would continue an earlier run there. One keeps the delay of its last message, for which the operator resets the clock again. All readers are live |
 | 971004985 | One reset is not enough | A reader's state is dated in the future, and the reset precedes the first state of its new segment: [a cost of a fix](bug-old-reset-under-wrong-clock.md) |
 | 970006319, 970009645 | The same | After the reset, readers name `reset-feed --clock`, but the operator resets the feed again. Not traced further |
+| 980052508 | A field stays invalid although a running publisher has it | A restarted standby copies its own segment's table, and then finds that the stream has another handler's ids. It rebuilds its table from the retained feed, where 32,766 messages without updates have overwritten the earlier ones, and later takes over from a late publisher. It also fails at 81d5521 |
+| 980056260 | The same | That of 90911, below, in [a takeover with a long backlog](bug-long-backlog-drops-fields.md): the definition is invalid in the standby's table, so the merged table gets no field of that id. None of them could be fresh. It passes at 81d5521, where such a takeover kept them but dropped the stream's fields |
+| 980006568 | Epochs keep changing | Failed links leave the other hosts intermittently stale, with a `max_age` and a `takeover_timeout` of 3 ms, and the standby's recovery server is down. The publishers take over from each other every 200 to 400 ms. Not traced further. It also fails at 81d5521 |
 
-These seeds failed on earlier commits and now take another path. No fix is known for their causes, and no test shows those of 90911, 923025847, 930029951 and 971020635:
+These seeds failed on earlier commits and now take another path. No fix is known for their causes, and no test shows those of 923025847, 930029951 and 971020635:
 
 | Seed | Violation | Cause |
 |---|---|---|

@@ -170,6 +170,7 @@ knows only the stream's mark, which trails the data, and no exchange gives a lin
 | The lowest item of a run (910000175, 910053329) | A new process's replay counted as voided by a reset that preceded the process. The simulation then withheld every later item, and its operator blamed the clock | An item that the publisher accepted counts |
 | A reader's wall clock (2653, 80797 and 5 more) | Simulated readers had none, which turned off the rule that a reset since the attachment voids any state | They have their host's |
 | A stated loss (7700763 with `--with rewinds`) | It was only the current session's, also if the handler had passed a later session's heartbeat since its last message | That session then has it too, at its first call, and every host must have that feed gap |
+| A snapshot's feed position (980055635) | A placeholder never moved a reader's position in the feed, also if the handler had dropped that message's updates | [It passes exactly those updates](bug-checker-emptied-messages.md), if that publisher's handler dropped them |
 
 ## Replaced tests
 

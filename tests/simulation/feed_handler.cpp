@@ -286,6 +286,8 @@ void FeedHandler::lose_item(const FeedItem& item, FeedBatch batch) {
     state_loss();
     const FeedPosition position{static_cast<std::uint64_t>(batch.session_start_ns), batch.first_sequence};
     if (context_.host.get_publisher()->get_admission().get_position() == position) {
+      for (std::uint64_t sequence = item.first_sequence; sequence < item.end_sequence; ++sequence)
+        context_.truth.emptied_messages.emplace(context_.host_index, item.run_index, sequence);
       publish_messages(empty_item, batch);
       state_loss();
     }

@@ -219,7 +219,8 @@ void Host::observe_segment() {
     const bool is_placeholder = detail::is_placeholder(record.update) && record.update.source_time_ns == 0;
     if (!is_control(record.update.kind) && record.update.kind != UpdateKind::kFeedGap &&
         (record.update.reserved == kRestatementStep || is_placeholder)) {
-      insertions_.push_back({position < epoch_position ? record_epoch : epoch, record.sequence});
+      insertions_.push_back({position < epoch_position ? record_epoch : epoch, record.sequence,
+                             get_feed_advance(record.update.reserved) != 0});
     }
   }
 }

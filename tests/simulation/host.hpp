@@ -30,6 +30,7 @@ class Host final : public TimeSource {
   struct Insertion {
     Epoch epoch;
     std::uint64_t sequence = 0;
+    bool is_message = false;  // The placeholder of a message without updates, which has a feed sequence.
   };
 
   Host(const ClusterConfig& config, std::uint32_t index, Network& network, Random& random,

@@ -61,6 +61,11 @@ constexpr auto kSeedCases = std::to_array<SeedCase>({
     {970'009'645, {"open-simulation-seeds", kSecondReset}},
     {971'004'985, {"old-reset-under-wrong-clock", kSecondReset}},
     {971'020'635},
+    {980'052'508, {"open-simulation-seeds", kInvalidField}},
+    {980'056'260, {"open-simulation-seeds", kInvalidField}},
+    {980'006'568, {"open-simulation-seeds", "P5: epochs keep changing under constant faults"}},
+
+    {980'055'635},
 
     {950'083'312},
 

@@ -151,6 +151,7 @@ const FeedEntry& ReaderChecker::get_next_entry(const Cursor& cursor) const {
 
 void ReaderChecker::set_feed_position(const FeedPosition& position) {
   session_id_ = position.session_id;
+  known_position_ = position;
   candidates_ = truth_.feed.find_cursors(position);
   require(!candidates_.empty(), "P1: a feed position that never existed");
   const StreamPosition& table = host_.get_position();
@@ -261,9 +262,26 @@ void ReaderChecker::skip_unsubscribed(std::uint64_t sequence) {
 }
 
 void ReaderChecker::advance_sequence(bool is_inserted) {
+  if (is_inserted) {
+    skip_empty_message();
+  } else {
+    known_position_.reset();
+    for (Cursor& cursor : candidates_) ++cursor.index;
+  }
   ++next_sequence_;
   gap_end_position_.reset();
-  for (Cursor& cursor : candidates_) cursor.index += is_inserted ? 0 : 1;
+}
+
+// If next_sequence_ is the placeholder of a message whose updates the publisher's handler has dropped, the cursors pass
+// those updates. The handler states that loss first, so its feed gap has set known_position_.
+void ReaderChecker::skip_empty_message() {
+  const Epoch epoch = truth_.find_publishing_epoch(epoch_, next_sequence_);
+  if (!known_position_ || !truth_.epochs.at(epoch).empty_message_sequences.contains(next_sequence_)) return;
+  const std::uint64_t feed_sequence = known_position_->next_sequence++;
+  for (Cursor& cursor : candidates_) {
+    if (truth_.emptied_messages.contains({truth_.epoch_hosts.at(epoch), cursor.run_index, feed_sequence}))
+      cursor.index = truth_.feed.get_run(cursor.run_index).find_index(*known_position_).value_or(cursor.index);
+  }
 }
 
 // Two private sessions have no order (journal/simulation-exemptions.md).

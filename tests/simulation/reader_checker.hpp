@@ -71,6 +71,7 @@ class ReaderChecker {
   void continue_epoch(const Epoch& epoch);
   void skip_unsubscribed(std::uint64_t sequence);
   void advance_sequence(bool is_inserted);
+  void skip_empty_message();
   void note_bindings();
   void note_reset(const FeedPosition& position);
 
@@ -114,6 +115,7 @@ class ReaderChecker {
   std::uint64_t session_id_ = 0;
   std::vector<Cursor> candidates_;                // Those that explain every event since the last snapshot or feed gap.
   std::optional<FeedPosition> gap_end_position_;  // Set while its last sequence is a feed gap.
+  std::optional<FeedPosition> known_position_;    // From a snapshot or feed gap until the feed's next update.
   bool is_live_ = false;
   // These start again when the operator resets the feed.
   std::uint64_t host_reset_serial_ = 0;

@@ -5,6 +5,7 @@
 #include <set>
 #include <stdexcept>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "simulation/age_checker.hpp"
@@ -21,6 +22,8 @@ struct Truth {
     std::uint64_t reset_serial = 0;              // Of the operator's reset that it follows.
     std::set<std::uint64_t> inserted_sequences;  // Of restated updates and placeholders, which no message has.
     std::map<std::uint64_t, Cursor> cursors;     // Before some sequences, as the first reader there saw them.
+
+    std::set<std::uint64_t> empty_message_sequences;  // The inserted_sequences that complete a feed sequence.
   };
   // A quote of which one publisher got another version.
   struct Alteration {
@@ -78,6 +81,8 @@ struct Truth {
   Cursor contradicted_end;
   std::map<std::uint32_t, Cursor> differing_ends;  // By host: where such a process last reported feed_differs.
   std::vector<FeedPosition> stated_losses;         // Since the last reset of the feed.
+  // Host index, run index and feed sequence of each message that a handler has passed without its updates.
+  std::set<std::tuple<std::uint32_t, std::uint32_t, std::uint64_t>> emptied_messages;
   // The publishers that have yet to learn of the last reset of the clock, and so must keep their best delay.
   std::set<std::uint32_t> clock_reset_hosts;
   std::vector<FeedPosition> feed_positions;              // Of every segment, at the start of this step.

@@ -84,11 +84,12 @@ void World::step_host(std::uint32_t host_index) {
   feed_lines[host_index].deliver_items(now_ns);
   host.step(now_ns);
   for (const StreamState& state : host.take_started_epochs()) record_epoch(host_index, state);
-  for (const auto& [epoch, sequence] : host.take_insertions()) {
+  for (const auto& [epoch, sequence, is_message] : host.take_insertions()) {
     Truth::EpochRecord& record = truth.epochs[epoch];
     if (!truth.do_handlers_insert && (!record.has_feed_gap || sequence >= record.takeover_end_sequence))
       throw std::runtime_error("P1: a restatement that no handler made, outside a takeover after a feed gap");
     record.inserted_sequences.insert(sequence);
+    if (is_message) record.empty_message_sequences.insert(sequence);
   }
   if (truth.contradicted_processes.contains({host_index, host.get_process_count()}) &&
       host.get_publisher() != nullptr && host.get_publisher()->get_readiness() == StandbyReadiness::kFeedDiffers) {
