@@ -223,3 +223,13 @@ It does not cover the restart of the active handler, which ends the wait before 
 deterministic trigger, which a stalled or slow publisher can hide, so a strict mark would fail at random. They will not report a fix.
 
 **Other documents.** Since 81d5521, no other promise became weaker. P8's limit for a slow reader has the words of 0.3.0 again.
+
+## Seventh review
+
+It covers 98270a7e to c1b34bac. The reviewer wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| [`skip_empty_message`](bug-checker-emptied-messages.md) (c1b34bac) | The checker was wrong. In seed 980055635 the host had the feed gap at 217 and 18 placeholders, and docs/architecture.md gives each message without updates one, so position 235 is exact. The new rule passes only the updates that the simulated handler dropped, and compares valid fields with the later state. With every loss report suppressed, both forms fail 52 of 200 seeds from 990000001 with `reported_losses`, and 42 with `changing_subscriptions` and `conflation` too (no UDP or unsequenced feed) |
+| The `socket` case of `test_example_sender_that_restarts_inside_a_line_sends_the_whole_line` has a mark (dd3762f6) | Looser, because [its fix was undone](bug-example-sender-restart-inside-line.md), so it cannot be restored. The assertion is unchanged, the mark is strict, and the wrong answer is a known issue. The `pipe` case is as strict: its 0.2 s end early only if the sender consumes the partial line. By reading |
+| The rest | New tests and seeds only, by reading. Every earlier seed is kept |
