@@ -121,6 +121,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A backup sender with old input was ignored](bug-backup-sender-backlog.md)
 - [A CSV of a BBO file had quotes from the future](bug-bbo-source-time.md)
 - [Changing `clock_drift_ppm` blinded readers](bug-changed-clock-drift.md)
+- [The checker misplaced a reader after messages whose updates a handler dropped](bug-checker-emptied-messages.md)
 - [A snapshot of over 2^24 entries was malformed](bug-chunk-id-overflow.md)
 - [Messages overwrote files if the standard descriptors were closed](bug-closed-standard-descriptors.md)
 - [In a quiet market, a standby did not supply the state that the stream lacked](bug-complete-standby-in-quiet-market.md)

@@ -12,3 +12,14 @@ so it takes over without the fields that the stream lacks.
 Restoring the fields once the feed has passed the stream would need a copy of them, and was not attempted.
 
 **Test.** Expected to fail: `ParallelSessions.FailoverRestoresAStatusThatOnlyTheActiveHandlerInvalidated`. It also asserts the recovery after a restatement.
+
+## After a loss and a refresh
+
+Independent model-run tests found two more forms, which 81d5521 does not have either. In both, the active handler states a loss in a quiet market, refreshes and fails. They remain after [the repair of that fix](bug-tail-blocks-next-day.md).
+
+| Script | Trigger | Why it is not fixed |
+|---|---|---|
+| `tail/refresh_without_status_drops_status.py` | The refresh has a symbol's quote, but not yet its status | The entry is then equal to one whose status was invalidated, which a slow standby must not restore |
+| `tail/morning_refresh_drops_status.py` | Source times start again each day, and the next day begins with a refresh | A stalled handler's refresh looks the same. No rule was tried |
+
+Expected to fail: `ParallelSessionsAfterAQuietLoss.StandbyKeepsTheStatus*`.

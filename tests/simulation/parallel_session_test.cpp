@@ -519,12 +519,13 @@ TEST_F(ParallelSessionsAfterARefresh, ClockThatIsAnHourAheadDelaysTheTakeoverByT
 // crashes.
 class ParallelSessionsAfterAQuietLoss : public ParallelSessions {
  protected:
-  void refresh_and_crash(std::uint32_t instrument_id, const Symbol& symbol) {
+  void refresh_and_crash(std::uint32_t instrument_id, const Symbol& symbol, bool has_status = true) {
     quiet_start_ns_ = 900 * kMillisecondNs;
     run_until(kSecondNs);
     ++handlers_[0].next_sequence;
     publish_refresh(0, make_definition(instrument_id, kSecondNs, symbol));
-    publish_refresh(0, make_status(instrument_id, kSecondNs, TradingStatus::kTrading));
+    publish_refresh(0, has_status ? make_status(instrument_id, kSecondNs, TradingStatus::kTrading)
+                                  : make_quote(instrument_id, kSecondNs, {last_bid_, last_bid_ + 1, 1, 1}));
     run_until(1100 * kMillisecondNs);
     crash_first_publisher();
     run_until(1600 * kMillisecondNs);
@@ -554,6 +555,24 @@ TEST_F(ParallelSessionsAfterAQuietLoss, NextDayDirectlyAfterTheTakeoverIsFreshAf
 TEST_F(ParallelSessionsAfterAQuietLoss, StandbyKeepsTheSymbolsThatWereNotRefreshed) {
   refresh_and_crash(1, {{'B'}});
   EXPECT_TRUE(subscriber_->get_fresh_quote({0}));
+}
+
+TEST_F(ParallelSessionsAfterAQuietLoss, StandbyKeepsTheStatusOfASymbolWithOnlyARefreshedQuote) {
+  refresh_and_crash(0, {{'A'}}, false);
+  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+  test_support::expect_failure("failover-keeps-invalid-status",
+                               [&] { EXPECT_TRUE(subscriber_->get_fresh_quote({0})); });
+}
+
+TEST_F(ParallelSessionsAfterAQuietLoss, StandbyKeepsTheStatusOfTheNextDaysFirstRefresh) {
+  refresh_and_crash(0, {{'A'}});
+  run_until(4 * kSecondNs);
+  publish_refresh(1, make_status(0, now_ns_ - 3600 * kSecondNs, TradingStatus::kAuction));
+  open_next_day(now_ns_ + 500 * kMillisecondNs);
+  run_until(now_ns_ + 500 * kMillisecondNs);
+  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+  test_support::expect_failure("failover-keeps-invalid-status",
+                               [&] { EXPECT_TRUE(subscriber_->get_last_state({0}).has_valid(kStatusValid)); });
 }
 
 // Both handlers have stated their instrument, but no market event.
