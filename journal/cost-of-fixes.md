@@ -229,3 +229,48 @@ None of these differences was traced.
 - With 0.1% loss, the worst reader now misses its 200 µs, and `tight-max-age` its 99.9% of time live. Both do so in five runs of six, and 95b4f1a in two and one.
 - With 1% loss both commits miss the 200 µs, which 258167a met on [its machine](figures-0.3.0.md#at-258167a). With 20% loss both vary too much to be ranked.
 - `mirror-dead-path` lost no update. It had changes to stale in four runs of six, and met its 200 µs in one.
+
+## At 765aea3
+
+These are published too. Three rounds ran in turn with 95b4f1a on another fresh guest, in the same way. The vCPUs waited 0.2 to 1.9 s a round. `deployed` has the floor, then p50, p99.9, worst p99.9 and
+p99.9 in bursts for local and for remote readers, then undelivered updates and changes to stale. `same-host` has the columns of `bursts`. `full-scale` has the burst rate, the slowest recovery,
+the failover and undelivered updates.
+
+765aea3, whose `failover-50` has the timeout of 20 ms:
+
+```
+deployed 38.04 11.92 152.62 155.59 205.86 51.96 293.70 974.93 337.38 0 11 0
+deployed 31.59 10.95 1202.15 1202.51 1273.35 47.35 1302.09 1352.22 1346.96 0 34 0
+deployed 33.70 10.37 887.15 887.76 948.82 39.61 934.76 986.04 987.24 0 29 0
+same-host 37.76 1.52 113.46 895.31 0
+same-host 31.12 1.18 64.36 220.05 0
+same-host 31.99 0.98 57.75 110.65 0
+failover-50 298881.74 58698.10 298881.74 0 0 0
+failover-50 240828.00 53964.32 104514.54 0 0 0
+failover-50 163221.07 46595.47 66519.06 0 0 0
+full-scale 9717122 2992167.10 4385257.14 28513100 1884
+full-scale 9803269 5713937.62 3978060.66 23933761 2050
+full-scale 9687912 2814113.64 2190295.06 21092937 1323
+```
+
+95b4f1a, with 2 ms:
+
+```
+deployed 41.06 11.65 458.56 531.72 611.90 30.26 570.08 849.63 583.17 0 92 0
+deployed 40.26 11.63 626.52 629.20 1172.75 30.72 848.65 5389.80 889.60 0 40 0
+deployed 39.25 9.85 172.38 174.00 203.95 29.29 202.85 338.61 233.91 0 35 0
+same-host 35.70 1.28 1438.21 1487.88 0
+same-host 42.98 1.09 81.31 2243.59 0
+same-host 31.07 0.86 60.38 78.09 0
+failover-50 100961.72 4460.56 7289.07 0 0 0
+failover-50 70995.24 4219.15 4912.33 0 0 0
+failover-50 62961.06 3857.60 5149.43 0 0 0
+full-scale 9085099 455912.97 458691.53 14251656 0
+full-scale 10010627 475534.32 394488.71 13174662 0
+full-scale 9859829 534107.69 445602.01 14157198 0
+```
+
+- Every `full-scale` run of 765aea3 violated `failover_time` and `unjustified_blind`, and no other rule. The first blind periods that were reported took 470, 409 and 766 ms, at 1.3, 12.0 and 7.4 s
+  into the run. 95b4f1a had no violation. Its slowest recovery met the target of 1 s, which is now missed.
+- The remote p50 of `deployed` is 40 to 52 µs against 29 to 31. Its tails have higher medians, but the ranges overlap.
+- The slowest crash of the first `failover-50`, 299 ms, was on a host that had not failed. It is not traced.

@@ -1,6 +1,6 @@
 # The figures of 0.3.0
 
-Every run behind [Performance](../docs/performance.md), and how the deployed form is measured.
+Every run behind the figures that were published with 0.3.0, and how the deployed form is measured.
 
 ## Measuring the deployed form
 
