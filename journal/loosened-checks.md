@@ -226,7 +226,7 @@ deterministic trigger, which a stalled or slow publisher can hide, so a strict m
 
 ## Seventh review
 
-It covers 98270a7e to c1b34bac. The reviewer wrote none of them.
+It covers 98270a7e to 45e1882c. The reviewer wrote none of them.
 
 | Change | Verdict |
 |---|---|
