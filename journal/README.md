@@ -335,7 +335,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A strategy stayed out of the market after a change of symbol](bug-symbol-change-without-status.md)
 - [Each move of a symbol scanned the reader's table](bug-symbol-moves-scan-table.md)
 - [A standby that was one message ahead replaced a repaired stream](bug-tables-at-different-positions.md)
-- [A refresh after a loss left an unsequenced standby without prices](bug-tail-blocks-next-day.md)
+- [A refresh after a loss left an unsequenced standby without prices (partly open)](bug-tail-blocks-next-day.md)
 - [`tail` hid a change that a refresh made](bug-tail-hides-restated-change.md)
 - [`tail` printed an invalid volume as fresh](bug-tail-invalid-fields.md)
 - [A standby took over for fields that the stream already had](bug-takeover-on-old-comparison.md)

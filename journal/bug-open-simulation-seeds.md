@@ -12,6 +12,8 @@ nor had 4,000 from 972000001 with `--with reported_losses,rewinds,late_joins,old
 100,000 new seeds from 980000001, at 7d41f33f, had 108 violations and no crash. 97 needed both forms of the reset, 7 a second one, two missed P7 and one P5.
 One, 980055635, was reported as a wrong answer. The answer was right, and [the checker was wrong](bug-checker-emptied-messages.md).
 
+100,000 new seeds from 990000001, at d20f522b, had no wrong answer and no crash. Of their 112 violations, 98 needed both forms of the reset, 11 a second one, two missed P7 and one P5.
+
 | Seeds | Violation | Cause |
 |---|---|---|
 | 2761, 3275, and about one seed in 1,000 | The feed and the clock each need a reset | [Two commands](bug-two-reset-commands.md) |
@@ -24,6 +26,7 @@ One, 980055635, was reported as a wrong answer. The answer was right, and [the c
 | 970006319, 970009645 | The same | After the reset, readers name `reset-feed --clock`, but the operator resets the feed again. Not traced further |
 | 980052508 | A field stays invalid although a running publisher has it | A restarted standby copies its own segment's table, and then finds that the stream has another handler's ids. It rebuilds its table from the retained feed, where 32,766 messages without updates have overwritten the earlier ones, and later takes over from a late publisher. It also fails at 81d5521 |
 | 980056260 | The same | That of 90911, below, in [a takeover with a long backlog](bug-long-backlog-drops-fields.md): the definition is invalid in the standby's table, so the merged table gets no field of that id. None of them could be fresh. It passes at 81d5521, where such a takeover kept them but dropped the stream's fields |
+| 990038175, 990069112; 990066716 | A field stays invalid; epochs keep changing | Not traced. They also fail at 81d5521 |
 | 980006568 | Epochs keep changing | Failed links leave the other hosts intermittently stale, with a `max_age` and a `takeover_timeout` of 3 ms, and the standby's recovery server is down. The publishers take over from each other every 200 to 400 ms. Not traced further. It also fails at 81d5521 |
 
 These seeds failed on earlier commits and now take another path. No fix is known for their causes, and no test shows those of 923025847, 930029951 and 971020635:

@@ -63,6 +63,9 @@ constexpr auto kSeedCases = std::to_array<SeedCase>({
     {971'020'635},
     {980'052'508, {"open-simulation-seeds", kInvalidField}},
     {980'056'260, {"open-simulation-seeds", kInvalidField}},
+    {990'038'175, {"open-simulation-seeds", kInvalidField}},
+    {990'069'112, {"open-simulation-seeds", kInvalidField}},
+    {990'066'716, {"open-simulation-seeds", "P5: epochs keep changing under constant faults"}},
     {980'006'568, {"open-simulation-seeds", "P5: epochs keep changing under constant faults"}},
 
     {980'055'635},

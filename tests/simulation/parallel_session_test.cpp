@@ -506,6 +506,20 @@ TEST_F(ParallelSessionsAfterARefresh, FeedThatIsThreeSecondsSlowerTakesNoQuoteBa
   test_support::expect_failure("tail-blocks-next-day", [&] { run_until(now_ns_ + 100 * kMillisecondNs); });
 }
 
+TEST_F(ParallelSessionsAfterARefresh, StalledFeedWithSourceTimesInSecondsTakesNoQuoteBack) {
+  resolution_ns_ = kSecondNs;
+  for (Handler& handler : handlers_) handler.source_time_offset_ns = 1000 * kSecondNs;
+  refresh_quote(true, 1001 * kSecondNs);
+  run_until(2 * kSecondNs);
+  publish_refresh(0, make_quote(0, 1001 * kSecondNs, {1900 * kMillisecondNs, 2 * kSecondNs, 1, 1}));
+  run_until(2100 * kMillisecondNs);
+  crash_first_publisher();
+  run_until(2700 * kMillisecondNs);
+  handlers_[1].delay_ns = now_ns_ - quiet_start_ns_;
+  quiet_start_ns_ = INT64_MAX;
+  test_support::expect_failure("tail-blocks-next-day", [&] { run_until(now_ns_ + 900 * kMillisecondNs); });
+}
+
 TEST_F(ParallelSessionsAfterARefresh, ClockThatIsAnHourAheadDelaysTheTakeoverByTwoSeconds) {
   refresh_quote(true, 3600 * kSecondNs);
   crash_first_publisher();
