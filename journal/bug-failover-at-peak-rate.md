@@ -60,3 +60,16 @@ Seeds 3003 and 3004 ran again at 81d5521, with each thread's CPU time and a prof
 No rule is at fault. Only cheaper checksums, or a queue in place of the lock, would give the time back, and a linked call needs its result at once.
 
 `failover-50` ran again too. Its slowest failover was 195 ms, on the restarted host, and 71 ms on the others, so the 794 ms of [another machine](cost-of-fixes.md#later-commits) did not recur.
+
+## The audit at d20f522b
+
+New seeds, one run each. The soak shared the machine with other tests, on 8 cores of its own; the others had 32 idle cores. No run had a wrong answer, a silent loss or a fresh price beyond `max_age`.
+
+| Seed | Profile | Seconds | Deliveries | Slowest failover | Violations |
+|---|---|---|---|---|---|
+| 4100 | The soak: `sleeping` | 900 | 14,356M | 286 ms | None |
+| 4101 | `full`, UDP feed | 45 | 917M | 140 ms | None |
+| 4102 | `full`, linked | 45 | 921M | 68 ms | None |
+| 4103 | `peak`, UDP feed | 45 | 2,951M | 292 ms | `unfaulted_reader_blind` (3) |
+| 4105 | `peak`, linked | 45 | 2,996M | 306 ms | `unfaulted_reader_blind` (2) |
+| 4104 | `peak`, `linked unbatched`, with crashes, handovers and rolling restarts | 45 | 3,058M | 1,476 ms | `publisher_roles` (7), `failover_deadline` (4), `unfaulted_reader_blind` (9), `update_lost` (2) |

@@ -34,3 +34,5 @@ with the 980 ms, it passed 1 of 7 runs.
 | `LongTakeoverBacklog.CostsAVeryBusyReaderNoGap` | A reader that is over about 70% busy gets a `late` gap; 73% did |
 | `LongTakeoverBacklog.LeavesABusyReaderLiveWithinHalfASecond` | One that is 70% busy misses P5's 500 ms |
 | `LongOutageBacklog.OfARestartedReceiverCostsABusyReaderNoGap` | A reader cannot tell its receiver's restart from an outage of the link, so the 980 ms apply |
+
+The reader of `cluster/k6_failover_gives_unfaulted_reader_a_late_gap.py` is 70% busy, which is at this limit. The script had the gap in 6 of 11 runs at d20f522b, and in 3 of 6 at 81d5521. Its control passes.

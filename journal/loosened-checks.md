@@ -13,7 +13,7 @@ Each earlier form was run again, at d6c64b8 or shortly after, on a shared machin
 | `resource_growth` subtracted one step, and used the last three samples (1be774a) | It passed in soaks of 600 and 420 s, with 40 series. Five daemons made the step of 64 or 72 MiB, each at a reload before the last third. A later first reload would fail it without a leak | A daemon's step is allowed only in a reload, and any three consecutive samples of the last third count. Both soaks pass |
 | The scenario reader dropped every repeated status (34f6d89) | The checker had no rule for it | The rule `status_callback` rejects a repetition unless a price was fresh in between, and `kStale` after `kBlind`. No violation in over 100 runs |
 
-**One call for each datagram.** `--profile peak` on 11 busy CPUs missed deadlines and lost state with and without `unbatched`, and the feeder reached only 6.6M/s.
+**One call for each datagram.** [The runs on an idle machine](bug-failover-at-peak-rate.md#the-audit-at-d20f522b) show that it fails at 10M/s, and have a clean soak. Before them, `--profile peak` on 11 busy CPUs missed deadlines and lost state with and without `unbatched`, and the feeder reached only 6.6M/s.
 That shows nothing about batching. At `--profile sleeping`, 20 unbatched episodes had no `update_lost` or `state_lost`, but had one takeover without a fault and one blind reader.
 `test_design_load.py` has the run for an idle machine, as an expected failure of [the open bug](bug-failover-at-peak-rate.md).
 
