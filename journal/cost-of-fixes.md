@@ -21,11 +21,11 @@ Each candidate ran alternately with 95b4f1a, three times, on an idle guest with 
 and `unjustified_blind` in the three of 0b37dc1.
 
 92961f6 has the default timeout of 20 ms, a mirror that the active publisher sends, and checksums that only writers and servers verify. 0b37dc1 adds
-[verified reads and the writer's private table](bug-damaged-segment.md), and [the log of each change](bug-unresumable-crash-points.md).
+[verified reads and the writer's private table](bugs/damaged-segment.md), and [the log of each change](bugs/unresumable-crash-points.md).
 
 ## Later commits
 
-Again three alternating runs each. 87ef29b precedes [the cheaper writer](bug-writer-cost.md), and has the replay of a takeover's backlog [that was later bounded](bug-late-gap-after-takeover.md).
+Again three alternating runs each. 87ef29b precedes [the cheaper writer](bugs/writer-cost.md), and has the replay of a takeover's backlog [that was later bounded](bugs/late-gap-after-takeover.md).
 
 | Measure | 95b4f1a | 87ef29b | 95b4f1a again | f42e0c1 |
 |---|---|---|---|---|
@@ -44,7 +44,7 @@ Again three alternating runs each. 87ef29b precedes [the cheaper writer](bug-wri
 | The same with the crash outside a burst | 131, 107, 67 | 5,068, 4,936, 4,838 | | |
 
 Every run of `full-scale` of both candidates had blind readers, and so had two of the nine of 95b4f1a. In one run of 87ef29b a reader was still blind 10 s after the load had ended, which
-is not traced; [an endless recovery](bug-window-passed-snapshot.md) was fixed afterwards. The 794 ms of `failover-50`, on a restarted publisher's host, violate P5 and are not traced either.
+is not traced; [an endless recovery](bugs/window-passed-snapshot.md) was fixed afterwards. The 794 ms of `failover-50`, on a restarted publisher's host, violate P5 and are not traced either.
 
 ## Where the time goes
 
@@ -62,9 +62,9 @@ Leaving out one part at a time saved about 3.5 ns for the slot's checksum, 2.5 f
 The profile showed no loop or repeated work. In a burst of `full-scale` the 58 receivers of 0.3.0 alone [needed 24 of the 27 shared cores](full-scale.md#where-the-time-goes),
 so this takes that scenario past the first machine's capacity. On a second machine, single runs took 372 to 652 ms at five commits between the two candidates.
 
-[Part of that cost is removed](bug-writer-cost.md).
+[Part of that cost is removed](bugs/writer-cost.md).
 
-The tails of 18 and 23 ms in `deployed` are not explained; the second machine had 0.2 to 3.4 ms in four runs. [A needless repair](bug-needless-repair.md) could stall a writer, but for less.
+The tails of 18 and 23 ms in `deployed` are not explained; the second machine had 0.2 to 3.4 ms in four runs. [A needless repair](bugs/needless-repair.md) could stall a writer, but for less.
 
 ## At b29fdef
 
@@ -223,7 +223,7 @@ handover-50 81987.44 837.62 1244.95 0 0 0
 None of these differences was traced.
 
 - The only violation was `failover_time` in the third `handover-50` of b29fdef, on a quiet host: 507 ms after the restart of `source0/publisher`, 7 s into the run.
-  The other hosts took at most 14 ms, so it was [the restarted host](bug-failover-at-peak-rate.md).
+  The other hosts took at most 14 ms, so it was [the restarted host](bugs/failover-at-peak-rate.md).
 - With a timeout of 2 ms, the median crash costs other hosts 7.3 to 9.8 ms against 4.3 to 4.6, and the slowest 44 to 107 ms against 4.8 to 17. Both now miss their targets, in the quiet round too.
 - `nak-storm` recovers in 66 to 116 ms against 7.5 to 16, in every run.
 - With 0.1% loss, the worst reader now misses its 200 µs, and `tight-max-age` its 99.9% of time live. Both do so in five runs of six, and 95b4f1a in two and one.

@@ -13,9 +13,9 @@ Each earlier form was run again, at d6c64b8 or shortly after, on a shared machin
 | `resource_growth` subtracted one step, and used the last three samples (1be774a) | It passed in soaks of 600 and 420 s, with 40 series. Five daemons made the step of 64 or 72 MiB, each at a reload before the last third. A later first reload would fail it without a leak | A daemon's step is allowed only in a reload, and any three consecutive samples of the last third count. Both soaks pass |
 | The scenario reader dropped every repeated status (34f6d89) | The checker had no rule for it | The rule `status_callback` rejects a repetition unless a price was fresh in between, and `kStale` after `kBlind`. No violation in over 100 runs |
 
-**One call for each datagram.** [The runs on an idle machine](bug-failover-at-peak-rate.md#the-audit-at-d20f522b) show that it fails at 10M/s, and have a clean soak. Before them, `--profile peak` on 11 busy CPUs missed deadlines and lost state with and without `unbatched`, and the feeder reached only 6.6M/s.
+**One call for each datagram.** [The runs on an idle machine](bugs/failover-at-peak-rate.md#the-audit-at-d20f522b) show that it fails at 10M/s, and have a clean soak. Before them, `--profile peak` on 11 busy CPUs missed deadlines and lost state with and without `unbatched`, and the feeder reached only 6.6M/s.
 That shows nothing about batching. At `--profile sleeping`, 20 unbatched episodes had no `update_lost` or `state_lost`, but had one takeover without a fault and one blind reader.
-`test_design_load.py` has the run for an idle machine, as an expected failure of [the open bug](bug-failover-at-peak-rate.md).
+`test_design_load.py` has the run for an idle machine, as an expected failure of [the open bug](bugs/failover-at-peak-rate.md).
 
 **Other violations in these runs:**
 
@@ -30,10 +30,10 @@ That shows nothing about batching. At `--profile sleeping`, 20 unbatched episode
 
 ## The failover scenarios
 
-The targets of 5 and 20 ms assume a `takeover_timeout` of 2 ms, which is [no longer the default](bug-default-takeover-timeout.md). `failover`, `failover-linked`,
+The targets of 5 and 20 ms assume a `takeover_timeout` of 2 ms, which is [no longer the default](bugs/default-takeover-timeout.md). `failover`, `failover-linked`,
 `failover-linked-pauses` and `healthy-short-timeout` now set it. `failover-50` keeps the default, and its copy `failover-50-short-timeout` has those two targets.
 
-`mirror-failover` cut "a path" by its sending host, which [now cuts both](bug-standby-mirror.md). It keeps its faults and its targets, two of which the product
+`mirror-failover` cut "a path" by its sending host, which [now cuts both](bugs/standby-mirror.md). It keeps its faults and its targets, two of which the product
 cannot meet. `mirror-dead-path` cuts one group at a time, with the same targets.
 
 Every scenario but the long ones and the rate searches was run with `--cores=2`. 48 of 50 passed. `lapped-reader` and `slow-readers` require gaps that the scaled
@@ -46,10 +46,10 @@ The reviewer wrote none of these changes.
 | Change | As strict? | Repair |
 |---|---|---|
 | Two `ParallelSessions` tests gained a status and a trade summary | No. The old result needed an unsound comparison, but nothing asserted recovery with the old feed | `ParallelSessionsWithoutSummary` runs both old feeds. A replay keeps the volume, and an unsequenced feed has none until it states one |
-| `LongRunOfMessagesWithoutUpdatesCostsNoGap` polls after each 1,000 messages | No. The old workload now costs a `kHostRecovery` gap, which 0.3.0 did not have | `MessagesWithoutUpdatesThatLapTheRingCostNoField` has the old workload, and requires exact fields, no feed gap and a failover without a gap. The lost property is [a cost of the fix](bug-empty-messages.md) |
+| `LongRunOfMessagesWithoutUpdatesCostsNoGap` polls after each 1,000 messages | No. The old workload now costs a `kHostRecovery` gap, which 0.3.0 did not have | `MessagesWithoutUpdatesThatLapTheRingCostNoField` has the old workload, and requires exact fields, no feed gap and a failover without a gap. The lost property is [a cost of the fix](bugs/empty-messages.md) |
 | `PartlyAnsweredRepair` | Yes. The snapshot may come 50 ms later, which is the fix. The three tests also count overruns now | |
 | The segment fuzzer | Stricter: a damaged cursor is no longer excused. It replaces a header in the same case as `SegmentFile` | A comment |
-| `RepeatedDisplacement` lost its mark | For one seed. 110387934 now draws other faults, so its pass shows nothing. Seed 110294464 still draws the same faults at the same times, and settles after one displacement. Its first publisher used to stay at feed sequence 303, and now starts at 561, which fits [the supposed cause](bug-repeated-displacement.md) | None: 1,500 seeds with their common fault kinds gave no other failure on 95b4f1a |
+| `RepeatedDisplacement` lost its mark | For one seed. 110387934 now draws other faults, so its pass shows nothing. Seed 110294464 still draws the same faults at the same times, and settles after one displacement. Its first publisher used to stay at feed sequence 303, and now starts at 561, which fits [the supposed cause](bugs/repeated-displacement.md) | None: 1,500 seeds with their common fault kinds gave no other failure on 95b4f1a |
 | CSV and DBN tests of d18a016 | Yes. Each removed expected failure became an asserted refusal or gap, and each input that is now refused is asserted so, except one | The capture with 2, 2 and 4 copies is asserted too |
 | `CheckingFeedSink` lets an update lower the origin time | No. Its bound came from the code under test | An update must also be no older than the previous one |
 | `LateFeedsOfBothPublishersCauseNoTakeover` allows continued epochs | Yes for takeovers and gaps. It does not limit the number of epochs | |
@@ -74,7 +74,7 @@ sanitized ones used an earlier build of the programs. "Unlisted" means that the 
 
 | Change | Verdict | Repair |
 |---|---|---|
-| `has_insertions` is true for every linked, sequenced run (f5b07b1) | Looser. In a run whose handlers restate nothing, any restatement used to violate P1. Now the product's own mark admits it, provided that its value is current. `has_differing_copy` then also excuses a P8 gap across it, and that allowance covers [an open bug](bug-host-ahead-of-restatement.md) | In runs whose handlers restate nothing, only the start of a continuation after a feed gap may insert, and that excuses no P8 gap (622264f) |
+| `has_insertions` is true for every linked, sequenced run (f5b07b1) | Looser. In a run whose handlers restate nothing, any restatement used to violate P1. Now the product's own mark admits it, provided that its value is current. `has_differing_copy` then also excuses a P8 gap across it, and that allowance covers [an open bug](bugs/host-ahead-of-restatement.md) | In runs whose handlers restate nothing, only the start of a continuation after a feed gap may insert, and that excuses no P8 gap (622264f) |
 | `check_restatement` accepts the original source time, and a trade in place of a summary (f5b07b1) | Values are as strict: they are compared exactly, at the reader's position. Source times and kinds are looser, because the alternatives also apply to a handler's own restatement. Unlisted: with `different_times`, any offset from 0 to 2 ns passes instead of the publisher's own, even with two publishers. Consecutive updates are 1 ns apart | The alternatives apply only at the start of a continuation (622264f), and the offset is at most the highest index of a host that started an epoch |
 | `test_host_is_added_and_removed_without_a_restart_or_an_epoch_change` uses the generator (2fbf300) | Looser. The workload changed after failures, and the test no longer covers a UDP feed or the supervised `furlong feed`. [Two of the five failures](intermittent-tests.md) were traced to a documented handover; the other three had several epoch changes and invalid instruments, and were not traced | Both feeds run. The UDP feed has a 4 MiB socket buffer, and is skipped if `net.core.rmem_max` is smaller. It passed 18 of 18 runs in the release build, 72 of 72 with ASan and 36 of 36 with TSan, on two CPUs. Of the sanitized runs, 72 ran three at a time. The three failures did not recur, and remain untraced |
 | `TakesNoBacklogOfTheSenderForAQueue` became `...ForAnOverrunLink` (2fbf300, unlisted) | Looser. It has another rate and other stalls, and no longer asserts that redundant copies survive 100 stalls of 2 ms. No reason is recorded | The old test is back, unchanged, and passes |
@@ -91,7 +91,7 @@ sanitized ones used an earlier build of the programs. "Unlisted" means that the 
 
 | Change | Verdict |
 |---|---|
-| `RangesOfAQuoteFileAndATradeFileMergeLikeTheWholeFiles` became `RangesThatWereCutFromDifferentFilesOfOneSymbolAreRefused` (6a805cf) | As strict about wrong answers. The old test was added with a fix that was then undone. The new one requires a refusal of the same quotes and trades, and of three more pairs, and the bug's script accepts a refusal. `RangesMergeIfTheyAreConsecutiveOrOfOtherSymbols` keeps the exact comparison. [The remaining case](bug-csv-opening-replaces-open-file.md), a quote range that opens after the trade range has ended and gives volume 0, had no test; it is now refused (223f5db) |
+| `RangesOfAQuoteFileAndATradeFileMergeLikeTheWholeFiles` became `RangesThatWereCutFromDifferentFilesOfOneSymbolAreRefused` (6a805cf) | As strict about wrong answers. The old test was added with a fix that was then undone. The new one requires a refusal of the same quotes and trades, and of three more pairs, and the bug's script accepts a refusal. `RangesMergeIfTheyAreConsecutiveOrOfOtherSymbols` keeps the exact comparison. [The remaining case](bugs/csv-opening-replaces-open-file.md), a quote range that opens after the trade range has ended and gives volume 0, had no test; it is now refused (223f5db) |
 | `DefaultsThatTheSnapshotOmitsAreValid` was deleted (6a805cf, unlisted) | As strict. The parameter that it tested is gone |
 | The simulation's operator: one command in all, no alternation, and no feed reset for a clock step (af16b20) | Stricter. The seeds that now fail are reported, and seven are an expected failure |
 | A standby keeps its best delay until it learns of a clock reset | Stricter |
@@ -108,7 +108,7 @@ sanitized ones used an earlier build of the programs. "Unlisted" means that the 
 
 ### Two questions
 
-**The script of [the unmapped owner](bug-unmapped-segment-owner.md).** The journal is right that no safe rule accepts its setup. One rule would pass the script:
+**The script of [the unmapped owner](bugs/unmapped-segment-owner.md).** The journal is right that no safe rule accepts its setup. One rule would pass the script:
 trust a file that the reader can open only through its group, since the script's impostor is outside that group and needs mode 0644. But any other member
 of the readers' group can create a file with that group and mode 0640. In the namespace, its owner, group and mode equal those of the daemons' segment, and
 the directory is world-writable. The regression test requires the refusal there, and acceptance in an exclusive directory. The script's last check is never
@@ -126,7 +126,7 @@ The reviewer wrote none of these changes, and wrote the one repair.
 | The simulated host observes a continuation that the same pass replaced (706e136) | As strict. It records epochs at which the checker used to throw, and changes no rule. Such an epoch still fails if it is reused, and may restate nothing from a table. Its seed passes |
 | The two repairs of the simulation's checker (622264f) | Restored as the second review asked, by reading. `do_handlers_insert` has exactly the four earlier fault kinds. A restatement from a table remains legal at the start of a continuation, with the time of any host up to the highest that started an epoch |
 | The ten other rows under "Looser" (775e1bd) | Restored; the outage's equality in 223f5db. The three tests that came back equal their earlier text. The two stall tests, the limit of two epochs and the single late message pass. The reload test's UDP cases ran, unskipped, in all four builds of a local CI run, but are skipped where `net.core.rmem_max` is under 4 MiB |
-| Six scripts of [the mirror](bug-standby-mirror.md) wait for `is_standby_ready` instead of `is_mirroring` | As strict. Only a wait of the setup changed, for a metric that no longer exists; faults, limits and checks are the same. Each exits with 0, also with `--control` |
+| Six scripts of [the mirror](bugs/standby-mirror.md) wait for `is_standby_ready` instead of `is_mirroring` | As strict. Only a wait of the setup changed, for a metric that no longer exists; faults, limits and checks are the same. Each exits with 0, also with `--control` |
 | `guards/discarded_table_is_served_from_snapshot_cache.py` without its wait for the standby's bid | Looser. It passes, but no host then has the differing quote, so no cached snapshot is wrong. With the wait, the standby takes over, the first publisher returns with a feed gap, and the script's setup times out. The tests of the mirror had no replacement: they pass if a server keeps its cached snapshots in a new epoch. `CorrectedServer.ServesNoCachedSnapshotWithTheCopyThatItDiscarded` now has the script's sequence and its limit of 1 s, with the differing copy from the active publisher. It passes, and fails with that fault |
 
 ## Fourth review
@@ -140,7 +140,7 @@ It covers the changes from 3436eaf on. The reviewer wrote none of them. Each cha
 | `find_loss_index` counts from where a publisher learned of another handler's loss (fc2fcb1) | Looser. That publisher had received the updates between the loss and its own position, and discards them. The "at or after" that permits it is not in 0.3.0's documents. In the earlier form, seeds 910053278, 910033274 and 910093853 violate P7, without a wrong answer | The earlier rule, with those seeds as an expected failure and a known issue |
 | `LongTakeoverBacklog.BecomesASnapshotIfItsReplayWouldTakeOverASecond` became `IsReplayedForOverASecondWithoutAnOldFreshPrice` (4352270) | Stricter for P8, looser for P5. Its reader had to be fresh within 700 ms of the crash, and now has 4.5 s. It needs 3,986 ms, and 516 ms with the earlier schedule. P5 has no exception for a busy reader | An expected failure for the 500 ms, and a known issue |
 | docs/publishing.md: updates without distinct source times "have no order" (ecd83e7) | A limit in place of a wrong answer. With source times of 0, or one constant time, and a standby's feed that is 600 ms late, the fresh bid goes back by 518 ms after a crash | A fix, or an expected failure and a known issue |
-| test_restart_of_both_publishers.py lost its mark (4f9af74) | That test is stricter, but the rest of [its bug](bug-recovery-deadline-misses.md) had no test. If only one publisher returns, at a `takeover_timeout` of 500 ms, readers are not live within 1 s | An expected failure and a known issue |
+| test_restart_of_both_publishers.py lost its mark (4f9af74) | That test is stricter, but the rest of [its bug](bugs/recovery-deadline-misses.md) had no test. If only one publisher returns, at a `takeover_timeout` of 500 ms, readers are not live within 1 s | An expected failure and a known issue |
 | `OpenSeedsKeepEveryPromise` has other seeds | Seeds 65718, 80797 and 91317 left it and pass, but were in no other test. Six of its eight seeds pass on a13e4da | A passing test of the three, and seeds that fail |
 
 ### As strict
@@ -160,11 +160,11 @@ It covers the changes from 3436eaf on. The reviewer wrote none of them. Each cha
 
 ### Two arguments that no fix is possible
 
-**[A delay of a source without probes](bug-probed-feed-delay.md#open).** The pairs of histories are indistinguishable, so no rule keeps both P4 and P6. For a delay from the session's start,
+**[A delay of a source without probes](bugs/probed-feed-delay.md#open).** The pairs of histories are indistinguishable, so no rule keeps both P4 and P6. For a delay from the session's start,
 or one that grows slowly, that settles it. For one that rises at once it is a choice: a rule could keep that feed stale until `furlong reset-feed --clock`, and would then also keep
 a recovered feed stale after enough drift. The product prefers availability there, so this is an open wrong answer.
 
-**[Two reset commands](bug-two-reset-commands.md).** It holds. After the reset, a step back and a late line give the same input and need opposite results. 0.3.0 needed one
+**[Two reset commands](bugs/two-reset-commands.md).** It holds. After the reset, a step back and a late line give the same input and need opposite results. 0.3.0 needed one
 command only because its P6 excused the late line, so the second command is the cost of that fix.
 
 ### After the repairs
@@ -200,7 +200,7 @@ It covers 3588cd8 to 765aea3, and the repairs of the two reviews above. The revi
 | `HoleBeforeAnOpeningThatIsInvalidIsAGap` accepts other warnings (unlisted) | Its input also causes two about the time unit. But it then accepted a repeated gap | Exactly one is required |
 | docs/feeds.md: a step back needs no operator "if it exceeds the probes' latency" | A weaker promise in place of an open bug, and untrue while no publisher runs | The promise is back, and names the bug |
 | `election/stopped_receiver_ends_sole_publisher.py` is called wrong | It is: the missing trades are in a reported gap that ends after 0.15 s, and P8 needs a standby. But its replacement allowed the restart 900 ms, and the bug took at most 800 | 150 ms |
-| Seeds 90911, 923025847, 930029951 and 971020635 have no mark | They take other paths now, so their passes show nothing. [Their causes](bug-open-simulation-seeds.md) have no test | None |
+| Seeds 90911, 923025847, 930029951 and 971020635 have no mark | They take other paths now, so their passes show nothing. [Their causes](bugs/open-simulation-seeds.md) have no test | None |
 
 | As strict or stricter | Reason |
 |---|---|
@@ -215,8 +215,8 @@ It covers 3588cd8 to 765aea3, and the repairs of the two reviews above. The revi
 | `failover2/unsequenced_clock_offset_prevents_takeover.py --busy` is called wrong | It is. P5 needs a ready standby, and this one reports that it is not. It takes over after 2.7 s |
 | The new `standby/early_restatement_ends_running_session.py` | It exits with 0, also with `--control`. On 942fb46, which has the bug, the running session's calls are refused and it fails |
 
-**No rule is both safe and live.** The arguments for [a corrected clock](bug-source-clock-correction.md) and [two commands](bug-two-reset-commands.md) hold for a source without probes.
-That for [a feed without source times](bug-slow-standby-without-source-times.md) holds too, but there the product chooses recovery after 2 s over staying stale, so it is an open wrong answer.
+**No rule is both safe and live.** The arguments for [a corrected clock](bugs/source-clock-correction.md) and [two commands](bugs/two-reset-commands.md) hold for a source without probes.
+That for [a feed without source times](bugs/slow-standby-without-source-times.md) holds too, but there the product chooses recovery after 2 s over staying stale, so it is an open wrong answer.
 It does not cover the restart of the active handler, which ends the wait before those 2 s.
 
 **Marks that are not strict.** There are four, and each outcome depends on scheduling. Only in the two of test_design_load.py is that the trigger. The two of test_replay_restart.py have a
@@ -230,6 +230,6 @@ It covers 98270a7e to 45e1882c. The reviewer wrote none of them.
 
 | Change | Verdict |
 |---|---|
-| [`skip_empty_message`](bug-checker-emptied-messages.md) (c1b34bac) | The checker was wrong. In seed 980055635 the host had the feed gap at 217 and 18 placeholders, and docs/architecture.md gives each message without updates one, so position 235 is exact. The new rule passes only the updates that the simulated handler dropped, and compares valid fields with the later state. With every loss report suppressed, both forms fail 52 of 200 seeds from 990000001 with `reported_losses`, and 42 with `changing_subscriptions` and `conflation` too (no UDP or unsequenced feed) |
-| The `socket` case of `test_example_sender_that_restarts_inside_a_line_sends_the_whole_line` has a mark (dd3762f6) | Looser, because [its fix was undone](bug-example-sender-restart-inside-line.md), so it cannot be restored. The assertion is unchanged, the mark is strict, and the wrong answer is a known issue. The `pipe` case is as strict: its 0.2 s end early only if the sender consumes the partial line. By reading |
+| [`skip_empty_message`](bugs/checker-emptied-messages.md) (c1b34bac) | The checker was wrong. In seed 980055635 the host had the feed gap at 217 and 18 placeholders, and docs/architecture.md gives each message without updates one, so position 235 is exact. The new rule passes only the updates that the simulated handler dropped, and compares valid fields with the later state. With every loss report suppressed, both forms fail 52 of 200 seeds from 990000001 with `reported_losses`, and 42 with `changing_subscriptions` and `conflation` too (no UDP or unsequenced feed) |
+| The `socket` case of `test_example_sender_that_restarts_inside_a_line_sends_the_whole_line` has a mark (dd3762f6) | Looser, because [its fix was undone](bugs/example-sender-restart-inside-line.md), so it cannot be restored. The assertion is unchanged, the mark is strict, and the wrong answer is a known issue. The `pipe` case is as strict: its 0.2 s end early only if the sender consumes the partial line. By reading |
 | The rest | New tests and seeds only, by reading. Every earlier seed is kept |

@@ -109,9 +109,9 @@ The checks that 8865e6e, f4b3761 and f663d8a loosened ran again in their earlier
 | A clean failover may begin while the simulation withholds updates | Its 2 seeds pass | The simulation itself causes that loss |
 | A differing copy counts only from when it was sent | Its seed passes | A publisher cannot react to a copy before it arrives |
 | A UDP publisher has every item that it got | Its 4 seeds pass | A repeat, or an item that a wrong wall clock refuses, is rightly dropped |
-| P5 counts from a reset | Seed 60515896 fails | That feed has no update for 500 ms. It is [the quiet market's bug](bug-loss-in-quiet-market.md), not a late takeover |
+| P5 counts from a reset | Seed 60515896 fails | That feed has no update for 500 ms. It is [the quiet market's bug](bugs/loss-in-quiet-market.md), not a late takeover |
 | The operator ignores a host that is ahead by empty messages | Its seed passes | That host has followed another run, which needs a reset |
-| Every gap of a clean failover breaks P8 | Seed 24000189 passes | Handlers that normalize differently are outside P8. For restatements it is right, and [the bug is partly open](bug-host-ahead-of-restatement.md) |
+| Every gap of a clean failover breaks P8 | Seed 24000189 passes | Handlers that normalize differently are outside P8. For restatements it is right, and [the bug is partly open](bugs/host-ahead-of-restatement.md) |
 
 Together they gave 14 violations of P8, before witnesses repaired a standby. The other 27 violations were of the resets: 26 needed a second command, and in
 seed 65718 a price went back after a reset and a wipe of the only publisher. That was a fault of the checker, and is listed below.
@@ -170,7 +170,7 @@ knows only the stream's mark, which trails the data, and no exchange gives a lin
 | The lowest item of a run (910000175, 910053329) | A new process's replay counted as voided by a reset that preceded the process. The simulation then withheld every later item, and its operator blamed the clock | An item that the publisher accepted counts |
 | A reader's wall clock (2653, 80797 and 5 more) | Simulated readers had none, which turned off the rule that a reset since the attachment voids any state | They have their host's |
 | A stated loss (7700763 with `--with rewinds`) | It was only the current session's, also if the handler had passed a later session's heartbeat since its last message | That session then has it too, at its first call, and every host must have that feed gap |
-| A snapshot's feed position (980055635) | A placeholder never moved a reader's position in the feed, also if the handler had dropped that message's updates | [It passes exactly those updates](bug-checker-emptied-messages.md), if that publisher's handler dropped them |
+| A snapshot's feed position (980055635) | A placeholder never moved a reader's position in the feed, also if the handler had dropped that message's updates | [It passes exactly those updates](bugs/checker-emptied-messages.md), if that publisher's handler dropped them |
 
 ## Replaced tests
 

@@ -66,7 +66,7 @@ void read_recovery(ConfigTable table, ClusterConfig& cluster) {
 }
 
 void read_failover(ConfigTable table, ClusterConfig& cluster) {
-  // A shorter timeout takes scheduling delays for crashes (journal/bug-default-takeover-timeout.md).
+  // A shorter timeout takes scheduling delays for crashes (journal/bugs/default-takeover-timeout.md).
   // A large max_age implies hosts that sleep or share cores, and no reader that would gain (journal/continuation.md).
   cluster.takeover_timeout_ns = std::clamp(cluster.max_age_ns / 4, 20 * kMillisecondNs, 50 * kMillisecondNs);
   table.read_duration("takeover_timeout", cluster.takeover_timeout_ns, {kMillisecondNs, 60 * kSecondNs});

@@ -1,0 +1,262 @@
+# Bugs
+
+Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-issues.md) lists the open ones.
+
+- [An addition slowed the replay, and could have a wrong feed position](addition-feed-position.md)
+- [A backtest hung in a forked child](backtest-after-fork.md)
+- [Reading a batch's deadline made a backtest stale](backtest-batch-deadline.md)
+- [A gap advanced a backtest's clock](backtest-gap-advances-clock.md)
+- [A backtest skipped the updates after a restated symbol](backtest-restated-symbol.md)
+- [A backup sender with old input was ignored](backup-sender-backlog.md)
+- [A CSV of a BBO file had quotes from the future](bbo-source-time.md)
+- [Changing `clock_drift_ppm` blinded readers](changed-clock-drift.md)
+- [The checker misplaced a reader after messages whose updates a handler dropped](checker-emptied-messages.md)
+- [A snapshot of over 2^24 entries was malformed](chunk-id-overflow.md)
+- [Messages overwrote files if the standard descriptors were closed](closed-standard-descriptors.md)
+- [In a quiet market, a standby did not supply the state that the stream lacked](complete-standby-in-quiet-market.md)
+- [A compressed empty part failed the whole read](compressed-empty-part.md)
+- [`convert` replaced the second of two parts](convert-replaces-part.md)
+- [A corrupt second line counted as healthy](corrupt-repeat.md)
+- [`furlong up` restarted a daemon that crashed at each start](crash-before-readiness.md)
+- [A crashed writer was reported as a silent feed](crashed-writer-cause.md)
+- [Two handlers' losses voided each other's restatements](crossed-losses.md)
+- [A CSV with a long opening started in 1970](csv-long-opening.md)
+- [A merge dropped the invalid fields of a `definition` row](csv-merge-loses-definitions.md)
+- [A merge of overlapping CSV files rolled the state back](csv-merge-rolls-back.md)
+- [A CSV's opening state replaced the values of another open file](csv-opening-replaces-open-file.md)
+- [A CSV plays a lost and restated status early (open)](csv-plays-restated-status-early.md)
+- [A CSV range did not know its start](csv-range-start.md)
+- [A refresh at the start of a CSV moved its start](csv-start-before-refresh.md)
+- [A CSV of merged ranges defined a symbol before its time](csv-symbol-defined-early.md)
+- [A reader forgot its feed position with a damaged segment](damage-hides-feed-position.md)
+- [The remedy for a damaged part extracted too little](damaged-part-hint.md)
+- [A damaged segment was resumed, served and read](damaged-segment.md)
+- [A range by date was ignored for `--fixed-records`](date-range-without-dates.md)
+- [Consolidated DBN records were split by the venue of their trade](dbn-consolidated-trades.md)
+- [Two continuous symbols of one contract lost records](dbn-continuous-symbols.md)
+- [A venue's DBN levels stayed fresh under the plain symbol](dbn-displaced-user-values.md)
+- [A capture of MBP-1 and TBBO still had wrong volumes, books and last trades](dbn-doubled-events.md)
+- [A capture of MBP-1 and TBBO counted each trade twice](dbn-doubled-trades.md)
+- [A DBN error record hid the records after it](dbn-error-time.md)
+- [Skipped DBN records left an invented status valid](dbn-invented-status.md)
+- [DBN records went to another publisher's symbol](dbn-publisher-routing.md)
+- [A DBN snapshot record repeated a trade](dbn-snapshot-trade.md)
+- [A venue's DBN status stayed fresh under its suffix](dbn-suffixed-status.md)
+- [A lasting delay, or one after a quiet period, was fresh](decayed-feed-delay.md)
+- [The default `takeover_timeout` caused takeovers without a fault](default-takeover-timeout.md)
+- [Removals in a callback were judged by the last subscription](deferred-removals.md)
+- [Latency, isolation and failover limits at the design load (open)](design-load-limits.md)
+- [A remedy of `doctor` removed another stream](doctor-remedy-glob.md)
+- [The documented conflating strategy kept its orders](documented-conflating-strategy.md)
+- [A feed gap before the first message repeated the day's trades](early-feed-gap-call.md)
+- [An early restatement dropped a message, or was dropped](early-restatement.md)
+- [One source time that is ahead delays an unsequenced standby's takeover](early-source-time-blocks-takeover.md)
+- [An empty feed file delayed a replay by 53 years](empty-feed-file.md)
+- [Messages without updates misled the election](empty-messages.md)
+- [A backtest threw before it had delivered the intact updates](error-before-intact-updates.md)
+- [`furlong events` gave one cause to a period that spans a recorder's restart](events-across-recorder-restart.md)
+- [The example sender published truncated and old lines](example-sender-input.md)
+- [A restarted example sender published the tail of a line (partly open)](example-sender-restart-inside-line.md)
+- [A handover request expired unserved](expired-handover-request.md)
+- [No takeover when only the active publisher's multicast failed](failed-multicast.md)
+- [Failovers and restarts at the peak rate can cost a gap (open)](failover-at-peak-rate.md)
+- [An unsequenced failover keeps a status invalid that only the active handler got wrong (open)](failover-keeps-invalid-status.md)
+- [One crash of the feed stopped `furlong up`](feed-crash-stops-up.md)
+- [`furlong feed --exit-at-end` never exited after a stale end](feed-stale-end.md)
+- [A `[feed]` table without `source` published synthetic prices](feed-table-without-source.md)
+- [A child of fork crashed in `~Publisher`](forked-child-destructor.md)
+- [A forwarded feed gap applied at its batch's end](forwarded-gap-in-batch.md)
+- [A full arbiter skipped updates that the other line had](full-arbiter.md)
+- [The active publisher's loss was published although the standby had the messages](gap-not-held.md)
+- [The feed socket's own coalescing delay was fresh](gro-flush-timeout.md)
+- [A handler that hung before its first call was never restarted](handler-hangs-at-start.md)
+- [Heartbeats evicted updates that a repair needed](heartbeats-evict-repairs.md)
+- [Recovery from heavy loss collapsed on a busy machine](heavy-loss-collapse.md)
+- [A held feed gap was dropped at an exit, and not served by one of two standbys](held-gap-remainders.md)
+- [A new segment erased a reader's stale periods and totals](history-of-replaced-segment.md)
+- [A hole before a CSV range that opens after a feed gap is hidden (partly open)](hole-before-invalid-opening.md)
+- [A host that was ahead by a restatement stayed blind in a quiet market](host-ahead-in-quiet-market.md)
+- [A host that is ahead of the standby across a restatement gets a gap (partly open)](host-ahead-of-restatement.md)
+- [Two idle connections blocked the metrics](idle-metrics-connections.md)
+- [A backlog was taken for a step of the source's clock](inferred-clock-step.md)
+- [An empty message stopped every ITCH handler](itch-empty-message.md)
+- [The ITCH example kept a deleted bid fresh](itch-heartbeat-during-repair.md)
+- [The ITCH example repeated a session after an idle day](itch-idle-session.md)
+- [The ITCH example did not follow a recreated interface](itch-recreated-interface.md)
+- [The ITCH example applied the next day's messages to the old books](itch-reused-session-name.md)
+- [The ITCH example's repair never caught up](itch-slow-repair.md)
+- [A join of two inputs had a fresh old price, or no gap](joined-inputs.md)
+- [A standby that starts from a large snapshot is not ready in a quiet market](large-restatement-readiness.md)
+- [`convert` dropped a last stale period without its message](last-stale-period-unreported.md)
+- [A late first value of a CSV was accepted silently](late-first-csv-value.md)
+- [A takeover's backlog gave a busy reader a `late` gap](late-gap-after-takeover.md)
+- [A late report of a loss also invalidates the fields stated since (open)](late-loss-report.md)
+- [Leaked subscribers exhausted the writer's descriptors](leaked-subscribers.md)
+- [A blocked or closed log stopped senders and linked handlers](library-log.md)
+- [A takeover with a long backlog dropped the stream's fields](long-backlog-drops-fields.md)
+- [The event history shortened an outage of over 255 s](long-outage-in-history.md)
+- [A late handler's loss misses the fields that a takeover restated (open)](loss-before-gap.md)
+- [A loss discarded the next session's restatement](loss-discards-next-restatement.md)
+- [A loss or a reset in a quiet market blinded readers](loss-in-quiet-market.md)
+- [A stated loss missed four kinds of restatement](loss-misses-restatement.md)
+- [A host kept a lossy relay in a quiet market](lossy-relay.md)
+- [A takeover lost `reset-feed --clock` (partly open)](lost-clock-reset.md)
+- [A loss of the active handler left the standby unready](lost-update-makes-standby-differ.md)
+- [Critical alerts fired after the close](market-close.md)
+- [A change of max_age discarded each segment](max-age-change.md)
+- [A merge of 1,500 files failed](merge-descriptor-limit.md)
+- [Updates between two feed gaps were discarded](merged-feed-gaps.md)
+- [One misnumbered datagram blinded readers](misnumbered-datagram.md)
+- [A host that missed several late messages delivered updates under a later epoch](missed-own-continuations.md)
+- [A symbol that moved during a standby's feed gap invalidated its table](moved-symbol-differs.md)
+- [A host on a narrow link, or under a low budget, stayed blind](narrow-link-snapshot.md)
+- [A preempted writer was made to compare its whole table](needless-repair.md)
+- [A standby lost its proof of equal ids without a cause](needless-unverified-standby.md)
+- [Heartbeats did not apply a restatement at the start of the next session](next-session-heartbeats.md)
+- [A loss in the next session ended with its handler (partly open)](next-session-loss-in-one-process.md)
+- [A past reset made a new publisher refuse its first messages](old-reset-refuses-opening.md)
+- [A wrong wall clock made an earlier reset look new (partly open)](old-reset-under-wrong-clock.md)
+- [Simulation seeds that fail (open)](open-simulation-seeds.md)
+- [Two misnumbered heartbeats became a jump in an empty session](outlier-heartbeats-in-empty-session.md)
+- [A restart on an idle gigabit link cost a gap](overrun-snapshot.md)
+- [`record --overwrite` kept parts that it cannot decompress](overwrite-keeps-unreadable-parts.md)
+- [A refreshed quote with the handler's own clock blocks an unsequenced standby that starts later (open)](own-clock-in-table-blocks-takeover.md)
+- [One CSV for each part hid the recorder's downtime](part-csvs-hide-downtime.md)
+- [Part numbers started again at 1](part-numbers-restart.md)
+- [A failed snapshot was visible, and a rename in a snapshot broke later additions](partial-snapshot-visible.md)
+- [A snapshot that lacked some user values had no feed gap event](partly-restated-user-values.md)
+- [A past `reset-feed` repeated by itself](past-reset-repeats.md)
+- [`poll_pending` left pending work](poll-pending-stops-early.md)
+- [A failover of an unsequenced, file or generator feed gave wrong fresh values](private-session-failover.md)
+- [Source times alone did not order private sessions](private-session-order.md)
+- [Time, or a lead of the source's clock, hid a delay](probed-feed-delay.md)
+- [Python aborted at exit in `repr`](python-exit-in-repr.md)
+- [Python's `wait` ignored work](python-wait-ignores-work.md)
+- [A failover in a quiet market needed two heartbeats](quiet-market-failover.md)
+- [A range of overlapping recordings dropped one of them](range-hides-overlap.md)
+- [A later CSV range of other symbols is a gap (open)](range-of-other-symbols.md)
+- [A range of an unsorted input lacked rows](range-of-unsorted-input.md)
+- [A reset does not reach a reader that attached with a clock in the future (open)](reader-attached-in-the-future.md)
+- [A reader ignored the configured `feed.max_delay`](reader-max-delay.md)
+- [A reader that never polled raised no alert](reader-without-poll.md)
+- [`record --overwrite` kept old parts, and unlinked a running recording](record-overwrite.md)
+- [A paused recorder backdated its snapshot](recorder-backdates-entries.md)
+- [A slow disk was buffered for 5 s instead of 2M updates](recorder-queue-of-empty-blocks.md)
+- [A stopped recorder dropped its backlog](recorder-stop-drops-backlog.md)
+- [The recorder wrote its whole table for each rename](recorder-table-for-each-rename.md)
+- [Misses of the recovery and failover deadlines in audits](recovery-deadline-misses.md)
+- [A refresh burst overflowed the send buffer](refresh-burst.md)
+- [Symbol moves multiplied the refresh](refresh-grows.md)
+- [The refresh cycle repeated the last trade](refresh-repeats-trade.md)
+- [A refresh after the stream's last event blocks an unsequenced standby, or lets it take prices back](refresh-replaces-stream-mark.md)
+- [A failover during a repair cost a snapshot](refusal-outlives-epoch.md)
+- [Two refusals of one server cost a gap](refusals-in-flight.md)
+- [Two refusals named no remedy](refusals-without-remedy.md)
+- [A refused first message was no feed gap](refused-first-message.md)
+- [A reload after a logout stopped a supervised daemon](reload-after-logout.md)
+- [Replacing a publisher host lost all state](reload-of-role-hosts.md)
+- [A change of symbol in a long backlog skipped that backlog](rename-in-long-backlog.md)
+- [A repair across epochs was malformed when it was served again](repair-across-epochs.md)
+- [A clock reset did not reach the standbys](repeated-clock-reset.md)
+- [Two publishers displace each other without end](repeated-displacement.md)
+- [A replay had fresh updates that the recorder had read late](replay-freshness.md)
+- [A replay restates the last trade as a flagged trade (open)](replayed-last-trade.md)
+- [A recorded symbol change broke replays and CSV files](replayed-symbol-change.md)
+- [A reserved flag cancelled an invalidation](reserved-flag.md)
+- [A reset made a late feed fresh](reset-forgets-feed-delay.md)
+- [A reset kept the best delay of a future feed time](reset-keeps-future-time.md)
+- [A publisher that restarted after a step of the wall clock was stale](restart-after-clock-step.md)
+- [A restarted publisher forgot the feed's best delay (partly open)](restart-forgets-best-delay.md)
+- [A restarted file or generator publisher took fresh values back](restarted-replay.md)
+- [A restarted standby kept its restatement in a quiet market (partly open)](restarted-standby-restatement.md)
+- [The change of a restated instrument lacked kinds](restated-change-kinds.md)
+- [A feed gap inside a restatement invalidated one id](restated-feed-gap.md)
+- [A standby continued a stream whose restatement had changed the ids](restated-other-ids.md)
+- [Unchanged restatements made a standby unready](restatement-backlog.md)
+- [The wrong restated updates were dropped](restatement-filter.md)
+- [A standby's restatement undid a later stated loss](restatement-undoes-loss.md)
+- [An instrument that was removed and added again got no snapshot](resubscription.md)
+- [A poll after an exception did not report an expiry](resumed-poll-omits-expiry.md)
+- [A size that `%g` had rounded was accepted](rounded-csv-size.md)
+- [A second failure among three publishers lost updates](second-publisher-failure.md)
+- [A step forward of the sender's clock hid its backlog](sender-clock-step.md)
+- [A sender's feed gap needed a later update](sender-gap-without-update.md)
+- [A sender put both lines on one interface](sender-one-interface.md)
+- [A sender did not follow a recreated interface](sender-recreated-interface.md)
+- [A restarted sender followed a step back](sender-restart-clock.md)
+- [A sender's backlog at the start of its session was fresh](session-start-backlog.md)
+- [A linked handler once exited without a message (not reproduced)](silent-handler-exit.md)
+- [A Python batch that was not fresh was lost silently](skipped-python-batch.md)
+- [A slow line's heartbeats made the feed late](slow-line-heartbeats.md)
+- [The refresh cycle was slow with few calls](slow-refresh-cycle.md)
+- [After a partition, a slow unsequenced standby takes prices back (open above 2 s)](slow-standby-after-partition.md)
+- [A slow unsequenced standby takes back what follows the stream's last market event](slow-standby-after-refresh.md)
+- [A slow unsequenced standby takes a price back after the active handler restarted](slow-standby-after-restart.md)
+- [A slow unsequenced standby that has seen no market event takes back a refreshed value (open)](slow-standby-before-first-event.md)
+- [A slow unsequenced standby that restarts after its takeover takes prices back (open)](slow-standby-restarts.md)
+- [Without source times, a slow unsequenced standby takes prices back (open above 2 s)](slow-standby-without-source-times.md)
+- [A host repeated a snapshot that it could not continue](snapshot-before-refused-hole.md)
+- [A snapshot inside a message made an identical standby differ](snapshot-inside-message.md)
+- [Timestamp jitter at a snapshot start was a conflict](snapshot-start-jitter.md)
+- [A snapshot never completed under a low byte budget](snapshot-under-budget.md)
+- [A publisher that started as the only one could not run beside another](sole-publisher-beside-another.md)
+- [The only publisher of an unsequenced feed restarted without a feed gap](sole-unsequenced-restart.md)
+- [A correction of the source's clock blinds readers (open)](source-clock-correction.md)
+- [With source-specific groups, a new publisher or recovery host needed restarts](source-specific-reload.md)
+- [A step of the source's clock hid a lasting delay (partly open)](source-step-during-delay.md)
+- [Sparse heartbeats caused a takeover although every host was fresh](sparse-heartbeat-takeover.md)
+- [A CSV that was split inside one time lost rows](split-csv.md)
+- [A stopped receiver made the only publisher wait as a standby](stale-heard-flag.md)
+- [A stopped reader kept its host's writer from starting](stalled-reader-blocks-writer.md)
+- [A stopped standby was reported as ready](stalled-standby.md)
+- [A standby took its own probe reply for its recovery server](standby-answers-for-its-server.md)
+- [A standby without its recovery server or its multicast was ready](standby-cannot-serve-hosts.md)
+- [A standby stayed `feed_behind` after a session change](standby-lag-across-sessions.md)
+- [A standby numbered updates in another publisher's epoch](standby-mirror.md)
+- [A loss that a handler stated before its session's first message never reached the readers](stated-loss-at-first-sequence.md)
+- [The first fix of stated losses was incomplete](stated-loss-with-restatements.md)
+- [A loss that a handler stated never reached the readers](stated-loss.md)
+- [New tools misread the counters of a 0.3.0 daemon](statistics-format.md)
+- [Commands took unreadable statistics for a host without daemons](statistics-outside-group.md)
+- [A status that overtook live data counted as a loss](status-overtakes-live-data.md)
+- [A blocked or closed log stopped the supervisor](supervisor-log.md)
+- [A change of symbol skipped the backlog](symbol-change-skips-backlog.md)
+- [A strategy stayed out of the market after a change of symbol](symbol-change-without-status.md)
+- [Each move of a symbol scanned the reader's table](symbol-moves-scan-table.md)
+- [A standby that was one message ahead replaced a repaired stream](tables-at-different-positions.md)
+- [A refresh after a loss left an unsequenced standby without prices (partly open)](tail-blocks-next-day.md)
+- [`tail` hid a change that a refresh made](tail-hides-restated-change.md)
+- [`tail` printed an invalid volume as fresh](tail-invalid-fields.md)
+- [A standby took over for fields that the stream already had](takeover-on-old-comparison.md)
+- [Python reported no expiry after a read that timed out](timed-out-read-omits-expiry.md)
+- [An old feed mark passed for a reused session start](trailing-feed-mark.md)
+- [A CSV that was cut inside its last number was read as valid](truncated-csv.md)
+- [Truncating a segment ended its readers](truncated-segment.md)
+- [A wrong session together with a clock step needs two commands (open)](two-reset-commands.md)
+- [Datagrams are not authenticated (open)](unauthenticated-datagrams.md)
+- [A standby with other ids continued the stream](unchecked-ids.md)
+- [A snapshot hid a standby's differing update](uncompared-update.md)
+- [The rule for unfollowed epochs ended too early, and reclaimed too much](unfollowed-epoch-remainders.md)
+- [An epoch that no host followed displaced the healthy publisher](unfollowed-epoch.md)
+- [A reader in a user namespace trusted any user's segment](unmapped-segment-owner.md)
+- [CSV files of releases 0.1 and 0.2 were refused as unsorted](unmarked-default-status.md)
+- [Fields that only one handler had restated were lost or stayed invalid](unmerged-restatements.md)
+- [A reset was needed, but no reader said so](unnamed-reset.md)
+- [Servers kept multicasting to hosts that the repair group did not reach](unreachable-repair-group.md)
+- [A fresh price expired without a callback](unreported-expiry.md)
+- [An incomplete snapshot had no feed gap event](unreported-incomplete-snapshot.md)
+- [A snapshot hid that a trade had invalidated a volume](unreported-lost-volume.md)
+- [A writer that crashed at some points cost its readers a gap](unresumable-crash-points.md)
+- [An unsequenced feed gap made a backlog fresh](unsequenced-gap-time.md)
+- [A heartbeat without a time made the next late message fresh](untimed-heartbeat.md)
+- [A reader trusted another user's segment](untrusted-segment-owner.md)
+- [One unwritten page made all later parts unreadable](unwritten-page.md)
+- [`furlong up` blinded a host when another was removed](up-reload-address.md)
+- [A reader's address space grew](user-value-reallocation.md)
+- [The watchdog killed a receiver that installed millions of instruments](watchdog-long-install.md)
+- [A host stayed blind for good after an overload](window-passed-snapshot.md)
+- [A change of symbol left a reader with older prices stale](withheld-live-after-symbol-change.md)
+- [The segment's checksums made saturated hosts blind (partly fixed)](writer-cost.md)
+- [Checks that became lighter or looser](../loosened-checks.md)
+- [Three tests that failed under load](../intermittent-tests.md)
+- [What the fixes since 0.3.0 cost](../cost-of-fixes.md)
