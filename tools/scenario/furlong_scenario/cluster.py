@@ -25,6 +25,7 @@ STREAM = "scenario"
 DEFAULT_BASE_PORT = 14_600
 MAX_CLOCK_OFFSET_NS = 1000 * SECOND_NS
 NOISE_FLOOR_DURATION_NS = 500 * MILLISECOND_NS
+MANY_READERS_COUNT = 100
 FEED_GROUPS = ("239.255.71.1", "239.255.71.2")
 
 
@@ -99,8 +100,13 @@ class Cluster:
         self.taps = [
             Process(f"{name}/tap", directory, partial(self.make_tap_command, name), self.record_crash)
             for name in topology.list_hosts("publisher")
-            if self.is_multicast_feed
+            if any(self.samples_delivery_times(plan) for plan in topology.list_processes("reader"))
         ]
+
+    def samples_delivery_times(self, plan: ProcessPlan) -> bool:
+        """The samples cost each reader 2 MB and some CPU time, which hundreds of sleeping readers cannot spare."""
+        is_affordable = len(self.readers) <= MANY_READERS_COUNT or plan.spinning_thread_count > 0
+        return self.is_multicast_feed or (self.is_udp_feed and is_affordable)
 
     def get_program(self, name: str) -> str:
         return str(self.options.binary_directory / name)
@@ -188,14 +194,14 @@ class Cluster:
             command += [f"--cpu={cpu}", f"--noise-floor-ns={NOISE_FLOOR_DURATION_NS}"]
         if plan.host_name != self.local_host:
             command.append("--remote")
-        if self.is_multicast_feed or (self.is_udp_feed and plan.reader.wait == "spin"):
+        if self.samples_delivery_times(plan):
             command.append("--sample-delivery-times")
         command += [f"--sleep-interval-ns={plan.reader.sleep_interval_ns}", f"--max-lag-ns={plan.reader.max_lag_ns}"]
         if plan.reader.replay_until_lapped:
             command.append("--replay-until-lapped")
         if plan.reader.conflate:
             command.append("--conflate")
-        if self.trace.duration_ns > 30 * SECOND_NS or len(self.readers) > 100:
+        if self.trace.duration_ns > 30 * SECOND_NS or len(self.readers) > MANY_READERS_COUNT:
             command.append(f"--checkpoint-interval-ns={SECOND_NS}")
         if self.options.final_state_path is not None and plan is self.choose_final_state_reader():
             command.append(f"--final-state={self.options.final_state_path}")

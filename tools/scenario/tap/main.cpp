@@ -1,7 +1,11 @@
-// Records when each part of a multicast feed arrived at this host, from the kernel's receive timestamps.
+// Records when each part of a UDP feed arrived at this host, from the kernel's receive timestamps.
 
+#include <linux/filter.h>
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
 #include <linux/sock_diag.h>
 #include <netinet/in.h>
+#include <netinet/ip.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
@@ -27,33 +31,55 @@ void check_call(bool has_succeeded, const std::string& description) {
   if (!has_succeeded) throw std::system_error(errno, std::generic_category(), description + " failed");
 }
 
+// Accepts the UDP packets to `endpoint`, whose address 0.0.0.0 matches every destination.
+std::array<sock_filter, 9> make_endpoint_filter(const sockaddr_in& endpoint) {
+  const std::uint32_t address = ntohl(endpoint.sin_addr.s_addr);
+  return {{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(iphdr, protocol)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_UDP, 0, 6),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, sizeof(iphdr) + offsetof(udphdr, dest)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohs(endpoint.sin_port), 0, 4),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(iphdr, daddr)),
+      BPF_STMT(BPF_ALU | BPF_AND | BPF_K, address != 0 ? UINT32_MAX : 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, address, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
+      BPF_STMT(BPF_RET | BPF_K, 0),
+  }};
+}
+
+// A packet socket leaves the publisher's socket alone on its group. With a second UDP socket there, the kernel would
+// allocate a route for each datagram, and free those in batches that stall the receiving CPU for milliseconds.
 class LineTap {
  public:
-  explicit LineTap(const std::string& endpoint) : socket_(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0)) {
-    check_call(socket_.is_open(), "socket");
-    const sockaddr_in address = parse_endpoint(endpoint);
-    check_call(set_option(SOL_SOCKET, SO_REUSEADDR, 1) && set_option(SOL_SOCKET, SO_TIMESTAMPNS, 1) &&
-                   set_option(SOL_UDP, UDP_GRO, 1) &&
+  explicit LineTap(const std::string& endpoint) : socket_(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK, 0)) {
+    check_call(socket_.is_open(), "socket(AF_PACKET)");
+    std::array filter = make_endpoint_filter(parse_endpoint(endpoint));
+    check_call(set_option(SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{filter.size(), filter.data()}) &&
+                   set_option(SOL_SOCKET, SO_TIMESTAMPNS, 1) &&
                    (set_option(SOL_SOCKET, SO_RCVBUFFORCE, kReceiveBufferBytes) ||
                     set_option(SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes)),
                "setsockopt");
-    check_call(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0 &&
-                   set_option(IPPROTO_IP, IP_ADD_MEMBERSHIP, ip_mreq{.imr_multiaddr = address.sin_addr}),
-               "joining line=" + endpoint);
+    // The socket receives nothing before it has a protocol. With this one, it gets incoming packets only.
+    const sockaddr_ll link{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_IP)};
+    check_call(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&link), sizeof(link)) == 0,
+               "binding line=" + endpoint);
   }
 
   // Reads only the first header of each batch. The datagrams of a batch have one size, except for the last.
   void record_arrivals(std::int64_t wall_clock_offset_ns, TimeSamples& samples) const {
     while (true) {
+      std::array<char, sizeof(iphdr) + sizeof(udphdr)> prefix{};
       FeedDatagramHeader header;
-      iovec buffer{&header, sizeof(header)};
+      std::array<iovec, 2> buffers{{{prefix.data(), prefix.size()}, {&header, sizeof(header)}}};
       alignas(cmsghdr) std::array<char, 128> control{};
-      msghdr message{
-          .msg_iov = &buffer, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+      msghdr message{.msg_iov = buffers.data(),
+                     .msg_iovlen = buffers.size(),
+                     .msg_control = control.data(),
+                     .msg_controllen = control.size()};
       const ssize_t result = recvmsg(socket_.get(), &message, MSG_TRUNC);
       if (result < 0) return;
-      const auto size = static_cast<std::size_t>(result);
-      if (size <= sizeof(header)) continue;
+      if (static_cast<std::size_t>(result) <= prefix.size() + sizeof(header)) continue;
+      const std::size_t size = static_cast<std::size_t>(result) - prefix.size();
       const std::size_t datagram_count = (size - 1) / get_feed_datagram_size(header.update_count) + 1;
       const std::size_t update_count = (size - datagram_count * sizeof(header)) / sizeof(Update);
       for (cmsghdr* item = CMSG_FIRSTHDR(&message); item != nullptr; item = CMSG_NXTHDR(&message, item)) {
@@ -86,8 +112,8 @@ int run_command(int argument_count, char** arguments) {
   std::string record_path;
   std::vector<std::string> endpoints;
   std::int64_t clock_offset_ns = 0;
-  CLI::App app("Records the arrival times of a multicast feed at this host, until SIGTERM");
-  app.add_option("--line", endpoints, "GROUP:PORT")->required();
+  CLI::App app("Records the arrival times of a UDP feed at this host, until SIGTERM");
+  app.add_option("--line", endpoints, "GROUP:PORT, or 0.0.0.0:PORT for a unicast line")->required();
   app.add_option("--record", record_path, "The record file to create")->required();
   app.add_option("--clock-offset-ns", clock_offset_ns, "This process's clock minus the oracle's");
   try {
