@@ -1,3 +1,4 @@
+#include "scenario/records/schedule_file.hpp"
 #include "scenario/synthetic_run.hpp"
 
 namespace furlong::scenario {
@@ -62,6 +63,34 @@ TEST(FeedSchedule, LoopsAndMarksBursts) {
     ASSERT_EQ(cursor.get_time_ns(), FeedSchedule::Cursor(schedule, kStartNs, index).get_time_ns());
     ASSERT_GT(cursor.get_time_ns(), std::exchange(previous_time_ns, cursor.get_time_ns()));
     ASSERT_EQ(schedule.count_updates_before(schedule.get_offset_ns(index)), index);
+  }
+}
+
+TEST(FeedSchedule, KeepsSourceTimesAndAdvancesThemInEachLap) {
+  std::vector records = make_bursty_records();
+  records[1].update.source_time_ns = 0;
+  const FeedSchedule schedule(records, {.speed = 2, .duration_ns = 7 * kMillisecondNs});
+  for (FeedSchedule::Cursor cursor(schedule, kStartNs, 0); cursor.get_index() < 3000; cursor.advance()) {
+    const auto index = static_cast<std::int64_t>(cursor.get_index());
+    const std::int64_t file_time_ns = records[index % 1200].update.source_time_ns;
+    const std::int64_t expected_ns = file_time_ns == 0 ? 0 : file_time_ns + index / 1200 * 3 * kMillisecondNs;
+    ASSERT_EQ(cursor.get_update().source_time_ns, expected_ns) << index;
+    ASSERT_EQ(FeedSchedule::Cursor(schedule, kStartNs, index).get_update().source_time_ns, expected_ns) << index;
+  }
+}
+
+TEST(ScheduledTimes, AgreeWithTheScheduleInAnyOrder) {
+  const std::vector records = make_bursty_records();
+  const FeedSchedule schedule(records, {.speed = 0.7, .duration_ns = 20 * kMillisecondNs, .burst_min_rate = 5e5});
+  const std::filesystem::path directory = create_temporary_directory();
+  write_schedule_file(directory / "schedule", schedule, kStartNs + 1);
+  ScheduledTimes times(directory / "schedule");
+  std::filesystem::remove_all(directory);
+  for (std::uint64_t step = 0; step < 5000; ++step) {
+    const std::uint64_t index = step * 499 % 5000;
+    const std::int64_t expected_ns = FeedSchedule::Cursor(schedule, kStartNs + 1, index).get_time_ns();
+    const std::int64_t error_ns = expected_ns - times.get_time_ns(index + 1);
+    ASSERT_TRUE(error_ns == 0 || error_ns == 2) << index;
   }
 }
 

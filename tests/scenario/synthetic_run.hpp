@@ -34,6 +34,7 @@ inline FeedRecord make_feed_record(std::uint64_t index) {
   if (index % 17 == 0) update = make_status(instrument_id, 0, static_cast<TradingStatus>(index % 6));
   if (index % 100 >= 96) update = make_trade_summary(instrument_id, 0, {{value, 1}, index});
   if (index % 100 < 4) update = make_definition(instrument_id, 0, *Symbol::parse("S" + std::to_string(instrument_id)));
+  update.source_time_ns = kSessionStartNs + value * kSpacingNs;
   return {value * kSpacingNs, update};
 }
 
@@ -148,8 +149,7 @@ class SyntheticReader {
   [[nodiscard]] EventTime get_time() const { return {time_ns, time_ns - poll_interval_ns}; }
 
   Update apply_feed_update(std::uint64_t index, std::uint64_t update_sequence) {
-    Update update = make_feed_record(index).update;
-    update.source_time_ns = get_scheduled_time_ns(index);
+    const Update update = make_feed_record(index).update;
     detail::apply_update(states.at(update.instrument_id), update, update_sequence, feed_gap);
     return update;
   }

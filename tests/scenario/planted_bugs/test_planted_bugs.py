@@ -86,12 +86,14 @@ def pause_readers(readers, duration_s):
 def record_run(programs, directory):
     """Returns the faults: short pauses make the readers late, and long ones lap them."""
     faults = []
+    schedule_options = ["--schedule", directory / "schedule"]
     with ExitStack() as exit_stack:
-        feeder_command = [programs / "furlong_scenario_feeder", "--feed", directory / "feed",
+        feeder_command = [programs / "furlong_scenario_feeder", "--feed", directory / "feed", *schedule_options,
                           "--idle-sleep-ns", "20000", "--config", directory / "config.toml"]
+        subprocess.run([*feeder_command, "--describe"], check=True, capture_output=True)
         feeder = RecordingProcess(exit_stack, feeder_command, directory / "feeder")
         reader_command = [programs / "furlong_scenario_planted_reader", "--stream", "planted", "--wait", "sleep",
-                          "--directory", directory]
+                          "--directory", directory, *schedule_options]
         readers = [RecordingProcess(exit_stack, reader_command + ["--conflate"] * bugs.startswith("conflate"),
                                     directory / bugs, os.environ | {"FURLONG_PLANTED_BUGS": bugs})
                    for bugs in EXPECTED_RULES]

@@ -26,6 +26,7 @@ Feeder::Feeder(const FeedSchedule& schedule, FeedSink& sink, RecordWriter<Feeder
       heartbeat_interval_ns_(sink.get_heartbeat_interval_ns()),
       cursor_(schedule, 0, 0),
       batch_(sink.get_max_batch_size()),
+      scheduled_times_ns_(batch_.size()),
       send_times_(header_.mode == FeederMode::kUdp) {
   buckets_.reserve(Histogram::kBucketCount);
   sends_.reserve(4096);
@@ -81,6 +82,7 @@ void Feeder::start_trace() {
     // No update may be scheduled before a heartbeat that was already sent, even after kBurstBit is cleared.
     header_.start_time_ns = std::max(load_word(header_.requested_start_time_ns), header_.last_send_time_ns + 1);
   }
+  if (options_.schedule_header != nullptr) store_word(options_.schedule_header->start_time_ns, header_.start_time_ns);
   const bool is_endless = !is_paced_ && header_.trace_options.duration_ns != 0;
   end_index_ = is_endless ? UINT64_MAX : schedule_.get_update_count();
   cursor_ = {schedule_, header_.start_time_ns, first_index};
@@ -102,9 +104,11 @@ void Feeder::send_due_updates() {
     due_time_ns = std::min(due_time_ns, truncate_time_ns(cursor.get_time_ns()) + kFeedTimeResolutionNs - 1);
   }
   Update* const batch = batch_.data();
+  std::int64_t* const times_ns = scheduled_times_ns_.data();
   std::size_t count = 0;
   for (; count < max_count && cursor.get_time_ns() <= due_time_ns; cursor.advance()) {
     cursor.prefetch();
+    times_ns[count] = cursor.get_time_ns();
     cursor.write_update(batch[count++]);
   }
   cursor_ = cursor;
@@ -116,30 +120,29 @@ void Feeder::send_due_updates() {
     sink_.poll();
     read_clock();
   } else {
-    send_message(updates, is_paced_ ? updates.front().source_time_ns : now_ns_);
-    record_batch(updates, std::exchange(header_.last_update_time_ns, now_ns_));
+    send_message(updates, is_paced_ ? times_ns[0] : now_ns_);
+    record_batch({times_ns, count}, std::exchange(header_.last_update_time_ns, now_ns_));
   }
   store_word(header_.feed_count, static_cast<std::int64_t>(cursor.get_index()));
   if (now_ns_ - window_.begin_time_ns >= kPublisherWindowNs) append_window();
 }
 
-void Feeder::record_batch(std::span<const Update> updates, std::int64_t previous_update_time_ns) noexcept {
-  window_.update_count += updates.size();
+void Feeder::record_batch(std::span<const std::int64_t> times_ns, std::int64_t previous_update_time_ns) noexcept {
+  window_.update_count += times_ns.size();
   if (!is_paced_) return;
   // Scheduled times do not decrease. A feeder with a backlog has one bucket for a whole batch, so the cost of the
   // histogram does not limit the highest rate.
-  const std::int64_t max_latency_ns = now_ns_ - updates.front().source_time_ns;
-  if (Histogram::get_bucket_index(max_latency_ns) ==
-      Histogram::get_bucket_index(now_ns_ - updates.back().source_time_ns)) {
-    window_latency_.record(max_latency_ns, updates.size());
+  const std::int64_t max_latency_ns = now_ns_ - times_ns.front();
+  if (Histogram::get_bucket_index(max_latency_ns) == Histogram::get_bucket_index(now_ns_ - times_ns.back())) {
+    window_latency_.record(max_latency_ns, times_ns.size());
   } else {
-    for (const Update& update : updates) window_latency_.record(now_ns_ - update.source_time_ns);
+    for (const std::int64_t time_ns : times_ns) window_latency_.record(now_ns_ - time_ns);
   }
-  if ((updates.back().source_time_ns & kBurstBit) == 0) return;
+  if ((times_ns.back() & kBurstBit) == 0) return;
   // A burst has updates in each of its windows, so a longer idle time precedes the burst and is not part of it.
-  const std::int64_t first_time_ns = updates.front().source_time_ns;
+  const std::int64_t first_time_ns = times_ns.front();
   const bool was_idle = first_time_ns - previous_update_time_ns > kMillisecondNs;
-  header_.burst_update_count += updates.size();
+  header_.burst_update_count += times_ns.size();
   header_.burst_elapsed_ns += now_ns_ - (was_idle ? first_time_ns : previous_update_time_ns);
 }
 

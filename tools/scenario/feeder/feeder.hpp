@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "scenario/feeder/feed_sink.hpp"
-#include "scenario/records/feed_schedule.hpp"
+#include "scenario/records/schedule_file.hpp"
 #include "scenario/records/time_samples.hpp"
 
 namespace furlong::scenario {
@@ -14,7 +14,8 @@ struct FeederOptions {
   // If set, the feeder joins a trace that has this start, at the update that is due. Otherwise the runner sets
   // FeederHeader::requested_start_time_ns.
   std::int64_t start_time_ns = 0;
-  std::int64_t wall_clock_offset_ns = 0;  // The feed's wall clock minus the oracle's clock.
+  ScheduleHeader* schedule_header = nullptr;  // If set, it gets the start time.
+  std::int64_t wall_clock_offset_ns = 0;      // The feed's wall clock minus the oracle's clock.
   // Whether no other feeder sends these updates. The feed time is then the time of the send, and otherwise a function
   // of the schedule, on which all feeders agree.
   bool is_only_source = false;
@@ -40,7 +41,7 @@ class Feeder {
   void start_trace();
   [[nodiscard]] bool is_trace_finished() const noexcept;
   void send_due_updates();
-  void record_batch(std::span<const Update> updates, std::int64_t previous_update_time_ns) noexcept;
+  void record_batch(std::span<const std::int64_t> times_ns, std::int64_t previous_update_time_ns) noexcept;
   void run_idle_step();
   [[nodiscard]] std::int64_t get_feed_time_ns(std::int64_t arrival_time_ns) const noexcept;
   void send_message(std::span<const Update> updates, std::int64_t arrival_time_ns);
@@ -58,6 +59,7 @@ class Feeder {
   FeedSchedule::Cursor cursor_;
   std::uint64_t end_index_ = 0;
   std::vector<Update> batch_;
+  std::vector<std::int64_t> scheduled_times_ns_;  // Of batch_.
   std::int64_t clock_offset_ns_ = 0;
   std::int64_t now_ns_ = 0;  // On the oracle's clock.
 

@@ -13,6 +13,7 @@ constexpr std::size_t kReservedRecordSize = 4U << 20U;  // Enough for the window
 struct CommandOptions {
   std::string feed_path;
   std::string record_path;
+  std::string schedule_path;
   std::string config_path;
   std::string host;
   TraceOptions trace;
@@ -37,6 +38,7 @@ void add_options(CLI::App& app, CommandOptions& options) {
   app.add_option("--burst-min-rate", options.trace.burst_min_rate, "Updates/s at which a 1 ms window is a burst");
   app.add_flag("--describe", options.should_describe, "Prints the trace's size, symbols and bursts as JSON, and exits");
   app.add_option("--update-index", options.update_indexes, "Adds this update's scheduled time to --describe");
+  app.add_option("--schedule", options.schedule_path, "The readers' schedule file, which --describe creates");
   app.add_option("--record", options.record_path, "The record file to create");
   app.add_option("--clock-offset-ns", options.clock_offset_ns, "This process's clock minus the oracle's");
   app.add_option("--start-time-ns", options.feeder.start_time_ns, "Joins a trace that starts or started at this time");
@@ -87,6 +89,11 @@ void run_feeder(const FeedSchedule& schedule, CommandOptions& options) {
   if (options.record_path.empty() || (!is_udp && options.config_path.empty())) {
     throw std::runtime_error("--record and one of --config and --udp are required");
   }
+  std::optional<MappedFile> schedule_file;
+  if (!options.schedule_path.empty()) {
+    schedule_file.emplace(options.schedule_path, MappedFile::Access::kReadWrite);
+    options.feeder.schedule_header = &get_schedule_header(*schedule_file, options.schedule_path);
+  }
   const FeederMode api_mode = options.is_unpaced ? FeederMode::kApiUnpaced : FeederMode::kApi;
   const std::atomic<bool>& is_stop_requested = install_stop_flag();
   const std::int64_t own_wall_offset_ns = measure_wall_clock_offset_ns();
@@ -121,6 +128,8 @@ int run_command(int argument_count, char** arguments) {
   const MappedFile file(options.feed_path);
   const FeedSchedule schedule(parse_feed_file(file, options.feed_path), options.trace);
   if (options.should_describe) {
+    if (!options.schedule_path.empty())
+      write_schedule_file(options.schedule_path, schedule, options.feeder.start_time_ns);
     print_description(schedule, options.update_indexes);
   } else {
     run_feeder(schedule, options);

@@ -185,6 +185,7 @@ class Cluster:
         assert plan.reader is not None
         command = [self.get_program("furlong_scenario_reader"), f"--stream={STREAM}", f"--wait={plan.reader.wait}"]
         command += [f"--directory={self.hosts[plan.host_name].directory}", f"--name={incarnation.name}"]
+        command.append(f"--schedule={self.trace.schedule_path}")
         symbols = choose_symbols(plan.reader, self.trace.symbols, random.Random(f"{self.scenario.seed} {plan.name}"))
         if symbols:
             symbols_path = incarnation.record_path.with_suffix(".symbols")

@@ -14,6 +14,7 @@ FIXED_RECORD_MAGIC = BINARY_FEED_MAGIC + b"\x01"
 @dataclass(frozen=True)
 class Trace:
     path: Path
+    schedule_path: Path
     feeder_options: list[str]
     duration_ns: int
     update_count: int
@@ -70,7 +71,8 @@ def prepare_trace(scenario: Scenario, binary_directory: Path, directory: Path) -
         options += [f"--duration-ns={workload.duration_ns}", f"--period-ns={workload.trace_duration_ns}"]
     elif workload.fit_feed:
         speed = json.loads(run_command([*describe, *options]))["duration_ns"] / workload.duration_ns or 1
-    options.append(f"--speed={speed}")
+    schedule_path = directory / "trace.schedule"
+    options += [f"--speed={speed}", f"--schedule={schedule_path}"]
     if workload.burst_rate > workload.rate and workload.feed is None:
         options.append(f"--burst-min-rate={(workload.rate + workload.burst_rate) / 2 * workload.speed}")
     indexes = [series.at_update for series in scenario.faults if series.at_update is not None]
@@ -80,6 +82,7 @@ def prepare_trace(scenario: Scenario, binary_directory: Path, directory: Path) -
             raise ScenarioError(f"at_update = {index}: the workload has {description['update_count']} updates")
     return Trace(
         path,
+        schedule_path,
         options,
         update_times_ns=dict(zip(indexes, description.get("update_times_ns", []))),
         **{key: description[key] for key in ("duration_ns", "update_count", "max_instrument_id", "symbols", "bursts")},

@@ -23,6 +23,7 @@ int run_command(int argument_count, char** arguments) {
   app.add_option("--stream", options.subscriber.stream, "The stream's name")->required();
   app.add_option("--directory", options.subscriber.directory, "Where the host's segment is");
   app.add_option("--record", options.record_path, "The record file to create")->required();
+  app.add_option("--schedule", options.schedule_path, "The feeder's schedule file")->required();
   app.add_option("--name", options.subscriber.name, "The name that furlong top shows");
   app.add_option("--symbols-file", symbols_path, "One symbol a line; default: all")->check(CLI::ExistingFile);
   app.add_option("--wait", wait_strategy, "The wait strategy")->check(CLI::IsMember({"spin", "sleep"}));

@@ -49,13 +49,15 @@ void run_reader(const ReaderOptions& options) {
   const std::atomic<bool>& is_stop_requested = install_stop_flag();
   std::signal(SIGCONT, [](int) { was_resumed = true; });
   pin_to_cpu(options.cpu);
+  ScheduledTimes scheduled_times(options.schedule_path);
   Subscriber subscriber(options.subscriber);
   RecordWriter<ReaderHeader> records(options.record_path, {.clock_offset_ns = options.clock_offset_ns,
                                                            .is_remote = options.is_remote ? 1 : 0,
                                                            .is_filtered = options.subscriber.symbols.empty() ? 0 : 1,
                                                            .is_conflating = options.subscriber.conflate ? 1 : 0});
   ReaderHeader& header = records.get_header();
-  Recorder recorder(subscriber, records, options.checkpoint_interval_ns, options.samples_delivery_times);
+  Recorder recorder(subscriber, records, scheduled_times, options.checkpoint_interval_ns,
+                    options.samples_delivery_times);
   const bool is_sleeping = options.subscriber.wait_strategy == WaitStrategy::kSleep;
   // A spinning reader returns from wait often enough to query a stalled stream just before it becomes stale.
   const std::int64_t wait_timeout_ns = is_sleeping ? 100 * kMillisecondNs : 100 * kMicrosecondNs;

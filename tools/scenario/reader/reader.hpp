@@ -10,6 +10,7 @@ namespace furlong::scenario {
 struct ReaderOptions {
   SubscriberOptions subscriber;
   std::string record_path;
+  std::string schedule_path;
   std::string final_state_path;
   int cpu = -1;
   bool is_remote = false;

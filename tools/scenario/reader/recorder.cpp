@@ -22,11 +22,12 @@ std::uint8_t get_complete_fields(const InstrumentState& state) {
 
 }  // namespace
 
-Recorder::Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, std::int64_t checkpoint_interval_ns,
-                   bool samples_delivery_times)
+Recorder::Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, ScheduledTimes& scheduled_times,
+                   std::int64_t checkpoint_interval_ns, bool samples_delivery_times)
     : subscriber_(subscriber),
       records_(records),
       header_(records.get_header()),
+      scheduled_times_(scheduled_times),
       freshness_(records),
       checkpoint_interval_ns_(checkpoint_interval_ns),
       delivery_times_(samples_delivery_times),
@@ -80,16 +81,16 @@ void Recorder::finish() {
                {});
 }
 
-// The latency of a change is the age of its quote.
+// The latency of a change is the age of its last update.
 void Recorder::on_change(const InstrumentState& state, const Change& change) {
   record_deadline();
   if (change.epoch > epoch_) append_continuation(change.epoch);
   std::int64_t now_ns = read_clock_ns();
   update_count_ += change.update_count;
-  if (change.update_count != 0 && !change.includes_snapshot && change.has_kind(UpdateKind::kQuote) &&
-      state.has_valid(kQuoteValid)) {
-    header_.latencies[static_cast<std::size_t>(state.quote_time_ns & kBurstBit)].record(now_ns - state.quote_time_ns,
-                                                                                        1);
+  // last_sequence_ is that of the last snapshot or feed gap, after which feed_offset_ applies.
+  if (change.update_count != 0 && !change.includes_snapshot && change.sequence > last_sequence_) {
+    const std::int64_t time_ns = scheduled_times_.get_time_ns(change.sequence + feed_offset_);
+    header_.latencies[static_cast<std::size_t>(time_ns & kBurstBit)].record(now_ns - time_ns, 1);
   }
   const std::uint64_t sequence = subscriber_.get_sequence();
   const std::uint64_t allocation_count = get_allocation_count();
@@ -155,7 +156,7 @@ void Recorder::append_status(Status status) {
 }
 
 void Recorder::end_batch() {
-  const PendingDelivery delivery = pending_[pending_count_ - 1];
+  const PendingDelivery& delivery = pending_[pending_count_ - 1];
   std::int64_t now_ns = time_pending_deliveries().time_ns;
   if (delay_per_update_ns_ <= 0) return;
   for (const std::int64_t end_ns = now_ns + delay_per_update_ns_; now_ns < end_ns;) now_ns = read_clock_ns();
@@ -171,6 +172,8 @@ EventTime Recorder::time_pending_deliveries() {
   const std::span pending = std::span(pending_).first(pending_count_);
   pending_count_ = 0;
   update_count_ += pending.size();
+  find_scheduled_time(pending.front());
+  find_scheduled_time(pending.back());
   freshness_.observe_next_update(pending.front().scheduled_time_ns);
   sample_freshness(pending.front(), now_ns);
   if (const PendingDelivery& first = pending.front(); first.fresh_until_ns > 0 && first.sequence % 16 == 0) {
@@ -183,13 +186,14 @@ EventTime Recorder::time_pending_deliveries() {
                       delivery.scheduled_time_ns & kBurstBit, now_ns - delivery.scheduled_time_ns > late_limit_ns_,
                       now_ns + clock_offset_ns_ <= delivery.fresh_until_ns);
   };
-  if (is_timing_each_) {
-    for (std::size_t index = 0; index < pending.size(); ++index)
-      record_latency(pending[index], callback_times_ns_[index], 1);
-  } else if (pending.size() == kMaxPendingCount && get_bucket_key(pending.front()) == get_bucket_key(pending.back())) {
+  if (!is_timing_each_ && pending.size() == kMaxPendingCount &&
+      get_bucket_key(pending.front()) == get_bucket_key(pending.back())) {
     record_latency(pending.front(), now_ns, pending.size());
   } else {
-    for (const PendingDelivery& delivery : pending) record_latency(delivery, now_ns, 1);
+    for (PendingDelivery& delivery : pending) find_scheduled_time(delivery);
+    for (std::size_t index = 0; index < pending.size(); ++index) {
+      record_latency(pending[index], is_timing_each_ ? callback_times_ns_[index] : now_ns, 1);
+    }
   }
   for (std::size_t index = 0; delivery_times_.is_enabled() && index < pending.size(); ++index) {
     const std::uint64_t feed_count = pending[index].sequence + feed_offset_;

@@ -10,6 +10,7 @@
 #include "scenario/reader/change_sampler.hpp"
 #include "scenario/reader/freshness_sampler.hpp"
 #include "scenario/records/digest.hpp"
+#include "scenario/records/schedule_file.hpp"
 #include "scenario/records/time_samples.hpp"
 
 namespace furlong::scenario {
@@ -18,8 +19,8 @@ namespace furlong::scenario {
 // With a backlog, one clock reading after at most kMaxPendingCount callbacks times them all, which overstates latency.
 class Recorder {
  public:
-  Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, std::int64_t checkpoint_interval_ns,
-           bool samples_delivery_times);
+  Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, ScheduledTimes& scheduled_times,
+           std::int64_t checkpoint_interval_ns, bool samples_delivery_times);
 
   // Makes min_query_count fresh queries, or one if that is due, then polls once.
   void poll(std::uint32_t min_query_count);
@@ -39,7 +40,8 @@ class Recorder {
     }
     last_sequence_ = sequence;
     digest_ += hash_update(sequence + feed_offset_, update);
-    pending_[index] = {update.source_time_ns, delivery.fresh_until_ns, sequence};
+    pending_[index].fresh_until_ns = delivery.fresh_until_ns;
+    pending_[index].sequence = sequence;
     pending_count_ = index + 1;
     if (index + 1 == pending_limit_) [[unlikely]] {
       end_batch();
@@ -54,8 +56,8 @@ class Recorder {
   static constexpr std::uint32_t kMaxPendingCount = 64;
 
   struct PendingDelivery {
-    std::int64_t scheduled_time_ns;
-    std::int64_t fresh_until_ns;  // On this process's clock.
+    std::int64_t scheduled_time_ns;  // Looked up after the callbacks have been timed.
+    std::int64_t fresh_until_ns;     // On this process's clock.
     std::uint64_t sequence;
   };
 
@@ -66,6 +68,9 @@ class Recorder {
   void record_deadline() noexcept {
     if (status_ == Status::kLive) return;
     fresh_until_ns_ = std::max(fresh_until_ns_, subscriber_.get_fresh_until_ns());
+  }
+  void find_scheduled_time(PendingDelivery& delivery) noexcept {
+    delivery.scheduled_time_ns = scheduled_times_.get_time_ns(delivery.sequence + feed_offset_);
   }
   void append_status(Status status);
   void end_batch();
@@ -84,6 +89,7 @@ class Recorder {
   Subscriber& subscriber_;
   RecordWriter<ReaderHeader>& records_;
   ReaderHeader& header_;
+  ScheduledTimes& scheduled_times_;
   FreshnessSampler freshness_;
   ChangeSampler changes_{records_};
   const std::int64_t checkpoint_interval_ns_;

@@ -56,6 +56,8 @@ FeedSchedule::FeedSchedule(std::span<const FeedRecord> records, const TraceOptio
   const std::int64_t end_time_ns =
       options.period_ns != 0 ? scale_time_ns({options.period_ns}) : last_time_ns + last_time_ns / std::ssize(records_);
   lap_duration_ns_ = std::max(end_time_ns, last_time_ns + 1);
+  source_lap_duration_ns_ =
+      (std::max(options.period_ns - 1, records_.back().time_ns) / kMillisecondNs + 1) * kMillisecondNs;
   update_count_ = options.duration_ns == 0 ? records_.size() : count_updates_before(options.duration_ns);
 }
 
@@ -131,7 +133,9 @@ FeedSchedule::Cursor::Cursor(const FeedSchedule& schedule, std::int64_t start_ti
       record_index_(index % schedule.records_.size()),
       lap_begin_index_(index - record_index_),
       lap_time_ns_(start_time_ns +
-                   static_cast<std::int64_t>(index / schedule.records_.size()) * schedule.lap_duration_ns_) {
+                   static_cast<std::int64_t>(index / schedule.records_.size()) * schedule.lap_duration_ns_),
+      source_time_shift_ns_(static_cast<std::int64_t>(index / schedule.records_.size()) *
+                            schedule.source_lap_duration_ns_) {
   find_boundary();
 }
 
@@ -139,6 +143,7 @@ void FeedSchedule::Cursor::find_boundary() noexcept {
   if (record_index_ == schedule_->records_.size()) {
     lap_begin_index_ += record_index_;
     lap_time_ns_ += schedule_->lap_duration_ns_;
+    source_time_shift_ns_ += schedule_->source_lap_duration_ns_;
     record_index_ = 0;
   }
   const std::vector<std::uint64_t>& boundaries = schedule_->burst_boundaries_;

@@ -27,7 +27,8 @@ struct IndexRange {
 };
 
 // The trace of one run: a feed file, scaled in time and cut or looped. Update `index` has feed sequence index + 1.
-// Repeating a file is a valid feed, because definitions and refresh updates set absolute values.
+// Repeating a file is a valid feed, because definitions and refresh updates set absolute values. Updates keep the
+// file's source times, which each repetition advances by the file's duration.
 class FeedSchedule {
  public:
   // Reads every record, which also maps its pages. Throws std::runtime_error for options or records that the oracle
@@ -63,9 +64,10 @@ class FeedSchedule {
     }
     // The same in place: a copy of get_update's result would wait for its stores.
     void write_update(Update& update) const noexcept {
-      const std::int64_t time_ns = get_time_ns();
-      update = get_record().update;
-      update.source_time_ns = time_ns;
+      const Update& original = get_record().update;
+      const std::int64_t source_time_ns = original.source_time_ns;
+      update = original;
+      update.source_time_ns = source_time_ns != 0 ? source_time_ns + source_time_shift_ns_ : 0;
     }
     void advance() noexcept {
       if (++record_index_ == boundary_index_) [[unlikely]] {
@@ -92,11 +94,14 @@ class FeedSchedule {
     std::uint64_t record_index_;
     std::uint64_t lap_begin_index_;
     std::int64_t lap_time_ns_;
+    std::int64_t source_time_shift_ns_;
     std::uint64_t boundary_index_ = 0;  // Where a burst or the lap next begins or ends.
     std::int64_t burst_bit_ = 0;
   };
 
   [[nodiscard]] std::uint64_t get_update_count() const noexcept { return update_count_; }
+  [[nodiscard]] std::uint64_t get_lap_size() const noexcept { return records_.size(); }
+  [[nodiscard]] std::int64_t get_lap_duration_ns() const noexcept { return lap_duration_ns_; }
   // The scheduled time of update `index`, from the start of the trace.
   [[nodiscard]] std::int64_t get_offset_ns(std::uint64_t index) const noexcept;
   // The number of updates scheduled before offset_ns, if the file were repeated without end.
@@ -118,6 +123,7 @@ class FeedSchedule {
   std::span<const FeedRecord> records_;
   double time_scale_;
   std::int64_t lap_duration_ns_ = 0;
+  std::int64_t source_lap_duration_ns_ = 0;  // Unscaled, in whole milliseconds, so that coarse source times stay so.
   std::uint64_t update_count_ = 0;
   std::vector<std::uint64_t> burst_boundaries_;  // Record indexes: the begin and the end of each burst.
   std::vector<Instrument> instruments_;

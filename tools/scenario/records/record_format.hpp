@@ -16,7 +16,7 @@ inline constexpr std::int64_t kReaderMagic = 0x0001'4441'4552'4C46;
 inline constexpr std::int64_t kFeederMagic = 0x0001'4445'4546'4C46;
 inline constexpr std::int64_t kTapMagic = 0x0001'5350'4154'4C46;
 
-// The feeder puts an update's scheduled time in source_time_ns, with this bit set if it belongs to a burst.
+// An update's scheduled time has this bit set if the update belongs to a burst.
 inline constexpr std::int64_t kBurstBit = 1;
 
 // The first 16 words of a header are shared with the scenario runner, and so are accessed with these two functions.

@@ -62,7 +62,7 @@ def make_udp_options(arguments: argparse.Namespace) -> list[str]:
 async def run_feeder(arguments: argparse.Namespace) -> None:
     start_ns: int = get_time_ns() + arguments.start_delay * SECOND_NS
     end_ns: int = start_ns + arguments.duration * SECOND_NS + SETTLE_NS
-    threading.Thread(target=serve_clock, args=(get_clock_address(arguments), end_ns), daemon=True).start()
+    threading.Thread(target=serve_clock, args=(get_clock_address(arguments), start_ns, end_ns), daemon=True).start()
     command = make_feeder_command(arguments) + [
         f"--duration-ns={arguments.duration * SECOND_NS}",
         f"--start-time-ns={start_ns}",
@@ -96,7 +96,9 @@ class HostRun:
         self.directory.mkdir()
         self.summary: dict[str, Any] = {"host": arguments.host, "clock_error_ns": clock.error_ns, "crashes": []}
         self.summary["feed_delay_ns"] = 0
-        self.symbols = json.loads(run_command([*make_feeder_command(arguments), "--describe"]))["symbols"]
+        self.schedule_option = f"--schedule={self.directory / 'trace.schedule'}"
+        describe = ["--describe", self.schedule_option, f"--start-time-ns={clock.start_ns}"]
+        self.symbols = json.loads(run_command([*make_feeder_command(arguments), *describe]))["symbols"]
 
         roles = hosts[0].get("roles", [])
         self.is_publisher = "publisher" in roles and not arguments.linked
@@ -125,7 +127,7 @@ class HostRun:
         command = [str(self.arguments.binary_directory / "furlong_scenario_reader"), "--wait=sleep", "--remote"]
         command += [f"--stream={self.config['stream']}", f"--directory={self.segment_directory}"]
         command += [f"--record={incarnation.record_path}", f"--clock-offset-ns={self.clock.offset_ns}"]
-        command.append(f"--checkpoint-interval-ns={SECOND_NS}")
+        command += [f"--checkpoint-interval-ns={SECOND_NS}", self.schedule_option]
         if index == 0:
             return command
         generator = random.Random(f"{self.arguments.host} {index}")

@@ -8,8 +8,8 @@ from dataclasses import dataclass
 
 from ..system import get_time_ns
 
-# The client's send time, the oracle's time, and the oracle's time at which the run ends.
-MESSAGE = struct.Struct("<qqq")
+# The client's send time, the oracle's time, and the oracle's times at which the trace starts and the run ends.
+MESSAGE = struct.Struct("<qqqq")
 REPLY_TIMEOUT_SECONDS = 0.1
 
 
@@ -17,16 +17,17 @@ REPLY_TIMEOUT_SECONDS = 0.1
 class ClockReading:
     offset_ns: int  # This machine's clock minus the oracle's.
     error_ns: int  # Half of the round trip.
+    start_ns: int
     end_ns: int
 
 
-def serve_clock(address: tuple[str, int], end_ns: int) -> None:
+def serve_clock(address: tuple[str, int], start_ns: int, end_ns: int) -> None:
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as server:
         server.bind(address)
         while True:
             request, client = server.recvfrom(MESSAGE.size)
             if len(request) == MESSAGE.size:
-                server.sendto(MESSAGE.pack(MESSAGE.unpack(request)[0], get_time_ns(), end_ns), client)
+                server.sendto(MESSAGE.pack(MESSAGE.unpack(request)[0], get_time_ns(), start_ns, end_ns), client)
 
 
 def sample_clock(address: tuple[str, int], count: int, interval_seconds: float) -> Iterator[ClockReading]:
@@ -36,12 +37,12 @@ def sample_clock(address: tuple[str, int], count: int, interval_seconds: float) 
         for _ in range(count):
             time.sleep(interval_seconds)
             try:
-                client.sendto(MESSAGE.pack(get_time_ns(), 0, 0), address)
-                send_ns, oracle_ns, end_ns = MESSAGE.unpack(client.recv(MESSAGE.size))
+                client.sendto(MESSAGE.pack(get_time_ns(), 0, 0, 0), address)
+                send_ns, oracle_ns, start_ns, end_ns = MESSAGE.unpack(client.recv(MESSAGE.size))
             except OSError:
                 continue
             half_round_trip_ns = (get_time_ns() - send_ns) // 2
-            yield ClockReading(send_ns + half_round_trip_ns - oracle_ns, half_round_trip_ns, end_ns)
+            yield ClockReading(send_ns + half_round_trip_ns - oracle_ns, half_round_trip_ns, start_ns, end_ns)
 
 
 def select_best(readings: list[ClockReading]) -> ClockReading:
