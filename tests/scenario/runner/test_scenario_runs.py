@@ -99,8 +99,11 @@ def test_default_socket_buffers_lose_no_state_without_feed_sockets(run_scenario)
     assert report["violation_count"] == 0
 
 
-def test_deployed_measures_every_sample_from_its_arrival(run_scenario):
-    report, _ = run_scenario("deployed", "--set=workload.duration=1s")
+@pytest.mark.parametrize("feed_input", ["multicast", "udp"])
+def test_deployed_measures_its_bytes_and_every_sample_from_its_arrival(run_scenario, feed_input):
+    report, _ = run_scenario("deployed", "--set=workload.duration=1s", f"--set=workload.input={feed_input}")
+    assert 1 < 2 * report["live_bytes_per_update"] < report["publisher_sent_bytes_per_update"]  # It has a mirror.
+    assert report["max_host_received_fraction"] == 1
     for side in ("local", "remote"):
         from_arrival, from_send = (report["histograms"][f"{side}_{origin}"] for origin in ("arrival", "send"))
         assert from_arrival["count"] == from_send["count"] >= 4 * (report["published_count"] // 61)

@@ -219,13 +219,16 @@ class Cluster:
             ),
         )
 
-    def read_counters(self, host_name: str) -> dict[str, dict[str, int]]:
-        """Return the counters of the host's daemons, by role."""
+    def read_statistics(self, host_name: str) -> list[dict[str, Any]]:
         command = [self.get_program("furlong"), "top", "--json", f"--stream={STREAM}"]
         try:
-            entries = json.loads(run_command([*command, f"--directory={self.hosts[host_name].directory}"]))
+            return list(json.loads(run_command([*command, f"--directory={self.hosts[host_name].directory}"])))
         except ScenarioError:
-            return {}  # The host has no segment yet.
+            return []  # The host has no segment yet.
+
+    def read_counters(self, host_name: str) -> dict[str, dict[str, int]]:
+        """Return the counters of the host's daemons, by role."""
+        entries = self.read_statistics(host_name)
         return {entry["role"]: entry["counters"] for entry in entries if entry["role"] != "reader"}
 
     def read_epoch_counter(self) -> int:

@@ -19,6 +19,7 @@ from .schedule import Fault, schedule_faults
 from .system import MILLISECOND_NS, SECOND_NS, ScenarioError, get_time_ns, get_wall_clock_offset_ns, mount_tmpfs
 from .topology import plan_topology
 from .trace import prepare_trace
+from .traffic import measure_publisher_traffic, measure_received_fraction, sample_publishers
 
 START_TIMEOUT_NS = 60 * SECOND_NS
 SETTLE_TIMEOUT_NS = 10 * SECOND_NS
@@ -81,9 +82,13 @@ async def wait_for_feed_end(cluster: Cluster) -> None:
     )
 
 
+def read_update_count(cluster: Cluster) -> int:
+    return max(feeder.read_word(Word.UPDATE_COUNT) or 0 for feeder in cluster.feeders)
+
+
 async def wait_for_readers(cluster: Cluster) -> None:
     """Wait until the readers have caught up with a feed that has ended. The checker reports those that have not."""
-    update_count = max(feeder.read_word(Word.UPDATE_COUNT) or 0 for feeder in cluster.feeders)
+    update_count = read_update_count(cluster)
     await wait_until_each(
         cluster,
         cluster.readers,
@@ -118,6 +123,7 @@ async def run_workload(cluster: Cluster, faults: Sequence[Fault]) -> tuple[Injec
     overflow_task = asyncio.create_task(record_feed_overflows(cluster, feed_end))
     link_faults.load_ruleset()
 
+    first_publishers = sample_publishers(cluster)
     injector = Injector(cluster, get_wall_clock_offset_ns())
     cluster.start_time_ns = get_time_ns() + START_LEAD_NS
     for feeder in cluster.feeders:
@@ -131,13 +137,16 @@ async def run_workload(cluster: Cluster, faults: Sequence[Fault]) -> tuple[Injec
     await wait_for_readers(cluster)
 
     last_usage = sample_resource_usage(cluster)
+    update_count = read_update_count(cluster)
+    traffic = measure_publisher_traffic(cluster, first_publishers, update_count)
+    traffic |= measure_received_fraction(cluster, update_count)
     feed_end.set()
     await overflow_task
     byte_counts = link_faults.read_byte_counts()
     await stop_processes(cluster, cluster.readers)
     measurements = measure_processes(cluster, first_usage, last_usage) | measure_network(cluster, byte_counts)
     await stop_processes(cluster, [*cluster.taps, *cluster.processes.values()])
-    return injector, measurements
+    return injector, measurements | traffic
 
 
 def copy_artifacts(directory: Path, artifact_directory: Path) -> None:

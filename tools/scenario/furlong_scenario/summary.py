@@ -18,6 +18,7 @@ SUMMARY_KEYS = """
     remote_added_age_p50_ns min_live_fraction max_stale_count undelivered_update_count
     max_fresh_age_ns max_age_ns late_fresh_fraction recovery_p50_ns recovery_max_ns blind_reader_seconds
     publisher_rate_ratio publisher_latency_ratio publisher_control_latency_ratio publisher_unpaced_rate_ratio
+    live_bytes_per_update publisher_sent_bytes_per_update max_host_received_fraction
     distinct_lost_bytes repair_amplification socket_buffer_drop_count
     epoch_count failover_max_ns other_hosts_failover_p50_ns other_hosts_failover_max_ns
     feed_updates_lost receiver_max_resident_bytes reader_max_memory_bytes
@@ -111,7 +112,7 @@ def format_summary(report: Report, has_histograms: bool) -> str:
     lines.append("")
     for key, value, target in list_summary_rows(report):
         verdict = f"  target {format_limits(target)}: {'met' if target['is_met'] else 'MISSED'}" if target else ""
-        lines.append(f"  {key:30}{value:>14}{verdict}")
+        lines.append(f"  {key:32}{value:>14}{verdict}")
     for violation in report["violations"][:MAX_PRINTED_VIOLATION_COUNT]:
         lines.append(escape_text("VIOLATION {promise} {rule} {reader}: {message}".format(**violation)))
     lines.append(f"FAILED: {report['violation_count']} violations" if report["violation_count"] else "PASSED")
