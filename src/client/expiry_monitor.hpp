@@ -28,6 +28,10 @@ class ExpiryMonitor {
   }
   [[nodiscard]] bool is_armed() const noexcept { return is_armed_; }
 
+  // True if something with deadline_ns has expired, or would probably be reported as expired after its callbacks.
+  [[nodiscard]] bool lacks_margin(std::int64_t deadline_ns, std::int64_t now_ns) const noexcept {
+    return is_enabled_ && (deadline_ns < now_ns || get_distance_ns(now_ns, deadline_ns) < 2 * tolerance_ns_);
+  }
   // True if check_expiry must precede the delivery of something with deadline_ns.
   [[nodiscard]] bool is_check_due(std::int64_t deadline_ns) const noexcept {
     return deadline_ns > deadline_ns_ && get_distance_ns(deadline_ns_, deadline_ns) > tolerance_ns_;
@@ -59,9 +63,6 @@ class ExpiryMonitor {
     }
     arm();
     record_deadline(first_deadline_ns);
-    // A subscriber that catches up is barely fresh at first. An early report there would set it back each time.
-    if (batch.status != Status::kLive && get_distance_ns(now_ns, first_deadline_ns) < 2 * tolerance_ns_)
-      return end_index;
     for (; end_index < batch.update_count; ++end_index) {
       const std::int64_t deadline_ns = get_deadline(end_index);
       if (deadline_ns < first_deadline_ns || is_check_due(deadline_ns)) break;

@@ -28,19 +28,20 @@ StatusTracker::~StatusTracker() {
   if (batch_.status != Status::kLive) end_period();
 }
 
+bool StatusTracker::is_catching_up(std::int64_t now_ns) const noexcept {
+  const bool has_time = batch_.status == Status::kBlind ||
+                        (batch_.status == Status::kStale && now_ns - stale_since_ns_ < kBlindTimeoutNs);
+  return has_time && !is_hysteresis_skipped_ && reader_.may_have_backlog() && reader_.has_new_records();
+}
+
 bool StatusTracker::update_status_not_live(std::int64_t now_ns) noexcept {
   const Status status = get_status(now_ns);
   // Hysteresis. A subscriber that is catching up and barely fresh would be stale again after its own on_status
-  // callback, and so on at every poll, without ever gaining on the writer. It ends where stale would become blind.
-  const bool can_withhold_live = batch_.status == Status::kBlind ||
-                                 (batch_.status == Status::kStale && now_ns - stale_since_ns_ < kBlindTimeoutNs);
-  const bool is_skipped = std::exchange(is_hysteresis_skipped_, false);
-  if (status == Status::kLive && can_withhold_live && !is_skipped &&
-      batch_.fresh_until_ns - now_ns < batch_.max_age_ns / 2 && reader_.may_have_backlog() &&
-      reader_.has_new_records()) {
-    return false;
-  }
-  if (status == batch_.status) return false;
+  // callback, and so on at every poll, without ever gaining on the writer.
+  const bool is_live_withheld =
+      status == Status::kLive && batch_.fresh_until_ns - now_ns < batch_.max_age_ns / 2 && is_catching_up(now_ns);
+  is_hysteresis_skipped_ = false;
+  if (is_live_withheld || status == batch_.status) return false;
   set_status(status, now_ns);
   return true;
 }

@@ -37,6 +37,8 @@ class StatusTracker {
   // For a kStale that no expiry caused: the next update_status reports kLive if the subscriber is fresh at all.
   void skip_hysteresis() noexcept { is_hysteresis_skipped_ = true; }
 
+  // True if the subscriber has a backlog and is not live, except where stale would become blind.
+  [[nodiscard]] bool is_catching_up(std::int64_t now_ns) const noexcept;
   [[nodiscard]] Status get_status(std::int64_t now_ns) const noexcept;
   // When a poll first found the subscriber not live.
   [[nodiscard]] std::int64_t get_stale_since_ns() const noexcept { return stale_since_ns_; }

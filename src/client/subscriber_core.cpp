@@ -237,8 +237,15 @@ inline bool SubscriberCore::check_expiry_before(std::int64_t deadline_ns) noexce
   return (now_ns_ > deadline_ns || expiry_.has_expired(now_ns_)) && expiry_.is_armed();
 }
 
+// A subscriber that catches up passes through prices that are about to expire. Each that it showed as fresh would cost
+// a clock reading or a status callback, which can take all of its spare time (journal/bugs/barely-fresh-reader.md).
+inline bool SubscriberCore::is_freshness_withheld(std::int64_t deadline_ns) const noexcept {
+  return !expiry_.is_armed() && expiry_.lacks_margin(deadline_ns, now_ns_) && status_.is_catching_up(now_ns_);
+}
+
 inline PollStep SubscriberCore::prepare_updates() noexcept {
   if (check_expiry_before(get_next_deadline_ns())) return report_stale();
+  if (is_freshness_withheld(get_next_deadline_ns())) batch_.deadline_rule = {};
   batch_.end_update_index = expiry_.record_updates(batch_, now_ns_);
   return PollStep::kUpdates;
 }
@@ -420,7 +427,8 @@ void SubscriberCore::publish_position() noexcept {
   batch_.sequence = state.next_sequence - 1;
   batch_.feed_gap = state.feed_gap;
   batch_.is_all_valid = batch_.is_all_valid && state.feed_gap.sequence == 0;
-  batch_.fresh_until_ns = gap_cause_ ? kNeverFreshNs : reader_.get_fresh_until_ns();
+  const std::int64_t deadline_ns = reader_.get_fresh_until_ns();
+  batch_.fresh_until_ns = gap_cause_ || is_freshness_withheld(deadline_ns) ? kNeverFreshNs : deadline_ns;
   get_counter(Counter::kSequence).set(batch_.sequence);
   get_counter(Counter::kRingPosition).set(state.ring_position);
 }

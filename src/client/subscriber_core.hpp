@@ -79,6 +79,7 @@ class SubscriberCore {
   [[nodiscard]] detail::PollStep report_stale() noexcept;
   [[nodiscard]] detail::PollStep prepare_updates() noexcept;
   [[nodiscard]] bool check_expiry_before(std::int64_t deadline_ns) noexcept;
+  [[nodiscard]] bool is_freshness_withheld(std::int64_t deadline_ns) const noexcept;
   [[nodiscard]] bool can_read_more() const noexcept;
   void read_batch() noexcept;
   [[nodiscard]] std::uint64_t get_remaining_update_count() const noexcept {
