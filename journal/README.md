@@ -42,6 +42,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Sending from the publishing thread against a sender thread](sender-thread.md)
 - [Where the 7 µs of one send goes](send-cost.md)
 - [UDP sockets: what the kernel does, and what `UdpSocket` does about it](udp-sockets.md)
+- [One destination never delays another](destination-isolation.md)
 - [Running without UDP offloads](socket-accelerators.md)
 - [Sending and arbitrating live feed format 2](live-feed-sender.md)
 - [One loop for each role, over a two-way transport](host-loop.md)

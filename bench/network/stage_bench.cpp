@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "feed/feed_factory.hpp"
-#include "protocol/publisher/sender.hpp"
+#include "protocol/delivery/sender.hpp"
 #include "protocol/receiver/receiver.hpp"
 #include "segment/segment_file.hpp"
 

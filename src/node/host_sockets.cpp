@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <stdexcept>
 #include <utility>
 #include <vector>
 
@@ -25,7 +24,7 @@ struct Route {
   std::uint32_t destination_address;
 };
 
-// Refuses an MTU that fits none of `routes`. A few hosts or one group behind a smaller link must not stop the others.
+// Only logs, because the kernel may have cached the MTU of a path that has since recovered.
 void check_path_mtu(const ClusterConfig& config, const std::vector<Route>& routes) {
   std::vector<std::string> errors;
   for (const auto& [source_address, address] : routes) {
@@ -36,7 +35,6 @@ void check_path_mtu(const ClusterConfig& config, const std::vector<Route>& route
                                  path_mtu, format_address(address)));
   }
   if (errors.empty()) return;
-  if (errors.size() == routes.size()) throw std::runtime_error(errors.front());
   get_logger()->error("{} (affected_route_count={})", errors.front(), errors.size());
 }
 

@@ -28,8 +28,8 @@ class DatagramSink {
  public:
   virtual ~DatagramSink() = default;
 
-  // Never blocks. Returns how many leading bytes were consumed, in whole datagrams; the rest met a full send buffer
-  // and may be offered again. Datagrams that fail for any other reason count as consumed, like loss in the network.
+  // Never blocks. Returns how many leading bytes were consumed, in whole datagrams; the rest met the destination's
+  // full send buffer and may be offered again. Datagrams that fail for any other reason count as consumed, like loss.
   virtual std::size_t send(const Endpoint& destination, const DatagramBatch& batch) noexcept = 0;
 };
 

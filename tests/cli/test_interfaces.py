@@ -25,19 +25,20 @@ def run_daemon_on_interface(cluster, script, role, host):
 @pytest.mark.parametrize(
     "route, expected_text",
     [
-        ("239.255.70.1/32", "cluster.toml: mtu=1500 exceeds path_mtu=1200 of the route to 239.255.70.1"),
-        ("10.202.0.2/31", "cluster.toml: mtu=1500 exceeds path_mtu=1200 of the route to 10.202.0."),
+        ("239.255.70.1/32", "] mtu=1500 exceeds path_mtu=1200 of the route to 239.255.70.1"),
+        ("10.202.0.2/31", "] mtu=1500 exceeds path_mtu=1200 of the route to 10.202.0."),
         ("10.202.0.3/32", "] mtu=1500 exceeds path_mtu=1200 of the route to 10.202.0.3"),
     ],
 )
-def test_route_with_a_lower_mtu_is_refused_or_logged_if_other_hosts_are_unaffected(cluster, route, expected_text):
+def test_route_with_a_lower_mtu_is_logged_and_the_daemon_runs(cluster, route, expected_text):
     script = f"""
         ip address add 10.202.0.1/24 dev data && ip route add {route} dev data mtu 1200 || exit 77
         "$@" 2> daemon.log &
         until grep -qs -e running -e furlong: daemon.log; do sleep 0.02; done
         kill $! && wait
     """
-    assert expected_text in run_daemon_on_interface(cluster, script, "publisher", "alpha")
+    log = run_daemon_on_interface(cluster, script, "publisher", "alpha")
+    assert expected_text in log and "running" in log
 
 
 def test_daemons_send_only_on_the_configured_interface_and_with_the_configured_ttl(cluster):

@@ -2,8 +2,8 @@
 
 #include "fuzz/protocol_host.hpp"
 #include "fuzz/querying_reader.hpp"
+#include "protocol/delivery/sender.hpp"
 #include "protocol/publisher/publisher_core.hpp"
-#include "protocol/publisher/sender.hpp"
 #include "protocol/recovery/recovery_server.hpp"
 
 namespace furlong::test_support {

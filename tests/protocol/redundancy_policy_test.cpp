@@ -1,4 +1,4 @@
-#include "protocol/publisher/redundancy_policy.hpp"
+#include "protocol/delivery/redundancy_policy.hpp"
 
 #include <gtest/gtest.h>
 

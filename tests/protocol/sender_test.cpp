@@ -1,4 +1,4 @@
-#include "protocol/publisher/sender.hpp"
+#include "protocol/delivery/sender.hpp"
 
 #include <gtest/gtest.h>
 
@@ -21,7 +21,8 @@ class SenderTest : public testing::Test, public DatagramSink {
     batch_sizes.clear();
   }
 
-  std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
+  std::size_t send(const Endpoint& destination, const DatagramBatch& batch) noexcept override {
+    if (destination.address == blocked_address) return 0;
     if (!records_only_live_data || read_unaligned<DataHeader>(batch.bytes).header.type == MessageType::kLive)
       batch_sizes.push_back(get_data_range(batch.bytes).get_size());
     return batch.bytes.size();
@@ -49,8 +50,22 @@ class SenderTest : public testing::Test, public DatagramSink {
   Sender sender{context, writer};
   std::uint64_t next_sequence = 1;
   bool records_only_live_data = false;
+  std::uint32_t blocked_address = 0;
   std::vector<std::uint64_t> batch_sizes;
 };
+
+TEST_F(SenderTest, FullBufferOfOneUnicastHostDoesNotDelayAnother) {
+  config.transport = TransportKind::kUnicast;
+  config.hosts.push_back({.address = 3});
+  sender.poll(kStartNs + kSecondNs);  // Selects the destinations again.
+  batch_sizes.clear();
+  blocked_address = 2;
+  for (const std::int64_t count : {1, 2, 3}) {
+    publish_trades(count, kStartNs + kSecondNs + count);
+    sender.poll(kStartNs + kSecondNs + count);
+  }
+  EXPECT_EQ(batch_sizes, (std::vector<std::uint64_t>{1, 2, 3}));
+}
 
 TEST_F(SenderTest, LeavesUpdatesThatOriginateDuringAPollToTheNextBatch) {
   publish_trades(2, kStartNs + 100);

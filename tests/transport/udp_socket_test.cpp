@@ -352,15 +352,67 @@ TEST(UdpSocket, KeepsSendingWhileOtherDestinationsAreDead) {
         UdpSocket sender(options);
         UdpSocket receiver(make_options(kVethB));
         const Datagram bytes = make_bytes(size);
-        for (std::uint32_t index = 0; index < 2000; ++index) {
-          ASSERT_EQ(sender.send({kVethB + 1 + index % 20, 9}, {bytes, 1472}), size) << index;
-        }
         const Datagram datagram = make_bytes(100);
-        send_datagram(sender, receiver.get_local_endpoint(), datagram);
-        EXPECT_THAT(receive_datagrams(receiver, 1, sender), ElementsAre(datagram));
-        EXPECT_EQ(sender.get_statistics().last_send_errno.get(), EHOSTUNREACH);
+        for (std::uint32_t index = 0; index < 2000; ++index) {
+          sender.send({kVethB + 1 + index % 20, 9}, {bytes, 1472});
+          send_datagram(sender, receiver.get_local_endpoint(), datagram);
+          ASSERT_THAT(receive_datagrams(receiver, 1, sender), ElementsAre(datagram)) << index;
+        }
       }
     }
+  });
+}
+
+TEST(UdpSocket, SlowDestinationFillsOnlyItsOwnBuffer) {
+  run_in_namespace([] {
+    constexpr Endpoint kSlowEndpoint{kVethB + 1, 9};
+    run_shell(
+        "ip neighbour add 10.201.0.3 lladdr 02:00:00:00:00:03 dev veth-a && "
+        "tc qdisc add dev veth-a root handle 1: htb && "
+        "tc class add dev veth-a parent 1: classid 1:1 htb rate 8kbit quantum 1514 && "
+        "tc qdisc add dev veth-a parent 1:1 pfifo limit 100000 && "
+        "tc filter add dev veth-a parent 1: protocol ip u32 match ip dst 10.201.0.3/32 flowid 1:1");
+    SocketOptions options = make_options(kVethA);
+    options.send_buffer_bytes = 100'000;
+    UdpSocket sender(options);
+    UdpSocket receiver(make_options(kVethB));
+    UdpSocket member(make_options(kVethB, {kGroup, 0}));
+    const Datagram bytes = make_bytes(1000 * 1472);
+    EXPECT_LT(sender.send(kSlowEndpoint, {bytes, 1472}), bytes.size());
+    const Datagram datagram = make_bytes(100);
+    for (UdpSocket* const socket : {&receiver, &member}) {
+      ASSERT_EQ(sender.send(socket->get_local_endpoint(), {datagram, datagram.size()}), datagram.size());
+      EXPECT_THAT(receive_datagrams(*socket, 1, sender), ElementsAre(datagram));
+    }
+    // The additional sockets take no input, and leave the port exclusive.
+    send_datagram(receiver, sender.get_local_endpoint(), datagram);
+    EXPECT_THAT(receive_datagrams(sender, 1, receiver), ElementsAre(datagram));
+    EXPECT_THROW(UdpSocket(make_options(kVethA, sender.get_local_endpoint())), std::runtime_error);
+  });
+}
+
+// A route's MTU takes the same code path as one that an ICMP message has left in the cache.
+TEST(UdpSocket, SendsFullDatagramsDespiteALowerCachedPathMtu) {
+  run_in_namespace([] {
+    run_shell("ip route replace local 10.201.0.2 dev veth-b table local mtu 1200");
+    ASSERT_EQ(find_path_mtu(kVethA, {kVethB, 9}), 1200);
+    UdpSocket sender(make_options(kVethA));
+    UdpSocket receiver(make_options(kVethB));
+    const Datagram bytes = make_bytes(3 * 1472);
+    sender.send(receiver.get_local_endpoint(), {bytes, 1472});
+    ASSERT_EQ(sender.get_statistics().send_errors.get(), 0);
+    EXPECT_EQ(receive_datagrams(receiver, 3, sender), split_batch({bytes, 1472}));
+  });
+}
+
+TEST(UdpSocket, JoinsOnTheNetworkInterfaceIfLoopbackHasTheAddressToo) {
+  run_in_namespace([] {
+    run_shell("ip address add 10.201.0.2/32 dev lo");
+    ASSERT_EQ(find_interface(kVethB).value_or(NetworkInterface{}).name, "veth-b");
+    UdpSocket sender(make_options(kVethA));
+    UdpSocket member(make_options(kVethB, {kGroup, 0}));
+    send_datagram(sender, member.get_local_endpoint(), make_bytes(8));
+    EXPECT_THAT(receive_datagrams(member, 1, sender), ElementsAre(make_bytes(8)));
   });
 }
 
@@ -378,15 +430,18 @@ TEST(UdpSocket, IsUnaffectedByIcmpErrorsOfAnotherDestination) {
 }
 
 // UDP_SEGMENT fails with EIO on an IPsec route and, on older kernels, on a device without checksum offload.
+// Older kernels refuse 64 full datagrams with EINVAL.
 TEST(UdpSocket, SendsSingleDatagramsWhereSegmentationFails) {
-  UdpSocket sender(make_options(kLoopbackA));
-  UdpSocket receiver(make_options(kLoopbackB));
-  const Datagram bytes = make_bytes(2500);
-  injected_errno = EIO;
-  EXPECT_EQ(sender.send(receiver.get_local_endpoint(), {bytes, 1000}), bytes.size());
-  injected_errno = 0;
-  EXPECT_EQ(receive_datagrams(receiver, 3, sender), split_batch({bytes, 1000}));
-  EXPECT_EQ(sender.get_statistics().send_errors.get(), 0);
+  for (const int error : {EIO, EINVAL, EMSGSIZE, EOPNOTSUPP}) {
+    UdpSocket sender(make_options(kLoopbackA));
+    UdpSocket receiver(make_options(kLoopbackB));
+    const Datagram bytes = make_bytes(2500);
+    injected_errno = error;
+    EXPECT_EQ(sender.send(receiver.get_local_endpoint(), {bytes, 1000}), bytes.size());
+    injected_errno = 0;
+    ASSERT_EQ(sender.get_statistics().send_errors.get(), 0) << error;
+    EXPECT_EQ(receive_datagrams(receiver, 3, sender), split_batch({bytes, 1000}));
+  }
 }
 
 TEST(UdpSocket, CountsAFailureOfSegmentationAndReturnsToIt) {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "protocol/delivery/sender.hpp"
 #include "protocol/loop_context.hpp"
-#include "protocol/publisher/sender.hpp"
 
 namespace furlong {
 

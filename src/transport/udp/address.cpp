@@ -13,6 +13,7 @@
 #include <memory>
 #include <sstream>
 #include <system_error>
+#include <tuple>
 #include <vector>
 
 #include "os/mapping.hpp"
@@ -63,17 +64,21 @@ std::string format_endpoint(const Endpoint& endpoint) {
 
 std::optional<NetworkInterface> find_interface(std::uint32_t address) {
   const auto entries = list_addresses();
-  const ifaddrs* loopback_match = nullptr;
+  const ifaddrs* best_entry = nullptr;
+  std::tuple<bool, bool, bool> best_rank;
   for (const ifaddrs* entry = entries.get(); entry != nullptr; entry = entry->ifa_next) {
     if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
+    const bool is_loopback = (entry->ifa_flags & IFF_LOOPBACK) != 0;
     const std::uint32_t differing_bits = get_ipv4_address(entry->ifa_addr) ^ address;
-    if (differing_bits == 0) return describe_interface(*entry, address);
-    if ((entry->ifa_flags & IFF_LOOPBACK) != 0 && (differing_bits & get_ipv4_address(entry->ifa_netmask)) == 0) {
-      loopback_match = entry;
-    }
+    if ((differing_bits & (is_loopback ? get_ipv4_address(entry->ifa_netmask) : ~0U)) != 0) continue;
+    // A dummy interface, like loopback, holds service addresses, and has no IFF_MULTICAST.
+    const std::tuple rank(!is_loopback, (entry->ifa_flags & IFF_MULTICAST) != 0, (entry->ifa_flags & IFF_RUNNING) != 0);
+    if (best_entry != nullptr && rank <= best_rank) continue;
+    best_entry = entry;
+    best_rank = rank;
   }
-  if (loopback_match == nullptr) return std::nullopt;
-  return describe_interface(*loopback_match, address);
+  if (best_entry == nullptr) return std::nullopt;
+  return describe_interface(*best_entry, address);
 }
 
 std::optional<std::uint32_t> find_interface_address(const std::string& name) {

@@ -35,6 +35,7 @@ struct NetworkInterface {
 };
 
 // The interface that has `address`, if this machine has it. A loopback interface has every address of its subnet.
+// Of several, it prefers one that is not loopback, then one that can multicast, then one with a carrier.
 [[nodiscard]] std::optional<NetworkInterface> find_interface(std::uint32_t address);
 
 // The first IPv4 address of the interface with this name or alternative name, if it has one.

@@ -32,21 +32,31 @@ struct BufferOption {
 constexpr BufferOption kReceiveBuffer{SO_RCVBUF, SO_RCVBUFFORCE, "SO_RCVBUF", "net.core.rmem_max"};
 constexpr BufferOption kSendBuffer{SO_SNDBUF, SO_SNDBUFFORCE, "SO_SNDBUF", "net.core.wmem_max"};
 
-void set_buffer_size(int descriptor, const BufferOption& buffer, int requested_bytes) {
-  if (requested_bytes == 0) return;
-  // VMA and XLIO size their own queue from this option alone.
-  set_option(descriptor, SOL_SOCKET, buffer.option, requested_bytes, buffer.name);
-  if (setsockopt(descriptor, SOL_SOCKET, buffer.privileged_option, &requested_bytes, sizeof requested_bytes) == 0) {
-    return;
-  }
+int get_buffer_size(int descriptor, const BufferOption& buffer) noexcept {
   int reported_bytes = 0;
   socklen_t length = sizeof reported_bytes;
   getsockopt(descriptor, SOL_SOCKET, buffer.option, &reported_bytes, &length);
-  const int granted_bytes = reported_bytes / 2;  // The kernel doubles the size to allow for its own overhead.
-  if (granted_bytes < requested_bytes) {
-    get_logger()->warn("{} was clamped: requested_bytes={} granted_bytes={}; raise {}", buffer.name, requested_bytes,
-                       granted_bytes, buffer.sysctl);
-  }
+  return reported_bytes / 2;  // The kernel doubles the size to allow for its own overhead.
+}
+
+// False if the sysctl limits the size.
+bool request_buffer_size(int descriptor, const BufferOption& buffer, int requested_bytes) {
+  // VMA and XLIO size their own queue from this option alone.
+  set_option(descriptor, SOL_SOCKET, buffer.option, requested_bytes, buffer.name);
+  return setsockopt(descriptor, SOL_SOCKET, buffer.privileged_option, &requested_bytes, sizeof requested_bytes) == 0 ||
+         get_buffer_size(descriptor, buffer) >= requested_bytes;
+}
+
+void set_buffer_size(int descriptor, const BufferOption& buffer, int requested_bytes) {
+  if (requested_bytes == 0 || request_buffer_size(descriptor, buffer, requested_bytes)) return;
+  get_logger()->warn("{} was clamped: requested_bytes={} granted_bytes={}; raise {}", buffer.name, requested_bytes,
+                     get_buffer_size(descriptor, buffer), buffer.sysctl);
+}
+
+// IP_PMTUDISC_DO would also refuse every full datagram for as long as the kernel caches a lower path MTU, which is
+// 10 minutes after one ICMP message.
+void forbid_fragmentation(int descriptor) {
+  set_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE, "IP_MTU_DISCOVER");
 }
 
 }  // namespace
@@ -65,7 +75,7 @@ void configure_socket(int descriptor, const SocketOptions& options) {
   set_buffer_size(descriptor, kReceiveBuffer, options.receive_buffer_bytes);
   set_buffer_size(descriptor, kSendBuffer, options.send_buffer_bytes);
   set_coalescing(descriptor, options.is_coalescing_delay_allowed);
-  set_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO, "IP_MTU_DISCOVER");
+  forbid_fragmentation(descriptor);
   // By default a socket also receives what other sockets joined, on any interface.
   set_option(descriptor, IPPROTO_IP, IP_MULTICAST_ALL, 0, "IP_MULTICAST_ALL");
   set_option(descriptor, IPPROTO_IP, IP_MULTICAST_TTL, options.multicast_ttl,
@@ -87,6 +97,40 @@ void bind_socket(int descriptor, const Endpoint& endpoint) {
   const std::string_view remedy = error == EADDRINUSE ? " (stop the process that uses it, or select another port)" : "";
   throw std::system_error(error, std::generic_category(),
                           fmt::format("cannot bind a UDP socket to endpoint={}{}", format_endpoint(endpoint), remedy));
+}
+
+std::size_t get_send_buffer_size(int descriptor) noexcept {
+  return static_cast<std::size_t>(get_buffer_size(descriptor, kSendBuffer));
+}
+
+Endpoint get_bound_endpoint(int descriptor) noexcept {
+  sockaddr_in address{};
+  socklen_t length = sizeof address;
+  getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &length);
+  return to_endpoint(address);
+}
+
+FileDescriptor clone_for_sending(int descriptor) {
+  constexpr std::uint16_t kDiscardPort = 9;
+  FileDescriptor clone = create_udp_socket();
+  clone.set_close_on_fork();
+  request_buffer_size(clone.get(), kSendBuffer, get_buffer_size(descriptor, kSendBuffer));
+  forbid_fragmentation(clone.get());
+  const Endpoint endpoint = get_bound_endpoint(descriptor);
+  const sockaddr_in address = to_socket_address(endpoint);
+  const sockaddr_in peer = to_socket_address({endpoint.address, kDiscardPort});
+  const auto set_reuse = [&](int is_enabled) {
+    for (const int socket : {descriptor, clone.get()})
+      set_option(socket, SOL_SOCKET, SO_REUSEADDR, is_enabled, "SO_REUSEADDR");
+  };
+  // The port is shared only during this bind, so a second process still fails to start. A connected socket receives
+  // only from its peer, which never sends, and still sends to any address that a call names.
+  set_reuse(1);
+  const bool is_bound = bind(clone.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
+                        connect(clone.get(), reinterpret_cast<const sockaddr*>(&peer), sizeof peer) == 0;
+  set_reuse(0);
+  if (!is_bound) throw_errno("cannot open a second socket at endpoint=" + format_endpoint(endpoint));
+  return clone;
 }
 
 void set_multicast_interface(int descriptor, const NetworkInterface& interface) {

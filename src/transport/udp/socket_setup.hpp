@@ -14,6 +14,11 @@ void configure_socket(int descriptor, const SocketOptions& options);
 // Sets UDP_GRO where it works.
 void set_coalescing(int descriptor, bool is_enabled);
 void bind_socket(int descriptor, const Endpoint& endpoint);
+// As it was requested, which is half of what the kernel allows to be queued.
+[[nodiscard]] std::size_t get_send_buffer_size(int descriptor) noexcept;
+[[nodiscard]] Endpoint get_bound_endpoint(int descriptor) noexcept;
+// A socket that sends unicast from the same endpoint as `descriptor`, with a buffer of its own, and receives nothing.
+[[nodiscard]] FileDescriptor clone_for_sending(int descriptor);
 
 void set_multicast_interface(int descriptor, const NetworkInterface& interface);
 // Joins options.local_endpoint.address. If the interface is down, the kernel reports the membership when it comes up.

@@ -52,32 +52,21 @@ UdpSocket::UdpSocket(SocketOptions options)
     : options_(std::move(options)),
       descriptor_(create_udp_socket()),
       binding_(descriptor_.get(), options_),
-      queue_guard_(descriptor_.get(), options_.host_address),
+      send_queues_(descriptor_.get()),
       buffers_(std::make_unique<ReceiveBuffers>()) {}
 
 UdpSocket::~UdpSocket() = default;
 
-Endpoint UdpSocket::get_local_endpoint() const noexcept {
-  sockaddr_in address{};
-  socklen_t length = sizeof address;
-  getsockname(descriptor_.get(), reinterpret_cast<sockaddr*>(&address), &length);
-  return to_endpoint(address);
-}
+Endpoint UdpSocket::get_local_endpoint() const noexcept { return get_bound_endpoint(descriptor_.get()); }
 
 std::size_t UdpSocket::send(const Endpoint& destination, const DatagramBatch& batch) noexcept {
   const std::size_t datagram_size = batch.datagram_size == 0 ? batch.bytes.size() : batch.datagram_size;
   std::size_t consumed_size = 0;
   while (consumed_size < batch.bytes.size()) {
-    const SendQueueGuard::Verdict verdict = queue_guard_.check_destination(destination.address);
-    const bool is_single = verdict == SendQueueGuard::Verdict::kSendFirstDatagram && consumed_size == 0;
     const std::size_t datagram_limit =
-        is_single ? 1 : std::clamp<std::size_t>(kMaxBytesPerSend / datagram_size, 1, kMaxDatagramsPerSend);
+        std::clamp<std::size_t>(kMaxBytesPerSend / datagram_size, 1, kMaxDatagramsPerSend);
     const std::size_t size = std::min(batch.bytes.size() - consumed_size, datagram_limit * datagram_size);
-    const auto [sent_size, error] =
-        verdict == SendQueueGuard::Verdict::kDrop
-            ? SendResult{0, EHOSTUNREACH}
-            : send_once(to_socket_address(destination), {batch.bytes.subspan(consumed_size, size), datagram_size});
-    queue_guard_.record_send(size);
+    const auto [sent_size, error] = send_once(destination, {batch.bytes.subspan(consumed_size, size), datagram_size});
     if (options_.path != nullptr) {
       options_.path->expected_count.add();
       options_.path->record_delivery(error == 0 || error == EAGAIN ? 1 : 0, error == 0);
@@ -95,19 +84,20 @@ std::size_t UdpSocket::send(const Endpoint& destination, const DatagramBatch& ba
   return consumed_size;
 }
 
-SendResult UdpSocket::send_once(const sockaddr_in& destination, const DatagramBatch& batch) noexcept {
-  const int descriptor = descriptor_.get();
+SendResult UdpSocket::send_once(const Endpoint& destination, const DatagramBatch& batch) noexcept {
+  const int descriptor = send_queues_.select_socket(destination.address, batch.bytes.size());
+  const sockaddr_in address = to_socket_address(destination);
   if (batch.bytes.size() <= batch.datagram_size || !offloads_.has_segmentation)
-    return send_separately(descriptor, destination, batch);
+    return send_separately(descriptor, address, batch);
   if (unsegmented_send_count_ != 0) {
     --unsegmented_send_count_;
-    return send_separately(descriptor, destination, batch);
+    return send_separately(descriptor, address, batch);
   }
-  SendResult result = send_segmented(descriptor, destination, batch);
-  // EIO: the route uses IPsec or, on older kernels, the device has no checksum offload. EMSGSIZE: a library ignored the
-  // control message.
-  if (result.error != EIO && result.error != EMSGSIZE) return result;
-  result = send_separately(descriptor, destination, batch);
+  SendResult result = send_segmented(descriptor, address, batch);
+  // Kernels and socket accelerators refuse UDP_SEGMENT with EIO, EINVAL, EMSGSIZE and others. Only a lack of buffer
+  // space says that separate datagrams would fail too.
+  if (result.error == 0 || result.error == EAGAIN || result.error == ENOBUFS) return result;
+  result = send_separately(descriptor, address, batch);
   if (result.error == 0) {
     statistics_->segmentation_failures.add();
     unsegmented_send_count_ = kSegmentationRetrySendCount;

@@ -14,7 +14,7 @@
 #include "transport/udp/address.hpp"
 #include "transport/udp/interface_binding.hpp"
 #include "transport/udp/offloads.hpp"
-#include "transport/udp/send_queue_guard.hpp"
+#include "transport/udp/send_queues.hpp"
 #include "transport/udp/socket_calls.hpp"
 
 namespace furlong {
@@ -29,7 +29,8 @@ struct SocketStatistics {
 };
 
 // A non-blocking UDP socket that sends with UDP_SEGMENT and receives with UDP_GRO where get_offloads() allows, and
-// otherwise batches with sendmmsg and recvmmsg. It never fragments. One thread uses it at a time.
+// otherwise batches with sendmmsg and recvmmsg. It never fragments, and a full buffer concerns only one unicast
+// destination. One thread uses it at a time.
 // journal/udp-sockets.md lists the kernel behaviour that it relies on.
 class UdpSocket final : public DatagramSink {
  public:
@@ -59,14 +60,14 @@ class UdpSocket final : public DatagramSink {
  private:
   struct ReceiveBuffers;
 
-  [[nodiscard]] SendResult send_once(const sockaddr_in& destination, const DatagramBatch& batch) noexcept;
+  [[nodiscard]] SendResult send_once(const Endpoint& destination, const DatagramBatch& batch) noexcept;
   // Appends up to message_limit messages to the message_count in buffers_. Returns whether the queue had fewer.
   [[nodiscard]] bool receive_messages(unsigned message_limit, std::size_t& message_count) noexcept;
 
   SocketOptions options_;
   FileDescriptor descriptor_;
   InterfaceBinding binding_;
-  SendQueueGuard queue_guard_;
+  SendQueues send_queues_;
   Offloads offloads_ = get_offloads();
   unsigned unsegmented_send_count_ = 0;  // Remaining, after a failure of UDP_SEGMENT.
   unsigned message_limit_ = 1;           // Of the next receive call.

@@ -1,4 +1,4 @@
-#include "protocol/publisher/sender.hpp"
+#include "protocol/delivery/sender.hpp"
 
 #include "protocol/status_message.hpp"
 
@@ -237,7 +237,7 @@ void Sender::add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_ti
   }
 }
 
-// Each group has its own socket and reaches every host, so one that is full loses what the other has taken.
+// Each destination has its own send buffer, so one that is full loses what another has taken.
 void Sender::send_batch() noexcept {
   std::size_t complete_count = 0;
   for (auto& [endpoint, sent_size] : destinations_) {
@@ -249,7 +249,7 @@ void Sender::send_batch() noexcept {
     }
     complete_count += sent_size == batch_.bytes.size() ? 1 : 0;
   }
-  if (complete_count < (context_.config.transport == TransportKind::kMulticast ? 1 : destinations_.size())) return;
+  if (complete_count == 0 && !destinations_.empty()) return;
   for (Destination& destination : destinations_) destination.sent_size = 0;
   batch_ = {};
 }

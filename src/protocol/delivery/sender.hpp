@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "protocol/batch_encoder.hpp"
+#include "protocol/delivery/redundancy_policy.hpp"
 #include "protocol/host_context.hpp"
 #include "protocol/message_decoder.hpp"
-#include "protocol/publisher/redundancy_policy.hpp"
 #include "segment/segment_view.hpp"
 
 namespace furlong {
