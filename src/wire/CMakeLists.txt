@@ -9,3 +9,9 @@ check_library_exists(${XXHASH_LIBRARY} XXH3_64bits_dispatch "" FURLONG_HAS_XXHAS
 if(FURLONG_HAS_XXHASH_DISPATCH AND EXISTS ${XXHASH_INCLUDE_DIRECTORY}/xxh_x86dispatch.h)
   target_compile_definitions(furlong_wire PRIVATE FURLONG_HAS_XXHASH_DISPATCH)
 endif()
+
+# get_row_codecs() selects among these at run time.
+if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
+  set_source_files_properties(packed/row_codec_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
+  set_source_files_properties(packed/row_codec_avx512.cpp PROPERTIES COMPILE_OPTIONS "-mavx512dq;-mavx512vl")
+endif()

@@ -1,0 +1,317 @@
+#pragma once
+
+#include "wire/packed/lanes.hpp"
+#include "wire/packed/row_layout.hpp"
+
+// Converts between records and compact rows, with one update in each lane. No branch depends on the data. The rule of
+// lanes.hpp about calls applies here too, so the records' layout is restated; packed_frame.cpp asserts it.
+namespace furlong {
+
+inline constexpr std::size_t kPlainRecordSize = 40;
+inline constexpr std::size_t kEncodedTimedRecordSize = 64;
+inline constexpr std::size_t kEncodedOriginTimeOffset = 48;
+inline constexpr std::size_t kDecodedTimedRecordSize = 48;
+inline constexpr std::uint64_t kAbsentPrice = ~std::uint64_t{0} >> 1U;
+// Bytes 4 to 7 of an update whose attributes are 0: a quote that ends its event and its feed message.
+inline constexpr std::uint64_t kDefaultKindAndFlags = 0x0101;
+
+// The bits of a row's attributes.
+inline constexpr unsigned kTradeBit = 0;
+inline constexpr unsigned kFirstFlagBit = 1;  // Two bits: the flags, XOR kEndOfEventFlag.
+inline constexpr unsigned kPartialStepBit = 3;
+inline constexpr unsigned kNoBidBit = 4;
+inline constexpr unsigned kNoAskBit = 5;
+
+template <std::size_t Width>
+class RowKernel : Lanes<Width> {
+  using Base = Lanes<Width>;
+  using Vector = typename Base::Vector;
+  using Base::broadcast, Base::get_low_bits, Base::select, Base::test_bit, Base::test_zero;
+
+ public:
+  struct Fields {
+    Vector values[kRowFieldCount];  // A trade has its size as the spread, and its details as the sizes.
+    Vector instrument_id;
+    Vector attributes;
+    Vector excess;  // Nonzero if the attributes cannot state the kind, flags and feed step.
+    Vector source_time_ns;
+    Vector origin_offset;
+  };
+
+  static constexpr RowCodec make_codec(const char* name) noexcept { return {name, encode_rows, decode_rows}; }
+
+  // Reads the records 0 to last_lane. `fields` has the times of the preceding ones.
+  template <RecordType Type>
+  static void split_records(const std::byte* records, std::size_t last_lane, std::uint64_t base_origin_time_ns,
+                            Fields& fields) noexcept {
+    const auto load_columns = [&](std::size_t offset, Vector& first, Vector& second) {
+      Base::load_columns(
+          [&](std::size_t lane) { return records + (lane < last_lane ? lane : last_lane) * kStride<Type> + offset; },
+          first, second);
+    };
+    Vector header, source_time_ns, first_price, second_price, sizes, unused, origin_offset{};
+    load_columns(0, header, source_time_ns);
+    load_columns(16, first_price, second_price);
+    load_columns(24, unused, sizes);
+    if constexpr (Type == RecordType::kTimed) {
+      load_columns(kEncodedOriginTimeOffset, origin_offset, unused);
+      origin_offset -= base_origin_time_ns;
+      origin_offset = (origin_offset & ~test_bit(origin_offset, 63)) >> kOriginUnitBits;
+      origin_offset = (origin_offset | ~test_zero(origin_offset & ~kMaxOriginOffset)) & kMaxOriginOffset;
+    }
+    const Vector difference = ((header >> 32U) - 1) ^ (kDefaultKindAndFlags - 1);
+    const Vector is_trade = test_bit(difference, 0);
+    const Vector has_no_bid = test_zero(first_price ^ kAbsentPrice) & ~is_trade;
+    const Vector has_no_ask = test_zero(second_price ^ kAbsentPrice) & ~is_trade;
+    fields = {
+        {(origin_offset - Base::shift_lanes(fields.origin_offset, origin_offset)) & kMaxOriginOffset,
+         source_time_ns - Base::shift_lanes(fields.source_time_ns, source_time_ns),
+         select(has_no_bid, second_price & ~has_no_ask, first_price),
+         (second_price - (first_price & ~is_trade)) & ~(has_no_bid | has_no_ask), sizes & 0xFFFF'FFFFU, sizes >> 32U},
+        header & 0xFFFF'FFFFU,
+        (difference & 1U) | (difference >> (8 - kFirstFlagBit) & 3U << kFirstFlagBit) |
+            (difference >> (16 - kPartialStepBit) & 1U << kPartialStepBit) | (has_no_bid & 1U << kNoBidBit) |
+            (has_no_ask & 1U << kNoAskBit),
+        difference & ~std::uint64_t{0x1'0301},
+        source_time_ns,
+        origin_offset};
+  }
+
+ private:
+  template <RecordType Type>
+  static constexpr std::size_t kStride = Type == RecordType::kTimed ? kEncodedTimedRecordSize : kPlainRecordSize;
+
+  // One of a row's three words. Its fields are appended, or taken in the same order.
+  struct RowWord {
+    Vector bits{};
+    Vector width{};
+
+    void append(Vector code, Vector code_width) noexcept {
+      bits |= code << width;
+      width += code_width;
+    }
+    Vector take(Vector code_width) noexcept {
+      const Vector code = get_low_bits(bits, code_width);
+      bits >>= code_width;
+      return code;
+    }
+  };
+
+  static const FieldConstants (&get_encodings(const RowConstants& constants, RowField field) noexcept)[2] {
+    return constants.fields[field == kAskSizeField ? kBidSizeField : field];
+  }
+  static Vector select_constant(Vector is_wide, std::uint64_t wide, std::uint64_t narrow) noexcept {
+    return select(is_wide, broadcast(wide), broadcast(narrow));
+  }
+  // The bits of `word` that a left shift by `count`, which is below 64, moves out.
+  static Vector get_carry(Vector word, Vector count) noexcept { return word >> 1U >> (count ^ 63U); }
+  // The word at bit `count`, which is below 64, of two consecutive words.
+  static Vector extract_word(Vector low, Vector high, Vector count) noexcept {
+    return low >> count | high << 1U << (count ^ 63U);
+  }
+
+  static void encode_group(const RowConstants& constants, const Fields& fields, EncodedRows& rows,
+                           std::size_t index) noexcept {
+    const Vector is_trade = test_bit(fields.attributes, kTradeBit);
+    const Vector has_attributes = ~test_zero(fields.attributes);
+    Vector control = has_attributes & 1U << kAttributesControlBit;
+    Vector excess = fields.excess | fields.instrument_id >> constants.id_width;
+    const auto append_field = [&](RowWord& word, RowField field) {
+      const auto& [narrow, wide] = get_encodings(constants, field);
+      const Vector value = fields.values[field];
+      const bool is_scaled = field != kOriginField;
+      const Vector narrow_code = is_scaled ? value * narrow.inverse : value;
+      Vector wide_code = is_scaled ? (value + wide.bias) * wide.inverse : value;
+      Vector is_wide = ~test_zero(narrow_code & narrow.excess);
+      if (field == kSpreadField) {  // A trade's size has the wide width, no divisor and no sign.
+        is_wide |= is_trade;
+        wide_code = select(is_trade, value << wide.shift, wide_code);
+        excess |= value >> wide.width & is_trade;
+      }
+      excess |= wide_code & wide.excess & is_wide;
+      control |= is_wide & 1U << field;
+      word.append(select(is_wide, wide_code >> wide.shift, narrow_code >> narrow.shift),
+                  select_constant(is_wide, wide.width, narrow.width));
+    };
+    RowWord first{fields.attributes, has_attributes & kAttributesWidth};
+    append_field(first, kOriginField);
+    append_field(first, kPriceField);
+    RowWord second;
+    append_field(second, kTimeField);
+    append_field(second, kSpreadField);
+    RowWord third{fields.instrument_id, broadcast(constants.id_width)};
+    append_field(third, kBidSizeField);
+    append_field(third, kAskSizeField);
+
+    const Vector position = first.width + second.width;
+    const Vector is_high = test_bit(position, 6);
+    const Vector third_low = third.bits << (position & 63U);
+    const Vector third_high = get_carry(third.bits, position & 63U);
+    const Vector is_extended = ~test_zero(excess);
+    Base::store(&rows.words[0][index], select(is_extended, fields.values[kTimeField],
+                                              first.bits | second.bits << first.width | (third_low & ~is_high)));
+    Base::store(&rows.words[1][index], get_carry(second.bits, first.width) | select(is_high, third_low, third_high));
+    Base::store(&rows.words[2][index], third_high & is_high);
+    Base::store(&rows.descriptors[index], control | (is_extended & 1U << kExtendedControlBit) |
+                                              (position + third.width + 7) >> 3U << 8U | fields.origin_offset << 16U |
+                                              fields.values[kOriginField] << 32U);
+  }
+
+  template <RecordType Type>
+  [[gnu::flatten]] static void encode_groups(const RowConstants& __restrict constants, const std::byte* records,
+                                             std::size_t count, const RowTimes& times,
+                                             EncodedRows& __restrict rows) noexcept {
+    Fields fields{.source_time_ns = broadcast(times.source_time_ns), .origin_offset = broadcast(times.origin_offset)};
+    const std::uint64_t base_origin_time_ns = times.base_origin_time_ns;
+    for (std::size_t index = 0; index < count; index += Width) {
+      if (Width == 1 || index + Width <= count) {
+        split_records<Type>(records + index * kStride<Type>, Width - 1, base_origin_time_ns, fields);
+      } else {
+        split_records<Type>(records + index * kStride<Type>, count - 1 - index, base_origin_time_ns, fields);
+      }
+      encode_group(constants, fields, rows, index);
+    }
+  }
+
+  static void encode_rows(const RowConstants& constants, RecordType type, const void* records, std::size_t count,
+                          const RowTimes& times, EncodedRows& rows) noexcept {
+    (type == RecordType::kTimed
+         ? encode_groups<RecordType::kTimed>
+         : encode_groups<RecordType::kPlain>)(constants, static_cast<const std::byte*>(records), count, times, rows);
+  }
+
+  // What a row's control byte determines.
+  struct RowShape {
+    Vector control;
+    Vector widths[kRowFieldCount];
+    Vector attributes_width;
+    Vector first_width;  // Of the first word.
+    Vector position;     // Of the third word.
+
+    RowShape(const RowConstants& constants, const std::byte* controls) noexcept {
+      std::uint64_t control_bytes = 0;
+      __builtin_memcpy(&control_bytes, controls, Width);
+      control = broadcast(control_bytes) >> Base::get_lane_indexes() * 8;
+#pragma GCC unroll 8
+      for (RowField field = 0; field < kRowFieldCount; ++field) {
+        const auto& [narrow, wide] = get_encodings(constants, field);
+        widths[field] = select_constant(test_bit(control, field), wide.width, narrow.width);
+      }
+      attributes_width = test_bit(control, kAttributesControlBit) & kAttributesWidth;
+      first_width = attributes_width + widths[kOriginField] + widths[kPriceField];
+      position = first_width + widths[kTimeField] + widths[kSpreadField];
+    }
+    [[nodiscard]] Vector get_size(const RowConstants& constants) const noexcept {
+      return select(test_bit(control, kExtendedControlBit), control & ((1U << kExtendedControlBit) - 1),
+                    (position + widths[kBidSizeField] + widths[kAskSizeField] + (constants.id_width + 7)) >> 3U);
+    }
+  };
+
+  // Leaves the times as differences.
+  static Fields decode_group(const RowConstants& constants, const RowShape& shape, const std::byte* frame,
+                             const std::uint64_t* offsets) noexcept {
+    Vector words[3], unused;
+    Base::load_columns([&](std::size_t lane) { return frame + offsets[lane]; }, words[0], words[1]);
+    Base::load_columns([&](std::size_t lane) { return frame + offsets[lane] + 8; }, unused, words[2]);
+    const Vector is_high = test_bit(shape.position, 6);
+    RowWord first{words[0]};
+    RowWord second{extract_word(words[0], words[1], shape.first_width)};
+    RowWord third{
+        extract_word(select(is_high, words[1], words[0]), select(is_high, words[2], words[1]), shape.position & 63U)};
+    Fields fields;
+    fields.attributes = first.take(shape.attributes_width);
+    const auto take_field = [&](RowWord& word, RowField field) {
+      const auto& [narrow, wide] = get_encodings(constants, field);
+      const Vector is_wide = test_bit(shape.control, field);
+      const Vector code = word.take(shape.widths[field]);
+      const Vector value = code * select_constant(is_wide, wide.divisor, narrow.divisor) - (is_wide & wide.bias);
+      fields.values[field] = field == kOriginField ? code : value;
+      if (field == kSpreadField) fields.values[field] = select(test_bit(fields.attributes, kTradeBit), code, value);
+    };
+    take_field(first, kOriginField);
+    take_field(first, kPriceField);
+    take_field(second, kTimeField);
+    take_field(second, kSpreadField);
+    fields.instrument_id = third.take(broadcast(constants.id_width));
+    take_field(third, kBidSizeField);
+    take_field(third, kAskSizeField);
+
+    // An extended row starts with the origin's difference in 16 bits, four sizes of 4 bits, and the source time's
+    // difference as a zigzag code of the first of those sizes.
+    const Vector is_extended = test_bit(shape.control, kExtendedControlBit);
+    const Vector half_width = words[0] >> 14U & 60U;
+    const Vector time_code =
+        (words[0] >> 32U | words[1] << 32U) & ~(broadcast(~std::uint64_t{0}) << half_width << half_width);
+    fields.values[kTimeField] =
+        select(is_extended, time_code >> 1U ^ test_bit(time_code, 0), fields.values[kTimeField]);
+    fields.values[kOriginField] = select(is_extended, words[0], fields.values[kOriginField]);
+    fields.instrument_id &= ~is_extended;
+    return fields;
+  }
+
+  template <RecordType Type>
+  static void join_records(const Fields& fields, std::uint64_t base_origin_time_ns, std::byte* records) noexcept {
+    const Vector attributes = fields.attributes;
+    const Vector difference = (attributes & 1U) | (attributes & 3U << kFirstFlagBit) << (8 - kFirstFlagBit) |
+                              (attributes & 1U << kPartialStepBit) << (16 - kPartialStepBit);
+    const Vector price = fields.values[kPriceField];
+    const Vector second_price = select(test_bit(attributes, kNoAskBit), broadcast(kAbsentPrice),
+                                       fields.values[kSpreadField] + (price & ~test_bit(attributes, kTradeBit)));
+    const Vector sizes = (fields.values[kBidSizeField] & 0xFFFF'FFFFU) | fields.values[kAskSizeField] << 32U;
+    const Vector header = fields.instrument_id | ((difference ^ (kDefaultKindAndFlags - 1)) + 1) << 32U;
+    const Vector first_price = select(test_bit(attributes, kNoBidBit), broadcast(kAbsentPrice), price);
+    if constexpr (Type == RecordType::kTimed) {
+      const Vector origin_time_ns =
+          ((fields.origin_offset & kMaxOriginOffset) << kOriginUnitBits) + base_origin_time_ns;
+      Base::store_records(records, {header, fields.source_time_ns, first_price, second_price, sizes, origin_time_ns});
+    } else {
+      Base::store_records(records, {header, fields.source_time_ns, first_price, second_price, sizes});
+    }
+  }
+
+  template <RecordType Type>
+  [[gnu::flatten]] static bool decode_groups(const RowConstants& __restrict constants, const std::byte* frame,
+                                             std::size_t rows_size, const std::byte* controls, std::size_t count,
+                                             std::uint64_t max_id, RowTimes& times, DecodedRows& __restrict rows,
+                                             std::byte* __restrict records) noexcept {
+    constexpr std::size_t kSize = Type == RecordType::kTimed ? kDecodedTimedRecordSize : kPlainRecordSize;
+    const auto test_used = [&](std::size_t index) { return test_bit(Base::get_lane_indexes() + (index - count), 63); };
+    Vector end_offsets = broadcast(rows.end_offset);
+    for (std::size_t index = 0; index < count; index += Width) {
+      const Vector sizes = RowShape(constants, controls + index).get_size(constants) & test_used(index);
+      end_offsets = Base::broadcast_last(end_offsets) + Base::compute_prefix_sums(sizes);
+      Base::store(&rows.offsets[index], end_offsets - sizes);
+    }
+    rows.end_offset = Base::get_lane(end_offsets, Width - 1);
+    if (rows.end_offset > rows_size) return false;
+
+    Vector source_time_ns = broadcast(times.source_time_ns);
+    Vector origin_offset = broadcast(times.origin_offset);
+    Vector excess_ids{};
+    for (std::size_t index = 0; index < count; index += Width) {
+      Fields fields = decode_group(constants, RowShape(constants, controls + index), frame, &rows.offsets[index]);
+      excess_ids |= (max_id - fields.instrument_id) & test_used(index);
+      fields.source_time_ns = source_time_ns + Base::compute_prefix_sums(fields.values[kTimeField]);
+      fields.origin_offset = origin_offset + Base::compute_prefix_sums(fields.values[kOriginField]);
+      source_time_ns = Base::broadcast_last(fields.source_time_ns);
+      origin_offset = Base::broadcast_last(fields.origin_offset);
+      join_records<Type>(fields, times.base_origin_time_ns, records + index * kSize);
+    }
+    // Only a full block has a successor.
+    times.source_time_ns = Base::get_lane(source_time_ns, 0);
+    times.origin_offset = Base::get_lane(origin_offset, 0);
+    for (std::size_t lane = 0; lane < Width; ++lane) rows.excess_ids |= Base::get_lane(excess_ids, lane);
+    return true;
+  }
+
+  static bool decode_rows(const RowConstants& constants, RecordType type, const std::byte* frame, std::size_t rows_size,
+                          std::size_t first_index, std::size_t count, std::uint64_t max_id, RowTimes& times,
+                          DecodedRows& rows, void* records) noexcept {
+    return (type == RecordType::kTimed
+                ? decode_groups<RecordType::kTimed>
+                : decode_groups<RecordType::kPlain>)(constants, frame, rows_size, frame + rows_size + first_index,
+                                                     count, max_id, times, rows, static_cast<std::byte*>(records));
+  }
+};
+
+}  // namespace furlong

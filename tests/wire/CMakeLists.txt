@@ -1,0 +1,1 @@
+furlong_add_test(wire furlong::feed DETERMINISTIC)
